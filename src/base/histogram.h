@@ -1,0 +1,25 @@
+// Durations counted in buckets about 3% wide. The buckets are the same everywhere, so histograms
+// from different processes can be added and subtracted.
+#pragma once
+
+#include <map>
+
+#include "base/units.h"
+
+namespace tierswap {
+
+struct Histogram {
+  void record(Duration time);
+  Histogram& operator+=(const Histogram& other);
+  // What was recorded after `earlier`, a former state of this histogram.
+  Histogram since(const Histogram& earlier) const;
+
+  uint64_t count() const;
+  Duration quantile(double share) const;
+
+  std::map<uint32_t, uint64_t> buckets;
+  Duration max{};
+  Duration sum{};
+};
+
+}  // namespace tierswap

@@ -1,0 +1,61 @@
+// The names of things. Each has its own type, so one cannot be passed for another.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <utility>
+
+namespace tierswap {
+
+// A page's number within its VM. It indexes arrays everywhere, so it stays a plain integer.
+using PageNo = uint32_t;
+
+struct PageRange {
+  PageNo first = 0;
+  uint32_t count = 0;
+
+  PageNo end() const { return first + count; }
+  bool contains(PageNo page) const { return page >= first && page < end(); }
+};
+
+// Random, so a VM that is added under an old name inherits neither pages nor key.
+enum class VmId : uint64_t {};
+
+// Names one swap-out's contents. Versions are compared for equality only; the journal orders them.
+enum class Version : uint64_t { none = 0 };
+
+// The N of "pool/N".
+enum class PoolNodeId : uint32_t {};
+
+// One shard of one host: what the pool grants space to, and fences.
+enum class OwnerId : uint32_t {};
+constexpr OwnerId owner_id(uint32_t host, uint32_t shard) { return OwnerId{host << 8 | shard}; }
+constexpr uint32_t host_of(OwnerId owner) { return std::to_underlying(owner) >> 8; }
+constexpr uint32_t shard_of(OwnerId owner) { return std::to_underlying(owner) & 0xff; }
+
+// One run of an owner's process. The registry issues incarnations; boots count restarts within one.
+enum class Epoch : uint64_t {};
+constexpr Epoch make_epoch(uint32_t incarnation, uint32_t boot) {
+  return Epoch{uint64_t{incarnation} << 32 | boot};
+}
+constexpr uint32_t incarnation_of(Epoch epoch) { return std::to_underlying(epoch) >> 32; }
+
+// Counts within an epoch, so it only grows and is never reused. Names segments and catalogs.
+struct Serial {
+  Epoch epoch{};
+  uint64_t count = 0;
+
+  auto operator<=>(const Serial&) const = default;
+};
+
+// How far a disk has come. A disk whose mark is below one seen earlier is old or empty.
+struct DiskMark {
+  uint32_t incarnation = 0;
+  uint64_t commits = 0;
+
+  auto operator<=>(const DiskMark&) const = default;
+};
+
+enum class Tier : uint8_t { dram, local, pool };
+
+}  // namespace tierswap

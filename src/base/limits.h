@@ -1,0 +1,19 @@
+// The bounds that formats and more than one layer depend on.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap {
+
+inline constexpr uint64_t kPageSize = 4 * kKiB;
+inline constexpr uint64_t kMaxVmBytes = 8192 * kGiB;  // Page numbers fit 31 bits.
+inline constexpr uint32_t kMaxShards = 64;
+
+// A write that loses power may keep any subset of its sectors, each whole.
+inline constexpr uint64_t kSectorSize = 512;
+
+inline constexpr uint64_t kMaxSegmentBytes = 4 * kMiB;
+inline constexpr uint32_t kMaxSegmentSlots = 4096;
+inline constexpr uint64_t kMaxMessageBytes = 32 * kMiB;
+
+}  // namespace tierswap

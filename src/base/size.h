@@ -1,0 +1,17 @@
+// Sizes as people write them.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace tierswap {
+
+// Accepts plain bytes, or a whole number with KiB, MiB, GiB or TiB (also K, M, G, T).
+Result<uint64_t> parse_size(std::string_view text);
+
+// For reading, not for parsing again: "1.5 GiB".
+std::string format_size(uint64_t bytes);
+
+}  // namespace tierswap

@@ -1,0 +1,18 @@
+// Converts serials to and from their encoded form.
+#pragma once
+
+#include "base/ids.h"
+#include "format/common.pb.h"
+
+namespace tierswap {
+
+inline Serial decode(const pb::Serial& serial) { return {Epoch{serial.epoch()}, serial.count()}; }
+
+inline pb::Serial encode(Serial serial) {
+  pb::Serial encoded;
+  encoded.set_epoch(std::to_underlying(serial.epoch));
+  encoded.set_count(serial.count);
+  return encoded;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,41 @@
+// One thread's share of a host: some of its VMs, with their own DRAM, NVM file and place in the
+// pool. Shards share nothing. This class only puts the parts together and starts them in order.
+#pragma once
+
+#include <functional>
+
+#include "format/status.pb.h"
+#include "host/shard_options.h"
+#include "host/swap_space.h"
+#include "io/machine.h"
+
+namespace tierswap {
+
+class Shard {
+ public:
+  // How front ends learn of VMs. After `on_close` returns, nothing may use the space, and no task
+  // of it may be left.
+  struct Callbacks {
+    std::function<void(SwapSpace&)> on_open;
+    std::function<void(SwapSpace&)> on_close;
+  };
+
+  Shard(Machine machine, ShardOptions options, Callbacks callbacks);
+  ~Shard();
+
+  // Recovers, from the pool if the disk is old or empty, opens each VM, and returns when serving.
+  // Fails only on what an operator must mend.
+  Task<Result<>> start();
+
+  // `spec` gives the name, size and quota.
+  Task<Result<>> add_vm(pb::VmSpec spec);
+  Task<Result<>> remove_vm(std::string name);
+
+  pb::ShardStatus status() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace tierswap {
+
+struct ShardOptions {
+  std::string cluster;  // The cluster's name, which marks its disks.
+  OwnerId owner{};
+  Bytes secret;  // The host's; each VM's key is derived from it. It must outlive the disk.
+  uint64_t dram_bytes = 0;
+  std::string policy = "naive";
+  double overbook = 1;  // Quotas may add up to this many times the space that backs them.
+  uint64_t promotion_bytes_per_second = 4 * kMiB;
+};
+
+}  // namespace tierswap

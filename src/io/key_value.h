@@ -1,0 +1,28 @@
+// The seam for etcd. Every call is linearizable and ends within a few seconds; `unreachable` leaves
+// open whether a change was, or will yet be, made. Revisions are left out: nothing may rest on
+// them.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "base/task.h"
+
+namespace tierswap {
+
+class KeyValue {
+ public:
+  using Value = std::optional<std::string>;  // Empty: the key is absent.
+
+  virtual ~KeyValue() = default;
+
+  virtual Task<Result<Value>> get(std::string key) = 0;
+  virtual Task<Result<std::map<std::string, std::string>>> list(std::string prefix) = 0;
+
+  // Creates, changes or deletes the key if it holds `expected`, and fails with `conflict` if not.
+  virtual Task<Result<>> swap(std::string key, Value expected, Value desired) = 0;
+};
+
+}  // namespace tierswap

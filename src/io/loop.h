@@ -1,0 +1,62 @@
+// The seam for time, scheduling and randomness. A loop runs one callback at a time, and everything
+// built on it belongs to it: no state above this seam needs a lock.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/future.h"
+#include "base/units.h"
+
+namespace tierswap {
+
+using Callback = std::move_only_function<void()>;
+
+struct TimerId {
+  Time due;
+  uint64_t sequence = 0;
+
+  auto operator<=>(const TimerId&) const = default;
+};
+
+class Loop {
+ public:
+  virtual ~Loop() = default;
+
+  virtual Time now() const = 0;
+
+  // Runs the callback after those that are ready now, and after a look for new I/O.
+  virtual void post(Callback callback) = 0;
+
+  virtual TimerId at(Time due, Callback callback) = 0;
+  virtual void cancel(TimerId timer) = 0;  // Harmless once the timer has fired.
+
+  // Runs slow work on another thread, in the order given. The work must own all that it touches.
+  virtual Future<> offload(Callback work) = 0;
+
+  // Unpredictable on a real machine, repeatable in the simulator.
+  virtual uint64_t random() = 0;
+
+  // Stops this node as a crash would, because carrying on could give a wrong answer. It may return,
+  // but no callback runs afterwards: await the result.
+  virtual Future<> halt(std::string reason) = 0;
+
+  Future<> sleep(Duration time) {
+    const Promise<> woken;
+    at(now() + time, [woken] { woken.set(); });
+    return woken.future();
+  }
+
+  Future<> yield() {
+    const Promise<> resumed;
+    post([resumed] { resumed.set(); });
+    return resumed.future();
+  }
+
+  // Between half and one and a half times `time`, so that nodes do not retry in step.
+  Duration jitter(Duration time) {
+    return time / 2 + time * static_cast<int>(random() % 1024) / 1024;
+  }
+};
+
+}  // namespace tierswap

@@ -1,0 +1,32 @@
+// The seam for persistent memory: a fixed run of bytes that reads as zeros when new.
+#pragma once
+
+#include <vector>
+
+#include "base/future.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace tierswap {
+
+// The offset and the length are whole sectors.
+struct NvmWrite {
+  uint64_t offset = 0;
+  Bytes data;
+};
+
+class Nvm {
+ public:
+  virtual ~Nvm() = default;
+
+  virtual uint64_t size() const = 0;
+
+  // Any offset and length. A read that overlaps a write in flight may see parts of it.
+  virtual Future<Result<Bytes>> read(uint64_t offset, uint64_t length) = 0;
+
+  // Writes and syncs. Until it succeeds, a power loss keeps any subset of the sectors. After a
+  // failure or a crash, they may read as written and still not be durable.
+  virtual Future<Result<>> persist(std::vector<NvmWrite> writes) = 0;
+};
+
+}  // namespace tierswap

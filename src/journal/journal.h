@@ -1,0 +1,83 @@
+// Makes a node's state durable. It divides the NVM into extents, lends them out for data, and keeps
+// in others a log of changes to the state. Changes and the data they describe are committed
+// together, in groups, with one sync. Now and then the whole state is logged again and the older
+// log is dropped, so a restart reads an amount that follows the state, not the data.
+//
+// Invariants: a change is applied to the state only once it is durable, in the order of appending,
+// by the same call as on replay. A commit survives a crash whole, data included, or not at all. A
+// failed write halts the node.
+#pragma once
+
+#include <optional>
+
+#include "base/ids.h"
+#include "base/task.h"
+#include "io/machine.h"
+
+namespace tierswap {
+
+enum class ExtentId : uint32_t {};
+
+// What a journal keeps durable.
+class Journaled {
+ public:
+  virtual ~Journaled() = default;
+
+  virtual void apply(ByteView change) = 0;
+
+  // A dump is a series of changes that rebuild the state from nothing. It is taken a piece at a
+  // time while other changes go on, and a replay may start at its first piece: so apply() must
+  // accept a change to something not yet dumped, and a piece that it already knows.
+  virtual void begin_dump() = 0;
+  virtual std::optional<Bytes> next_dump_piece() = 0;
+  // An upper bound. Room for the log is kept back in proportion to it.
+  virtual uint64_t dump_bytes() const = 0;
+};
+
+class Journal {
+ public:
+  struct Options {
+    std::string label;          // Whose disk this is. Another's is refused.
+    uint64_t extent_bytes = 0;  // Whole sectors, at least 16 KiB.
+  };
+
+  Journal(Machine machine, Journaled& state, Options options);
+  ~Journal();
+
+  // Replays the log into the state; a blank or unreadable one gives the mark {0, 0}. Fails on a
+  // disk of another node, size or format. Then the owner claims its extents, and calls start().
+  Task<Result<>> open();
+  void claim(ExtentId extent);
+  void start();
+
+  // Makes the incarnation part of the mark, in the same commit as the changes appended with it. The
+  // witness follows the mark from the first call on.
+  void set_incarnation(uint32_t incarnation);
+  DiskMark mark() const;
+
+  // These join the next commit, which starts when someone waits for it, or else in a few
+  // milliseconds.
+  void append(ByteView change);
+  void write(uint64_t offset,
+             ByteView data);  // From a sector's start, or where the last one ended.
+  // Returns once everything appended so far is durable and applied. Waiters resume in order, before
+  // any later commit is applied.
+  Future<> durable();
+  // Counts the commits begun. A write() may continue the last one only while this is unchanged.
+  uint64_t commits_begun() const;
+
+  // Fails when only the log's own reserve is left.
+  std::optional<ExtentId> allocate();
+  // For an extent that the applied state no longer uses. It is free a commit later.
+  void release(ExtentId extent);
+  void on_extents_freed(std::function<void()> callback);
+
+  uint64_t offset_of(ExtentId extent) const;
+  uint64_t extent_bytes() const;
+  uint32_t extent_count() const;
+  uint32_t free_extents() const;  // Those that allocate() would give.
+  uint32_t data_extents() const;  // All but the log's and its reserve.
+  uint64_t written_bytes() const;
+};
+
+}  // namespace tierswap

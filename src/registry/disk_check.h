@@ -1,0 +1,31 @@
+// Tells whether a node's disk is the one that it last acknowledged from, and keeps the evidence for
+// next time: in the witness at every commit, and in the registry every second.
+//
+// A node starts by calling examine(). It then commits, together, the incarnation and whatever the
+// verdict means to it, calls confirm(), and only then answers anyone.
+#pragma once
+
+#include "journal/journal.h"
+#include "registry/registry.h"
+
+namespace tierswap {
+
+struct DiskVerdict {
+  bool lost_data = false;  // Old or empty, after the node had served.
+  uint32_t incarnation = 0;
+};
+
+class DiskCheck {
+ public:
+  DiskCheck(Machine machine, Journal& journal, std::string disk_name);
+
+  // If the witness vouches for the disk, keeps the incarnation and needs no registry. Otherwise
+  // waits for the registry, and takes a new incarnation, which is also above `above`.
+  Task<DiskVerdict> examine(uint32_t above = 0);
+
+  // Records a new incarnation in the registry, and keeps the mark there fresh from then on. Halts
+  // the node as soon as another process has taken a later incarnation.
+  Task<> confirm();
+};
+
+}  // namespace tierswap

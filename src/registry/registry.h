@@ -1,0 +1,44 @@
+// What etcd holds, with types. Each key has one writer, so nothing contends. Never on a page's
+// path.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "format/common.pb.h"
+#include "format/registry.pb.h"
+#include "io/key_value.h"
+
+namespace tierswap {
+
+std::string host_name(uint32_t host);    // "host/3"
+std::string node_name(PoolNodeId node);  // "pool/0"
+std::string disk_name(OwnerId owner);    // "host/3/0"; a pool node's disk goes by the node's name.
+
+class Registry {
+ public:
+  explicit Registry(KeyValue& etcd) : etcd_(etcd) {}
+
+  Task<Result<std::vector<pb::HostRecord>>> hosts();
+  Task<Result<>> put_host(pb::HostRecord host);
+
+  Task<Result<std::vector<pb::PoolMember>>> pool_members();
+  Task<Result<>> put_pool_member(pb::PoolMember member);
+
+  Task<Result<std::vector<pb::VmSpec>>> vms();
+  Task<Result<std::vector<pb::VmSpec>>> vms_of(OwnerId owner);
+  Task<Result<pb::VmSpec>> find_vm(std::string name);
+  // Both fail with `conflict` if another owner has the name.
+  Task<Result<>> put_vm(pb::VmSpec vm);
+  Task<Result<>> erase_vm(pb::VmSpec vm);
+
+  // An absent record reads as all zeros.
+  Task<Result<pb::DiskRecord>> disk(std::string name);
+  Task<Result<std::map<std::string, pb::DiskRecord>>> disks();
+  Task<Result<>> swap_disk(std::string name, pb::DiskRecord expected, pb::DiskRecord desired);
+
+ private:
+  KeyValue& etcd_;
+};
+
+}  // namespace tierswap

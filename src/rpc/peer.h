@@ -1,13 +1,17 @@
 // The calling end of a connection to one node. It connects by itself, pings when the line is quiet,
 // and reconnects with jitter. It never sends a request twice.
+//
+// A waiter or `on_change` may destroy the peer: each runs as the last act of a loop callback.
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "base/task.h"
 #include "format/messages.pb.h"
 #include "io/loop.h"
 #include "io/network.h"
+#include "io/signal.h"
 
 namespace tierswap {
 
@@ -22,16 +26,56 @@ class Peer {
        std::function<void()> on_change = {});
   ~Peer();
 
-  // Sends at once, or as soon as the present attempt to connect succeeds. No answer in time, or a
-  // broken connection, gives a reply with the code `unreachable`.
+  // Sends at once, or as soon as the next attempt to connect succeeds. No answer in time, a failed
+  // attempt or a broken connection gives a reply with the code `unreachable`.
   Future<pb::Reply> call(pb::Request request, Duration timeout);
 
   // Connected, and not overdue with a ping or an answer. A paused node fails this within 0.3 s of a
   // call.
-  bool responsive() const;
+  bool responsive() const { return connection_ && !overdue_; }
 
   // Counts the connections made. When it changes, the node may have restarted.
-  uint64_t connections() const;
+  uint64_t connections() const { return connections_; }
+
+  const std::string& address() const { return address_; }
+
+ private:
+  struct Call {
+    Promise<pb::Reply> answered;
+    TimerId timeout;
+    Bytes unsent;
+  };
+
+  Task<> stay_connected();
+  Task<> watch_line();
+  Task<> dial();
+  void adopt(std::unique_ptr<Connection> connection);
+  void receive(const Bytes& message);
+  void hang_up(const std::string& why);
+  void answer(uint64_t id, pb::Reply reply);
+  void fail_calls(const std::string& why);
+  void announce_change();
+  pb::Reply no_answer(const std::string& why) const;
+
+  Loop& loop_;
+  Network& network_;
+  const std::string name_;
+  const std::string address_;
+  const std::function<void()> on_change_;
+
+  std::unique_ptr<Connection> connection_;
+  uint64_t connections_ = 0;
+  std::map<uint64_t, Call> calls_;
+  uint64_t last_id_ = 0;
+
+  Time quiet_since_;         // The last message heard, or the first call after a lull.
+  Time pinged_at_ = kNever;  // Only while nothing has been heard since.
+  bool overdue_ = false;
+  bool resting_ = false;  // The watcher expects no call, and must be woken for one.
+  Duration redial_pause_;
+  std::optional<TimerId> announcement_;
+  Signal wake_;
+  Scope scope_;
 };
 
 }  // namespace tierswap

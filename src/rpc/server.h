@@ -1,8 +1,12 @@
 // The answering end: runs a handler for each request, side by side, and answers pings itself.
 // Handlers start in the order of arrival and run to their end even if the caller has gone.
+//
+// What one caller can tie up is bounded, over all its connections. A request beyond that is not
+// started, and is answered with `unreachable`.
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "base/task.h"
 #include "format/messages.pb.h"
@@ -19,9 +23,35 @@ class Server {
   using Handler = std::function<Task<pb::Reply>(std::string caller, pb::Request request)>;
 
   Server(Loop& loop, Network& network, Handler handler);
-  ~Server();
 
   Result<> listen(const std::string& address);
+
+ private:
+  struct Line {
+    std::unique_ptr<Connection> connection;
+    bool heard = true;  // Since the last sweep.
+  };
+
+  // Kept for good: there is one for each certificate.
+  struct Caller {
+    std::map<uint64_t, Line> lines;  // Oldest first.
+    uint64_t requests = 0;
+    uint64_t request_bytes = 0;
+  };
+
+  void accept(std::unique_ptr<Connection> connection);
+  void receive(Caller& caller, uint64_t line, Bytes message);
+  Task<> serve(Caller& caller, uint64_t line, pb::Request request, uint64_t bytes);
+  static void send(Caller& caller, uint64_t line, uint64_t id, pb::Reply reply);
+  Task<> sweep_dead_lines();
+
+  Loop& loop_;
+  Network& network_;
+  const Handler handler_;
+  std::map<std::string, Caller> callers_;
+  uint64_t last_line_ = 0;
+  std::unique_ptr<Listener> listener_;
+  Scope scope_;
 };
 
 }  // namespace tierswap

@@ -1,0 +1,180 @@
+#include "rpc/peer.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "rpc/server.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kIdlePing = 2s;
+constexpr Duration kBusyPing = 100ms;
+constexpr Duration kPingOverdue = 150ms;
+constexpr Duration kSilenceBeforeRedial = 1s;
+constexpr Duration kShortestRedialPause = 20ms;
+constexpr Duration kLongestRedialPause = 300ms;
+constexpr size_t kMaxCalls = 4096;
+
+Bytes ping_message() {
+  pb::Request request;
+  request.mutable_ping();
+  return request.SerializeAsString();
+}
+
+}  // namespace
+
+Result<> outcome(const pb::Reply& reply) {
+  if (reply.error_code() == 0) return {};
+  return fail(static_cast<Code>(reply.error_code()), reply.error_message());
+}
+
+Peer::Peer(Loop& loop, Network& network, std::string name, std::string address,
+           std::function<void()> on_change)
+    : loop_(loop),
+      network_(network),
+      name_(std::move(name)),
+      address_(std::move(address)),
+      on_change_(std::move(on_change)),
+      redial_pause_(kShortestRedialPause),
+      wake_(loop) {
+  scope_.spawn(stay_connected());
+}
+
+Peer::~Peer() {
+  if (announcement_) loop_.cancel(*announcement_);
+  fail_calls("is no longer called");
+}
+
+Future<pb::Reply> Peer::call(pb::Request request, Duration timeout) {
+  const Promise<pb::Reply> answered;
+  if (calls_.size() >= kMaxCalls) {
+    loop_.post([answered, reply = no_answer("has too many calls open")] { answered.set(reply); });
+    return answered.future();
+  }
+  if (calls_.empty()) quiet_since_ = loop_.now();
+  if (std::exchange(resting_, false)) wake_.notify();
+
+  const uint64_t id = ++last_id_;
+  request.set_id(id);
+  const auto give_up = [this, id] { answer(id, no_answer("did not answer in time")); };
+  Call call{answered, loop_.at(loop_.now() + timeout, give_up), request.SerializeAsString()};
+  if (connection_) connection_->send(std::exchange(call.unsent, {}));
+  calls_.emplace(id, std::move(call));
+  return answered.future();
+}
+
+// After a partition, TCP may wait many seconds before it tries again, so a silent line is dialled
+// anew. It is given up only once the new one stands, which takes a node that runs: a node that is
+// merely slow answers the ping first, and keeps its connections and the calls on them.
+Task<> Peer::stay_connected() {
+  for (;;) {
+    co_await dial();
+    co_await watch_line();
+    co_await loop_.sleep(loop_.jitter(redial_pause_));
+    redial_pause_ = std::min(2 * redial_pause_, kLongestRedialPause);
+  }
+}
+
+// Returns when the line is broken, or has been silent for long.
+Task<> Peer::watch_line() {
+  while (connection_) {
+    const Time now = loop_.now();
+    if (pinged_at_ == kNever) {
+      const Time due = quiet_since_ + (calls_.empty() ? kIdlePing : kBusyPing);
+      if (now >= due) {
+        pinged_at_ = now;
+        connection_->send(ping_message());
+        continue;
+      }
+      resting_ = calls_.empty();
+      co_await wake_.wait(due);
+      resting_ = false;
+    } else if (now < pinged_at_ + kPingOverdue) {
+      co_await wake_.wait(pinged_at_ + kPingOverdue);
+    } else {
+      if (!std::exchange(overdue_, true)) announce_change();
+      if (now >= pinged_at_ + kSilenceBeforeRedial) co_return;
+      co_await wake_.wait(pinged_at_ + kSilenceBeforeRedial);
+    }
+  }
+}
+
+Task<> Peer::dial() {
+  if (responsive()) co_return;
+  auto dialled = co_await network_.connect(address_);
+  if (responsive()) co_return;
+  if (dialled && (*dialled)->peer() != name_) {
+    dialled = fail(Code::invalid, "the certificate there names " + (*dialled)->peer());
+  }
+  if (dialled) {
+    adopt(std::move(*dialled));
+  } else if (!connection_) {
+    fail_calls("cannot be reached: " + dialled.error().message);
+  }
+}
+
+void Peer::adopt(std::unique_ptr<Connection> connection) {
+  if (connection_) {
+    rare_path<"rpc: silent connection replaced">();
+    hang_up("fell silent");
+  }
+  connection_ = std::move(connection);
+  ++connections_;
+  quiet_since_ = loop_.now();
+  pinged_at_ = kNever;
+  overdue_ = false;
+  connection_->start({.on_message = [this](const Bytes& message) { receive(message); },
+                      .on_close = [this] { hang_up("closed the connection"); }});
+  for (auto& [id, call] : calls_) connection_->send(std::exchange(call.unsent, {}));
+  announce_change();
+}
+
+void Peer::receive(const Bytes& message) {
+  pb::Reply reply;
+  if (!reply.ParseFromString(message)) return hang_up("sent something that is not a reply");
+  quiet_since_ = loop_.now();
+  pinged_at_ = kNever;
+  redial_pause_ = kShortestRedialPause;
+  if (std::exchange(overdue_, false)) {
+    wake_.notify();
+    announce_change();
+  }
+  const uint64_t id = reply.id();
+  answer(id, std::move(reply));
+}
+
+void Peer::hang_up(const std::string& why) {
+  connection_.reset();
+  fail_calls(why);
+  wake_.notify();
+  announce_change();
+}
+
+void Peer::answer(uint64_t id, pb::Reply reply) {
+  const auto call = calls_.extract(id);
+  if (call.empty()) return;
+  loop_.cancel(call.mapped().timeout);
+  call.mapped().answered.set(std::move(reply));
+}
+
+void Peer::fail_calls(const std::string& why) {
+  for (const auto& [id, call] : std::exchange(calls_, {})) {
+    loop_.cancel(call.timeout);
+    loop_.post([answered = call.answered, reply = no_answer(why)] { answered.set(reply); });
+  }
+}
+
+void Peer::announce_change() {
+  if (!on_change_ || announcement_) return;
+  announcement_ = loop_.at(loop_.now(), [this, on_change = on_change_] {
+    announcement_.reset();
+    on_change();
+  });
+}
+
+pb::Reply Peer::no_answer(const std::string& why) const {
+  return error_reply({Code::unreachable, name_ + " at " + address_ + " " + why});
+}
+
+}  // namespace tierswap

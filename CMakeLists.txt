@@ -48,6 +48,7 @@ target_link_libraries(core PUBLIC schemas)
 
 add_executable(tierswap ${cli_sources})
 target_link_libraries(tierswap PRIVATE core)
+target_compile_definitions(tierswap PRIVATE TIERSWAP_VERSION="${PROJECT_VERSION}")
 
 add_executable(unit_tests EXCLUDE_FROM_ALL ${test_sources})
 target_link_libraries(unit_tests PRIVATE core GTest::gmock GTest::gtest_main)

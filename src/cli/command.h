@@ -1,0 +1,38 @@
+// How a command joins the program. Each lives in a file of its own, which defines one `Command`:
+//
+//   const Command kGreet([](CLI::App& program) {
+//     CLI::App& command = add_command(program, "greet", "Says hello", "tierswap greet --name Ada");
+//     auto name = std::make_shared<std::string>();
+//     command.add_option("--name", *name, "Whom to greet");
+//     on_run(command, [name] { return greet(*name); });
+//   });
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "base/result.h"
+
+namespace tierswap {
+
+struct Command {
+  using Definition = void (*)(CLI::App& program);
+
+  explicit Command(Definition definition) { all().push_back(definition); }
+  static std::vector<Definition>& all();
+};
+
+CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
+                      const std::string& example);
+
+// A failure's message goes to stderr, and the program exits with status 1.
+void on_run(CLI::App& command, std::function<Result<>()> action);
+
+// An option such as "64MiB". What `bytes` holds now is its default.
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& bytes,
+                             const std::string& help);
+
+// The required option "--cluster DIR".
+void add_cluster_option(CLI::App& command, std::string& directory);
+
+}  // namespace tierswap

@@ -1,0 +1,54 @@
+// An operator's client for one cluster, local or not. Its calls block, and talk to many nodes at
+// once. One thread at a time may use it.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "format/messages.pb.h"
+
+namespace tierswap {
+
+struct NewVm {
+  std::string name;
+  uint32_t host = 0;
+  uint64_t size_bytes = 0;
+  uint64_t quota_bytes = 0;
+};
+
+// What each node said of itself, by number, or why it said nothing.
+struct ClusterView {
+  std::map<uint32_t, Result<pb::HostStatus>> hosts;
+  std::map<uint32_t, Result<pb::PoolNodeStatus>> pool_nodes;
+  std::map<uint32_t, Result<>> etcd_members;
+};
+
+// "nbd+unix:///NAME?socket=PATH"
+std::string nbd_uri(const std::string& vm, const std::string& socket);
+
+class Admin {
+ public:
+  // `directory` holds admin.toml.
+  static Result<std::unique_ptr<Admin>> open(const std::filesystem::path& directory);
+  ~Admin();
+
+  // The results come in the order given.
+  std::vector<Result<pb::VmSockets>> add_vms(const std::vector<NewVm>& vms);
+  Result<> remove_vm(const std::string& name);
+
+  // Returns within `patience`, whatever hangs.
+  ClusterView view(Duration patience = 1500ms);
+
+ private:
+  struct Parts;
+  explicit Admin(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,34 @@
+// What a new cluster is to look like.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/units.h"
+
+namespace tierswap {
+
+struct ClusterPlan {
+  uint32_t hosts = 2;
+  uint32_t pool_nodes = 3;
+  uint32_t etcd_nodes = 3;
+
+  uint64_t host_dram = 64 * kMiB;
+  uint64_t host_nvm = 256 * kMiB;
+  uint64_t pool_node_nvm = 1 * kGiB;
+
+  Duration nvm_read_latency = 10us;
+  Duration nvm_write_latency = 20us;
+  bool nvm_direct = false;
+
+  std::string policy;  // Empty: the host's default.
+  double overbook = 1;
+  uint32_t threads = 1;
+
+  // Where the node of this name ("pool/1") listens.
+  std::function<std::string(const std::string& node)> ip_of = [](const std::string& /*node*/) {
+    return "127.0.0.1";
+  };
+};
+
+}  // namespace tierswap

@@ -1,0 +1,36 @@
+// The Unix socket at which one VM's memory guest attaches, and that guest's pager. It belongs to
+// the loop of the VM's shard. Only the daemon's own user may connect.
+//
+// Epochs cannot fence a guest's memory: open an endpoint only while holding the host's lock, which
+// proves that every earlier daemon has exited.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "host/swap_space.h"
+
+namespace tierswap {
+
+class LinuxLoop;
+
+class MemoryEndpoint {
+ public:
+  // Replaces a socket left at `path`, and keeps a file `path`.lock beside it.
+  static Result<std::unique_ptr<MemoryEndpoint>> open(LinuxLoop& loop, SwapSpace& space,
+                                                      const std::string& path);
+
+  // Leaves no task behind. An attached guest keeps its pages, and waits for the next endpoint.
+  ~MemoryEndpoint();
+
+  // Stops the guest for good instead, as when its VM is removed.
+  void dismiss(std::string reason);
+
+ private:
+  class Parts;
+  explicit MemoryEndpoint(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tierswap

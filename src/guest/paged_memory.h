@@ -1,0 +1,67 @@
+// Memory of this process that a host daemon pages. The owner only loads, stores and frees, from any
+// thread. A thread of this object's own attaches again whenever the daemon has gone; meanwhile
+// faults and frees wait. A forked child does not inherit the memory.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace tierswap {
+
+class PagedMemory {
+ public:
+  struct Options {
+    std::string socket;  // The VM's memory socket.
+    uint64_t bytes = 0;
+    uint64_t resident_bytes = 0;
+    bool share_accessed_bits = false;
+    // Lets system calls touch the memory too, as a hypervisor's do. This needs privilege.
+    bool kernel_faults = false;
+    void* address = nullptr;  // If given, the memory replaces whatever is mapped there.
+    // Called once, on another thread, when the guest cannot go on (`lost` for a lost page). Faults
+    // are never served again, so it should end the process. The default prints why, and does.
+    std::function<void(const Error&)> on_stop;
+  };
+
+  // Whether this process may use userfaultfd, and if not, what to change.
+  static Result<> probe(bool kernel_faults = false);
+
+  // Returns once the daemon has admitted the guest. All pages read as zeros. Fails with
+  // `unreachable` if no daemon answers, and with `conflict` if the VM has a guest already.
+  static Result<std::unique_ptr<PagedMemory>> attach(Options options);
+
+  // Unmaps the memory, and the daemon frees its pages.
+  ~PagedMemory();
+
+  std::span<char> bytes() const { return bytes_; }
+
+  // Does what a processor does at each access: call it just before one.
+  void mark_accessed(PageNo page) {
+    if (accessed_ == nullptr) return;
+    const std::atomic_ref word(accessed_[page / 64]);
+    const uint64_t bit = uint64_t{1} << page % 64;
+    if ((word.load(std::memory_order_relaxed) & bit) == 0) word.fetch_or(bit);
+  }
+
+  // The pages read as zeros afterwards. One call for a range costs little more than for one page.
+  void free(PageRange pages);
+
+  // What the kernel says the memory holds now. One cheap system call.
+  uint64_t resident_bytes() const;
+
+ private:
+  struct Parts;
+  explicit PagedMemory(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+  std::span<char> bytes_;
+  uint64_t* accessed_ = nullptr;
+};
+
+}  // namespace tierswap

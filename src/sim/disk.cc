@@ -1,0 +1,123 @@
+#include "sim/disk.h"
+
+#include "base/limits.h"
+
+namespace tierswap::sim {
+namespace {
+
+uint64_t sector_of(uint64_t offset) { return offset - offset % kSectorSize; }
+
+// Copies what `patch` has in common with `data`; each comes with its offset on the disk.
+void overlay(Bytes& data, uint64_t data_offset, ByteView patch, uint64_t patch_offset) {
+  const uint64_t from = std::max(data_offset, patch_offset);
+  const uint64_t to = std::min(data_offset + data.size(), patch_offset + patch.size());
+  if (from < to) patch.copy(&data[from - data_offset], to - from, from - patch_offset);
+}
+
+void erase_range(auto& sectors, const NvmWrite& write) {
+  sectors.erase(sectors.lower_bound(write.offset),
+                sectors.lower_bound(write.offset + write.data.size()));
+}
+
+}  // namespace
+
+Future<Result<Bytes>> Disk::read(uint64_t offset, uint64_t length) {
+  ensure(offset + length <= size_, "a read stays within the disk");
+  const Promise<Result<Bytes>> done;
+  const Time due = process_.now() + random_.stretch(read_latency);
+  // The bytes are those of the start or of the end, so callers meet both races.
+  if (random_.chance(0.5)) {
+    process_.at(due,
+                [done, data = read_now(offset, length)]() mutable { done.set(std::move(data)); });
+  } else {
+    process_.at(due, [=, this] { done.set(read_now(offset, length)); });
+  }
+  return done.future();
+}
+
+Result<Bytes> Disk::read_now(uint64_t offset, uint64_t length) {
+  const uint64_t end = offset + length;
+  if (const auto bad = unreadable_.lower_bound(sector_of(offset));
+      bad != unreadable_.end() && *bad < end) {
+    return fail(Code::io, "unreadable sector");
+  }
+  Bytes data = durable_.read(offset, length);
+  for (auto it = unsynced_.lower_bound(sector_of(offset)); it != unsynced_.end() && it->first < end;
+       ++it) {
+    overlay(data, offset, it->second, it->first);
+  }
+  for (const Writes& writes : in_flight_) {
+    if (random_.chance(0.5)) continue;
+    for (const NvmWrite& write : writes) overlay(data, offset, write.data, write.offset);
+  }
+  return data;
+}
+
+Future<Result<>> Disk::persist(std::vector<NvmWrite> writes) {
+  const Promise<Result<>> done;
+  if (!process_.alive()) return done.future();
+  for (const NvmWrite& write : writes) {
+    ensure(write.offset % kSectorSize == 0 && write.data.size() % kSectorSize == 0,
+           "a write is of whole sectors");
+    ensure(write.offset + write.data.size() <= size_, "a write stays within the disk");
+    if (on_write) on_write(write);
+  }
+  const auto flight = in_flight_.insert(in_flight_.end(), std::move(writes));
+  process_.at(process_.now() + random_.stretch(write_latency), [this, done, flight] {
+    Result<> result = finish(*flight);
+    in_flight_.erase(flight);
+    done.set(std::move(result));
+  });
+  return done.future();
+}
+
+Result<> Disk::finish(const Writes& writes) {
+  if (syncs_fail) {
+    leave_unsynced(writes);
+    return fail(Code::io, "the sync failed");
+  }
+  for (const NvmWrite& write : writes) {
+    durable_.write(write.offset, write.data);
+    erase_range(unsynced_, write);
+    erase_range(unreadable_, write);
+  }
+  return {};
+}
+
+void Disk::leave_unsynced(const Writes& writes) {
+  const double share = draw_share();
+  for (const NvmWrite& write : writes) {
+    for (uint64_t at = 0; at < write.data.size(); at += kSectorSize) {
+      if (random_.chance(share)) unsynced_[write.offset + at] = write.data.substr(at, kSectorSize);
+    }
+  }
+}
+
+void Disk::abandon_writes() {
+  ensure(!process_.alive(), "only a dead process abandons its writes");
+  for (const Writes& writes : std::exchange(in_flight_, {})) leave_unsynced(writes);
+}
+
+void Disk::lose_power() {
+  abandon_writes();
+  const double share = draw_share();
+  for (const auto& [offset, sector] : std::exchange(unsynced_, {})) {
+    if (random_.chance(share)) durable_.write(offset, sector);
+  }
+}
+
+void Disk::restore(Image image) {
+  durable_ = std::move(image);
+  unsynced_.clear();
+  unreadable_.clear();
+}
+
+void Disk::flip_bit(uint64_t offset) {
+  Bytes byte = durable_.read(offset, 1);
+  byte[0] = static_cast<char>(byte[0] ^ 1 << random_.below(8));
+  durable_.write(offset, byte);
+}
+
+void Disk::make_unreadable(uint64_t offset) { unreadable_.insert(sector_of(offset)); }
+
+}  // namespace tierswap::sim

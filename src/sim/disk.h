@@ -1,0 +1,60 @@
+// Simulated NVM, as unkind as the seam allows. A sector is durable only once a persist() of that
+// very sector has succeeded: what a killed process or a failed sync left behind reads as written,
+// and may still vanish at any later power loss.
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "io/nvm.h"
+#include "sim/image.h"
+#include "sim/process.h"
+
+namespace tierswap::sim {
+
+class Disk final : public Nvm {
+ public:
+  Disk(Process& process, Random& random, uint64_t size)
+      : process_(process), random_(random), size_(size) {}
+
+  uint64_t size() const override { return size_; }
+  Future<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
+  Future<Result<>> persist(std::vector<NvmWrite> writes) override;
+
+  // The process has died: some of what it was writing stays behind, unsynced.
+  void abandon_writes();
+  // Keeps all, none or some of the unsynced sectors.
+  void lose_power();
+
+  // Copying the image is cheap. To wipe or roll back, restore an empty or an earlier one.
+  const Image& durable() const { return durable_; }
+  void restore(Image image);
+
+  void flip_bit(uint64_t offset);
+  // Reads of the sector fail until it is written again.
+  void make_unreadable(uint64_t offset);
+
+  // Each access takes from its latency to twice that.
+  Duration read_latency = 10us;
+  Duration write_latency = 50us;
+  bool syncs_fail = false;
+  std::function<void(const NvmWrite&)> on_write;
+
+ private:
+  using Writes = std::vector<NvmWrite>;
+
+  Result<Bytes> read_now(uint64_t offset, uint64_t length);
+  Result<> finish(const Writes& writes);
+  void leave_unsynced(const Writes& writes);
+  double draw_share() { return random_.one_of({0.0, 0.5, 0.9, 0.99, 1.0, 1.0}); }
+
+  Process& process_;
+  Random& random_;
+  uint64_t size_;
+  Image durable_;
+  std::list<Writes> in_flight_;
+  std::map<uint64_t, Bytes> unsynced_;  // Sectors, by offset.
+  std::set<uint64_t> unreadable_;
+};
+
+}  // namespace tierswap::sim

@@ -1,0 +1,57 @@
+#include "sim/etcd.h"
+
+namespace tierswap::sim {
+namespace {
+
+KeyValue::Value value_of(const Etcd& etcd, const std::string& key) {
+  const auto found = etcd.keys.find(key);
+  return found == etcd.keys.end() ? KeyValue::Value() : found->second;
+}
+
+}  // namespace
+
+template <class T>
+Future<Result<T>> EtcdClient::call(std::function<Result<T>()> operation) {
+  const Promise<Result<T>> answered;
+  if (!process_.alive()) return answered.future();
+  Random& random = etcd_.random;
+  const bool reaches = !etcd_.down && !cut_off;
+  const Time sent = etcd_.loop.now();
+
+  // The operation runs on the registry's loop, so it takes effect even if the caller dies first.
+  const auto result = std::make_shared<Result<T>>(fail(Code::unreachable, "etcd does not answer"));
+  Duration wait = random.stretch(etcd_.latency);
+  if (reaches && !random.chance(etcd_.flakiness)) {
+    etcd_.loop.at(sent + wait, [=] { *result = operation(); });
+    wait += random.stretch(etcd_.latency);
+  } else {
+    if (reaches && random.chance(0.7)) {
+      etcd_.loop.at(sent + random.spread(1ms, 4s), [=] { std::ignore = operation(); });
+    }
+    wait = random.spread(10ms, 2s);
+  }
+  process_.at(process_.now() + wait, [=] { answered.set(*result); });
+  return answered.future();
+}
+
+Task<Result<KeyValue::Value>> EtcdClient::get(std::string key) {
+  co_return co_await call<Value>([&etcd = etcd_, key] { return value_of(etcd, key); });
+}
+
+Task<Result<std::map<std::string, std::string>>> EtcdClient::list(std::string prefix) {
+  using Entries = std::map<std::string, std::string>;
+  co_return co_await call<Entries>([&keys = etcd_.keys, prefix] {
+    return Entries(keys.lower_bound(prefix), keys.lower_bound(prefix + '\xff'));
+  });
+}
+
+Task<Result<>> EtcdClient::swap(std::string key, Value expected, Value desired) {
+  co_return co_await call<void>([&etcd = etcd_, key, expected, desired]() -> Result<> {
+    if (value_of(etcd, key) != expected) return fail(Code::conflict, key + " has changed");
+    etcd.keys.erase(key);
+    if (desired) etcd.keys.emplace(key, *desired);
+    return {};
+  });
+}
+
+}  // namespace tierswap::sim

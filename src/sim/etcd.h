@@ -1,0 +1,38 @@
+// The simulated registry. When it is unwell, a caller hears `unreachable` and cannot tell whether
+// its change was dropped, made, or is still to be made seconds later.
+#pragma once
+
+#include "io/key_value.h"
+#include "sim/process.h"
+
+namespace tierswap::sim {
+
+struct Etcd {
+  Process& loop;  // One that never stops.
+  Random& random;
+  std::map<std::string, std::string> keys{};
+  Duration latency = 1ms;  // One way; a call takes up to twice this.
+  bool down = false;
+  double flakiness = 0;  // The share of calls whose outcome stays unknown.
+};
+
+// One process's way to the registry.
+class EtcdClient final : public KeyValue {
+ public:
+  EtcdClient(Etcd& etcd, Process& process) : etcd_(etcd), process_(process) {}
+
+  Task<Result<Value>> get(std::string key) override;
+  Task<Result<std::map<std::string, std::string>>> list(std::string prefix) override;
+  Task<Result<>> swap(std::string key, Value expected, Value desired) override;
+
+  bool cut_off = false;
+
+ private:
+  template <class T>
+  Future<Result<T>> call(std::function<Result<T>()> operation);
+
+  Etcd& etcd_;
+  Process& process_;
+};
+
+}  // namespace tierswap::sim

@@ -1,0 +1,65 @@
+// A simulated loop, and the things that can befall a process. The same object serves one life after
+// another: kill it, destroy what was built on it, and revive it.
+#pragma once
+
+#include <map>
+
+#include "io/loop.h"
+#include "sim/scheduler.h"
+
+namespace tierswap::sim {
+
+class Process final : public Loop {
+ public:
+  Process(Scheduler& scheduler, std::string name);
+  Process(const Process&) = delete;
+  ~Process() override;
+
+  Time now() const override { return scheduler_.now() + clock_lead_; }
+  void post(Callback callback) override { at(now(), std::move(callback)); }
+  TimerId at(Time due, Callback callback) override;
+  void cancel(TimerId timer) override { queue_.erase(timer); }
+  Future<> offload(Callback work) override;
+  uint64_t random() override { return scheduler_.random().next(); }
+  Future<> halt(std::string reason) override;
+
+  const std::string& name() const { return name_; }
+  bool alive() const { return alive_; }
+  // Why it stopped itself, if it has in this life.
+  const std::optional<std::string>& halted() const { return halted_; }
+
+  // Drops every callback, and ignores new ones until revive().
+  void kill();
+  void revive();
+
+  void pause() { paused_ = true; }
+  void resume() { paused_ = false; }
+  void jump_clock(Duration forward) { clock_lead_ += forward; }
+  // Each callback takes from this to twice this.
+  void set_callback_cost(Duration cost) { callback_cost_ = cost; }
+
+  // Called inside halt(), so it must not destroy anything that is running.
+  std::function<void()> on_halt;
+
+ private:
+  friend class Scheduler;
+  Time next_due() const {
+    if (paused_ || queue_.empty() || queue_.begin()->first.due == kNever) return kNever;
+    return std::max(queue_.begin()->first.due - clock_lead_, busy_until_);
+  }
+  void run_next();
+
+  Scheduler& scheduler_;
+  std::string name_;
+  std::map<TimerId, Callback> queue_;  // By this process's clock.
+  uint64_t sequence_ = 0;
+  Duration clock_lead_{};
+  Duration callback_cost_ = 100ns;
+  Time busy_until_;
+  Time offloaded_until_;
+  bool alive_ = true;
+  bool paused_ = false;
+  std::optional<std::string> halted_;
+};
+
+}  // namespace tierswap::sim

@@ -13,10 +13,10 @@
 #include "base/ids.h"
 #include "base/task.h"
 #include "io/machine.h"
+#include "io/signal.h"
+#include "journal/frame_log.h"
 
 namespace tierswap {
-
-enum class ExtentId : uint32_t {};
 
 // What a journal keeps durable.
 class Journaled {
@@ -42,7 +42,6 @@ class Journal {
   };
 
   Journal(Machine machine, Journaled& state, Options options);
-  ~Journal();
 
   // Replays the log into the state; a blank or unreadable one gives the mark {0, 0}. Fails on a
   // disk of another node, size or format. Then the owner claims its extents, and calls start().
@@ -50,10 +49,10 @@ class Journal {
   void claim(ExtentId extent);
   void start();
 
-  // Makes the incarnation part of the mark, in the same commit as the changes appended with it. The
-  // witness follows the mark from the first call on.
+  // Makes the incarnation part of the mark, in the same commit as the changes appended with it.
+  // Nothing is committed before the first call, or an old disk's mark could catch up unnoticed.
   void set_incarnation(uint32_t incarnation);
-  DiskMark mark() const;
+  DiskMark mark() const { return mark_; }
 
   // These join the next commit, which starts when someone waits for it, or else in a few
   // milliseconds.
@@ -64,7 +63,7 @@ class Journal {
   // any later commit is applied.
   Future<> durable();
   // Counts the commits begun. A write() may continue the last one only while this is unchanged.
-  uint64_t commits_begun() const;
+  uint64_t commits_begun() const { return commits_begun_; }
 
   // Fails when only the log's own reserve is left.
   std::optional<ExtentId> allocate();
@@ -72,12 +71,52 @@ class Journal {
   void release(ExtentId extent);
   void on_extents_freed(std::function<void()> callback);
 
-  uint64_t offset_of(ExtentId extent) const;
-  uint64_t extent_bytes() const;
-  uint32_t extent_count() const;
+  uint64_t offset_of(ExtentId extent) const { return extents_.offset_of(extent); }
+  uint64_t extent_bytes() const { return extents_.bytes(); }
+  uint32_t extent_count() const { return extents_.count(); }
   uint32_t free_extents() const;  // Those that allocate() would give.
   uint32_t data_extents() const;  // All but the log's and its reserve.
-  uint64_t written_bytes() const;
+  uint64_t written_bytes() const { return written_bytes_; }
+
+ private:
+  struct Batch {
+    pb::Commit commit;
+    std::vector<NvmWrite> writes;
+    std::vector<ExtentId> released;
+    std::vector<Promise<>> waiters;
+  };
+
+  // replay.cc
+  Task<Result<>> replay();
+  Task<Result<>> settle_last(FrameLog::Entry last);
+  void accept(const FrameLog::Entry& entry);
+
+  Task<> keep_committing();
+  Task<> commit(Batch batch);
+  Task<> persist(std::vector<NvmWrite> writes);
+  void note_work();
+  bool add_dump_pieces(pb::Commit& commit);
+  Task<> restart_log_at(LogPosition start);
+  uint32_t extents_before_dump() const;
+  uint32_t log_budget() const;
+
+  Machine machine_;
+  Journaled& state_;
+  Extents extents_;
+  FrameLog log_;
+  pb::Superblock superblock_;
+
+  DiskMark mark_;
+  std::optional<uint32_t> incarnation_;
+  Batch next_;
+  bool has_work_ = false;
+  uint64_t commits_begun_ = 0;
+  std::optional<LogPosition> dump_start_;
+  std::vector<ExtentId> last_written_;
+  uint64_t written_bytes_ = 0;
+  std::function<void()> on_extents_freed_;
+  Signal wake_;
+  Scope scope_;
 };
 
 }  // namespace tierswap

@@ -1,0 +1,61 @@
+// The NVM after the superblocks, cut into equal extents, and which of them are free.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/limits.h"
+
+namespace tierswap {
+
+enum class ExtentId : uint32_t {};
+
+class Extents {
+ public:
+  static constexpr uint64_t kFirstOffset = 2 * kPageSize;
+
+  Extents(uint64_t disk_bytes, uint64_t extent_bytes)
+      : bytes_(extent_bytes),
+        claimed_(disk_bytes < kFirstOffset ? 0 : (disk_bytes - kFirstOffset) / extent_bytes) {}
+
+  uint64_t bytes() const { return bytes_; }
+  uint32_t count() const { return claimed_.size(); }
+  uint32_t free_count() const { return free_.size(); }
+
+  uint64_t offset_of(ExtentId id) const { return kFirstOffset + std::to_underlying(id) * bytes_; }
+  ExtentId at(uint64_t offset) const { return ExtentId((offset - kFirstOffset) / bytes_); }
+  uint64_t room_after(uint64_t offset) const { return offset_of(at(offset)) + bytes_ - offset; }
+  bool contains(uint64_t offset) const {
+    return offset >= kFirstOffset && offset < offset_of(ExtentId{count()});
+  }
+
+  // During recovery. False if it was claimed already.
+  bool claim(ExtentId id) {
+    const bool was_claimed = claimed_.at(std::to_underlying(id));
+    claimed_[std::to_underlying(id)] = true;
+    return !was_claimed;
+  }
+  void free_unclaimed() {
+    for (uint32_t i = 0; i < count(); ++i) {
+      if (!claimed_[i]) give_back(ExtentId{i});
+    }
+  }
+
+  // Longest free first, which spreads wear.
+  std::optional<ExtentId> take() {
+    if (free_.empty()) return {};
+    const ExtentId id = free_.front();
+    free_.pop_front();
+    return id;
+  }
+  void give_back(ExtentId id) { free_.push_back(id); }
+
+ private:
+  uint64_t bytes_;
+  std::vector<bool> claimed_;
+  std::deque<ExtentId> free_;
+};
+
+}  // namespace tierswap

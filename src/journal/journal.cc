@@ -1,0 +1,174 @@
+#include "journal/journal.h"
+
+#include "base/rare_path.h"
+#include "format/checksum.h"
+#include "journal/superblock.h"
+
+namespace tierswap {
+namespace {
+
+// How long changes that nobody waits for may wait for company.
+constexpr Duration kLazyCommitDelay = 10ms;
+constexpr uint64_t kLeastDumpPerCommit = 32 * kKiB;
+
+}  // namespace
+
+Journal::Journal(Machine machine, Journaled& state, Options options)
+    : machine_(machine),
+      state_(state),
+      extents_(machine.nvm.size(), options.extent_bytes),
+      log_(machine.nvm, extents_),
+      wake_(machine.loop) {
+  superblock_.set_format(kDiskFormat);
+  superblock_.set_label(std::move(options.label));
+  superblock_.set_disk_bytes(machine.nvm.size());
+  superblock_.set_extent_bytes(options.extent_bytes);
+}
+
+void Journal::set_incarnation(uint32_t incarnation) {
+  note_work();
+  if (!std::exchange(incarnation_, incarnation)) scope_.spawn(keep_committing());
+}
+
+void Journal::append(ByteView change) {
+  next_.commit.add_changes(change.data(), change.size());
+  note_work();
+}
+
+void Journal::write(uint64_t offset, ByteView data) {
+  auto run = std::find_if(next_.writes.rbegin(), next_.writes.rend(), [&](const NvmWrite& write) {
+    return write.offset + write.data.size() == offset;
+  });
+  if (run != next_.writes.rend()) {
+    run->data += data;
+  } else {
+    ensure(offset % kSectorSize == 0, "a write shares no sector with an earlier commit");
+    next_.writes.push_back({offset, Bytes(data)});
+  }
+  note_work();
+}
+
+Future<> Journal::durable() {
+  if (next_.waiters.empty()) wake_.notify();
+  has_work_ = true;
+  return next_.waiters.emplace_back().future();
+}
+
+void Journal::note_work() {
+  if (!std::exchange(has_work_, true)) wake_.notify();
+}
+
+Task<> Journal::keep_committing() {
+  for (;;) {
+    // Whoever is still running may have more for this commit.
+    co_await machine_.loop.yield();
+    while (!has_work_) co_await wake_.wait();
+    const bool short_of_room = !next_.released.empty() && free_extents() < extent_count() / 16;
+    if (next_.waiters.empty() && !short_of_room) co_await wake_.wait_for(kLazyCommitDelay);
+    has_work_ = false;
+    ++commits_begun_;
+    co_await commit(std::exchange(next_, {}));
+  }
+}
+
+Task<> Journal::commit(Batch batch) {
+  const DiskMark mark{incarnation_.value_or(0), mark_.commits + 1};
+  batch.commit.set_incarnation(mark.incarnation);
+  batch.commit.set_number(mark.commits);
+  for (NvmWrite& write : batch.writes) {
+    write.data.resize(round_up(write.data.size(), kSectorSize));
+    auto& data = *batch.commit.add_data();
+    data.set_offset(write.offset);
+    data.set_length(write.data.size());
+    data.set_checksum(checksum(write.data));
+  }
+  const bool ends_dump = add_dump_pieces(batch.commit);
+  const auto framed = log_.append(batch.commit, batch.writes);
+  if (!framed) co_await machine_.loop.halt(framed.error().message);
+  co_await persist(std::move(batch.writes));
+
+  mark_ = mark;
+  machine_.witness.write(mark);
+  for (const Bytes& change : batch.commit.changes()) state_.apply(change);
+  for (const ExtentId extent : batch.released) extents_.give_back(extent);
+  if (!batch.released.empty() && on_extents_freed_) on_extents_freed_();
+  for (const Promise<>& waiter : batch.waiters) waiter.set();
+  if (ends_dump) co_await restart_log_at(*std::exchange(dump_start_, std::nullopt));
+}
+
+Task<> Journal::persist(std::vector<NvmWrite> writes) {
+  for (const NvmWrite& write : writes) written_bytes_ += write.data.size();
+  const auto persisted = co_await machine_.nvm.persist(std::move(writes));
+  // After a failed sync the kernel may have dropped the data, and would call the next sync a
+  // success.
+  if (!persisted) co_await machine_.loop.halt("NVM write failed: " + persisted.error().message);
+}
+
+// All earlier commits are applied and this one's changes are not, so the pieces go before them.
+// They outweigh the changes two to one, which bounds how far the log grows during a dump.
+bool Journal::add_dump_pieces(pb::Commit& commit) {
+  if (!dump_start_) {
+    if (log_.extent_count() <= extents_before_dump()) return false;
+    dump_start_ = log_.end();
+    state_.begin_dump();
+  }
+  const uint64_t wanted = std::max(kLeastDumpPerCommit, 2 * commit.ByteSizeLong());
+  for (uint64_t taken = 0; taken < wanted;) {
+    auto piece = state_.next_dump_piece();
+    if (!piece) return true;
+    taken += piece->size();
+    commit.add_dump(std::move(*piece));
+  }
+  rare_path<"journal: a dump spans commits">();
+  note_work();
+  return false;
+}
+
+Task<> Journal::restart_log_at(LogPosition start) {
+  superblock_.set_log_offset(start.offset);
+  superblock_.set_log_seed(start.seed);
+  superblock_.set_generation(superblock_.generation() + 1);
+  superblock_.set_whole_at_commit(mark_.commits);
+  co_await persist(superblock_writes(superblock_));
+  for (const ExtentId extent : log_.trim(start)) extents_.give_back(extent);
+  if (on_extents_freed_) on_extents_freed_();
+}
+
+uint32_t Journal::extents_before_dump() const {
+  const uint64_t slack = std::min(machine_.nvm.size() / 256, 16 * kMiB);
+  return 1 + divide_up(2 * state_.dump_bytes() + slack, extent_bytes());
+}
+
+// The old log, a dump, the changes during it, and room for one large commit.
+uint32_t Journal::log_budget() const {
+  const uint64_t burst = std::min(machine_.nvm.size() / 128, 16 * kMiB);
+  const uint64_t dump = state_.dump_bytes() * 8 / 5;
+  return std::max<uint32_t>(log_.extent_count() + 2,
+                            extents_before_dump() + divide_up(dump + burst, extent_bytes()) + 2);
+}
+
+uint32_t Journal::free_extents() const {
+  const uint32_t kept_back = log_budget() - log_.extent_count();
+  return extents_.free_count() - std::min(kept_back, extents_.free_count());
+}
+
+uint32_t Journal::data_extents() const {
+  return extent_count() - std::min(log_budget(), extent_count());
+}
+
+std::optional<ExtentId> Journal::allocate() {
+  return free_extents() > 0 ? extents_.take() : std::nullopt;
+}
+
+// The last commit's data must stay as it is until another commit follows, or it would look torn.
+void Journal::release(ExtentId extent) {
+  if (next_.released.empty() && free_extents() < extent_count() / 16) wake_.notify();
+  next_.released.push_back(extent);
+  note_work();
+}
+
+void Journal::on_extents_freed(std::function<void()> callback) {
+  on_extents_freed_ = std::move(callback);
+}
+
+}  // namespace tierswap

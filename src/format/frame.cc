@@ -1,6 +1,7 @@
 #include "format/frame.h"
 
 #include <algorithm>
+#include <array>
 
 #include "format/checksum.h"
 #include "format/plain.h"

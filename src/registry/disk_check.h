@@ -20,12 +20,27 @@ class DiskCheck {
   DiskCheck(Machine machine, Journal& journal, std::string disk_name);
 
   // If the witness vouches for the disk, keeps the incarnation and needs no registry. Otherwise
-  // waits for the registry, and takes a new incarnation, which is also above `above`.
+  // waits for the registry, and takes a new incarnation, which is also above `above`. It may be
+  // called again, to get past an incarnation that turned out to be taken.
   Task<DiskVerdict> examine(uint32_t above = 0);
 
   // Records a new incarnation in the registry, and keeps the mark there fresh from then on. Halts
   // the node as soon as another process has taken a later incarnation.
   Task<> confirm();
+
+ private:
+  Task<DiskVerdict> take_incarnation(uint32_t above);
+  Task<bool> publish_mark();
+  Task<> keep_publishing();
+
+  Machine machine_;
+  Journal& journal_;
+  Registry registry_;
+  std::string name_;
+  uint32_t incarnation_ = 0;
+  bool vouched_ = false;
+  uint32_t complete_since_ = 0;  // The highest seen, in case the registry forgets it.
+  std::optional<Scope> publisher_;
 };
 
 }  // namespace tierswap

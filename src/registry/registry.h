@@ -1,5 +1,8 @@
 // What etcd holds, with types. Each key has one writer, so nothing contends. Never on a page's
 // path.
+//
+//   hosts/3  pool/0  disks/host/3/0  vms/NAME    the records of format/registry.proto, as JSON
+//   owned/host/3/0/NAME                          says which of vms/ an owner need look at
 #pragma once
 
 #include <vector>
@@ -26,9 +29,10 @@ class Registry {
   Task<Result<>> put_pool_member(pb::PoolMember member);
 
   Task<Result<std::vector<pb::VmSpec>>> vms();
-  Task<Result<std::vector<pb::VmSpec>>> vms_of(OwnerId owner);
+  Task<Result<std::vector<pb::VmSpec>>> vms_of(OwnerId owner);  // Reads no other owner's VMs.
   Task<Result<pb::VmSpec>> find_vm(std::string name);
-  // Both fail with `conflict` if another owner has the name.
+  // Both fail with `conflict` if another owner has the name, and may be repeated. Erasing leaves
+  // alone a later VM of the same name.
   Task<Result<>> put_vm(pb::VmSpec vm);
   Task<Result<>> erase_vm(pb::VmSpec vm);
 

@@ -1,0 +1,97 @@
+#include "registry/disk_check.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kPublishEvery = 1s;
+constexpr Duration kRetryAfter = 100ms;
+
+DiskMark mark_in(const pb::DiskRecord& record) { return {record.incarnation(), record.commits()}; }
+
+void set_mark(pb::DiskRecord& record, DiskMark mark) {
+  record.set_incarnation(mark.incarnation);
+  record.set_commits(mark.commits);
+}
+
+}  // namespace
+
+DiskCheck::DiskCheck(Machine machine, Journal& journal, std::string disk_name)
+    : machine_(machine), journal_(journal), registry_(machine.etcd), name_(std::move(disk_name)) {}
+
+Task<DiskVerdict> DiskCheck::examine(uint32_t above) {
+  publisher_.reset();  // It would take our own new incarnation for a successor's.
+  const DiskMark disk = journal_.mark();
+  const std::optional<DiskMark> witnessed = machine_.witness.read();
+  vouched_ = witnessed && disk >= *witnessed && disk.incarnation > above;
+  const DiskVerdict verdict =
+      vouched_ ? DiskVerdict{.incarnation = disk.incarnation} : co_await take_incarnation(above);
+  incarnation_ = verdict.incarnation;
+  co_return verdict;
+}
+
+// A swap whose answer was lost may have issued an incarnation. It is skipped, never used.
+Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
+  const DiskMark disk = journal_.mark();
+  const DiskMark witnessed = machine_.witness.read().value_or(DiskMark{});
+  DiskMark precaution;  // Our own entry for a blank disk, which is no evidence against it.
+  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryAfter))) {
+    const auto record = co_await registry_.disk(name_);
+    if (!record) continue;
+    const DiskMark furthest = std::max({disk, witnessed, mark_in(*record)});
+    const bool lost_data = disk < furthest && furthest != precaution;
+    const uint32_t issued = std::max({record->issued(), furthest.incarnation, above}) + 1;
+
+    // A crash before confirm() leaves a witness that vouches for the new incarnation, so the node
+    // may serve without ever reaching the registry again. What we know now must therefore be
+    // recorded now, and from here on a blank disk must count as lost.
+    pb::DiskRecord desired = *record;
+    desired.set_issued(issued);
+    if (furthest.incarnation == 0) precaution = {.incarnation = issued};
+    set_mark(desired, furthest.incarnation == 0 ? precaution : furthest);
+    if (co_await registry_.swap_disk(name_, *record, desired)) {
+      co_return DiskVerdict{.lost_data = lost_data, .incarnation = issued};
+    }
+  }
+}
+
+Task<> DiskCheck::confirm() {
+  ensure(journal_.mark().incarnation == incarnation_, "the incarnation is committed first");
+  while (!vouched_ && !co_await publish_mark()) {
+    co_await machine_.loop.sleep(machine_.loop.jitter(kRetryAfter));
+  }
+  publisher_.emplace().spawn(keep_publishing());
+}
+
+Task<> DiskCheck::keep_publishing() {
+  for (;;) {
+    co_await publish_mark();
+    co_await machine_.loop.sleep(kPublishEvery);
+  }
+}
+
+// Starts from a fresh read each time, so it does not matter how an earlier swap ended.
+Task<bool> DiskCheck::publish_mark() {
+  const auto record = co_await registry_.disk(name_);
+  if (!record) co_return false;
+  const DiskMark disk = journal_.mark();
+  if (record->issued() > incarnation_ || mark_in(*record) > disk) {
+    machine_.witness.erase();  // It must not vouch for this disk at the next start.
+    co_await machine_.loop.halt(fmt::format(
+        "another process has served as {} since this disk did; run only one of them", name_));
+  }
+
+  // A record that went backwards is simply overtaken.
+  complete_since_ = std::max(complete_since_, record->complete_since());
+  pb::DiskRecord desired = *record;
+  desired.set_issued(incarnation_);
+  desired.set_complete_since(complete_since_);
+  set_mark(desired, disk);
+  if (desired.SerializeAsString() == record->SerializeAsString()) co_return true;
+  co_return (co_await registry_.swap_disk(name_, *record, desired)).has_value();
+}
+
+}  // namespace tierswap

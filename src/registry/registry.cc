@@ -1,0 +1,185 @@
+#include "registry/registry.h"
+
+#include <fmt/core.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <algorithm>
+
+namespace tierswap {
+namespace {
+
+using Value = KeyValue::Value;
+
+// A change whose answer was lost is found made, or is made, by the next try.
+constexpr int kTries = 3;
+
+std::string to_json(const google::protobuf::Message& record) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  std::string json;
+  ensure(MessageToJsonString(record, &json, options).ok(), "a record can be written as JSON");
+  return json;
+}
+
+template <class Record>
+Result<Record> from_json(const std::string& key, const std::string& json) {
+  Record record;
+  if (google::protobuf::util::JsonStringToMessage(json, &record).ok()) return record;
+  return fail(Code::corrupt, fmt::format("etcd's key {} is damaged or from a later release", key));
+}
+
+// By the rest of their keys.
+template <class Record>
+Task<Result<std::map<std::string, Record>>> records_under(KeyValue& etcd, std::string prefix) {
+  const auto listed = co_await etcd.list(prefix);
+  if (!listed) co_return fail(listed);
+  std::map<std::string, Record> records;
+  for (const auto& [key, json] : *listed) {
+    auto record = from_json<Record>(key, json);
+    if (!record) co_return fail(record);
+    records.emplace(key.substr(prefix.size()), std::move(*record));
+  }
+  co_return records;
+}
+
+template <class Record>
+Task<Result<std::vector<Record>>> records_in_order(KeyValue& etcd, std::string prefix, auto key) {
+  auto by_key = co_await records_under<Record>(etcd, std::move(prefix));
+  if (!by_key) co_return fail(by_key);
+  std::vector<Record> records;
+  for (auto& [name, record] : *by_key) records.push_back(std::move(record));
+  std::ranges::sort(records, {}, key);
+  co_return records;
+}
+
+// Replaces a key's value with what `change` makes of it.
+Task<Result<>> update(KeyValue& etcd, std::string key,
+                      std::function<Result<Value>(const Value&)> change) {
+  for (int tried = 0; tried < kTries; ++tried) {
+    const Result<Value> present = co_await etcd.get(key);
+    if (!present) co_return fail(present);
+    const Result<Value> desired = change(*present);
+    if (!desired) co_return fail(desired);
+    if (*desired == *present || co_await etcd.swap(key, *present, *desired)) co_return {};
+  }
+  co_return fail(Code::unreachable, fmt::format("etcd did not take a change to {}", key));
+}
+
+Task<Result<>> put(KeyValue& etcd, std::string key, std::string value) {
+  return update(etcd, std::move(key), [value](const Value& /*present*/) { return value; });
+}
+
+std::string vm_key(const std::string& name) { return "vms/" + name; }
+std::string owned_prefix(OwnerId owner) { return "owned/" + disk_name(owner) + "/"; }
+std::string owned_key(const pb::VmSpec& vm) {
+  return owned_prefix(OwnerId{vm.owner()}) + vm.name();
+}
+
+// The VM that now has the name of `vm`, provided that it is the same owner's.
+Result<pb::VmSpec> own_namesake(const pb::VmSpec& vm, const std::string& json) {
+  auto holder = from_json<pb::VmSpec>(vm_key(vm.name()), json);
+  if (!holder || holder->owner() == vm.owner()) return holder;
+  return fail(Code::conflict,
+              fmt::format("{} already has a VM named {}; choose another name, or remove that VM",
+                          host_name(host_of(OwnerId{holder->owner()})), vm.name()));
+}
+
+Value stored_form(const pb::DiskRecord& record) {
+  return record.ByteSizeLong() == 0 ? Value() : to_json(record);
+}
+
+}  // namespace
+
+std::string host_name(uint32_t host) { return fmt::format("host/{}", host); }
+std::string node_name(PoolNodeId node) { return fmt::format("pool/{}", std::to_underlying(node)); }
+std::string disk_name(OwnerId owner) {
+  return fmt::format("host/{}/{}", host_of(owner), shard_of(owner));
+}
+
+Task<Result<std::vector<pb::HostRecord>>> Registry::hosts() {
+  return records_in_order<pb::HostRecord>(etcd_, "hosts/", &pb::HostRecord::id);
+}
+
+Task<Result<>> Registry::put_host(pb::HostRecord host) {
+  return put(etcd_, fmt::format("hosts/{}", host.id()), to_json(host));
+}
+
+Task<Result<std::vector<pb::PoolMember>>> Registry::pool_members() {
+  return records_in_order<pb::PoolMember>(etcd_, "pool/", &pb::PoolMember::id);
+}
+
+Task<Result<>> Registry::put_pool_member(pb::PoolMember member) {
+  return put(etcd_, node_name(PoolNodeId{member.id()}), to_json(member));
+}
+
+Task<Result<std::vector<pb::VmSpec>>> Registry::vms() {
+  return records_in_order<pb::VmSpec>(etcd_, "vms/", &pb::VmSpec::name);
+}
+
+// The index is written before a VM's record and erased after it, so it may name too many VMs but
+// never too few. The record alone decides.
+Task<Result<std::vector<pb::VmSpec>>> Registry::vms_of(OwnerId owner) {
+  const std::string prefix = owned_prefix(owner);
+  const auto index = co_await etcd_.list(prefix);
+  if (!index) co_return fail(index);
+  std::vector<pb::VmSpec> owned;
+  for (const auto& [key, id] : *index) {
+    auto vm = co_await find_vm(key.substr(prefix.size()));
+    if (failed_with(vm, Code::not_found)) continue;
+    if (!vm) co_return fail(vm);
+    if (OwnerId{vm->owner()} == owner) owned.push_back(std::move(*vm));
+  }
+  co_return owned;
+}
+
+Task<Result<pb::VmSpec>> Registry::find_vm(std::string name) {
+  const Result<Value> found = co_await etcd_.get(vm_key(name));
+  if (!found) co_return fail(found);
+  if (const Value& json = *found) co_return from_json<pb::VmSpec>(vm_key(name), *json);
+  co_return fail(Code::not_found,
+                 fmt::format("there is no VM named {}; `tierswap vm ls` lists them", name));
+}
+
+Task<Result<>> Registry::put_vm(pb::VmSpec vm) {
+  const Result<> indexed = co_await put(etcd_, owned_key(vm), std::to_string(vm.id()));
+  if (!indexed) co_return indexed;
+  co_return co_await update(etcd_, vm_key(vm.name()), [&](const Value& present) -> Result<Value> {
+    if (!present) return to_json(vm);
+    if (const auto holder = own_namesake(vm, *present); !holder) return fail(holder);
+    return to_json(vm);
+  });
+}
+
+Task<Result<>> Registry::erase_vm(pb::VmSpec vm) {
+  bool name_is_free = true;
+  const Result<> erased =
+      co_await update(etcd_, vm_key(vm.name()), [&](const Value& present) -> Result<Value> {
+        if (!present) return present;
+        const auto holder = own_namesake(vm, *present);
+        if (!holder) return fail(holder);
+        name_is_free = holder->id() == vm.id();
+        return name_is_free ? Value() : present;
+      });
+  if (erased && name_is_free) {
+    std::ignore = co_await etcd_.swap(owned_key(vm), std::to_string(vm.id()), {});
+  }
+  co_return erased;
+}
+
+Task<Result<pb::DiskRecord>> Registry::disk(std::string name) {
+  const std::string key = "disks/" + name;
+  const Result<Value> found = co_await etcd_.get(key);
+  if (!found) co_return fail(found);
+  co_return from_json<pb::DiskRecord>(key, found->value_or("{}"));
+}
+
+Task<Result<std::map<std::string, pb::DiskRecord>>> Registry::disks() {
+  return records_under<pb::DiskRecord>(etcd_, "disks/");
+}
+
+Task<Result<>> Registry::swap_disk(std::string name, pb::DiskRecord expected,
+                                   pb::DiskRecord desired) {
+  return etcd_.swap("disks/" + name, stored_form(expected), stored_form(desired));
+}
+
+}  // namespace tierswap

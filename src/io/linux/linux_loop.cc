@@ -1,0 +1,136 @@
+#include "io/linux/linux_loop.h"
+
+#include <openssl/rand.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <deque>
+#include <map>
+
+namespace tierswap {
+namespace {
+
+namespace asio = boost::asio;
+
+// Going to sleep and being woken takes about this long.
+constexpr Duration kSpinWithin = 30us;
+// A stream that is always ready must not keep posted callbacks waiting.
+constexpr int kHandlersPerTurn = 32;
+
+}  // namespace
+
+struct LinuxLoop::State {
+  Time next_due() const { return timers.empty() ? kNever : timers.begin()->first.due; }
+
+  void fire_timers() {
+    if (timers.empty()) return;
+    const Time now = std::chrono::steady_clock::now();
+    while (next_due() <= now) timers.extract(timers.begin()).mapped()();
+  }
+
+  // Timers are looked at between callbacks, so one is late by a callback at most.
+  void turn() {
+    const size_t ready = posted.size();
+    for (int i = 0; i < kHandlersPerTurn && context.poll_one() > 0; ++i) fire_timers();
+    for (size_t i = 0; i < ready; ++i) {
+      Callback callback = std::move(posted.front());
+      posted.pop_front();
+      callback();
+      fire_timers();
+    }
+    fire_timers();
+  }
+
+  // The alarm is only ever brought forward. Most timers are cancelled, and waking once for nothing
+  // is cheaper than a system call for each.
+  void sleep() {
+    if (next_due() < alarm_due) {
+      alarm_due = next_due();
+      alarm.expires_at(alarm_due);
+      alarm.async_wait([this](boost::system::error_code cancelled) {
+        if (!cancelled) alarm_due = kNever;
+      });
+    }
+    context.run_one();
+  }
+
+  asio::io_context context{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work{context.get_executor()};
+  asio::steady_timer alarm{context};
+  Time alarm_due = kNever;
+  std::map<TimerId, Callback> timers;
+  uint64_t timers_set = 0;
+  std::deque<Callback> posted;
+  bool stopped = false;
+  std::optional<asio::thread_pool> worker;
+};
+
+LinuxLoop::LinuxLoop() : state_(std::make_unique<State>()) {}
+
+LinuxLoop::~LinuxLoop() {
+  // A callback that never ran may own something that cancels a timer as it goes.
+  state_->worker.reset();
+  std::exchange(state_->posted, {});
+  std::exchange(state_->timers, {});
+}
+
+void LinuxLoop::run() {
+  State& state = *state_;
+  while (!std::exchange(state.stopped, false)) {
+    if (state.posted.empty() && state.next_due() > now() + kSpinWithin) {
+      state.sleep();
+    } else {
+      state.turn();
+    }
+  }
+}
+
+void LinuxLoop::stop() {
+  post_from_any_thread([this] { state_->stopped = true; });
+}
+
+void LinuxLoop::post_from_any_thread(Callback callback) {
+  asio::post(state_->context, std::move(callback));
+}
+
+asio::io_context& LinuxLoop::context() { return state_->context; }
+
+void LinuxLoop::post(Callback callback) { state_->posted.push_back(std::move(callback)); }
+
+TimerId LinuxLoop::at(Time due, Callback callback) {
+  const TimerId timer{due, ++state_->timers_set};
+  state_->timers.emplace(timer, std::move(callback));
+  return timer;
+}
+
+void LinuxLoop::cancel(TimerId timer) { state_->timers.extract(timer); }
+
+Future<> LinuxLoop::offload(Callback work) {
+  if (!state_->worker) state_->worker.emplace(1);
+  Promise<> done;
+  Future<> future = done.future();
+  asio::post(*state_->worker, [this, work = std::move(work), done = std::move(done)]() mutable {
+    std::exchange(work, nullptr)();
+    post_from_any_thread([done = std::move(done)] { done.set(); });
+  });
+  return future;
+}
+
+uint64_t LinuxLoop::random() {
+  uint64_t value = 0;
+  ensure(RAND_bytes(reinterpret_cast<unsigned char*>(&value), sizeof value) == 1,
+         "the system has randomness");
+  return value;
+}
+
+Future<> LinuxLoop::halt(std::string reason) {
+  spdlog::critical("stopping: {}", reason);
+  spdlog::default_logger()->flush();
+  _exit(EXIT_FAILURE);
+}
+
+}  // namespace tierswap

@@ -1,0 +1,69 @@
+// The real loop, over Boost.Asio. It belongs to the thread that calls run(), and outlives all that
+// is built on it. It sleeps when idle, and spins only for a timer that is nearer than a wake-up.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <type_traits>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "io/loop.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace tierswap {
+
+class LinuxLoop final : public Loop {
+ public:
+  LinuxLoop();
+  ~LinuxLoop() override;
+
+  // Returns after stop(), and may then be called again.
+  void run();
+
+  // Runs the loop until the task ends. Nothing else may stop it meanwhile.
+  template <class T>
+  T run(Task<T> task) {
+    std::optional<std::conditional_t<std::is_void_v<T>, Done, T>> result;
+    Scope scope;
+    scope.spawn(finish(std::move(task), result));
+    run();
+    ensure(result.has_value(), "the loop runs until its task ends");
+    if constexpr (!std::is_void_v<T>) return std::move(*result);  // NOLINT(*-optional-access)
+  }
+
+  // These two may be called from any thread, and before run().
+  void stop();
+  void post_from_any_thread(Callback callback);
+
+  // For other Linux-side code. Only this loop may run it.
+  boost::asio::io_context& context();
+
+  Time now() const override { return std::chrono::steady_clock::now(); }
+  void post(Callback callback) override;
+  TimerId at(Time due, Callback callback) override;
+  void cancel(TimerId timer) override;
+  Future<> offload(Callback work) override;
+  uint64_t random() override;
+  Future<> halt(std::string reason) override;
+
+ private:
+  template <class T, class Slot>
+  Task<> finish(Task<T> task, Slot& result) {
+    if constexpr (std::is_void_v<T>) {
+      co_await task;
+      result.emplace();
+    } else {
+      result.emplace(co_await task);
+    }
+    stop();
+  }
+
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tierswap

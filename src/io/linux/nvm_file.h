@@ -1,0 +1,25 @@
+// The stand-in for NVM: one synced file of a fixed size, with latency added to every access. The
+// page cache plays the medium. The file is locked for as long as a write to it can still land.
+#pragma once
+
+#include <filesystem>
+
+#include "io/linux/linux_loop.h"
+#include "io/nvm.h"
+
+namespace tierswap {
+
+struct NvmFileOptions {
+  std::filesystem::path path;
+  uint64_t size = 0;
+  Duration read_latency = 10us;
+  Duration write_latency = 20us;
+  bool direct = false;   // Bypass the page cache.
+  bool io_uring = true;  // Threads do the work if this is off, or if the kernel refuses.
+};
+
+// Blocks while it writes out a file that is not there yet, folder included. Fails on a full disk,
+// and on a file that has another size or is in use.
+Result<std::unique_ptr<Nvm>> open_nvm_file(LinuxLoop& loop, const NvmFileOptions& options);
+
+}  // namespace tierswap

@@ -1,0 +1,21 @@
+// The real network: TCP and TLS 1.3, with both ends certified by the cluster's own authority. A
+// peer's name is its certificate's common name. Addresses are "host:port" or "[v6]:port".
+#pragma once
+
+#include <filesystem>
+
+#include "io/linux/linux_loop.h"
+#include "io/network.h"
+
+namespace tierswap {
+
+// PEM files.
+struct TlsFiles {
+  std::filesystem::path ca;
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+};
+
+Result<std::unique_ptr<Network>> make_tls_network(LinuxLoop& loop, const TlsFiles& files);
+
+}  // namespace tierswap

@@ -55,6 +55,10 @@ class SecondChance final : public ResidentSet {
     return std::nullopt;
   }
 
+  Presence presence(PageNo page) override {
+    return resident_[page] ? Presence::used : Presence::absent;
+  }
+
  private:
   void push(PageNo page) {
     queue_.push_back(page);
@@ -77,6 +81,8 @@ class SecondChance final : public ResidentSet {
 class NoPrefetcher final : public Prefetcher {
  public:
   void on_miss(PageNo, Time, std::vector<PageNo>&) override {}
+  void on_tick(Time, std::vector<PageNo>&) override {}
+  Time next_tick() const override { return kNever; }
 };
 
 class NaivePolicy final : public Policy {
@@ -88,7 +94,7 @@ class NaivePolicy final : public Policy {
     return std::make_unique<SecondChance>(pages, accessed);
   }
 
-  std::unique_ptr<Prefetcher> make_prefetcher(uint32_t, AccessBits*) override {
+  std::unique_ptr<Prefetcher> make_prefetcher(uint32_t, ResidentSet*) override {
     return std::make_unique<NoPrefetcher>();
   }
 };

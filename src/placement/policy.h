@@ -46,6 +46,9 @@ class AccessBits {
   virtual bool take(PageNo page) = 0;
 };
 
+// `unused` is a prefetched page that the guest has not been seen to touch.
+enum class Presence : uint8_t { absent, unused, used };
+
 // Chooses which page leaves a memory guest.
 class ResidentSet {
  public:
@@ -55,6 +58,8 @@ class ResidentSet {
   virtual void erase(PageNo page) = 0;
   // Removes and returns the page that is least likely to be missed.
   virtual std::optional<PageNo> evict(Time now) = 0;
+
+  virtual Presence presence(PageNo page) = 0;
 };
 
 // Guesses which pages one guest needs next.
@@ -62,8 +67,13 @@ class Prefetcher {
  public:
   virtual ~Prefetcher() = default;
 
-  // Appends pages to fetch, most urgent first. The caller skips those that it has.
+  // Both append pages to fetch, most urgent first. The caller skips those that it has.
   virtual void on_miss(PageNo page, Time now, std::vector<PageNo>& wanted) = 0;
+  // Keeps ahead of a guest that no longer misses, by looking at what it has used.
+  virtual void on_tick(Time now, std::vector<PageNo>& wanted) = 0;
+
+  // When on_tick() is due, or kNever. Either call may change it.
+  virtual Time next_tick() const = 0;
 };
 
 // One for each shard. It outlives what it makes.
@@ -75,7 +85,8 @@ class Policy {
   // `accessed` may be null.
   virtual std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages, uint32_t limit,
                                                          AccessBits* accessed) = 0;
-  virtual std::unique_ptr<Prefetcher> make_prefetcher(uint32_t pages, AccessBits* accessed) = 0;
+  // `resident` is null for a swap disk, whose every read is a miss.
+  virtual std::unique_ptr<Prefetcher> make_prefetcher(uint32_t pages, ResidentSet* resident) = 0;
 };
 
 // Null for an unknown name.

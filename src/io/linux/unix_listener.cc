@@ -31,20 +31,8 @@ Result<std::unique_ptr<UnixListener>> UnixListener::open(LinuxLoop& loop,
 }
 
 UnixListener::UnixListener(LinuxLoop& loop, std::filesystem::path path, Fd socket)
-    : loop_(loop),
-      path_(std::move(path)),
-      socket_(std::move(socket)),
-      watch_(loop, socket_.get()) {}
+    : ListeningSocket(loop, std::move(socket)), path_(std::move(path)) {}
 
 UnixListener::~UnixListener() { ::unlink(path_.c_str()); }
-
-Task<Fd> UnixListener::accept() {
-  while (true) {
-    co_await watch_.readable();
-    Fd client(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (client) co_return client;
-    if (errno != EAGAIN) co_await loop_.sleep(50ms);
-  }
-}
 
 }  // namespace tierswap

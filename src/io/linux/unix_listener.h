@@ -4,25 +4,18 @@
 
 #include <filesystem>
 
-#include "io/linux/fd.h"
-#include "io/linux/watch.h"
+#include "io/linux/listening_socket.h"
 
 namespace tierswap {
 
-class UnixListener {
+class UnixListener : public ListeningSocket {
  public:
   static Result<std::unique_ptr<UnixListener>> open(LinuxLoop& loop, std::filesystem::path path);
   UnixListener(LinuxLoop& loop, std::filesystem::path path, Fd socket);
   ~UnixListener();
 
-  // The next client's socket, non-blocking. Waits out a shortage of descriptors.
-  Task<Fd> accept();
-
  private:
-  LinuxLoop& loop_;
   std::filesystem::path path_;
-  Fd socket_;
-  Watch watch_;
 };
 
 }  // namespace tierswap

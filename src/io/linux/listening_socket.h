@@ -1,0 +1,23 @@
+// Takes callers from a stream socket that already listens.
+#pragma once
+
+#include "io/linux/fd.h"
+#include "io/linux/watch.h"
+
+namespace tierswap {
+
+class ListeningSocket {
+ public:
+  ListeningSocket(LinuxLoop& loop, Fd socket)
+      : loop_(loop), socket_(std::move(socket)), watch_(loop, socket_.get()) {}
+
+  // The next caller's socket, non-blocking. Waits out a shortage of descriptors.
+  Task<Fd> accept();
+
+ private:
+  LinuxLoop& loop_;
+  Fd socket_;
+  Watch watch_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,84 @@
+#include "io/linux/tls_context.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <boost/asio/ssl/error.hpp>
+
+namespace tierswap {
+namespace {
+
+namespace ssl = boost::asio::ssl;
+
+// As ALPN lists them: a length, then a name.
+constexpr std::string_view kProtocols = "\012tierswap/1";
+constexpr std::string_view kOtherProtocol =
+    "it does not speak tierswap/1; run releases that share a protocol";
+
+const unsigned char* protocols() {
+  return reinterpret_cast<const unsigned char*>(kProtocols.data());
+}
+
+int choose_protocol(SSL* /*session*/, const unsigned char** chosen, unsigned char* chosen_size,
+                    const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
+  const int outcome = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size,
+                                            protocols(), kProtocols.size(), offered, offered_size);
+  return outcome == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+std::unexpected<Error> unusable(std::string_view what, const std::filesystem::path& path) {
+  ERR_clear_error();
+  return fail(Code::invalid,
+              fmt::format("{} is not a readable PEM file with {}", path.native(), what));
+}
+
+}  // namespace
+
+Result<ssl::context> make_tls_context(const TlsFiles& files) {
+  ssl::context context(ssl::context::tlsv13);
+  SSL_CTX* native = context.native_handle();
+  if (SSL_CTX_load_verify_file(native, files.ca.c_str()) != 1) {
+    return unusable("the cluster's authority", files.ca);
+  }
+  if (SSL_CTX_use_certificate_chain_file(native, files.certificate.c_str()) != 1) {
+    return unusable("a certificate", files.certificate);
+  }
+  if (SSL_CTX_use_PrivateKey_file(native, files.key.c_str(), SSL_FILETYPE_PEM) != 1) {
+    return unusable("the key of " + files.certificate.native(), files.key);
+  }
+  context.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+  SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set_num_tickets(native, 0);
+  SSL_CTX_set_alpn_protos(native, protocols(), kProtocols.size());
+  SSL_CTX_set_alpn_select_cb(native, choose_protocol, nullptr);
+  return context;
+}
+
+Result<std::string> certified_peer(const SSL* session) {
+  const unsigned char* protocol = nullptr;
+  unsigned protocol_size = 0;
+  SSL_get0_alpn_selected(session, &protocol, &protocol_size);
+  if (protocol_size == 0) return fail(Code::invalid, std::string(kOtherProtocol));
+
+  std::array<char, 256> name{};
+  const X509* certificate = SSL_get0_peer_certificate(session);
+  const int size = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
+                                             name.data(), name.size());
+  if (size <= 0) return fail(Code::invalid, "its certificate has no common name; issue a new one");
+  return std::string(name.data(), size);
+}
+
+std::string explain_handshake(const boost::system::error_code& error) {
+  if (error.category() != boost::asio::error::get_ssl_category()) return error.message();
+  switch (ERR_GET_REASON(error.value())) {
+    case SSL_R_NO_APPLICATION_PROTOCOL:
+    case SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL:
+      return std::string(kOtherProtocol);
+    case SSL_R_CERTIFICATE_VERIFY_FAILED:
+      return "its certificate has expired or is another cluster's; check the keys at both ends";
+    default:
+      return error.message();
+  }
+}
+
+}  // namespace tierswap

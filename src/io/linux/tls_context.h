@@ -1,0 +1,19 @@
+// What both ends of a connection demand: TLS 1.3, a certificate from the cluster's authority, and
+// the same version of the protocol.
+#pragma once
+
+#include <boost/asio/ssl/context.hpp>
+
+#include "io/linux/tls_network.h"
+
+namespace tierswap {
+
+Result<boost::asio::ssl::context> make_tls_context(const TlsFiles& files);
+
+// After a handshake: the other end's name, if it speaks our protocol.
+Result<std::string> certified_peer(const SSL* session);
+
+// Why a handshake failed, and what to change.
+std::string explain_handshake(const boost::system::error_code& error);
+
+}  // namespace tierswap

@@ -1,0 +1,96 @@
+#include "io/linux/tls_handshake.h"
+
+#include <netinet/tcp.h>
+
+#include <boost/asio/connect.hpp>
+
+#include "io/linux/tls_context.h"
+
+namespace tierswap {
+namespace {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+
+// The far kernel answers a connect however busy its machine is. The handshake needs the process.
+constexpr Duration kConnectLimit = 500ms;
+constexpr Duration kDiallerLimit = 3s;
+constexpr Duration kListenerLimit = 10s;
+
+// A peer that vanished without a word is forgotten within a minute.
+void tune(int socket) {
+  const auto set = [&](int level, int option, int value) {
+    ::setsockopt(socket, level, option, &value, sizeof value);
+  };
+  set(IPPROTO_TCP, TCP_NODELAY, 1);
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
+  ::fcntl(socket, F_SETFD, FD_CLOEXEC);
+}
+
+}  // namespace
+
+TlsHandshake::TlsHandshake(TlsStream stream, Answer answer)
+    : stream_(std::move(stream)), answer_(std::move(answer)), timer_(stream_.get_executor()) {}
+
+void TlsHandshake::dial(const HostPort& address) {
+  const auto found = [this](const Tcp::resolver::results_type& results) {
+    connect({results.begin(), results.end()});
+  };
+  // Names share one thread, where a number must not queue behind a slow one.
+  const auto resolver = std::make_shared<Tcp::resolver>(stream_.get_executor());
+  error_code is_name;
+  const auto results =
+      resolver->resolve(address.host, address.port, Tcp::resolver::numeric_host, is_name);
+  if (!is_name) return found(results);
+  resolver->async_resolve(
+      address.host, address.port, Tcp::resolver::numeric_service,
+      [this, self = shared_from_this(), resolver, found](error_code error, const auto& results) {
+        if (!failed(error)) found(results);
+      });
+}
+
+void TlsHandshake::connect(const std::vector<Tcp::endpoint>& endpoints) {
+  allow(kConnectLimit, "no answer");
+  asio::async_connect(stream_.next_layer(), endpoints,
+                      [this, self = shared_from_this()](error_code error, const Tcp::endpoint&) {
+                        if (!failed(error)) shake(TlsStream::client, kDiallerLimit);
+                      });
+}
+
+void TlsHandshake::greet_caller() { shake(TlsStream::server, kListenerLimit); }
+
+void TlsHandshake::shake(TlsStream::handshake_type side, Duration limit) {
+  tune(stream_.next_layer().native_handle());
+  allow(limit, "no handshake in time");
+  stream_.async_handshake(side, [this, self = shared_from_this()](error_code error) {
+    if (failed(error)) return;
+    Result<std::string> peer = certified_peer(stream_.native_handle());
+    if (!peer) return answer_(fail(peer));
+    answer_(make_tls_connection(std::move(stream_), std::move(*peer)));
+  });
+}
+
+void TlsHandshake::allow(Duration limit, std::string_view otherwise) {
+  timer_.expires_after(limit);
+  timer_.async_wait([weak = weak_from_this(), due = timer_.expiry(), otherwise](error_code) {
+    const auto self = weak.lock();
+    if (self && self->timer_.expiry() == due) self->give_up(std::string(otherwise));
+  });
+}
+
+void TlsHandshake::give_up(std::string why) {
+  given_up_ = std::move(why);
+  error_code ignored;
+  stream_.next_layer().close(ignored);  // NOLINT(bugprone-unused-return-value)
+}
+
+bool TlsHandshake::failed(const error_code& error) {
+  if (!error && given_up_.empty()) return false;
+  answer_(fail(Code::unreachable, given_up_.empty() ? explain_handshake(error) : given_up_));
+  return true;
+}
+
+}  // namespace tierswap

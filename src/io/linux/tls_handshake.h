@@ -1,0 +1,40 @@
+// Turns an address or an accepted socket into a connection, within a time limit. A handshake keeps
+// itself alive until it has given its one answer, which always comes from the loop.
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+
+#include "io/linux/tls_connection.h"
+
+namespace tierswap {
+
+struct HostPort {
+  std::string host;
+  std::string port;
+};
+
+class TlsHandshake : public std::enable_shared_from_this<TlsHandshake> {
+ public:
+  using Answer = std::function<void(Result<std::unique_ptr<Connection>>)>;
+
+  TlsHandshake(TlsStream stream, Answer answer);
+
+  void dial(const HostPort& address);
+  void greet_caller();
+  void give_up(std::string why);
+
+ private:
+  using Tcp = boost::asio::ip::tcp;
+
+  void connect(const std::vector<Tcp::endpoint>& endpoints);
+  void shake(TlsStream::handshake_type side, Duration limit);
+  void allow(Duration limit, std::string_view otherwise);
+  bool failed(const boost::system::error_code& error);
+
+  TlsStream stream_;
+  Answer answer_;
+  boost::asio::steady_timer timer_;
+  std::string given_up_;  // Why, if it was.
+};
+
+}  // namespace tierswap

@@ -1,0 +1,147 @@
+#include "io/linux/tls_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/io_context.hpp>
+#include <charconv>
+#include <map>
+
+#include "io/linux/listening_socket.h"
+#include "io/linux/tls_context.h"
+#include "io/linux/tls_handshake.h"
+
+namespace tierswap {
+namespace {
+
+namespace asio = boost::asio;
+using Tcp = asio::ip::tcp;
+using Connected = Result<std::unique_ptr<Connection>>;
+
+// Beyond this the oldest is dropped, so silent callers cannot lock real ones out.
+constexpr size_t kMaxHandshakes = 512;
+constexpr Duration kComplaintGap = 10s;
+
+Result<HostPort> split(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  HostPort parts{address.substr(0, colon), address.substr(colon + 1)};
+  uint16_t port = 0;
+  const char* end = parts.port.data() + parts.port.size();
+  const auto [stop, error] = std::from_chars(parts.port.data(), end, port);
+  if (colon == std::string::npos || colon == 0 || error != std::errc() || stop != end) {
+    return fail(Code::invalid, "'" + address + "' is not an address; write it as host:port");
+  }
+  if (parts.host.starts_with('[')) parts.host = parts.host.substr(1, parts.host.size() - 2);
+  return parts;
+}
+
+Result<Fd> listen_on(const Tcp::endpoint& endpoint, const std::string& address) {
+  Fd socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  if (!socket || ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
+      ::bind(socket.get(), endpoint.data(), endpoint.size()) != 0 ||
+      ::listen(socket.get(), SOMAXCONN) != 0) {
+    return fail_errno("cannot listen on " + address);
+  }
+  return socket;
+}
+
+class TlsListener final : public Listener {
+ public:
+  TlsListener(LinuxLoop& loop, asio::ssl::context& context, Fd socket, Tcp protocol,
+              Network::Acceptor acceptor)
+      : loop_(loop),
+        context_(context),
+        protocol_(protocol),
+        acceptor_(std::make_shared<Network::Acceptor>(std::move(acceptor))),
+        socket_(loop, std::move(socket)) {
+    scope_.spawn(accept_all());
+  }
+
+  ~TlsListener() override {
+    for (const auto& [id, handshake] : handshakes_) handshake->give_up("no longer listening");
+  }
+
+ private:
+  Task<> accept_all() {
+    for (uint64_t id = 0;; ++id) {
+      Fd caller = co_await socket_.accept();
+      if (handshakes_.size() == kMaxHandshakes) {
+        handshakes_.extract(handshakes_.begin()).mapped()->give_up("too many callers at once");
+      }
+      TlsStream stream(Tcp::socket(loop_.context(), protocol_, caller.release()), context_);
+      const auto handshake = std::make_shared<TlsHandshake>(
+          std::move(stream), [this, id, weak = std::weak_ptr(acceptor_)](Connected connected) {
+            const auto acceptor = weak.lock();
+            if (!acceptor) return;
+            handshakes_.erase(id);
+            if (!connected) return complain(connected.error());
+            (*acceptor)(std::move(*connected));
+          });
+      handshakes_.emplace(id, handshake);
+      handshake->greet_caller();
+    }
+  }
+
+  void complain(const Error& error) {
+    if (loop_.now() < next_complaint_) return;
+    next_complaint_ = loop_.now() + kComplaintGap;
+    spdlog::warn("turned a caller away: {}", error.message);
+  }
+
+  LinuxLoop& loop_;
+  asio::ssl::context& context_;
+  Tcp protocol_;
+  std::shared_ptr<Network::Acceptor> acceptor_;  // Its expiry tells a handshake that we have gone.
+  ListeningSocket socket_;
+  std::map<uint64_t, std::shared_ptr<TlsHandshake>> handshakes_;
+  Time next_complaint_;
+  Scope scope_;
+};
+
+class TlsNetwork final : public Network {
+ public:
+  TlsNetwork(LinuxLoop& loop, asio::ssl::context context)
+      : loop_(loop), context_(std::move(context)) {}
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address, Acceptor acceptor) override {
+    const Result<HostPort> parts = split(address);
+    if (!parts) return fail(parts);
+    boost::system::error_code error;
+    const auto found = Tcp::resolver(loop_.context())
+                           .resolve(parts->host, parts->port, Tcp::resolver::passive, error);
+    if (error) return fail(Code::invalid, "cannot listen on " + address + ": " + error.message());
+    const Tcp::endpoint endpoint = *found.begin();
+    Result<Fd> socket = listen_on(endpoint, address);
+    if (!socket) return fail(socket);
+    return std::make_unique<TlsListener>(loop_, context_, std::move(*socket), endpoint.protocol(),
+                                         std::move(acceptor));
+  }
+
+  Future<Connected> connect(const std::string& address) override {
+    const Promise<Connected> promise;
+    const auto answer = [promise, address](Connected connected) {
+      if (!connected) connected.error().message.insert(0, "cannot reach " + address + ": ");
+      promise.set(std::move(connected));
+    };
+    if (const Result<HostPort> parts = split(address)) {
+      std::make_shared<TlsHandshake>(TlsStream(loop_.context(), context_), answer)->dial(*parts);
+    } else {
+      promise.set(fail(parts));
+    }
+    return promise.future();
+  }
+
+ private:
+  LinuxLoop& loop_;
+  asio::ssl::context context_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Network>> make_tls_network(LinuxLoop& loop, const TlsFiles& files) {
+  Result<asio::ssl::context> context = make_tls_context(files);
+  if (!context) return fail(context);
+  return std::make_unique<TlsNetwork>(loop, std::move(*context));
+}
+
+}  // namespace tierswap

@@ -1,0 +1,134 @@
+#include "front/nbd/swap_disk.h"
+
+#include "front/nbd/request_parser.h"
+#include "io/gather.h"
+
+namespace tierswap::nbd {
+namespace {
+
+constexpr uint64_t kFreedAtOnce = 4096;  // Pages.
+// A longer read is a copy of the disk, not a guest's fault.
+constexpr uint64_t kMaxFaultBytes = 256 * kKiB;
+
+PageRange pages_touched(uint64_t offset, uint64_t length) {
+  const auto first = static_cast<PageNo>(offset / kPageSize);
+  return {first, static_cast<uint32_t>(divide_up(offset + length, kPageSize) - first)};
+}
+
+// How much of a range lies before the next multiple of `unit`.
+uint64_t head_of(uint64_t offset, uint64_t length, uint64_t unit) {
+  return std::min(length, unit - offset % unit);
+}
+
+Task<Result<>> first_failure(std::vector<Task<Result<>>> tasks) {
+  for (Result<>& result : co_await gather(std::move(tasks))) {
+    if (!result) co_return std::move(result);
+  }
+  co_return Result<>();
+}
+
+// Runs `part(start, length)` side by side for each page's share of a range.
+Task<Result<>> for_each_page(uint64_t offset, uint64_t length, auto part) {
+  if (head_of(offset, length, kPageSize) == length) return part(0, length);
+  std::vector<Task<Result<>>> tasks;
+  for (uint64_t start = 0; start < length;) {
+    const uint64_t share = head_of(offset + start, length - start, kPageSize);
+    tasks.push_back(part(start, share));
+    start += share;
+  }
+  return first_failure(std::move(tasks));
+}
+
+}  // namespace
+
+SwapDisk::SwapDisk(Loop& loop, SwapSpace& space, Duration hold)
+    : loop_(loop),
+      space_(space),
+      hold_(hold),
+      order_(loop),
+      prefetcher_(space.policy().make_prefetcher(pages_touched(0, size()).count, nullptr)) {}
+
+Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
+  const Time arrived = loop_.now();
+  while (!into.empty()) {
+    const uint64_t length =
+        into.size() <= kPieceBytes ? into.size() : head_of(offset, into.size(), kPieceBytes);
+    const Result<> piece = co_await for_each_page(offset, length, [&](uint64_t at, uint64_t size) {
+      return read_page(offset + at, into.subspan(at, size));
+    });
+    if (!piece) co_return piece;
+    offset += length;
+    into = into.subspan(length);
+    if (!into.empty()) co_await loop_.yield();
+  }
+  space_.count_wait(loop_.now() - arrived);
+  co_return Result<>();
+}
+
+Task<Result<>> SwapDisk::read_page(uint64_t offset, std::span<char> into) {
+  const Result<SwappedIn> page = co_await space_.swap_in(offset / kPageSize, Need::read);
+  if (!page) co_return fail(page);
+  page->contents.copy(into.data(), into.size(), offset % kPageSize);
+  co_return Result<>();
+}
+
+Task<Result<>> SwapDisk::write(uint64_t offset, Bytes data) {
+  const Time arrived = loop_.now();
+  const ChangeOrder::Place place(order_, pages_touched(offset, data.size()));
+  co_await loop_.yield();  // Reads that came with this write go before its compression.
+  co_await place.turn();
+  co_return co_await for_each_page(offset, data.size(), [&](uint64_t at, uint64_t size) {
+    return write_page(offset + at, ByteView(data).substr(at, size), arrived);
+  });
+}
+
+// The caller's place keeps every other change off the page between the read and the write.
+Task<Result<>> SwapDisk::write_page(uint64_t offset, ByteView data, Time arrived) {
+  const auto page = static_cast<PageNo>(offset / kPageSize);
+  Bytes merged;
+  if (data.size() < kPageSize) {
+    Result<SwappedIn> old = co_await space_.swap_in(page, Need::write);
+    if (!old) co_return fail(old);
+    merged = std::move(old->contents);
+    data = merged.replace(offset % kPageSize, data.size(), data);
+  }
+  Result<> saved = co_await space_.swap_out(page, pack(data), arrived + hold_);
+  if (saved) space_.count_swap_out(loop_.now() - arrived);
+  co_return saved;
+}
+
+Task<Result<>> SwapDisk::zero(uint64_t offset, uint64_t length) {
+  const Time arrived = loop_.now();
+  const ChangeOrder::Place place(order_, pages_touched(offset, length));
+  co_await place.turn();
+  Result<> result;
+  for (const uint64_t end = offset + length; result && offset < end;) {
+    if (const uint64_t part = head_of(offset, end - offset, kPageSize); part < kPageSize) {
+      const Bytes zeros(part, '\0');
+      result = co_await write_page(offset, zeros, arrived);
+      offset += part;
+    } else {
+      const uint64_t whole = std::min((end - offset) / kPageSize, kFreedAtOnce) * kPageSize;
+      result = co_await space_.free(pages_touched(offset, whole), arrived + hold_);
+      offset += whole;
+      if (offset < end) co_await loop_.yield();
+    }
+  }
+  co_return result;
+}
+
+Task<> SwapDisk::read_ahead(uint64_t offset, uint64_t length) {
+  if (length > kMaxFaultBytes) co_return;
+  const PageRange read = pages_touched(offset, length);
+  std::vector<PageNo> wanted;
+  for (PageNo page = read.first; page < read.end(); ++page) {
+    prefetcher_->on_miss(page, loop_.now(), wanted);
+  }
+  if (wanted.empty()) co_return;
+  co_await loop_.yield();  // The read's own reply goes first, if it is ready.
+  for (const PageNo page : wanted) {
+    if (!read.contains(page) && space_.is_stored(page)) space_.prefetch(page);
+  }
+}
+
+}  // namespace tierswap::nbd

@@ -1,0 +1,67 @@
+#include "format/record.h"
+
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+
+#include "format/plain.h"
+
+namespace tierswap {
+namespace {
+
+const unsigned char* raw(ByteView bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+}  // namespace
+
+Sealer::Sealer(ByteView host_secret, VmId vm)
+    : vm_(vm), cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+  const Bytes purpose = "tierswap page key " + Bytes(view_of(vm));
+  std::array<unsigned char, 32> key{};
+  ensure(HMAC(EVP_sha256(), host_secret.data(), static_cast<int>(host_secret.size()), raw(purpose),
+              purpose.size(), key.data(), nullptr) != nullptr &&
+             EVP_CipherInit_ex(cipher_.get(), EVP_aes_256_gcm(), nullptr, key.data(), nullptr, 1),
+         "OpenSSL has AES-GCM and HMAC-SHA256");
+  OPENSSL_cleanse(key.data(), key.size());
+}
+
+Bytes Sealer::seal(PageNo page, Version version, uint32_t salt, const PackedPage& contents) {
+  RecordHeader header{.packed_bytes = static_cast<uint32_t>(contents.bytes.size()),
+                      .page = page,
+                      .vm = vm_,
+                      .version = version,
+                      .salt = salt};
+  Bytes record(record_bytes(header.packed_bytes), '\0');
+  ensure(crypt(header, contents.bytes, &record[sizeof(header)], true), "encryption succeeds");
+  record.replace(0, sizeof(header), view_of(header));
+  return record;
+}
+
+std::optional<PackedPage> Sealer::open(PageNo page, Version version, ByteView record) {
+  if (record.size() < sizeof(RecordHeader)) return {};
+  auto header = load<RecordHeader>(record);
+  if (header.vm != vm_ || header.page != page || header.version != version) return {};
+  const ByteView sealed = record.substr(sizeof(header), header.packed_bytes);
+  PackedPage contents{Bytes(sealed.size(), '\0')};
+  if (!crypt(header, sealed, contents.bytes.data(), false)) return {};
+  return contents;
+}
+
+bool Sealer::crypt(RecordHeader& header, ByteView in, char* out, bool encrypt) {
+  EVP_CIPHER_CTX* cipher = cipher_.get();
+  const unsigned char* covered = raw(view_of(header));
+  auto* output = reinterpret_cast<unsigned char*>(out);
+  const auto move_tag = [&](int direction) {
+    return EVP_CIPHER_CTX_ctrl(cipher, direction, sizeof(header.tag), header.tag.data()) > 0;
+  };
+  int length = 0;
+  return EVP_CipherInit_ex(cipher, nullptr, nullptr, nullptr,
+                           covered + offsetof(RecordHeader, version), encrypt) &&
+         EVP_CipherUpdate(cipher, nullptr, &length, covered, offsetof(RecordHeader, tag)) &&
+         EVP_CipherUpdate(cipher, output, &length, raw(in), static_cast<int>(in.size())) &&
+         (encrypt || move_tag(EVP_CTRL_GCM_SET_TAG)) &&
+         EVP_CipherFinal_ex(cipher, output, &length) > 0 &&
+         (!encrypt || move_tag(EVP_CTRL_GCM_GET_TAG));
+}
+
+}  // namespace tierswap

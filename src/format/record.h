@@ -1,0 +1,51 @@
+// A stored page: a header, then the packed contents under AES-256-GCM. The same bytes serve in the
+// local log and in the pool, so a move copies them and never sees plaintext.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "base/ids.h"
+#include "format/packed_page.h"
+
+struct evp_cipher_ctx_st;
+
+namespace tierswap {
+
+struct RecordHeader {
+  uint32_t packed_bytes;  // Never zero, which marks padding.
+  PageNo page;
+  VmId vm;
+  Version version;  // With the salt, the nonce.
+  uint32_t salt;
+  uint32_t reserved;
+  std::array<unsigned char, 16> tag;  // Covers all of the above too.
+};
+
+inline constexpr uint32_t kRecordAlignment = 16;
+constexpr uint32_t record_bytes(uint32_t packed_bytes) {
+  return round_up(sizeof(RecordHeader) + packed_bytes, kRecordAlignment);
+}
+inline constexpr uint32_t kMaxRecordBytes = record_bytes(kPageSize);
+
+// Seals and opens one VM's records, on one thread.
+class Sealer {
+ public:
+  Sealer(ByteView host_secret, VmId vm);
+
+  // Each version must stand for one content only. The salt is random, as a second line of defence.
+  Bytes seal(PageNo page, Version version, uint32_t salt, const PackedPage& contents);
+  // Empty unless the record is exactly this version of this page.
+  std::optional<PackedPage> open(PageNo page, Version version, ByteView record);
+
+ private:
+  using Cipher = std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)>;
+
+  bool crypt(RecordHeader& header, ByteView in, char* out, bool encrypt);
+
+  VmId vm_;
+  Cipher cipher_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,176 @@
+#include "host/admission.h"
+
+#include <fmt/format.h>
+
+#include "base/deferred.h"
+#include "base/size.h"
+#include "host/index/changes.h"
+
+namespace tierswap {
+namespace {
+
+constexpr double kUsableShareOfNvm = 0.75;  // The rest is what cleaning needs to stay cheap.
+constexpr double kRecordOverhead = 1.02;
+constexpr uint64_t kJournalBytesPerPage = 80;
+constexpr Duration kMirrorRetry = 1s;
+constexpr int kMirrorEvery = 30;
+
+uint64_t journal_need(uint64_t quota_bytes) {
+  return quota_bytes / kPageSize * kJournalBytesPerPage;
+}
+
+}  // namespace
+
+uint64_t pool_backing(uint64_t quota_bytes, uint64_t nvm_bytes, double overbook) {
+  const double needed = static_cast<double>(quota_bytes) * kRecordOverhead / overbook;
+  const double local = static_cast<double>(nvm_bytes) * kUsableShareOfNvm -
+                       static_cast<double>(journal_need(quota_bytes)) / overbook;
+  return static_cast<uint64_t>(std::max(0.0, needed - local));
+}
+
+uint64_t total_quota(Index& index) {
+  uint64_t bytes = 0;
+  for (const auto& [id, vm] : index.vms()) bytes += vm.spec.quota_bytes();
+  return bytes;
+}
+
+Admission::Admission(Machine machine, Tiers tiers, const ShardOptions& options, Policy& policy,
+                     Promoter& promoter, Shard::Callbacks callbacks)
+    : tiers_(tiers),
+      nvm_bytes_(machine.nvm.size()),
+      registry_(machine.etcd),
+      options_(options),
+      policy_(policy),
+      promoter_(promoter),
+      callbacks_(std::move(callbacks)),
+      turn_(machine.loop) {
+  for (auto& [id, state] : tiers_.index.vms()) open(state);
+  scope_.spawn(keep_mirroring());
+}
+
+Admission::~Admission() {
+  for (auto& [name, vm] : vms_) callbacks_.on_close(vm);
+}
+
+Task<Result<>> Admission::add(pb::VmSpec spec) { return one_at_a_time(admit(std::move(spec))); }
+
+Task<Result<>> Admission::remove(std::string name) {
+  return one_at_a_time(dismiss(std::move(name)));
+}
+
+Task<Result<>> Admission::one_at_a_time(Task<Result<>> work) {
+  while (busy_) co_await turn_.wait();
+  busy_ = true;
+  const Deferred next([this] {
+    busy_ = false;
+    turn_.notify();
+  });
+  const Result<> result = co_await work;
+  mirror_in_doubt_ |= failed_with(result, Code::unreachable);
+  co_return result;
+}
+
+Task<Result<>> Admission::admit(pb::VmSpec spec) {
+  if (const auto valid = validate(spec); !valid) co_return valid;
+  spec.set_id(tiers_.loop.random());
+  spec.set_owner(std::to_underlying(options_.owner));
+
+  const auto reserved = co_await tiers_.pool.credit.raise_floor(backing(spec.quota_bytes()));
+  if (!reserved) {
+    co_return fail(
+        Code::no_space,
+        fmt::format("cannot reserve a quota of {}: {}; lower the quota, add pool nodes or "
+                    "raise overbook",
+                    format_size(spec.quota_bytes()), reserved.error().message));
+  }
+  if (const auto named = co_await registry_.put_vm(spec); !named) {
+    tiers_.pool.credit.lower_floor(backing(0));
+    co_return named;
+  }
+  pb::HostChange change;
+  add_vm(change, spec, Place::zero());
+  tiers_.stage.append(change);
+  co_await tiers_.stage.durable();
+  open(*tiers_.index.find(VmId{spec.id()}));
+  co_return {};
+}
+
+Task<Result<>> Admission::dismiss(std::string name) {
+  const auto found = vms_.find(name);
+  if (found == vms_.end())
+    co_return fail(Code::not_found, fmt::format("no VM is named '{}'", name));
+  const pb::VmSpec spec = found->second.spec();
+  if (const auto erased = co_await registry_.erase_vm(spec); !erased) co_return erased;
+
+  callbacks_.on_close(found->second);
+  vms_.erase(found);
+  pb::HostChange change;
+  change.add_vms_removed(spec.id());
+  tiers_.stage.append(change);
+  co_await tiers_.stage.durable();
+  tiers_.pool.credit.lower_floor(backing(0));
+  co_return {};
+}
+
+Result<> Admission::validate(const pb::VmSpec& spec) const {
+  if (vms_.contains(spec.name())) {
+    return fail(Code::conflict,
+                fmt::format("a VM named '{}' exists; choose another name", spec.name()));
+  }
+  if (spec.size_bytes() == 0 || spec.size_bytes() % kPageSize != 0 ||
+      spec.size_bytes() > kMaxVmBytes) {
+    return fail(Code::invalid, fmt::format("the size must be a multiple of 4 KiB, from 4 KiB to {}",
+                                           format_size(kMaxVmBytes)));
+  }
+  if (spec.quota_bytes() < kPageSize || spec.quota_bytes() > kMaxVmBytes) {
+    return fail(Code::invalid,
+                fmt::format("the quota must be from 4 KiB to {}", format_size(kMaxVmBytes)));
+  }
+  const uint64_t quota_bytes = total_quota(tiers_.index) + spec.quota_bytes();
+  if (static_cast<double>(journal_need(quota_bytes)) / options_.overbook >
+      static_cast<double>(nvm_bytes_) / 2) {
+    return fail(Code::no_space,
+                fmt::format("cannot reserve a quota of {}: {} of local NVM cannot index {} of "
+                            "quotas; lower the quota or give the host more NVM",
+                            format_size(spec.quota_bytes()), format_size(nvm_bytes_),
+                            format_size(quota_bytes)));
+  }
+  return {};
+}
+
+uint64_t Admission::backing(uint64_t more_quota_bytes) const {
+  return pool_backing(total_quota(tiers_.index) + more_quota_bytes, nvm_bytes_, options_.overbook);
+}
+
+void Admission::open(VmState& state) {
+  callbacks_.on_open(
+      vms_.try_emplace(state.spec.name(), tiers_, state, policy_, promoter_).first->second);
+}
+
+// Also without cause now and then, since a change that timed out may take effect much later.
+Task<> Admission::keep_mirroring() {
+  for (int round = 1;; ++round) {
+    if (std::exchange(mirror_in_doubt_, false) || round % kMirrorEvery == 0) {
+      std::ignore = co_await one_at_a_time(mirror());
+    }
+    co_await tiers_.loop.sleep(tiers_.loop.jitter(kMirrorRetry));
+  }
+}
+
+Task<Result<>> Admission::mirror() {
+  const auto listed = co_await registry_.vms_of(options_.owner);
+  if (!listed) co_return fail(listed);
+  std::set<uint64_t> mirrored;
+  for (const pb::VmSpec& spec : *listed) {
+    mirrored.insert(spec.id());
+    if (tiers_.index.find(VmId{spec.id()})) continue;
+    if (const auto erased = co_await registry_.erase_vm(spec); !erased) co_return erased;
+  }
+  for (const auto& [name, vm] : vms_) {
+    if (mirrored.contains(vm.spec().id())) continue;
+    if (const auto put = co_await registry_.put_vm(vm.spec()); !put) co_return put;
+  }
+  co_return {};
+}
+
+}  // namespace tierswap

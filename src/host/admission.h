@@ -1,0 +1,49 @@
+// Adds and removes a shard's VMs, one at a time. The journal has the last word on which exist; the
+// registry mirrors it, so that names are unique and a lost disk does not take the list with it.
+#pragma once
+
+#include "host/shard.h"
+#include "host/vm.h"
+
+namespace tierswap {
+
+// How much of the pool, counting one copy, must back `quota_bytes` beside this much local NVM.
+uint64_t pool_backing(uint64_t quota_bytes, uint64_t nvm_bytes, double overbook);
+uint64_t total_quota(Index& index);
+
+class Admission {
+ public:
+  Admission(Machine machine, Tiers tiers, const ShardOptions& options, Policy& policy,
+            Promoter& promoter, Shard::Callbacks callbacks);
+  ~Admission();
+
+  Task<Result<>> add(pb::VmSpec spec);
+  Task<Result<>> remove(std::string name);
+
+  const std::map<std::string, Vm>& vms() const { return vms_; }
+
+ private:
+  Task<Result<>> one_at_a_time(Task<Result<>> work);
+  Task<Result<>> admit(pb::VmSpec spec);
+  Task<Result<>> dismiss(std::string name);
+  Result<> validate(const pb::VmSpec& spec) const;
+  uint64_t backing(uint64_t more_quota_bytes) const;
+  void open(VmState& state);
+  Task<> keep_mirroring();
+  Task<Result<>> mirror();
+
+  Tiers tiers_;
+  uint64_t nvm_bytes_;
+  Registry registry_;
+  const ShardOptions& options_;
+  Policy& policy_;
+  Promoter& promoter_;
+  Shard::Callbacks callbacks_;
+  std::map<std::string, Vm> vms_;
+  bool busy_ = false;
+  bool mirror_in_doubt_ = true;
+  Signal turn_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

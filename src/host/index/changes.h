@@ -1,0 +1,33 @@
+// Builders for the journal entries that more than one part writes.
+#pragma once
+
+#include "format/host.pb.h"
+#include "format/serial.h"
+#include "host/index/page_table.h"
+#include "host/index/segment_table.h"
+
+namespace tierswap {
+
+inline void add_placed(pb::HostChange& change, VmId vm, PageNo page, PageEntry entry) {
+  auto& placed = *change.mutable_placed();
+  placed.set_vm(std::to_underlying(vm));
+  placed.add_pages(page);
+  placed.add_versions(std::to_underlying(entry.version));
+  placed.add_places(entry.place.bits());
+}
+
+inline void add_segment(pb::HostChange& change, SegmentHandle handle, const Segment& segment) {
+  auto& added = *change.add_segments_added();
+  added.set_handle(std::to_underlying(handle));
+  *added.mutable_name() = encode(segment.name);
+  added.set_bytes(segment.bytes);
+  added.set_slots(segment.slots);
+}
+
+inline void add_vm(pb::HostChange& change, const pb::VmSpec& spec, Place untouched) {
+  auto& added = *change.add_vms_added();
+  *added.mutable_spec() = spec;
+  added.set_lost_by_default(untouched.is_lost());
+}
+
+}  // namespace tierswap

@@ -1,0 +1,61 @@
+// A shard's durable state: its VMs, where each page is, and its pool segments. Only the journal
+// changes it, so it always says what has been, or may at once be, acknowledged.
+#pragma once
+
+#include "format/host.pb.h"
+#include "host/index/segment_table.h"
+#include "host/index/vm_state.h"
+#include "journal/journal.h"
+
+namespace tierswap {
+
+class Index final : public Journaled {
+ public:
+  using Vms = std::map<VmId, VmState>;
+
+  Index(Loop& loop, Bytes host_secret, Policy& policy)
+      : host_secret_(std::move(host_secret)), policy_(policy), segments_(loop) {}
+
+  const pb::HostChange::Standing& standing() const { return standing_; }
+  const pb::HostChange::Members& members() const { return members_; }
+  Vms& vms() { return vms_; }
+  VmState* find(VmId id);
+  SegmentTable& segments() { return segments_; }
+
+  uint32_t live_bytes(ExtentId extent) const;
+  uint64_t local_live_bytes() const { return local_live_bytes_; }
+
+  // Called while a change is applied.
+  std::function<void(ExtentId)> on_extent_emptied = [](ExtentId) {};
+  std::function<void(Version)> on_version_gone = [](Version) {};
+
+  void apply(ByteView encoded) override;
+  void begin_dump() override;
+  std::optional<Bytes> next_dump_piece() override;
+  uint64_t dump_bytes() const override;
+
+ private:
+  void add_vm(const pb::HostChange::VmAdded& added);
+  void remove_vm(VmId id);
+  void place_pages(const pb::HostChange::Placed& placed);
+  void clear_pages(const pb::HostChange::Cleared& cleared);
+  void set_page(VmState& vm, PageNo page, PageEntry entry);
+  void count_in(VmState& vm, Place place);
+  void count_out(VmState& vm, Place place);
+
+  pb::HostChange dump_all_but_pages();
+
+  Bytes host_secret_;
+  Policy& policy_;
+
+  pb::HostChange::Standing standing_;
+  pb::HostChange::Members members_;
+  Vms vms_;
+  SegmentTable segments_;
+  std::vector<uint32_t> extent_live_bytes_;
+  uint64_t local_live_bytes_ = 0;
+
+  std::optional<PageRef> dump_cursor_;  // Empty until the first piece has been taken.
+};
+
+}  // namespace tierswap

@@ -1,0 +1,70 @@
+#include "host/index/segment_table.h"
+
+#include "format/bitmap.h"
+
+namespace tierswap {
+
+SegmentHandle SegmentTable::reserve_handle() {
+  do {
+    last_handle_ = (last_handle_ + 1) % Place::kMaxContainers;
+  } while (segments_.contains(SegmentHandle{last_handle_}));
+  return SegmentHandle{last_handle_};
+}
+
+void SegmentTable::add(SegmentHandle handle, Segment segment) {
+  if (!by_name_.emplace(segment.name, handle).second) return;
+  bytes_ += segment.bytes;
+  ensure(segments_.emplace(handle, std::move(segment)).second, "a handle names one segment");
+  change(handle);
+}
+
+void SegmentTable::erase(SegmentHandle handle) {
+  const Segment& segment = change(handle);
+  ensure(segment.live_bytes == 0, "no page points into a retired segment");
+  bytes_ -= segment.bytes;
+  by_name_.erase(segment.name);
+  segments_.erase(handle);
+}
+
+void SegmentTable::clear() {
+  while (!segments_.empty()) erase(segments_.begin()->first);
+}
+
+Segment* SegmentTable::find(Serial name) {
+  const auto found = by_name_.find(name);
+  return found == by_name_.end() ? nullptr : &at(found->second);
+}
+
+void SegmentTable::add_record(Place place) {
+  Segment& segment = change(place.segment());
+  set_bit(segment.current, place.slot());
+  segment.live_bytes += place.length();
+  live_bytes_ += place.length();
+}
+
+void SegmentTable::remove_record(Place place) {
+  strike(place);
+  at(place.segment()).live_bytes -= place.length();
+  live_bytes_ -= place.length();
+}
+
+void SegmentTable::strike(Place place) {
+  set_bit(change(place.segment()).current, place.slot(), false);
+}
+
+void SegmentTable::withhold(Place place) { change(place.segment()).withheld.insert(place.slot()); }
+
+void SegmentTable::stop_withholding(Place place) {
+  Segment& segment = at(place.segment());
+  segment.withheld.erase(segment.withheld.find(place.slot()));
+  if (test_bit(segment.current, place.slot()) || segment.live_bytes == 0) change(place.segment());
+}
+
+Segment& SegmentTable::change(SegmentHandle handle) {
+  Segment& segment = at(handle);
+  changes_.insert(segment.name);
+  changed_.notify();
+  return segment;
+}
+
+}  // namespace tierswap

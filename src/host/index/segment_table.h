@@ -1,0 +1,65 @@
+// This shard's segments in the pool, and which of their slots the next catalog may call current.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "host/index/place.h"
+#include "io/signal.h"
+
+namespace tierswap {
+
+struct Segment {
+  Serial name;
+  uint32_t bytes = 0;
+  uint32_t slots = 0;
+
+  // The rest is worked out again after a restart.
+  uint32_t live_bytes = 0;
+  Bytes current;                     // Slots that the table points to, and is not about to leave.
+  std::multiset<uint32_t> withheld;  // Slots that a waiting change wants out of the catalog.
+  std::vector<PoolNodeId> holders;   // A hint.
+  Time demoted_at = Time::min();
+};
+
+class SegmentTable {
+ public:
+  explicit SegmentTable(Loop& loop) : changed_(loop) {}
+
+  // Keeps a handle from being given out twice until its segment is added.
+  SegmentHandle reserve_handle();
+  void add(SegmentHandle handle, Segment segment);
+  void erase(SegmentHandle handle);
+  void clear();
+
+  Segment& at(SegmentHandle handle) { return segments_.at(handle); }
+  Segment* find(Serial name);
+  const std::map<Serial, SegmentHandle>& by_name() const { return by_name_; }
+  uint64_t bytes() const { return bytes_; }
+  uint64_t live_bytes() const { return live_bytes_; }
+
+  void add_record(Place place);
+  void remove_record(Place place);
+  // For good: a change that takes the page out of the pool has gone to the journal.
+  void strike(Place place);
+  void withhold(Place place);
+  void stop_withholding(Place place);
+
+  // The names of segments that were added, changed or erased since the last call.
+  std::set<Serial> take_changes() { return std::exchange(changes_, {}); }
+  bool has_changes() const { return !changes_.empty(); }
+  Signal& changed() { return changed_; }
+
+ private:
+  Segment& change(SegmentHandle handle);
+
+  std::map<SegmentHandle, Segment> segments_;
+  std::map<Serial, SegmentHandle> by_name_;
+  uint32_t last_handle_ = 0;
+  uint64_t bytes_ = 0;
+  uint64_t live_bytes_ = 0;
+  std::set<Serial> changes_;
+  Signal changed_;
+};
+
+}  // namespace tierswap

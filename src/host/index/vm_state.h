@@ -1,0 +1,39 @@
+// What a shard knows of one VM. The index owns it, and may drop it at any commit: background work
+// keeps a PageRef across a wait, never a pointer.
+#pragma once
+
+#include "format/common.pb.h"
+#include "host/index/page_table.h"
+
+namespace tierswap {
+
+struct PageRef {
+  VmId vm{};
+  PageNo page = 0;
+};
+
+struct VmState {
+  VmState(pb::VmSpec vm, Place untouched, ByteView host_secret, Policy& policy)
+      : spec(std::move(vm)),
+        table(spec.size_bytes() / kPageSize, untouched),
+        sealer(host_secret, id()),
+        ranking(policy.make_ranking()) {}
+
+  VmId id() const { return VmId{spec.id()}; }
+  uint64_t used_pages() const { return local_pages + pool_pages; }
+  bool at_quota() const { return used_pages() + incoming_pages >= spec.quota_bytes() / kPageSize; }
+  float warmth(PageNo page, Time now) { return ranking->warmth(table.heat(page), now); }
+
+  pb::VmSpec spec;
+  PageTable table;
+  Sealer sealer;
+  std::unique_ptr<Ranking> ranking;
+
+  uint64_t local_pages = 0;
+  uint64_t pool_pages = 0;
+  uint64_t incoming_pages = 0;  // Not stored yet, but about to be by a change under way.
+  uint64_t damaged_pages = 0;   // Lost one by one, to corruption.
+  uint64_t dram_pages = 0;
+};
+
+}  // namespace tierswap

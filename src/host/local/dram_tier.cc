@@ -1,0 +1,58 @@
+#include "host/local/dram_tier.h"
+
+namespace tierswap {
+namespace {
+
+constexpr int kSampleSize = 8;
+constexpr uint64_t kAllocatorAndMapBytes = 64;
+
+}  // namespace
+
+const PackedPage* DramTier::find(Version version) const {
+  const auto found = positions_.find(version);
+  return found == positions_.end() ? nullptr : &items_[found->second].contents;
+}
+
+void DramTier::offer(VmState& vm, PageNo page, PackedPage contents) {
+  const Version version = vm.table.get(page).version;
+  if (version == Version::none || positions_.contains(version)) return;
+  const Time now = loop_.now();
+  while (used_bytes_ + cost(contents) > capacity_bytes_) {
+    if (items_.empty()) return;
+    const auto [victim, warmth] = coldest_of_a_sample(now);
+    if (warmth > vm.warmth(page, now)) return;
+    erase(victim);
+  }
+  used_bytes_ += cost(contents);
+  ++vm.dram_pages;
+  positions_[version] = items_.size();
+  items_.push_back({version, &vm, page, std::move(contents)});
+}
+
+void DramTier::erase(Version version) {
+  const auto found = positions_.find(version);
+  if (found == positions_.end()) return;
+  Item& item = items_[found->second];
+  used_bytes_ -= cost(item.contents);
+  --item.vm->dram_pages;
+  positions_.at(items_.back().version) = found->second;
+  std::swap(item, items_.back());
+  items_.pop_back();
+  positions_.erase(found);
+}
+
+uint64_t DramTier::cost(const PackedPage& contents) {
+  return contents.bytes.capacity() + sizeof(Item) + kAllocatorAndMapBytes;
+}
+
+std::pair<Version, float> DramTier::coldest_of_a_sample(Time now) {
+  std::pair<Version, float> coldest;
+  for (int i = 0; i < kSampleSize; ++i) {
+    const Item& item = items_[random_() % items_.size()];
+    const float warmth = item.vm->warmth(item.page, now);
+    if (i == 0 || warmth < coldest.second) coldest = {item.version, warmth};
+  }
+  return coldest;
+}
+
+}  // namespace tierswap

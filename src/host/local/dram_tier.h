@@ -1,0 +1,46 @@
+// A cache of packed pages. It is keyed by version, so it cannot answer with other contents than
+// were asked for, and the index tells it when a version has gone.
+#pragma once
+
+#include <random>
+#include <unordered_map>
+
+#include "host/index/vm_state.h"
+#include "io/loop.h"
+
+namespace tierswap {
+
+class DramTier {
+ public:
+  DramTier(Loop& loop, uint64_t capacity_bytes)
+      : loop_(loop), capacity_bytes_(capacity_bytes), random_(loop.random()) {}
+
+  // Valid until the tier next changes.
+  const PackedPage* find(Version version) const;
+  // Takes the page's present contents, unless that would push out a warmer page.
+  void offer(VmState& vm, PageNo page, PackedPage contents);
+  void erase(Version version);
+
+  uint64_t capacity_bytes() const { return capacity_bytes_; }
+  uint64_t used_bytes() const { return used_bytes_; }
+
+ private:
+  struct Item {
+    Version version;
+    VmState* vm;  // Its versions all go before it does.
+    PageNo page;
+    PackedPage contents;
+  };
+
+  static uint64_t cost(const PackedPage& contents);
+  std::pair<Version, float> coldest_of_a_sample(Time now);
+
+  Loop& loop_;
+  uint64_t capacity_bytes_;
+  uint64_t used_bytes_ = 0;
+  std::deque<Item> items_;
+  std::unordered_map<Version, uint32_t> positions_;
+  std::minstd_rand random_;
+};
+
+}  // namespace tierswap

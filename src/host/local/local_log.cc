@@ -1,0 +1,121 @@
+#include "host/local/local_log.h"
+
+#include "base/deferred.h"
+#include "base/rare_path.h"
+
+namespace tierswap {
+namespace {
+
+constexpr uint32_t kCleaningReserve = 2;  // Extents that fresh records may not take.
+constexpr size_t kSampleSize = 8;
+
+}  // namespace
+
+LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, Stage& stage)
+    : nvm_(machine.nvm),
+      journal_(journal),
+      index_(index),
+      stage_(stage),
+      random_(machine.loop.random()),
+      freed_(machine.loop),
+      filled_(machine.loop) {
+  index_.on_extent_emptied = [this](ExtentId id) { free_if_closed(id); };
+  journal_.on_extents_freed([this] { freed_.notify(); });
+}
+
+void LocalLog::claim_extents() {
+  for (uint32_t number = 0; number < journal_.extent_count(); ++number) {
+    const ExtentId id{number};
+    if (index_.live_bytes(id) == 0) continue;
+    journal_.claim(id);
+    add_closed({.id = id, .written_bytes = extent_bytes()});
+  }
+}
+
+bool LocalLog::append(Stream stream, VmState& vm, PageNo page, Version version, ByteView record) {
+  if (!make_room(stream, record.size())) return false;
+  Extent& extent = heads_[std::to_underlying(stream)]->extent;
+  journal_.write(journal_.offset_of(extent.id) + extent.written_bytes, record);
+  stage_.place(vm, page, {version, Place::local(extent.id, extent.written_bytes, record.size())});
+  extent.written_bytes += record.size();
+  note_record(extent, {vm.id(), page});
+  return true;
+}
+
+bool LocalLog::make_room(Stream stream, uint32_t length) {
+  std::optional<Head>& head = heads_[std::to_underlying(stream)];
+  // Rewriting a sector of an earlier commit would put acknowledged records at risk.
+  if (head && std::exchange(head->commit, journal_.commits_begun()) != journal_.commits_begun()) {
+    head->extent.written_bytes = round_up(head->extent.written_bytes, kSectorSize);
+  }
+  if (head && head->extent.written_bytes + length <= extent_bytes()) return true;
+
+  if (head) scope_.spawn(close(std::exchange(head, std::nullopt)->extent));
+  filled_.notify();
+  if (stream == Stream::fresh && journal_.free_extents() <= kCleaningReserve) return false;
+  const auto id = journal_.allocate();
+  if (id) head = Head{.extent = {.id = *id}, .commit = journal_.commits_begun()};
+  return id.has_value();
+}
+
+void LocalLog::note_record(Extent& extent, PageRef page) {
+  const uint32_t position = random_() % ++extent.records;
+  if (extent.sample.size() < kSampleSize) {
+    extent.sample.push_back(page);
+  } else if (position < kSampleSize) {
+    extent.sample[position] = page;
+  }
+}
+
+Task<> LocalLog::wait_for_room(Time deadline) {
+  rare_path<"host: a swap-out waits for room">();
+  ++waiting_writers_;
+  const Deferred done([this] { --waiting_writers_; });
+  co_await freed_.wait(deadline);
+}
+
+Task<> LocalLog::close(Extent extent) {
+  co_await journal_.durable();
+  const ExtentId id = extent.id;
+  add_closed(std::move(extent));
+  if (index_.live_bytes(id) == 0) free_if_closed(id);
+}
+
+void LocalLog::add_closed(Extent extent) {
+  positions_[extent.id] = closed_.size();
+  closed_.push_back(std::move(extent));
+}
+
+void LocalLog::free_if_closed(ExtentId id) {
+  const auto found = positions_.find(id);
+  if (found == positions_.end()) return;
+  positions_.at(closed_.back().id) = found->second;
+  std::swap(closed_[found->second], closed_.back());
+  closed_.pop_back();
+  positions_.erase(found);
+  journal_.release(id);
+}
+
+Future<Result<Bytes>> LocalLog::read(Place place) {
+  return nvm_.read(journal_.offset_of(place.extent()) + place.offset(), place.length());
+}
+
+Future<Result<Bytes>> LocalLog::read(ExtentId extent) {
+  return nvm_.read(journal_.offset_of(extent), extent_bytes());
+}
+
+uint64_t LocalLog::capacity_bytes() const {
+  const uint32_t extents = std::max(journal_.data_extents(), kCleaningReserve + 1);
+  return uint64_t{extents - kCleaningReserve} * extent_bytes();
+}
+
+double LocalLog::occupancy() const {
+  return static_cast<double>(index_.local_live_bytes()) / static_cast<double>(capacity_bytes());
+}
+
+uint32_t LocalLog::shortfall() const {
+  const uint32_t wanted = kCleaningReserve + std::max(2U, journal_.data_extents() / 32);
+  return wanted - std::min(wanted, journal_.free_extents());
+}
+
+}  // namespace tierswap

@@ -1,0 +1,73 @@
+// The local NVM tier: records appended to extents, which go back to the journal once nothing in
+// them is live. An extent is open, then closed when its last record has been applied, then free.
+#pragma once
+
+#include <random>
+
+#include "host/index/stage.h"
+
+namespace tierswap {
+
+class LocalLog {
+ public:
+  // Records that outlived a cleaning tend to live on, so they are kept apart from new ones.
+  enum class Stream : uint8_t { fresh, survivors };
+
+  struct Extent {
+    ExtentId id{};
+    uint32_t written_bytes = 0;
+    uint32_t records = 0;
+    std::vector<PageRef> sample;  // Of the pages written here, for judging it without a read.
+  };
+
+  LocalLog(Machine machine, Journal& journal, Index& index, Stage& stage);
+  // After the replay, and before the journal starts.
+  void claim_extents();
+
+  // Stages the record as the page's new place. False, and nothing changed, if there is no room.
+  bool append(Stream stream, VmState& vm, PageNo page, Version version, ByteView record);
+  Task<> wait_for_room(Time deadline);
+
+  Future<Result<Bytes>> read(Place place);
+  Future<Result<Bytes>> read(ExtentId extent);
+
+  const std::vector<Extent>& closed() const { return closed_; }
+  uint32_t extent_bytes() const { return journal_.extent_bytes(); }
+  uint64_t capacity_bytes() const;
+  // The share of the capacity that live records take.
+  double occupancy() const;
+  // How many extents must be freed to have the usual headroom again.
+  uint32_t shortfall() const;
+  bool writers_wait() const { return waiting_writers_ > 0; }
+  // Whether the survivors of one more extent are sure to fit.
+  bool can_clean() const { return journal_.free_extents() > 0; }
+  // Notified when the shortfall may have grown.
+  Signal& filled() { return filled_; }
+
+ private:
+  struct Head {
+    Extent extent;
+    uint64_t commit = 0;  // The one that its last record joined.
+  };
+
+  bool make_room(Stream stream, uint32_t length);
+  void note_record(Extent& extent, PageRef page);
+  Task<> close(Extent extent);
+  void add_closed(Extent extent);
+  void free_if_closed(ExtentId id);
+
+  Nvm& nvm_;
+  Journal& journal_;
+  Index& index_;
+  Stage& stage_;
+  std::array<std::optional<Head>, 2> heads_;
+  std::vector<Extent> closed_;
+  std::unordered_map<ExtentId, uint32_t> positions_;
+  uint32_t waiting_writers_ = 0;
+  std::minstd_rand random_;
+  Signal freed_;
+  Signal filled_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,164 @@
+#include "host/mover/cleaner.h"
+
+#include "base/rare_path.h"
+#include "format/plain.h"
+
+namespace tierswap {
+namespace {
+
+constexpr uint32_t kMostAtOnce = 6;
+constexpr Duration kRetryPause = 10ms;
+constexpr Duration kIdlePause = 250ms;
+
+std::vector<Cargo> live_by_headers(Index& index, ExtentId extent, ByteView bytes) {
+  std::vector<Cargo> live;
+  for (size_t offset = 0; offset + sizeof(RecordHeader) <= bytes.size();) {
+    const auto header = load<RecordHeader>(bytes.substr(offset));
+    if (header.packed_bytes == 0 || header.packed_bytes > kPageSize) {
+      offset = round_up(offset + 1, kSectorSize);  // The padding after a commit.
+      continue;
+    }
+    const uint32_t length = record_bytes(header.packed_bytes);
+    const PageEntry entry{header.version, Place::local(extent, offset, length)};
+    const VmState* vm = index.find(header.vm);
+    if (vm && header.page < vm->table.pages() && vm->table.get(header.page) == entry) {
+      live.push_back({{header.vm, header.page}, entry, bytes.substr(offset, length)});
+    }
+    offset += length;
+  }
+  return live;
+}
+
+// Slow, and needed only when a header is damaged.
+std::vector<Cargo> live_by_tables(Index& index, ExtentId extent, ByteView bytes) {
+  rare_path<"mover: an extent's headers are damaged">();
+  std::vector<Cargo> live;
+  for (const auto& [id, vm] : index.vms()) {
+    vm.table.for_each([&](PageNo page, PageEntry entry) {
+      const Place place = entry.place;
+      if (!place.is_local() || place.extent() != extent) return;
+      live.push_back({{id, page}, entry, bytes.substr(place.offset(), place.length())});
+    });
+  }
+  return live;
+}
+
+uint64_t bytes_of(const std::vector<Cargo>& cargo) {
+  uint64_t bytes = 0;
+  for (const Cargo& item : cargo) bytes += item.record.size();
+  return bytes;
+}
+
+}  // namespace
+
+Cleaner::Cleaner(Tiers tiers, Promoter& promoter)
+    : tiers_(tiers), promoter_(promoter), chooser_(tiers) {
+  scope_.spawn(keep_room());
+}
+
+Task<> Cleaner::keep_room() {
+  for (LocalLog& local = tiers_.local;;) {
+    Time next_look = kNever;
+    if (under_way_.size() < std::min(local.shortfall(), kMostAtOnce)) {
+      if (const auto victim = chooser_.choose(under_way_)) {
+        scope_.spawn(clean(*victim));
+        continue;
+      }
+      next_look = tiers_.loop.now() + (local.writers_wait() ? kRetryPause : kIdlePause);
+    }
+    co_await local.filled().wait(next_look);
+  }
+}
+
+Task<> Cleaner::clean(Victim victim) {
+  under_way_.insert(victim.extent);
+  const Result<Bytes> bytes = co_await tiers_.local.read(victim.extent);
+  const std::vector<Cargo> cargo = co_await sound_records(victim.extent, bytes);
+  co_await demote_cold(cargo, victim.coldest_to_stay);
+  rewrite_rest(cargo);
+  co_await tiers_.stage.durable();
+
+  // An empty extent is free one commit later. Any other is left alone for a moment.
+  if (tiers_.index.live_bytes(victim.extent) == 0) {
+    co_await tiers_.stage.durable();
+  } else {
+    co_await tiers_.loop.sleep(kRetryPause);
+  }
+  under_way_.erase(victim.extent);
+  tiers_.local.filled().notify();
+}
+
+Task<std::vector<Cargo>> Cleaner::sound_records(ExtentId extent, const Result<Bytes>& bytes) {
+  std::vector<Cargo> sound;
+  if (!bytes) co_return sound;
+  std::vector<Cargo> live = live_by_headers(tiers_.index, extent, *bytes);
+  if (bytes_of(live) < tiers_.index.live_bytes(extent)) {
+    live = live_by_tables(tiers_.index, extent, *bytes);
+  }
+  Breather breather(tiers_.loop);
+  for (const Cargo& item : live) {
+    co_await breather.step();
+    if (is_sound(tiers_.index, item)) {
+      sound.push_back(item);
+    } else {
+      co_await give_up_if_corrupt(item);
+    }
+  }
+  co_return sound;
+}
+
+// The extent may have been reused during the first read, so only a second one convicts.
+Task<> Cleaner::give_up_if_corrupt(Cargo cargo) {
+  const auto again = co_await tiers_.local.read(cargo.from.place);
+  if (!again) co_return;
+  cargo.record = *again;
+  VmState* vm = if_unchanged(tiers_.index, cargo);
+  if (!vm || is_sound(tiers_.index, cargo)) co_return;
+  rare_path<"mover: a corrupt record is given up">();
+  ++tiers_.stats.corrupt_reads;
+  tiers_.stage.place(*vm, cargo.ref.page, {.place = Place::lost()});
+}
+
+Task<> Cleaner::demote_cold(const std::vector<Cargo>& cargo, float coldest_to_stay) {
+  const Time now = tiers_.loop.now();
+  std::vector<Cargo> cold;
+  uint64_t returning_bytes = 0;
+  for (const Cargo& item : cargo) {
+    VmState* vm = if_unchanged(tiers_.index, item);
+    if (!vm || vm->table.is_lent(item.ref.page)) continue;
+    if (vm->warmth(item.ref.page, now) >= coldest_to_stay) continue;
+    cold.push_back(item);
+    if (promoter_.promoted_lately(item.from.version)) returning_bytes += item.record.size();
+  }
+  // A crumb of a segment costs the pool more than it saves here.
+  const bool all_leave = coldest_to_stay == INFINITY;
+  if (!all_leave && bytes_of(cold) < tiers_.local.extent_bytes() / 16) co_return;
+
+  uint64_t written = 0;
+  if (co_await ship(tiers_, cold, now, false, written)) {
+    tiers_.stats.pingpong_bytes += 2 * returning_bytes;
+  }
+  tiers_.stats.demoted_bytes += 2 * written;
+}
+
+// All in one go, so that cleanings cannot each take a part of the last free extent and none finish.
+void Cleaner::rewrite_rest(const std::vector<Cargo>& cargo) {
+  std::vector<Cargo> staying;
+  for (const Cargo& item : cargo) {
+    VmState* vm = if_unchanged(tiers_.index, item);
+    if (vm && vm->table.is_lent(item.ref.page)) {
+      tiers_.stage.clear(*vm, {&item.ref.page, 1});
+    } else if (vm) {
+      staying.push_back(item);
+    }
+  }
+  if (!tiers_.local.can_clean()) return;
+  for (const Cargo& item : staying) {
+    if (tiers_.local.append(LocalLog::Stream::survivors, *tiers_.index.find(item.ref.vm),
+                            item.ref.page, item.from.version, item.record)) {
+      tiers_.stats.cleaned_bytes += item.record.size();
+    }
+  }
+}
+
+}  // namespace tierswap

@@ -1,0 +1,122 @@
+#include "host/mover/compactor.h"
+
+#include "base/rare_path.h"
+#include "format/segment.h"
+#include "host/pool/summary.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kPeriod = 200ms;
+constexpr Duration kReadPatience = 3s;
+constexpr Duration kUnreadablePause = 10s;
+constexpr size_t kMostSources = 16;
+// The share of a segment that must be garbage for its compaction to pay.
+constexpr double kEasyGarbage = 0.5;
+constexpr double kTightGarbage = 0.05;
+
+double garbage_share(uint64_t live_bytes, uint64_t bytes) {
+  return 1 - static_cast<double>(live_bytes) / static_cast<double>(bytes);
+}
+
+}  // namespace
+
+Compactor::Compactor(Tiers tiers) : tiers_(tiers) { scope_.spawn(keep_compacting()); }
+
+Task<> Compactor::keep_compacting() {
+  for (;;) {
+    const bool progress = is_worthwhile() && co_await compact(choose());
+    if (!progress) co_await tiers_.loop.sleep(tiers_.loop.jitter(kPeriod));
+  }
+}
+
+bool Compactor::is_worthwhile() const {
+  const SegmentTable& segments = tiers_.index.segments();
+  if (segments.bytes() == 0 || !tiers_.pool.catalog.is_reachable()) return false;
+  return tiers_.pool.uploader.pool_is_tight() ||
+         garbage_share(segments.live_bytes(), segments.bytes()) > kEasyGarbage;
+}
+
+std::vector<Serial> Compactor::choose() {
+  SegmentTable& segments = tiers_.index.segments();
+  std::erase_if(unreadable_until_,
+                [&](const auto& entry) { return entry.second <= tiers_.loop.now(); });
+  const double least = tiers_.pool.uploader.pool_is_tight() ? kTightGarbage : kEasyGarbage;
+  std::multimap<double, const Segment*, std::greater<>> emptiest;
+  for (const auto& [name, handle] : segments.by_name()) {
+    const Segment& segment = segments.at(handle);
+    const double garbage =
+        garbage_share(segment.live_bytes, segment.bytes - summary_bytes(segment.slots));
+    if (segment.live_bytes == 0 || garbage < least) continue;
+    if (unreadable_until_.contains(name) || !tiers_.pool.reader.is_reachable(segment)) continue;
+    emptiest.emplace(garbage, &segment);
+    if (emptiest.size() > kMostSources) emptiest.erase(std::prev(emptiest.end()));
+  }
+
+  std::vector<Serial> names;
+  uint64_t live_bytes = 0;
+  for (const auto& [garbage, segment] : emptiest) {
+    live_bytes += segment->live_bytes;
+    if (!names.empty() && live_bytes > tiers_.local.extent_bytes()) break;
+    names.push_back(segment->name);
+  }
+  return names;
+}
+
+Task<bool> Compactor::compact(std::vector<Serial> names) {
+  Haul haul;
+  for (const Serial name : names) {
+    if (!co_await collect(name, haul))
+      unreadable_until_[name] = tiers_.loop.now() + kUnreadablePause;
+  }
+  if (haul.cargo.empty()) co_return false;
+  rare_path<"mover: pool segments are compacted">();
+  uint64_t written = 0;
+  const auto shipped = co_await ship(tiers_, haul.cargo, haul.demoted_at, true, written);
+  tiers_.stats.compacted_bytes += 2 * written;
+  // The old segments are retired after the next catalog; until then they still look like garbage.
+  co_return shipped&& co_await tiers_.pool.catalog.publish(tiers_.loop.now() + kReadPatience);
+}
+
+Task<Result<>> Compactor::collect(Serial name, Haul& haul) {
+  SegmentTable& segments = tiers_.index.segments();
+  if (!segments.find(name)) co_return {};
+  const Segment segment = *segments.find(name);
+  haul.demoted_at = std::max(haul.demoted_at, segment.demoted_at);
+  const auto owners = co_await read_summary(tiers_.pool.reader, segments.by_name().at(name),
+                                            segment, tiers_.loop.now() + kReadPatience);
+  if (!owners) co_return fail(owners);
+  const auto whole = co_await read(name, 0, segment.bytes, nullptr, haul);
+  if (!whole) co_return fail(whole);
+
+  Breather breather(tiers_.loop);
+  for (const auto& [ref, entry] : *owners) {
+    Cargo item{ref, entry, whole->substr(entry.place.offset(), entry.place.length())};
+    if (!if_unchanged(tiers_.index, item)) continue;
+    co_await breather.step();
+    if (!is_sound(tiers_.index, item)) {
+      const auto mended =
+          co_await read(name, entry.place.offset(), entry.place.length(), &item, haul);
+      if (!mended) co_return fail(mended);
+      item.record = *mended;
+    }
+    haul.cargo.push_back(item);
+  }
+  co_return {};
+}
+
+// With `expected`, takes only a copy that is sound.
+Task<Result<ByteView>> Compactor::read(Serial name, uint32_t offset, uint32_t length,
+                                       const Cargo* expected, Haul& haul) {
+  const auto accept = [&](ByteView bytes) {
+    if (expected && !is_sound(tiers_.index, {expected->ref, expected->from, bytes})) return false;
+    haul.buffers.emplace_back(bytes);
+    return true;
+  };
+  const auto found = co_await tiers_.pool.reader.read({name, offset, length, accept},
+                                                      tiers_.loop.now() + kReadPatience);
+  if (!found) co_return fail(found);
+  co_return haul.buffers.back();
+}
+
+}  // namespace tierswap

@@ -1,0 +1,33 @@
+// Reclaims pool space: gathers the live records of the emptiest segments into a new one. It costs
+// two writes a record, so it waits until most of the space is garbage, unless the pool is short.
+#pragma once
+
+#include "host/mover/cargo.h"
+
+namespace tierswap {
+
+class Compactor {
+ public:
+  explicit Compactor(Tiers tiers);
+
+ private:
+  struct Haul {
+    std::deque<Bytes> buffers;
+    std::vector<Cargo> cargo;
+    Time demoted_at = Time::min();
+  };
+
+  Task<> keep_compacting();
+  bool is_worthwhile() const;
+  std::vector<Serial> choose();
+  Task<bool> compact(std::vector<Serial> names);
+  Task<Result<>> collect(Serial name, Haul& haul);
+  Task<Result<ByteView>> read(Serial name, uint32_t offset, uint32_t length, const Cargo* expected,
+                              Haul& haul);
+
+  Tiers tiers_;
+  std::map<Serial, Time> unreadable_until_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

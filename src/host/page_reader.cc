@@ -1,0 +1,64 @@
+#include "host/page_reader.h"
+
+#include "base/rare_path.h"
+
+namespace tierswap {
+namespace {
+
+// A pool read looks up this often, in case the page has moved to where it can be reached.
+constexpr Duration kPoolPatience = 6s;
+
+Task<Result<PackedPage>> read_local(Tiers tiers, VmState& vm, PageNo page, PageEntry entry) {
+  constexpr int kAttempts = 3;
+  for (int attempt = 0; attempt < kAttempts; ++attempt) {
+    const auto record = co_await tiers.local.read(entry.place);
+    auto contents = record ? vm.sealer.open(page, entry.version, *record) : std::nullopt;
+    if (contents) co_return std::move(*contents);
+    if (vm.table.get(page) != entry) co_return fail(Code::not_found);  // The extent was reused.
+    ++tiers.stats.corrupt_reads;
+  }
+  rare_path<"host: a local record is corrupt">();
+  co_return fail(Code::lost, "the page's record on local NVM is corrupt");
+}
+
+Task<Result<PackedPage>> read_pool(Tiers tiers, VmState& vm, PageNo page, PageEntry entry) {
+  std::optional<PackedPage> contents;
+  const auto accept = [&](ByteView record) {
+    contents = vm.sealer.open(page, entry.version, record);
+    return contents.has_value();
+  };
+  const Serial segment = tiers.index.segments().at(entry.place.segment()).name;
+  const auto read =
+      co_await tiers.pool.reader.read({segment, entry.place.offset(), entry.place.length(), accept},
+                                      tiers.loop.now() + kPoolPatience);
+  if (!read || !contents) co_return fail(read);
+  co_return std::move(*contents);
+}
+
+}  // namespace
+
+// The page may be moved, overwritten or freed during the read. A record that opens is the version
+// asked for, wherever it has gone since; all that matters is whether that version is still current.
+Task<Result<FetchedPage>> fetch_page(Tiers tiers, VmState& vm, PageNo page) {
+  for (;;) {
+    const PageEntry entry = vm.table.get(page);
+    if (entry.place.is_zero()) co_return FetchedPage{};
+    if (entry.place.is_lost()) co_return fail(Code::lost, "the page was lost with the host's disk");
+    if (const PackedPage* cached = tiers.dram.find(entry.version)) {
+      co_return FetchedPage{entry.version, Tier::dram, *cached};
+    }
+
+    const Tier tier = entry.place.is_local() ? Tier::local : Tier::pool;
+    auto contents = co_await (tier == Tier::local ? read_local : read_pool)(tiers, vm, page, entry);
+    const PageEntry latest = vm.table.get(page);
+    if (latest.version != entry.version) {
+      rare_path<"host: a page changes during its swap-in">();
+      continue;
+    }
+    if (latest.place != entry.place) rare_path<"host: a page moves during its swap-in">();
+    if (contents) co_return FetchedPage{entry.version, tier, std::move(*contents)};
+    if (latest == entry && failed_with(contents, Code::lost)) co_return fail(contents);
+  }
+}
+
+}  // namespace tierswap

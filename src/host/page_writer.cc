@@ -1,0 +1,67 @@
+#include "host/page_writer.h"
+
+#include "base/rare_path.h"
+
+namespace tierswap {
+namespace {
+
+// Returns when no page in the range is busy, and the catalog has none of them.
+Task<Result<>> clear_the_way(Tiers tiers, VmState& vm, PageRange pages, Withholding& withheld,
+                             Time deadline) {
+  for (;;) {
+    bool busy = false;
+    bool listed = false;
+    vm.table.for_each(pages, [&](PageNo page, PageEntry entry) {
+      busy |= vm.table.is_busy(page);
+      listed |= entry.place.in_pool() && withheld.add(entry.place);
+    });
+    if (listed) {
+      if (co_await tiers.pool.catalog.publish(deadline)) continue;
+      rare_path<"host: a change to a pool page is refused">();
+      co_return fail(Code::no_space, "the page is in the pool, which cannot be reached");
+    }
+    if (!busy) co_return {};
+    rare_path<"host: a change waits for an earlier one">();
+    co_await tiers.stage.durable();
+  }
+}
+
+bool exceeds_quota(const VmState& vm, PageNo page) {
+  return !vm.table.get(page).place.is_stored() && !vm.table.is_busy(page) && vm.at_quota();
+}
+
+}  // namespace
+
+Task<Result<>> store_page(Tiers tiers, VmState& vm, PageNo page, Version version, Bytes record,
+                          Time deadline, StillWanted wanted) {
+  Withholding withheld(tiers.index.segments());
+  for (;;) {
+    const auto cleared = co_await clear_the_way(tiers, vm, {page, 1}, withheld, deadline);
+    if (!cleared) co_return cleared;
+    if (wanted && !wanted()) co_return fail(Code::cancelled);
+    if (exceeds_quota(vm, page)) co_return fail(Code::over_quota, "the VM is at its swap quota");
+    if (tiers.local.append(LocalLog::Stream::fresh, vm, page, version, record)) break;
+    if (tiers.loop.now() >= deadline)
+      co_return fail(Code::no_space, "every reachable tier is full");
+    co_await tiers.local.wait_for_room(deadline);
+  }
+  co_await tiers.stage.durable();
+  co_return {};
+}
+
+Task<Result<>> stage_clearing(Tiers tiers, VmState& vm, PageRange pages, Time deadline,
+                              StillWanted wanted) {
+  Withholding withheld(tiers.index.segments());
+  const auto cleared = co_await clear_the_way(tiers, vm, pages, withheld, deadline);
+  if (!cleared) co_return cleared;
+  if (wanted && !wanted()) co_return fail(Code::cancelled);
+
+  std::vector<PageNo> not_zero;
+  for (PageNo page = pages.first; page < pages.end(); ++page) {
+    if (!vm.table.get(page).place.is_zero()) not_zero.push_back(page);
+  }
+  tiers.stage.clear(vm, not_zero);
+  co_return {};
+}
+
+}  // namespace tierswap

@@ -1,0 +1,135 @@
+#include "host/pool/catalog_keeper.h"
+
+#include "base/rare_path.h"
+#include "format/bitmap.h"
+#include "format/serial.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kRetryPause = 20ms;
+
+void describe(const Segment& segment, pb::Catalog::Segment& entry) {
+  *entry.mutable_name() = encode(segment.name);
+  entry.set_bytes(segment.bytes);
+  entry.set_slots(segment.slots);
+  entry.set_current(segment.current);
+  for (const uint32_t slot : segment.withheld) set_bit(*entry.mutable_current(), slot, false);
+}
+
+}  // namespace
+
+CatalogKeeper::CatalogKeeper(Loop& loop, PoolLinks& links, Uploader& uploader,
+                             SegmentTable& segments, Stage& stage)
+    : loop_(loop),
+      links_(links),
+      uploader_(uploader),
+      segments_(segments),
+      stage_(stage),
+      published_(loop) {
+  scope_.spawn(keep_publishing());
+  scope_.spawn(watch_nodes());
+}
+
+Task<bool> CatalogKeeper::publish(Time deadline) {
+  const uint64_t wanted = made_ + 1;
+  stale_ = true;
+  segments_.changed().notify();
+  while (acknowledged_ < wanted && loop_.now() < deadline) co_await published_.wait(deadline);
+  co_return acknowledged_ >= wanted;
+}
+
+// A node with a new incarnation may have lost data. A new catalog ends any doubt about it.
+Task<> CatalogKeeper::watch_nodes() {
+  for (;;) {
+    for (const Link& link : links_.all()) {
+      uint32_t& known = incarnations_[link->member.id()];
+      if (link->credit.incarnation() <= known) continue;
+      known = link->credit.incarnation();
+      stale_ = true;
+      segments_.changed().notify();
+    }
+    co_await links_.changed().wait();
+  }
+}
+
+Task<> CatalogKeeper::keep_publishing() {
+  for (;;) {
+    while (!stale_ && !segments_.has_changes()) co_await segments_.changed().wait();
+    while (!choose_keepers()) co_await links_.changed().wait();
+
+    std::vector<Serial> emptied;
+    pb::Request request;
+    *request.mutable_put_catalog()->mutable_update() = make_update(emptied);
+    request.mutable_put_catalog()->set_partner(keepers_[1]->member.id());
+    stale_ = false;
+    const auto stored =
+        outcome(co_await links_.call_pair(keepers_[0], keepers_[1], std::move(request)));
+    keepers_have_last_ = stored.has_value();
+    if (stored) {
+      acknowledged_ = made_;
+      published_.notify();
+      if (!emptied.empty()) scope_.spawn(retire(std::move(emptied)));
+    } else {
+      rare_path<"host: a catalog goes unacknowledged">();
+      stale_ = true;
+      co_await loop_.sleep(loop_.jitter(kRetryPause));
+    }
+  }
+}
+
+// Stays with a pair while it works, since a new pair needs the whole catalog.
+bool CatalogKeeper::choose_keepers() {
+  if (keepers_have_last_ && keepers_[0]->takes_writes() && keepers_[1]->takes_writes()) return true;
+  keepers_have_last_ = false;
+  const std::vector<Link> nodes = links_.writable();
+  if (nodes.size() < 2) return false;
+  const uint64_t first = loop_.random() % nodes.size();
+  const uint64_t second = first + 1 + loop_.random() % (nodes.size() - 1);
+  keepers_ = {nodes[first], nodes[second % nodes.size()]};
+  return true;
+}
+
+pb::CatalogUpdate CatalogKeeper::make_update(std::vector<Serial>& emptied) {
+  pb::CatalogUpdate update;
+  std::set<Serial> names = segments_.take_changes();
+  if (keepers_have_last_) {
+    *update.mutable_base() = encode(Serial{links_.epoch(), made_});
+  } else {
+    names.clear();
+    for (const auto& [name, handle] : segments_.by_name()) names.insert(names.end(), name);
+  }
+
+  pb::Catalog& catalog = *update.mutable_catalog();
+  *catalog.mutable_number() = encode(Serial{links_.epoch(), ++made_});
+  // Until a catalog of this epoch is safe, a recovery might still go by one of an earlier epoch, so
+  // this one may call nothing dead.
+  if (has_published()) *catalog.mutable_horizon() = encode(uploader_.horizon());
+  catalog.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
+  for (const Serial name : names) {
+    if (const Segment* segment = segments_.find(name)) {
+      describe(*segment, *catalog.add_segments());
+      if (segment->live_bytes == 0 && segment->withheld.empty()) emptied.push_back(name);
+    } else {
+      *update.add_removed() = encode(name);
+    }
+  }
+  return update;
+}
+
+// No page can come to point into an empty segment, so it is still empty.
+Task<> CatalogKeeper::retire(std::vector<Serial> emptied) {
+  std::erase_if(emptied, [&](Serial name) {
+    return !segments_.find(name) || !retiring_.insert(name).second;
+  });
+  pb::HostChange change;
+  for (const Serial name : emptied) {
+    change.add_segments_retired(std::to_underlying(segments_.by_name().at(name)));
+  }
+  stage_.append(change);
+  co_await stage_.durable();
+  for (const Serial name : emptied) retiring_.erase(name);
+  uploader_.drop(emptied);
+}
+
+}  // namespace tierswap

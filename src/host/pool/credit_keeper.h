@@ -1,0 +1,52 @@
+// Holds pool space for this shard on every node: a floor that backs its VMs' quotas, and spare
+// credit that is asked for ahead of need, follows the rate of uploads, and goes back when they
+// stop.
+#pragma once
+
+#include "host/pool/pool_links.h"
+#include "host/stats.h"
+
+namespace tierswap {
+
+class CreditKeeper {
+ public:
+  // `floor_bytes` counts one copy, as in set_floor().
+  CreditKeeper(Loop& loop, PoolLinks& links, ShardStats& stats, uint64_t segment_bytes,
+               uint64_t floor_bytes);
+
+  // Reserves room for two copies of this much. If the pool cannot, the floor stays as it was.
+  Task<Result<>> raise_floor(uint64_t bytes);
+  void lower_floor(uint64_t bytes);
+
+  void note_upload(uint64_t bytes);
+  // Some node lacked credit, so the figures held here are out of date.
+  void note_refusal();
+
+ private:
+  struct Asked {
+    uint64_t connection = 0;
+    uint64_t floor_bytes = 0;
+    uint64_t spare_bytes = 0;
+    bool in_flight = false;
+  };
+
+  Task<> keep_asking();
+  Task<> review_rate();
+  uint64_t floor_share() const;
+  uint64_t spare_share() const;
+  uint64_t floor_held() const;
+  bool falls_short(const PoolLink& link) const;
+  bool should_ask(const PoolLink& link) const;
+  Task<Done> ask(Link link, uint64_t floor_bytes);
+
+  Loop& loop_;
+  PoolLinks& links_;
+  ShardStats& stats_;
+  uint64_t segment_bytes_;
+  uint64_t floor_bytes_;
+  uint64_t recent_upload_bytes_ = 0;  // Halves every second.
+  std::map<PoolNodeId, Asked> asked_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

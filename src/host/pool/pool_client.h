@@ -1,0 +1,27 @@
+// A shard's side of the pool, under one epoch.
+#pragma once
+
+#include "host/pool/pool_reader.h"
+#include "host/pool/surveyor.h"
+
+namespace tierswap {
+
+// The parts that change the pool. They go by the segment table, so they start only once it is
+// whole.
+struct PoolClient {
+  PoolClient(Loop& loop, PoolLinks& links, Index& index, Stage& stage, ShardStats& stats,
+             uint64_t segment_bytes, uint64_t floor_bytes)
+      : credit(loop, links, stats, segment_bytes, floor_bytes),
+        uploader(loop, links, credit),
+        catalog(loop, links, uploader, index.segments(), stage),
+        surveyor(loop, links, uploader, catalog, index.segments()),
+        reader(loop, links, index.segments(), stats) {}
+
+  CreditKeeper credit;
+  Uploader uploader;
+  CatalogKeeper catalog;
+  Surveyor surveyor;
+  PoolReader reader;
+};
+
+}  // namespace tierswap

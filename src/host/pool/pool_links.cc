@@ -1,0 +1,131 @@
+#include "host/pool/pool_links.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "rpc/server.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kRefreshPeriod = 5s;
+constexpr Duration kEagerRefreshPeriod = 300ms;
+constexpr Duration kPairTimeout = 10s;
+constexpr Duration kPartnerCheckPeriod = 100ms;
+
+}  // namespace
+
+PoolLink::PoolLink(Machine machine, const pb::PoolMember& node,
+                   const std::function<void()>& on_change)
+    : member(node),
+      reads(machine.loop, machine.network, node_name(id()), node.address(), on_change),
+      writes(machine.loop, machine.network, node_name(id()), node.address(), on_change) {}
+
+PoolLinks::PoolLinks(Machine machine, Index& index, Stage& stage, OwnerId owner, Epoch epoch,
+                     std::function<void(Epoch)> on_fenced)
+    : machine_(machine),
+      index_(index),
+      stage_(stage),
+      registry_(machine.etcd),
+      owner_(owner),
+      epoch_(epoch),
+      on_fenced_(std::move(on_fenced)),
+      changed_(machine.loop) {
+  adopt(index_.members());
+  scope_.spawn(follow_registry());
+}
+
+std::vector<Link> PoolLinks::writable() const {
+  std::vector<Link> writable;
+  std::ranges::copy_if(links_, std::back_inserter(writable), &PoolLink::takes_writes);
+  return writable;
+}
+
+Link PoolLinks::find(PoolNodeId id) const {
+  const auto found = std::ranges::find(links_, id, &PoolLink::id);
+  return found == links_.end() ? nullptr : *found;
+}
+
+Task<> PoolLinks::follow_registry() {
+  for (const Time start = machine_.loop.now();;) {
+    co_await refresh();
+    // Nodes that start together find each other quickly.
+    const bool eager = links_.size() < 2 || machine_.loop.now() < start + 3s;
+    co_await machine_.loop.sleep(
+        machine_.loop.jitter(eager ? kEagerRefreshPeriod : kRefreshPeriod));
+  }
+}
+
+Task<bool> PoolLinks::refresh() {
+  const auto listed = co_await registry_.pool_members();
+  if (!listed) co_return false;
+  // A node leaves by saying so. One that the registry has forgotten may still hold pages.
+  std::map<uint32_t, pb::PoolMember> known;
+  for (const auto& member : index_.members().members()) known[member.id()] = member;
+  for (const auto& member : *listed) known[member.id()] = member;
+
+  pb::HostChange change;
+  for (const auto& [id, member] : known) *change.mutable_members()->add_members() = member;
+  if (change.members().SerializeAsString() != index_.members().SerializeAsString()) {
+    stage_.append(change);
+    co_await stage_.durable();
+    adopt(index_.members());
+  }
+  co_return true;
+}
+
+void PoolLinks::adopt(const pb::HostChange::Members& members) {
+  std::vector<Link> links;
+  for (const auto& member : members.members()) {
+    if (member.state() == pb::PoolMember::LEFT) continue;
+    Link link = find(PoolNodeId{member.id()});
+    if (!link || link->member.address() != member.address()) {
+      link = std::make_shared<PoolLink>(machine_, member, [this] { changed_.notify(); });
+    }
+    link->member = member;
+    links.push_back(link);
+  }
+  links_ = std::move(links);
+  changed_.notify();
+}
+
+Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* lane, pb::Request request,
+                                Duration timeout) {
+  request.set_owner(std::to_underlying(owner_));
+  request.set_epoch(std::to_underlying(epoch_));
+  pb::Reply reply = co_await ((*link).*lane).call(std::move(request), timeout);
+  if (Code(reply.error_code()) == Code::fenced) on_fenced_(Epoch{reply.highest_epoch()});
+  if (reply.has_credit()) {
+    if (reply.credit().incarnation() != link->credit.incarnation()) changed_.notify();
+    link->credit = reply.credit();
+  }
+  co_return reply;
+}
+
+Task<pb::Reply> PoolLinks::call_pair(Link primary, Link partner, pb::Request request) {
+  std::optional<pb::Reply> reply;
+  Signal answered(machine_.loop);
+  Scope in_flight;
+  in_flight.spawn(call_into(reply, answered, primary, std::move(request)));
+  for (bool late = false; !reply; late = true) {
+    if (!primary->writes.responsive() || !partner->writes.responsive()) {
+      rare_path<"host: a pool node falls silent during a write">();
+      co_return error_reply({Code::unreachable, "a pool node stopped responding"});
+    }
+    if (late) {
+      pb::Request ping;
+      ping.mutable_ping();
+      std::ignore = partner->writes.call(std::move(ping), kPairTimeout);
+    }
+    co_await answered.wait_for(kPartnerCheckPeriod);
+  }
+  co_return std::move(*reply);
+}
+
+Task<> PoolLinks::call_into(std::optional<pb::Reply>& reply, Signal& answered, Link link,
+                            pb::Request request) {
+  reply = co_await call(std::move(link), &PoolLink::writes, std::move(request), kPairTimeout);
+  answered.notify();
+}
+
+}  // namespace tierswap

@@ -1,0 +1,67 @@
+// A shard's connections to the pool's members, whom it learns from the registry and remembers in
+// its journal. Every request goes out under the shard's epoch.
+#pragma once
+
+#include "host/index/stage.h"
+#include "registry/registry.h"
+#include "rpc/peer.h"
+
+namespace tierswap {
+
+// Shared with the calls in flight, which may outlast the node's membership.
+struct PoolLink {
+  PoolLink(Machine machine, const pb::PoolMember& node, const std::function<void()>& on_change);
+
+  PoolNodeId id() const { return PoolNodeId{member.id()}; }
+  bool takes_writes() const {
+    return member.state() == pb::PoolMember::ACTIVE && writes.responsive();
+  }
+
+  pb::PoolMember member;
+  Peer reads;  // Apart, so that a fault never queues behind a segment.
+  Peer writes;
+  pb::Credit credit;
+  uint32_t uploads = 0;
+};
+using Link = std::shared_ptr<PoolLink>;
+
+class PoolLinks {
+ public:
+  // `on_fenced` is given the epoch that has outranked this one.
+  PoolLinks(Machine machine, Index& index, Stage& stage, OwnerId owner, Epoch epoch,
+            std::function<void(Epoch)> on_fenced);
+
+  OwnerId owner() const { return owner_; }
+  Epoch epoch() const { return epoch_; }
+  const std::vector<Link>& all() const { return links_; }
+  std::vector<Link> writable() const;
+  Link find(PoolNodeId id) const;
+  // Notified when members, their responsiveness or their incarnations change.
+  Signal& changed() { return changed_; }
+
+  // Asks the registry now. False if it did not answer.
+  Task<bool> refresh();
+
+  Task<pb::Reply> call(Link link, Peer PoolLink::* lane, pb::Request request, Duration timeout);
+  // For a request that `primary` forwards. Gives up as soon as either node stops responding.
+  Task<pb::Reply> call_pair(Link primary, Link partner, pb::Request request);
+
+ private:
+  void adopt(const pb::HostChange::Members& members);
+  Task<> follow_registry();
+  Task<> call_into(std::optional<pb::Reply>& reply, Signal& answered, Link link,
+                   pb::Request request);
+
+  Machine machine_;
+  Index& index_;
+  Stage& stage_;
+  Registry registry_;
+  OwnerId owner_;
+  Epoch epoch_;
+  std::function<void(Epoch)> on_fenced_;
+  Signal changed_;
+  std::vector<Link> links_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,95 @@
+#include "host/pool/uploader.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "format/checksum.h"
+#include "format/segment.h"
+#include "format/serial.h"
+
+namespace tierswap {
+namespace {
+
+constexpr int kAttempts = 3;
+constexpr Duration kFullPoolPause = 200ms;
+
+}  // namespace
+
+Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, bool frees_space) {
+  Result<> stored = fail(Code::unreachable, "fewer than two pool nodes respond");
+  for (int attempt = 0; attempt < kAttempts && links_.writable().size() >= 2; ++attempt) {
+    // A name is never tried twice, so a late copy of a failed attempt is plain garbage.
+    Segment segment{.name = {links_.epoch(), next_count_++},
+                    .slots = static_cast<uint32_t>(records.size())};
+    unsettled_.insert(segment.name);
+    Bytes data = encode_segment(segment.name, records);
+    const std::vector<Link> nodes = best_first(data.size());
+    stored = co_await put(nodes[0], nodes[1], segment, std::move(data), frees_space);
+    if (stored) co_return segment;
+
+    rare_path<"host: an upload is abandoned">();
+    settle(segment.name);
+    drop({segment.name});
+    if (failed_with(stored, Code::no_space)) credit_.note_refusal();
+  }
+  if (failed_with(stored, Code::no_space)) full_until_ = loop_.now() + loop_.jitter(kFullPoolPause);
+  co_return fail(stored);
+}
+
+// Nodes with credit come first, then idle ones, and then a draw weighted by their unused credit.
+std::vector<Link> Uploader::best_first(uint64_t bytes) {
+  std::multimap<std::tuple<bool, uint32_t, double>, Link> ranked;
+  for (const Link& link : links_.writable()) {
+    const uint64_t granted = link->credit.granted_bytes();
+    const uint64_t unused = granted - std::min(granted, link->credit.used_bytes());
+    const double draw =
+        static_cast<double>(loop_.random() % 1024) / static_cast<double>(unused + 1);
+    ranked.emplace(std::tuple(unused < bytes, link->uploads, draw), link);
+  }
+  std::vector<Link> nodes;
+  for (const auto& [rank, link] : ranked) nodes.push_back(link);
+  return nodes;
+}
+
+Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes data,
+                             bool frees_space) {
+  segment.bytes = data.size();
+  segment.holders = {primary->id(), partner->id()};
+  pb::Request request;
+  auto& put = *request.mutable_put_segment();
+  *put.mutable_name() = encode(segment.name);
+  put.set_checksum(checksum(data));
+  put.set_data(std::move(data));
+  put.set_partner(partner->member.id());
+  put.set_frees_space(frees_space);
+
+  credit_.note_upload(segment.bytes);
+  ++primary->uploads;
+  ++partner->uploads;
+  const Result<> stored = outcome(co_await links_.call_pair(primary, partner, std::move(request)));
+  --primary->uploads;
+  --partner->uploads;
+  // Only the primary answers, so the partner's figure is an estimate until it next does.
+  if (stored) partner->credit.set_used_bytes(partner->credit.used_bytes() + segment.bytes);
+  co_return stored;
+}
+
+Serial Uploader::horizon() const {
+  return unsettled_.empty() ? Serial{links_.epoch(), next_count_} : *unsettled_.begin();
+}
+
+// Repair may have put a copy anywhere. A node that misses this is swept when it returns.
+void Uploader::drop(const std::vector<Serial>& names) {
+  if (names.empty()) return;
+  pb::Request request;
+  for (const Serial name : names) *request.mutable_drop_segments()->add_names() = encode(name);
+  for (const Link& link : links_.all()) {
+    if (link->writes.responsive()) scope_.spawn(drop_on(link, request));
+  }
+}
+
+Task<> Uploader::drop_on(Link link, pb::Request request) {
+  co_await links_.call(link, &PoolLink::writes, std::move(request), 5s);
+}
+
+}  // namespace tierswap

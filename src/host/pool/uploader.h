@@ -1,0 +1,42 @@
+// Puts new segments on two pool nodes, and has the nodes drop those that are no longer wanted.
+#pragma once
+
+#include "host/pool/credit_keeper.h"
+
+namespace tierswap {
+
+class Uploader {
+ public:
+  Uploader(Loop& loop, PoolLinks& links, CreditKeeper& credit)
+      : loop_(loop), links_(links), credit_(credit) {}
+
+  // The segment is safe from collection until settle() is called with its name.
+  Task<Result<Segment>> upload(const std::vector<ByteView>& records, bool frees_space);
+  // The segment is in the index now, or never will be.
+  void settle(Serial name) { unsettled_.erase(name); }
+  // Every name below this one is settled.
+  Serial horizon() const;
+
+  void drop(const std::vector<Serial>& names);
+
+  // Whether an upload is worth trying.
+  bool is_available() const { return !pool_is_full() && links_.writable().size() >= 2; }
+  bool pool_is_full() const { return loop_.now() < full_until_; }
+  // Whether it was in the last few seconds.
+  bool pool_is_tight() const { return loop_.now() - 5s < full_until_; }
+
+ private:
+  std::vector<Link> best_first(uint64_t bytes);
+  Task<Result<>> put(Link primary, Link partner, Segment& segment, Bytes data, bool frees_space);
+  Task<> drop_on(Link link, pb::Request request);
+
+  Loop& loop_;
+  PoolLinks& links_;
+  CreditKeeper& credit_;
+  uint64_t next_count_ = 0;
+  std::set<Serial> unsettled_;
+  Time full_until_ = Time::min();
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,181 @@
+#include "host/shard.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/rare_path.h"
+#include "format/histogram.h"
+#include "host/admission.h"
+#include "host/mover/cleaner.h"
+#include "host/mover/compactor.h"
+#include "host/recovery.h"
+#include "registry/disk_check.h"
+
+namespace tierswap {
+namespace {
+
+// A few hundred extents at least, so that reserves and open extents are a small part of the tier.
+Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes) {
+  return {.label = fmt::format("{} of cluster {}", disk_name(options.owner), options.cluster),
+          .extent_bytes = std::clamp(std::bit_floor(nvm_bytes / 256), 16 * kKiB, 2 * kMiB)};
+}
+
+void report(ShardStats::Reads reads, uint64_t capacity, uint64_t used, pb::TierStatus& status) {
+  status.set_capacity_bytes(capacity);
+  status.set_used_bytes(used);
+  status.set_swap_ins(reads.swap_ins);
+  *status.mutable_demand_swap_in() = encode(reads.demand);
+}
+
+}  // namespace
+
+// In order of construction. The optional parts start work of their own, so each waits its turn.
+struct Shard::Parts {
+  Machine machine;
+  ShardOptions options;
+  Callbacks callbacks;
+  std::string waiting_for = "its journal to be read";
+  ShardStats stats;
+  std::unique_ptr<Policy> policy = make_policy(options.policy);
+  Index index{machine.loop, options.secret, *policy};
+  Journal journal{machine, index, journal_options(options, machine.nvm.size())};
+  DiskCheck disk_check{machine, journal, disk_name(options.owner)};
+  Stage stage{journal, index};
+  DramTier dram{machine.loop, options.dram_bytes};
+  LocalLog local{machine, journal, index, stage};
+  std::optional<PoolLinks> links;
+  std::optional<PoolClient> pool;
+  std::optional<Promoter> promoter;
+  std::optional<Cleaner> cleaner;
+  std::optional<Compactor> compactor;
+  std::optional<Admission> admission;
+  Scope scope;
+
+  Task<Epoch> begin_epoch();
+  Task<> join_pool(Epoch epoch);
+  void serve();
+  Task<> step_down(Epoch outranked_by);
+};
+
+Task<Epoch> Shard::Parts::begin_epoch() {
+  waiting_for = "etcd, to confirm that its disk is current";
+  const DiskVerdict verdict = co_await disk_check.examine(index.standing().outranked_by());
+  const bool recovering = verdict.lost_data || index.standing().recovering();
+  if (recovering) spdlog::warn("this disk is old or empty; recovering what the pool holds");
+
+  pb::HostChange change;
+  change.set_forget_pages(recovering);
+  change.mutable_standing()->set_boot(index.standing().boot() + 1);
+  change.mutable_standing()->set_recovering(recovering);
+  stage.append(change);
+  journal.set_incarnation(verdict.incarnation);
+  co_await stage.durable();
+  co_await disk_check.confirm();
+  co_return make_epoch(verdict.incarnation, index.standing().boot());
+}
+
+Task<> Shard::Parts::join_pool(Epoch epoch) {
+  links.emplace(machine, index, stage, options.owner, epoch,
+                [this](Epoch higher) { scope.spawn(step_down(higher)); });
+  const bool recovering = index.standing().recovering();
+  if (recovering) co_await Recovery(machine, *links, index, stage, stats, waiting_for).run();
+  pool.emplace(machine.loop, *links, index, stage, stats, journal.extent_bytes(),
+               pool_backing(total_quota(index), machine.nvm.size(), options.overbook));
+  if (!recovering) co_return;
+
+  // Otherwise a second loss could go by a catalog that this recovery did not see.
+  waiting_for = "two pool nodes, to record what it recovered";
+  if (links->all().size() >= 2) co_await pool->catalog.publish(kNever);
+  pb::HostChange change;
+  change.mutable_standing()->set_boot(index.standing().boot());
+  stage.append(change);
+  co_await stage.durable();
+}
+
+void Shard::Parts::serve() {
+  const Tiers tiers{machine.loop, index, stage, dram, local, *pool, stats};
+  promoter.emplace(tiers, options.promotion_bytes_per_second);
+  cleaner.emplace(tiers, *promoter);
+  compactor.emplace(tiers);
+  admission.emplace(machine, tiers, options, *policy, *promoter, callbacks);
+  waiting_for.clear();
+}
+
+// The pool has seen a later run of this shard, so this disk is not the current one.
+Task<> Shard::Parts::step_down(Epoch outranked_by) {
+  rare_path<"host: fenced by the pool">();
+  pb::HostChange change;
+  change.mutable_standing()->set_boot(index.standing().boot());
+  change.mutable_standing()->set_recovering(true);
+  change.mutable_standing()->set_outranked_by(incarnation_of(outranked_by));
+  stage.append(change);
+  co_await stage.durable();
+  machine.witness.erase();
+  co_await machine.loop.halt("another daemon has taken over this host's VMs");
+}
+
+Shard::Shard(Machine machine, ShardOptions options, Callbacks callbacks) {
+  ensure(make_policy(options.policy) != nullptr, "the policy's name has been checked");
+  parts_.reset(new Parts{machine, std::move(options), std::move(callbacks)});
+  parts_->index.on_version_gone = [this](Version version) { parts_->dram.erase(version); };
+}
+
+Shard::~Shard() = default;
+
+Task<Result<>> Shard::start() {
+  if (const auto opened = co_await parts_->journal.open(); !opened) co_return opened;
+  parts_->local.claim_extents();
+  parts_->journal.start();
+  co_await parts_->join_pool(co_await parts_->begin_epoch());
+  parts_->serve();
+  co_return {};
+}
+
+Task<Result<>> Shard::add_vm(pb::VmSpec spec) {
+  if (!parts_->admission)
+    co_return fail(Code::unreachable, "the host waits for " + parts_->waiting_for);
+  co_return co_await parts_->admission->add(std::move(spec));
+}
+
+Task<Result<>> Shard::remove_vm(std::string name) {
+  if (!parts_->admission)
+    co_return fail(Code::unreachable, "the host waits for " + parts_->waiting_for);
+  co_return co_await parts_->admission->remove(std::move(name));
+}
+
+pb::ShardStatus Shard::status() const {
+  Parts& parts = *parts_;
+  pb::ShardStatus status;
+  status.set_waiting_for(parts.waiting_for);
+  if (!parts.admission) return status;
+  status.set_serving(true);
+  for (const auto& [name, vm] : parts.admission->vms()) *status.add_vms() = vm.status();
+  for (const auto& [id, vm] : parts.index.vms()) {
+    status.set_index_bytes(status.index_bytes() + vm.table.memory_bytes());
+  }
+  uint64_t granted = 0;
+  for (const Link& link : parts.links->all()) granted += link->credit.granted_bytes();
+  status.set_reachable_pool_nodes(parts.links->writable().size());
+
+  ShardStats& stats = parts.stats;
+  report(stats.reads(Tier::dram), parts.dram.capacity_bytes(), parts.dram.used_bytes(),
+         *status.mutable_dram());
+  report(stats.reads(Tier::local), parts.local.capacity_bytes(), parts.index.local_live_bytes(),
+         *status.mutable_local());
+  report(stats.reads(Tier::pool), granted, 2 * parts.index.segments().bytes(),
+         *status.mutable_pool());
+  *status.mutable_swap_out() = encode(stats.swap_out);
+  *status.mutable_grant() = encode(stats.grant);
+  status.set_refused(stats.refused);
+  status.set_lost_reads(stats.lost_reads);
+  status.set_corrupt_reads(stats.corrupt_reads);
+  status.set_nvm_written_bytes(parts.journal.written_bytes());
+  status.set_cleaned_bytes(stats.cleaned_bytes);
+  status.set_demoted_bytes(stats.demoted_bytes);
+  status.set_promoted_bytes(stats.promoted_bytes);
+  status.set_compacted_bytes(stats.compacted_bytes);
+  status.set_pingpong_bytes(stats.pingpong_bytes);
+  return status;
+}
+
+}  // namespace tierswap

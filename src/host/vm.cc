@@ -1,0 +1,151 @@
+#include "host/vm.h"
+
+#include "host/page_writer.h"
+
+namespace tierswap {
+namespace {
+
+constexpr size_t kMostPrefetches = 128;
+constexpr size_t kMostDrops = 4096;
+constexpr Duration kDropPatience = 1s;
+
+}  // namespace
+
+// Versions count on from a random point, so none is reused even if the disk has gone back in time.
+Vm::Vm(Tiers tiers, VmState& state, Policy& policy, Promoter& promoter)
+    : tiers_(tiers),
+      state_(state),
+      policy_(policy),
+      promoter_(promoter),
+      last_version_(tiers.loop.random() % (UINT64_MAX - (uint64_t{1} << 56))) {}
+
+Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
+  const auto fetched = co_await fetch(page, need);
+  if (!fetched) co_return fail(fetched);
+  SwappedIn in{fetched->version, Bytes(kPageSize, '\0')};
+  ensure(unpack(fetched->contents.bytes, std::span<char, kPageSize>(in.contents)),
+         "an authentic record unpacks");
+  if (fetched->tier == Tier::pool && need == Need::read)
+    consider_promoting(page, fetched->contents);
+  co_return in;
+}
+
+Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
+  const Time start = tiers_.loop.now();
+  auto fetched = co_await fetch_page(tiers_, state_, page);
+  if (!fetched && need != Need::prefetch) ++tiers_.stats.lost_reads;
+  if (!fetched || fetched->version == Version::none) co_return fetched;
+
+  const Time now = tiers_.loop.now();
+  state_.ranking->on_swap_in(state_.table.heat(page), need, now);
+  ShardStats::Reads& reads = tiers_.stats.reads(fetched->tier);
+  ++swap_ins_;
+  ++reads.swap_ins;
+  if (need != Need::prefetch) reads.demand.record(now - start);
+  co_return fetched;
+}
+
+Task<Result<>> Vm::swap_out(PageNo page, PackedPage contents, Time deadline) {
+  if (contents.is_zero()) co_return co_await free({page, 1}, deadline);
+  const Version version{++last_version_};
+  Bytes record = state_.sealer.seal(page, version, tiers_.loop.random(), contents);
+  const auto stored =
+      co_await store_page(tiers_, state_, page, version, std::move(record), deadline);
+  if (stored && state_.table.get(page).version == version) note_swap_out(page, std::move(contents));
+  co_return count_if_refused(stored);
+}
+
+bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) {
+  const PageEntry entry = state_.table.get(page);
+  if (entry.version != version || entry.place.is_lost() || state_.table.is_busy(page)) return false;
+  if (entry.place.is_zero()) return contents.is_zero();
+  note_swap_out(page, contents);
+  if (entry.place.in_pool()) consider_promoting(page, contents);
+  return true;
+}
+
+void Vm::note_swap_out(PageNo page, PackedPage contents) {
+  ++swap_outs_;
+  state_.ranking->on_swap_out(state_.table.heat(page), tiers_.loop.now());
+  tiers_.dram.offer(state_, page, std::move(contents));
+}
+
+Task<Result<>> Vm::free(PageRange pages, Time deadline) {
+  constexpr uint32_t kSlice = PageTable::kChunkPages;
+  for (uint32_t done = 0; done < pages.count; done += kSlice) {
+    const PageRange slice{pages.first + done, std::min(kSlice, pages.count - done)};
+    if (done > 0 && done % (32 * kSlice) == 0) co_await tiers_.stage.durable();
+    const auto staged = co_await stage_clearing(tiers_, state_, slice, deadline);
+    if (!staged) co_return count_if_refused(staged);
+    state_.table.for_each(slice, [&, now = tiers_.loop.now()](PageNo page, PageEntry) {
+      state_.ranking->on_free(state_.table.heat(page), now);
+    });
+  }
+  co_await tiers_.stage.durable();
+  co_return {};
+}
+
+Result<> Vm::count_if_refused(Result<> result) {
+  if (!result) ++tiers_.stats.refused;
+  return result;
+}
+
+void Vm::prefetch(PageNo page) {
+  const PageEntry entry = state_.table.get(page);
+  if (!entry.place.is_stored() || tiers_.dram.find(entry.version)) return;
+  if (prefetches_.size() < kMostPrefetches) prefetches_.spawn(fetch_into_dram(page));
+}
+
+Task<> Vm::fetch_into_dram(PageNo page) {
+  auto fetched = co_await fetch(page, Need::prefetch);
+  if (fetched) tiers_.dram.offer(state_, page, std::move(fetched->contents));
+}
+
+bool Vm::is_zero(PageNo page) const {
+  return place_of(page).is_zero() && !state_.table.is_busy(page);
+}
+
+bool Vm::is_cut_off(PageNo page) const {
+  const Place place = place_of(page);
+  return place.in_pool() &&
+         !(tiers_.pool.catalog.is_reachable() &&
+           tiers_.pool.reader.is_reachable(tiers_.index.segments().at(place.segment())));
+}
+
+void Vm::lend(PageNo page, Need need) {
+  const PageEntry entry = state_.table.get(page);
+  if (!entry.place.is_stored()) return;
+  state_.table.set_lent(page, true);
+  tiers_.dram.erase(entry.version);
+  const Tier tier = entry.place.in_pool() ? Tier::pool : Tier::local;
+  if (!state_.ranking->keeps_copy(state_.table.heat(page), need, tier) &&
+      drops_.size() < kMostDrops) {
+    drops_.spawn(drop_spare_copy(page));
+  }
+}
+
+// If the page's eviction starts first, the copy is no longer spare and stays.
+Task<> Vm::drop_spare_copy(PageNo page) {
+  const auto still_spare = [&] { return state_.table.is_lent(page); };
+  std::ignore = co_await stage_clearing(tiers_, state_, {page, 1},
+                                        tiers_.loop.now() + kDropPatience, still_spare);
+}
+
+void Vm::consider_promoting(PageNo page, const PackedPage& contents) {
+  if (!state_.ranking->promotes(state_.table.heat(page), tiers_.loop.now())) return;
+  promotions_.spawn(promoter_.promote(state_, page, contents));
+}
+
+pb::VmStatus Vm::status() const {
+  pb::VmStatus status;
+  *status.mutable_spec() = state_.spec;
+  status.set_dram_pages(state_.dram_pages);
+  status.set_local_pages(state_.local_pages);
+  status.set_pool_pages(state_.pool_pages);
+  status.set_swap_ins(swap_ins_);
+  status.set_swap_outs(swap_outs_);
+  status.set_wait_ns(waited_.count());
+  return status;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,181 @@
+#include "front/memory/evictor.h"
+
+#include "base/rare_path.h"
+
+namespace tierswap {
+namespace {
+
+constexpr uint32_t kBatchPages = 64;
+constexpr uint32_t kMostAway = 4096;
+constexpr uint32_t kLeastQuotaSlack = 16;
+constexpr Duration kRetryTime = 1ms;
+// Victims that take this long may be waiting for the pool, and others are tried beside them.
+constexpr Duration kStuckTime = 5ms;
+constexpr Duration kSaveTime = 500ms;
+
+uint32_t most_away(uint32_t resident_limit) {
+  return std::clamp(resident_limit / 4, 2U, kMostAway);
+}
+
+uint64_t quota_pages(const Paging& paging) { return paging.space.spec().quota_bytes() / kPageSize; }
+
+// A vacant frame is one more page stored, so a tight quota limits them.
+uint32_t most_away_within_quota(const Paging& paging) {
+  const uint64_t pages = paging.memory->pages();
+  const uint64_t most = most_away(paging.resident_limit);
+  if (quota_pages(paging) >= pages) return most;
+  return std::min(most, quota_pages(paging) + paging.resident_limit - pages);
+}
+
+}  // namespace
+
+uint64_t Evictor::least_quota(uint32_t pages, uint32_t resident_limit) {
+  if (resident_limit >= pages) return 0;
+  return pages - resident_limit + std::min(most_away(resident_limit), kLeastQuotaSlack);
+}
+
+Evictor::Evictor(const Paging& paging, Frames& frames, Sweeper& sweeper,
+                 std::function<void()> on_frames_vacated)
+    : paging_(paging),
+      frames_(frames),
+      sweeper_(sweeper),
+      on_frames_vacated_(std::move(on_frames_vacated)),
+      most_away_(most_away_within_quota(paging)),
+      headroom_(most_away_ / 2),
+      fingerprinter_(std::make_shared<Fingerprinter>(paging.key)),
+      shortage_(paging.loop),
+      saved_(paging.loop) {}
+
+void Evictor::start() {
+  tasks_.spawn(discard());
+  tasks_.spawn(choose());
+}
+
+void Evictor::on_frames_taken(uint32_t count) {
+  headroom_.on_frames_taken(count, paging_.loop.now());
+  if (frames_.vacant() <= 0 || victims_wanted(false) > 0) shortage_.notify();
+}
+
+void Evictor::wake_when_left(PageNo page) { to_wake_.insert(page); }
+
+uint32_t Evictor::victims_wanted(bool stuck) const {
+  if (frames_.vacant() >= frames_.absent()) return 0;  // Everything fits.
+  const int64_t away = frames_.vacant() + victims_;
+  if (victims_ >= most_away_ || (!stuck && away >= headroom_.low())) return 0;
+  const int64_t goal = stuck ? most_away_ : headroom_.high();
+  return std::clamp<int64_t>(goal - away, 0, kBatchPages);
+}
+
+Task<> Evictor::choose() {
+  Loop& loop = paging_.loop;
+  for (;;) {
+    if (loop.now() < resume_at_) co_await loop.sleep(resume_at_ - loop.now());
+    const bool full = frames_.vacant() <= 0 && victims_ > 0;
+    const bool stuck = full && loop.now() - last_progress_ >= kStuckTime;
+    const uint32_t wanted = victims_wanted(stuck);
+    if (wanted == 0) {
+      co_await shortage_.wait(full ? loop.now() + kStuckTime : kNever);
+      continue;
+    }
+    if (stuck) rare_path<"pager: more victims beside stuck ones">();
+    last_progress_ = loop.now();
+    std::vector<PageNo> victims = frames_.choose_victims(wanted);
+    if (victims.empty()) resume_at_ = loop.now() + kRetryTime;
+    co_await evict(std::move(victims));
+  }
+}
+
+Task<> Evictor::evict(std::vector<PageNo> victims) {
+  const Time chosen = paging_.loop.now();
+  victims_ += victims.size();
+  while (!victims.empty()) {
+    const auto snapshots = std::make_shared<Snapshots>();
+    Future<> taken = paging_.loop.offload(
+        [snapshots, victims, memory = paging_.memory, fingerprinter = fingerprinter_] {
+          *snapshots = take_snapshots(*memory, *fingerprinter, victims);
+        });
+    co_await taken;
+    for (Snapshot& snapshot : snapshots->taken) tasks_.spawn(save(std::move(snapshot), chosen));
+    victims = std::move(snapshots->missed);
+    if (victims.empty()) break;
+    rare_path<"pager: protect during a free">();
+    co_await paging_.loop.sleep(kRetryTime);
+  }
+}
+
+Task<> Evictor::save(Snapshot snapshot, Time chosen) {
+  const PageNo page = snapshot.page;
+  const bool zeros = snapshot.contents.is_zero();
+  const bool safe = zeros || co_await store(std::move(snapshot), chosen);
+  if (!safe || frames_.state(page) != PageState::outgoing) co_return give_up(page);
+  frames_.begin_leaving(page, !zeros);
+  to_discard_.push_back(page);
+  saved_.notify();
+}
+
+Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
+  SwapSpace& space = paging_.space;
+  const PageNo page = snapshot.page;
+  if (frames_.state(page) != PageState::outgoing) co_return false;
+  const Origin& origin = frames_.origin(page);
+  if (frames_.has_origin(page) && origin.fingerprint == snapshot.fingerprint &&
+      space.swap_out_unchanged(page, origin.version, snapshot.contents)) {
+    co_return true;
+  }
+  const Time deadline = paging_.loop.now() + kSaveTime;
+  while (is_at_quota(page)) {
+    rare_path<"pager: at the quota">();
+    if (paging_.loop.now() >= deadline) co_return false;
+    sweeper_.shed_spare_copies();
+    co_await paging_.loop.sleep(kRetryTime);
+  }
+  if (space.is_cut_off(page)) co_return false;
+  ++writes_;
+  const Result<> stored = co_await space.swap_out(page, std::move(snapshot.contents), deadline);
+  --writes_;
+  space.count_swap_out(paging_.loop.now() - chosen);
+  co_return stored.has_value();
+}
+
+bool Evictor::is_at_quota(PageNo page) const {
+  const uint64_t quota = quota_pages(paging_);
+  return quota * kPageSize < paging_.space.spec().size_bytes() && !paging_.space.is_stored(page) &&
+         paging_.space.used_pages() + writes_ >= quota;
+}
+
+void Evictor::give_up(PageNo page) {
+  if (frames_.state(page) == PageState::outgoing) {
+    rare_path<"pager: blocked eviction cancelled">();
+    frames_.keep(page);
+    std::ignore = paging_.memory->unprotect({page, 1});  // If not now, then at the first store.
+    resume_at_ = paging_.loop.now() + kRetryTime;
+  }
+  frames_.set_claimed(page, false);
+  --victims_;
+  sweeper_.look_at({page, 1});
+  shortage_.notify();
+}
+
+Task<> Evictor::discard() {
+  for (;;) {
+    while (to_discard_.empty()) co_await saved_.wait();
+    std::vector<PageNo> pages = std::exchange(to_discard_, {});
+    std::ranges::sort(pages);
+    Future<> discarded = paging_.loop.offload([runs = runs_of(pages), memory = paging_.memory] {
+      for (const PageRange run : runs) memory->discard(run);
+    });
+    co_await discarded;
+    for (const PageNo page : pages) {
+      frames_.vacate(page);
+      frames_.set_claimed(page, false);
+      if (!paging_.memory->is_saved(page)) sweeper_.look_at({page, 1});
+      if (to_wake_.erase(page) > 0) paging_.memory->wake({page, 1});
+    }
+    victims_ -= pages.size();
+    last_progress_ = paging_.loop.now();
+    on_frames_vacated_();
+    if (victims_wanted(false) > 0) shortage_.notify();
+  }
+}
+
+}  // namespace tierswap

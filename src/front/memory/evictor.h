@@ -1,0 +1,59 @@
+// Keeps frames vacant ahead of need: protects victims, saves them, waits for the acknowledgement,
+// and only then discards them.
+//
+// A victim stays claimed until its eviction ends, however that is. So if it is outgoing after a
+// wait, it has been outgoing, and protected, all along, and its snapshot is still true.
+#pragma once
+
+#include <functional>
+
+#include "front/memory/headroom.h"
+#include "front/memory/snapshot.h"
+#include "front/memory/sweeper.h"
+
+namespace tierswap {
+
+class Evictor {
+ public:
+  // The least quota, in pages, with which such a guest can be evicted from.
+  static uint64_t least_quota(uint32_t pages, uint32_t resident_limit);
+
+  Evictor(const Paging& paging, Frames& frames, Sweeper& sweeper,
+          std::function<void()> on_frames_vacated);
+
+  void start();
+  void on_frames_taken(uint32_t count);
+
+  // Wakes a leaving page once it has left, so that the guest faults on the hole.
+  void wake_when_left(PageNo page);
+
+ private:
+  uint32_t victims_wanted(bool stuck) const;
+  Task<> choose();
+  Task<> evict(std::vector<PageNo> victims);
+  Task<> save(Snapshot snapshot, Time chosen);
+  Task<bool> store(Snapshot snapshot, Time chosen);
+  bool is_at_quota(PageNo page) const;
+  void give_up(PageNo page);
+  Task<> discard();
+
+  const Paging& paging_;
+  Frames& frames_;
+  Sweeper& sweeper_;
+  std::function<void()> on_frames_vacated_;
+  uint32_t most_away_;  // Vacant frames and victims together.
+  Headroom headroom_;
+  std::shared_ptr<Fingerprinter> fingerprinter_;  // The offloaded work's own.
+
+  uint32_t victims_ = 0;
+  uint32_t writes_ = 0;  // Swap-outs in flight.
+  Time last_progress_;
+  Time resume_at_;
+  std::vector<PageNo> to_discard_;
+  std::set<PageNo> to_wake_;
+  Signal shortage_;
+  Signal saved_;
+  Scope tasks_;
+};
+
+}  // namespace tierswap

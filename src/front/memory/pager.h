@@ -17,7 +17,8 @@ class Pager {
   static Result<> admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_limit);
 
   // For an admitted guest, new or not. Stored pages that are not its own are freed.
-  Pager(Loop& loop, SwapSpace& space, const std::shared_ptr<GuestMemory>& memory, uint32_t resident_limit);
+  Pager(Loop& loop, SwapSpace& space, const std::shared_ptr<GuestMemory>& memory,
+        uint32_t resident_limit);
   ~Pager();
 
  private:

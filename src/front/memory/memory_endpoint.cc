@@ -1,0 +1,139 @@
+#include "front/memory/memory_endpoint.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include "base/deferred.h"
+#include "front/memory/pager.h"
+#include "io/linux/linux_guest_memory.h"
+#include "io/linux/unix_listener.h"
+#include "io/signal.h"
+
+namespace tierswap {
+namespace {
+
+constexpr size_t kMostCallers = 8;
+constexpr Duration kHelloTime = 5s;
+constexpr Duration kHandOverTime = 500ms;  // The last guest's exit may not have been noticed yet.
+constexpr Duration kLockPollTime = 200ms;
+
+}  // namespace
+
+// The lock file is empty unless the swap space may hold a guest's pages.
+class MemoryEndpoint::Parts {
+ public:
+  Parts(LinuxLoop& loop, SwapSpace& space, std::unique_ptr<UnixListener> listener,
+        std::string lock_path, Fd lock)
+      : loop_(loop),
+        space_(space),
+        listener_(std::move(listener)),
+        lock_path_(std::move(lock_path)),
+        lock_(std::move(lock)),
+        caller_left_(loop) {
+    if (::lseek(lock_.get(), 0, SEEK_END) > 0) cleaning_.emplace().spawn(clean_up());
+    tasks_.spawn(accept());
+  }
+
+  void dismiss(std::string reason) {
+    if (guest_ != nullptr) attach::send_verdict(*guest_, fail(Code::not_found, std::move(reason)));
+    ::unlink(lock_path_.c_str());
+  }
+
+ private:
+  Task<> accept() {
+    for (;;) {
+      while (callers_ >= kMostCallers) co_await caller_left_.wait();
+      Fd socket = co_await listener_->accept();
+      tasks_.spawn(serve(std::move(socket)));
+    }
+  }
+
+  Task<> serve(Fd socket) {
+    ++callers_;
+    const Result<> served = co_await attach_and_page(socket);
+    if (!served) attach::send_verdict(socket, served);
+    --callers_;
+    caller_left_.notify();
+  }
+
+  Task<Result<>> attach_and_page(const Fd& socket) {
+    Watch watch(loop_, socket.get());
+    auto request = co_await hear_hello(socket, watch);
+    if (!request) co_return fail(request);
+    const attach::Hello hello = request->hello;
+    const Result<> admitted = Pager::admit(space_.spec(), hello.pages, hello.resident_limit);
+    if (!admitted) co_return admitted;
+    if (!co_await vacancy()) co_return fail(Code::conflict, name() + " has a guest already");
+    const auto memory = LinuxGuestMemory::adopt(
+        loop_, std::move(*request), VmId{space_.spec().id()}, [this, &socket](const Error& why) {
+          spdlog::error("stopping the guest of {}: {}", name(), why.message);
+          attach::send_verdict(socket, std::unexpected(why));
+        });
+    if (!memory) co_return fail(memory);
+
+    cleaning_.reset();
+    std::ignore = ::ftruncate(lock_.get(), 1);
+    guest_ = &socket;
+    attach::send_verdict(socket, {});
+    {
+      const Pager pager(loop_, space_, *memory, hello.resident_limit);
+      co_await watch.readable();  // A guest says nothing more, so this is its end.
+    }
+    guest_ = nullptr;
+    cleaning_.emplace().spawn(clean_up());
+    co_return {};
+  }
+
+  Task<Result<attach::Request>> hear_hello(const Fd& socket, Watch& watch) {
+    const TimerId impatience =
+        loop_.at(loop_.now() + kHelloTime, [&socket] { ::shutdown(socket.get(), SHUT_RDWR); });
+    const Deferred calm([&] { loop_.cancel(impatience); });
+    co_await watch.readable();
+    co_return attach::receive_hello(socket);
+  }
+
+  Task<bool> vacancy() {
+    const Time deadline = loop_.now() + kHandOverTime;
+    while (guest_ != nullptr && loop_.now() < deadline) co_await caller_left_.wait(deadline);
+    co_return guest_ == nullptr;
+  }
+
+  // While the lock is held, the guest may yet attach again.
+  Task<> clean_up() {
+    while (attach::is_locked(lock_)) co_await loop_.sleep(kLockPollTime);
+    co_await release_guest_pages(loop_, space_);
+    std::ignore = ::ftruncate(lock_.get(), 0);
+  }
+
+  std::string name() const { return "VM " + space_.spec().name(); }
+
+  LinuxLoop& loop_;
+  SwapSpace& space_;
+  std::unique_ptr<UnixListener> listener_;
+  std::string lock_path_;
+  Fd lock_;
+  const Fd* guest_ = nullptr;  // The attached guest's socket.
+  size_t callers_ = 0;
+  Signal caller_left_;
+  std::optional<Scope> cleaning_;
+  Scope tasks_;
+};
+
+Result<std::unique_ptr<MemoryEndpoint>> MemoryEndpoint::open(LinuxLoop& loop, SwapSpace& space,
+                                                             const std::string& path) {
+  auto listener = UnixListener::open(loop, path);
+  if (!listener) return fail(listener);
+  const std::string lock_path = attach::lock_path(path);
+  Fd lock(::open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (!lock) return fail_errno("cannot open " + lock_path);
+  return std::unique_ptr<MemoryEndpoint>(new MemoryEndpoint(
+      std::make_unique<Parts>(loop, space, std::move(*listener), lock_path, std::move(lock))));
+}
+
+MemoryEndpoint::MemoryEndpoint(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+MemoryEndpoint::~MemoryEndpoint() = default;
+
+void MemoryEndpoint::dismiss(std::string reason) { parts_->dismiss(std::move(reason)); }
+
+}  // namespace tierswap

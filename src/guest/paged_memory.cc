@@ -1,0 +1,122 @@
+#include "guest/paged_memory.h"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include "guest/daemon_link.h"
+#include "io/linux/memfd.h"
+#include "io/linux/userfaultfd.h"
+
+namespace tierswap {
+namespace {
+
+struct SharedFile {
+  Fd fd;
+  Mapping mapping;
+};
+
+Result<SharedFile> share(const char* name, uint64_t bytes, void* address = nullptr) {
+  Result<Fd> fd = create_memfd(name, bytes);
+  if (!fd) return fail(fd);
+  Result<Mapping> mapping = Mapping::of(*fd, bytes, address);
+  if (!mapping) return fail(mapping);
+  return SharedFile{std::move(*fd), std::move(*mapping)};
+}
+
+// Anything that touches a hole without asking the daemon fills it with zeros: a forked child, a
+// huge page, a core dump.
+Result<Userfaultfd> hand_over(std::span<char> memory, bool kernel_faults) {
+  if (::madvise(memory.data(), memory.size(), MADV_DONTFORK) != 0 ||
+      ::madvise(memory.data(), memory.size(), MADV_DONTDUMP) != 0) {
+    return fail_errno("cannot keep guest memory from forks and dumps");
+  }
+  ::madvise(memory.data(), memory.size(), MADV_NOHUGEPAGE);  // Fails where there are none.
+  const auto pages = static_cast<uint32_t>(memory.size() / kPageSize);
+  return Userfaultfd::create({reinterpret_cast<uint64_t>(memory.data()), pages}, kernel_faults);
+}
+
+void print_and_exit(const Error& reason) {
+  fmt::print(stderr, "tierswap: the guest is stopped: {}\n", reason.message);
+  ::_exit(EXIT_FAILURE);
+}
+
+}  // namespace
+
+// Members go in reverse: the mapping before the userfaultfd, without which holes would read as
+// zeros.
+struct PagedMemory::Parts {
+  std::optional<Userfaultfd> faults;
+  SharedFile memory;
+  SharedFile accessed;
+  Fd notes;
+  std::unique_ptr<DaemonLink> link;
+
+  Result<> make(const Options& options, uint32_t pages) {
+    auto file = share("tierswap-guest", options.bytes, options.address);
+    if (!file) return fail(file);
+    memory = std::move(*file);
+    auto registered = hand_over(memory.mapping.bytes(), options.kernel_faults);
+    if (!registered) return fail(registered);
+    faults = std::move(*registered);
+    auto blank = create_memfd("tierswap-notes", attach::notes_bytes(pages));
+    if (!blank) return fail(blank);
+    notes = std::move(*blank);
+    if (!options.share_accessed_bits) return {};
+    return share("tierswap-accessed", attach::bitmap_bytes(pages)).transform([&](SharedFile bits) {
+      accessed = std::move(bits);
+    });
+  }
+
+  std::vector<int> descriptors() const {
+    std::vector<int> fds{memory.fd.get(), faults->fd(), notes.get()};  // NOLINT(*-optional-access)
+    if (accessed.fd) fds.push_back(accessed.fd.get());
+    return fds;
+  }
+};
+
+Result<> PagedMemory::probe(bool kernel_faults) {
+  return Parts().make({.bytes = kPageSize, .kernel_faults = kernel_faults}, 1);
+}
+
+Result<std::unique_ptr<PagedMemory>> PagedMemory::attach(Options options) {
+  if (options.bytes == 0 || options.bytes % kPageSize != 0 || options.bytes > kMaxVmBytes) {
+    return fail(Code::invalid, "a guest's memory must be whole pages of 4 KiB, up to 8 TiB");
+  }
+  const auto pages = static_cast<uint32_t>(options.bytes / kPageSize);
+  auto parts = std::make_unique<Parts>();
+  if (const Result<> made = parts->make(options, pages); !made) return fail(made);
+  const uint64_t limit = std::min(options.resident_bytes, options.bytes) / kPageSize;
+  auto link = DaemonLink::open({
+      .socket = std::move(options.socket),
+      .hello = {.address = reinterpret_cast<uint64_t>(parts->memory.mapping.bytes().data()),
+                .pages = pages,
+                .resident_limit = static_cast<uint32_t>(limit)},
+      .descriptors = parts->descriptors(),
+      .on_stop = options.on_stop ? std::move(options.on_stop) : print_and_exit,
+  });
+  if (!link) return fail(link);
+  parts->link = std::move(*link);
+  return std::unique_ptr<PagedMemory>(new PagedMemory(std::move(parts)));
+}
+
+PagedMemory::PagedMemory(std::unique_ptr<Parts> parts)
+    : parts_(std::move(parts)),
+      bytes_(parts_->memory.mapping.bytes()),
+      accessed_(parts_->accessed.mapping.as<uint64_t>()) {}
+
+PagedMemory::~PagedMemory() = default;
+
+void PagedMemory::free(PageRange pages) {
+  ensure(pages.end() * kPageSize <= bytes_.size(), "freed pages are the guest's");
+  ensure(::madvise(&bytes_[pages.first * kPageSize], pages.count * kPageSize, MADV_REMOVE) == 0,
+         "guest memory can be freed");
+}
+
+uint64_t PagedMemory::resident_bytes() const {
+  struct stat file{};
+  ensure(::fstat(parts_->memory.fd.get(), &file) == 0, "a memfd has a status");
+  return file.st_blocks * kSectorSize;
+}
+
+}  // namespace tierswap

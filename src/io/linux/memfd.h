@@ -1,0 +1,39 @@
+// A file in memory whose size is sealed, so that no other holder can make a mapping of it fault.
+#pragma once
+
+#include <span>
+
+#include "io/linux/fd.h"
+
+namespace tierswap {
+
+Result<Fd> create_memfd(const char* name, uint64_t bytes);
+
+// Whether a descriptor from another process is what create_memfd() makes.
+bool is_sealed_memfd(const Fd& fd, uint64_t bytes);
+
+// Owns a shared, writable mapping.
+class Mapping {
+ public:
+  Mapping() = default;
+  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  Mapping& operator=(Mapping other) noexcept {
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~Mapping();
+
+  // With an address, it replaces whatever is mapped there.
+  static Result<Mapping> of(const Fd& fd, uint64_t bytes, void* address = nullptr);
+
+  std::span<char> bytes() const { return bytes_; }
+  template <class T>
+  T* as(uint64_t offset = 0) const {
+    return reinterpret_cast<T*>(bytes_.data() + offset);
+  }
+
+ private:
+  std::span<char> bytes_;
+};
+
+}  // namespace tierswap

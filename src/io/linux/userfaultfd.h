@@ -1,0 +1,49 @@
+// The kernel's userfaultfd, wrapped once, for one region of the address space of the process that
+// made it. Any thread of any process that holds the descriptor may use it.
+#pragma once
+
+#include <linux/userfaultfd.h>
+
+#include <optional>
+#include <span>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "io/linux/fd.h"
+
+namespace tierswap {
+
+class Userfaultfd {
+ public:
+  struct Region {
+    uint64_t address = 0;
+    uint32_t pages = 0;
+  };
+
+  // Registers a shared mapping of this process for holes, protected pages and frees.
+  static Result<Userfaultfd> create(Region region, bool kernel_faults);
+  // Takes a descriptor from another process, if it is a userfaultfd.
+  static Result<Userfaultfd> adopt(Fd fd, Region region);
+
+  int fd() const { return fd_.get(); }
+  uint32_t pages() const { return region_.pages; }
+
+  // Takes the waiting events, and so lets frees go ahead. Never blocks.
+  Result<std::span<uffd_msg>> read(std::span<uffd_msg> into) const;
+  // The pages of the region that an event concerns, if any.
+  std::optional<PageRange> pages_of(const uffd_msg& event) const;
+
+  // As in GuestMemory. A process that has gone counts as busy.
+  Result<uint32_t> copy(PageNo first, ByteView contents) const;
+  bool set_protected(PageRange pages, bool on) const;
+  void wake(PageRange pages) const;
+
+ private:
+  Userfaultfd(Fd fd, Region region) : fd_(std::move(fd)), region_(region) {}
+  uffdio_range range_of(PageRange pages) const;
+
+  Fd fd_;
+  Region region_;
+};
+
+}  // namespace tierswap

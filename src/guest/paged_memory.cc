@@ -63,9 +63,10 @@ struct PagedMemory::Parts {
     if (!blank) return fail(blank);
     notes = std::move(*blank);
     if (!options.share_accessed_bits) return {};
-    return share("tierswap-accessed", attach::bitmap_bytes(pages)).transform([&](SharedFile bits) {
-      accessed = std::move(bits);
-    });
+    auto bits = share("tierswap-accessed", attach::bitmap_bytes(pages));
+    if (!bits) return fail(bits);
+    accessed = std::move(*bits);
+    return {};
   }
 
   std::vector<int> descriptors() const {

@@ -31,6 +31,7 @@ class Frames {
   // Takes over what an earlier pager left. Its pages may have changed, so none has an origin.
   void adopt_present_pages();
 
+  ResidentSet& resident_set() { return *resident_; }
   PageState state(PageNo page) const { return pages_[page].state; }
   // Negative only if the guest came with more than its limit.
   int64_t vacant() const { return int64_t{paging_.resident_limit} - taken_; }

@@ -19,10 +19,9 @@ Loader::Loader(const Paging& paging, Frames& frames, std::function<void(uint32_t
     : paging_(paging),
       frames_(frames),
       on_frames_taken_(std::move(on_frames_taken)),
-      prefetcher_(paging.space.policy().make_prefetcher(paging.memory->pages(), paging.accessed)),
       fingerprinter_(paging.key) {}
 
-void Loader::on_miss(PageNo page, Need need) {
+void Loader::demand(PageNo page, Need need) {
   if (const auto found = loads_.find(page); found == loads_.end()) {
     start(page, need);
   } else if (Load& load = found->second; load.need == Need::prefetch) {
@@ -31,7 +30,6 @@ void Loader::on_miss(PageNo page, Need need) {
     if (prefetched_.erase(page) > 0) demanded_.push_back(page);
     install_demanded();
   }
-  prefetch_after(page);
 }
 
 void Loader::on_frames_vacated() {
@@ -39,15 +37,10 @@ void Loader::on_frames_vacated() {
   if (!prefetched_.empty() && !installing_prefetched_) tasks_.spawn(install_prefetched());
 }
 
-void Loader::prefetch_after(PageNo missed) {
-  std::vector<PageNo> wanted;
-  prefetcher_->on_miss(missed, paging_.loop.now(), wanted);
-  const size_t most = std::min<size_t>(kMaxLoadsForPrefetch, paging_.resident_limit / 4);
-  for (const PageNo page : wanted) {
-    if (loads_.size() >= most) break;
-    if (page >= paging_.memory->pages() || frames_.state(page) != PageState::absent) continue;
-    if (!loads_.contains(page) && !paging_.space.is_cut_off(page)) start(page, Need::prefetch);
-  }
+void Loader::prefetch(PageNo page) {
+  if (loads_.size() >= std::min<size_t>(kMaxLoadsForPrefetch, paging_.resident_limit / 4)) return;
+  if (page >= paging_.memory->pages() || frames_.state(page) != PageState::absent) return;
+  if (!loads_.contains(page) && !paging_.space.is_cut_off(page)) start(page, Need::prefetch);
 }
 
 void Loader::start(PageNo page, Need need) {

@@ -18,7 +18,8 @@ class Loader {
  public:
   Loader(const Paging& paging, Frames& frames, std::function<void(uint32_t)> on_frames_taken);
 
-  void on_miss(PageNo page, Need need);
+  void demand(PageNo page, Need need);
+  void prefetch(PageNo page);  // Any page; it may be ignored.
   void on_frames_vacated();
 
  private:
@@ -28,7 +29,6 @@ class Loader {
     std::optional<Result<SwappedIn>> read;
   };
 
-  void prefetch_after(PageNo missed);
   void start(PageNo page, Need need);
   Task<> read(PageNo page, Need need);
   void on_read(PageNo page, Result<SwappedIn> read);
@@ -40,7 +40,6 @@ class Loader {
   const Paging& paging_;
   Frames& frames_;
   std::function<void(uint32_t)> on_frames_taken_;
-  std::unique_ptr<Prefetcher> prefetcher_;
   Fingerprinter fingerprinter_;
 
   std::map<PageNo, Load> loads_;

@@ -5,7 +5,7 @@
 #include "base/rare_path.h"
 #include "base/size.h"
 #include "front/memory/evictor.h"
-#include "front/memory/loader.h"
+#include "front/memory/read_ahead.h"
 
 namespace tierswap {
 namespace {
@@ -54,7 +54,8 @@ class Pager::Parts final : GuestMemory::Observer, AccessBits {
       rare_path<"pager: a free's discard came after an install">();
       on_free({page, 1});
     }
-    loader_.on_miss(page, fault == Fault::write_hole ? Need::write : Need::read);
+    loader_.demand(page, fault == Fault::write_hole ? Need::write : Need::read);
+    read_ahead_.on_miss(page);
   }
 
   // The eviction is called off before the guest can store.
@@ -85,6 +86,7 @@ class Pager::Parts final : GuestMemory::Observer, AccessBits {
   Sweeper sweeper_{paging_, frames_};
   Evictor evictor_{paging_, frames_, sweeper_, [this] { loader_.on_frames_vacated(); }};
   Loader loader_{paging_, frames_, [this](uint32_t count) { evictor_.on_frames_taken(count); }};
+  ReadAhead read_ahead_{paging_, frames_, loader_};
   Scope tasks_;
 };
 

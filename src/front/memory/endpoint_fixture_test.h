@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <future>
+#include <thread>
 
 #include "front/memory/fake_space_test.h"
 #include "front/memory/memory_endpoint.h"

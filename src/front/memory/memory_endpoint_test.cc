@@ -152,7 +152,6 @@ TEST_F(MemoryEndpointTest, AFreeThatADyingDaemonHadOnlyReadStillHolds) {
   while (guest.faults.read({notes.as<uffd_msg>(sizeof(VmId)), 1})->empty()) ::sched_yield();
   freeing.join();
   in_daemon([&] { space_.frees.shut = true; });
-  in_daemon([&] { std::ignore = ::truncate(attach::lock_path(socket_).c_str(), 0); });
   start_daemon();
   ASSERT_TRUE(guest.attach(socket_));
   EXPECT_EQ(char{guest.byte(0)}, 0);

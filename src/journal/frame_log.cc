@@ -1,6 +1,7 @@
 #include "journal/frame_log.h"
 
 #include "format/frame.h"
+#include "io/salvage.h"
 
 namespace tierswap {
 
@@ -9,14 +10,13 @@ void FrameLog::start_at(LogPosition start) {
   end_ = start;
 }
 
-Task<Result<std::optional<FrameLog::Entry>>> FrameLog::read(LogPosition position) {
+Task<std::optional<FrameLog::Entry>> FrameLog::read(LogPosition position) {
   Entry entry{.end = position};
   Bytes payload;
   for (bool whole = false; !whole;) {
-    const auto disk = co_await read_ahead(entry.end.offset);
-    if (!disk) co_return fail(disk);
+    const ByteView disk = co_await read_ahead(entry.end.offset);
     uint64_t seed = entry.end.seed;
-    const auto frame = decode_frame(*disk, entry.end.seed);
+    const auto frame = decode_frame(disk, entry.end.seed);
     if (!frame || !extents_.contains(frame->next_offset)) co_return std::nullopt;
     entry.frames.push_back({entry.end.offset, encode_frame(*frame, seed)});
     entry.end.offset = frame->next_offset;
@@ -27,12 +27,10 @@ Task<Result<std::optional<FrameLog::Entry>>> FrameLog::read(LogPosition position
   co_return entry;
 }
 
-Task<Result<ByteView>> FrameLog::read_ahead(uint64_t offset) {
+Task<ByteView> FrameLog::read_ahead(uint64_t offset) {
   const ExtentId extent = extents_.at(offset);
   if (buffered_ != extent) {
-    auto bytes = co_await nvm_.read(extents_.offset_of(extent), extents_.bytes());
-    if (!bytes) co_return fail(bytes);
-    buffer_ = std::move(*bytes);
+    buffer_ = co_await salvage(nvm_, extents_.offset_of(extent), extents_.bytes());
     buffered_ = extent;
   }
   co_return ByteView(buffer_).substr(offset - extents_.offset_of(extent));

@@ -2,8 +2,6 @@
 // appended to and trimmed.
 #pragma once
 
-#include <span>
-
 #include "base/task.h"
 #include "format/journal.pb.h"
 #include "io/nvm.h"
@@ -28,7 +26,7 @@ class FrameLog {
 
   void start_at(LogPosition start);
   // The commit at `position`, or nothing where the log ends.
-  Task<Result<std::optional<Entry>>> read(LogPosition position);
+  Task<std::optional<Entry>> read(LogPosition position);
   // Makes the next commit that was read part of the log.
   void accept(const Entry& entry);
 
@@ -41,7 +39,7 @@ class FrameLog {
   uint32_t extent_count() const { return chain_.size(); }
 
  private:
-  Task<Result<ByteView>> read_ahead(uint64_t offset);
+  Task<ByteView> read_ahead(uint64_t offset);
   void extend_to(uint64_t offset);
 
   Nvm& nvm_;

@@ -139,12 +139,14 @@ uint32_t Journal::extents_before_dump() const {
   return 1 + divide_up(2 * state_.dump_bytes() + slack, extent_bytes());
 }
 
-// The old log, a dump, the changes during it, and room for one large commit.
+// The old log, a dump, the changes during it, and room for one large commit. The old log is longer
+// than planned after the state has shrunk, or a crash has cut a dump short.
 uint32_t Journal::log_budget() const {
   const uint64_t burst = std::min(machine_.nvm.size() / 128, 16 * kMiB);
   const uint64_t dump = state_.dump_bytes() * 8 / 5;
-  return std::max<uint32_t>(log_.extent_count() + 2,
-                            extents_before_dump() + divide_up(dump + burst, extent_bytes()) + 2);
+  const uint32_t old_log = std::max(extents_before_dump(), dump_start_ ? 0 : log_.extent_count());
+  return 2 +
+         std::max<uint32_t>(log_.extent_count(), old_log + divide_up(dump + burst, extent_bytes()));
 }
 
 uint32_t Journal::free_extents() const {

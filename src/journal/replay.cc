@@ -4,6 +4,7 @@
 #include "base/rare_path.h"
 #include "base/size.h"
 #include "format/checksum.h"
+#include "io/salvage.h"
 #include "journal/journal.h"
 #include "journal/superblock.h"
 
@@ -32,12 +33,9 @@ Task<Result<>> Journal::open() {
 Task<Result<>> Journal::replay() {
   log_.start_at({superblock_.log_offset(), superblock_.log_seed()});
   std::optional<FrameLog::Entry> last;
-  for (;;) {
-    auto next = co_await log_.read(last ? last->end : log_.end());
-    if (!next) co_return fail(next);
-    if (!*next) break;
+  while (auto next = co_await log_.read(last ? last->end : log_.end())) {
     if (last) accept(*last);  // A successor proves that it was synced.
-    last = std::move(*next);
+    last = std::move(next);
   }
   if (!last) co_return {};
   co_return co_await settle_last(std::move(*last));
@@ -49,13 +47,12 @@ Task<Result<>> Journal::settle_last(FrameLog::Entry last) {
   const bool acknowledged = machine_.witness.read() >= mark;
   std::vector<NvmWrite> writes = last.frames;
   for (const auto& data : last.commit.data()) {
-    auto bytes = co_await machine_.nvm.read(data.offset(), data.length());
-    if (!bytes) co_return fail(bytes);
-    if (!acknowledged && checksum(*bytes) != data.checksum()) {
+    Bytes bytes = co_await salvage(machine_.nvm, data.offset(), data.length());
+    if (!acknowledged && checksum(bytes) != data.checksum()) {
       rare_path<"journal: a commit with torn data is dropped">();
       co_return {};
     }
-    writes.push_back({data.offset(), std::move(*bytes)});
+    writes.push_back({data.offset(), std::move(bytes)});
   }
   const auto rewritten = co_await machine_.nvm.persist(std::move(writes));
   if (rewritten) accept(last);

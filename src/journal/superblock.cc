@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "format/checksum.h"
 #include "format/plain.h"
+#include "io/salvage.h"
 
 namespace tierswap {
 namespace {
@@ -52,9 +53,7 @@ Result<> compare(const pb::Superblock& found, const pb::Superblock& expected) {
 Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected) {
   std::optional<pb::Superblock> newest;
   for (const uint64_t offset : kOffsets) {
-    const auto sector = co_await nvm.read(offset, kSectorSize);
-    if (!sector) co_return fail(sector);
-    const auto copy = decode(*sector);
+    const auto copy = decode(co_await salvage(nvm, offset, kSectorSize));
     if (copy && (!newest || copy->generation() > newest->generation())) newest = copy;
   }
   if (newest) {

@@ -2,6 +2,7 @@
 
 #include "base/deferred.h"
 #include "base/rare_path.h"
+#include "io/salvage.h"
 
 namespace tierswap {
 namespace {
@@ -100,8 +101,8 @@ Future<Result<Bytes>> LocalLog::read(Place place) {
   return nvm_.read(journal_.offset_of(place.extent()) + place.offset(), place.length());
 }
 
-Future<Result<Bytes>> LocalLog::read(ExtentId extent) {
-  return nvm_.read(journal_.offset_of(extent), extent_bytes());
+Task<Bytes> LocalLog::read(ExtentId extent) {
+  return salvage(nvm_, journal_.offset_of(extent), extent_bytes());
 }
 
 uint64_t LocalLog::capacity_bytes() const {

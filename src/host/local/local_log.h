@@ -29,7 +29,7 @@ class LocalLog {
   Task<> wait_for_room(Time deadline);
 
   Future<Result<Bytes>> read(Place place);
-  Future<Result<Bytes>> read(ExtentId extent);
+  Task<Bytes> read(ExtentId extent);
 
   const std::vector<Extent>& closed() const { return closed_; }
   uint32_t extent_bytes() const { return journal_.extent_bytes(); }

@@ -72,7 +72,7 @@ Task<> Cleaner::keep_room() {
 
 Task<> Cleaner::clean(Victim victim) {
   under_way_.insert(victim.extent);
-  const Result<Bytes> bytes = co_await tiers_.local.read(victim.extent);
+  const Bytes bytes = co_await tiers_.local.read(victim.extent);
   const std::vector<Cargo> cargo = co_await sound_records(victim.extent, bytes);
   co_await demote_cold(cargo, victim.coldest_to_stay);
   rewrite_rest(cargo);
@@ -88,12 +88,12 @@ Task<> Cleaner::clean(Victim victim) {
   tiers_.local.filled().notify();
 }
 
-Task<std::vector<Cargo>> Cleaner::sound_records(ExtentId extent, const Result<Bytes>& bytes) {
+Task<std::vector<Cargo>> Cleaner::sound_records(ExtentId extent, ByteView bytes) {
   std::vector<Cargo> sound;
-  if (!bytes) co_return sound;
-  std::vector<Cargo> live = live_by_headers(tiers_.index, extent, *bytes);
+
+  std::vector<Cargo> live = live_by_headers(tiers_.index, extent, bytes);
   if (bytes_of(live) < tiers_.index.live_bytes(extent)) {
-    live = live_by_tables(tiers_.index, extent, *bytes);
+    live = live_by_tables(tiers_.index, extent, bytes);
   }
   Breather breather(tiers_.loop);
   for (const Cargo& item : live) {
@@ -109,9 +109,8 @@ Task<std::vector<Cargo>> Cleaner::sound_records(ExtentId extent, const Result<By
 
 // The extent may have been reused during the first read, so only a second one convicts.
 Task<> Cleaner::give_up_if_corrupt(Cargo cargo) {
-  const auto again = co_await tiers_.local.read(cargo.from.place);
-  if (!again) co_return;
-  cargo.record = *again;
+  const Bytes again = (co_await tiers_.local.read(cargo.from.place)).value_or("");
+  cargo.record = again;
   VmState* vm = if_unchanged(tiers_.index, cargo);
   if (!vm || is_sound(tiers_.index, cargo)) co_return;
   rare_path<"mover: a corrupt record is given up">();

@@ -16,7 +16,7 @@ class Cleaner {
  private:
   Task<> keep_room();
   Task<> clean(Victim victim);
-  Task<std::vector<Cargo>> sound_records(ExtentId extent, const Result<Bytes>& bytes);
+  Task<std::vector<Cargo>> sound_records(ExtentId extent, ByteView bytes);
   Task<> give_up_if_corrupt(Cargo cargo);
   Task<> demote_cold(const std::vector<Cargo>& cargo, float coldest_to_stay);
   void rewrite_rest(const std::vector<Cargo>& cargo);

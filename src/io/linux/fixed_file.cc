@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 // A killed process keeps its lock until the kernel has finished its last writes.
 constexpr Duration kLockPatience = 2s;
 // The size of these writes is the size of the page cache's folios, which later writes pay for.
-constexpr uint64_t kZerosAtOnce = 16 * kKiB;
+constexpr uint64_t kZerosAtOnce = 64 * kKiB;
 
 Result<Fd> open_locked(const fs::path& path, int flags) {
   Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC | flags, 0600));

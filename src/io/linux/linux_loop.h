@@ -24,9 +24,9 @@ class LinuxLoop final : public Loop {
   // Returns after stop(), and may then be called again.
   void run();
 
-  // Runs the loop until the task ends. Nothing else may stop it meanwhile.
-  template <class T>
-  T run(Task<T> task) {
+  // Runs the loop until the task or future ends. Nothing else may stop it meanwhile.
+  template <template <class> class Awaitable, class T>
+  T run(Awaitable<T> task) {
     std::optional<std::conditional_t<std::is_void_v<T>, Done, T>> result;
     Scope scope;
     scope.spawn(finish(std::move(task), result));
@@ -51,8 +51,8 @@ class LinuxLoop final : public Loop {
   Future<> halt(std::string reason) override;
 
  private:
-  template <class T, class Slot>
-  Task<> finish(Task<T> task, Slot& result) {
+  template <template <class> class Awaitable, class T, class Slot>
+  Task<> finish(Awaitable<T> task, Slot& result) {
     if constexpr (std::is_void_v<T>) {
       co_await task;
       result.emplace();

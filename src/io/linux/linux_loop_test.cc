@@ -1,0 +1,80 @@
+#include "io/linux/linux_loop.h"
+
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+#include <thread>
+
+#include "io/linux/fd.h"
+#include "io/linux/watch.h"
+
+namespace tierswap {
+namespace {
+
+using testing::ElementsAre;
+
+Duration thread_cpu() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return 1s * time.tv_sec + 1ns * time.tv_nsec;
+}
+
+TEST(LinuxLoop, FiresTimersInOrderAndNeverEarly) {
+  LinuxLoop loop;
+  std::vector<Duration> fired;
+  const Time start = loop.now();
+  for (const Duration delay : {3000us, 10us, 200us}) {
+    loop.at(start + delay, [&, delay] {
+      EXPECT_GE(loop.now(), start + delay);
+      fired.push_back(delay);
+    });
+  }
+  loop.cancel(loop.at(start + 1ms, [] { FAIL() << "cancelled"; }));
+  loop.run(loop.sleep(5ms));
+  EXPECT_THAT(fired, ElementsAre(10us, 200us, 3ms));
+}
+
+TEST(LinuxLoop, SleepsWhenIdle) {
+  LinuxLoop loop;
+  const Duration before = thread_cpu();
+  loop.run(loop.sleep(400ms));
+  EXPECT_LT(thread_cpu() - before, 40ms);
+}
+
+Task<> yield_for_ever(Loop& loop) {
+  while (true) co_await loop.yield();
+}
+
+TEST(LinuxLoop, SeesTimersAndInputWhileBusy) {
+  LinuxLoop loop;
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+  const Fd ours(ends[0]);
+  const Fd theirs(ends[1]);
+  Watch watch(loop, ours.get());
+  Scope scope;
+  scope.spawn(yield_for_ever(loop));
+  loop.at(loop.now() + 1ms, [&] { EXPECT_EQ(::write(theirs.get(), "x", 1), 1); });
+  loop.run(watch.readable());
+  loop.run(watch.readable());  // The byte is still there.
+}
+
+TEST(LinuxLoop, OffloadsInOrderToAnotherThread) {
+  LinuxLoop loop;
+  std::vector<int> order;
+  const Future<> first = loop.offload([&, here = std::this_thread::get_id()] {
+    EXPECT_NE(std::this_thread::get_id(), here);
+    order.push_back(1);
+  });
+  loop.run(loop.offload([&] { order.push_back(2); }));
+  EXPECT_THAT(order, ElementsAre(1, 2));
+}
+
+TEST(LinuxLoop, IsStoppedFromAnotherThread) {
+  LinuxLoop loop;
+  const std::jthread stopper([&] { loop.stop(); });
+  loop.run();
+}
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,103 @@
+#include "io/linux/nvm_file.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/limits.h"
+#include "io/linux/scratch_folder.h"
+
+namespace tierswap {
+namespace {
+
+using testing::HasSubstr;
+
+struct NvmFileTest : testing::Test {
+  Result<std::unique_ptr<Nvm>> open() { return open_nvm_file(loop, options); }
+  Bytes read(Nvm& nvm, uint64_t offset, uint64_t length) {
+    return loop.run(nvm.read(offset, length)).value();
+  }
+
+  ScratchFolder folder;
+  LinuxLoop loop;
+  NvmFileOptions options{.path = folder / "data/nvm", .size = 4 * kMiB};
+};
+
+struct NvmModeTest : NvmFileTest, testing::WithParamInterface<std::tuple<bool, bool>> {
+  void SetUp() override {
+    std::tie(options.direct, options.io_uring) = GetParam();
+    if (const auto nvm = open(); failed_with(nvm, Code::invalid)) {
+      GTEST_SKIP() << nvm.error().message;
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(DirectAndUring, NvmModeTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(NvmModeTest, KeepsManyRunsAndReadsAnyRange) {
+  Bytes expected(options.size, '\0');
+  std::vector<NvmWrite> writes;
+  for (uint64_t i = 0; i < 300; ++i) {
+    writes.push_back({i * 5 * kSectorSize, Bytes(3 * kSectorSize, static_cast<char>(i + 1))});
+    expected.replace(writes.back().offset, 3 * kSectorSize, writes.back().data);
+  }
+  auto nvm = open().value();
+  ASSERT_TRUE(loop.run(nvm->persist(std::move(writes))));
+  nvm.reset();
+  nvm = open().value();
+
+  std::vector<Future<Result<Bytes>>> reads;
+  for (uint64_t i = 0; i < 1000; ++i) reads.push_back(nvm->read(i * 777, i * 5));
+  for (uint64_t i = 0; i < 1000; ++i)
+    ASSERT_EQ(loop.run(std::move(reads[i])).value(), expected.substr(i * 777, i * 5));
+  EXPECT_TRUE(read(*nvm, 1, options.size - 1) == expected.substr(1));
+  EXPECT_FALSE(loop.run(nvm->read(options.size - 1, 2)));
+}
+
+TEST_P(NvmModeTest, MayBeClosedInMidWrite) {
+  auto nvm = open().value();
+  const auto written = nvm->persist({{0, Bytes(kMiB, 'x')}});
+  const auto read_back = nvm->read(0, kMiB);
+  nvm.reset();
+  loop.run(loop.sleep(1ms));
+  EXPECT_TRUE(open());
+}
+
+TEST_F(NvmFileTest, ChargesLatencyWithoutHoldingUpOthers) {
+  options.read_latency = 20ms;
+  options.write_latency = 1h;
+  const auto nvm = open().value();
+  const auto written = nvm->persist({{0, Bytes(kSectorSize, 'x')}});
+  const Time start = loop.now();
+  read(*nvm, kMiB, 100);
+  EXPECT_GE(loop.now() - start, 20ms);
+  EXPECT_FALSE(written.await_ready());
+}
+
+TEST_F(NvmFileTest, RefusesAFileInUse) {
+  const auto first = open().value();
+  EXPECT_THAT(open().error().message, HasSubstr("in use"));
+}
+
+TEST_F(NvmFileTest, RefusesAnotherSizeAndLeavesTheFile) {
+  ASSERT_TRUE(open());
+  options.size *= 2;
+  EXPECT_THAT(open().error().message, HasSubstr("set the NVM size back"));
+  EXPECT_EQ(std::filesystem::file_size(options.path), 4 * kMiB);
+}
+
+TEST_F(NvmFileTest, LeavesNothingOnAFullDisk) {
+  options.size = uint64_t{1} << 60;
+  EXPECT_EQ(open().error().code, Code::no_space);
+  EXPECT_TRUE(std::filesystem::is_empty(folder / "data"));
+}
+
+TEST_F(NvmFileTest, StartsOverAfterACrashInWritingOut) {
+  std::filesystem::create_directory(folder / "data");
+  std::ofstream(folder / "data/nvm.new") << "half done";
+  EXPECT_EQ(read(*open().value(), 0, 9), Bytes(9, '\0'));
+}
+
+}  // namespace
+}  // namespace tierswap

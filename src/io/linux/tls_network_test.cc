@@ -1,0 +1,155 @@
+#include "io/linux/tls_network.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include "base/limits.h"
+#include "io/linux/fd.h"
+#include "io/linux/scratch_folder.h"
+
+namespace tierswap {
+namespace {
+
+using testing::HasSubstr;
+
+// A TCP socket that listens on a free port of loopback, and never accepts.
+struct MutePort {
+  MutePort() {
+    sockaddr_in where{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    auto* raw = reinterpret_cast<sockaddr*>(&where);
+    socklen_t size = sizeof where;
+    ensure(::bind(socket.get(), raw, size) == 0 && ::listen(socket.get(), 1) == 0 &&
+               ::getsockname(socket.get(), raw, &size) == 0,
+           "a port is free");
+    port = std::to_string(ntohs(where.sin_port));
+  }
+
+  Fd socket{::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
+  std::string port;
+};
+
+struct End {
+  void start(std::unique_ptr<Connection> opened) {
+    connection = std::move(opened);
+    connection->start({[this](Bytes message) { messages.push_back(std::move(message)); },
+                       [this] { closed = true; }});
+  }
+
+  std::unique_ptr<Connection> connection;
+  std::vector<Bytes> messages;
+  bool closed = false;
+};
+
+class TlsNetworkTest : public testing::Test {
+ protected:
+  TlsNetworkTest() {
+    certify("ca", "ca", "");
+    certify("other-ca", "ca", "");
+    pool = join("pool\\/0", "ca");
+    host = join("host\\/3", "ca");
+    listener = pool->listen(address, [this](auto opened) { accepted = std::move(opened); }).value();
+  }
+
+  void certify(const std::string& file, const std::string& name, const std::string& signing) {
+    const std::string command = fmt::format(
+        "cd {0} && openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc "
+        "-subj '/CN={2}' -keyout {1}.key -out {1}.pem {3} 2>/dev/null",
+        (folder / ".").native(), file, name, signing);
+    ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c, concurrency-*)
+  }
+
+  std::unique_ptr<Network> join(const std::string& name, const std::string& signer,
+                                const std::string& trusted = "ca") {
+    certify("node", name, fmt::format("-CA {0}.pem -CAkey {0}.key", signer));
+    const TlsFiles files{folder / (trusted + ".pem"), folder / "node.pem", folder / "node.key"};
+    return make_tls_network(loop, files).value();
+  }
+
+  void connect(Network& network) {
+    client.start(
+        loop.run(network.connect("localhost" + address.substr(address.find(':')))).value());
+    run_until([&] { return accepted || client.closed; });
+  }
+
+  void run_until(const std::function<bool()>& condition) {
+    for (const Time limit = loop.now() + 60s; !condition(); loop.run(loop.sleep(1ms))) {
+      ASSERT_LT(loop.now(), limit);
+    }
+  }
+
+  ScratchFolder folder;
+  LinuxLoop loop;
+  std::string address = "127.0.0.1:" + MutePort().port;
+  std::unique_ptr<Network> pool;
+  std::unique_ptr<Network> host;
+  std::unique_ptr<Listener> listener;
+  std::unique_ptr<Connection> accepted;
+  End client;
+  End server;
+};
+
+TEST_F(TlsNetworkTest, NamesPeersAndCarriesWholeMessagesInOrder) {
+  connect(*host);
+  EXPECT_EQ(client.connection->peer(), "pool/0");
+  EXPECT_EQ(accepted->peer(), "host/3");
+  std::vector<Bytes> sent{"", Bytes(kMaxMessageBytes, 'x')};
+  for (int i = 0; i < 500; ++i) sent.emplace_back(i * 67, static_cast<char>(i));
+  for (const Bytes& message : sent) client.connection->send(message);
+  server.start(std::move(accepted));
+  run_until([&] { return server.messages.size() == sent.size(); });
+  EXPECT_TRUE(server.messages == sent);
+}
+
+TEST_F(TlsNetworkTest, MayBeDestroyedInsideItsCallback) {
+  connect(*host);
+  for (int i = 0; i < 3; ++i) client.connection->send("hello");
+  int heard = 0;
+  accepted->start({[&](const Bytes&) { ++heard, accepted.reset(); }, [] { FAIL(); }});
+  run_until([&] { return client.closed; });
+  EXPECT_EQ(heard, 1);
+}
+
+TEST_F(TlsNetworkTest, DropsAPeerThatDoesNotRead) {
+  connect(*host);
+  for (int i = 0; i < 100; ++i) client.connection->send(Bytes(kMiB, 'x'));
+  run_until([&] { return client.closed; });
+}
+
+TEST_F(TlsNetworkTest, RefusesACallerOfAnotherCluster) {
+  connect(*join("admin", "other-ca"));
+  EXPECT_FALSE(accepted);
+}
+
+TEST_F(TlsNetworkTest, RefusesAListenerOfAnotherCluster) {
+  const auto stranger = join("admin", "other-ca", "other-ca");
+  EXPECT_THAT(loop.run(stranger->connect(address)).error().message, HasSubstr("another cluster"));
+}
+
+TEST_F(TlsNetworkTest, GivesUpOnClosedAndMutePorts) {
+  listener.reset();
+  EXPECT_EQ(loop.run(host->connect(address)).error().code, Code::unreachable);
+  const MutePort mute;
+  EXPECT_EQ(loop.run(host->connect("127.0.0.1:" + mute.port)).error().code, Code::unreachable);
+}
+
+TEST_F(TlsNetworkTest, ExplainsBadAddressesAndFiles) {
+  EXPECT_THAT(loop.run(host->connect("nowhere")).error().message, HasSubstr("host:port"));
+  EXPECT_THAT(host->listen(address, {}).error().message, HasSubstr("in use"));
+  const TlsFiles mismatched{folder / "ca.pem", folder / "node.pem", folder / "ca.key"};
+  EXPECT_THAT(make_tls_network(loop, mismatched).error().message, HasSubstr("ca.key"));
+}
+
+TEST_F(TlsNetworkTest, AcceptsAgainAfterRunningOutOfDescriptors) {
+  auto connecting = host->connect(address);
+  rlimit before{};
+  ::getrlimit(RLIMIT_NOFILE, &before);
+  const rlimit none{0, before.rlim_max};
+  ::setrlimit(RLIMIT_NOFILE, &none);
+  loop.at(loop.now() + 20ms, [&] { ::setrlimit(RLIMIT_NOFILE, &before); });
+  EXPECT_TRUE(loop.run(std::move(connecting)));
+}
+
+}  // namespace
+}  // namespace tierswap

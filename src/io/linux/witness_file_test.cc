@@ -1,0 +1,35 @@
+#include "io/linux/witness_file.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "io/linux/scratch_folder.h"
+
+namespace tierswap {
+namespace {
+
+struct WitnessFileTest : testing::Test {
+  std::unique_ptr<Witness> open() { return open_witness_file(folder / "run/witness").value(); }
+
+  ScratchFolder folder;
+};
+
+TEST_F(WitnessFileTest, RemembersTheLastMarkUntilErased) {
+  EXPECT_FALSE(open()->read());
+  for (uint64_t commits = 1; commits < 4; ++commits) {
+    open()->write({7, commits});
+    EXPECT_EQ(open()->read(), (DiskMark{7, commits}));
+  }
+  open()->erase();
+  EXPECT_FALSE(open()->read());
+}
+
+TEST_F(WitnessFileTest, ForgetsAMarkOfAnotherBoot) {
+  open()->write({7, 1});
+  std::fstream(folder / "run/witness") << "another boot";
+  EXPECT_FALSE(open()->read());
+}
+
+}  // namespace
+}  // namespace tierswap

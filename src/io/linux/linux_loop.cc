@@ -20,6 +20,7 @@ namespace asio = boost::asio;
 constexpr Duration kSpinWithin = 30us;
 // A stream that is always ready must not keep posted callbacks waiting.
 constexpr int kHandlersPerTurn = 32;
+constexpr int kRandomAtOnce = 256;
 
 }  // namespace
 
@@ -65,6 +66,7 @@ struct LinuxLoop::State {
   std::map<TimerId, Callback> timers;
   uint64_t timers_set = 0;
   std::deque<Callback> posted;
+  std::vector<uint64_t> random_numbers;
   bool stopped = false;
   std::optional<asio::thread_pool> worker;
 };
@@ -120,11 +122,18 @@ Future<> LinuxLoop::offload(Callback work) {
   return future;
 }
 
+// Every swap-out draws a number, and OpenSSL's price is for the call, not the bytes.
 uint64_t LinuxLoop::random() {
-  uint64_t value = 0;
-  ensure(RAND_bytes(reinterpret_cast<unsigned char*>(&value), sizeof value) == 1,
-         "the system has randomness");
-  return value;
+  std::vector<uint64_t>& unused = state_->random_numbers;
+  if (unused.empty()) {
+    unused.resize(kRandomAtOnce);
+    ensure(RAND_bytes(reinterpret_cast<unsigned char*>(unused.data()),
+                      kRandomAtOnce * sizeof(uint64_t)) == 1,
+           "the system has randomness");
+  }
+  const uint64_t number = unused.back();
+  unused.pop_back();
+  return number;
 }
 
 Future<> LinuxLoop::halt(std::string reason) {

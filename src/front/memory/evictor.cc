@@ -11,7 +11,7 @@ constexpr uint32_t kLeastQuotaSlack = 16;
 constexpr Duration kRetryTime = 1ms;
 // Victims that take this long may be waiting for the pool, and others are tried beside them.
 constexpr Duration kStuckTime = 5ms;
-constexpr Duration kSaveTime = 500ms;
+constexpr Duration kCutOffPollTime = 20ms;
 
 uint32_t most_away(uint32_t resident_limit) {
   return std::clamp(resident_limit / 4, 2U, kMostAway);
@@ -25,6 +25,11 @@ uint32_t most_away_within_quota(const Paging& paging) {
   const uint64_t most = most_away(paging.resident_limit);
   if (quota_pages(paging) >= pages) return most;
   return std::min(most, quota_pages(paging) + paging.resident_limit - pages);
+}
+
+Task<> deliver(Task<Result<>> task, std::optional<Result<>>& result, Signal& ended) {
+  result = co_await task;
+  ended.notify();
 }
 
 }  // namespace
@@ -122,7 +127,7 @@ Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
       space.swap_out_unchanged(page, origin.version, snapshot.contents)) {
     co_return true;
   }
-  const Time deadline = paging_.loop.now() + kSaveTime;
+  const Time deadline = paging_.loop.now() + kChangePatience;
   while (is_at_quota(page)) {
     rare_path<"pager: at the quota">();
     if (paging_.loop.now() >= deadline) co_return false;
@@ -131,10 +136,20 @@ Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
   }
   if (space.is_cut_off(page)) co_return false;
   ++writes_;
-  const Result<> stored = co_await space.swap_out(page, std::move(snapshot.contents), deadline);
+  const bool stored = co_await write_unless_cut_off(page, std::move(snapshot.contents), deadline);
   --writes_;
   space.count_swap_out(paging_.loop.now() - chosen);
-  co_return stored.has_value();
+  co_return stored;
+}
+
+Task<bool> Evictor::write_unless_cut_off(PageNo page, PackedPage contents, Time deadline) {
+  std::optional<Result<>> result;
+  Signal ended(paging_.loop);
+  Scope attempt;
+  attempt.spawn(
+      deliver(paging_.space.swap_out(page, std::move(contents), deadline), result, ended));
+  while (!result && !paging_.space.is_cut_off(page)) co_await ended.wait_for(kCutOffPollTime);
+  co_return result && *result;
 }
 
 bool Evictor::is_at_quota(PageNo page) const {

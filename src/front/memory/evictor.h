@@ -33,6 +33,7 @@ class Evictor {
   Task<> evict(std::vector<PageNo> victims);
   Task<> save(Snapshot snapshot, Time chosen);
   Task<bool> store(Snapshot snapshot, Time chosen);
+  Task<bool> write_unless_cut_off(PageNo page, PackedPage contents, Time deadline);
   bool is_at_quota(PageNo page) const;
   void give_up(PageNo page);
   Task<> discard();

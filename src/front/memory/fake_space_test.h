@@ -50,6 +50,7 @@ class FakeSpace final : public SwapSpace {
 
   Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override {
     if (slow.contains(page)) {
+      cut_off_.insert(page);
       co_await loop_.sleep(deadline - loop_.now());
       co_return fail(Code::no_space);
     }
@@ -70,7 +71,7 @@ class FakeSpace final : public SwapSpace {
   void prefetch(PageNo) override {}
   bool is_stored(PageNo page) const override { return stored.contains(page); }
   bool is_zero(PageNo page) const override { return !is_stored(page); }
-  bool is_cut_off(PageNo) const override { return false; }
+  bool is_cut_off(PageNo page) const override { return cut_off_.contains(page); }
 
   void lend(PageNo page, Need) override {
     ensure(lent.insert(page).second, "a page is lent once");
@@ -88,7 +89,7 @@ class FakeSpace final : public SwapSpace {
   std::map<PageNo, SwappedIn> stored;
   std::set<PageNo> lent;
   std::set<PageNo> lost;
-  std::set<PageNo> slow;  // Their swap-outs wait until the deadline, and fail.
+  std::set<PageNo> slow;  // Cut off, which shows only once a swap-out is waiting.
   bool drops_lent_copies = false;
   uint64_t written = 0;
   Gate reads;
@@ -97,6 +98,7 @@ class FakeSpace final : public SwapSpace {
 
  private:
   Loop& loop_;
+  std::set<PageNo> cut_off_;
   std::unique_ptr<Policy> policy_ = make_policy("naive");
 };
 

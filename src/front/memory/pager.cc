@@ -120,7 +120,7 @@ Pager::~Pager() = default;
 
 Task<> release_guest_pages(Loop& loop, SwapSpace& space) {
   const auto pages = static_cast<uint32_t>(space.spec().size_bytes() / kPageSize);
-  while (!co_await space.free({0, pages}, loop.now() + 10s)) co_await loop.sleep(100ms);
+  while (!co_await space.free({0, pages}, loop.now() + kChangePatience)) co_await loop.sleep(100ms);
 }
 
 }  // namespace tierswap

@@ -12,6 +12,9 @@
 
 namespace tierswap {
 
+// How long a change to a stored page may wait for room, or for the pool.
+inline constexpr Duration kChangePatience = 10s;
+
 struct Paging {
   Loop& loop;
   SwapSpace& space;

@@ -27,7 +27,7 @@ void Sweeper::look_at(PageRange pages) {
 }
 
 void Sweeper::shed_spare_copies() {
-  if (!chunks_.empty() || tasks_.size() > 1) return;  // Room is on its way.
+  if (!chunks_.empty()) return;  // Room is on its way.
   const uint32_t pages = paging_.memory->pages();
   for (uint32_t seen = 0, shed = 0; seen < pages && shed < kShedPages; ++seen) {
     const PageNo page = shed_cursor_;
@@ -77,7 +77,7 @@ void Sweeper::sweep(uint32_t chunk) {
 
 Task<> Sweeper::free(PageRange pages) {
   for (PageNo page = pages.first; page < pages.end(); ++page) frames_.set_claimed(page, true);
-  const Result<> freed = co_await paging_.space.free(pages, paging_.loop.now() + kRetryTime);
+  const Result<> freed = co_await paging_.space.free(pages, paging_.loop.now() + kChangePatience);
   for (PageNo page = pages.first; page < pages.end(); ++page) frames_.set_claimed(page, false);
   if (!freed) {
     rare_path<"pager: sweep put off">();

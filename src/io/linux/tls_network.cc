@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/io_context.hpp>
-#include <charconv>
 #include <map>
 
+#include "base/address.h"
 #include "io/linux/listening_socket.h"
 #include "io/linux/tls_context.h"
 #include "io/linux/tls_handshake.h"
@@ -22,16 +22,9 @@ constexpr size_t kMaxHandshakes = 512;
 constexpr Duration kComplaintGap = 10s;
 
 Result<HostPort> split(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  HostPort parts{address.substr(0, colon), address.substr(colon + 1)};
-  uint16_t port = 0;
-  const char* end = parts.port.data() + parts.port.size();
-  const auto [stop, error] = std::from_chars(parts.port.data(), end, port);
-  if (colon == std::string::npos || colon == 0 || error != std::errc() || stop != end) {
-    return fail(Code::invalid, "'" + address + "' is not an address; write it as host:port");
-  }
-  if (parts.host.starts_with('[')) parts.host = parts.host.substr(1, parts.host.size() - 2);
-  return parts;
+  const Result<Address> parsed = parse_address(address);
+  if (!parsed) return fail(parsed);
+  return HostPort{parsed->host, std::to_string(parsed->port)};
 }
 
 Result<Fd> listen_on(const Tcp::endpoint& endpoint, const std::string& address) {

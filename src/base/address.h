@@ -1,0 +1,20 @@
+// Network addresses as people write them.
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+
+namespace tierswap {
+
+struct Address {
+  std::string host;  // A name or an IP address, without brackets.
+  uint16_t port = 0;
+};
+
+// Accepts "host:port" and "[v6]:port".
+Result<Address> parse_address(const std::string& text);
+
+bool is_ip(const std::string& host);
+
+}  // namespace tierswap

@@ -1,0 +1,43 @@
+// The real registry: etcd, through its JSON gateway. It stays with a member for as long as that
+// answers, and then moves to the next. It belongs to its loop.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "io/key_value.h"
+#include "io/linux/https_client.h"
+
+namespace tierswap {
+
+struct EtcdOptions {
+  std::vector<std::string> members;  // Their client addresses.
+  TlsFiles tls;
+  std::string cluster;  // Clusters can share an etcd: each keeps to /tierswap/NAME/.
+};
+
+class EtcdGateway final : public KeyValue {
+ public:
+  static Result<std::unique_ptr<EtcdGateway>> make(LinuxLoop& loop, const EtcdOptions& options);
+
+  Task<Result<Value>> get(std::string key) override;
+  Task<Result<std::map<std::string, std::string>>> list(std::string prefix) override;
+  Task<Result<>> swap(std::string key, Value expected, Value desired) override;
+
+  // Any call of etcd's API, such as "cluster/member/list". A change is never sent twice.
+  enum class Kind : uint8_t { read, long_read, change };
+  Task<Result<nlohmann::json>> call(std::string method, nlohmann::json request, Kind kind);
+
+ private:
+  struct Member {
+    std::string address;
+    std::unique_ptr<HttpsClient> client;
+  };
+
+  Task<Result<std::map<std::string, std::string>>> range(nlohmann::json request, Kind kind);
+
+  std::string root_;
+  std::vector<Member> members_;
+  size_t favourite_ = 0;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,144 @@
+#include "io/linux/https_client.h"
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+
+#include "base/address.h"
+
+namespace tierswap {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::use_awaitable;
+using asio::ip::tcp;
+using Stream = asio::ssl::stream<tcp::socket>;
+
+constexpr size_t kMaxIdleConnections = 2;
+constexpr uint64_t kMaxAnswerBytes = 256 * kMiB;
+
+// Shared with the exchanges, which may outlive the client.
+struct Server {
+  Address address;
+  asio::ssl::context tls{asio::ssl::context::tls_client};
+  std::vector<std::unique_ptr<Stream>> idle{};
+};
+
+struct Exchange {
+  http::request<http::string_body> request;
+  std::unique_ptr<Stream> stream{};
+  bool sent = false;
+  bool given_up = false;
+  Promise<HttpAnswer> answered{};
+
+  void give_up(std::string why) {
+    given_up = true;
+    boost::system::error_code ignored;
+    if (stream) std::ignore = stream->next_layer().close(ignored);
+    answered.set({.sent = sent, .body = std::move(why)});
+  }
+};
+
+asio::awaitable<void> connect(Server& server, Exchange& exchange) {
+  const auto executor = co_await asio::this_coro::executor;
+  tcp::resolver resolver(executor);
+  const auto endpoints = co_await resolver.async_resolve(
+      server.address.host, std::to_string(server.address.port), use_awaitable);
+  if (exchange.given_up) co_return;
+  exchange.stream = std::make_unique<Stream>(executor, server.tls);
+  co_await asio::async_connect(exchange.stream->next_layer(), endpoints, use_awaitable);
+  exchange.stream->next_layer().set_option(tcp::no_delay(true));
+  co_await exchange.stream->async_handshake(Stream::client, use_awaitable);
+}
+
+asio::awaitable<HttpAnswer> converse(std::shared_ptr<Server> server,
+                                     std::shared_ptr<Exchange> exchange) {
+  if (server->idle.empty()) {
+    co_await connect(*server, *exchange);
+  } else {
+    exchange->stream = std::move(server->idle.back());
+    server->idle.pop_back();
+  }
+  if (exchange->given_up) co_return HttpAnswer{};
+
+  exchange->sent = true;
+  co_await http::async_write(*exchange->stream, exchange->request, use_awaitable);
+  boost::beast::flat_buffer buffer;
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(kMaxAnswerBytes);
+  co_await http::async_read(*exchange->stream, buffer, parser, use_awaitable);
+
+  if (parser.keep_alive() && !exchange->given_up && server->idle.size() < kMaxIdleConnections) {
+    server->idle.push_back(std::move(exchange->stream));
+  }
+  co_return HttpAnswer{true, parser.get().result_int(), std::move(parser.get().body())};
+}
+
+std::string reason_of(const std::exception_ptr& failure) {
+  try {
+    std::rethrow_exception(failure);
+  } catch (const boost::system::system_error& error) {
+    return error.code().message();
+  }
+}
+
+class BeastClient final : public HttpsClient {
+ public:
+  BeastClient(LinuxLoop& loop, std::shared_ptr<Server> server)
+      : loop_(loop), server_(std::move(server)) {}
+
+  Future<HttpAnswer> post(std::string path, std::string json, Duration timeout) override {
+    const auto exchange = std::make_shared<Exchange>();
+    exchange->request = {http::verb::post, path, 11, std::move(json)};
+    exchange->request.set(http::field::host, server_->address.host);
+    exchange->request.prepare_payload();
+
+    const auto fail_with = [server = server_, exchange](std::string why) {
+      server->idle.clear();  // Whatever broke this connection has likely broken them too.
+      exchange->give_up(std::move(why));
+    };
+    const TimerId timer =
+        loop_.at(loop_.now() + timeout, [fail_with] { fail_with("no answer in time"); });
+    asio::co_spawn(loop_.context(), converse(server_, exchange),
+                   [&loop = loop_, timer, exchange, fail_with](const std::exception_ptr& failure,
+                                                               HttpAnswer answer) {
+                     loop.cancel(timer);
+                     if (failure) return fail_with(reason_of(failure));
+                     exchange->answered.set(std::move(answer));
+                   });
+    return exchange->answered.future();
+  }
+
+ private:
+  LinuxLoop& loop_;
+  std::shared_ptr<Server> server_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpsClient>> HttpsClient::make(LinuxLoop& loop, const std::string& address,
+                                                       const TlsFiles& files) {
+  const Result<Address> parsed = parse_address(address);
+  if (!parsed) return fail(parsed);
+  const auto server = std::make_shared<Server>();
+  server->address = *parsed;
+  try {
+    server->tls.load_verify_file(files.ca);
+    server->tls.use_certificate_chain_file(files.certificate);
+    server->tls.use_private_key_file(files.key, asio::ssl::context::pem);
+  } catch (const boost::system::system_error& error) {
+    return fail(Code::invalid, "cannot use " + files.certificate.string() + " with its key and " +
+                                   files.ca.string() + ": " + error.code().message());
+  }
+  server->tls.set_verify_mode(asio::ssl::verify_peer);
+  server->tls.set_verify_callback(asio::ssl::host_name_verification(parsed->host));
+  return std::make_unique<BeastClient>(loop, server);
+}
+
+}  // namespace tierswap

@@ -1,0 +1,24 @@
+// Posts to one server over mutual TLS, on connections that are kept alive. It belongs to its loop.
+#pragma once
+
+#include "io/linux/tls_network.h"
+
+namespace tierswap {
+
+struct HttpAnswer {
+  bool sent = false;    // Whether the server may have seen the request.
+  unsigned status = 0;  // 0 if there was no answer; the body then says why.
+  std::string body;
+};
+
+class HttpsClient {
+ public:
+  // The server's certificate must be made out to the host in `address`, which is "host:port".
+  static Result<std::unique_ptr<HttpsClient>> make(LinuxLoop& loop, const std::string& address,
+                                                   const TlsFiles& files);
+  virtual ~HttpsClient() = default;
+
+  virtual Future<HttpAnswer> post(std::string path, std::string json, Duration timeout) = 0;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,35 @@
+#include "daemon/daemons.h"
+
+#include "cli/command.h"
+
+namespace tierswap {
+namespace {
+
+template <class Config>
+CLI::App& add_daemon(CLI::App& program, const std::string& name, const std::string& summary,
+                     std::function<Result<>(const Config&)> run) {
+  CLI::App& command = add_command(program, name, summary,
+                                  "tierswap " + name + " --config /etc/tierswap/" + name + ".toml");
+  const auto file = std::make_shared<std::string>();
+  command.add_option("--config", *file, "The node's config file")->type_name("FILE")->required();
+  on_run(command, [file, run = std::move(run)]() -> Result<> {
+    const Result<Config> config = read_config<Config>(*file);
+    if (!config) return fail(config);
+    return run(*config);
+  });
+  return *command.group("Daemons");
+}
+
+const Command kDaemons([](CLI::App& program) {
+  add_daemon<HostConfig>(program, "host", "Serve the swap of this machine's VMs", run_host);
+
+  const auto alone = std::make_shared<bool>(false);
+  add_daemon<EtcdMemberConfig>(
+      program, "etcd-member", "Run etcd, never voting from an old or empty disk",
+      [alone](const EtcdMemberConfig& config) { return run_etcd_member(config, *alone); })
+      .add_flag("--alone", *alone,
+                "Start a new etcd from this disk, when most others are gone for good");
+});
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,19 @@
+// The command line that runs etcd as one of a cluster's members.
+#pragma once
+
+#include "daemon/config.h"
+
+namespace tierswap {
+
+// Only members' certificates carry this name, and only it is admitted as a peer.
+inline constexpr const char* kEtcdPeerName = "etcd.tierswap";
+
+struct EtcdStart {
+  std::vector<std::string> peers;  // The members, for an etcd whose disk is empty.
+  bool joins = false;              // They are running already.
+  bool alone = false;              // Forget the members that the disk knows of.
+};
+
+std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const EtcdStart& start);
+
+}  // namespace tierswap

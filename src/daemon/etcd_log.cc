@@ -1,0 +1,75 @@
+#include "daemon/etcd_log.h"
+
+#include <fcntl.h>
+
+#include "base/units.h"
+#include "format/checksum.h"
+#include "format/etcd_log.pb.h"
+
+namespace tierswap {
+namespace {
+
+// Each record follows a word whose low 56 bits are its length, and is padded to a whole word. A
+// file is made full of zeros, and its second record names the member.
+constexpr uint64_t kWord = sizeof(uint64_t);
+constexpr uint64_t kLengthMask = (uint64_t{1} << 56) - 1;
+constexpr uint64_t kMaxIdentityBytes = 256;
+
+uint64_t length_at(const Fd& file, uint64_t offset) {
+  uint64_t word = 0;
+  std::ignore = ::pread(file.get(), &word, kWord, static_cast<off_t>(offset));
+  return word & kLengthMask;
+}
+
+uint64_t record_after(const Fd& file, uint64_t offset) {
+  return offset + kWord + round_up(length_at(file, offset), kWord);
+}
+
+uint32_t member_of(const Fd& file) {
+  const uint64_t second = record_after(file, 0);
+  Bytes bytes(std::min(length_at(file, second), kMaxIdentityBytes), 0);
+  std::ignore = ::pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(second + kWord));
+  pb::EtcdLogRecord record;
+  record.ParseFromString(bytes);
+  return static_cast<uint32_t>(checksum(record.data())) | 1;
+}
+
+}  // namespace
+
+std::optional<DiskMark> EtcdLog::mark() {
+  open_newest_file();
+  if (!file_) return {};
+  skip_to_last_record();
+  return DiskMark{member_, file_number_ << 32 | last_record_};
+}
+
+// A folder that is swapped for an older one is not followed back.
+void EtcdLog::open_newest_file() {
+  std::string newest = file_name_;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder_, error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().extension() == ".wal")
+      newest = std::max(newest, entry->path().filename().string());
+  }
+  if (newest == file_name_) return;
+  Fd file(::open((folder_ / newest).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return;
+  file_ = std::move(file);
+  file_name_ = newest;
+  file_number_ = std::strtoull(newest.c_str(), nullptr, 16);
+  last_record_ = 0;
+  member_ = member_of(file_);
+}
+
+// It stops at the start of the last record, not its end, because etcd may yet rewrite a torn one.
+void EtcdLog::skip_to_last_record() {
+  const uint64_t before = last_record_;
+  for (uint64_t next = record_after(file_, last_record_); length_at(file_, next) > 0;
+       next = record_after(file_, next)) {
+    last_record_ = next;
+  }
+  if (last_record_ != before) ::fdatasync(file_.get());
+}
+
+}  // namespace tierswap

@@ -1,0 +1,32 @@
+// Follows an etcd member's write-ahead log, to give its disk a mark like any other node's. The
+// incarnation stands for the member's id, and the commits for the place of its last record.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/ids.h"
+#include "io/linux/fd.h"
+
+namespace tierswap {
+
+class EtcdLog {
+ public:
+  explicit EtcdLog(const std::filesystem::path& data) : folder_(data / "member" / "wal") {}
+
+  // Empty while there is no log. What the mark covers is durable.
+  std::optional<DiskMark> mark();
+
+ private:
+  void open_newest_file();
+  void skip_to_last_record();
+
+  std::filesystem::path folder_;
+  std::string file_name_;
+  Fd file_;
+  uint64_t file_number_ = 0;
+  uint64_t last_record_ = 0;
+  uint32_t member_ = 0;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,139 @@
+// The process becomes etcd itself, so that a signal to it reaches the member. A small child, the
+// minder, stays beside it: it notes in the witness how far etcd's log has come, and asks for a
+// learner's promotion.
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "daemon/daemons.h"
+#include "daemon/etcd_command.h"
+#include "daemon/etcd_log.h"
+#include "daemon/etcd_seat.h"
+#include "daemon/process.h"
+#include "io/linux/watch.h"
+#include "io/linux/witness_file.h"
+
+namespace tierswap {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kNoteEvery = 50ms;
+constexpr DiskMark kVouchesForNothing{};
+
+// The lock passes from a minder to the next start, which so sees the minder's last note.
+struct LockedWitness {
+  Fd lock;
+  std::unique_ptr<Witness> witness;
+};
+
+Result<LockedWitness> lock_witness(const EtcdMemberConfig& config) {
+  Result<Fd> lock = take_lock(config.runtime / "witness.lock");
+  if (!lock) return fail(lock);
+  auto witness = open_witness_file(config.runtime / "witness");
+  if (!witness) return fail(witness);
+  return LockedWitness{std::move(*lock), std::move(*witness)};
+}
+
+Task<EtcdStart> rejoin(const EtcdMemberConfig& config, EtcdSeat& seat, Witness& witness) {
+  spdlog::warn(
+      "this member's disk may have gone back; it rejoins as a learner once the others have a "
+      "quorum");
+  witness.write(kVouchesForNothing);
+  co_await seat.give_up();
+  std::error_code ignored;
+  fs::remove_all(config.data / "member", ignored);
+  co_return EtcdStart{.peers = co_await seat.take_as_learner(), .joins = true};
+}
+
+Result<EtcdStart> choose_start(const EtcdMemberConfig& config, bool alone) {
+  const Result<LockedWitness> locked = lock_witness(config);
+  if (!locked) return fail(locked);
+  const std::optional<DiskMark> disk = EtcdLog(config.data).mark();
+  const std::optional<DiskMark> noted = locked->witness->read();
+
+  const EtcdStart as_it_is{.peers = config.peers};
+  if (alone) return EtcdStart{.peers = {config.peers[config.id]}, .alone = true};
+  if (config.peers.size() == 1) return as_it_is;  // There is nobody to learn from, or to mislead.
+  if (std::error_code ignored; !noted && fs::exists(config.first_start, ignored)) return as_it_is;
+  if (disk && noted && disk->incarnation == noted->incarnation && *disk >= *noted) return as_it_is;
+
+  LinuxLoop loop;
+  Result<EtcdSeat> seat = EtcdSeat::find(loop, config);
+  if (!seat) return fail(seat);
+  // After a reboot nothing speaks for or against the disk. Rejoining is safe either way, but if all
+  // have rebooted there is nothing to rejoin.
+  if (disk && !noted && !loop.run(seat->others_decide())) return as_it_is;
+  return loop.run(rejoin(config, *seat, *locked->witness));
+}
+
+Task<> repeat(Loop& loop, std::function<void()> action) {
+  for (;; co_await loop.sleep(kNoteEvery)) action();
+}
+
+Task<> wait_for_end(LinuxLoop& loop, const Fd& pipe) {
+  Watch watch(loop, pipe.get());
+  co_await watch.readable();
+}
+
+// Returns when etcd has gone, which closes the pipe.
+Result<> mind(const EtcdMemberConfig& config, const Fd& pipe) {
+  const Result<LockedWitness> locked = lock_witness(config);
+  if (!locked) return fail(locked);
+  EtcdLog log(config.data);
+  std::optional<DiskMark> noted;
+  const auto note = [&] {
+    const std::optional<DiskMark> mark = log.mark();
+    if (!mark || mark == noted) return;
+    locked->witness->write(*mark);
+    if (std::error_code ignored; !noted) fs::remove(config.first_start, ignored);
+    noted = mark;
+  };
+
+  LinuxLoop loop;
+  Result<EtcdSeat> seat = EtcdSeat::find(loop, config);
+  Scope tasks;
+  if (seat) tasks.spawn(seat->earn_vote());
+  tasks.spawn(repeat(loop, note));
+  loop.run(wait_for_end(loop, pipe));
+  note();
+  return {};
+}
+
+// Returns the end of the pipe that etcd is to hold.
+Result<Fd> start_minder(const EtcdMemberConfig& config) {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_NONBLOCK) != 0) return fail_errno("cannot make a pipe");
+  const Fd minders_end(ends[0]);
+  Fd etcds_end(ends[1]);
+  const pid_t child = ::fork();
+  if (child < 0) return fail_errno("cannot fork");
+  if (child > 0) return etcds_end;
+
+  etcds_end = Fd();
+  std::signal(SIGINT, SIG_IGN);
+  std::signal(SIGTERM, SIG_IGN);
+  if (const Result<> minded = mind(config, minders_end); !minded) {
+    spdlog::error("stopping etcd: {}", minded.error().message);
+    ::kill(::getppid(), SIGKILL);
+  }
+  ::_exit(0);
+}
+
+}  // namespace
+
+Result<> run_etcd_member(const EtcdMemberConfig& config, bool alone) {
+  const Result<Fd> lock = take_lock(node_lock(config.runtime));
+  if (!lock) return fail(lock);
+  ::fcntl(lock->get(), F_SETFD, 0);  // It passes to etcd.
+  raise_file_limit();
+  if (Result<> made = make_private_folder(config.data); !made) return made;
+  const Result<EtcdStart> start = choose_start(config, alone);
+  if (!start) return fail(start);
+  const Result<Fd> pipe = start_minder(config);
+  if (!pipe) return fail(pipe);
+  return become(etcd_command(config, *start));
+}
+
+}  // namespace tierswap

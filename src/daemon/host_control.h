@@ -1,0 +1,30 @@
+// Answers an operator's calls to a host, by asking its shards. It belongs to the control loop.
+#pragma once
+
+#include <list>
+
+#include "daemon/shard_thread.h"
+#include "io/signal.h"
+
+namespace tierswap {
+
+class HostControl {
+ public:
+  HostControl(Loop& loop, const HostConfig& config, std::list<ShardThread>& shards)
+      : config_(config), shards_(shards), change_ended_(loop) {}
+
+  Task<pb::Reply> handle(std::string caller, pb::Request request);
+  Task<pb::HostStatus> status();
+
+ private:
+  Task<Result<pb::Reply>> change(pb::Request request);
+  Task<Result<pb::Reply>> add_vm(pb::VmSpec spec, pb::HostStatus now);
+  Task<Result<pb::Reply>> remove_vm(std::string name, pb::HostStatus now);
+
+  const HostConfig& config_;
+  std::list<ShardThread>& shards_;
+  bool changing_ = false;  // One change at a time, so that each sees the quotas of the last.
+  Signal change_ended_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,44 @@
+// What a daemon asks of the operating system.
+//
+// Daemons are crash-only: no acknowledged page depends on an orderly exit, so SIGTERM ends them as
+// SIGKILL does, and every start takes the one, well-worn path of recovery.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "base/task.h"
+#include "io/linux/fd.h"
+#include "io/loop.h"
+
+namespace tierswap {
+
+Result<> make_private_folder(const std::filesystem::path& folder);
+
+// Locks the file, in a private folder that it makes if need be. The kernel lets go when the
+// process has exited, and not before, so a paused holder is never taken over from. A holder that is
+// dying is given a few seconds.
+Result<Fd> take_lock(const std::filesystem::path& file);
+
+// The process that holds the lock, or 0. The holder itself may not ask.
+pid_t lock_holder(const std::filesystem::path& file);
+
+// The lock that a node holds for life.
+inline std::filesystem::path node_lock(const std::filesystem::path& runtime) {
+  return runtime / "lock";
+}
+
+// Replaces this process's program. Returns only on failure.
+Result<> become(std::vector<std::string> command);
+
+void raise_file_limit();
+
+// Keeps a process that others need for freeing memory from waiting for memory itself, as far as it
+// is permitted.
+void shield_from_memory_pressure();
+
+// For systemd, if it is listening.
+void announce_ready(const std::string& name);
+Task<> feed_watchdog(Loop& loop);
+
+}  // namespace tierswap

@@ -1,0 +1,52 @@
+#include "daemon/real_machine.h"
+
+#include <fmt/core.h>
+
+#include "base/limits.h"
+#include "io/linux/nvm_file.h"
+#include "io/linux/witness_file.h"
+
+namespace tierswap {
+namespace {
+
+// Hosts and pool nodes name their files alike, so that each finds and refuses the other's.
+std::filesystem::path nvm_path(const StorageConfig& config, uint32_t share) {
+  return config.data / fmt::format("nvm{}", share);
+}
+
+NvmFileOptions nvm_options(const StorageConfig& config, uint32_t share, uint32_t shares) {
+  return {.path = nvm_path(config, share),
+          .size = config.nvm / shares / kPageSize * kPageSize,
+          .read_latency = std::chrono::microseconds(config.nvm_read_us),
+          .write_latency = std::chrono::microseconds(config.nvm_write_us),
+          .direct = config.nvm_direct};
+}
+
+}  // namespace
+
+Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& config, uint32_t share,
+                                      uint32_t shares) {
+  if (std::error_code ignored; std::filesystem::exists(nvm_path(config, shares), ignored)) {
+    return fail(Code::invalid, fmt::format("{} was made by a host with more than {} threads; put "
+                                           "`threads` back, or choose another `data` folder",
+                                           config.data.string(), shares));
+  }
+  auto network = make_tls_network(loop, config.tls);
+  if (!network) return fail(network);
+  auto etcd = EtcdGateway::make(loop, config.etcd_options());
+  if (!etcd) return fail(etcd);
+  auto nvm = open_nvm_file(loop, nvm_options(config, share, shares));
+  if (!nvm) return fail(nvm);
+  auto witness = open_witness_file(config.runtime / fmt::format("witness{}", share));
+  if (!witness) return fail(witness);
+
+  RealMachine real;
+  real.loop_ = &loop;
+  real.nvm_ = std::move(*nvm);
+  real.witness_ = std::move(*witness);
+  real.network_ = std::move(*network);
+  real.etcd_ = std::move(*etcd);
+  return real;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,25 @@
+// The real side of every seam, for one host shard or one pool node.
+#pragma once
+
+#include "daemon/config.h"
+#include "io/machine.h"
+
+namespace tierswap {
+
+class RealMachine {
+ public:
+  // Takes share number `share` of `shares` of the node's NVM. Blocks while it writes a new file.
+  static Result<RealMachine> open(LinuxLoop& loop, const StorageConfig& config, uint32_t share = 0,
+                                  uint32_t shares = 1);
+
+  Machine machine() const { return {*loop_, *nvm_, *witness_, *network_, *etcd_}; }
+
+ private:
+  LinuxLoop* loop_ = nullptr;
+  std::unique_ptr<Nvm> nvm_;
+  std::unique_ptr<Witness> witness_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<KeyValue> etcd_;
+};
+
+}  // namespace tierswap

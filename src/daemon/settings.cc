@@ -1,0 +1,133 @@
+#include "daemon/settings.h"
+
+#include <fmt/core.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/size.h"
+#include "base/units.h"
+
+namespace tierswap {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Each reader fails with what the value should have been.
+struct Reader {
+  const toml::node& node;
+  fs::path folder;
+
+  template <class T>
+  Result<> plain(T* place, const char* kind) const {
+    const std::optional<T> value = node.value<T>();
+    if (!value || node.is_boolean() != std::is_same_v<T, bool>) return fail(Code::invalid, kind);
+    *place = *value;
+    return {};
+  }
+
+  Result<> operator()(bool* place) const { return plain(place, "true or false"); }
+  Result<> operator()(uint32_t* place) const { return plain(place, "a whole number, 0 or more"); }
+  Result<> operator()(double* place) const { return plain(place, "a number"); }
+  Result<> operator()(std::string* place) const { return plain(place, "text in quotes"); }
+
+  Result<> operator()(uint64_t* place) const {
+    const Result<uint64_t> size = parse_size(node.value_or(""));
+    if (!size) return plain(place, R"(a size, such as "64MiB")");
+    *place = *size;
+    return {};
+  }
+
+  Result<> operator()(fs::path* place) const {
+    std::string text;
+    const Result<> read = plain(&text, "a path in quotes");
+    *place = text.empty() ? fs::path() : (folder / text).lexically_normal();
+    return read;
+  }
+
+  Result<> operator()(std::vector<std::string>* place) const {
+    const toml::array* array = node.as_array();
+    if (array == nullptr || !std::ranges::all_of(*array, &toml::node::is_string)) {
+      return fail(Code::invalid, R"(a list, such as ["10.0.0.1:2379"])");
+    }
+    place->clear();
+    for (const toml::node& item : *array) place->emplace_back(item.value_or(""));
+    return {};
+  }
+};
+
+struct Writer {
+  std::string operator()(const auto* value) const { return fmt::format("{}", *value); }
+  std::string operator()(const fs::path* path) const { return quote(*path); }
+  std::string operator()(const std::string* text) const { return quote(*text); }
+
+  std::string operator()(const uint64_t* size) const {
+    if (*size % kGiB == 0) return fmt::format(R"("{}GiB")", *size / kGiB);
+    if (*size % kMiB == 0) return fmt::format(R"("{}MiB")", *size / kMiB);
+    return std::to_string(*size);
+  }
+
+  std::string operator()(const std::vector<std::string>* items) const {
+    std::string list;
+    for (const std::string& item : *items) list += "\n  " + quote(item) + ",";
+    return "[" + list + "\n]";
+  }
+
+  static std::string quote(const std::string& text) {
+    std::ostringstream quoted;
+    quoted << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+    return quoted.str();
+  }
+};
+
+Result<toml::table> parse(const fs::path& file) {
+  std::error_code ignored;
+  if (!fs::is_regular_file(file, ignored)) {
+    return fail(Code::not_found, fmt::format("there is no config file {}", file.string()));
+  }
+  try {
+    return toml::parse_file(file.string());
+  } catch (const toml::parse_error& error) {
+    return fail(Code::invalid, fmt::format("{}:{}: {}", file.string(), error.source().begin.line,
+                                           error.description()));
+  }
+}
+
+}  // namespace
+
+Result<> read_settings(const fs::path& file, const Settings& settings) {
+  const Result<toml::table> table = parse(file);
+  if (!table) return fail(table);
+  for (const auto& [key, node] : *table) {
+    const std::string where =
+        fmt::format("{}:{}: `{}`", file.string(), node.source().begin.line, key.str());
+    const auto setting = std::ranges::find(settings, key.str(), &Setting::key);
+    if (setting == settings.end()) {
+      return fail(Code::invalid, where + " is not a setting; correct or remove it");
+    }
+    const Result<> read =
+        std::visit(Reader{node, fs::absolute(file).parent_path()}, setting->place);
+    if (!read) return fail(Code::invalid, where + " must be " + read.error().message);
+  }
+  for (const Setting& setting : settings) {
+    if (setting.need == Setting::Need::required && !table->contains(setting.key)) {
+      return fail(Code::invalid,
+                  fmt::format("{}: add `{}`. {}", file.string(), setting.key, setting.help));
+    }
+  }
+  return {};
+}
+
+std::string render_settings(const Settings& settings) {
+  std::string text;
+  for (const Setting& setting : settings) {
+    const std::string value =
+        std::visit([](auto* place) { return Writer{}(&std::as_const(*place)); }, setting.place);
+    text += fmt::format("{}# {}\n{} = {}\n", text.empty() ? "" : "\n", setting.help, setting.key,
+                        value);
+  }
+  return text;
+}
+
+}  // namespace tierswap

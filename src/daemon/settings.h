@@ -1,0 +1,32 @@
+// A config file is a flat list of settings. One description of them serves both to read a file and
+// to write a commented one, so the two cannot drift apart.
+#pragma once
+
+#include <filesystem>
+#include <variant>
+#include <vector>
+
+#include "base/result.h"
+
+namespace tierswap {
+
+struct Setting {
+  // A uint64_t is a size, such as "64MiB". A path that is read is relative to its file.
+  using Place = std::variant<bool*, uint32_t*, uint64_t*, double*, std::string*,
+                             std::filesystem::path*, std::vector<std::string>*>;
+  enum class Need : uint8_t { optional, required };
+
+  std::string key;
+  Place place;
+  std::string help;
+  Need need = Need::optional;
+};
+
+using Settings = std::vector<Setting>;
+
+// Fails on the first setting that is missing, unknown or of the wrong kind, and says where.
+Result<> read_settings(const std::filesystem::path& file, const Settings& settings);
+
+std::string render_settings(const Settings& settings);
+
+}  // namespace tierswap

@@ -1,0 +1,88 @@
+#include "daemon/shard_thread.h"
+
+#include "daemon/real_machine.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kStatusPatience = 1s;
+constexpr uint32_t kMaxUnanswered = 64;
+
+pb::ShardStatus busy_status() {
+  pb::ShardStatus status;
+  status.set_waiting_for("its thread, which is writing out a new NVM file or is overloaded");
+  return status;
+}
+
+}  // namespace
+
+ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, ShardOptions options)
+    : control_(control),
+      config_(config),
+      sockets_(loop_, config),
+      thread_(&ShardThread::run, this, std::move(options)) {}
+
+// Nothing posted to the loop runs before the shard exists.
+void ShardThread::run(ShardOptions options) {
+  const auto real = RealMachine::open(loop_, config_, shard_of(options.owner), config_.threads);
+  if (!real) {
+    std::ignore = loop_.halt(real.error().message);
+    return;
+  }
+  shard_.emplace(real->machine(), std::move(options),
+                 Shard::Callbacks{.on_open = [this](SwapSpace& space) { sockets_.open(space); },
+                                  .on_close = [this](SwapSpace& space) { sockets_.close(space); }});
+  jobs_.spawn(start());
+  loop_.run();
+}
+
+Task<> ShardThread::start() {
+  if (const Result<> started = co_await shard_->start(); !started) {
+    co_await loop_.halt(started.error().message);
+  }
+  control_.post_from_any_thread([this] { serving_.set(); });
+}
+
+Task<pb::ShardStatus> ShardThread::status() {
+  if (unanswered_ >= kMaxUnanswered) co_return busy_status();
+  ++unanswered_;
+  const Promise<pb::ShardStatus> answered;
+  loop_.post_from_any_thread([this, answered] {
+    control_.post_from_any_thread([this, answered, status = shard_->status()] {
+      --unanswered_;
+      answered.set(status);
+    });
+  });
+  control_.at(control_.now() + kStatusPatience, [answered] { answered.set(busy_status()); });
+  co_return co_await answered.future();
+}
+
+Future<Result<>> ShardThread::add_vm(pb::VmSpec spec) {
+  return run_there([this, spec = std::move(spec)] { return add_vm_here(spec); });
+}
+
+Future<Result<>> ShardThread::remove_vm(std::string name) {
+  return run_there([this, name = std::move(name)] { return shard_->remove_vm(name); });
+}
+
+Task<Result<>> ShardThread::add_vm_here(pb::VmSpec spec) {
+  if (const Result<> added = co_await shard_->add_vm(spec); !added) co_return added;
+  const Result<> reachable = sockets_.outcome(spec.name());
+  if (!reachable) std::ignore = co_await shard_->remove_vm(spec.name());
+  co_return reachable;
+}
+
+// A promise may travel to the shard's thread, but only the control loop ever sets or awaits it.
+Future<Result<>> ShardThread::run_there(std::function<Task<Result<>>()> job) {
+  const Promise<Result<>> done;
+  loop_.post_from_any_thread(
+      [this, job = std::move(job), done] { jobs_.spawn(relay(job(), done)); });
+  return done.future();
+}
+
+Task<> ShardThread::relay(Task<Result<>> task, Promise<Result<>> done) {
+  const Result<> result = co_await task;
+  control_.post_from_any_thread([done, result] { done.set(result); });
+}
+
+}  // namespace tierswap

@@ -41,6 +41,9 @@ class Admin {
   std::vector<Result<pb::VmSockets>> add_vms(const std::vector<NewVm>& vms);
   Result<> remove_vm(const std::string& name);
 
+  // Tells the pool node to take nothing new, and to hand over what it holds.
+  Result<> drain(PoolNodeId node);
+
   // Returns within `patience`, whatever hangs.
   ClusterView view(Duration patience = 1500ms);
 

@@ -27,7 +27,8 @@ struct LocalNode {
   std::filesystem::path data;
   std::filesystem::path runtime;
   std::filesystem::path log;
-  std::vector<std::string> addresses;  // "IP:port", each that it listens on.
+  std::vector<std::string> addresses;  // "IP:port", each at which other nodes reach it.
+  std::string metrics;
 };
 
 class LocalCluster {

@@ -1,0 +1,125 @@
+#include <fmt/core.h>
+
+#include "cli/command.h"
+#include "cli/vm_list.h"
+#include "registry/registry.h"
+
+namespace tierswap {
+namespace {
+
+struct Options {
+  std::string cluster;
+  NewVm vm;
+  bool json = false;
+  bool qemu = false;
+  bool libvirt = false;
+};
+
+Result<> add(Admin& admin, const Options& options) {
+  const Result<pb::VmSockets> sockets = admin.add_vms({options.vm}).front();
+  if (!sockets) return fail(sockets);
+  fmt::print("{}\n", nbd_uri(options.vm.name, sockets->nbd()));
+  return {};
+}
+
+Result<> remove(Admin& admin, const Options& options) { return admin.remove_vm(options.vm.name); }
+
+std::vector<PlacedVm> find_vms(Admin& admin) {
+  const ClusterView view = admin.view();
+  for (const auto& [host, answer] : view.hosts) {
+    if (!answer)
+      fmt::print(stderr, "{} does not answer, so its VMs are left out\n", host_name(host));
+  }
+  return vms_in(view);
+}
+
+Result<> list(Admin& admin, const Options& options) {
+  const std::vector<PlacedVm> vms = find_vms(admin);
+  options.json ? fmt::print("{}\n", vms_as_json(vms).dump(2)) : print_vm_table(vms);
+  return {};
+}
+
+// A guest dies of a read error and spins on a write error, so the disk waits out a restart of the
+// host daemon, and pauses the VM if that fails. Discards let a guest give its swap slots back.
+void print_qemu_options(const std::string& name, const std::string& socket) {
+  fmt::print(
+      "-blockdev driver=nbd,node-name=tierswap,server.type=unix,server.path={},export={},"
+      "reconnect-delay=86400,discard=unmap "
+      "-device virtio-blk-pci,drive=tierswap,serial=tierswap,werror=stop,rerror=stop\n",
+      socket, name);
+}
+
+void print_libvirt_disk(const std::string& name, const std::string& socket) {
+  fmt::print(R"(<disk type='network' device='disk'>
+  <driver name='qemu' type='raw' discard='unmap' error_policy='stop' rerror_policy='stop'/>
+  <source protocol='nbd' name='{}'>
+    <host transport='unix' socket='{}'/>
+    <reconnect delay='86400'/>
+  </source>
+  <target dev='vdz' bus='virtio'/>
+  <serial>tierswap</serial>
+</disk>
+)",
+             name, socket);
+}
+
+Result<> show(Admin& admin, const Options& options) {
+  const std::string& name = options.vm.name;
+  std::vector<PlacedVm> vms = find_vms(admin);
+  std::erase_if(vms, [&](const PlacedVm& vm) { return vm.status.spec().name() != name; });
+  if (vms.empty())
+    return fail(Code::not_found, "there is no VM named " + name + "; `tierswap vm ls` lists them");
+  const pb::VmSockets& sockets = vms.front().status.sockets();
+  if (options.qemu) {
+    print_qemu_options(name, sockets.nbd());
+  } else if (options.libvirt) {
+    print_libvirt_disk(name, sockets.nbd());
+  } else if (options.json) {
+    fmt::print("{}\n", vms_as_json(vms).front().dump(2));
+  } else {
+    print_vm_table(vms);
+    fmt::print("\nswap disk  {}\nmemory     {}\n", nbd_uri(name, sockets.nbd()), sockets.memory());
+  }
+  return {};
+}
+
+const Command kVm([](CLI::App& program) {
+  CLI::App& vm = add_command(program, "vm", "Add, remove and list VMs",
+                             "tierswap vm ls --cluster /var/tmp/cluster");
+  vm.require_subcommand(1);
+  const auto options = std::make_shared<Options>();
+  const auto add_verb = [&](const std::string& verb, const char* summary,
+                            const std::string& example, auto action) -> CLI::App& {
+    CLI::App& command =
+        add_command(vm, verb, summary,
+                    fmt::format("tierswap vm {} {}--cluster /var/tmp/cluster", verb, example));
+    if (verb != "ls") command.add_option("NAME", options->vm.name, "The VM's name")->required();
+    add_cluster_option(command, options->cluster);
+    on_run(command, [options, action]() -> Result<> {
+      const auto admin = Admin::open(options->cluster);
+      if (!admin) return fail(admin);
+      return action(**admin, *options);
+    });
+    return command;
+  };
+
+  CLI::App& adding = add_verb("add", "Give a VM swap, and print its NBD URI",
+                              "vm0 --host 0 --size 512MiB --quota 256MiB ", add);
+  adding.add_option("--host", options->vm.host, "The N of the host/N that runs it")->required();
+  add_size_option(adding, "--size", options->vm.size_bytes, "Its swap disk, or its memory")
+      ->required();
+  add_size_option(adding, "--quota", options->vm.quota_bytes,
+                  "The most that it may have swapped out")
+      ->required();
+
+  add_verb("rm", "Remove a VM, and all that it has swapped out", "vm0 ", remove);
+  add_verb("ls", "List the VMs", "", list).add_flag("--json", options->json, "Print JSON");
+
+  CLI::App& showing = add_verb("show", "Show a VM, and how to attach it", "vm0 --qemu ", show);
+  showing.add_flag("--json", options->json, "Print JSON");
+  showing.add_flag("--qemu", options->qemu, "Print QEMU's options for its swap disk");
+  showing.add_flag("--libvirt", options->libvirt, "Print libvirt's XML for its swap disk");
+});
+
+}  // namespace
+}  // namespace tierswap

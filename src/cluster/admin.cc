@@ -1,0 +1,159 @@
+#include "cluster/admin.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "cluster/folder.h"
+#include "cluster/survey.h"
+#include "daemon/process.h"
+#include "io/gather.h"
+#include "registry/registry.h"
+#include "rpc/peer.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kChangePatience = 30s;
+constexpr Duration kConnectPatience = 3s;
+
+}  // namespace
+
+struct Admin::Parts {
+  AdminConfig config;
+  LinuxLoop loop{};
+  std::unique_ptr<Network> network{};
+  std::unique_ptr<EtcdGateway> etcd{};
+
+  Task<Result<std::unique_ptr<Peer>>> reach(uint32_t host);
+  Task<Done> add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
+                        std::vector<Result<pb::VmSockets>>& results);
+  Task<Result<>> remove_vm(std::string name);
+  Task<Result<>> drain(PoolNodeId node);
+};
+
+// A ping may be repeated until a busy host has shaken hands. A change may not.
+Task<Result<std::unique_ptr<Peer>>> Admin::Parts::reach(uint32_t host) {
+  std::string address = host < config.hosts.size() ? config.hosts[host] : "";
+  if (address.empty()) {
+    const auto hosts = co_await Registry(*etcd).hosts();
+    if (!hosts) co_return fail(hosts);
+    const auto record = std::ranges::find(*hosts, host, &pb::HostRecord::id);
+    if (record == hosts->end()) {
+      co_return fail(
+          Code::not_found,
+          fmt::format("the cluster has no {}; `tierswap status` lists its hosts", host_name(host)));
+    }
+    address = record->address();
+  }
+  auto peer = std::make_unique<Peer>(loop, *network, host_name(host), address);
+  pb::Request ping;
+  ping.mutable_ping();
+  for (const Time deadline = loop.now() + kConnectPatience;; co_await loop.sleep(100ms)) {
+    const Result<> answered = outcome(co_await peer->call(ping, kConnectPatience));
+    if (answered) co_return peer;
+    if (loop.now() >= deadline) co_return fail(answered);
+  }
+}
+
+Task<Done> Admin::Parts::add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
+                                    std::vector<Result<pb::VmSockets>>& results) {
+  const auto peer = co_await reach(host);
+  for (size_t i = 0; i < vms.size(); ++i) {
+    if (vms[i].host != host) continue;
+    if (!peer) {
+      results[i] = fail(peer);
+      continue;
+    }
+    pb::Request request;
+    request.mutable_add_vm()->set_name(vms[i].name);
+    request.mutable_add_vm()->set_size_bytes(vms[i].size_bytes);
+    request.mutable_add_vm()->set_quota_bytes(vms[i].quota_bytes);
+    const pb::Reply reply = co_await (*peer)->call(request, kChangePatience);
+    const Result<> added = outcome(reply);
+    results[i] = added ? Result<pb::VmSockets>(reply.vm_sockets()) : fail(added);
+  }
+  co_return Done{};
+}
+
+Task<Result<>> Admin::Parts::remove_vm(std::string name) {
+  const Result<pb::VmSpec> vm = co_await Registry(*etcd).find_vm(name);
+  if (!vm) co_return fail(vm);
+  const auto peer = co_await reach(host_of(OwnerId{vm->owner()}));
+  if (!peer) co_return fail(peer);
+  pb::Request request;
+  request.mutable_remove_vm()->set_name(name);
+  const Result<> removed = outcome(co_await (*peer)->call(request, kChangePatience));
+  // Then the record is what an interrupted change left behind.
+  if (failed_with(removed, Code::not_found)) co_return co_await Registry(*etcd).erase_vm(*vm);
+  co_return removed;
+}
+
+Task<Result<>> Admin::Parts::drain(PoolNodeId node) {
+  Registry registry(*etcd);
+  auto members = co_await registry.pool_members();
+  if (!members) co_return fail(members);
+  const auto member = std::ranges::find(*members, std::to_underlying(node), &pb::PoolMember::id);
+  if (member == members->end()) {
+    co_return fail(
+        Code::not_found,
+        fmt::format("the cluster has no {}; `tierswap status` lists its nodes", node_name(node)));
+  }
+  if (member->state() != pb::PoolMember::ACTIVE) co_return {};
+  if (std::ranges::count(*members, pb::PoolMember::ACTIVE, &pb::PoolMember::state) <= 2) {
+    co_return fail(Code::invalid,
+                   "two copies need two other nodes; add one with `tierswap pool add` first");
+  }
+  member->set_state(pb::PoolMember::DRAINING);
+  co_return co_await registry.put_pool_member(*member);
+}
+
+std::string nbd_uri(const std::string& vm, const std::string& socket) {
+  std::string uri = "nbd+unix:///" + vm + "?socket=";
+  for (const unsigned char c : socket) {
+    const bool plain = std::isalnum(c) || std::string_view("/._-~").contains(static_cast<char>(c));
+    uri += plain ? std::string(1, static_cast<char>(c)) : fmt::format("%{:02X}", c);
+  }
+  return uri;
+}
+
+Result<std::unique_ptr<Admin>> Admin::open(const std::filesystem::path& directory) {
+  raise_file_limit();
+  const Result<AdminConfig> config = ClusterFolder(directory).read_admin();
+  if (!config) return fail(config);
+  auto parts = std::make_unique<Parts>(*config);
+  auto network = make_tls_network(parts->loop, config->tls);
+  if (!network) return fail(network);
+  auto etcd = EtcdGateway::make(parts->loop, config->etcd_options());
+  if (!etcd) return fail(etcd);
+  parts->network = std::move(*network);
+  parts->etcd = std::move(*etcd);
+  return std::unique_ptr<Admin>(new Admin(std::move(parts)));
+}
+
+Admin::Admin(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Admin::~Admin() = default;
+
+std::vector<Result<pb::VmSockets>> Admin::add_vms(const std::vector<NewVm>& vms) {
+  std::vector<Result<pb::VmSockets>> results(vms.size());
+  std::set<uint32_t> hosts;
+  std::vector<Task<Done>> tasks;
+  for (const NewVm& vm : vms) {
+    if (hosts.insert(vm.host).second) tasks.push_back(parts_->add_vms_of(vm.host, vms, results));
+  }
+  parts_->loop.run(gather(std::move(tasks)));
+  return results;
+}
+
+Result<> Admin::remove_vm(const std::string& name) {
+  return parts_->loop.run(parts_->remove_vm(name));
+}
+
+Result<> Admin::drain(PoolNodeId node) { return parts_->loop.run(parts_->drain(node)); }
+
+ClusterView Admin::view(Duration patience) {
+  return parts_->loop.run(survey(parts_->loop, *parts_->network, parts_->config, patience));
+}
+
+}  // namespace tierswap

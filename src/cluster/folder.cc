@@ -1,0 +1,182 @@
+#include "cluster/folder.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <fstream>
+#include <map>
+
+#include "base/address.h"
+#include "daemon/etcd_command.h"
+#include "io/linux/fd.h"
+
+namespace tierswap {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string read_file(const fs::path& file) {
+  std::ifstream in(file);
+  return {std::istreambuf_iterator<char>(in), {}};
+}
+
+void apply_nvm_plan(const ClusterPlan& plan, StorageConfig& config) {
+  config.nvm_read_us = plan.nvm_read_latency / 1us;
+  config.nvm_write_us = plan.nvm_write_latency / 1us;
+  config.nvm_direct = plan.nvm_direct;
+}
+
+// Gathers a cluster's files, so that none is written unless every config is sound.
+class Draft {
+ public:
+  Draft(const ClusterFolder& folder, Authority authority, AdminConfig admin)
+      : folder_(folder), authority_(std::move(authority)), admin_(std::move(admin)) {}
+
+  void add_admin_keys() {
+    const fs::path home = folder_.admin_file().parent_path();
+    files_[home / "keys/ca.key"] = authority_.own().key;
+    admin_.tls = add_keys(home, "keys/admin", authority_.certify("admin"));
+  }
+
+  void add(HostConfig host) {
+    host.id = admin_.hosts.size();
+    admin_.hosts.push_back(host.address());
+    host.secret = "host.secret";
+    files_[folder_.config_file(kHostRole, host.id).replace_filename(host.secret)] =
+        random_bytes(kSecretBytes);
+    add_node(kHostRole, host);
+  }
+
+  void add(PoolNodeConfig node) {
+    node.id = admin_.pool_nodes.size();
+    admin_.pool_nodes.push_back(node.address());
+    add_node(kPoolRole, node);
+  }
+
+  void add(EtcdMemberConfig member) {
+    member.first_start = "etcd-member.first-start";
+    files_[folder_.config_file(kEtcdRole, member.id).replace_filename(member.first_start)] = "";
+    const auto host = [](const std::string& address) {
+      return parse_address(address).value_or(Address{"-"}).host;
+    };
+    add_node(kEtcdRole, member,
+             {kEtcdPeerName, host(admin_.etcd[member.id]), host(member.peers[member.id])});
+  }
+
+  // The admin's file comes last: it says that the rest is there. A host's secret must be durable
+  // before any page is encrypted with it.
+  Result<> write() const {
+    if (!soundness_) return soundness_;
+    for (const auto& [file, contents] : files_) {
+      if (Result<> written = write_file(file, contents); !written) return written;
+    }
+    return write_file(folder_.admin_file(), render_config(admin_));
+  }
+
+ private:
+  TlsFiles add_keys(const fs::path& home, const fs::path& stem, const Credentials& credentials) {
+    TlsFiles names{stem.parent_path() / "ca.crt", stem.string() + ".crt", stem.string() + ".key"};
+    files_[home / names.ca] = authority_.own().certificate;
+    files_[home / names.certificate] = credentials.certificate;
+    files_[home / names.key] = credentials.key;
+    return names;
+  }
+
+  void add_node(const Role& role, auto& config, const std::vector<std::string>& hosts = {}) {
+    const std::string name = fmt::format("{}/{}", role.name, config.id);
+    const fs::path file = folder_.config_file(role, config.id);
+    config.cluster = admin_.cluster;
+    config.etcd = admin_.etcd;
+    config.tls = add_keys(file.parent_path(), role.command, authority_.certify(name, hosts));
+    files_[file] = render_config(config);
+    if (const Result<> sound = check(config); !sound && soundness_) {
+      soundness_ = fail(Code::invalid, name + ": " + sound.error().message);
+    }
+  }
+
+  const ClusterFolder& folder_;
+  Authority authority_;
+  AdminConfig admin_;
+  std::map<fs::path, Bytes> files_;
+  Result<> soundness_;
+};
+
+}  // namespace
+
+HostConfig host_config(const ClusterPlan& plan) {
+  HostConfig config;
+  apply_nvm_plan(plan, config);
+  config.nvm = plan.host_nvm;
+  config.dram = plan.host_dram;
+  config.overbook = plan.overbook;
+  config.threads = plan.threads;
+  if (!plan.policy.empty()) config.policy = plan.policy;
+  return config;
+}
+
+PoolNodeConfig pool_node_config(const ClusterPlan& plan) {
+  PoolNodeConfig config;
+  apply_nvm_plan(plan, config);
+  config.nvm = plan.pool_node_nvm;
+  return config;
+}
+
+std::string new_cluster_name(const std::string& stem) {
+  const Bytes random = random_bytes(4);
+  return fmt::format("{}-{:02x}", stem,
+                     fmt::join(std::vector<uint8_t>(random.begin(), random.end()), ""));
+}
+
+fs::path ClusterFolder::config_file(const Role& role, uint32_t id) const {
+  return path_ / "config" / fmt::format("{}{}", role.name, id) / (role.command + ".toml");
+}
+
+bool ClusterFolder::holds_cluster() const {
+  std::error_code ignored;
+  return fs::exists(admin_file(), ignored);
+}
+
+Result<AdminConfig> ClusterFolder::read_admin() const {
+  if (holds_cluster()) return read_config<AdminConfig>(admin_file());
+  return fail(Code::not_found,
+              path_.string() +
+                  " holds no cluster; name the folder that `tierswap up` or `tierswap init` made");
+}
+
+Result<> ClusterFolder::create(const Blueprint& blueprint) const {
+  AdminConfig admin;
+  admin.cluster = blueprint.cluster;
+  admin.etcd = blueprint.etcd;
+  Draft draft(*this, Authority::create(blueprint.cluster), admin);
+  draft.add_admin_keys();
+  for (const HostConfig& host : blueprint.hosts) draft.add(host);
+  for (const PoolNodeConfig& node : blueprint.pool_nodes) draft.add(node);
+  for (const EtcdMemberConfig& member : blueprint.etcd_members) draft.add(member);
+  return draft.write();
+}
+
+Result<uint32_t> ClusterFolder::add(PoolNodeConfig node) const {
+  const Result<AdminConfig> admin = read_admin();
+  if (!admin) return fail(admin);
+  const auto authority =
+      Authority::load({read_file(path_ / "keys/ca.crt"), read_file(path_ / "keys/ca.key")});
+  if (!authority) return fail(authority);
+  Draft draft(*this, *authority, *admin);
+  draft.add(std::move(node));
+  if (const Result<> written = draft.write(); !written) return fail(written);
+  return admin->pool_nodes.size();
+}
+
+Result<> write_file(const fs::path& file, ByteView contents) {
+  std::error_code ignored;
+  fs::create_directories(file.parent_path(), ignored);
+  const fs::path draft = file.string() + ".new";
+  const Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (!fd || ::write(fd.get(), contents.data(), contents.size()) != std::ssize(contents) ||
+      ::fsync(fd.get()) != 0 || ::rename(draft.c_str(), file.c_str()) != 0) {
+    return fail_errno("cannot write " + file.string());
+  }
+  return {};
+}
+
+}  // namespace tierswap

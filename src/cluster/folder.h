@@ -1,0 +1,59 @@
+// A cluster's folder, as `init` and `up` write it:
+//
+//   admin.toml, keys/    what an operator's commands need, and the authority
+//   config/host0/        all that one node needs: host.toml, its keys and its secret
+//
+// Files are named by role, so the folders of nodes that share a machine can be copied into one.
+#pragma once
+
+#include "cluster/authority.h"
+#include "cluster/plan.h"
+#include "daemon/config.h"
+
+namespace tierswap {
+
+// Everything but the names of key files, and what the nodes have in common.
+struct Blueprint {
+  std::string cluster;
+  std::vector<std::string> etcd;
+  std::vector<EtcdMemberConfig> etcd_members;
+  std::vector<PoolNodeConfig> pool_nodes;
+  std::vector<HostConfig> hosts;
+};
+
+struct Role {
+  std::string name;     // As in "pool/0".
+  std::string command;  // As in "tierswap pool-node".
+};
+inline const Role kEtcdRole{"etcd", "etcd-member"};
+inline const Role kPoolRole{"pool", "pool-node"};
+inline const Role kHostRole{"host", "host"};
+
+// The plan's settings, with no addresses or paths yet.
+HostConfig host_config(const ClusterPlan& plan);
+PoolNodeConfig pool_node_config(const ClusterPlan& plan);
+
+// `stem` and a random suffix, so that one cluster never takes another's disk for its own.
+std::string new_cluster_name(const std::string& stem);
+
+class ClusterFolder {
+ public:
+  explicit ClusterFolder(std::filesystem::path path) : path_(std::move(path)) {}
+
+  std::filesystem::path admin_file() const { return path_ / "admin.toml"; }
+  std::filesystem::path config_file(const Role& role, uint32_t id) const;
+  bool holds_cluster() const;
+  Result<AdminConfig> read_admin() const;
+
+  Result<> create(const Blueprint& blueprint) const;
+  // Gives the node the next number, and returns that.
+  Result<uint32_t> add(PoolNodeConfig node) const;
+
+ private:
+  std::filesystem::path path_;
+};
+
+// Replaces the file at a stroke. Only its owner may read it.
+Result<> write_file(const std::filesystem::path& file, ByteView contents);
+
+}  // namespace tierswap

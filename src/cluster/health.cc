@@ -1,0 +1,163 @@
+#include "cluster/health.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/size.h"
+#include "registry/registry.h"
+
+namespace tierswap {
+namespace {
+
+struct Kind {
+  const char* code;
+  const char* advice;
+  bool grave = false;
+};
+
+constexpr Kind kEtcdDown{"ETCD_DOWN",
+                         "Start it, or let it catch up. Running guests do not need etcd.", true};
+constexpr Kind kPoolNodeDown{
+    "POOL_NODE_DOWN", "Start it, or mend its network. The other copies serve meanwhile.", true};
+constexpr Kind kPoolNodeBehind{
+    "POOL_NODE_CATCHING_UP", "Keep the other pool nodes and etcd running until it is done.", true};
+constexpr Kind kHostDown{"HOST_DOWN", "Start it, or mend its network. Its guests wait for it.",
+                         true};
+constexpr Kind kHostRecovering{"HOST_RECOVERING", "Bring back what it waits for.", true};
+constexpr Kind kPoolUnreachable{"POOL_UNREACHABLE",
+                                "Mend the network between the host and the pool."};
+constexpr Kind kSingleCopies{"SINGLE_COPIES", "Stop no other pool node until repair has finished."};
+constexpr Kind kPoolFilling{"POOL_FILLING", "Add a node with `tierswap pool add`, or remove VMs."};
+constexpr Kind kHostFilling{"HOST_FILLING", "Give the pool room, or move VMs to another host."};
+constexpr Kind kRefusals{"REFUSALS",
+                         "Compare use with quota in `tierswap vm ls`, and check the pool's room."};
+constexpr Kind kPagesLost{
+    "PAGES_LOST", "Restart the guests that were affected, and replace the disk that failed."};
+constexpr Kind kCorruption{"CORRUPTION",
+                           "Check the node's media, and replace them if the count grows."};
+constexpr Kind kWear{"WEAR", "Give the host more NVM, or its busiest guests more memory."};
+
+constexpr double kPoolFullShare = 0.85;
+constexpr double kHostFullShare = 0.97;  // Local NVM is meant to run nearly full.
+constexpr double kPingPongShare = 0.05;
+
+bool exceeds(uint64_t part, double share, uint64_t whole) {
+  return static_cast<double>(part) > share * static_cast<double>(whole);
+}
+
+class Examiner {
+ public:
+  explicit Examiner(const ClusterView& view) {
+    for (const auto& [id, answer] : view.etcd_members) {
+      node_ = fmt::format("etcd/{}", id);
+      if (!answer) note(kEtcdDown, answer.error().message);
+    }
+    for (const auto& [id, answer] : view.pool_nodes) {
+      node_ = node_name(PoolNodeId{id});
+      answer ? examine(*answer) : note(kPoolNodeDown, answer.error().message);
+    }
+    for (const auto& [id, answer] : view.hosts) {
+      node_ = host_name(id);
+      if (!answer) {
+        note(kHostDown, answer.error().message);
+        continue;
+      }
+      for (const pb::ShardStatus& shard : answer->shards()) examine(shard);
+    }
+  }
+
+  std::vector<Problem> problems;
+
+ private:
+  void note(const Kind& kind, std::string detail) {
+    problems.push_back({kind.code, node_, std::move(detail), kind.advice, kind.grave});
+  }
+
+  void count(const Kind& kind, uint64_t times, const char* what) {
+    if (times > 0) note(kind, fmt::format("{} {} since it started", times, what));
+  }
+
+  void examine(const pb::PoolNodeStatus& node) {
+    if (!node.caught_up()) note(kPoolNodeBehind, "waiting for " + node.waiting_for());
+    if (node.single_copy_bytes() > 0)
+      note(kSingleCopies, format_size(node.single_copy_bytes()) + " has no second copy");
+    if (exceeds(node.used_bytes(), kPoolFullShare, node.capacity_bytes())) {
+      note(kPoolFilling,
+           format_size(node.used_bytes()) + " used of " + format_size(node.capacity_bytes()));
+    }
+    count(kCorruption, node.corrupt_segments(), "corrupt segments");
+    answering_pool_nodes_ += node.state() == pb::PoolMember::ACTIVE;
+  }
+
+  void examine(const pb::ShardStatus& shard) {
+    if (!shard.serving()) return note(kHostRecovering, "waiting for " + shard.waiting_for());
+    if (shard.reachable_pool_nodes() < answering_pool_nodes_) {
+      note(kPoolUnreachable, fmt::format("reaches {} of {} running pool nodes",
+                                         shard.reachable_pool_nodes(), answering_pool_nodes_));
+    }
+    if (exceeds(shard.local().used_bytes(), kHostFullShare, shard.local().capacity_bytes())) {
+      note(kHostFilling, format_size(shard.local().used_bytes()) + " used of " +
+                             format_size(shard.local().capacity_bytes()));
+    }
+    count(kRefusals, shard.refused(), "swap-outs refused");
+    count(kPagesLost, shard.lost_reads(), "reads of lost pages");
+    count(kCorruption, shard.corrupt_reads(), "corrupt reads");
+    if (exceeds(shard.pingpong_bytes(), kPingPongShare, shard.nvm_written_bytes())) {
+      note(kWear, format_size(shard.pingpong_bytes()) + " written to move pages to and fro");
+    }
+  }
+
+  std::string node_;
+  uint32_t answering_pool_nodes_ = 0;
+};
+
+}  // namespace
+
+std::vector<Problem> find_problems(const ClusterView& view) {
+  std::vector<Problem> problems = Examiner(view).problems;
+  std::ranges::sort(problems, {}, [](const Problem& p) {
+    return std::tuple(!p.grave, p.code, p.node.size(), p.node);
+  });
+  return problems;
+}
+
+bool is_healthy(const std::vector<Problem>& problems) {
+  return std::ranges::none_of(problems, &Problem::grave);
+}
+
+std::vector<std::string> not_ready(const ClusterView& view) {
+  std::vector<std::string> nodes;
+  for (const Problem& problem : Examiner(view).problems) {
+    const bool holds_up = problem.grave || problem.code == kPoolUnreachable.code;
+    if (holds_up && (nodes.empty() || nodes.back() != problem.node)) nodes.push_back(problem.node);
+  }
+  return nodes;
+}
+
+std::vector<PlacedVm> vms_in(const ClusterView& view) {
+  std::vector<PlacedVm> vms;
+  for (const auto& [host, answer] : view.hosts) {
+    if (!answer) continue;
+    for (const pb::ShardStatus& shard : answer->shards()) {
+      for (const pb::VmStatus& vm : shard.vms()) vms.push_back({host, vm});
+    }
+  }
+  std::ranges::sort(
+      vms, {}, [](const PlacedVm& vm) -> const std::string& { return vm.status.spec().name(); });
+  return vms;
+}
+
+pb::PoolNodeStatus pool_total(const ClusterView& view) {
+  pb::PoolNodeStatus sum;
+  for (const auto& [id, node] : view.pool_nodes) {
+    if (!node) continue;
+    sum.set_capacity_bytes(sum.capacity_bytes() + node->capacity_bytes());
+    sum.set_granted_bytes(sum.granted_bytes() + node->granted_bytes());
+    sum.set_used_bytes(sum.used_bytes() + node->used_bytes());
+    sum.set_single_copy_bytes(sum.single_copy_bytes() + node->single_copy_bytes());
+  }
+  return sum;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,19 @@
+// Where the nodes of a local cluster keep their files, and how each is started.
+#pragma once
+
+#include "cluster/folder.h"
+#include "cluster/local_cluster.h"
+#include "cluster/ports.h"
+
+namespace tierswap {
+
+Result<Blueprint> local_blueprint(const std::filesystem::path& directory, const ClusterPlan& plan,
+                                  Ports& ports);
+
+// As their configs have them now: hosts, then pool nodes, then etcd members.
+Result<std::vector<LocalNode>> read_local_nodes(const std::filesystem::path& directory);
+
+// Where the VMs' sockets go when paths under the cluster's own folder would be too long for them.
+std::filesystem::path short_socket_folder(const std::string& cluster);
+
+}  // namespace tierswap

@@ -1,0 +1,25 @@
+// Keeps ports for one local cluster for as long as it lives, also while a node is down. Other
+// clusters on the machine honour the claims, and the kernel never hands these ports out by itself.
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "io/linux/fd.h"
+
+namespace tierswap {
+
+class Ports {
+ public:
+  // A free address at this IP; empty if there is none.
+  std::string pick(const std::string& ip);
+
+  // For an address picked in an earlier run. Fails if another cluster has it now.
+  Result<> reclaim(const std::string& address);
+
+ private:
+  std::map<uint16_t, Fd> claims_;
+  std::random_device random_;
+};
+
+}  // namespace tierswap

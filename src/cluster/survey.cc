@@ -1,0 +1,117 @@
+#include "cluster/survey.h"
+
+#include <set>
+
+#include "io/signal.h"
+#include "registry/registry.h"
+#include "rpc/peer.h"
+
+namespace tierswap {
+namespace {
+
+auto silence() { return fail(Code::unreachable, "no answer in time"); }
+
+class Survey {
+ public:
+  Survey(LinuxLoop& loop, Network& network, const AdminConfig& config, Duration patience)
+      : loop_(loop),
+        network_(network),
+        config_(config),
+        deadline_(loop.now() + patience),
+        progress_(loop) {}
+
+  Task<ClusterView> run() {
+    for (uint32_t id = 0; id < config_.hosts.size(); ++id) start(ask_host(id, config_.hosts[id]));
+    for (uint32_t id = 0; id < config_.pool_nodes.size(); ++id)
+      start(ask_pool_node(id, config_.pool_nodes[id]));
+    for (uint32_t id = 0; id < config_.etcd.size(); ++id) start(ask_etcd(id));
+    while (tasks_.size() > 0 && loop_.now() < deadline_) co_await progress_.wait(deadline_);
+    for (const uint32_t id : left_) view_.pool_nodes.erase(id);
+    co_return std::move(view_);
+  }
+
+ private:
+  void start(Task<> task) { tasks_.spawn(then_notify(std::move(task))); }
+
+  Task<> then_notify(Task<> task) {
+    co_await task;
+    progress_.notify();
+  }
+
+  // A node that the config has at a former address is asked at both.
+  template <class Status>
+  Task<> ask(std::map<uint32_t, Result<Status>>& answers, uint32_t id, std::string name,
+             std::string address, const Status& (pb::Reply::*status)() const) {
+    if (!asked_.insert(name + " " + address).second) co_return;
+    Result<Status>& answer = answers.try_emplace(id, silence()).first->second;
+    pb::Request request;
+    request.mutable_status();
+    const auto reply =
+        co_await call_node(loop_, network_, name, address, request, deadline_ - loop_.now());
+    if (reply) answer = ((*reply).*status)();
+    if (!reply && !answer) answer = fail(reply);
+  }
+
+  Task<> ask_host(uint32_t id, const std::string& address) {
+    return ask(view_.hosts, id, host_name(id), address, &pb::Reply::host_status);
+  }
+
+  Task<> ask_pool_node(uint32_t id, const std::string& address) {
+    return ask(view_.pool_nodes, id, node_name(PoolNodeId{id}), address,
+               &pb::Reply::pool_node_status);
+  }
+
+  // Only a member that votes, and is in touch with a quorum, answers a read.
+  Task<> ask_etcd(uint32_t id) {
+    Result<>& answer = view_.etcd_members.try_emplace(id, silence()).first->second;
+    EtcdOptions options = config_.etcd_options();
+    options.members = {config_.etcd[id]};
+    const auto member = EtcdGateway::make(loop_, options);
+    if (!member) {
+      answer = fail(member);
+      co_return;
+    }
+    Registry registry(**member);
+    const auto pool = co_await registry.pool_members();
+    answer = pool ? Result<>() : fail(pool);
+    if (!pool || std::exchange(listed_, true)) co_return;
+    for (const pb::PoolMember& node : *pool) {
+      if (node.state() == pb::PoolMember::LEFT) {
+        left_.push_back(node.id());
+      } else {
+        start(ask_pool_node(node.id(), node.address()));
+      }
+    }
+    const auto hosts = co_await registry.hosts();
+    if (!hosts) co_return;
+    for (const pb::HostRecord& host : *hosts) start(ask_host(host.id(), host.address()));
+  }
+
+  LinuxLoop& loop_;
+  Network& network_;
+  const AdminConfig& config_;
+  const Time deadline_;
+  ClusterView view_;
+  std::set<std::string> asked_;
+  std::vector<uint32_t> left_;
+  bool listed_ = false;
+  Signal progress_;
+  Scope tasks_;
+};
+
+}  // namespace
+
+Task<Result<pb::Reply>> call_node(Loop& loop, Network& network, std::string name,
+                                  std::string address, pb::Request request, Duration patience) {
+  Peer peer(loop, network, std::move(name), std::move(address));
+  pb::Reply reply = co_await peer.call(std::move(request), patience);
+  if (const Result<> answered = outcome(reply); !answered) co_return fail(answered);
+  co_return reply;
+}
+
+Task<ClusterView> survey(LinuxLoop& loop, Network& network, const AdminConfig& config,
+                         Duration patience) {
+  co_return co_await Survey(loop, network, config, patience).run();
+}
+
+}  // namespace tierswap

@@ -1,0 +1,17 @@
+// Asks every node of a cluster how it is, all at once. The nodes in the admin's config are asked
+// straight away, and any others as soon as the registry names them.
+#pragma once
+
+#include "cluster/admin.h"
+#include "daemon/config.h"
+
+namespace tierswap {
+
+// One call on a connection of its own.
+Task<Result<pb::Reply>> call_node(Loop& loop, Network& network, std::string name,
+                                  std::string address, pb::Request request, Duration patience);
+
+Task<ClusterView> survey(LinuxLoop& loop, Network& network, const AdminConfig& config,
+                         Duration patience);
+
+}  // namespace tierswap

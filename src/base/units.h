@@ -23,6 +23,9 @@ using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 inline constexpr Time kNever = Time::max();
 
 constexpr double seconds(Duration d) { return std::chrono::duration<double>(d).count(); }
+constexpr Duration time_to_move(uint64_t bytes, uint64_t bytes_per_second) {
+  return Duration(1s) * bytes / bytes_per_second;
+}
 constexpr uint64_t divide_up(uint64_t n, uint64_t unit) { return (n + unit - 1) / unit; }
 constexpr uint64_t round_up(uint64_t n, uint64_t unit) { return divide_up(n, unit) * unit; }
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/task.h"
-#include "format/status.pb.h"
+#include "format/messages.pb.h"
 #include "io/machine.h"
 
 namespace tierswap {
@@ -13,6 +13,9 @@ struct PoolNodeOptions {
   PoolNodeId id{};
   std::string listen;
   std::string advertise;  // The address that others dial.
+  // How long a node may be unreachable before its segments are copied elsewhere. Longer than a restart.
+  Duration repair_after = 10s;
+  Duration scrub_rest = 60s;  // Before each pass over the disk.
 };
 
 class PoolNode {
@@ -23,10 +26,14 @@ class PoolNode {
   // Recovers, joins the pool, and returns when answering. Fails only on what an operator must mend.
   Task<Result<>> start();
 
+  // May be called at any time.
   pb::PoolNodeStatus status() const;
 
  private:
   struct Parts;
+
+  Task<pb::Reply> answer(std::string caller, pb::Request request);
+
   std::unique_ptr<Parts> parts_;
 };
 

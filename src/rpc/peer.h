@@ -30,6 +30,9 @@ class Peer {
   // attempt or a broken connection gives a reply with the code `unreachable`.
   Future<pb::Reply> call(pb::Request request, Duration timeout);
 
+  // Ends the open calls now, as if their time had run out.
+  void abandon_calls() { fail_calls("does not answer"); }
+
   // Connected, and not overdue with a ping or an answer. A paused node fails this within 0.3 s of a
   // call.
   bool responsive() const { return connection_ && !overdue_; }

@@ -1,0 +1,70 @@
+#include "manager/copier.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/rare_path.h"
+#include "format/checksum.h"
+#include "format/plain.h"
+#include "io/gather.h"
+
+namespace tierswap {
+namespace {
+
+constexpr uint64_t kWindowBytes = 2 * kMiB;
+constexpr uint64_t kLeastBytesPerSecond = 64 * kMiB;
+// With seven nodes sharing the work, a full node's copies are back in 40 minutes.
+constexpr uint64_t kSecondsForFullDisk = 16384;
+
+// Spreads copies evenly, and makes two nodes that copy the same segment choose the same target.
+uint64_t affinity(SegmentKey key, PoolNodeId node) {
+  return checksum(view_of(std::array<uint64_t, 4>{std::to_underlying(key.owner),
+                                                  std::to_underlying(key.name.epoch),
+                                                  key.name.count, std::to_underlying(node)}));
+}
+
+}  // namespace
+
+Task<std::vector<std::vector<Stamp>>> Copier::run(std::vector<CopyOrder> orders) {
+  const uint64_t rate = std::max(kLeastBytesPerSecond, node_.grants.capacity() / kSecondsForFullDisk);
+  std::vector<std::vector<Stamp>> takers;
+  for (auto next = orders.begin(); next != orders.end();) {
+    std::vector<Task<std::vector<Stamp>>> window;
+    uint64_t bytes = 0;
+    for (; next != orders.end() && bytes < kWindowBytes; ++next) {
+      const StoredSegment* segment = node_.store.find(next->key);
+      bytes += segment ? node_.store.space_for(segment->bytes) * next->copies : 0;
+      window.push_back(copy(std::move(*next)));
+    }
+    Future<> paced = node_.loop.sleep(time_to_move(bytes, rate));
+    for (auto& stamps : co_await gather(std::move(window))) takers.push_back(std::move(stamps));
+    co_await paced;
+  }
+  co_return takers;
+}
+
+Task<std::vector<Stamp>> Copier::copy(CopyOrder order) {
+  std::vector<Stamp> takers;
+  const auto data = co_await scrub_.read_verified(order.key);
+  if (!data) co_return takers;
+
+  std::ranges::sort(order.candidates, {},
+                    [&](PoolNodeId node) { return affinity(order.key, node); });
+  for (const PoolNodeId target : order.candidates) {
+    if (takers.size() == order.copies || !node_.store.find(order.key)) break;
+    if (!node_.peers.stamp_of(target)) continue;
+    pb::Request request;
+    request.set_owner(std::to_underlying(order.key.owner));
+    *request.mutable_copy_segment()->mutable_name() = encode(order.key.name);
+    request.mutable_copy_segment()->set_data(*data);
+    request.mutable_copy_segment()->set_checksum(checksum(*data));
+    const pb::Reply reply = co_await node_.peers.call(target, std::move(request));
+    if (!outcome(reply)) continue;
+    rare_path<"repair: a segment was copied">();
+    takers.push_back(decode(target, reply.stamp()));
+    copied_bytes_ += data->size();
+  }
+  co_return takers;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,98 @@
+#include "manager/forwarder.h"
+
+#include "base/limits.h"
+#include "base/rare_path.h"
+#include "format/checksum.h"
+#include "rpc/server.h"
+
+namespace tierswap {
+namespace {
+
+Purpose purpose_of(const pb::PutSegment& put) {
+  return put.frees_space() ? Purpose::compaction : Purpose::new_data;
+}
+
+}  // namespace
+
+Task<pb::Reply> Forwarder::put_segment(pb::Request request) {
+  const pb::PutSegment& put = request.put_segment();
+  const SegmentKey key{OwnerId{request.owner()}, decode(put.name())};
+  const PoolNodeId partner{put.partner()};
+  const auto staged = reach(partner).and_then(
+      [&](Stamp stamp) { return stage(key.owner, put, purpose_of(put), stamp); });
+  if (!staged) co_return error_reply(staged.error());
+
+  pb::Reply reply = co_await relay_and_commit(partner, std::move(request));
+  if (outcome(reply)) {
+    node_.partners.update(key, decode(partner, reply.stamp()));
+  } else {
+    // The owner abandons a name whose put has failed, so this copy is garbage for certain.
+    rare_path<"forwarder: the partner did not take a segment">();
+    node_.store.drop(key);
+  }
+  co_return reply;
+}
+
+Task<pb::Reply> Forwarder::accept_segment(PoolNodeId sender, pb::Request request) {
+  const bool is_repair = request.has_copy_segment();
+  const pb::PutSegment& put = is_repair ? request.copy_segment() : request.put_segment();
+  const auto staged =
+      stage(OwnerId{request.owner()}, put, is_repair ? Purpose::repair : purpose_of(put),
+            decode(sender, request.stamp()));
+  if (!staged) co_return error_reply(staged.error());
+  request = {};  // The journal has its own copy of the data.
+  co_await node_.journal.durable();
+  co_return {};
+}
+
+Task<pb::Reply> Forwarder::put_catalog(pb::Request request) {
+  const pb::PutCatalog& put =
+      request.has_put_catalog() ? request.put_catalog() : request.hand_over_catalog();
+  const PoolNodeId partner{put.partner()};
+  const bool is_second = partner == node_.membership.self();
+  if (const auto reached = reach(partner); !is_second && !reached) {
+    co_return error_reply(reached.error());
+  }
+  const auto staged = check_not_leaving().and_then(
+      [&] { return node_.catalogs.stage(OwnerId{request.owner()}, put.update()); });
+  if (!staged) co_return error_reply(staged.error());
+  if (!is_second) co_return co_await relay_and_commit(partner, std::move(request));
+  co_await node_.journal.durable();
+  co_return {};
+}
+
+Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, Purpose purpose,
+                          Stamp partner) {
+  if (put.data().empty() || put.data().size() > kMaxSegmentBytes) {
+    return fail(Code::invalid, "a segment is empty or too large");
+  }
+  if (checksum(put.data()) != put.checksum()) {
+    return fail(Code::corrupt, "the segment was damaged on its way");
+  }
+  const SegmentKey key{owner, decode(put.name())};
+  const uint64_t space = node_.store.space_for(put.data().size());
+  return check_not_leaving()
+      .and_then([&] { return node_.grants.admit(owner, space, purpose); })
+      .and_then([&] { return node_.store.add(key, put.data(), purpose != Purpose::repair); })
+      .transform([&] { node_.partners.add(key, space, partner); });
+}
+
+Result<> Forwarder::check_not_leaving() const {
+  if (!node_.membership.leaving()) return {};
+  return fail(Code::no_space, node_name(node_.membership.self()) + " is leaving the pool");
+}
+
+Result<Stamp> Forwarder::reach(PoolNodeId partner) const {
+  if (const auto stamp = node_.peers.stamp_of(partner)) return *stamp;
+  return fail(Code::unreachable,
+              node_name(node_.membership.self()) + " cannot reach " + node_name(partner));
+}
+
+Task<pb::Reply> Forwarder::relay_and_commit(PoolNodeId partner, pb::Request request) {
+  Future<> committed = node_.journal.durable();
+  pb::Reply reply = co_await node_.peers.call(partner, std::move(request));
+  co_await committed;
+  co_return reply;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,32 @@
+// Puts segments and catalogs on two nodes. The first stages its copy, relays the same request to the
+// partner while that is being written, and answers when both are durable. A node knows itself to be
+// the second because the request names it as the partner.
+//
+// Staging comes before relaying: whatever the partner acknowledges, a later fence or catch-up finds
+// here.
+#pragma once
+
+#include "manager/holdings.h"
+
+namespace tierswap {
+
+class Forwarder {
+ public:
+  explicit Forwarder(Holdings& node) : node_(node) {}
+
+  Task<pb::Reply> put_segment(pb::Request request);
+  Task<pb::Reply> put_catalog(pb::Request request);  // Also for hand_over_catalog.
+
+  // The second node's side of a put, or a repair's copy.
+  Task<pb::Reply> accept_segment(PoolNodeId sender, pb::Request request);
+
+ private:
+  Result<> stage(OwnerId owner, const pb::PutSegment& put, Purpose purpose, Stamp partner);
+  Result<> check_not_leaving() const;
+  Result<Stamp> reach(PoolNodeId partner) const;
+  Task<pb::Reply> relay_and_commit(PoolNodeId partner, pb::Request request);
+
+  Holdings& node_;
+};
+
+}  // namespace tierswap

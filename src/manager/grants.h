@@ -1,0 +1,53 @@
+// Shares out this node's space. An owner's grant is its floor or what it uses, whichever is more,
+// and a spare part on top. Only the spare part is ever taken back, which needs nobody's consent:
+// every put is checked here.
+//
+// Invariant: the grants never add up to more than the capacity, in memory or after any prefix of the
+// journal. Cuts are appended before the grant that they make room for.
+#pragma once
+
+#include "format/messages.pb.h"
+#include "pool/segment_store.h"
+
+namespace tierswap {
+
+// How deep into the reserve a put may reach.
+enum class Purpose : uint8_t { new_data, repair, compaction };
+
+class Grants {
+ public:
+  Grants(Journal& journal, const PoolState& state, const SegmentStore& store);
+
+  // Gives as much as it can. The answer is durable with the next commit.
+  void request(OwnerId owner, const pb::GrantRequest& wanted);
+
+  // After this node lost its grants: keeps a floor for an owner that has yet to ask again.
+  void presume_floor(OwnerId owner, uint64_t floor);
+
+  // Lets the owner use `bytes` more, granting them on the spot if need be. The caller takes them
+  // before it waits.
+  Result<> admit(OwnerId owner, uint64_t bytes, Purpose purpose);
+
+  pb::Credit credit(OwnerId owner) const;
+  uint64_t granted() const;
+  uint64_t capacity() const;
+
+ private:
+  using Spares = std::map<OwnerId, uint64_t>;
+
+  uint64_t ceiling(Purpose purpose) const;
+  uint64_t firm(OwnerId owner) const;
+  uint64_t firm_of_others(OwnerId owner) const;
+  Spares spares_of_others(OwnerId owner) const;
+  void grant(OwnerId owner, uint64_t floor, uint64_t spare);
+  void cut_spares(const Spares& spares, uint64_t level);
+  void set(OwnerId owner, Allowance allowance);
+  Allowance allowance(OwnerId owner) const;
+
+  Journal& journal_;
+  const SegmentStore& store_;
+  std::map<OwnerId, Allowance> allowances_;  // Has every owner that uses any space.
+  std::set<OwnerId> asked_;                  // Since this process started.
+};
+
+}  // namespace tierswap

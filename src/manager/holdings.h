@@ -1,0 +1,39 @@
+// What a pool node holds and whom it knows: the passive parts, which the manager's activities all
+// work on. They outlive those activities.
+#pragma once
+
+#include "manager/catalogs.h"
+#include "manager/grants.h"
+#include "manager/membership.h"
+#include "manager/partners.h"
+#include "manager/pool_node.h"
+
+namespace tierswap {
+
+struct Holdings {
+  // The journal has been opened, and not yet started.
+  Holdings(Machine machine, Journal& journal, PoolState& state, const PoolNodeOptions& options)
+      : loop(machine.loop),
+        journal(journal),
+        state(state),
+        store(machine.nvm, journal, state),
+        fences(journal, state),
+        grants(journal, state, store),
+        catalogs(journal, state, fences),
+        peers(machine, options.repair_after),
+        partners(state, store, peers),
+        membership(machine, journal, state, options.id, options.advertise) {}
+
+  Loop& loop;
+  Journal& journal;
+  const PoolState& state;
+  SegmentStore store;
+  Fences fences;
+  Grants grants;
+  Catalogs catalogs;
+  Peers peers;
+  Partners partners;
+  Membership membership;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,99 @@
+#include "manager/peers.h"
+
+#include "registry/registry.h"
+#include "rpc/server.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kGreetEvery = 500ms;
+constexpr Duration kGreetingTimeout = 400ms;
+// For a node that answers greetings, and so only has a slow disk or much to do.
+constexpr Duration kCallTimeout = 10s;
+
+}  // namespace
+
+Peers::Link::Link(Machine machine, PoolNodeId node, const std::string& address)
+    : heard_at(machine.loop.now()),
+      wake(machine.loop),
+      peer(machine.loop, machine.network, node_name(node), address, [this] { wake.notify(); }) {}
+
+Peers::Peers(Machine machine, Duration patience)
+    : machine_(machine), patience_(patience), changed_(machine.loop) {
+  own_stamp_.set_run(machine.loop.random() | 1);
+}
+
+void Peers::set_members(const std::map<PoolNodeId, std::string>& addresses) {
+  std::erase_if(links_, [&](const auto& entry) {
+    const auto wanted = addresses.find(entry.first);
+    return wanted == addresses.end() || wanted->second != entry.second.peer.address();
+  });
+  for (const auto& [node, address] : addresses) {
+    const auto [link, is_new] = links_.try_emplace(node, machine_, node, address);
+    if (is_new) link->second.scope.spawn(keep_greeting(node, link->second));
+  }
+  changed_.notify();
+}
+
+// A greeting is an inquiry about nothing. Its answer brings the node's stamp.
+Task<> Peers::keep_greeting(PoolNodeId node, Link& link) {
+  pb::Request greeting;
+  greeting.mutable_inquiry();
+  for (;;) {
+    const auto reply = co_await exchange(node, greeting, kGreetingTimeout);
+    if (!reply.has_stamp() && !link.peer.responsive()) link.peer.abandon_calls();
+    co_await link.wake.wait_for(kGreetEvery);
+  }
+}
+
+Task<pb::Reply> Peers::call(PoolNodeId node, pb::Request request) {
+  return exchange(node, std::move(request), kCallTimeout);
+}
+
+Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration timeout) {
+  auto found = links_.find(node);
+  if (found == links_.end()) {
+    co_return error_reply({Code::unreachable, node_name(node) + " is not a member of the pool"});
+  }
+  *request.mutable_stamp() = own_stamp_;
+  pb::Reply reply = co_await found->second.peer.call(std::move(request), timeout);
+  found = links_.find(node);
+  if (found == links_.end() || !reply.has_stamp()) co_return reply;
+
+  Link& link = found->second;
+  const Stamp stamp = decode(node, reply.stamp());
+  if (is_absent(link) || link.stamp.run == 0) last_return_ = machine_.loop.now();
+  if (stamp_of(node) != stamp) changed_.notify();
+  link.stamp = stamp;
+  link.stamp_connection = link.peer.connections();
+  link.heard_at = machine_.loop.now();
+  co_return reply;
+}
+
+bool Peers::is_absent(const Link& link) const {
+  return machine_.loop.now() > link.heard_at + kGreetEvery + patience_;
+}
+
+std::optional<Stamp> Peers::stamp_of(PoolNodeId node) const {
+  const auto found = links_.find(node);
+  if (found == links_.end()) return {};
+  const Link& link = found->second;
+  if (!link.peer.responsive() || link.peer.connections() != link.stamp_connection) return {};
+  return is_absent(link) ? std::nullopt : std::optional(link.stamp);
+}
+
+std::vector<PoolNodeId> Peers::reachable() const {
+  std::vector<PoolNodeId> nodes = present();
+  std::erase_if(nodes, [this](PoolNodeId node) { return !stamp_of(node); });
+  return nodes;
+}
+
+std::vector<PoolNodeId> Peers::present() const {
+  std::vector<PoolNodeId> nodes;
+  for (const auto& [node, link] : links_) {
+    if (!is_absent(link)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+}  // namespace tierswap

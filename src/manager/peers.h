@@ -1,0 +1,69 @@
+// This manager's lines to the other managers, and what it knows of each: whether it is there, and
+// its stamp. A node that is not reachable is first in doubt, and after a while absent.
+#pragma once
+
+#include <map>
+
+#include "base/ids.h"
+#include "io/machine.h"
+#include "rpc/peer.h"
+
+namespace tierswap {
+
+// While a node's stamp stays the same, it holds every live segment that it said it held.
+struct Stamp {
+  PoolNodeId node{};
+  uint64_t run = 0;       // Drawn when its process starts; never 0.
+  uint64_t revision = 0;  // Rises when it gives up a copy that two other nodes hold.
+
+  auto operator<=>(const Stamp&) const = default;
+};
+
+inline Stamp decode(PoolNodeId node, const pb::Stamp& stamp) {
+  return {node, stamp.run(), stamp.revision()};
+}
+
+class Peers {
+ public:
+  // A node is absent once it has been unreachable for `patience`.
+  Peers(Machine machine, Duration patience);
+
+  void set_members(const std::map<PoolNodeId, std::string>& addresses);
+
+  // Gives up within a second of the node falling silent.
+  Task<pb::Reply> call(PoolNodeId node, pb::Request request);
+
+  std::optional<Stamp> stamp_of(PoolNodeId node) const;  // Only while it is reachable.
+  std::vector<PoolNodeId> reachable() const;
+  std::vector<PoolNodeId> present() const;  // Reachable or in doubt.
+  Time last_return() const { return last_return_; }  // When a node last ceased to be absent.
+  Signal& changed() { return changed_; }
+
+  const pb::Stamp& own_stamp() const { return own_stamp_; }
+  void revise_own_stamp() { own_stamp_.set_revision(own_stamp_.revision() + 1); }
+
+ private:
+  struct Link {
+    Link(Machine machine, PoolNodeId node, const std::string& address);
+
+    Stamp stamp;
+    uint64_t stamp_connection = 0;  // On a later connection, the node may have restarted.
+    Time heard_at;
+    Signal wake;
+    Peer peer;
+    Scope scope;
+  };
+
+  Task<> keep_greeting(PoolNodeId node, Link& link);
+  Task<pb::Reply> exchange(PoolNodeId node, pb::Request request, Duration timeout);
+  bool is_absent(const Link& link) const;
+
+  Machine machine_;
+  const Duration patience_;
+  pb::Stamp own_stamp_;
+  Time last_return_{};
+  Signal changed_;
+  std::map<PoolNodeId, Link> links_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,133 @@
+#include "manager/pool_node.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "manager/drain.h"
+#include "manager/front_desk.h"
+#include "manager/repair.h"
+#include "registry/disk_check.h"
+#include "rpc/server.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kRetryRegistryAfter = 200ms;
+
+// The parts that exist once the journal has been replayed.
+struct Manager {
+  Manager(Machine machine, Journal& journal, PoolState& state, const PoolNodeOptions& options)
+      : node(machine, journal, state, options),
+        scrub(node, options.scrub_rest),
+        catch_up(node, machine.etcd),
+        repair(node, scrub),
+        drain(node, catch_up),
+        front_desk(node, scrub, catch_up) {}
+
+  void start() {
+    const auto connect = [this] { node.peers.set_members(node.membership.others()); };
+    connect();
+    node.membership.follow(connect);
+    catch_up.start();
+    scrub.start();
+    repair.start();
+    drain.start();
+  }
+
+  std::string waiting_for() const {
+    if (!node.state.catching_up()) return drain.obstacle();
+    std::vector<std::string> names;
+    for (const PoolNodeId peer : catch_up.unheard()) names.push_back(node_name(peer));
+    return fmt::format("catalogs from {}, after losing data", fmt::join(names, ", "));
+  }
+
+  Holdings node;
+  Scrub scrub;
+  CatchUp catch_up;
+  Repair repair;
+  Drain drain;
+  FrontDesk front_desk;
+};
+
+}  // namespace
+
+struct PoolNode::Parts {
+  Parts(Machine machine, PoolNodeOptions given)
+      : machine(machine),
+        options(std::move(given)),
+        journal(machine, state,
+                {.label = options.cluster + "/" + node_name(options.id),
+                 .extent_bytes = pool_extent_bytes(machine.nvm.size())}),
+        disk_check(machine, journal, node_name(options.id)) {}
+
+  Machine machine;
+  const PoolNodeOptions options;
+  PoolState state;
+  Journal journal;
+  DiskCheck disk_check;
+  std::unique_ptr<Manager> manager;
+  std::unique_ptr<Server> server;
+};
+
+PoolNode::PoolNode(Machine machine, PoolNodeOptions options)
+    : parts_(std::make_unique<Parts>(machine, std::move(options))) {}
+
+PoolNode::~PoolNode() = default;
+
+Task<Result<>> PoolNode::start() {
+  auto& [machine, options, state, journal, disk_check, manager, server] = *parts_;
+  if (const auto opened = co_await journal.open(); !opened) co_return opened;
+  manager = std::make_unique<Manager>(machine, journal, state, options);
+  journal.start();
+
+  const DiskVerdict verdict = co_await disk_check.examine();
+  if (verdict.lost_data) spdlog::warn("{} has an old or empty disk", node_name(options.id));
+  Membership& membership = manager->node.membership;
+  const bool needs_registry = verdict.lost_data || !membership.has_joined();
+  while (needs_registry && !co_await membership.refresh()) {
+    co_await machine.loop.sleep(kRetryRegistryAfter);
+  }
+  while (verdict.lost_data && !co_await manager->catch_up.begin()) {
+    co_await machine.loop.sleep(kRetryRegistryAfter);
+  }
+  journal.set_incarnation(verdict.incarnation);
+  co_await journal.durable();
+  co_await disk_check.confirm();
+
+  manager->start();
+  server = std::make_unique<Server>(machine.loop, machine.network, std::bind_front(&PoolNode::answer, this));
+  co_return server->listen(options.listen);
+}
+
+Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
+  if (!request.has_status() || caller != "admin") {
+    co_return co_await parts_->manager->front_desk.answer(std::move(caller), std::move(request));
+  }
+  pb::Reply reply;
+  *reply.mutable_pool_node_status() = status();
+  co_return reply;
+}
+
+pb::PoolNodeStatus PoolNode::status() const {
+  pb::PoolNodeStatus status;
+  if (!parts_->manager) {
+    status.set_waiting_for("its disk to be read");
+    return status;
+  }
+  const Manager& manager = *parts_->manager;
+  const Holdings& node = manager.node;
+  status.set_caught_up(parts_->server && !node.state.catching_up());
+  status.set_waiting_for(parts_->server ? manager.waiting_for() : "etcd, to check its disk");
+  status.set_capacity_bytes(node.grants.capacity());
+  status.set_granted_bytes(node.grants.granted());
+  status.set_used_bytes(node.store.used());
+  status.set_single_copy_bytes(node.partners.single_copy_bytes());
+  status.set_nvm_written_bytes(node.journal.written_bytes());
+  status.set_repaired_bytes(manager.repair.repaired_bytes());
+  status.set_corrupt_segments(manager.scrub.ever_damaged());
+  status.set_damaged_segments(manager.scrub.damaged_segments());
+  status.set_state(node.membership.own_state());
+  return status;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,37 @@
+// Keeps each segment here on exactly two nodes, with no help from its owner. Whenever a belief about
+// a partner may be out of date, it surveys the pool, and then drops, copies or trims.
+//
+// A copy is deleted only on a catalog's proof that it is dead, or because two other nodes have just
+// said that they hold it. repair.cc argues why such deletions cannot race down to one copy.
+#pragma once
+
+#include "manager/copier.h"
+#include "manager/survey.h"
+
+namespace tierswap {
+
+class Repair {
+ public:
+  Repair(Holdings& node, Scrub& scrub) : node_(node), copier_(node, scrub) {}
+  void start() { scope_.spawn(keep_repairing()); }
+
+  uint64_t repaired_bytes() const { return copier_.copied_bytes(); }
+
+ private:
+  Task<> keep_repairing();
+  Task<> pass(bool with_repaired_copies);
+  Task<> settle(std::vector<SegmentKey> keys);
+  std::optional<CopyOrder> keep_paired(const Survey& survey, const Finding& finding);
+  std::optional<CopyOrder> hand_over(const Survey& survey, const Finding& finding);
+  bool is_surplus(const Survey& survey, const Finding& finding) const;
+  bool is_out_of_date(Stamp partner) const;
+  bool may_yet_answer(Stamp partner, const std::vector<PoolNodeId>& in_doubt) const;
+  void give_up_copy(SegmentKey key);
+
+  Holdings& node_;
+  Copier copier_;
+  bool handing_over_ = false;
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,56 @@
+#include "pool/changes.h"
+
+namespace tierswap::pool_change {
+namespace {
+
+Bytes encoded(const auto& fill) {
+  pb::PoolChange change;
+  fill(change);
+  return change.SerializeAsString();
+}
+
+}  // namespace
+
+Bytes add_segment(SegmentKey key, const StoredSegment& segment) {
+  return encoded([&](auto& change) { *change.mutable_add_segment() = encode(key, segment); });
+}
+
+Bytes drop_segment(SegmentKey key) {
+  return encoded([&](auto& change) { *change.mutable_drop_segment() = encode(key); });
+}
+
+Bytes catalog(OwnerId owner, const pb::CatalogUpdate& update) {
+  return encoded([&](auto& change) {
+    change.mutable_catalog()->set_owner(std::to_underlying(owner));
+    *change.mutable_catalog()->mutable_update() = update;
+  });
+}
+
+Bytes allowance(OwnerId owner, Allowance allowance) {
+  return encoded([&](auto& change) {
+    change.mutable_allowance()->set_owner(std::to_underlying(owner));
+    change.mutable_allowance()->set_floor_bytes(allowance.floor);
+    change.mutable_allowance()->set_limit_bytes(allowance.limit);
+  });
+}
+
+Bytes fence(OwnerId owner, Epoch epoch) {
+  return encoded([&](auto& change) {
+    change.mutable_fence()->set_owner(std::to_underlying(owner));
+    change.mutable_fence()->set_epoch(std::to_underlying(epoch));
+  });
+}
+
+Bytes member(const pb::PoolMember& member) {
+  return encoded([&](auto& change) { *change.mutable_member() = member; });
+}
+
+Bytes catching_up(bool catching_up) {
+  return encoded([&](auto& change) { change.set_catching_up(catching_up); });
+}
+
+Bytes complete_since(uint32_t incarnation) {
+  return encoded([&](auto& change) { change.set_complete_since(incarnation); });
+}
+
+}  // namespace tierswap::pool_change

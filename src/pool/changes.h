@@ -1,0 +1,17 @@
+// The changes to a PoolState, encoded for the journal.
+#pragma once
+
+#include "pool/pool_state.h"
+
+namespace tierswap::pool_change {
+
+Bytes add_segment(SegmentKey key, const StoredSegment& segment);
+Bytes drop_segment(SegmentKey key);
+Bytes catalog(OwnerId owner, const pb::CatalogUpdate& update);
+Bytes allowance(OwnerId owner, Allowance allowance);
+Bytes fence(OwnerId owner, Epoch epoch);
+Bytes member(const pb::PoolMember& member);
+Bytes catching_up(bool catching_up);
+Bytes complete_since(uint32_t incarnation);
+
+}  // namespace tierswap::pool_change

@@ -1,0 +1,112 @@
+#include "pool/pool_state.h"
+
+#include "pool/changes.h"
+
+namespace tierswap {
+namespace {
+
+// Upper bounds on the encoded sizes.
+constexpr uint64_t kBytesPerEntry = 64;
+constexpr uint64_t kBytesPerBlock = 9;
+constexpr uint64_t kBytesPerMember = 320;
+
+// The entry after `cursor`, which moves on to it.
+template <class Key, class Value>
+const std::pair<const Key, Value>* step(const std::map<Key, Value>& map,
+                                        std::optional<Key>& cursor) {
+  const auto next = cursor ? map.upper_bound(*cursor) : map.begin();
+  if (next == map.end()) return nullptr;
+  cursor = next->first;
+  return &*next;
+}
+
+}  // namespace
+
+const HeldCatalog& PoolState::catalog_of(OwnerId owner) const {
+  static const HeldCatalog none;
+  const auto found = catalogs_.find(owner);
+  return found == catalogs_.end() ? none : found->second;
+}
+
+void PoolState::apply(ByteView encoded) {
+  pb::PoolChange change;
+  ensure(change.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())),
+         "the journal returns the changes that it was given");
+  switch (change.body_case()) {
+    case pb::PoolChange::kAddSegment:
+      return add_segment(change.add_segment());
+    case pb::PoolChange::kDropSegment:
+      return drop_segment(decode(change.drop_segment()));
+    case pb::PoolChange::kCatalog:
+      return update_catalog(change.catalog());
+    case pb::PoolChange::kAllowance:
+      allowances_[OwnerId{change.allowance().owner()}] = {change.allowance().floor_bytes(),
+                                                          change.allowance().limit_bytes()};
+      return;
+    case pb::PoolChange::kFence:
+      fences_[OwnerId{change.fence().owner()}] = Epoch{change.fence().epoch()};
+      return;
+    case pb::PoolChange::kMember:
+      members_[PoolNodeId{change.member().id()}] = change.member();
+      return;
+    case pb::PoolChange::kCatchingUp:
+      catching_up_ = change.catching_up();
+      return;
+    case pb::PoolChange::kCompleteSince:
+      complete_since_ = std::max(complete_since_, change.complete_since());
+      return;
+    case pb::PoolChange::BODY_NOT_SET:
+      broken("the journal holds only changes that this format knows");
+  }
+}
+
+void PoolState::add_segment(const pb::StoredSegment& encoded) {
+  const auto [added, is_new] = segments_.emplace(decode(encoded.key()), decode(encoded));
+  if (is_new) blocks_ += added->second.blocks.size();
+}
+
+void PoolState::drop_segment(SegmentKey key) {
+  const auto gone = segments_.extract(key);
+  if (!gone) return;
+  blocks_ -= gone.mapped().blocks.size();
+  if (on_drop_) on_drop_(key, gone.mapped());
+}
+
+void PoolState::update_catalog(const pb::PoolChange::Catalog& change) {
+  const OwnerId owner{change.owner()};
+  if (has_base(change.update()) && !catalogs_.contains(owner)) return;  // The dump will bring it.
+  HeldCatalog& catalog = catalogs_[owner];
+  catalog_bytes_ -= catalog.encoded_bytes();
+  catalog.apply(change.update());
+  catalog_bytes_ += catalog.encoded_bytes();
+}
+
+void PoolState::begin_dump() { dumped_ = {}; }
+
+std::optional<Bytes> PoolState::next_dump_piece() {
+  if (!std::exchange(dumped_.catching_up, true)) return pool_change::catching_up(catching_up_);
+  if (!std::exchange(dumped_.complete, true)) return pool_change::complete_since(complete_since_);
+  if (const auto* next = step(members_, dumped_.member)) return pool_change::member(next->second);
+  if (const auto* next = step(fences_, dumped_.fence)) {
+    return pool_change::fence(next->first, next->second);
+  }
+  if (const auto* next = step(allowances_, dumped_.allowance)) {
+    return pool_change::allowance(next->first, next->second);
+  }
+  if (const auto* next = step(catalogs_, dumped_.catalog)) {
+    return pool_change::catalog(next->first, next->second.as_update());
+  }
+  if (const auto* next = step(segments_, dumped_.segment)) {
+    return pool_change::add_segment(next->first, next->second);
+  }
+  return std::nullopt;
+}
+
+uint64_t PoolState::dump_bytes() const {
+  const uint64_t entries =
+      1 + segments_.size() + catalogs_.size() + allowances_.size() + fences_.size();
+  return entries * kBytesPerEntry + blocks_ * kBytesPerBlock + catalog_bytes_ +
+         members_.size() * kBytesPerMember;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,73 @@
+// All that a pool node keeps durable, as of the last commit. Only the journal changes it; everyone
+// else appends a change. Parts that must act before a change is durable keep their own, newer copy.
+#pragma once
+
+#include <map>
+
+#include "pool/held_catalog.h"
+#include "pool/stored_segment.h"
+
+namespace tierswap {
+
+// An owner is granted its limit, or what it uses if that is more.
+struct Allowance {
+  uint64_t floor = 0;
+  uint64_t limit = 0;  // At least the floor.
+
+  bool operator==(const Allowance&) const = default;
+};
+
+class PoolState : public Journaled {
+ public:
+  using Segments = std::map<SegmentKey, StoredSegment>;
+  using DropHandler = std::function<void(SegmentKey, const StoredSegment&)>;
+
+  const Segments& segments() const { return segments_; }
+  const std::map<OwnerId, HeldCatalog>& catalogs() const { return catalogs_; }
+  const std::map<OwnerId, Allowance>& allowances() const { return allowances_; }
+  const std::map<OwnerId, Epoch>& fences() const { return fences_; }
+  const std::map<PoolNodeId, pb::PoolMember>& members() const { return members_; }
+  bool catching_up() const { return catching_up_; }
+  uint32_t complete_since() const { return complete_since_; }
+
+  const HeldCatalog& catalog_of(OwnerId owner) const;  // An empty one if there is none.
+  bool proves_dead(SegmentKey key) const { return catalog_of(key.owner).proves_dead(key.name); }
+
+  // Set after the replay.
+  void on_drop(DropHandler handler) { on_drop_ = std::move(handler); }
+
+  void apply(ByteView encoded) override;
+  void begin_dump() override;
+  std::optional<Bytes> next_dump_piece() override;
+  uint64_t dump_bytes() const override;
+
+ private:
+  void add_segment(const pb::StoredSegment& encoded);
+  void drop_segment(SegmentKey key);
+  void update_catalog(const pb::PoolChange::Catalog& change);
+
+  Segments segments_;
+  std::map<OwnerId, HeldCatalog> catalogs_;
+  std::map<OwnerId, Allowance> allowances_;
+  std::map<OwnerId, Epoch> fences_;
+  std::map<PoolNodeId, pb::PoolMember> members_;
+  bool catching_up_ = false;
+  uint32_t complete_since_ = 0;
+
+  uint64_t blocks_ = 0;
+  uint64_t catalog_bytes_ = 0;
+  DropHandler on_drop_;
+
+  // How far the dump has come.
+  struct Dumped {
+    bool catching_up = false;
+    bool complete = false;
+    std::optional<PoolNodeId> member;
+    std::optional<OwnerId> fence;
+    std::optional<OwnerId> allowance;
+    std::optional<OwnerId> catalog;
+    std::optional<SegmentKey> segment;
+  } dumped_;
+};
+
+}  // namespace tierswap

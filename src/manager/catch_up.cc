@@ -61,7 +61,8 @@ Task<Result<>> CatchUp::learn_from(PoolNodeId peer) {
     if (const auto admitted = co_await admit_incomplete(); !admitted) co_return admitted;
   }
   for (const auto& entry : reply.catalog_list().entries()) {
-    if (unheard_.contains(peer)) node_.grants.presume_floor(OwnerId{entry.owner()}, entry.floor_bytes());
+    if (unheard_.contains(peer))
+      node_.grants.presume_floor(OwnerId{entry.owner()}, entry.floor_bytes());
   }
   for (const auto& entry : reply.catalog_list().entries()) {
     const OwnerId owner{entry.owner()};

@@ -26,7 +26,8 @@ uint64_t affinity(SegmentKey key, PoolNodeId node) {
 }  // namespace
 
 Task<std::vector<std::vector<Stamp>>> Copier::run(std::vector<CopyOrder> orders) {
-  const uint64_t rate = std::max(kLeastBytesPerSecond, node_.grants.capacity() / kSecondsForFullDisk);
+  const uint64_t rate =
+      std::max(kLeastBytesPerSecond, node_.grants.capacity() / kSecondsForFullDisk);
   std::vector<std::vector<Stamp>> takers;
   for (auto next = orders.begin(); next != orders.end();) {
     std::vector<Task<std::vector<Stamp>>> window;

@@ -44,7 +44,8 @@ Task<Result<>> Drain::check_nothing_was_lost() {
     const auto& known = catalog.head().incarnations();
     const auto own = known.find(std::to_underlying(node_.membership.self()));
     if (own == known.end() || own->second < node_.state.complete_since()) {
-      co_return fail(Code::conflict, "a new catalog from " + disk_name(owner) + "; start that host");
+      co_return fail(Code::conflict,
+                     "a new catalog from " + disk_name(owner) + "; start that host");
     }
   }
   co_return {};

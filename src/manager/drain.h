@@ -1,5 +1,6 @@
 // Takes a draining node out of the pool. Repair hands its segments over; when none is left, this
-// puts every catalog on two nodes that stay, and only then tells the registry that the node has left.
+// puts every catalog on two nodes that stay, and only then tells the registry that the node has
+// left.
 #pragma once
 
 #include "manager/catch_up.h"

@@ -18,8 +18,9 @@ Task<pb::Reply> Forwarder::put_segment(pb::Request request) {
   const pb::PutSegment& put = request.put_segment();
   const SegmentKey key{OwnerId{request.owner()}, decode(put.name())};
   const PoolNodeId partner{put.partner()};
-  const auto staged = reach(partner).and_then(
-      [&](Stamp stamp) { return stage(key.owner, put, purpose_of(put), stamp); });
+  const Result<Stamp> stamp = reach(partner);
+  if (!stamp) co_return error_reply(stamp.error());
+  const auto staged = stage(key.owner, put, purpose_of(put), *stamp);
   if (!staged) co_return error_reply(staged.error());
 
   pb::Reply reply = co_await relay_and_commit(partner, std::move(request));
@@ -53,8 +54,8 @@ Task<pb::Reply> Forwarder::put_catalog(pb::Request request) {
   if (const auto reached = reach(partner); !is_second && !reached) {
     co_return error_reply(reached.error());
   }
-  const auto staged = check_not_leaving().and_then(
-      [&] { return node_.catalogs.stage(OwnerId{request.owner()}, put.update()); });
+  if (const auto open = check_not_leaving(); !open) co_return error_reply(open.error());
+  const auto staged = node_.catalogs.stage(OwnerId{request.owner()}, put.update());
   if (!staged) co_return error_reply(staged.error());
   if (!is_second) co_return co_await relay_and_commit(partner, std::move(request));
   co_await node_.journal.durable();
@@ -71,10 +72,11 @@ Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, Purpose purp
   }
   const SegmentKey key{owner, decode(put.name())};
   const uint64_t space = node_.store.space_for(put.data().size());
-  return check_not_leaving()
-      .and_then([&] { return node_.grants.admit(owner, space, purpose); })
-      .and_then([&] { return node_.store.add(key, put.data(), purpose != Purpose::repair); })
-      .transform([&] { node_.partners.add(key, space, partner); });
+  Result<> staged = check_not_leaving();
+  if (staged) staged = node_.grants.admit(owner, space, purpose);
+  if (staged) staged = node_.store.add(key, put.data(), purpose != Purpose::repair);
+  if (staged) node_.partners.add(key, space, partner);
+  return staged;
 }
 
 Result<> Forwarder::check_not_leaving() const {

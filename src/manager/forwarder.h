@@ -1,6 +1,6 @@
-// Puts segments and catalogs on two nodes. The first stages its copy, relays the same request to the
-// partner while that is being written, and answers when both are durable. A node knows itself to be
-// the second because the request names it as the partner.
+// Puts segments and catalogs on two nodes. The first stages its copy, relays the same request to
+// the partner while that is being written, and answers when both are durable. A node knows itself
+// to be the second because the request names it as the partner.
 //
 // Staging comes before relaying: whatever the partner acknowledges, a later fence or catch-up finds
 // here.

@@ -53,12 +53,14 @@ Task<pb::Reply> FrontDesk::answer_owner(pb::Request request) {
       }
       co_return co_await forwarder_.put_catalog(std::move(request));
     case pb::Request::kDropSegments:
-      for (const auto& name : request.drop_segments().names()) node_.store.drop({owner, decode(name)});
+      for (const auto& name : request.drop_segments().names())
+        node_.store.drop({owner, decode(name)});
       co_return co_await commit_with_credit(owner);
     case pb::Request::kListSegments:
       co_return list_segments(owner);
     case pb::Request::kSuspectSegments:
-      for (const auto& name : request.suspect_segments().names()) scrub_.suspect({owner, decode(name)});
+      for (const auto& name : request.suspect_segments().names())
+        scrub_.suspect({owner, decode(name)});
       co_return {};
     case pb::Request::kFence:
       co_return co_await fence(owner);

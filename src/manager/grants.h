@@ -2,8 +2,8 @@
 // and a spare part on top. Only the spare part is ever taken back, which needs nobody's consent:
 // every put is checked here.
 //
-// Invariant: the grants never add up to more than the capacity, in memory or after any prefix of the
-// journal. Cuts are appended before the grant that they make room for.
+// Invariant: the grants never add up to more than the capacity, in memory or after any prefix of
+// the journal. Cuts are appended before the grant that they make room for.
 #pragma once
 
 #include "format/messages.pb.h"

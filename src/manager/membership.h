@@ -1,5 +1,5 @@
-// Who is in the pool. The registry decides; the journal keeps a copy, so that a node can restart and
-// work while the registry is down. A change takes effect here once it is durable.
+// Who is in the pool. The registry decides; the journal keeps a copy, so that a node can restart
+// and work while the registry is down. A change takes effect here once it is durable.
 #pragma once
 
 #include "pool/pool_state.h"

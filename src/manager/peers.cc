@@ -83,15 +83,17 @@ std::optional<Stamp> Peers::stamp_of(PoolNodeId node) const {
 }
 
 std::vector<PoolNodeId> Peers::reachable() const {
-  std::vector<PoolNodeId> nodes = present();
-  std::erase_if(nodes, [this](PoolNodeId node) { return !stamp_of(node); });
+  std::vector<PoolNodeId> nodes;
+  for (const auto& [node, link] : links_) {
+    if (stamp_of(node)) nodes.push_back(node);
+  }
   return nodes;
 }
 
-std::vector<PoolNodeId> Peers::present() const {
-  std::vector<PoolNodeId> nodes;
+std::set<PoolNodeId> Peers::present() const {
+  std::set<PoolNodeId> nodes;
   for (const auto& [node, link] : links_) {
-    if (!is_absent(link)) nodes.push_back(node);
+    if (!is_absent(link)) nodes.insert(node);
   }
   return nodes;
 }

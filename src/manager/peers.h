@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/ids.h"
 #include "io/machine.h"
@@ -35,7 +36,7 @@ class Peers {
 
   std::optional<Stamp> stamp_of(PoolNodeId node) const;  // Only while it is reachable.
   std::vector<PoolNodeId> reachable() const;
-  std::vector<PoolNodeId> present() const;  // Reachable or in doubt.
+  std::set<PoolNodeId> present() const;              // Reachable or in doubt.
   Time last_return() const { return last_return_; }  // When a node last ceased to be absent.
   Signal& changed() { return changed_; }
 

@@ -95,7 +95,8 @@ Task<Result<>> PoolNode::start() {
   co_await disk_check.confirm();
 
   manager->start();
-  server = std::make_unique<Server>(machine.loop, machine.network, std::bind_front(&PoolNode::answer, this));
+  server = std::make_unique<Server>(machine.loop, machine.network,
+                                    std::bind_front(&PoolNode::answer, this));
   co_return server->listen(options.listen);
 }
 

@@ -13,7 +13,8 @@ struct PoolNodeOptions {
   PoolNodeId id{};
   std::string listen;
   std::string advertise;  // The address that others dial.
-  // How long a node may be unreachable before its segments are copied elsewhere. Longer than a restart.
+  // How long a node may be unreachable before its segments are copied elsewhere. Longer than a
+  // restart.
   Duration repair_after = 10s;
   Duration scrub_rest = 60s;  // Before each pass over the disk.
 };

@@ -48,7 +48,8 @@ Task<> Repair::keep_repairing() {
                         node_.loop.now() > reviewed_at + kReviewCopiesEvery;
     const auto out_of_date = [this](Stamp partner) { return is_out_of_date(partner); };
     if (review) reviewed_at = node_.loop.now();
-    if (review || handing_over_ || std::ranges::any_of(node_.partners.stamps_in_use(), out_of_date)) {
+    if (review || handing_over_ ||
+        std::ranges::any_of(node_.partners.stamps_in_use(), out_of_date)) {
       co_await pass(review);
       co_await node_.loop.sleep(kRestBetweenPasses);
     }
@@ -73,7 +74,7 @@ Task<> Repair::pass(bool with_repaired_copies) {
 bool Repair::is_out_of_date(Stamp partner) const {
   if (partner.run == 0) return true;
   if (const auto stamp = node_.peers.stamp_of(partner.node)) return *stamp != partner;
-  return !std::ranges::contains(node_.peers.present(), partner.node);
+  return !node_.peers.present().contains(partner.node);
 }
 
 Task<> Repair::settle(std::vector<SegmentKey> keys) {
@@ -84,7 +85,8 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
     if (finding.dead) {
       rare_path<"repair: a dead segment was dropped">();
       node_.store.drop(finding.key);
-    } else if (auto order = handing_over_ ? hand_over(found, finding) : keep_paired(found, finding)) {
+    } else if (auto order =
+                   handing_over_ ? hand_over(found, finding) : keep_paired(found, finding)) {
       orders.push_back(std::move(*order));
     }
   }
@@ -128,9 +130,9 @@ bool Repair::is_surplus(const Survey& survey, const Finding& finding) const {
          node_.loop.now() <= survey.asked_at + kAnswersHoldFor;
 }
 
-bool Repair::may_yet_answer(Stamp partner, const std::vector<PoolNodeId>& in_doubt) const {
+bool Repair::may_yet_answer(Stamp partner, const std::set<PoolNodeId>& in_doubt) const {
   if (partner == kNoPartner) return false;
-  if (partner == kPartnerUnknown ? !in_doubt.empty() : std::ranges::contains(in_doubt, partner.node)) {
+  if (partner == kPartnerUnknown ? !in_doubt.empty() : in_doubt.contains(partner.node)) {
     return true;
   }
   const bool partner_answered = partner != kPartnerUnknown && node_.peers.stamp_of(partner.node);

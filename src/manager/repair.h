@@ -1,5 +1,5 @@
-// Keeps each segment here on exactly two nodes, with no help from its owner. Whenever a belief about
-// a partner may be out of date, it surveys the pool, and then drops, copies or trims.
+// Keeps each segment here on exactly two nodes, with no help from its owner. Whenever a belief
+// about a partner may be out of date, it surveys the pool, and then drops, copies or trims.
 //
 // A copy is deleted only on a catalog's proof that it is dead, or because two other nodes have just
 // said that they hold it. repair.cc argues why such deletions cannot race down to one copy.
@@ -25,7 +25,7 @@ class Repair {
   std::optional<CopyOrder> hand_over(const Survey& survey, const Finding& finding);
   bool is_surplus(const Survey& survey, const Finding& finding) const;
   bool is_out_of_date(Stamp partner) const;
-  bool may_yet_answer(Stamp partner, const std::vector<PoolNodeId>& in_doubt) const;
+  bool may_yet_answer(Stamp partner, const std::set<PoolNodeId>& in_doubt) const;
   void give_up_copy(SegmentKey key);
 
   Holdings& node_;

@@ -23,7 +23,8 @@ void Scrub::suspect(SegmentKey key) {
 }
 
 Task<> Scrub::keep_scrubbing() {
-  const uint64_t rate = std::max(kLeastBytesPerSecond, node_.grants.capacity() / kSecondsForFullDisk);
+  const uint64_t rate =
+      std::max(kLeastBytesPerSecond, node_.grants.capacity() / kSecondsForFullDisk);
   for (;;) {
     co_await node_.loop.sleep(rest_);
     for (auto key = node_.store.first_after({}); key; key = node_.store.first_after(key)) {
@@ -34,7 +35,8 @@ Task<> Scrub::keep_scrubbing() {
 }
 
 Task<> Scrub::keep_checking_suspects() {
-  for (Time retry_at = node_.loop.now();; co_await wake_.wait(damaged_.empty() ? kNever : retry_at)) {
+  for (Time retry_at = node_.loop.now();;
+       co_await wake_.wait(damaged_.empty() ? kNever : retry_at)) {
     if (node_.loop.now() >= retry_at) {
       suspects_.insert(damaged_.begin(), damaged_.end());
       retry_at = node_.loop.now() + kRetryDamagedEvery;

@@ -10,7 +10,7 @@ namespace {
 void take_in(Survey& survey, PoolNodeId peer, const pb::Reply& reply) {
   const pb::InquiryReply& said = reply.inquiry();
   if (!reply.has_inquiry() || !std::cmp_equal(said.answers_size(), survey.findings.size())) return;
-  std::erase(survey.in_doubt, peer);
+  survey.in_doubt.erase(peer);
   if (!said.leaving()) survey.staying.push_back(peer);
   for (int i = 0; i < said.answers_size(); ++i) {
     Finding& finding = survey.findings[i];

@@ -20,8 +20,8 @@ struct Finding {
 struct Survey {
   Time asked_at;
   std::vector<Finding> findings;
-  std::vector<PoolNodeId> staying;   // Answered, and may take copies.
-  std::vector<PoolNodeId> in_doubt;  // Did not answer, but are not yet absent.
+  std::vector<PoolNodeId> staying;  // Answered, and may take copies.
+  std::set<PoolNodeId> in_doubt;    // Did not answer, but are not yet absent.
 };
 
 Task<Survey> survey(Holdings& node, std::vector<SegmentKey> keys);

@@ -1,0 +1,59 @@
+#include <gtest/gtest.h>
+
+#include "manager/test_pool.h"
+
+namespace tierswap {
+namespace {
+
+struct Granting : testing::Test {
+  // Returns the name of the first segment that was refused.
+  static uint64_t fill(TestOwner& owner) {
+    uint64_t count = 1;
+    while (owner.put(0, 1, count)) ++count;
+    return count;
+  }
+
+  TestPool pool{2};
+  TestOwner first{pool, 0};
+  TestOwner second{pool, 1};
+};
+
+TEST_F(Granting, SpareCreditIsSharedFairlyAndYieldsToAFloor) {
+  const uint64_t all = first.grant(0, 0, kGiB).granted_bytes();
+  EXPECT_GT(all, pool.status(0).capacity_bytes() * 85 / 100);
+  EXPECT_EQ(second.grant(0, 0, kGiB).granted_bytes(), all / 2);
+  EXPECT_EQ(pool.status(0).granted_bytes(), all);
+  EXPECT_EQ(second.grant(0, kGiB, 0).floor_bytes(), all);
+  EXPECT_EQ(first.grant(0, kMiB, kMiB).granted_bytes(), 0);
+}
+
+TEST_F(Granting, APutTakesOthersSpareCreditButNeverTheirFloor) {
+  first.grant(0, 4 * kMiB, kGiB);
+  const uint64_t refused = fill(second);
+  EXPECT_GT(refused * 64 * kKiB, 10 * kMiB);
+  EXPECT_TRUE(failed_with(second.put(0, 1, refused + 1), Code::no_space));
+  EXPECT_GE(fill(first) * 64 * kKiB, 4 * kMiB);
+  EXPECT_LE(pool.status(0).granted_bytes(), pool.status(0).capacity_bytes());
+}
+
+TEST_F(Granting, AFullNodeStillTakesCompactionsCatalogsAndDrops) {
+  const uint64_t refused = fill(first);
+  EXPECT_TRUE(first.put(0, 1, refused + 1, 64 * kKiB, true));
+  EXPECT_TRUE(first.publish(0, 1, TestOwner::catalog(1, {1, 2, 3})));
+  for (const uint32_t n : {0, 1}) {
+    for (const uint64_t count : {1, 2, 3}) first.drop(n, count);
+  }
+  EXPECT_TRUE(first.put(0, 1, refused + 2));
+}
+
+TEST_F(Granting, AWipedNodeKeepsTheFloorOfAnOwnerThatIsDown) {
+  for (const uint32_t n : {0, 1}) first.grant(n, 8 * kMiB, 0);
+  pool.replace_disk(0);
+  pool.start(0);
+  ASSERT_TRUE(pool.world.run_until([&] { return pool.status(0).caught_up(); }));
+  EXPECT_LT(second.grant(0, kGiB, 0).floor_bytes(), 8 * kMiB);
+  EXPECT_EQ(first.grant(0, 8 * kMiB, 0).floor_bytes(), 8 * kMiB);
+}
+
+}  // namespace
+}  // namespace tierswap

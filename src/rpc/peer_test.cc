@@ -1,0 +1,93 @@
+#include "rpc/peer.h"
+
+#include <gtest/gtest.h>
+
+#include "rpc/server.h"
+#include "sim/computer.h"
+
+namespace tierswap {
+namespace {
+
+struct Calling : testing::Test {
+  Calling() {
+    EXPECT_TRUE(server.listen("there"));
+    EXPECT_TRUE(call());
+  }
+
+  Task<pb::Reply> handle(std::string caller, pb::Request /*request*/) {
+    ++handled;
+    co_await callee.process.sleep(work);
+    pb::Reply reply;
+    reply.set_data(caller);
+    co_return reply;
+  }
+  Result<> call(Duration timeout = 5s) { return outcome(world.run(peer->call({}, timeout))); }
+
+  sim::World world;
+  sim::Computer caller{world, "host/0"};
+  sim::Computer callee{world, "pool/0"};
+  Duration work{};
+  int handled = 0;
+  Server server{callee.process, callee.port, std::bind_front(&Calling::handle, this)};
+  std::optional<Peer> peer{std::in_place, caller.process, caller.port, "pool/0", "there"};
+};
+
+TEST_F(Calling, EachEndKnowsTheOtherByItsCertificate) {
+  EXPECT_EQ(world.run(peer->call({}, 1s)).data(), "host/0");
+  peer.emplace(caller.process, caller.port, "pool/1", "there");
+  EXPECT_TRUE(failed_with(call(), Code::unreachable));
+  EXPECT_EQ(handled, 2);
+}
+
+TEST_F(Calling, APausedNodeIsNoticedSoonAndKeepsItsCalls) {
+  callee.process.pause();
+  auto reply = peer->call({}, 60s);
+  world.run_for(300ms);
+  EXPECT_FALSE(peer->responsive());
+  world.run_for(5s);
+  callee.process.resume();
+  EXPECT_TRUE(outcome(world.run(std::move(reply))));
+  world.run_for(5s);
+  EXPECT_TRUE(peer->responsive());
+  EXPECT_EQ(peer->connections(), 1);
+}
+
+TEST_F(Calling, SlowWorkIsNotSilence) {
+  work = 3s;
+  EXPECT_TRUE(failed_with(call(2s), Code::unreachable));
+  EXPECT_TRUE(peer->responsive());
+}
+
+TEST_F(Calling, ResumesSoonAfterAPartitionOfAnyLength) {
+  for (Duration length = 100ms; length < 100s; length = length * 5 / 4) {
+    world.fabric.cut(caller.port, callee.port);
+    EXPECT_FALSE(call(length));
+    world.fabric.mend_all();
+    const Time healed = world.now();
+    while (!call()) ASSERT_LT(world.now() - healed, 1500ms);
+    EXPECT_LT(world.now() - healed, 1500ms);
+  }
+}
+
+TEST_F(Calling, AWaiterMayDestroyThePeer) {
+  const auto call_and_destroy = [](std::optional<Peer>& peer) -> Task<> {
+    co_await peer->call({}, 1s);
+    peer.reset();
+  };
+  Scope scope;
+  scope.spawn(call_and_destroy(peer));
+  world.run_for(1us);
+  EXPECT_TRUE(failed_with(call(), Code::unreachable));
+}
+
+TEST_F(Calling, ACallerCannotTieUpUnboundedMemory) {
+  work = 10s;
+  pb::Request large;
+  large.mutable_put_segment()->set_data(Bytes(20 * kMiB, 'x'));
+  for (int i = 0; i < 6; ++i) std::ignore = peer->call(large, 1s);
+  EXPECT_TRUE(failed_with(outcome(world.run(peer->call(large, 60s))), Code::unreachable));
+  EXPECT_EQ(handled, 7);
+}
+
+}  // namespace
+}  // namespace tierswap

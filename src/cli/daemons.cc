@@ -22,6 +22,8 @@ CLI::App& add_daemon(CLI::App& program, const std::string& name, const std::stri
 
 const Command kDaemons([](CLI::App& program) {
   add_daemon<HostConfig>(program, "host", "Serve the swap of this machine's VMs", run_host);
+  add_daemon<PoolNodeConfig>(program, "pool-node", "Lend this machine's NVM to the pool",
+                             run_pool_node);
 
   const auto alone = std::make_shared<bool>(false);
   add_daemon<EtcdMemberConfig>(

@@ -1,0 +1,151 @@
+"""A local cluster for whole-process tests, driven only through the public interface."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+TIERSWAP = os.environ.get("TIERSWAP", str(ROOT / "build" / "tierswap"))
+PATIENCE_S = 120  # Long enough for a small, busy machine. No test is about speed.
+
+
+def run(*argv, check=True, timeout=5 * PATIENCE_S, **options):
+    """Runs a program, and returns it finished, with its output as text."""
+    done = subprocess.run(list(map(str, argv)), capture_output=True, text=True, timeout=timeout, **options)
+    if check and done.returncode != 0:
+        raise AssertionError(f"{done.args} exited with {done.returncode}:\n{done.stdout}{done.stderr}")
+    return done
+
+
+def tierswap(*arguments, **options):
+    return run(TIERSWAP, *arguments, **options)
+
+
+def wait_until(condition, what, patience_s=PATIENCE_S):
+    """Returns the condition's first true value."""
+    deadline = time.monotonic() + patience_s
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise AssertionError(f"gave up waiting for {what() if callable(what) else what}")
+        time.sleep(0.05)
+    return value
+
+
+def is_running(pid):
+    """Whether any thread of the process is left; the first to exit already makes it a zombie."""
+    try:
+        threads = os.listdir(f"/proc/{pid}/task")
+        return len(threads) > 1 or "\nState:\tZ" not in Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+class Cluster:
+    """`tierswap up` in a folder of its own. Options are `up`'s, as in host_nvm="32MiB".
+
+    Use it in a `with` block, or pass it to a test's enterContext() or enterClassContext().
+    """
+
+    def __init__(self, folder="cluster", **options):
+        self.scratch = Path(tempfile.mkdtemp(prefix="tierswap-"))
+        self.dir = self.scratch / folder
+        options = {"hosts": 1, "host_dram": "8MiB", "host_nvm": "32MiB", "pool_node_nvm": "128MiB", **options}
+        self.options = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+        self.nodes = {}
+        self._up = None
+        self._restarted = []
+
+    def __enter__(self):
+        try:
+            self.start()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self.stop()
+        shutil.rmtree(self.scratch, ignore_errors=True)
+
+    def start(self):
+        manifest, log = self.dir / "cluster.json", self.scratch / "up.log"
+        manifest.unlink(missing_ok=True)
+        with log.open("a") as output:
+            self._up = subprocess.Popen([TIERSWAP, "up", "--dir", self.dir, *self.options], stderr=output)
+        wait_until(lambda: manifest.exists() or self._up.poll() is not None, self.logs)
+        assert manifest.exists(), log.read_text()
+        self.nodes = {node["name"]: node for node in json.loads(manifest.read_text())["nodes"]}
+
+    def stop(self, how=signal.SIGTERM):
+        """Returns `up`'s exit status."""
+        for process in self._restarted:
+            process.kill()
+            process.wait()
+        if self._up:
+            self._up.send_signal(how)
+            return self._up.wait(PATIENCE_S)
+
+    def logs(self):
+        files = [self.scratch / "up.log", *sorted(self.dir.glob("logs/*.log"))]
+        return "".join(f"\n== {file.name}\n{file.read_text()[-1500:]}" for file in files)
+
+    def command(self, *arguments, **options):
+        return tierswap(*arguments, "--cluster", self.dir, **options)
+
+    def add_vm(self, name, size="16MiB", quota=None, host=0):
+        """Returns the VM's NBD URI."""
+        return self.command("vm", "add", name, "--host", host, "--size", size, "--quota", quota or size).stdout.strip()
+
+    def status(self):
+        return json.loads(self.command("status", "--json").stdout)
+
+    def vm(self, name):
+        return json.loads(self.command("vm", "show", name, "--json").stdout)
+
+    def wait_healthy(self):
+        wait_until(lambda: self.status()["healthy"], lambda: f"health:\n{self.command('status').stdout}{self.logs()}")
+
+    def config(self, name):
+        return Path(self.nodes[name]["argv"][-1])
+
+    def signal(self, name, number):
+        os.kill(self.nodes[name]["pid"], number)
+
+    def kill(self, *names):
+        for name in names:
+            self.signal(name, signal.SIGKILL)
+        for name in names:
+            wait_until(lambda: not is_running(self.nodes[name]["pid"]), f"{name} to die")
+
+    def restart(self, *names, extra=()):
+        """Does not wait for them to serve."""
+        for node in map(self.nodes.get, names):
+            with open(node["log"], "a") as log:
+                self._restarted.append(subprocess.Popen([*node["argv"], *extra], stdout=log, stderr=log))
+            node["pid"] = self._restarted[-1].pid
+
+    def wipe(self, name):
+        """Empties the disk of a node that is down."""
+        shutil.rmtree(self.nodes[name]["data"])
+        os.mkdir(self.nodes[name]["data"], 0o700)
+
+    def snapshot(self, name):
+        """Copies a running node's disk as of one instant, for roll_back()."""
+        copy = tempfile.mkdtemp(dir=self.scratch)
+        self.signal(name, signal.SIGSTOP)
+        run("cp", "-a", "--sparse=always", self.nodes[name]["data"] + "/.", copy)
+        self.signal(name, signal.SIGCONT)
+        return copy
+
+    def roll_back(self, name, snapshot):
+        self.wipe(name)
+        run("cp", "-a", snapshot + "/.", self.nodes[name]["data"])
+
+    def forget_uptime(self, name):
+        """Does to the runtime folder of a node that is down what a reboot would."""
+        shutil.rmtree(self.dir / "run" / name.replace("/", ""))

@@ -1,0 +1,118 @@
+"""An etcd member whose disk went back must not vote until it has caught up."""
+
+import time
+import unittest
+
+from cluster import Cluster, run, wait_until
+
+MEMBERS = ("etcd/0", "etcd/1", "etcd/2")
+
+
+class EtcdTest(unittest.TestCase):
+    plan = {"hosts": 0, "pool_nodes": 0}
+
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(**self.plan))
+
+    def etcdctl(self, member, *arguments):
+        keys = self.cluster.dir / "keys"
+        return run("etcdctl", f"--endpoints=https://{self.cluster.nodes[member]['addresses'][0]}",
+                   f"--cacert={keys}/ca.crt", f"--cert={keys}/admin.crt", f"--key={keys}/admin.key",
+                   "--command-timeout=2s", *arguments, check=False)
+
+    def put(self, member, value):
+        wait_until(lambda: self.etcdctl(member, "put", "key", value).returncode == 0, self.cluster.logs)
+
+    def get(self, member):
+        """None if the member does not answer."""
+        answer = self.etcdctl(member, "get", "key", "--print-value-only")
+        return answer.stdout.strip() if answer.returncode == 0 else None
+
+    def assert_everywhere(self, value):
+        self.cluster.wait_healthy()
+        for member in self.cluster.nodes:
+            self.assertEqual(wait_until(lambda: self.get(member), member), value)
+
+    def assert_no_quorum_with_a_lagging_member(self, spoil_disk):
+        """Only etcd/0 and etcd/1 have the last write. With etcd/0 down, etcd/1 forgets it."""
+        self.put("etcd/2", "old")
+        snapshot = self.cluster.snapshot("etcd/1")
+        self.cluster.kill("etcd/2")
+        self.put("etcd/0", "acknowledged")
+        self.cluster.kill("etcd/0", "etcd/1")
+        spoil_disk(snapshot)
+        self.cluster.restart("etcd/1", "etcd/2")
+        for _ in range(4):
+            time.sleep(1)
+            self.assertIsNone(self.get("etcd/2"))
+        self.cluster.restart("etcd/0")
+        self.assert_everywhere("acknowledged")
+        self.cluster.kill("etcd/0")
+        self.put("etcd/1", "it votes again")
+
+
+class OldDisk(EtcdTest):
+    def test_it_does_not_vote(self):
+        self.assert_no_quorum_with_a_lagging_member(lambda old: self.cluster.roll_back("etcd/1", old))
+
+    def test_it_rejoins_after_a_reboot_and_a_disk_of_its_former_seat_is_old_too(self):
+        snapshot = self.cluster.snapshot("etcd/1")
+        for rebooted in (True, False):
+            self.put("etcd/0", f"rebooted {rebooted}")
+            self.cluster.kill("etcd/1")
+            self.cluster.roll_back("etcd/1", snapshot)
+            if rebooted:
+                self.cluster.forget_uptime("etcd/1")
+            self.cluster.restart("etcd/1")
+            self.assert_everywhere(f"rebooted {rebooted}")
+
+
+class EmptyDisk(EtcdTest):
+    def test_it_does_not_vote_even_after_a_reboot(self):
+        def replace_machine(_):
+            self.cluster.wipe("etcd/1")
+            self.cluster.forget_uptime("etcd/1")
+
+        self.assert_no_quorum_with_a_lagging_member(replace_machine)
+
+    def test_the_last_member_can_start_again_alone(self):
+        self.put("etcd/0", "kept")
+        self.cluster.kill(*MEMBERS)
+        self.cluster.wipe("etcd/1")
+        self.cluster.wipe("etcd/2")
+        self.cluster.restart("etcd/0", extra=["--alone"])
+        self.cluster.restart("etcd/1", "etcd/2")
+        self.assert_everywhere("kept")
+
+
+class CurrentDisks(EtcdTest):
+    def test_all_restart_at_once(self):
+        for rebooted in (False, True):
+            self.put("etcd/0", f"rebooted {rebooted}")
+            self.cluster.kill(*MEMBERS)
+            for member in MEMBERS if rebooted else ():
+                self.cluster.forget_uptime(member)
+            self.cluster.restart(*MEMBERS)
+            self.assert_everywhere(f"rebooted {rebooted}")
+
+    def test_a_client_needs_a_certificate(self):
+        address = self.cluster.nodes["etcd/0"]["addresses"][0]
+        bare = run("etcdctl", f"--endpoints=https://{address}", f"--cacert={self.cluster.dir}/keys/ca.crt",
+                   "--command-timeout=2s", "get", "key", check=False)
+        self.assertNotEqual(bare.returncode, 0)
+
+
+class OneMember(EtcdTest):
+    plan = {"etcd_nodes": 1}
+
+    def test_the_nodes_refill_an_empty_registry(self):
+        self.cluster.kill("etcd/0")
+        self.cluster.wipe("etcd/0")
+        self.cluster.restart("etcd/0")
+        listed = lambda: self.etcdctl("etcd/0", "get", "/tierswap/", "--prefix", "--keys-only").stdout
+        wait_until(lambda: listed().count("/disks/") == 4, self.cluster.logs)
+        self.cluster.add_vm("a")
+
+
+if __name__ == "__main__":
+    unittest.main()

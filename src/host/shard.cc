@@ -143,6 +143,10 @@ Task<Result<>> Shard::remove_vm(std::string name) {
   co_return co_await parts_->admission->remove(std::move(name));
 }
 
+Place Shard::place_of(VmId vm, PageNo page) const {
+  return parts_->index.vms().at(vm).table.get(page).place;
+}
+
 pb::ShardStatus Shard::status() const {
   Parts& parts = *parts_;
   pb::ShardStatus status;

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "format/status.pb.h"
+#include "host/index/place.h"
 #include "host/shard_options.h"
 #include "host/swap_space.h"
 #include "io/machine.h"
@@ -32,6 +33,7 @@ class Shard {
   Task<Result<>> remove_vm(std::string name);
 
   pb::ShardStatus status() const;
+  Place place_of(VmId vm, PageNo page) const;  // Of an open VM, for checks from outside.
 
  private:
   struct Parts;

@@ -23,6 +23,7 @@ void erase_range(auto& sectors, const NvmWrite& write) {
 
 Future<Result<Bytes>> Disk::read(uint64_t offset, uint64_t length) {
   ensure(offset + length <= size_, "a read stays within the disk");
+  if (on_read) on_read(offset, length);
   const Promise<Result<Bytes>> done;
   const Time due = process_.now() + random_.stretch(read_latency);
   // The bytes are those of the start or of the end, so callers meet both races.

@@ -38,6 +38,7 @@ class Disk final : public Nvm {
   Duration read_latency = 10us;
   Duration write_latency = 50us;
   bool syncs_fail = false;
+  std::function<void(uint64_t offset, uint64_t length)> on_read;
   std::function<void(const NvmWrite&)> on_write;
 
  private:

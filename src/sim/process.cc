@@ -50,7 +50,7 @@ void Process::revive() {
 }
 
 void Process::run_next() {
-  busy_until_ = scheduler_.now() + scheduler_.random().stretch(callback_cost_);
+  busy_until_ = scheduler_.now() + scheduler_.random().stretch(callback_cost);
   queue_.extract(queue_.begin()).mapped()();
 }
 

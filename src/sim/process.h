@@ -25,6 +25,7 @@ class Process final : public Loop {
 
   const std::string& name() const { return name_; }
   bool alive() const { return alive_; }
+  bool paused() const { return paused_; }
   // Why it stopped itself, if it has in this life.
   const std::optional<std::string>& halted() const { return halted_; }
 
@@ -35,9 +36,8 @@ class Process final : public Loop {
   void pause() { paused_ = true; }
   void resume() { paused_ = false; }
   void jump_clock(Duration forward) { clock_lead_ += forward; }
-  // Each callback takes from this to twice this.
-  void set_callback_cost(Duration cost) { callback_cost_ = cost; }
 
+  Duration callback_cost = 100ns;  // Each callback takes from this to twice this.
   // Called inside halt(), so it must not destroy anything that is running.
   std::function<void()> on_halt;
 
@@ -54,7 +54,6 @@ class Process final : public Loop {
   std::map<TimerId, Callback> queue_;  // By this process's clock.
   uint64_t sequence_ = 0;
   Duration clock_lead_{};
-  Duration callback_cost_ = 100ns;
   Time busy_until_;
   Time offloaded_until_;
   bool alive_ = true;

@@ -11,6 +11,8 @@ class Process;
 
 class Scheduler {
  public:
+  static constexpr Time kStart{1000s};
+
   explicit Scheduler(uint64_t seed) : random_(seed) {}
   Scheduler(const Scheduler&) = delete;
 
@@ -29,7 +31,7 @@ class Scheduler {
   friend class Process;
 
   Random random_;
-  Time now_{1000s};
+  Time now_ = kStart;
   std::vector<Process*> processes_;  // A handful, so each step looks at all.
   const Process* running_ = nullptr;
   uint64_t fingerprint_ = 0;

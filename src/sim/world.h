@@ -14,7 +14,7 @@ namespace tierswap::sim {
 
 class World {
  public:
-  explicit World(uint64_t seed = 1) : scheduler(seed) { loop.set_callback_cost({}); }
+  explicit World(uint64_t seed = 1) : scheduler(seed) { loop.callback_cost = {}; }
   ~World() { loop.kill(); }
 
   Time now() const { return scheduler.now(); }

@@ -1,0 +1,74 @@
+#include "sim/audit.h"
+
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+namespace {
+
+void expect_within(const std::string& who, const char* what, uint64_t amount, uint64_t bound) {
+  if (amount > bound) violation("over {}: {} has {} of {}", what, who, amount, bound);
+}
+
+void audit_host(Host& host, const Plan& plan) {
+  const pb::ShardStatus status = host.shard().status();
+  expect_within(host.name(), "the DRAM tier's size", status.dram().used_bytes(), plan.dram_bytes);
+  expect_within(host.name(), "the NVM's size", status.local().used_bytes(), plan.host_nvm_bytes);
+  for (const auto& [name, tenant] : host.tenants) {
+    expect_within(name, "quota",
+                  std::ranges::count_if(tenant.model.pages, &PageModel::is_surely_stored),
+                  tenant.model.quota_pages());
+  }
+}
+
+void audit_pool_node(const PoolServer& server, const Plan& plan) {
+  const pb::PoolNodeStatus status = server.status();
+  expect_within(server.name(), "capacity", status.granted_bytes(), status.capacity_bytes());
+  expect_within(server.name(), "the NVM's size", status.capacity_bytes(), plan.pool_nvm_bytes);
+}
+
+}  // namespace
+
+void audit_bounds(Cluster& cluster) {
+  for (Host& host : cluster.hosts) {
+    if (host.serving()) audit_host(host, cluster.plan);
+  }
+  for (const PoolServer& server : cluster.pool_servers) {
+    if (server.serving()) audit_pool_node(server, cluster.plan);
+  }
+}
+
+std::string ailment(Cluster& cluster) {
+  for (const PoolServer* server : cluster.pool()) {
+    if (!server->serving()) return server->name() + " does not serve";
+    const pb::PoolNodeStatus status = server->status();
+    if (server->draining) {
+      if (status.state() != pb::PoolMember::LEFT) return server->name() + " has not drained";
+    } else if (!status.caught_up()) {
+      return server->name() + " has not caught up: " + status.waiting_for();
+    } else if (status.single_copy_bytes() > 0) {
+      return server->name() + " has segments with one copy";
+    }
+  }
+  for (Host& host : cluster.hosts) {
+    if (!host.serving()) return host.name() + " does not serve: " + host.waiting_for();
+    if (host.has_orders()) return host.name() + " has not added or removed a VM";
+  }
+  return {};
+}
+
+std::string garbage(Cluster& cluster) {
+  for (const PoolServer* server : cluster.pool()) {
+    if (const uint64_t used = server->status().used_bytes()) {
+      return fmt::format("{} still stores {} bytes", server->name(), used);
+    }
+  }
+  for (Host& host : cluster.hosts) {
+    const pb::ShardStatus status = host.shard().status();
+    if (status.dram().used_bytes() + status.local().used_bytes() + status.pool().used_bytes() > 0) {
+      return host.name() + " still stores pages: " + status.ShortDebugString();
+    }
+  }
+  return {};
+}
+
+}  // namespace tierswap::sim

@@ -1,0 +1,147 @@
+#include "sim/checked_space.h"
+
+#include "base/deferred.h"
+#include "base/rare_path.h"
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+
+CheckedSpace::~CheckedSpace() {
+  for (const auto& [page, ticket] : lent_) model_.pages[page].abandon(ticket);
+}
+
+VmModel::Page& CheckedSpace::touch(PageNo page) {
+  model_.pages.at(page).anchored = false;  // Even a read may start a move.
+  return model_.pages[page];
+}
+
+std::string CheckedSpace::name_of(PageNo page) const {
+  return fmt::format("{} page {}", model_.spec.name(), page);
+}
+
+Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
+  touch(page);
+  model_.on_access(page, Access::swap_in);
+  Result<SwappedIn> answer = co_await space_.swap_in(page, need);
+  if (!answer) {
+    judge_loss(page, answer.error());
+    co_return answer;
+  }
+  const Stamp stamp = stamp_of(answer->contents);
+  spdlog::trace("{} page {} reads {:x}", model_.spec.name(), page, stamp);
+  if (!touch(page).read(stamp)) {
+    violation("stale data: {} reads {:x}, not {}", name_of(page), stamp, touch(page).describe());
+  }
+  co_return answer;
+}
+
+void CheckedSpace::judge_loss(PageNo page, const Error& error) {
+  if (error.code != Code::lost) violation("{} cannot be read: {}", name_of(page), error.message);
+  rare_path<"sim: a page is lost">();
+  if (touch(page).is_doomed()) return;
+  if (model_.excuses.rotten_pages == 0) {
+    violation("lost data: {} had a surviving copy: {}", name_of(page), error.message);
+  }
+  rare_path<"sim: a page is lost to a bad sector">();
+  --model_.excuses.rotten_pages;
+  touch(page).doom();
+}
+
+Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time deadline) {
+  const Stamp stamp = stamp_of(contents);
+  const Duration patience = deadline - loop_.now();
+  model_.on_access(page, stamp == kZeros ? Access::free : Access::overwrite);
+  const PageModel::Ticket ticket = touch(page).begin(stamp);
+  const Deferred end([&] { touch(page).abandon(ticket); });
+  spdlog::trace("{} page {} is sent {:x}", model_.spec.name(), page, stamp);
+
+  const Result<> answer = co_await space_.swap_out(page, std::move(contents), deadline);
+  spdlog::trace("{} page {} {} {:x}", model_.spec.name(), page, answer ? "took" : "refused", stamp);
+  if (answer) {
+    touch(page).acknowledge(ticket);
+  } else if (stamp != kZeros) {
+    if (!touch(page).refuse(ticket)) violation("{}: a refused write was read", name_of(page));
+    judge_refusal(page, answer.error(), patience);
+  }
+  if (used_pages() > model_.quota_pages()) violation("over quota: {}", model_.spec.name());
+  co_return answer;
+}
+
+Task<Result<>> CheckedSpace::free(PageRange pages, Time deadline) {
+  const Duration patience = deadline - loop_.now();
+  std::map<PageNo, PageModel::Ticket> tickets;
+  for (PageNo page = pages.first; page < pages.end(); ++page) {
+    model_.on_access(page, Access::free);
+    tickets[page] = touch(page).begin(kZeros);
+  }
+  const Deferred end([&] {
+    for (const auto& [page, ticket] : tickets) touch(page).abandon(ticket);
+  });
+  spdlog::trace("{} frees {}..{}", model_.spec.name(), pages.first, pages.end());
+
+  const Result<> answer = co_await space_.free(pages, deadline);
+  spdlog::trace("{} {} {}..{}", model_.spec.name(), answer ? "freed" : "could not free",
+                pages.first, pages.end());
+  if (answer) {
+    for (const auto& [page, ticket] : tickets) touch(page).acknowledge(ticket);
+  } else {
+    judge_refusal(pages.first, answer.error(), patience);
+  }
+  co_return answer;
+}
+
+void CheckedSpace::judge_refusal(PageNo page, const Error& error, Duration patience) const {
+  if (error.code == Code::over_quota) {
+    rare_path<"sim: a write is refused at the quota">();
+    const uint64_t most_used = std::ranges::count_if(model_.pages, [](const PageModel& other) {
+      return other.most_bytes() > 0 || other.is_doomed();
+    });
+    if (most_used >= model_.quota_pages() && !model_.pages[page].is_surely_stored()) return;
+  } else if (error.code == Code::no_space) {
+    rare_path<"sim: a change is refused at its deadline">();
+    if (patience < kFairWait || model_.excuses.may_refuse()) return;
+  }
+  violation("refused without cause: {}: {}", name_of(page), error.message);
+}
+
+void CheckedSpace::prefetch(PageNo page) {
+  touch(page);
+  space_.prefetch(page);
+}
+
+bool CheckedSpace::is_zero(PageNo page) const {
+  const bool zero = space_.is_zero(page);
+  if (zero && !model_.pages[page].may_hold(kZeros)) {
+    violation("stale data: {} is said to be zeros, not {}", name_of(page),
+              model_.pages[page].describe());
+  }
+  return zero;
+}
+
+void CheckedSpace::lend(PageNo page, Need need) {
+  spdlog::trace("{} page {} is lent", model_.spec.name(), page);
+  if (!lent_.contains(page)) lent_[page] = touch(page).begin(kZeros);
+  space_.lend(page, need);
+}
+
+void CheckedSpace::reclaim(PageNo page) {
+  space_.reclaim(page);
+  if (const auto loan = lent_.extract(page)) touch(page).abandon(loan.mapped());
+}
+
+bool CheckedSpace::swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) {
+  if (!space_.swap_out_unchanged(page, version, contents)) return false;
+  const Stamp stamp = stamp_of(contents);
+  spdlog::trace("{} page {} still holds {:x}", model_.spec.name(), page, stamp);
+  VmModel::Page& model = touch(page);
+  if (!model.may_hold(stamp)) {
+    violation("stale data: {} passes for {:x}, but is {}", name_of(page), stamp, model.describe());
+  }
+  // This is as good as a write, except that it makes no new copy.
+  const bool doomed = model.is_doomed();
+  model.acknowledge(model.begin(stamp));
+  if (doomed) model.doom();
+  return true;
+}
+
+}  // namespace tierswap::sim

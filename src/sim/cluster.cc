@@ -1,0 +1,180 @@
+#include "sim/cluster.h"
+
+#include "base/rare_path.h"
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+namespace {
+
+constexpr auto kClusterName = "simulated";
+constexpr double kFullest = 0.85;  // Tiers this full must still work.
+constexpr uint64_t kMostRecordOverhead = 64;
+
+}  // namespace
+
+Cluster::Cluster(World& world, Plan cluster_plan) : world(world), plan(std::move(cluster_plan)) {
+  world.fabric.on_send = std::bind_front(&Cluster::overhear, this);
+  while (pool_servers.size() < plan.pool_nodes) add_pool_node();
+  while (hosts.size() < plan.hosts) add_host();
+}
+
+void Cluster::overhear(const Port& from, const Port& to, ByteView message) {
+  if (shows_plaintext(message)) violation("plaintext on the wire, from {}", from.name());
+  for (Host& host : hosts) {
+    const Port* own = &host.computer().port;
+    if (own == &from) host.note_output();
+    if (own == &from && host.serving()) host.moves().on_request_to(to.name(), message);
+    if (own == &to && host.serving()) host.moves().on_reply_from(from.name(), message);
+  }
+  for (PoolServer& server : pool_servers) {
+    if (&server.computer().port == &from) server.note_output();
+  }
+}
+
+PoolServer& Cluster::add_pool_node() {
+  const auto id = PoolNodeId(pool_servers.size());
+  const std::string address = node_name(id) + ":1";
+  PoolServer& added = pool_servers.emplace_back(world,
+                                                PoolNodeOptions{.cluster = kClusterName,
+                                                                .id = id,
+                                                                .listen = address,
+                                                                .advertise = address,
+                                                                .repair_after = plan.repair_after,
+                                                                .scrub_rest = plan.scrub_rest},
+                                                plan.pool_nvm_bytes);
+  added.start();
+  return added;
+}
+
+void Cluster::add_host() {
+  const ShardOptions options{.cluster = kClusterName,
+                             .owner = owner_id(hosts.size(), 0),
+                             .secret = Bytes(32, static_cast<char>('a' + hosts.size())),
+                             .dram_bytes = plan.dram_bytes,
+                             .policy = plan.policy,
+                             .overbook = plan.overbook,
+                             .promotion_bytes_per_second = plan.promotion_bytes_per_second};
+  Host& added = hosts.emplace_back(world, options, plan.host_nvm_bytes);
+  added.excuses.may_refuse = [this, &added] { return may_refuse(added); };
+  added.start();
+}
+
+void Cluster::order_vm(Host& host, uint32_t pages, Duty duty) {
+  Random& random = world.random();
+  pb::VmSpec spec;
+  spec.set_name(fmt::format("vm{}", vms_ordered_++));
+  spec.set_size_bytes(pages * kPageSize);
+  spec.set_quota_bytes(pages * kPageSize);
+  Habits habits = plan.habits;
+  habits.duty = duty;
+  if (random.chance(plan.memory_guests)) {
+    habits.resident_pages = random.between(pages / 16, pages / 3);
+    while (habits.resident_pages <= pages && !Pager::admit(spec, pages, habits.resident_pages)) {
+      ++habits.resident_pages;
+    }
+    if (habits.resident_pages > pages) return;
+    // Some get the least quota that a guest is admitted with.
+    for (pb::VmSpec less = spec; random.chance(0.99); spec = less) {
+      less.set_quota_bytes(spec.quota_bytes() - kPageSize);
+      if (less.quota_bytes() == 0 || !Pager::admit(less, pages, habits.resident_pages)) break;
+    }
+  } else if (random.chance(0.3)) {
+    spec.set_size_bytes(random.between(pages, pages * 3 / 2) * kPageSize);
+  }
+  host.order_vm(spec, habits);
+}
+
+std::vector<PoolServer*> Cluster::pool() {
+  std::vector<PoolServer*> found;
+  for (PoolServer& server : pool_servers) {
+    if (!server.retired()) found.push_back(&server);
+  }
+  return found;
+}
+
+std::vector<Node*> Cluster::nodes() {
+  std::vector<Node*> found;
+  for (Host& host : hosts) found.push_back(&host);
+  for (PoolServer* server : pool()) found.push_back(server);
+  return found;
+}
+
+std::vector<Tenant*> Cluster::tenants() {
+  std::vector<Tenant*> found;
+  for (Host& host : hosts) {
+    for (auto& [name, tenant] : host.tenants) found.push_back(&tenant);
+  }
+  return found;
+}
+
+void Cluster::note_lost_disk(Node& node) {
+  if (auto* server = dynamic_cast<PoolServer*>(&node)) {
+    server->lost_data = true;
+    return doom_if_two_pool_disks_are_harmed();
+  }
+  for (auto& [name, tenant] : dynamic_cast<Host&>(node).tenants) {
+    for (VmModel::Page& page : tenant.model.pages) {
+      page.anchored ? rare_path<"sim: a pool page must outlast its host's disk">() : page.doom();
+    }
+  }
+}
+
+void Cluster::note_bad_sector(Node& node, uint32_t most_pages) {
+  if (auto* server = dynamic_cast<PoolServer*>(&node)) {
+    server->rotten = true;
+    return doom_if_two_pool_disks_are_harmed();
+  }
+  dynamic_cast<Host&>(node).excuses.rotten_pages += most_pages;
+}
+
+void Cluster::doom_if_two_pool_disks_are_harmed() {
+  const auto harmed = [](const PoolServer& server) { return server.lost_data || server.rotten; };
+  if (std::ranges::count_if(pool_servers, harmed) < 2) return;
+  rare_path<"sim: two pool disks are harmed at once">();
+  pool_doomed_ = true;
+  for (Tenant* tenant : tenants()) {
+    for (VmModel::Page& page : tenant->model.pages) page.doom();
+  }
+}
+
+void Cluster::log_statuses() {
+  for (Host& host : hosts) {
+    if (!host.serving()) continue;
+    const pb::ShardStatus status = host.shard().status();
+    spdlog::info("{} uses {} of {} bytes of its NVM, and {} of {} in the pool", host.name(),
+                 status.local().used_bytes(), status.local().capacity_bytes(),
+                 status.pool().used_bytes(), status.pool().capacity_bytes());
+  }
+  for (const PoolServer* server : pool()) {
+    if (server->serving())
+      spdlog::info("{}: {}", server->name(), server->status().ShortDebugString());
+  }
+}
+
+void Cluster::begin_calm() {
+  calm_since_ = world.now();
+  for (PoolServer& server : pool_servers) server.lost_data = false;
+}
+
+// Quotas that are not overbooked are backed in full. Otherwise a host counts on an equal share.
+bool Cluster::may_refuse(Host& host) {
+  if (calm_since_ > world.now() - kFairWait) return true;
+  if (plan.overbook == 1) return log_statuses(), false;
+  uint64_t room = host.shard().status().local().capacity_bytes();
+  if (hosts.size() == 1) {
+    for (const PoolServer* server : pool()) room += server->status().capacity_bytes() / 2;
+  }
+  uint64_t stored = 0;
+  for (const auto& [name, tenant] : host.tenants) {
+    for (const PageModel& page : tenant.model.pages) {
+      if (const uint64_t bytes = page.most_bytes()) stored += bytes + kMostRecordOverhead;
+    }
+  }
+  const bool full = static_cast<double>(stored) > kFullest * static_cast<double>(room);
+  if (full) rare_path<"sim: the pool is exhausted">();
+  if (!full)
+    spdlog::info("{} stores at most {} bytes in {}", host.name(), stored, room), log_statuses();
+  return full;
+}
+
+}  // namespace tierswap::sim

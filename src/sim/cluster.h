@@ -1,0 +1,53 @@
+// The nodes of one simulation, and the account of which pages the faults may have destroyed.
+#pragma once
+
+#include "sim/host.h"
+#include "sim/plan.h"
+#include "sim/pool_server.h"
+
+namespace tierswap::sim {
+
+class Cluster {
+ public:
+  // Starts the nodes, with no VMs yet.
+  Cluster(World& world, Plan cluster_plan);
+
+  PoolServer& add_pool_node();
+  // Size, quota and kind of guest are left to chance.
+  void order_vm(Host& host, uint32_t pages, Duty duty);
+
+  std::vector<Node*> nodes();  // Those not retired.
+  std::vector<PoolServer*> pool();
+  std::vector<Tenant*> tenants();
+
+  // Every fault that harms a disk reports here. A host's disk takes with it all but the anchored
+  // pages; two pool disks may take any.
+  void note_lost_disk(Node& node);
+  void note_bad_sector(Node& node, uint32_t most_pages);
+  bool pool_may_have_lost_pages() const { return pool_doomed_; }
+
+  void log_statuses();
+
+  // Calm lasts from when the cluster is seen healed until the next fault.
+  void begin_calm();
+  void end_calm() { calm_since_ = kNever; }
+
+  World& world;
+  const Plan plan;
+  Computer admin{world, "admin"};
+  Registry registry{admin.etcd};
+  std::list<PoolServer> pool_servers;
+  std::list<Host> hosts;
+
+ private:
+  void overhear(const Port& from, const Port& to, ByteView message);
+  void add_host();
+  void doom_if_two_pool_disks_are_harmed();
+  bool may_refuse(Host& host);
+
+  Time calm_since_ = kNever;
+  bool pool_doomed_ = false;
+  uint32_t vms_ordered_ = 0;
+};
+
+}  // namespace tierswap::sim

@@ -1,0 +1,98 @@
+#include "base/rare_path.h"
+#include "sim/faults.h"
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+namespace {
+
+// A sector holds parts of no more of the smallest records than this.
+constexpr uint32_t kMostRecordsInSector = 12;
+
+// A disk that is rolled back while its machine reboots is noticed only if the registry has a later
+// mark. That exception is stated, so every other rollback keeps the witness.
+Task<> lose_disk(Cluster& cluster, Node& node) {
+  Random& random = cluster.world.random();
+  const auto record = co_await cluster.registry.disk(node.disk_name());
+  co_await awkward_moment(cluster, node);
+  if (node.retired()) co_return;
+
+  Node::Snapshot snapshot;
+  if (!node.snapshots.empty() && random.chance(0.6)) snapshot = random.pick(node.snapshots);
+  const bool registry_can_tell =
+      snapshot.bound == DiskMark{} ||
+      (record && DiskMark{record->incarnation(), record->commits()} > snapshot.bound);
+  if (!registry_can_tell && !node.computer().witness.mark) co_return;
+  spdlog::debug("fault: the disk of {} goes back to before commit {}.{}", node.name(),
+                snapshot.bound.incarnation, snapshot.bound.commits);
+
+  if (!node.serving()) rare_path<"sim: a disk is lost before its node has recovered">();
+  node.needs_witness |= !registry_can_tell;
+  random.chance(0.5) ? node.lose_power() : node.kill();
+  node.computer().disk.restore(std::move(snapshot.image));
+  cluster.note_lost_disk(node);
+  co_await a_while(cluster);
+  node.start();
+}
+
+Task<> lose_disk_maybe_twice(Cluster& cluster, Node& node) {
+  co_await lose_disk(cluster, node);
+  if (cluster.world.random().chance(0.3)) co_await lose_disk(cluster, node);
+}
+
+// Whether the node went on serving, unhindered, for a good while.
+Task<bool> stays_well(Cluster& cluster, Node& node) {
+  const uint64_t life = node.starts();
+  for (int i = 0; i < 10; ++i) {
+    const Computer& computer = node.computer();
+    if (!node.serving() || node.starts() != life || computer.process.paused() ||
+        std::max(computer.disk.write_latency, 50 * computer.process.callback_cost) > 5ms) {
+      co_return false;
+    }
+    co_await cluster.world.loop.sleep(30ms);
+  }
+  co_return node.serving() && node.starts() == life;
+}
+
+}  // namespace
+
+Task<> fail_syncs(Cluster& cluster) {
+  Node& node = any_node(cluster);
+  co_await awkward_moment(cluster, node);
+  spdlog::debug("fault: syncs fail on {}", node.name());
+  Disk& disk = node.computer().disk;
+  disk.syncs_fail = true;
+  co_await a_while(cluster);
+  disk.syncs_fail = false;
+}
+
+Task<> lose_host_disk(Cluster& cluster) {
+  return lose_disk_maybe_twice(cluster, cluster.world.random().pick(cluster.hosts));
+}
+
+Task<> lose_pool_disk(Cluster& cluster) {
+  const auto pool = cluster.pool();
+  return lose_disk_maybe_twice(cluster, *cluster.world.random().pick(pool));
+}
+
+// A sector that goes bad the moment it is written looks like a torn write, so this waits a little.
+// A disk gets one bad sector at most, which is what its journal is built to survive.
+Task<> spoil_sector(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  Node& node = any_node(cluster);
+  if (node.written_offsets.empty() || std::exchange(node.has_bad_sector, true)) co_return;
+  const uint64_t age = random.spread(1, node.written_offsets.size());
+  const uint64_t offset = *(node.written_offsets.end() - age);
+  const Bytes before =
+      node.computer().disk.durable().read(offset - offset % kSectorSize, kSectorSize);
+  if (!co_await stays_well(cluster, node)) co_return;
+
+  Disk& disk = node.computer().disk;
+  if (disk.durable().read(offset - offset % kSectorSize, kSectorSize) != before) co_return;
+  const bool unreadable = random.chance(0.4);
+  spdlog::debug("fault: byte {} of {} {}", offset, node.name(),
+                unreadable ? "is unreadable" : "flips");
+  unreadable ? disk.make_unreadable(offset) : disk.flip_bit(offset);
+  cluster.note_bad_sector(node, unreadable ? kMostRecordsInSector : 1);
+}
+
+}  // namespace tierswap::sim

@@ -1,0 +1,80 @@
+#include "sim/disk_guest.h"
+
+namespace tierswap::sim {
+namespace {
+
+constexpr size_t kMostInFlight = 96;
+
+}  // namespace
+
+DiskGuest::DiskGuest(Loop& loop, Random& random, SwapSpace& space, Habits& habits)
+    : loop_(loop),
+      random_(random),
+      space_(space),
+      habits_(habits),
+      pages_(space.spec().size_bytes() / kPageSize) {
+  scope_.spawn(run());
+}
+
+Task<> DiskGuest::run() {
+  for (;;) {
+    co_await loop_.sleep(loop_.jitter(habits_.pause));
+    if (habits_.duty == Duty::work) co_await burst();
+    if (habits_.duty == Duty::fill) co_await fill();
+  }
+}
+
+Task<> DiskGuest::burst() {
+  Burst burst(random_, pages_);
+  const Duration gap = random_.spread(1us, 1ms);
+  while (const auto page = burst.next()) {
+    if (scope_.size() > kMostInFlight) break;
+    scope_.spawn(random_.chance(0.05) ? give_up_on(request(*page)) : request(*page));
+    co_await loop_.sleep(loop_.jitter(gap));
+  }
+}
+
+Task<> DiskGuest::request(PageNo page) {
+  const Duration patience = random_.chance(0.3) ? random_.spread(1us, 500ms) : kFairWait;
+  if (!random_.chance(habits_.writes)) {
+    if (random_.chance(0.1)) co_return space_.prefetch(page);
+    std::ignore = co_await space_.swap_in(page, Need::read);
+  } else if (random_.chance(0.9)) {
+    std::ignore = co_await write(page, patience);
+  } else if (random_.chance(0.2)) {
+    std::ignore = co_await space_.swap_out(page, {}, loop_.now() + patience);
+  } else {
+    const uint32_t count = random_.chance(0.9) ? 1 : random_.spread(2, 32);
+    std::ignore =
+        co_await space_.free({page, std::min(count, pages_ - page)}, loop_.now() + patience);
+  }
+}
+
+Task<> DiskGuest::give_up_on(Task<> request) {
+  Scope doomed;
+  doomed.spawn(std::move(request));
+  co_await loop_.sleep(random_.spread(1us, 20ms));
+}
+
+Task<Result<>> DiskGuest::write(PageNo page, Duration patience) {
+  return space_.swap_out(page, pack(contents_of(draw_stamp(random_, habits_.dense))),
+                         loop_.now() + patience);
+}
+
+Task<> DiskGuest::fill() {
+  PageNo next = 0;
+  Scope writers;
+  for (uint64_t i = random_.between(4, 32); i > 0; --i) writers.spawn(fill_from(next));
+  while (writers.size() > 0) co_await loop_.sleep(20ms);
+  habits_.duty = Duty::rest;
+}
+
+Task<> DiskGuest::fill_from(PageNo& next) {
+  while (next < pages_) {
+    const PageNo page = next++;
+    if (space_.is_stored(page) || !random_.chance(habits_.fullness)) continue;
+    if (failed_with(co_await write(page, kFairWait), Code::no_space)) co_return;
+  }
+}
+
+}  // namespace tierswap::sim

@@ -1,0 +1,41 @@
+// The faults, one coroutine each, which strikes, waits and then undoes what can be undone. They run
+// on the world's loop, and any may overlap with any other.
+#pragma once
+
+#include "sim/cluster.h"
+
+namespace tierswap::sim {
+
+// To processes and machines.
+Task<> crash_node(Cluster& cluster);
+Task<> crash_node_again_and_again(Cluster& cluster);
+Task<> crash_every_node(Cluster& cluster);
+Task<> pause_node(Cluster& cluster);
+Task<> slow_node(Cluster& cluster);
+Task<> jump_clock(Cluster& cluster);
+Task<> duplicate_host(Cluster& cluster);
+
+// To the network and the registry.
+Task<> cut_link(Cluster& cluster);
+Task<> split_cluster(Cluster& cluster);
+Task<> reset_connections(Cluster& cluster);
+Task<> upset_etcd(Cluster& cluster);
+
+// To disks.
+Task<> fail_syncs(Cluster& cluster);
+Task<> lose_host_disk(Cluster& cluster);
+Task<> lose_pool_disk(Cluster& cluster);
+Task<> spoil_sector(Cluster& cluster);
+
+// What operators and guests do at the worst time.
+Task<> replace_vm(Cluster& cluster);
+Task<> replace_guest(Cluster& cluster);
+Task<> replace_pool_node(Cluster& cluster);
+
+// For the above: a host as often as a pool node.
+Node& any_node(Cluster& cluster);
+// A random instant would seldom fall between a write and its sync, or a request and its answer.
+Task<> awkward_moment(Cluster& cluster, Node& node);
+Future<> a_while(Cluster& cluster);
+
+}  // namespace tierswap::sim

@@ -1,0 +1,140 @@
+#include "sim/host.h"
+
+#include "registry/registry.h"
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+
+Host::Host(World& world, ShardOptions options, uint64_t nvm_bytes)
+    : Node(world, host_name(host_of(options.owner)), tierswap::disk_name(options.owner), nvm_bytes),
+      options_(std::move(options)) {}
+
+Host::~Host() { kill(); }
+
+Host::Daemon::Daemon(Host& host, Machine machine)
+    : loop(machine.loop),
+      shard(machine, host.options_,
+            {.on_open = [this, &host](SwapSpace& space) { host.on_open(*this, space); },
+             .on_close = [this, &host](SwapSpace& space) { host.on_close(*this, space); }}) {}
+
+Task<Result<>> Host::run_daemon() {
+  daemon_ = std::make_unique<Daemon>(*this, computer().machine());
+  const Result<> started = co_await daemon_->shard.start();
+  if (!started) co_return started;
+  for (const auto& [name, tenant] : tenants) {
+    if (!daemon_->spaces.contains(name)) violation("lost data: {} has vanished", name);
+  }
+  computer().disk.on_read = [this, &disk = computer().disk](uint64_t offset, uint64_t length) {
+    if (serving() && &disk == &computer().disk)
+      moves().on_disk_read(offset, length, disk.read_latency);
+  };
+  daemon_->scope->spawn(carry_out_orders());
+  co_return {};
+}
+
+void Host::destroy_daemon() {
+  detach_tenants();
+  daemon_.reset();
+}
+
+void Host::detach_tenants() {
+  for (auto& [name, tenant] : tenants) tenant.detach();
+  for (const std::string& name : unwanted_) tenants.erase(name);
+}
+
+void Host::on_machine_lost() {
+  for (auto& [name, tenant] : tenants) tenant.forget_guest();
+}
+
+void Host::on_open(Daemon& daemon, SwapSpace& space) {
+  if (&daemon != daemon_.get()) return;
+  const std::string& name = space.spec().name();
+  if (removed_.contains(name)) violation("{} is back after its removal", name);
+  daemon.spaces[name] = &space;
+  if (const auto tenant = tenants.find(name); tenant != tenants.end()) {
+    tenant->second.attach(daemon.loop, space);
+  } else {
+    unwanted_.insert(name);
+  }
+}
+
+void Host::on_close(Daemon& daemon, SwapSpace& space) {
+  if (&daemon != daemon_.get()) return daemon.scope.reset();
+  const std::string& name = space.spec().name();
+  if (!unwanted_.contains(name)) violation("lost data: {} is closed unasked", name);
+  daemon.spaces.erase(name);
+  tenants.erase(name);
+}
+
+void Host::order_vm(pb::VmSpec spec, Habits habits) {
+  orders_.emplace_back(std::move(spec), habits);
+}
+
+Task<> Host::carry_out_orders() {
+  for (;; co_await daemon_->loop.sleep(100ms)) {
+    for (const std::string& name : std::set(unwanted_)) co_await remove_vm(name);
+    while (!orders_.empty()) {
+      auto [spec, habits] = std::move(orders_.front());
+      orders_.pop_front();
+      co_await add_vm(std::move(spec), habits);
+    }
+  }
+}
+
+Task<> Host::add_vm(pb::VmSpec spec, Habits habits) {
+  const std::string name = spec.name();
+  unwanted_.insert(name);
+  const Result<> added = co_await daemon_->shard.add_vm(spec);
+  spdlog::debug("adds {}, of {} pages, quota {}, resident {}: {}", name,
+                spec.size_bytes() / kPageSize, spec.quota_bytes() / kPageSize,
+                habits.resident_pages, added ? "done" : added.error().message);
+  if (!added) co_return;
+  unwanted_.erase(name);
+  SwapSpace& space = *daemon_->spaces.at(name);
+  Tenant& tenant = tenants.try_emplace(name, world_, space.spec(), habits, excuses).first->second;
+  tenant.model.on_access = [this, vm = tenant.model.id()](PageNo page, Access access) {
+    moves().on_access(vm, page, access);
+  };
+  tenant.attach(daemon_->loop, space);
+}
+
+Task<> Host::remove_vm(std::string name) {
+  const Result<> removed = co_await daemon_->shard.remove_vm(name);
+  spdlog::debug("removes {}: {}", name, removed ? "done" : removed.error().message);
+  if (!removed && !failed_with(removed, Code::not_found)) co_return;
+  if (daemon_->spaces.contains(name)) violation("{} is still open after its removal", name);
+  unwanted_.erase(name);
+  if (removed) removed_.insert(name);
+}
+
+Computer& Host::leave_double() {
+  Computer& old = computer();
+  old.process.pause();
+  detach_tenants();
+  Daemon& left = *doubles_.emplace_back(std::move(daemon_));
+  left.scope.emplace();
+  for (const auto& [name, space] : left.spaces) {
+    for (int i = 0; i < 8; ++i) left.scope->spawn(vandalise(left.loop, *space));
+  }
+  move_to_new_computer();
+  computer().disk.restore(old.disk.durable());
+  return old;
+}
+
+// The model knows nothing of these changes, so it objects if the successor shows any of them.
+Task<> Host::vandalise(Loop& loop, SwapSpace& space) {
+  Random& random = world_.random();
+  const uint32_t pages = space.spec().size_bytes() / kPageSize;
+  for (int i = 0; i < 20; ++i) {
+    co_await loop.sleep(random.spread(10us, 10ms));
+    const PageNo page = random.below(pages);
+    if (random.chance(0.2)) {
+      std::ignore = co_await space.free({page, std::min(64U, pages - page)}, loop.now() + 100ms);
+    } else {
+      std::ignore = co_await space.swap_out(page, pack(contents_of(draw_stamp(random, 1))),
+                                            loop.now() + 100ms);
+    }
+  }
+}
+
+}  // namespace tierswap::sim

@@ -1,0 +1,63 @@
+// A simulated host: one shipped shard, its tenants, and an operator who adds and removes them.
+#pragma once
+
+#include "sim/move_watch.h"
+#include "sim/node.h"
+#include "sim/tenant.h"
+
+namespace tierswap::sim {
+
+class Host final : public Node {
+ public:
+  Host(World& world, ShardOptions options, uint64_t nvm_bytes);
+  ~Host() override;
+
+  Shard& shard() { return daemon_->shard; }  // While it is serving.
+
+  MoveWatch& moves() { return daemon_->moves; }  // Likewise.
+  std::string waiting_for() const { return daemon_ ? daemon_->shard.status().waiting_for() : ""; }
+
+  // Both are carried out when the daemon can, and not tried again after a crash or a refusal,
+  // except that what may have been left behind is removed.
+  void order_vm(pb::VmSpec spec, Habits habits);
+  void order_removal(const std::string& name) { unwanted_.insert(name); }
+  bool has_orders() const { return !orders_.empty() || !unwanted_.empty(); }
+
+  // Leaves the daemon paused where it is, and makes way for a successor on a copy of its disk. When
+  // the old one is resumed, it overwrites and frees pages as fast as it can.
+  Computer& leave_double();
+
+  Excuses excuses;
+  std::map<std::string, Tenant> tenants;
+
+ private:
+  struct Daemon {
+    Daemon(Host& host, Machine machine);
+
+    Loop& loop;
+    std::map<std::string, SwapSpace*> spaces;
+    Shard shard;
+    MoveWatch moves{loop, shard};
+    std::optional<Scope> scope{std::in_place};
+  };
+
+  Task<Result<>> run_daemon() override;
+  void destroy_daemon() override;
+  void on_machine_lost() override;
+  void on_open(Daemon& daemon, SwapSpace& space);
+  void on_close(Daemon& daemon, SwapSpace& space);
+  void detach_tenants();
+  Task<> carry_out_orders();
+  Task<> add_vm(pb::VmSpec spec, Habits habits);
+  Task<> remove_vm(std::string name);
+  Task<> vandalise(Loop& loop, SwapSpace& space);
+
+  ShardOptions options_;
+  std::deque<std::pair<pb::VmSpec, Habits>> orders_;
+  std::set<std::string> unwanted_;
+  std::set<std::string> removed_;
+  std::vector<std::unique_ptr<Daemon>> doubles_;
+  std::unique_ptr<Daemon> daemon_;
+};
+
+}  // namespace tierswap::sim

@@ -1,0 +1,75 @@
+#include "sim/memory_guest.h"
+
+#include <algorithm>
+
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+
+MemoryGuest::MemoryGuest(World& world, Loop& daemon, uint32_t pages, Habits& habits)
+    : world_(world),
+      habits_(habits),
+      memory_(std::make_shared<Memory>(world, daemon, pages, habits.resident_pages,
+                                       world.random().chance(0.5))),
+      pages_(pages) {
+  for (uint64_t i = world.random().between(1, 3); i > 0; --i) processors_.spawn(run(i == 1));
+}
+
+Task<> MemoryGuest::run(bool leads) {
+  for (;;) {
+    co_await world_.loop.sleep(world_.loop.jitter(2 * habits_.pause));
+    if (habits_.duty == Duty::work) co_await burst();
+    if (habits_.duty == Duty::fill && leads) co_await fill();
+  }
+}
+
+Task<> MemoryGuest::burst() {
+  Random& random = world_.random();
+  Burst burst(random, pages_.size());
+  const Duration gap = random.spread(1us, 200us);
+  while (const auto page = burst.next()) {
+    if (random.chance(0.01)) {
+      co_await free({*page, std::min<uint32_t>(random.spread(1, 32), pages_.size() - *page)});
+    } else {
+      co_await touch(*page, random.chance(habits_.writes));
+    }
+    co_await world_.loop.sleep(gap);
+  }
+}
+
+Task<> MemoryGuest::fill() {
+  for (PageNo page = 0; page < pages_.size(); ++page) {
+    co_await touch(page, pages_[page].stamp == kZeros && world_.random().chance(habits_.fullness));
+  }
+  habits_.duty = Duty::rest;
+}
+
+Task<> MemoryGuest::touch(PageNo number, bool writes) {
+  Page& page = pages_[number];
+  if (page.being_freed) co_return;
+  std::optional<Stamp> replacement;
+  if (writes) {
+    replacement =
+        world_.random().chance(0.02) ? kZeros : draw_stamp(world_.random(), habits_.dense);
+  }
+  ++page.users;
+  const Stamp found = co_await memory_->access(number, replacement);
+  --page.users;
+  if (found != page.stamp) {
+    violation("stale data: a guest finds {:x} in page {}, not {:x}", found, number, page.stamp);
+  }
+  page.stamp = replacement.value_or(found);
+}
+
+Task<> MemoryGuest::free(PageRange range) {
+  const std::span<Page> pages = std::span(pages_).subspan(range.first, range.count);
+  if (std::ranges::any_of(pages, [](Page& page) { return page.users || page.being_freed; })) {
+    co_return;
+  }
+  spdlog::trace("a guest frees {}..{}", range.first, range.end());
+  for (Page& page : pages) page.being_freed = true;
+  co_await memory_->free(range);
+  std::ranges::fill(pages, Page{});
+}
+
+}  // namespace tierswap::sim

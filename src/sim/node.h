@@ -1,0 +1,78 @@
+// A computer and the daemon that it runs, kept as a service manager would: a daemon that stops over
+// a failed sync is started again. One that stops for any other reason ends the simulation.
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "sim/computer.h"
+
+namespace tierswap::sim {
+
+class Node {
+ public:
+  // What the disk held, and a mark that it had not passed.
+  struct Snapshot {
+    Image image;
+    DiskMark bound;
+  };
+
+  // `disk_name` is the registry's name for its disk.
+  Node(World& world, std::string name, std::string disk_name, uint64_t nvm_bytes);
+  Node(const Node&) = delete;
+  virtual ~Node() = default;
+
+  const std::string& name() const { return name_; }
+  const std::string& disk_name() const { return disk_name_; }
+  Computer& computer() { return computers_.back(); }
+
+  void start();  // Unless it runs, or is retired.
+  void kill();
+  void lose_power();
+  void retire();
+
+  bool serving() const { return serving_; }
+  bool retired() const { return retired_; }
+  uint64_t starts() const { return starts_; }
+
+  // Comes just after its next write or message.
+  Future<> next_output(Duration limit);
+  void note_output();
+
+  void take_snapshot();
+
+  std::vector<Snapshot> snapshots;
+  std::deque<uint64_t> written_offsets;  // One in each of the latest writes.
+  // Only the witness can tell that the disk is old. Losing it now is the one case not promised.
+  bool needs_witness = false;
+  bool has_bad_sector = false;
+
+ protected:
+  // Makes the daemon and starts it.
+  virtual Task<Result<>> run_daemon() = 0;
+  virtual void destroy_daemon() = 0;
+  virtual void on_machine_lost() {}
+
+  // The present computer is left as it is, and a new one, still off, takes its place.
+  void move_to_new_computer();
+
+  World& world_;
+
+ private:
+  void add_computer();
+  void note_write(const NvmWrite& write);
+  Task<> run();
+  void on_daemon_stopped(const std::string& reason);
+
+  std::string name_;
+  std::string disk_name_;
+  uint64_t nvm_bytes_;
+  std::list<Computer> computers_;
+  std::vector<Promise<>> awaiting_output_;
+  uint64_t starts_ = 0;
+  bool serving_ = false;
+  bool retired_ = false;
+  std::optional<Scope> life_;  // Empty while the daemon is down.
+};
+
+}  // namespace tierswap::sim

@@ -1,0 +1,123 @@
+#include "base/rare_path.h"
+#include "sim/faults.h"
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+namespace {
+
+void crash(Node& node, bool loses_power) {
+  spdlog::debug("fault: {} {}", node.name(), loses_power ? "loses power" : "is killed");
+  loses_power ? node.lose_power() : node.kill();
+}
+
+Task<> crash_and_restart(Cluster& cluster, Node& node) {
+  co_await awkward_moment(cluster, node);
+  crash(node, cluster.world.random().chance(0.5));
+  co_await a_while(cluster);
+  node.start();
+}
+
+}  // namespace
+
+Node& any_node(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  if (random.chance(0.4)) return random.pick(cluster.hosts);
+  const auto pool = cluster.pool();
+  return *random.pick(pool);
+}
+
+Task<> awkward_moment(Cluster& cluster, Node& node) {
+  Random& random = cluster.world.random();
+  for (uint64_t outputs = random.spread(1, 32); outputs > 0; --outputs) {
+    co_await node.next_output(50ms);
+  }
+  if (random.chance(0.5)) co_await cluster.world.loop.sleep(random.spread(1us, 1ms));
+}
+
+Future<> a_while(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  return cluster.world.loop.sleep(random.chance(0.5) ? random.spread(1ms, 300ms)
+                                                     : random.spread(300ms, 3s));
+}
+
+Task<> crash_node(Cluster& cluster) { return crash_and_restart(cluster, any_node(cluster)); }
+
+// All but the first fall in a recovery.
+Task<> crash_node_again_and_again(Cluster& cluster) {
+  Node& node = any_node(cluster);
+  for (int i = 0; i < 3; ++i) co_await crash_and_restart(cluster, node);
+}
+
+Task<> crash_every_node(Cluster& cluster) {
+  co_await awkward_moment(cluster, any_node(cluster));
+  const bool loses_power = cluster.world.random().chance(0.7);
+  for (Node* node : cluster.nodes()) crash(*node, loses_power);
+  for (auto down = cluster.nodes(); !down.empty();) {
+    co_await cluster.world.loop.sleep(cluster.world.random().spread(100us, 500ms));
+    Node* node = cluster.world.random().pick(down);
+    node->start();
+    std::erase(down, node);
+  }
+}
+
+Task<> pause_node(Cluster& cluster) {
+  Node& node = any_node(cluster);
+  co_await awkward_moment(cluster, node);
+  spdlog::debug("fault: {} is paused", node.name());
+  node.computer().process.pause();
+  co_await a_while(cluster);
+  spdlog::debug("{} is resumed", node.name());
+  node.computer().process.resume();
+}
+
+Task<> slow_node(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  Node& node = any_node(cluster);
+  Computer& computer = node.computer();
+  Duration& delay = *random.one_of({&computer.disk.read_latency, &computer.disk.write_latency,
+                                    &computer.port.extra_latency, &computer.process.callback_cost});
+  const Duration extra =
+      random.spread(100us, &delay == &computer.process.callback_cost ? 2ms : 200ms);
+  spdlog::debug("fault: {} is slowed by {} us", node.name(), extra / 1us);
+  delay += extra;
+  co_await a_while(cluster);
+  delay -= extra;
+}
+
+Task<> jump_clock(Cluster& cluster) {
+  Node& node = any_node(cluster);
+  co_await awkward_moment(cluster, node);
+  const Duration jump = cluster.world.random().spread(100ms, 100h);
+  spdlog::debug("fault: the clock of {} jumps by {} s", node.name(), seconds(jump));
+  node.computer().process.jump_clock(jump);
+}
+
+// The successor has a copy of the disk as it is, so nothing may be lost. The old daemon wakes once
+// the successor serves, often where it cannot hear of that.
+Task<> duplicate_host(Cluster& cluster) {
+  World& world = cluster.world;
+  Host& host = world.random().pick(cluster.hosts);
+  co_await awkward_moment(cluster, host);
+  if (!host.serving() || host.has_orders()) co_return;
+  spdlog::debug("fault: {} is paused, and started anew on a copy of its disk", host.name());
+  Computer& old = host.leave_double();
+  old.etcd.cut_off = world.random().chance(0.7);
+  const auto pool = cluster.pool();
+  const Port& unfenced = world.random().pick(pool)->computer().port;
+  const Port& successor = host.computer().port;
+  const bool cuts = pool.size() > 2 && world.random().chance(0.5);
+  if (cuts) world.fabric.cut(successor, unfenced);
+  host.start();
+
+  for (int i = 0; i < 300 && !host.serving(); ++i) co_await world.loop.sleep(10ms);
+  if (host.serving()) {
+    rare_path<"sim: a duplicated daemon wakes">();
+    spdlog::debug("the old {} is resumed", host.name());
+    old.process.resume();
+    co_await a_while(cluster);
+  }
+  old.kill();
+  if (cuts) world.fabric.mend(successor, unfenced);
+}
+
+}  // namespace tierswap::sim

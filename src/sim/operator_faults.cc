@@ -1,0 +1,40 @@
+#include "sim/faults.h"
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+
+Task<> replace_vm(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  Host& host = random.pick(cluster.hosts);
+  if (!host.tenants.empty() && random.chance(0.7))
+    host.order_removal(random.pick(host.tenants).first);
+  co_await a_while(cluster);
+  cluster.order_vm(host, random.spread(64, 512), Duty::fill);
+}
+
+Task<> replace_guest(Cluster& cluster) {
+  const auto tenants = cluster.tenants();
+  if (!tenants.empty()) cluster.world.random().pick(tenants)->replace_guest();
+  co_return;
+}
+
+// A new node joins, and mostly an old one is then told to drain. Once it has left, it is destroyed.
+Task<> replace_pool_node(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  if (cluster.pool_servers.size() > cluster.plan.pool_nodes) co_return;
+  PoolServer& leaver = random.pick(cluster.pool_servers);
+  spdlog::debug("fault: {} joins", cluster.add_pool_node().name());
+  if (random.chance(0.2)) co_return;
+  co_await a_while(cluster);
+
+  spdlog::debug("fault: {} is told to drain", leaver.name());
+  leaver.draining = true;
+  pb::PoolMember member;
+  member.set_id(std::to_underlying(leaver.options().id));
+  member.set_address(leaver.options().advertise);
+  member.set_state(pb::PoolMember::DRAINING);
+  while (!co_await cluster.registry.put_pool_member(member)) {
+  }
+}
+
+}  // namespace tierswap::sim

@@ -1,0 +1,42 @@
+#include "sim/plan.h"
+
+#include <fmt/format.h>
+
+namespace tierswap::sim {
+
+Plan Plan::draw(Random& random) {
+  Plan plan;
+  plan.hosts = random.one_of({1, 1, 1, 2});
+  plan.pool_nodes = random.one_of({2, 3, 3, 3, 4, 4, 5});
+  plan.dram_bytes = random.one_of({0, 16, 64, 256}) * kKiB;
+  plan.host_nvm_bytes = random.between(16, 24) * 64 * kKiB;
+  plan.pool_nvm_bytes = random.between(32, 48) * 64 * kKiB;
+  plan.policy = random.one_of({"naive"});
+  plan.overbook = random.one_of({1, 1, 1, 2, 3});
+  plan.promotion_bytes_per_second = random.spread(64 * kKiB, 64 * kMiB);
+  plan.repair_after = random.spread(200ms, 10s);
+  plan.scrub_rest = random.one_of({2s, 60s, 60s});
+
+  plan.vms_per_host = random.between(1, 3);
+  // A memory guest cannot go on without room, so only disks are overbooked.
+  plan.memory_guests = plan.overbook > 1 ? 0 : random.one_of({0.0, 0.5, 0.5, 1.0});
+  plan.habits.dense = random.one_of({0.3, 0.8, 1.0});
+  plan.habits.fullness = random.one_of({0.7, 0.95, 1.0});
+  plan.habits.writes = random.one_of({0.2, 0.5, 0.8});
+  plan.habits.pause = random.spread(20ms, 80ms) * plan.vms_per_host * plan.hosts;
+
+  plan.storms = random.between(1, 3);
+  plan.storm_time = random.spread(2s, 6s) / plan.storms;
+  plan.fault_gap = random.spread(50ms, 1s);
+  return plan;
+}
+
+std::string Plan::describe() const {
+  return fmt::format(
+      "{} hosts of {} KiB DRAM and {} KiB NVM, {} pool nodes of {} KiB, policy {}, overbook {}, "
+      "{} storms of {:.1f} s",
+      hosts, dram_bytes / kKiB, host_nvm_bytes / kKiB, pool_nodes, pool_nvm_bytes / kKiB, policy,
+      overbook, storms, seconds(storm_time));
+}
+
+}  // namespace tierswap::sim

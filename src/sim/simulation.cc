@@ -1,0 +1,179 @@
+#include "sim/simulation.h"
+
+#include "sim/audit.h"
+#include "sim/storm.h"
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+namespace {
+
+constexpr Duration kPatience = 60s;
+
+Task<> read_from(SwapSpace& space, PageNo first, uint32_t stride) {
+  for (PageNo page = first; page < space.spec().size_bytes() / kPageSize; page += stride) {
+    std::ignore = co_await space.swap_in(page, Need::read);
+  }
+}
+
+}  // namespace
+
+Simulation::Simulation(uint64_t seed) : world(seed), cluster(world, Plan::draw(world.random())) {
+  world.fabric.latency = world.random().spread(10us, 2ms);
+  world.etcd.latency = world.random().spread(200us, 20ms);
+}
+
+Simulation::Simulation(uint64_t seed, const Plan& plan) : world(seed), cluster(world, plan) {}
+
+void Simulation::run() {
+  spdlog::debug("{}", cluster.plan.describe());
+  scope_.spawn(keep_auditing());
+  Storm storm(cluster);
+  add_vms();
+  for (uint32_t i = 0; i < cluster.plan.storms; ++i) {
+    for (Node* node : cluster.nodes()) node->take_snapshot();
+    fill();
+    anchor();
+    order(Duty::work);
+    storm.rage();
+    order(Duty::rest);
+    heal();
+    read_everything();
+  }
+  fill();
+  expect_fresh_marks();
+  read_without_one_pool_node();
+  remove_vms();
+}
+
+// The VMs ask for more than local NVM holds, and often for more than they can get.
+void Simulation::add_vms() {
+  heal();
+  const Plan& plan = cluster.plan;
+  const double room = plan.host_nvm_bytes + plan.pool_nodes * plan.pool_nvm_bytes / 2 / plan.hosts;
+  const uint32_t most_pages = plan.overbook * room * 0.6 / kPageSize / plan.vms_per_host;
+  for (Host& host : cluster.hosts) {
+    uint32_t pages = world.random().between(most_pages / 2, most_pages);
+    for (; host.tenants.size() < plan.vms_per_host && pages >= 64; pages = pages * 7 / 8) {
+      cluster.order_vm(host, pages, Duty::rest);
+      await("add a VM", [&] { return ailment(cluster); });
+    }
+  }
+}
+
+void Simulation::order(Duty duty) {
+  for (Tenant* tenant : cluster.tenants()) tenant->habits.duty = duty;
+}
+
+void Simulation::await(const char* goal, const std::function<std::string()>& obstacle) {
+  spdlog::debug("waiting for the cluster to {}", goal);
+  const Time start = world.now();
+  for (std::string found; !(found = obstacle()).empty();) {
+    if (world.now() > start + kPatience) {
+      cluster.log_statuses();
+      violation("no progress: cannot {}: {}", goal, found);
+    }
+    world.run_for(20ms + (world.now() - start) / 8);
+  }
+}
+
+void Simulation::fill() {
+  order(Duty::fill);
+  await("serve its guests", [&]() -> std::string {
+    for (const Tenant* tenant : cluster.tenants()) {
+      if (tenant->habits.duty != Duty::rest) return tenant->model.spec.name() + " hangs";
+    }
+    return {};
+  });
+  audit_bounds(cluster);
+}
+
+// A page reaches the catalog just after it reaches the pool, so it must be seen there twice.
+void Simulation::anchor() {
+  for (const bool first_look : {true, false}) {
+    world.run_for(200ms);
+    for (Host& host : cluster.hosts) {
+      for (auto& [name, tenant] : host.tenants) {
+        for (PageNo number = 0; VmModel::Page & page : tenant.model.pages) {
+          const Place place = host.shard().place_of(tenant.model.id(), number++);
+          const bool in_pool = place.in_pool() && !page.is_changing();
+          page.anchored = in_pool && (first_look || page.anchored);
+          if (page.anchored && !cluster.pool_may_have_lost_pages()) page.pardon();
+        }
+      }
+    }
+  }
+  cluster.end_calm();
+}
+
+// A node may not know yet of what another has lost, so the cluster must look healed for a while.
+void Simulation::heal() {
+  Time well_since = world.now();
+  await("heal", [&] {
+    const std::string found = ailment(cluster);
+    if (!found.empty()) well_since = world.now();
+    return found.empty() && world.now() < well_since + 1500ms ? "it keeps relapsing" : found;
+  });
+  for (PoolServer* server : cluster.pool()) {
+    if (server->draining) server->retire();
+  }
+  cluster.begin_calm();
+}
+
+void Simulation::read_everything() {
+  constexpr uint32_t kReadersPerVm = 8;
+  Scope readers;
+  for (Tenant* tenant : cluster.tenants()) {
+    for (PageNo first = 0; first < kReadersPerVm; ++first) {
+      readers.spawn(read_from(*tenant->space(), first, kReadersPerVm));
+    }
+  }
+  await("give back every page", [&] { return readers.size() > 0 ? "a swap-in hangs" : ""; });
+}
+
+// This bounds the window in which an old disk passes for the present one.
+void Simulation::expect_fresh_marks() {
+  std::vector<std::pair<Node*, DiskMark>> marks;
+  for (Node* node : cluster.nodes()) {
+    marks.emplace_back(node, node->computer().witness.mark.value_or(DiskMark{}));
+  }
+  world.run_for(1500ms);
+  const auto records = world.run(cluster.registry.disks());
+  for (const auto& [node, mark] : marks) {
+    const pb::DiskRecord& record = records->at(node->disk_name());
+    if (DiskMark{record.incarnation(), record.commits()} < mark) {
+      violation("the registry's mark of {} is stale", node->name());
+    }
+  }
+}
+
+// Shows that there are two copies, without taking the nodes' word for it.
+void Simulation::read_without_one_pool_node() {
+  if (cluster.pool_may_have_lost_pages()) return;
+  const auto pool = cluster.pool();
+  const auto rotten = std::ranges::find_if(pool, &PoolServer::rotten);
+  PoolServer& absent = rotten != pool.end() ? **rotten : *world.random().pick(pool);
+  spdlog::debug("{} is stopped", absent.name());
+  cluster.end_calm();
+  absent.kill();
+  read_everything();
+  absent.start();
+}
+
+void Simulation::remove_vms() {
+  for (Host& host : cluster.hosts) {
+    for (const auto& [name, tenant] : host.tenants) host.order_removal(name);
+  }
+  await("reclaim its space", [&] {
+    const std::string found = ailment(cluster);
+    return found.empty() ? garbage(cluster) : found;
+  });
+}
+
+Task<> Simulation::keep_auditing() {
+  for (;;) {
+    co_await world.loop.sleep(world.loop.jitter(300ms));
+    audit_bounds(cluster);
+  }
+}
+
+}  // namespace tierswap::sim

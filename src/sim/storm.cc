@@ -1,0 +1,41 @@
+#include "sim/storm.h"
+
+#include "sim/faults.h"
+
+namespace tierswap::sim {
+
+Storm::Storm(Cluster& cluster) : cluster_(cluster) {
+  const std::initializer_list<std::pair<Fault, uint32_t>> most_copies = {
+      {crash_node, 6},       {crash_node_again_and_again, 2},
+      {crash_every_node, 1}, {pause_node, 3},
+      {slow_node, 3},        {jump_clock, 1},
+      {duplicate_host, 1},   {cut_link, 6},
+      {split_cluster, 4},    {reset_connections, 3},
+      {upset_etcd, 2},       {fail_syncs, 2},
+      {lose_host_disk, 3},   {lose_pool_disk, 3},
+      {spoil_sector, 3},     {replace_vm, 1},
+      {replace_guest, 1},    {replace_pool_node, 1},
+  };
+  Random& random = cluster.world.random();
+  const double variety = random.one_of({0.2, 0.5, 1.0});
+  while (faults_.empty()) {
+    for (const auto& [fault, copies] : most_copies) {
+      if (random.chance(variety)) faults_.insert(faults_.end(), random.between(1, copies), fault);
+    }
+  }
+}
+
+void Storm::rage() {
+  World& world = cluster_.world;
+  Scope under_way;
+  for (const Time end = world.now() + cluster_.plan.storm_time; world.now() < end;) {
+    if (world.random().chance(0.5)) any_node(cluster_).take_snapshot();
+    world.run_for(world.loop.jitter(cluster_.plan.fault_gap));
+    do {
+      under_way.spawn(world.random().pick(faults_)(cluster_));
+    } while (world.random().chance(0.3));
+  }
+  ensure(world.run_until([&] { return under_way.size() == 0; }), "every fault ends");
+}
+
+}  // namespace tierswap::sim

@@ -1,0 +1,41 @@
+// All that the checker knows of one VM's swap. It outlives the daemons that serve the VM.
+#pragma once
+
+#include <functional>
+
+#include "base/ids.h"
+#include "format/common.pb.h"
+#include "sim/page_model.h"
+
+namespace tierswap::sim {
+
+// What a host may plead when it gives no data, or takes none.
+struct Excuses {
+  uint32_t rotten_pages = 0;  // So many pages may yet turn out to have been under bad sectors.
+  // Whether a change that has waited until now, for at least kFairWait, may be refused.
+  std::function<bool()> may_refuse;
+};
+
+inline constexpr Duration kFairWait = 3s;
+
+enum class Access : uint8_t { swap_in, overwrite, free };
+
+struct VmModel {
+  struct Page : PageModel {
+    // Seen at rest in the pool, and not asked for since. It must outlast the host's disk.
+    bool anchored = false;
+  };
+
+  VmModel(pb::VmSpec vm, Excuses& host_excuses)
+      : spec(std::move(vm)), pages(spec.size_bytes() / kPageSize), excuses(host_excuses) {}
+
+  VmId id() const { return VmId{spec.id()}; }
+  uint64_t quota_pages() const { return spec.quota_bytes() / kPageSize; }
+
+  pb::VmSpec spec;
+  std::vector<Page> pages;
+  Excuses& excuses;
+  std::function<void(PageNo, Access)> on_access;
+};
+
+}  // namespace tierswap::sim

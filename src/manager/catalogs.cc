@@ -1,5 +1,6 @@
 #include "manager/catalogs.h"
 
+#include "base/limits.h"
 #include "base/rare_path.h"
 
 namespace tierswap {
@@ -9,6 +10,7 @@ namespace {
 constexpr uint64_t kLogBytesPerByte = 4;
 // Always accepted, so that an owner can let go of pages on a full node.
 constexpr uint64_t kHarmlessGrowth = 256;
+constexpr uint64_t kMaxCatalogBytes = kMaxMessageBytes - kMiB;
 
 }  // namespace
 
@@ -23,7 +25,12 @@ Result<> Catalogs::stage(OwnerId owner, const pb::CatalogUpdate& update) {
     return fail(Code::conflict, "this node lacks the catalog's base; send the whole catalog");
   }
   const uint64_t room = journal_.free_extents() * journal_.extent_bytes() / kLogBytesPerByte;
-  if (state_.catalog_of(owner).growth(update) > room + kHarmlessGrowth) {
+  const HeldCatalog& held = state_.catalog_of(owner);
+  const uint64_t growth = held.growth(update);
+  if (held.encoded_bytes() + growth > kMaxCatalogBytes) {
+    return fail(Code::no_space, "the catalog would not fit a message; give the host more shards");
+  }
+  if (growth > room + kHarmlessGrowth) {
     return fail(Code::no_space, "the pool node has no room for the catalog; add a pool node");
   }
   fences_.raise(owner, number.epoch);

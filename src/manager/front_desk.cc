@@ -100,7 +100,7 @@ Task<pb::Reply> FrontDesk::answer_manager(PoolNodeId caller, pb::Request request
 Task<pb::Reply> FrontDesk::read_segment(OwnerId owner, pb::ReadSegment read) {
   const SegmentKey key{owner, decode(read.name())};
   auto data = co_await node_.store.read(key, {read.offset(), read.length()});
-  if (failed_with(data, Code::io)) scrub_.suspect(key);
+  if (failed_with(data, Code::corrupt)) scrub_.suspect(key);
   if (!data) co_return error_reply(data.error());
   pb::Reply reply;
   reply.set_data(std::move(*data));

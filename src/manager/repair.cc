@@ -8,7 +8,7 @@ namespace tierswap {
 namespace {
 
 constexpr size_t kSegmentsPerSurvey = 256;
-constexpr size_t kSegmentsPerTurn = 1024;  // Looked at before reads get their turn.
+constexpr size_t kSegmentsPerTurn = 256;  // Looked at before reads get their turn.
 constexpr Duration kLookEvery = 1s;
 constexpr Duration kRestBetweenPasses = 200ms;
 constexpr Duration kReviewCopiesEvery = 60s;

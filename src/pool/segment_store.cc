@@ -101,7 +101,7 @@ Task<Result<Bytes>> SegmentStore::read(SegmentKey key, ByteRange range) {
   Bytes data;
   for (auto& read : reads) {
     Result<Bytes> part = co_await read;
-    if (!part) co_return part;
+    if (!part) co_return fail(Code::corrupt, part.error().message);
     data = data.empty() ? std::move(*part) : std::move(data) + *part;
   }
   // If it was dropped meanwhile, its extents may hold another owner's bytes by now.

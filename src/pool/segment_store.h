@@ -37,7 +37,7 @@ class SegmentStore {
   std::vector<Serial> names_of(OwnerId owner) const;
   std::optional<SegmentKey> first_after(std::optional<SegmentKey> key) const;
 
-  // Unchecked, and never waits for a commit.
+  // Unchecked, and never waits for a commit. `corrupt`: the disk cannot read it.
   Task<Result<Bytes>> read(SegmentKey key, ByteRange range);
 
   // For checking and mending, block by block. The segment must be one that find() finds.

@@ -50,12 +50,13 @@ void Server::receive(Caller& caller, uint64_t line, Bytes message) {
   }
   caller.lines.at(line).heard = true;
   if (request.has_ping()) return send(caller, line, request.id(), {});
+  const uint64_t bytes = message.size() + request.read_segment().length();
   if (caller.requests >= kMaxRequestsPerCaller ||
-      caller.request_bytes + message.size() > kMaxRequestBytesPerCaller) {
+      caller.request_bytes + bytes > kMaxRequestBytesPerCaller) {
     return send(caller, line, request.id(),
                 error_reply({Code::unreachable, "too many requests in progress; send fewer"}));
   }
-  scope_.spawn(serve(caller, line, std::move(request), message.size()));
+  scope_.spawn(serve(caller, line, std::move(request), bytes));
 }
 
 Task<> Server::serve(Caller& caller, uint64_t line, pb::Request request, uint64_t bytes) {

@@ -8,7 +8,7 @@ namespace tierswap {
 namespace {
 
 namespace axis = boost::histogram::axis;
-const axis::regular<double, axis::transform::log> kNanoseconds(800, 1e2, 1e12);
+const axis::regular<double, axis::transform::log> kNanoseconds(Histogram::kBuckets, 1e2, 1e12);
 
 Duration upper_edge(uint32_t bucket) {
   return Duration(std::llround(kNanoseconds.value(bucket + 1)));
@@ -16,9 +16,13 @@ Duration upper_edge(uint32_t bucket) {
 
 }  // namespace
 
-void Histogram::record(Duration time) {
+uint32_t Histogram::bucket_of(Duration time) {
   const auto clamped = std::clamp<Duration>(time, 101ns, 999s);
-  ++buckets[kNanoseconds.index(static_cast<double>(clamped.count()))];
+  return kNanoseconds.index(static_cast<double>(clamped.count()));
+}
+
+void Histogram::record(Duration time) {
+  ++buckets[bucket_of(time)];
   max = std::max(max, time);
   sum += time;
 }

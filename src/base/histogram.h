@@ -9,6 +9,9 @@
 namespace tierswap {
 
 struct Histogram {
+  static constexpr uint32_t kBuckets = 800;
+  static uint32_t bucket_of(Duration time);
+
   void record(Duration time);
   Histogram& operator+=(const Histogram& other);
   // What was recorded after `earlier`, a former state of this histogram.

@@ -1,13 +1,13 @@
 #include "daemon/settings.h"
 
-#include <fmt/core.h>
-#include <toml++/toml.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <sstream>
 
 #include "base/size.h"
 #include "base/units.h"
+#include "daemon/settings_table.h"
 
 namespace tierswap {
 namespace {
@@ -55,9 +55,26 @@ struct Reader {
     for (const toml::node& item : *array) place->emplace_back(item.value_or(""));
     return {};
   }
+
+  Result<> operator()(std::vector<uint32_t>* place) const {
+    const toml::array* array = node.as_array();
+    const auto fits = [](const toml::node& item) {
+      return item.is_integer() && item.value<uint32_t>();
+    };
+    if (array == nullptr || !std::ranges::all_of(*array, fits)) {
+      return fail(Code::invalid, "a list of whole numbers, such as [0, 1]");
+    }
+    place->clear();
+    for (const toml::node& item : *array) place->push_back(item.value_or(0U));
+    return {};
+  }
 };
 
 struct Writer {
+  std::string operator()(const std::vector<uint32_t>* numbers) const {
+    return fmt::format("[{}]", fmt::join(*numbers, ", "));
+  }
+
   std::string operator()(const auto* value) const { return fmt::format("{}", *value); }
   std::string operator()(const fs::path* path) const { return quote(*path); }
   std::string operator()(const std::string* text) const { return quote(*text); }
@@ -81,10 +98,12 @@ struct Writer {
   }
 };
 
-Result<toml::table> parse(const fs::path& file) {
+}  // namespace
+
+Result<toml::table> parse_toml(const fs::path& file) {
   std::error_code ignored;
   if (!fs::is_regular_file(file, ignored)) {
-    return fail(Code::not_found, fmt::format("there is no config file {}", file.string()));
+    return fail(Code::not_found, fmt::format("there is no file {}", file.string()));
   }
   try {
     return toml::parse_file(file.string());
@@ -94,12 +113,15 @@ Result<toml::table> parse(const fs::path& file) {
   }
 }
 
-}  // namespace
-
 Result<> read_settings(const fs::path& file, const Settings& settings) {
-  const Result<toml::table> table = parse(file);
-  if (!table) return fail(table);
-  for (const auto& [key, node] : *table) {
+  const Result<toml::table> table = parse_toml(file);
+  return table ? read_table(*table, file, settings) : fail(table);
+}
+
+Result<> read_table(const toml::table& table, const fs::path& file, const Settings& settings,
+                    const std::vector<std::string_view>& nested) {
+  for (const auto& [key, node] : table) {
+    if (std::ranges::count(nested, key.str()) > 0) continue;
     const std::string where =
         fmt::format("{}:{}: `{}`", file.string(), node.source().begin.line, key.str());
     const auto setting = std::ranges::find(settings, key.str(), &Setting::key);
@@ -111,9 +133,9 @@ Result<> read_settings(const fs::path& file, const Settings& settings) {
     if (!read) return fail(Code::invalid, where + " must be " + read.error().message);
   }
   for (const Setting& setting : settings) {
-    if (setting.need == Setting::Need::required && !table->contains(setting.key)) {
-      return fail(Code::invalid,
-                  fmt::format("{}: add `{}`. {}", file.string(), setting.key, setting.help));
+    if (setting.need == Setting::Need::required && !table.contains(setting.key)) {
+      return fail(Code::invalid, fmt::format("{}:{}: add `{}`. {}", file.string(),
+                                             table.source().begin.line, setting.key, setting.help));
     }
   }
   return {};

@@ -12,8 +12,9 @@ namespace tierswap {
 
 struct Setting {
   // A uint64_t is a size, such as "64MiB". A path that is read is relative to its file.
-  using Place = std::variant<bool*, uint32_t*, uint64_t*, double*, std::string*,
-                             std::filesystem::path*, std::vector<std::string>*>;
+  using Place =
+      std::variant<bool*, uint32_t*, uint64_t*, double*, std::string*, std::filesystem::path*,
+                   std::vector<std::string>*, std::vector<uint32_t>*>;
   enum class Need : uint8_t { optional, required };
 
   std::string key;

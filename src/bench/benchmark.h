@@ -1,0 +1,19 @@
+// Runs one scenario from start to clean-up, on a local cluster or on a peer.
+#pragma once
+
+#include "bench/cluster_service.h"
+#include "bench/report.h"
+
+namespace tierswap {
+
+struct BenchOptions {
+  std::optional<GuestKind> guests;  // Unless told, memory guests where userfaultfd is allowed.
+  std::string peer;                 // Empty for tierswap itself.
+  std::filesystem::path directory;  // Where to make the data's folder; may be empty.
+  bool keep_data = false;
+};
+
+// Call it before starting any thread. Broken promises are in the report; they do not fail this.
+Result<Report> run_benchmark(const Scenario& scenario, const BenchOptions& options);
+
+}  // namespace tierswap

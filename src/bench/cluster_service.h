@@ -1,0 +1,17 @@
+// A local tierswap cluster with a VM for every guest, watched and put through a scenario's faults.
+#pragma once
+
+#include "bench/service.h"
+
+namespace tierswap {
+
+enum class GuestKind : uint8_t { memory, nbd };
+
+// Call it before starting any thread.
+Result<std::unique_ptr<Service>> start_cluster_service(const ServiceContext& context,
+                                                       const ClusterPlan& plan, GuestKind kind);
+
+// The least setting under which the hosts will admit every guest, with a margin.
+double overbooking_needed(const ClusterPlan& plan, const std::vector<GuestSpec>& guests);
+
+}  // namespace tierswap

@@ -1,0 +1,83 @@
+#include "bench/guest_processes.h"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+namespace tierswap {
+namespace {
+
+constexpr uint64_t kMaxEventsEach = 16 << 20;
+constexpr auto kShared = AnonymousMemory::Sharing::with_children;
+
+int live(const GuestSpec& guest, const Service& service, Recorder recorder) {
+  prctl(PR_SET_NAME, ("guest " + guest.name()).c_str());
+  const Contents contents(*guest.sample, guest.index);
+  const auto ram = service.attach(guest, contents, recorder);
+  if (!ram) {
+    recorder.stop(ram.error());
+    return 1;
+  }
+  Replayer(guest.replay, contents, **ram, recorder).run();
+  return 0;
+}
+
+}  // namespace
+
+GuestProcesses::GuestProcesses(const Scenario& scenario, const std::vector<GuestSpec>& guests)
+    : guests_(guests),
+      events_each_(scenario.faults.empty() ? 0 : kMaxEventsEach),
+      clock_(sizeof(RunClock), kShared),
+      tallies_(guests.size() * sizeof(Tally), kShared),
+      events_(guests.size() * events_each_ * sizeof(Event), kShared) {
+  std::construct_at(&clock(), scenario.warmup, scenario.duration);
+  std::ranges::uninitialized_value_construct(tallies_.as<Tally>());
+}
+
+std::span<Event> GuestProcesses::room_for_events(const GuestSpec& guest) const {
+  return events_.as<Event>().subspan(guest.index * events_each_, events_each_);
+}
+
+std::span<const Event> GuestProcesses::events(const GuestSpec& guest) const {
+  return room_for_events(guest).first(std::min(events_each_, tally(guest).events));
+}
+
+Recorder GuestProcesses::recorder_of(const GuestSpec& guest) const {
+  return {clock(), tallies_.as<Tally>()[guest.index], room_for_events(guest)};
+}
+
+Result<> GuestProcesses::fork(const GuestSpec& guest, const Service& service) {
+  auto child = Child::fork([&] { return live(guest, service, recorder_of(guest)); });
+  if (!child) return fail(child);
+  children_.push_back(std::move(*child));
+  return {};
+}
+
+Result<> GuestProcesses::check_health() {
+  for (size_t index = 0; index < children_.size(); ++index) {
+    const auto fate = children_[index].fate();
+    const Tally& last_words = tally(guests_[index]);
+    const Tally::Phase phase = last_words.phase;
+    if (!fate || phase == Tally::Phase::verified || phase == Tally::Phase::stopped_at_lost_page) {
+      continue;
+    }
+    return fail(Code::io,
+                fmt::format("guest {} on host/{} {}", guests_[index].name(), guests_[index].host,
+                            phase == Tally::Phase::failed
+                                ? fmt::format("failed: {}", last_words.why_stopped.data())
+                                : *fate));
+  }
+  return {};
+}
+
+void GuestProcesses::stop() {
+  for (const Child& child : children_) child.kill();
+  children_.clear();
+  for (const GuestSpec& guest : guests_) {
+    Recorder recorder = recorder_of(guest);
+    const Time began = recorder.tally().access_began.exchange(kNever);
+    if (began != kNever) recorder.count_open_wait(began);
+  }
+}
+
+}  // namespace tierswap

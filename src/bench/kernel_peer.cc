@@ -1,0 +1,169 @@
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <sys/swap.h>
+
+#include "bench/child.h"
+#include "bench/kernel_setting.h"
+#include "bench/peers.h"
+#include "guest/mapped_ram.h"
+#include "io/linux/fd.h"
+
+namespace tierswap {
+namespace {
+
+namespace fs = std::filesystem;
+
+const fs::path kCgroups = "/sys/fs/cgroup";
+const fs::path kZswap = "/sys/module/zswap/parameters";
+
+// Changes to the machine, taken back in the opposite order.
+class Changes {
+ public:
+  ~Changes() {
+    for (size_t left = undo_.size(); left > 0; --left) {
+      if (const auto undone = undo_[left - 1](); !undone) spdlog::error(undone.error().message);
+    }
+  }
+
+  Result<> set(const fs::path& setting, const std::string& value) {
+    const auto before = read_setting(setting);
+    return before ? write(setting, value, *before) : fail(before);
+  }
+
+  // Lets the cgroup's children have memory limits.
+  Result<> control_memory(const fs::path& cgroup) {
+    const fs::path control = cgroup / "cgroup.subtree_control";
+    const auto before = read_setting(control);
+    if (!before) return fail(before);
+    return before->contains("memory") ? Result<>() : write(control, "+memory", "-memory");
+  }
+
+  Result<> add_cgroup(const fs::path& cgroup) {
+    if (mkdir(cgroup.c_str(), 0755) != 0) return fail_errno("cannot make " + cgroup.string());
+    undo_.emplace_back([=]() -> Result<> {
+      if (rmdir(cgroup.c_str()) == 0) return {};
+      return fail_errno("cannot remove " + cgroup.string());
+    });
+    return {};
+  }
+
+  // At the highest priority, so that any swap the machine has already goes unused.
+  Result<> add_swap(const fs::path& file) {
+    if (swapon(file.c_str(), SWAP_FLAG_PREFER | SWAP_FLAG_PRIO_MASK) != 0) {
+      return fail_errno("cannot swap to " + file.string());
+    }
+    undo_.emplace_back([=]() -> Result<> {
+      if (TEMP_FAILURE_RETRY(swapoff(file.c_str())) == 0) return {};
+      return fail_errno("cannot stop swapping to " + file.string());
+    });
+    return {};
+  }
+
+ private:
+  Result<> write(const fs::path& setting, const std::string& value, const std::string& opposite) {
+    Result<> written = write_setting(setting, value);
+    if (written) undo_.emplace_back([=] { return write_setting(setting, opposite); });
+    return written;
+  }
+
+  std::vector<std::function<Result<>()>> undo_;
+};
+
+class KernelPeer final : public Service {
+ public:
+  KernelPeer(ServiceContext context, bool zswap) : context_(std::move(context)), zswap_(zswap) {}
+
+  Result<> start() {
+    if (geteuid() != 0)
+      return fail(Code::invalid, "this peer changes system settings; run it as root");
+    Result<> done = set_zswap();
+    if (done) done = add_swap_file();
+    return done ? add_cgroups() : done;
+  }
+
+  Result<std::unique_ptr<Ram>> attach(const GuestSpec& guest, const Contents& /*contents*/,
+                                      Recorder& recorder) const override {
+    return make_ordinary_ram(guest.group->memory, recorder);
+  }
+
+  // A page stays charged to the cgroup in which it was first touched. So a guest moves into its own
+  // only when it has set itself up, and its bookkeeping neither counts nor is swapped.
+  Result<> adopt(const GuestSpec& guest, pid_t process) override {
+    return write_setting(cgroup_of(guest) / "cgroup.procs", std::to_string(process));
+  }
+
+  Result<> prepare_for(RunClock::Stage /*stage*/) override { return {}; }
+  ServiceRecord finish() override { return {}; }
+
+ private:
+  fs::path cgroup_of(uint32_t host) const { return top_ / fmt::format("host{}", host); }
+  fs::path cgroup_of(const GuestSpec& guest) const { return cgroup_of(guest.host) / guest.name(); }
+
+  Result<> add_cgroups() {
+    const auto add_parent = [&](const fs::path& cgroup) {
+      const Result<> added = changes_.add_cgroup(cgroup);
+      return added ? changes_.control_memory(cgroup) : added;
+    };
+    Result<> added = changes_.control_memory(kCgroups);
+    if (added) added = add_parent(top_);
+    for (uint32_t host = 0; added && host < context_.scenario.cluster.hosts; ++host) {
+      added = add_parent(cgroup_of(host));
+      if (added && zswap_) {
+        added = write_setting(cgroup_of(host) / "memory.zswap.max",
+                              std::to_string(context_.scenario.cluster.host_dram));
+      }
+    }
+    for (const GuestSpec& guest : context_.guests) {
+      if (added) added = changes_.add_cgroup(cgroup_of(guest));
+      if (added)
+        added = write_setting(cgroup_of(guest) / "memory.max", std::to_string(limit_of(guest)));
+    }
+    return added;
+  }
+
+  // The kernel charges a cgroup for its page tables and its part of zswap too, so both are added.
+  uint64_t limit_of(const GuestSpec& guest) const {
+    const auto swapped = [](const GuestSpec& any) {
+      return any.group->memory - any.group->resident;
+    };
+    const uint64_t limit = guest.group->resident + guest.group->memory / 512 + 64 * kKiB;
+    if (!zswap_ || swapped(guest) == 0) return limit;
+    uint64_t by_host = 0;
+    for (const GuestSpec& other : context_.guests)
+      by_host += other.host == guest.host ? swapped(other) : 0;
+    const double share = static_cast<double>(swapped(guest)) / static_cast<double>(by_host);
+    return limit +
+           static_cast<uint64_t>(share * static_cast<double>(context_.scenario.cluster.host_dram));
+  }
+
+  Result<> set_zswap() {
+    if (!zswap_ && !fs::exists(kZswap)) return {};
+    return changes_.set(kZswap / "enabled", zswap_ ? "Y" : "N");
+  }
+
+  // Once swap is half full the kernel gives up clean pages' slots, and must write them again.
+  Result<> add_swap_file() {
+    const fs::path file = context_.directory / "swap";
+    uint64_t bytes = 64 * kMiB;
+    for (const GuestSpec& guest : context_.guests) bytes += 2 * guest.group->memory;
+    Result<> done = write_out_file(file, bytes, context_);
+    if (done) done = Child::run({"/sbin/mkswap", "--quiet", file});
+    return done ? changes_.add_swap(file) : done;
+  }
+
+  const ServiceContext context_;
+  const bool zswap_;
+  const fs::path top_ = kCgroups / context_.directory.filename();
+  Changes changes_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Service>> start_kernel_peer(const ServiceContext& context, bool zswap) {
+  auto peer = std::make_unique<KernelPeer>(context, zswap);
+  if (const auto started = peer->start(); !started) return fail(started);
+  return peer;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,142 @@
+#include "bench/observer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <condition_variable>
+
+#include "check/limits_check.h"
+
+namespace tierswap {
+
+void Observer::sample_every(Duration interval) {
+  thread_ = std::jthread([this, interval](const std::stop_token& stop) {
+    std::mutex alone;
+    std::unique_lock lock(alone);
+    std::condition_variable_any stopped;
+    while (!stopped.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); })) sample();
+  });
+}
+
+Counters Observer::sample() {
+  const std::scoped_lock lock(mutex_);
+  StatusSample sample{.time = real_now()};
+  const ClusterView view = admin_.view(patience_);
+  take_all("host", view.hosts, sample);
+  take_all("pool", view.pool_nodes, sample);
+  take_cpu();
+  for (const auto& [id, answer] : view.etcd_members) {
+    if (!answer) sample.not_serving.insert(fmt::format("etcd/{}", id));
+  }
+  sample.two_copies = std::ranges::all_of(view.pool_nodes, [](const auto& node) {
+    return node.second && node.second->caught_up() && node.second->single_copy_bytes() == 0;
+  });
+  sample.fullness = fullness();
+  sample.counts = totals_.counts;
+  samples_.push_back(std::move(sample));
+  return totals_;
+}
+
+template <class Status>
+void Observer::take_all(const std::string& kind, const std::map<uint32_t, Result<Status>>& answers,
+                        StatusSample& sample) {
+  for (const auto& [id, answer] : answers) {
+    const std::string name = fmt::format("{}/{}", kind, id);
+    Node& node = nodes_[name];
+    if (!answer || !take(node, *answer, sample.time)) sample.not_serving.insert(name);
+    if (!answer) continue;
+
+    const Counters counted = counters_of(*answer);
+    totals_ += counted.since(std::exchange(node.counted, counted));
+    for (const Overrun& overrun : check_limits(*answer)) {
+      overruns_.try_emplace(name + overrun.what,
+                            fmt::format("on {}, {} reached {} bytes, over its limit of {}", name,
+                                        overrun.what, overrun.bytes, overrun.limit));
+    }
+  }
+}
+
+// Each returns whether the node serves.
+bool Observer::take(Node& node, const pb::HostStatus& status, Time asked) {
+  if (!std::ranges::all_of(status.shards(), &pb::ShardStatus::serving)) return false;
+  node.used = node.capacity = {};
+  node.vms[1] = std::exchange(node.vms[0], {});
+  for (const pb::ShardStatus& shard : status.shards()) {
+    for (size_t index = 0; const auto* tier : {&shard.dram(), &shard.local()}) {
+      node.used[index] += tier->used_bytes();
+      node.capacity[index++] += tier->capacity_bytes();
+    }
+    for (const pb::VmStatus& vm : shard.vms()) {
+      node.vms[0][vm.spec().name()] = {asked, vm.local_pages(), vm.pool_pages()};
+    }
+  }
+  return true;
+}
+
+bool Observer::take(Node& node, const pb::PoolNodeStatus& status, Time /*asked*/) {
+  node.used = {0, 0, status.used_bytes()};
+  node.capacity = {0, 0, status.capacity_bytes()};
+  return status.caught_up();
+}
+
+void Observer::take_cpu() {
+  for (auto& [name, node] : nodes_) {
+    const Duration cpu = std::max(node.cpu, cpu_time_of(node.pid));
+    totals_.counts[Counters::cpu_ns] += (cpu - std::exchange(node.cpu, cpu)).count();
+  }
+}
+
+std::array<double, 3> Observer::fullness() const {
+  std::array<double, 3> shares{};
+  for (size_t tier = 0; tier < shares.size(); ++tier) {
+    double capacity = 0;
+    for (const auto& [name, node] : nodes_) {
+      shares[tier] += static_cast<double>(node.used[tier]);
+      capacity += static_cast<double>(node.capacity[tier]);
+    }
+    shares[tier] /= std::max(capacity, 1.0);
+  }
+  return shares;
+}
+
+void Observer::set_process(const std::string& name, pid_t pid) {
+  const std::scoped_lock lock(mutex_);
+  Node& node = nodes_[name];
+  node.pid = pid;
+  if (pid != 0) return;
+  node.counted = {};
+  node.cpu = {};
+}
+
+std::map<std::string, Observer::Placement> Observer::placements(std::optional<uint32_t> host) {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::string, Placement> lately;
+  for (const auto& [name, node] : nodes_) {
+    if (host && name != fmt::format("host/{}", *host)) continue;
+    for (const auto& answer : node.vms) {
+      for (const auto& [vm, seen] : answer) {
+        Placement& most = lately[vm];
+        most = {seen.since, std::max(most.local_pages, seen.local_pages),
+                std::max(most.pool_pages, seen.pool_pages)};
+      }
+    }
+  }
+  return lately;
+}
+
+bool Observer::saw_two_copies_since(Time time) {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(samples_, [&](const StatusSample& sample) {
+    return sample.time >= time && sample.two_copies;
+  });
+}
+
+ServiceRecord Observer::finish() {
+  thread_ = {};
+  ServiceRecord record{.all_refusals = sample().counts[Counters::refused]};
+  record.samples = std::move(samples_);
+  for (const auto& [what, overrun] : overruns_) record.overruns.push_back(overrun);
+  return record;
+}
+
+}  // namespace tierswap

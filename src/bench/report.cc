@@ -1,0 +1,114 @@
+#include "bench/report.h"
+
+#include <fmt/format.h>
+
+namespace tierswap {
+namespace {
+
+GuestReport report_guest(const GuestSpec& guest, const Tally& tally, const RunClock& clock) {
+  GuestReport report{.host = guest.host,
+                     .group = guest.group_index,
+                     .wall_time = clock.measured(tally.started, tally.trace_ended),
+                     .faults = tally.faults.unfold(),
+                     .peak_resident_bytes = tally.peak_resident_bytes};
+  if (report.wall_time > 0s) report.stall = seconds(tally.stalled) / seconds(report.wall_time);
+  if (report.wall_time > tally.stalled) {
+    report.pace = seconds(tally.trace_replayed) / seconds(report.wall_time - tally.stalled);
+  }
+  return report;
+}
+
+// A guest that never ran while measuring has no stall, not a stall of zero.
+void add_to(GroupReport& group, const GuestReport& guest) {
+  if (guest.wall_time == 0s) return;
+  ++group.guests;
+  group.mean_stall += (guest.stall - group.mean_stall) / group.guests;
+  group.worst_stall = std::max(group.worst_stall, guest.stall);
+  group.faults += guest.faults;
+}
+
+std::string label_of(const GuestGroup& group) {
+  const std::string file = group.trace.filename();
+  const std::string trace = file.substr(0, file.find('.'));
+  return group.speed == 0 ? trace + " flat out" : fmt::format("{} x{}", trace, group.speed);
+}
+
+// The guest's own checks and the record's are both believed when they find something.
+void judge(const GuestSpec& guest, const GuestProcesses& guests, Report& report) {
+  const Tally& tally = guests.tally(guest);
+  const auto complain = [&](const std::string& what) {
+    report.broken_promises.push_back(
+        fmt::format("{} on host/{}: {}", guest.name(), guest.host, what));
+  };
+  const std::span events = guests.events(guest);
+  const HistoryVerdict verdict = check_history(events, report.service.losses[guest.name()]);
+  const uint64_t wrong = std::max(verdict.wrong, tally.wrong.load());
+  const uint64_t lost =
+      std::max(verdict.lost + verdict.lost_with_disk, tally.lost.load()) - verdict.lost_with_disk;
+  report.swap_ins_judged += verdict.swap_ins;
+  report.wrong += wrong;
+  report.lost += lost;
+  report.lost_with_disk += verdict.lost_with_disk;
+
+  if (wrong + lost > 0) complain(fmt::format("{} pages wrong and {} lost", wrong, lost));
+  for (const std::string& example : verdict.examples) complain(example);
+  if (tally.events > events.size()) complain("its record overflowed; shorten the run");
+  if (tally.phase < Tally::Phase::verified) {
+    report.lost += tally.unverified_pages;
+    complain(fmt::format("it hung with {} pages still to check", tally.unverified_pages));
+  }
+}
+
+}  // namespace
+
+Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
+                      ServiceRecord service) {
+  const RunClock& clock = guests.clock();
+  Report report{.scenario = scenario.name,
+                .measured_from = clock.measured_from() - clock.origin(),
+                .measured_for = clock.end() - clock.measured_from(),
+                .all = {.label = "all"},
+                .service = std::move(service),
+                .origin = clock.origin()};
+  report.broken_promises = report.service.overruns;
+  for (const GuestGroup& group : scenario.groups) report.groups.push_back({label_of(group)});
+
+  uint64_t all_refusals = 0;
+  for (const GuestSpec& guest : guests.specs()) {
+    const Tally& tally = guests.tally(guest);
+    report.guests.push_back(report_guest(guest, tally, clock));
+    add_to(report.groups[guest.group_index], report.guests.back());
+    add_to(report.all, report.guests.back());
+    report.swap_outs += tally.swap_outs.unfold();
+    report.dirty_bytes += tally.dirty_pages * kPageSize;
+    report.refused += tally.refusals;
+    all_refusals += tally.all_refusals;
+    judge(guest, guests, report);
+  }
+
+  // Only the daemon sees a memory guest's swap-outs, and their refusals.
+  if (report.swap_outs.count() == 0) {
+    report.swap_outs = report.service.measured.latencies[Counters::swap_out];
+  }
+  report.refused = std::max(report.refused, report.count(Counters::refused));
+  report.refused_unmeasured = std::max(all_refusals, report.service.all_refusals) - report.refused;
+  for (const AppliedFault& applied : report.service.faults) {
+    report.faults.push_back(report_fault(applied, guests, report.service));
+  }
+  return report;
+}
+
+std::vector<std::pair<std::string, uint64_t>> writes_by_cause(const Report& report) {
+  std::vector<std::pair<std::string, uint64_t>> causes{
+      {"cleaning", report.count(Counters::cleaned)},
+      {"demotion", report.count(Counters::demoted)},
+      {"promotion", report.count(Counters::promoted)},
+      {"compaction", report.count(Counters::compacted)},
+      {"repair", report.count(Counters::repaired)}};
+  uint64_t rest = report.count(Counters::nvm_written);
+  for (const auto& [cause, bytes] : causes) rest -= std::min(rest, bytes);
+  causes.insert(causes.begin(), {"swap-outs and metadata", rest});
+  return causes;
+}
+
+}  // namespace tierswap

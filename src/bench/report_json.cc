@@ -1,0 +1,108 @@
+#include <nlohmann/json.hpp>
+
+#include "bench/report.h"
+
+namespace tierswap {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double micros(Duration time) { return static_cast<double>(time.count()) / 1e3; }
+
+Json seconds_or_null(std::optional<Duration> time) { return time ? Json(seconds(*time)) : Json(); }
+
+Json percentiles(const Histogram& times) {
+  return {{"count", times.count()},
+          {"p50", micros(times.quantile(0.5))},
+          {"p99", micros(times.quantile(0.99))},
+          {"p999", micros(times.quantile(0.999))},
+          {"max", micros(times.max)}};
+}
+
+Json tiers(const Counters& counters) {
+  Json all;
+  for (size_t tier = 0; tier < kTierNames.size(); ++tier) {
+    const Histogram& demand = counters.latencies[tier];
+    all[kTierNames[tier]] = {{"swap_ins", counters.counts[tier]},
+                             {"demand_swap_ins", demand.count()},
+                             {"p50_us", micros(demand.quantile(0.5))},
+                             {"p99_us", micros(demand.quantile(0.99))}};
+  }
+  return all;
+}
+
+Json bytes(const Report& report) {
+  Json all{{"dirty", report.dirty_bytes},
+           {"nvm_written", report.count(Counters::nvm_written)},
+           {"moved", report.moved_bytes()},
+           {"pingpong", report.count(Counters::pingpong)}};
+  for (const auto& [cause, written] : writes_by_cause(report)) all["by_cause"][cause] = written;
+  return all;
+}
+
+Json entry(const GuestReport& guest) {
+  return {{"host", guest.host},
+          {"group", guest.group},
+          {"stall", guest.stall},
+          {"fault_p99_us", micros(guest.faults.quantile(0.99))},
+          {"peak_resident_bytes", guest.peak_resident_bytes},
+          {"fault_max_us", micros(guest.faults.max)},
+          {"wall_seconds", seconds(guest.wall_time)},
+          {"pace", guest.pace}};
+}
+
+Json entry(const GroupReport& group) {
+  return {{"label", group.label},
+          {"guests", group.guests},
+          {"stall", {{"mean", group.mean_stall}, {"worst", group.worst_stall}}},
+          {"fault_us", percentiles(group.faults)}};
+}
+
+Json entry(const FaultReport& fault) {
+  return {{"do", name_of(fault.fault.kind)},
+          {"target", fault.fault.target},
+          {"at_s", seconds(fault.began)},
+          {"for_s", seconds(fault.lasted)},
+          {"longest_wait_s", seconds(fault.longest_wait)},
+          {"resumed_after_s", seconds(fault.resumed_after)},
+          {"serving_after_s", seconds_or_null(fault.serving_after)},
+          {"two_copies_after_s", seconds_or_null(fault.two_copies_after)},
+          {"refused", fault.refused}};
+}
+
+template <class Item>
+Json entries(const std::vector<Item>& items) {
+  Json list = Json::array();
+  for (const Item& item : items) list.push_back(entry(item));
+  return list;
+}
+
+}  // namespace
+
+std::string as_json(const Report& report) {
+  const Json json{{"scenario", report.scenario},
+                  {"contender", report.contender},
+                  {"stall", {{"mean", report.all.mean_stall}, {"worst", report.all.worst_stall}}},
+                  {"fault_us", percentiles(report.all.faults)},
+                  {"swap_out_us", percentiles(report.swap_outs)},
+                  {"grant_us", percentiles(report.service.measured.latencies[Counters::grant])},
+                  {"tiers", tiers(report.service.measured)},
+                  {"wrong", report.wrong},
+                  {"lost", report.lost},
+                  {"refused", report.refused},
+                  {"cpu_seconds", seconds(Duration(report.count(Counters::cpu_ns)))},
+                  {"bytes", bytes(report)},
+                  {"lost_with_disk", report.lost_with_disk},
+                  {"refused_unmeasured", report.refused_unmeasured},
+                  {"swap_ins_judged", report.swap_ins_judged},
+                  {"broken_promises", report.broken_promises},
+                  {"measured_seconds", seconds(report.measured_for)},
+                  {"admission_seconds", seconds(report.service.admission)},
+                  {"overbook", report.service.overbook},
+                  {"faults", entries(report.faults)},
+                  {"groups", entries(report.groups)},
+                  {"guests", entries(report.guests)}};
+  return json.dump(2) + "\n";
+}
+
+}  // namespace tierswap

@@ -1,0 +1,87 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/size.h"
+#include "bench/tables.h"
+
+namespace tierswap {
+namespace {
+
+constexpr size_t kMaxComplaints = 10;
+
+std::string verdict(const Report& report) {
+  std::string text = fmt::format(
+      "{}: {}, {} guests, {:.0f} s measured\n\n"
+      "  Stall    {} on average, {} for the worst guest\n"
+      "  Pages    {} wrong, {} lost, {} refused\n",
+      report.scenario, report.contender, report.guests.size(), seconds(report.measured_for),
+      format_stall(report.all.mean_stall), format_stall(report.all.worst_stall), report.wrong,
+      report.lost, report.refused);
+  if (report.lost_with_disk > 0) {
+    text += fmt::format("           {} read as errors, rightly: their only disk was lost\n",
+                        report.lost_with_disk);
+  }
+  if (report.refused_unmeasured > 0) {
+    text += fmt::format("           {} more refused in the warm-up or the final check\n",
+                        report.refused_unmeasured);
+  }
+  const double cpu = seconds(Duration(report.count(Counters::cpu_ns)));
+  return text + fmt::format("  CPU      {:.1f} s in the daemons, or {:.2f} cores\n", cpu,
+                            cpu / seconds(report.measured_for));
+}
+
+std::string writes(const Report& report) {
+  const uint64_t written = report.count(Counters::nvm_written);
+  std::vector<std::string> causes;
+  for (const auto& [cause, bytes] : writes_by_cause(report)) {
+    if (bytes > 0) causes.push_back(fmt::format("{:.0f}% {}", 100 * ratio(bytes, written), cause));
+  }
+  return fmt::format(
+      "  NVM      {} written, {:.2f}x the {} that guests dirtied; {:.1f}% of it ping-pong\n"
+      "           {}\n",
+      format_size(written), ratio(written, report.dirty_bytes), format_size(report.dirty_bytes),
+      100 * ratio(report.count(Counters::pingpong), written), fmt::join(causes, ", "));
+}
+
+// A cell's width is in characters, and "µ" takes two bytes.
+size_t width_of(const std::string& cell) { return cell.size() - std::ranges::count(cell, '\xb5'); }
+
+std::string laid_out(const Table& table) {
+  std::vector<size_t> widths(table[0].size());
+  for (const auto& row : table) {
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], width_of(row[i]));
+  }
+  std::string text;
+  for (const auto& row : table) {
+    text += fmt::format("\n  {:<{}}", row[0], widths[0]);
+    for (size_t i = 1; i < row.size(); ++i) text += fmt::format("{:>{}}", row[i], widths[i] + 3);
+  }
+  return text + "\n";
+}
+
+std::string faults(const Report& report) {
+  return fmt::format("{}  {}\n  Checked against the promises: {} swap-ins and {} status samples.\n",
+                     laid_out(fault_table(report)), kFaultTableNote, report.swap_ins_judged,
+                     report.service.samples.size());
+}
+
+std::string complaints(const std::vector<std::string>& all) {
+  const std::span shown = std::span(all).first(std::min(all.size(), kMaxComplaints));
+  std::string text = fmt::format("\n  BROKEN: {}\n", fmt::join(shown, "\n  BROKEN: "));
+  if (all.size() > shown.size()) text += fmt::format("  and {} more\n", all.size() - shown.size());
+  return text;
+}
+
+}  // namespace
+
+std::string as_text(const Report& report) {
+  std::string text = verdict(report);
+  if (report.has_tiers) text += writes(report);
+  text += laid_out(latency_table(report)) + laid_out(group_table(report));
+  if (!report.faults.empty()) text += faults(report);
+  if (!report.broken_promises.empty()) text += complaints(report.broken_promises);
+  return text;
+}
+
+}  // namespace tierswap

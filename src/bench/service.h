@@ -1,0 +1,75 @@
+// What the guests swap to: a tierswap cluster, or a peer in its place. It is ready for every guest
+// when it is made, and destroying it stops and undoes everything. One thread uses it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+
+#include "bench/counters.h"
+#include "bench/workload.h"
+#include "check/history_check.h"
+
+namespace tierswap {
+
+// The cluster at one moment.
+struct StatusSample {
+  Time time;
+  std::array<double, 3> fullness{};                  // By tier, from 0 to 1.
+  std::array<uint64_t, Counters::kCounts> counts{};  // Since the start.
+  std::set<std::string> not_serving;
+  bool two_copies = false;  // Every pool node answered, and none knows of a single copy.
+};
+
+struct AppliedFault {
+  Fault fault;
+  Time began;
+  Time ended = kNever;
+};
+
+// What was seen of a service from outside during a run.
+struct ServiceRecord {
+  Counters measured;
+  uint64_t all_refusals = 0;
+  std::vector<StatusSample> samples;
+  std::vector<AppliedFault> faults;
+  std::map<std::string, std::vector<DiskLoss>> losses;  // By guest.
+  std::vector<std::string> overruns;
+  Duration admission{};
+  double overbook = 1;
+};
+
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  // Called in the guest's own process.
+  virtual Result<std::unique_ptr<Ram>> attach(const GuestSpec& guest, const Contents& contents,
+                                              Recorder& recorder) const = 0;
+
+  // Called for each guest when all have attached, and none has started.
+  virtual Result<> adopt(const GuestSpec& /*guest*/, pid_t /*process*/) { return {}; }
+
+  // Called just before the clock enters each stage. The guests have been forked by then.
+  virtual Result<> prepare_for(RunClock::Stage stage) = 0;
+  // Called every few milliseconds while the clock runs. A failure ends the run.
+  virtual Result<> tend(const RunClock& /*clock*/) { return {}; }
+
+  // Called once, when the guests are done.
+  virtual ServiceRecord finish() = 0;
+};
+
+// What every service is made from.
+struct ServiceContext {
+  const Scenario& scenario;
+  const std::vector<GuestSpec>& guests;
+  std::filesystem::path directory;  // Empty, and on a real disk.
+  // To be called often during long work. False means that the user has interrupted the run.
+  std::function<bool(const std::string& doing)> progress;
+};
+
+// An NBD guest's memory over the export at `uri`.
+Result<std::unique_ptr<Ram>> attach_disk(const std::string& uri, const GuestSpec& guest,
+                                         const Contents& contents, Recorder& recorder);
+
+}  // namespace tierswap

@@ -1,0 +1,72 @@
+#include "bench/tables.h"
+
+#include <fmt/format.h>
+
+namespace tierswap {
+namespace {
+
+std::string or_dash(std::optional<Duration> time) { return time ? format_duration(*time) : "-"; }
+
+std::vector<std::string> latency_row(const std::string& name, const Histogram& times) {
+  std::vector<std::string> row{name, std::to_string(times.count())};
+  for (const double share : {0.5, 0.99, 0.999, 1.0}) {
+    row.push_back(times.count() == 0 ? "-" : format_duration(times.quantile(share)));
+  }
+  return row;
+}
+
+}  // namespace
+
+Table latency_table(const Report& report) {
+  Table table{{"Latency", "count", "p50", "p99", "p99.9", "max"},
+              latency_row("Waits in guests", report.all.faults),
+              latency_row("Swap-outs", report.swap_outs)};
+  if (!report.has_tiers) return table;
+  const Counters& counters = report.service.measured;
+  table.push_back(latency_row("Grants", counters.latencies[Counters::grant]));
+  table[0].emplace_back("prefetched");
+  for (size_t tier = 0; tier < kTierNames.size(); ++tier) {
+    const Histogram& demand = counters.latencies[tier];
+    const uint64_t all = std::max(counters.counts[tier], demand.count());
+    table.push_back(latency_row(fmt::format("Swap-ins, {}", kTierNames[tier]), demand));
+    table.back().push_back(std::to_string(all - demand.count()));
+  }
+  return table;
+}
+
+Table group_table(const Report& report) {
+  Table table{{"Group", "guests", "stall", "worst", "waits", "p50", "p99", "max"}};
+  for (const GroupReport& group : report.groups) {
+    table.push_back({group.label, std::to_string(group.guests), format_stall(group.mean_stall),
+                     format_stall(group.worst_stall), std::to_string(group.faults.count()),
+                     format_duration(group.faults.quantile(0.5)),
+                     format_duration(group.faults.quantile(0.99)),
+                     format_duration(group.faults.max)});
+  }
+  return table;
+}
+
+Table fault_table(const Report& report) {
+  Table table{
+      {"Fault", "at", "for", "longest wait", "resumed", "serving", "two copies", "refused"}};
+  for (const FaultReport& fault : report.faults) {
+    table.push_back({fmt::format("{} {}", name_of(fault.fault.kind), fault.fault.target),
+                     fmt::format("{:.1f} s", seconds(fault.began)),
+                     fmt::format("{:.1f} s", seconds(fault.lasted)),
+                     format_duration(fault.longest_wait), format_duration(fault.resumed_after),
+                     or_dash(fault.serving_after), or_dash(fault.two_copies_after),
+                     std::to_string(fault.refused)});
+  }
+  return table;
+}
+
+std::string format_duration(Duration time) {
+  if (time == 0s) return "0";
+  if (time < 999us) return fmt::format("{:.3g} µs", seconds(time) * 1e6);
+  if (time < 999ms) return fmt::format("{:.3g} ms", seconds(time) * 1e3);
+  return fmt::format("{:.2f} s", seconds(time));
+}
+
+std::string format_stall(double share) { return fmt::format("{:.3f}%", 100 * share); }
+
+}  // namespace tierswap

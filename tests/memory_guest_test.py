@@ -1,0 +1,105 @@
+"""What a memory guest sees when its host daemon is killed, duplicated, or loses its disk."""
+
+import random
+import signal
+import threading
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import PATIENCE_S, Cluster, run, wait_until
+from memory_guest import PAGE, MemoryGuest
+
+PAGES, RESIDENT = 1024, 256
+ZEROS = bytes(PAGE)
+
+
+def contents(stamp):
+    return random.Random(stamp).randbytes(PAGE)
+
+
+class MemoryGuestTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(etcd_nodes=1))
+        self.cluster.add_vm("vm0", size=PAGES * PAGE)
+        self.socket = self.cluster.vm("vm0")["memory_socket"]
+        self.guest = MemoryGuest(self.socket, PAGES, RESIDENT)
+        self.addCleanup(lambda: self.guest.close())
+        for page in range(PAGES):
+            self.guest.write(page, contents(page))
+
+    def assert_pages(self, expected):
+        wrong = [page for page in range(PAGES) if self.guest.read(page) != expected(page)]
+        self.assertEqual(wrong, [])
+
+    def restart_host(self):
+        self.cluster.kill("host/0")
+        self.cluster.restart("host/0")
+
+    def test_loads_stores_and_frees_outlive_daemons_killed_at_any_instant(self):
+        expected = [contents(page) for page in range(PAGES)]
+        done, steps = threading.Event(), [0]
+
+        def work():
+            dice = random.Random(1)
+            while not done.is_set():
+                page = dice.randrange(PAGES)
+                assert self.guest.read(page) == expected[page], f"page {page} is wrong"
+                assert self.guest.resident_pages() <= RESIDENT
+                if (roll := dice.random()) < 0.5:
+                    expected[page] = dice.randbytes(PAGE)
+                    self.guest.write(page, expected[page])
+                elif roll < 0.7:
+                    page = dice.randrange(PAGES)
+                    expected[page] = ZEROS
+                    self.guest.free(page)
+                steps[0] += 1
+
+        with ThreadPoolExecutor() as threads:
+            worker = threads.submit(work)
+            try:
+                for _ in range(12):
+                    goal = steps[0] + 500
+                    wait_until(lambda: steps[0] > goal or worker.done(), self.cluster.logs)
+                    self.restart_host()
+            finally:
+                done.set()
+            worker.result(PATIENCE_S)
+        self.assert_pages(expected.__getitem__)
+
+    def test_a_paused_daemon_is_never_replaced(self):
+        self.cluster.signal("host/0", signal.SIGSTOP)
+        try:
+            duplicate = run(*self.cluster.nodes["host/0"]["argv"], check=False)
+        finally:
+            self.cluster.signal("host/0", signal.SIGCONT)
+        self.assertIn("in use", duplicate.stderr)
+        self.assert_pages(contents)
+
+    def test_a_lost_page_stops_the_guest_instead_of_reading_as_zeros(self):
+        self.cluster.kill("host/0")
+        self.cluster.wipe("host/0")
+        self.cluster.restart("host/0")
+        reader = threading.Thread(target=self.guest.read, args=[0], daemon=True)
+        reader.start()
+        wait_until(lambda: self.guest.stopped, self.cluster.logs)
+        self.assertIn("page 0 of VM vm0 is lost", self.guest.stopped)
+        time.sleep(0.2)
+        self.assertTrue(reader.is_alive())
+
+    def test_a_guest_that_left_while_the_daemon_was_down_leaves_nothing(self):
+        self.cluster.kill("host/0")
+        self.guest.close()
+        self.cluster.restart("host/0")
+        self.cluster.wait_healthy()
+        wait_until(lambda: self.cluster.vm("vm0")["used_bytes"] == 0, "its pages to be freed")
+        self.guest = MemoryGuest(self.socket, PAGES, RESIDENT)
+        self.assert_pages(lambda page: ZEROS)
+
+    def test_removing_the_vm_stops_its_guest(self):
+        self.cluster.command("vm", "rm", "vm0")
+        self.assertIn("removed", wait_until(lambda: self.guest.stopped, self.cluster.logs))
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "bench/benchmark.h"
+#include "bench/floor.h"
 #include "cli/command.h"
 #include "io/linux/fd.h"
 #include "placement/policy.h"
@@ -16,6 +17,7 @@ struct Arguments {
   std::string html;
   std::string guests;
   std::string policy;
+  bool floor = false;
   BenchOptions options;
 };
 
@@ -42,7 +44,20 @@ Result<> publish(const Report& report, const Arguments& arguments) {
   return fail(Code::corrupt, "a promise was broken: " + report.broken_promises[0]);
 }
 
+Result<> bench_floor(const Arguments& arguments) {
+  const std::filesystem::path folder = arguments.options.directory;
+  const std::vector<FloorRow> rows = measure_floor(folder.empty() ? "/var/tmp" : folder);
+  fmt::print("{}", floor_table(rows));
+  const std::string& path = arguments.json;
+  if (path.empty() || (std::ofstream(path) << floor_json(rows) << std::flush)) return {};
+  return fail_errno("cannot write " + path);
+}
+
 Result<> bench(Arguments arguments) {
+  if (arguments.floor) return bench_floor(arguments);
+  if (arguments.scenario.empty()) {
+    return fail(Code::invalid, "name a scenario, such as workloads/smoke.toml, or give --floor");
+  }
   if (!arguments.policy.empty() && make_policy(arguments.policy) == nullptr) {
     return fail(Code::invalid, "there is no policy " + arguments.policy + "; use heat or naive");
   }
@@ -64,9 +79,13 @@ const Command kBench([](CLI::App& program) {
       add_command(program, "bench", "Runs a scenario's guests and faults, and checks every page",
                   "tierswap bench workloads/steady.toml --json steady.json --html steady.html");
   auto arguments = std::make_shared<Arguments>();
-  command.add_option("scenario", arguments->scenario, "A TOML file; see workloads/README.md")
-      ->type_name("FILE")
-      ->required();
+  auto* scenario =
+      command.add_option("scenario", arguments->scenario, "A TOML file; see workloads/README.md")
+          ->type_name("FILE");
+  command
+      .add_flag("--floor", arguments->floor,
+                "Time this machine's bare fault, sync and round trip instead")
+      ->excludes(scenario);
   command.add_option("--json", arguments->json, "Write the figures here")->type_name("FILE");
   command.add_option("--html", arguments->html, "Write a page of charts here")->type_name("FILE");
   command

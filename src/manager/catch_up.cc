@@ -24,17 +24,25 @@ Task<Result<>> CatchUp::begin() {
       node_.journal.append(pool_change::complete_since(record.complete_since()));
     }
   }
-  node_.journal.append(pool_change::catching_up(true));
+  node_.journal.append(pool_change::standing(pb::CATCHING_UP));
   co_return {};
 }
 
 void CatchUp::start() {
-  if (!node_.state.catching_up()) return;
-  for (const auto& [peer, address] : node_.membership.others()) unheard_.insert(peer);
-  scope_.spawn(hear_everyone());
+  if (node_.state.standing() != pb::WHOLE) scope_.spawn(become_whole());
+}
+
+Task<> CatchUp::become_whole() {
+  if (node_.state.catching_up()) co_await hear_everyone();
+  while (node_.peers.reachable().size() < node_.membership.others().size() ||
+         node_.peers.single_copy_bytes() > 0) {
+    co_await node_.loop.sleep(kRetryEvery);
+  }
+  node_.journal.append(pool_change::standing(pb::WHOLE));
 }
 
 Task<> CatchUp::hear_everyone() {
+  for (const auto& [peer, address] : node_.membership.others()) unheard_.insert(peer);
   for (;;) {
     for (const PoolNodeId peer : std::set(unheard_)) {
       // One that has left put all its catalogs on two other nodes first.
@@ -47,7 +55,7 @@ Task<> CatchUp::hear_everyone() {
     co_await node_.peers.changed().wait_for(kRetryEvery);
   }
   co_await drop_dead_segments();
-  node_.journal.append(pool_change::catching_up(false));
+  node_.journal.append(pool_change::standing(pb::REFILLING));
   co_await node_.journal.durable();
   spdlog::info("{} has caught up", node_name(node_.membership.self()));
 }

@@ -16,7 +16,7 @@ class CatchUp {
 
   // Stages what the registry knows that the disk has lost, and that this node is catching up.
   Task<Result<>> begin();
-  // Carries on, if the state says that this node is catching up.
+  // Carries on, if the state says that this node is not yet whole.
   void start();
 
   Task<pb::Reply> list_catalogs(PoolNodeId caller, pb::ListCatalogs request);
@@ -27,6 +27,7 @@ class CatchUp {
   const std::set<PoolNodeId>& unheard() const { return unheard_; }
 
  private:
+  Task<> become_whole();
   Task<> hear_everyone();
   Task<Result<>> fetch(PoolNodeId peer, OwnerId owner);
   Task<Result<>> admit_incomplete();

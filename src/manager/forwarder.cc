@@ -73,6 +73,7 @@ Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, Purpose purp
   const SegmentKey key{owner, decode(put.name())};
   const uint64_t space = node_.store.space_for(put.data().size());
   Result<> staged = check_not_leaving();
+  if (staged && purpose == Purpose::new_data) staged = check_room_to_refill(space);
   if (staged) staged = node_.grants.admit(owner, space, purpose);
   if (staged) staged = node_.store.add(key, put.data(), purpose != Purpose::repair);
   if (staged) node_.partners.add(key, space, partner);
@@ -82,6 +83,13 @@ Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, Purpose purp
 Result<> Forwarder::check_not_leaving() const {
   if (!node_.membership.leaving()) return {};
   return fail(Code::no_space, node_name(node_.membership.self()) + " is leaving the pool");
+}
+
+// In a full pool, the room that a node's lost copies took is the only room for their repair.
+Result<> Forwarder::check_room_to_refill(uint64_t bytes) const {
+  if (node_.state.standing() == pb::WHOLE) return {};
+  if (node_.grants.has_room_to_repair(node_.peers.single_copy_bytes() + bytes)) return {};
+  return fail(Code::no_space, "this pool node keeps its room for the copies that it lost");
 }
 
 Result<Stamp> Forwarder::reach(PoolNodeId partner) const {

@@ -28,6 +28,11 @@ class Grants {
   // before it waits.
   Result<> admit(OwnerId owner, uint64_t bytes, Purpose purpose);
 
+  // Whether a repair could still put this much on the disk, whoever's it is.
+  bool has_room_to_repair(uint64_t bytes) const {
+    return store_.used() + bytes <= ceiling(Purpose::repair);
+  }
+
   pb::Credit credit(OwnerId owner) const;
   uint64_t granted() const;
   uint64_t capacity() const;

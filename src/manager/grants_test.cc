@@ -55,5 +55,18 @@ TEST_F(Granting, AWipedNodeKeepsTheFloorOfAnOwnerThatIsDown) {
   EXPECT_EQ(first.grant(0, 8 * kMiB, 0).floor_bytes(), 8 * kMiB);
 }
 
+TEST_F(Granting, AWipedNodeKeepsRoomForTheCopiesThatItLost) {
+  const uint64_t refused = fill(first);
+  pool.add_node();
+  pool.world.run_for(2s);
+  pool.nodes[1].computer.disk.read_latency = 10s;  // Holds the repair up.
+  pool.replace_disk(0);
+  pool.start(0);
+  pool.world.run_for(2s);
+  uint64_t taken = 0;
+  while (second.put(0, 2, taken)) ++taken;
+  EXPECT_LT(taken, refused / 16);
+}
+
 }  // namespace
 }  // namespace tierswap

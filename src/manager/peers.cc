@@ -67,6 +67,7 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
   link.stamp = stamp;
   link.stamp_connection = link.peer.connections();
   link.heard_at = machine_.loop.now();
+  if (reply.has_inquiry()) link.single_copy_bytes = reply.inquiry().single_copy_bytes();
   co_return reply;
 }
 
@@ -96,6 +97,12 @@ std::set<PoolNodeId> Peers::present() const {
     if (!is_absent(link)) nodes.insert(node);
   }
   return nodes;
+}
+
+uint64_t Peers::single_copy_bytes() const {
+  uint64_t sum = 0;
+  for (const auto& [node, link] : links_) sum += link.single_copy_bytes;
+  return sum;
 }
 
 }  // namespace tierswap

@@ -55,6 +55,7 @@ Task<pb::Reply> answer_inquiry(Holdings& node, const Scrub& scrub, pb::Inquiry i
 
   pb::Reply reply;
   reply.mutable_inquiry()->set_leaving(node.membership.leaving());
+  reply.mutable_inquiry()->set_single_copy_bytes(node.partners.single_copy_bytes());
   for (const pb::SegmentKey& key : inquiry.keys()) {
     reply.mutable_inquiry()->add_answers(answer_for(node, scrub, decode(key)));
   }

@@ -45,8 +45,8 @@ Bytes member(const pb::PoolMember& member) {
   return encoded([&](auto& change) { *change.mutable_member() = member; });
 }
 
-Bytes catching_up(bool catching_up) {
-  return encoded([&](auto& change) { change.set_catching_up(catching_up); });
+Bytes standing(pb::Standing standing) {
+  return encoded([&](auto& change) { change.set_standing(standing); });
 }
 
 Bytes complete_since(uint32_t incarnation) {

@@ -11,7 +11,7 @@ Bytes catalog(OwnerId owner, const pb::CatalogUpdate& update);
 Bytes allowance(OwnerId owner, Allowance allowance);
 Bytes fence(OwnerId owner, Epoch epoch);
 Bytes member(const pb::PoolMember& member);
-Bytes catching_up(bool catching_up);
+Bytes standing(pb::Standing standing);
 Bytes complete_since(uint32_t incarnation);
 
 }  // namespace tierswap::pool_change

@@ -49,8 +49,8 @@ void PoolState::apply(ByteView encoded) {
     case pb::PoolChange::kMember:
       members_[PoolNodeId{change.member().id()}] = change.member();
       return;
-    case pb::PoolChange::kCatchingUp:
-      catching_up_ = change.catching_up();
+    case pb::PoolChange::kStanding:
+      standing_ = change.standing();
       return;
     case pb::PoolChange::kCompleteSince:
       complete_since_ = std::max(complete_since_, change.complete_since());
@@ -84,7 +84,7 @@ void PoolState::update_catalog(const pb::PoolChange::Catalog& change) {
 void PoolState::begin_dump() { dumped_ = {}; }
 
 std::optional<Bytes> PoolState::next_dump_piece() {
-  if (!std::exchange(dumped_.catching_up, true)) return pool_change::catching_up(catching_up_);
+  if (!std::exchange(dumped_.standing, true)) return pool_change::standing(standing_);
   if (!std::exchange(dumped_.complete, true)) return pool_change::complete_since(complete_since_);
   if (const auto* next = step(members_, dumped_.member)) return pool_change::member(next->second);
   if (const auto* next = step(fences_, dumped_.fence)) {

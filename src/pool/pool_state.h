@@ -27,7 +27,8 @@ class PoolState : public Journaled {
   const std::map<OwnerId, Allowance>& allowances() const { return allowances_; }
   const std::map<OwnerId, Epoch>& fences() const { return fences_; }
   const std::map<PoolNodeId, pb::PoolMember>& members() const { return members_; }
-  bool catching_up() const { return catching_up_; }
+  pb::Standing standing() const { return standing_; }
+  bool catching_up() const { return standing_ == pb::CATCHING_UP; }
   uint32_t complete_since() const { return complete_since_; }
 
   const HeldCatalog& catalog_of(OwnerId owner) const;  // An empty one if there is none.
@@ -51,7 +52,7 @@ class PoolState : public Journaled {
   std::map<OwnerId, Allowance> allowances_;
   std::map<OwnerId, Epoch> fences_;
   std::map<PoolNodeId, pb::PoolMember> members_;
-  bool catching_up_ = false;
+  pb::Standing standing_ = pb::WHOLE;
   uint32_t complete_since_ = 0;
 
   uint64_t blocks_ = 0;
@@ -60,7 +61,7 @@ class PoolState : public Journaled {
 
   // How far the dump has come.
   struct Dumped {
-    bool catching_up = false;
+    bool standing = false;
     bool complete = false;
     std::optional<PoolNodeId> member;
     std::optional<OwnerId> fence;

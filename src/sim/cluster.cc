@@ -1,6 +1,7 @@
 #include "sim/cluster.h"
 
 #include "base/rare_path.h"
+#include "host/local/local_log.h"
 #include "sim/violation.h"
 
 namespace tierswap::sim {
@@ -8,7 +9,7 @@ namespace {
 
 constexpr auto kClusterName = "simulated";
 constexpr double kFullest = 0.85;  // Tiers this full must still work.
-constexpr uint64_t kMostRecordOverhead = 64;
+constexpr uint64_t kPoolJournalBytes = 128 * kKiB;
 
 }  // namespace
 
@@ -156,25 +157,26 @@ void Cluster::begin_calm() {
   for (PoolServer& server : pool_servers) server.lost_data = false;
 }
 
-// Quotas that are not overbooked are backed in full. Otherwise a host counts on an equal share.
+// Quotas that are not overbooked are backed in full. Otherwise the tiers must be full.
 bool Cluster::may_refuse(Host& host) {
   if (calm_since_ > world.now() - kFairWait) return true;
-  if (plan.overbook == 1) return log_statuses(), false;
-  uint64_t room = host.shard().status().local().capacity_bytes();
-  if (hosts.size() == 1) {
-    for (const PoolServer* server : pool()) room += server->status().capacity_bytes() / 2;
+  const uint64_t stored = host.most_bytes_stored();
+  if (plan.overbook > 1 && stored > kFullest * room_for(host)) {
+    rare_path<"sim: the pool is exhausted">();
+    return true;
   }
-  uint64_t stored = 0;
-  for (const auto& [name, tenant] : host.tenants) {
-    for (const PageModel& page : tenant.model.pages) {
-      if (const uint64_t bytes = page.most_bytes()) stored += bytes + kMostRecordOverhead;
-    }
-  }
-  const bool full = static_cast<double>(stored) > kFullest * static_cast<double>(room);
-  if (full) rare_path<"sim: the pool is exhausted">();
-  if (!full)
-    spdlog::info("{} stores at most {} bytes in {}", host.name(), stored, room), log_statuses();
-  return full;
+  spdlog::info("{} stores at most {} bytes in {}", host.name(), stored, room_for(host));
+  log_statuses();
+  return false;
+}
+
+// Tiers this small lose much to whole pages not filling an extent, and to the journals. On tiers of
+// a real size neither allowance matters. A host that shares the pool cannot count on any of it.
+uint64_t Cluster::room_for(Host& host) {
+  const uint64_t extent = host_extent_bytes(plan.host_nvm_bytes);
+  const uint64_t extents = host.shard().status().local().capacity_bytes() / extent;
+  const uint64_t pool_bytes = plan.pool_nodes * (plan.pool_nvm_bytes - kPoolJournalBytes) / 2;
+  return (extents - 2) * (extent - kMaxRecordBytes) + (hosts.size() == 1 ? pool_bytes : 0);
 }
 
 }  // namespace tierswap::sim

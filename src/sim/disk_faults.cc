@@ -26,6 +26,7 @@ Task<> lose_disk(Cluster& cluster, Node& node) {
                 snapshot.bound.incarnation, snapshot.bound.commits);
 
   if (!node.serving()) rare_path<"sim: a disk is lost before its node has recovered">();
+  node.disk_was_swapped |= !node.serving();
   node.needs_witness |= !registry_can_tell;
   random.chance(0.5) ? node.lose_power() : node.kill();
   node.computer().disk.restore(std::move(snapshot.image));

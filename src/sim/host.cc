@@ -1,5 +1,6 @@
 #include "sim/host.h"
 
+#include "format/segment.h"
 #include "registry/registry.h"
 #include "sim/violation.h"
 
@@ -64,6 +65,16 @@ void Host::on_close(Daemon& daemon, SwapSpace& space) {
   if (!unwanted_.contains(name)) violation("lost data: {} is closed unasked", name);
   daemon.spaces.erase(name);
   tenants.erase(name);
+}
+
+uint64_t Host::most_bytes_stored() const {
+  uint64_t stored = 0;
+  for (const auto& [name, tenant] : tenants) {
+    for (const PageModel& page : tenant.model.pages) {
+      if (page.most_bytes() > 0) stored += record_bytes(page.most_bytes()) + sizeof(SlotSummary);
+    }
+  }
+  return stored;
 }
 
 void Host::order_vm(pb::VmSpec spec, Habits habits) {

@@ -17,6 +17,8 @@ class Host final : public Node {
   MoveWatch& moves() { return daemon_->moves; }  // Likewise.
   std::string waiting_for() const { return daemon_ ? daemon_->shard.status().waiting_for() : ""; }
 
+  uint64_t most_bytes_stored() const;  // By the model, records and their summaries included.
+
   // Both are carried out when the daemon can, and not tried again after a crash or a refusal,
   // except that what may have been left behind is removed.
   void order_vm(pb::VmSpec spec, Habits habits);

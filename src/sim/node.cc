@@ -55,7 +55,8 @@ Task<> Node::run() {
 }
 
 void Node::on_daemon_stopped(const std::string& reason) {
-  if (!computer().disk.syncs_fail) violation("{} stopped without cause: {}", name_, reason);
+  if (!computer().disk.syncs_fail && !std::exchange(disk_was_swapped, false))
+    violation("{} stopped without cause: {}", name_, reason);
   serving_ = false;
   world_.loop.post([this, life = starts_] {
     if (life != starts_ || !life_) return;

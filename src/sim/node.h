@@ -1,5 +1,6 @@
 // A computer and the daemon that it runs, kept as a service manager would: a daemon that stops over
-// a failed sync is started again. One that stops for any other reason ends the simulation.
+// a failed sync or a swapped disk is started again. One that stops for any other reason ends the
+// simulation.
 #pragma once
 
 #include <deque>
@@ -45,6 +46,8 @@ class Node {
   std::deque<uint64_t> written_offsets;  // One in each of the latest writes.
   // Only the witness can tell that the disk is old. Losing it now is the one case not promised.
   bool needs_witness = false;
+  // It may have been started on another disk meanwhile, and find the traces of that.
+  bool disk_was_swapped = false;
   bool has_bad_sector = false;
 
  protected:

@@ -78,17 +78,30 @@ Task<pb::Catalog> Recovery::find_catalog() {
   }
 }
 
+Task<> Recovery::fence() {
+  waiting_for_ = "all pool nodes but one, to fence them after a reboot";
+  for (;; co_await loop_.sleep(loop_.jitter(kRetryPause))) {
+    if (!co_await links_.refresh()) continue;
+    const std::vector<pb::Reply> replies = co_await fence_nodes();
+    if (std::ranges::count(replies, false, &pb::Reply::has_fence) <= 1) co_return;
+  }
+}
+
+Task<std::vector<pb::Reply>> Recovery::fence_nodes() {
+  pb::Request request;
+  request.mutable_fence();
+  std::vector<Task<pb::Reply>> calls;
+  for (const Link& link : links_.all()) {
+    calls.push_back(links_.call(link, &PoolLink::writes, request, kFenceTimeout));
+  }
+  return gather(std::move(calls));
+}
+
 // Every acknowledged catalog was on two nodes, so it is enough to be sure of all but one. The same
 // question fences them, which leaves an earlier epoch no two nodes to write to.
 Task<std::optional<pb::Catalog>> Recovery::poll_nodes() {
   const std::vector<Link> nodes = links_.all();
-  pb::Request request;
-  request.mutable_fence();
-  std::vector<Task<pb::Reply>> calls;
-  for (const Link& link : nodes) {
-    calls.push_back(links_.call(link, &PoolLink::writes, request, kFenceTimeout));
-  }
-  const std::vector<pb::Reply> replies = co_await gather(std::move(calls));
+  const std::vector<pb::Reply> replies = co_await fence_nodes();
 
   pb::Catalog highest;
   for (const pb::Reply& reply : replies) {

@@ -15,9 +15,14 @@ class Recovery {
   // The index must be empty. What is adopted may be served only after it has been published.
   Task<> run();
 
+  // Instead, for a disk that is whole but may be a copy. Returns once no earlier epoch can write a
+  // catalog, which it needs before it may delete anything.
+  Task<> fence();
+
  private:
   Task<std::vector<pb::VmSpec>> read_vms();
   Task<pb::Catalog> find_catalog();
+  Task<std::vector<pb::Reply>> fence_nodes();
   Task<std::optional<pb::Catalog>> poll_nodes();
   Task<Done> adopt(const pb::Catalog::Segment& listed);
 

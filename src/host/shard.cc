@@ -14,10 +14,9 @@
 namespace tierswap {
 namespace {
 
-// A few hundred extents at least, so that reserves and open extents are a small part of the tier.
 Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes) {
   return {.label = fmt::format("{} of cluster {}", disk_name(options.owner), options.cluster),
-          .extent_bytes = std::clamp(std::bit_floor(nvm_bytes / 256), 16 * kKiB, 2 * kMiB)};
+          .extent_bytes = host_extent_bytes(nvm_bytes)};
 }
 
 void report(ShardStats::Reads reads, uint64_t capacity, uint64_t used, pb::TierStatus& status) {
@@ -67,6 +66,9 @@ Task<Epoch> Shard::Parts::begin_epoch() {
   change.set_forget_pages(recovering);
   change.mutable_standing()->set_boot(index.standing().boot() + 1);
   change.mutable_standing()->set_recovering(recovering);
+  const uint32_t former = journal.mark().incarnation;
+  change.mutable_standing()->set_unfenced(index.standing().unfenced() ||
+                                          (former != 0 && former != verdict.incarnation));
   stage.append(change);
   journal.set_incarnation(verdict.incarnation);
   co_await stage.durable();
@@ -78,14 +80,18 @@ Task<> Shard::Parts::join_pool(Epoch epoch) {
   links.emplace(machine, index, stage, options.owner, epoch,
                 [this](Epoch higher) { scope.spawn(step_down(higher)); });
   const bool recovering = index.standing().recovering();
-  if (recovering) co_await Recovery(machine, *links, index, stage, stats, waiting_for).run();
+  const bool unfenced = index.standing().unfenced();
+  if (recovering || unfenced) {
+    Recovery recovery(machine, *links, index, stage, stats, waiting_for);
+    co_await (recovering ? recovery.run() : recovery.fence());
+  }
   pool.emplace(machine.loop, *links, index, stage, stats, journal.extent_bytes(),
                pool_backing(total_quota(index), machine.nvm.size(), options.overbook));
-  if (!recovering) co_return;
+  if (!recovering && !unfenced) co_return;
 
   // Otherwise a second loss could go by a catalog that this recovery did not see.
   waiting_for = "two pool nodes, to record what it recovered";
-  if (links->all().size() >= 2) co_await pool->catalog.publish(kNever);
+  if (recovering && links->all().size() >= 2) co_await pool->catalog.publish(kNever);
   pb::HostChange change;
   change.mutable_standing()->set_boot(index.standing().boot());
   stage.append(change);

@@ -2,11 +2,17 @@
 // them is live. An extent is open, then closed when its last record has been applied, then free.
 #pragma once
 
+#include <algorithm>
 #include <random>
 
 #include "host/index/stage.h"
 
 namespace tierswap {
+
+// A few hundred extents at least, so that reserves and open extents are a small part of the tier.
+inline uint64_t host_extent_bytes(uint64_t nvm_bytes) {
+  return std::clamp(std::bit_floor(nvm_bytes / 256), 16 * kKiB, 2 * kMiB);
+}
 
 class LocalLog {
  public:

@@ -9,7 +9,10 @@
 namespace tierswap {
 namespace {
 
-constexpr double kUsableShareOfNvm = 0.75;  // The rest is what cleaning needs to stay cheap.
+constexpr double kUsableShareOfNvm = 0.75;    // The rest is what cleaning needs to stay cheap.
+constexpr uint64_t kExtentsWithoutData = 16;  // The log, the reserves and the open extents.
+constexpr double kUsableShareOfPool =
+    0.92;  // The rest is rounding, and garbage not worth compacting.
 constexpr double kRecordOverhead = 1.02;
 constexpr uint64_t kJournalBytesPerPage = 80;
 constexpr Duration kMirrorRetry = 1s;
@@ -19,13 +22,21 @@ uint64_t journal_need(uint64_t quota_bytes) {
   return quota_bytes / kPageSize * kJournalBytesPerPage;
 }
 
+// Where extents are small, whole pages leave much of each one empty.
+double usable_bytes(uint64_t nvm_bytes) {
+  const uint64_t extent = host_extent_bytes(nvm_bytes);
+  const uint64_t extents = std::max(nvm_bytes / extent, kExtentsWithoutData) - kExtentsWithoutData;
+  return std::min(static_cast<double>(nvm_bytes) * kUsableShareOfNvm,
+                  static_cast<double>(extents * (extent - kMaxRecordBytes)));
+}
+
 }  // namespace
 
 uint64_t pool_backing(uint64_t quota_bytes, uint64_t nvm_bytes, double overbook) {
   const double needed = static_cast<double>(quota_bytes) * kRecordOverhead / overbook;
-  const double local = static_cast<double>(nvm_bytes) * kUsableShareOfNvm -
-                       static_cast<double>(journal_need(quota_bytes)) / overbook;
-  return static_cast<uint64_t>(std::max(0.0, needed - local));
+  const double local =
+      usable_bytes(nvm_bytes) - static_cast<double>(journal_need(quota_bytes)) / overbook;
+  return static_cast<uint64_t>(std::max(0.0, needed - local) / kUsableShareOfPool);
 }
 
 uint64_t total_quota(Index& index) {

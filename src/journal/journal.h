@@ -38,7 +38,7 @@ class Journal {
  public:
   struct Options {
     std::string label;          // Whose disk this is. Another's is refused.
-    uint64_t extent_bytes = 0;  // Whole sectors, at least 16 KiB.
+    uint64_t extent_bytes = 0;  // Whole sectors, at least 4 KiB.
   };
 
   Journal(Machine machine, Journaled& state, Options options);

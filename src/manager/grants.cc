@@ -133,6 +133,7 @@ pb::Credit Grants::credit(OwnerId owner) const {
   credit.set_used_bytes(store_.used_by(owner));
   credit.set_granted_bytes(std::max(allowance(owner).limit, credit.used_bytes()));
   credit.set_incarnation(journal_.mark().incarnation);
+  credit.set_block_bytes(journal_.extent_bytes());
   return credit;
 }
 

@@ -14,6 +14,7 @@ uint32_t block_checksum(ByteView data) { return static_cast<uint32_t>(checksum(d
 }  // namespace
 
 uint64_t pool_extent_bytes(uint64_t disk_bytes) {
+  if (disk_bytes < 32 * kMiB) return 4 * kKiB;  // Its reserve has no room for large segments.
   return std::clamp(std::bit_floor(disk_bytes >> 22), 16 * kKiB, 128 * kKiB);
 }
 

@@ -11,6 +11,8 @@ constexpr Duration kPeriod = 200ms;
 constexpr Duration kReadPatience = 3s;
 constexpr Duration kUnreadablePause = 10s;
 constexpr size_t kMostSources = 16;
+// Rounding a segment of this many blocks up wastes about 3%.
+constexpr uint64_t kBlocksInSegment = 16;
 // The share of a segment that must be garbage for its compaction to pay.
 constexpr double kEasyGarbage = 0.5;
 constexpr double kTightGarbage = 0.05;
@@ -19,14 +21,20 @@ double garbage_share(uint64_t live_bytes, uint64_t bytes) {
   return 1 - static_cast<double>(live_bytes) / static_cast<double>(bytes);
 }
 
+// At most; what a compaction would write for it.
+uint64_t kept_bytes(const Segment& segment) {
+  return segment.live_bytes + summary_bytes(segment.slots);
+}
+
 }  // namespace
 
 Compactor::Compactor(Tiers tiers) : tiers_(tiers) { scope_.spawn(keep_compacting()); }
 
 Task<> Compactor::keep_compacting() {
   for (;;) {
-    const bool progress = is_worthwhile() && co_await compact(choose());
-    if (!progress) co_await tiers_.loop.sleep(tiers_.loop.jitter(kPeriod));
+    if (is_worthwhile() && co_await compact(choose())) continue;
+    co_await tiers_.loop.sleep(tiers_.loop.jitter(kPeriod));
+    was_refused_ &= tiers_.loop.random() % 4 != 0;
   }
 }
 
@@ -42,24 +50,33 @@ std::vector<Serial> Compactor::choose() {
   std::erase_if(unreadable_until_,
                 [&](const auto& entry) { return entry.second <= tiers_.loop.now(); });
   const double least = tiers_.pool.uploader.pool_is_tight() ? kTightGarbage : kEasyGarbage;
-  std::multimap<double, const Segment*, std::greater<>> emptiest;
+  const uint64_t block = tiers_.pool.uploader.block_bytes();
+  Candidates emptiest;
   for (const auto& [name, handle] : segments.by_name()) {
     const Segment& segment = segments.at(handle);
-    const double garbage =
-        garbage_share(segment.live_bytes, segment.bytes - summary_bytes(segment.slots));
+    const double garbage = garbage_share(kept_bytes(segment), round_up(segment.bytes, block));
     if (segment.live_bytes == 0 || garbage < least) continue;
     if (unreadable_until_.contains(name) || !tiers_.pool.reader.is_reachable(segment)) continue;
     emptiest.emplace(garbage, &segment);
     if (emptiest.size() > kMostSources) emptiest.erase(std::prev(emptiest.end()));
   }
+  return first_haul(emptiest, block);
+}
 
+// Empty unless it frees a block, or a small segment would be moved for ever.
+std::vector<Serial> Compactor::first_haul(const Candidates& emptiest, uint64_t block) const {
+  const uint64_t most = std::max<uint64_t>(tiers_.local.extent_bytes(),
+                                           was_refused_ ? 2 * block : kBlocksInSegment * block);
   std::vector<Serial> names;
-  uint64_t live_bytes = 0;
+  uint64_t kept = 0;
+  uint64_t freed = 0;
   for (const auto& [garbage, segment] : emptiest) {
-    live_bytes += segment->live_bytes;
-    if (!names.empty() && live_bytes > tiers_.local.extent_bytes()) break;
+    if (!names.empty() && kept + kept_bytes(*segment) > most) break;
+    kept += kept_bytes(*segment);
+    freed += round_up(segment->bytes, block);
     names.push_back(segment->name);
   }
+  if (round_up(kept, block) >= freed) names.clear();
   return names;
 }
 
@@ -73,6 +90,7 @@ Task<bool> Compactor::compact(std::vector<Serial> names) {
   rare_path<"mover: pool segments are compacted">();
   uint64_t written = 0;
   const auto shipped = co_await ship(tiers_, haul.cargo, haul.demoted_at, true, written);
+  was_refused_ = failed_with(shipped, Code::no_space);
   tiers_.stats.compacted_bytes += 2 * written;
   // The old segments are retired after the next catalog; until then they still look like garbage.
   co_return shipped&& co_await tiers_.pool.catalog.publish(tiers_.loop.now() + kReadPatience);

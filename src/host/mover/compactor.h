@@ -11,6 +11,7 @@ class Compactor {
   explicit Compactor(Tiers tiers);
 
  private:
+  using Candidates = std::multimap<double, const Segment*, std::greater<>>;  // By their garbage.
   struct Haul {
     std::deque<Bytes> buffers;
     std::vector<Cargo> cargo;
@@ -20,6 +21,7 @@ class Compactor {
   Task<> keep_compacting();
   bool is_worthwhile() const;
   std::vector<Serial> choose();
+  std::vector<Serial> first_haul(const Candidates& emptiest, uint64_t block) const;
   Task<bool> compact(std::vector<Serial> names);
   Task<Result<>> collect(Serial name, Haul& haul);
   Task<Result<ByteView>> read(Serial name, uint32_t offset, uint32_t length, const Cargo* expected,
@@ -27,6 +29,7 @@ class Compactor {
 
   Tiers tiers_;
   std::map<Serial, Time> unreadable_until_;
+  bool was_refused_ = false;  // The nodes lately had no room for a haul, so the next is small.
   Scope scope_;
 };
 

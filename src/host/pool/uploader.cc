@@ -74,6 +74,12 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
   co_return stored;
 }
 
+uint64_t Uploader::block_bytes() const {
+  uint32_t largest = 1;
+  for (const Link& link : links_.all()) largest = std::max(largest, link->credit.block_bytes());
+  return largest;
+}
+
 Serial Uploader::horizon() const {
   return unsettled_.empty() ? Serial{links_.epoch(), next_count_} : *unsettled_.begin();
 }

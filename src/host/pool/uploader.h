@@ -19,6 +19,9 @@ class Uploader {
 
   void drop(const std::vector<Serial>& names);
 
+  // The nodes round a segment up to a multiple of this, or of less.
+  uint64_t block_bytes() const;
+
   // Whether an upload is worth trying.
   bool is_available() const { return !pool_is_full() && links_.writable().size() >= 2; }
   bool pool_is_full() const { return loop_.now() < full_until_; }

@@ -36,8 +36,8 @@ These were compared on paper, by the number of rules; only the last was built.
    horizon passes only names that are listed or abandoned. So any catalog's word that a segment is dead is final.
 5. Recovery fences and hears all pool nodes but one, takes the highest catalog, and publishes it under its own
    epoch before it serves. Every page not in it is lost.
-6. A node that lost data takes back, from every other node, each catalog that it ever shared with that
-   node. Until then it counts as silent. If another node lost data at the same time, neither can be sure
+6. A node that lost data takes back, from every other node, each catalog that is higher than its
+   own. Until then it counts as silent. If another node lost data at the same time, neither can be sure
    again: each counts as silent for catalogs written before its present incarnation.
 
 Sending a segment exposes nothing, since recovery reads only catalogs. Versions need no order, since nothing
@@ -52,4 +52,4 @@ moved page would be lost with the host's disk as if it had not moved. It reads a
 
 We first let a returning node fetch only the catalogs whose *present* partner it was. But its partner may
 have chosen a substitute meanwhile; a recovery that heard the substitute just before the copy, and never
-the partner, would miss the newest catalog. Hence "ever shared" in rule 6.
+the partner, would miss the newest catalog. Hence every other node in rule 6; [22](22-catching-up.md) goes on from there.

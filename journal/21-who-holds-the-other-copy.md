@@ -31,6 +31,6 @@ trim on an answer from just before, while the leaver counts on that same node. S
 
 ## A wrong guess
 
-We thought that a reserve of 1/32 would leave room for repair. The simulator's seed 30 showed otherwise. In a nearly full pool, hosts rushed to the
-wiped node, as the only one with credit, and filled it before repair could; 48 KiB stayed single for good. Now a node that lost data keeps back
-as much as its peers have single. That does not cover a pool that fills while the peers that know of the loss are down too (seed 440): there, repair waits for room.
+We thought that a reserve of 1/32 would leave room for repair. The simulator showed otherwise. In a nearly full pool, a wiped node
+filled up with new data as well as repairs, and 48 KiB stayed single for good. Now a node that lost data keeps back
+as much as its peers have single. After several losses at once an overbooked pool can still fill first (1 seed in 600); repair then waits for room.

@@ -40,6 +40,9 @@ Task<> Recovery::run() {
 
   waiting_for_ = "all pool nodes but one, to recover after losing its disk";
   const pb::Catalog catalog = co_await find_catalog();
+  for (const auto& [node, known] : catalog.incarnations()) {
+    links_.note_incarnation(node, known);
+  }
   for (const auto& listed : catalog.segments()) {
     add_segment(change, index_.segments().reserve_handle(),
                 {decode(listed.name()), listed.bytes(), listed.slots()});

@@ -25,6 +25,7 @@ void Index::apply(ByteView encoded) {
   }
   if (change.has_standing()) standing_ = change.standing();
   if (change.has_members()) members_ = change.members();
+  for (const auto& [node, incarnation] : change.incarnations()) incarnations_[node] = incarnation;
   for (const auto& added : change.vms_added()) add_vm(added);
   for (const auto& added : change.segments_added()) {
     segments_.add(SegmentHandle{added.handle()},

@@ -18,6 +18,7 @@ class Index final : public Journaled {
 
   const pb::HostChange::Standing& standing() const { return standing_; }
   const pb::HostChange::Members& members() const { return members_; }
+  const std::map<uint32_t, uint32_t>& incarnations() const { return incarnations_; }
   Vms& vms() { return vms_; }
   VmState* find(VmId id);
   SegmentTable& segments() { return segments_; }
@@ -50,6 +51,7 @@ class Index final : public Journaled {
 
   pb::HostChange::Standing standing_;
   pb::HostChange::Members members_;
+  std::map<uint32_t, uint32_t> incarnations_;
   Vms vms_;
   SegmentTable segments_;
   std::vector<uint32_t> extent_live_bytes_;

@@ -49,6 +49,7 @@ pb::HostChange Index::dump_all_but_pages() {
   pb::HostChange change;
   *change.mutable_standing() = standing_;
   *change.mutable_members() = members_;
+  change.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
   for (const auto& [id, vm] : vms_) tierswap::add_vm(change, vm.spec, vm.table.untouched());
   for (const auto& [name, handle] : segments_.by_name()) {
     add_segment(change, handle, segments_.at(handle));

@@ -27,8 +27,8 @@ CatalogKeeper::CatalogKeeper(Loop& loop, PoolLinks& links, Uploader& uploader,
       segments_(segments),
       stage_(stage),
       published_(loop) {
-  scope_.spawn(keep_publishing());
   scope_.spawn(watch_nodes());
+  scope_.spawn(keep_publishing());
 }
 
 Task<bool> CatalogKeeper::publish(Time deadline) {
@@ -42,10 +42,8 @@ Task<bool> CatalogKeeper::publish(Time deadline) {
 // A node with a new incarnation may have lost data. A new catalog ends any doubt about it.
 Task<> CatalogKeeper::watch_nodes() {
   for (;;) {
-    for (const Link& link : links_.all()) {
-      uint32_t& known = incarnations_[link->member.id()];
-      if (link->credit.incarnation() <= known) continue;
-      known = link->credit.incarnation();
+    if (incarnations_ != links_.incarnations()) {
+      incarnations_ = links_.incarnations();
       stale_ = true;
       segments_.changed().notify();
     }

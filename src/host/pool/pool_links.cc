@@ -95,11 +95,19 @@ Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* lane, pb::Request re
   request.set_epoch(std::to_underlying(epoch_));
   pb::Reply reply = co_await ((*link).*lane).call(std::move(request), timeout);
   if (Code(reply.error_code()) == Code::fenced) on_fenced_(Epoch{reply.highest_epoch()});
-  if (reply.has_credit()) {
-    if (reply.credit().incarnation() != link->credit.incarnation()) changed_.notify();
-    link->credit = reply.credit();
-  }
+  if (reply.has_credit()) link->credit = reply.credit();
+  note_incarnation(link->member.id(),
+                   std::max(reply.credit().incarnation(), reply.fence().incarnation()));
   co_return reply;
+}
+
+void PoolLinks::note_incarnation(uint32_t node, uint32_t incarnation) {
+  if (incarnation == 0 || incarnation <= incarnations_[node]) return;
+  incarnations_[node] = incarnation;
+  pb::HostChange change;
+  (*change.mutable_incarnations())[node] = incarnation;
+  stage_.append(change);
+  changed_.notify();
 }
 
 Task<pb::Reply> PoolLinks::call_pair(Link primary, Link partner, pb::Request request) {

@@ -39,6 +39,11 @@ class PoolLinks {
   // Notified when members, their responsiveness or their incarnations change.
   Signal& changed() { return changed_; }
 
+  // The highest heard of each node, by this run or an earlier one. A catalog that knew less than its
+  // predecessor would bring back a doubt that had been settled.
+  const std::map<uint32_t, uint32_t>& incarnations() const { return incarnations_; }
+  void note_incarnation(uint32_t node, uint32_t incarnation);
+
   // Asks the registry now. False if it did not answer.
   Task<bool> refresh();
 
@@ -61,6 +66,7 @@ class PoolLinks {
   std::function<void(Epoch)> on_fenced_;
   Signal changed_;
   std::vector<Link> links_;
+  std::map<uint32_t, uint32_t> incarnations_ = index_.incarnations();
   Scope scope_;
 };
 

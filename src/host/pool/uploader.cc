@@ -36,15 +36,19 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
   co_return fail(stored);
 }
 
-// Nodes with credit come first, then idle ones, and then a draw weighted by their unused credit.
+// A segment needs two nodes, so room beyond what all the others have could never be used. A node
+// that comes near that is part of every pair. Next come nodes with credit, then idle ones, and then a draw weighted by their unused credit.
 std::vector<Link> Uploader::best_first(uint64_t bytes) {
-  std::multimap<std::tuple<bool, uint32_t, double>, Link> ranked;
+  std::multimap<std::tuple<bool, bool, uint32_t, double>, Link> ranked;
+  uint64_t all_room = 0;
+  for (const Link& link : links_.writable()) all_room += link->credit.room_bytes();
   for (const Link& link : links_.writable()) {
     const uint64_t granted = link->credit.granted_bytes();
     const uint64_t unused = granted - std::min(granted, link->credit.used_bytes());
     const double draw =
         static_cast<double>(loop_.random() % 1024) / static_cast<double>(unused + 1);
-    ranked.emplace(std::tuple(unused < bytes, link->uploads, draw), link);
+    const bool roomiest = 5 * link->credit.room_bytes() > 2 * all_room;
+    ranked.emplace(std::tuple(!roomiest, unused < bytes, link->uploads, draw), link);
   }
   std::vector<Link> nodes;
   for (const auto& [rank, link] : ranked) nodes.push_back(link);
@@ -70,7 +74,11 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
   --primary->uploads;
   --partner->uploads;
   // Only the primary answers, so the partner's figure is an estimate until it next does.
-  if (stored) partner->credit.set_used_bytes(partner->credit.used_bytes() + segment.bytes);
+  if (pb::Credit& credit = partner->credit; stored) {
+    const uint64_t space = round_up(segment.bytes, block_bytes());
+    credit.set_used_bytes(credit.used_bytes() + space);
+    credit.set_room_bytes(credit.room_bytes() - std::min(space, credit.room_bytes()));
+  }
   co_return stored;
 }
 

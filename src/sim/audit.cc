@@ -45,7 +45,8 @@ std::string ailment(Cluster& cluster) {
       if (status.state() != pb::PoolMember::LEFT) return server->name() + " has not drained";
     } else if (!status.caught_up()) {
       return server->name() + " has not caught up: " + status.waiting_for();
-    } else if (status.single_copy_bytes() > 0) {
+    } else if (status.single_copy_bytes() > 0 &&
+               !(status.damaged_segments() > 0 && cluster.pool_may_have_lost_pages())) {
       return server->name() + " has segments with one copy";
     }
   }
@@ -54,6 +55,13 @@ std::string ailment(Cluster& cluster) {
     if (host.has_orders()) return host.name() + " has not added or removed a VM";
   }
   return {};
+}
+
+bool has_full_pool_node(Cluster& cluster) {
+  return std::ranges::any_of(cluster.pool(), [](const PoolServer* server) {
+    return server->serving() &&
+           10 * server->status().used_bytes() > 9 * server->status().capacity_bytes();
+  });
 }
 
 std::string garbage(Cluster& cluster) {

@@ -13,6 +13,8 @@ void audit_bounds(Cluster& cluster);
 // Empty if nothing does.
 std::string ailment(Cluster& cluster);
 
+bool has_full_pool_node(Cluster& cluster);
+
 // What is still stored, once there are no VMs. Empty if nothing is.
 std::string garbage(Cluster& cluster);
 

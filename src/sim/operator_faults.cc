@@ -9,6 +9,7 @@ Task<> replace_vm(Cluster& cluster) {
   if (!host.tenants.empty() && random.chance(0.7))
     host.order_removal(random.pick(host.tenants).first);
   co_await a_while(cluster);
+  if (cluster.pool_servers.size() > cluster.plan.pool_nodes) co_return;  // One may be leaving.
   cluster.order_vm(host, random.spread(64, 512), Duty::fill);
 }
 
@@ -22,6 +23,7 @@ Task<> replace_guest(Cluster& cluster) {
 Task<> replace_pool_node(Cluster& cluster) {
   Random& random = cluster.world.random();
   if (cluster.pool_servers.size() > cluster.plan.pool_nodes) co_return;
+  if (std::ranges::any_of(cluster.hosts, &Host::has_orders)) co_return;
   PoolServer& leaver = random.pick(cluster.pool_servers);
   spdlog::debug("fault: {} joins", cluster.add_pool_node().name());
   if (random.chance(0.2)) co_return;

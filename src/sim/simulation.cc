@@ -1,5 +1,6 @@
 #include "sim/simulation.h"
 
+#include "base/rare_path.h"
 #include "sim/audit.h"
 #include "sim/storm.h"
 #include "sim/violation.h"
@@ -8,6 +9,7 @@ namespace tierswap::sim {
 namespace {
 
 constexpr Duration kPatience = 60s;
+constexpr Duration kHelpAfter = 20s;
 
 Task<> read_from(SwapSpace& space, PageNo first, uint32_t stride) {
   for (PageNo page = first; page < space.spec().size_bytes() / kPageSize; page += stride) {
@@ -108,15 +110,33 @@ void Simulation::anchor() {
 // A node may not know yet of what another has lost, so the cluster must look healed for a while.
 void Simulation::heal() {
   Time well_since = world.now();
+  Time help_at = world.now() + kHelpAfter;
   await("heal", [&] {
     const std::string found = ailment(cluster);
     if (!found.empty()) well_since = world.now();
+    if (!found.empty() && world.now() > help_at) {
+      help_at += kHelpAfter;
+      make_room_if_exhausted();
+    }
     return found.empty() && world.now() < well_since + 1500ms ? "it keeps relapsing" : found;
   });
   for (PoolServer* server : cluster.pool()) {
     if (server->draining) server->retire();
   }
   cluster.begin_calm();
+}
+
+// Second copies are not promised in an overbooked pool that has filled up, until there is room
+// again.
+void Simulation::make_room_if_exhausted() {
+  if (cluster.plan.overbook == 1 || !has_full_pool_node(cluster)) return;
+  rare_path<"sim: VMs are removed so that an exhausted pool can heal">();
+  for (Host& host : cluster.hosts) {
+    if (!host.serving()) continue;
+    for (size_t i = 0; const auto& [name, tenant] : host.tenants) {
+      if (i++ % 4 != 3) host.order_removal(name);
+    }
+  }
 }
 
 void Simulation::read_everything() {

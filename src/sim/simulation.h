@@ -30,6 +30,7 @@ class Simulation {
  private:
   void order(Duty duty);
   void await(const char* goal, const std::function<std::string()>& obstacle);
+  void make_room_if_exhausted();
   void expect_fresh_marks();
   void read_without_one_pool_node();
   void remove_vms();

@@ -42,10 +42,11 @@ Replayer::Replayer(const Replay& replay, const Contents& contents, Ram& ram, Rec
       recorder_(recorder),
       clock_(recorder.clock()),
       tally_(recorder.tally()),
-      expected_(replay.pages, kZeros) {}
+      expected_(replay.pages, kZeros) {
+  tally_.unverified_pages = replay.pages;
+}
 
 void Replayer::run() {
-  tally_.unverified_pages = replay_.pages;
   tally_.phase = Tally::Phase::ready;
   await_start();
   ram_.waited();  // Forgets the faults of setting up.

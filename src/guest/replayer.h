@@ -28,14 +28,16 @@ class Replayer {
   // Returns when every page has been verified.
   void run();
 
+  // The two main parts of run(). The first returns when the trace or the run ends.
+  void play();
+  void verify();
+
  private:
   void await_start();
   void warm();
-  void play();
   std::span<const Access> perform(std::span<const Access> accesses);
   bool await_turn(Duration trace_step);
   bool idle_until(Time until);
-  void verify();
 
   void access(PageNo page, Op op);
   void check(PageNo page, WriteNo found, bool waited);

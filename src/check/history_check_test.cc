@@ -30,10 +30,12 @@ struct History : testing::Test {
 TEST_F(History, OnlyTheLastAcknowledgedWriteIsRight) {
   save(7, 1);
   save(7, 2);
-  for (const WriteNo write : {WriteNo{2}, WriteNo{1}, kZeros, kGarbage}) add(returned, {7, 1}, write);
+  for (const WriteNo write : {WriteNo{2}, WriteNo{1}, kZeros, kGarbage})
+    add(returned, {7, 1}, write);
   EXPECT_EQ(verdict().swap_ins, 4);
   EXPECT_EQ(verdict().wrong, 3);
-  EXPECT_EQ(verdict().examples[0], "page 7 came back as write 1, but write 2 was acknowledged last");
+  EXPECT_EQ(verdict().examples[0],
+            "page 7 came back as write 1, but write 2 was acknowledged last");
 }
 
 TEST_F(History, AnUnansweredWriteMayShowButARefusedOneMayNot) {

@@ -7,6 +7,8 @@ namespace {
 
 constexpr uint32_t kBatchPages = 64;
 constexpr uint32_t kMostAway = 4096;
+// Enough to fill the pipeline. More would only queue, and make an overloaded shard slower still.
+constexpr uint32_t kMostVictims = 2 * kBatchPages;
 constexpr uint32_t kLeastQuotaSlack = 16;
 constexpr Duration kRetryTime = 1ms;
 // Victims that take this long may be waiting for the pool, and others are tried beside them.
@@ -66,9 +68,10 @@ void Evictor::wake_when_left(PageNo page) { to_wake_.insert(page); }
 uint32_t Evictor::victims_wanted(bool stuck) const {
   if (frames_.vacant() >= frames_.absent()) return 0;  // Everything fits.
   const int64_t away = frames_.vacant() + victims_;
-  if (victims_ >= most_away_ || (!stuck && away >= headroom_.low())) return 0;
+  const int64_t most_victims = std::min(most_away_, stuck ? 2 * kMostVictims : kMostVictims);
+  if (!stuck && (away >= headroom_.low() || victims_ > kMostVictims - kBatchPages)) return 0;
   const int64_t goal = stuck ? most_away_ : headroom_.high();
-  return std::clamp<int64_t>(goal - away, 0, kBatchPages);
+  return std::clamp<int64_t>(std::min(goal - away, most_victims - victims_), 0, kBatchPages);
 }
 
 Task<> Evictor::choose() {

@@ -25,7 +25,7 @@ set(generated ${CMAKE_BINARY_DIR}/generated)
 file(MAKE_DIRECTORY ${generated})
 foreach(schema ${schemas})
   cmake_path(GET schema STEM name)
-  list(APPEND schema_sources ${generated}/format/${name}.pb.cc)
+  list(APPEND schema_sources ${generated}/format/${name}.pb.cc ${generated}/format/${name}.pb.h)
 endforeach()
 add_custom_command(OUTPUT ${schema_sources} DEPENDS ${schemas}
   COMMAND protoc -I${CMAKE_SOURCE_DIR}/src --cpp_out=${generated} ${schemas})

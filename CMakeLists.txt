@@ -34,13 +34,13 @@ target_include_directories(schemas SYSTEM PUBLIC ${generated})
 target_compile_options(schemas PRIVATE -w)
 target_link_libraries(schemas PUBLIC PkgConfig::LIBS)
 
-# Every source under src/ is part of one library, except tests, fuzzers and the command line.
+# Every source under src/ is part of one library, except tests, fuzzers, cli/ and preload/.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/*.cc)
 file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS src/*_test.cc)
 list(FILTER sources EXCLUDE REGEX "_(test|fuzz)\\.cc$")
 set(cli_sources ${sources})
 list(FILTER cli_sources INCLUDE REGEX "/src/cli/")
-list(FILTER sources EXCLUDE REGEX "/src/cli/")
+list(FILTER sources EXCLUDE REGEX "/src/(cli|preload)/")
 
 add_library(core STATIC ${sources})
 target_include_directories(core PUBLIC src)
@@ -49,6 +49,15 @@ target_link_libraries(core PUBLIC schemas)
 add_executable(tierswap ${cli_sources})
 target_link_libraries(tierswap PRIVATE core)
 target_compile_definitions(tierswap PRIVATE TIERSWAP_VERSION="${PROJECT_VERSION}")
+
+# What `tierswap run` loads into QEMU. It holds the guest's side of paging, and shows only its hooks.
+add_library(tierswap-preload MODULE src/preload/hooks.cc src/base/result.cc src/base/size.cc
+  src/guest/daemon_link.cc src/guest/paged_memory.cc
+  src/io/linux/attach.cc src/io/linux/memfd.cc src/io/linux/userfaultfd.cc)
+target_include_directories(tierswap-preload PRIVATE src)
+target_compile_options(tierswap-preload PRIVATE -fvisibility=hidden -fno-sanitize=all)
+target_link_libraries(tierswap-preload PRIVATE fmt -fno-sanitize=all -Wl,--no-undefined)
+add_dependencies(tierswap tierswap-preload)
 
 add_executable(unit_tests EXCLUDE_FROM_ALL ${test_sources})
 target_link_libraries(unit_tests PRIVATE core GTest::gmock GTest::gtest_main)

@@ -16,3 +16,12 @@ test: all
 
 format:
 	find src -name '*.h' -o -name '*.cc' | xargs clang-format-19 -i
+
+# A small Linux guest from Debian's packages, for the tests of real VMs.
+.PHONY: guest demo-vm
+guest: $(BUILD)/guest/initrd
+$(BUILD)/guest/initrd: $(wildcard tests/guest/*)
+	tests/guest/build.sh $(@D)
+
+demo-vm: all guest
+	cd tests && TIERSWAP=$(abspath $(BUILD))/tierswap python3 -m unittest -k through_faults real_vm_test

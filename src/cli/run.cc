@@ -1,0 +1,130 @@
+#include <fmt/core.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include "base/size.h"
+#include "cli/command.h"
+#include "cli/vm_list.h"
+#include "guest/paged_memory.h"
+#include "io/linux/fd.h"
+#include "preload/orders.h"
+
+namespace tierswap {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr unsigned kSecondsToMapRam = 30;
+
+struct Options {
+  std::string cluster;
+  std::string vm;
+  uint64_t resident_bytes = 0;
+  std::vector<std::string> command;
+};
+
+// Beside the program in a build folder, or where the package puts it.
+Result<fs::path> find_library() {
+  const fs::path here = fs::read_symlink("/proc/self/exe").parent_path();
+  for (const fs::path& folder : {here, here.parent_path() / "lib/tierswap"}) {
+    if (fs::exists(folder / preload::kLibrary)) return folder / preload::kLibrary;
+  }
+  return fail(Code::not_found,
+              fmt::format("{} is not in {}; run `make`", preload::kLibrary, here.string()));
+}
+
+Result<pb::VmStatus> find_vm(const Options& options) {
+  const auto admin = Admin::open(options.cluster);
+  if (!admin) return fail(admin);
+  for (const PlacedVm& vm : vms_in((*admin)->view(10s))) {
+    if (vm.status.spec().name() == options.vm) return vm.status;
+  }
+  return fail(Code::not_found, "no host that answers has a VM named " + options.vm +
+                                   "; add it with `tierswap vm add`, with its RAM as --size");
+}
+
+void give_orders(const fs::path& library, const pb::VmStatus& vm, uint64_t resident, uint64_t least) {
+  const auto set = [](const char* name, const auto& value) {
+    ::setenv(name, fmt::format("{}", value).c_str(), 1);
+  };
+  const char* others = std::getenv("LD_PRELOAD");
+  set("LD_PRELOAD", others == nullptr ? library.string() : library.string() + ":" + others);
+  set(preload::kSocket, vm.sockets().memory());
+  set(preload::kResidentBytes, resident);
+  set(preload::kLeastRamBytes, least);
+  set(preload::kRunner, ::getpid());
+}
+
+[[noreturn]] void become(std::vector<std::string> command, const sigset_t& mask) {
+  ::prctl(PR_SET_PDEATHSIG, SIGTERM);
+  std::signal(SIGPIPE, SIG_DFL);
+  ::sigprocmask(SIG_SETMASK, &mask, nullptr);
+  std::vector<char*> argv(command.size() + 1);
+  std::ranges::transform(command, argv.begin(), [](std::string& word) { return word.data(); });
+  ::execvp(argv[0], argv.data());
+  fmt::print(stderr, "tierswap: {}\n", fail_errno("cannot run " + command[0]).error().message);
+  ::_exit(EXIT_FAILURE);
+}
+
+// The command's exit status, or none if it never mapped the RAM. It is not left to run unpaged.
+std::optional<int> supervise(const std::vector<std::string>& command) {
+  sigset_t awaited;
+  sigset_t before;
+  ::sigemptyset(&awaited);
+  for (const int number : {preload::kCaughtSignal, SIGALRM, SIGCHLD, SIGTERM, SIGINT, SIGHUP}) {
+    ::sigaddset(&awaited, number);
+  }
+  ::sigprocmask(SIG_BLOCK, &awaited, &before);
+  const pid_t child = ::fork();
+  ensure(child >= 0, "a process can be started");
+  if (child == 0) become(command, before);
+
+  ::alarm(kSecondsToMapRam);
+  bool caught = false;
+  int status = 0;
+  for (int number = 0; number != SIGCHLD || ::waitpid(child, &status, WNOHANG) != child;) {
+    ::sigwait(&awaited, &number);  // The lowest comes first, so a catch is heard before the exit.
+    caught |= number == preload::kCaughtSignal;
+    if (number == SIGALRM && !caught) ::kill(child, SIGKILL);
+    if (number == SIGTERM || number == SIGINT || number == SIGHUP) ::kill(child, number);
+  }
+  if (!caught) return std::nullopt;
+  return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+}
+
+Result<> run(const Options& options) {
+  if (const Result<> allowed = PagedMemory::probe(true); !allowed) return allowed;
+  const Result<fs::path> library = find_library();
+  if (!library) return fail(library);
+  const Result<pb::VmStatus> vm = find_vm(options);
+  if (!vm) return fail(vm);
+  const uint64_t least = std::clamp(options.resident_bytes, kPageSize, vm->spec().size_bytes());
+  give_orders(*library, *vm, options.resident_bytes, least);
+
+  const std::optional<int> status = supervise(options.command);
+  if (status) throw CLI::RuntimeError(*status);
+  return fail(Code::invalid,
+              fmt::format("{} mapped no guest RAM of {} or more, so nothing was paged; run a "
+                          "dynamically linked QEMU with -m {}",
+                          options.command[0], format_size(least),
+                          format_size(vm->spec().size_bytes())));
+}
+
+const Command kRun([](CLI::App& program) {
+  CLI::App& command = add_command(
+      program, "run", "Run an unmodified QEMU, with its guest's RAM paged by this host's daemon",
+      "tierswap run vm0 --cluster /var/tmp/cluster --resident 160MiB -- qemu-system-x86_64 -m 256 "
+      "disk.img");
+  const auto options = std::make_shared<Options>();
+  command.add_option("NAME", options->vm, "A VM of this host, at least as large as the RAM")
+      ->required();
+  command.add_option("COMMAND", options->command, "QEMU and its options, after --")->required();
+  add_cluster_option(command, options->cluster);
+  add_size_option(command, "--resident", options->resident_bytes,
+                  "The most of the RAM that may be in host memory")
+      ->required();
+  on_run(command, [options] { return run(*options); });
+});
+
+}  // namespace
+}  // namespace tierswap

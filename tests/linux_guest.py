@@ -1,0 +1,96 @@
+"""An unmodified Debian kernel under QEMU, driven over its serial console. See guest/."""
+
+import json
+import os
+import socket
+import subprocess
+import threading
+from pathlib import Path
+
+from cluster import PATIENCE_S, ROOT, TIERSWAP, run, wait_until
+
+FILES = Path(TIERSWAP).parent / "guest"
+TROUBLE = ("WRONG", "Kernel panic", "Out of memory", "I/O error", "segfault", "Oops", "BUG: Bad")
+
+
+def qemu_command(ram_mib):
+    """Software emulation, so that it runs anywhere."""
+    run("make", "-s", "-C", ROOT, "guest", f"BUILD={FILES.parent}")
+    return ["qemu-system-x86_64", "-accel", "tcg", "-smp", "2", "-m", str(ram_mib), "-nodefaults",
+            "-display", "none", "-serial", "stdio", "-no-reboot", "-kernel", FILES / "vmlinuz",
+            "-initrd", FILES / "initrd", "-append", "console=ttyS0 loglevel=4 panic=-1 no_timer_check"]
+
+
+class LinuxGuest:
+    """Use it in a `with` block. `launcher` goes before QEMU's command line, and `options` after."""
+
+    def __init__(self, scratch, ram_mib, options, launcher=()):
+        self._monitor = scratch / "monitor"
+        self._argv = [*launcher, *qemu_command(ram_mib), *options, "-qmp", f"unix:{self._monitor},server=on,wait=off"]
+        self._lines = []
+        self._seen = 0
+
+    def __enter__(self):
+        self._process = subprocess.Popen(list(map(str, self._argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                         stderr=subprocess.STDOUT, text=True, errors="replace")
+        self._reader = threading.Thread(target=self._read_console)
+        self._reader.start()
+        return self
+
+    def __exit__(self, *_):
+        self._process.terminate()
+        try:
+            self._process.wait(5)
+        except subprocess.TimeoutExpired:  # A QEMU that waits for a page does not hear SIGTERM.
+            os.kill(self.pid(), 9)
+        self._reader.join()
+        self._process.__exit__(None, None, None)
+
+    def _read_console(self):
+        for line in self._process.stdout:
+            self._lines.append(line.strip())
+
+    def _console(self):
+        return "\n".join(self._lines[-60:])
+
+    def type(self, line):
+        print(line, file=self._process.stdin, flush=True)
+
+    def expect(self, text):
+        """Returns the next line with this text in it."""
+
+        def next_match():
+            ended = not self._reader.is_alive()
+            while self._seen < len(self._lines):
+                line = self._lines[self._seen]
+                self._seen += 1
+                assert not any(sign in line for sign in TROUBLE), self._console()
+                if text in line:
+                    return line
+            assert not ended, f"QEMU ended before '{text}':\n{self._console()}"
+
+        return wait_until(next_match, lambda: f"'{text}':\n{self._console()}", 3 * PATIENCE_S)
+
+    def shell(self, command):
+        self.type(f"{command}; echo status $?")
+        assert self.expect("status ").endswith("status 0"), self._console()
+
+    def power_off(self):
+        """Returns the exit status."""
+        self.type("poweroff -f")
+        return self._process.wait(PATIENCE_S)
+
+    def monitor(self, command, **arguments):
+        with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rw") as stream:
+            connection.connect(str(self._monitor))
+            for request in {"execute": "qmp_capabilities"}, {"execute": command, "arguments": arguments}:
+                print(json.dumps(request), file=stream, flush=True)
+                reply = next(reply for reply in map(json.loads, stream) if reply.keys() & {"return", "error"})
+            assert "return" in reply, reply
+            return reply["return"]
+
+    def pid(self):
+        """QEMU's own, behind any launcher."""
+        ours = self._process.pid
+        children = Path(f"/proc/{ours}/task/{ours}/children").read_text().split()
+        return int(children[0]) if children else ours

@@ -2,6 +2,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include "base/limits.h"
 #include "base/size.h"
 #include "cli/command.h"
 #include "cli/vm_list.h"
@@ -43,7 +44,8 @@ Result<pb::VmStatus> find_vm(const Options& options) {
                                    "; add it with `tierswap vm add`, with its RAM as --size");
 }
 
-void give_orders(const fs::path& library, const pb::VmStatus& vm, uint64_t resident, uint64_t least) {
+void give_orders(const fs::path& library, const pb::VmStatus& vm, uint64_t resident,
+                 uint64_t least) {
   const auto set = [](const char* name, const auto& value) {
     ::setenv(name, fmt::format("{}", value).c_str(), 1);
   };
@@ -105,9 +107,8 @@ Result<> run(const Options& options) {
   if (status) throw CLI::RuntimeError(*status);
   return fail(Code::invalid,
               fmt::format("{} mapped no guest RAM of {} or more, so nothing was paged; run a "
-                          "dynamically linked QEMU with -m {}",
-                          options.command[0], format_size(least),
-                          format_size(vm->spec().size_bytes())));
+                          "dynamically linked QEMU with -m {}M",
+                          options.command[0], format_size(least), vm->spec().size_bytes() / kMiB));
 }
 
 const Command kRun([](CLI::App& program) {

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "base/size.h"
 #include "cli/command.h"
 #include "cli/vm_list.h"
 #include "registry/registry.h"
@@ -10,6 +11,7 @@ namespace {
 struct Options {
   std::string cluster;
   NewVm vm;
+  uint64_t resident_bytes = 0;
   bool json = false;
   bool qemu = false;
   bool libvirt = false;
@@ -23,6 +25,17 @@ Result<> add(Admin& admin, const Options& options) {
 }
 
 Result<> remove(Admin& admin, const Options& options) { return admin.remove_vm(options.vm.name); }
+
+Result<> set(Admin& admin, const Options& options) {
+  if (options.vm.quota_bytes == 0 && options.resident_bytes == 0) {
+    return fail(Code::invalid, "say what to change, with --quota or --resident");
+  }
+  pb::VmLimits limits;
+  limits.set_name(options.vm.name);
+  limits.set_quota_bytes(options.vm.quota_bytes);
+  limits.set_resident_bytes(options.resident_bytes);
+  return admin.set_vm(limits);
+}
 
 std::vector<PlacedVm> find_vms(Admin& admin) {
   const ClusterView view = admin.view();
@@ -83,8 +96,12 @@ Result<> show(Admin& admin, const Options& options) {
   return {};
 }
 
+std::string not_zero(const std::string& size) {
+  return parse_size(size) == uint64_t{0} ? "must be above zero" : "";
+}
+
 const Command kVm([](CLI::App& program) {
-  CLI::App& vm = add_command(program, "vm", "Add, remove and list VMs",
+  CLI::App& vm = add_command(program, "vm", "Add, change, remove and list VMs",
                              "tierswap vm ls --cluster /var/tmp/cluster");
   vm.require_subcommand(1);
   const auto options = std::make_shared<Options>();
@@ -111,6 +128,15 @@ const Command kVm([](CLI::App& program) {
   add_size_option(adding, "--quota", options->vm.quota_bytes,
                   "The most that it may have swapped out")
       ->required();
+
+  CLI::App& setting =
+      add_verb("set", "Change a running VM's limits", "vm0 --resident 128MiB ", set);
+  add_size_option(setting, "--quota", options->vm.quota_bytes,
+                  "The most that it may have swapped out")
+      ->check(not_zero);
+  add_size_option(setting, "--resident", options->resident_bytes,
+                  "The most host memory that its paged guest may hold, for the rest of its life")
+      ->check(not_zero);
 
   add_verb("rm", "Remove a VM, and all that it has swapped out", "vm0 ", remove);
   add_verb("ls", "List the VMs", "", list).add_flag("--json", options->json, "Print JSON");

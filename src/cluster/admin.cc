@@ -29,7 +29,9 @@ struct Admin::Parts {
   Task<Result<std::unique_ptr<Peer>>> reach(uint32_t host);
   Task<Done> add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
                         std::vector<Result<pb::VmSockets>>& results);
+  Task<Result<>> tell_host_of(pb::VmSpec vm, pb::Request request);
   Task<Result<>> remove_vm(std::string name);
+  Task<Result<>> set_vm(pb::VmLimits limits);
   Task<Result<>> drain(PoolNodeId node);
 };
 
@@ -77,14 +79,26 @@ Task<Done> Admin::Parts::add_vms_of(uint32_t host, const std::vector<NewVm>& vms
   co_return Done{};
 }
 
+Task<Result<>> Admin::Parts::tell_host_of(pb::VmSpec vm, pb::Request request) {
+  const auto peer = co_await reach(host_of(OwnerId{vm.owner()}));
+  if (!peer) co_return fail(peer);
+  co_return outcome(co_await (*peer)->call(request, kChangePatience));
+}
+
+Task<Result<>> Admin::Parts::set_vm(pb::VmLimits limits) {
+  const Result<pb::VmSpec> vm = co_await Registry(*etcd).find_vm(limits.name());
+  if (!vm) co_return fail(vm);
+  pb::Request request;
+  *request.mutable_set_vm() = std::move(limits);
+  co_return co_await tell_host_of(*vm, std::move(request));
+}
+
 Task<Result<>> Admin::Parts::remove_vm(std::string name) {
   const Result<pb::VmSpec> vm = co_await Registry(*etcd).find_vm(name);
   if (!vm) co_return fail(vm);
-  const auto peer = co_await reach(host_of(OwnerId{vm->owner()}));
-  if (!peer) co_return fail(peer);
   pb::Request request;
   request.mutable_remove_vm()->set_name(name);
-  const Result<> removed = outcome(co_await (*peer)->call(request, kChangePatience));
+  const Result<> removed = co_await tell_host_of(*vm, std::move(request));
   // Then the record is what an interrupted change left behind.
   if (failed_with(removed, Code::not_found)) co_return co_await Registry(*etcd).erase_vm(*vm);
   co_return removed;
@@ -148,6 +162,10 @@ std::vector<Result<pb::VmSockets>> Admin::add_vms(const std::vector<NewVm>& vms)
 
 Result<> Admin::remove_vm(const std::string& name) {
   return parts_->loop.run(parts_->remove_vm(name));
+}
+
+Result<> Admin::set_vm(const pb::VmLimits& limits) {
+  return parts_->loop.run(parts_->set_vm(limits));
 }
 
 Result<> Admin::drain(PoolNodeId node) { return parts_->loop.run(parts_->drain(node)); }

@@ -40,6 +40,7 @@ class Admin {
   // The results come in the order given.
   std::vector<Result<pb::VmSockets>> add_vms(const std::vector<NewVm>& vms);
   Result<> remove_vm(const std::string& name);
+  Result<> set_vm(const pb::VmLimits& limits);
 
   // Tells the pool node to take nothing new, and to hand over what it holds.
   Result<> drain(PoolNodeId node);

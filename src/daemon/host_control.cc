@@ -34,7 +34,8 @@ Task<pb::Reply> HostControl::handle(std::string caller, pb::Request request) {
     *reply.mutable_host_status() = co_await status();
     co_return reply;
   }
-  if (caller != "admin" || !(request.has_add_vm() || request.has_remove_vm())) {
+  if (caller != "admin" ||
+      !(request.has_add_vm() || request.has_remove_vm() || request.has_set_vm())) {
     co_return error_reply({Code::invalid, "a host takes no such call from " + caller});
   }
   while (changing_) co_await change_ended_.wait();
@@ -68,6 +69,7 @@ Task<Result<pb::Reply>> HostControl::change(pb::Request request) {
                                                   host_name(config_.id), shard.waiting_for()));
   }
   if (request.has_add_vm()) co_return co_await add_vm(request.add_vm(), now);
+  if (request.has_set_vm()) co_return co_await set_vm(request.set_vm(), now);
   co_return co_await remove_vm(request.remove_vm().name(), now);
 }
 
@@ -89,13 +91,27 @@ Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, pb::HostStatus now)
 
 Task<Result<pb::Reply>> HostControl::remove_vm(std::string name, pb::HostStatus now) {
   const std::optional<int> shard = shard_with(now, name);
-  if (!shard) {
-    co_return fail(Code::not_found,
-                   fmt::format("{} has no VM named {}", host_name(config_.id), name));
-  }
+  if (!shard) co_return no_such_vm(name);
   const Result<> removed = co_await std::next(shards_.begin(), *shard)->remove_vm(std::move(name));
   if (!removed) co_return fail(removed);
   co_return pb::Reply();
+}
+
+Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus now) {
+  const std::optional<int> shard = shard_with(now, limits.name());
+  if (!shard) co_return no_such_vm(limits.name());
+  for (const pb::VmStatus& vm : now.shards(*shard).vms()) {
+    if (vm.spec().name() == limits.name() && limits.quota_bytes() == 0) {
+      limits.set_quota_bytes(vm.spec().quota_bytes());
+    }
+  }
+  const Result<> set = co_await std::next(shards_.begin(), *shard)->set_vm(std::move(limits));
+  if (!set) co_return fail(set);
+  co_return pb::Reply();
+}
+
+std::unexpected<Error> HostControl::no_such_vm(const std::string& name) const {
+  return fail(Code::not_found, fmt::format("{} has no VM named {}", host_name(config_.id), name));
 }
 
 }  // namespace tierswap

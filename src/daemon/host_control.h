@@ -20,6 +20,8 @@ class HostControl {
   Task<Result<pb::Reply>> change(pb::Request request);
   Task<Result<pb::Reply>> add_vm(pb::VmSpec spec, pb::HostStatus now);
   Task<Result<pb::Reply>> remove_vm(std::string name, pb::HostStatus now);
+  Task<Result<pb::Reply>> set_vm(pb::VmLimits limits, pb::HostStatus now);
+  std::unexpected<Error> no_such_vm(const std::string& name) const;
 
   const HostConfig& config_;
   std::list<ShardThread>& shards_;

@@ -65,6 +65,17 @@ Future<Result<>> ShardThread::remove_vm(std::string name) {
   return run_there([this, name = std::move(name)] { return shard_->remove_vm(name); });
 }
 
+Future<Result<>> ShardThread::set_vm(pb::VmLimits limits) {
+  return run_there([this, limits = std::move(limits)] { return set_vm_here(limits); });
+}
+
+Task<Result<>> ShardThread::set_vm_here(pb::VmLimits limits) {
+  if (const Result<> open = sockets_.outcome(limits.name()); !open) co_return open;
+  co_return co_await sockets_.memory(limits.name())
+      .set_limits(limits.quota_bytes(), limits.resident_bytes(),
+                  shard_->set_quota(limits.name(), limits.quota_bytes()));
+}
+
 Task<Result<>> ShardThread::add_vm_here(pb::VmSpec spec) {
   if (const Result<> added = co_await shard_->add_vm(spec); !added) co_return added;
   const Result<> reachable = sockets_.outcome(spec.name());

@@ -21,11 +21,14 @@ class ShardThread {
 
   Future<Result<>> add_vm(pb::VmSpec spec);
   Future<Result<>> remove_vm(std::string name);
+  // `limits` always has a quota: the present one, if that is to stay.
+  Future<Result<>> set_vm(pb::VmLimits limits);
 
  private:
   void run(ShardOptions options);
   Task<> start();
   Task<Result<>> add_vm_here(pb::VmSpec spec);
+  Task<Result<>> set_vm_here(pb::VmLimits limits);
   Future<Result<>> run_there(std::function<Task<Result<>>()> job);
   Task<> relay(Task<Result<>> task, Promise<Result<>> done);
 

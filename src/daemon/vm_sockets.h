@@ -23,6 +23,8 @@ class VmSockets {
   // Whether opening the VM's sockets went well.
   Result<> outcome(const std::string& vm) const;
 
+  MemoryEndpoint& memory(const std::string& opened_vm) { return *pairs_.at(opened_vm)->memory; }
+
  private:
   struct Pair {
     std::unique_ptr<NbdExport> disk;

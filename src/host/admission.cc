@@ -30,6 +30,18 @@ double usable_bytes(uint64_t nvm_bytes) {
                   static_cast<double>(extents * (extent - kMaxRecordBytes)));
 }
 
+Result<> fits(const VmState& vm, uint64_t quota_bytes) {
+  const uint64_t used_bytes = (vm.used_pages() + vm.incoming_pages) * kPageSize;
+  if (used_bytes <= quota_bytes) return {};
+  return fail(Code::over_quota,
+              fmt::format("VM {} has {} swapped out, which is more than {}; free some of it first",
+                          vm.spec.name(), format_size(used_bytes), format_size(quota_bytes)));
+}
+
+std::unexpected<Error> no_such_vm(const std::string& name) {
+  return fail(Code::not_found, fmt::format("no VM is named '{}'", name));
+}
+
 }  // namespace
 
 uint64_t pool_backing(uint64_t quota_bytes, uint64_t nvm_bytes, double overbook) {
@@ -69,6 +81,10 @@ Task<Result<>> Admission::remove(std::string name) {
   return one_at_a_time(dismiss(std::move(name)));
 }
 
+Task<Result<>> Admission::set_quota(std::string name, uint64_t quota_bytes) {
+  return one_at_a_time(change_quota(std::move(name), quota_bytes));
+}
+
 Task<Result<>> Admission::one_at_a_time(Task<Result<>> work) {
   while (busy_) co_await turn_.wait();
   busy_ = true;
@@ -86,16 +102,9 @@ Task<Result<>> Admission::admit(pb::VmSpec spec) {
   spec.set_id(tiers_.loop.random());
   spec.set_owner(std::to_underlying(options_.owner));
 
-  const auto reserved = co_await tiers_.pool.credit.raise_floor(backing(spec.quota_bytes()));
-  if (!reserved) {
-    co_return fail(
-        Code::no_space,
-        fmt::format("cannot reserve a quota of {}: {}; lower the quota, add pool nodes or "
-                    "raise overbook",
-                    format_size(spec.quota_bytes()), reserved.error().message));
-  }
+  if (const auto reserved = co_await reserve(spec.quota_bytes(), 0); !reserved) co_return reserved;
   if (const auto named = co_await registry_.put_vm(spec); !named) {
-    tiers_.pool.credit.lower_floor(backing(0));
+    release_unneeded_backing();
     co_return named;
   }
   pb::HostChange change;
@@ -108,8 +117,7 @@ Task<Result<>> Admission::admit(pb::VmSpec spec) {
 
 Task<Result<>> Admission::dismiss(std::string name) {
   const auto found = vms_.find(name);
-  if (found == vms_.end())
-    co_return fail(Code::not_found, fmt::format("no VM is named '{}'", name));
+  if (found == vms_.end()) co_return no_such_vm(name);
   const pb::VmSpec spec = found->second.spec();
   if (const auto erased = co_await registry_.erase_vm(spec); !erased) co_return erased;
 
@@ -119,8 +127,33 @@ Task<Result<>> Admission::dismiss(std::string name) {
   change.add_vms_removed(spec.id());
   tiers_.stage.append(change);
   co_await tiers_.stage.durable();
-  tiers_.pool.credit.lower_floor(backing(0));
+  release_unneeded_backing();
   co_return {};
+}
+
+Task<Result<>> Admission::change_quota(std::string name, uint64_t quota_bytes) {
+  const auto found = vms_.find(name);
+  if (found == vms_.end()) co_return no_such_vm(name);
+  pb::VmSpec spec = found->second.spec();
+  VmState& vm = *tiers_.index.find(VmId{spec.id()});
+  if (quota_bytes == spec.quota_bytes()) co_return {};
+  spec.set_quota_bytes(quota_bytes);
+
+  Result<> result = fits(vm, quota_bytes);
+  if (result) result = co_await reserve(quota_bytes, vm.spec.quota_bytes());
+  if (result) result = co_await registry_.put_vm(spec);
+  if (result) result = fits(vm, quota_bytes);  // The guest has gone on writing.
+  if (result) {
+    // A lower quota binds from here on, or writes could pass it before it is durable.
+    vm.spec.set_quota_bytes(std::min(quota_bytes, vm.spec.quota_bytes()));
+    pb::HostChange change;
+    *change.add_quotas_changed() = spec;
+    tiers_.stage.append(change);
+    co_await tiers_.stage.durable();
+  }
+  mirror_in_doubt_ |= !result;
+  release_unneeded_backing();
+  co_return result;
 }
 
 Result<> Admission::validate(const pb::VmSpec& spec) const {
@@ -133,24 +166,35 @@ Result<> Admission::validate(const pb::VmSpec& spec) const {
     return fail(Code::invalid, fmt::format("the size must be a multiple of 4 KiB, from 4 KiB to {}",
                                            format_size(kMaxVmBytes)));
   }
-  if (spec.quota_bytes() < kPageSize || spec.quota_bytes() > kMaxVmBytes) {
-    return fail(Code::invalid,
-                fmt::format("the quota must be from 4 KiB to {}", format_size(kMaxVmBytes)));
-  }
-  const uint64_t quota_bytes = total_quota(tiers_.index) + spec.quota_bytes();
-  if (static_cast<double>(journal_need(quota_bytes)) / options_.overbook >
-      static_cast<double>(nvm_bytes_) / 2) {
-    return fail(Code::no_space,
-                fmt::format("cannot reserve a quota of {}: {} of local NVM cannot index {} of "
-                            "quotas; lower the quota or give the host more NVM",
-                            format_size(spec.quota_bytes()), format_size(nvm_bytes_),
-                            format_size(quota_bytes)));
-  }
   return {};
 }
 
-uint64_t Admission::backing(uint64_t more_quota_bytes) const {
-  return pool_backing(total_quota(tiers_.index) + more_quota_bytes, nvm_bytes_, options_.overbook);
+Task<Result<>> Admission::reserve(uint64_t quota_bytes, uint64_t in_place_of) {
+  if (quota_bytes < kPageSize || quota_bytes > kMaxVmBytes) {
+    co_return fail(Code::invalid,
+                   fmt::format("the quota must be from 4 KiB to {}", format_size(kMaxVmBytes)));
+  }
+  if (quota_bytes <= in_place_of) co_return {};
+  const auto refuse = [&](const std::string& why) {
+    return fail(Code::no_space,
+                fmt::format("cannot reserve a quota of {}: {}", format_size(quota_bytes), why));
+  };
+  const uint64_t total = total_quota(tiers_.index) - in_place_of + quota_bytes;
+  if (static_cast<double>(journal_need(total)) / options_.overbook >
+      static_cast<double>(nvm_bytes_) / 2) {
+    co_return refuse(fmt::format(
+        "{} of local NVM cannot index {} of quotas; lower the quota or give the host more NVM",
+        format_size(nvm_bytes_), format_size(total)));
+  }
+  const auto raised =
+      co_await tiers_.pool.credit.raise_floor(pool_backing(total, nvm_bytes_, options_.overbook));
+  if (raised) co_return {};
+  co_return refuse(raised.error().message + "; lower the quota, add pool nodes or raise overbook");
+}
+
+void Admission::release_unneeded_backing() {
+  tiers_.pool.credit.lower_floor(
+      pool_backing(total_quota(tiers_.index), nvm_bytes_, options_.overbook));
 }
 
 void Admission::open(VmState& state) {
@@ -173,8 +217,9 @@ Task<Result<>> Admission::mirror() {
   if (!listed) co_return fail(listed);
   std::set<uint64_t> mirrored;
   for (const pb::VmSpec& spec : *listed) {
-    mirrored.insert(spec.id());
-    if (tiers_.index.find(VmId{spec.id()})) continue;
+    const VmState* vm = tiers_.index.find(VmId{spec.id()});
+    if (vm && vm->spec.quota_bytes() == spec.quota_bytes()) mirrored.insert(spec.id());
+    if (vm) continue;
     if (const auto erased = co_await registry_.erase_vm(spec); !erased) co_return erased;
   }
   for (const auto& [name, vm] : vms_) {

@@ -1,4 +1,4 @@
-// Adds and removes a shard's VMs, one at a time. The journal has the last word on which exist; the
+// Adds, changes and removes a shard's VMs, one at a time. The journal has the last word; the
 // registry mirrors it, so that names are unique and a lost disk does not take the list with it.
 #pragma once
 
@@ -19,6 +19,7 @@ class Admission {
 
   Task<Result<>> add(pb::VmSpec spec);
   Task<Result<>> remove(std::string name);
+  Task<Result<>> set_quota(std::string name, uint64_t quota_bytes);
 
   const std::map<std::string, Vm>& vms() const { return vms_; }
 
@@ -26,8 +27,10 @@ class Admission {
   Task<Result<>> one_at_a_time(Task<Result<>> work);
   Task<Result<>> admit(pb::VmSpec spec);
   Task<Result<>> dismiss(std::string name);
+  Task<Result<>> change_quota(std::string name, uint64_t quota_bytes);
   Result<> validate(const pb::VmSpec& spec) const;
-  uint64_t backing(uint64_t more_quota_bytes) const;
+  Task<Result<>> reserve(uint64_t quota_bytes, uint64_t in_place_of);
+  void release_unneeded_backing();
   void open(VmState& state);
   Task<> keep_mirroring();
   Task<Result<>> mirror();

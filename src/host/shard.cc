@@ -149,6 +149,12 @@ Task<Result<>> Shard::remove_vm(std::string name) {
   co_return co_await parts_->admission->remove(std::move(name));
 }
 
+Task<Result<>> Shard::set_quota(std::string name, uint64_t quota_bytes) {
+  if (!parts_->admission)
+    co_return fail(Code::unreachable, "the host waits for " + parts_->waiting_for);
+  co_return co_await parts_->admission->set_quota(std::move(name), quota_bytes);
+}
+
 Place Shard::place_of(VmId vm, PageNo page) const {
   return parts_->index.vms().at(vm).table.get(page).place;
 }

@@ -31,6 +31,8 @@ class Shard {
   // `spec` gives the name, size and quota.
   Task<Result<>> add_vm(pb::VmSpec spec);
   Task<Result<>> remove_vm(std::string name);
+  // Refuses a quota below what the VM has stored.
+  Task<Result<>> set_quota(std::string name, uint64_t quota_bytes);
 
   pb::ShardStatus status() const;
   Place place_of(VmId vm, PageNo page) const;  // Of an open VM, for checks from outside.

@@ -1,4 +1,5 @@
-// What `tierswap run` tells the library that it preloads into a hypervisor, through the environment.
+// What `tierswap run` tells the library that it preloads into a hypervisor, through the
+// environment.
 #pragma once
 
 #include <csignal>

@@ -5,6 +5,7 @@ set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 mkdir -p "$1"
 cd "$1"
+exec 9<. && flock 9  # Tests that run side by side may each ask for it.
 work=$(mktemp -d -p .)
 trap 'rm -rf "$work"' EXIT
 

@@ -30,20 +30,66 @@ class MemoryEndpoint::Parts {
         listener_(std::move(listener)),
         lock_path_(std::move(lock_path)),
         lock_(std::move(lock)),
-        caller_left_(loop) {
+        door_(loop) {
     if (::lseek(lock_.get(), 0, SEEK_END) > 0) cleaning_.emplace().spawn(clean_up());
     tasks_.spawn(accept());
   }
 
   void dismiss(std::string reason) {
-    if (guest_ != nullptr) attach::send_verdict(*guest_, fail(Code::not_found, std::move(reason)));
+    if (guest_ != nullptr)
+      attach::send_verdict(guest_->socket, fail(Code::not_found, std::move(reason)));
     ::unlink(lock_path_.c_str());
   }
 
+  Task<Result<>> set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
+                            Task<Result<>> set_quota) {
+    const Result<uint32_t> limit = check_limits(quota_bytes, resident_bytes);
+    if (!limit) co_return fail(limit);
+    changing_limits_ = true;
+    const Result<> result = co_await set_quota;
+    changing_limits_ = false;
+    door_.notify();
+    if (result && guest_ != nullptr) {
+      guest_->memory->set_resident_limit(*limit);
+      start_pager();
+    }
+    co_return result;
+  }
+
  private:
+  struct Guest {
+    const Fd& socket;
+    std::shared_ptr<LinuxGuestMemory> memory;
+    std::optional<Pager> pager;
+  };
+
+  // The guest's resident limit to be.
+  Result<uint32_t> check_limits(uint64_t quota_bytes, uint64_t resident_bytes) const {
+    if (guest_ == nullptr) {
+      if (attach::is_locked(lock_)) {
+        return fail(Code::unreachable, "the guest of " + name() + " is attaching; try again");
+      }
+      if (resident_bytes == 0) return 0;
+      return fail(Code::not_found, name() + " has no paged guest; start one with `tierswap run`");
+    }
+    const uint32_t pages = guest_->memory->pages();
+    const uint32_t limit = resident_bytes == 0
+                               ? guest_->memory->resident_limit()
+                               : std::min<uint64_t>(resident_bytes / kPageSize, pages);
+    pb::VmSpec changed = space_.spec();
+    changed.set_quota_bytes(quota_bytes);
+    if (const Result<> fits = Pager::admit(changed, pages, limit); !fits) return fail(fits);
+    return limit;
+  }
+
+  // A pager's limits are fixed. One with other limits takes over, as it would after a crash.
+  void start_pager() {
+    guest_->pager.emplace(loop_, space_, guest_->memory, guest_->memory->resident_limit());
+  }
+
   Task<> accept() {
     for (;;) {
-      while (callers_ >= kMostCallers) co_await caller_left_.wait();
+      while (callers_ >= kMostCallers) co_await door_.wait();
       Fd socket = co_await listener_->accept();
       tasks_.spawn(serve(std::move(socket)));
     }
@@ -54,16 +100,13 @@ class MemoryEndpoint::Parts {
     const Result<> served = co_await attach_and_page(socket);
     if (!served) attach::send_verdict(socket, served);
     --callers_;
-    caller_left_.notify();
+    door_.notify();
   }
 
   Task<Result<>> attach_and_page(const Fd& socket) {
     Watch watch(loop_, socket.get());
     auto request = co_await hear_hello(socket, watch);
     if (!request) co_return fail(request);
-    const attach::Hello hello = request->hello;
-    const Result<> admitted = Pager::admit(space_.spec(), hello.pages, hello.resident_limit);
-    if (!admitted) co_return admitted;
     if (!co_await vacancy()) co_return fail(Code::conflict, name() + " has a guest already");
     const auto memory = LinuxGuestMemory::adopt(
         loop_, std::move(*request), VmId{space_.spec().id()}, [this, &socket](const Error& why) {
@@ -71,13 +114,17 @@ class MemoryEndpoint::Parts {
           attach::send_verdict(socket, std::unexpected(why));
         });
     if (!memory) co_return fail(memory);
+    const Result<> admitted =
+        Pager::admit(space_.spec(), (*memory)->pages(), (*memory)->resident_limit());
+    if (!admitted) co_return admitted;
 
     cleaning_.reset();
     std::ignore = ::ftruncate(lock_.get(), 1);
-    guest_ = &socket;
     attach::send_verdict(socket, {});
     {
-      const Pager pager(loop_, space_, *memory, hello.resident_limit);
+      Guest guest{socket, *memory};
+      guest_ = &guest;
+      start_pager();
       co_await watch.readable();  // A guest says nothing more, so this is its end.
     }
     guest_ = nullptr;
@@ -95,7 +142,8 @@ class MemoryEndpoint::Parts {
 
   Task<bool> vacancy() {
     const Time deadline = loop_.now() + kHandOverTime;
-    while (guest_ != nullptr && loop_.now() < deadline) co_await caller_left_.wait(deadline);
+    while (guest_ != nullptr && loop_.now() < deadline) co_await door_.wait(deadline);
+    while (changing_limits_) co_await door_.wait();
     co_return guest_ == nullptr;
   }
 
@@ -113,9 +161,10 @@ class MemoryEndpoint::Parts {
   std::unique_ptr<UnixListener> listener_;
   std::string lock_path_;
   Fd lock_;
-  const Fd* guest_ = nullptr;  // The attached guest's socket.
+  Guest* guest_ = nullptr;
+  bool changing_limits_ = false;
   size_t callers_ = 0;
-  Signal caller_left_;
+  Signal door_;  // A caller has left, or a change of limits has ended.
   std::optional<Scope> cleaning_;
   Scope tasks_;
 };
@@ -133,6 +182,11 @@ Result<std::unique_ptr<MemoryEndpoint>> MemoryEndpoint::open(LinuxLoop& loop, Sw
 
 MemoryEndpoint::MemoryEndpoint(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 MemoryEndpoint::~MemoryEndpoint() = default;
+
+Task<Result<>> MemoryEndpoint::set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
+                                          Task<Result<>> set_quota) {
+  return parts_->set_limits(quota_bytes, resident_bytes, std::move(set_quota));
+}
 
 void MemoryEndpoint::dismiss(std::string reason) { parts_->dismiss(std::move(reason)); }
 

@@ -26,6 +26,12 @@ class MemoryEndpoint {
   // Stops the guest for good instead, as when its VM is removed.
   void dismiss(std::string reason);
 
+  // Runs `set_quota`, and then holds the guest to the new limits, unless it could not work within
+  // them. Zero keeps its resident limit. No guest gets in meanwhile; the endpoint must outlive
+  // this.
+  Task<Result<>> set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
+                            Task<Result<>> set_quota);
+
  private:
   class Parts;
   explicit MemoryEndpoint(std::unique_ptr<Parts> parts);

@@ -35,6 +35,9 @@ void Index::apply(ByteView encoded) {
   if (change.has_cleared()) clear_pages(change.cleared());
   for (const uint32_t handle : change.segments_retired()) segments_.erase(SegmentHandle{handle});
   for (const uint64_t id : change.vms_removed()) remove_vm(VmId{id});
+  for (const pb::VmSpec& spec : change.quotas_changed()) {
+    if (VmState* vm = find(VmId{spec.id()})) vm->spec.set_quota_bytes(spec.quota_bytes());
+  }
 }
 
 void Index::add_vm(const pb::HostChange::VmAdded& added) {

@@ -43,6 +43,7 @@ Result<std::shared_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(LinuxLoop& loo
       loop, std::move(fds[attach::kMemory]), std::move(*faults), std::move(on_stop)));
   memory->notes_ = std::move(*notes);
   memory->accessed_ = std::move(*accessed);
+  if (memory->resident_limit() == 0) memory->set_resident_limit(request.hello.resident_limit);
   Events left_by_a_crash;
   memory->empty_inbox(left_by_a_crash, left_by_a_crash.size());
   return memory;

@@ -40,6 +40,10 @@ class LinuxGuestMemory final : public GuestMemory {
   bool take_accessed(PageNo page) override;
   void stop(Error reason) override;
 
+  // The hello's, until it is changed. A change lasts as long as the guest does.
+  uint32_t resident_limit() const { return notes().resident_limit; }
+  void set_resident_limit(uint32_t pages) { notes().resident_limit = pages; }
+
  private:
   using Events = std::array<uffd_msg, 16>;
 
@@ -49,6 +53,7 @@ class LinuxGuestMemory final : public GuestMemory {
     // Reading a free lets the guest go on, so events are read straight into here. They are wiped
     // once their frees are carried out, and before anything is installed.
     Events inbox;
+    uint32_t resident_limit;
   };
 
   struct Listening {

@@ -1,8 +1,7 @@
 // Settings in the tables of a file that is not flat.
 #pragma once
 
-#include <toml++/toml.h>
-
+#include "base/toml.h"
 #include "daemon/settings.h"
 
 namespace tierswap {

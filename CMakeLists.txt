@@ -18,7 +18,7 @@ endif()
 find_package(GTest REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(LIBS REQUIRED IMPORTED_TARGET
-  fmt spdlog protobuf openssl liblz4 libzstd libxxhash liburing libnbd libsystemd)
+  fmt spdlog protobuf openssl liblz4 libzstd libxxhash liburing libnbd libsystemd prometheus-cpp-core)
 
 file(GLOB schemas CONFIGURE_DEPENDS src/format/*.proto)
 set(generated ${CMAKE_BINARY_DIR}/generated)

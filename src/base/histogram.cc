@@ -27,6 +27,12 @@ void Histogram::record(Duration time) {
   sum += time;
 }
 
+uint64_t Histogram::count_within(Duration limit) const {
+  uint64_t count = 0;
+  for (const auto& [bucket, times] : buckets) count += upper_edge(bucket) <= limit ? times : 0;
+  return count;
+}
+
 Histogram& Histogram::operator+=(const Histogram& other) {
   for (const auto& [bucket, count] : other.buckets) buckets[bucket] += count;
   max = std::max(max, other.max);

@@ -18,6 +18,7 @@ struct Histogram {
   Histogram since(const Histogram& earlier) const;
 
   uint64_t count() const;
+  uint64_t count_within(Duration limit) const;
   Duration quantile(double share) const;
 
   std::map<uint32_t, uint64_t> buckets;

@@ -4,6 +4,7 @@
 
 #include "daemon/daemons.h"
 #include "daemon/host_control.h"
+#include "daemon/metrics.h"
 #include "daemon/process.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
@@ -40,6 +41,10 @@ Task<> stay_registered(Loop& loop, Registry registry, const HostConfig& config) 
   }
 }
 
+Task<Checkup> examine(HostControl& control, bool each_vm) {
+  co_return checkup_of(co_await control.status(), each_vm);
+}
+
 Task<> announce_when_serving(std::list<ShardThread>& shards, std::string name) {
   for (const ShardThread& shard : shards) co_await shard.serving();
   announce_ready(name);
@@ -48,6 +53,7 @@ Task<> announce_when_serving(std::list<ShardThread>& shards, std::string name) {
 }  // namespace
 
 Result<> run_host(const HostConfig& config) {
+  if (Result<> own = check_identity(config.tls, host_name(config.id)); !own) return own;
   const Result<Fd> lock = take_lock(node_lock(config.runtime));
   if (!lock) return fail(lock);
   if (Result<> made = make_private_folder(config.socket_folder()); !made) return made;
@@ -65,6 +71,9 @@ Result<> run_host(const HostConfig& config) {
   HostControl control(loop, config, shards);
   Server server(loop, **network, std::bind_front(&HostControl::handle, &control));
   if (Result<> listening = server.listen(config.listen); !listening) return listening;
+  const auto monitor =
+      Monitor::open(loop, config.metrics, [&] { return examine(control, config.vm_metrics); });
+  if (!monitor) return fail(monitor);
 
   for (uint32_t shard = 0; shard < config.threads; ++shard) {
     shards.emplace_back(loop, config, shard_options(config, shard, *secret));

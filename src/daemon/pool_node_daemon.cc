@@ -1,12 +1,20 @@
 #include "daemon/daemons.h"
+#include "daemon/metrics.h"
 #include "daemon/process.h"
 #include "daemon/real_machine.h"
 #include "manager/pool_node.h"
 #include "registry/registry.h"
 
 namespace tierswap {
+namespace {
+
+Task<Checkup> examine(const PoolNode& node) { co_return checkup_of(node.status()); }
+
+}  // namespace
 
 Result<> run_pool_node(const PoolNodeConfig& config) {
+  const PoolNodeId id{config.id};
+  if (Result<> own = check_identity(config.tls, node_name(id)); !own) return own;
   const Result<Fd> lock = take_lock(node_lock(config.runtime));
   if (!lock) return fail(lock);
   raise_file_limit();
@@ -14,11 +22,13 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
   LinuxLoop loop;
   const Result<RealMachine> real = RealMachine::open(loop, config);
   if (!real) return fail(real);
-  const PoolNodeId id{config.id};
+
   PoolNode node(real->machine(), {.cluster = config.cluster,
                                   .id = id,
                                   .listen = config.listen,
                                   .advertise = config.address()});
+  const auto monitor = Monitor::open(loop, config.metrics, [&node] { return examine(node); });
+  if (!monitor) return fail(monitor);
   Scope background;
   background.spawn(feed_watchdog(loop));
   if (Result<> started = loop.run(node.start()); !started) return started;

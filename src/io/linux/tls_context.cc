@@ -32,6 +32,14 @@ std::unexpected<Error> unusable(std::string_view what, const std::filesystem::pa
               fmt::format("{} is not a readable PEM file with {}", path.native(), what));
 }
 
+Result<std::string> name_in(const X509* certificate) {
+  std::array<char, 256> name{};
+  const int size = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
+                                             name.data(), name.size());
+  if (size <= 0) return fail(Code::invalid, "its certificate has no common name; issue a new one");
+  return std::string(name.data(), size);
+}
+
 }  // namespace
 
 Result<ssl::context> make_tls_context(const TlsFiles& files) {
@@ -60,12 +68,17 @@ Result<std::string> certified_peer(const SSL* session) {
   SSL_get0_alpn_selected(session, &protocol, &protocol_size);
   if (protocol_size == 0) return fail(Code::invalid, std::string(kOtherProtocol));
 
-  std::array<char, 256> name{};
-  const X509* certificate = SSL_get0_peer_certificate(session);
-  const int size = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
-                                             name.data(), name.size());
-  if (size <= 0) return fail(Code::invalid, "its certificate has no common name; issue a new one");
-  return std::string(name.data(), size);
+  return name_in(SSL_get0_peer_certificate(session));
+}
+
+Result<> check_identity(const TlsFiles& files, const std::string& name) {
+  Result<ssl::context> context = make_tls_context(files);
+  if (!context) return fail(context);
+  const Result<std::string> certified = name_in(SSL_CTX_get0_certificate(context->native_handle()));
+  if (certified == name) return {};
+  return fail(Code::invalid,
+              fmt::format("{} is not the certificate of {}; correct `id` or `certificate`",
+                          files.certificate.native(), name));
 }
 
 std::string explain_handshake(const boost::system::error_code& error) {

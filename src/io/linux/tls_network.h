@@ -16,6 +16,9 @@ struct TlsFiles {
   std::filesystem::path key;
 };
 
+// Others go by its certificate, so a node that takes itself for another would reach nobody.
+Result<> check_identity(const TlsFiles& files, const std::string& name);
+
 Result<std::unique_ptr<Network>> make_tls_network(LinuxLoop& loop, const TlsFiles& files);
 
 }  // namespace tierswap

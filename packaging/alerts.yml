@@ -1,0 +1,84 @@
+# Prometheus rules for nodes scraped as the job "tierswap". The codes are those of docs/runbook.md.
+groups:
+  - name: tierswap
+    rules:
+      - alert: TierswapNodeDown
+        expr: up{job="tierswap"} == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. See HOST_DOWN, POOL_NODE_DOWN or ETCD_DOWN."
+
+      - alert: TierswapNodeNotServing
+        expr: tierswap_serving == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is still recovering. See HOST_RECOVERING or POOL_NODE_CATCHING_UP."
+
+      - alert: TierswapEtcdLeaderless
+        expr: etcd_server_has_leader{job="tierswap"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no leader. See ETCD_DOWN."
+
+      - alert: TierswapGuestsStall
+        expr: rate(tierswap_wait_seconds_total[5m]) / tierswap_vms > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The guests of {{ $labels.instance }} wait {{ $value | humanizePercentage }} of the time. Run `tierswap top`."
+
+      - alert: TierswapPagesLost
+        expr: increase(tierswap_lost_reads_total[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A guest of {{ $labels.instance }} needed a lost page. See PAGES_LOST."
+
+      - alert: TierswapRefusals
+        expr: increase(tierswap_refused_total[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses swap-outs. See REFUSALS."
+
+      - alert: TierswapPoolUnreachable
+        expr: tierswap_reachable_pool_nodes < scalar(count(tierswap_pool_capacity_bytes)) - 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} misses two or more pool nodes. See POOL_UNREACHABLE."
+
+      - alert: TierswapSingleCopies
+        expr: tierswap_pool_single_copy_bytes > 0
+        for: 1h
+        labels: {severity: page}
+        annotations:
+          summary: "Repair has not finished on {{ $labels.instance }}. See SINGLE_COPIES."
+
+      - alert: TierswapPoolFilling
+        expr: tierswap_pool_used_bytes / tierswap_pool_capacity_bytes > 0.85
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizePercentage }} full. See POOL_FILLING."
+
+      - alert: TierswapHostFilling
+        expr: tierswap_tier_used_bytes{tier="local"} / tierswap_tier_capacity_bytes > 0.97
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The NVM of {{ $labels.instance }} is full. See HOST_FILLING."
+
+      - alert: TierswapCorruption
+        expr: increase(tierswap_corruptions_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found corrupt bytes. See CORRUPTION."
+
+      - alert: TierswapWear
+        expr: rate(tierswap_pingpong_bytes_total[30m]) / rate(tierswap_nvm_written_bytes_total[30m]) > 0.05
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} moves pages to and fro. See WEAR."

@@ -92,7 +92,7 @@ class BadInput(CommandTest):
         config = self.cluster.config(node)
         text = config.read_text()
         for key, value in changes.items():
-            text = re.sub(rf"(?m)^{key} = .*\n", "", text)
+            text = re.sub(rf"(?m)^{re.escape(key)} = .*\n", "", text)
             text += "" if value is None else f"{key} = {json.dumps(value)}\n"
         config.with_name("changed.toml").write_text(text)
         return run(*self.cluster.nodes[node]["argv"][:-1], config.with_name("changed.toml"), check=False)

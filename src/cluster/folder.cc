@@ -155,16 +155,15 @@ Result<> ClusterFolder::create(const Blueprint& blueprint) const {
   return draft.write();
 }
 
-Result<uint32_t> ClusterFolder::add(PoolNodeConfig node) const {
+Result<> ClusterFolder::add(const PoolNodeConfig& node) const {
   const Result<AdminConfig> admin = read_admin();
   if (!admin) return fail(admin);
   const auto authority =
       Authority::load({read_file(path_ / "keys/ca.crt"), read_file(path_ / "keys/ca.key")});
   if (!authority) return fail(authority);
   Draft draft(*this, *authority, *admin);
-  draft.add(std::move(node));
-  if (const Result<> written = draft.write(); !written) return fail(written);
-  return admin->pool_nodes.size();
+  draft.add(node);
+  return draft.write();
 }
 
 Result<> write_file(const fs::path& file, ByteView contents) {

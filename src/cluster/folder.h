@@ -24,10 +24,11 @@ struct Blueprint {
 struct Role {
   std::string name;     // As in "pool/0".
   std::string command;  // As in "tierswap pool-node".
+  uint16_t usual_port;
 };
-inline const Role kEtcdRole{"etcd", "etcd-member"};
-inline const Role kPoolRole{"pool", "pool-node"};
-inline const Role kHostRole{"host", "host"};
+inline const Role kEtcdRole{"etcd", "etcd-member", 7420};
+inline const Role kPoolRole{"pool", "pool-node", 7410};
+inline const Role kHostRole{"host", "host", 7400};
 
 // The plan's settings, with no addresses or paths yet.
 HostConfig host_config(const ClusterPlan& plan);
@@ -46,8 +47,8 @@ class ClusterFolder {
   Result<AdminConfig> read_admin() const;
 
   Result<> create(const Blueprint& blueprint) const;
-  // Gives the node the next number, and returns that.
-  Result<uint32_t> add(PoolNodeConfig node) const;
+  // The node's id must be the next.
+  Result<> add(const PoolNodeConfig& node) const;
 
  private:
   std::filesystem::path path_;

@@ -28,6 +28,7 @@ constexpr Kind kHostRecovering{"HOST_RECOVERING", "Bring back what it waits for.
 constexpr Kind kPoolUnreachable{"POOL_UNREACHABLE",
                                 "Mend the network between the host and the pool."};
 constexpr Kind kSingleCopies{"SINGLE_COPIES", "Stop no other pool node until repair has finished."};
+constexpr Kind kDraining{"DRAINING", "Keep the node running until this has gone."};
 constexpr Kind kPoolFilling{"POOL_FILLING", "Add a node with `tierswap pool add`, or remove VMs."};
 constexpr Kind kHostFilling{"HOST_FILLING", "Give the pool room, or move VMs to another host."};
 constexpr Kind kRefusals{"REFUSALS",
@@ -86,6 +87,8 @@ class Examiner {
       note(kPoolFilling,
            format_size(node.used_bytes()) + " used of " + format_size(node.capacity_bytes()));
     }
+    if (node.state() == pb::PoolMember::DRAINING)
+      note(kDraining, format_size(node.used_bytes()) + " left");
     count(kCorruption, node.corrupt_segments(), "corrupt segments");
     answering_pool_nodes_ += node.state() == pb::PoolMember::ACTIVE;
   }

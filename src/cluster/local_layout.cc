@@ -10,20 +10,22 @@ namespace fs = std::filesystem;
 constexpr size_t kLongestSocketFolder = 50;
 
 // Paths are relative to config/NODE/, so the cluster's folder may be moved.
-std::string place(NodeConfig& config, const Role& role, uint32_t id, const ClusterPlan& plan,
-                  Ports& ports) {
-  const std::string ip = plan.ip_of(fmt::format("{}/{}", role.name, id));
-  config.id = id;
-  config.data = fmt::format("../../{}{}", role.name, id);
-  config.runtime = fmt::format("../../run/{}{}", role.name, id);
+void place(NodeConfig& config, const Role& role, const std::string& ip, Ports& ports) {
+  config.data = fmt::format("../../{}{}", role.name, config.id);
+  config.runtime = fmt::format("../../run/{}{}", role.name, config.id);
   config.metrics = ports.pick(ip);
-  return ip;
+}
+
+std::string ip_in(const ClusterPlan& plan, const Role& role, uint32_t id) {
+  return plan.ip_of(fmt::format("{}/{}", role.name, id));
 }
 
 void add_etcd(Blueprint& blueprint, const ClusterPlan& plan, Ports& ports) {
   std::vector<std::string> peers;
   for (uint32_t id = 0; id < plan.etcd_nodes; ++id) {
-    const std::string ip = place(blueprint.etcd_members.emplace_back(), kEtcdRole, id, plan, ports);
+    const std::string ip = ip_in(plan, kEtcdRole, id);
+    blueprint.etcd_members.emplace_back().id = id;
+    place(blueprint.etcd_members.back(), kEtcdRole, ip, ports);
     blueprint.etcd.push_back(ports.pick(ip));
     peers.push_back(ports.pick(ip));
   }
@@ -60,6 +62,11 @@ Result<> read_nodes(const fs::path& directory, const Role& role, std::vector<Loc
 
 }  // namespace
 
+void place_locally(StorageConfig& config, const Role& role, const std::string& ip, Ports& ports) {
+  place(config, role, ip, ports);
+  config.listen = ports.pick(ip);
+}
+
 Result<Blueprint> local_blueprint(const fs::path& directory, const ClusterPlan& plan,
                                   Ports& ports) {
   if (plan.etcd_nodes == 0) return fail(Code::invalid, "a cluster needs at least one etcd member");
@@ -71,11 +78,13 @@ Result<Blueprint> local_blueprint(const fs::path& directory, const ClusterPlan& 
   add_etcd(blueprint, plan, ports);
   for (uint32_t id = 0; id < plan.pool_nodes; ++id) {
     PoolNodeConfig& node = blueprint.pool_nodes.emplace_back(pool_node_config(plan));
-    node.listen = ports.pick(place(node, kPoolRole, id, plan, ports));
+    node.id = id;
+    place_locally(node, kPoolRole, ip_in(plan, kPoolRole, id), ports);
   }
   for (uint32_t id = 0; id < plan.hosts; ++id) {
     HostConfig& host = blueprint.hosts.emplace_back(host_config(plan));
-    host.listen = ports.pick(place(host, kHostRole, id, plan, ports));
+    host.id = id;
+    place_locally(host, kHostRole, ip_in(plan, kHostRole, id), ports);
     host.shield = false;  // This machine has other work, which matters no less.
     if ((directory / "run/host000").string().size() > kLongestSocketFolder) {
       host.sockets = short_socket_folder(blueprint.cluster) / host.data.filename();

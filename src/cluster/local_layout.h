@@ -10,6 +10,8 @@ namespace tierswap {
 Result<Blueprint> local_blueprint(const std::filesystem::path& directory, const ClusterPlan& plan,
                                   Ports& ports);
 
+void place_locally(StorageConfig& config, const Role& role, const std::string& ip, Ports& ports);
+
 // As their configs have them now: hosts, then pool nodes, then etcd members.
 Result<std::vector<LocalNode>> read_local_nodes(const std::filesystem::path& directory);
 

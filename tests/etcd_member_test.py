@@ -30,7 +30,7 @@ class EtcdTest(unittest.TestCase):
 
     def assert_everywhere(self, value):
         self.cluster.wait_healthy()
-        for member in self.cluster.nodes:
+        for member in MEMBERS:
             self.assertEqual(wait_until(lambda: self.get(member), member), value)
 
     def assert_no_quorum_with_a_lagging_member(self, spoil_disk):
@@ -75,14 +75,21 @@ class EmptyDisk(EtcdTest):
 
         self.assert_no_quorum_with_a_lagging_member(replace_machine)
 
-    def test_the_last_member_can_start_again_alone(self):
+
+class MostDisksLost(EtcdTest):
+    plan = {}
+
+    def test_the_last_member_starts_alone_and_no_vm_is_forgotten(self):
+        """etcd keeps only what that member's log marks as committed. The hosts put back the rest."""
         self.put("etcd/0", "kept")
+        self.cluster.add_vm("latest")
         self.cluster.kill(*MEMBERS)
         self.cluster.wipe("etcd/1")
         self.cluster.wipe("etcd/2")
         self.cluster.restart("etcd/0", extra=["--alone"])
         self.cluster.restart("etcd/1", "etcd/2")
         self.assert_everywhere("kept")
+        wait_until(lambda: self.cluster.command("vm", "rm", "latest", check=False).returncode == 0, "its record")
 
 
 class CurrentDisks(EtcdTest):

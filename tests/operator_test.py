@@ -1,0 +1,156 @@
+"""What an operator uses beyond the basics: metrics, top, init, the pool's size, and the package."""
+
+import json
+import re
+import shutil
+import socket
+import subprocess
+import tempfile
+import unittest
+import urllib.error
+import urllib.parse
+import urllib.request
+from pathlib import Path
+
+from cluster import ROOT, TIERSWAP, Cluster, run, tierswap, wait_until
+
+ALERTS = ROOT / "packaging" / "alerts.yml"
+
+
+def fetch(address, path):
+    """Returns the status and the body, or (None, "") if nothing listens."""
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{address}{path}") as reply:
+            return reply.status, reply.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+    except OSError:
+        return None, ""
+
+
+def fio(uri, size, *options):
+    run("fio", "--name=pages", "--ioengine=nbd", f"--uri={uri}", "--rw=write", "--bs=64k", f"--size={size}",
+        "--iodepth=8", "--verify=crc32c", "--verify_state_save=0", *options)
+
+
+class OperatorTest(unittest.TestCase):
+    def start(self, *argv):
+        process = subprocess.Popen(argv, stderr=subprocess.DEVNULL)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        return process
+
+
+class Watching(OperatorTest):
+    @classmethod
+    def setUpClass(cls):
+        cls.cluster = cls.enterClassContext(Cluster(hosts=2, etcd_nodes=1))
+        config = cls.cluster.config("host/0")
+        config.write_text(config.read_text().replace("vm_metrics = false", "vm_metrics = true"))
+        cls.cluster.kill("host/0")
+        cls.cluster.restart("host/0")
+        cls.cluster.wait_healthy()
+        fio(cls.cluster.add_vm("busy"), "4M")
+
+    def test_metrics_are_well_formed_and_the_alerts_use_only_those(self):
+        pages = [fetch(self.cluster.nodes[name]["metrics"], "/metrics")[1] for name in ("host/0", "pool/0")]
+        for page in pages:
+            run("promtool", "check", "metrics", input=page)
+        run("promtool", "check", "rules", ALERTS)
+        for name in re.findall(r"tierswap_\w+", ALERTS.read_text()):
+            self.assertIn(f"# TYPE {name} ", "".join(pages))
+
+    def test_prometheus_scrapes_every_node(self):
+        targets = [node["metrics"] for node in self.cluster.nodes.values()]
+        config = self.cluster.scratch / "prometheus.yml"
+        job = {"job_name": "tierswap", "scrape_interval": "1s", "static_configs": [{"targets": targets}]}
+        config.write_text(json.dumps({"rule_files": [str(ALERTS)], "scrape_configs": [job]}))
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            address = "{}:{}".format(*probe.getsockname())
+        self.start("prometheus", f"--config.file={config}", f"--web.listen-address={address}",
+                   f"--storage.tsdb.path={self.cluster.scratch}/tsdb")
+
+        def value_of(query):
+            status, body = fetch(address, "/api/v1/query?query=" + urllib.parse.quote(query))
+            return [float(row["value"][1]) for row in json.loads(body)["data"]["result"]] if status == 200 else []
+
+        wait_until(lambda: value_of("sum(up)") == [len(targets)], "every node to be scraped")
+        self.assertEqual(value_of('sum(tierswap_vm_stored_bytes{vm="busy", tier!="dram"})'), [4 << 20])
+
+    def test_health_says_what_a_recovering_host_waits_for(self):
+        health = lambda name: fetch(self.cluster.nodes[name]["metrics"], "/health")
+        self.cluster.kill("host/1", "etcd/0")
+        self.cluster.wipe("host/1")
+        self.cluster.restart("host/1")
+        self.assertIn("waiting for", wait_until(lambda: (reply := health("host/1"))[0] == 503 and reply[1], "503"))
+        self.cluster.restart("etcd/0")
+        self.cluster.wait_healthy()
+        self.assertEqual({health(name)[0] for name in self.cluster.nodes}, {200})
+
+    def test_top_shows_each_vm(self):
+        self.assertRegex(self.cluster.command("top", "--count=1", "--interval=0.1").stdout, r"busy +host/0 +0.0%")
+
+    def test_disk_settings_name_the_vms_socket(self):
+        path = self.cluster.vm("busy")["uri"].split("socket=")[1]
+        for form in ("--qemu", "--libvirt"):
+            self.assertIn(path, self.cluster.command("vm", "show", "busy", form).stdout)
+
+    def test_the_runbook_has_every_code(self):
+        for code in re.findall(r'\{\s*"([A-Z_]+)",', (ROOT / "src/cluster/health.cc").read_text()):
+            self.assertIn(f"## {code}\n", (ROOT / "docs/runbook.md").read_text())
+
+
+class Resizing(OperatorTest):
+    def test_a_new_pool_node_replaces_a_drained_one(self):
+        cluster = self.enterContext(Cluster(pool_nodes=2, etcd_nodes=1))
+        uri = cluster.add_vm("large", size="64MiB")
+        fio(uri, "64M")
+        self.assertIn("pool add", cluster.command("pool", "drain", 0, check=False).stderr)
+
+        self.start(TIERSWAP, "pool-node", "--config", cluster.command("pool", "add").stdout.strip())
+        cluster.wait_healthy()
+        cluster.command("pool", "drain", 0)
+        wait_until(lambda: "2 of 2 pool nodes" in cluster.command("status").stdout, cluster.logs)
+        cluster.kill("pool/0")
+        cluster.wait_healthy()
+        cluster.kill("pool/1")
+        fio(uri, "64M", "--verify_only")
+
+
+class Installing(OperatorTest):
+    def setUp(self):
+        self.scratch = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="tierswap-")))
+
+    def test_the_files_of_init_make_a_cluster(self):
+        """Each machine is a loopback address, and a folder in place of its root."""
+        machines = [f"127.{hash(self.scratch) % 250 + 1}.77.{n}" for n in (1, 2, 3)]
+        keys = self.scratch / "keys"
+        init = ["init", "--dir", keys, "--etcd", ",".join(machines), "--pool-nodes", ",".join(machines),
+                "--hosts", machines[0], "--host-dram=8MiB", "--host-nvm=32MiB", "--pool-node-nvm=128MiB"]
+        tierswap(*init)
+        self.assertIn("already", tierswap(*init, check=False).stderr)
+        for folder in keys.glob("config/*"):
+            root = self.scratch / folder.name[-1]
+            config = shutil.copytree(folder, root / "etc", dirs_exist_ok=True) / next(folder.glob("*.toml")).name
+            config.write_text(config.read_text().replace('= "/', f'= "{root}/').replace("shield = true", ""))
+            self.start(TIERSWAP, config.stem, "--config", config)
+        wait_until(lambda: json.loads(tierswap("status", "--cluster", keys, "--json").stdout)["healthy"], "health")
+        add = ["vm", "add", "a", "--cluster", keys, "--host=0", "--size=48MiB", "--quota=48MiB"]
+        fio(wait_until(lambda: tierswap(*add, check=False).stdout.strip(), "the host to meet the pool"), "48M")
+
+    def test_the_package_holds_what_an_operator_needs(self):
+        (self.scratch / "tierswap").symlink_to(TIERSWAP)
+        run(ROOT / "packaging/make-deb", self.scratch)
+        run("dpkg-deb", "--extract", next(self.scratch.glob("*.deb")), root := self.scratch / "root")
+        for role in ("host", "pool-node", "etcd-member"):
+            self.assertTrue((root / f"lib/systemd/system/tierswap-{role}.service").exists())
+            self.assertTrue((root / f"usr/share/doc/tierswap/examples/{role}.toml").exists())
+        self.assertIn('.SS "tierswap vm add"', run("zcat", root / "usr/share/man/man1/tierswap.1.gz").stdout)
+        for typed, offered in (("po", "pool pool-node"), ("vm add --q", "--quota")):
+            script = (f". {root}/usr/share/bash-completion/completions/tierswap; COMP_WORDS=(tierswap {typed});"
+                      f"COMP_CWORD={len(typed.split())}; _tierswap {root}/usr/bin/tierswap; echo ${{COMPREPLY[*]}}")
+            self.assertCountEqual(run("bash", "-c", script).stdout.split(), offered.split())
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,27 +1,48 @@
 BUILD ?= build
+SANITIZED := $(BUILD)-sanitized
 CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-19 \
                -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
+NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
-.PHONY: all test format
+.PHONY: all demo demo-vm test format deb clean guest packages test-packages
 
 all: $(BUILD)/build.ninja
-	ninja -C $(BUILD) tierswap
+	$(NINJA) -C $(BUILD) tierswap
 
-$(BUILD)/build.ninja:
-	$(CMAKE) -B $(BUILD)
-
-test: all
-	ninja -C $(BUILD) unit_tests
-	$(BUILD)/unit_tests
-
-format:
-	find src -name '*.h' -o -name '*.cc' | xargs clang-format-19 -i
-
-# A small Linux guest from Debian's packages, for the tests of real VMs.
-.PHONY: guest demo-vm
-guest: $(BUILD)/guest/initrd
-$(BUILD)/guest/initrd: $(wildcard tests/guest/*)
-	tests/guest/build.sh $(@D)
+demo: all
+	$(BUILD)/tierswap bench workloads/demo.toml
 
 demo-vm: all guest
 	cd tests && TIERSWAP=$(abspath $(BUILD))/tierswap python3 -m unittest -k through_faults real_vm_test
+
+test: all guest $(SANITIZED)/build.ninja
+	$(NINJA) -C $(BUILD) unit_tests
+	$(NINJA) -C $(SANITIZED) tierswap unit_tests
+	@BUILD=$(BUILD) tools/run-tests $(ONLY)
+
+deb: all
+	@tools/install-packages packaging/packages.txt
+	packaging/make-deb $(BUILD)
+
+format: test-packages
+	find src -name '*.h' -o -name '*.cc' | xargs clang-format-19 -i
+
+clean:
+	rm -rf $(BUILD) $(SANITIZED)
+
+packages:
+	@tools/install-packages packages.txt
+
+test-packages: packages
+	@tools/install-packages packages-test.txt
+
+$(BUILD)/build.ninja: | packages
+	$(CMAKE) -B $(BUILD)
+
+$(SANITIZED)/build.ninja: | test-packages
+	$(CMAKE) -B $(SANITIZED) -DSANITIZE=address,undefined
+
+# A small Linux guest from Debian's packages, for the tests of real VMs.
+guest: $(BUILD)/guest/initrd
+$(BUILD)/guest/initrd: $(wildcard tests/guest/*) | test-packages
+	tests/guest/build.sh $(@D)

@@ -20,14 +20,21 @@ Vm::Vm(Tiers tiers, VmState& state, Policy& policy, Promoter& promoter)
       last_version_(tiers.loop.random() % (UINT64_MAX - (uint64_t{1} << 56))) {}
 
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
-  const auto fetched = co_await fetch(page, need);
+  auto fetched = co_await fetch(page, need);
   if (!fetched) co_return fail(fetched);
   SwappedIn in{fetched->version, Bytes(kPageSize, '\0')};
   ensure(unpack(fetched->contents.bytes, std::span<char, kPageSize>(in.contents)),
          "an authentic record unpacks");
-  if (fetched->tier == Tier::pool && need == Need::read)
-    consider_promoting(page, fetched->contents);
+  if (need == Need::read && place_of(page).is_stored()) note_read(page, std::move(*fetched));
   co_return in;
+}
+
+// Nothing has waited since the read, so its contents are still the page's.
+void Vm::note_read(PageNo page, FetchedPage read) {
+  if (place_of(page).in_pool()) consider_promoting(page, read.contents);
+  if (read.tier != Tier::dram && state_.ranking->caches_read(state_.table.heat(page))) {
+    tiers_.dram.offer(state_, page, std::move(read.contents));
+  }
 }
 
 Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {

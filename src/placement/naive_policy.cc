@@ -12,12 +12,13 @@ class RecencyRanking final : public Ranking {
   void on_swap_in(Heat& heat, Need, Time now) override { heat.bits = stamp(now); }
   void on_free(Heat& heat, Time) override { heat = {}; }
 
-  float warmth(Heat heat, Time now) const override {
+  float warmth(Heat heat, uint32_t, Time now) override {
     const uint32_t age = stamp(now) - heat.bits;
     return heat.bits == 0 ? 0 : 1 / (1 + static_cast<float>(age));
   }
 
   bool keeps_copy(Heat, Need, Tier) const override { return false; }
+  bool caches_read(Heat) const override { return false; }
   bool promotes(Heat, Time) const override { return false; }
 
  private:

@@ -20,8 +20,8 @@ TEST(NaivePolicy, RecentIsWarmerAcrossTheClocksWrap) {
   Heat newer;
   ranking->on_swap_out(older, wrap - 1s);
   ranking->on_swap_out(newer, wrap + 1s);
-  EXPECT_GT(ranking->warmth(newer, wrap + 2s), ranking->warmth(older, wrap + 2s));
-  EXPECT_GT(ranking->warmth(older, wrap + 2s), ranking->warmth(Heat{}, wrap + 2s));
+  EXPECT_GT(ranking->warmth(newer, 1, wrap + 2s), ranking->warmth(older, 1, wrap + 2s));
+  EXPECT_GT(ranking->warmth(older, 1, wrap + 2s), ranking->warmth(Heat{}, 1, wrap + 2s));
 }
 
 TEST(NaivePolicy, EvictsInOrderButSparesTouchedPages) {

@@ -30,10 +30,13 @@ class Ranking {
   virtual void on_free(Heat& heat, Time now) = 0;
 
   // The warmest pages get DRAM and the coldest leave for the pool. Comparable across a shard's VMs.
-  virtual float warmth(Heat heat, Time now) const = 0;
+  // `bytes` is the room that the page takes.
+  virtual float warmth(Heat heat, uint32_t bytes, Time now) = 0;
 
   // Whether the stored copy of a page that has just entered a memory guest is worth its space.
   virtual bool keeps_copy(Heat heat, Need need, Tier from) const = 0;
+  // Whether a page just swapped in may be read again with no swap-out between, so deserves DRAM.
+  virtual bool caches_read(Heat heat) const = 0;
   // Whether a page just read from the pool, whose copy is kept, should move to local NVM.
   virtual bool promotes(Heat heat, Time now) const = 0;
 };
@@ -60,6 +63,10 @@ class ResidentSet {
   virtual std::optional<PageNo> evict(Time now) = 0;
 
   virtual Presence presence(PageNo page) = 0;
+  // Whether `unused` pages turn `used` when the guest touches them.
+  virtual bool sees_use() const { return false; }
+  // What a frame costs: the chance that a recent victim is the next page to be missed.
+  virtual float price() const { return 0; }
 };
 
 // Guesses which pages one guest needs next.

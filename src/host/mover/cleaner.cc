@@ -120,17 +120,20 @@ Task<> Cleaner::give_up_if_corrupt(Cargo cargo) {
 
 Task<> Cleaner::demote_cold(const std::vector<Cargo>& cargo, float coldest_to_stay) {
   const Time now = tiers_.loop.now();
+  const bool all_leave = coldest_to_stay == INFINITY;
   std::vector<Cargo> cold;
   uint64_t returning_bytes = 0;
   for (const Cargo& item : cargo) {
     VmState* vm = if_unchanged(tiers_.index, item);
     if (!vm || vm->table.is_lent(item.ref.page)) continue;
     if (vm->warmth(item.ref.page, now) >= coldest_to_stay) continue;
+    // A promoted page has a minimum stay, which only the need for room cuts short.
+    const bool returning = promoter_.promoted_lately(item.from.version);
+    if (returning && !all_leave) continue;
     cold.push_back(item);
-    if (promoter_.promoted_lately(item.from.version)) returning_bytes += item.record.size();
+    if (returning) returning_bytes += item.record.size();
   }
   // A crumb of a segment costs the pool more than it saves here.
-  const bool all_leave = coldest_to_stay == INFINITY;
   if (!all_leave && bytes_of(cold) < tiers_.local.extent_bytes() / 16) co_return;
 
   uint64_t written = 0;

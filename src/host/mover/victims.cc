@@ -34,7 +34,8 @@ std::optional<Victim> VictimChooser::choose(const std::set<ExtentId>& taken) {
   std::vector<float> warmths;
   for (const Candidate& c : candidates)
     warmths.insert(warmths.end(), c.warmths.begin(), c.warmths.end());
-  const double share = share_to_demote();
+  const auto spare = static_cast<double>(std::ranges::count(warmths, kSpare));
+  const double share = share_to_demote(spare / static_cast<double>(warmths.size() + 1));
   const float coldest_to_stay = warmth_above(std::move(warmths), share);
 
   const auto gain_of = [&](const Candidate& c) { return gain(c, coldest_to_stay, share); };
@@ -73,10 +74,11 @@ VictimChooser::Candidate VictimChooser::inspect(const LocalLog::Extent& extent) 
   return candidate;
 }
 
-double VictimChooser::share_to_demote() const {
+// Spare copies give way at no cost, so they do not push pages to the pool.
+double VictimChooser::share_to_demote(double spare_share) const {
   if (!tiers_.pool.uploader.is_available()) return 0;
-  const double excess =
-      (tiers_.local.occupancy() - kEasyOccupancy) / (kHardOccupancy - kEasyOccupancy);
+  const double needed = tiers_.local.occupancy() * (1 - spare_share);
+  const double excess = (needed - kEasyOccupancy) / (kHardOccupancy - kEasyOccupancy);
   return kLargestColdShare * std::clamp(excess, 0.0, 1.0);
 }
 

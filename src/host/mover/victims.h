@@ -26,7 +26,7 @@ class VictimChooser {
 
   std::vector<Candidate> sample(const std::set<ExtentId>& taken);
   Candidate inspect(const LocalLog::Extent& extent);
-  double share_to_demote() const;
+  double share_to_demote(double spare_share) const;
   double gain(const Candidate& candidate, float coldest_to_stay, double share) const;
 
   Tiers tiers_;

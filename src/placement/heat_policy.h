@@ -1,0 +1,12 @@
+// The default policy. Each of its parts learns from the guest or the VM that it serves, so there
+// is nothing to tune. docs/placement.md describes them together.
+#pragma once
+
+#include "placement/policy.h"
+
+namespace tierswap {
+
+// `variant` names the rivals to use instead of its own parts, such as "+s3fifo+trend".
+std::unique_ptr<Policy> make_heat_policy(std::string_view variant);
+
+}  // namespace tierswap

@@ -1,0 +1,114 @@
+#include "placement/rate_ranking.h"
+
+#include <bit>
+#include <cmath>
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kTick = 250ms;
+constexpr uint32_t kTicks = 1U << Census::kTickBits;
+
+constexpr float kPrefetchCost = 0.05F;  // In faults. It takes a read, but nobody waits.
+constexpr float kMemorySeconds = 4;
+// A cell with little evidence takes the VM's rate, as if it had seen this many swap-ins at it.
+constexpr float kImaginedCost = 8;
+constexpr uint32_t kLeastBytes = 256;  // Keeping track of a page takes room too.
+
+// A promotion costs a write, so a page must first show that it lasts: three reads, each within this
+// long of the last. Such a page will be read several times more before its minimum stay is over.
+constexpr uint32_t kStreakTicks = 8s / kTick;
+constexpr uint32_t kStreakToPromote = 2;
+
+}  // namespace
+
+void RateRanking::on_swap_out(Heat& heat, Time now) {
+  advance(now);
+  const auto history = std::bit_cast<History>(heat);
+  Kind kind = static_cast<Kind>(history.kind);
+  if (kind == Kind::unknown) kind = Kind::written;
+  if (kind == Kind::prefetched) kind = Kind::written_after_prefetch;
+  if (kind == Kind::read) kind = Kind::written_after_miss;
+  if (kind == Kind::read_in_streak) kind = Kind::written_after_streak;
+  restamp(heat, kind, history.streak);
+}
+
+void RateRanking::on_swap_in(Heat& heat, Need need, Time now) {
+  advance(now);
+  const auto history = std::bit_cast<History>(heat);
+  const auto before = static_cast<Kind>(history.kind);
+  const float cost = need == Need::prefetch ? kPrefetchCost : 1;
+  rows_[history.kind].cells[Census::class_of(history.tick, tick_)].cost += cost;
+  whole_vm_.cost += cost;
+
+  // A disk's page is first prefetched and then read, for one use.
+  uint32_t streak = history.streak;
+  if (before != Kind::prefetched) streak = std::min(streak + 1, kStreakToPromote);
+  if (before == Kind::unknown || (tick_ - history.tick) % kTicks > kStreakTicks) streak = 0;
+  const Kind missed = streak > 0 ? Kind::read_in_streak : Kind::read;
+  restamp(heat, need == Need::prefetch ? Kind::prefetched : missed, streak);
+}
+
+void RateRanking::on_free(Heat& heat, Time now) {
+  if (heat.bits == 0) return;
+  advance(now);
+  restamp(heat, Kind::unknown, 0);
+}
+
+void RateRanking::restamp(Heat& heat, Kind kind, uint32_t streak) {
+  const auto history = std::bit_cast<History>(std::exchange(heat, {}));
+  if (history.kind != 0) rows_[history.kind].census.add(history.tick, -1);
+  if (kind == Kind::unknown) return;
+  rows_[std::to_underlying(kind)].census.add(tick_, 1);
+  heat = std::bit_cast<Heat>(History{tick_, std::to_underlying(kind), streak});
+}
+
+void RateRanking::advance(Time now) {
+  const auto tick = static_cast<uint32_t>(now.time_since_epoch() / kTick % kTicks);
+  if (tick == tick_) return;
+  const auto elapsed = static_cast<float>(seconds((tick - tick_) % kTicks * kTick));
+  tick_ = tick;
+  int64_t pages = 0;
+  for (const Row& row : rows_) pages += row.census.total();
+  whole_vm_.pass(elapsed, pages, kMemorySeconds);
+  whole_vm_.rate = (whole_vm_.cost + 1) / (whole_vm_.page_seconds + 1);
+  for (Row& row : rows_) {
+    for (int age_class = 0; Cell & cell : row.cells) {
+      // What is learnt of old pages stays true for longer.
+      const auto age = static_cast<float>(seconds(kTick * (1 << age_class)));
+      cell.pass(elapsed, row.census.population(age_class++), (kMemorySeconds + age) / 2);
+      cell.rate =
+          (cell.cost + kImaginedCost) / (cell.page_seconds + kImaginedCost / whole_vm_.rate);
+    }
+    row.census.advance(tick);
+  }
+}
+
+void RateRanking::Cell::pass(float elapsed, int64_t pages, float memory) {
+  const float forgotten = -std::expm1(-elapsed / memory);
+  cost -= cost * forgotten;
+  page_seconds += (static_cast<float>(pages) * memory - page_seconds) * forgotten;
+}
+
+float RateRanking::warmth(Heat heat, uint32_t bytes, Time now) {
+  if (heat.bits == 0) return 0;
+  advance(now);
+  const auto history = std::bit_cast<History>(heat);
+  const Cell& cell = rows_[history.kind].cells[Census::class_of(history.tick, tick_)];
+  return cell.rate / static_cast<float>(std::max(bytes, kLeastBytes));
+}
+
+// Room is taken from spare copies first and at no cost, so there is no hurry to drop one.
+bool RateRanking::keeps_copy(Heat, Need, Tier) const { return true; }
+
+// Only a swap disk's pages are ever read twice running.
+bool RateRanking::caches_read(Heat heat) const {
+  const auto& cells = rows_[std::bit_cast<History>(heat).kind].cells;
+  return std::ranges::any_of(cells, [](const Cell& cell) { return cell.cost >= 1; });
+}
+
+bool RateRanking::promotes(Heat heat, Time) const {
+  return std::bit_cast<History>(heat).streak >= kStreakToPromote;
+}
+
+}  // namespace tierswap

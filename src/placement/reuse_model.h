@@ -1,0 +1,50 @@
+// Learns, for one guest, what keeping a page resident is worth, from how often pages of the same
+// kind and age were used again. Time is counted in laps of the resident set's sweep.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace tierswap {
+
+class ReuseModel {
+ public:
+  // What a page's history was at its last use. It stays the same while the page idles.
+  struct Kind {
+    int often = 0;          // Below kOftens.
+    bool streamed = false;  // That use was one that prefetching hid.
+  };
+  static constexpr int kOftens = 12;
+  static constexpr int kRanks = 63;
+
+  explicit ReuseModel(bool far_sighted) : far_sighted_(far_sighted) { learn(); }
+
+  // A page that had idled for `age` laps was watched for one more. `cost` is what that lap would
+  // have cost with the page absent: zero if it was not used, one for a whole fault.
+  void observe(Kind kind, uint8_t age, float cost);
+
+  // Ends a lap: ranks afresh, and forgets a little.
+  void learn();
+
+  // Pages of lower rank are expected to save less in the next lap.
+  int rank(Kind kind, uint8_t age) const;
+
+ private:
+  static constexpr int kAges = 16;
+
+  struct Cell {
+    float laps = 0;
+    float cost = 0;
+    float uses = 0;
+    uint8_t rank = 0;
+  };
+  using Row = std::array<Cell, kAges>;
+
+  static void learn(Row& row, float expected_cost);
+  static void rank_by_best_stay(Row& row, float expected_cost);
+
+  bool far_sighted_;
+  std::array<std::array<Row, 2>, kOftens> rows_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,28 @@
+// What one guest's paging asks of its host, in order of time.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace tierswap {
+
+struct Swap {
+  enum class Kind : uint8_t { first_touch, demand, prefetch, out_changed, out_unchanged, free };
+
+  Duration time{};
+  PageNo page = 0;
+  Kind kind = Kind::first_touch;
+
+  bool is_fault() const { return kind == Kind::first_touch || kind == Kind::demand; }
+};
+
+using SwapLog = std::vector<Swap>;
+
+inline uint64_t count_faults(const SwapLog& log) {
+  return std::ranges::count_if(log, &Swap::is_fault);
+}
+
+}  // namespace tierswap

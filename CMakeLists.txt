@@ -40,7 +40,7 @@ file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS src/*_test.cc)
 list(FILTER sources EXCLUDE REGEX "_(test|fuzz)\\.cc$")
 set(cli_sources ${sources})
 list(FILTER cli_sources INCLUDE REGEX "/src/cli/")
-list(FILTER sources EXCLUDE REGEX "/src/(cli|preload)/")
+list(FILTER sources EXCLUDE REGEX "/src/(cli/|preload/|record/recorder)")
 
 add_library(core STATIC ${sources})
 target_include_directories(core PUBLIC src)
@@ -58,6 +58,8 @@ target_include_directories(tierswap-preload PRIVATE src)
 target_compile_options(tierswap-preload PRIVATE -fvisibility=hidden -fno-sanitize=all)
 target_link_libraries(tierswap-preload PRIVATE fmt -fno-sanitize=all -Wl,--no-undefined)
 add_dependencies(tierswap tierswap-preload)
+
+include(src/record/recorder.cmake)
 
 add_executable(unit_tests EXCLUDE_FROM_ALL ${test_sources})
 target_link_libraries(unit_tests PRIVATE core GTest::gmock GTest::gtest_main)

@@ -43,7 +43,6 @@ PoolServer& Cluster::add_pool_node() {
                                                                 .repair_after = plan.repair_after,
                                                                 .scrub_rest = plan.scrub_rest},
                                                 plan.pool_nvm_bytes);
-  added.start();
   return added;
 }
 
@@ -57,7 +56,6 @@ void Cluster::add_host() {
                              .promotion_bytes_per_second = plan.promotion_bytes_per_second};
   Host& added = hosts.emplace_back(world, options, plan.host_nvm_bytes);
   added.excuses.may_refuse = [this, &added] { return may_refuse(added); };
-  added.start();
 }
 
 void Cluster::order_vm(Host& host, uint32_t pages, Duty duty) {

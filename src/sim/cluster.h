@@ -9,7 +9,7 @@ namespace tierswap::sim {
 
 class Cluster {
  public:
-  // Starts the nodes, with no VMs yet.
+  // No node is started yet, and there are no VMs.
   Cluster(World& world, Plan cluster_plan);
 
   PoolServer& add_pool_node();

@@ -94,7 +94,9 @@ void Node::take_snapshot() {
 void Node::note_write(const NvmWrite& write) {
   if (shows_plaintext(write.data)) violation("plaintext on the disk of {}", name_);
   if (write.data.empty()) return;
-  written_offsets.push_back(write.offset + world_.random().below(write.data.size()));
+  // Headers come first, and are where damage is most trouble.
+  const uint64_t within = world_.random().chance(0.5) ? 32 : write.data.size();
+  written_offsets.push_back(write.offset + world_.random().below(within));
   if (written_offsets.size() > 256) written_offsets.pop_front();
   note_output();
 }

@@ -36,6 +36,7 @@ Task<> awkward_moment(Cluster& cluster, Node& node) {
 
 Future<> a_while(Cluster& cluster) {
   Random& random = cluster.world.random();
+  if (random.chance(0.01)) return cluster.world.loop.sleep(random.spread(8s, 15s));
   return cluster.world.loop.sleep(random.chance(0.5) ? random.spread(1ms, 300ms)
                                                      : random.spread(300ms, 3s));
 }

@@ -25,7 +25,8 @@ Task<> replace_pool_node(Cluster& cluster) {
   if (cluster.pool_servers.size() > cluster.plan.pool_nodes) co_return;
   if (std::ranges::any_of(cluster.hosts, &Host::has_orders)) co_return;
   PoolServer& leaver = random.pick(cluster.pool_servers);
-  spdlog::debug("fault: {} joins", cluster.add_pool_node().name());
+  spdlog::debug("fault: a pool node joins");
+  cluster.add_pool_node().start();
   if (random.chance(0.2)) co_return;
   co_await a_while(cluster);
 

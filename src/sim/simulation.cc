@@ -49,6 +49,7 @@ void Simulation::run() {
 
 // The VMs ask for more than local NVM holds, and often for more than they can get.
 void Simulation::add_vms() {
+  for (Node* node : cluster.nodes()) node->start();
   heal();
   const Plan& plan = cluster.plan;
   const double room = plan.host_nvm_bytes + plan.pool_nodes * plan.pool_nvm_bytes / 2 / plan.hosts;
@@ -140,7 +141,7 @@ void Simulation::make_room_if_exhausted() {
 }
 
 void Simulation::read_everything() {
-  constexpr uint32_t kReadersPerVm = 8;
+  constexpr uint32_t kReadersPerVm = 64;
   Scope readers;
   for (Tenant* tenant : cluster.tenants()) {
     for (PageNo first = 0; first < kReadersPerVm; ++first) {

@@ -13,7 +13,7 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
       {split_cluster, 4},    {reset_connections, 3},
       {upset_etcd, 2},       {fail_syncs, 2},
       {lose_host_disk, 3},   {lose_pool_disk, 3},
-      {spoil_sector, 3},     {replace_vm, 1},
+      {spoil_sector, 5},     {replace_vm, 1},
       {replace_guest, 1},    {replace_pool_node, 1},
   };
   Random& random = cluster.world.random();

@@ -1,0 +1,66 @@
+"""Shows that the simulator catches each bug in planted/bugs.toml.
+
+One source file is changed and compiled as the build would, and the program is linked again with that
+object ahead of the library. The real program and its sources are never touched.
+"""
+
+import json
+import re
+import shlex
+import tempfile
+import tomllib
+import unittest
+from pathlib import Path
+
+from cluster import ROOT, TIERSWAP, run
+
+BUILD = Path(TIERSWAP).resolve().parent
+BUGS = tomllib.loads((ROOT / "tests" / "planted" / "bugs.toml").read_text())
+SEEDS = "1..5000"  # The run stops at the first seed that fails.
+
+
+def with_bug(bug):
+    pattern = r"\s*".join(map(re.escape, bug["replace"].split()))
+    source, count = re.subn(pattern, lambda _: bug["with"], (ROOT / bug["file"]).read_text())
+    if count != 1:
+        raise AssertionError(f"{bug['file']} has changed: it has {count} of {bug['replace']!r}")
+    return source
+
+
+def writing_to(command, output):
+    argv = shlex.split(command)
+    argv[argv.index("-o") + 1] = str(output)
+    return argv
+
+
+def build(bug, folder):
+    source, changed, program = folder / "bug.cc", folder / "bug.o", folder / "tierswap"
+    source.write_text(with_bug(bug))
+    commands = json.loads((BUILD / "compile_commands.json").read_text())
+    compiling = next(entry["command"] for entry in commands if entry["file"].endswith("/" + bug["file"]))
+    run(*writing_to(compiling, changed)[:-1], source, "-w", cwd=BUILD)
+
+    steps = run("ninja", "-t", "commands", "-s", "tierswap", cwd=BUILD).stdout.split("&&")
+    linker, *arguments = writing_to(next(step for step in steps if " -o " in step), program)
+    run(linker, changed, *arguments, cwd=BUILD)
+    return program
+
+
+class PlantedBugs(unittest.TestCase):
+    def test_each_bug_still_fits_its_file(self):
+        for bug in BUGS.values():
+            self.assertNotEqual(with_bug(bug), (ROOT / bug["file"]).read_text())
+
+    def expect_caught(self, name):
+        with tempfile.TemporaryDirectory() as folder:
+            done = run(build(BUGS[name], Path(folder)), "sim", "--seeds", SEEDS, check=False, timeout=3600)
+        self.assertNotEqual(done.returncode, 0, "every seed passed")
+        self.assertRegex(done.stdout, rf"(?m)^seed \d+: .*({BUGS[name]['caught_as']})")
+        print(f"{name}: {done.stdout.splitlines()[0]}")
+
+
+for each in BUGS:
+    setattr(PlantedBugs, "test_" + each.replace("-", "_"), lambda self, name=each: self.expect_caught(name))
+
+if __name__ == "__main__":
+    unittest.main()

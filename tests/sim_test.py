@@ -1,0 +1,32 @@
+"""`tierswap sim`, as a user runs it. Its thousand seeds are a stage of their own in `make test`."""
+
+import unittest
+
+from cluster import tierswap
+
+
+class Sim(unittest.TestCase):
+    def test_seeds_give_the_same_runs_however_many_run_at_once(self):
+        runs = [tierswap("sim", "--seeds", "1..40", "--paths", "--jobs", jobs).stdout for jobs in (2, 5)]
+        self.assertIn("40 seeds passed", runs[0])
+        self.assertEqual(runs[0], runs[1])
+
+    def test_a_verbose_replay_is_the_same_run_request_for_request(self):
+        quiet = tierswap("sim", "--seeds", "7")
+        first, second = (tierswap("sim", "--seeds", "7..7", "-vv") for _ in range(2))
+        self.assertEqual(first.stdout, quiet.stdout)
+        self.assertIn("fault: ", first.stderr)
+        self.assertEqual(first.stderr, second.stderr)
+
+    def test_different_seeds_give_different_runs(self):
+        self.assertNotEqual(tierswap("sim", "--seeds", "1").stdout, tierswap("sim", "--seeds", "2").stdout)
+
+    def test_a_bad_range_says_how_to_write_one(self):
+        for seeds in ("9..1", "1..", "x", "1...4"):
+            done = tierswap("sim", "--seeds", seeds, check=False)
+            self.assertNotEqual(done.returncode, 0)
+            self.assertIn("1..1000", done.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()

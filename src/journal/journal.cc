@@ -82,7 +82,8 @@ Task<> Journal::commit(Batch batch) {
     data.set_length(write.data.size());
     data.set_checksum(checksum(write.data));
   }
-  const bool ends_dump = add_dump_pieces(batch.commit);
+  const uint32_t kept_back_before = kept_back();
+  add_dump_pieces(batch.commit);
   const auto framed = log_.append(batch.commit, batch.writes);
   if (!framed) co_await machine_.loop.halt(framed.error().message);
   co_await persist(std::move(batch.writes));
@@ -91,9 +92,10 @@ Task<> Journal::commit(Batch batch) {
   machine_.witness.write(mark);
   for (const Bytes& change : batch.commit.changes()) state_.apply(change);
   for (const ExtentId extent : batch.released) extents_.give_back(extent);
-  if (!batch.released.empty() && on_extents_freed_) on_extents_freed_();
+  const bool freed = !batch.released.empty() || kept_back() < kept_back_before;
+  if (freed && on_extents_freed_) on_extents_freed_();
   for (const Promise<>& waiter : batch.waiters) waiter.set();
-  if (ends_dump) co_await restart_log_at(*std::exchange(dump_start_, std::nullopt));
+  if (batch.commit.ends_dump()) co_await restart_log_at(*std::exchange(dump_start_, std::nullopt));
 }
 
 Task<> Journal::persist(std::vector<NvmWrite> writes) {
@@ -106,22 +108,22 @@ Task<> Journal::persist(std::vector<NvmWrite> writes) {
 
 // All earlier commits are applied and this one's changes are not, so the pieces go before them.
 // They outweigh the changes two to one, which bounds how far the log grows during a dump.
-bool Journal::add_dump_pieces(pb::Commit& commit) {
+void Journal::add_dump_pieces(pb::Commit& commit) {
   if (!dump_start_) {
-    if (log_.extent_count() <= extents_before_dump()) return false;
+    if (log_.extent_count() <= extents_before_dump()) return;
     dump_start_ = log_.end();
     state_.begin_dump();
+    commit.set_begins_dump(true);
   }
   const uint64_t wanted = std::max(kLeastDumpPerCommit, 2 * commit.ByteSizeLong());
   for (uint64_t taken = 0; taken < wanted;) {
     auto piece = state_.next_dump_piece();
-    if (!piece) return true;
+    if (!piece) return commit.set_ends_dump(true);
     taken += piece->size();
     commit.add_dump(std::move(*piece));
   }
   rare_path<"journal: a dump spans commits">();
   note_work();
-  return false;
 }
 
 Task<> Journal::restart_log_at(LogPosition start) {
@@ -140,7 +142,7 @@ uint32_t Journal::extents_before_dump() const {
 }
 
 // The old log, a dump, the changes during it, and room for one large commit. The old log is longer
-// than planned after the state has shrunk, or a crash has cut a dump short.
+// than planned after the state has shrunk.
 uint32_t Journal::log_budget() const {
   const uint64_t burst = std::min(machine_.nvm.size() / 128, 16 * kMiB);
   const uint64_t dump = state_.dump_bytes() * 8 / 5;
@@ -150,8 +152,7 @@ uint32_t Journal::log_budget() const {
 }
 
 uint32_t Journal::free_extents() const {
-  const uint32_t kept_back = log_budget() - log_.extent_count();
-  return extents_.free_count() - std::min(kept_back, extents_.free_count());
+  return extents_.free_count() - std::min(kept_back(), extents_.free_count());
 }
 
 uint32_t Journal::data_extents() const {

@@ -30,6 +30,8 @@ class Journaled {
   // accept a change to something not yet dumped, and a piece that it already knows.
   virtual void begin_dump() = 0;
   virtual std::optional<Bytes> next_dump_piece() = 0;
+  // During a replay: the dump had come as far as this piece. Going on from earlier only costs room.
+  virtual void resume_dump(ByteView /*piece*/) {}
   // An upper bound. Room for the log is kept back in proportion to it.
   virtual uint64_t dump_bytes() const = 0;
 };
@@ -90,15 +92,17 @@ class Journal {
   Task<Result<>> replay();
   Task<Result<>> settle_last(FrameLog::Entry last);
   void accept(const FrameLog::Entry& entry);
+  void follow_dump(const pb::Commit& commit);
 
   Task<> keep_committing();
   Task<> commit(Batch batch);
   Task<> persist(std::vector<NvmWrite> writes);
   void note_work();
-  bool add_dump_pieces(pb::Commit& commit);
+  void add_dump_pieces(pb::Commit& commit);
   Task<> restart_log_at(LogPosition start);
   uint32_t extents_before_dump() const;
   uint32_t log_budget() const;
+  uint32_t kept_back() const { return log_budget() - log_.extent_count(); }
 
   Machine machine_;
   Journaled& state_;
@@ -112,6 +116,7 @@ class Journal {
   bool has_work_ = false;
   uint64_t commits_begun_ = 0;
   std::optional<LogPosition> dump_start_;
+  std::optional<LogPosition> whole_dump_start_;  // Of the last that the replay saw to its end.
   std::vector<ExtentId> last_written_;
   uint64_t written_bytes_ = 0;
   std::function<void()> on_extents_freed_;

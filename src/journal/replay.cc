@@ -27,6 +27,11 @@ Task<Result<>> Journal::open() {
   if (!rewritten) co_return rewritten;
   if (const auto replayed = co_await replay(); !replayed) co_return replayed;
   if (mark_.commits < superblock_.whole_at_commit()) mark_.incarnation = 0;
+  if (dump_start_) rare_path<"journal: a dump is resumed">();
+  if (whole_dump_start_ && whole_dump_start_->seed != superblock_.log_seed()) {
+    rare_path<"journal: a whole dump is found after the log's start">();
+    co_await restart_log_at(*whole_dump_start_);
+  }
   co_return {};
 }
 
@@ -60,6 +65,7 @@ Task<Result<>> Journal::settle_last(FrameLog::Entry last) {
 }
 
 void Journal::accept(const FrameLog::Entry& entry) {
+  follow_dump(entry.commit);
   log_.accept(entry);
   for (const Bytes& piece : entry.commit.dump()) state_.apply(piece);
   for (const Bytes& change : entry.commit.changes()) state_.apply(change);
@@ -71,6 +77,20 @@ void Journal::accept(const FrameLog::Entry& entry) {
          at += extents_.room_after(at)) {
       last_written_.push_back(extents_.at(at));
     }
+  }
+}
+
+// A dump goes on where a crash cut it short. The log has room for only one, so a node that began
+// anew at each restart could fill its disk and never start again.
+void Journal::follow_dump(const pb::Commit& commit) {
+  if (commit.begins_dump()) {
+    dump_start_ = log_.end();
+    state_.begin_dump();
+  }
+  if (commit.ends_dump()) {
+    whole_dump_start_ = std::exchange(dump_start_, std::nullopt);
+  } else if (!commit.dump().empty()) {
+    state_.resume_dump(*commit.dump().rbegin());
   }
 }
 

@@ -102,6 +102,17 @@ std::optional<Bytes> PoolState::next_dump_piece() {
   return std::nullopt;
 }
 
+// What comes before the catalogs is little, and is simply dumped again.
+void PoolState::resume_dump(ByteView piece) {
+  pb::PoolChange change;
+  change.ParseFromArray(piece.data(), static_cast<int>(piece.size()));
+  if (change.has_catalog()) dumped_.catalog = OwnerId{change.catalog().owner()};
+  if (change.has_add_segment()) {
+    dumped_.catalog = OwnerId{UINT32_MAX};
+    dumped_.segment = decode(change.add_segment().key());
+  }
+}
+
 uint64_t PoolState::dump_bytes() const {
   const uint64_t entries =
       1 + segments_.size() + catalogs_.size() + allowances_.size() + fences_.size();

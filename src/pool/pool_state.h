@@ -40,6 +40,7 @@ class PoolState : public Journaled {
   void apply(ByteView encoded) override;
   void begin_dump() override;
   std::optional<Bytes> next_dump_piece() override;
+  void resume_dump(ByteView piece) override;
   uint64_t dump_bytes() const override;
 
  private:

@@ -33,6 +33,7 @@ class Index final : public Journaled {
   void apply(ByteView encoded) override;
   void begin_dump() override;
   std::optional<Bytes> next_dump_piece() override;
+  void resume_dump(ByteView piece) override;
   uint64_t dump_bytes() const override;
 
  private:

@@ -45,6 +45,17 @@ std::optional<Bytes> Index::next_dump_piece() {
   return {};
 }
 
+void Index::resume_dump(ByteView piece) {
+  pb::HostChange change;
+  change.ParseFromArray(piece.data(), static_cast<int>(piece.size()));
+  const auto after = [](uint64_t vm, PageNo page) {
+    return PageRef{VmId{vm}, (page / PageTable::kChunkPages + 1) * PageTable::kChunkPages};
+  };
+  dump_cursor_.emplace();
+  if (change.has_placed()) dump_cursor_ = after(change.placed().vm(), change.placed().pages(0));
+  if (change.has_cleared()) dump_cursor_ = after(change.cleared().vm(), change.cleared().first());
+}
+
 pb::HostChange Index::dump_all_but_pages() {
   pb::HostChange change;
   *change.mutable_standing() = standing_;

@@ -82,6 +82,16 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
   co_return stored;
 }
 
+bool Uploader::pool_is_tight() const {
+  uint64_t used = 0;
+  uint64_t room = 0;
+  for (const Link& link : links_.writable()) {
+    used += link->credit.used_bytes();
+    room += link->credit.room_bytes();
+  }
+  return loop_.now() - 5s < full_until_ || room < used / 4;
+}
+
 uint64_t Uploader::block_bytes() const {
   uint32_t largest = 1;
   for (const Link& link : links_.all()) largest = std::max(largest, link->credit.block_bytes());

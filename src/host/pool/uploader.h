@@ -25,8 +25,8 @@ class Uploader {
   // Whether an upload is worth trying.
   bool is_available() const { return !pool_is_full() && links_.writable().size() >= 2; }
   bool pool_is_full() const { return loop_.now() < full_until_; }
-  // Whether it was in the last few seconds.
-  bool pool_is_tight() const { return loop_.now() - 5s < full_until_; }
+  // Whether it was in the last few seconds, or soon will be.
+  bool pool_is_tight() const;
 
  private:
   std::vector<Link> best_first(uint64_t bytes);

@@ -29,8 +29,14 @@ trim on an answer from just before, while the leaver counts on that same node. S
 
 10 s. A restart or a short partition then copies nothing, and a wipe does not wait at all: the node comes back with a new stamp.
 
-## A wrong guess
+## Wrong guesses
 
 We thought that a reserve of 1/32 would leave room for repair. The simulator showed otherwise. In a nearly full pool, a wiped node
 filled up with new data as well as repairs, and 48 KiB stayed single for good. Now a node that lost data keeps back
 as much as its peers have single. After several losses at once an overbooked pool can still fill first (1 seed in 600); repair then waits for room.
+
+Two more showed among 11 of 1,500 seeds that never healed:
+
+- We refused to copy a segment with a bad block, so its good pages stayed single too, for good (4 seeds). Now the block travels as a hole that keeps its checksum.
+- We took "room in the pool" for "room for the repair". In one seed 1.6 MB was free, all of it on the node that held the single copies; in four, a drain was stuck likewise. Now a full node that is
+  asked for a copy moves something else out. Our first try failed its test: both holders of a segment picked it to move, and then it needed room on two nodes. They now split by the name's parity.

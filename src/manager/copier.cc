@@ -46,24 +46,24 @@ Task<std::vector<std::vector<Stamp>>> Copier::run(std::vector<CopyOrder> orders)
 
 Task<std::vector<Stamp>> Copier::copy(CopyOrder order) {
   std::vector<Stamp> takers;
-  const auto data = co_await scrub_.read_verified(order.key);
-  if (!data) co_return takers;
+  auto verified = co_await scrub_.read_verified(order.key);
+  if (!verified) co_return takers;
+  pb::Request request;
+  request.set_owner(std::to_underlying(order.key.owner));
+  pb::PutSegment& put = *request.mutable_copy_segment() = std::move(*verified);
+  *put.mutable_name() = encode(order.key.name);
+  put.set_checksum(checksum(put.data()));
 
   std::ranges::sort(order.candidates, {},
                     [&](PoolNodeId node) { return affinity(order.key, node); });
   for (const PoolNodeId target : order.candidates) {
     if (takers.size() == order.copies || !node_.store.find(order.key)) break;
     if (!node_.peers.stamp_of(target)) continue;
-    pb::Request request;
-    request.set_owner(std::to_underlying(order.key.owner));
-    *request.mutable_copy_segment()->mutable_name() = encode(order.key.name);
-    request.mutable_copy_segment()->set_data(*data);
-    request.mutable_copy_segment()->set_checksum(checksum(*data));
-    const pb::Reply reply = co_await node_.peers.call(target, std::move(request));
+    const pb::Reply reply = co_await node_.peers.call(target, request);
     if (!outcome(reply)) continue;
     rare_path<"repair: a segment was copied">();
     takers.push_back(decode(target, reply.stamp()));
-    copied_bytes_ += data->size();
+    copied_bytes_ += put.data().size();
   }
   co_return takers;
 }

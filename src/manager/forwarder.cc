@@ -41,8 +41,11 @@ Task<pb::Reply> Forwarder::accept_segment(PoolNodeId sender, pb::Request request
       stage(OwnerId{request.owner()}, put, is_repair ? Purpose::repair : purpose_of(put),
             decode(sender, request.stamp()));
   if (!staged) co_return error_reply(staged.error());
+  const SegmentKey key{OwnerId{request.owner()}, decode(put.name())};
+  const bool has_holes = !put.holes().empty();
   request = {};  // The journal has its own copy of the data.
   co_await node_.journal.durable();
+  if (has_holes) scrub_.suspect(key);
   co_return {};
 }
 
@@ -75,8 +78,11 @@ Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, Purpose purp
   Result<> staged = check_not_leaving();
   if (staged && purpose == Purpose::new_data) staged = check_room_to_refill(space);
   if (staged) staged = node_.grants.admit(owner, space, purpose);
-  if (staged) staged = node_.store.add(key, put.data(), purpose != Purpose::repair);
+  if (staged) staged = node_.store.add(owner, put, purpose != Purpose::repair);
   if (staged) node_.partners.add(key, space, partner);
+  if (purpose == Purpose::repair && failed_with(staged, Code::no_space)) {
+    node_.outgoing.note_refused_repair(space);
+  }
   return staged;
 }
 

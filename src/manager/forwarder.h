@@ -6,13 +6,13 @@
 // here.
 #pragma once
 
-#include "manager/holdings.h"
+#include "manager/scrub.h"
 
 namespace tierswap {
 
 class Forwarder {
  public:
-  explicit Forwarder(Holdings& node) : node_(node) {}
+  Forwarder(Holdings& node, Scrub& scrub) : node_(node), scrub_(scrub) {}
 
   Task<pb::Reply> put_segment(pb::Request request);
   Task<pb::Reply> put_catalog(pb::Request request);  // Also for hand_over_catalog.
@@ -28,6 +28,7 @@ class Forwarder {
   Task<pb::Reply> relay_and_commit(PoolNodeId partner, pb::Request request);
 
   Holdings& node_;
+  Scrub& scrub_;
 };
 
 }  // namespace tierswap

@@ -13,7 +13,7 @@ namespace tierswap {
 class FrontDesk {
  public:
   FrontDesk(Holdings& node, Scrub& scrub, CatchUp& catch_up)
-      : node_(node), scrub_(scrub), catch_up_(catch_up), forwarder_(node) {}
+      : node_(node), scrub_(scrub), catch_up_(catch_up), forwarder_(node, scrub) {}
 
   // `caller` is the name in the caller's certificate.
   Task<pb::Reply> answer(std::string caller, pb::Request request);

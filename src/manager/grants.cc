@@ -134,7 +134,8 @@ pb::Credit Grants::credit(OwnerId owner) const {
   credit.set_granted_bytes(std::max(allowance(owner).limit, credit.used_bytes()));
   credit.set_incarnation(journal_.mark().incarnation);
   credit.set_block_bytes(journal_.extent_bytes());
-  credit.set_room_bytes(excess(ceiling(Purpose::new_data), firm_of_others(owner) + credit.used_bytes()));
+  credit.set_room_bytes(
+      excess(ceiling(Purpose::new_data), firm_of_others(owner) + credit.used_bytes()));
   return credit;
 }
 
@@ -145,6 +146,8 @@ uint64_t Grants::granted() const {
   }
   return sum;
 }
+
+uint64_t Grants::room() const { return excess(ceiling(Purpose::new_data), store_.used()); }
 
 uint64_t Grants::capacity() const { return journal_.extent_count() * journal_.extent_bytes(); }
 

@@ -35,6 +35,7 @@ class Grants {
 
   pb::Credit credit(OwnerId owner) const;
   uint64_t granted() const;
+  uint64_t room() const;  // Unused, outside the reserve.
   uint64_t capacity() const;
 
  private:

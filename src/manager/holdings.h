@@ -3,9 +3,7 @@
 #pragma once
 
 #include "manager/catalogs.h"
-#include "manager/grants.h"
-#include "manager/membership.h"
-#include "manager/partners.h"
+#include "manager/outgoing.h"
 #include "manager/pool_node.h"
 
 namespace tierswap {
@@ -22,7 +20,8 @@ struct Holdings {
         catalogs(journal, state, fences),
         peers(machine, options.repair_after),
         partners(state, store, peers),
-        membership(machine, journal, state, options.id, options.advertise) {}
+        membership(machine, journal, state, options.id, options.advertise),
+        outgoing(membership, store, grants, peers, partners) {}
 
   Loop& loop;
   Journal& journal;
@@ -34,6 +33,7 @@ struct Holdings {
   Peers peers;
   Partners partners;
   Membership membership;
+  Outgoing outgoing;
 };
 
 }  // namespace tierswap

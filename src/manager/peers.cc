@@ -67,7 +67,10 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
   link.stamp = stamp;
   link.stamp_connection = link.peer.connections();
   link.heard_at = machine_.loop.now();
-  if (reply.has_inquiry()) link.single_copy_bytes = reply.inquiry().single_copy_bytes();
+  if (reply.has_inquiry()) {
+    link.single_copy_bytes = reply.inquiry().single_copy_bytes();
+    link.room_bytes = reply.inquiry().room_bytes();
+  }
   co_return reply;
 }
 
@@ -103,6 +106,12 @@ uint64_t Peers::single_copy_bytes() const {
   uint64_t sum = 0;
   for (const auto& [node, link] : links_) sum += link.single_copy_bytes;
   return sum;
+}
+
+std::map<PoolNodeId, uint64_t> Peers::rooms() const {
+  std::map<PoolNodeId, uint64_t> rooms;
+  for (const PoolNodeId node : reachable()) rooms[node] = links_.at(node).room_bytes;
+  return rooms;
 }
 
 }  // namespace tierswap

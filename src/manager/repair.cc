@@ -22,7 +22,7 @@ auto rank(bool original, PoolNodeId node) { return std::pair(original, node); }
 auto rank_of(const Holder& holder) { return rank(holder.original, holder.stamp.node); }
 
 size_t staying_holders(const Finding& finding) {
-  return std::ranges::count(finding.holders, false, &Holder::leaving);
+  return std::ranges::count(finding.holders, false, &Holder::outgoing);
 }
 
 std::optional<CopyOrder> order_copies(const Survey& survey, const Finding& finding, size_t copies) {
@@ -37,18 +37,16 @@ std::optional<CopyOrder> order_copies(const Survey& survey, const Finding& findi
 Task<> Repair::keep_repairing() {
   for (Time reviewed_at{};; co_await node_.peers.changed().wait_for(kLookEvery)) {
     if (node_.peers.reachable().empty()) continue;
-    if (node_.membership.leaving() && !handing_over_) {
-      // Whoever is about to trim because this node holds a copy does so first, or not at all.
-      co_await node_.loop.sleep(2 * kAnswersHoldFor);
-    }
-    handing_over_ = node_.membership.leaving();
+    // Whoever is about to trim, counting on a copy that is now outgoing, does so first or not at
+    // all.
+    if (node_.outgoing.review(node_.loop.now())) co_await node_.loop.sleep(2 * kAnswersHoldFor);
 
     // A node that has returned may make repaired copies surplus.
     const bool review = reviewed_at <= node_.peers.last_return() ||
                         node_.loop.now() > reviewed_at + kReviewCopiesEvery;
     const auto out_of_date = [this](Stamp partner) { return is_out_of_date(partner); };
     if (review) reviewed_at = node_.loop.now();
-    if (review || handing_over_ ||
+    if (review || !node_.outgoing.empty() ||
         std::ranges::any_of(node_.partners.stamps_in_use(), out_of_date)) {
       co_await pass(review);
       co_await node_.loop.sleep(kRestBetweenPasses);
@@ -61,7 +59,7 @@ Task<> Repair::pass(bool with_repaired_copies) {
   size_t seen = 0;
   for (auto key = node_.store.first_after({}); key; key = node_.store.first_after(key)) {
     const StoredSegment* segment = node_.store.find(*key);
-    if (segment && (handing_over_ || (with_repaired_copies && !segment->original) ||
+    if (segment && (node_.outgoing.contains(*key) || (with_repaired_copies && !segment->original) ||
                     is_out_of_date(node_.partners.of(*key)))) {
       keys.push_back(*key);
     }
@@ -78,15 +76,15 @@ bool Repair::is_out_of_date(Stamp partner) const {
 }
 
 Task<> Repair::settle(std::vector<SegmentKey> keys) {
-  const Survey found = co_await survey(node_, std::move(keys));
+  const Survey found = co_await survey(node_, scrub_, std::move(keys));
   std::vector<CopyOrder> orders;
   for (const Finding& finding : found.findings) {
     if (!node_.store.find(finding.key)) continue;
     if (finding.dead) {
       rare_path<"repair: a dead segment was dropped">();
       node_.store.drop(finding.key);
-    } else if (auto order =
-                   handing_over_ ? hand_over(found, finding) : keep_paired(found, finding)) {
+    } else if (auto order = node_.outgoing.contains(finding.key) ? hand_over(found, finding)
+                                                                 : keep_paired(found, finding)) {
       orders.push_back(std::move(*order));
     }
   }
@@ -101,7 +99,7 @@ std::optional<CopyOrder> Repair::keep_paired(const Survey& survey, const Finding
     rare_path<"repair: a third copy was trimmed">();
     give_up_copy(finding.key);
   } else if (!finding.holders.empty()) {
-    const auto lasting = [](const Holder& it) { return std::pair(!it.leaving, rank_of(it)); };
+    const auto lasting = [](const Holder& it) { return std::pair(!it.outgoing, rank_of(it)); };
     node_.partners.update(finding.key, std::ranges::max(finding.holders, {}, lasting).stamp);
   } else if (!may_yet_answer(node_.partners.of(finding.key), survey.in_doubt)) {
     node_.partners.update(finding.key, kNoPartner);
@@ -111,7 +109,7 @@ std::optional<CopyOrder> Repair::keep_paired(const Survey& survey, const Finding
 }
 
 // The copy here goes in a later pass, once two nodes say that they hold theirs. Of two nodes that
-// leave together, at least one sees the other as leaving: each was leaving before it asked.
+// give a segment away together, at least one sees that of the other: each said so before it asked.
 std::optional<CopyOrder> Repair::hand_over(const Survey& survey, const Finding& finding) {
   if (staying_holders(finding) < 2) {
     if (may_yet_answer(node_.partners.of(finding.key), survey.in_doubt)) return {};
@@ -125,7 +123,7 @@ std::optional<CopyOrder> Repair::hand_over(const Survey& survey, const Finding& 
 // outrank it; those two are never trimmed. So this is safe however many nodes do it at once.
 bool Repair::is_surplus(const Survey& survey, const Finding& finding) const {
   const auto own = rank(node_.store.find(finding.key)->original, node_.membership.self());
-  const auto outranks = [&](const Holder& it) { return !it.leaving && rank_of(it) > own; };
+  const auto outranks = [&](const Holder& it) { return !it.outgoing && rank_of(it) > own; };
   return std::ranges::count_if(finding.holders, outranks) >= 2 &&
          node_.loop.now() <= survey.asked_at + kAnswersHoldFor;
 }

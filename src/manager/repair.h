@@ -12,7 +12,7 @@ namespace tierswap {
 
 class Repair {
  public:
-  Repair(Holdings& node, Scrub& scrub) : node_(node), copier_(node, scrub) {}
+  Repair(Holdings& node, Scrub& scrub) : node_(node), scrub_(scrub), copier_(node, scrub) {}
   void start() { scope_.spawn(keep_repairing()); }
 
   uint64_t repaired_bytes() const { return copier_.copied_bytes(); }
@@ -29,8 +29,8 @@ class Repair {
   void give_up_copy(SegmentKey key);
 
   Holdings& node_;
+  const Scrub& scrub_;
   Copier copier_;
-  bool handing_over_ = false;
   Scope scope_;
 };
 

@@ -95,6 +95,18 @@ TEST_F(Repairing, ADrainedNodeLeavesWithNothingEverBelowTwoCopies) {
   EXPECT_GE(with_catalog, 2);
 }
 
+TEST(RepairingAnUnevenPool, FullNodesMoveSegmentsToTheHolderToMakeRoom) {
+  TestPool pool(4, 4 * kMiB);
+  TestOwner owner(pool);
+  uint64_t count = 0;
+  while (count < 12) ASSERT_TRUE(owner.put(0, 3, count++));
+  while (owner.put(1, 2, count)) ++count;
+  pool.kill(3);
+  pool.world.run_for(60s);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
+  while (count-- > 0) EXPECT_THAT(owner.holders(count), SizeIs(2)) << count;
+}
+
 struct RepairingInChaos : Repairing, testing::WithParamInterface<int> {
   RepairingInChaos() : Repairing(GetParam()) {}
 };

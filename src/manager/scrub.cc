@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/rare_path.h"
+#include "format/checksum.h"
+#include "format/plain.h"
 
 namespace tierswap {
 namespace {
@@ -11,9 +13,20 @@ constexpr uint64_t kLeastBytesPerSecond = 4 * kMiB;
 constexpr uint64_t kSecondsForFullDisk = 7 * 24 * 3600;
 constexpr Duration kRetryDamagedEvery = 2s;
 
+pb::Hole hole_at(ByteRange range, uint32_t right_checksum) {
+  pb::Hole hole;
+  hole.set_offset(range.offset);
+  hole.set_length(range.length);
+  hole.set_checksum(right_checksum);
+  return hole;
+}
+
 }  // namespace
 
 void Scrub::start() {
+  for (const auto& [key, segment] : node_.state.segments()) {
+    if (segment.had_holes) suspect(key);
+  }
   scope_.spawn(keep_scrubbing());
   scope_.spawn(keep_checking_suspects());
 }
@@ -28,8 +41,9 @@ Task<> Scrub::keep_scrubbing() {
   for (;;) {
     co_await node_.loop.sleep(rest_);
     for (auto key = node_.store.first_after({}); key; key = node_.store.first_after(key)) {
-      const auto data = co_await read_verified(*key);
-      co_await node_.loop.sleep(time_to_move(node_.store.space_for(data ? data->size() : 1), rate));
+      const auto read = co_await read_verified(*key);
+      co_await node_.loop.sleep(
+          time_to_move(node_.store.space_for(read ? read->data().size() : 1), rate));
     }
   }
 }
@@ -38,7 +52,7 @@ Task<> Scrub::keep_checking_suspects() {
   for (Time retry_at = node_.loop.now();;
        co_await wake_.wait(damaged_.empty() ? kNever : retry_at)) {
     if (node_.loop.now() >= retry_at) {
-      suspects_.insert(damaged_.begin(), damaged_.end());
+      for (const auto& [key, offsets] : damaged_) suspects_.insert(key);
       retry_at = node_.loop.now() + kRetryDamagedEvery;
     }
     while (!suspects_.empty()) {
@@ -49,28 +63,29 @@ Task<> Scrub::keep_checking_suspects() {
   }
 }
 
-Task<Result<Bytes>> Scrub::read_verified(SegmentKey key) {
+Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key) {
   const StoredSegment* found = node_.store.find(key);
   if (!found) co_return fail(Code::not_found);
   const StoredSegment segment = *found;
   auto read = co_await node_.store.read(key, {.length = segment.bytes});
-  if (failed_with(read, Code::not_found)) co_return read;
+  if (failed_with(read, Code::not_found)) co_return fail(read);
 
-  Bytes data = read ? std::move(*read) : Bytes(segment.bytes, '\0');
-  bool whole = true;
+  pb::PutSegment copy;
+  Bytes& data = *copy.mutable_data() = read ? std::move(*read) : Bytes(segment.bytes, '\0');
   for (size_t block = 0; block < segment.blocks.size(); ++block) {
     const auto [offset, length] = node_.store.range_of(segment, block);
-    if (read && SegmentStore::is_right(segment, block, ByteView(data).substr(offset, length))) {
-      continue;
+    if (!read || !SegmentStore::is_right(segment, block, ByteView(data).substr(offset, length))) {
+      const auto recovered = co_await recover_block(key, segment, block);
+      if (failed_with(recovered, Code::not_found)) co_return fail(recovered);
+      data.replace(offset, length, recovered.value_or(Bytes(length, '\0')));
+      if (!recovered) {
+        *copy.add_holes() = hole_at({offset, length}, segment.blocks[block].checksum);
+        continue;
+      }
     }
-    const auto recovered = co_await recover_block(key, segment, block);
-    if (failed_with(recovered, Code::not_found)) co_return recovered;
-    if (recovered) data.replace(offset, length, *recovered);
-    whole = whole && recovered;
+    note_good(key, offset);
   }
-  if (!whole) co_return fail(Code::corrupt, "no reachable node has a good copy of this segment");
-  damaged_.erase(key);
-  co_return data;
+  co_return copy;
 }
 
 Task<Result<Bytes>> Scrub::recover_block(SegmentKey key, StoredSegment segment, size_t block) {
@@ -80,11 +95,7 @@ Task<Result<Bytes>> Scrub::recover_block(SegmentKey key, StoredSegment segment, 
   if (own ? SegmentStore::is_right(segment, block, *own) : own.error().code == Code::not_found) {
     co_return own;
   }
-  if (damaged_.insert(key).second) {
-    ++ever_damaged_;
-    wake_.notify();
-    spdlog::warn("a segment of {} has bad bytes on this disk", disk_name(key.owner));
-  }
+  note_bad(key, range.offset);
 
   pb::Request request;
   request.set_owner(std::to_underlying(key.owner));
@@ -102,6 +113,30 @@ Task<Result<Bytes>> Scrub::recover_block(SegmentKey key, StoredSegment segment, 
     co_return reply.data();
   }
   co_return fail(Code::corrupt);
+}
+
+void Scrub::note_bad(SegmentKey key, uint64_t offset) {
+  if (!damaged_.contains(key)) {
+    ++ever_damaged_;
+    wake_.notify();
+    spdlog::warn("a segment of {} has bad bytes on this disk", disk_name(key.owner));
+  }
+  damaged_[key].insert(offset);
+}
+
+void Scrub::note_good(SegmentKey key, uint64_t offset) {
+  const auto found = damaged_.find(key);
+  if (found != damaged_.end() && found->second.erase(offset) && found->second.empty()) {
+    damaged_.erase(found);
+  }
+}
+
+uint32_t Scrub::damage(SegmentKey key) const {
+  const auto found = damaged_.find(key);
+  if (found == damaged_.end()) return 0;
+  uint64_t sum = node_.journal.extent_bytes();
+  for (const uint64_t offset : found->second) sum = checksum(view_of(offset), sum);
+  return static_cast<uint32_t>(sum) | 1;
 }
 
 }  // namespace tierswap

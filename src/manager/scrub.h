@@ -14,15 +14,20 @@ class Scrub {
 
   void suspect(SegmentKey key);
 
-  // The whole segment, mended if need be. `corrupt`: no peer has what it lacks just now.
-  Task<Result<Bytes>> read_verified(SegmentKey key);
+  // The segment, mended if need be, with holes where no peer has what it lacks just now.
+  Task<Result<pb::PutSegment>> read_verified(SegmentKey key);
 
-  // Found bad and not yet mended. Such a copy does not count.
-  bool is_damaged(SegmentKey key) const { return damaged_.contains(key); }
+  bool awaits_verdict(SegmentKey key) const {
+    return suspects_.contains(key) && !damaged_.contains(key);
+  }
+  // Sums up which blocks were found bad and are not yet mended; 0 for none.
+  uint32_t damage(SegmentKey key) const;
   uint64_t damaged_segments() const { return damaged_.size(); }
   uint64_t ever_damaged() const { return ever_damaged_; }
 
  private:
+  void note_bad(SegmentKey key, uint64_t offset);
+  void note_good(SegmentKey key, uint64_t offset);
   Task<> keep_scrubbing();
   Task<> keep_checking_suspects();
   Task<Result<Bytes>> recover_block(SegmentKey key, StoredSegment segment, size_t block);
@@ -30,7 +35,7 @@ class Scrub {
   Holdings& node_;
   const Duration rest_;
   std::set<SegmentKey> suspects_;  // Both are subsets of the store, or soon will be.
-  std::set<SegmentKey> damaged_;
+  std::map<SegmentKey, std::set<uint64_t>> damaged_;  // The offsets of the bad blocks.
   uint64_t ever_damaged_ = 0;
   Signal wake_;
   Scope scope_;

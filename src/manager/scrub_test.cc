@@ -6,7 +6,6 @@ namespace tierswap {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 struct Scrubbing : testing::Test {
   Scrubbing() { EXPECT_TRUE(owner.put(0, 1, 1)); }
@@ -40,16 +39,20 @@ TEST_F(Scrubbing, TwoCopiesThatAreBadInDifferentBlocksHealUnasked) {
   EXPECT_THAT(owner.holders(1), ElementsAre(0, 1));
 }
 
-TEST_F(Scrubbing, ARepairWaitsForGoodBytes) {
+TEST_F(Scrubbing, ARepairCopiesOnlyTheGoodBlocksAndTheRestCanStillBeMended) {
   spoil(0, 100);
   pool.kill(1);
   pool.world.run_for(20s);
-  EXPECT_EQ(pool.status(2).used_bytes(), 0);
-  EXPECT_EQ(pool.status(0).damaged_segments(), 1);
-  EXPECT_THAT(owner.holders(1), IsEmpty());
+  pool.start(2);
+  pool.world.run_for(3s);
+  EXPECT_EQ(owner.read(2, 1, 0, 200), Bytes(200, '\0'));
+  EXPECT_EQ(owner.read(2, 1, 32 * kKiB, 32 * kKiB), TestOwner::contents(1).substr(32 * kKiB));
+  EXPECT_EQ(pool.total(&pb::PoolNodeStatus::damaged_segments), 2);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
   pool.start(1);
   pool.world.run_for(70s);
   EXPECT_THAT(owner.holders(1), ElementsAre(0, 1));
+  EXPECT_EQ(pool.status(2).used_bytes(), 0);
 }
 
 }  // namespace

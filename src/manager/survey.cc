@@ -7,33 +7,39 @@
 namespace tierswap {
 namespace {
 
-void take_in(Survey& survey, PoolNodeId peer, const pb::Reply& reply) {
+using Answer = pb::InquiryReply::Answer;
+
+void take_in(Survey& survey, const Scrub& scrub, PoolNodeId peer, const pb::Reply& reply) {
   const pb::InquiryReply& said = reply.inquiry();
   if (!reply.has_inquiry() || !std::cmp_equal(said.answers_size(), survey.findings.size())) return;
   survey.in_doubt.erase(peer);
   if (!said.leaving()) survey.staying.push_back(peer);
   for (int i = 0; i < said.answers_size(); ++i) {
     Finding& finding = survey.findings[i];
-    if (said.answers(i) == pb::InquiryReply::DEAD) {
-      finding.dead = true;
-    } else if (said.answers(i) != pb::InquiryReply::ABSENT) {
-      finding.holders.push_back({.stamp = decode(peer, reply.stamp()),
-                                 .original = said.answers(i) == pb::InquiryReply::ORIGINAL,
-                                 .leaving = said.leaving()});
+    const Answer& answer = said.answers(i);
+    finding.dead = finding.dead || answer.dead();
+    if (answer.held() && (answer.damage() == 0 || answer.damage() == scrub.damage(finding.key))) {
+      finding.holders.push_back(
+          {decode(peer, reply.stamp()), answer.original(), answer.outgoing()});
     }
   }
 }
 
-pb::InquiryReply::Answer answer_for(const Holdings& node, const Scrub& scrub, SegmentKey key) {
-  if (node.state.proves_dead(key)) return pb::InquiryReply::DEAD;
+Answer answer_for(const Holdings& node, const Scrub& scrub, SegmentKey key) {
+  Answer answer;
+  answer.set_dead(node.state.proves_dead(key));
   const StoredSegment* segment = node.store.find(key);
-  if (!segment || scrub.is_damaged(key)) return pb::InquiryReply::ABSENT;
-  return segment->original ? pb::InquiryReply::ORIGINAL : pb::InquiryReply::REPAIRED;
+  if (!segment || scrub.awaits_verdict(key)) return answer;
+  answer.set_held(true);
+  answer.set_original(segment->original);
+  answer.set_outgoing(node.outgoing.contains(key));
+  answer.set_damage(scrub.damage(key));
+  return answer;
 }
 
 }  // namespace
 
-Task<Survey> survey(Holdings& node, std::vector<SegmentKey> keys) {
+Task<Survey> survey(Holdings& node, const Scrub& scrub, std::vector<SegmentKey> keys) {
   Survey result{.asked_at = node.loop.now(), .in_doubt = node.peers.present()};
   pb::Request request;
   for (const SegmentKey key : keys) {
@@ -44,7 +50,7 @@ Task<Survey> survey(Holdings& node, std::vector<SegmentKey> keys) {
   std::vector<Task<pb::Reply>> calls;
   for (const PoolNodeId peer : asked) calls.push_back(node.peers.call(peer, request));
   const std::vector<pb::Reply> replies = co_await gather(std::move(calls));
-  for (size_t i = 0; i < asked.size(); ++i) take_in(result, asked[i], replies[i]);
+  for (size_t i = 0; i < asked.size(); ++i) take_in(result, scrub, asked[i], replies[i]);
   co_return result;
 }
 
@@ -54,11 +60,11 @@ Task<pb::Reply> answer_inquiry(Holdings& node, const Scrub& scrub, pb::Inquiry i
   if (std::ranges::any_of(inquiry.keys(), is_staged)) co_await node.journal.durable();
 
   pb::Reply reply;
-  reply.mutable_inquiry()->set_leaving(node.membership.leaving());
-  reply.mutable_inquiry()->set_single_copy_bytes(node.partners.single_copy_bytes());
-  for (const pb::SegmentKey& key : inquiry.keys()) {
-    reply.mutable_inquiry()->add_answers(answer_for(node, scrub, decode(key)));
-  }
+  pb::InquiryReply& said = *reply.mutable_inquiry();
+  said.set_leaving(node.membership.leaving());
+  said.set_single_copy_bytes(node.partners.single_copy_bytes());
+  said.set_room_bytes(said.leaving() ? 0 : node.grants.room());
+  for (const auto& key : inquiry.keys()) *said.add_answers() = answer_for(node, scrub, decode(key));
   co_return reply;
 }
 

@@ -8,13 +8,13 @@ namespace tierswap {
 struct Holder {
   Stamp stamp;
   bool original = false;
-  bool leaving = false;
+  bool outgoing = false;
 };
 
 struct Finding {
   SegmentKey key;
-  bool dead = false;  // Some catalog, here or elsewhere, proves it.
-  std::vector<Holder> holders;
+  bool dead = false;            // Some catalog, here or elsewhere, proves it.
+  std::vector<Holder> holders;  // Of a copy that is whole, or has just the same bad blocks as ours.
 };
 
 struct Survey {
@@ -24,7 +24,7 @@ struct Survey {
   std::set<PoolNodeId> in_doubt;    // Did not answer, but are not yet absent.
 };
 
-Task<Survey> survey(Holdings& node, std::vector<SegmentKey> keys);
+Task<Survey> survey(Holdings& node, const Scrub& scrub, std::vector<SegmentKey> keys);
 
 Task<pb::Reply> answer_inquiry(Holdings& node, const Scrub& scrub, pb::Inquiry inquiry);
 

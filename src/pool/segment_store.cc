@@ -29,7 +29,9 @@ SegmentStore::SegmentStore(Nvm& nvm, Journal& journal, PoolState& state)
   state.on_drop([this](SegmentKey key, const StoredSegment& segment) { forget(key, segment); });
 }
 
-Result<> SegmentStore::add(SegmentKey key, ByteView data, bool original) {
+Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool original) {
+  const SegmentKey key{owner, decode(put.name())};
+  const ByteView data = put.data();
   if (present_.contains(key) || dropping_.contains(key)) {
     return fail(Code::conflict, "this node has a segment of that name already");
   }
@@ -37,7 +39,12 @@ Result<> SegmentStore::add(SegmentKey key, ByteView data, bool original) {
   if (divide_up(data.size(), block_bytes) > journal_.free_extents()) {
     return fail(Code::no_space, "the pool node's disk is full; add a pool node");
   }
-  StoredSegment segment{.bytes = static_cast<uint32_t>(data.size()), .original = original};
+  for (const pb::Hole& hole : put.holes()) {
+    if (!is_block(hole, data.size())) return fail(Code::invalid, "a hole is not one block here");
+  }
+  StoredSegment segment{.bytes = static_cast<uint32_t>(data.size()),
+                        .original = original,
+                        .had_holes = !put.holes().empty()};
   for (uint64_t offset = 0; offset < data.size(); offset += block_bytes) {
     const std::optional<ExtentId> extent = journal_.allocate();
     if (!extent) broken("a free extent can be allocated");
@@ -45,11 +52,19 @@ Result<> SegmentStore::add(SegmentKey key, ByteView data, bool original) {
     journal_.write(journal_.offset_of(*extent), block);
     segment.blocks.push_back({*extent, block_checksum(block)});
   }
+  for (const pb::Hole& hole : put.holes()) {
+    segment.blocks[hole.offset() / block_bytes].checksum = hole.checksum();
+  }
   journal_.append(pool_change::add_segment(key, segment));
   present_.insert(key);
   used_by_[key.owner] += space_for(data.size());
   used_ += space_for(data.size());
   return {};
+}
+
+bool SegmentStore::is_block(const pb::Hole& hole, uint64_t segment_bytes) const {
+  return hole.offset() < segment_bytes && hole.offset() % journal_.extent_bytes() == 0 &&
+         hole.length() == std::min(journal_.extent_bytes(), segment_bytes - hole.offset());
 }
 
 void SegmentStore::drop(SegmentKey key) {

@@ -7,6 +7,7 @@
 
 #include <set>
 
+#include "format/messages.pb.h"
 #include "pool/pool_state.h"
 
 namespace tierswap {
@@ -27,7 +28,7 @@ class SegmentStore {
   SegmentStore(Nvm& nvm, Journal& journal, PoolState& state);
 
   // `conflict`: it is here already, if only staged or being dropped.
-  Result<> add(SegmentKey key, ByteView data, bool original);
+  Result<> add(OwnerId owner, const pb::PutSegment& put, bool original);
   void drop(SegmentKey key);
   void on_drop(std::function<void(SegmentKey)> callback) { on_drop_ = std::move(callback); }
 
@@ -51,6 +52,7 @@ class SegmentStore {
 
  private:
   std::vector<ByteRange> on_disk(const StoredSegment& segment, ByteRange range) const;
+  bool is_block(const pb::Hole& hole, uint64_t segment_bytes) const;
   void forget(SegmentKey key, const StoredSegment& segment);
 
   Nvm& nvm_;

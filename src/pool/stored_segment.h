@@ -16,12 +16,14 @@ struct StoredSegment {
   };
 
   uint32_t bytes = 0;
-  bool original = false;  // Put here by its owner, not by a repair.
+  bool original = false;   // Put here by its owner, not by a repair.
+  bool had_holes = false;  // It arrived with bad blocks, and may still have them.
   std::vector<Block> blocks;
 };
 
 inline StoredSegment decode(const pb::StoredSegment& encoded) {
-  StoredSegment segment{.bytes = encoded.bytes(), .original = encoded.original()};
+  StoredSegment segment{
+      .bytes = encoded.bytes(), .original = encoded.original(), .had_holes = encoded.had_holes()};
   segment.blocks.reserve(encoded.extents_size());
   for (int i = 0; i < std::min(encoded.extents_size(), encoded.checksums_size()); ++i) {
     segment.blocks.push_back({ExtentId{encoded.extents(i)}, encoded.checksums(i)});
@@ -34,6 +36,7 @@ inline pb::StoredSegment encode(SegmentKey key, const StoredSegment& segment) {
   *encoded.mutable_key() = encode(key);
   encoded.set_bytes(segment.bytes);
   encoded.set_original(segment.original);
+  encoded.set_had_holes(segment.had_holes);
   for (const StoredSegment::Block& block : segment.blocks) {
     encoded.add_extents(std::to_underlying(block.extent));
     encoded.add_checksums(block.checksum);

@@ -1,0 +1,48 @@
+// Which live segments this node is giving away: all of them while it drains, and otherwise a few
+// after it had no room for a repair.
+//
+// The latter is for an unevenly full pool. If the only room is on the node that holds the single
+// copy, another node must move something there before it can take that copy.
+#pragma once
+
+#include "manager/grants.h"
+#include "manager/membership.h"
+#include "manager/partners.h"
+
+namespace tierswap {
+
+class Outgoing {
+ public:
+  Outgoing(const Membership& membership, const SegmentStore& store, const Grants& grants,
+           const Peers& peers, const Partners& partners)
+      : membership_(membership),
+        store_(store),
+        grants_(grants),
+        peers_(peers),
+        partners_(partners) {}
+
+  void note_refused_repair(uint64_t bytes) { refused_bytes_ += bytes; }
+
+  // The only call that changes contains(). Returns whether any segment has been added.
+  bool review(Time now);
+
+  bool contains(SegmentKey key) const { return all_ || chosen_.contains(key); }
+  bool empty() const { return !all_ && chosen_.empty(); }
+
+ private:
+  void choose(uint64_t bytes);
+  bool is_ours_to_move(SegmentKey key) const;
+
+  const Membership& membership_;
+  const SegmentStore& store_;
+  const Grants& grants_;
+  const Peers& peers_;
+  const Partners& partners_;
+  bool all_ = false;
+  std::set<SegmentKey> chosen_;
+  Time chosen_until_;
+  std::optional<SegmentKey> last_considered_;
+  uint64_t refused_bytes_ = 0;
+};
+
+}  // namespace tierswap

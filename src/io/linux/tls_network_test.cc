@@ -135,7 +135,7 @@ TEST_F(TlsNetworkTest, GivesUpOnClosedAndMutePorts) {
 }
 
 TEST_F(TlsNetworkTest, ExplainsBadAddressesAndFiles) {
-  EXPECT_THAT(loop.run(host->connect("nowhere")).error().message, HasSubstr("host:port"));
+  EXPECT_THAT(loop.run(host->connect("nowhere")).error().message, HasSubstr("not an address"));
   EXPECT_THAT(host->listen(address, {}).error().message, HasSubstr("in use"));
   const TlsFiles mismatched{folder / "ca.pem", folder / "node.pem", folder / "ca.key"};
   EXPECT_THAT(make_tls_network(loop, mismatched).error().message, HasSubstr("ca.key"));

@@ -58,14 +58,14 @@ struct Plot {
     return svg;
   }
 
-  // Labels run down their bands, so that close ones do not collide.
+  // Labels run up their bands, so that close ones do not collide.
   std::string band(const Band& band) const {
     const double left = x(band.from);
     return fmt::format(
         R"svg(<rect class="{}" x="{:.1f}" y="{}" width="{:.1f}" height="{}"/>)svg"
-        R"svg(<text class="note" transform="translate({:.1f} {}) rotate(90)">{}</text>)svg",
-        band.style, left, kTop, std::max(2.0, x(band.until) - left), kBottom - kTop, left + 3,
-        kTop + 4, escape_html(band.label));
+        R"svg(<text class="note" transform="translate({:.1f} {}) rotate(-90)">{}</text>)svg",
+        band.style, left, kTop, std::max(2.0, x(band.until) - left), kBottom - kTop, left + 10,
+        kBottom - 4, escape_html(band.label));
   }
 
   std::string line(const Series& series, size_t number) const {

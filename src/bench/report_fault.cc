@@ -7,9 +7,18 @@ namespace {
 
 constexpr Duration kAftermath = 2s;
 
-void add_event(const Event& event, const AppliedFault& applied, FaultReport& report) {
+// What begins after this is not put down to the fault.
+Time blame_ends(const AppliedFault& applied, const ServiceRecord& service) {
+  Time until = applied.ended + kAftermath;
+  for (const AppliedFault& next : service.faults) {
+    if (next.began > applied.ended) until = std::min(until, next.began);
+  }
+  return until;
+}
+
+void add_event(const Event& event, const AppliedFault& applied, Time until, FaultReport& report) {
   const Time began = event.time - event.length;
-  if (event.time < applied.began || began > applied.ended + kAftermath) return;
+  if (event.time < applied.began || began > until) return;
   if (event.kind == Event::Kind::refused) ++report.refused;
   if (event.kind != Event::Kind::waited) return;
   report.longest_wait = std::max(report.longest_wait, event.length);
@@ -34,8 +43,9 @@ FaultReport report_fault(const AppliedFault& applied, const GuestProcesses& gues
   FaultReport report{.fault = applied.fault,
                      .began = guests.clock().scenario_time(applied.began),
                      .lasted = applied.ended - applied.began};
+  const Time until = blame_ends(applied, service);
   for (const GuestSpec& guest : guests.specs()) {
-    for (const Event& event : guests.events(guest)) add_event(event, applied, report);
+    for (const Event& event : guests.events(guest)) add_event(event, applied, until, report);
   }
   const std::vector<std::string>& nodes = applied.fault.nodes;
   report.serving_after = first_after(applied.ended, service, [&](const StatusSample& sample) {

@@ -34,8 +34,8 @@ i { display:inline-block; background:currentColor; border-radius:2px; vertical-a
 .legend i { width:14px; height:3px; margin-right:6px }
 .bars { display:grid; grid-template-columns:auto 1fr auto; gap:10px 12px; margin:14px 0 }
 .bars i { height:14px } .bars b { font-weight:400; text-align:right }
-table { width:100%; border-collapse:collapse; font-variant-numeric:tabular-nums; white-space:nowrap }
-th, td { padding:3px 0 3px 10px; text-align:right; border-bottom:1px solid var(--rule) }
+table { width:100%; font-size:13px; border-collapse:collapse; font-variant-numeric:tabular-nums; white-space:nowrap }
+th, td { padding:3px 0 3px 8px; text-align:right; border-bottom:1px solid var(--rule) }
 th { color:var(--faint); font-weight:400 } tr > :first-child { padding-left:0; text-align:left }
 @media (max-width:800px) { main { grid-template-columns:1fr } }
 )css";
@@ -124,7 +124,7 @@ Series distribution(const std::string& name, const Histogram& times) {
 
 std::string latency_chart(const Report& report) {
   LineChart chart{.width = kNarrow,
-                  .x = {Axis::Scale::logarithmic, 1e-6, 1e-2, short_time},
+                  .x = {Axis::Scale::logarithmic, 1e-6, 1e-1, short_time},
                   .y = {.label = percent}};
   for (size_t tier = 0; report.has_tiers && tier < kTierNames.size(); ++tier) {
     chart.series.push_back(distribution(kTierNames[tier], report.service.measured.latencies[tier]));

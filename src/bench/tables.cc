@@ -67,6 +67,8 @@ std::string format_duration(Duration time) {
   return fmt::format("{:.2f} s", seconds(time));
 }
 
-std::string format_stall(double share) { return fmt::format("{:.3f}%", 100 * share); }
+std::string format_stall(double share) {
+  return fmt::format("{:.{}f}%", 100 * share, share < 0.01 ? 3 : share < 0.1 ? 2 : 1);
+}
 
 }  // namespace tierswap

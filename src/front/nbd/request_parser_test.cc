@@ -18,7 +18,8 @@ TEST(RequestParser, CutsAWriteAtBoundariesHoweverItArrives) {
                        Bytes(kPieceBytes + 15, 'x') + request(Command::flush, 0, 0);
   RequestParser parser(kGiB);
   std::vector<std::tuple<uint64_t, size_t, bool>> pieces;
-  for (ByteView input(stream.data(), 0); input.data() != stream.data() + stream.size();) {
+  for (ByteView input = ByteView(stream).substr(0, 0);
+       input.data() != stream.data() + stream.size();) {
     input = {input.data(), input.size() + 1};
     if (const auto piece = parser.next(input).value()) {
       pieces.emplace_back(piece->offset, piece->data.size(), piece->last);

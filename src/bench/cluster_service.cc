@@ -38,8 +38,8 @@ class ClusterService final : public Service {
   }
 
   Result<> prepare_for(RunClock::Stage stage) override {
-    const Counters totals = observer_->sample();
-    if (stage == RunClock::Stage::warming_up) observer_->sample_every(plan_.hosts > 8 ? 1s : 200ms);
+    const Counters totals = observer_->sample(Observer::kPatiently);
+    if (stage == RunClock::Stage::warming_up) start_sampling();
     if (stage == RunClock::Stage::measuring) measured_ = totals;
     if (stage != RunClock::Stage::verifying) return {};
     measured_ = totals.since(measured_);
@@ -110,9 +110,14 @@ class ClusterService final : public Service {
     return {};
   }
 
-  // Waiting long for a node that a fault has silenced would make the next fault late.
+  // A sample costs each node a handshake, so they are frequent only where faults must be timed.
+  void start_sampling() {
+    if (faults().empty()) return observer_->sample_every(1s, Observer::kPatiently);
+    observer_->sample_every(200ms, Observer::kBriefly);
+  }
+
   Result<> post_watch() {
-    observer_ = std::make_unique<Observer>(*admin_, faults().empty() ? 5s : 250ms);
+    observer_ = std::make_unique<Observer>(*admin_);
     for (const LocalNode& node : cluster_->nodes()) observer_->set_process(node.name, node.pid);
     saboteur_ = std::make_unique<Saboteur>(faults(), *cluster_, *observer_, switchboard_.get(),
                                            context_.directory);

@@ -9,19 +9,21 @@
 
 namespace tierswap {
 
-void Observer::sample_every(Duration interval) {
-  thread_ = std::jthread([this, interval](const std::stop_token& stop) {
+void Observer::sample_every(Duration interval, Duration patience) {
+  thread_ = std::jthread([=, this](const std::stop_token& stop) {
     std::mutex alone;
     std::unique_lock lock(alone);
     std::condition_variable_any stopped;
-    while (!stopped.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); })) sample();
+    while (!stopped.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); })) {
+      sample(patience);
+    }
   });
 }
 
-Counters Observer::sample() {
+Counters Observer::sample(Duration patience) {
   const std::scoped_lock lock(mutex_);
   StatusSample sample{.time = real_now()};
-  const ClusterView view = admin_.view(patience_);
+  const ClusterView view = admin_.view(patience);
   take_all("host", view.hosts, sample);
   take_all("pool", view.pool_nodes, sample);
   take_cpu();
@@ -133,7 +135,7 @@ bool Observer::saw_two_copies_since(Time time) {
 
 ServiceRecord Observer::finish() {
   thread_ = {};
-  ServiceRecord record{.all_refusals = sample().counts[Counters::refused]};
+  ServiceRecord record{.all_refusals = sample(kPatiently).counts[Counters::refused]};
   record.samples = std::move(samples_);
   for (const auto& [what, overrun] : overruns_) record.overruns.push_back(overrun);
   return record;

@@ -20,12 +20,15 @@ class Observer {
     uint64_t pool_pages = 0;
   };
 
-  // A node that has not answered within `patience` is left out of that sample.
-  Observer(Admin& admin, Duration patience) : admin_(admin), patience_(patience) {}
+  // Waiting longer for a node that a fault has silenced would make the next fault late.
+  static constexpr Duration kBriefly = 400ms;
+  static constexpr Duration kPatiently = 5s;
 
-  void sample_every(Duration interval);
-  // Takes a sample now, and returns the totals.
-  Counters sample();
+  explicit Observer(Admin& admin) : admin_(admin) {}
+
+  // Takes a sample now, and returns the totals. A node that does not answer in time is left out.
+  Counters sample(Duration patience);
+  void sample_every(Duration interval, Duration patience);
 
   // Says which process a node is now, or 0 for none. A new one counts from zero.
   void set_process(const std::string& node, pid_t pid);
@@ -55,7 +58,6 @@ class Observer {
   std::array<double, 3> fullness() const;
 
   Admin& admin_;
-  const Duration patience_;
 
   std::mutex mutex_;  // Held across a whole sample, so no answer of a dead process comes late.
   std::map<std::string, Node> nodes_;

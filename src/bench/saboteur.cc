@@ -88,7 +88,7 @@ Result<> Saboteur::end_all() {
 
 Result<> Saboteur::begin(Planned& planned) {
   const Fault& fault = planned.fault;
-  observer_.sample();  // What a killed node has counted would be lost otherwise.
+  if (fault.kills()) observer_.sample(Observer::kBriefly);  // Its counters go with it.
   planned.began = real_now();
   auto begun = for_each_node(fault, [&](const std::string& node) { return enforce(node); });
   if (!begun || !fault.loses_disk()) return begun;
@@ -110,7 +110,7 @@ Saboteur::Condition Saboteur::condition_of(const std::string& node) const {
   for (const Planned& planned : plan_) {
     const Fault& fault = planned.fault;
     if (!planned.is_active() || std::ranges::count(fault.nodes, node) == 0) continue;
-    condition.down |= fault.kind == Fault::Kind::kill || fault.loses_disk();
+    condition.down |= fault.kills();
     condition.paused |= fault.kind == Fault::Kind::pause;
     condition.cut |= fault.kind == Fault::Kind::cut;
   }

@@ -35,6 +35,7 @@ struct Fault {
   Duration lasts{};
 
   bool loses_disk() const { return kind == Kind::wipe || kind == Kind::rollback; }
+  bool kills() const { return kind == Kind::kill || loses_disk(); }
 };
 
 std::string_view name_of(Fault::Kind kind);

@@ -27,6 +27,14 @@ bool Membership::has_joined() const {
   return own != state_.members().end() && own->second.address() == address_;
 }
 
+Task<bool> Membership::is_listed() {
+  for (;; co_await loop_.sleep(kFirstRefreshAfter)) {
+    if (const auto members = co_await registry_.pool_members()) {
+      co_return std::ranges::count(*members, std::to_underlying(self_), &pb::PoolMember::id) > 0;
+    }
+  }
+}
+
 Task<Result<>> Membership::refresh() {
   auto members = co_await registry_.pool_members();
   if (!members) co_return fail(members);

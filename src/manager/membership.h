@@ -14,6 +14,7 @@ class Membership {
 
   // Whether the journal already has this node as a member, at its present address.
   bool has_joined() const;
+  Task<bool> is_listed();  // In the registry, which it waits for.
 
   // Registers this node if need be, and stages what has changed in the registry.
   Task<Result<>> refresh();

@@ -81,18 +81,22 @@ Task<Result<>> PoolNode::start() {
   journal.start();
 
   const DiskVerdict verdict = co_await disk_check.examine();
-  if (verdict.lost_data) spdlog::warn("{} has an old or empty disk", node_name(options.id));
   Membership& membership = manager->node.membership;
-  const bool needs_registry = verdict.lost_data || !membership.has_joined();
-  while (needs_registry && !co_await membership.refresh()) {
-    co_await machine.loop.sleep(kRetryRegistryAfter);
-  }
-  while (verdict.lost_data && !co_await manager->catch_up.begin()) {
-    co_await machine.loop.sleep(kRetryRegistryAfter);
+  // A first start that was cut short looks like a loss. But a node joins only after it has
+  // confirmed its disk, so one that never joined had nothing to lose.
+  if (verdict.lost_data && (machine.witness.read() || co_await membership.is_listed())) {
+    spdlog::warn("{} has an old or empty disk", node_name(options.id));
+    while (!co_await membership.refresh() || !co_await manager->catch_up.begin()) {
+      co_await machine.loop.sleep(kRetryRegistryAfter);
+    }
   }
   journal.set_incarnation(verdict.incarnation);
   co_await journal.durable();
   co_await disk_check.confirm();
+  while (!membership.has_joined()) {
+    const bool refreshed = (co_await membership.refresh()).has_value();
+    co_await (refreshed ? journal.durable() : machine.loop.sleep(kRetryRegistryAfter));
+  }
 
   manager->start();
   server = std::make_unique<Server>(machine.loop, machine.network,

@@ -115,7 +115,8 @@ void Journal::add_dump_pieces(pb::Commit& commit) {
     state_.begin_dump();
     commit.set_begins_dump(true);
   }
-  const uint64_t wanted = std::max(kLeastDumpPerCommit, 2 * commit.ByteSizeLong());
+  const uint64_t wanted =
+      std::max(std::min(kLeastDumpPerCommit, extent_bytes()), 2 * commit.ByteSizeLong());
   for (uint64_t taken = 0; taken < wanted;) {
     auto piece = state_.next_dump_piece();
     if (!piece) return commit.set_ends_dump(true);

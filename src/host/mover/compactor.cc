@@ -32,9 +32,11 @@ Compactor::Compactor(Tiers tiers) : tiers_(tiers) { scope_.spawn(keep_compacting
 
 Task<> Compactor::keep_compacting() {
   for (;;) {
+    const uint32_t refusals_before = refusals_;
     if (is_worthwhile() && co_await compact(choose())) continue;
-    co_await tiers_.loop.sleep(tiers_.loop.jitter(kPeriod));
-    was_refused_ &= tiers_.loop.random() % 4 != 0;
+    // A first refusal mostly means that the last haul's sources have yet to be dropped.
+    co_await tiers_.loop.sleep(
+        tiers_.loop.jitter(refusals_before == 0 && refusals_ == 1 ? kPeriod / 20 : kPeriod));
   }
 }
 
@@ -65,8 +67,8 @@ std::vector<Serial> Compactor::choose() {
 
 // Empty unless it frees a block, or a small segment would be moved for ever.
 std::vector<Serial> Compactor::first_haul(const Candidates& emptiest, uint64_t block) const {
-  const uint64_t most = std::max<uint64_t>(tiers_.local.extent_bytes(),
-                                           was_refused_ ? 2 * block : kBlocksInSegment * block);
+  const uint64_t blocks = refusals_ % 3 == 2 ? kBlocksInSegment / 2 : kBlocksInSegment;
+  const uint64_t most = std::max<uint64_t>(tiers_.local.extent_bytes(), blocks * block);
   std::vector<Serial> names;
   uint64_t kept = 0;
   uint64_t freed = 0;
@@ -86,11 +88,12 @@ Task<bool> Compactor::compact(std::vector<Serial> names) {
     if (!co_await collect(name, haul))
       unreadable_until_[name] = tiers_.loop.now() + kUnreadablePause;
   }
+  if (haul.cargo.empty() && refusals_ > 0) ++refusals_;
   if (haul.cargo.empty()) co_return false;
   rare_path<"mover: pool segments are compacted">();
   uint64_t written = 0;
   const auto shipped = co_await ship(tiers_, haul.cargo, haul.demoted_at, true, written);
-  was_refused_ = failed_with(shipped, Code::no_space);
+  refusals_ = failed_with(shipped, Code::no_space) ? refusals_ + 1 : 0;
   tiers_.stats.compacted_bytes += 2 * written;
   // The old segments are retired after the next catalog; until then they still look like garbage.
   co_return shipped&& co_await tiers_.pool.catalog.publish(tiers_.loop.now() + kReadPatience);

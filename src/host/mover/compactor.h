@@ -29,7 +29,7 @@ class Compactor {
 
   Tiers tiers_;
   std::map<Serial, Time> unreadable_until_;
-  bool was_refused_ = false;  // The nodes lately had no room for a haul, so the next is small.
+  uint32_t refusals_ = 0;  // In a row. Every third try is with a smaller haul.
   Scope scope_;
 };
 

@@ -1,5 +1,6 @@
 """`tierswap sim`, as a user runs it. Its thousand seeds are a stage of their own in `make test`."""
 
+import re
 import unittest
 
 from cluster import tierswap
@@ -20,6 +21,11 @@ class Sim(unittest.TestCase):
 
     def test_different_seeds_give_different_runs(self):
         self.assertNotEqual(tierswap("sim", "--seeds", "1").stdout, tierswap("sim", "--seeds", "2").stdout)
+
+    def test_every_kind_of_request_meets_every_phase_of_a_move(self):
+        counts = re.findall(r"(\d+) seeds  move: ", tierswap("sim", "--seeds", "1..200", "--paths").stdout)
+        self.assertEqual(len(counts), 12)
+        self.assertNotIn("0", counts)
 
     def test_a_bad_range_says_how_to_write_one(self):
         for seeds in ("9..1", "1..", "x", "1...4"):

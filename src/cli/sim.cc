@@ -11,7 +11,7 @@ namespace tierswap {
 namespace {
 
 // So many seeds are enough to reach every rare path.
-constexpr uint64_t kSeedsForCoverage = 1000;
+constexpr uint64_t kSeedsForCoverage = 10000;
 
 struct Options {
   std::string seeds = "1..1000";

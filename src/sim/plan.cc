@@ -10,12 +10,12 @@ Plan Plan::draw(Random& random) {
   plan.pool_nodes = random.one_of({2, 3, 3, 3, 4, 4, 5});
   plan.dram_bytes = random.one_of({0, 16, 64, 256}) * kKiB;
   plan.host_nvm_bytes = random.between(16, 24) * 64 * kKiB;
-  plan.pool_nvm_bytes = random.between(32, 48) * 64 * kKiB;
+  plan.pool_nvm_bytes = random.between(24, 32) * 64 * kKiB;
   if (random.chance(0.004)) {  // Dear, but only here do extents hold many pages.
     plan.host_nvm_bytes *= 12;
     plan.pool_nvm_bytes *= 2;
   }
-  plan.policy = random.one_of({"naive"});
+  plan.policy = random.one_of({"naive", "heat", "heat"});
   plan.overbook = random.one_of({1, 1, 1, 2, 3});
   plan.promotion_bytes_per_second = random.spread(64 * kKiB, 64 * kMiB);
   plan.repair_after = random.spread(200ms, 10s);

@@ -45,8 +45,7 @@ std::string ailment(Cluster& cluster) {
       if (status.state() != pb::PoolMember::LEFT) return server->name() + " has not drained";
     } else if (!status.caught_up()) {
       return server->name() + " has not caught up: " + status.waiting_for();
-    } else if (status.single_copy_bytes() > 0 &&
-               !(status.damaged_segments() > 0 && cluster.pool_may_have_lost_pages())) {
+    } else if (status.single_copy_bytes() > 0) {
       return server->name() + " has segments with one copy";
     }
   }

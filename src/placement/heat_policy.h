@@ -6,7 +6,6 @@
 
 namespace tierswap {
 
-// `variant` names the rivals to use instead of its own parts, such as "+s3fifo+trend".
-std::unique_ptr<Policy> make_heat_policy(std::string_view variant);
+std::unique_ptr<Policy> make_heat_policy();
 
 }  // namespace tierswap

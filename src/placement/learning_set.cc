@@ -42,10 +42,9 @@ void LearningSet::Page::end_lap() {
   age = 0;
 }
 
-LearningSet::LearningSet(uint32_t pages, AccessBits* accessed, bool far_sighted)
+LearningSet::LearningSet(uint32_t pages, AccessBits* accessed)
     : pages_(pages),
       accessed_(accessed),
-      model_(far_sighted),
       steps_per_arrival_(std::clamp(pages / kLeastArrivalsPerLap, 1U, kMostStepsPerArrival)),
       listed_(empty_shortlist(pages)),
       listed_before_(empty_shortlist(pages)) {}

@@ -13,7 +13,7 @@ namespace tierswap {
 
 class LearningSet final : public ResidentSet {
  public:
-  LearningSet(uint32_t pages, AccessBits* accessed, bool far_sighted);
+  LearningSet(uint32_t pages, AccessBits* accessed);
 
   void insert(PageNo page, Need need, Time now) override;
   void erase(PageNo page) override;

@@ -7,7 +7,7 @@ namespace tierswap {
 
 std::unique_ptr<Policy> make_policy(std::string_view name) {
   if (name == "naive") return make_naive_policy();
-  if (name.starts_with("heat")) return make_heat_policy(name);
+  if (name == "heat") return make_heat_policy();
   return nullptr;
 }
 

@@ -39,7 +39,6 @@ void ReuseModel::observe(Kind kind, uint8_t age, float cost) {
   Cell& cell = rows_[kind.often][kind.streamed ? 1 : 0][kColumnOfAge[age]];
   cell.laps += 1;
   cell.cost += cost;
-  cell.uses += cost > 0 ? 1 : 0;
 }
 
 int ReuseModel::rank(Kind kind, uint8_t age) const {
@@ -50,8 +49,6 @@ void ReuseModel::learn() {
   for (auto& [missed, streamed] : rows_) {
     learn(missed, 1);
     learn(streamed, kImaginedStreamedCost);
-    if (far_sighted_) rank_by_best_stay(missed, 1);
-    if (far_sighted_) rank_by_best_stay(streamed, kImaginedStreamedCost);
   }
 }
 
@@ -61,30 +58,6 @@ void ReuseModel::learn(Row& row, float expected_cost) {
                         (cell.laps + imagined_laps(column++)));
     cell.laps *= kKeptEachLap;
     cell.cost *= kKeptEachLap;
-    cell.uses *= kKeptEachLap;
-  }
-}
-
-// The rival: the best rate of saving over any length of stay from now on, a Gittins index.
-void ReuseModel::rank_by_best_stay(Row& row, float expected_cost) {
-  for (int from = 0; from < kAges; ++from) {
-    float best = 0;
-    float saved = 0;
-    float stayed = 0;
-    float idle = 1;
-    for (int column = from; column < kAges; ++column) {
-      const Cell& cell = row[column];
-      const float laps = cell.laps + imagined_laps(column);
-      const float chance = (cell.uses + kImaginedUses) / laps;
-      const float survival =
-          std::pow(1 - chance, static_cast<float>(kFirstAge[column + 1] - kFirstAge[column]));
-      const float stay = idle * (1 - survival) / chance;
-      saved += stay * (cell.cost + kImaginedUses * expected_cost) / laps;
-      stayed += stay;
-      idle *= survival;
-      best = std::max(best, saved / stayed);
-    }
-    row[from].rank = rank_of(best);
   }
 }
 

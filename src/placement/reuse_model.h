@@ -17,7 +17,7 @@ class ReuseModel {
   static constexpr int kOftens = 12;
   static constexpr int kRanks = 63;
 
-  explicit ReuseModel(bool far_sighted) : far_sighted_(far_sighted) { learn(); }
+  ReuseModel() { learn(); }
 
   // A page that had idled for `age` laps was watched for one more. `cost` is what that lap would
   // have cost with the page absent: zero if it was not used, one for a whole fault.
@@ -35,15 +35,12 @@ class ReuseModel {
   struct Cell {
     float laps = 0;
     float cost = 0;
-    float uses = 0;
     uint8_t rank = 0;
   };
   using Row = std::array<Cell, kAges>;
 
   static void learn(Row& row, float expected_cost);
-  static void rank_by_best_stay(Row& row, float expected_cost);
 
-  bool far_sighted_;
   std::array<std::array<Row, 2>, kOftens> rows_;
 };
 

@@ -12,7 +12,7 @@ struct ShardOptions {
   OwnerId owner{};
   Bytes secret;  // The host's; each VM's key is derived from it. It must outlive the disk.
   uint64_t dram_bytes = 0;
-  std::string policy = "naive";
+  std::string policy = "heat";
   double overbook = 1;  // Quotas may add up to this many times the space that backs them.
   uint64_t promotion_bytes_per_second = 4 * kMiB;
 };

@@ -12,7 +12,7 @@ constexpr uint32_t kLeastArrivalsPerLap = 32;
 constexpr uint8_t kLapsAwaited = 15;
 constexpr uint8_t kLapsSafe = 2;
 constexpr uint8_t kLapsAsVictim = 8;
-constexpr int kMostSpared = 1024;
+constexpr uint32_t kMostSpared = 1024;
 constexpr int kSafeRank = ReuseModel::kRanks;
 static_assert(kSafeRank < Shortlist::kRanks);
 
@@ -77,7 +77,7 @@ void LearningSet::erase(PageNo page) {
 
 std::optional<PageNo> LearningSet::evict(Time) {
   // A guest can set bits as fast as they are taken, so only so many pages are spared.
-  for (int spared = 0; resident_count_ > 0;) {
+  for (uint32_t spared = 0; resident_count_ > 0;) {
     Shortlist& list =
         listed_.lowest_rank() < listed_before_.lowest_rank() ? listed_ : listed_before_;
     const int listed_rank = list.lowest_rank();
@@ -90,7 +90,7 @@ std::optional<PageNo> LearningSet::evict(Time) {
     if (!state.resident) continue;
     look(page);
     const bool warmed = state.was_used() || rank(state) > listed_rank + 1;
-    if (warmed && ++spared < kMostSpared) continue;
+    if (warmed && ++spared < std::min(kMostSpared, resident_count_)) continue;
     state.resident = false;
     state.recent = kLapsAsVictim;
     --resident_count_;

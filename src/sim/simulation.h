@@ -16,7 +16,6 @@ class Simulation {
 
   void run();
 
-  void add_vms();
   // Every guest goes through its pages, and then rests.
   void fill();
   // Notes which pages rest in the pool.
@@ -28,6 +27,7 @@ class Simulation {
   Cluster cluster;
 
  private:
+  void add_vms();
   void order(Duty duty);
   void await(const char* goal, const std::function<std::string()>& obstacle);
   void make_room_if_exhausted();

@@ -1,0 +1,223 @@
+// The traps of recovery, each forced by a script. The model judges every answer, as under a storm.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/audit.h"
+#include "sim/simulation.h"
+
+namespace tierswap::sim {
+namespace {
+
+// One host, three pool nodes, and a VM that has filled local NVM and spilt into the pool.
+struct Scene : Simulation {
+  explicit Scene(uint64_t seed = 1, double overbook = 1)
+      : Simulation(seed, {.dram_bytes = 0, .overbook = overbook}) {
+    spdlog::set_level(spdlog::level::critical);
+    for (Node* node : cluster.nodes()) node->start();
+    heal();
+    cluster.order_vm(host, static_cast<uint32_t>(500 * overbook), Duty::rest);
+    heal();
+    fill();
+    anchor();
+  }
+
+  Tenant& vm() { return host.tenants.begin()->second; }
+  PoolServer& node(size_t i) { return *cluster.pool()[i % 3]; }
+
+  std::vector<PageNo> pages_where(bool (Place::*is)() const) {
+    std::vector<PageNo> pages;
+    for (PageNo page = 0; page < vm().model.pages.size(); ++page) {
+      if ((host.shard().place_of(vm().model.id(), page).*is)()) pages.push_back(page);
+    }
+    return pages;
+  }
+
+  Task<Result<>> write(PageNo page, Duration patience = 1s) {
+    return vm().space()->swap_out(page, pack(contents_of(draw_stamp(world.random(), 1))),
+                                  host.computer().process.now() + patience);
+  }
+  size_t write_all(const std::vector<PageNo>& pages) {
+    return std::ranges::count_if(pages,
+                                 [&](PageNo page) { return world.run(write(page)).has_value(); });
+  }
+  Result<> free(PageNo page) {
+    return world.run(vm().space()->free({page, 1}, host.computer().process.now() + 1s));
+  }
+
+  void replace_disk(Node& unlucky, Image image = {}) {
+    unlucky.lose_power();
+    unlucky.computer().disk.restore(std::move(image));
+    cluster.note_lost_disk(unlucky);
+    unlucky.start();
+  }
+  bool host_comes_back() {
+    return world.run_until([&] { return host.serving(); }, 20s);
+  }
+  void cut_host_off() {
+    for (PoolServer* server : cluster.pool()) {
+      world.fabric.cut(server->computer().port, host.computer().port);
+    }
+  }
+  void heal_and_read() {
+    world.fabric.mend_all();
+    for (Node* each : cluster.nodes()) each->start();
+    heal();
+    read_everything();
+  }
+
+  Host& host = cluster.hosts.front();
+};
+
+// The host dies with catalogs on their way, and each recovery misses another node.
+TEST(RecoveryTraps, ASecondLossDoesNotReturnWhatTheFirstRecoveryDidNotSee) {
+  for (uint64_t seed = 0; seed < 9; ++seed) {
+    Scene scene(seed);
+    scene.vm().habits.duty = Duty::work;
+    for (uint64_t i = 0; i < 40 + seed; ++i) scene.world.run(scene.host.next_output(1s));
+    scene.vm().habits.duty = Duty::rest;
+    scene.node(seed).kill();
+    scene.replace_disk(scene.host);
+    ASSERT_TRUE(scene.host_comes_back());
+    const auto lost = scene.pages_where(&Place::is_lost);
+    EXPECT_GT(scene.write_all({lost.begin(), lost.begin() + 100}), 0);
+
+    scene.node(seed).start();
+    scene.node(seed + 1 + seed / 3 % 2).kill();
+    scene.replace_disk(scene.host);
+    ASSERT_TRUE(scene.host_comes_back());
+    scene.heal_and_read();
+  }
+}
+
+TEST(RecoveryTraps, ARecoveryThatIsInterruptedAnywhereStartsOver) {
+  Scene scene;
+  const size_t in_pool = scene.pages_where(&Place::in_pool).size();
+  scene.replace_disk(scene.host);
+  for (int outputs = 1; !scene.host.serving(); outputs += 1 + outputs / 16) {
+    outputs % 2 == 0 ? scene.host.kill() : scene.host.lose_power();
+    scene.host.start();
+    for (int i = 0; i < outputs; ++i) scene.world.run(scene.host.next_output(100ms));
+  }
+  EXPECT_EQ(scene.pages_where(&Place::in_pool).size(), in_pool);
+  scene.heal_and_read();
+}
+
+// The catalog without the page is stored, but the host never hears so.
+TEST(RecoveryTraps, ARefusedWriteNeverComesBackAndItsPageReturnsToTheCatalog) {
+  Scene scene;
+  const PageNo page = scene.pages_where(&Place::in_pool).front();
+  scene.cut_host_off();
+  EXPECT_TRUE(failed_with(scene.world.run(scene.write(page)), Code::no_space));
+  scene.host.kill();
+  scene.heal_and_read();
+  scene.anchor();
+  scene.replace_disk(scene.host);
+  ASSERT_TRUE(scene.host_comes_back());
+  EXPECT_TRUE(scene.world.run(scene.vm().space()->swap_in(page, Need::read)));
+}
+
+TEST(RecoveryTraps, ADeletedSegmentOnAReturningDiskStaysDead) {
+  for (size_t i = 0; i < 3; ++i) {
+    Scene scene;
+    const Image old = scene.node(i).computer().disk.durable();
+    for (const PageNo page : scene.pages_where(&Place::in_pool)) ASSERT_TRUE(scene.free(page));
+    scene.world.run_for(2s);
+    scene.replace_disk(scene.node(i), old);
+    scene.replace_disk(scene.host);
+    scene.heal_and_read();
+    EXPECT_EQ(scene.node(i).status().used_bytes(), 0);
+  }
+}
+
+TEST(RecoveryTraps, ANodeThatIsCatchingUpCountsAsSilent) {
+  for (size_t i = 0; i < 3; ++i) {
+    Scene scene;
+    scene.node(i + 1).kill();
+    scene.replace_disk(scene.node(i));
+    scene.replace_disk(scene.host);
+    EXPECT_FALSE(scene.host_comes_back());
+    scene.heal_and_read();
+  }
+}
+
+TEST(RecoveryTraps, FreeingNeedsNoSpaceAndCleaningNoPool) {
+  Scene scene(1, 4);
+  ASSERT_TRUE(has_full_pool_node(scene.cluster));
+  ASSERT_FALSE(scene.pages_where(&Place::is_zero).empty());
+  EXPECT_TRUE(scene.free(scene.pages_where(&Place::in_pool).front()));
+
+  scene.cut_host_off();
+  std::vector<PageNo> kept;
+  for (size_t i = 0; const PageNo page : scene.pages_where(&Place::is_local)) {
+    if (i++ % 3 == 0) {
+      kept.push_back(page);
+    } else {
+      EXPECT_TRUE(scene.free(page));
+    }
+  }
+  for (int round = 0; round < 10; ++round) EXPECT_EQ(scene.write_all(kept), kept.size());
+  scene.heal_and_read();
+}
+
+TEST(RecoveryTraps, TheWitnessLetsACutOffHostRestartAndTellsOfOneMissingCommit) {
+  Scene scene;
+  scene.cut_host_off();
+  scene.world.etcd.down = true;
+  scene.host.kill();
+  scene.host.start();
+  ASSERT_TRUE(scene.host_comes_back());
+
+  const Image old = scene.host.computer().disk.durable();
+  ASSERT_TRUE(scene.free(scene.pages_where(&Place::is_local).front()));
+  scene.host.kill();
+  scene.host.computer().disk.restore(old);
+  scene.cluster.note_lost_disk(scene.host);
+  scene.host.start();
+  EXPECT_FALSE(scene.host_comes_back());
+  scene.world.etcd.down = false;
+  scene.heal_and_read();
+}
+
+TEST(RecoveryTraps, AfterARebootOnlyTheRegistryCanVouchForTheDisk) {
+  Scene scene;
+  const Image old = scene.host.computer().disk.durable();
+  EXPECT_GT(scene.write_all(scene.pages_where(&Place::is_stored)), 0);
+  scene.world.run_for(1500ms);
+  scene.world.etcd.down = true;
+  scene.replace_disk(scene.host, old);
+  EXPECT_FALSE(scene.host_comes_back());
+  scene.world.etcd.down = false;
+  scene.heal_and_read();
+}
+
+TEST(RecoveryTraps, ASuccessorOnACopiedDiskServesOnlyOnceItsDoubleIsFenced) {
+  Scene scene;
+  Computer& old = scene.host.leave_double();
+  old.etcd.cut_off = true;
+  scene.cut_host_off();
+  scene.host.start();
+  EXPECT_FALSE(scene.host_comes_back());
+  scene.world.fabric.mend_all();
+  ASSERT_TRUE(scene.host_comes_back());
+  old.process.resume();
+  scene.world.run_for(5s);
+  EXPECT_TRUE(old.process.halted());
+  scene.heal_and_read();
+}
+
+// Every start makes a commit, so some of them fall in a rewriting of the log.
+TEST(RecoveryTraps, FullNodesSurviveAnyNumberOfCrashesJustAfterStarting) {
+  Scene scene(1, 4);
+  for (Node* node : {static_cast<Node*>(&scene.host), static_cast<Node*>(&scene.node(0))}) {
+    for (int i = 0; i < 400; ++i) {
+      node->kill();
+      node->start();
+      const auto mark = node->computer().witness.mark;
+      scene.world.run_until([&] { return node->computer().witness.mark != mark; });
+    }
+  }
+  scene.heal_and_read();
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -26,6 +26,11 @@ Neither waits for the other. It is also less gloomy: if P has heard Q already, n
   So the leaver puts it on a fresh pair, exactly as an owner would.
 - A leaver that admitted a joint loss takes its doubt away with it, and leaves one doubtful node where there were two. So it stays until each owner has written a newer catalog.
 
+## A loss that was none
+
+The simulator (1 seed in 2,000) found a new node that lost power in its first start, and so looked wiped. With one real wipe that made a joint loss, and a
+host gave up pages that had two good copies. A node now joins the pool last, and one that never joined has nothing to catch up on.
+
 ## What we left out
 
 Copying a catalog when its partner is down. A host must be sure of all nodes but one however many copies exist, so a third copy never changes

@@ -83,6 +83,19 @@ TEST_F(CatchingUp, ANodeThatMayHaveLostACatalogLeavesOnlyAfterANewerOne) {
   EXPECT_TRUE(pool.world.run_until(has_left, 20s));
 }
 
+TEST_F(CatchingUp, ANewNodeThatCrashedWhileStartingHasLostNothing) {
+  pb::DiskRecord record;  // What its first look at the disk leaves behind.
+  record.set_issued(1);
+  record.set_incarnation(1);
+  Registry registry(owner.computer.etcd);
+  ASSERT_TRUE(pool.world.run(registry.swap_disk("pool/4", {}, record)));
+  pool.replace_disk(0);
+  pool.add_node();
+  pool.start(0);
+  ASSERT_TRUE(catches_up(0));
+  EXPECT_EQ(owner.fence(0).complete_since(), 0);
+}
+
 TEST_F(CatchingUp, FencesComeBackFromTheRegistry) {
   pb::DiskRecord record;
   record.set_issued(2);

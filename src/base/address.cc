@@ -16,7 +16,7 @@ Result<Address> parse_address(const std::string& text) {
     const auto [stop, error] = std::from_chars(text.data() + colon + 1, end, address.port);
     if (error == std::errc() && stop == end) return address;
   }
-  return fail(Code::invalid, "'" + text + "' is not an address; write it like 10.0.0.7:7400");
+  return fail(Code::invalid, "'" + text + "' is not an address; write it as host:port");
 }
 
 bool is_ip(const std::string& host) {

@@ -52,7 +52,8 @@ void Simulation::add_vms() {
   for (Node* node : cluster.nodes()) node->start();
   heal();
   const Plan& plan = cluster.plan;
-  const uint64_t room = plan.host_nvm_bytes + plan.pool_nodes * plan.pool_nvm_bytes / 2 / plan.hosts;
+  const uint64_t room =
+      plan.host_nvm_bytes + plan.pool_nodes * plan.pool_nvm_bytes / 2 / plan.hosts;
   const uint32_t most_pages = plan.overbook * room * 0.6 / kPageSize / plan.vms_per_host;
   for (Host& host : cluster.hosts) {
     uint32_t pages = world.random().between(most_pages / 2, most_pages);

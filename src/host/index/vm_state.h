@@ -22,7 +22,9 @@ struct VmState {
   VmId id() const { return VmId{spec.id()}; }
   uint64_t used_pages() const { return local_pages + pool_pages; }
   bool at_quota() const { return used_pages() + incoming_pages >= spec.quota_bytes() / kPageSize; }
-  float warmth(PageNo page, Time now) { return ranking->warmth(table.heat(page), table.get(page).place.length(), now); }
+  float warmth(PageNo page, Time now) {
+    return ranking->warmth(table.heat(page), table.get(page).place.length(), now);
+  }
 
   pb::VmSpec spec;
   PageTable table;

@@ -39,8 +39,8 @@ class PoolLinks {
   // Notified when members, their responsiveness or their incarnations change.
   Signal& changed() { return changed_; }
 
-  // The highest heard of each node, by this run or an earlier one. A catalog that knew less than its
-  // predecessor would bring back a doubt that had been settled.
+  // The highest heard of each node, by this run or an earlier one. A catalog that knew less than
+  // its predecessor would bring back a doubt that had been settled.
   const std::map<uint32_t, uint32_t>& incarnations() const { return incarnations_; }
   void note_incarnation(uint32_t node, uint32_t incarnation);
 

@@ -37,7 +37,8 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
 }
 
 // A segment needs two nodes, so room beyond what all the others have could never be used. A node
-// that comes near that is part of every pair. Next come nodes with credit, then idle ones, and then a draw weighted by their unused credit.
+// that comes near that is part of every pair. Next come nodes with credit, then idle ones, and then
+// a draw weighted by their unused credit.
 std::vector<Link> Uploader::best_first(uint64_t bytes) {
   std::multimap<std::tuple<bool, bool, uint32_t, double>, Link> ranked;
   uint64_t all_room = 0;

@@ -14,9 +14,10 @@ void audit_host(Host& host, const Plan& plan) {
   expect_within(host.name(), "the DRAM tier's size", status.dram().used_bytes(), plan.dram_bytes);
   expect_within(host.name(), "the NVM's size", status.local().used_bytes(), plan.host_nvm_bytes);
   for (const auto& [name, tenant] : host.tenants) {
+    // A page under a bad sector may have been given up, which the model learns only by reading it.
     expect_within(name, "quota",
                   std::ranges::count_if(tenant.model.pages, &PageModel::is_surely_stored),
-                  tenant.model.quota_pages());
+                  tenant.model.quota_pages() + host.excuses.rotten_pages);
   }
 }
 

@@ -134,8 +134,9 @@ pb::Credit Grants::credit(OwnerId owner) const {
   credit.set_granted_bytes(std::max(allowance(owner).limit, credit.used_bytes()));
   credit.set_incarnation(journal_.mark().incarnation);
   credit.set_block_bytes(journal_.extent_bytes());
-  credit.set_room_bytes(
-      excess(ceiling(Purpose::new_data), firm_of_others(owner) + credit.used_bytes()));
+  const uint64_t taken = firm_of_others(owner) + credit.used_bytes();
+  credit.set_room_bytes(excess(ceiling(Purpose::new_data), taken));
+  credit.set_compaction_room_bytes(excess(ceiling(Purpose::compaction), taken));
   return credit;
 }
 

@@ -23,7 +23,13 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
                     .slots = static_cast<uint32_t>(records.size())};
     unsettled_.insert(segment.name);
     Bytes data = encode_segment(segment.name, records);
-    const std::vector<Link> nodes = best_first(data.size());
+    std::vector<Link> nodes = best_first(data.size());
+    // Compactions that fill one node's reserve while they free space on others would end for good.
+    if (frees_space && attempt == 0 && pool_is_tight()) {
+      std::ranges::stable_sort(nodes, std::greater(), [](const Link& link) {
+        return link->credit.compaction_room_bytes();
+      });
+    }
     stored = co_await put(nodes[0], nodes[1], segment, std::move(data), frees_space);
     if (stored) co_return segment;
 

@@ -37,3 +37,18 @@ and is probably set by the 1 MiB writes that fill the VMs: 32 MiB of them are in
 A trial loop that stayed awake for 400 µs after any event took a read at depth 1 from 98 µs to 42 (p99 from 395 to 94) at no more CPU
 an operation. A write's p50 was 383 µs, against 403 to 750 in the sleeping runs, for about twice the CPU. The trial had no regard
 for scarce cores, and was not kept.
+
+## On an overloaded machine
+
+Two later rounds of `tests/fio_rows.py`, with a load average of about 67. They show how far the figures move.
+
+| A second; p50/p99 µs; CPU µs each | write 8 x 16 | read 8 x 16 | write 1 x 1 | read 1 x 1 |
+|---|---|---|---|---|
+| tierswap, threads = 1 | 10,564; 11,600/26,083; 63 | 31,256; 4,080/7,700; 22 | 447; 1,450/7,045; 457 | 34,126; 25/73; 18 |
+| tierswap, threads = 8 | 51,425; 1,909/8,225; 57 | 513,981; 247/440; 9 | 740; 725/6,586; 358 | 32,386; 27/82; 20 |
+| nbdkit | 19,211; 5,997/16,712; 126 | 196,705; 189/7,242; 20 | 317; 3,883/7,307; 394 | 24,931; 30/111; 24 |
+| qemu-nbd | 16,651; 6,586/38,535; 115 | 93,943; 1,106/6,128; 35 | 299; 3,916/25,559; 417 | 5,719; 127/741; 90 |
+| tierswap, threads = 1 | 13,828; 8,290/18,743; 50 | 35,225; 3,359/11,469; 20 | 384; 2,040/8,585; 429 | 32,773; 27/80; 20 |
+| tierswap, threads = 8 | 28,016; 3,457/19,792; 59 | 416,639; 251/2,540; 9 | 315; 3,916/8,028; 539 | 29,705; 28/102; 21 |
+| nbdkit | 29,954; 3,850/12,255; 100 | 224,039; 185/6,455; 18 | 714; 317/6,783; 217 | 25,227; 29/103; 24 |
+| qemu-nbd | 16,124; 7,569/21,103; 120 | 100,608; 979/6,193; 30 | 702; 309/7,504; 235 | 6,909; 83/1,204; 61 |

@@ -26,8 +26,8 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
     std::vector<Link> nodes = best_first(data.size());
     // Compactions that fill one node's reserve while they free space on others would end for good.
     if (frees_space && attempt == 0 && pool_is_tight()) {
-      std::ranges::stable_sort(nodes, std::greater(), [](const Link& link) {
-        return link->credit.compaction_room_bytes();
+      std::ranges::sort(nodes, std::greater(), [](const Link& link) {
+        return std::pair(link->credit.compaction_room_bytes(), link->id());
       });
     }
     stored = co_await put(nodes[0], nodes[1], segment, std::move(data), frees_space);

@@ -9,6 +9,7 @@ namespace {
 
 // How long changes that nobody waits for may wait for company.
 constexpr Duration kLazyCommitDelay = 10ms;
+constexpr Duration kSealDelay = 100ms;
 constexpr uint64_t kLeastDumpPerCommit = 32 * kKiB;
 
 }  // namespace
@@ -59,14 +60,17 @@ void Journal::note_work() {
 }
 
 Task<> Journal::keep_committing() {
-  for (;;) {
+  for (bool wrote_data = false;;) {
     // Whoever is still running may have more for this commit.
     co_await machine_.loop.yield();
-    while (!has_work_) co_await wake_.wait();
+    // Bad data in the last commit would pass for a torn write, so an empty one soon follows.
+    const Time seal_at = wrote_data ? machine_.loop.now() + kSealDelay : kNever;
+    while (!has_work_ && machine_.loop.now() < seal_at) co_await wake_.wait(seal_at);
     const bool short_of_room = !next_.released.empty() && free_extents() < extent_count() / 16;
     if (next_.waiters.empty() && !short_of_room) co_await wake_.wait_for(kLazyCommitDelay);
     has_work_ = false;
     ++commits_begun_;
+    wrote_data = !next_.writes.empty();
     co_await commit(std::exchange(next_, {}));
   }
 }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "host/local/local_log.h"
 #include "sim/audit.h"
 #include "sim/simulation.h"
 
@@ -202,6 +203,19 @@ TEST(RecoveryTraps, ASuccessorOnACopiedDiskServesOnlyOnceItsDoubleIsFenced) {
   old.process.resume();
   scene.world.run_for(5s);
   EXPECT_TRUE(old.process.halted());
+  scene.heal_and_read();
+}
+
+TEST(RecoveryTraps, ABadBitInAnIdleHostsLastWriteCostsOnlyThatPage) {
+  Scene scene;
+  const PageNo page = scene.pages_where(&Place::is_local).front();
+  ASSERT_TRUE(scene.world.run(scene.write(page)));
+  scene.world.run_for(3s);
+  const Place place = scene.host.shard().place_of(scene.vm().model.id(), page);
+  const Extents extents(kMiB, host_extent_bytes(kMiB));
+  scene.host.computer().disk.flip_bit(extents.offset_of(place.extent()) + place.offset());
+  scene.cluster.note_bad_sector(scene.host, 1);
+  scene.host.lose_power();
   scene.heal_and_read();
 }
 

@@ -158,6 +158,12 @@ void Cluster::begin_calm() {
 // Quotas that are not overbooked are backed in full. Otherwise the tiers must be full.
 bool Cluster::may_refuse(Host& host) {
   if (calm_since_ > world.now() - kFairWait) return true;
+  // Reservations that went with two pool disks may have been given to another host since.
+  if (pool_doomed_ && hosts.size() > 1 && std::ranges::all_of(pool(), [](const PoolServer* server) {
+        return 8 * server->status().granted_bytes() > 7 * server->status().capacity_bytes();
+      })) {
+    return true;
+  }
   const uint64_t stored = host.most_bytes_stored();
   if (plan.overbook > 1 && stored > kFullest * room_for(host)) {
     rare_path<"sim: the pool is exhausted">();

@@ -86,6 +86,14 @@ class BenchTest(unittest.TestCase):
                     limit = (64000, 78080)[guest["group"]] * 1024
                     self.assertTrue(limit / 2 < guest["peak_resident_bytes"] <= limit)
 
+    def test_guests_flat_out_stay_within_a_tight_quota(self):
+        scenario = self.scenario()
+        scenario.write_text(scenario.read_text().replace("speed = 0.5", 'speed = 0\nquota = "13MiB"'))
+        for result in self.for_both_kinds(scenario):
+            with self.subTest(result["contender"]):
+                self.assert_right(result)
+                self.assertEqual(result["refused"] + result["refused_unmeasured"], 0)
+
     def test_nothing_is_wrong_or_lost_while_nodes_fail(self):
         faults = [
             (2, "kill", "pool/0", 1), (2.5, "pause", "pool/0", 1), (3, "kill", "host/0", 0.5),

@@ -63,3 +63,12 @@ include(src/record/recorder.cmake)
 
 add_executable(unit_tests EXCLUDE_FROM_ALL ${test_sources})
 target_link_libraries(unit_tests PRIVATE core GTest::gmock GTest::gtest_main)
+
+file(GLOB_RECURSE fuzz_sources CONFIGURE_DEPENDS src/*_fuzz.cc)
+add_custom_target(fuzzers)
+foreach(source ${fuzz_sources})
+  cmake_path(GET source STEM fuzzer)
+  add_executable(${fuzzer} EXCLUDE_FROM_ALL ${source})
+  target_link_libraries(${fuzzer} PRIVATE core -fsanitize=fuzzer)
+  add_dependencies(fuzzers ${fuzzer})
+endforeach()

@@ -1,10 +1,12 @@
 BUILD ?= build
 SANITIZED := $(BUILD)-sanitized
+FUZZED := $(BUILD)-fuzz
+FUZZ_SECONDS ?= 60
 CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-19 \
                -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
-.PHONY: all demo demo-vm test format deb clean guest packages test-packages
+.PHONY: all demo demo-vm test fuzz format deb clean guest packages test-packages
 
 all: $(BUILD)/build.ninja
 	$(NINJA) -C $(BUILD) tierswap
@@ -17,8 +19,12 @@ demo-vm: all guest
 
 test: all guest $(SANITIZED)/build.ninja
 	$(NINJA) -C $(BUILD) unit_tests
-	$(NINJA) -C $(SANITIZED) tierswap unit_tests
+	$(NINJA) -C $(SANITIZED) tierswap unit_tests fuzzers
 	@BUILD=$(BUILD) tools/run-tests $(ONLY)
+
+fuzz: $(FUZZED)/build.ninja
+	$(NINJA) -C $(FUZZED) fuzzers
+	tools/fuzz $(FUZZED) $(FUZZ_SECONDS) $(ONLY)
 
 deb: all
 	@tools/install-packages packaging/packages.txt
@@ -28,7 +34,7 @@ format: test-packages
 	find src -name '*.h' -o -name '*.cc' | xargs clang-format-19 -i
 
 clean:
-	rm -rf $(BUILD) $(SANITIZED)
+	rm -rf $(BUILD) $(SANITIZED) $(FUZZED)
 
 packages:
 	@tools/install-packages packages.txt
@@ -41,6 +47,9 @@ $(BUILD)/build.ninja: | packages
 
 $(SANITIZED)/build.ninja: | test-packages
 	$(CMAKE) -B $(SANITIZED) -DSANITIZE=address,undefined
+
+$(FUZZED)/build.ninja: | test-packages
+	$(CMAKE) -B $(FUZZED) -DSANITIZE=address,undefined,fuzzer-no-link
 
 # A small Linux guest from Debian's packages, for the tests of real VMs.
 guest: $(BUILD)/guest/initrd

@@ -191,5 +191,53 @@ TEST_F(MemoryEndpointTest, ABlockingUserfaultfdDoesNotBlockTheDaemon) {
   EXPECT_TRUE(in_daemon([] { return true; }));
 }
 
+class LimitsTest : public EndpointFixture {
+ protected:
+  Result<> set_limits(uint32_t quota, uint32_t resident) {
+    std::promise<Result<>> done;
+    in_daemon([&] { scope_.spawn(change(quota, resident, done)); });
+    return done.get_future().get();
+  }
+
+ private:
+  Task<> change(uint32_t quota, uint32_t resident, std::promise<Result<>>& done) {
+    done.set_value(
+        co_await endpoint_->set_limits(quota * kPageSize, resident * kPageSize, agree()));
+  }
+  static Task<Result<>> agree() { co_return {}; }
+
+  Scope scope_;
+};
+
+TEST_F(LimitsTest, AGuestGrowsToItsWholeMemoryAndShrinksBackWhileIdle) {
+  attach();
+  ASSERT_TRUE(set_limits(kPages, kPages));
+  fill({0, kPages}, 100);
+  EXPECT_EQ(guest_->resident_bytes(), kPages * kPageSize);
+  ASSERT_TRUE(set_limits(kPages, kLimit));
+  ASSERT_TRUE(eventually([&] { return guest_->resident_bytes() < kLimit * kPageSize; }));
+  expect_filled({0, kPages}, 100);
+}
+
+TEST_F(LimitsTest, ANewLimitOutlivesTheDaemonButNotTheGuest) {
+  attach();
+  ASSERT_TRUE(set_limits(kPages, kPages));
+  stop_daemon();
+  start_daemon();
+  fill({0, kPages}, 100);
+  EXPECT_EQ(guest_->resident_bytes(), kPages * kPageSize);
+  guest_.reset();
+  attach();
+  fill({0, kPages}, 200);
+  expect_filled({0, kPages}, 200);
+}
+
+TEST_F(LimitsTest, LimitsThatTheGuestCouldNotWorkWithinAreRefused) {
+  EXPECT_TRUE(failed_with(set_limits(kPages, kLimit), Code::not_found));
+  attach();
+  EXPECT_TRUE(failed_with(set_limits(kPages - kLimit, 0), Code::over_quota));
+  EXPECT_TRUE(failed_with(set_limits(kPages, 1), Code::invalid));
+}
+
 }  // namespace
 }  // namespace tierswap

@@ -45,7 +45,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   if (Result<attach::Request> request = attach::receive_hello(daemon)) {
     const auto adopted = LinuxGuestMemory::adopt(loop, std::move(*request), VmId{1}, nullptr);
-    if (adopted) ensure((*adopted)->present().empty(), "adopting fills no hole");
+    for (const PageRange run : adopted ? (*adopted)->present() : std::vector<PageRange>()) {
+      ensure(run.end() <= (*adopted)->pages(), "only the guest's own pages are present");
+    }
   }
   ::shutdown(guest.get(), SHUT_WR);
   std::ignore = attach::receive_verdict(daemon);  // Of whatever is left.

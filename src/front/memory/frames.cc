@@ -8,6 +8,7 @@ namespace tierswap {
 namespace {
 
 constexpr size_t kMaxPassedOver = 256;
+constexpr uint32_t kMaxGivenUp = 128;
 
 }  // namespace
 
@@ -32,6 +33,7 @@ void Frames::arrive(PageNo page, Need need, const Origin& origin) {
   ensure(state(page) == PageState::absent, "only an absent page arrives");
   pages_[page].state = PageState::resident;
   ++taken_;
+  given_up_ -= std::min(given_up_, 2U);
   origins_[page] = origin;
   paging_.memory->set_saved(page, false);
   resident_->insert(page, need, paging_.loop.now());
@@ -85,6 +87,7 @@ void Frames::vacate(PageNo page) {
   forget_origin(page);
   pages_[page].state = PageState::absent;
   --taken_;
+  if (vacant() < 0) given_up_ = std::min(given_up_ + 1, kMaxGivenUp);
 }
 
 void Frames::forget_origin(PageNo page) {

@@ -80,7 +80,7 @@ const SwappedIn* Loader::contents_of(PageNo page) const {
 }
 
 void Loader::install_demanded() {
-  while (!demanded_.empty() && frames_.vacant() > 0) {
+  while (!demanded_.empty() && frames_.can_serve_fault()) {
     const PageNo page = demanded_.front();
     demanded_.pop_front();
     install({page, 1});

@@ -78,6 +78,28 @@ TEST_F(ShardTest, KeepsPagesOfAllTiersThroughAPowerLoss) {
   EXPECT_EQ(pages_that_read_as(1), kPages);
 }
 
+TEST_F(ShardTest, WritesThatRaceALowerQuotaNeverPassIt) {
+  constexpr uint32_t kQuota = 8;
+  const auto write_after = [](auto* test, Duration delay, PageNo page) -> Task<> {
+    co_await test->computer.process.sleep(delay);
+    std::ignore = co_await test->write(page, 0);
+  };
+  uint32_t lowered = 0;
+  constexpr uint32_t kTries = 200;
+  for (uint32_t tries = 0; tries < kTries; ++tries) {
+    Scope writes;
+    for (PageNo page = 0; page < 2 * kQuota; ++page) {
+      writes.spawn(write_after(this, tries * 100us, page));
+    }
+    lowered += world.run(shard->set_quota("vm", kQuota * kPageSize)).has_value();
+    world.run_for(100ms);
+    ASSERT_LE(vm->used_pages() * kPageSize, vm->spec().quota_bytes());
+    ASSERT_TRUE(world.run(vm->free({0, kPages}, kNever)));
+    ASSERT_TRUE(world.run(shard->set_quota("vm", kPages * kPageSize)));
+  }
+  EXPECT_TRUE(lowered > 0 && lowered < kTries) << "the writes must come both before and after";
+}
+
 TEST_F(ShardTest, AtItsQuotaAVmMayOverwriteButNotGrow) {
   fill(0);
   EXPECT_TRUE(failed_with(world.run(write(kPages, 0)), Code::over_quota));

@@ -174,28 +174,12 @@ bool Cluster::may_refuse(Host& host) {
   return false;
 }
 
-// Room on the emptiest node that the others cannot match with second copies. Nothing rebalances
-// a pool, so this is what an outage may leave.
-uint64_t Cluster::stranded_bytes() {
-  uint64_t all = 0;
-  uint64_t most = 0;
-  for (const PoolServer* server : pool()) {
-    const uint64_t room = plan.pool_nvm_bytes * 9 / 10 -
-                          std::min(plan.pool_nvm_bytes * 9 / 10, server->status().used_bytes());
-    all += room;
-    most = std::max(most, room);
-  }
-  return most - std::min(most, all - most);
-}
-
 // Tiers this small lose much to whole pages not filling an extent, and to the journals. On tiers of
 // a real size neither allowance matters. A host that shares the pool cannot count on any of it.
 uint64_t Cluster::room_for(Host& host) {
   const uint64_t extent = host_extent_bytes(plan.host_nvm_bytes);
   const uint64_t extents = host.shard().status().local().capacity_bytes() / extent;
-  const uint64_t pool_bytes = (pool().size() * (plan.pool_nvm_bytes - kPoolJournalBytes) -
-                               (has_had_faults_ ? stranded_bytes() : 0)) /
-                              2;
+  const uint64_t pool_bytes = pool().size() * (plan.pool_nvm_bytes - kPoolJournalBytes) / 2;
   return (extents - 2) * (extent - kMaxRecordBytes) + (hosts.size() == 1 ? pool_bytes : 0);
 }
 

@@ -30,10 +30,7 @@ class Cluster {
 
   // Calm lasts from when the cluster is seen healed until the next fault.
   void begin_calm();
-  void end_calm() {
-    calm_since_ = kNever;
-    has_had_faults_ = true;
-  }
+  void end_calm() { calm_since_ = kNever; }
 
   World& world;
   const Plan plan;
@@ -47,11 +44,9 @@ class Cluster {
   void add_host();
   void doom_if_two_pool_disks_are_harmed();
   bool may_refuse(Host& host);
-  uint64_t stranded_bytes();
   uint64_t room_for(Host& host);
 
   Time calm_since_ = kNever;
-  bool has_had_faults_ = false;
   bool pool_doomed_ = false;
   uint32_t vms_ordered_ = 0;
 };

@@ -3,6 +3,7 @@
 #include "base/rare_path.h"
 #include "format/segment.h"
 #include "host/pool/summary.h"
+#include "io/gather.h"
 
 namespace tierswap {
 namespace {
@@ -48,25 +49,39 @@ bool Compactor::is_worthwhile() const {
 }
 
 std::vector<Serial> Compactor::choose() {
+  const Uploader& uploader = tiers_.pool.uploader;
+  // After a node's outage, the others may be full and it empty. Whatever is moved gets a copy
+  // there.
+  if (const auto underused = uploader.underused_node(); underused && uploader.pool_is_tight()) {
+    if (std::vector<Serial> names = choose_for(underused); !names.empty()) return names;
+  }
+  return choose_for(std::nullopt);
+}
+
+std::vector<Serial> Compactor::choose_for(std::optional<PoolNodeId> underused) {
   SegmentTable& segments = tiers_.index.segments();
   std::erase_if(unreadable_until_,
                 [&](const auto& entry) { return entry.second <= tiers_.loop.now(); });
-  const double least = tiers_.pool.uploader.pool_is_tight() ? kTightGarbage : kEasyGarbage;
-  const uint64_t block = tiers_.pool.uploader.block_bytes();
+  const Uploader& uploader = tiers_.pool.uploader;
+  const bool tight = uploader.pool_is_tight();
+  const uint64_t block = uploader.block_bytes();
   Candidates emptiest;
   for (const auto& [name, handle] : segments.by_name()) {
     const Segment& segment = segments.at(handle);
     const double garbage = garbage_share(kept_bytes(segment), round_up(segment.bytes, block));
-    if (segment.live_bytes == 0 || garbage < least) continue;
+    const bool pays = underused ? std::ranges::count(segment.holders, *underused) == 0
+                                : garbage >= (tight ? kTightGarbage : kEasyGarbage);
+    if (segment.live_bytes == 0 || !pays) continue;
     if (unreadable_until_.contains(name) || !tiers_.pool.reader.is_reachable(segment)) continue;
     emptiest.emplace(garbage, &segment);
     if (emptiest.size() > kMostSources) emptiest.erase(std::prev(emptiest.end()));
   }
-  return first_haul(emptiest, block);
+  return first_haul(emptiest, block, underused.has_value());
 }
 
-// Empty unless it frees a block, or a small segment would be moved for ever.
-std::vector<Serial> Compactor::first_haul(const Candidates& emptiest, uint64_t block) const {
+// Empty unless it frees a block or evens out the nodes, or a small segment would be moved for ever.
+std::vector<Serial> Compactor::first_haul(const Candidates& emptiest, uint64_t block,
+                                          bool evens_out) const {
   const uint64_t blocks = refusals_ % 3 == 2 ? kBlocksInSegment / 2 : kBlocksInSegment;
   const uint64_t most = std::max<uint64_t>(tiers_.local.extent_bytes(), blocks * block);
   std::vector<Serial> names;
@@ -78,15 +93,18 @@ std::vector<Serial> Compactor::first_haul(const Candidates& emptiest, uint64_t b
     freed += round_up(segment->bytes, block);
     names.push_back(segment->name);
   }
-  if (round_up(kept, block) >= freed) names.clear();
+  if (!evens_out && round_up(kept, block) >= freed) names.clear();
+  if (evens_out && !names.empty()) rare_path<"mover: segments are moved to an underused node">();
   return names;
 }
 
 Task<bool> Compactor::compact(std::vector<Serial> names) {
   Haul haul;
-  for (const Serial name : names) {
-    if (!co_await collect(name, haul))
-      unreadable_until_[name] = tiers_.loop.now() + kUnreadablePause;
+  std::vector<Task<Result<>>> collecting;
+  for (const Serial name : names) collecting.push_back(collect(name, haul));
+  const std::vector<Result<>> collected = co_await gather(std::move(collecting));
+  for (size_t i = 0; i < names.size(); ++i) {
+    if (!collected[i]) unreadable_until_[names[i]] = tiers_.loop.now() + kUnreadablePause;
   }
   if (haul.cargo.empty() && refusals_ > 0) ++refusals_;
   if (haul.cargo.empty()) co_return false;
@@ -129,15 +147,16 @@ Task<Result<>> Compactor::collect(Serial name, Haul& haul) {
 // With `expected`, takes only a copy that is sound.
 Task<Result<ByteView>> Compactor::read(Serial name, uint32_t offset, uint32_t length,
                                        const Cargo* expected, Haul& haul) {
+  ByteView kept;
   const auto accept = [&](ByteView bytes) {
     if (expected && !is_sound(tiers_.index, {expected->ref, expected->from, bytes})) return false;
-    haul.buffers.emplace_back(bytes);
+    kept = haul.buffers.emplace_back(bytes);
     return true;
   };
   const auto found = co_await tiers_.pool.reader.read({name, offset, length, accept},
                                                       tiers_.loop.now() + kReadPatience);
   if (!found) co_return fail(found);
-  co_return haul.buffers.back();
+  co_return kept;
 }
 
 }  // namespace tierswap

@@ -1,5 +1,6 @@
 // Reclaims pool space: gathers the live records of the emptiest segments into a new one. It costs
 // two writes a record, so it waits until most of the space is garbage, unless the pool is short.
+// Then it also moves segments to a node whose room would otherwise be of no use.
 #pragma once
 
 #include "host/mover/cargo.h"
@@ -21,7 +22,8 @@ class Compactor {
   Task<> keep_compacting();
   bool is_worthwhile() const;
   std::vector<Serial> choose();
-  std::vector<Serial> first_haul(const Candidates& emptiest, uint64_t block) const;
+  std::vector<Serial> choose_for(std::optional<PoolNodeId> underused);
+  std::vector<Serial> first_haul(const Candidates& emptiest, uint64_t block, bool evens_out) const;
   Task<bool> compact(std::vector<Serial> names);
   Task<Result<>> collect(Serial name, Haul& haul);
   Task<Result<ByteView>> read(Serial name, uint32_t offset, uint32_t length, const Cargo* expected,

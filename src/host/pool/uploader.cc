@@ -11,6 +11,7 @@ namespace tierswap {
 namespace {
 
 constexpr int kAttempts = 3;
+constexpr uint64_t kNegligibleBlocks = 16;
 constexpr Duration kFullPoolPause = 200ms;
 
 }  // namespace
@@ -97,6 +98,18 @@ bool Uploader::pool_is_tight() const {
     room += link->credit.room_bytes();
   }
   return loop_.now() - 5s < full_until_ || room < used / 4;
+}
+
+std::optional<PoolNodeId> Uploader::underused_node() const {
+  const std::vector<Link> nodes = links_.writable();
+  if (nodes.size() < 3) return {};
+  uint64_t all_room = 0;
+  for (const Link& link : nodes) all_room += link->credit.room_bytes();
+  for (const Link& link : nodes) {
+    const uint64_t room = link->credit.room_bytes();
+    if (room > 2 * (all_room - room) + kNegligibleBlocks * block_bytes()) return link->id();
+  }
+  return {};
 }
 
 uint64_t Uploader::block_bytes() const {

@@ -139,12 +139,12 @@ class Installing(OperatorTest):
         fio(wait_until(lambda: tierswap(*add, check=False).stdout.strip(), "the host to meet the pool"), "48M")
 
     def test_the_package_holds_what_an_operator_needs(self):
-        (self.scratch / "tierswap").symlink_to(TIERSWAP)
-        run(ROOT / "packaging/make-deb", self.scratch)
+        run(ROOT / "packaging/make-deb", Path(TIERSWAP).parent, self.scratch)
         run("dpkg-deb", "--extract", next(self.scratch.glob("*.deb")), root := self.scratch / "root")
         for role in ("host", "pool-node", "etcd-member"):
             self.assertTrue((root / f"lib/systemd/system/tierswap-{role}.service").exists())
             self.assertTrue((root / f"usr/share/doc/tierswap/examples/{role}.toml").exists())
+        self.assertTrue((root / "usr/lib/tierswap/libtierswap-preload.so").exists())
         self.assertIn('.SS "tierswap vm add"', run("zcat", root / "usr/share/man/man1/tierswap.1.gz").stdout)
         for typed, offered in (("po", "pool pool-node"), ("vm add --q", "--quota")):
             script = (f". {root}/usr/share/bash-completion/completions/tierswap; COMP_WORDS=(tierswap {typed});"

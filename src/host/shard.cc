@@ -176,7 +176,7 @@ pb::ShardStatus Shard::status() const {
   ShardStats& stats = parts.stats;
   report(stats.reads(Tier::dram), parts.dram.capacity_bytes(), parts.dram.used_bytes(),
          *status.mutable_dram());
-  report(stats.reads(Tier::local), parts.local.capacity_bytes(), parts.index.local_live_bytes(),
+  report(stats.reads(Tier::local), parts.local.size_bytes(), parts.index.local_live_bytes(),
          *status.mutable_local());
   report(stats.reads(Tier::pool), granted, 2 * parts.index.segments().bytes(),
          *status.mutable_pool());

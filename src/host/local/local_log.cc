@@ -29,6 +29,7 @@ void LocalLog::claim_extents() {
     const ExtentId id{number};
     if (index_.live_bytes(id) == 0) continue;
     journal_.claim(id);
+    ++extents_taken_;
     add_closed({.id = id, .written_bytes = extent_bytes()});
   }
 }
@@ -55,8 +56,10 @@ bool LocalLog::make_room(Stream stream, uint32_t length) {
   filled_.notify();
   if (stream == Stream::fresh && journal_.free_extents() <= kCleaningReserve) return false;
   const auto id = journal_.allocate();
-  if (id) head = Head{.extent = {.id = *id}, .commit = journal_.commits_begun()};
-  return id.has_value();
+  if (!id) return false;
+  head = Head{.extent = {.id = *id}, .commit = journal_.commits_begun()};
+  ++extents_taken_;
+  return true;
 }
 
 void LocalLog::note_record(Extent& extent, PageRef page) {
@@ -95,6 +98,7 @@ void LocalLog::free_if_closed(ExtentId id) {
   closed_.pop_back();
   positions_.erase(found);
   journal_.release(id);
+  --extents_taken_;
 }
 
 Future<Result<Bytes>> LocalLog::read(Place place) {
@@ -108,6 +112,10 @@ Task<Bytes> LocalLog::read(ExtentId extent) {
 uint64_t LocalLog::capacity_bytes() const {
   const uint32_t extents = std::max(journal_.data_extents(), kCleaningReserve + 1);
   return uint64_t{extents - kCleaningReserve} * extent_bytes();
+}
+
+uint64_t LocalLog::size_bytes() const {
+  return std::max(capacity_bytes(), uint64_t{extents_taken_} * extent_bytes());
 }
 
 double LocalLog::occupancy() const {

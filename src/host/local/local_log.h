@@ -39,7 +39,10 @@ class LocalLog {
 
   const std::vector<Extent>& closed() const { return closed_; }
   uint32_t extent_bytes() const { return journal_.extent_bytes(); }
+  // What new records may fill. It shrinks as the index grows, at times to below what is there.
   uint64_t capacity_bytes() const;
+  // The capacity, or the extents that records have taken if those are more.
+  uint64_t size_bytes() const;
   // The share of the capacity that live records take.
   double occupancy() const;
   // How many extents must be freed to have the usual headroom again.
@@ -69,6 +72,7 @@ class LocalLog {
   std::array<std::optional<Head>, 2> heads_;
   std::vector<Extent> closed_;
   std::unordered_map<ExtentId, uint32_t> positions_;
+  uint32_t extents_taken_ = 0;
   uint32_t waiting_writers_ = 0;
   std::minstd_rand random_;
   Signal freed_;

@@ -35,7 +35,7 @@ def fio(uri, size, *options):
 
 class OperatorTest(unittest.TestCase):
     def start(self, *argv):
-        process = subprocess.Popen(argv, stderr=subprocess.DEVNULL)
+        process = subprocess.Popen(argv)
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)
         return process
@@ -133,6 +133,7 @@ class Installing(OperatorTest):
             root = self.scratch / folder.name[-1]
             config = shutil.copytree(folder, root / "etc", dirs_exist_ok=True) / next(folder.glob("*.toml")).name
             config.write_text(config.read_text().replace('= "/', f'= "{root}/').replace("shield = true", ""))
+        for config in self.scratch.glob("?/etc/*.toml"):  # Only now: a machine's nodes share ca.crt.
             self.start(TIERSWAP, config.stem, "--config", config)
         wait_until(lambda: json.loads(tierswap("status", "--cluster", keys, "--json").stdout)["healthy"], "health")
         add = ["vm", "add", "a", "--cluster", keys, "--host=0", "--size=48MiB", "--quota=48MiB"]

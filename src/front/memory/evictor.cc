@@ -1,5 +1,6 @@
 #include "front/memory/evictor.h"
 
+#include "base/deferred.h"
 #include "base/rare_path.h"
 
 namespace tierswap {
@@ -9,6 +10,7 @@ constexpr uint32_t kBatchPages = 64;
 constexpr uint32_t kMostAway = 4096;
 // Enough to fill the pipeline. More would only queue, and make an overloaded shard slower still.
 constexpr uint32_t kMostVictims = 2 * kBatchPages;
+constexpr uint32_t kSavesPerTurn = 2;  // Each is encrypted on the loop, where faults wait.
 constexpr uint32_t kLeastQuotaSlack = 16;
 constexpr Duration kRetryTime = 1ms;
 // Victims that take this long may be waiting for the pool, and others are tried beside them.
@@ -29,11 +31,6 @@ uint32_t most_away_within_quota(const Paging& paging) {
   return std::min(most, quota_pages(paging) + paging.resident_limit - pages);
 }
 
-Task<> deliver(Task<Result<>> task, std::optional<Result<>>& result, Signal& ended) {
-  result = co_await task;
-  ended.notify();
-}
-
 }  // namespace
 
 uint64_t Evictor::least_quota(uint32_t pages, uint32_t resident_limit) {
@@ -51,15 +48,21 @@ Evictor::Evictor(const Paging& paging, Frames& frames, Sweeper& sweeper,
       headroom_(most_away_ / 2),
       fingerprinter_(std::make_shared<Fingerprinter>(paging.key)),
       shortage_(paging.loop),
-      saved_(paging.loop) {}
+      saved_(paging.loop),
+      saving_began_(paging.loop) {}
 
 void Evictor::start() {
   tasks_.spawn(discard());
+  tasks_.spawn(cancel_blocked());
   tasks_.spawn(choose());
 }
 
-void Evictor::on_frames_taken(uint32_t count) {
-  headroom_.on_frames_taken(count, paging_.loop.now());
+void Evictor::on_frame_wanted() {
+  headroom_.on_frame_wanted(paging_.loop.now());
+  check_headroom();
+}
+
+void Evictor::check_headroom() {
   if (frames_.vacant() <= 0 || victims_wanted(false) > 0) shortage_.notify();
 }
 
@@ -103,7 +106,12 @@ Task<> Evictor::evict(std::vector<PageNo> victims) {
           *snapshots = take_snapshots(*memory, *fingerprinter, victims);
         });
     co_await taken;
-    for (Snapshot& snapshot : snapshots->taken) tasks_.spawn(save(std::move(snapshot), chosen));
+    for (uint32_t begun = 0; Snapshot & snapshot : snapshots->taken) {
+      Scope& saving = saving_[snapshot.page];
+      saving.spawn(save(std::move(snapshot), chosen));
+      saving_began_.notify();
+      if (++begun % kSavesPerTurn == 0) co_await paging_.loop.yield();
+    }
     victims = std::move(snapshots->missed);
     if (victims.empty()) break;
     rare_path<"pager: protect during a free">();
@@ -139,20 +147,25 @@ Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
   }
   if (space.is_cut_off(page)) co_return false;
   ++writes_;
-  const bool stored = co_await write_unless_cut_off(page, std::move(snapshot.contents), deadline);
-  --writes_;
+  const Deferred ended([this] { --writes_; });
+  const Result<> stored = co_await space.swap_out(page, std::move(snapshot.contents), deadline);
   space.count_swap_out(paging_.loop.now() - chosen);
-  co_return stored;
+  co_return stored.has_value();
 }
 
-Task<bool> Evictor::write_unless_cut_off(PageNo page, PackedPage contents, Time deadline) {
-  std::optional<Result<>> result;
-  Signal ended(paging_.loop);
-  Scope attempt;
-  attempt.spawn(
-      deliver(paging_.space.swap_out(page, std::move(contents), deadline), result, ended));
-  while (!result && !paging_.space.is_cut_off(page)) co_await ended.wait_for(kCutOffPollTime);
-  co_return result && *result;
+// A task cannot remove its own scope, so those that have ended are cleared away here too.
+Task<> Evictor::cancel_blocked() {
+  for (;;) {
+    while (saving_.empty()) co_await saving_began_.wait();
+    co_await paging_.loop.sleep(kCutOffPollTime);
+    for (auto next = saving_.begin(); next != saving_.end();) {
+      const PageNo page = next->first;
+      const bool ended = next->second.size() == 0;
+      const bool blocked = !ended && paging_.space.is_cut_off(page);
+      next = ended || blocked ? saving_.erase(next) : std::next(next);
+      if (blocked) give_up(page);
+    }
+  }
 }
 
 bool Evictor::is_at_quota(PageNo page) const {
@@ -192,7 +205,7 @@ Task<> Evictor::discard() {
     victims_ -= pages.size();
     last_progress_ = paging_.loop.now();
     on_frames_vacated_();
-    if (victims_wanted(false) > 0) shortage_.notify();
+    check_headroom();
   }
 }
 

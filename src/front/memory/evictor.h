@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "front/memory/headroom.h"
 #include "front/memory/snapshot.h"
@@ -22,7 +23,8 @@ class Evictor {
           std::function<void()> on_frames_vacated);
 
   void start();
-  void on_frames_taken(uint32_t count);
+  void on_frame_wanted();
+  void check_headroom();  // After frames were taken.
 
   // Wakes a leaving page once it has left, so that the guest faults on the hole.
   void wake_when_left(PageNo page);
@@ -33,7 +35,7 @@ class Evictor {
   Task<> evict(std::vector<PageNo> victims);
   Task<> save(Snapshot snapshot, Time chosen);
   Task<bool> store(Snapshot snapshot, Time chosen);
-  Task<bool> write_unless_cut_off(PageNo page, PackedPage contents, Time deadline);
+  Task<> cancel_blocked();
   bool is_at_quota(PageNo page) const;
   void give_up(PageNo page);
   Task<> discard();
@@ -54,6 +56,8 @@ class Evictor {
   std::set<PageNo> to_wake_;
   Signal shortage_;
   Signal saved_;
+  Signal saving_began_;
+  std::map<PageNo, Scope> saving_;
   Scope tasks_;
 };
 

@@ -7,23 +7,30 @@
 namespace tierswap {
 namespace {
 
-constexpr size_t kMaxLoadsForPrefetch = 256;
-constexpr uint32_t kMaxRunPages = 16;
-constexpr int64_t kFramesKeptForFaults = 1;
+constexpr size_t kMostQueued = 1024;
+constexpr uint32_t kMostLoads = 64;
+constexpr uint32_t kFramesKeptForFaults = 8;
+// A fault may have to wait for one turn's work.
+constexpr uint32_t kStartsPerTurn = 8;
+constexpr uint32_t kMaxRunPages = 8;
+// A guest that has caught up with its prefetches would fault on each of them.
+constexpr uint32_t kMaxAwaitedRunPages = 32;
 
 const SwappedIn kZeros{.contents = Bytes(kPageSize, '\0')};
 
 }  // namespace
 
-Loader::Loader(const Paging& paging, Frames& frames, std::function<void(uint32_t)> on_frames_taken)
+Loader::Loader(const Paging& paging, Frames& frames, Evictor& evictor)
     : paging_(paging),
       frames_(frames),
-      on_frames_taken_(std::move(on_frames_taken)),
-      fingerprinter_(paging.key) {}
+      evictor_(evictor),
+      fingerprinter_(paging.key),
+      is_queued_(paging.memory->pages()) {}
 
 void Loader::demand(PageNo page, Need need) {
   if (const auto found = loads_.find(page); found == loads_.end()) {
     start(page, need);
+    evictor_.on_frame_wanted();
   } else if (Load& load = found->second; load.need == Need::prefetch) {
     load.need = need;
     load.wanted_since = paging_.loop.now();
@@ -34,13 +41,24 @@ void Loader::demand(PageNo page, Need need) {
 
 void Loader::on_frames_vacated() {
   install_demanded();
-  if (!prefetched_.empty() && !installing_prefetched_) tasks_.spawn(install_prefetched());
+  resume_prefetching();
 }
 
 void Loader::prefetch(PageNo page) {
-  if (loads_.size() >= std::min<size_t>(kMaxLoadsForPrefetch, paging_.resident_limit / 4)) return;
-  if (page >= paging_.memory->pages() || frames_.state(page) != PageState::absent) return;
-  if (!loads_.contains(page) && !paging_.space.is_cut_off(page)) start(page, Need::prefetch);
+  if (page >= paging_.memory->pages() || to_prefetch_.size() >= kMostQueued) return;
+  to_prefetch_.push_back(page);
+  is_queued_[page] = true;
+  evictor_.on_frame_wanted();
+  resume_prefetching();
+}
+
+bool Loader::start_if_queued(PageNo page) {
+  if (!is_queued_[page]) return false;
+  is_queued_[page] = false;
+  if (frames_.state(page) != PageState::absent || loads_.contains(page)) return false;
+  if (paging_.space.is_cut_off(page)) return false;
+  start(page, Need::prefetch);
+  return true;
 }
 
 void Loader::start(PageNo page, Need need) {
@@ -62,12 +80,13 @@ void Loader::on_read(PageNo page, Result<SwappedIn> read) {
   if (load.need != Need::prefetch) {
     if (frames_.vacant() <= 0) rare_path<"pager: fault waits for a frame">();
     demanded_.push_back(page);
+    install_demanded();
   } else if (contents_of(page) != nullptr) {
     prefetched_.insert(page);
   } else {
     loads_.erase(page);  // Its loss matters only if the guest asks for it.
   }
-  on_frames_vacated();
+  resume_prefetching();
 }
 
 // Null if the page is lost. Zeros are never saved, so a saved page that reads as them is lost too.
@@ -83,28 +102,58 @@ void Loader::install_demanded() {
   while (!demanded_.empty() && frames_.can_serve_fault()) {
     const PageNo page = demanded_.front();
     demanded_.pop_front();
-    install({page, 1});
+    install(extend({page, 1}, kMaxAwaitedRunPages));
   }
 }
 
-// Each turn of the loop installs one run, so reads that end together share a call, and faults get
-// in between.
-Task<> Loader::install_prefetched() {
-  installing_prefetched_ = true;
-  for (;;) {
+void Loader::resume_prefetching() {
+  if (prefetching_ || (to_prefetch_.empty() && prefetched_.empty())) return;
+  tasks_.spawn(keep_prefetching());
+}
+
+// A little in each turn of the loop, so that faults get in between.
+Task<> Loader::keep_prefetching() {
+  prefetching_ = true;
+  do {
     co_await paging_.loop.yield();
-    const int64_t room = std::min<int64_t>(frames_.vacant() - kFramesKeptForFaults, kMaxRunPages);
-    if (prefetched_.empty() || room <= 0) break;
-    PageRange run{*prefetched_.begin(), 0};
-    while (run.count < room && prefetched_.erase(run.end()) > 0) ++run.count;
-    install(run);
+  } while (install_prefetched() || start_prefetches());
+  prefetching_ = false;
+}
+
+bool Loader::start_prefetches() {
+  const size_t most = std::min(kMostLoads, paging_.resident_limit / 4);
+  uint32_t started = 0;
+  while (started < kStartsPerTurn && !to_prefetch_.empty() && loads_.size() < most) {
+    started += start_if_queued(to_prefetch_.front()) ? 1 : 0;
+    to_prefetch_.pop_front();
   }
-  installing_prefetched_ = false;
+  return started > 0;
+}
+
+bool Loader::install_prefetched() {
+  if (prefetched_.empty()) return false;
+  const PageRange run = extend({*prefetched_.begin(), 0}, kMaxRunPages);
+  if (run.count > 0) install(run);
+  return run.count > 0;
+}
+
+// Takes the prefetched pages that follow, as far as there are frames to spare.
+PageRange Loader::extend(PageRange run, uint32_t most) {
+  const bool all_fit = frames_.vacant() >= frames_.absent();
+  const int64_t kept =
+      all_fit ? 0 : std::min(kFramesKeptForFaults, paging_.resident_limit / 32 + 1);
+  const int64_t room = std::min<int64_t>(frames_.vacant() - kept, most);
+  for (; run.count < room && run.end() < is_queued_.size(); ++run.count) {
+    if (!paging_.memory->is_saved(run.end())) start_if_queued(run.end());  // Zeros need no read.
+    if (prefetched_.erase(run.end()) == 0) break;
+  }
+  return run;
 }
 
 void Loader::install(PageRange run) {
   GuestMemory& memory = *paging_.memory;
   Bytes joined;
+  joined.reserve(run.count * kPageSize);
   for (PageNo page = run.first; page < run.end(); ++page) {
     const SwappedIn* in = contents_of(page);
     if (in == nullptr) {
@@ -132,7 +181,7 @@ void Loader::install(PageRange run) {
     if (load.need != Need::prefetch) paging_.space.count_wait(now - load.wanted_since);
     loads_.erase(page);
   }
-  on_frames_taken_(*installed);
+  evictor_.check_headroom();
 }
 
 }  // namespace tierswap

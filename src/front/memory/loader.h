@@ -6,17 +6,16 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <map>
 #include <set>
 
-#include "front/memory/frames.h"
+#include "front/memory/evictor.h"
 
 namespace tierswap {
 
 class Loader {
  public:
-  Loader(const Paging& paging, Frames& frames, std::function<void(uint32_t)> on_frames_taken);
+  Loader(const Paging& paging, Frames& frames, Evictor& evictor);
 
   void demand(PageNo page, Need need);
   void prefetch(PageNo page);  // Any page; it may be ignored.
@@ -29,24 +28,31 @@ class Loader {
     std::optional<Result<SwappedIn>> read;
   };
 
+  bool start_if_queued(PageNo page);
   void start(PageNo page, Need need);
   Task<> read(PageNo page, Need need);
   void on_read(PageNo page, Result<SwappedIn> read);
   void install_demanded();
-  Task<> install_prefetched();
+  void resume_prefetching();
+  Task<> keep_prefetching();
+  bool start_prefetches();
+  bool install_prefetched();
+  PageRange extend(PageRange run, uint32_t most);
   void install(PageRange run);
   const SwappedIn* contents_of(PageNo page) const;
 
   const Paging& paging_;
   Frames& frames_;
-  std::function<void(uint32_t)> on_frames_taken_;
+  Evictor& evictor_;
   Fingerprinter fingerprinter_;
 
+  std::deque<PageNo> to_prefetch_;
+  std::vector<bool> is_queued_;
   std::map<PageNo, Load> loads_;
   // Read, and waiting to be installed.
   std::deque<PageNo> demanded_;
   std::set<PageNo> prefetched_;
-  bool installing_prefetched_ = false;
+  bool prefetching_ = false;
   Scope tasks_;
 };
 

@@ -63,7 +63,7 @@ class Pager::Parts final : GuestMemory::Observer, AccessBits {
     if (frames_.state(page) == PageState::outgoing) {
       rare_path<"pager: store to an outgoing page">();
       frames_.keep(page);
-      evictor_.on_frames_taken(1);
+      evictor_.check_headroom();
     }
     if (!memory_.unprotect({page, 1})) memory_.wake({page, 1});
   }
@@ -85,7 +85,7 @@ class Pager::Parts final : GuestMemory::Observer, AccessBits {
   Frames frames_{paging_};
   Sweeper sweeper_{paging_, frames_};
   Evictor evictor_{paging_, frames_, sweeper_, [this] { loader_.on_frames_vacated(); }};
-  Loader loader_{paging_, frames_, [this](uint32_t count) { evictor_.on_frames_taken(count); }};
+  Loader loader_{paging_, frames_, evictor_};
   ReadAhead read_ahead_{paging_, frames_, loader_};
   Scope tasks_;
 };

@@ -14,8 +14,8 @@
 namespace tierswap {
 namespace {
 
-constexpr uint64_t kFeatures =
-    UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_WP_HUGETLBFS_SHMEM | UFFD_FEATURE_EVENT_REMOVE;
+constexpr uint64_t kFeatures = UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_WP_HUGETLBFS_SHMEM |
+                               UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_THREAD_ID;
 
 Result<Fd> open_userfaultfd(bool kernel_faults) {
   const int flags = O_CLOEXEC | O_NONBLOCK | (kernel_faults ? 0 : UFFD_USER_MODE_ONLY);
@@ -87,10 +87,11 @@ std::optional<PageRange> Userfaultfd::pages_of(const uffd_msg& event) const {
   return PageRange{first, end - first};
 }
 
-Result<uint32_t> Userfaultfd::copy(PageNo first, ByteView contents) const {
+Result<uint32_t> Userfaultfd::copy(PageNo first, ByteView contents, bool wake) const {
   uffdio_copy request{.dst = range_of({first, 1}).start,
                       .src = reinterpret_cast<uint64_t>(contents.data()),
-                      .len = contents.size()};
+                      .len = contents.size(),
+                      .mode = wake ? 0 : UFFDIO_COPY_MODE_DONTWAKE};
   if (::ioctl(fd(), UFFDIO_COPY, &request) != 0 && errno == EEXIST) {
     return fail(Code::corrupt,
                 fmt::format("page {} was filled behind the pager's back; nothing but the guest's "

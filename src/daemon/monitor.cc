@@ -54,14 +54,14 @@ http::response<http::string_body> respond(const std::string& path, Checkup check
 class HttpMonitor final : public Monitor {
  public:
   HttpMonitor(LinuxLoop& loop, const tcp::endpoint& endpoint, Examiner examine)
-      : loop_(loop), acceptor_(loop.executor(), endpoint), examine_(std::move(examine)) {
+      : loop_(loop), acceptor_(loop.context(), endpoint), examine_(std::move(examine)) {
     tasks_.spawn(keep_accepting());
   }
 
  private:
   Task<> keep_accepting() {
     for (;;) {
-      const auto visit = std::make_shared<Visit>(boost::beast::tcp_stream(loop_.executor()));
+      const auto visit = std::make_shared<Visit>(boost::beast::tcp_stream(loop_.context()));
       if (tasks_.size() <= kMaxVisitors && co_await succeeds(visit, [&](auto then) {
             acceptor_.async_accept(visit->stream.socket(), then);
           })) {
@@ -100,7 +100,7 @@ Result<std::unique_ptr<Monitor>> Monitor::open(LinuxLoop& loop, const std::strin
   if (!parsed) return fail(parsed);
   try {
     const auto found =
-        tcp::resolver(loop.executor()).resolve(parsed->host, std::to_string(parsed->port));
+        tcp::resolver(loop.context()).resolve(parsed->host, std::to_string(parsed->port));
     return std::make_unique<HttpMonitor>(loop, found.begin()->endpoint(), std::move(examine));
   } catch (const boost::system::system_error& error) {
     return fail(Code::io, "cannot serve metrics on " + address + ": " + error.code().message());

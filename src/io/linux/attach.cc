@@ -73,10 +73,6 @@ Result<Request> receive_hello(const Fd& socket) {
   if (request.descriptors.size() < kAccessedBits || hello.address % kPageSize != 0) {
     return fail(Code::invalid, "the hello lacks descriptors, or its address is not a page's");
   }
-  ucred peer{};
-  socklen_t peer_bytes = sizeof peer;
-  ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &peer_bytes);
-  request.process = peer.pid;
   return request;
 }
 

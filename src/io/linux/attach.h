@@ -32,7 +32,6 @@ constexpr uint64_t notes_bytes(uint32_t pages) { return kPageSize + bitmap_bytes
 
 struct Request {
   Hello hello;
-  pid_t process = 0;
   std::vector<Fd> descriptors;
 };
 

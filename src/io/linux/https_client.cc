@@ -105,7 +105,7 @@ class BeastClient final : public HttpsClient {
     };
     const TimerId timer =
         loop_.at(loop_.now() + timeout, [fail_with] { fail_with("no answer in time"); });
-    asio::co_spawn(loop_.executor(), converse(server_, exchange),
+    asio::co_spawn(loop_.context(), converse(server_, exchange),
                    [&loop = loop_, timer, exchange, fail_with](const std::exception_ptr& failure,
                                                                HttpAnswer answer) {
                      loop.cancel(timer);

@@ -8,8 +8,6 @@
 namespace tierswap {
 namespace {
 
-thread_local const LinuxGuestMemory* visiting = nullptr;
-
 off_t offset_of(PageNo page) { return static_cast<off_t>(page * kPageSize); }
 uint64_t bit_of(PageNo page) { return uint64_t{1} << page % 64; }
 
@@ -43,7 +41,6 @@ Result<std::shared_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(LinuxLoop& loo
   owner = vm;
   std::shared_ptr<LinuxGuestMemory> memory(new LinuxGuestMemory(
       loop, std::move(fds[attach::kMemory]), std::move(*faults), std::move(on_stop)));
-  memory->process_ = request.process;
   memory->notes_ = std::move(*notes);
   memory->accessed_ = std::move(*accessed);
   if (memory->resident_limit() == 0) memory->set_resident_limit(request.hello.resident_limit);
@@ -61,13 +58,7 @@ LinuxGuestMemory::LinuxGuestMemory(LinuxLoop& loop, Fd memory, Userfaultfd fault
 void LinuxGuestMemory::observe(Observer* observer) {
   observer_ = observer;
   listening_.reset();
-  follower_.reset();
-  loop_.recall_timers();
   if (observer == nullptr) return;
-  if (::geteuid() == 0) {
-    follower_.emplace(faults_.fd(), process_, std::bind_front(&LinuxGuestMemory::serve, this));
-    return;
-  }
   listening_.reset(new Listening{.watch = Watch(loop_, faults_.fd())});
   listening_->task.spawn(listen(listening_->watch));
 }
@@ -77,31 +68,6 @@ Task<> LinuxGuestMemory::listen(Watch& watch) {
     co_await watch.readable();
     if (observer_ != nullptr) take_events();
   }
-}
-
-// The guest is woken only once the loop is free again, since it may take the core at once.
-bool LinuxGuestMemory::serve(const std::stop_token& stop) {
-  bool observed = true;
-  const LinuxLoop::Visit visit{.work =
-                                   [&] {
-                                     observed = observer_ != nullptr;
-                                     if (observed) take_events();
-                                   },
-                               .unfinished = [this] { return awaited_.has_value(); },
-                               .leave =
-                                   [this] {
-                                     const sched_param none{};
-                                     // A core that runs only idle work counts as free, so the guest
-                                     // wakes where it was.
-                                     if (to_wake_ && ::geteuid() == 0)
-                                       ::sched_setscheduler(0, SCHED_IDLE, &none);
-                                     if (to_wake_) faults_.wake(*to_wake_);
-                                     to_wake_.reset();
-                                   }};
-  visiting = this;
-  loop_.visit(visit, stop);
-  if (observed) follower_->follow(last_thread_);
-  return observed;
 }
 
 void LinuxGuestMemory::take_events() {
@@ -139,8 +105,6 @@ void LinuxGuestMemory::report(const uffd_msg& event) {
   if (!pages || event.event != UFFD_EVENT_PAGEFAULT) {
     return stop({Code::invalid, "the guest's userfaultfd reports more than its memory's faults"});
   }
-  awaited_ = pages->first;
-  last_thread_ = static_cast<pid_t>(event.arg.pagefault.feat.ptid);
   const uint64_t flags = event.arg.pagefault.flags;
   const Fault on_hole =
       (flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0 ? Fault::write_hole : Fault::read_hole;
@@ -168,12 +132,7 @@ bool LinuxGuestMemory::is_present(PageNo page) const {
 }
 
 Result<uint32_t> LinuxGuestMemory::install(PageNo first, ByteView contents) {
-  const PageRange pages{first, static_cast<uint32_t>(contents.size() / kPageSize)};
-  const bool awaited = awaited_ && pages.contains(*awaited_);
-  if (awaited) awaited_.reset();
-  const bool wake_later = awaited && visiting == this && !to_wake_;
-  if (wake_later) to_wake_ = pages;
-  return faults_.copy(first, contents, !wake_later);
+  return faults_.copy(first, contents);
 }
 
 Bytes LinuxGuestMemory::read(PageRange pages) const {

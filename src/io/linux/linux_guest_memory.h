@@ -10,7 +10,6 @@
 
 #include "io/guest_memory.h"
 #include "io/linux/attach.h"
-#include "io/linux/follower.h"
 #include "io/linux/memfd.h"
 #include "io/linux/userfaultfd.h"
 #include "io/linux/watch.h"
@@ -65,7 +64,6 @@ class LinuxGuestMemory final : public GuestMemory {
   LinuxGuestMemory(LinuxLoop& loop, Fd memory, Userfaultfd faults, OnStop on_stop);
   Notes& notes() const { return *notes_.as<Notes>(); }
   Task<> listen(Watch& watch);
-  bool serve(const std::stop_token& stop);
   void take_events();
   std::span<const uffd_msg> empty_inbox(Events& copy, size_t count);
   void report(const uffd_msg& event);
@@ -78,12 +76,6 @@ class LinuxGuestMemory final : public GuestMemory {
   OnStop on_stop_;
   Observer* observer_ = nullptr;
   std::unique_ptr<Listening> listening_;
-  pid_t process_ = 0;
-  // The follower's, between the start of a visit and its end.
-  std::optional<PageNo> awaited_;
-  std::optional<PageRange> to_wake_;
-  pid_t last_thread_ = 0;
-  std::optional<Follower> follower_;
 };
 
 }  // namespace tierswap

@@ -4,7 +4,6 @@
 
 #include <memory>
 #include <optional>
-#include <stop_token>
 #include <type_traits>
 
 #include "base/result.h"
@@ -12,7 +11,7 @@
 #include "io/loop.h"
 
 namespace boost::asio {
-class any_io_executor;
+class io_context;
 }
 
 namespace tierswap {
@@ -40,20 +39,8 @@ class LinuxLoop final : public Loop {
   void stop();
   void post_from_any_thread(Callback callback);
 
-  // For other Linux-side code: handlers that go through it run as the loop's callbacks.
-  boost::asio::any_io_executor executor();
-
-  // Runs `work` on the calling thread, another than the loop's, as if it were one of the loop's
-  // callbacks. Each timer that it sets for sooner than a wake-up is waited for and run there too,
-  // for as long as `unfinished` holds. `leave` comes last, when the loop is free again.
-  struct Visit {
-    std::function<void()> work;
-    std::function<bool()> unfinished;
-    std::function<void()> leave;
-  };
-  void visit(const Visit& visit, const std::stop_token& stop);
-  // Takes back the timers that visitors are waiting for. Call it after stopping one.
-  void recall_timers();
+  // For other Linux-side code. Only this loop may run it.
+  boost::asio::io_context& context();
 
   Time now() const override { return std::chrono::steady_clock::now(); }
   void post(Callback callback) override;

@@ -61,7 +61,7 @@ class TlsListener final : public Listener {
       if (handshakes_.size() == kMaxHandshakes) {
         handshakes_.extract(handshakes_.begin()).mapped()->give_up("too many callers at once");
       }
-      TlsStream stream(Tcp::socket(loop_.executor(), protocol_, caller.release()), context_);
+      TlsStream stream(Tcp::socket(loop_.context(), protocol_, caller.release()), context_);
       const auto handshake = std::make_shared<TlsHandshake>(
           std::move(stream), [this, id, weak = std::weak_ptr(acceptor_)](Connected connected) {
             const auto acceptor = weak.lock();
@@ -100,7 +100,7 @@ class TlsNetwork final : public Network {
     const Result<HostPort> parts = split(address);
     if (!parts) return fail(parts);
     boost::system::error_code error;
-    const auto found = Tcp::resolver(loop_.executor())
+    const auto found = Tcp::resolver(loop_.context())
                            .resolve(parts->host, parts->port, Tcp::resolver::passive, error);
     if (error) return fail(Code::invalid, "cannot listen on " + address + ": " + error.message());
     const Tcp::endpoint endpoint = *found.begin();
@@ -117,7 +117,7 @@ class TlsNetwork final : public Network {
       promise.set(std::move(connected));
     };
     if (const Result<HostPort> parts = split(address)) {
-      std::make_shared<TlsHandshake>(TlsStream(loop_.executor(), context_), answer)->dial(*parts);
+      std::make_shared<TlsHandshake>(TlsStream(loop_.context(), context_), answer)->dial(*parts);
     } else {
       promise.set(fail(parts));
     }

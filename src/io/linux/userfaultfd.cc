@@ -14,8 +14,8 @@
 namespace tierswap {
 namespace {
 
-constexpr uint64_t kFeatures = UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_WP_HUGETLBFS_SHMEM |
-                               UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_THREAD_ID;
+constexpr uint64_t kFeatures =
+    UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_WP_HUGETLBFS_SHMEM | UFFD_FEATURE_EVENT_REMOVE;
 
 Result<Fd> open_userfaultfd(bool kernel_faults) {
   const int flags = O_CLOEXEC | O_NONBLOCK | (kernel_faults ? 0 : UFFD_USER_MODE_ONLY);
@@ -87,11 +87,10 @@ std::optional<PageRange> Userfaultfd::pages_of(const uffd_msg& event) const {
   return PageRange{first, end - first};
 }
 
-Result<uint32_t> Userfaultfd::copy(PageNo first, ByteView contents, bool wake) const {
+Result<uint32_t> Userfaultfd::copy(PageNo first, ByteView contents) const {
   uffdio_copy request{.dst = range_of({first, 1}).start,
                       .src = reinterpret_cast<uint64_t>(contents.data()),
-                      .len = contents.size(),
-                      .mode = wake ? 0 : UFFDIO_COPY_MODE_DONTWAKE};
+                      .len = contents.size()};
   if (::ioctl(fd(), UFFDIO_COPY, &request) != 0 && errno == EEXIST) {
     return fail(Code::corrupt,
                 fmt::format("page {} was filled behind the pager's back; nothing but the guest's "

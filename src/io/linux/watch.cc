@@ -8,7 +8,7 @@ namespace tierswap {
 using Stream = boost::asio::posix::stream_descriptor;
 
 struct Watch::Descriptor : std::enable_shared_from_this<Descriptor> {
-  Descriptor(LinuxLoop& loop, int fd) : stream(loop.executor(), fd) {}
+  Descriptor(LinuxLoop& loop, int fd) : stream(loop.context(), fd) {}
   ~Descriptor() { stream.release(); }
 
   Future<> wait(Stream::wait_type condition) {

@@ -48,6 +48,10 @@ target_link_libraries(core PUBLIC schemas)
 
 add_executable(tierswap ${cli_sources})
 target_link_libraries(tierswap PRIVATE core)
+if(NOT SANITIZE)
+  # With pages of every size coming and going, glibc's allocator took a quarter of a busy shard's time.
+  target_link_libraries(tierswap PRIVATE jemalloc)
+endif()
 target_compile_definitions(tierswap PRIVATE TIERSWAP_VERSION="${PROJECT_VERSION}")
 
 # What `tierswap run` loads into QEMU. It holds the guest's side of paging, and shows only its hooks.

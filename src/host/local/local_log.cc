@@ -21,7 +21,7 @@ LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, Stage& stage
       freed_(machine.loop),
       filled_(machine.loop) {
   index_.on_extent_emptied = [this](ExtentId id) { free_if_closed(id); };
-  journal_.on_extents_freed([this] { freed_.notify(); });
+  journal_.on_extents_freed([this] { freed_.notify_one(); });
 }
 
 void LocalLog::claim_extents() {
@@ -76,6 +76,10 @@ Task<> LocalLog::wait_for_room(Time deadline) {
   ++waiting_writers_;
   const Deferred done([this] { --waiting_writers_; });
   co_await freed_.wait(deadline);
+  // Thousands may wait for room that holds dozens, so each wakes the next only while some is left.
+  if (heads_[std::to_underlying(Stream::fresh)] || journal_.free_extents() > kCleaningReserve) {
+    freed_.notify_one();
+  }
 }
 
 Task<> LocalLog::close(Extent extent) {

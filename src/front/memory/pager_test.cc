@@ -89,6 +89,18 @@ TEST_F(PagerTest, AFreeThatNeverReachedTheStoreOutlivesTheDaemon) {
   EXPECT_TRUE(in_daemon([&] { return space_.is_stored(0); }));
 }
 
+TEST_F(PagerTest, ALargeFreeHoldsWheneverTheDaemonStops) {
+  attach();
+  for (const bool restart : {false, true}) {
+    fill({0, kPages}, 100);
+    guest_->free({1, kPages - 1});
+    if (restart) stop_daemon();
+    if (restart) start_daemon();
+    expect_filled({0, 1}, 100);
+    for (PageNo page = 1; page < kPages; ++page) ASSERT_EQ(uint64_t{word(page)}, 0);
+  }
+}
+
 TEST_F(PagerTest, ARestartTakesNoResidentPageForUnchanged) {
   attach();
   fill({0, kPages}, 100);

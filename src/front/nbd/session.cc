@@ -81,6 +81,7 @@ Task<> Session::take_requests() {
     if (changes(piece.request.command) && !may_change()) break;
     scope_.spawn(serve(piece));
     if (reads(piece)) {
+      loop_.expect_requests();
       scope_.spawn(shared_.disk.read_ahead(piece.request.offset, piece.request.length));
     }
   }

@@ -4,9 +4,14 @@
 
 #include <algorithm>
 #include <atomic>
+#include <thread>
+
+#include "base/deferred.h"
 
 namespace tierswap {
 namespace {
+
+constexpr uint32_t kLargeFreePages = 128;
 
 off_t offset_of(PageNo page) { return static_cast<off_t>(page * kPageSize); }
 uint64_t bit_of(PageNo page) { return uint64_t{1} << page % 64; }
@@ -43,9 +48,9 @@ Result<std::shared_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(LinuxLoop& loo
       loop, std::move(fds[attach::kMemory]), std::move(*faults), std::move(on_stop)));
   memory->notes_ = std::move(*notes);
   memory->accessed_ = std::move(*accessed);
-  if (memory->resident_limit() == 0) memory->set_resident_limit(request.hello.resident_limit);
-  Events left_by_a_crash;
-  memory->empty_inbox(left_by_a_crash, left_by_a_crash.size());
+  const uint32_t changed_limit = memory->notes().resident_limit;
+  memory->set_resident_limit(changed_limit != 0 ? changed_limit : request.hello.resident_limit);
+  memory->replay_inbox();
   return memory;
 }
 
@@ -58,6 +63,7 @@ LinuxGuestMemory::LinuxGuestMemory(LinuxLoop& loop, Fd memory, Userfaultfd fault
 void LinuxGuestMemory::observe(Observer* observer) {
   observer_ = observer;
   listening_.reset();
+  replay_inbox();
   if (observer == nullptr) return;
   listening_.reset(new Listening{.watch = Watch(loop_, faults_.fd())});
   listening_->task.spawn(listen(listening_->watch));
@@ -66,15 +72,21 @@ void LinuxGuestMemory::observe(Observer* observer) {
 Task<> LinuxGuestMemory::listen(Watch& watch) {
   while (observer_ != nullptr) {
     co_await watch.readable();
-    if (observer_ != nullptr) take_events();
+    if (observer_ != nullptr) co_await take_events();
   }
 }
 
-void LinuxGuestMemory::take_events() {
+Task<> LinuxGuestMemory::take_events() {
   const Result<std::span<uffd_msg>> read = faults_.read(notes().inbox);
-  if (!read) return stop(read.error());
+  if (!read) co_return stop(read.error());
   if (read->empty() && (::fcntl(faults_.fd(), F_GETFL) & O_NONBLOCK) == 0) {
-    return stop({Code::invalid, "the guest's userfaultfd must not block"});  // It polls as ready.
+    co_return stop(
+        {Code::invalid, "the guest's userfaultfd must not block"});  // It polls as ready.
+  }
+  for (const uffd_msg event : *read) {
+    if (event.event != UFFD_EVENT_REMOVE) continue;
+    const std::optional<PageRange> freed = faults_.pages_of(event);
+    if (freed && freed->count >= kLargeFreePages) co_await discard_aside(*freed);
   }
   Events copy;
   const std::span<const uffd_msg> events = empty_inbox(copy, read->size());
@@ -83,6 +95,26 @@ void LinuxGuestMemory::take_events() {
       if ((event.event == UFFD_EVENT_REMOVE) == frees && observer_ != nullptr) report(event);
     }
   }
+  loop_.expect_requests();
+}
+
+// A large hole takes milliseconds to punch, or to wait for while the guest punches it, so neither
+// the loop nor other guests' evictions do that. Meanwhile the free stays in the inbox, and the
+// memory busy.
+Task<> LinuxGuestMemory::discard_aside(PageRange pages) {
+  discarding_aside_ = true;
+  const Deferred ended([this] { discarding_aside_ = false; });
+  const Promise<> done;
+  const std::jthread helper([this, pages, done] {
+    discard(pages);
+    loop_.post_from_any_thread([done] { done.set(); });
+  });
+  co_await done.future();
+}
+
+void LinuxGuestMemory::replay_inbox() {
+  Events unfinished;
+  empty_inbox(unfinished, unfinished.size());
 }
 
 std::span<const uffd_msg> LinuxGuestMemory::empty_inbox(Events& copy, size_t count) {
@@ -132,6 +164,7 @@ bool LinuxGuestMemory::is_present(PageNo page) const {
 }
 
 Result<uint32_t> LinuxGuestMemory::install(PageNo first, ByteView contents) {
+  if (discarding_aside_) return 0;
   return faults_.copy(first, contents);
 }
 

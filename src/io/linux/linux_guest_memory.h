@@ -41,8 +41,8 @@ class LinuxGuestMemory final : public GuestMemory {
   void stop(Error reason) override;
 
   // The hello's, until it is changed. A change lasts as long as the guest does.
-  uint32_t resident_limit() const { return notes().resident_limit; }
-  void set_resident_limit(uint32_t pages) { notes().resident_limit = pages; }
+  uint32_t resident_limit() const { return resident_limit_; }
+  void set_resident_limit(uint32_t pages) { notes().resident_limit = resident_limit_ = pages; }
 
  private:
   using Events = std::array<uffd_msg, 16>;
@@ -64,7 +64,9 @@ class LinuxGuestMemory final : public GuestMemory {
   LinuxGuestMemory(LinuxLoop& loop, Fd memory, Userfaultfd faults, OnStop on_stop);
   Notes& notes() const { return *notes_.as<Notes>(); }
   Task<> listen(Watch& watch);
-  void take_events();
+  Task<> take_events();
+  Task<> discard_aside(PageRange pages);
+  void replay_inbox();
   std::span<const uffd_msg> empty_inbox(Events& copy, size_t count);
   void report(const uffd_msg& event);
 
@@ -73,8 +75,10 @@ class LinuxGuestMemory final : public GuestMemory {
   Userfaultfd faults_;
   Mapping notes_;
   Mapping accessed_;
+  uint32_t resident_limit_ = 0;  // A copy that the guest cannot change once it is admitted.
   OnStop on_stop_;
   Observer* observer_ = nullptr;
+  bool discarding_aside_ = false;
   std::unique_ptr<Listening> listening_;
 };
 

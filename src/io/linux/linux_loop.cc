@@ -11,6 +11,8 @@
 #include <deque>
 #include <map>
 
+#include "io/linux/vigil.h"
+
 namespace tierswap {
 namespace {
 
@@ -33,11 +35,14 @@ struct LinuxLoop::State {
     while (next_due() <= now) timers.extract(timers.begin()).mapped()();
   }
 
-  // Timers are looked at between callbacks, so one is late by a callback at most.
+  // Timers are looked at between callbacks, so one is late by a callback at most. While guests
+  // are waiting often, so is I/O.
   void turn() {
     const size_t ready = posted.size();
     for (int i = 0; i < kHandlersPerTurn && context.poll_one() > 0; ++i) fire_timers();
+    const bool watchful = ready > 1 && vigil.expects_requests(std::chrono::steady_clock::now());
     for (size_t i = 0; i < ready; ++i) {
+      if (watchful && i > 0) context.poll_one();
       Callback callback = std::move(posted.front());
       posted.pop_front();
       callback();
@@ -67,6 +72,7 @@ struct LinuxLoop::State {
   uint64_t timers_set = 0;
   std::deque<Callback> posted;
   std::vector<uint64_t> random_numbers;
+  Vigil vigil;
   bool stopped = false;
   std::optional<asio::thread_pool> worker;
 };
@@ -83,7 +89,9 @@ LinuxLoop::~LinuxLoop() {
 void LinuxLoop::run() {
   State& state = *state_;
   while (!std::exchange(state.stopped, false)) {
-    if (state.posted.empty() && state.next_due() > now() + kSpinWithin) {
+    const Time time = now();
+    if (state.posted.empty() && state.next_due() > time + kSpinWithin &&
+        !state.vigil.should_poll(time)) {
       state.sleep();
     } else {
       state.turn();
@@ -98,6 +106,8 @@ void LinuxLoop::stop() {
 void LinuxLoop::post_from_any_thread(Callback callback) {
   asio::post(state_->context, std::move(callback));
 }
+
+void LinuxLoop::expect_requests() { state_->vigil.on_request(now()); }
 
 asio::io_context& LinuxLoop::context() { return state_->context; }
 

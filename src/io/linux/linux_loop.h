@@ -1,5 +1,6 @@
 // The real loop, over Boost.Asio. It belongs to the thread that calls run(), and outlives all that
-// is built on it. It sleeps when idle, and spins only for a timer that is nearer than a wake-up.
+// is built on it. It sleeps when idle, but polls for a timer that is nearer than a wake-up, and
+// while it expects requests.
 #pragma once
 
 #include <memory>
@@ -38,6 +39,9 @@ class LinuxLoop final : public Loop {
   // These two may be called from any thread, and before run().
   void stop();
   void post_from_any_thread(Callback callback);
+
+  // Says that a guest has had to wait for this loop, so more such requests are likely.
+  void expect_requests();
 
   // For other Linux-side code. Only this loop may run it.
   boost::asio::io_context& context();

@@ -1,0 +1,34 @@
+// Decides whether a loop with nothing to do should poll instead of sleeping. Waking a thread costs
+// more than serving a fault, so each request that someone waits for buys a moment of polling: a
+// busy host polls all the time and an idle one never. Nor does one whose cores have better things
+// to do.
+#pragma once
+
+#include <functional>
+
+#include "base/units.h"
+
+namespace tierswap {
+
+class Vigil {
+ public:
+  struct Cores {
+    double usable = 0;
+    std::function<double()> wanted;  // By all the machine's threads, at this instant.
+  };
+
+  static Cores this_machine();
+  explicit Vigil(Cores cores = this_machine()) : cores_(std::move(cores)) {}
+
+  void on_request(Time now);
+  bool expects_requests(Time now) const { return now < until_; }
+  bool should_poll(Time now);
+
+ private:
+  Cores cores_;
+  Time until_;
+  Time next_sample_;
+  double wanted_ = 0;  // A moving average.
+};
+
+}  // namespace tierswap

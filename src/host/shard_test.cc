@@ -127,15 +127,17 @@ TEST_F(ShardTest, ARefusedOverwriteLeavesAPoolPageAsItWas) {
   pool.kill(0);
   pool.kill(1);
   world.run_for(2s);
-  ASSERT_TRUE(vm->is_cut_off(0));
-  EXPECT_TRUE(failed_with(world.run(write(0, 1)), Code::no_space));
+  PageNo page = 0;  // Which pages are in the pool is the mover's choice.
+  while (page < kPages && !vm->is_cut_off(page)) ++page;
+  ASSERT_LT(page, kPages);
+  EXPECT_TRUE(failed_with(world.run(write(page, 1)), Code::no_space));
   pool.start(0);
   pool.start(1);
   world.run_for(5s);
   computer.kill();
   computer.disk.restore({});
   start();
-  EXPECT_EQ(read(0), contents(0, 0));
+  EXPECT_EQ(read(page), contents(page, 0));
 }
 
 TEST_F(ShardTest, FreedPoolSpaceComesBack) {

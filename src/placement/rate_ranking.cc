@@ -13,6 +13,8 @@ constexpr float kPrefetchCost = 0.05F;  // In faults. It takes a read, but nobod
 constexpr float kMemorySeconds = 4;
 // A cell with little evidence takes the VM's rate, as if it had seen this many swap-ins at it.
 constexpr float kImaginedCost = 8;
+// Of two idle pages the younger is likelier to be freed or scanned soon, which wastes its demotion.
+constexpr float kYouthSeconds = 10;
 constexpr uint32_t kLeastBytes = 256;  // Keeping track of a page takes room too.
 
 // A promotion costs a write, so a page must first show that it lasts: three reads, each within this
@@ -79,6 +81,7 @@ void RateRanking::advance(Time now) {
       cell.pass(elapsed, row.census.population(age_class++), (kMemorySeconds + age) / 2);
       cell.rate =
           (cell.cost + kImaginedCost) / (cell.page_seconds + kImaginedCost / whole_vm_.rate);
+      cell.rate += kPrefetchCost / (age + kYouthSeconds);
     }
     row.census.advance(tick);
   }

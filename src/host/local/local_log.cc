@@ -8,7 +8,7 @@ namespace tierswap {
 namespace {
 
 constexpr uint32_t kCleaningReserve = 2;  // Extents that fresh records may not take.
-constexpr size_t kSampleSize = 8;
+constexpr size_t kSampleSize = 24;
 
 }  // namespace
 
@@ -90,6 +90,7 @@ Task<> LocalLog::close(Extent extent) {
 }
 
 void LocalLog::add_closed(Extent extent) {
+  extent.closings_before = closings_++;
   positions_[extent.id] = closed_.size();
   closed_.push_back(std::move(extent));
 }

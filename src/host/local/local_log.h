@@ -23,6 +23,7 @@ class LocalLog {
     ExtentId id{};
     uint32_t written_bytes = 0;
     uint32_t records = 0;
+    uint64_t closings_before = 0;
     std::vector<PageRef> sample;  // Of the pages written here, for judging it without a read.
   };
 
@@ -38,6 +39,8 @@ class LocalLog {
   Task<Bytes> read(ExtentId extent);
 
   const std::vector<Extent>& closed() const { return closed_; }
+  // Counts the extents closed since, from one.
+  uint64_t age(const Extent& extent) const { return closings_ - extent.closings_before; }
   uint32_t extent_bytes() const { return journal_.extent_bytes(); }
   // What new records may fill. It shrinks as the index grows, at times to below what is there.
   uint64_t capacity_bytes() const;
@@ -73,6 +76,7 @@ class LocalLog {
   std::vector<Extent> closed_;
   std::unordered_map<ExtentId, uint32_t> positions_;
   uint32_t extents_taken_ = 0;
+  uint64_t closings_ = 0;
   uint32_t waiting_writers_ = 0;
   std::minstd_rand random_;
   Signal freed_;

@@ -7,23 +7,23 @@ namespace tierswap {
 namespace {
 
 constexpr size_t kCandidates = 48;
-constexpr float kSpare = -INFINITY;
 constexpr float kAllStay = std::numeric_limits<float>::lowest();
 constexpr float kAllLeave = INFINITY;
 
-// Below this occupancy, cleaning alone makes room cheaply enough. Above it, a growing share of the
-// pages counts as cold.
-constexpr double kEasyOccupancy = 0.72;
-constexpr double kHardOccupancy = 0.92;
+// Demoting a page costs two writes, and perhaps a slow fault, so it starts only when cleaning alone
+// has become dear, or the tier is nearly full. From there a growing share of the pages is cold.
+constexpr double kEasyShareRewritten = 0.2;
+constexpr double kHardShareRewritten = 0.7;
+constexpr double kRoomyOccupancy = 0.5;
+constexpr double kEasyOccupancy = 0.85;
+constexpr double kHardOccupancy = 0.98;
 constexpr double kLargestColdShare = 0.5;
 
-float warmth_above(std::vector<float> warmths, double share) {
-  std::erase(warmths, kSpare);
-  if (share == 0) return kAllStay;
-  if (warmths.empty()) return kAllLeave;
-  const auto nth = warmths.begin() + static_cast<long>(share * static_cast<double>(warmths.size()));
-  std::ranges::nth_element(warmths, nth);
-  return std::nextafter(*nth, kAllLeave);
+// The chance that a spare copy, left alone, saves a write.
+constexpr double kSpareWorth = 0.5;
+
+double progress(double value, double from, double to) {
+  return std::clamp((value - from) / (to - from), 0.0, 1.0);
 }
 
 }  // namespace
@@ -31,25 +31,20 @@ float warmth_above(std::vector<float> warmths, double share) {
 std::optional<Victim> VictimChooser::choose(const std::set<ExtentId>& taken) {
   const std::vector<Candidate> candidates = sample(taken);
   if (candidates.empty()) return {};
-  std::vector<float> warmths;
-  for (const Candidate& c : candidates)
-    warmths.insert(warmths.end(), c.warmths.begin(), c.warmths.end());
-  const auto spare = static_cast<double>(std::ranges::count(warmths, kSpare));
-  const double share = share_to_demote(spare / static_cast<double>(warmths.size() + 1));
-  const float coldest_to_stay = warmth_above(std::move(warmths), share);
-
-  const auto gain_of = [&](const Candidate& c) { return gain(c, coldest_to_stay, share); };
-  const Candidate& best = *std::ranges::max_element(candidates, {}, gain_of);
-  const double extent_bytes = tiers_.local.extent_bytes();
+  const Bar bar = set_bar(candidates);
   const bool urgent = tiers_.local.writers_wait() || !tiers_.local.can_clean();
-  const bool meagre = gain_of(best) < extent_bytes / (urgent ? 2 : 8);
+  const bool patient = !urgent && tiers_.pool.uploader.is_available();
+  const Candidate& best = *std::ranges::max_element(
+      candidates, {}, [&](const Candidate& c) { return patient ? merit(c, bar) : gain(c, bar); });
+  const double extent_bytes = tiers_.local.extent_bytes();
+  const bool meagre = gain(best, bar) < extent_bytes / (urgent ? 2 : 8);
   if ((meagre || !tiers_.local.can_clean()) && tiers_.pool.uploader.is_available()) {
     return Victim{best.extent->id, kAllLeave};
   }
   const double least_gain =
       urgent ? std::max<double>(kMaxRecordBytes, extent_bytes / 64) : extent_bytes / 8;
-  if (gain_of(best) < least_gain) return {};
-  return Victim{best.extent->id, coldest_to_stay};
+  if (gain(best, bar) < least_gain) return {};
+  return Victim{best.extent->id, bar.coldest_to_stay};
 }
 
 std::vector<VictimChooser::Candidate> VictimChooser::sample(const std::set<ExtentId>& taken) {
@@ -69,28 +64,61 @@ VictimChooser::Candidate VictimChooser::inspect(const LocalLog::Extent& extent) 
     VmState* vm = tiers_.index.find(id);
     const Place place = vm ? vm->table.get(page).place : Place::zero();
     if (!place.is_local() || place.extent() != extent.id) continue;
-    candidate.warmths.push_back(vm->table.is_lent(page) ? kSpare : vm->warmth(page, now));
+    if (vm->table.is_lent(page)) {
+      ++candidate.spare;
+    } else {
+      candidate.warmths.push_back(vm->warmth(page, now));
+    }
   }
   return candidate;
 }
 
-// Spare copies give way at no cost, so they do not push pages to the pool.
-double VictimChooser::share_to_demote(double spare_share) const {
+VictimChooser::Bar VictimChooser::set_bar(const std::vector<Candidate>& candidates) const {
+  const double share = share_to_demote(candidates);
+  if (share == 0) return {kAllStay, 0};
+  std::vector<float> warmths;
+  for (const Candidate& c : candidates)
+    warmths.insert(warmths.end(), c.warmths.begin(), c.warmths.end());
+  if (warmths.empty()) return {kAllLeave, share};
+  const auto nth = warmths.begin() + static_cast<long>(share * static_cast<double>(warmths.size()));
+  std::ranges::nth_element(warmths, nth);
+  return {std::nextafter(*nth, kAllLeave), share};
+}
+
+double VictimChooser::share_to_demote(const std::vector<Candidate>& candidates) const {
   if (!tiers_.pool.uploader.is_available()) return 0;
-  const double needed = tiers_.local.occupancy() * (1 - spare_share);
-  const double excess = (needed - kEasyOccupancy) / (kHardOccupancy - kEasyOccupancy);
-  return kLargestColdShare * std::clamp(excess, 0.0, 1.0);
+  double spare = 0;
+  double sampled = 1;
+  double best_gain = 0;
+  for (const Candidate& candidate : candidates) {
+    spare += candidate.spare;
+    sampled += static_cast<double>(candidate.spare + candidate.warmths.size());
+    best_gain = std::max(best_gain, gain(candidate, {kAllStay, 0}));
+  }
+  // Spare copies give way at no cost, so they push no page to the pool.
+  const double occupancy = tiers_.local.occupancy() * (1 - spare / sampled);
+  if (occupancy < kRoomyOccupancy) return 0;
+  const double rewritten = 1 - best_gain / tiers_.local.extent_bytes();
+  return kLargestColdShare * std::max(progress(rewritten, kEasyShareRewritten, kHardShareRewritten),
+                                      progress(occupancy, kEasyOccupancy, kHardOccupancy));
 }
 
 // The bytes that would not be written back: dead, spare or cold.
-double VictimChooser::gain(const Candidate& candidate, float coldest_to_stay, double share) const {
+double VictimChooser::gain(const Candidate& candidate, Bar bar, double of_a_spare) const {
   const double live = tiers_.index.live_bytes(candidate.extent->id);
-  const auto leaving =
-      std::ranges::count_if(candidate.warmths, [&](float w) { return w < coldest_to_stay; });
+  const auto cold =
+      std::ranges::count_if(candidate.warmths, [&](float w) { return w < bar.coldest_to_stay; });
   // One imagined sample of the usual kind keeps a lone cold page from speaking for its extent.
-  const double leaving_share =
-      (static_cast<double>(leaving) + share) / static_cast<double>(candidate.warmths.size() + 1);
-  return candidate.extent->written_bytes - live + live * leaving_share;
+  const double leaving = static_cast<double>(cold) + of_a_spare * candidate.spare + bar.share;
+  const auto sampled = static_cast<double>(candidate.warmths.size() + candidate.spare + 1);
+  return candidate.extent->written_bytes - live + live * leaving / sampled;
+}
+
+// Gain over cost, and age: a young extent is still emptying by itself.
+double VictimChooser::merit(const Candidate& candidate, Bar bar) const {
+  const double gained = gain(candidate, bar, 1 - kSpareWorth);
+  const double cost = 1.05 * tiers_.local.extent_bytes() - gained;  // Even an empty one is read.
+  return gained / cost * std::sqrt(tiers_.local.age(*candidate.extent));
 }
 
 }  // namespace tierswap

@@ -21,13 +21,21 @@ class VictimChooser {
  private:
   struct Candidate {
     const LocalLog::Extent* extent;
-    std::vector<float> warmths;  // Of sampled pages that are live here; minus infinity if spare.
+    std::vector<float> warmths;  // Of sampled pages that are live here, and not spare.
+    uint32_t spare = 0;
+  };
+  // Which pages count as cold.
+  struct Bar {
+    float coldest_to_stay;
+    double share;
   };
 
   std::vector<Candidate> sample(const std::set<ExtentId>& taken);
   Candidate inspect(const LocalLog::Extent& extent);
-  double share_to_demote(double spare_share) const;
-  double gain(const Candidate& candidate, float coldest_to_stay, double share) const;
+  Bar set_bar(const std::vector<Candidate>& candidates) const;
+  double share_to_demote(const std::vector<Candidate>& candidates) const;
+  double gain(const Candidate& candidate, Bar bar, double of_a_spare = 1) const;
+  double merit(const Candidate& candidate, Bar bar) const;
 
   Tiers tiers_;
   std::minstd_rand random_;

@@ -55,15 +55,6 @@ Result<Contender> start_peer(const ServiceContext& context, const BenchOptions& 
   return Contender{name, std::move(*service)};
 }
 
-void check_resident_limits(const std::vector<GuestSpec>& guests, Report& report) {
-  for (const GuestSpec& guest : guests) {
-    const uint64_t peak = report.guests[guest.index].peak_resident_bytes;
-    if (peak <= guest.group->resident) continue;
-    report.broken_promises.push_back(fmt::format("{} held {} bytes, over its resident limit of {}",
-                                                 guest.name(), peak, guest.group->resident));
-  }
-}
-
 }  // namespace
 
 Result<Report> run_benchmark(const Scenario& scenario, const BenchOptions& options) {

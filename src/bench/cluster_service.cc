@@ -26,20 +26,12 @@ class ClusterService final : public Service {
 
   Result<std::unique_ptr<Ram>> attach(const GuestSpec& guest, const Contents& contents,
                                       Recorder& recorder) const override {
-    const pb::VmSockets& sockets = sockets_[guest.index];
-    if (kind_ == GuestKind::nbd) {
-      return attach_disk(nbd_uri(guest.name(), sockets.nbd()), guest, contents, recorder);
-    }
-    return make_paged_ram({.socket = sockets.memory(),
-                           .bytes = guest.group->memory,
-                           .resident_bytes = guest.group->resident,
-                           .share_accessed_bits = guest.group->accessed_bits},
-                          recorder);
+    return attach_guest(kind_, sockets_[guest.index], guest, contents, recorder);
   }
 
   Result<> prepare_for(RunClock::Stage stage) override {
     const Counters totals = observer_->sample(Observer::kPatiently);
-    if (stage == RunClock::Stage::warming_up) start_sampling();
+    if (stage == RunClock::Stage::warming_up) observer_->sample_for(context_.scenario);
     if (stage == RunClock::Stage::measuring) measured_ = totals;
     if (stage != RunClock::Stage::verifying) return {};
     measured_ = totals.since(measured_);
@@ -93,27 +85,12 @@ class ClusterService final : public Service {
 
   Result<> admit_guests() {
     context_.progress(fmt::format("admitting {} VMs", context_.guests.size()));
-    std::vector<NewVm> vms;
-    for (const GuestSpec& guest : context_.guests) {
-      vms.push_back({guest.name(), guest.host, guest.group->memory, guest.group->quota});
-    }
     const Time began = real_now();
-    for (const Result<pb::VmSockets>& added : admin_->add_vms(vms)) {
-      if (!added) {
-        return fail(
-            added.error().code,
-            fmt::format("cannot admit {}: {}", vms[sockets_.size()].name, added.error().message));
-      }
-      sockets_.push_back(*added);
-    }
+    auto sockets = admit(*admin_, context_.guests);
+    if (!sockets) return fail(sockets);
+    sockets_ = std::move(*sockets);
     admission_ = real_now() - began;
     return {};
-  }
-
-  // A sample costs each node a handshake, so they are frequent only where faults must be timed.
-  void start_sampling() {
-    if (faults().empty()) return observer_->sample_every(1s, Observer::kPatiently);
-    observer_->sample_every(200ms, Observer::kBriefly);
   }
 
   Result<> post_watch() {
@@ -146,6 +123,35 @@ Result<std::unique_ptr<Service>> start_cluster_service(const ServiceContext& con
   auto service = std::make_unique<ClusterService>(context, plan, kind);
   if (const auto started = service->start(); !started) return fail(started);
   return service;
+}
+
+Result<std::vector<pb::VmSockets>> admit(Admin& admin, const std::vector<GuestSpec>& guests) {
+  std::vector<pb::VmSockets> sockets;
+  std::vector<NewVm> vms;
+  for (const GuestSpec& guest : guests) {
+    vms.push_back({guest.name(), guest.host, guest.group->memory, guest.group->quota});
+  }
+  for (const Result<pb::VmSockets>& added : admin.add_vms(vms)) {
+    if (!added) {
+      return fail(added.error().code, fmt::format("cannot admit {}: {}", vms[sockets.size()].name,
+                                                  added.error().message));
+    }
+    sockets.push_back(*added);
+  }
+  return sockets;
+}
+
+Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& sockets,
+                                          const GuestSpec& guest, const Contents& contents,
+                                          Recorder& recorder) {
+  if (kind == GuestKind::nbd) {
+    return attach_disk(nbd_uri(guest.name(), sockets.nbd()), guest, contents, recorder);
+  }
+  return make_paged_ram({.socket = sockets.memory(),
+                         .bytes = guest.group->memory,
+                         .resident_bytes = guest.group->resident,
+                         .share_accessed_bits = guest.group->accessed_bits},
+                        recorder);
 }
 
 double overbooking_needed(const ClusterPlan& plan, const std::vector<GuestSpec>& guests) {

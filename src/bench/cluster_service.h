@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bench/service.h"
+#include "cluster/admin.h"
 
 namespace tierswap {
 
@@ -10,6 +11,12 @@ enum class GuestKind : uint8_t { memory, nbd };
 // Call it before starting any thread.
 Result<std::unique_ptr<Service>> start_cluster_service(const ServiceContext& context,
                                                        const ClusterPlan& plan, GuestKind kind);
+
+// Adds a VM for each guest.
+Result<std::vector<pb::VmSockets>> admit(Admin& admin, const std::vector<GuestSpec>& guests);
+Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& sockets,
+                                          const GuestSpec& guest, const Contents& contents,
+                                          Recorder& recorder);
 
 // The least setting under which the hosts will admit every guest, with a margin.
 double overbooking_needed(const ClusterPlan& plan, const std::vector<GuestSpec>& guests);

@@ -12,7 +12,7 @@ constexpr auto kShared = AnonymousMemory::Sharing::with_children;
 
 int live(const GuestSpec& guest, const Service& service, Recorder recorder) {
   prctl(PR_SET_NAME, ("guest " + guest.name()).c_str());
-  const Contents contents(*guest.sample, guest.index);
+  const Contents contents(*guest.sample, guest.number);
   const auto ram = service.attach(guest, contents, recorder);
   if (!ram) {
     recorder.stop(ram.error());
@@ -25,12 +25,27 @@ int live(const GuestSpec& guest, const Service& service, Recorder recorder) {
 }  // namespace
 
 GuestProcesses::GuestProcesses(const Scenario& scenario, const std::vector<GuestSpec>& guests)
-    : guests_(guests),
+    : scenario_(scenario),
+      guests_(guests),
       events_each_(scenario.faults.empty() ? 0 : kMaxEventsEach),
       clock_(sizeof(RunClock), kShared),
       tallies_(guests.size() * sizeof(Tally), kShared),
       events_(guests.size() * events_each_ * sizeof(Event), kShared) {
-  std::construct_at(&clock(), scenario.warmup, scenario.duration);
+  start_afresh();
+}
+
+Result<> GuestProcesses::keep_in(const std::filesystem::path& folder) {
+  std::error_code ignored;
+  const bool fresh = std::filesystem::create_directories(folder, ignored);
+  Result<> kept = clock_.become_file(folder / "clock");
+  if (kept) kept = tallies_.become_file(folder / "tallies");
+  if (kept) kept = events_.become_file(folder / "events");
+  if (fresh) start_afresh();
+  return kept;
+}
+
+void GuestProcesses::start_afresh() {
+  std::construct_at(&clock(), scenario_.warmup, scenario_.duration);
   std::ranges::uninitialized_value_construct(tallies_.as<Tally>());
 }
 

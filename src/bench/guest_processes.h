@@ -13,6 +13,9 @@ class GuestProcesses {
   GuestProcesses(const Scenario& scenario, const std::vector<GuestSpec>& guests);
   ~GuestProcesses() { stop(); }
 
+  // Keeps the clock, the tallies and the events in files, taking up any that are there already.
+  Result<> keep_in(const std::filesystem::path& folder);
+
   // Each attaches, and then waits for the clock.
   Result<> fork(const GuestSpec& guest, const Service& service);
   // Fails if a guest has died of anything but a lost page.
@@ -25,11 +28,13 @@ class GuestProcesses {
   pid_t process(const GuestSpec& guest) const { return children_[guest.index].pid(); }
   const Tally& tally(const GuestSpec& guest) const { return tallies_.as<Tally>()[guest.index]; }
   std::span<const Event> events(const GuestSpec& guest) const;
+  Recorder recorder_of(const GuestSpec& guest) const;
 
  private:
   std::span<Event> room_for_events(const GuestSpec& guest) const;
-  Recorder recorder_of(const GuestSpec& guest) const;
+  void start_afresh();
 
+  const Scenario& scenario_;
   const std::vector<GuestSpec>& guests_;
   const uint64_t events_each_;
   AnonymousMemory clock_;

@@ -9,7 +9,10 @@
 
 namespace tierswap {
 
-void Observer::sample_every(Duration interval, Duration patience) {
+// A sample costs each node a handshake, so they are frequent only where faults must be timed.
+void Observer::sample_for(const Scenario& scenario) {
+  const Duration interval = scenario.faults.empty() ? 1s : 200ms;
+  const Duration patience = scenario.faults.empty() ? kPatiently : kBriefly;
   thread_ = std::jthread([=, this](const std::stop_token& stop) {
     std::mutex alone;
     std::unique_lock lock(alone);

@@ -28,7 +28,8 @@ class Observer {
 
   // Takes a sample now, and returns the totals. A node that does not answer in time is left out.
   Counters sample(Duration patience);
-  void sample_every(Duration interval, Duration patience);
+  // Goes on sampling, as often as the scenario needs.
+  void sample_for(const Scenario& scenario);
 
   // Says which process a node is now, or 0 for none. A new one counts from zero.
   void set_process(const std::string& node, pid_t pid);

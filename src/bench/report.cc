@@ -98,6 +98,15 @@ Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
   return report;
 }
 
+void check_resident_limits(const std::vector<GuestSpec>& guests, Report& report) {
+  for (const GuestSpec& guest : guests) {
+    const uint64_t peak = report.guests[guest.index].peak_resident_bytes;
+    if (peak <= guest.group->resident) continue;
+    report.broken_promises.push_back(fmt::format("{} held {} bytes, over its resident limit of {}",
+                                                 guest.name(), peak, guest.group->resident));
+  }
+}
+
 std::vector<std::pair<std::string, uint64_t>> writes_by_cause(const Report& report) {
   std::vector<std::pair<std::string, uint64_t>> causes{
       {"cleaning", report.count(Counters::cleaned)},

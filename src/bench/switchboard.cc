@@ -12,9 +12,9 @@
 namespace tierswap {
 namespace {
 
-// Each port has a /30 of 10.77.0.0/16: the hub's end is its first address, the node's its second.
+// Each port has a /30 of 10.213.0.0/16: the hub's end is its first address, the node's its second.
 std::string address(uint32_t port, uint32_t end) {
-  return fmt::format("10.77.{}.{}", port / 64, port % 64 * 4 + end);
+  return fmt::format("10.213.{}.{}", port / 64, port % 64 * 4 + end);
 }
 
 Result<> run_ip(const std::vector<std::string>& commands) {

@@ -29,8 +29,10 @@ Result<Workload> Workload::load(const Scenario& scenario) {
     const GuestGroup& group = scenario.groups[number];
     if (const auto loaded = workload.load_inputs(group); !loaded) return fail(loaded);
     for (size_t nth = 0; nth < group.hosts.size() * group.per_host; ++nth) {
+      const auto index = static_cast<uint32_t>(workload.guests_.size());
       workload.guests_.push_back(
-          {.index = static_cast<uint32_t>(workload.guests_.size()),
+          {.index = index,
+           .number = index,
            .host = group.hosts[nth / group.per_host],
            .group_index = number,
            .group = &group,

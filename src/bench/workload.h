@@ -10,14 +10,15 @@
 namespace tierswap {
 
 struct GuestSpec {
-  uint32_t index = 0;
+  uint32_t index = 0;   // Among the guests on this machine.
+  uint32_t number = 0;  // Among all the scenario's.
   uint32_t host = 0;
   uint32_t group_index = 0;
   const GuestGroup* group = nullptr;
   const PageSample* sample = nullptr;
   Replay replay;
 
-  std::string name() const { return "vm" + std::to_string(index); }
+  std::string name() const { return "vm" + std::to_string(number); }
 };
 
 class Workload {

@@ -4,6 +4,8 @@
 
 #include "bench/benchmark.h"
 #include "bench/floor.h"
+#include "bench/merge.h"
+#include "bench/part.h"
 #include "cli/command.h"
 #include "io/linux/fd.h"
 #include "placement/policy.h"
@@ -19,6 +21,8 @@ struct Arguments {
   std::string policy;
   bool floor = false;
   BenchOptions options;
+  PartOptions part;
+  std::vector<std::string> records;
 };
 
 // Finds out before a long run, not after it.
@@ -64,14 +68,42 @@ Result<> bench(Arguments arguments) {
   if (!arguments.guests.empty()) {
     arguments.options.guests = arguments.guests == "nbd" ? GuestKind::nbd : GuestKind::memory;
   }
-  for (const std::string& output : {arguments.json, arguments.html}) {
+  for (const std::string& output :
+       {arguments.json, arguments.html, arguments.part.record.string()}) {
     if (auto writable = check_writable(output); !writable) return writable;
   }
   auto scenario = load_scenario(arguments.scenario);
   if (!scenario) return fail(scenario);
   scenario->cluster.policy = arguments.policy;
-  const auto report = run_benchmark(*scenario, arguments.options);
+  if (!arguments.part.name.empty()) {
+    return run_part(*scenario, arguments.part,
+                    arguments.options.guests.value_or(GuestKind::memory));
+  }
+  const auto report = arguments.records.empty() ? run_benchmark(*scenario, arguments.options)
+                                                : merge_parts(*scenario, arguments.records);
   return report ? publish(*report, arguments) : fail(report);
+}
+
+void add_part_options(CLI::App& command, Arguments& arguments) {
+  const auto add = [&](const char* name, auto& place, const char* type, const char* help) {
+    return command.add_option(name, place, help)->type_name(type)->group("Across machines");
+  };
+  const auto ends_in_zst = [](const std::string& file) {
+    return file.ends_with(".zst") ? "" : "the name must end in .zst";
+  };
+  PartOptions& options = arguments.part;
+  auto* part = add("--part", options.name, "NAME", "Play this machine's part: host/N, or pool");
+  for (auto* needed :
+       {add("--cluster", options.cluster, "DIR", "The folder that `init --scenario` made"),
+        add("--start-at", options.start_at, "SECONDS", "The Unix time at which every part starts"),
+        add("--record", options.record, "FILE.zst", "Write what the part saw here")
+            ->check(ends_in_zst)}) {
+    part->needs(needed->needs(part));
+  }
+  add("--ledger", options.ledger, "DIR", "Keep histories here, to check them after a crash")
+      ->needs(part);
+  add("--merge", arguments.records, "FILE.zst", "Report on the records of all the parts")
+      ->excludes(part);
 }
 
 const Command kBench([](CLI::App& program) {
@@ -101,6 +133,7 @@ const Command kBench([](CLI::App& program) {
   command.add_option("--dir", arguments->options.directory, "Put the data under this folder")
       ->type_name("DIR");
   command.add_flag("--keep", arguments->options.keep_data, "Leave the data and the nodes' logs");
+  add_part_options(command, *arguments);
   on_run(command, [arguments] { return bench(*arguments); });
 });
 

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "bench/cluster_service.h"
 #include "cli/plan_options.h"
 #include "cluster/folder.h"
 #include "cluster/production_layout.h"
@@ -9,9 +10,24 @@ namespace {
 
 struct Options {
   std::string directory;
+  std::string scenario;
   Machines machines;
+  Places places;
   ClusterPlan plan{.host_dram = 16 * kGiB, .host_nvm = 160 * kGiB, .pool_node_nvm = 6144 * kGiB};
 };
+
+Result<ClusterPlan> plan_for(const std::filesystem::path& file, const Machines& machines) {
+  const auto scenario = load_scenario(file);
+  if (!scenario) return fail(scenario);
+  const auto workload = Workload::load(*scenario);
+  if (!workload) return fail(workload);
+  ClusterPlan plan = scenario->cluster;
+  if (plan.overbook == 0) plan.overbook = overbooking_needed(plan, workload->guests());
+  if (machines.hosts.size() == plan.hosts && machines.pool_nodes.size() == plan.pool_nodes)
+    return plan;
+  return fail(Code::invalid, fmt::format("{} needs {} hosts and {} pool nodes; name so many",
+                                         file.string(), plan.hosts, plan.pool_nodes));
+}
 
 Result<> init(const Options& options) {
   const ClusterFolder folder(options.directory);
@@ -22,7 +38,11 @@ Result<> init(const Options& options) {
   if (options.machines.pool_nodes.size() == 1) {
     return fail(Code::invalid, "the pool keeps two copies of everything; name two nodes or more");
   }
-  if (Result<> created = folder.create(production_blueprint(options.machines, options.plan));
+  const auto plan =
+      options.scenario.empty() ? options.plan : plan_for(options.scenario, options.machines);
+  if (!plan) return fail(plan);
+  if (Result<> created =
+          folder.create(production_blueprint(options.machines, *plan, options.places));
       !created) {
     return created;
   }
@@ -52,6 +72,17 @@ const Command kInit([](CLI::App& program) {
   add_machines("--etcd", options->machines.etcd, "Where etcd's members are to run")->required();
   add_machines("--pool-nodes", options->machines.pool_nodes, "The pool's machines");
   add_machines("--hosts", options->machines.hosts, "The machines that run VMs");
+  command.add_option("--data", options->places.data, "Where each machine keeps its nodes' disks")
+      ->type_name("DIR")
+      ->capture_default_str();
+  command
+      .add_option("--runtime", options->places.runtime, "And their sockets, which a reboot clears")
+      ->type_name("DIR")
+      ->capture_default_str();
+  command
+      .add_option("--scenario", options->scenario,
+                  "Size the nodes for this benchmark, in place of the options below")
+      ->type_name("FILE");
   add_plan_options(command, options->plan);
   on_run(command, [options] { return init(*options); });
 });

@@ -22,6 +22,7 @@ constexpr Duration kConnectPatience = 3s;
 
 struct Admin::Parts {
   AdminConfig config;
+  NodeFilter watched;
   LinuxLoop loop{};
   std::unique_ptr<Network> network{};
   std::unique_ptr<EtcdGateway> etcd{};
@@ -132,11 +133,12 @@ std::string nbd_uri(const std::string& vm, const std::string& socket) {
   return uri;
 }
 
-Result<std::unique_ptr<Admin>> Admin::open(const std::filesystem::path& directory) {
+Result<std::unique_ptr<Admin>> Admin::open(const std::filesystem::path& directory,
+                                           NodeFilter watched) {
   raise_file_limit();
   const Result<AdminConfig> config = ClusterFolder(directory).read_admin();
   if (!config) return fail(config);
-  auto parts = std::make_unique<Parts>(*config);
+  auto parts = std::make_unique<Parts>(*config, std::move(watched));
   auto network = make_tls_network(parts->loop, config->tls);
   if (!network) return fail(network);
   auto etcd = EtcdGateway::make(parts->loop, config->etcd_options());
@@ -171,7 +173,8 @@ Result<> Admin::set_vm(const pb::VmLimits& limits) {
 Result<> Admin::drain(PoolNodeId node) { return parts_->loop.run(parts_->drain(node)); }
 
 ClusterView Admin::view(Duration patience) {
-  return parts_->loop.run(survey(parts_->loop, *parts_->network, parts_->config, patience));
+  return parts_->loop.run(
+      survey(parts_->loop, *parts_->network, parts_->config, patience, parts_->watched));
 }
 
 }  // namespace tierswap

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -28,13 +29,17 @@ struct ClusterView {
   std::map<uint32_t, Result<>> etcd_members;
 };
 
+// Says of a name, such as "pool/1", whether that node is of interest. If it is empty, all are.
+using NodeFilter = std::function<bool(const std::string& node)>;
+
 // "nbd+unix:///NAME?socket=PATH"
 std::string nbd_uri(const std::string& vm, const std::string& socket);
 
 class Admin {
  public:
-  // `directory` holds admin.toml.
-  static Result<std::unique_ptr<Admin>> open(const std::filesystem::path& directory);
+  // `directory` holds admin.toml. Views show only the nodes that pass `watched`.
+  static Result<std::unique_ptr<Admin>> open(const std::filesystem::path& directory,
+                                             NodeFilter watched = {});
   ~Admin();
 
   // The results come in the order given.

@@ -13,8 +13,16 @@ struct Machines {
   std::vector<std::string> hosts;
 };
 
-Blueprint production_blueprint(const Machines& machines, const ClusterPlan& plan);
+// Where each machine keeps its nodes' folders.
+struct Places {
+  std::filesystem::path data = "/var/lib/tierswap";
+  std::filesystem::path runtime = "/run/tierswap";
+};
 
-void place_on_machine(StorageConfig& config, const Role& role, const std::string& machine);
+Blueprint production_blueprint(const Machines& machines, const ClusterPlan& plan,
+                               const Places& places);
+
+void place_on_machine(StorageConfig& config, const Role& role, const std::string& machine,
+                      const Places& places = {});
 
 }  // namespace tierswap

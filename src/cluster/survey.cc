@@ -13,10 +13,12 @@ auto silence() { return fail(Code::unreachable, "no answer in time"); }
 
 class Survey {
  public:
-  Survey(LinuxLoop& loop, Network& network, const AdminConfig& config, Duration patience)
+  Survey(LinuxLoop& loop, Network& network, const AdminConfig& config, Duration patience,
+         NodeFilter watched)
       : loop_(loop),
         network_(network),
         config_(config),
+        watched_(std::move(watched)),
         deadline_(loop.now() + patience),
         progress_(loop) {}
 
@@ -31,6 +33,7 @@ class Survey {
   }
 
  private:
+  bool watches(const std::string& node) const { return !watched_ || watched_(node); }
   void start(Task<> task) { tasks_.spawn(then_notify(std::move(task))); }
 
   Task<> then_notify(Task<> task) {
@@ -42,7 +45,7 @@ class Survey {
   template <class Status>
   Task<> ask(std::map<uint32_t, Result<Status>>& answers, uint32_t id, std::string name,
              std::string address, const Status& (pb::Reply::*status)() const) {
-    if (!asked_.insert(name + " " + address).second) co_return;
+    if (!watches(name) || !asked_.insert(name + " " + address).second) co_return;
     Result<Status>& answer = answers.try_emplace(id, silence()).first->second;
     pb::Request request;
     request.mutable_status();
@@ -63,6 +66,7 @@ class Survey {
 
   // Only a member that votes, and is in touch with a quorum, answers a read.
   Task<> ask_etcd(uint32_t id) {
+    if (!watches("etcd/" + std::to_string(id))) co_return;
     Result<>& answer = view_.etcd_members.try_emplace(id, silence()).first->second;
     EtcdOptions options = config_.etcd_options();
     options.members = {config_.etcd[id]};
@@ -90,6 +94,7 @@ class Survey {
   LinuxLoop& loop_;
   Network& network_;
   const AdminConfig& config_;
+  const NodeFilter watched_;
   const Time deadline_;
   ClusterView view_;
   std::set<std::string> asked_;
@@ -110,8 +115,8 @@ Task<Result<pb::Reply>> call_node(Loop& loop, Network& network, std::string name
 }
 
 Task<ClusterView> survey(LinuxLoop& loop, Network& network, const AdminConfig& config,
-                         Duration patience) {
-  co_return co_await Survey(loop, network, config, patience).run();
+                         Duration patience, NodeFilter watched) {
+  co_return co_await Survey(loop, network, config, patience, std::move(watched)).run();
 }
 
 }  // namespace tierswap

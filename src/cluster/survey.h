@@ -12,6 +12,6 @@ Task<Result<pb::Reply>> call_node(Loop& loop, Network& network, std::string name
                                   std::string address, pb::Request request, Duration patience);
 
 Task<ClusterView> survey(LinuxLoop& loop, Network& network, const AdminConfig& config,
-                         Duration patience);
+                         Duration patience, NodeFilter watched = {});
 
 }  // namespace tierswap

@@ -1,11 +1,12 @@
 #include "guest/anonymous_memory.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 
 #include "base/limits.h"
-#include "base/result.h"
+#include "io/linux/fd.h"
 
 namespace tierswap {
 
@@ -20,6 +21,15 @@ AnonymousMemory::AnonymousMemory(uint64_t bytes, Sharing sharing) {
 }
 
 AnonymousMemory::~AnonymousMemory() { munmap(bytes_.data(), bytes_.size()); }
+
+Result<> AnonymousMemory::become_file(const std::filesystem::path& file) {
+  if (bytes_.empty()) return {};
+  const Fd fd(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  const bool mapped = fd && ftruncate(fd.get(), std::ssize(bytes_)) == 0 &&
+                      mmap(bytes_.data(), bytes_.size(), PROT_READ | PROT_WRITE,
+                           MAP_SHARED | MAP_FIXED, fd.get(), 0) != MAP_FAILED;
+  return mapped ? Result<>() : fail_errno("cannot map " + file.string());
+}
 
 PageCensus::PageCensus(std::span<char> memory)
     : memory_(memory), flags_(memory.size() / kPageSize) {}

@@ -1,9 +1,11 @@
 // Anonymous memory that starts as zeros and takes no room until it is touched.
 #pragma once
 
+#include <filesystem>
 #include <span>
 #include <vector>
 
+#include "base/result.h"
 #include "base/units.h"
 
 namespace tierswap {
@@ -16,6 +18,10 @@ class AnonymousMemory {
   AnonymousMemory(uint64_t bytes, Sharing sharing);
   AnonymousMemory(const AnonymousMemory&) = delete;
   ~AnonymousMemory();
+
+  // From now on it is the contents of this file, which is made if need be, and outlives the
+  // process.
+  Result<> become_file(const std::filesystem::path& file);
 
   std::span<char> bytes() const { return bytes_; }
 

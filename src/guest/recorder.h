@@ -23,6 +23,7 @@ class Recorder {
   Tally& tally() { return tally_; }
 
   bool keeps_events() const { return !events_.empty(); }
+  void append(const Event& event);
   void note(Event::Kind kind, PageRange pages, WriteNo stamp = kZeros);
 
   void count_wait(Time from, Time until);
@@ -37,7 +38,6 @@ class Recorder {
   void stop(const Error& why);
 
  private:
-  void append(const Event& event);
   void count_stall(Time from, Time until);
 
   const RunClock& clock_;

@@ -9,9 +9,9 @@
 namespace tierswap {
 
 // std::atomic::wait() does not reach across processes; a futex does.
-void RunClock::enter(Stage stage) {
-  if (stage == Stage::warming_up) origin_ = real_now();
-  if (stage == Stage::measuring) measured_from_ = real_now();
+void RunClock::enter(Stage stage, Time now) {
+  if (stage == Stage::warming_up) origin_ = now;
+  if (stage == Stage::measuring) measured_from_ = now;
   stage_ = stage;
   syscall(SYS_futex, &stage_, FUTEX_WAKE, INT_MAX);
 }

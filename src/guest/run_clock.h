@@ -16,7 +16,7 @@ class RunClock {
 
   RunClock(Duration warmup, Duration duration) : warmup_(warmup), duration_(duration) {}
 
-  void enter(Stage stage);
+  void enter(Stage stage, Time now = real_now());
   // Sleeps until this stage or a later one.
   void await(Stage stage) const;
 

@@ -1,0 +1,126 @@
+#include "bench/part_service.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "cluster/folder.h"
+#include "cluster/health.h"
+#include "daemon/process.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kMostLate = 500ms;
+
+Time on_own_clock(uint64_t unix_time) {
+  const std::chrono::sys_seconds then{std::chrono::seconds(unix_time)};
+  return real_now() + (then - std::chrono::system_clock::now());
+}
+
+}  // namespace
+
+PartService::PartService(ServiceContext context, PartOptions options, GuestKind kind)
+    : context_(std::move(context)),
+      options_(std::move(options)),
+      kind_(kind),
+      start_(on_own_clock(options_.start_at)) {}
+
+Result<> PartService::connect() {
+  if (options_.name != kPoolPart) {
+    const uint32_t id = std::stoul(options_.name.substr(kHostRole.name.size() + 1));
+    auto host = read_config<HostConfig>(ClusterFolder(options_.cluster).config_file(kHostRole, id));
+    if (!host) return fail(host);
+    host_ = std::move(*host);
+  }
+  auto admin = Admin::open(options_.cluster, [this](const std::string& node) {
+    return host_ ? node == options_.name : !node.starts_with(kHostRole.name);
+  });
+  if (!admin) return fail(admin);
+  admin_ = std::move(*admin);
+  observer_ = std::make_unique<Observer>(*admin_);
+
+  for (;; std::this_thread::sleep_for(100ms)) {
+    const std::vector<std::string> awaited = not_ready(admin_->view());
+    if (awaited.empty()) return {};
+    if (!context_.progress("waiting for " + awaited[0]))
+      return fail(Code::cancelled, "interrupted");
+  }
+}
+
+Result<> PartService::admit_guests() {
+  const Time began = real_now();
+  auto sockets = admit(*admin_, context_.guests);
+  if (!sockets) return fail(sockets);
+  sockets_ = std::move(*sockets);
+  admission_ = real_now() - began;
+  return {};
+}
+
+Result<> PartService::find_guests() {
+  const std::vector<PlacedVm> vms = vms_in(admin_->view(Observer::kPatiently));
+  for (const GuestSpec& guest : context_.guests) {
+    const auto vm = std::ranges::find(
+        vms, guest.name(), [](const PlacedVm& placed) { return placed.status.spec().name(); });
+    if (vm == vms.end()) {
+      return fail(Code::lost, fmt::format("{} has forgotten {}", options_.name, guest.name()));
+    }
+    sockets_.push_back(vm->status.sockets());
+  }
+  observer_->sample(Observer::kPatiently);
+  return {};
+}
+
+void PartService::remove_guests() {
+  for (const GuestSpec& guest : context_.guests) {
+    if (!admin_->remove_vm(guest.name())) return;
+  }
+}
+
+std::string PartService::disk_of(const GuestSpec& guest) const {
+  return nbd_uri(guest.name(), sockets_[guest.index].nbd());
+}
+
+Result<std::unique_ptr<Ram>> PartService::attach(const GuestSpec& guest, const Contents& contents,
+                                                 Recorder& recorder) const {
+  return attach_guest(kind_, sockets_[guest.index], guest, contents, recorder);
+}
+
+Result<> PartService::prepare_for(RunClock::Stage stage) {
+  find_daemon();
+  if (stage == RunClock::Stage::warming_up) return await_start();
+  // A node that a fault has silenced must not hold this machine's clock behind the others'.
+  const bool measures = stage == RunClock::Stage::measuring;
+  const Counters totals = observer_->sample(measures ? Observer::kBriefly : Observer::kPatiently);
+  measured_ = measures ? totals : totals.since(measured_);
+  return {};
+}
+
+Result<> PartService::await_start() {
+  if (const Duration late = real_now() - start_; late > kMostLate) {
+    return fail(Code::invalid, fmt::format("{} was ready {:.1f} s after the start; start later",
+                                           options_.name, seconds(late)));
+  }
+  while (real_now() < start_) {
+    if (!context_.progress("waiting for the start")) return fail(Code::cancelled, "interrupted");
+    std::this_thread::sleep_until(std::min(start_, real_now() + 100ms));
+  }
+  observer_->sample_for(context_.scenario);
+  return {};
+}
+
+void PartService::find_daemon() {
+  const pid_t daemon = host_ ? lock_holder(node_lock(host_->runtime)) : 0;
+  if (std::exchange(daemon_, daemon) != daemon) observer_->set_process(options_.name, daemon);
+}
+
+ServiceRecord PartService::finish() {
+  ServiceRecord record = observer_->finish();
+  record.measured = measured_;
+  record.admission = admission_;
+  record.overbook = host_ ? host_->overbook : 1;
+  return record;
+}
+
+}  // namespace tierswap

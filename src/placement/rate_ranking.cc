@@ -13,9 +13,12 @@ constexpr float kPrefetchCost = 0.05F;  // In faults. It takes a read, but nobod
 constexpr float kMemorySeconds = 4;
 // A cell with little evidence takes the VM's rate, as if it had seen this many swap-ins at it.
 constexpr float kImaginedCost = 8;
-// Of two idle pages the younger is likelier to be freed or scanned soon, which wastes its demotion.
-constexpr float kYouthSeconds = 10;
 constexpr uint32_t kLeastBytes = 256;  // Keeping track of a page takes room too.
+
+constexpr float kYouthSeconds = 10;
+constexpr float kTurnoverSeconds = 60;
+constexpr float kWastedDemotionCost = 0.2F;
+constexpr float kMostTurnover = 0.03F;
 
 // A promotion costs a write, so a page must first show that it lasts: three reads, each within this
 // long of the last. Such a page will be read several times more before its minimum stay is over.
@@ -42,6 +45,7 @@ void RateRanking::on_swap_in(Heat& heat, Need need, Time now) {
   const float cost = need == Need::prefetch ? kPrefetchCost : 1;
   rows_[history.kind].cells[Census::class_of(history.tick, tick_)].cost += cost;
   whole_vm_.cost += cost;
+  turnover_.cost += 1;
 
   // A disk's page is first prefetched and then read, for one use.
   uint32_t streak = history.streak;
@@ -54,6 +58,8 @@ void RateRanking::on_swap_in(Heat& heat, Need need, Time now) {
 void RateRanking::on_free(Heat& heat, Time now) {
   if (heat.bits == 0) return;
   advance(now);
+  const auto kind = static_cast<Kind>(std::bit_cast<History>(heat).kind);
+  if (kind < Kind::prefetched) turnover_.cost += 1;  // Otherwise its swap-in has counted.
   restamp(heat, Kind::unknown, 0);
 }
 
@@ -73,6 +79,8 @@ void RateRanking::advance(Time now) {
   int64_t pages = 0;
   for (const Row& row : rows_) pages += row.census.total();
   whole_vm_.pass(elapsed, pages, kMemorySeconds);
+  turnover_.pass(elapsed, pages, kTurnoverSeconds);
+  turnover_.rate = turnover_.cost / (turnover_.page_seconds + 1);
   whole_vm_.rate = (whole_vm_.cost + 1) / (whole_vm_.page_seconds + 1);
   for (Row& row : rows_) {
     for (int age_class = 0; Cell & cell : row.cells) {
@@ -81,10 +89,18 @@ void RateRanking::advance(Time now) {
       cell.pass(elapsed, row.census.population(age_class++), (kMemorySeconds + age) / 2);
       cell.rate =
           (cell.cost + kImaginedCost) / (cell.page_seconds + kImaginedCost / whole_vm_.rate);
-      cell.rate += kPrefetchCost / (age + kYouthSeconds);
+      cell.rate += demotion_risk(age);
     }
     row.census.advance(tick);
   }
+}
+
+// A page that is scanned or freed soon after its demotion wastes two writes. Of idle pages, that is
+// likelier for the young, and in a VM that does so now and then. It is capped far below the rates
+// that earn DRAM, or a scanner would get that too.
+float RateRanking::demotion_risk(float age) const {
+  return kPrefetchCost / (age + kYouthSeconds) +
+         kWastedDemotionCost * std::min(turnover_.rate, kMostTurnover);
 }
 
 void RateRanking::Cell::pass(float elapsed, int64_t pages, float memory) {

@@ -52,10 +52,12 @@ class RateRanking final : public Ranking {
   };
 
   void advance(Time now);
+  float demotion_risk(float age) const;
   void restamp(Heat& heat, Kind kind, uint32_t streak);
 
   uint32_t tick_ = 0;
   Cell whole_vm_;
+  Cell turnover_;  // Stored pages that are read or freed, over a long time.
   std::array<Row, kKinds> rows_{};
 };
 

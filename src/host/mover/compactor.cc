@@ -76,7 +76,12 @@ std::vector<Serial> Compactor::choose_for(std::optional<PoolNodeId> underused) {
     emptiest.emplace(garbage, &segment);
     if (emptiest.size() > kMostSources) emptiest.erase(std::prev(emptiest.end()));
   }
-  return first_haul(emptiest, block, underused.has_value());
+  // The emptiest may be a crumb that fits with no other, and must not hold up the rest.
+  for (; !emptiest.empty(); emptiest.erase(emptiest.begin())) {
+    auto names = first_haul(emptiest, block, underused.has_value());
+    if (!names.empty()) return names;
+  }
+  return {};
 }
 
 // Empty unless it frees a block or evens out the nodes, or a small segment would be moved for ever.
@@ -88,7 +93,7 @@ std::vector<Serial> Compactor::first_haul(const Candidates& emptiest, uint64_t b
   uint64_t kept = 0;
   uint64_t freed = 0;
   for (const auto& [garbage, segment] : emptiest) {
-    if (!names.empty() && kept + kept_bytes(*segment) > most) break;
+    if (!names.empty() && kept + kept_bytes(*segment) > most) continue;
     kept += kept_bytes(*segment);
     freed += round_up(segment->bytes, block);
     names.push_back(segment->name);

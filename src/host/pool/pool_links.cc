@@ -9,6 +9,7 @@ namespace tierswap {
 namespace {
 
 constexpr Duration kRefreshPeriod = 5s;
+constexpr Duration kCrowdedRefreshPeriod = 1s;
 constexpr Duration kEagerRefreshPeriod = 300ms;
 constexpr Duration kPairTimeout = 10s;
 constexpr Duration kPartnerCheckPeriod = 100ms;
@@ -51,8 +52,12 @@ Task<> PoolLinks::follow_registry() {
     co_await refresh();
     // Nodes that start together find each other quickly.
     const bool eager = links_.size() < 2 || machine_.loop.now() < start + 3s;
-    co_await machine_.loop.sleep(
-        machine_.loop.jitter(eager ? kEagerRefreshPeriod : kRefreshPeriod));
+    // Beside full nodes, a new one is awaited.
+    const bool crowded = std::ranges::any_of(links_, [](const Link& link) {
+      return link->credit.room_bytes() < link->credit.used_bytes() / 8;
+    });
+    const Duration usual = crowded ? kCrowdedRefreshPeriod : kRefreshPeriod;
+    co_await machine_.loop.sleep(machine_.loop.jitter(eager ? kEagerRefreshPeriod : usual));
   }
 }
 

@@ -57,12 +57,14 @@ uint64_t total_quota(Index& index) {
   return bytes;
 }
 
-Admission::Admission(Machine machine, Tiers tiers, const ShardOptions& options, Policy& policy,
-                     Promoter& promoter, Shard::Callbacks callbacks)
+Admission::Admission(Machine machine, Tiers tiers, const ShardOptions& options,
+                     uint32_t incarnation, Policy& policy, Promoter& promoter,
+                     Shard::Callbacks callbacks)
     : tiers_(tiers),
       nvm_bytes_(machine.nvm.size()),
       registry_(machine.etcd),
       options_(options),
+      incarnation_(incarnation),
       policy_(policy),
       promoter_(promoter),
       callbacks_(std::move(callbacks)),
@@ -215,6 +217,11 @@ Task<> Admission::keep_mirroring() {
 Task<Result<>> Admission::mirror() {
   const auto listed = co_await registry_.vms_of(options_.owner);
   if (!listed) co_return fail(listed);
+  // A successor takes its incarnation before it changes a VM. If there is none yet, none of the
+  // differences in the list are its work.
+  const auto disk = co_await registry_.disk(disk_name(options_.owner));
+  if (!disk) co_return fail(disk);
+  if (disk->issued() > incarnation_) co_return fail(Code::fenced);
   std::set<uint64_t> mirrored;
   for (const pb::VmSpec& spec : *listed) {
     const VmState* vm = tiers_.index.find(VmId{spec.id()});

@@ -13,8 +13,8 @@ uint64_t total_quota(Index& index);
 
 class Admission {
  public:
-  Admission(Machine machine, Tiers tiers, const ShardOptions& options, Policy& policy,
-            Promoter& promoter, Shard::Callbacks callbacks);
+  Admission(Machine machine, Tiers tiers, const ShardOptions& options, uint32_t incarnation,
+            Policy& policy, Promoter& promoter, Shard::Callbacks callbacks);
   ~Admission();
 
   Task<Result<>> add(pb::VmSpec spec);
@@ -39,6 +39,7 @@ class Admission {
   uint64_t nvm_bytes_;
   Registry registry_;
   const ShardOptions& options_;
+  uint32_t incarnation_;
   Policy& policy_;
   Promoter& promoter_;
   Shard::Callbacks callbacks_;

@@ -89,9 +89,13 @@ Task<> Shard::Parts::join_pool(Epoch epoch) {
                pool_backing(total_quota(index), machine.nvm.size(), options.overbook));
   if (!recovering && !unfenced) co_return;
 
-  // Otherwise a second loss could go by a catalog that this recovery did not see.
-  waiting_for = "two pool nodes, to record what it recovered";
-  if (recovering && links->all().size() >= 2) co_await pool->catalog.publish(kNever);
+  // Otherwise a later loss could go by a catalog that this recovery did not see, or that a double
+  // left on the one node which is not fenced. That catalog could only cost pages, so a reboot does
+  // not wait for ever on a pool of two.
+  waiting_for = "two pool nodes, to record what it has in the pool";
+  const bool must_publish = recovering || links->all().size() > 2;
+  if (links->all().size() >= 2)
+    co_await pool->catalog.publish(must_publish ? kNever : machine.loop.now() + 1s);
   pb::HostChange change;
   change.mutable_standing()->set_boot(index.standing().boot());
   stage.append(change);
@@ -103,7 +107,8 @@ void Shard::Parts::serve() {
   promoter.emplace(tiers, options.promotion_bytes_per_second);
   cleaner.emplace(tiers, *promoter);
   compactor.emplace(tiers);
-  admission.emplace(machine, tiers, options, *policy, *promoter, callbacks);
+  admission.emplace(machine, tiers, options, journal.mark().incarnation, *policy, *promoter,
+                    callbacks);
   waiting_for.clear();
 }
 

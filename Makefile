@@ -6,7 +6,7 @@ CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-
                -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
-.PHONY: all demo demo-vm test fuzz format deb clean guest packages test-packages
+.PHONY: all demo demo-vm test fuzz format deb clean guest packages guest-packages test-packages
 
 all: $(BUILD)/build.ninja
 	$(NINJA) -C $(BUILD) tierswap
@@ -39,7 +39,10 @@ clean:
 packages:
 	@tools/install-packages packages.txt
 
-test-packages: packages
+guest-packages: packages
+	@tools/install-packages tests/guest/packages.txt
+
+test-packages: guest-packages
 	@tools/install-packages packages-test.txt
 
 $(BUILD)/build.ninja: | packages
@@ -53,5 +56,5 @@ $(FUZZED)/build.ninja: | test-packages
 
 # A small Linux guest from Debian's packages, for the tests of real VMs.
 guest: $(BUILD)/guest/initrd
-$(BUILD)/guest/initrd: $(wildcard tests/guest/*) | test-packages
+$(BUILD)/guest/initrd: $(wildcard tests/guest/*) | guest-packages
 	tests/guest/build.sh $(@D)

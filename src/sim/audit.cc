@@ -60,7 +60,7 @@ std::string ailment(Cluster& cluster) {
 bool has_full_pool_node(Cluster& cluster) {
   return std::ranges::any_of(cluster.pool(), [](const PoolServer* server) {
     return server->serving() &&
-           10 * server->status().used_bytes() > 9 * server->status().capacity_bytes();
+           100 * server->status().used_bytes() > 85 * server->status().capacity_bytes();
   });
 }
 

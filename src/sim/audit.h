@@ -13,6 +13,7 @@ void audit_bounds(Cluster& cluster);
 // Empty if nothing does.
 std::string ailment(Cluster& cluster);
 
+// Fuller than the 85% up to which everything must work.
 bool has_full_pool_node(Cluster& cluster);
 
 // What is still stored, once there are no VMs. Empty if nothing is.

@@ -45,9 +45,9 @@ class GuestMemory {
   // From the start of a free until shortly after on_free(), the memory is busy: the next three
   // calls then do nothing, or only a part, and must be repeated later.
 
-  // Fills holes with whole pages, and wakes them. Returns how many, which is fewer than
+  // Fills holes with whole pages, writable, and wakes them. Returns how many, which is fewer than
   // all only when busy. Fails if the first is no hole.
-  virtual Result<uint32_t> install(PageNo first, ByteView contents, bool protect) = 0;
+  virtual Result<uint32_t> install(PageNo first, ByteView contents) = 0;
   [[nodiscard]] virtual bool protect(PageRange pages) = 0;    // Any thread. False when busy.
   [[nodiscard]] virtual bool unprotect(PageRange pages) = 0;  // Wakes them. False when busy.
 

@@ -37,14 +37,14 @@ std::vector<PageRange> Memory::present() const {
   return runs;
 }
 
-Result<uint32_t> Memory::install(PageNo first, ByteView contents, bool protect) {
+Result<uint32_t> Memory::install(PageNo first, ByteView contents) {
   if (frees_under_way_ > 0) return 0;
   uint32_t count = 0;
   for (Frame& frame : frames({first, static_cast<uint32_t>(contents.size() / kPageSize)})) {
     if (frame.present) violation("page {} is installed over itself", first + count);
     frame.stamp = stamp_of(contents.substr(count++ * kPageSize, kPageSize));
     frame.present = true;
-    frame.is_protected = protect;
+    frame.is_protected = false;
     if (++resident_ > resident_limit_) violation("over the resident limit of {}", resident_limit_);
   }
   wake({first, count});

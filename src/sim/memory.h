@@ -21,7 +21,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   void observe(Observer* observer) override;
   std::vector<PageRange> present() const override;
   bool is_present(PageNo page) const override { return frames_.at(page).present; }
-  Result<uint32_t> install(PageNo first, ByteView contents, bool protect) override;
+  Result<uint32_t> install(PageNo first, ByteView contents) override;
   bool protect(PageRange pages) override;
   bool unprotect(PageRange pages) override;
   void wake(PageRange pages) override;

@@ -134,7 +134,7 @@ Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
   const PageNo page = snapshot.page;
   if (frames_.state(page) != PageState::outgoing) co_return false;
   const Origin& origin = frames_.origin(page);
-  if (frames_.has_origin(page) &&
+  if (frames_.has_origin(page) && origin.fingerprint == snapshot.fingerprint &&
       space.swap_out_unchanged(page, origin.version, snapshot.contents)) {
     co_return true;
   }

@@ -163,9 +163,7 @@ void Loader::install(PageRange run) {
     }
     joined += in->contents;
   }
-  // Zeros have no copy to keep, and a page that is wanted for a store is about to change.
-  const bool protect = memory.is_saved(run.first) && loads_.at(run.first).need != Need::write;
-  const Result<uint32_t> installed = memory.install(run.first, joined, protect);
+  const Result<uint32_t> installed = memory.install(run.first, joined);
   if (!installed) return memory.stop(installed.error());
 
   const Time now = paging_.loop.now();
@@ -173,7 +171,8 @@ void Loader::install(PageRange run) {
     const Load& load = loads_.at(page);
     if (page - run.first < *installed) {
       const SwappedIn& in = *contents_of(page);
-      const Origin origin{protect ? in.version : Version::none};
+      Origin origin{in.version};
+      if (in.version != Version::none) origin.fingerprint = fingerprinter_.of(in.contents);
       frames_.arrive(page, load.need, origin);
     } else {
       rare_path<"pager: install during a free">();

@@ -65,8 +65,6 @@ class Pager::Parts final : GuestMemory::Observer, AccessBits {
       frames_.keep(page);
       evictor_.check_headroom();
     }
-    frames_.forget_origin(page);
-    sweeper_.look_at({page, 1});
     if (!memory_.unprotect({page, 1})) memory_.wake({page, 1});
   }
 

@@ -163,9 +163,9 @@ bool LinuxGuestMemory::is_present(PageNo page) const {
   return ::lseek(memory_.get(), offset_of(page), SEEK_DATA) == offset_of(page);
 }
 
-Result<uint32_t> LinuxGuestMemory::install(PageNo first, ByteView contents, bool protect) {
+Result<uint32_t> LinuxGuestMemory::install(PageNo first, ByteView contents) {
   if (discarding_aside_) return 0;
-  return faults_.copy(first, contents, protect);
+  return faults_.copy(first, contents);
 }
 
 Bytes LinuxGuestMemory::read(PageRange pages) const {

@@ -28,7 +28,7 @@ class LinuxGuestMemory final : public GuestMemory {
   void observe(Observer* observer) override;
   std::vector<PageRange> present() const override;
   bool is_present(PageNo page) const override;
-  Result<uint32_t> install(PageNo first, ByteView contents, bool protect) override;
+  Result<uint32_t> install(PageNo first, ByteView contents) override;
   bool protect(PageRange pages) override { return faults_.set_protected(pages, true); }
   bool unprotect(PageRange pages) override { return faults_.set_protected(pages, false); }
   void wake(PageRange pages) override { faults_.wake(pages); }

@@ -87,11 +87,10 @@ std::optional<PageRange> Userfaultfd::pages_of(const uffd_msg& event) const {
   return PageRange{first, end - first};
 }
 
-Result<uint32_t> Userfaultfd::copy(PageNo first, ByteView contents, bool protect) const {
+Result<uint32_t> Userfaultfd::copy(PageNo first, ByteView contents) const {
   uffdio_copy request{.dst = range_of({first, 1}).start,
                       .src = reinterpret_cast<uint64_t>(contents.data()),
-                      .len = contents.size(),
-                      .mode = protect ? UFFDIO_COPY_MODE_WP : 0};
+                      .len = contents.size()};
   if (::ioctl(fd(), UFFDIO_COPY, &request) != 0 && errno == EEXIST) {
     return fail(Code::corrupt,
                 fmt::format("page {} was filled behind the pager's back; nothing but the guest's "

@@ -34,7 +34,7 @@ class Userfaultfd {
   std::optional<PageRange> pages_of(const uffd_msg& event) const;
 
   // As in GuestMemory. A process that has gone counts as busy.
-  Result<uint32_t> copy(PageNo first, ByteView contents, bool protect = false) const;
+  Result<uint32_t> copy(PageNo first, ByteView contents) const;
   bool set_protected(PageRange pages, bool on) const;
   void wake(PageRange pages) const;
 

@@ -1,0 +1,46 @@
+# Most of the stall was not the fault path
+
+## The problem
+
+With a polling handler a fault from DRAM took 20 µs in the daemon, yet the mean wait in a guest was several times that.
+We timed every callback and every fault by kind, for 20 s of half of `steady` (one host, quiet 8-core VM):
+
+| Faults | A second | In the daemon, ms a second | p50, µs |
+|---|---|---|---|
+| From the pool | 328 | 94 | 230 |
+| From local NVM | 719 | 36 | 40 |
+| From DRAM | 1,471 | 32 | 20 |
+| On a page being prefetched | 86 | 3 | 27 |
+| First touches | 187 | 3 | 14 |
+| Waiting for a frame | under 1 | 0.2 | 274 |
+
+The loop was busy 46% of the time, mostly with work that no guest was waiting for. And half of the run's stall fell in its
+first seconds, because filling the guests took so long that their first, coldest misses came after the warm-up.
+
+## What we changed
+
+| Finding | Change |
+|---|---|
+| While guests fill, 20,000 faults a second hit pages that were about to be prefetched, and 12 installs a second were ahead of the guest | A fault brings along up to 32 pages that are ready or are zeros |
+| Prefetches were started inside the fault, and 64 victims were encrypted in one callback | Both go a few pages a turn, with a look for faults in between |
+| A free of many pages held the loop for up to 17 ms | It is punched on a thread of its own; only that guest waits |
+| `malloc` and `free` were a quarter of the loop's time while guests fill | jemalloc |
+| Each freed extent woke every swap-out that waited for room | Each wakes the next, while room is left |
+| Each swap-out had a timer to see whether the pool had gone | One timer for each guest |
+
+The first two changes and the last were in place for the comparison in 26. The other three together took mean stall from
+1.07% to 0.49%, and the wait's p50 / p99 from 60 / 708 µs to 37 / 316 µs. We did not measure them apart.
+
+## Headroom
+
+Vacant frames follow the largest recent burst of faults and prefetches, forgotten over 3 s. We first followed the rate
+of the last 30 ms, which a slow guest that faults in bursts defeats; we changed that by reasoning, not by measurement.
+
+A wrong guess: that headroom could also size the number of evictions in flight. Thirty guests filling at once then queued
+tens of thousands of swap-outs, whose timers alone kept the loop from serving any. Each guest now has 128 at most, or 256 when those
+seem stuck.
+
+## What is left
+
+An eighth of the faults go to the pool and make half of the waiting. Each prefetched pool page is a request of its own; reading
+neighbours together, or polling in pool nodes (61 against 21 µs for a bare round trip), has not been tried.

@@ -16,8 +16,12 @@ class FakeSpace final : public SwapSpace {
     explicit Gate(Loop& loop) : opened(loop) {}
     Task<> pass(PageNo page) {
       held.insert(page);
-      while (shut) co_await opened.wait();
+      while (shut && page != exception) co_await opened.wait();
       held.erase(page);
+    }
+    void let_through(PageNo page) {
+      exception = page;
+      opened.notify();
     }
     void open() {
       shut = false;
@@ -25,6 +29,7 @@ class FakeSpace final : public SwapSpace {
     }
 
     bool shut = false;
+    std::optional<PageNo> exception;
     std::set<PageNo> held;
     Signal opened;
   };
@@ -37,7 +42,7 @@ class FakeSpace final : public SwapSpace {
   }
 
   const pb::VmSpec& spec() const override { return vm; }
-  Policy& policy() override { return *policy_; }
+  Policy& policy() override { return *placement; }
   uint64_t used_pages() const override { return stored.size(); }
 
   // What it returns is as old as can be, as if the read had been slow to come back.
@@ -86,6 +91,7 @@ class FakeSpace final : public SwapSpace {
   void count_wait(Duration) override {}
 
   pb::VmSpec vm;
+  std::unique_ptr<Policy> placement = make_policy("naive");
   std::map<PageNo, SwappedIn> stored;
   std::set<PageNo> lent;
   std::set<PageNo> lost;
@@ -99,7 +105,6 @@ class FakeSpace final : public SwapSpace {
  private:
   Loop& loop_;
   std::set<PageNo> cut_off_;
-  std::unique_ptr<Policy> policy_ = make_policy("naive");
 };
 
 }  // namespace tierswap

@@ -77,6 +77,29 @@ TEST_F(PagerTest, ALateReadDoesNotUndoAFree) {
   EXPECT_EQ(load.get(), 0);
 }
 
+TEST_F(PagerTest, ALatePrefetchDoesNotUndoAFree) {
+  space_.placement = make_policy("heat");
+  attach();
+  fill({0, kPages}, 100);
+  in_daemon([&] { space_.reads.shut = true; });
+  // Lets through only what the scan waits for, until a read that it does not wait for is held.
+  std::optional<PageNo> prefetched;
+  for (PageNo page = 0; !prefetched && page < kPages; ++page) {
+    in_daemon([&] { space_.reads.let_through(page); });
+    ASSERT_EQ(uint64_t{word(page)}, 100 + page);
+    std::this_thread::sleep_for(2ms);
+    in_daemon([&] {
+      if (!space_.reads.held.empty()) prefetched = *space_.reads.held.rbegin();
+    });
+  }
+  ASSERT_TRUE(prefetched);
+  const PageNo freed = prefetched.value_or(0);
+  guest_->free({freed, 1});
+  in_daemon([&] { space_.reads.open(); });
+  EXPECT_TRUE(eventually([&] { return space_.reads.held.empty(); }));
+  EXPECT_EQ(uint64_t{word(freed)}, 0);
+}
+
 TEST_F(PagerTest, AFreeThatNeverReachedTheStoreOutlivesTheDaemon) {
   attach();
   word(0) = 1;
@@ -155,6 +178,7 @@ TEST_F(PagerTest, AForkedChildCannotFillHoles) {
 }
 
 TEST_F(PagerTest, ThreadsThatLoadStoreAndFreeSurviveRestarts) {
+  space_.placement = make_policy("heat");
   attach();
   constexpr uint32_t kThreads = 4;
   std::atomic<bool> done = false;

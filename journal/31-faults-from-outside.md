@@ -34,3 +34,12 @@ A memory guest stops at its first error, so only NBD guests test the bound. The 
   When thirty guests warmed at once, a profile showed the host's thread doing almost nothing but set and fire those timers, and `steady` never left its warm-up.
   A guest now has at most 256 victims in flight.
 - **A build that mixed two layouts.** Pool nodes crashed at start after a field was added to a message: the generated headers were not declared to the build, so it took a second run to notice them.
+- **That bound was not enough.** In `burst`, 36 guests on a host still kept 9,000 timers going. The loop fires every due timer between two callbacks, so
+  reading and checking one extent took 1.8 s, the pool's answers came late enough for 58 uploads to be abandoned, and 7,283 swap-outs were refused in the full scenario. The pager now has one watcher for each guest.
+- **A tier over its size.** In `faults`, status showed 457.6 MB of local NVM used, of 454.0 MB. Nothing had overflowed: the room kept for the journal had grown
+  under the pages. The check stayed as it was, and status now counts the extents that pages hold as part of the tier's size.
+
+## Still open
+
+`storm`, on 32 cores under a load of 130 that was partly other work, lost nothing but refused 951,165 swap-outs, with a median swap-out of 7.7 s. We suspect the same abandoning:
+a pool node that is 150 ms late with a ping counts as silent, and the work that it has been given is thrown away and sent again. This has not been confirmed, nor tried on a quiet machine.

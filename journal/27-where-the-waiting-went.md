@@ -29,7 +29,8 @@ first seconds, because filling the guests took so long that their first, coldest
 | Each swap-out had a timer to see whether the pool had gone | One timer for each guest |
 
 The first two changes and the last were in place for the comparison in 26. The other three together took mean stall from
-1.07% to 0.49%, and the wait's p50 / p99 from 60 / 708 µs to 37 / 316 µs. We did not measure them apart.
+1.07% to 0.66% on the same machine, and the wait's p50 / p99 from 60 / 708 µs to 46 / 434 µs.
+Two runs on another gave 0.49% and 0.62%. We did not measure them apart.
 
 ## Headroom
 
@@ -42,5 +43,6 @@ seem stuck.
 
 ## What is left
 
-An eighth of the faults go to the pool and make half of the waiting. Each prefetched pool page is a request of its own; reading
-neighbours together, or polling in pool nodes (61 against 21 µs for a bare round trip), has not been tried.
+In the table above, an eighth of the faults go to the pool and make half of the waiting. We let pool nodes poll too: a swap-in from the
+pool went from 122 to 103 µs, the mean wait stayed at 61 µs, and it cost 0.9 cores more, so they do not. Each prefetched pool page is still a
+request of its own; reading neighbours together has not been tried.

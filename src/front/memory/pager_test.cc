@@ -17,6 +17,16 @@ class PagerTest : public EndpointFixture {
     EXPECT_TRUE(eventually([&] { return !space_.writes.held.empty(); }));
     return in_daemon([&] { return *space_.writes.held.begin(); });
   }
+
+  // Stores 1 in page 0, and loads it again on another thread, whose swap-in cannot end.
+  std::future<uint64_t> hold_a_fault() {
+    word(0) = 1;
+    push_out_all_below(1);
+    in_daemon([&] { space_.reads.shut = true; });
+    auto load = std::async(std::launch::async, [&] { return uint64_t{word(0)}; });
+    EXPECT_TRUE(eventually([&] { return space_.reads.held.contains(0); }));
+    return load;
+  }
 };
 
 TEST_F(PagerTest, PagesComeBackAndTheLimitHolds) {
@@ -67,11 +77,7 @@ TEST_F(PagerTest, AFreeBeatsAnEviction) {
 
 TEST_F(PagerTest, ALateReadDoesNotUndoAFree) {
   attach();
-  word(0) = 1;
-  push_out_all_below(1);
-  in_daemon([&] { space_.reads.shut = true; });
-  auto load = std::async(std::launch::async, [&] { return uint64_t{word(0)}; });
-  EXPECT_TRUE(eventually([&] { return space_.reads.held.contains(0); }));
+  auto load = hold_a_fault();
   guest_->free({0, 1});
   in_daemon([&] { space_.reads.open(); });
   EXPECT_EQ(load.get(), 0);
@@ -137,11 +143,7 @@ TEST_F(PagerTest, ARestartTakesNoResidentPageForUnchanged) {
 
 TEST_F(PagerTest, AFaultThatTheOldDaemonTookIsServedByTheNew) {
   attach();
-  word(0) = 1;
-  push_out_all_below(1);
-  in_daemon([&] { space_.reads.shut = true; });
-  auto load = std::async(std::launch::async, [&] { return uint64_t{word(0)}; });
-  EXPECT_TRUE(eventually([&] { return space_.reads.held.contains(0); }));
+  auto load = hold_a_fault();
   stop_daemon();
   in_daemon([&] { space_.reads.open(); });
   start_daemon();

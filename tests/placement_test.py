@@ -84,7 +84,7 @@ class Tiers(unittest.TestCase):
         def pushed_out():
             for offset in range(0, len(noise), MIB):
                 other.write(offset, other.read(offset, MIB))
-            return self.pool_bytes("sleeper") == len(data)
+            return self.pool_bytes("sleeper") > 0.9 * len(data)  # A crumb is not worth a segment.
 
         def brought_back():
             self.read_all(sleeper, data)

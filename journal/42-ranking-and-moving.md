@@ -48,5 +48,9 @@ The last row has a price: faults from the pool rose from 3,353 to 4,894, against
 ## Promotion
 
 The benefit is some 300 µs a read, and the cost one write, and two more if the page goes cold again. Learnt rates are for classes of pages, and a class
-is a bad witness for one page, so promotion asks for the page's own evidence: three quick returns. A disk's 4 MiB that had gone to the pool, and was then
+is a bad witness for one page, so promotion asks for the page's own evidence: three quick returns. At first only the time that a page
+spent *out* had to be short. That promoted the pages of `pingpong`, which stay in a guest for long and out of it briefly: 1.8% ping-pong, and 2.53 bytes
+written for each dirty one. Timing the whole round cut the bytes by a tenth on the rig, and ping-pong to almost nothing.
+
+A disk's 4 MiB that had gone to the pool, and was then
 read about once a second, was all local after the third pass, in 2.8 s, on real processes. [43](43-heat-against-naive.md) shows what promoting every time does.

@@ -35,7 +35,7 @@ void RateRanking::on_swap_out(Heat& heat, Time now) {
   if (kind == Kind::prefetched) kind = Kind::written_after_prefetch;
   if (kind == Kind::read) kind = Kind::written_after_miss;
   if (kind == Kind::read_in_streak) kind = Kind::written_after_streak;
-  restamp(heat, kind, history.streak);
+  restamp(heat, kind, ticks_since(history) > kStreakTicks / 2 ? 0 : history.streak);
 }
 
 void RateRanking::on_swap_in(Heat& heat, Need need, Time now) {
@@ -50,7 +50,9 @@ void RateRanking::on_swap_in(Heat& heat, Need need, Time now) {
   // A disk's page is first prefetched and then read, for one use.
   uint32_t streak = history.streak;
   if (before != Kind::prefetched) streak = std::min(streak + 1, kStreakToPromote);
-  if (before == Kind::unknown || (tick_ - history.tick) % kTicks > kStreakTicks) streak = 0;
+  // Where a swap-out came between two reads, each half of the round has half of the time.
+  const uint32_t soon = before < Kind::prefetched ? kStreakTicks / 2 : kStreakTicks;
+  if (before == Kind::unknown || ticks_since(history) > soon) streak = 0;
   const Kind missed = streak > 0 ? Kind::read_in_streak : Kind::read;
   restamp(heat, need == Need::prefetch ? Kind::prefetched : missed, streak);
 }
@@ -62,6 +64,8 @@ void RateRanking::on_free(Heat& heat, Time now) {
   if (kind < Kind::prefetched) turnover_.cost += 1;  // Otherwise its swap-in has counted.
   restamp(heat, Kind::unknown, 0);
 }
+
+uint32_t RateRanking::ticks_since(History history) const { return (tick_ - history.tick) % kTicks; }
 
 void RateRanking::restamp(Heat& heat, Kind kind, uint32_t streak) {
   const auto history = std::bit_cast<History>(std::exchange(heat, {}));

@@ -36,7 +36,7 @@ class RateRanking final : public Ranking {
   struct History {
     uint32_t tick : Census::kTickBits = 0;  // Of the last event.
     uint32_t kind : 4 = 0;
-    uint32_t streak : 4 = 0;  // Swap-ins in a row that each came soon after the event before.
+    uint32_t streak : 4 = 0;  // Swap-ins in a row that each came soon after the last.
   };
 
   struct Cell {
@@ -52,6 +52,7 @@ class RateRanking final : public Ranking {
   };
 
   void advance(Time now);
+  uint32_t ticks_since(History history) const;
   float demotion_risk(float age) const;
   void restamp(Heat& heat, Kind kind, uint32_t streak);
 

@@ -96,7 +96,10 @@ void CheckedSpace::judge_refusal(PageNo page, const Error& error, Duration patie
     const uint64_t most_used = std::ranges::count_if(model_.pages, [](const PageModel& other) {
       return other.most_bytes() > 0 || other.is_doomed();
     });
-    if (most_used >= model_.quota_pages() && !model_.pages[page].is_surely_stored()) return;
+    // A page that was under a bad sector is new to the quota.
+    const bool may_be_new =
+        !model_.pages[page].is_surely_stored() || model_.excuses.rotten_pages > 0;
+    if (most_used >= model_.quota_pages() && may_be_new) return;
   } else if (error.code == Code::no_space) {
     rare_path<"sim: a change is refused at its deadline">();
     if (patience < kFairWait || model_.excuses.may_refuse()) return;

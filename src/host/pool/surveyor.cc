@@ -23,7 +23,10 @@ Task<> Surveyor::keep_surveying() {
   for (;;) {
     for (const Link& link : links_.all()) {
       const Visit& visit = visits_[link->id()];
-      const bool due = visit.connection != link->writes.connections() || loop_.now() >= visit.next;
+      // A drop that a node missed may be all that makes the pool full.
+      const bool urgent = uploader_.pool_is_full() && loop_.now() >= visit.began + kRetryPause;
+      const bool due =
+          urgent || visit.connection != link->writes.connections() || loop_.now() >= visit.next;
       if (due && !visit.under_way && link->writes.responsive()) scope_.spawn(survey(link));
     }
     co_await links_.changed().wait_for(kRetryPause);
@@ -32,7 +35,7 @@ Task<> Surveyor::keep_surveying() {
 
 Task<> Surveyor::survey(Link link) {
   Visit& visit = visits_[link->id()];
-  visit = {.connection = link->writes.connections(), .under_way = true};
+  visit = {.connection = link->writes.connections(), .began = loop_.now(), .under_way = true};
   const Serial horizon = uploader_.horizon();
   pb::Request request;
   request.mutable_list_segments();

@@ -15,6 +15,7 @@ class Surveyor {
  private:
   struct Visit {
     uint64_t connection = 0;
+    Time began;
     Time next;
     bool under_way = false;
   };

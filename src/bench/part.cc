@@ -59,8 +59,10 @@ Result<> hold_inquest(PartService& service, GuestProcesses& guests, GuestKind ki
 
 Result<std::vector<StallSample>> play(const Scenario& scenario, PartService& service,
                                       GuestProcesses& guests, GuestKind kind, Console& console) {
-  if (const Result<> connected = service.connect(); !connected) return fail(connected);
-  if (guests.clock().origin() == kNever) {
+  const bool fresh = guests.clock().origin() == kNever;
+  const Result<> connected = service.connect(fresh ? scenario.cluster.pool_nodes : 0);
+  if (!connected) return fail(connected);
+  if (fresh) {
     if (const Result<> admitted = service.admit_guests(); !admitted) return fail(admitted);
     return Conductor(scenario, service, guests, console).run();
   }

@@ -19,6 +19,15 @@ Time on_own_clock(uint64_t unix_time) {
   return real_now() + (then - std::chrono::system_clock::now());
 }
 
+bool reaches(const ClusterView& view, uint32_t pool_nodes) {
+  for (const auto& [id, host] : view.hosts) {
+    for (const pb::ShardStatus& shard : host->shards()) {
+      if (shard.reachable_pool_nodes() < pool_nodes) return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 PartService::PartService(ServiceContext context, PartOptions options, GuestKind kind)
@@ -27,7 +36,7 @@ PartService::PartService(ServiceContext context, PartOptions options, GuestKind 
       kind_(kind),
       start_(on_own_clock(options_.start_at)) {}
 
-Result<> PartService::connect() {
+Result<> PartService::connect(uint32_t pool_nodes) {
   if (options_.name != kPoolPart) {
     const uint32_t id = std::stoul(options_.name.substr(kHostRole.name.size() + 1));
     auto host = read_config<HostConfig>(ClusterFolder(options_.cluster).config_file(kHostRole, id));
@@ -42,7 +51,9 @@ Result<> PartService::connect() {
   observer_ = std::make_unique<Observer>(*admin_);
 
   for (;; std::this_thread::sleep_for(100ms)) {
-    const std::vector<std::string> awaited = not_ready(admin_->view());
+    const ClusterView view = admin_->view();
+    std::vector<std::string> awaited = not_ready(view);
+    if (awaited.empty() && !reaches(view, pool_nodes)) awaited = {"the pool"};
     if (awaited.empty()) return {};
     if (!context_.progress("waiting for " + awaited[0]))
       return fail(Code::cancelled, "interrupted");

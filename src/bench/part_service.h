@@ -12,8 +12,8 @@ class PartService final : public Service {
  public:
   PartService(ServiceContext context, PartOptions options, GuestKind kind);
 
-  // Returns when the part's nodes serve.
-  Result<> connect();
+  // Returns when the part's nodes serve, and its host reaches so many pool nodes.
+  Result<> connect(uint32_t pool_nodes);
   Result<> admit_guests();
   // In place of admit_guests(), for VMs that are there already.
   Result<> find_guests();

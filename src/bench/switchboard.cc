@@ -12,9 +12,11 @@
 namespace tierswap {
 namespace {
 
-// Each port has a /30 of 10.213.0.0/16: the hub's end is its first address, the node's its second.
+// Each port has a /30: the hub's end is its first address, the node's its second. They are loopback
+// addresses, so a command that reads the cluster's files from outside sends nothing off the
+// machine.
 std::string address(uint32_t port, uint32_t end) {
-  return fmt::format("10.213.{}.{}", port / 64, port % 64 * 4 + end);
+  return fmt::format("127.64.{}.{}", port / 64, port % 64 * 4 + end);
 }
 
 Result<> run_ip(const std::vector<std::string>& commands) {
@@ -29,7 +31,11 @@ Result<> run_ip(const std::vector<std::string>& commands) {
 
 Result<Fd> enter_new_network() {
   if (unshare(CLONE_NEWNET) != 0) return fail_errno("cannot make a network namespace");
-  if (const auto up = run_ip({"link set lo up"}); !up) return fail(up);
+  // Narrows this namespace's loopback range, and lets the rest of it be routed.
+  Result<> up = run_ip(
+      {"link set lo up", "address delete 127.0.0.1/8 dev lo", "address add 127.0.0.1/16 dev lo"});
+  if (up) up = write_setting("/proc/sys/net/ipv4/conf/all/route_localnet", "1");
+  if (!up) return fail(up);
   return Fd(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
 }
 

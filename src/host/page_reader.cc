@@ -44,8 +44,8 @@ Task<Result<FetchedPage>> fetch_page(Tiers tiers, VmState& vm, PageNo page) {
     const PageEntry entry = vm.table.get(page);
     if (entry.place.is_zero()) co_return FetchedPage{};
     if (entry.place.is_lost()) co_return fail(Code::lost, "the page was lost with the host's disk");
-    if (const PackedPage* cached = tiers.dram.find(entry.version)) {
-      co_return FetchedPage{entry.version, Tier::dram, *cached};
+    if (const auto cached = tiers.dram.find(entry.version)) {
+      co_return FetchedPage{entry.version, Tier::dram, {Bytes(*cached)}};
     }
 
     const Tier tier = entry.place.is_local() ? Tier::local : Tier::pool;

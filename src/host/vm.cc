@@ -58,7 +58,7 @@ Task<Result<>> Vm::swap_out(PageNo page, PackedPage contents, Time deadline) {
   Bytes record = state_.sealer.seal(page, version, tiers_.loop.random(), contents);
   const auto stored =
       co_await store_page(tiers_, state_, page, version, std::move(record), deadline);
-  if (stored && state_.table.get(page).version == version) note_swap_out(page, std::move(contents));
+  if (stored && state_.table.get(page).version == version) note_swap_out(page, contents);
   co_return count_if_refused(stored);
 }
 
@@ -71,10 +71,10 @@ bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& cont
   return true;
 }
 
-void Vm::note_swap_out(PageNo page, PackedPage contents) {
+void Vm::note_swap_out(PageNo page, const PackedPage& contents) {
   ++swap_outs_;
   state_.ranking->on_swap_out(state_.table.heat(page), tiers_.loop.now());
-  tiers_.dram.offer(state_, page, std::move(contents));
+  tiers_.dram.offer(state_, page, contents);
 }
 
 Task<Result<>> Vm::free(PageRange pages, Time deadline) {
@@ -105,7 +105,7 @@ void Vm::prefetch(PageNo page) {
 
 Task<> Vm::fetch_into_dram(PageNo page) {
   auto fetched = co_await fetch(page, Need::prefetch);
-  if (fetched) tiers_.dram.offer(state_, page, std::move(fetched->contents));
+  if (fetched) tiers_.dram.offer(state_, page, fetched->contents);
 }
 
 bool Vm::is_zero(PageNo page) const {

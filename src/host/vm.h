@@ -40,7 +40,7 @@ class Vm final : public SwapSpace {
   Place place_of(PageNo page) const { return state_.table.get(page).place; }
   Task<Result<FetchedPage>> fetch(PageNo page, Need need);
   void note_read(PageNo page, FetchedPage read);
-  void note_swap_out(PageNo page, PackedPage contents);
+  void note_swap_out(PageNo page, const PackedPage& contents);
   void consider_promoting(PageNo page, const PackedPage& contents);
   Task<> fetch_into_dram(PageNo page);
   Task<> drop_spare_copy(PageNo page);

@@ -4,36 +4,37 @@ namespace tierswap {
 namespace {
 
 constexpr int kSampleSize = 8;
-constexpr uint64_t kAllocatorAndMapBytes = 64;
+constexpr uint64_t kMapBytes = 48;
 
 }  // namespace
 
-const PackedPage* DramTier::find(Version version) const {
+std::optional<ByteView> DramTier::find(Version version) const {
   const auto found = positions_.find(version);
-  return found == positions_.end() ? nullptr : &items_[found->second].contents;
+  if (found == positions_.end()) return {};
+  return ByteView(items_[found->second].packed);
 }
 
-void DramTier::offer(VmState& vm, PageNo page, PackedPage contents) {
+void DramTier::offer(VmState& vm, PageNo page, const PackedPage& contents) {
   const Version version = vm.table.get(page).version;
   if (version == Version::none || positions_.contains(version)) return;
   const Time now = loop_.now();
-  while (used_bytes_ + cost(contents) > capacity_bytes_) {
+  while (used_bytes_ + cost(contents.bytes.size()) > capacity_bytes_) {
     if (items_.empty()) return;
     const auto [victim, warmth] = coldest_of_a_sample(now);
     if (warmth > vm.warmth(page, now)) return;
     erase(victim);
   }
-  used_bytes_ += cost(contents);
+  used_bytes_ += cost(contents.bytes.size());
   ++vm.dram_pages;
   positions_[version] = items_.size();
-  items_.push_back({version, &vm, page, std::move(contents)});
+  items_.push_back({version, &vm, page, {contents.bytes.begin(), contents.bytes.end()}});
 }
 
 void DramTier::erase(Version version) {
   const auto found = positions_.find(version);
   if (found == positions_.end()) return;
   Item& item = items_[found->second];
-  used_bytes_ -= cost(item.contents);
+  used_bytes_ -= cost(item.packed.size());
   --item.vm->dram_pages;
   positions_.at(items_.back().version) = found->second;
   std::swap(item, items_.back());
@@ -41,8 +42,10 @@ void DramTier::erase(Version version) {
   positions_.erase(found);
 }
 
-uint64_t DramTier::cost(const PackedPage& contents) {
-  return contents.bytes.capacity() + sizeof(Item) + kAllocatorAndMapBytes;
+// The allocator rounds odd sizes up, by a sixteenth on average.
+uint64_t DramTier::cost(uint64_t packed_bytes) {
+  const uint64_t rounding = packed_bytes == kPageSize ? 0 : packed_bytes / 16;
+  return packed_bytes + rounding + sizeof(Item) + kMapBytes;
 }
 
 std::pair<Version, float> DramTier::coldest_of_a_sample(Time now) {

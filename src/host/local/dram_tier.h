@@ -16,9 +16,9 @@ class DramTier {
       : loop_(loop), capacity_bytes_(capacity_bytes), random_(loop.random()) {}
 
   // Valid until the tier next changes.
-  const PackedPage* find(Version version) const;
+  std::optional<ByteView> find(Version version) const;
   // Takes the page's present contents, unless that would push out a warmer page.
-  void offer(VmState& vm, PageNo page, PackedPage contents);
+  void offer(VmState& vm, PageNo page, const PackedPage& contents);
   void erase(Version version);
 
   uint64_t capacity_bytes() const { return capacity_bytes_; }
@@ -29,10 +29,10 @@ class DramTier {
     Version version;
     VmState* vm;  // Its versions all go before it does.
     PageNo page;
-    PackedPage contents;
+    std::vector<char> packed;  // A string's terminator would tip a whole page into the next size.
   };
 
-  static uint64_t cost(const PackedPage& contents);
+  static uint64_t cost(uint64_t packed_bytes);
   std::pair<Version, float> coldest_of_a_sample(Time now);
 
   Loop& loop_;

@@ -1,6 +1,6 @@
 #include "daemon/daemons.h"
 
-#include "cli/command.h"
+#include "cli/add_node.h"
 
 namespace tierswap {
 namespace {
@@ -12,7 +12,8 @@ CLI::App& add_daemon(CLI::App& program, const std::string& name, const std::stri
                                   "tierswap " + name + " --config /etc/tierswap/" + name + ".toml");
   const auto file = std::make_shared<std::string>();
   command.add_option("--config", *file, "The node's config file")->type_name("FILE")->required();
-  on_run(command, [file, run = std::move(run)]() -> Result<> {
+  on_run(command, [&command, file, run = std::move(run)]() -> Result<> {
+    if (!command.get_subcommands().empty()) return {};  // That has run in the daemon's place.
     const Result<Config> config = read_config<Config>(*file);
     if (!config) return fail(config);
     return run(*config);
@@ -21,7 +22,12 @@ CLI::App& add_daemon(CLI::App& program, const std::string& name, const std::stri
 }
 
 const Command kDaemons([](CLI::App& program) {
-  add_daemon<HostConfig>(program, "host", "Serve the swap of this machine's VMs", run_host);
+  CLI::App& host =
+      add_daemon<HostConfig>(program, "host", "Serve the swap of this machine's VMs", run_host);
+  define_host_add(host).group("Subcommands")->preparse_callback([&host](size_t /*arguments*/) {
+    host.get_option("--config")->required(false);
+  });
+
   add_daemon<PoolNodeConfig>(program, "pool-node", "Lend this machine's NVM to the pool",
                              run_pool_node);
 

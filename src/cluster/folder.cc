@@ -101,6 +101,17 @@ class Draft {
   Result<> soundness_;
 };
 
+Result<> add_to(const ClusterFolder& folder, const auto& node) {
+  const Result<AdminConfig> admin = folder.read_admin();
+  if (!admin) return fail(admin);
+  const fs::path keys = folder.admin_file().replace_filename("keys");
+  const auto authority = Authority::load({read_file(keys / "ca.crt"), read_file(keys / "ca.key")});
+  if (!authority) return fail(authority);
+  Draft draft(folder, *authority, *admin);
+  draft.add(node);
+  return draft.write();
+}
+
 }  // namespace
 
 HostConfig host_config(const ClusterPlan& plan) {
@@ -155,16 +166,8 @@ Result<> ClusterFolder::create(const Blueprint& blueprint) const {
   return draft.write();
 }
 
-Result<> ClusterFolder::add(const PoolNodeConfig& node) const {
-  const Result<AdminConfig> admin = read_admin();
-  if (!admin) return fail(admin);
-  const auto authority =
-      Authority::load({read_file(path_ / "keys/ca.crt"), read_file(path_ / "keys/ca.key")});
-  if (!authority) return fail(authority);
-  Draft draft(*this, *authority, *admin);
-  draft.add(node);
-  return draft.write();
-}
+Result<> ClusterFolder::add(const HostConfig& node) const { return add_to(*this, node); }
+Result<> ClusterFolder::add(const PoolNodeConfig& node) const { return add_to(*this, node); }
 
 Result<> write_file(const fs::path& file, ByteView contents) {
   std::error_code ignored;

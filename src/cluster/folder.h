@@ -48,6 +48,7 @@ class ClusterFolder {
 
   Result<> create(const Blueprint& blueprint) const;
   // The node's id must be the next.
+  Result<> add(const HostConfig& node) const;
   Result<> add(const PoolNodeConfig& node) const;
 
  private:

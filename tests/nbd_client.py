@@ -14,7 +14,11 @@ def connect(uri):
     """Returns a socket on which nothing has been said yet."""
     raw = socket.socket(socket.AF_UNIX)
     raw.settimeout(PATIENCE_S)
-    raw.connect(unquote(uri.split("socket=")[1]))
+    try:
+        raw.connect(unquote(uri.split("socket=")[1]))
+    except OSError:
+        raw.close()
+        raise
     return raw
 
 

@@ -102,6 +102,7 @@ class PagedRamTest(GuestTest):
         self.cluster.add_vm("vm0", size="256MiB")
         self.launcher = [TIERSWAP, "run", "vm0", "--cluster", self.cluster.dir, "--resident", "160MiB", "--"]
         if "userfaultfd is not allowed" in (refusal := self.refusal_of("true")):
+            self.say(f"leaving out the guest with paged RAM, which root could run. {refusal.strip()}")
             self.skipTest(refusal)
 
     def refusal_of(self, *command):

@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import tempfile
@@ -13,6 +14,7 @@ import urllib.request
 from pathlib import Path
 
 from cluster import ROOT, TIERSWAP, Cluster, run, tierswap, wait_until
+from memory_guest import PAGE, MemoryGuest
 
 ALERTS = ROOT / "packaging" / "alerts.yml"
 
@@ -60,6 +62,11 @@ class Watching(OperatorTest):
         for name in re.findall(r"tierswap_\w+", ALERTS.read_text()):
             self.assertIn(f"# TYPE {name} ", "".join(pages))
 
+    def test_metrics_name_no_vm_unless_told_to(self):
+        self.cluster.add_vm("private", host=1)
+        self.assertNotIn("private", fetch(self.cluster.nodes["host/1"]["metrics"], "/metrics")[1])
+        self.cluster.command("vm", "rm", "private")
+
     def test_prometheus_scrapes_every_node(self):
         targets = [node["metrics"] for node in self.cluster.nodes.values()]
         config = self.cluster.scratch / "prometheus.yml"
@@ -100,7 +107,68 @@ class Watching(OperatorTest):
             self.assertIn(f"## {code}\n", (ROOT / "docs/runbook.md").read_text())
 
 
+class Mapping(OperatorTest):
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(etcd_nodes=1))
+
+    def test_a_swap_disk(self):
+        uri = self.cluster.add_vm("vm0", size="128MiB", quota="64MiB")
+        fio(uri, "64M")
+        strips = self.cluster.vm("vm0")["map"]
+        stored = [sum(shares) for shares in zip(strips["dram"], strips["local"], strips["pool"])]
+        self.assertEqual(stored, [1] * 32 + [0] * 32)
+        self.assertTrue(all(any(strips[name]) for name in ("dram", "local", "pool", "heat")), strips)
+        self.assertRegex(self.cluster.command("vm", "show", "vm0").stdout, r"\npool +\|.{32} {32}\|\n")
+
+    def test_a_huge_vm_and_a_tiny_one(self):
+        for name, size, stretches in ("huge", "16GiB", 64), ("tiny", "12KiB", 3):
+            self.cluster.add_vm(name, size=size, quota="12KiB")
+            self.assertEqual(self.cluster.vm(name)["map"]["local"], [0] * stretches)
+
+    def test_a_paged_guest(self):
+        self.cluster.add_vm("vm0", size="4MiB")
+        guest = MemoryGuest(self.cluster.vm("vm0")["memory_socket"], 1024, 256)
+        self.addCleanup(guest.close)
+        for page in range(1024):
+            guest.write(page, b"x" * PAGE)
+        vm = self.cluster.vm("vm0")
+        self.assertEqual(vm["resident_limit_bytes"], 256 * PAGE)
+        self.assertTrue(0 < sum(vm["map"]["guest"]) <= 16, vm["map"])
+
+
+class OneScreen(OperatorTest):
+    def test_four_hundred_hosts_that_hang(self):
+        keys = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="tierswap-")))
+        mute = "{}:{}".format(*self.enterContext(socket.create_server(("127.0.0.1", 0))).getsockname())
+        tierswap("init", "--dir", keys, "--etcd", mute, "--pool-nodes", ",".join([mute] * 8), "--hosts", ",".join([mute] * 400))
+        screen = tierswap("status", "--cluster", keys).stdout
+        self.assertLess(len(screen.splitlines()), 24)
+        self.assertRegex(screen, r"(?s)^UNHEALTHY.*HOST_DOWN.*and 397 more.*0 of 400 hosts")
+
+    def test_the_vms_of_a_silent_host_come_first(self):
+        cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1))
+        for number in range(30):
+            cluster.add_vm(f"a{number}", size="64KiB")
+        cluster.add_vm("waiting", host=1)
+        cluster.signal("host/1", signal.SIGSTOP)
+        silent = lambda: [vm["name"] for vm in cluster.status()["vms"] if not vm["answers"]]
+        wait_until(lambda: silent() == ["waiting"], "the silent VM")
+        first_row = re.compile(r"POOL\nwaiting +host/1 +silent")
+        screen = wait_until(lambda: first_row.search(cluster.command("status").stdout), "its row").string
+        self.assertLess(len(screen.splitlines()), 24)
+        wait_until(lambda: "host/1" in cluster.command("vm", "show", "waiting", check=False).stderr, "the reason")
+
+
 class Resizing(OperatorTest):
+    def test_a_new_host_joins(self):
+        cluster = self.enterContext(Cluster(folder="a long name " * 5, etcd_nodes=1))
+        self.start(TIERSWAP, "host", "--config", cluster.command("host", "add", "--nvm=24MiB").stdout.strip())
+        wait_until(lambda: "2 of 2 hosts" in cluster.command("status").stdout, cluster.logs)
+        add = ["vm", "add", "a", "--host=1", "--size=48MiB", "--quota=48MiB"]
+        fio(wait_until(lambda: cluster.command(*add, check=False).stdout.strip(), "the host to meet the pool"), "48M")
+        self.assertGreater(cluster.vm("a")["pool_bytes"], 0)
+        self.assertIn("--config is required", tierswap("host", check=False).stderr)
+
     def test_a_new_pool_node_replaces_a_drained_one(self):
         cluster = self.enterContext(Cluster(pool_nodes=2, etcd_nodes=1))
         uri = cluster.add_vm("large", size="64MiB")

@@ -8,8 +8,9 @@ namespace tierswap {
 namespace {
 
 // So that it stays one screen, however large the cluster.
-constexpr size_t kNodesForEachProblem = 3;
-constexpr size_t kVmsShown = 10;
+constexpr size_t kScreenLines = 23;
+constexpr size_t kSummaryLines = 6;
+constexpr size_t kVmTableFrame = 3;
 
 struct Options {
   std::string cluster;
@@ -35,17 +36,34 @@ void print_json(const ClusterView& view, const std::vector<Problem>& problems) {
   fmt::print("{}\n", status.dump(2));
 }
 
-void print_problems(std::span<const Problem> problems) {
+// Names up to `most_nodes` nodes for each kind of problem.
+std::vector<std::string> problem_lines(std::span<const Problem> problems, size_t most_nodes) {
+  std::vector<std::string> lines;
   while (!problems.empty()) {
     const Problem& first = problems.front();
     const size_t alike = std::ranges::count(problems, first.code, &Problem::code);
-    fmt::print("\n{}: {}\n", first.code, first.advice);
-    for (const Problem& problem : problems.first(std::min(alike, kNodesForEachProblem))) {
-      fmt::print("  {}: {}\n", problem.node, problem.detail);
+    if (most_nodes > 1) lines.emplace_back();
+    lines.push_back(fmt::format("{}: {}", first.code, first.advice));
+    for (const Problem& problem : problems.first(std::min(alike, most_nodes))) {
+      lines.push_back(fmt::format("  {}: {}", problem.node, problem.detail));
     }
-    if (alike > kNodesForEachProblem) fmt::print("  and {} more\n", alike - kNodesForEachProblem);
+    if (alike > most_nodes) lines.back() += fmt::format(" (and {} more)", alike - most_nodes);
     problems = problems.subspan(alike);
   }
+  return lines;
+}
+
+// Those that suffer most, as many as fit.
+void print_vms(std::vector<PlacedVm> vms, size_t free_lines) {
+  if (vms.empty() || free_lines <= kVmTableFrame) return;
+  std::ranges::sort(vms, {}, [](const PlacedVm& vm) {
+    return std::tuple(!vm.silent, -recent_stall(vm.status),
+                      std::string_view(vm.status.spec().name()));
+  });
+  const size_t shown = std::min(vms.size(), free_lines - kVmTableFrame);
+  fmt::print("\n");
+  print_vm_table(std::span(vms).first(shown));
+  if (shown < vms.size()) fmt::print("and {} more; see `tierswap vm ls`\n", vms.size() - shown);
 }
 
 std::string answering(const auto& nodes) {
@@ -72,7 +90,9 @@ void print_screen(const ClusterView& view, const std::vector<Problem>& problems)
   fmt::print("{}\n", !is_healthy(problems) ? "UNHEALTHY"
                      : problems.empty()    ? "HEALTHY"
                                            : "HEALTHY, with warnings");
-  print_problems(problems);
+  std::vector<std::string> lines = problem_lines(problems, 3);
+  if (lines.size() + kSummaryLines > kScreenLines) lines = problem_lines(problems, 1);
+  for (const std::string& line : lines) fmt::print("{}\n", line);
   fmt::print("\nup     {} hosts, {} pool nodes, {} etcd members\n", answering(view.hosts),
              answering(view.pool_nodes), answering(view.etcd_members));
   print_tier("DRAM", view, &pb::ShardStatus::dram);
@@ -81,18 +101,13 @@ void print_screen(const ClusterView& view, const std::vector<Problem>& problems)
   fmt::print("pool   {} used of {}, {} granted\n", format_size(pool.used_bytes()),
              format_size(pool.capacity_bytes()), format_size(pool.granted_bytes()));
 
-  const std::vector<PlacedVm> vms = vms_in(view);
-  if (vms.empty()) return;
-  fmt::print("\n");
-  print_vm_table(std::span(vms).first(std::min(vms.size(), kVmsShown)));
-  if (vms.size() > kVmsShown)
-    fmt::print("and {} more; see `tierswap vm ls`\n", vms.size() - kVmsShown);
+  print_vms(vms_in(view), kScreenLines - std::min(kScreenLines, lines.size() + kSummaryLines));
 }
 
 Result<> status(const Options& options) {
   const auto admin = Admin::open(options.cluster);
   if (!admin) return fail(admin);
-  const ClusterView view = (*admin)->view();
+  const ClusterView view = (*admin)->whole_view();
   (options.json ? print_json : print_screen)(view, find_problems(view));
   return {};
 }

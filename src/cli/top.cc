@@ -23,7 +23,7 @@ struct Options {
 
 struct Sample {
   explicit Sample(Admin& admin) {
-    const ClusterView view = admin.view();
+    const ClusterView view = admin.whole_view();
     healthy = is_healthy(find_problems(view));
     for (PlacedVm& vm : vms_in(view)) vms.emplace(vm.status.spec().id(), std::move(vm));
   }
@@ -44,17 +44,19 @@ struct Row {
 std::vector<Row> rows_between(const Sample& before, const Sample& now) {
   std::vector<Row> rows;
   for (const auto& [id, vm] : now.vms) {
-    const pb::VmStatus& earlier = before.vms.contains(id) ? before.vms.at(id).status : vm.status;
+    const bool known = before.vms.contains(id) && !before.vms.at(id).silent;
+    const pb::VmStatus& earlier = known ? before.vms.at(id).status : vm.status;
     const auto rate = [&](uint64_t (pb::VmStatus::*counter)() const) {
       const uint64_t from = (earlier.*counter)();
       const uint64_t to = (vm.status.*counter)();  // Lower if the host has restarted.
       return static_cast<double>(to >= from ? to - from : to) / seconds(now.taken - before.taken);
     };
-    rows.push_back({&vm, rate(&pb::VmStatus::wait_ns) * seconds(1ns), rate(&pb::VmStatus::swap_ins),
-                    rate(&pb::VmStatus::swap_outs)});
+    rows.push_back({&vm, std::min(1.0, rate(&pb::VmStatus::wait_ns) * seconds(1ns)),
+                    rate(&pb::VmStatus::swap_ins), rate(&pb::VmStatus::swap_outs)});
   }
-  std::ranges::sort(
-      rows, {}, [](const Row& row) { return std::pair(-row.stall, row.vm->status.spec().name()); });
+  std::ranges::sort(rows, {}, [](const Row& row) {
+    return std::tuple(!row.vm->silent, -row.stall, row.vm->status.spec().name());
+  });
   return rows;
 }
 
@@ -71,6 +73,11 @@ void draw(const Sample& before, const Sample& now) {
   fmt::print(kRow, "VM", "HOST", "STALL", "IN/s", "OUT/s", "DRAM", "LOCAL", "POOL");
   for (const Row& row : rows) {
     const pb::VmStatus& vm = row.vm->status;
+    if (row.vm->silent) {
+      fmt::print(kRow, vm.spec().name(), host_name(row.vm->host), "silent", "?", "?", "?", "?",
+                 "?");
+      continue;
+    }
     fmt::print(kRow, vm.spec().name(), host_name(row.vm->host),
                fmt::format("{:.1f}%", 100 * row.stall), std::lround(row.swap_ins),
                std::lround(row.swap_outs), format_size(vm.dram_pages() * kPageSize),

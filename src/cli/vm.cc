@@ -3,6 +3,7 @@
 #include "base/size.h"
 #include "cli/command.h"
 #include "cli/vm_list.h"
+#include "cli/vm_map.h"
 #include "registry/registry.h"
 
 namespace tierswap {
@@ -38,11 +39,10 @@ Result<> set(Admin& admin, const Options& options) {
 }
 
 std::vector<PlacedVm> find_vms(Admin& admin) {
-  const ClusterView view = admin.view();
-  for (const auto& [host, answer] : view.hosts) {
-    if (!answer)
-      fmt::print(stderr, "{} does not answer, so its VMs are left out\n", host_name(host));
-  }
+  const ClusterView view = admin.whole_view();
+  const auto answers = [](const auto& node) { return node.second.has_value(); };
+  if (!std::ranges::all_of(view.hosts, answers) && std::ranges::none_of(view.etcd_members, answers))
+    fmt::print(stderr, "etcd does not answer, so the VMs of hosts that are down are left out\n");
   return vms_in(view);
 }
 
@@ -76,23 +76,40 @@ void print_libvirt_disk(const std::string& name, const std::string& socket) {
              name, socket);
 }
 
+Result<> describe(Admin& admin, const PlacedVm& vm, bool as_json) {
+  const pb::VmStatus& status = vm.status;
+  const Result<pb::PageMap> map = admin.map_of(status.spec());
+  if (!map) return fail(map);
+  if (as_json) {
+    nlohmann::ordered_json json = vms_as_json({&vm, 1}).front();
+    json["map"] = map_as_json(*map);
+    fmt::print("{}\n", json.dump(2));
+    return {};
+  }
+  print_vm_table({&vm, 1});
+  fmt::print("\n");
+  print_map(*map, status.spec().size_bytes());
+  fmt::print("\nswap disk  {}\nmemory     {}\n",
+             nbd_uri(status.spec().name(), status.sockets().nbd()), status.sockets().memory());
+  if (status.resident_limit_bytes() > 0)
+    fmt::print("resident   {} at most\n", format_size(status.resident_limit_bytes()));
+  return {};
+}
+
 Result<> show(Admin& admin, const Options& options) {
   const std::string& name = options.vm.name;
-  std::vector<PlacedVm> vms = find_vms(admin);
-  std::erase_if(vms, [&](const PlacedVm& vm) { return vm.status.spec().name() != name; });
-  if (vms.empty())
+  const std::vector<PlacedVm> vms = find_vms(admin);
+  const auto vm = std::ranges::find(
+      vms, name, [](const PlacedVm& placed) { return placed.status.spec().name(); });
+  if (vm == vms.end())
     return fail(Code::not_found, "there is no VM named " + name + "; `tierswap vm ls` lists them");
-  const pb::VmSockets& sockets = vms.front().status.sockets();
-  if (options.qemu) {
-    print_qemu_options(name, sockets.nbd());
-  } else if (options.libvirt) {
-    print_libvirt_disk(name, sockets.nbd());
-  } else if (options.json) {
-    fmt::print("{}\n", vms_as_json(vms).front().dump(2));
-  } else {
-    print_vm_table(vms);
-    fmt::print("\nswap disk  {}\nmemory     {}\n", nbd_uri(name, sockets.nbd()), sockets.memory());
+  if (vm->silent) {
+    return fail(Code::unreachable,
+                fmt::format("{} is on {}, which does not serve; see `tierswap status`", name,
+                            host_name(vm->host)));
   }
+  if (!options.qemu && !options.libvirt) return describe(admin, *vm, options.json);
+  (options.qemu ? print_qemu_options : print_libvirt_disk)(name, vm->status.sockets().nbd());
   return {};
 }
 
@@ -141,7 +158,8 @@ const Command kVm([](CLI::App& program) {
   add_verb("rm", "Remove a VM, and all that it has swapped out", "vm0 ", remove);
   add_verb("ls", "List the VMs", "", list).add_flag("--json", options->json, "Print JSON");
 
-  CLI::App& showing = add_verb("show", "Show a VM, and how to attach it", "vm0 --qemu ", show);
+  CLI::App& showing =
+      add_verb("show", "Show where a VM's pages are, and how to attach it", "vm0 --qemu ", show);
   showing.add_flag("--json", options->json, "Print JSON");
   showing.add_flag("--qemu", options->qemu, "Print QEMU's options for its swap disk");
   showing.add_flag("--libvirt", options->libvirt, "Print libvirt's XML for its swap disk");

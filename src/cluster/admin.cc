@@ -31,6 +31,7 @@ struct Admin::Parts {
   Task<Done> add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
                         std::vector<Result<pb::VmSockets>>& results);
   Task<Result<>> tell_host_of(pb::VmSpec vm, pb::Request request);
+  Task<Result<pb::PageMap>> map_of(pb::VmSpec vm);
   Task<Result<>> remove_vm(std::string name);
   Task<Result<>> set_vm(pb::VmLimits limits);
   Task<Result<>> drain(PoolNodeId node);
@@ -84,6 +85,16 @@ Task<Result<>> Admin::Parts::tell_host_of(pb::VmSpec vm, pb::Request request) {
   const auto peer = co_await reach(host_of(OwnerId{vm.owner()}));
   if (!peer) co_return fail(peer);
   co_return outcome(co_await (*peer)->call(request, kChangePatience));
+}
+
+Task<Result<pb::PageMap>> Admin::Parts::map_of(pb::VmSpec vm) {
+  const auto peer = co_await reach(host_of(OwnerId{vm.owner()}));
+  if (!peer) co_return fail(peer);
+  pb::Request request;
+  request.mutable_map_vm()->set_name(vm.name());
+  const pb::Reply reply = co_await (*peer)->call(request, kConnectPatience);
+  if (const Result<> drawn = outcome(reply); !drawn) co_return fail(drawn);
+  co_return reply.page_map();
 }
 
 Task<Result<>> Admin::Parts::set_vm(pb::VmLimits limits) {
@@ -170,11 +181,15 @@ Result<> Admin::set_vm(const pb::VmLimits& limits) {
   return parts_->loop.run(parts_->set_vm(limits));
 }
 
+Result<pb::PageMap> Admin::map_of(const pb::VmSpec& vm) {
+  return parts_->loop.run(parts_->map_of(vm));
+}
+
 Result<> Admin::drain(PoolNodeId node) { return parts_->loop.run(parts_->drain(node)); }
 
-ClusterView Admin::view(Duration patience) {
+ClusterView Admin::view(Duration patience, SilentVms silent) {
   return parts_->loop.run(
-      survey(parts_->loop, *parts_->network, parts_->config, patience, parts_->watched));
+      survey(parts_->loop, *parts_->network, parts_->config, patience, parts_->watched, silent));
 }
 
 }  // namespace tierswap

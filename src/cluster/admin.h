@@ -27,7 +27,12 @@ struct ClusterView {
   std::map<uint32_t, Result<pb::HostStatus>> hosts;
   std::map<uint32_t, Result<pb::PoolNodeStatus>> pool_nodes;
   std::map<uint32_t, Result<>> etcd_members;
+  std::vector<pb::VmSpec>
+      silent_vms;  // The registry's word on the VMs of shards that do not serve.
 };
+
+// Finding them means reading every VM's record.
+enum class SilentVms : uint8_t { skipped, listed };
 
 // Says of a name, such as "pool/1", whether that node is of interest. If it is empty, all are.
 using NodeFilter = std::function<bool(const std::string& node)>;
@@ -37,6 +42,8 @@ std::string nbd_uri(const std::string& vm, const std::string& socket);
 
 class Admin {
  public:
+  static constexpr Duration kPatience = 1500ms;
+
   // `directory` holds admin.toml. Views show only the nodes that pass `watched`.
   static Result<std::unique_ptr<Admin>> open(const std::filesystem::path& directory,
                                              NodeFilter watched = {});
@@ -46,12 +53,14 @@ class Admin {
   std::vector<Result<pb::VmSockets>> add_vms(const std::vector<NewVm>& vms);
   Result<> remove_vm(const std::string& name);
   Result<> set_vm(const pb::VmLimits& limits);
+  Result<pb::PageMap> map_of(const pb::VmSpec& vm);
 
   // Tells the pool node to take nothing new, and to hand over what it holds.
   Result<> drain(PoolNodeId node);
 
   // Returns within `patience`, whatever hangs.
-  ClusterView view(Duration patience = 1500ms);
+  ClusterView view(Duration patience = kPatience, SilentVms silent = SilentVms::skipped);
+  ClusterView whole_view() { return view(kPatience, SilentVms::listed); }
 
  private:
   struct Parts;

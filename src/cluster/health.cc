@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "base/size.h"
 #include "registry/registry.h"
 
@@ -37,11 +38,15 @@ constexpr Kind kPagesLost{
     "PAGES_LOST", "Restart the guests that were affected, and replace the disk that failed."};
 constexpr Kind kCorruption{"CORRUPTION",
                            "Check the node's media, and replace them if the count grows."};
+constexpr Kind kStalling{"STALLING",
+                         "Mend any other problem first; then give those guests more memory."};
 constexpr Kind kWear{"WEAR", "Give the host more NVM, or its busiest guests more memory."};
 
 constexpr double kPoolFullShare = 0.85;
 constexpr double kHostFullShare = 0.97;  // Local NVM is meant to run nearly full.
 constexpr double kPingPongShare = 0.05;
+constexpr uint64_t kLeastPingPong = 1 * kMiB;  // On an idle host, any at all is a large share.
+constexpr double kStallShare = 0.05;
 
 bool exceeds(uint64_t part, double share, uint64_t whole) {
   return static_cast<double>(part) > share * static_cast<double>(whole);
@@ -76,7 +81,28 @@ class Examiner {
   }
 
   void count(const Kind& kind, uint64_t times, const char* what) {
-    if (times > 0) note(kind, fmt::format("{} {} since it started", times, what));
+    if (times > 0)
+      note(kind, fmt::format("{} {} in the last {} minutes", times, what, kTroubleWindow / 1min));
+  }
+
+  void examine(const pb::Troubles& recent) {
+    count(kRefusals, recent.refused(), "swap-outs refused");
+    count(kPagesLost, recent.lost_reads(), "reads of lost pages");
+    count(kCorruption, recent.corruptions(), "failed checks");
+    if (recent.pingpong_bytes() >= kLeastPingPong &&
+        exceeds(recent.pingpong_bytes(), kPingPongShare, recent.nvm_written_bytes())) {
+      note(kWear,
+           format_size(recent.pingpong_bytes()) + " lately written to move pages to and fro");
+    }
+  }
+
+  void examine_guests(const pb::ShardStatus& shard) {
+    const auto stalling = std::ranges::count_if(
+        shard.vms(), [](double stall) { return stall > kStallShare; }, recent_stall);
+    if (stalling == 0) return;
+    const pb::VmStatus& worst = *std::ranges::max_element(shard.vms(), {}, recent_stall);
+    note(kStalling, fmt::format("{} of its guests; {} waited for {:.0f}% of the last minute",
+                                stalling, worst.spec().name(), 100 * recent_stall(worst)));
   }
 
   void examine(const pb::PoolNodeStatus& node) {
@@ -89,7 +115,9 @@ class Examiner {
     }
     if (node.state() == pb::PoolMember::DRAINING)
       note(kDraining, format_size(node.used_bytes()) + " left");
-    count(kCorruption, node.corrupt_segments(), "corrupt segments");
+    examine(node.recent());
+    if (node.damaged_segments() > 0 && node.recent().corruptions() == 0)
+      note(kCorruption, fmt::format("{} segments could not be mended", node.damaged_segments()));
     answering_pool_nodes_ += node.state() == pb::PoolMember::ACTIVE;
   }
 
@@ -103,12 +131,8 @@ class Examiner {
       note(kHostFilling, format_size(shard.local().used_bytes()) + " used of " +
                              format_size(shard.local().capacity_bytes()));
     }
-    count(kRefusals, shard.refused(), "swap-outs refused");
-    count(kPagesLost, shard.lost_reads(), "reads of lost pages");
-    count(kCorruption, shard.corrupt_reads(), "corrupt reads");
-    if (exceeds(shard.pingpong_bytes(), kPingPongShare, shard.nvm_written_bytes())) {
-      note(kWear, format_size(shard.pingpong_bytes()) + " written to move pages to and fro");
-    }
+    examine(shard.recent());
+    examine_guests(shard);
   }
 
   std::string node_;
@@ -138,6 +162,11 @@ std::vector<std::string> not_ready(const ClusterView& view) {
   return nodes;
 }
 
+// A guest's waits overlap when it has several processors, or several reads under way.
+double recent_stall(const pb::VmStatus& vm) {
+  return std::min(1.0, seconds(Duration(vm.recent_wait_ns())) / seconds(kStallWindow));
+}
+
 std::vector<PlacedVm> vms_in(const ClusterView& view) {
   std::vector<PlacedVm> vms;
   for (const auto& [host, answer] : view.hosts) {
@@ -145,6 +174,10 @@ std::vector<PlacedVm> vms_in(const ClusterView& view) {
     for (const pb::ShardStatus& shard : answer->shards()) {
       for (const pb::VmStatus& vm : shard.vms()) vms.push_back({host, vm});
     }
+  }
+  for (const pb::VmSpec& spec : view.silent_vms) {
+    vms.push_back({.host = host_of(OwnerId{spec.owner()}), .silent = true});
+    *vms.back().status.mutable_spec() = spec;
   }
   std::ranges::sort(
       vms, {}, [](const PlacedVm& vm) -> const std::string& { return vm.status.spec().name(); });

@@ -24,9 +24,13 @@ std::vector<std::string> not_ready(const ClusterView& view);
 struct PlacedVm {
   uint32_t host = 0;
   pb::VmStatus status;
+  bool silent = false;  // Its host does not serve, so only its spec is known.
 };
 
-// Those of the hosts that answered, by name.
+// The share of the last minute that the guest was seen waiting.
+double recent_stall(const pb::VmStatus& vm);
+
+// By name.
 std::vector<PlacedVm> vms_in(const ClusterView& view);
 
 // The figures of the pool nodes that answered, added up.

@@ -14,11 +14,13 @@ auto silence() { return fail(Code::unreachable, "no answer in time"); }
 class Survey {
  public:
   Survey(LinuxLoop& loop, Network& network, const AdminConfig& config, Duration patience,
-         NodeFilter watched)
+         NodeFilter watched, SilentVms silent)
       : loop_(loop),
         network_(network),
         config_(config),
         watched_(std::move(watched)),
+        silent_(silent),
+        half_time_(loop.now() + patience / 2),
         deadline_(loop.now() + patience),
         progress_(loop) {}
 
@@ -29,6 +31,8 @@ class Survey {
     for (uint32_t id = 0; id < config_.etcd.size(); ++id) start(ask_etcd(id));
     while (tasks_.size() > 0 && loop_.now() < deadline_) co_await progress_.wait(deadline_);
     for (const uint32_t id : left_) view_.pool_nodes.erase(id);
+    std::erase_if(view_.silent_vms,
+                  [this](const pb::VmSpec& vm) { return serves(OwnerId{vm.owner()}); });
     co_return std::move(view_);
   }
 
@@ -55,8 +59,10 @@ class Survey {
     if (!reply && !answer) answer = fail(reply);
   }
 
-  Task<> ask_host(uint32_t id, const std::string& address) {
-    return ask(view_.hosts, id, host_name(id), address, &pb::Reply::host_status);
+  Task<> ask_host(uint32_t id, std::string address) {
+    ++open_host_calls_;
+    co_await ask(view_.hosts, id, host_name(id), std::move(address), &pb::Reply::host_status);
+    --open_host_calls_;
   }
 
   Task<> ask_pool_node(uint32_t id, const std::string& address) {
@@ -89,16 +95,37 @@ class Survey {
     const auto hosts = co_await registry.hosts();
     if (!hosts) co_return;
     for (const pb::HostRecord& host : *hosts) start(ask_host(host.id(), host.address()));
+    if (silent_ == SilentVms::listed) co_await list_vms_if_needed(registry);
+  }
+
+  // A hung host is known for sure only at the deadline, which would be too late to ask.
+  Task<> list_vms_if_needed(Registry& registry) {
+    while (open_host_calls_ > 0 && loop_.now() < half_time_) co_await progress_.wait(half_time_);
+    const auto serves_all = [](const auto& host) {
+      return host.second && std::ranges::all_of(host.second->shards(), &pb::ShardStatus::serving);
+    };
+    if (std::ranges::all_of(view_.hosts, serves_all)) co_return;
+    if (auto vms = co_await registry.vms()) view_.silent_vms = std::move(*vms);
+  }
+
+  bool serves(OwnerId owner) const {
+    const auto host = view_.hosts.find(host_of(owner));
+    const auto shard = static_cast<int>(shard_of(owner));
+    return host != view_.hosts.end() && host->second && shard < host->second->shards_size() &&
+           host->second->shards(shard).serving();
   }
 
   LinuxLoop& loop_;
   Network& network_;
   const AdminConfig& config_;
   const NodeFilter watched_;
+  const SilentVms silent_;
+  const Time half_time_;
   const Time deadline_;
   ClusterView view_;
   std::set<std::string> asked_;
   std::vector<uint32_t> left_;
+  size_t open_host_calls_ = 0;
   bool listed_ = false;
   Signal progress_;
   Scope tasks_;
@@ -115,8 +142,8 @@ Task<Result<pb::Reply>> call_node(Loop& loop, Network& network, std::string name
 }
 
 Task<ClusterView> survey(LinuxLoop& loop, Network& network, const AdminConfig& config,
-                         Duration patience, NodeFilter watched) {
-  co_return co_await Survey(loop, network, config, patience, std::move(watched)).run();
+                         Duration patience, NodeFilter watched, SilentVms silent) {
+  co_return co_await Survey(loop, network, config, patience, std::move(watched), silent).run();
 }
 
 }  // namespace tierswap

@@ -34,6 +34,7 @@ Task<pb::Reply> HostControl::handle(std::string caller, pb::Request request) {
     *reply.mutable_host_status() = co_await status();
     co_return reply;
   }
+  if (caller == "admin" && request.has_map_vm()) co_return co_await map_vm(request.map_vm().name());
   if (caller != "admin" ||
       !(request.has_add_vm() || request.has_remove_vm() || request.has_set_vm())) {
     co_return error_reply({Code::invalid, "a host takes no such call from " + caller});
@@ -59,6 +60,16 @@ Task<pb::HostStatus> HostControl::status() {
     }
   }
   co_return host;
+}
+
+Task<pb::Reply> HostControl::map_vm(std::string name) {
+  const std::optional<int> shard = shard_with(co_await status(), name);
+  if (!shard) co_return error_reply(no_such_vm(name).error());
+  const Result<pb::PageMap> map = co_await std::next(shards_.begin(), *shard)->map_vm(name);
+  if (!map) co_return error_reply(map.error());
+  pb::Reply reply;
+  *reply.mutable_page_map() = *map;
+  co_return reply;
 }
 
 Task<Result<pb::Reply>> HostControl::change(pb::Request request) {

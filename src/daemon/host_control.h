@@ -17,6 +17,7 @@ class HostControl {
   Task<pb::HostStatus> status();
 
  private:
+  Task<pb::Reply> map_vm(std::string name);
   Task<Result<pb::Reply>> change(pb::Request request);
   Task<Result<pb::Reply>> add_vm(pb::VmSpec spec, pb::HostStatus now);
   Task<Result<pb::Reply>> remove_vm(std::string name, pb::HostStatus now);

@@ -48,13 +48,36 @@ Task<pb::ShardStatus> ShardThread::status() {
   ++unanswered_;
   const Promise<pb::ShardStatus> answered;
   loop_.post_from_any_thread([this, answered] {
-    control_.post_from_any_thread([this, answered, status = shard_->status()] {
+    control_.post_from_any_thread([this, answered, status = status_here()] {
       --unanswered_;
       answered.set(status);
     });
   });
   control_.at(control_.now() + kStatusPatience, [answered] { answered.set(busy_status()); });
   co_return co_await answered.future();
+}
+
+pb::ShardStatus ShardThread::status_here() {
+  pb::ShardStatus status = shard_->status();
+  for (pb::VmStatus& vm : *status.mutable_vms()) {
+    if (const std::string& name = vm.spec().name(); sockets_.outcome(name))
+      vm.set_resident_limit_bytes(sockets_.memory(name).resident_limit_bytes());
+  }
+  return status;
+}
+
+Task<Result<pb::PageMap>> ShardThread::map_vm(std::string name) {
+  const auto map = std::make_shared<pb::PageMap>();
+  const Result<> drawn = co_await run_there([this, name, map] { return map_vm_here(name, map); });
+  if (!drawn) co_return fail(drawn);
+  co_return *map;
+}
+
+Task<Result<>> ShardThread::map_vm_here(std::string name, std::shared_ptr<pb::PageMap> map) {
+  if (const Result<> open = sockets_.outcome(name); !open) co_return open;
+  *map =
+      shard_->map_of(name, std::bind_front(&MemoryEndpoint::guest_holds, &sockets_.memory(name)));
+  co_return {};
 }
 
 Future<Result<>> ShardThread::add_vm(pb::VmSpec spec) {

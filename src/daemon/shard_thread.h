@@ -23,10 +23,13 @@ class ShardThread {
   Future<Result<>> remove_vm(std::string name);
   // `limits` always has a quota: the present one, if that is to stay.
   Future<Result<>> set_vm(pb::VmLimits limits);
+  Task<Result<pb::PageMap>> map_vm(std::string name);
 
  private:
   void run(ShardOptions options);
   Task<> start();
+  pb::ShardStatus status_here();
+  Task<Result<>> map_vm_here(std::string name, std::shared_ptr<pb::PageMap> map);
   Task<Result<>> add_vm_here(pb::VmSpec spec);
   Task<Result<>> set_vm_here(pb::VmLimits limits);
   Future<Result<>> run_there(std::function<Task<Result<>>()> job);

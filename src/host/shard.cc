@@ -8,6 +8,7 @@
 #include "host/admission.h"
 #include "host/mover/cleaner.h"
 #include "host/mover/compactor.h"
+#include "host/recent_troubles.h"
 #include "host/recovery.h"
 #include "registry/disk_check.h"
 
@@ -39,6 +40,7 @@ struct Shard::Parts {
   Index index{machine.loop, options.secret, *policy};
   Journal journal{machine, index, journal_options(options, machine.nvm.size())};
   DiskCheck disk_check{machine, journal, disk_name(options.owner)};
+  RecentTroubles recent{machine.loop, stats, journal};
   Stage stage{journal, index};
   DramTier dram{machine.loop, options.dram_bytes};
   LocalLog local{machine, journal, index, stage};
@@ -164,6 +166,11 @@ Place Shard::place_of(VmId vm, PageNo page) const {
   return parts_->index.vms().at(vm).table.get(page).place;
 }
 
+pb::PageMap Shard::map_of(const std::string& vm,
+                          const std::function<bool(PageNo)>& in_guest) const {
+  return parts_->admission->vms().at(vm).map(in_guest);
+}
+
 pb::ShardStatus Shard::status() const {
   Parts& parts = *parts_;
   pb::ShardStatus status;
@@ -196,6 +203,7 @@ pb::ShardStatus Shard::status() const {
   status.set_promoted_bytes(stats.promoted_bytes);
   status.set_compacted_bytes(stats.compacted_bytes);
   status.set_pingpong_bytes(stats.pingpong_bytes);
+  *status.mutable_recent() = parts.recent.report();
   return status;
 }
 

@@ -35,6 +35,8 @@ class Shard {
   Task<Result<>> set_quota(std::string name, uint64_t quota_bytes);
 
   pb::ShardStatus status() const;
+  // Of an open VM. `in_guest` says which pages a memory guest holds.
+  pb::PageMap map_of(const std::string& vm, const std::function<bool(PageNo)>& in_guest) const;
   Place place_of(VmId vm, PageNo page) const;  // Of an open VM, for checks from outside.
 
  private:

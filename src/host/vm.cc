@@ -1,5 +1,6 @@
 #include "host/vm.h"
 
+#include "host/page_map.h"
 #include "host/page_writer.h"
 
 namespace tierswap {
@@ -152,7 +153,12 @@ pb::VmStatus Vm::status() const {
   status.set_swap_ins(swap_ins_);
   status.set_swap_outs(swap_outs_);
   status.set_wait_ns(waited_.count());
+  status.set_recent_wait_ns(recent_wait_ns_.lately());
   return status;
+}
+
+pb::PageMap Vm::map(const std::function<bool(PageNo)>& in_guest) const {
+  return map_pages(state_, tiers_.dram, in_guest, tiers_.loop.now());
 }
 
 }  // namespace tierswap

@@ -5,6 +5,7 @@
 #include "host/mover/promoter.h"
 #include "host/page_reader.h"
 #include "host/swap_space.h"
+#include "io/growth.h"
 
 namespace tierswap {
 
@@ -35,6 +36,7 @@ class Vm final : public SwapSpace {
   void count_wait(Duration guest_waited) override { waited_ += guest_waited; }
 
   pb::VmStatus status() const;
+  pb::PageMap map(const std::function<bool(PageNo)>& in_guest) const;
 
  private:
   Place place_of(PageNo page) const { return state_.table.get(page).place; }
@@ -54,6 +56,7 @@ class Vm final : public SwapSpace {
   uint64_t swap_ins_ = 0;
   uint64_t swap_outs_ = 0;
   Duration waited_{};
+  Growth recent_wait_ns_{tiers_.loop, kStallWindow, [this] { return waited_.count(); }};
   Scope prefetches_;
   Scope drops_;
   Scope promotions_;

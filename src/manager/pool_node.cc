@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "io/growth.h"
 #include "manager/drain.h"
 #include "manager/front_desk.h"
 #include "manager/repair.h"
@@ -22,7 +23,8 @@ struct Manager {
         catch_up(node, machine.etcd),
         repair(node, scrub),
         drain(node, catch_up),
-        front_desk(node, scrub, catch_up) {}
+        front_desk(node, scrub, catch_up),
+        corruptions(machine.loop, kTroubleWindow, [this] { return scrub.ever_damaged(); }) {}
 
   void start() {
     const auto connect = [this] { node.peers.set_members(node.membership.others()); };
@@ -47,6 +49,7 @@ struct Manager {
   Repair repair;
   Drain drain;
   FrontDesk front_desk;
+  Growth corruptions;
 };
 
 }  // namespace
@@ -131,6 +134,7 @@ pb::PoolNodeStatus PoolNode::status() const {
   status.set_repaired_bytes(manager.repair.repaired_bytes());
   status.set_corrupt_segments(manager.scrub.ever_damaged());
   status.set_damaged_segments(manager.scrub.damaged_segments());
+  status.mutable_recent()->set_corruptions(manager.corruptions.lately());
   status.set_state(node.membership.own_state());
   return status;
 }

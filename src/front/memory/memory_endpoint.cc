@@ -56,6 +56,13 @@ class MemoryEndpoint::Parts {
     co_return result;
   }
 
+  uint32_t resident_limit() const {
+    return guest_ != nullptr ? guest_->memory->resident_limit() : 0;
+  }
+  bool guest_holds(PageNo page) const {
+    return guest_ != nullptr && guest_->pager && guest_->pager->holds(page);
+  }
+
  private:
   struct Guest {
     const Fd& socket;
@@ -187,6 +194,12 @@ Task<Result<>> MemoryEndpoint::set_limits(uint64_t quota_bytes, uint64_t residen
                                           Task<Result<>> set_quota) {
   return parts_->set_limits(quota_bytes, resident_bytes, std::move(set_quota));
 }
+
+uint64_t MemoryEndpoint::resident_limit_bytes() const {
+  return uint64_t{parts_->resident_limit()} * kPageSize;
+}
+
+bool MemoryEndpoint::guest_holds(PageNo page) const { return parts_->guest_holds(page); }
 
 void MemoryEndpoint::dismiss(std::string reason) { parts_->dismiss(std::move(reason)); }
 

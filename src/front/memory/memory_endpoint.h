@@ -32,6 +32,10 @@ class MemoryEndpoint {
   Task<Result<>> set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
                             Task<Result<>> set_quota);
 
+  // Zero and false while no guest is attached.
+  uint64_t resident_limit_bytes() const;
+  bool guest_holds(PageNo page) const;
+
  private:
   class Parts;
   explicit MemoryEndpoint(std::unique_ptr<Parts> parts);

@@ -31,6 +31,10 @@ class Pager::Parts final : GuestMemory::Observer, AccessBits {
 
   ~Parts() override { memory_.observe(nullptr); }
 
+  bool holds(PageNo page) const {
+    return page < memory_.pages() && frames_.state(page) != PageState::absent;
+  }
+
  private:
   Task<> take_over() {
     // An earlier pager of this loop may have left a discard behind. It has to end first.
@@ -117,6 +121,8 @@ Pager::Pager(Loop& loop, SwapSpace& space, const std::shared_ptr<GuestMemory>& m
     : parts_(std::make_unique<Parts>(loop, space, memory, resident_limit)) {}
 
 Pager::~Pager() = default;
+
+bool Pager::holds(PageNo page) const { return parts_->holds(page); }
 
 Task<> release_guest_pages(Loop& loop, SwapSpace& space) {
   const auto pages = static_cast<uint32_t>(space.spec().size_bytes() / kPageSize);

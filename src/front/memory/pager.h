@@ -21,6 +21,9 @@ class Pager {
         uint32_t resident_limit);
   ~Pager();
 
+  // Whether the page takes up host memory now.
+  bool holds(PageNo page) const;
+
  private:
   class Parts;
   std::unique_ptr<Parts> parts_;

@@ -35,12 +35,14 @@ bool exceeds_quota(const VmState& vm, PageNo page) {
 Task<Result<>> store_page(Tiers tiers, VmState& vm, PageNo page, Version version, Bytes record,
                           Time deadline, StillWanted wanted) {
   Withholding withheld(tiers.index.segments());
-  for (;;) {
+  for (bool has_queued = false;; has_queued = true) {
     const auto cleared = co_await clear_the_way(tiers, vm, {page, 1}, withheld, deadline);
     if (!cleared) co_return cleared;
     if (wanted && !wanted()) co_return fail(Code::cancelled);
     if (exceeds_quota(vm, page)) co_return fail(Code::over_quota, "the VM is at its swap quota");
-    if (tiers.local.append(LocalLog::Stream::fresh, vm, page, version, record)) break;
+    // A newcomer that took room as it came free would starve those who wait for it.
+    const bool its_turn = has_queued || !tiers.local.writers_wait();
+    if (its_turn && tiers.local.append(LocalLog::Stream::fresh, vm, page, version, record)) break;
     if (tiers.loop.now() >= deadline)
       co_return fail(Code::no_space, "every reachable tier is full");
     co_await tiers.local.wait_for_room(deadline);

@@ -6,7 +6,7 @@
 namespace tierswap {
 namespace {
 
-constexpr uint32_t kBatchPages = 64;
+constexpr uint32_t kBatchPages = 32;
 constexpr uint32_t kMostAway = 4096;
 // Enough to fill the pipeline. More would only queue, and make an overloaded shard slower still.
 constexpr uint32_t kMostVictims = 2 * kBatchPages;
@@ -14,7 +14,7 @@ constexpr uint32_t kSavesPerTurn = 2;  // Each is encrypted on the loop, where f
 constexpr uint32_t kLeastQuotaSlack = 16;
 constexpr Duration kRetryTime = 1ms;
 // Victims that take this long may be waiting for the pool, and others are tried beside them.
-constexpr Duration kStuckTime = 5ms;
+constexpr Duration kStuckTime = 40ms;
 constexpr Duration kCutOffPollTime = 20ms;
 
 uint32_t most_away(uint32_t resident_limit) {
@@ -149,7 +149,9 @@ Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
   ++writes_;
   const Deferred ended([this] { --writes_; });
   const Result<> stored = co_await space.swap_out(page, std::move(snapshot.contents), deadline);
-  space.count_swap_out(paging_.loop.now() - chosen);
+  const Duration took = paging_.loop.now() - chosen;
+  space.count_swap_out(took);
+  headroom_.on_swap_out(took);
   co_return stored.has_value();
 }
 

@@ -16,9 +16,14 @@ class Headroom {
 
   void on_frame_wanted(Time now) {
     const double quiet = seconds(now - std::exchange(last_, now));
-    burst_ = burst_ * std::exp(-quiet / seconds(kBurstTime)) + 1;
+    burst_ = burst_ * std::exp(-quiet /
+                               seconds(std::clamp(2 * swap_out_time_, kShortestBurst, kPeakTime))) +
+             1;
     peak_ = std::max(burst_, peak_ * std::exp(-quiet / seconds(kPeakTime)));
   }
+
+  // A burst is all that is wanted while a swap-out is under way, which in a storm is long.
+  void on_swap_out(Duration took) { swap_out_time_ += (took - swap_out_time_) / 16; }
 
   // Eviction starts below `low`, and goes on to `high`, so that it works in batches.
   uint32_t low() const { return std::min(kLeast + static_cast<uint32_t>(peak_), most_ / 2 + 1); }
@@ -26,12 +31,13 @@ class Headroom {
 
  private:
   static constexpr uint32_t kLeast = 16;
-  static constexpr Duration kBurstTime = 10ms;  // A slow eviction.
+  static constexpr Duration kShortestBurst = 10ms;
   static constexpr Duration kPeakTime = 3s;
 
   uint32_t most_;
   double burst_ = 0;
   double peak_ = 0;
+  Duration swap_out_time_{};
   Time last_;
 };
 

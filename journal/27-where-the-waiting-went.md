@@ -38,8 +38,21 @@ Vacant frames follow the largest recent burst of faults and prefetches, forgotte
 of the last 30 ms, which a slow guest that faults in bursts defeats; we changed that by reasoning, not by measurement.
 
 A wrong guess: that headroom could also size the number of evictions in flight. Thirty guests filling at once then queued
-tens of thousands of swap-outs, whose timers alone kept the loop from serving any. Each guest now has 128 at most, or 256 when those
+tens of thousands of swap-outs, whose timers alone kept the loop from serving any. Each guest now has 64 at most, or 128 when those
 seem stuck.
+
+## A fix that broke the tail
+
+Waking one waiter at a time let newcomers take the room first, and sent the waiter to the back again. Only `burst` showed it.
+One run each; the machine was about a third slower for the last two.
+
+| | Swap-out p99.9 / longest | Stall of the floods | Of the `redis` bystanders |
+|---|---|---|---|
+| Newcomers first, 128 victims a guest | 2.9 s / 4.3 s | 56% | 2.9% |
+| In order of asking, 64 victims | 194 ms / 516 ms | 68% | 7.3% |
+| And headroom that grows while swap-outs are slow | 145 ms / 174 ms | 63% | 3.6% |
+
+That still misses 50 ms, and the floods take over twice their unstalled time. We believe that they wait for the mover to make room.
 
 ## What is left
 

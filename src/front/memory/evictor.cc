@@ -13,6 +13,7 @@ constexpr uint32_t kMostVictims = 2 * kBatchPages;
 constexpr uint32_t kSavesPerTurn = 2;  // Each is encrypted on the loop, where faults wait.
 constexpr uint32_t kLeastQuotaSlack = 16;
 constexpr Duration kRetryTime = 1ms;
+constexpr Duration kGatherTime = 2ms;
 // Victims that take this long may be waiting for the pool, and others are tried beside them.
 constexpr Duration kStuckTime = 40ms;
 constexpr Duration kCutOffPollTime = 20ms;
@@ -192,6 +193,11 @@ void Evictor::give_up(PageNo page) {
 Task<> Evictor::discard() {
   for (;;) {
     while (to_discard_.empty()) co_await saved_.wait();
+    // Frames that came back one by one would each cost a starved guest a fault.
+    const Time latest = paging_.loop.now() + kGatherTime;
+    while (to_discard_.size() < std::min(victims_, kBatchPages) && paging_.loop.now() < latest) {
+      co_await saved_.wait(latest);
+    }
     std::vector<PageNo> pages = std::exchange(to_discard_, {});
     std::ranges::sort(pages);
     Future<> discarded = paging_.loop.offload([runs = runs_of(pages), memory = paging_.memory] {

@@ -140,8 +140,9 @@ bool Loader::install_prefetched() {
 // Takes the prefetched pages that follow, as far as there are frames to spare.
 PageRange Loader::extend(PageRange run, uint32_t most) {
   const bool all_fit = frames_.vacant() >= frames_.absent();
-  const int64_t kept =
-      all_fit ? 0 : std::min(kFramesKeptForFaults, paging_.resident_limit / 32 + 1);
+  // A guest that already waits for this run would spend the kept frames on it, a fault each.
+  const uint32_t wanted_back = run.count > 0 ? 1 : kFramesKeptForFaults;
+  const int64_t kept = all_fit ? 0 : std::min(wanted_back, paging_.resident_limit / 32 + 1);
   const int64_t room = std::min<int64_t>(frames_.vacant() - kept, most);
   for (; run.count < room && run.end() < is_queued_.size(); ++run.count) {
     if (!paging_.memory->is_saved(run.end())) start_if_queued(run.end());  // Zeros need no read.

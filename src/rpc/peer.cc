@@ -10,7 +10,9 @@ namespace {
 
 constexpr Duration kIdlePing = 2s;
 constexpr Duration kBusyPing = 100ms;
-constexpr Duration kPingOverdue = 150ms;
+constexpr Duration kLeastPatience = 150ms;
+constexpr Duration kMostPatience = 750ms;
+constexpr Duration kSlownessRemembered = 5s;
 constexpr Duration kSilenceBeforeRedial = 1s;
 constexpr Duration kShortestRedialPause = 20ms;
 constexpr Duration kLongestRedialPause = 300ms;
@@ -90,14 +92,21 @@ Task<> Peer::watch_line() {
       resting_ = calls_.empty();
       co_await wake_.wait(due);
       resting_ = false;
-    } else if (now < pinged_at_ + kPingOverdue) {
-      co_await wake_.wait(pinged_at_ + kPingOverdue);
+    } else if (now < pinged_at_ + patience()) {
+      co_await wake_.wait(pinged_at_ + patience());
     } else {
       if (!std::exchange(overdue_, true)) announce_change();
       if (now >= pinged_at_ + kSilenceBeforeRedial) co_return;
       co_await wake_.wait(pinged_at_ + kSilenceBeforeRedial);
     }
   }
+}
+
+// Taking an overloaded node for a dead one makes its callers send their work again, to others that
+// are just as busy.
+Duration Peer::patience() const {
+  if (pinged_at_ > slowest_ping_at_ + kSlownessRemembered) return kLeastPatience;
+  return std::clamp(4 * slowest_ping_, kLeastPatience, kMostPatience);
 }
 
 Task<> Peer::dial() {
@@ -133,6 +142,10 @@ void Peer::adopt(std::unique_ptr<Connection> connection) {
 void Peer::receive(const Bytes& message) {
   pb::Reply reply;
   if (!reply.ParseFromString(message)) return hang_up("sent something that is not a reply");
+  if (pinged_at_ != kNever && 4 * (loop_.now() - pinged_at_) > patience()) {
+    slowest_ping_ = loop_.now() - pinged_at_;
+    slowest_ping_at_ = loop_.now();
+  }
   quiet_since_ = loop_.now();
   pinged_at_ = kNever;
   redial_pause_ = kShortestRedialPause;

@@ -34,7 +34,7 @@ class Peer {
   void abandon_calls() { fail_calls("does not answer"); }
 
   // Connected, and not overdue with a ping or an answer. A paused node fails this within 0.3 s of a
-  // call.
+  // call, or within 0.9 s if it has lately been slow.
   bool responsive() const { return connection_ && !overdue_; }
 
   // Counts the connections made. When it changes, the node may have restarted.
@@ -58,6 +58,7 @@ class Peer {
   void answer(uint64_t id, pb::Reply reply);
   void fail_calls(const std::string& why);
   void announce_change();
+  Duration patience() const;
   pb::Reply no_answer(const std::string& why) const;
 
   Loop& loop_;
@@ -76,6 +77,8 @@ class Peer {
   bool overdue_ = false;
   bool resting_ = false;  // The watcher expects no call, and must be woken for one.
   Duration redial_pause_;
+  Duration slowest_ping_{};
+  Time slowest_ping_at_;
   std::optional<TimerId> announcement_;
   Signal wake_;
   Scope scope_;

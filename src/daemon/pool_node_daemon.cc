@@ -18,6 +18,7 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
   const Result<Fd> lock = take_lock(node_lock(config.runtime));
   if (!lock) return fail(lock);
   raise_file_limit();
+  raise_priority();
 
   LinuxLoop loop;
   const Result<RealMachine> real = RealMachine::open(loop, config);

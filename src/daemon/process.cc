@@ -69,6 +69,12 @@ void raise_file_limit() {
   ::setrlimit(RLIMIT_NOFILE, &files);
 }
 
+void raise_priority() {
+  constexpr int kNice = -10;
+  if (::setpriority(PRIO_PROCESS, 0, kNice) != 0)
+    spdlog::warn("not permitted to raise its priority");
+}
+
 void shield_from_memory_pressure() {
   // Under a finite limit, locking future memory would turn growth into failed allocations.
   const rlimit unlimited{RLIM_INFINITY, RLIM_INFINITY};

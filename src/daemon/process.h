@@ -33,6 +33,9 @@ Result<> become(std::vector<std::string> command);
 
 void raise_file_limit();
 
+// Many guests wait for one daemon, so it runs ahead of them where that is permitted.
+void raise_priority();
+
 // Keeps a process that others need for freeing memory from waiting for memory itself, as far as it
 // is permitted.
 void shield_from_memory_pressure();

@@ -50,7 +50,9 @@ Task<Result<>> PoolReader::read(Wanted wanted, Time deadline) {
 }
 
 bool PoolReader::is_reachable(const Segment& segment) const {
-  if (segment.holders.empty()) {
+  // A holder that has left will never answer, and must not keep the page cut off for ever.
+  if (std::ranges::none_of(segment.holders,
+                           [&](PoolNodeId id) { return links_.find(id) != nullptr; })) {
     return std::ranges::any_of(links_.all(), [](auto& link) { return link->reads.responsive(); });
   }
   return std::ranges::any_of(segment.holders, [&](PoolNodeId id) {

@@ -68,7 +68,7 @@ void draw(const Sample& before, const Sample& now) {
     fmt::print("\033[H\033[2J");
   }
   static constexpr auto kRow = "{:<14} {:<8} {:>6} {:>7} {:>7} {:>10} {:>10} {:>10}\n";
-  fmt::print("{} VMs; {}\n\n", now.vms.size(),
+  fmt::print("{} VM{}; {}\n\n", now.vms.size(), now.vms.size() == 1 ? "" : "s",
              now.healthy ? "healthy" : "UNHEALTHY, see `tierswap status`");
   fmt::print(kRow, "VM", "HOST", "STALL", "IN/s", "OUT/s", "DRAM", "LOCAL", "POOL");
   for (const Row& row : rows) {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "cli/sim_storm.h"
 #include "sim/seeds.h"
 
 namespace tierswap {
@@ -87,7 +88,8 @@ const Command kSim([](CLI::App& program) {
                    "Tell one seed's story; twice for every request");
   command.add_flag("--keep-going", options->keep_going, "Do not stop at the first failure");
   command.add_flag("--paths", options->show_paths, "Show how many seeds reached each rare path");
-  on_run(command, [options] { return simulate(*options); });
+  const CLI::App& storm = add_storm_command(command);
+  on_run(command, [options, &storm] { return storm.parsed() ? Result<>() : simulate(*options); });
 });
 
 }  // namespace

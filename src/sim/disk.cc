@@ -25,7 +25,7 @@ Future<Result<Bytes>> Disk::read(uint64_t offset, uint64_t length) {
   ensure(offset + length <= size_, "a read stays within the disk");
   if (on_read) on_read(offset, length);
   const Promise<Result<Bytes>> done;
-  const Time due = process_.now() + random_.stretch(read_latency);
+  const Time due = reading.pass(process_.now(), length) + random_.stretch(read_latency);
   // The bytes are those of the start or of the end, so callers meet both races.
   if (random_.chance(0.5)) {
     process_.at(due,
@@ -57,14 +57,16 @@ Result<Bytes> Disk::read_now(uint64_t offset, uint64_t length) {
 Future<Result<>> Disk::persist(std::vector<NvmWrite> writes) {
   const Promise<Result<>> done;
   if (!process_.alive()) return done.future();
+  Time written = process_.now();
   for (const NvmWrite& write : writes) {
     ensure(write.offset % kSectorSize == 0 && write.data.size() % kSectorSize == 0,
            "a write is of whole sectors");
     ensure(write.offset + write.data.size() <= size_, "a write stays within the disk");
     if (on_write) on_write(write);
+    written = writing.pass(process_.now(), write.data.size());
   }
   const auto flight = in_flight_.insert(in_flight_.end(), std::move(writes));
-  process_.at(process_.now() + random_.stretch(write_latency), [this, done, flight] {
+  process_.at(written + random_.stretch(write_latency), [this, done, flight] {
     Result<> result = finish(*flight);
     in_flight_.erase(flight);
     done.set(std::move(result));

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "io/nvm.h"
+#include "sim/bandwidth.h"
 #include "sim/image.h"
 #include "sim/process.h"
 
@@ -37,6 +38,8 @@ class Disk final : public Nvm {
   // Each access takes from its latency to twice that.
   Duration read_latency = 10us;
   Duration write_latency = 50us;
+  Bandwidth reading;
+  Bandwidth writing;
   bool syncs_fail = false;
   std::function<void(uint64_t offset, uint64_t length)> on_read;
   std::function<void(const NvmWrite&)> on_write;

@@ -14,6 +14,7 @@ template <class T>
 Future<Result<T>> EtcdClient::call(std::function<Result<T>()> operation) {
   const Promise<Result<T>> answered;
   if (!process_.alive()) return answered.future();
+  ++etcd_.calls;
   Random& random = etcd_.random;
   const bool reaches = !etcd_.down && !cut_off;
   const Time sent = etcd_.loop.now();
@@ -47,7 +48,11 @@ Task<Result<std::map<std::string, std::string>>> EtcdClient::list(std::string pr
 
 Task<Result<>> EtcdClient::swap(std::string key, Value expected, Value desired) {
   co_return co_await call<void>([&etcd = etcd_, key, expected, desired]() -> Result<> {
-    if (value_of(etcd, key) != expected) return fail(Code::conflict, key + " has changed");
+    ++etcd.swaps;
+    if (value_of(etcd, key) != expected) {
+      ++etcd.conflicts;
+      return fail(Code::conflict, key + " has changed");
+    }
     etcd.keys.erase(key);
     if (desired) etcd.keys.emplace(key, *desired);
     return {};

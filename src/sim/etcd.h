@@ -14,6 +14,10 @@ struct Etcd {
   Duration latency = 1ms;  // One way; a call takes up to twice this.
   bool down = false;
   double flakiness = 0;  // The share of calls whose outcome stays unknown.
+
+  uint64_t calls = 0;
+  uint64_t swaps = 0;
+  uint64_t conflicts = 0;
 };
 
 // One process's way to the registry.

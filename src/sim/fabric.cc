@@ -65,9 +65,7 @@ void Port::knock(const std::string& address, const Dialled& dialled) {
 }
 
 Time Port::arrival_of(uint64_t bytes) {
-  sending_until_ = std::max(sending_until_, fabric_.wire_.now());
-  if (bytes_per_second > 0) sending_until_ += Duration(bytes * 1'000'000'000 / bytes_per_second);
-  return sending_until_ + fabric_.random_.stretch(fabric_.latency + extra_latency);
+  return sending.pass(fabric_.wire_.now(), bytes) + fabric_.random_.stretch(fabric_.latency + extra_latency);
 }
 
 std::vector<std::shared_ptr<Socket>> Port::live_sockets() {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "io/network.h"
+#include "sim/bandwidth.h"
 #include "sim/process.h"
 
 namespace tierswap::sim {
@@ -53,6 +54,7 @@ class Port final : public Network {
   Future<Result<std::unique_ptr<Connection>>> connect(const std::string& address) override;
 
   const std::string& name() const { return process_.name(); }
+  size_t connections() { return live_sockets().size(); }
 
   // Breaks every connection, and drops what was on its way. Both ends are told.
   void reset_connections();
@@ -61,7 +63,8 @@ class Port final : public Network {
   void regain_power() { powered_ = true; }
 
   Duration extra_latency{};       // On all that it sends.
-  uint64_t bytes_per_second = 0;  // Of all that it sends; 0 for no limit.
+  Bandwidth sending;
+  Bandwidth receiving;
 
  private:
   friend class Socket;
@@ -74,7 +77,6 @@ class Port final : public Network {
   Fabric& fabric_;
   Process& process_;
   std::vector<std::weak_ptr<Socket>> sockets_;
-  Time sending_until_;
   bool powered_ = true;
 };
 

@@ -20,7 +20,7 @@ void Node::add_computer() {
   added.process.callback_cost = random.spread(200ns, 10us);
   added.disk.read_latency = random.spread(2us, 200us);
   added.disk.write_latency = random.spread(10us, 2ms);
-  if (random.chance(0.2)) added.port.bytes_per_second = random.spread(30 * kMiB, kGiB);
+  if (random.chance(0.2)) added.port.sending.bytes_per_second = random.spread(30 * kMiB, kGiB);
   added.disk.on_write = [this](const NvmWrite& write) { note_write(write); };
   added.process.on_halt = [this, &added] {
     spdlog::debug("halts: {}", *added.process.halted());

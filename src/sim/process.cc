@@ -4,18 +4,24 @@ namespace tierswap::sim {
 
 Process::Process(Scheduler& scheduler, std::string name)
     : scheduler_(scheduler), name_(std::move(name)) {
-  scheduler_.processes_.push_back(this);
+  scheduler_.turns_.emplace(turn_, this);
 }
 
 Process::~Process() {
   kill();
-  std::erase(scheduler_.processes_, this);
+  scheduler_.turns_.erase(turn_);
 }
 
 TimerId Process::at(Time due, Callback callback) {
   const TimerId timer{due, ++sequence_};
   if (alive_) queue_.emplace(timer, std::move(callback));
+  update_turn();
   return timer;
+}
+
+void Process::cancel(TimerId timer) {
+  queue_.erase(timer);
+  update_turn();
 }
 
 Future<> Process::offload(Callback work) {
@@ -41,17 +47,43 @@ void Process::kill() {
   alive_ = false;
   // What a callback owns may cancel timers as it goes, so the queue is emptied first.
   const auto dropped = std::exchange(queue_, {});
+  update_turn();
 }
 
 void Process::revive() {
   alive_ = true;
-  paused_ = false;
   halted_.reset();
+  resume();
+}
+
+void Process::pause() {
+  paused_ = true;
+  update_turn();
+}
+
+void Process::resume() {
+  paused_ = false;
+  update_turn();
+}
+
+void Process::jump_clock(Duration forward) {
+  clock_lead_ += forward;
+  update_turn();
 }
 
 void Process::run_next() {
   busy_until_ = scheduler_.now() + scheduler_.random().stretch(callback_cost);
-  queue_.extract(queue_.begin()).mapped()();
+  const auto next = queue_.extract(queue_.begin());
+  update_turn();
+  next.mapped()();
+}
+
+void Process::update_turn() {
+  if (turn_.first == next_due()) return;
+  auto entry = scheduler_.turns_.extract(turn_);
+  turn_.first = next_due();
+  entry.key() = turn_;
+  scheduler_.turns_.insert(std::move(entry));
 }
 
 }  // namespace tierswap::sim

@@ -18,7 +18,7 @@ class Process final : public Loop {
   Time now() const override { return scheduler_.now() + clock_lead_; }
   void post(Callback callback) override { at(now(), std::move(callback)); }
   TimerId at(Time due, Callback callback) override;
-  void cancel(TimerId timer) override { queue_.erase(timer); }
+  void cancel(TimerId timer) override;
   Future<> offload(Callback work) override;
   uint64_t random() override { return scheduler_.random().next(); }
   Future<> halt(std::string reason) override;
@@ -33,9 +33,9 @@ class Process final : public Loop {
   void kill();
   void revive();
 
-  void pause() { paused_ = true; }
-  void resume() { paused_ = false; }
-  void jump_clock(Duration forward) { clock_lead_ += forward; }
+  void pause();
+  void resume();
+  void jump_clock(Duration forward);
 
   Duration callback_cost = 100ns;  // Each callback takes from this to twice this.
   // Called inside halt(), so it must not destroy anything that is running.
@@ -48,9 +48,11 @@ class Process final : public Loop {
     return std::max(queue_.begin()->first.due - clock_lead_, busy_until_);
   }
   void run_next();
+  void update_turn();  // After every change to next_due().
 
   Scheduler& scheduler_;
   std::string name_;
+  Scheduler::Turn turn_{kNever, scheduler_.processes_made_++};
   std::map<TimerId, Callback> queue_;  // By this process's clock.
   uint64_t sequence_ = 0;
   Duration clock_lead_{};

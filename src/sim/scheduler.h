@@ -1,7 +1,7 @@
 // True time, and the choice of which process runs next. It outlives its processes.
 #pragma once
 
-#include <vector>
+#include <map>
 
 #include "sim/random.h"
 
@@ -30,9 +30,12 @@ class Scheduler {
  private:
   friend class Process;
 
+  using Turn = std::pair<Time, uint64_t>;  // When a process is next due, and its number.
+
   Random random_;
   Time now_ = kStart;
-  std::vector<Process*> processes_;  // A handful, so each step looks at all.
+  uint64_t processes_made_ = 0;
+  std::map<Turn, Process*> turns_;  // One for each process, which keeps it up to date.
   const Process* running_ = nullptr;
   uint64_t fingerprint_ = 0;
 };

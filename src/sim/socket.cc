@@ -42,7 +42,7 @@ void Socket::when_greeted(std::unique_ptr<Handle> end, Time deadline, Port::Dial
 
 void Socket::Handle::start(Callbacks callbacks) {
   socket_->callbacks_ = std::make_shared<Callbacks>(std::move(callbacks));
-  for (size_t i = 0; i < socket_->inbox_.size(); ++i) socket_->post_delivery();
+  for (const Packet& packet : socket_->inbox_) socket_->post_delivery(packet);
 }
 
 void Socket::Handle::send(Bytes message) {
@@ -96,11 +96,13 @@ void Socket::receive(Packet packet) {
   if (ended_) return;
   ended_ = !packet;
   inbox_.push_back(std::move(packet));
-  if (callbacks_) post_delivery();
+  if (callbacks_) post_delivery(inbox_.back());
 }
 
-void Socket::post_delivery() {
-  if (port_) port_->process_.post([self = shared_from_this()] { self->deliver(); });
+void Socket::post_delivery(const Packet& packet) {
+  if (!port_) return;
+  const Time taken_in = port_->receiving.pass(port_->process_.now(), packet ? packet->size() : 0);
+  port_->process_.at(taken_in, [self = shared_from_this()] { self->deliver(); });
 }
 
 void Socket::deliver() {

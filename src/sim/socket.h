@@ -34,7 +34,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void transmit_at(Time time);
   void transmit();
   void receive(Packet packet);
-  void post_delivery();
+  void post_delivery(const Packet& packet);
   void deliver();
   void close();
 

@@ -12,12 +12,21 @@ constexpr ByteView kOpening = "FOR GUEST'S EYES";
 constexpr uint64_t kNoiseAt = kOpening.size() + sizeof(Stamp);
 constexpr uint64_t kMostNoise = (kPageSize - kNoiseAt) / sizeof(uint64_t);
 constexpr uint64_t kNoiseMask = 0xfff;
+constexpr uint64_t kPackingBytes = 48;  // At most, for the zeros and the lengths.
+
+Stamp draw_with_noise(Random& random, uint64_t words) {
+  return (random.next() >> 16 & ~kNoiseMask) | words;
+}
 
 }  // namespace
 
 Stamp draw_stamp(Random& random, double dense) {
   const uint64_t noise = random.chance(dense) ? kMostNoise : random.spread(1, kMostNoise);
-  return (random.next() >> 16 & ~kNoiseMask) | noise;
+  return draw_with_noise(random, noise);
+}
+
+Stamp draw_stamp_of_size(Random& random, uint64_t bytes) {
+  return draw_with_noise(random, (bytes - kNoiseAt - kPackingBytes) / sizeof(uint64_t));
 }
 
 Bytes contents_of(Stamp stamp) {
@@ -35,7 +44,7 @@ Bytes contents_of(Stamp stamp) {
 
 uint64_t packed_bytes_of(Stamp stamp) {
   if (stamp == kZeros) return 0;
-  const uint64_t bytes = kNoiseAt + (stamp & kNoiseMask) * sizeof(uint64_t) + 48;
+  const uint64_t bytes = kNoiseAt + (stamp & kNoiseMask) * sizeof(uint64_t) + kPackingBytes;
   return bytes > kPageSize - kPageSize / 16 ? kPageSize : bytes;
 }
 

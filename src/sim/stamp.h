@@ -11,6 +11,8 @@ inline constexpr Stamp kZeros = 0;
 
 // A new stamp. With the chance `dense` its page does not compress; otherwise it has any size.
 Stamp draw_stamp(Random& random, double dense);
+// One whose page packs to just under `bytes`.
+Stamp draw_stamp_of_size(Random& random, uint64_t bytes);
 
 Bytes contents_of(Stamp stamp);
 uint64_t packed_bytes_of(Stamp stamp);  // An upper bound.

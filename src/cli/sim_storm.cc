@@ -1,0 +1,73 @@
+#include "cli/sim_storm.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "sim/scale/rehearsal.h"
+
+namespace tierswap {
+namespace {
+
+struct Options {
+  sim::Shape shape;
+  std::string event = "power-loss";
+  bool json = false;
+};
+
+const std::map<std::string, sim::Event> kEvents = {{"none", sim::Event::none},
+                                                   {"power-loss", sim::Event::power_loss},
+                                                   {"crash", sim::Event::crash},
+                                                   {"add", sim::Event::add},
+                                                   {"drain", sim::Event::drain}};
+
+Result<> rehearse(Options options) {
+  sim::Shape& shape = options.shape;
+  shape.event = kEvents.at(options.event);
+  if (shape.storm_hosts >= shape.hosts) {
+    return fail(Code::invalid, "--storm-hosts must be below --hosts, to leave some bystanders");
+  }
+  if (shape.storm_vms > shape.storm_hosts * shape.vms_per_host) {
+    return fail(Code::invalid, fmt::format("a host has {} VMs; lower --storm-vms or raise "
+                                           "--storm-hosts", shape.vms_per_host));
+  }
+  nlohmann::ordered_json json;
+  for (const auto& [name, value] : sim::rehearse(shape).all) {
+    json[name] = value;
+    if (!options.json) fmt::print("{:36} {:>10}\n", name, std::round(100 * value) / 100);
+  }
+  if (options.json) fmt::print("{}\n", json.dump(2));
+  return {};
+}
+
+}  // namespace
+
+CLI::App& add_storm_command(CLI::App& sim) {
+  CLI::App& command = add_command(
+      sim, "storm", "Time a storm in a simulated cluster of full size; by default Kestrel's",
+      "tierswap sim storm --hosts 1000 --pool-nodes 20 --storm-hosts 250 --storm-vms 7500");
+  auto options = std::make_shared<Options>();
+  sim::Shape& shape = options->shape;
+  const auto add = [&](const char* name, auto& value, double least, double most, const char* help) {
+    command.add_option(name, value, help)
+        ->check(CLI::Range(least, most).description(""))
+        ->capture_default_str();
+  };
+  add("--hosts", shape.hosts, 2, 1e4, "Hosts, of 30 VMs each");
+  add("--pool-nodes", shape.pool_nodes, 3, 100, "Pool nodes");
+  add("--storm-hosts", shape.storm_hosts, 1, 1e4, "Hosts on which VMs storm");
+  add("--storm-vms", shape.storm_vms, 1, 3e5, "VMs that storm");
+  add("--seconds", shape.storm_seconds, 1, 60, "How long each of them does");
+  add("--intensity", shape.intensity, 0.1, 20, "Their rate, in GiB a minute");
+  add("--pool-size", shape.pool_size, 0.5, 10, "The pool, in times what the guests need of it");
+  command.add_option("--event", options->event, "What befalls a pool node at the peak")
+      ->check(CLI::IsMember(kEvents))
+      ->capture_default_str();
+  command.add_option("--seed", shape.seed, "Decides all chance")->capture_default_str();
+  command.add_flag("--json", options->json, "Print JSON");
+  on_run(command, [options] { return rehearse(*options); });
+  return command;
+}
+
+}  // namespace tierswap

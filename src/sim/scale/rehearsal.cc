@@ -158,14 +158,16 @@ void Rehearsal::heal() {
 
 // With one more node gone, which shows that every page had two copies again.
 void Rehearsal::check() {
-  std::next(fleet_.pool.begin())->retire();
+  PoolServer& absent = *std::next(fleet_.pool.begin());
+  absent.kill();
   if (shape_.event == Event::drain) fleet_.pool.front().retire();
-  world_.run_for(3s);
   stormers_ = neighbours_ = bystanders_ = {};
   with_every_guest("give back every page", &PacedGuest::read_everything);
   figures_.add("pages_checked", static_cast<double>(stormers_.faults.count() +
                                                     neighbours_.faults.count() +
                                                     bystanders_.faults.count()));
+  absent.start();
+  world_.run_for(3s);
 }
 
 void Rehearsal::with_every_guest(const char* goal, Task<> (PacedGuest::*task)()) {

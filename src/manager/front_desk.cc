@@ -43,8 +43,8 @@ Task<pb::Reply> FrontDesk::answer_owner(pb::Request request) {
     case pb::Request::kReadSegment:
       co_return co_await read_segment(owner, request.read_segment());
     case pb::Request::kGrant:
-      node_.grants.request(owner, request.grant());
-      co_return co_await commit_with_credit(owner);
+      co_await node_.grants.request(owner, request.grant());
+      co_return with_credit(owner, {});
     case pb::Request::kPutSegment:
       co_return with_credit(owner, co_await forwarder_.put_segment(std::move(request)));
     case pb::Request::kPutCatalog:

@@ -28,14 +28,18 @@ uint64_t fair_level(const std::map<OwnerId, uint64_t>& wishes, uint64_t room) {
 
 }  // namespace
 
-Grants::Grants(Journal& journal, const PoolState& state, const SegmentStore& store)
-    : journal_(journal), store_(store), allowances_(state.allowances()) {
-  for (const auto& [key, segment] : state.segments()) allowances_.try_emplace(key.owner);
+Grants::Grants(Journal& journal, const PoolState& state, SegmentStore& store)
+    : journal_(journal), store_(store) {
+  for (const auto& [owner, allowance] : state.allowances()) accounts_[owner].allowance = allowance;
+  for (const auto& [key, segment] : state.segments()) accounts_.try_emplace(key.owner);
+  for (const auto& [owner, account] : accounts_) recount(owner);
+  store.on_use_changed([this](OwnerId owner) { recount(owner); });
 }
 
-void Grants::request(OwnerId owner, const pb::GrantRequest& wanted) {
+Task<> Grants::request(OwnerId owner, pb::GrantRequest wanted) {
   asked_.insert(owner);
   grant(owner, wanted.floor_bytes(), std::min(wanted.spare_bytes(), capacity()));
+  if (journal_.commits_begun() < accounts_[owner].floor_durable_at) co_await journal_.durable();
 }
 
 void Grants::presume_floor(OwnerId owner, uint64_t floor) {
@@ -43,32 +47,38 @@ void Grants::presume_floor(OwnerId owner, uint64_t floor) {
 }
 
 void Grants::grant(OwnerId owner, uint64_t floor, uint64_t spare) {
-  const uint64_t room = excess(ceiling(Purpose::new_data), firm_of_others(owner));
+  const Parts others = parts_of_others(owner);
+  const uint64_t room = excess(ceiling(Purpose::new_data), others.firm);
   floor = std::min(floor, std::max(room, allowance(owner).floor));
   const uint64_t used = store_.used_by(owner);
   const uint64_t firm = std::max(floor, used);
 
-  const Spares others = spares_of_others(owner);
-  Spares wishes = others;
-  wishes[owner] = excess(used + spare, firm);
-  const uint64_t level = fair_level(wishes, excess(room, firm));
-  cut_spares(others, level);
-  const uint64_t given = std::min(wishes[owner], level);
+  uint64_t given = excess(used + spare, firm);
+  if (others.spare + given > excess(room, firm)) {
+    const Spares spares = spares_of_others(owner);
+    Spares wishes = spares;
+    wishes[owner] = given;
+    const uint64_t level = fair_level(wishes, excess(room, firm));
+    cut_spares(spares, level);
+    given = std::min(given, level);
+  }
   set(owner, {.floor = floor, .limit = given > 0 ? firm + given : floor});
 }
 
 Result<> Grants::admit(OwnerId owner, uint64_t bytes, Purpose purpose) {
   const uint64_t needed = store_.used_by(owner) + bytes;
-  if (needed <= allowances_[owner].limit) return {};
+  if (needed <= allowance(owner).limit) return {};
 
-  const uint64_t taken = firm_of_others(owner) + needed;
+  const Parts others = parts_of_others(owner);
+  const uint64_t taken = others.firm + needed;
   if (taken > ceiling(purpose)) {
     return fail(Code::no_space, "all of this pool node's space is granted; add a pool node");
   }
-  const Spares others = spares_of_others(owner);
   const uint64_t room = excess(ceiling(Purpose::new_data), taken);
+  if (others.spare <= room) return {};
   // Cuts deeper than it must, so that the next put does not have to cut again.
-  if (fair_level(others, room) != kUnlimited) cut_spares(others, fair_level(others, room / 2));
+  const Spares spares = spares_of_others(owner);
+  cut_spares(spares, fair_level(spares, room / 2));
   return {};
 }
 
@@ -77,36 +87,45 @@ void Grants::cut_spares(const Spares& spares, uint64_t level) {
     if (spare <= level) continue;
     rare_path<"grants: spare credit taken back">();
     const uint64_t floor = allowance(owner).floor;
-    set(owner, {.floor = floor, .limit = level > 0 ? firm(owner) + level : floor});
+    set(owner, {.floor = floor, .limit = level > 0 ? accounts_[owner].parts.firm + level : floor});
   }
 }
 
 void Grants::set(OwnerId owner, Allowance allowance) {
-  if (std::exchange(allowances_[owner], allowance) == allowance) return;
+  Account& account = accounts_[owner];
+  if (account.allowance == allowance) return;
+  // The change joins the next commit, which has ended when the one after begins.
+  if (account.allowance.floor != allowance.floor) {
+    account.floor_durable_at = journal_.commits_begun() + 2;
+  }
+  account.allowance = allowance;
+  recount(owner);
   journal_.append(pool_change::allowance(owner, allowance));
 }
 
+void Grants::recount(OwnerId owner) {
+  Account& account = accounts_[owner];
+  const uint64_t firm = std::max(account.allowance.floor, store_.used_by(owner));
+  const Parts others = parts_of_others(owner);
+  account.parts = {firm, excess(account.allowance.limit, firm)};
+  total_ = {others.firm + account.parts.firm, others.spare + account.parts.spare};
+}
+
 Allowance Grants::allowance(OwnerId owner) const {
-  const auto found = allowances_.find(owner);
-  return found == allowances_.end() ? Allowance{} : found->second;
+  const auto found = accounts_.find(owner);
+  return found == accounts_.end() ? Allowance{} : found->second.allowance;
 }
 
-uint64_t Grants::firm(OwnerId owner) const {
-  return std::max(allowance(owner).floor, store_.used_by(owner));
-}
-
-uint64_t Grants::firm_of_others(OwnerId owner) const {
-  uint64_t sum = 0;
-  for (const auto& [other, allowance] : allowances_) {
-    if (other != owner) sum += std::max(allowance.floor, store_.used_by(other));
-  }
-  return sum;
+Grants::Parts Grants::parts_of_others(OwnerId owner) const {
+  const auto found = accounts_.find(owner);
+  const Parts own = found == accounts_.end() ? Parts{} : found->second.parts;
+  return {total_.firm - own.firm, total_.spare - own.spare};
 }
 
 Grants::Spares Grants::spares_of_others(OwnerId owner) const {
   Spares spares;
-  for (const auto& [other, allowance] : allowances_) {
-    const uint64_t spare = excess(allowance.limit, firm(other));
+  for (const auto& [other, account] : accounts_) {
+    const uint64_t spare = account.parts.spare;
     if (other != owner && spare > 0) spares.emplace_hint(spares.end(), other, spare);
   }
   return spares;
@@ -134,18 +153,10 @@ pb::Credit Grants::credit(OwnerId owner) const {
   credit.set_granted_bytes(std::max(allowance(owner).limit, credit.used_bytes()));
   credit.set_incarnation(journal_.mark().incarnation);
   credit.set_block_bytes(journal_.extent_bytes());
-  const uint64_t taken = firm_of_others(owner) + credit.used_bytes();
+  const uint64_t taken = parts_of_others(owner).firm + credit.used_bytes();
   credit.set_room_bytes(excess(ceiling(Purpose::new_data), taken));
   credit.set_compaction_room_bytes(excess(ceiling(Purpose::compaction), taken));
   return credit;
-}
-
-uint64_t Grants::granted() const {
-  uint64_t sum = 0;
-  for (const auto& [owner, allowance] : allowances_) {
-    sum += std::max(allowance.limit, store_.used_by(owner));
-  }
-  return sum;
 }
 
 uint64_t Grants::room() const { return excess(ceiling(Purpose::new_data), store_.used()); }

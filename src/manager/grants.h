@@ -16,10 +16,11 @@ enum class Purpose : uint8_t { new_data, repair, compaction };
 
 class Grants {
  public:
-  Grants(Journal& journal, const PoolState& state, const SegmentStore& store);
+  Grants(Journal& journal, const PoolState& state, SegmentStore& store);
 
-  // Gives as much as it can. The answer is durable with the next commit.
-  void request(OwnerId owner, const pb::GrantRequest& wanted);
+  // Gives as much as it can, and returns once the floor is durable. The spare part need not be:
+  // to lose it in a crash is no worse than to have it cut.
+  Task<> request(OwnerId owner, pb::GrantRequest wanted);
 
   // After this node lost its grants: keeps a floor for an owner that has yet to ask again.
   void presume_floor(OwnerId owner, uint64_t floor);
@@ -34,26 +35,36 @@ class Grants {
   }
 
   pb::Credit credit(OwnerId owner) const;
-  uint64_t granted() const;
+  uint64_t granted() const { return total_.firm + total_.spare; }
   uint64_t room() const;  // Unused, outside the reserve.
   uint64_t capacity() const;
 
  private:
   using Spares = std::map<OwnerId, uint64_t>;
+  struct Parts {
+    uint64_t firm = 0;
+    uint64_t spare = 0;
+  };
+  struct Account {
+    Allowance allowance;
+    Parts parts;
+    uint64_t floor_durable_at = 0;  // By the time that so many commits have begun.
+  };
 
   uint64_t ceiling(Purpose purpose) const;
-  uint64_t firm(OwnerId owner) const;
-  uint64_t firm_of_others(OwnerId owner) const;
+  Parts parts_of_others(OwnerId owner) const;
   Spares spares_of_others(OwnerId owner) const;
   void grant(OwnerId owner, uint64_t floor, uint64_t spare);
   void cut_spares(const Spares& spares, uint64_t level);
   void set(OwnerId owner, Allowance allowance);
+  void recount(OwnerId owner);
   Allowance allowance(OwnerId owner) const;
 
   Journal& journal_;
   const SegmentStore& store_;
-  std::map<OwnerId, Allowance> allowances_;  // Has every owner that uses any space.
-  std::set<OwnerId> asked_;                  // Since this process started.
+  std::map<OwnerId, Account> accounts_;  // Has every owner that uses any space.
+  Parts total_;  // Kept up, so that only a node that is short of space looks at all accounts.
+  std::set<OwnerId> asked_;  // Since this process started.
 };
 
 }  // namespace tierswap

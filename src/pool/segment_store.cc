@@ -59,6 +59,7 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool origin
   present_.insert(key);
   used_by_[key.owner] += space_for(data.size());
   used_ += space_for(data.size());
+  on_use_changed_(owner);
   return {};
 }
 
@@ -79,6 +80,7 @@ void SegmentStore::forget(SegmentKey key, const StoredSegment& segment) {
   dropping_.erase(key);
   used_by_[key.owner] -= space_for(segment.bytes);
   used_ -= space_for(segment.bytes);
+  on_use_changed_(key.owner);
 }
 
 const StoredSegment* SegmentStore::find(SegmentKey key) const {

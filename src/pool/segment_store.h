@@ -31,6 +31,10 @@ class SegmentStore {
   Result<> add(OwnerId owner, const pb::PutSegment& put, bool original);
   void drop(SegmentKey key);
   void on_drop(std::function<void(SegmentKey)> callback) { on_drop_ = std::move(callback); }
+  // Called after every change to used_by().
+  void on_use_changed(std::function<void(OwnerId)> callback) {
+    on_use_changed_ = std::move(callback);
+  }
 
   // Durable, and not being dropped. The pointer holds until the next wait.
   const StoredSegment* find(SegmentKey key) const;
@@ -63,6 +67,7 @@ class SegmentStore {
   std::map<OwnerId, uint64_t> used_by_;
   uint64_t used_ = 0;
   std::function<void(SegmentKey)> on_drop_;
+  std::function<void(OwnerId)> on_use_changed_ = [](OwnerId) {};
 };
 
 }  // namespace tierswap

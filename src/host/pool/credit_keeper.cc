@@ -57,8 +57,9 @@ void CreditKeeper::note_upload(uint64_t bytes) {
   links_.changed().notify();
 }
 
-void CreditKeeper::note_refusal() {
-  for (auto& [id, asked] : asked_) asked.connection = 0;
+void CreditKeeper::note_refusal(const PoolLink& link, uint64_t bytes) {
+  if (link.credit.room_bytes() < bytes) return;
+  asked_[link.id()].connection = 0;
   links_.changed().notify();
 }
 

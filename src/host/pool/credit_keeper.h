@@ -19,8 +19,9 @@ class CreditKeeper {
   void lower_floor(uint64_t bytes);
 
   void note_upload(uint64_t bytes);
-  // Some node lacked credit, so the figures held here are out of date.
-  void note_refusal();
+  // A put of `bytes` to this node and another was refused. If this one seemed to have room, that
+  // may be out of date.
+  void note_refusal(const PoolLink& link, uint64_t bytes);
 
  private:
   struct Asked {

@@ -37,7 +37,8 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
     rare_path<"host: an upload is abandoned">();
     settle(segment.name);
     drop({segment.name});
-    if (failed_with(stored, Code::no_space)) credit_.note_refusal();
+    // The first node's refusal came with its figures.
+    if (failed_with(stored, Code::no_space)) credit_.note_refusal(*nodes[1], segment.bytes);
   }
   if (failed_with(stored, Code::no_space)) full_until_ = loop_.now() + loop_.jitter(kFullPoolPause);
   co_return fail(stored);

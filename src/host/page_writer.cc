@@ -45,7 +45,7 @@ Task<Result<>> store_page(Tiers tiers, VmState& vm, PageNo page, Version version
     if (its_turn && tiers.local.append(LocalLog::Stream::fresh, vm, page, version, record)) break;
     if (tiers.loop.now() >= deadline)
       co_return fail(Code::no_space, "every reachable tier is full");
-    co_await tiers.local.wait_for_room(deadline);
+    co_await tiers.local.wait_for_room(vm.id(), deadline);
   }
   co_await tiers.stage.durable();
   co_return {};

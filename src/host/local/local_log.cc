@@ -1,6 +1,5 @@
 #include "host/local/local_log.h"
 
-#include "base/deferred.h"
 #include "base/rare_path.h"
 #include "io/salvage.h"
 
@@ -18,10 +17,10 @@ LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, Stage& stage
       index_(index),
       stage_(stage),
       random_(machine.loop.random()),
-      freed_(machine.loop),
+      writers_(machine.loop),
       filled_(machine.loop) {
   index_.on_extent_emptied = [this](ExtentId id) { free_if_closed(id); };
-  journal_.on_extents_freed([this] { freed_.notify_one(); });
+  journal_.on_extents_freed([this] { writers_.call_next(); });
 }
 
 void LocalLog::claim_extents() {
@@ -71,14 +70,12 @@ void LocalLog::note_record(Extent& extent, PageRef page) {
   }
 }
 
-Task<> LocalLog::wait_for_room(Time deadline) {
+Task<> LocalLog::wait_for_room(VmId vm, Time deadline) {
   rare_path<"host: a swap-out waits for room">();
-  ++waiting_writers_;
-  const Deferred done([this] { --waiting_writers_; });
-  co_await freed_.wait(deadline);
+  co_await writers_.wait(vm, deadline);
   // Thousands may wait for room that holds dozens, so each wakes the next only while some is left.
   if (heads_[std::to_underlying(Stream::fresh)] || journal_.free_extents() > kCleaningReserve) {
-    freed_.notify_one();
+    writers_.call_next();
   }
 }
 

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "host/index/stage.h"
+#include "host/local/waiting_room.h"
 
 namespace tierswap {
 
@@ -33,7 +34,7 @@ class LocalLog {
 
   // Stages the record as the page's new place. False, and nothing changed, if there is no room.
   bool append(Stream stream, VmState& vm, PageNo page, Version version, ByteView record);
-  Task<> wait_for_room(Time deadline);
+  Task<> wait_for_room(VmId vm, Time deadline);
 
   Future<Result<Bytes>> read(Place place);
   Task<Bytes> read(ExtentId extent);
@@ -50,7 +51,7 @@ class LocalLog {
   double occupancy() const;
   // How many extents must be freed to have the usual headroom again.
   uint32_t shortfall() const;
-  bool writers_wait() const { return waiting_writers_ > 0; }
+  bool writers_wait() const { return !writers_.empty(); }
   // Whether the survivors of one more extent are sure to fit.
   bool can_clean() const { return journal_.free_extents() > 0; }
   // Notified when the shortfall may have grown.
@@ -77,9 +78,8 @@ class LocalLog {
   std::unordered_map<ExtentId, uint32_t> positions_;
   uint32_t extents_taken_ = 0;
   uint64_t closings_ = 0;
-  uint32_t waiting_writers_ = 0;
   std::minstd_rand random_;
-  Signal freed_;
+  WaitingRoom writers_;
   Signal filled_;
   Scope scope_;
 };

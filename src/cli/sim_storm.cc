@@ -30,7 +30,8 @@ Result<> rehearse(Options options) {
   }
   if (shape.storm_vms > shape.storm_hosts * shape.vms_per_host) {
     return fail(Code::invalid, fmt::format("a host has {} VMs; lower --storm-vms or raise "
-                                           "--storm-hosts", shape.vms_per_host));
+                                           "--storm-hosts",
+                                           shape.vms_per_host));
   }
   nlohmann::ordered_json json;
   for (const auto& [name, value] : sim::rehearse(shape).all) {

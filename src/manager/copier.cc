@@ -54,8 +54,9 @@ Task<std::vector<Stamp>> Copier::copy(CopyOrder order) {
   *put.mutable_name() = encode(order.key.name);
   put.set_checksum(checksum(put.data()));
 
-  std::ranges::sort(order.candidates, {},
-                    [&](PoolNodeId node) { return affinity(order.key, node); });
+  std::ranges::sort(order.candidates, {}, [&](PoolNodeId node) {
+    return std::pair(node != order.preferred, affinity(order.key, node));
+  });
   for (const PoolNodeId target : order.candidates) {
     if (takers.size() == order.copies || !node_.store.find(order.key)) break;
     if (!node_.peers.stamp_of(target)) continue;

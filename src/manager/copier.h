@@ -10,6 +10,7 @@ struct CopyOrder {
   SegmentKey key;
   std::vector<PoolNodeId> candidates;
   size_t copies = 1;
+  std::optional<PoolNodeId> preferred;
 };
 
 class Copier {

@@ -27,6 +27,20 @@ TEST_F(Granting, SpareCreditIsSharedFairlyAndYieldsToAFloor) {
   EXPECT_EQ(first.grant(0, kMiB, kMiB).granted_bytes(), 0);
 }
 
+TEST_F(Granting, OnlyANewFloorWaitsForTheDisk) {
+  first.grant(0, kMiB, 0);
+  first.put(0, 1, 1).value();
+  pool.nodes[0].computer.disk.write_latency = 1s;
+  const Time start = pool.world.now();
+  EXPECT_GT(first.grant(0, kMiB, 2 * kMiB).granted_bytes(), 2 * kMiB);
+  EXPECT_LT(pool.world.now(), start + 1s);
+
+  EXPECT_EQ(first.grant(0, 4 * kMiB, 0).floor_bytes(), 4 * kMiB);
+  pool.nodes[0].computer.lose_power();
+  pool.start(0);
+  EXPECT_EQ(pool.status(0).granted_bytes(), 4 * kMiB);
+}
+
 TEST_F(Granting, APutTakesOthersSpareCreditButNeverTheirFloor) {
   first.grant(0, 4 * kMiB, kGiB);
   const uint64_t refused = fill(second);

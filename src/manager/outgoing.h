@@ -1,8 +1,8 @@
 // Which live segments this node is giving away: all of them while it drains, and otherwise a few
-// after it had no room for a repair.
+// after it had no room for a repair, or while another node is much emptier.
 //
-// The latter is for an unevenly full pool. If the only room is on the node that holds the single
-// copy, another node must move something there before it can take that copy.
+// A refused repair matters in an unevenly full pool. If the only room is on the node that holds the
+// single copy, another node must move something there before it can take that copy.
 #pragma once
 
 #include "manager/grants.h"
@@ -28,9 +28,15 @@ class Outgoing {
 
   bool contains(SegmentKey key) const { return all_ || chosen_.contains(key); }
   bool empty() const { return !all_ && chosen_.empty(); }
+  std::optional<PoolNodeId> destination(SegmentKey key) const;
 
  private:
-  void choose(uint64_t bytes);
+  using Rooms = std::map<PoolNodeId, uint64_t>;
+
+  void make_room(uint64_t bytes);
+  void even_out(Time now);
+  Rooms gifts_to_emptier_nodes() const;
+  void choose(uint64_t bytes, Rooms rooms);
   bool is_ours_to_move(SegmentKey key) const;
 
   const Membership& membership_;
@@ -39,8 +45,10 @@ class Outgoing {
   const Peers& peers_;
   const Partners& partners_;
   bool all_ = false;
-  std::set<SegmentKey> chosen_;
+  std::map<SegmentKey, PoolNodeId> chosen_;
+  uint32_t reviews_ = 0;  // Since they were chosen.
   Time chosen_until_;
+  Time uneven_since_ = kNever;
   std::optional<SegmentKey> last_considered_;
   uint64_t refused_bytes_ = 0;
 };

@@ -68,8 +68,8 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
   link.stamp_connection = link.peer.connections();
   link.heard_at = machine_.loop.now();
   if (reply.has_inquiry()) {
-    link.single_copy_bytes = reply.inquiry().single_copy_bytes();
-    link.room_bytes = reply.inquiry().room_bytes();
+    const pb::InquiryReply& said = reply.inquiry();
+    link.load = {said.used_bytes(), said.room_bytes(), said.single_copy_bytes()};
   }
   co_return reply;
 }
@@ -104,14 +104,14 @@ std::set<PoolNodeId> Peers::present() const {
 
 uint64_t Peers::single_copy_bytes() const {
   uint64_t sum = 0;
-  for (const auto& [node, link] : links_) sum += link.single_copy_bytes;
+  for (const auto& [node, link] : links_) sum += link.load.single_copy_bytes;
   return sum;
 }
 
-std::map<PoolNodeId, uint64_t> Peers::rooms() const {
-  std::map<PoolNodeId, uint64_t> rooms;
-  for (const PoolNodeId node : reachable()) rooms[node] = links_.at(node).room_bytes;
-  return rooms;
+std::map<PoolNodeId, Load> Peers::loads() const {
+  std::map<PoolNodeId, Load> loads;
+  for (const PoolNodeId node : reachable()) loads[node] = links_.at(node).load;
+  return loads;
 }
 
 }  // namespace tierswap

@@ -24,6 +24,12 @@ inline Stamp decode(PoolNodeId node, const pb::Stamp& stamp) {
   return {node, stamp.run(), stamp.revision()};
 }
 
+struct Load {
+  uint64_t used_bytes = 0;
+  uint64_t room_bytes = 0;
+  uint64_t single_copy_bytes = 0;
+};
+
 class Peers {
  public:
   // A node is absent once it has been unreachable for `patience`.
@@ -39,7 +45,7 @@ class Peers {
   std::set<PoolNodeId> present() const;              // Reachable or in doubt.
   Time last_return() const { return last_return_; }  // When a node last ceased to be absent.
   uint64_t single_copy_bytes() const;                // On all of them, as each last said.
-  std::map<PoolNodeId, uint64_t> rooms() const;      // Of those reachable, as each last said.
+  std::map<PoolNodeId, Load> loads() const;          // Of those reachable, as each last said.
   Signal& changed() { return changed_; }
 
   const pb::Stamp& own_stamp() const { return own_stamp_; }
@@ -52,8 +58,7 @@ class Peers {
     Stamp stamp;
     uint64_t stamp_connection = 0;  // On a later connection, the node may have restarted.
     Time heard_at;
-    uint64_t single_copy_bytes = 0;
-    uint64_t room_bytes = 0;
+    Load load;
     Signal wake;
     Peer peer;
     Scope scope;

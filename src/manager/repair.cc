@@ -85,6 +85,7 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
       node_.store.drop(finding.key);
     } else if (auto order = node_.outgoing.contains(finding.key) ? hand_over(found, finding)
                                                                  : keep_paired(found, finding)) {
+      order->preferred = node_.outgoing.destination(finding.key);
       orders.push_back(std::move(*order));
     }
   }

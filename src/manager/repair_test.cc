@@ -107,6 +107,28 @@ TEST(RepairingAnUnevenPool, FullNodesMoveSegmentsToTheHolderToMakeRoom) {
   while (count-- > 0) EXPECT_THAT(owner.holders(count), SizeIs(2)) << count;
 }
 
+TEST(RepairingAnUnevenPool, ANewNodeGetsItsShareAndNoSegmentIsEverSingle) {
+  TestPool pool(3);
+  TestOwner owner(pool);
+  constexpr uint64_t kCount = 240;
+  for (uint64_t count = 0; count < kCount; ++count) {
+    ASSERT_TRUE(owner.put(count % 3, (count + 1) % 3, count));
+  }
+  const uint64_t used = pool.used_bytes();
+  pool.add_node();
+  for (int look = 0; look < 20; ++look) {
+    pool.world.run_for(1s);
+    for (uint64_t count = 0; count < kCount; ++count) ASSERT_GE(owner.holders(count).size(), 2);
+  }
+  EXPECT_EQ(pool.used_bytes(), used);
+  for (const uint32_t n : {0, 1, 2, 3}) EXPECT_NEAR(pool.status(n).used_bytes(), used / 4, kMiB);
+
+  const uint64_t moved = pool.total(&pb::PoolNodeStatus::repaired_bytes);
+  pool.world.run_for(100s);
+  EXPECT_EQ(pool.total(&pb::PoolNodeStatus::repaired_bytes), moved);
+  EXPECT_LE(moved, used / 4);
+}
+
 struct RepairingInChaos : Repairing, testing::WithParamInterface<int> {
   RepairingInChaos() : Repairing(GetParam()) {}
 };

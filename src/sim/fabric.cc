@@ -65,7 +65,8 @@ void Port::knock(const std::string& address, const Dialled& dialled) {
 }
 
 Time Port::arrival_of(uint64_t bytes) {
-  return sending.pass(fabric_.wire_.now(), bytes) + fabric_.random_.stretch(fabric_.latency + extra_latency);
+  return sending.pass(fabric_.wire_.now(), bytes) +
+         fabric_.random_.stretch(fabric_.latency + extra_latency);
 }
 
 std::vector<std::shared_ptr<Socket>> Port::live_sockets() {

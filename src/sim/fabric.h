@@ -62,7 +62,7 @@ class Port final : public Network {
   void lose_power();
   void regain_power() { powered_ = true; }
 
-  Duration extra_latency{};       // On all that it sends.
+  Duration extra_latency{};  // On all that it sends.
   Bandwidth sending;
   Bandwidth receiving;
 

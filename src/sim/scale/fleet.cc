@@ -16,13 +16,13 @@ Fleet::Fleet(const Shape& shape) : world(shape.seed), pool_node_bytes_(shape.poo
   while (pool.size() < shape.pool_nodes) add_pool_node();
   await("start its pool", [&] { return std::ranges::all_of(pool, &Node::serving); });
   while (hosts.size() < shape.hosts) {
-    const ShardOptions options{.cluster = kClusterName,
-                               .owner = owner_id(hosts.size(), 0),
-                               .secret = fmt::format("{:32}", hosts.size()),
-                               .dram_bytes = Shape::kHostDramBytes,
-                               .overbook = Shape::kOverbook,
-                               .promotion_bytes_per_second =
-                                   ShardOptions().promotion_bytes_per_second / kShrink};
+    const ShardOptions options{
+        .cluster = kClusterName,
+        .owner = owner_id(hosts.size(), 0),
+        .secret = fmt::format("{:32}", hosts.size()),
+        .dram_bytes = Shape::kHostDramBytes,
+        .overbook = Shape::kOverbook,
+        .promotion_bytes_per_second = ShardOptions().promotion_bytes_per_second / kShrink};
     equip(hosts.emplace_back(world, options, Shape::kHostNvmBytes), kHostHardware);
     hosts.back().start();
   }

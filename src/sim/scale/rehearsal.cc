@@ -163,9 +163,9 @@ void Rehearsal::check() {
   if (shape_.event == Event::drain) fleet_.pool.front().retire();
   stormers_ = neighbours_ = bystanders_ = {};
   with_every_guest("give back every page", &PacedGuest::read_everything);
-  figures_.add("pages_checked", static_cast<double>(stormers_.faults.count() +
-                                                    neighbours_.faults.count() +
-                                                    bystanders_.faults.count()));
+  figures_.add("pages_checked",
+               static_cast<double>(stormers_.faults.count() + neighbours_.faults.count() +
+                                   bystanders_.faults.count()));
   absent.start();
   world_.run_for(3s);
 }

@@ -1,6 +1,6 @@
-// Rehearses a storm on a whole cluster of shipped nodes. The VMs are admitted at once and fill local
-// NVM; some then storm while the rest work; the pool heals; and every page is read. A wrong answer
-// or a hang ends the process.
+// Rehearses a storm on a whole cluster of shipped nodes. The VMs are admitted at once and fill
+// local NVM; some then storm while the rest work; the pool heals; and every page is read. A wrong
+// answer or a hang ends the process.
 #pragma once
 
 #include "sim/scale/figures.h"

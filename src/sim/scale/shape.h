@@ -1,8 +1,8 @@
 // The shape of a storm's rehearsal. The defaults are Kestrel's.
 //
-// Nodes, VMs and times are as in life. Bytes are 256 times fewer: each rate of traffic, link and NVM
-// is divided by that, so all are as busy as the real ones, and a segment takes as long to move as a
-// full-sized one. Pages and messages cannot shrink, so they cost far more than they should.
+// Nodes, VMs and times are as in life. Bytes are 256 times fewer: each rate of traffic, link and
+// NVM is divided by that, so all are as busy as the real ones, and a segment takes as long to move
+// as a full-sized one. Pages and messages cannot shrink, so they cost far more than they should.
 #pragma once
 
 #include "base/limits.h"

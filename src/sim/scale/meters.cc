@@ -1,8 +1,10 @@
 #include "sim/scale/meters.h"
 
-#include <malloc.h>
-
 #include "format/histogram.h"
+
+// From jemalloc, which a sanitized program does without.
+extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size,
+                                     void* new_value, size_t new_size);
 
 namespace tierswap::sim {
 namespace {
@@ -18,16 +20,22 @@ std::array<Bandwidth*, 3> bandwidths_of(Node& node) {
   return {&computer.port.receiving, &computer.port.sending, &computer.disk.writing};
 }
 
-double heap_bytes() {
-  const auto heap = mallinfo2();
-  return static_cast<double>(heap.uordblks + heap.hblkhd);
+uint64_t heap_bytes() {
+  const auto count = [](const char* name) {
+    uint64_t bytes = 0;
+    size_t size = sizeof bytes;
+    if (mallctl != nullptr) mallctl(name, &bytes, &size, nullptr, 0);
+    return bytes;
+  };
+  return count("thread.allocated") - count("thread.deallocated");
 }
 
 void report_footprint(const std::string& role, Node& node, Figures& figures) {
   figures.add(role + "_connections", static_cast<double>(node.computer().port.connections()));
-  const double before = heap_bytes();
+  const uint64_t before = heap_bytes();
   node.kill();
-  figures.add(role + "_memory_kib", (before - heap_bytes()) / kKiB);
+  const uint64_t freed = before - heap_bytes();
+  if (freed > 0) figures.add(role + "_memory_kib", static_cast<double>(freed) / kKiB);
 }
 
 }  // namespace

@@ -11,8 +11,8 @@
 namespace tierswap {
 namespace {
 
-constexpr uint64_t kWindowBytes = 2 * kMiB;
-constexpr uint64_t kLeastBytesPerSecond = 64 * kMiB;
+constexpr uint64_t kMostWindowBytes = 2 * kMiB;
+constexpr uint64_t kLeastWindowsPerSecond = 32;
 // With seven nodes sharing the work, a full node's copies are back in 40 minutes.
 constexpr uint64_t kSecondsForFullDisk = 16384;
 
@@ -25,14 +25,18 @@ uint64_t affinity(SegmentKey key, PoolNodeId node) {
 
 }  // namespace
 
+uint64_t copy_bytes_per_second(uint64_t disk_bytes, const PoolNodeOptions& options) {
+  return std::max(options.least_copy_bytes_per_second, disk_bytes / kSecondsForFullDisk);
+}
+
 Task<std::vector<std::vector<Stamp>>> Copier::run(std::vector<CopyOrder> orders) {
-  const uint64_t rate =
-      std::max(kLeastBytesPerSecond, node_.grants.capacity() / kSecondsForFullDisk);
+  const uint64_t rate = copy_bytes_per_second(node_.grants.capacity(), node_.options);
+  const uint64_t window_bytes = std::min(kMostWindowBytes, rate / kLeastWindowsPerSecond);
   std::vector<std::vector<Stamp>> takers;
   for (auto next = orders.begin(); next != orders.end();) {
     std::vector<Task<std::vector<Stamp>>> window;
     uint64_t bytes = 0;
-    for (; next != orders.end() && bytes < kWindowBytes; ++next) {
+    for (; next != orders.end() && bytes < window_bytes; ++next) {
       const StoredSegment* segment = node_.store.find(next->key);
       bytes += segment ? node_.store.space_for(segment->bytes) * next->copies : 0;
       window.push_back(copy(std::move(*next)));

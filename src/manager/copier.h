@@ -6,6 +6,8 @@
 
 namespace tierswap {
 
+uint64_t copy_bytes_per_second(uint64_t disk_bytes, const PoolNodeOptions& options = {});
+
 struct CopyOrder {
   SegmentKey key;
   std::vector<PoolNodeId> candidates;

@@ -134,6 +134,7 @@ pb::Reply FrontDesk::list_segments(OwnerId owner) const {
 
 pb::Reply FrontDesk::with_credit(OwnerId owner, pb::Reply reply) const {
   *reply.mutable_credit() = node_.grants.credit(owner);
+  reply.mutable_credit()->set_leaving(node_.membership.leaving());
   return reply;
 }
 

@@ -11,7 +11,8 @@ namespace tierswap {
 struct Holdings {
   // The journal has been opened, and not yet started.
   Holdings(Machine machine, Journal& journal, PoolState& state, const PoolNodeOptions& options)
-      : loop(machine.loop),
+      : options(options),
+        loop(machine.loop),
         journal(journal),
         state(state),
         store(machine.nvm, journal, state),
@@ -23,6 +24,7 @@ struct Holdings {
         membership(machine, journal, state, options.id, options.advertise),
         outgoing(membership, store, grants, peers, partners) {}
 
+  const PoolNodeOptions& options;
   Loop& loop;
   Journal& journal;
   const PoolState& state;

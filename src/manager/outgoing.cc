@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kTryFor = 6s;
 constexpr uint32_t kLeastPasses = 3;  // One copies and the next drops, however long each takes.
-constexpr size_t kMostConsidered = 1024;
+constexpr size_t kMostConsidered = 4096;
 constexpr Duration kTolerableFor = 3s;
 constexpr double kTolerableGap = 0.05;  // Between the shares of two nodes that are full.
 
@@ -47,7 +47,10 @@ void Outgoing::even_out(Time now) {
   const Rooms gifts = gifts_to_emptier_nodes();
   uneven_since_ = gifts.empty() ? kNever : std::min(uneven_since_, now);
   if (gifts.empty() || now < uneven_since_ + kTolerableFor) return;
-  choose(store_.used(), gifts);
+  uint64_t bytes = 1;
+  for (const auto& [node, gift] : gifts) bytes += gift;
+  // The store is in order of owners, and each of them should end up on every node.
+  choose(bytes, gifts, 1 + store_.used() / (3 * bytes));
   if (!chosen_.empty()) rare_path<"repair: a segment is moved to an emptier node">();
 }
 
@@ -79,10 +82,10 @@ Outgoing::Rooms Outgoing::gifts_to_emptier_nodes() const {
 }
 
 // Picks segments that fit on a node which does not hold them, going round the store over time.
-void Outgoing::choose(uint64_t bytes, Rooms rooms) {
+void Outgoing::choose(uint64_t bytes, Rooms rooms, uint64_t stride) {
   for (size_t seen = 0; seen < kMostConsidered && bytes > 0; ++seen) {
     last_considered_ = store_.first_after(last_considered_);
-    if (!last_considered_) continue;
+    if (!last_considered_ || seen % stride != 0) continue;
     const SegmentKey key = *last_considered_;
     const StoredSegment* segment = store_.find(key);
     if (!segment || chosen_.contains(key) || !is_ours_to_move(key)) continue;

@@ -36,7 +36,7 @@ class Outgoing {
   void make_room(uint64_t bytes);
   void even_out(Time now);
   Rooms gifts_to_emptier_nodes() const;
-  void choose(uint64_t bytes, Rooms rooms);
+  void choose(uint64_t bytes, Rooms rooms, uint64_t stride = 1);
   bool is_ours_to_move(SegmentKey key) const;
 
   const Membership& membership_;

@@ -16,7 +16,8 @@ struct PoolNodeOptions {
   // How long a node may be unreachable before its segments are copied elsewhere. Longer than a
   // restart.
   Duration repair_after = 10s;
-  Duration scrub_rest = 60s;  // Before each pass over the disk.
+  Duration scrub_rest = 60s;                         // Before each pass over the disk.
+  uint64_t least_copy_bytes_per_second = 64 * kMiB;  // A large disk is repaired faster.
 };
 
 class PoolNode {

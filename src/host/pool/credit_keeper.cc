@@ -89,7 +89,7 @@ Task<> CreditKeeper::review_rate() {
 }
 
 bool CreditKeeper::should_ask(const PoolLink& link) const {
-  if (!link.writes.responsive()) return false;
+  if (!link.writes.responsive() || !link.reads.responsive()) return false;
   const auto found = asked_.find(link.id());
   if (found == asked_.end()) return true;
   const Asked& asked = found->second;

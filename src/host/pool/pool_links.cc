@@ -74,8 +74,8 @@ Task<bool> PoolLinks::refresh() {
   if (change.members().SerializeAsString() != index_.members().SerializeAsString()) {
     stage_.append(change);
     co_await stage_.durable();
-    adopt(index_.members());
   }
+  adopt(index_.members());
   co_return true;
 }
 
@@ -101,6 +101,8 @@ Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* lane, pb::Request re
   pb::Reply reply = co_await ((*link).*lane).call(std::move(request), timeout);
   if (Code(reply.error_code()) == Code::fenced) on_fenced_(Epoch{reply.highest_epoch()});
   if (reply.has_credit()) link->credit = reply.credit();
+  // The registry has the last word, but is asked only every few seconds.
+  if (reply.credit().leaving()) link->member.set_state(pb::PoolMember::DRAINING);
   note_incarnation(link->member.id(),
                    std::max(reply.credit().incarnation(), reply.fence().incarnation()));
   co_return reply;

@@ -1,12 +1,14 @@
 #include "sim/scale/fleet.h"
 
+#include "manager/copier.h"
 #include "sim/violation.h"
 
 namespace tierswap::sim {
 namespace {
 
 constexpr auto kClusterName = "rehearsed";
-constexpr Duration kPatience = 600s;
+constexpr uint64_t kRealPoolNodeBytes = 6144 * kGiB;
+constexpr Duration kPatience = 1000s;
 constexpr Duration kLookEvery = 50ms;
 
 }  // namespace
@@ -33,7 +35,11 @@ void Fleet::add_pool_node() {
   const auto id = PoolNodeId(pool.size());
   const std::string address = node_name(id) + ":1";
   const PoolNodeOptions options{
-      .cluster = kClusterName, .id = id, .listen = address, .advertise = address};
+      .cluster = kClusterName,
+      .id = id,
+      .listen = address,
+      .advertise = address,
+      .least_copy_bytes_per_second = copy_bytes_per_second(kRealPoolNodeBytes) / kShrink};
   equip(pool.emplace_back(world, options, pool_node_bytes_), kPoolHardware);
   pool.back().start();
 }

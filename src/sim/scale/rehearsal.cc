@@ -6,7 +6,7 @@
 namespace tierswap::sim {
 namespace {
 
-constexpr Duration kRest = 20s;  // For spare credit to return, and the pool to even out.
+constexpr Duration kRest = 12s;  // Longer than a node waits before it repairs or evens out.
 
 class Rehearsal {
  public:
@@ -146,12 +146,21 @@ void Rehearsal::report_fairness() {
 
 void Rehearsal::heal() {
   figures_.add("unevenness_after_storm", unevenness(fleet_));
-  fleet_.await("rest", [&, end = world_.now() + kRest] { return world_.now() >= end; });
-  fleet_.await("restore its copies", [&] {
-    return std::ranges::all_of(fleet_.pool_statuses(), [](const pb::PoolNodeStatus& node) {
-      return node.single_copy_bytes() == 0 && node.state() == pb::PoolMember::ACTIVE;
-    });
+  const Time start = world_.now();
+  Time busy_at = start;
+  uint64_t copied = 0;
+  fleet_.await("restore its copies and come to rest", [&] {
+    const uint64_t copied_before = std::exchange(copied, 0);
+    for (const pb::PoolNodeStatus& node : fleet_.pool_statuses()) {
+      copied += node.repaired_bytes();
+      if (node.single_copy_bytes() > 0 || node.state() != pb::PoolMember::ACTIVE) {
+        busy_at = world_.now();
+      }
+    }
+    if (copied != copied_before) busy_at = world_.now();
+    return world_.now() > busy_at + kRest;
   });
+  figures_.add("healing", busy_at - start);
   figures_.add("unevenness_at_rest", unevenness(fleet_));
   figures_.add("spare_credit_at_rest_mib", spare_credit_mib());
 }

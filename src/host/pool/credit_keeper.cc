@@ -9,6 +9,8 @@ namespace tierswap {
 namespace {
 
 constexpr Duration kReviewPeriod = 1s;
+// Segments that leave a node unseen, in a repair or a move, leave their space behind as credit.
+constexpr uint64_t kRenewEvery = 10;
 constexpr Duration kGrantTimeout = 3s;
 
 }  // namespace
@@ -74,13 +76,14 @@ Task<> CreditKeeper::keep_asking() {
 }
 
 Task<> CreditKeeper::review_rate() {
-  for (;;) {
+  for (uint64_t review = 1;; ++review) {
     co_await loop_.sleep(loop_.jitter(kReviewPeriod));
     recent_upload_bytes_ /= 2;
     for (const Link& link : links_.all()) {
       const bool spent =
           link->credit.granted_bytes() < link->credit.used_bytes() + spare_share() / 2;
-      if (spent || (falls_short(*link) && floor_held() < 2 * floor_bytes_)) {
+      if (spent || review % kRenewEvery == 0 ||
+          (falls_short(*link) && floor_held() < 2 * floor_bytes_)) {
         asked_[link->id()].connection = 0;
       }
     }

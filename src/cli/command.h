@@ -32,6 +32,15 @@ void on_run(CLI::App& command, std::function<Result<>()> action);
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& bytes,
                              const std::string& help);
 
+// A number within `bounds`. What it holds now is its default.
+template <class Number>
+void add_number_option(CLI::App& command, const std::string& name, Number& number,
+                       std::pair<double, double> bounds, const std::string& help) {
+  command.add_option(name, number, help)
+      ->check(CLI::Range(Number(bounds.first), Number(bounds.second)).description(""))
+      ->capture_default_str();
+}
+
 // The required option "--cluster DIR".
 void add_cluster_option(CLI::App& command, std::string& directory);
 

@@ -50,18 +50,17 @@ CLI::App& add_storm_command(CLI::App& sim) {
       "tierswap sim storm --hosts 1000 --pool-nodes 20 --storm-hosts 250 --storm-vms 7500");
   auto options = std::make_shared<Options>();
   sim::Shape& shape = options->shape;
-  const auto add = [&](const char* name, auto& value, double least, double most, const char* help) {
-    command.add_option(name, value, help)
-        ->check(CLI::Range(least, most).description(""))
-        ->capture_default_str();
-  };
-  add("--hosts", shape.hosts, 2, 1e4, "Hosts, of 30 VMs each");
-  add("--pool-nodes", shape.pool_nodes, 3, 100, "Pool nodes");
-  add("--storm-hosts", shape.storm_hosts, 1, 1e4, "Hosts on which VMs storm");
-  add("--storm-vms", shape.storm_vms, 1, 3e5, "VMs that storm");
-  add("--seconds", shape.storm_seconds, 1, 60, "How long each of them does");
-  add("--intensity", shape.intensity, 0.1, 20, "Their rate, in GiB a minute");
-  add("--pool-size", shape.pool_size, 0.5, 10, "The pool, in times what the guests need of it");
+  add_number_option(command, "--hosts", shape.hosts, {2, 1e4}, "Hosts, of 30 VMs each");
+  add_number_option(command, "--pool-nodes", shape.pool_nodes, {3, 100}, "Pool nodes");
+  add_number_option(command, "--storm-hosts", shape.storm_hosts, {1, 1e4},
+                    "Hosts on which VMs storm");
+  add_number_option(command, "--storm-vms", shape.storm_vms, {1, 3e5}, "VMs that storm");
+  add_number_option(command, "--seconds", shape.storm_seconds, {1, 60},
+                    "How long each of them does");
+  add_number_option(command, "--intensity", shape.intensity, {0.1, 20},
+                    "Their rate, in GiB a minute");
+  add_number_option(command, "--pool-size", shape.pool_size, {0.5, 10},
+                    "The pool, in times what the guests need of it");
   command.add_option("--event", options->event, "What befalls a pool node at the peak")
       ->check(CLI::IsMember(kEvents))
       ->capture_default_str();

@@ -9,7 +9,10 @@
 namespace tierswap {
 namespace {
 
-constexpr double kUsableShareOfNvm = 0.75;    // The rest is what cleaning needs to stay cheap.
+constexpr double kUsableShareOfNvm = 0.75;  // The rest is what cleaning needs to stay cheap.
+// On a large disk the reserves are next to nothing, and the garbage can have their share.
+constexpr double kUsableShareOfLargeNvm = 0.86;
+constexpr double kReservesOfLargeNvm = 256 * kMiB;
 constexpr uint64_t kExtentsWithoutData = 16;  // The log, the reserves and the open extents.
 constexpr double kUsableShareOfPool =
     0.92;  // The rest is rounding, and garbage not worth compacting.
@@ -26,8 +29,10 @@ uint64_t journal_need(uint64_t quota_bytes) {
 double usable_bytes(uint64_t nvm_bytes) {
   const uint64_t extent = host_extent_bytes(nvm_bytes);
   const uint64_t extents = std::max(nvm_bytes / extent, kExtentsWithoutData) - kExtentsWithoutData;
-  return std::min(static_cast<double>(nvm_bytes) * kUsableShareOfNvm,
-                  static_cast<double>(extents * (extent - kMaxRecordBytes)));
+  const auto nvm = static_cast<double>(nvm_bytes);
+  return std::min(
+      std::max(nvm * kUsableShareOfNvm, nvm * kUsableShareOfLargeNvm - kReservesOfLargeNvm),
+      static_cast<double>(extents * (extent - kMaxRecordBytes)));
 }
 
 Result<> fits(const VmState& vm, uint64_t quota_bytes) {
@@ -49,6 +54,11 @@ uint64_t pool_backing(uint64_t quota_bytes, uint64_t nvm_bytes, double overbook)
   const double local =
       usable_bytes(nvm_bytes) - static_cast<double>(journal_need(quota_bytes)) / overbook;
   return static_cast<uint64_t>(std::max(0.0, needed - local) / kUsableShareOfPool);
+}
+
+bool can_index(uint64_t quota_bytes, uint64_t nvm_bytes, double overbook) {
+  return static_cast<double>(journal_need(quota_bytes)) / overbook <=
+         static_cast<double>(nvm_bytes) / 2;
 }
 
 uint64_t total_quota(Index& index) {
@@ -182,8 +192,7 @@ Task<Result<>> Admission::reserve(uint64_t quota_bytes, uint64_t in_place_of) {
                 fmt::format("cannot reserve a quota of {}: {}", format_size(quota_bytes), why));
   };
   const uint64_t total = total_quota(tiers_.index) - in_place_of + quota_bytes;
-  if (static_cast<double>(journal_need(total)) / options_.overbook >
-      static_cast<double>(nvm_bytes_) / 2) {
+  if (!can_index(total, nvm_bytes_, options_.overbook)) {
     co_return refuse(fmt::format(
         "{} of local NVM cannot index {} of quotas; lower the quota or give the host more NVM",
         format_size(nvm_bytes_), format_size(total)));

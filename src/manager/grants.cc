@@ -131,13 +131,13 @@ Grants::Spares Grants::spares_of_others(OwnerId owner) const {
   return spares;
 }
 
-// A sixteenth is never promised. Repairs may use half of that, and compactions nearly all: they are
+// Repairs may use half of what is never promised, and compactions nearly all: they are
 // how a full pool gets room again. The rest lets the catalogs grow.
 uint64_t Grants::ceiling(Purpose purpose) const {
   const uint64_t space = journal_.data_extents() * journal_.extent_bytes();
   switch (purpose) {
     case Purpose::new_data:
-      return space - space / 16;
+      return grantable_part(space);
     case Purpose::repair:
       return space - space / 32;
     case Purpose::compaction:

@@ -14,6 +14,9 @@ namespace tierswap {
 // How deep into the reserve a put may reach.
 enum class Purpose : uint8_t { new_data, repair, compaction };
 
+// A sixteenth of a node's space is never promised.
+constexpr uint64_t grantable_part(uint64_t space) { return space - space / 16; }
+
 class Grants {
  public:
   Grants(Journal& journal, const PoolState& state, SegmentStore& store);

@@ -80,7 +80,13 @@ void Port::reset_connections() {
 
 void Port::lose_power() {
   powered_ = false;
-  for (const auto& socket : live_sockets()) socket->vanish();
+  unpowered_ = live_sockets();
+  for (const auto& socket : unpowered_) socket->vanish();
+}
+
+void Port::regain_power() {
+  powered_ = true;
+  unpowered_.clear();
 }
 
 }  // namespace tierswap::sim

@@ -60,7 +60,7 @@ class Port final : public Network {
   void reset_connections();
   // As above, but the far ends learn of it only when they send to the machine once it is back.
   void lose_power();
-  void regain_power() { powered_ = true; }
+  void regain_power();
 
   Duration extra_latency{};  // On all that it sends.
   Bandwidth sending;
@@ -77,6 +77,7 @@ class Port final : public Network {
   Fabric& fabric_;
   Process& process_;
   std::vector<std::weak_ptr<Socket>> sockets_;
+  std::vector<std::shared_ptr<Socket>> unpowered_;  // Kept, so that they stay silent.
   bool powered_ = true;
 };
 

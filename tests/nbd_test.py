@@ -1,5 +1,6 @@
 """VMs as swap disks, under the tools that people use and under clients that misbehave."""
 
+import contextlib
 import errno
 import filecmp
 import os
@@ -8,7 +9,7 @@ import socket
 import unittest
 from pathlib import Path
 
-from cluster import Cluster, run
+from cluster import Cluster, is_running, run, wait_until
 from nbd_client import DISCONNECT, FLUSH, PAGE, READ, TRIM, WRITE, WRITE_ZEROES, NbdClient, connect, header
 
 MIB = 1 << 20
@@ -57,6 +58,16 @@ class BeyondLocalNvm(unittest.TestCase):
             self.assertEqual(client.write(lost[0], b"part"), errno.EIO)
             self.assertEqual(client.ask(TRIM, lost[0], PAGE), 0)
             self.assertEqual(client.read(lost[0], PAGE), bytes(PAGE))
+
+    def test_a_host_whose_disk_is_deleted_acknowledges_nothing_and_stops(self):
+        with NbdClient(self.uri) as client:
+            self.cluster.wipe("host/0")
+            with contextlib.suppress(ConnectionError):
+                self.assertNotEqual(client.write(0, b"x" * PAGE), 0)
+        self.cluster.wipe("pool/0")  # An idle node stops too.
+        for node in map(self.cluster.nodes.get, ("host/0", "pool/0")):
+            wait_until(lambda: not is_running(node["pid"]), f"{node['name']} to stop")
+            self.assertIn("has been deleted", Path(node["log"]).read_text())
 
 
 class OneVm(unittest.TestCase):

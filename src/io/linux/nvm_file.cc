@@ -1,11 +1,13 @@
 #include "io/linux/nvm_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <algorithm>
 
 #include "base/limits.h"
+#include "base/task.h"
 #include "io/linux/disk_queue.h"
 #include "io/linux/fixed_file.h"
 
@@ -14,6 +16,7 @@ namespace {
 
 // Copying more than this would hold up the faults that share the loop.
 constexpr uint64_t kMaxInlineRead = 256 * kKiB;
+constexpr Duration kDeletionCheckPeriod = 1s;
 
 // Memory for direct I/O, which must start on a boundary.
 class AlignedBytes {
@@ -37,6 +40,7 @@ class NvmFile final : public Nvm {
       : loop_(loop), options_(std::move(options)), file_(std::move(file)) {
     if (options_.io_uring) queue_ = make_uring_queue(loop, file_.get());
     if (!queue_) queue_ = make_thread_queue(loop, file_.get());
+    scope_.spawn(halt_once_deleted());
   }
 
   uint64_t size() const override { return options_.size; }
@@ -70,7 +74,7 @@ class NvmFile final : public Nvm {
     const Promise<Result<>> promise;
     queue_->write_and_sync(std::move(runs), [this, promise, writes = std::move(writes),
                                              copies = std::move(copies)](int error) {
-      answer(promise, error != 0 ? failed("write", error) : Result<>(), options_.write_latency);
+      answer(promise, error != 0 ? failed("write", error) : still_exists(), options_.write_latency);
     });
     return promise.future();
   }
@@ -78,6 +82,19 @@ class NvmFile final : public Nvm {
  private:
   bool holds(uint64_t offset, uint64_t length) const {
     return offset <= size() && length <= size() - offset;
+  }
+
+  // Asking for the file's times too would make the kernel keep them more exactly, at each write.
+  Result<> still_exists() const {
+    struct statx about{};
+    const int asked = ::statx(file_.get(), "", AT_EMPTY_PATH, STATX_NLINK, &about);
+    if (asked != 0 || about.stx_nlink > 0) return {};
+    return fail(Code::lost, options_.path.native() + " has been deleted");
+  }
+
+  Task<> halt_once_deleted() {
+    while (still_exists()) co_await loop_.sleep(kDeletionCheckPeriod);
+    co_await loop_.halt(still_exists().error().message);
   }
 
   std::optional<Bytes> read_cached(uint64_t offset, uint64_t length) const {
@@ -116,6 +133,7 @@ class NvmFile final : public Nvm {
   NvmFileOptions options_;
   Fd file_;
   std::unique_ptr<DiskQueue> queue_;
+  Scope scope_;
 };
 
 Result<> bypass_cache(int file, const std::filesystem::path& path) {

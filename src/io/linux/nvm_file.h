@@ -1,5 +1,6 @@
 // The stand-in for NVM: one synced file of a fixed size, with latency added to every access. The
 // page cache plays the medium. The file is locked for as long as a write to it can still land.
+// If it is deleted, no more writes succeed and the process halts: what it held would go with it.
 #pragma once
 
 #include <filesystem>

@@ -41,6 +41,9 @@ class Plan(unittest.TestCase):
         self.assertTrue(plan(*options, 1)["overflows"])
         self.assertFalse(plan(*options, 2)["overflows"])
 
+    def test_no_overbook_makes_up_for_an_index_that_does_not_fit(self):
+        self.assertIn("cannot index", tierswap("plan", "--host-nvm", "4GiB", "--overbook", 100).stdout)
+
     def test_two_pool_nodes_cannot_rebuild(self):
         self.assertIn("add a pool node", tierswap("plan", "--hosts", 10, "--vms", 300, "--pool-nodes", 2).stdout)
 

@@ -57,5 +57,13 @@ class QuotaTest(unittest.TestCase):
         self.assertEqual(self.cluster.vm("vm0")["quota_bytes"], 2 * MIB)
 
 
+class OverbookingTest(unittest.TestCase):
+    def test_the_index_is_not_overbooked(self):
+        cluster = self.enterContext(Cluster(etcd_nodes=1, host_nvm="8MiB", overbook=1000))
+        uri = cluster.add_vm("vm0", size="1GiB", quota="200MiB")
+        self.assertIn("cannot index", cluster.command("vm", "set", "vm0", "--quota", "400MiB", check=False).stderr)
+        run("qemu-io", "-f", "raw", *["-c", "write -P 7 0 200M"] * 2, "-c", "read -P 7 0 200M", uri)
+
+
 if __name__ == "__main__":
     unittest.main()

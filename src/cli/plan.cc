@@ -49,6 +49,8 @@ nlohmann::ordered_json as_json(const Forecast& it) {
 void print_verdict(const Estate& estate, const Forecast& it) {
   if (it.fits) {
     fmt::print("FITS: all {} VMs would be admitted.\n", estate.vms);
+  } else if (it.least_overbook == 0) {
+    fmt::print("DOES NOT FIT: a host's NVM cannot index its VMs' pages; give it more.\n");
   } else {
     fmt::print("DOES NOT FIT: add NVM or pool nodes, or admit the VMs with --overbook {:.2f}.\n",
                it.least_overbook);

@@ -33,11 +33,11 @@ double reservation(const Estate& estate, double host_quota, double overbook) {
 
 void add_admission(const Estate& estate, Forecast& it) {
   const auto fits_with = [&](double overbook) {
-    return can_index(static_cast<uint64_t>(it.host_swapped), estate.host_nvm, overbook) &&
-           reservation(estate, it.host_swapped, overbook) <= it.pool_grantable;
+    return reservation(estate, it.host_swapped, overbook) <= it.pool_grantable;
   };
   it.pool_grantable = real(grantable_part(estate.pool_node_nvm)) * estate.pool_nodes;
   it.pool_reserved = reservation(estate, it.host_swapped, estate.overbook);
+  if (!can_index(static_cast<uint64_t>(it.host_swapped), estate.host_nvm)) return;
   it.fits = fits_with(estate.overbook);
   uint64_t percent = 100;
   while (!fits_with(real(percent) / 100)) percent += percent / 100;

@@ -29,7 +29,7 @@ struct Forecast {
   bool fits = false;          // Whether every VM would be admitted.
   bool overflows = false;     // Whether the pages, compressed, are more than all tiers hold.
   bool rebuilds = false;      // Whether the other nodes have room for a lost one's copies.
-  double least_overbook = 0;  // With which it fits.
+  double least_overbook = 0;  // With which it fits. Zero if a host cannot index its VMs.
 
   double vm_quota = 0;
   double swapped = 0;

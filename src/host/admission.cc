@@ -21,6 +21,7 @@ constexpr uint64_t kJournalBytesPerPage = 80;
 constexpr Duration kMirrorRetry = 1s;
 constexpr int kMirrorEvery = 30;
 
+// Never overbooked: a page takes as much of the index however well it compresses.
 uint64_t journal_need(uint64_t quota_bytes) {
   return quota_bytes / kPageSize * kJournalBytesPerPage;
 }
@@ -52,13 +53,12 @@ std::unexpected<Error> no_such_vm(const std::string& name) {
 uint64_t pool_backing(uint64_t quota_bytes, uint64_t nvm_bytes, double overbook) {
   const double needed = static_cast<double>(quota_bytes) * kRecordOverhead / overbook;
   const double local =
-      usable_bytes(nvm_bytes) - static_cast<double>(journal_need(quota_bytes)) / overbook;
+      std::max(0.0, usable_bytes(nvm_bytes) - static_cast<double>(journal_need(quota_bytes)));
   return static_cast<uint64_t>(std::max(0.0, needed - local) / kUsableShareOfPool);
 }
 
-bool can_index(uint64_t quota_bytes, uint64_t nvm_bytes, double overbook) {
-  return static_cast<double>(journal_need(quota_bytes)) / overbook <=
-         static_cast<double>(nvm_bytes) / 2;
+bool can_index(uint64_t quota_bytes, uint64_t nvm_bytes) {
+  return journal_need(quota_bytes) <= nvm_bytes / 2;
 }
 
 uint64_t total_quota(Index& index) {
@@ -192,7 +192,7 @@ Task<Result<>> Admission::reserve(uint64_t quota_bytes, uint64_t in_place_of) {
                 fmt::format("cannot reserve a quota of {}: {}", format_size(quota_bytes), why));
   };
   const uint64_t total = total_quota(tiers_.index) - in_place_of + quota_bytes;
-  if (!can_index(total, nvm_bytes_, options_.overbook)) {
+  if (!can_index(total, nvm_bytes_)) {
     co_return refuse(fmt::format(
         "{} of local NVM cannot index {} of quotas; lower the quota or give the host more NVM",
         format_size(nvm_bytes_), format_size(total)));

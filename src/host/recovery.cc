@@ -23,6 +23,24 @@ bool may_have_forgotten(uint32_t node, const pb::FenceReply& reply, const pb::Ca
 
 }  // namespace
 
+Task<> await_pool(Machine machine) {
+  Registry registry(machine.etcd);
+  Signal changed(machine.loop);
+  std::map<std::string, Peer> peers;
+  const auto is_silent = [&](const pb::PoolMember& member) {
+    if (member.state() == pb::PoolMember::LEFT) return false;
+    const std::string name = node_name(PoolNodeId{member.id()});
+    const auto [entry, added] =
+        peers.try_emplace(name + member.address(), machine.loop, machine.network, name,
+                          member.address(), [&changed] { changed.notify(); });
+    return !entry->second.responsive();
+  };
+  for (;; co_await changed.wait_for(machine.loop.jitter(kRetryPause))) {
+    const auto members = co_await registry.pool_members();
+    if (members && std::ranges::count_if(*members, is_silent) <= 1) co_return;
+  }
+}
+
 Recovery::Recovery(Machine machine, PoolLinks& links, Index& index, Stage& stage, ShardStats& stats,
                    std::string& waiting_for)
     : loop_(machine.loop),

@@ -6,6 +6,9 @@
 
 namespace tierswap {
 
+// Returns once a recovery has a chance: all pool nodes but one can be reached. Changes nothing.
+Task<> await_pool(Machine machine);
+
 class Recovery {
  public:
   // `waiting_for` is kept up to date, for the operator.

@@ -60,6 +60,13 @@ struct Shard::Parts {
 
 Task<Epoch> Shard::Parts::begin_epoch() {
   waiting_for = "etcd, to confirm that its disk is current";
+  // A new epoch condemns the former disk, which may only have been left unmounted. While no
+  // recovery is possible, that would gain nothing. Waiting is as safe as having started later.
+  if (co_await disk_check.suspects_loss()) {
+    spdlog::warn("this disk is old or empty; if it is the wrong one, stop this daemon now");
+    waiting_for = "etcd and all pool nodes but one, to recover after losing its disk";
+    co_await await_pool(machine);
+  }
   const DiskVerdict verdict = co_await disk_check.examine(index.standing().outranked_by());
   const bool recovering = verdict.lost_data || index.standing().recovering();
   if (recovering) spdlog::warn("this disk is old or empty; recovering what the pool holds");

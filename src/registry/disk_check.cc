@@ -22,6 +22,14 @@ void set_mark(pb::DiskRecord& record, DiskMark mark) {
 DiskCheck::DiskCheck(Machine machine, Journal& journal, std::string disk_name)
     : machine_(machine), journal_(journal), registry_(machine.etcd), name_(std::move(disk_name)) {}
 
+Task<bool> DiskCheck::suspects_loss() {
+  if (const auto witnessed = machine_.witness.read()) co_return journal_.mark() < *witnessed;
+  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryAfter))) {
+    const auto record = co_await registry_.disk(name_);
+    if (record) co_return journal_.mark() < mark_in(*record);
+  }
+}
+
 Task<DiskVerdict> DiskCheck::examine(uint32_t above) {
   publisher_.reset();  // It would take our own new incarnation for a successor's.
   const DiskMark disk = journal_.mark();
@@ -81,7 +89,9 @@ Task<bool> DiskCheck::publish_mark() {
   if (record->issued() > incarnation_ || mark_in(*record) > disk) {
     machine_.witness.erase();  // It must not vouch for this disk at the next start.
     co_await machine_.loop.halt(fmt::format(
-        "another process has served as {} since this disk did; run only one of them", name_));
+        "another process has served as {} since this disk did, or has started on another disk; "
+        "run only one of them",
+        name_));
   }
 
   // A record that went backwards is simply overtaken.

@@ -19,6 +19,9 @@ class DiskCheck {
  public:
   DiskCheck(Machine machine, Journal& journal, std::string disk_name);
 
+  // Whether the evidence so far is against the disk. Unlike examine(), it leaves no trace.
+  Task<bool> suspects_loss();
+
   // If the witness vouches for the disk, keeps the incarnation and needs no registry. Otherwise
   // waits for the registry, and takes a new incarnation, which is also above `above`. It may be
   // called again, to get past an incarnation that turned out to be taken.

@@ -191,6 +191,22 @@ TEST(RecoveryTraps, AfterARebootOnlyTheRegistryCanVouchForTheDisk) {
   scene.heal_and_read();
 }
 
+TEST(RecoveryTraps, AStartOnTheWrongDiskCostsNothingWhileThePoolIsAway) {
+  for (const bool reboots : {false, true}) {
+    Scene scene;
+    scene.node(0).kill();
+    scene.node(1).kill();
+    reboots ? scene.host.lose_power() : scene.host.kill();
+    const Image real = scene.host.computer().disk.durable();
+    scene.host.computer().disk.restore({});
+    scene.host.start();
+    EXPECT_FALSE(scene.host_comes_back());
+    scene.host.kill();
+    scene.host.computer().disk.restore(real);
+    scene.heal_and_read();
+  }
+}
+
 TEST(RecoveryTraps, ASuccessorOnACopiedDiskServesOnlyOnceItsDoubleIsFenced) {
   Scene scene;
   Computer& old = scene.host.leave_double();

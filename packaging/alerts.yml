@@ -64,7 +64,7 @@ groups:
           summary: "{{ $labels.instance }} is {{ $value | humanizePercentage }} full. See POOL_FILLING."
 
       - alert: TierswapHostFilling
-        expr: tierswap_tier_used_bytes{tier="local"} / tierswap_tier_capacity_bytes > 0.97
+        expr: tierswap_local_record_bytes / tierswap_local_room_bytes > 0.97
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -127,9 +127,9 @@ class Examiner {
       note(kPoolUnreachable, fmt::format("reaches {} of {} running pool nodes",
                                          shard.reachable_pool_nodes(), answering_pool_nodes_));
     }
-    if (exceeds(shard.local().used_bytes(), kHostFullShare, shard.local().capacity_bytes())) {
-      note(kHostFilling, format_size(shard.local().used_bytes()) + " used of " +
-                             format_size(shard.local().capacity_bytes()));
+    if (exceeds(shard.local_record_bytes(), kHostFullShare, shard.local_room_bytes())) {
+      note(kHostFilling, format_size(shard.local_record_bytes()) + " of pages, with room for " +
+                             format_size(shard.local_room_bytes()));
     }
     examine(shard.recent());
     examine_guests(shard);

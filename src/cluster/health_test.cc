@@ -51,6 +51,14 @@ TEST_F(HealthTest, RecentTroubleIsOnlyAWarning) {
   EXPECT_TRUE(healthy());
 }
 
+TEST_F(HealthTest, AHostIsFullWhenItsPagesHaveNoRoomThoughItsNvmHasSome) {
+  shard.mutable_local()->set_capacity_bytes(100 * kMiB);
+  shard.mutable_local()->set_used_bytes(70 * kMiB);
+  shard.set_local_room_bytes(60 * kMiB);
+  shard.set_local_record_bytes(59 * kMiB);
+  EXPECT_THAT(codes(), ElementsAre("HOST_FILLING"));
+}
+
 TEST_F(HealthTest, DamageShowsUntilItIsMended) {
   node.set_damaged_segments(1);
   EXPECT_THAT(codes(), ElementsAre("CORRUPTION"));

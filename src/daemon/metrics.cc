@@ -91,6 +91,10 @@ void add_shard(Sheet& sheet, const Labels& labels, const pb::ShardStatus& shard)
   add_tier(sheet, labels + Label{"tier", "dram"}, shard.dram());
   add_tier(sheet, labels + Label{"tier", "local"}, shard.local());
   add_tier(sheet, labels + Label{"tier", "pool"}, shard.pool());
+  sheet.number("local_record_bytes", "What pages take of local NVM.", labels,
+               shard.local_record_bytes());
+  sheet.number("local_room_bytes", "What the journal and the reserves leave to pages.", labels,
+               shard.local_room_bytes());
   sheet.times("swap_out_seconds", "From choosing a page to its acknowledgement.", labels,
               shard.swap_out());
   sheet.times("grant_seconds", "Requests for pool space.", labels, shard.grant());

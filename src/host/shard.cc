@@ -195,8 +195,10 @@ pb::ShardStatus Shard::status() const {
   ShardStats& stats = parts.stats;
   report(stats.reads(Tier::dram), parts.dram.capacity_bytes(), parts.dram.used_bytes(),
          *status.mutable_dram());
-  report(stats.reads(Tier::local), parts.local.size_bytes(), parts.index.local_live_bytes(),
-         *status.mutable_local());
+  report(stats.reads(Tier::local), parts.machine.nvm.size(),
+         parts.index.local_live_bytes() + parts.journal.log_bytes(), *status.mutable_local());
+  status.set_local_record_bytes(parts.index.local_live_bytes());
+  status.set_local_room_bytes(parts.local.room_bytes());
   report(stats.reads(Tier::pool), granted, 2 * parts.index.segments().bytes(),
          *status.mutable_pool());
   *status.mutable_swap_out() = encode(stats.swap_out);

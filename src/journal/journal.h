@@ -78,6 +78,7 @@ class Journal {
   uint32_t extent_count() const { return extents_.count(); }
   uint32_t free_extents() const;  // Those that allocate() would give.
   uint32_t data_extents() const;  // All but the log's and its reserve.
+  uint64_t log_bytes() const { return log_.extent_count() * extent_bytes(); }
   uint64_t written_bytes() const { return written_bytes_; }
 
  private:

@@ -72,7 +72,7 @@ std::string garbage(Cluster& cluster) {
   }
   for (Host& host : cluster.hosts) {
     const pb::ShardStatus status = host.shard().status();
-    if (status.dram().used_bytes() + status.local().used_bytes() + status.pool().used_bytes() > 0) {
+    if (status.dram().used_bytes() + status.local_record_bytes() + status.pool().used_bytes() > 0) {
       return host.name() + " still stores pages: " + status.ShortDebugString();
     }
   }

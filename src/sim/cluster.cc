@@ -141,8 +141,8 @@ void Cluster::log_statuses() {
     if (!host.serving()) continue;
     const pb::ShardStatus status = host.shard().status();
     spdlog::info("{} uses {} of {} bytes of its NVM, and {} of {} in the pool", host.name(),
-                 status.local().used_bytes(), status.local().capacity_bytes(),
-                 status.pool().used_bytes(), status.pool().capacity_bytes());
+                 status.local_record_bytes(), status.local_room_bytes(), status.pool().used_bytes(),
+                 status.pool().capacity_bytes());
   }
   for (const PoolServer* server : pool()) {
     if (server->serving())
@@ -153,6 +153,7 @@ void Cluster::log_statuses() {
 void Cluster::begin_calm() {
   calm_since_ = world.now();
   for (PoolServer& server : pool_servers) server.lost_data = false;
+  for (Node* node : nodes()) node->disk_was_swapped = false;
 }
 
 // Quotas that are not overbooked are backed in full. Otherwise the tiers must be full.
@@ -178,7 +179,7 @@ bool Cluster::may_refuse(Host& host) {
 // a real size neither allowance matters. A host that shares the pool cannot count on any of it.
 uint64_t Cluster::room_for(Host& host) {
   const uint64_t extent = host_extent_bytes(plan.host_nvm_bytes);
-  const uint64_t extents = host.shard().status().local().capacity_bytes() / extent;
+  const uint64_t extents = host.shard().status().local_room_bytes() / extent;
   const uint64_t pool_bytes = pool().size() * (plan.pool_nvm_bytes - kPoolJournalBytes) / 2;
   return (extents - 2) * (extent - kMaxRecordBytes) + (hosts.size() == 1 ? pool_bytes : 0);
 }

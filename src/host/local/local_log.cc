@@ -116,7 +116,7 @@ uint64_t LocalLog::capacity_bytes() const {
   return uint64_t{extents - kCleaningReserve} * extent_bytes();
 }
 
-uint64_t LocalLog::size_bytes() const {
+uint64_t LocalLog::room_bytes() const {
   return std::max(capacity_bytes(), uint64_t{extents_taken_} * extent_bytes());
 }
 

@@ -46,7 +46,7 @@ class LocalLog {
   // What new records may fill. It shrinks as the index grows, at times to below what is there.
   uint64_t capacity_bytes() const;
   // The capacity, or the extents that records have taken if those are more.
-  uint64_t size_bytes() const;
+  uint64_t room_bytes() const;
   // The share of the capacity that live records take.
   double occupancy() const;
   // How many extents must be freed to have the usual headroom again.

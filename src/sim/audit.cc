@@ -27,6 +27,32 @@ void audit_pool_node(const PoolServer& server, const Plan& plan) {
   expect_within(server.name(), "the NVM's size", status.capacity_bytes(), plan.pool_nvm_bytes);
 }
 
+std::string outage(Cluster& cluster) {
+  for (const PoolServer* server : cluster.pool()) {
+    if (!server->serving()) return server->name() + " does not serve";
+    if (const auto status = server->status(); !server->draining && !status.caught_up()) {
+      return server->name() + " has not caught up: " + status.waiting_for();
+    }
+  }
+  for (Host& host : cluster.hosts) {
+    if (!host.serving()) return host.name() + " does not serve: " + host.waiting_for();
+    if (host.has_orders()) return host.name() + " has not done as its operator said";
+  }
+  return {};
+}
+
+std::string missing_copies(Cluster& cluster) {
+  for (const PoolServer* server : cluster.pool()) {
+    const pb::PoolNodeStatus status = server->status();
+    if (server->draining) {
+      if (status.state() != pb::PoolMember::LEFT) return server->name() + " has not drained";
+    } else if (status.single_copy_bytes() > 0) {
+      return server->name() + " has segments with one copy";
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 void audit_bounds(Cluster& cluster) {
@@ -39,29 +65,19 @@ void audit_bounds(Cluster& cluster) {
 }
 
 std::string ailment(Cluster& cluster) {
-  for (const PoolServer* server : cluster.pool()) {
-    if (!server->serving()) return server->name() + " does not serve";
-    const pb::PoolNodeStatus status = server->status();
-    if (server->draining) {
-      if (status.state() != pb::PoolMember::LEFT) return server->name() + " has not drained";
-    } else if (!status.caught_up()) {
-      return server->name() + " has not caught up: " + status.waiting_for();
-    } else if (status.single_copy_bytes() > 0) {
-      return server->name() + " has segments with one copy";
-    }
-  }
-  for (Host& host : cluster.hosts) {
-    if (!host.serving()) return host.name() + " does not serve: " + host.waiting_for();
-    if (host.has_orders()) return host.name() + " has not added or removed a VM";
-  }
-  return {};
+  const std::string found = outage(cluster);
+  return found.empty() ? missing_copies(cluster) : found;
 }
 
-bool has_full_pool_node(Cluster& cluster) {
-  return std::ranges::any_of(cluster.pool(), [](const PoolServer* server) {
-    return server->serving() &&
-           100 * server->status().used_bytes() > 85 * server->status().capacity_bytes();
+bool pool_is_full(Cluster& cluster) {
+  return std::ranges::all_of(cluster.pool(), [](const PoolServer* server) {
+    const pb::PoolNodeStatus status = server->status();
+    return server->draining || 100 * status.used_bytes() > 85 * status.capacity_bytes();
   });
+}
+
+bool lacks_only_room(Cluster& cluster) {
+  return outage(cluster).empty() && !missing_copies(cluster).empty() && pool_is_full(cluster);
 }
 
 std::string garbage(Cluster& cluster) {

@@ -13,8 +13,11 @@ void audit_bounds(Cluster& cluster);
 // Empty if nothing does.
 std::string ailment(Cluster& cluster);
 
-// Fuller than the 85% up to which everything must work.
-bool has_full_pool_node(Cluster& cluster);
+// Every node that is to stay is fuller than the 85% up to which everything must work. All must
+// be serving.
+bool pool_is_full(Cluster& cluster);
+// Nothing ails the cluster but a drain or second copies, for which the pool is too full.
+bool lacks_only_room(Cluster& cluster);
 
 // What is still stored, once there are no VMs. Empty if nothing is.
 std::string garbage(Cluster& cluster);

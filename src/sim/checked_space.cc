@@ -38,13 +38,17 @@ Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
 void CheckedSpace::judge_loss(PageNo page, const Error& error) {
   if (error.code != Code::lost) violation("{} cannot be read: {}", name_of(page), error.message);
   rare_path<"sim: a page is lost">();
-  if (touch(page).is_doomed()) return;
-  if (model_.excuses.rotten_pages == 0) {
+  if (!touch(page).is_doomed() && !blame_bad_sector(page)) {
     violation("lost data: {} had a surviving copy: {}", name_of(page), error.message);
   }
+}
+
+bool CheckedSpace::blame_bad_sector(PageNo page) {
+  if (model_.excuses.rotten_pages == 0) return false;
   rare_path<"sim: a page is lost to a bad sector">();
   --model_.excuses.rotten_pages;
   touch(page).doom();
+  return true;
 }
 
 Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time deadline) {
@@ -90,16 +94,17 @@ Task<Result<>> CheckedSpace::free(PageRange pages, Time deadline) {
   co_return answer;
 }
 
-void CheckedSpace::judge_refusal(PageNo page, const Error& error, Duration patience) const {
+void CheckedSpace::judge_refusal(PageNo page, const Error& error, Duration patience) {
   if (error.code == Code::over_quota) {
     rare_path<"sim: a write is refused at the quota">();
     const uint64_t most_used = std::ranges::count_if(model_.pages, [](const PageModel& other) {
       return other.most_bytes() > 0 || other.is_doomed();
     });
-    // A page that was under a bad sector is new to the quota.
-    const bool may_be_new =
-        !model_.pages[page].is_surely_stored() || model_.excuses.rotten_pages > 0;
-    if (most_used >= model_.quota_pages() && may_be_new) return;
+    // A lost page is new to the quota.
+    if (most_used >= model_.quota_pages() &&
+        (!model_.pages[page].is_surely_stored() || blame_bad_sector(page))) {
+      return;
+    }
   } else if (error.code == Code::no_space) {
     rare_path<"sim: a change is refused at its deadline">();
     if (patience < kFairWait || model_.excuses.may_refuse()) return;

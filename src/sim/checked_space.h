@@ -37,7 +37,8 @@ class CheckedSpace final : public SwapSpace {
   VmModel::Page& touch(PageNo page);
   std::string name_of(PageNo page) const;
   void judge_loss(PageNo page, const Error& error);
-  void judge_refusal(PageNo page, const Error& error, Duration patience) const;
+  void judge_refusal(PageNo page, const Error& error, Duration patience);
+  bool blame_bad_sector(PageNo page);  // False once more pages have been blamed than it can hold.
 
   Loop& loop_;
   SwapSpace& space_;

@@ -55,7 +55,9 @@ Task<> Node::run() {
 }
 
 void Node::on_daemon_stopped(const std::string& reason) {
-  if (!computer().disk.syncs_fail && !std::exchange(disk_was_swapped, false))
+  const bool met_other_disk =
+      reason.starts_with("another process has served as") && std::exchange(disk_was_swapped, false);
+  if (!computer().disk.syncs_fail && !met_other_disk)
     violation("{} stopped without cause: {}", name_, reason);
   serving_ = false;
   world_.loop.post([this, life = starts_] {

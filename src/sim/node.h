@@ -46,7 +46,8 @@ class Node {
   std::deque<uint64_t> written_offsets;  // One in each of the latest writes.
   // Only the witness can tell that the disk is old. Losing it now is the one case not promised.
   bool needs_witness = false;
-  // It may have been started on another disk meanwhile, and find the traces of that.
+  // It may have been started on another disk meanwhile, and may stop, once, on finding the traces
+  // of that. It has had time to find them when the cluster has healed.
   bool disk_was_swapped = false;
   bool has_bad_sector = false;
 

@@ -143,7 +143,7 @@ TEST(RecoveryTraps, ANodeThatIsCatchingUpCountsAsSilent) {
 
 TEST(RecoveryTraps, FreeingNeedsNoSpaceAndCleaningNoPool) {
   Scene scene(1, 4);
-  ASSERT_TRUE(has_full_pool_node(scene.cluster));
+  ASSERT_TRUE(pool_is_full(scene.cluster));
   ASSERT_FALSE(scene.pages_where(&Place::is_zero).empty());
   EXPECT_TRUE(scene.free(scene.pages_where(&Place::in_pool).front()));
 

@@ -131,7 +131,7 @@ void Simulation::heal() {
 // Second copies are not promised in an overbooked pool that has filled up, until there is room
 // again.
 void Simulation::make_room_if_exhausted() {
-  if (cluster.plan.overbook == 1 || !has_full_pool_node(cluster)) return;
+  if (cluster.plan.overbook == 1 || !lacks_only_room(cluster)) return;
   rare_path<"sim: VMs are removed so that an exhausted pool can heal">();
   for (Host& host : cluster.hosts) {
     if (!host.serving()) continue;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/rare_path.h"
+#include "base/size.h"
 #include "format/bitmap.h"
 #include "host/index/changes.h"
 #include "host/pool/summary.h"
@@ -77,6 +78,21 @@ Task<> Recovery::run() {
     co_await gather(std::move(batch));
     co_await stage_.durable();
   }
+  co_await fit_quotas();
+}
+
+// The registry may hold a lower quota that never came into force, and that the VM has outgrown.
+Task<> Recovery::fit_quotas() {
+  pb::HostChange change;
+  for (const auto& [id, vm] : index_.vms()) {
+    if (vm.used_pages() * kPageSize <= vm.spec.quota_bytes()) continue;
+    pb::VmSpec& spec = *change.add_quotas_changed() = vm.spec;
+    spec.set_quota_bytes(vm.used_pages() * kPageSize);
+    spdlog::warn("VM {} gets a quota of {}, to hold its pages", spec.name(),
+                 format_size(spec.quota_bytes()));
+  }
+  stage_.append(change);
+  co_await stage_.durable();
 }
 
 Task<std::vector<pb::VmSpec>> Recovery::read_vms() {

@@ -28,6 +28,7 @@ class Recovery {
   Task<std::vector<pb::Reply>> fence_nodes();
   Task<std::optional<pb::Catalog>> poll_nodes();
   Task<Done> adopt(const pb::Catalog::Segment& listed);
+  Task<> fit_quotas();
 
   Loop& loop_;
   Registry registry_;

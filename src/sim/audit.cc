@@ -13,11 +13,15 @@ void audit_host(Host& host, const Plan& plan) {
   const pb::ShardStatus status = host.shard().status();
   expect_within(host.name(), "the DRAM tier's size", status.dram().used_bytes(), plan.dram_bytes);
   expect_within(host.name(), "the NVM's size", status.local().used_bytes(), plan.host_nvm_bytes);
+  for (const pb::VmStatus& vm : status.vms()) {
+    expect_within(vm.spec().name(), "quota", vm.local_pages() + vm.pool_pages(),
+                  vm.spec().quota_bytes() / kPageSize);
+  }
   for (const auto& [name, tenant] : host.tenants) {
     // A page under a bad sector may have been given up, which the model learns only by reading it.
     expect_within(name, "quota",
                   std::ranges::count_if(tenant.model.pages, &PageModel::is_surely_stored),
-                  tenant.model.quota_pages() + host.excuses.rotten_pages);
+                  tenant.model.most_quota + host.excuses.rotten_pages);
   }
 }
 

@@ -19,6 +19,14 @@ std::string CheckedSpace::name_of(PageNo page) const {
   return fmt::format("{} page {}", model_.spec.name(), page);
 }
 
+uint64_t CheckedSpace::quota_pages() const {
+  const uint64_t quota = spec().quota_bytes() / kPageSize;
+  if (quota < model_.least_quota || quota > model_.most_quota) {
+    violation("{} has a quota of {} pages, not {}", spec().name(), quota, model_.most_quota);
+  }
+  return quota;
+}
+
 Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
   touch(page);
   model_.on_access(page, Access::swap_in);
@@ -67,7 +75,7 @@ Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time dea
     if (!touch(page).refuse(ticket)) violation("{}: a refused write was read", name_of(page));
     judge_refusal(page, answer.error(), patience);
   }
-  if (used_pages() > model_.quota_pages()) violation("over quota: {}", model_.spec.name());
+  if (used_pages() > quota_pages()) violation("over quota: {}", model_.spec.name());
   co_return answer;
 }
 
@@ -101,7 +109,7 @@ void CheckedSpace::judge_refusal(PageNo page, const Error& error, Duration patie
       return other.most_bytes() > 0 || other.is_doomed();
     });
     // A lost page is new to the quota.
-    if (most_used >= model_.quota_pages() &&
+    if (most_used >= quota_pages() &&
         (!model_.pages[page].is_surely_stored() || blame_bad_sector(page))) {
       return;
     }

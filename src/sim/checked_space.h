@@ -36,6 +36,7 @@ class CheckedSpace final : public SwapSpace {
  private:
   VmModel::Page& touch(PageNo page);
   std::string name_of(PageNo page) const;
+  uint64_t quota_pages() const;  // The one in force, which must be one that the model allows.
   void judge_loss(PageNo page, const Error& error);
   void judge_refusal(PageNo page, const Error& error, Duration patience);
   bool blame_bad_sector(PageNo page);  // False once more pages have been blamed than it can hold.

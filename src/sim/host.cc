@@ -1,5 +1,6 @@
 #include "sim/host.h"
 
+#include "base/rare_path.h"
 #include "format/segment.h"
 #include "registry/registry.h"
 #include "sim/violation.h"
@@ -89,6 +90,10 @@ Task<> Host::carry_out_orders() {
       orders_.pop_front();
       co_await add_vm(std::move(spec), habits);
     }
+    for (const auto& [name, pages] : std::map(quotas_)) {
+      co_await set_quota(name, pages);
+      quotas_.erase(name);
+    }
   }
 }
 
@@ -116,6 +121,27 @@ Task<> Host::remove_vm(std::string name) {
   if (daemon_->spaces.contains(name)) violation("{} is still open after its removal", name);
   unwanted_.erase(name);
   if (removed) removed_.insert(name);
+}
+
+Task<> Host::set_quota(std::string name, uint64_t pages) {
+  const auto found = tenants.find(name);
+  if (found == tenants.end() || !found->second.admits_quota(pages)) co_return;
+  Tenant& tenant = found->second;
+  const pb::VmSpec& spec = tenant.space()->spec();
+  const uint64_t before = spec.quota_bytes() / kPageSize;
+  if (pages == before) co_return;
+
+  tenant.model.least_quota = std::min(tenant.model.least_quota, pages);
+  tenant.model.most_quota = std::max(tenant.model.most_quota, pages);
+  const Result<> set = co_await daemon_->shard.set_quota(name, pages * kPageSize);
+  spdlog::debug("gives {} a quota of {}: {}", name, pages, set ? "done" : set.error().message);
+  if (spec.quota_bytes() / kPageSize != (set ? pages : before)) {
+    violation("the quota of {} is not what its operator was told", name);
+  }
+  if (!set) co_return;
+  rare_path<"sim: a quota is changed">();
+  tenant.model.least_quota = tenant.model.most_quota = pages;
+  tenant.restart_pager();
 }
 
 Computer& Host::leave_double() {

@@ -1,4 +1,5 @@
-// A simulated host: one shipped shard, its tenants, and an operator who adds and removes them.
+// A simulated host: one shipped shard, its tenants, and an operator who adds, changes and removes
+// them.
 #pragma once
 
 #include "sim/move_watch.h"
@@ -19,11 +20,12 @@ class Host final : public Node {
 
   uint64_t most_bytes_stored() const;  // By the model, records and their summaries included.
 
-  // Both are carried out when the daemon can, and not tried again after a crash or a refusal,
-  // except that what may have been left behind is removed.
+  // These are carried out when the daemon can. None is tried again after a refusal. A VM whose
+  // adding met a crash is removed.
   void order_vm(pb::VmSpec spec, Habits habits);
   void order_removal(const std::string& name) { unwanted_.insert(name); }
-  bool has_orders() const { return !orders_.empty() || !unwanted_.empty(); }
+  void order_quota(const std::string& name, uint64_t pages) { quotas_[name] = pages; }
+  bool has_orders() const { return !orders_.empty() || !unwanted_.empty() || !quotas_.empty(); }
 
   // Leaves the daemon paused where it is, and makes way for a successor on a copy of its disk. When
   // the old one is resumed, it overwrites and frees pages as fast as it can.
@@ -52,10 +54,12 @@ class Host final : public Node {
   Task<> carry_out_orders();
   Task<> add_vm(pb::VmSpec spec, Habits habits);
   Task<> remove_vm(std::string name);
+  Task<> set_quota(std::string name, uint64_t pages);
   Task<> vandalise(Loop& loop, SwapSpace& space);
 
   ShardOptions options_;
   std::deque<std::pair<pb::VmSpec, Habits>> orders_;
+  std::map<std::string, uint64_t> quotas_;
   std::set<std::string> unwanted_;
   std::set<std::string> removed_;
   std::vector<std::unique_ptr<Daemon>> doubles_;

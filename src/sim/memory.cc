@@ -45,7 +45,7 @@ Result<uint32_t> Memory::install(PageNo first, ByteView contents) {
     frame.stamp = stamp_of(contents.substr(count++ * kPageSize, kPageSize));
     frame.present = true;
     frame.is_protected = false;
-    if (++resident_ > resident_limit_) violation("over the resident limit of {}", resident_limit_);
+    if (++resident_ > binding_limit_) violation("over the resident limit of {}", binding_limit_);
   }
   wake({first, count});
   return count;
@@ -85,6 +85,12 @@ void Memory::discard(PageRange pages) {
     if (std::exchange(frame.present, false)) --resident_;
     frame.stamp = kZeros;
   }
+  set_resident_limit(resident_limit_);
+}
+
+void Memory::set_resident_limit(uint32_t pages) {
+  resident_limit_ = pages;
+  if (resident_ <= pages) binding_limit_ = pages;
 }
 
 Task<Stamp> Memory::access(PageNo page, std::optional<Stamp> replacement) {

@@ -36,6 +36,8 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   // Gives the page's stamp, after replacing it if there is a new one. The old one is returned.
   Task<Stamp> access(PageNo page, std::optional<Stamp> replacement);
   Task<> free(PageRange pages);
+  // A lower limit binds from the moment that the guest first comes within it.
+  void set_resident_limit(uint32_t pages);
   const std::optional<Error>& stopped() const { return stopped_; }
 
  private:
@@ -65,6 +67,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   std::vector<Frame> frames_;
   uint32_t resident_ = 0;
   uint32_t resident_limit_;
+  uint32_t binding_limit_ = resident_limit_;
   bool shares_accessed_;
   uint32_t frees_under_way_ = 0;
   Observer* observer_ = nullptr;

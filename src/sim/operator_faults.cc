@@ -13,6 +13,28 @@ Task<> replace_vm(Cluster& cluster) {
   cluster.order_vm(host, random.spread(64, 512), Duty::fill);
 }
 
+// Mostly to about what the VM has stored, where the change races the guest's writes.
+Task<> change_quota(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  Host& host = random.pick(cluster.hosts);
+  if (host.tenants.empty()) co_return;
+  if (cluster.pool_servers.size() > cluster.plan.pool_nodes) co_return;  // One may be leaving.
+  auto& [name, tenant] = random.pick(host.tenants);
+  const uint64_t size = tenant.model.pages.size();
+  const uint64_t used = std::ranges::count_if(tenant.model.pages, &PageModel::is_surely_stored);
+  const uint64_t wanted = random.chance(0.7) ? used + random.below(8) : random.between(used, size);
+  host.order_quota(name, std::clamp<uint64_t>(wanted, 1, size));
+}
+
+Task<> change_resident_limit(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  const auto tenants = cluster.tenants();
+  if (tenants.empty()) co_return;
+  Tenant& tenant = *random.pick(tenants);
+  const uint64_t size = tenant.model.pages.size();
+  tenant.set_resident_limit(random.between(size / 16, size / 2));
+}
+
 Task<> replace_guest(Cluster& cluster) {
   const auto tenants = cluster.tenants();
   if (!tenants.empty()) cluster.world.random().pick(tenants)->replace_guest();

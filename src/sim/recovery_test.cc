@@ -207,6 +207,21 @@ TEST(RecoveryTraps, AStartOnTheWrongDiskCostsNothingWhileThePoolIsAway) {
   }
 }
 
+// The lower quota reaches the registry, though the operator is told that it did not.
+TEST(RecoveryTraps, ALowerQuotaThatWasRefusedLeavesNoVmBeyondIt) {
+  Scene scene;
+  const size_t in_pool = scene.pages_where(&Place::in_pool).size();
+  pb::VmSpec lowered = scene.vm().space()->spec();
+  lowered.set_quota_bytes(in_pool / 2 * kPageSize);
+  scene.vm().model.least_quota = in_pool / 2;
+  scene.host.kill();
+  ASSERT_TRUE(scene.world.run(scene.cluster.registry.put_vm(lowered)));
+  scene.replace_disk(scene.host);
+  scene.heal_and_read();
+  EXPECT_EQ(scene.pages_where(&Place::in_pool).size(), in_pool);
+  audit_bounds(scene.cluster);
+}
+
 TEST(RecoveryTraps, ASuccessorOnACopiedDiskServesOnlyOnceItsDoubleIsFenced) {
   Scene scene;
   Computer& old = scene.host.leave_double();

@@ -21,6 +21,25 @@ void Tenant::replace_guest() {
   if (front_) front_->guest_exits = true;
 }
 
+bool Tenant::admits(uint64_t quota_pages, uint32_t resident_pages) const {
+  pb::VmSpec spec = model.spec;
+  spec.set_quota_bytes(quota_pages * kPageSize);
+  return habits.resident_pages == 0 || Pager::admit(spec, model.pages.size(), resident_pages);
+}
+
+void Tenant::set_resident_limit(uint32_t pages) {
+  if (!front_ || !front_->pager || !admits(model.least_quota, pages)) return;
+  spdlog::debug("fault: {} may keep {} pages", model.spec.name(), pages);
+  habits.resident_pages = pages;
+  guest_->memory()->set_resident_limit(pages);
+  restart_pager();
+}
+
+void Tenant::restart_pager() {
+  if (!front_ || !front_->pager || guest_->memory()->stopped()) return;
+  front_->pager.emplace(front_->daemon, front_->space, guest_->memory(), habits.resident_pages);
+}
+
 Task<> Tenant::page_guests(Front& front) {
   for (;;) {
     if (!guest_) guest_.emplace(world_, front.daemon, model.pages.size(), habits);

@@ -23,6 +23,13 @@ class Tenant {
   // A memory guest exits, and a new one takes its place.
   void replace_guest();
 
+  // Whether a memory guest could go on under this quota. A disk always can.
+  bool admits_quota(uint64_t pages) const { return admits(pages, habits.resident_pages); }
+  // Does nothing unless a pager runs, and every quota that the VM may have allows the limit.
+  void set_resident_limit(uint32_t pages);
+  // A pager's limits are fixed, so this follows any change of them.
+  void restart_pager();
+
   VmModel model;
   Habits habits;
 
@@ -36,6 +43,7 @@ class Tenant {
     Scope scope{};
   };
 
+  bool admits(uint64_t quota_pages, uint32_t resident_pages) const;
   Task<> page_guests(Front& front);
 
   World& world_;

@@ -30,9 +30,12 @@ struct VmModel {
       : spec(std::move(vm)), pages(spec.size_bytes() / kPageSize), excuses(host_excuses) {}
 
   VmId id() const { return VmId{spec.id()}; }
-  uint64_t quota_pages() const { return spec.quota_bytes() / kPageSize; }
 
-  pb::VmSpec spec;
+  const pb::VmSpec spec;  // As it was added.
+  // In pages. They differ after a change that did not succeed, which a lost disk may bring to
+  // light.
+  uint64_t least_quota = spec.quota_bytes() / kPageSize;
+  uint64_t most_quota = least_quota;
   std::vector<Page> pages;
   Excuses& excuses;
   std::function<void(PageNo, Access)> on_access;

@@ -4,12 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/rare_path.h"
-#include "format/histogram.h"
 #include "host/admission.h"
 #include "host/mover/cleaner.h"
 #include "host/mover/compactor.h"
-#include "host/recent_troubles.h"
 #include "host/recovery.h"
+#include "host/reporter.h"
 #include "registry/disk_check.h"
 
 namespace tierswap {
@@ -18,13 +17,6 @@ namespace {
 Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes) {
   return {.label = fmt::format("{} of cluster {}", disk_name(options.owner), options.cluster),
           .extent_bytes = host_extent_bytes(nvm_bytes)};
-}
-
-void report(ShardStats::Reads reads, uint64_t capacity, uint64_t used, pb::TierStatus& status) {
-  status.set_capacity_bytes(capacity);
-  status.set_used_bytes(used);
-  status.set_swap_ins(reads.swap_ins);
-  *status.mutable_demand_swap_in() = encode(reads.demand);
 }
 
 }  // namespace
@@ -40,7 +32,7 @@ struct Shard::Parts {
   Index index{machine.loop, options.secret, *policy};
   Journal journal{machine, index, journal_options(options, machine.nvm.size())};
   DiskCheck disk_check{machine, journal, disk_name(options.owner)};
-  RecentTroubles recent{machine.loop, stats, journal};
+  Reporter reporter{machine, stats, journal};
   Stage stage{journal, index};
   DramTier dram{machine.loop, options.dram_bytes};
   LocalLog local{machine, journal, index, stage};
@@ -51,6 +43,9 @@ struct Shard::Parts {
   std::optional<Compactor> compactor;
   std::optional<Admission> admission;
   Scope scope;
+
+  Tiers tiers() { return {machine.loop, index, stage, dram, local, *pool, stats}; }
+  auto not_serving() const { return fail(Code::unreachable, "the host waits for " + waiting_for); }
 
   Task<Epoch> begin_epoch();
   Task<> join_pool(Epoch epoch);
@@ -112,13 +107,11 @@ Task<> Shard::Parts::join_pool(Epoch epoch) {
 }
 
 void Shard::Parts::serve() {
-  const Tiers tiers{machine.loop, index, stage, dram, local, *pool, stats};
-  promoter.emplace(tiers, options.promotion_bytes_per_second);
-  cleaner.emplace(tiers, *promoter);
-  compactor.emplace(tiers);
-  admission.emplace(machine, tiers, options, journal.mark().incarnation, *policy, *promoter,
+  promoter.emplace(tiers(), options.promotion_bytes_per_second);
+  cleaner.emplace(tiers(), *promoter);
+  compactor.emplace(tiers());
+  admission.emplace(machine, tiers(), options, journal.mark().incarnation, *policy, *promoter,
                     callbacks);
-  waiting_for.clear();
 }
 
 // The pool has seen a later run of this shard, so this disk is not the current one.
@@ -152,20 +145,17 @@ Task<Result<>> Shard::start() {
 }
 
 Task<Result<>> Shard::add_vm(pb::VmSpec spec) {
-  if (!parts_->admission)
-    co_return fail(Code::unreachable, "the host waits for " + parts_->waiting_for);
+  if (!parts_->admission) co_return parts_->not_serving();
   co_return co_await parts_->admission->add(std::move(spec));
 }
 
 Task<Result<>> Shard::remove_vm(std::string name) {
-  if (!parts_->admission)
-    co_return fail(Code::unreachable, "the host waits for " + parts_->waiting_for);
+  if (!parts_->admission) co_return parts_->not_serving();
   co_return co_await parts_->admission->remove(std::move(name));
 }
 
 Task<Result<>> Shard::set_quota(std::string name, uint64_t quota_bytes) {
-  if (!parts_->admission)
-    co_return fail(Code::unreachable, "the host waits for " + parts_->waiting_for);
+  if (!parts_->admission) co_return parts_->not_serving();
   co_return co_await parts_->admission->set_quota(std::move(name), quota_bytes);
 }
 
@@ -180,39 +170,9 @@ pb::PageMap Shard::map_of(const std::string& vm,
 
 pb::ShardStatus Shard::status() const {
   Parts& parts = *parts_;
+  if (parts.admission) return parts.reporter.status(parts.tiers(), *parts.links, *parts.admission);
   pb::ShardStatus status;
   status.set_waiting_for(parts.waiting_for);
-  if (!parts.admission) return status;
-  status.set_serving(true);
-  for (const auto& [name, vm] : parts.admission->vms()) *status.add_vms() = vm.status();
-  for (const auto& [id, vm] : parts.index.vms()) {
-    status.set_index_bytes(status.index_bytes() + vm.table.memory_bytes());
-  }
-  uint64_t granted = 0;
-  for (const Link& link : parts.links->all()) granted += link->credit.granted_bytes();
-  status.set_reachable_pool_nodes(parts.links->writable().size());
-
-  ShardStats& stats = parts.stats;
-  report(stats.reads(Tier::dram), parts.dram.capacity_bytes(), parts.dram.used_bytes(),
-         *status.mutable_dram());
-  report(stats.reads(Tier::local), parts.machine.nvm.size(),
-         parts.index.local_live_bytes() + parts.journal.log_bytes(), *status.mutable_local());
-  status.set_local_record_bytes(parts.index.local_live_bytes());
-  status.set_local_room_bytes(parts.local.room_bytes());
-  report(stats.reads(Tier::pool), granted, 2 * parts.index.segments().bytes(),
-         *status.mutable_pool());
-  *status.mutable_swap_out() = encode(stats.swap_out);
-  *status.mutable_grant() = encode(stats.grant);
-  status.set_refused(stats.refused);
-  status.set_lost_reads(stats.lost_reads);
-  status.set_corrupt_reads(stats.corrupt_reads);
-  status.set_nvm_written_bytes(parts.journal.written_bytes());
-  status.set_cleaned_bytes(stats.cleaned_bytes);
-  status.set_demoted_bytes(stats.demoted_bytes);
-  status.set_promoted_bytes(stats.promoted_bytes);
-  status.set_compacted_bytes(stats.compacted_bytes);
-  status.set_pingpong_bytes(stats.pingpong_bytes);
-  *status.mutable_recent() = parts.recent.report();
   return status;
 }
 

@@ -18,7 +18,8 @@ listed the first ten VMs by name. Now it warns of STALLING, and fills what is le
 They were left out, though they are the ones that suffer. etcd knows them, but listing 12,000 records on every call is a waste, and a
 hung host is certain only at the deadline, too late to ask. So `status` lists them if any host has failed, or has not answered at half
 time. With 400 hosts, 8 pool nodes and etcd all hanging on one loopback port, it took 1.60 to 1.61 s in three runs, at a load average
-of about 130 on 32 cores. Listing 12,000 VMs in the second half was not timed; if that overruns, they are left out as before.
+of about 130 on 32 cores. With one host paused and 12,000 VM records planted in etcd, it listed them all in 1.55 s (1.67 s as JSON).
+If the listing overruns, they are left out as before.
 
 ## The map
 

@@ -8,7 +8,6 @@
 namespace tierswap {
 namespace {
 
-constexpr Duration kHedgeDelay = 3ms;
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kCallTimeout = 5s;
 // A copy that repair is moving can be missed at both ends, but not time after time.
@@ -35,7 +34,7 @@ Task<Result<>> PoolReader::read(Wanted wanted, Time deadline) {
   Search search{std::move(wanted), Signal(loop_)};
   for (const Link& holder : likely_holders(name)) {
     ask(search, holder);
-    co_await search.news.wait_for(kHedgeDelay);
+    co_await search.news.wait(std::min(deadline, loop_.now() + patience_.get()));
     if (search.found) co_return {};
     rare_path<"host: a pool read tries another copy">();
   }
@@ -85,7 +84,9 @@ Task<> PoolReader::keep_asking(Search& search, Link link) {
   const auto lane = read.length() <= kMaxRecordBytes ? &PoolLink::reads : &PoolLink::writes;
 
   for (const PoolNodeId id = link->id(); link && !search.found; link = links_.find(id)) {
+    const Time asked = loop_.now();
     const pb::Reply reply = co_await links_.call(link, lane, request, kCallTimeout);
+    if (lane == &PoolLink::reads && outcome(reply)) patience_.note_answer(loop_.now() - asked);
     search.found = search.found || verify(search, link, reply);
     search.news.notify();
     if (!search.found) co_await loop_.sleep(loop_.jitter(kRetryPause));

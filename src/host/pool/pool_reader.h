@@ -2,6 +2,7 @@
 // and then everyone, and takes the first answer that the caller can verify.
 #pragma once
 
+#include "host/pool/patience.h"
 #include "host/pool/pool_links.h"
 #include "host/stats.h"
 
@@ -39,6 +40,7 @@ class PoolReader {
   PoolLinks& links_;
   SegmentTable& segments_;
   ShardStats& stats_;
+  Patience patience_;
   Scope scope_;
 };
 

@@ -1,0 +1,29 @@
+// How long to wait for an answer before asking somebody else. It follows the answers' mean time and
+// spread, as TCP's timeout does: asking twice helps when one node is slow, but when all are, it is
+// what keeps them so.
+#pragma once
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace tierswap {
+
+class Patience {
+ public:
+  void note_answer(Duration took) {
+    spread_ += (std::chrono::abs(took - mean_) - spread_) / 4;
+    mean_ += (took - mean_) / 8;
+  }
+
+  Duration get() const { return std::clamp(2 * mean_ + 4 * spread_, kLeast, kMost); }
+
+ private:
+  static constexpr Duration kLeast = 3ms;
+  static constexpr Duration kMost = 1s;
+
+  Duration mean_{};
+  Duration spread_{};
+};
+
+}  // namespace tierswap

@@ -45,6 +45,8 @@ class SwapSpace {
   virtual bool is_zero(PageNo page) const = 0;
   // Whether reading or changing the page would now have to wait for an unreachable pool.
   virtual bool is_cut_off(PageNo page) const = 0;
+  // Whether swap-outs, of any VM, are waiting for room.
+  virtual bool is_short_of_room() const = 0;
 
   // For memory guests alone. From lend() to reclaim() the guest's memory holds the page, so its
   // stored copy is spare and may be dropped, and then reads as zeros. Lend once the page is

@@ -25,6 +25,7 @@ class Vm final : public SwapSpace {
   bool is_stored(PageNo page) const override { return place_of(page).is_stored(); }
   bool is_zero(PageNo page) const override;
   bool is_cut_off(PageNo page) const override;
+  bool is_short_of_room() const override { return tiers_.local.writers_wait(); }
 
   void lend(PageNo page, Need need) override;
   void reclaim(PageNo page) override { state_.table.set_lent(page, false); }

@@ -30,6 +30,7 @@ class CheckedSpace final : public SwapSpace {
   uint64_t used_pages() const override { return space_.used_pages(); }
   bool is_stored(PageNo page) const override { return space_.is_stored(page); }
   bool is_cut_off(PageNo page) const override { return space_.is_cut_off(page); }
+  bool is_short_of_room() const override { return space_.is_short_of_room(); }
   void count_swap_out(Duration since_chosen) override { space_.count_swap_out(since_chosen); }
   void count_wait(Duration guest_waited) override { space_.count_wait(guest_waited); }
 

@@ -10,12 +10,17 @@ constexpr uint32_t kBatchPages = 32;
 constexpr uint32_t kMostAway = 4096;
 // Enough to fill the pipeline. More would only queue, and make an overloaded shard slower still.
 constexpr uint32_t kMostVictims = 2 * kBatchPages;
+// Where room is freed slowly, even that is a long queue. Each slow swap-out then allows one fewer.
+constexpr uint32_t kFewestVictims = 4;
+constexpr Duration kSlowSwapOut = 100ms;
 constexpr uint32_t kSavesPerTurn = 2;  // Each is encrypted on the loop, where faults wait.
 constexpr uint32_t kLeastQuotaSlack = 16;
 constexpr Duration kRetryTime = 1ms;
 constexpr Duration kGatherTime = 2ms;
 // Victims that take this long may be waiting for the pool, and others are tried beside them.
 constexpr Duration kStuckTime = 40ms;
+// If they wait for room, others would only join them; but some may need no write, and so no room.
+constexpr Duration kStuckForRoomTime = 1s;
 constexpr Duration kCutOffPollTime = 20ms;
 
 uint32_t most_away(uint32_t resident_limit) {
@@ -46,6 +51,7 @@ Evictor::Evictor(const Paging& paging, Frames& frames, Sweeper& sweeper,
       sweeper_(sweeper),
       on_frames_vacated_(std::move(on_frames_vacated)),
       most_away_(most_away_within_quota(paging)),
+      window_(kMostVictims),
       headroom_(most_away_ / 2),
       fingerprinter_(std::make_shared<Fingerprinter>(paging.key)),
       shortage_(paging.loop),
@@ -72,8 +78,8 @@ void Evictor::wake_when_left(PageNo page) { to_wake_.insert(page); }
 uint32_t Evictor::victims_wanted(bool stuck) const {
   if (frames_.vacant() >= frames_.absent()) return 0;  // Everything fits.
   const int64_t away = frames_.vacant() + victims_;
-  const int64_t most_victims = std::min(most_away_, stuck ? 2 * kMostVictims : kMostVictims);
-  if (!stuck && (away >= headroom_.low() || victims_ > kMostVictims - kBatchPages)) return 0;
+  const int64_t most_victims = std::min(most_away_, stuck ? 2 * kMostVictims : window_);
+  if (!stuck && (away >= headroom_.low() || victims_ > window_ / 2)) return 0;
   const int64_t goal = stuck ? most_away_ : headroom_.high();
   return std::clamp<int64_t>(std::min(goal - away, most_victims - victims_), 0, kBatchPages);
 }
@@ -83,7 +89,8 @@ Task<> Evictor::choose() {
   for (;;) {
     if (loop.now() < resume_at_) co_await loop.sleep(resume_at_ - loop.now());
     const bool full = frames_.vacant() <= 0 && victims_ > 0;
-    const bool stuck = full && loop.now() - last_progress_ >= kStuckTime;
+    const Duration patience = paging_.space.is_short_of_room() ? kStuckForRoomTime : kStuckTime;
+    const bool stuck = full && loop.now() - last_progress_ >= patience;
     const uint32_t wanted = victims_wanted(stuck);
     if (wanted == 0) {
       co_await shortage_.wait(full ? loop.now() + kStuckTime : kNever);
@@ -153,6 +160,8 @@ Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
   const Duration took = paging_.loop.now() - chosen;
   space.count_swap_out(took);
   headroom_.on_swap_out(took);
+  const bool queued = took > kSlowSwapOut && space.is_short_of_room();
+  window_ = std::clamp(queued ? window_ - 1 : window_ + 1, kFewestVictims, kMostVictims);
   co_return stored.has_value();
 }
 

@@ -45,6 +45,7 @@ class Evictor {
   Sweeper& sweeper_;
   std::function<void()> on_frames_vacated_;
   uint32_t most_away_;  // Vacant frames and victims together.
+  uint32_t window_;     // The most victims, unless they are stuck.
   Headroom headroom_;
   std::shared_ptr<Fingerprinter> fingerprinter_;  // The offloaded work's own.
 

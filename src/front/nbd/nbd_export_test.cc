@@ -52,6 +52,7 @@ struct MapSpace final : SwapSpace {
   bool is_stored(PageNo page) const override { return pages.contains(page); }
   bool is_zero(PageNo page) const override { return !is_stored(page); }
   bool is_cut_off(PageNo) const override { return false; }
+  bool is_short_of_room() const override { return false; }
   void lend(PageNo, Need) override {}
   void reclaim(PageNo) override {}
   bool swap_out_unchanged(PageNo, Version, const PackedPage&) override { return false; }

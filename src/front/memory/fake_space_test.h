@@ -77,6 +77,7 @@ class FakeSpace final : public SwapSpace {
   bool is_stored(PageNo page) const override { return stored.contains(page); }
   bool is_zero(PageNo page) const override { return !is_stored(page); }
   bool is_cut_off(PageNo page) const override { return cut_off_.contains(page); }
+  bool is_short_of_room() const override { return false; }
 
   void lend(PageNo page, Need) override {
     ensure(lent.insert(page).second, "a page is lent once");

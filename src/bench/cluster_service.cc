@@ -7,7 +7,7 @@
 #include "bench/saboteur.h"
 #include "cluster/node_process.h"
 #include "guest/mapped_ram.h"
-#include "host/admission.h"
+#include "host/backing.h"
 
 namespace tierswap {
 namespace {

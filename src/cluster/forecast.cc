@@ -3,7 +3,9 @@
 #include <cmath>
 
 #include "format/segment.h"
-#include "host/admission.h"
+#include "host/backing.h"
+#include "host/index/page_table.h"
+#include "host/local/local_log.h"
 #include "manager/copier.h"
 
 namespace tierswap {

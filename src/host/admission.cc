@@ -4,37 +4,14 @@
 
 #include "base/deferred.h"
 #include "base/size.h"
+#include "host/backing.h"
 #include "host/index/changes.h"
 
 namespace tierswap {
 namespace {
 
-constexpr double kUsableShareOfNvm = 0.75;  // The rest is what cleaning needs to stay cheap.
-// On a large disk the reserves are next to nothing, and the garbage can have their share.
-constexpr double kUsableShareOfLargeNvm = 0.86;
-constexpr double kReservesOfLargeNvm = 256 * kMiB;
-constexpr uint64_t kExtentsWithoutData = 16;  // The log, the reserves and the open extents.
-constexpr double kUsableShareOfPool =
-    0.92;  // The rest is rounding, and garbage not worth compacting.
-constexpr double kRecordOverhead = 1.02;
-constexpr uint64_t kJournalBytesPerPage = 80;
 constexpr Duration kMirrorRetry = 1s;
 constexpr int kMirrorEvery = 30;
-
-// Never overbooked: a page takes as much of the index however well it compresses.
-uint64_t journal_need(uint64_t quota_bytes) {
-  return quota_bytes / kPageSize * kJournalBytesPerPage;
-}
-
-// Where extents are small, whole pages leave much of each one empty.
-double usable_bytes(uint64_t nvm_bytes) {
-  const uint64_t extent = host_extent_bytes(nvm_bytes);
-  const uint64_t extents = std::max(nvm_bytes / extent, kExtentsWithoutData) - kExtentsWithoutData;
-  const auto nvm = static_cast<double>(nvm_bytes);
-  return std::min(
-      std::max(nvm * kUsableShareOfNvm, nvm * kUsableShareOfLargeNvm - kReservesOfLargeNvm),
-      static_cast<double>(extents * (extent - kMaxRecordBytes)));
-}
 
 Result<> fits(const VmState& vm, uint64_t quota_bytes) {
   const uint64_t used_bytes = (vm.used_pages() + vm.incoming_pages) * kPageSize;
@@ -49,23 +26,6 @@ std::unexpected<Error> no_such_vm(const std::string& name) {
 }
 
 }  // namespace
-
-uint64_t pool_backing(uint64_t quota_bytes, uint64_t nvm_bytes, double overbook) {
-  const double needed = static_cast<double>(quota_bytes) * kRecordOverhead / overbook;
-  const double local =
-      std::max(0.0, usable_bytes(nvm_bytes) - static_cast<double>(journal_need(quota_bytes)));
-  return static_cast<uint64_t>(std::max(0.0, needed - local) / kUsableShareOfPool);
-}
-
-bool can_index(uint64_t quota_bytes, uint64_t nvm_bytes) {
-  return journal_need(quota_bytes) <= nvm_bytes / 2;
-}
-
-uint64_t total_quota(Index& index) {
-  uint64_t bytes = 0;
-  for (const auto& [id, vm] : index.vms()) bytes += vm.spec.quota_bytes();
-  return bytes;
-}
 
 Admission::Admission(Machine machine, Tiers tiers, const ShardOptions& options,
                      uint32_t incarnation, Policy& policy, Promoter& promoter,
@@ -191,7 +151,7 @@ Task<Result<>> Admission::reserve(uint64_t quota_bytes, uint64_t in_place_of) {
     return fail(Code::no_space,
                 fmt::format("cannot reserve a quota of {}: {}", format_size(quota_bytes), why));
   };
-  const uint64_t total = total_quota(tiers_.index) - in_place_of + quota_bytes;
+  const uint64_t total = tiers_.index.total_quota() - in_place_of + quota_bytes;
   if (!can_index(total, nvm_bytes_)) {
     co_return refuse(fmt::format(
         "{} of local NVM cannot index {} of quotas; lower the quota or give the host more NVM",
@@ -205,7 +165,7 @@ Task<Result<>> Admission::reserve(uint64_t quota_bytes, uint64_t in_place_of) {
 
 void Admission::release_unneeded_backing() {
   tiers_.pool.credit.lower_floor(
-      pool_backing(total_quota(tiers_.index), nvm_bytes_, options_.overbook));
+      pool_backing(tiers_.index.total_quota(), nvm_bytes_, options_.overbook));
 }
 
 void Admission::open(VmState& state) {

@@ -7,12 +7,6 @@
 
 namespace tierswap {
 
-// How much of the pool, counting one copy, must back `quota_bytes` beside this much local NVM.
-uint64_t pool_backing(uint64_t quota_bytes, uint64_t nvm_bytes, double overbook);
-// Whether local NVM has room for the index of so many pages, wherever they lie.
-bool can_index(uint64_t quota_bytes, uint64_t nvm_bytes);
-uint64_t total_quota(Index& index);
-
 class Admission {
  public:
   Admission(Machine machine, Tiers tiers, const ShardOptions& options, uint32_t incarnation,

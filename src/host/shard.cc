@@ -5,6 +5,7 @@
 
 #include "base/rare_path.h"
 #include "host/admission.h"
+#include "host/backing.h"
 #include "host/mover/cleaner.h"
 #include "host/mover/compactor.h"
 #include "host/recovery.h"
@@ -90,7 +91,7 @@ Task<> Shard::Parts::join_pool(Epoch epoch) {
     co_await (recovering ? recovery.run() : recovery.fence());
   }
   pool.emplace(machine.loop, *links, index, stage, stats, journal.extent_bytes(),
-               pool_backing(total_quota(index), machine.nvm.size(), options.overbook));
+               pool_backing(index.total_quota(), machine.nvm.size(), options.overbook));
   if (!recovering && !unfenced) co_return;
 
   // Otherwise a later loss could go by a catalog that this recovery did not see, or that a double

@@ -10,6 +10,12 @@ VmState* Index::find(VmId id) {
   return found == vms_.end() ? nullptr : &found->second;
 }
 
+uint64_t Index::total_quota() const {
+  uint64_t bytes = 0;
+  for (const auto& [id, vm] : vms_) bytes += vm.spec.quota_bytes();
+  return bytes;
+}
+
 uint32_t Index::live_bytes(ExtentId extent) const {
   const uint32_t number = std::to_underlying(extent);
   return number < extent_live_bytes_.size() ? extent_live_bytes_[number] : 0;

@@ -23,6 +23,7 @@ class Index final : public Journaled {
   VmState* find(VmId id);
   SegmentTable& segments() { return segments_; }
 
+  uint64_t total_quota() const;
   uint32_t live_bytes(ExtentId extent) const;
   uint64_t local_live_bytes() const { return local_live_bytes_; }
 

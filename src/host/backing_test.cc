@@ -1,7 +1,8 @@
-#include "host/admission.h"
+#include "host/backing.h"
 
 #include <gtest/gtest.h>
 
+#include "host/shard.h"
 #include "io/gather.h"
 #include "manager/test_pool.h"
 

@@ -48,21 +48,26 @@ struct Shard::Parts {
   Tiers tiers() { return {machine.loop, index, stage, dram, local, *pool, stats}; }
   auto not_serving() const { return fail(Code::unreachable, "the host waits for " + waiting_for); }
 
+  Task<> spare_former_disk();
   Task<Epoch> begin_epoch();
   Task<> join_pool(Epoch epoch);
   void serve();
   Task<> step_down(Epoch outranked_by);
+  Future<> record_standing(pb::HostChange::Standing standing);
 };
+
+// A new epoch condemns the former disk, which may only have been left unmounted. While no recovery
+// is possible, that would gain nothing. Waiting is as safe as having started later.
+Task<> Shard::Parts::spare_former_disk() {
+  waiting_for = "etcd, to confirm that its disk is current";
+  if (!co_await disk_check.suspects_loss()) co_return;
+  spdlog::warn("this disk is old or empty; if it is the wrong one, stop this daemon now");
+  waiting_for = "etcd and all pool nodes but one, to recover after losing its disk";
+  co_await await_pool(machine);
+}
 
 Task<Epoch> Shard::Parts::begin_epoch() {
   waiting_for = "etcd, to confirm that its disk is current";
-  // A new epoch condemns the former disk, which may only have been left unmounted. While no
-  // recovery is possible, that would gain nothing. Waiting is as safe as having started later.
-  if (co_await disk_check.suspects_loss()) {
-    spdlog::warn("this disk is old or empty; if it is the wrong one, stop this daemon now");
-    waiting_for = "etcd and all pool nodes but one, to recover after losing its disk";
-    co_await await_pool(machine);
-  }
   const DiskVerdict verdict = co_await disk_check.examine(index.standing().outranked_by());
   const bool recovering = verdict.lost_data || index.standing().recovering();
   if (recovering) spdlog::warn("this disk is old or empty; recovering what the pool holds");
@@ -101,10 +106,7 @@ Task<> Shard::Parts::join_pool(Epoch epoch) {
   const bool must_publish = recovering || links->all().size() > 2;
   if (links->all().size() >= 2)
     co_await pool->catalog.publish(must_publish ? kNever : machine.loop.now() + 1s);
-  pb::HostChange change;
-  change.mutable_standing()->set_boot(index.standing().boot());
-  stage.append(change);
-  co_await stage.durable();
+  co_await record_standing({});
 }
 
 void Shard::Parts::serve() {
@@ -118,14 +120,21 @@ void Shard::Parts::serve() {
 // The pool has seen a later run of this shard, so this disk is not the current one.
 Task<> Shard::Parts::step_down(Epoch outranked_by) {
   rare_path<"host: fenced by the pool">();
-  pb::HostChange change;
-  change.mutable_standing()->set_boot(index.standing().boot());
-  change.mutable_standing()->set_recovering(true);
-  change.mutable_standing()->set_outranked_by(incarnation_of(outranked_by));
-  stage.append(change);
-  co_await stage.durable();
+  pb::HostChange::Standing standing;
+  standing.set_recovering(true);
+  standing.set_outranked_by(incarnation_of(outranked_by));
+  co_await record_standing(standing);
   machine.witness.erase();
   co_await machine.loop.halt("another daemon has taken over this host's VMs");
+}
+
+// Within the present boot.
+Future<> Shard::Parts::record_standing(pb::HostChange::Standing standing) {
+  pb::HostChange change;
+  standing.set_boot(index.standing().boot());
+  *change.mutable_standing() = standing;
+  stage.append(change);
+  return stage.durable();
 }
 
 Shard::Shard(Machine machine, ShardOptions options, Callbacks callbacks) {
@@ -140,6 +149,7 @@ Task<Result<>> Shard::start() {
   if (const auto opened = co_await parts_->journal.open(); !opened) co_return opened;
   parts_->local.claim_extents();
   parts_->journal.start();
+  co_await parts_->spare_former_disk();
   co_await parts_->join_pool(co_await parts_->begin_epoch());
   parts_->serve();
   co_return {};

@@ -70,19 +70,12 @@ struct PoolNode::Parts {
   DiskCheck disk_check;
   std::unique_ptr<Manager> manager;
   std::unique_ptr<Server> server;
+
+  Task<> check_disk();
+  Task<> join_pool();
 };
 
-PoolNode::PoolNode(Machine machine, PoolNodeOptions options)
-    : parts_(std::make_unique<Parts>(machine, std::move(options))) {}
-
-PoolNode::~PoolNode() = default;
-
-Task<Result<>> PoolNode::start() {
-  auto& [machine, options, state, journal, disk_check, manager, server] = *parts_;
-  if (const auto opened = co_await journal.open(); !opened) co_return opened;
-  manager = std::make_unique<Manager>(machine, journal, state, options);
-  journal.start();
-
+Task<> PoolNode::Parts::check_disk() {
   const DiskVerdict verdict = co_await disk_check.examine();
   Membership& membership = manager->node.membership;
   // A first start that was cut short looks like a loss. But a node joins only after it has
@@ -96,10 +89,28 @@ Task<Result<>> PoolNode::start() {
   journal.set_incarnation(verdict.incarnation);
   co_await journal.durable();
   co_await disk_check.confirm();
+}
+
+Task<> PoolNode::Parts::join_pool() {
+  Membership& membership = manager->node.membership;
   while (!membership.has_joined()) {
     const bool refreshed = (co_await membership.refresh()).has_value();
     co_await (refreshed ? journal.durable() : machine.loop.sleep(kRetryRegistryAfter));
   }
+}
+
+PoolNode::PoolNode(Machine machine, PoolNodeOptions options)
+    : parts_(std::make_unique<Parts>(machine, std::move(options))) {}
+
+PoolNode::~PoolNode() = default;
+
+Task<Result<>> PoolNode::start() {
+  auto& [machine, options, state, journal, disk_check, manager, server] = *parts_;
+  if (const auto opened = co_await journal.open(); !opened) co_return opened;
+  manager = std::make_unique<Manager>(machine, journal, state, options);
+  journal.start();
+  co_await parts_->check_disk();
+  co_await parts_->join_pool();
 
   manager->start();
   server = std::make_unique<Server>(machine.loop, machine.network,

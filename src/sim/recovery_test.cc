@@ -1,73 +1,12 @@
 // The traps of recovery, each forced by a script. The model judges every answer, as under a storm.
 #include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
 
 #include "host/local/local_log.h"
 #include "sim/audit.h"
-#include "sim/simulation.h"
+#include "sim/test_scene.h"
 
 namespace tierswap::sim {
 namespace {
-
-// One host, three pool nodes, and a VM that has filled local NVM and spilt into the pool.
-struct Scene : Simulation {
-  explicit Scene(uint64_t seed = 1, double overbook = 1)
-      : Simulation(seed, {.dram_bytes = 0, .overbook = overbook}) {
-    spdlog::set_level(spdlog::level::critical);
-    for (Node* node : cluster.nodes()) node->start();
-    heal();
-    cluster.order_vm(host, static_cast<uint32_t>(500 * overbook), Duty::rest);
-    heal();
-    fill();
-    anchor();
-  }
-
-  Tenant& vm() { return host.tenants.begin()->second; }
-  PoolServer& node(size_t i) { return *cluster.pool()[i % 3]; }
-
-  std::vector<PageNo> pages_where(bool (Place::*is)() const) {
-    std::vector<PageNo> pages;
-    for (PageNo page = 0; page < vm().model.pages.size(); ++page) {
-      if ((host.shard().place_of(vm().model.id(), page).*is)()) pages.push_back(page);
-    }
-    return pages;
-  }
-
-  Task<Result<>> write(PageNo page, Duration patience = 1s) {
-    return vm().space()->swap_out(page, pack(contents_of(draw_stamp(world.random(), 1))),
-                                  host.computer().process.now() + patience);
-  }
-  size_t write_all(const std::vector<PageNo>& pages) {
-    return std::ranges::count_if(pages,
-                                 [&](PageNo page) { return world.run(write(page)).has_value(); });
-  }
-  Result<> free(PageNo page) {
-    return world.run(vm().space()->free({page, 1}, host.computer().process.now() + 1s));
-  }
-
-  void replace_disk(Node& unlucky, Image image = {}) {
-    unlucky.lose_power();
-    unlucky.computer().disk.restore(std::move(image));
-    cluster.note_lost_disk(unlucky);
-    unlucky.start();
-  }
-  bool host_comes_back() {
-    return world.run_until([&] { return host.serving(); }, 20s);
-  }
-  void cut_host_off() {
-    for (PoolServer* server : cluster.pool()) {
-      world.fabric.cut(server->computer().port, host.computer().port);
-    }
-  }
-  void heal_and_read() {
-    world.fabric.mend_all();
-    for (Node* each : cluster.nodes()) each->start();
-    heal();
-    read_everything();
-  }
-
-  Host& host = cluster.hosts.front();
-};
 
 // The host dies with catalogs on their way, and each recovery misses another node.
 TEST(RecoveryTraps, ASecondLossDoesNotReturnWhatTheFirstRecoveryDidNotSee) {

@@ -2,7 +2,7 @@
 
 #include "base/rare_path.h"
 #include "sim/audit.h"
-#include "sim/storm.h"
+#include "sim/faults/storm.h"
 #include "sim/violation.h"
 
 namespace tierswap::sim {

@@ -1,6 +1,6 @@
-#include "sim/storm.h"
+#include "sim/faults/storm.h"
 
-#include "sim/faults.h"
+#include "sim/faults/faults.h"
 
 namespace tierswap::sim {
 

@@ -1,5 +1,5 @@
 #include "base/rare_path.h"
-#include "sim/faults.h"
+#include "sim/faults/faults.h"
 #include "sim/violation.h"
 
 namespace tierswap::sim {

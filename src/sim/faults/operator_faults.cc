@@ -1,4 +1,4 @@
-#include "sim/faults.h"
+#include "sim/faults/faults.h"
 #include "sim/violation.h"
 
 namespace tierswap::sim {

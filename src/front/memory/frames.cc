@@ -79,11 +79,13 @@ void Frames::keep(PageNo page) {
 
 void Frames::begin_leaving(PageNo page, bool saved) {
   pages_[page].state = PageState::leaving;
+  ++leaving_;
   paging_.memory->set_saved(page, saved);
 }
 
 void Frames::vacate(PageNo page) {
   if (state(page) == PageState::resident) resident_->erase(page);
+  if (state(page) == PageState::leaving) --leaving_;
   forget_origin(page);
   pages_[page].state = PageState::absent;
   --taken_;

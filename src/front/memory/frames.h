@@ -36,7 +36,10 @@ class Frames {
   // Negative only if the guest came with more than its limit.
   int64_t vacant() const { return int64_t{paging_.resident_limit} - taken_; }
   // Such a guest gets one frame back for every two that it gives up, so it runs while it shrinks.
-  bool can_serve_fault() const { return vacant() > 0 || (vacant() < 0 && given_up_ >= 2); }
+  // That ends once the discards under way may have brought it within the limit.
+  bool can_serve_fault() const {
+    return vacant() > 0 || (vacant() + leaving_ < 0 && given_up_ >= 2);
+  }
   uint32_t absent() const { return pages_.size() - taken_; }
 
   void arrive(PageNo page, Need need, const Origin& origin);
@@ -67,6 +70,7 @@ class Frames {
   std::vector<Origin> origins_;
   std::unique_ptr<ResidentSet> resident_;
   uint32_t taken_ = 0;
+  uint32_t leaving_ = 0;
   uint32_t given_up_ = 0;  // While over the limit.
 };
 

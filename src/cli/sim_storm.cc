@@ -64,14 +64,6 @@ CLI::App& add_storm_command(CLI::App& sim) {
   command.add_option("--event", options->event, "What befalls a pool node at the peak")
       ->check(CLI::IsMember(kEvents))
       ->capture_default_str();
-  command
-      .add_option("--forwarding", shape.design.forwarding,
-                  "Who makes the second copy; rivals need --event none")
-      ->transform(CLI::CheckedTransformer(std::map<std::string, int>{
-          {"inside", 0}, {"apart", 1}, {"central", 2}, {"by-hosts", 3}}));
-  command.add_option("--credit", shape.design.credit, "When and where space is asked for")
-      ->transform(CLI::CheckedTransformer(std::map<std::string, int>{
-          {"ahead", 0}, {"per-segment", 1}, {"per-page", 2}, {"ledger", 3}}));
   command.add_option("--seed", shape.seed, "Decides all chance")->capture_default_str();
   command.add_flag("--json", options->json, "Print JSON");
   on_run(command, [options] { return rehearse(*options); });

@@ -87,7 +87,7 @@ Task<Epoch> Shard::Parts::begin_epoch() {
 }
 
 Task<> Shard::Parts::join_pool(Epoch epoch) {
-  links.emplace(machine, index, stage, options.owner, epoch, options.design,
+  links.emplace(machine, index, stage, options.owner, epoch,
                 [this](Epoch higher) { scope.spawn(step_down(higher)); });
   const bool recovering = index.standing().recovering();
   const bool unfenced = index.standing().unfenced();

@@ -4,7 +4,6 @@
 
 #include "base/ids.h"
 #include "base/units.h"
-#include "host/design.h"
 
 namespace tierswap {
 
@@ -16,7 +15,6 @@ struct ShardOptions {
   std::string policy = "heat";
   double overbook = 1;  // Quotas may add up to this many times the space that backs them.
   uint64_t promotion_bytes_per_second = 4 * kMiB;
-  Design design;
 };
 
 }  // namespace tierswap

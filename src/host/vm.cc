@@ -55,7 +55,6 @@ Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
 
 Task<Result<>> Vm::swap_out(PageNo page, PackedPage contents, Time deadline) {
   if (contents.is_zero()) co_return co_await free({page, 1}, deadline);
-  co_await tiers_.pool.credit.before_swap_out(contents.bytes.size());
   const Version version{++last_version_};
   Bytes record = state_.sealer.seal(page, version, tiers_.loop.random(), contents);
   const auto stored =

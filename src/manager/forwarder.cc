@@ -106,14 +106,7 @@ Result<Stamp> Forwarder::reach(PoolNodeId partner) const {
 
 Task<pb::Reply> Forwarder::relay_and_commit(PoolNodeId partner, pb::Request request) {
   Future<> committed = node_.journal.durable();
-  pb::Reply reply;
-  if (request.direct() && node_.options.trusts_rivals) {
-    const Stamp stamp = reach(partner).value_or(kPartnerUnknown);
-    reply.mutable_stamp()->set_run(stamp.run);
-    reply.mutable_stamp()->set_revision(stamp.revision);
-  } else {
-    reply = co_await node_.peers.call(partner, std::move(request));
-  }
+  pb::Reply reply = co_await node_.peers.call(partner, std::move(request));
   co_await committed;
   co_return reply;
 }

@@ -14,9 +14,7 @@ pb::Reply invalid(std::string why) { return error_reply({Code::invalid, std::mov
 
 Task<pb::Reply> FrontDesk::answer(std::string caller, pb::Request request) {
   const OwnerId owner{request.owner()};
-  if ((caller == host_name(host_of(owner)) ||
-       (node_.options.trusts_rivals && caller.starts_with("relay/"))) &&
-      shard_of(owner) < kMaxShards) {
+  if (caller == host_name(host_of(owner)) && shard_of(owner) < kMaxShards) {
     if (auto refusal = check_fence(request)) co_return std::move(*refusal);
     pb::Reply reply = co_await answer_owner(std::move(request));
     reply.clear_stamp();

@@ -17,7 +17,6 @@ struct PoolNodeOptions {
   // restart.
   Duration repair_after = 10s;
   Duration scrub_rest = 60s;                         // Before each pass over the disk.
-  bool trusts_rivals = false;                        // Relays, and puts that it need not forward.
   uint64_t least_copy_bytes_per_second = 64 * kMiB;  // A large disk is repaired faster.
 };
 

@@ -54,39 +54,6 @@ void CreditKeeper::lower_floor(uint64_t bytes) {
   links_.changed().notify();
 }
 
-Task<> CreditKeeper::before_upload(Link primary, Link partner, uint64_t bytes) {
-  if (links_.design().credit == Design::Credit::per_segment) {
-    std::vector<Task<Done>> requests;
-    for (const Link& link : {primary, partner}) requests.push_back(ask_for_one(link, bytes));
-    co_await gather(std::move(requests));
-  }
-  if (links_.design().credit != Design::Credit::ledger) co_return;
-  const Time start = loop_.now();
-  for (;; co_await loop_.sleep(loop_.jitter(50ms))) {
-    const auto granted = co_await links_.etcd().get("granted");
-    if (!granted) continue;
-    const std::string raised = std::to_string(std::stoull(granted->value_or("0")) + 2 * bytes);
-    if (co_await links_.etcd().swap("granted", *granted, raised)) break;
-  }
-  stats_.grant.record(loop_.now() - start);
-}
-
-Task<> CreditKeeper::before_swap_out(uint64_t bytes) {
-  if (links_.design().credit != Design::Credit::per_page) co_return;
-  const std::vector<Link> nodes = links_.writable();
-  if (!nodes.empty()) co_await ask_for_one(nodes[loop_.random() % nodes.size()], 2 * bytes);
-}
-
-Task<Done> CreditKeeper::ask_for_one(Link link, uint64_t bytes) {
-  pb::Request request;
-  request.mutable_grant()->set_floor_bytes(floor_share());
-  request.mutable_grant()->set_spare_bytes(bytes);
-  const Time start = loop_.now();
-  co_await links_.call(link, &PoolLink::reads, request, kGrantTimeout);
-  stats_.grant.record(loop_.now() - start);
-  co_return {};
-}
-
 void CreditKeeper::note_upload(uint64_t bytes) {
   recent_upload_bytes_ += bytes;
   links_.changed().notify();
@@ -154,7 +121,6 @@ uint64_t CreditKeeper::floor_share() const {
 }
 
 uint64_t CreditKeeper::spare_share() const {
-  if (links_.design().credit != Design::Credit::ahead) return 0;
   return 2 * segment_bytes_ + 4 * recent_upload_bytes_ / std::max<size_t>(2, links_.all().size());
 }
 

@@ -18,10 +18,6 @@ class CreditKeeper {
   Task<Result<>> raise_floor(uint64_t bytes);
   void lower_floor(uint64_t bytes);
 
-  // Under the rival designs: waits for a grant of its own.
-  Task<> before_upload(Link primary, Link partner, uint64_t bytes);
-  Task<> before_swap_out(uint64_t bytes);
-
   void note_upload(uint64_t bytes);
   // A put of `bytes` to this node and another was refused. If this one seemed to have room, that
   // may be out of date.
@@ -35,7 +31,6 @@ class CreditKeeper {
     bool in_flight = false;
   };
 
-  Task<Done> ask_for_one(Link link, uint64_t bytes);
   Task<> keep_asking();
   Task<> review_rate();
   uint64_t floor_share() const;

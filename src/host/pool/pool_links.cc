@@ -3,8 +3,6 @@
 #include <algorithm>
 
 #include "base/rare_path.h"
-#include "io/gather.h"
-#include "rpc/both_copies.h"
 #include "rpc/server.h"
 
 namespace tierswap {
@@ -16,36 +14,22 @@ constexpr Duration kEagerRefreshPeriod = 300ms;
 constexpr Duration kPairTimeout = 10s;
 constexpr Duration kPartnerCheckPeriod = 100ms;
 
-std::string name_for(Design design, PoolNodeId node) {
-  if (design.forwarding == Design::Forwarding::central) return "relay/0";
-  if (design.forwarding != Design::Forwarding::apart) return node_name(node);
-  return "relay/" + std::to_string(std::to_underlying(node));
-}
-
-std::string address_for(Design design, const pb::PoolMember& node) {
-  const bool relayed = name_for(design, PoolNodeId{node.id()}).starts_with("relay/");
-  return relayed ? "relay/" + std::to_string(node.id()) : node.address();
-}
-
 }  // namespace
 
-PoolLink::PoolLink(Machine machine, Design design, const pb::PoolMember& node,
+PoolLink::PoolLink(Machine machine, const pb::PoolMember& node,
                    const std::function<void()>& on_change)
     : member(node),
-      reads(machine.loop, machine.network, name_for(design, id()), address_for(design, node),
-            on_change),
-      writes(machine.loop, machine.network, name_for(design, id()), address_for(design, node),
-             on_change) {}
+      reads(machine.loop, machine.network, node_name(id()), node.address(), on_change),
+      writes(machine.loop, machine.network, node_name(id()), node.address(), on_change) {}
 
 PoolLinks::PoolLinks(Machine machine, Index& index, Stage& stage, OwnerId owner, Epoch epoch,
-                     Design design, std::function<void(Epoch)> on_fenced)
+                     std::function<void(Epoch)> on_fenced)
     : machine_(machine),
       index_(index),
       stage_(stage),
       registry_(machine.etcd),
       owner_(owner),
       epoch_(epoch),
-      design_(design),
       on_fenced_(std::move(on_fenced)),
       changed_(machine.loop) {
   adopt(index_.members());
@@ -101,7 +85,7 @@ void PoolLinks::adopt(const pb::HostChange::Members& members) {
     if (member.state() == pb::PoolMember::LEFT) continue;
     Link link = find(PoolNodeId{member.id()});
     if (!link || link->member.address() != member.address()) {
-      link = std::make_shared<PoolLink>(machine_, design_, member, [this] { changed_.notify(); });
+      link = std::make_shared<PoolLink>(machine_, member, [this] { changed_.notify(); });
     }
     link->member = member;
     links.push_back(link);
@@ -134,15 +118,6 @@ void PoolLinks::note_incarnation(uint32_t node, uint32_t incarnation) {
 }
 
 Task<pb::Reply> PoolLinks::call_pair(Link primary, Link partner, pb::Request request) {
-  if (design_.forwarding == Design::Forwarding::by_hosts) {
-    std::vector<Task<pb::Reply>> calls;
-    for (const auto& [to, other] : {std::pair(primary, partner), std::pair(partner, primary)}) {
-      calls.push_back(
-          call(to, &PoolLink::writes, direct_copy(request, other->member.id()), kPairTimeout));
-    }
-    const std::vector<pb::Reply> replies = co_await gather(std::move(calls));
-    co_return replies[outcome(replies[0]) ? 1 : 0];
-  }
   std::optional<pb::Reply> reply;
   Signal answered(machine_.loop);
   Scope in_flight;

@@ -2,7 +2,6 @@
 // its journal. Every request goes out under the shard's epoch.
 #pragma once
 
-#include "host/design.h"
 #include "host/index/stage.h"
 #include "registry/registry.h"
 #include "rpc/peer.h"
@@ -11,8 +10,7 @@ namespace tierswap {
 
 // Shared with the calls in flight, which may outlast the node's membership.
 struct PoolLink {
-  PoolLink(Machine machine, Design design, const pb::PoolMember& node,
-           const std::function<void()>& on_change);
+  PoolLink(Machine machine, const pb::PoolMember& node, const std::function<void()>& on_change);
 
   PoolNodeId id() const { return PoolNodeId{member.id()}; }
   bool takes_writes() const {
@@ -30,11 +28,9 @@ using Link = std::shared_ptr<PoolLink>;
 class PoolLinks {
  public:
   // `on_fenced` is given the epoch that has outranked this one.
-  PoolLinks(Machine machine, Index& index, Stage& stage, OwnerId owner, Epoch epoch, Design design,
+  PoolLinks(Machine machine, Index& index, Stage& stage, OwnerId owner, Epoch epoch,
             std::function<void(Epoch)> on_fenced);
 
-  Design design() const { return design_; }
-  KeyValue& etcd() { return machine_.etcd; }
   OwnerId owner() const { return owner_; }
   Epoch epoch() const { return epoch_; }
   const std::vector<Link>& all() const { return links_; }
@@ -67,7 +63,6 @@ class PoolLinks {
   Registry registry_;
   OwnerId owner_;
   Epoch epoch_;
-  Design design_;
   std::function<void(Epoch)> on_fenced_;
   Signal changed_;
   std::vector<Link> links_;

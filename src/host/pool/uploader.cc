@@ -79,7 +79,6 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
   credit_.note_upload(segment.bytes);
   ++primary->uploads;
   ++partner->uploads;
-  co_await credit_.before_upload(primary, partner, segment.bytes);
   const Result<> stored = outcome(co_await links_.call_pair(primary, partner, std::move(request)));
   --primary->uploads;
   --partner->uploads;

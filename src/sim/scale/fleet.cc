@@ -17,15 +17,6 @@ Fleet::Fleet(const Shape& shape) : world(shape.seed), pool_node_bytes_(shape.poo
   world.fabric.latency = 15us;
   while (pool.size() < shape.pool_nodes) add_pool_node();
   await("start its pool", [&] { return std::ranges::all_of(pool, &Node::serving); });
-  std::vector<std::string> addresses;
-  for (const PoolServer& server : pool) addresses.push_back(server.options().advertise);
-  const bool apart = shape.design.forwarding == Design::Forwarding::apart;
-  const bool central = shape.design.forwarding == Design::Forwarding::central;
-  for (uint32_t node = 0; (apart || central) && node < pool.size(); ++node) {
-    if (apart || node == 0) relay_computers_.emplace_back(world, fmt::format("relay/{}", node));
-    relays_.emplace_back(relay_computers_.back().machine(), node, addresses);
-  }
-  world.run_for(1s);
   while (hosts.size() < shape.hosts) {
     const ShardOptions options{
         .cluster = kClusterName,
@@ -33,9 +24,8 @@ Fleet::Fleet(const Shape& shape) : world(shape.seed), pool_node_bytes_(shape.poo
         .secret = fmt::format("{:32}", hosts.size()),
         .dram_bytes = Shape::kHostDramBytes,
         .overbook = Shape::kOverbook,
-        .promotion_bytes_per_second = ShardOptions().promotion_bytes_per_second / kShrink,
-        .design = shape.design};
-    equip(hosts.emplace_back(world, options, Shape::kHostNvmBytes).computer(), kHostHardware);
+        .promotion_bytes_per_second = ShardOptions().promotion_bytes_per_second / kShrink};
+    equip(hosts.emplace_back(world, options, Shape::kHostNvmBytes), kHostHardware);
     hosts.back().start();
   }
   await("start its hosts", [&] { return std::ranges::all_of(hosts, &Node::serving); });
@@ -49,21 +39,20 @@ void Fleet::add_pool_node() {
       .id = id,
       .listen = address,
       .advertise = address,
-      .trusts_rivals = true,
       .least_copy_bytes_per_second = copy_bytes_per_second(kRealPoolNodeBytes) / kShrink};
-  equip(pool.emplace_back(world, options, pool_node_bytes_).computer(), kPoolHardware);
+  equip(pool.emplace_back(world, options, pool_node_bytes_), kPoolHardware);
   pool.back().start();
 }
 
 void Fleet::limit_bandwidth(bool limited) {
   limited_ = limited;
-  for (Node& host : hosts) equip(host.computer(), kHostHardware);
-  for (Node& server : pool) equip(server.computer(), kPoolHardware);
-  for (Computer& computer : relay_computers_) equip(computer, kPoolHardware);
+  for (Node& host : hosts) equip(host, kHostHardware);
+  for (Node& server : pool) equip(server, kPoolHardware);
 }
 
-void Fleet::equip(Computer& computer, const Hardware& hardware) const {
+void Fleet::equip(Node& node, const Hardware& hardware) const {
   const auto shrunk = [&](uint64_t rate) { return limited_ ? rate / kShrink : 0; };
+  Computer& computer = node.computer();
   computer.process.callback_cost = 1us;
   computer.disk.read_latency = 10us;
   computer.disk.write_latency = 60us;

@@ -1,7 +1,6 @@
 // The nodes of a storm's rehearsal, with the latencies and bandwidths of real hardware.
 #pragma once
 
-#include "manager/relay.h"
 #include "sim/pool_server.h"
 #include "sim/scale/crowded_host.h"
 #include "sim/scale/shape.h"
@@ -12,10 +11,6 @@ class Fleet {
  public:
   // Starts every node. There are no VMs yet.
   explicit Fleet(const Shape& shape);
-
-  ~Fleet() {
-    for (Computer& computer : relay_computers_) computer.kill();
-  }
 
   void add_pool_node();
   // Bandwidth is unlimited at first, which makes what is not being timed quick.
@@ -34,11 +29,9 @@ class Fleet {
   std::list<CrowdedHost> hosts;
 
  private:
-  void equip(Computer& computer, const Hardware& hardware) const;
+  void equip(Node& node, const Hardware& hardware) const;
 
   const uint64_t pool_node_bytes_;
-  std::deque<Computer> relay_computers_;
-  std::list<Relay> relays_;
   bool limited_ = false;
 };
 

@@ -46,7 +46,6 @@ TrafficMeter::TrafficMeter(Fleet& fleet)
       etcd_calls_(fleet.world.etcd.calls),
       etcd_swaps_(fleet.world.etcd.swaps),
       grants_(grants_of(fleet)) {
-  fleet.hosts.front().computer().port.sending.passed_bytes = 0;
   for (Node& server : fleet.pool) {
     for (Bandwidth* bandwidth : bandwidths_of(server)) bandwidth->passed_bytes = 0;
   }
@@ -59,8 +58,6 @@ void TrafficMeter::report(Figures& figures) {
   figures.add("etcd_calls_per_second", rate(fleet_.world.etcd.calls - etcd_calls_));
   figures.add("etcd_writes_per_second", rate(fleet_.world.etcd.swaps - etcd_swaps_));
   figures.add("etcd_conflicts", static_cast<double>(fleet_.world.etcd.conflicts));
-  const Bandwidth& sent = fleet_.hosts.front().computer().port.sending;
-  figures.add("storm_host_link_out_percent", rate(100 * sent.passed_bytes) / sent.bytes_per_second);
   for (size_t i = 0; const std::string name : {"link_in", "link_out", "nvm_write"}) {
     double busiest = 0;
     for (Node& server : fleet_.pool) {

@@ -6,7 +6,6 @@
 #pragma once
 
 #include "base/limits.h"
-#include "host/design.h"
 
 namespace tierswap::sim {
 
@@ -36,7 +35,6 @@ struct Shape {
   double pool_size = 1.6;  // Times what the guests will send there.
   Event event = Event::power_loss;
   uint64_t seed = 1;
-  Design design;
 
   // Local NVM lasts seconds instead of minutes, so it hides much less of the pool's troubles.
   static constexpr uint64_t kHostNvmBytes = 4 * kMiB;

@@ -25,6 +25,7 @@ void Index::apply(ByteView encoded) {
   pb::HostChange change;
   ensure(change.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())),
          "a journal entry with a good checksum parses");
+  dump_bytes_.reset();
   if (change.forget_pages()) {
     while (!vms_.empty()) remove_vm(vms_.begin()->first);
     segments_.clear();

@@ -59,7 +59,8 @@ class Index final : public Journaled {
   std::vector<uint32_t> extent_live_bytes_;
   uint64_t local_live_bytes_ = 0;
 
-  std::optional<PageRef> dump_cursor_;  // Empty until the first piece has been taken.
+  mutable std::optional<uint64_t> dump_bytes_;  // Asked for at every look for room.
+  std::optional<PageRef> dump_cursor_;          // Empty until the first piece has been taken.
 };
 
 }  // namespace tierswap

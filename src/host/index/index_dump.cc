@@ -69,11 +69,14 @@ pb::HostChange Index::dump_all_but_pages() {
 }
 
 uint64_t Index::dump_bytes() const {
-  uint64_t bytes = kKiB + segments_.by_name().size() * 40;
-  for (const auto& [id, vm] : vms_) {
-    bytes += 128 + vm.table.chunk_count() * 112 + (vm.used_pages() + vm.damaged_pages) * 20;
+  if (!dump_bytes_) {
+    dump_bytes_ = kKiB + segments_.by_name().size() * 40;
+    for (const auto& [id, vm] : vms_) {
+      *dump_bytes_ +=
+          128 + vm.table.chunk_count() * 112 + (vm.used_pages() + vm.damaged_pages) * 20;
+    }
   }
-  return bytes;
+  return *dump_bytes_;
 }
 
 }  // namespace tierswap

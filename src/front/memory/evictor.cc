@@ -6,22 +6,17 @@
 namespace tierswap {
 namespace {
 
-constexpr uint32_t kBatchPages = 32;
 constexpr uint32_t kMostAway = 4096;
-// Enough to fill the pipeline. More would only queue, and make an overloaded shard slower still.
-constexpr uint32_t kMostVictims = 2 * kBatchPages;
-// Where room is freed slowly, even that is a long queue. Each slow swap-out then allows one fewer.
-constexpr uint32_t kFewestVictims = 4;
-constexpr Duration kSlowSwapOut = 100ms;
+
 constexpr uint32_t kSavesPerTurn = 2;  // Each is encrypted on the loop, where faults wait.
 constexpr uint32_t kLeastQuotaSlack = 16;
 constexpr Duration kRetryTime = 1ms;
-constexpr Duration kGatherTime = 2ms;
+
 // Victims that take this long may be waiting for the pool, and others are tried beside them.
 constexpr Duration kStuckTime = 40ms;
 // If they wait for room, others would only join them; but some may need no write, and so no room.
 constexpr Duration kStuckForRoomTime = 1s;
-constexpr Duration kCutOffPollTime = 20ms;
+constexpr Duration kCutOffPollTime = 100ms;
 
 uint32_t most_away(uint32_t resident_limit) {
   return std::clamp(resident_limit / 4, 2U, kMostAway);
@@ -51,7 +46,6 @@ Evictor::Evictor(const Paging& paging, Frames& frames, Sweeper& sweeper,
       sweeper_(sweeper),
       on_frames_vacated_(std::move(on_frames_vacated)),
       most_away_(most_away_within_quota(paging)),
-      window_(kMostVictims),
       headroom_(most_away_ / 2),
       fingerprinter_(std::make_shared<Fingerprinter>(paging.key)),
       shortage_(paging.loop),
@@ -65,7 +59,7 @@ void Evictor::start() {
 }
 
 void Evictor::on_frame_wanted() {
-  headroom_.on_frame_wanted(paging_.loop.now());
+  headroom_.on_frame_wanted(paging_.loop.now(), window_.typical_swap_out());
   check_headroom();
 }
 
@@ -78,10 +72,10 @@ void Evictor::wake_when_left(PageNo page) { to_wake_.insert(page); }
 uint32_t Evictor::victims_wanted(bool stuck) const {
   if (frames_.vacant() >= frames_.absent()) return 0;  // Everything fits.
   const int64_t away = frames_.vacant() + victims_;
-  const int64_t most_victims = std::min(most_away_, stuck ? 2 * kMostVictims : window_);
-  if (!stuck && (away >= headroom_.low() || victims_ > window_ / 2)) return 0;
+  const int64_t most_victims = std::min(most_away_, (stuck ? 2 : 1) * window_.pages());
+  if (!stuck && (away >= headroom_.low() || victims_ > window_.batch())) return 0;
   const int64_t goal = stuck ? most_away_ : headroom_.high();
-  return std::clamp<int64_t>(std::min(goal - away, most_victims - victims_), 0, kBatchPages);
+  return std::clamp<int64_t>(std::min(goal - away, most_victims - victims_), 0, window_.batch());
 }
 
 Task<> Evictor::choose() {
@@ -89,11 +83,11 @@ Task<> Evictor::choose() {
   for (;;) {
     if (loop.now() < resume_at_) co_await loop.sleep(resume_at_ - loop.now());
     const bool full = frames_.vacant() <= 0 && victims_ > 0;
-    const Duration patience = paging_.space.is_short_of_room() ? kStuckForRoomTime : kStuckTime;
+    const Duration patience = paging_.space.is_short_of_room() ? kStuckForRoomTime : kStuckTime + 2 * window_.typical_swap_out();
     const bool stuck = full && loop.now() - last_progress_ >= patience;
     const uint32_t wanted = victims_wanted(stuck);
     if (wanted == 0) {
-      co_await shortage_.wait(full ? loop.now() + kStuckTime : kNever);
+      co_await shortage_.wait(full ? loop.now() + patience : kNever);
       continue;
     }
     if (stuck) rare_path<"pager: more victims beside stuck ones">();
@@ -159,9 +153,7 @@ Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
   const Result<> stored = co_await space.swap_out(page, std::move(snapshot.contents), deadline);
   const Duration took = paging_.loop.now() - chosen;
   space.count_swap_out(took);
-  headroom_.on_swap_out(took);
-  const bool queued = took > kSlowSwapOut && space.is_short_of_room();
-  window_ = std::clamp(queued ? window_ - 1 : window_ + 1, kFewestVictims, kMostVictims);
+  window_.on_swap_out(took);
   co_return stored.has_value();
 }
 
@@ -203,8 +195,9 @@ Task<> Evictor::discard() {
   for (;;) {
     while (to_discard_.empty()) co_await saved_.wait();
     // Frames that came back one by one would each cost a starved guest a fault.
-    const Time latest = paging_.loop.now() + kGatherTime;
-    while (to_discard_.size() < std::min(victims_, kBatchPages) && paging_.loop.now() < latest) {
+    const Time latest = paging_.loop.now() + window_.typical_swap_out();
+    while (to_discard_.size() < std::min(victims_, window_.batch()) &&
+           paging_.loop.now() < latest) {
       co_await saved_.wait(latest);
     }
     std::vector<PageNo> pages = std::exchange(to_discard_, {});

@@ -11,6 +11,7 @@
 #include "front/memory/headroom.h"
 #include "front/memory/snapshot.h"
 #include "front/memory/sweeper.h"
+#include "front/memory/window.h"
 
 namespace tierswap {
 
@@ -45,8 +46,8 @@ class Evictor {
   Sweeper& sweeper_;
   std::function<void()> on_frames_vacated_;
   uint32_t most_away_;  // Vacant frames and victims together.
-  uint32_t window_;     // The most victims, unless they are stuck.
   Headroom headroom_;
+  Window window_;
   std::shared_ptr<Fingerprinter> fingerprinter_;  // The offloaded work's own.
 
   uint32_t victims_ = 0;

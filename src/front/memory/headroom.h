@@ -14,16 +14,13 @@ class Headroom {
  public:
   explicit Headroom(uint32_t most) : most_(most) {}
 
-  void on_frame_wanted(Time now) {
+  // A burst is all that is wanted while a swap-out is under way, which in a storm is long.
+  void on_frame_wanted(Time now, Duration swap_out) {
     const double quiet = seconds(now - std::exchange(last_, now));
-    burst_ = burst_ * std::exp(-quiet /
-                               seconds(std::clamp(2 * swap_out_time_, kShortestBurst, kPeakTime))) +
-             1;
+    const Duration burst_time = std::clamp(2 * swap_out, kShortestBurst, kPeakTime);
+    burst_ = burst_ * std::exp(-quiet / seconds(burst_time)) + 1;
     peak_ = std::max(burst_, peak_ * std::exp(-quiet / seconds(kPeakTime)));
   }
-
-  // A burst is all that is wanted while a swap-out is under way, which in a storm is long.
-  void on_swap_out(Duration took) { swap_out_time_ += (took - swap_out_time_) / 16; }
 
   // Eviction starts below `low`, and goes on to `high`, so that it works in batches.
   uint32_t low() const { return std::min(kLeast + static_cast<uint32_t>(peak_), most_ / 2 + 1); }
@@ -37,7 +34,7 @@ class Headroom {
   uint32_t most_;
   double burst_ = 0;
   double peak_ = 0;
-  Duration swap_out_time_{};
+
   Time last_;
 };
 

@@ -83,7 +83,9 @@ Task<> Evictor::choose() {
   for (;;) {
     if (loop.now() < resume_at_) co_await loop.sleep(resume_at_ - loop.now());
     const bool full = frames_.vacant() <= 0 && victims_ > 0;
-    const Duration patience = paging_.space.is_short_of_room() ? kStuckForRoomTime : kStuckTime + 2 * window_.typical_swap_out();
+    const Duration patience = paging_.space.is_short_of_room()
+                                  ? kStuckForRoomTime
+                                  : kStuckTime + 2 * window_.typical_swap_out();
     const bool stuck = full && loop.now() - last_progress_ >= patience;
     const uint32_t wanted = victims_wanted(stuck);
     if (wanted == 0) {

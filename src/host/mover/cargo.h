@@ -23,17 +23,22 @@ bool is_sound(Index& index, const Cargo& cargo);
 Task<Result<>> ship(Tiers tiers, std::span<const Cargo> cargo, Time demoted_at, bool frees_space,
                     uint64_t& written);
 
-// Lets faults in during long work.
+// Lets faults in during long work, but keeps about half of a busy loop: a fixed slice each turn
+// would starve the mover just when everyone waits for the room that it makes.
 class Breather {
  public:
   explicit Breather(Loop& loop) : loop_(loop) {}
   Task<> step() {
-    if (++steps_ % 8 == 0) co_await loop_.yield();
+    if (++steps_ % 8 != 0 || loop_.now() < busy_until_) co_return;
+    const Time paused = loop_.now();
+    co_await loop_.yield();
+    busy_until_ = loop_.now() + (loop_.now() - paused);
   }
 
  private:
   Loop& loop_;
   uint32_t steps_ = 0;
+  Time busy_until_;
 };
 
 }  // namespace tierswap

@@ -6,7 +6,7 @@
 namespace tierswap {
 namespace {
 
-constexpr uint32_t kMostAtOnce = 6;
+constexpr uint32_t kMostBytesAtOnce = 8 * kMiB;
 constexpr Duration kRetryPause = 10ms;
 constexpr Duration kIdlePause = 250ms;
 
@@ -59,7 +59,7 @@ Cleaner::Cleaner(Tiers tiers, Promoter& promoter)
 Task<> Cleaner::keep_room() {
   for (LocalLog& local = tiers_.local;;) {
     Time next_look = kNever;
-    if (under_way_.size() < std::min(local.shortfall(), kMostAtOnce)) {
+    if (under_way_.size() < std::min(local.shortfall(), kMostBytesAtOnce / local.extent_bytes())) {
       if (const auto victim = chooser_.choose(under_way_)) {
         scope_.spawn(clean(*victim));
         continue;

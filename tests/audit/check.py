@@ -1,0 +1,128 @@
+#!/usr/bin/env python3
+"""Checks histories against the promises, and exits non-zero if one is broken.
+
+    check.py --faults faults.json history.jsonl...
+
+faults.json is a list; excuses.py describes its entries. One VM's histories must share a clock.
+"""
+
+import argparse
+import json
+import sys
+from collections import Counter, defaultdict
+from errno import EIO, ENOSPC
+
+from excuses import Excuses
+from history import assemble, read_events
+from order import unexplained
+from stamps import GARBAGE, PER_PAGE
+
+HOLD_S, LONGEST_WAIT_S = 10, 20
+
+
+def check_contents(by_page):
+    for (vm, page), requests in by_page.items():
+        if found := unexplained(page, requests):
+            step, possible = found
+            written = {request.id for request in requests} | {0}
+            alien = any(write == GARBAGE or write not in written for write in step.sectors.values())
+            yield "wrong" if alien else "stale", f"{vm} page {page}: {step.request}; it could hold {sorted(possible)[:3]}"
+
+
+def may_be_lost(request, page, neighbours, excuses):
+    """True if a fault could take the page, and it was not surely replaced between that and the request."""
+    replaced = max((other.start for other in neighbours if other.op != "read" and other.error == 0
+                    and other.end < request.start and len(other.sectors_of(page)) == PER_PAGE), default=0)
+    return any(start < request.end and replaced < end for start, end in excuses.losses(request.vm))
+
+
+def surely_occupied(request, page, neighbours):
+    """True if the page counted towards the quota all through the request."""
+    written = max((other.start for other in neighbours if other.op == "write" and other.error == 0
+                   and other.end < request.start), default=None)
+    return written and not any(other.op in ("trim", "zero") and other.start < request.end and other.end > written
+                               for other in neighbours)
+
+
+def check_error(request, by_page, excuses):
+    pages = [(page, by_page[request.vm, page]) for page in request.pages]
+    if request.error == EIO:
+        needed = [(p, near) for p, near in pages if request.op == "read" or len(request.sectors_of(p)) < PER_PAGE]
+        if not any(may_be_lost(request, page, near, excuses) for page, near in needed):
+            yield "lost", str(request)
+    elif request.error == ENOSPC and request.op != "read":
+        vm = excuses.history.vms.get(request.vm)
+        at_quota = vm and vm["quota_bytes"] < vm["size_bytes"] and request.op == "write" and not all(
+            surely_occupied(request, page, near) and not may_be_lost(request, page, near, excuses) for page, near in pages)
+        if not at_quota and not (request.end - request.start > HOLD_S - 0.1 and excuses.lacks_room(request)):
+            yield "refused", f"after {request.end - request.start:.2f} s: {request}"
+    else:
+        yield "odd error", str(request)
+
+
+def check_answers(history, by_page, excuses):
+    for request in history.requests:
+        if request.error:
+            yield from check_error(request, by_page, excuses)
+        slow = request.error is not None and request.end - request.start > LONGEST_WAIT_S
+        if request.ignored or (slow and excuses.unexplained_wait(request) > LONGEST_WAIT_S):
+            yield "no progress", str(request)
+
+
+def check_spared(history, faults):
+    """Of a VM that is only read, the pages that were in the pool outlive the host's disk."""
+    for fault in faults:
+        for vm, pages in fault.get("spares", {}).items():
+            good = {request.first for request in history.requests
+                    if request.vm == vm and request.start > fault["end"] and request.op == "read" and request.error == 0}
+            if len(good) < pages:
+                yield "lost", f"{vm} had {pages} pages in the pool, and {len(good)} after {fault}"
+
+
+def check_status(history, faults):
+    for began, ended, status in history.samples:
+        pool = status["pool"]
+        if max(pool["granted_bytes"], pool["used_bytes"]) > pool["capacity_bytes"]:
+            yield "over capacity", f"at {began}: {pool}"
+        for vm in status["vms"]:
+            if vm["used_bytes"] > vm["quota_bytes"]:
+                yield "over quota", f"at {began}: {vm}"
+            if vm["used_bytes"] != vm["local_bytes"] + vm["pool_bytes"]:
+                yield "bad sums", f"at {began}: {vm}"
+        for fault in faults:
+            down = fault["do"] in ("kill", "power", "pause", "wipe", "rollback")
+            if down and status["healthy"] and fault["start"] + 1 < began and ended < fault["end"] - 1:
+                yield "false health", f"at {began}, during {fault}"
+
+
+def check(history, faults):
+    """Returns the complaints, each (kind, details)."""
+    by_page = defaultdict(list)
+    for request in history.requests:
+        for page in request.pages:
+            by_page[request.vm, page].append(request)
+    complaints = [*check_contents(by_page), *check_answers(history, by_page, Excuses(faults, history)),
+                  *check_spared(history, faults), *check_status(history, faults)]
+    if not any(request.op == "read" and request.error == 0 for request in history.requests):
+        complaints.append(("no progress", "nothing was ever read"))
+    return complaints
+
+
+def report(history, faults, complaints):
+    outcomes = Counter({None: "unanswered", 0: "good", EIO: "EIO", ENOSPC: "ENOSPC"}.get(request.error, "odd")
+                       for request in history.requests)
+    lines = [f"{len(history.requests)} requests {dict(outcomes)}, {len(history.samples)} samples, {len(faults)} faults"]
+    for kind, count in Counter(kind for kind, _ in complaints).items():
+        lines += [f"BROKEN {kind} ({count})"] + [f"    {text}" for other, text in complaints if other == kind][:5]
+    return "\n".join(lines)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("histories", nargs="+")
+    parser.add_argument("--faults", type=argparse.FileType(), required=True)
+    options = parser.parse_args()
+    history, faults = assemble(read_events(options.histories)), json.load(options.faults)
+    complaints = check(history, faults)
+    print(report(history, faults, complaints))
+    sys.exit(bool(complaints))

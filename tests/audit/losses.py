@@ -1,0 +1,147 @@
+"""Scenarios in which disks are emptied, put back in time or damaged."""
+
+import random
+import time
+from contextlib import ExitStack
+from errno import EIO
+
+import network
+from excuses import pool_is_whole
+from stages import during, pool_pages, populate, sweep
+
+
+def host_disks(rig):
+    populate(rig)
+    rig.add_vm("unused", 0, 1)
+    rig.keep_disks("host/0")
+    spares = pool_pages(rig, "cold")
+    for do in "wipe", "wipe", "rollback", "rollback":
+        during(rig.down("host/0", do, spares=spares), 0.5, 0)
+        rig.expect(all(error == EIO for error, _ in rig.each_page("unused", "read").values()), "a lost disk gave zeros")
+        rig.each_page("a", "write", range(0, 4096, 2))
+        rig.keep_disks("host/0")
+        time.sleep(2)
+    for _ in range(8):  # Again while it recovers, and with a pool node away.
+        with rig.down(f"pool/{random.randrange(4)}"):
+            during(rig.down("host/0", "wipe", spares=spares), 0, random.random())
+    rig.heal()
+    for _ in range(4):
+        rig.each_page("b", "write")
+        rig.keep_disks("host/1")
+        during(rig.down("host/1", "rollback"), 0, 2)
+
+
+def pool_disks(rig):
+    """One at a time, so nothing may be lost."""
+    populate(rig)
+    rig.keep_disks("pool/*")
+    for do, name in ("wipe", "pool/0"), ("rollback", "pool/1"), ("wipe", "pool/2"), ("rollback", "pool/3"):
+        during(rig.down(name, do), 1, 0)
+        rig.heal()
+    with rig.down("host/*"):
+        for name in "pool/0", "pool/1", "pool/2", "pool/3":
+            during(rig.down(name, "wipe"), 0.5, 3)
+            rig.wait_for("repair without the owner", lambda: pool_is_whole(rig.status()))
+
+
+def repair_without_owner(rig):
+    populate(rig, pool_nvm="96MiB")
+    with ExitStack() as later:
+        with rig.down("host/*"):
+            for name in "pool/0", "pool/1":
+                later.enter_context(rig.down(name))
+                time.sleep(3)
+                rig.wait_for("repair without the owner", lambda: not rig.status()["pool"]["single_copy_bytes"])
+            later.enter_context(rig.down("pool/2"))
+        rig.each_page("cold", "read")  # From the last node alone.
+
+
+def host_and_pool_disks(rig):
+    populate(rig)
+    for pool_node in "pool/0", "pool/1", "pool/2", "pool/3":
+        spares = pool_pages(rig, "cold")
+        rig.keep_disks("host/0 " + pool_node)
+        rig.each_page("a", "write")
+        with rig.down(pool_node, random.choice(["wipe", "rollback"])):
+            with rig.down("host/0", random.choice(["wipe", "rollback"]), spares=spares):
+                pass
+        rig.heal()
+        rig.each_page("cold", "read")
+
+
+def many_disks(rig):
+    """Much is lost, and yet nothing old may come back."""
+    populate(rig)
+    for do, patterns in (("rollback", "pool/[01]"), ("wipe", "pool/[23]"), ("rollback", "pool/* host/0"),
+                         ("wipe", "pool/* host/1"), ("rollback", "pool/* host/*")):
+        rig.keep_disks(patterns)
+        for vm in "a", "b":
+            rig.each_page(vm, "write")
+        during(rig.down(patterns, do), 0.5)
+        rig.heal()
+        sweep(rig)
+
+
+def everything_goes_back(rig):
+    populate(rig)
+    rig.keep_disks("*")
+    rig.each_page("a", "write")
+    during(rig.down("*", "rollback"), 0.5, 10)
+    sweep(rig)
+
+
+def corrupt_pool(rig):
+    populate(rig)
+    for node in rig.find("pool/[01]"):
+        with rig.fault("corrupt", [node]):
+            node.corrupt()
+            sweep(rig)
+            time.sleep(40)  # Two rounds of its scrub.
+        rig.heal()
+    with rig.fault("corrupt", rig.find("pool/2")):
+        during(rig.down("pool/2", "corrupt"), 0, 40)
+
+
+def corrupt_host(rig):
+    populate(rig)
+    for places, length in (100, 1), (20, 4096), (5, 65536), (5000, 1):
+        with rig.fault("corrupt", rig.find("host/0")) as (host,):
+            host.corrupt(places, length)
+        sweep(rig)
+        with rig.down("host/0"), rig.fault("corrupt", [host]):
+            host.corrupt(places, length)
+        sweep(rig)
+        rig.each_page("a", "write")
+
+
+def storm(rig):
+    """Faults at random, two at a time. Of the disks, only those of host/1 and pool/3 are harmed."""
+    populate(rig)
+    rig.keep_disks("host/1 pool/3")
+    for _ in range(30):
+        with ExitStack() as faults:
+            for node in random.sample(rig.nodes, 2):
+                choices = [rig.down(node.name), rig.paused(node.name)]
+                if network.can_cut():
+                    choices.append(rig.cut(node.name, random.choice(["*", "pool/*"]), random.random() < 0.5))
+                if node.old_data.exists():
+                    choices += [rig.down(node.name, "wipe"), rig.down(node.name, "rollback")]
+                faults.enter_context(random.choice(choices))
+                time.sleep(random.random())
+        time.sleep(random.random() * 2)
+
+
+def short(rig):
+    """One of each kind of fault, in about a minute."""
+    populate(rig)
+    rig.keep_disks("host/1")
+    during(rig.down("host/0 pool/0 etcd/0"), 1)
+    during(rig.paused("pool/1 etcd/*"), 2)
+    if network.can_cut():
+        during(rig.cut("pool/*", "host/0", one_way=True), 2)
+    during(rig.down("*"), 0.5)
+    rig.heal()
+    with rig.down("pool/3", "wipe"), rig.down("host/1", "rollback"):
+        pass
+    rig.heal()
+    during(rig.down("host/0", "wipe", spares=pool_pages(rig, "cold")), 0)

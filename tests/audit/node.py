@@ -1,0 +1,69 @@
+"""One entry of cluster.json, and what can be done to its process and its disk."""
+
+import os
+import random
+import select
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+
+class Node:
+    def __init__(self, entry, group):
+        self.name, self.pid, self.argv, self.log = entry["name"], entry["pid"], entry["argv"], entry["log"]
+        self.data, self.group = Path(entry["data"]), group
+        self.ports = [int(address.rpartition(":")[2]) for address in entry["addresses"]]
+        self.old_data = self.data.with_name("old-" + self.data.name)
+        self.handle = os.pidfd_open(self.pid)
+
+    def alive(self, within_s=0):
+        return not select.select([self.handle], [], [], within_s)[0]
+
+    def signal(self, number):
+        if self.alive():
+            signal.pidfd_send_signal(self.handle, number)
+
+    def kill(self):
+        self.signal(signal.SIGKILL)
+        self.alive(within_s=60)
+
+    def spawn(self):
+        with open(self.log, "a") as log:
+            return subprocess.Popen(self.argv, stdout=log, stderr=log, group=self.group)
+
+    def start(self):
+        os.close(self.handle)
+        self.process = self.spawn()
+        self.handle = os.pidfd_open(self.process.pid)
+
+    def keep_disk(self):
+        """Copies the disk as it is at one instant, for a later rollback."""
+        self.signal(signal.SIGSTOP)
+        time.sleep(0.1)
+        shutil.rmtree(self.old_data, ignore_errors=True)
+        self._copy(self.data, self.old_data)
+        self.signal(signal.SIGCONT)
+
+    def rollback(self):
+        shutil.rmtree(self.data)
+        self._copy(self.old_data, self.data)
+
+    @staticmethod
+    def _copy(source, target):
+        subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+
+    def wipe(self):
+        shutil.rmtree(self.data)
+        self.data.mkdir(mode=0o700)
+
+    def files(self):
+        return [file for file in self.data.rglob("*") if file.is_file()]
+
+    def corrupt(self, places=200, length=1):
+        for path in self.files():
+            with open(path, "r+b", buffering=0) as file:
+                for _ in range(places):
+                    file.seek(random.randrange(path.stat().st_size - length))
+                    file.write(random.randbytes(length))

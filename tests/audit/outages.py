@@ -1,0 +1,106 @@
+"""Scenarios in which every disk survives, so that no page may be lost."""
+
+import random
+import subprocess
+import time
+from errno import ENOSPC
+
+from stages import during, populate, sweep
+
+
+def crashes(rig):
+    populate(rig)
+    for patterns in "host/0", "pool/0", "etcd/0", "host/1 pool/1", "pool/2 pool/3", "host/*", "*":
+        during(rig.down(patterns), 2.5)
+    for _ in range(25):  # Also while it recovers.
+        during(rig.down(random.choice(["host/0", "host/*", "host/0 pool/*", "pool/*"])), 0, random.random() ** 2)
+
+
+def pauses(rig):
+    populate(rig, options=["--threads=2"], host_nvm="12MiB")
+    for patterns, seconds in ("host/0", 3), ("pool/0", 13), ("etcd/0", 4), ("pool/1 pool/2", 4), ("*", 4):
+        during(rig.paused(patterns), seconds)
+    with rig.paused("pool/1"):
+        during(rig.down("host/0"), 1, 3)
+        during(rig.down("pool/2"), 1, 3)
+
+
+def partitions(rig):
+    populate(rig)
+    for one_way in False, True:
+        for these, those in (("host/0", "pool/*"), ("pool/*", "host/1"), ("pool/0", "*"), ("host/*", "etcd/*"),
+                             ("host/0 pool/[01] etcd/0", "host/1 pool/[23] etcd/[12]"), ("etcd/1", "*")):
+            during(rig.cut(these, those, one_way), 3)
+    with rig.cut("host/0", "pool/*"):
+        rig.wait_for("the cut to be felt", lambda: "POOL_UNREACHABLE" in str(rig.status()))
+        during(rig.down("host/0"), 1, 12)
+    during(rig.cut("pool/[01]", "pool/[23]"), 14)
+
+
+def broken_link(rig):
+    """Pool nodes that cannot reach each other, or a host that reaches just two, still leave room in reach."""
+    populate(rig)
+    for these, those in ("pool/0", "pool/1"), ("host/0", "pool/[01]"), ("pool/0", "pool/*"):
+        with rig.cut(these, those):
+            answers = rig.each_page("a", "write")
+            rig.expect(not any(error for error, _ in answers.values()), f"refused, with {these} cut from {those}")
+        rig.heal()
+
+
+def pool_unreachable(rig):
+    populate(rig)
+    rig.add_vm("fresh", 0, 12)
+    for outage in rig.down("pool/*"), rig.paused("pool/*"):
+        rig.each_page("fresh", "trim")
+        with outage:
+            errors = [rig.each_page("fresh", "write", range(4))[0][0]]
+            while not errors[-1] and len(errors) < 96:
+                batch = rig.each_page("fresh", "write", range(len(errors) * 32, len(errors) * 32 + 32))
+                errors.append(max(error for error, _ in batch.values()))
+            rig.expect(errors[0] == 0 and errors[-1] == ENOSPC, f"not saved locally and then refused: {errors}")
+            rig.each_page("fresh", "read", patience_s=30)
+            during(rig.down("host/0"), 0.5)
+            rig.each_page("fresh", "read", patience_s=30)
+        rig.heal()
+
+
+def without_etcd(rig):
+    populate(rig)
+    with rig.down("etcd/*"):
+        rig.each_page("a", "write")
+        for patterns in "host/0", "pool/0", "host/* pool/*":
+            during(rig.down(patterns), 1)
+            sweep(rig)
+        rig.each_page("b", "write")
+    rig.heal()
+    rig.keep_disks("etcd/*")
+    rig.add_vm("late", 0, 1)
+    rig.each_page("late", "write")
+    for do, name in ("wipe", "etcd/0"), ("rollback", "etcd/1"), ("wipe", "etcd/2"), ("rollback", "etcd/0"):
+        during(rig.down(name, do), 0.5)
+        rig.heal()
+    during(rig.down("host/0", "wipe"), 0.5)
+
+
+def twins(rig):
+    """A second daemon must give way to the first, even to a paused one."""
+    populate(rig)
+    for node in rig.find("host/0 pool/0 etcd/0"):
+        for fault in rig.fault("twin", [node]), rig.paused(node.name):
+            with fault:
+                twin = node.spawn()
+                try:
+                    rig.expect(twin.wait(20), f"a second {node.name} exited without an error")
+                except subprocess.TimeoutExpired:
+                    rig.expect(False, f"a second {node.name} kept running")
+                    twin.kill()
+            time.sleep(2)
+    with rig.fault("wipe", rig.find("host/0")) as (host,):  # The disk is swapped under a paused daemon.
+        with rig.paused("host/0"):
+            host.wipe()
+            twin = host.spawn()
+            time.sleep(6)
+        time.sleep(3)
+        twin.kill()
+        host.kill()
+        host.start()

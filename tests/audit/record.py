@@ -1,0 +1,98 @@
+#!/usr/bin/env python3
+"""Loads swap disks, and records what is sent and what comes back. It outlives restarts of the daemons.
+
+    record.py --seconds 120 --out history.jsonl --fill --sweep [--cluster DIR] URI...
+
+A VM's histories, taken together, must begin when it was added. The output is appended to; SIGTERM ends the load early.
+"""
+
+import argparse
+import json
+import random
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from client import Client, Log
+from stamps import PER_PAGE
+
+
+def choose_page(pages):
+    """A few pages that all connections fight over, a warm stretch that moves on, and a cold rest."""
+    kind = random.random()
+    if kind < 0.1:
+        return random.randrange(4)
+    if kind < 0.65:
+        return (int(time.time() / 3) * 7919 + int(random.expovariate(30 / pages))) % pages
+    return random.randrange(pages)
+
+
+def choose_request(pages):
+    op = random.choices(["read", "write", "trim", "zero"], [55, 41, 3, 1])[0]
+    first, shape = choose_page(pages) * PER_PAGE, random.random()
+    if shape < 0.75:
+        count = PER_PAGE
+    elif shape < 0.88 or op == "trim":
+        count = PER_PAGE * random.randint(2, 8)
+    else:
+        first, count = first + random.randrange(PER_PAGE), random.randint(1, 12)
+    return op, first, min(count, pages * PER_PAGE - first)
+
+
+def load(client, stop, pause_s):
+    while not stop.is_set() and (pages := client.connect(stop.is_set)):
+        requests, whim = [choose_request(pages) for _ in range(random.randint(1, 4))], random.random()
+        if whim < 0.003:
+            client.perform([request for request in requests if request[0] == "write"], walk_away=True)
+        elif whim < 0.01:
+            client.disconnect()
+        else:
+            client.perform(requests)
+        time.sleep(random.expovariate(1 / pause_s))
+
+
+def sample_status(tierswap, cluster, log):
+    """Returns the status, or None if the command gave none."""
+    began = time.time()
+    output = subprocess.run([tierswap, "status", "--cluster", cluster, "--json"], capture_output=True, text=True).stdout
+    status = json.loads(output) if output else None
+    log.note("status", began=began, status=status)
+    return status
+
+
+def watch(options, log, stop):
+    while not stop.wait(0.3):
+        sample_status(options.tierswap, options.cluster, log)
+
+
+def record(options):
+    log, stop = Log(options.out), threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop.set())
+    with ThreadPoolExecutor(len(options.uris) * options.connections + 1) as threads:
+        if options.fill:
+            list(threads.map(lambda uri: Client(uri, log).each_page("write"), options.uris))
+        jobs = [threads.submit(load, Client(uri, log), stop, options.pause_ms / 1000 * (1 + n))
+                for uri in options.uris for n in range(options.connections)]
+        jobs += [threads.submit(watch, options, log, stop)] if options.cluster else []
+        stop.wait(options.seconds)
+        stop.set()
+        for job in jobs:
+            job.result()
+        if options.sweep:
+            list(threads.map(lambda uri: Client(uri, log).each_page("read"), options.uris))
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("uris", nargs="*", metavar="URI")
+    parser.add_argument("--seconds", type=float, required=True)
+    parser.add_argument("--out", required=True)
+    parser.add_argument("--connections", type=int, default=4, help="to each VM")
+    parser.add_argument("--pause-ms", type=float, default=2, help="the busiest connection's mean rest between bursts")
+    parser.add_argument("--fill", action="store_true", help="first write every page")
+    parser.add_argument("--sweep", action="store_true", help="at the end, read every page")
+    parser.add_argument("--cluster", help="also sample this cluster's status")
+    parser.add_argument("--tierswap", default="tierswap", help="the program that gives the status")
+    record(parser.parse_args())

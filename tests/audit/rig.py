@@ -1,0 +1,151 @@
+"""A local cluster under recorded load, with a list of the faults done to it."""
+
+import fnmatch
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+import network
+from client import Client, Log
+from node import Node
+from record import sample_status
+
+HERE = Path(__file__).resolve().parent
+TIERSWAP = os.environ.get("TIERSWAP", str(HERE.parent.parent / "build/tierswap"))
+MIB = 1 << 20
+
+
+class Rig:
+    def __init__(self, folder):
+        self.folder, self.cluster = folder, str(folder / "cluster")
+        self.log, self.nodes, self.uris = Log(folder / "rig.jsonl"), [], {}
+        self.faults, self.complaints, self.cuts, self.recorders, self.up = [], [], [], [], None
+
+    def start(self, pool_nodes=4, pool_nvm="64MiB", host_nvm="8MiB", options=()):
+        self.up = subprocess.Popen([TIERSWAP, "up", "--dir", self.cluster, "--hosts", "2", "--host-dram", "1MiB",
+                                    "--host-nvm", host_nvm, "--pool-nodes", str(pool_nodes), "--pool-node-nvm", pool_nvm,
+                                    *options], stdout=subprocess.DEVNULL, stderr=open(self.folder / "up.log", "a"))
+        listing = Path(self.cluster, "cluster.json")
+        self.wait_for("the cluster to start", listing.exists)
+        self.nodes = [Node(entry, 7000 + n if network.can_cut() else None)
+                      for n, entry in enumerate(json.loads(listing.read_text())["nodes"])]
+        if network.can_cut():
+            network.apply(self.nodes, [])
+            with self.down("*"):  # They come back under their own groups.
+                pass
+            self.heal()
+        self._record("status", "--cluster", self.cluster, "--tierswap", TIERSWAP)
+
+    def stop(self):
+        for process in self.recorders:
+            process.kill()
+        for node in self.nodes:
+            node.kill()
+        if self.up:
+            self.up.terminate()
+            self.up.wait()
+
+    def _record(self, name, *arguments):
+        out = self.folder / f"{name}.jsonl"
+        self.recorders.append(subprocess.Popen([sys.executable, HERE / "record.py", "--seconds=3600", "--out", out, *arguments]))
+
+    def command(self, *words):
+        return subprocess.run([TIERSWAP, *words, "--cluster", self.cluster], capture_output=True, text=True)
+
+    def add_vm(self, name, host, mib, quota_mib=None):
+        result = self.command("vm", "add", name, f"--host={host}", f"--size={mib}MiB", f"--quota={quota_mib or mib}MiB")
+        if result.returncode:
+            raise RuntimeError(result.stderr)
+        self.uris[name] = result.stdout.strip()
+
+    def each_page(self, vm, op, pages=None, patience_s=120):
+        return Client(self.uris[vm], self.log).each_page(op, pages, patience_s)
+
+    def load(self, *vms):
+        for vm in vms:
+            self._record(vm, self.uris[vm])
+
+    def rest(self):
+        """Ends the load, and goes on sampling the status."""
+        for process in self.recorders[1:]:
+            process.terminate()
+        while self.recorders[1:]:
+            self.expect(self.recorders[-1].wait(150) == 0, "a recorder failed")
+            self.recorders.pop()
+
+    def status(self):
+        return sample_status(TIERSWAP, self.cluster, self.log)
+
+    def vm(self, name):
+        return next(vm for vm in self.status()["vms"] if vm["name"] == name)
+
+    def expect(self, holds, otherwise):
+        if not holds:
+            self.complaints.append(("scenario", f"at {time.time():.2f}: {otherwise}"))
+
+    def wait_for(self, what, condition, patience_s=120):
+        deadline = time.time() + patience_s
+        while not condition():
+            if time.time() > deadline:
+                raise TimeoutError(f"waited {patience_s} s for {what}")
+            time.sleep(0.2)
+
+    def heal(self):
+        time.sleep(1.1)
+        self.wait_for("health and second copies",
+                      lambda: (status := self.status()) and status["healthy"] and not status["pool"]["single_copy_bytes"])
+
+    def find(self, patterns):
+        return [node for node in self.nodes if any(fnmatch.fnmatch(node.name, word) for word in patterns.split())]
+
+    @contextmanager
+    def fault(self, do, nodes, **more):
+        faults = [{"do": do, "target": node.name, "start": time.time(), "end": 1e12, **more} for node in nodes]
+        self.faults += faults
+        yield nodes
+        for fault in faults:
+            fault["end"] = time.time()
+
+    @contextmanager
+    def down(self, patterns, do="kill", **more):
+        """Kills the nodes, does `do` to their disks, and starts them when the block ends."""
+        with self.fault(do, self.find(patterns), **more) as nodes:
+            for node in nodes:
+                self.expect(node.alive(), f"{node.name} had stopped by itself")
+                node.signal(signal.SIGKILL)
+            for node in nodes:
+                node.kill()
+                if do != "kill":
+                    getattr(node, do)()
+            yield
+            for node in nodes:
+                node.start()
+
+    @contextmanager
+    def paused(self, patterns):
+        with self.fault("pause", self.find(patterns)) as nodes:
+            for node in nodes:
+                node.signal(signal.SIGSTOP)
+            yield
+            for node in nodes:
+                node.signal(signal.SIGCONT)
+
+    @contextmanager
+    def cut(self, these, those, one_way=False):
+        pairs = [(a, b) for a in self.find(these) for b in self.find(those) if a is not b]
+        pairs += [] if one_way else [(b, a) for a, b in pairs]
+        with self.fault("cut", self.find(these), others=those, one_way=one_way):
+            self.cuts = self.cuts + pairs
+            network.apply(self.nodes, self.cuts)
+            yield
+            self.cuts = self.cuts[:-len(pairs)]
+            network.apply(self.nodes, self.cuts)
+
+    def keep_disks(self, patterns):
+        for node in self.find(patterns):
+            node.keep_disk()

@@ -1,0 +1,69 @@
+#!/usr/bin/env python3
+"""Runs the audit's scenarios, all of them unless some are named. A failed one's folder is kept.
+
+    tests/audit/run.py [--jobs N] [SCENARIO...]
+"""
+
+import argparse
+import inspect
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import limits
+import losses
+import network
+import outages
+from check import check, report
+from history import assemble, read_events
+from rig import Rig
+from stages import conclude
+
+SCENARIOS = {name: function for module in (losses, outages, limits) for name, function in vars(module).items()
+             if inspect.isfunction(function) and function.__module__ == module.__name__
+             and list(inspect.signature(function).parameters) == ["rig"]}
+NEED_CUTS = ("partitions", "broken_link")
+
+
+def play(name):
+    if name in NEED_CUTS and not network.can_cut():
+        print(f"skipped {name}: it needs root, nft and a network namespace")
+        return True
+    rig, started = Rig(Path(tempfile.mkdtemp(prefix=f"audit-{name}-"))), time.time()
+    try:
+        SCENARIOS[name](rig)
+        conclude(rig)
+    except Exception:
+        rig.expect(False, traceback.format_exc(limit=3) + str(rig.status()["problems"] if rig.nodes else ""))
+    finally:
+        rig.stop()
+    (rig.folder / "faults.json").write_text(json.dumps(rig.faults, indent=1))
+    history = assemble(read_events(sorted(rig.folder.glob("*.jsonl"))))
+    complaints = rig.complaints + check(history, rig.faults)
+    verdict = f"FAILED  {name} (see {rig.folder})" if complaints else f"ok      {name}"
+    print(f"{verdict}, {time.time() - started:.0f} s: {report(history, rig.faults, complaints)}")
+    if not complaints:
+        shutil.rmtree(rig.folder)
+    return not complaints
+
+
+def play_apart(name):
+    return subprocess.run(network.isolate([sys.executable, __file__, "--here", name])).returncode == 0
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("names", nargs="*", metavar="SCENARIO", help=" ".join(SCENARIOS))
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
+    parser.add_argument("--here", choices=SCENARIOS, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    with ThreadPoolExecutor(options.jobs) as threads:
+        passed = [play(options.here)] if options.here else list(threads.map(play_apart, options.names or SCENARIOS))
+    sys.exit(not all(passed))

@@ -1,0 +1,55 @@
+"""How scenarios begin and end."""
+
+import time
+
+from stamps import MARKER, PAGE, PER_PAGE, ZEROS
+
+
+def populate(rig, **cluster):
+    """`cold` is written once and pushed into the pool. `a`, `b` and `tight` are under load, and outgrow their hosts."""
+    rig.start(**cluster)
+    for vm in ("cold", 0, 4), ("a", 0, 16), ("b", 1, 16), ("tight", 1, 4, 1):
+        rig.add_vm(*vm)
+    for vm in "cold", "a", "b":
+        rig.each_page(vm, "write")
+    rig.load("a", "b", "tight")
+    rig.wait_for("pages to reach the pool", lambda: all(rig.vm(vm)["pool_bytes"] for vm in ("cold", "a", "b")))
+    time.sleep(1)
+
+
+def during(fault, seconds, then_s=1.5):
+    with fault:
+        time.sleep(seconds)
+    time.sleep(then_s)
+
+
+def pool_pages(rig, vm):
+    """How many pages of an idle VM have been in the pool long enough for their moves to be complete."""
+    pages = rig.vm(vm)["pool_bytes"] // PAGE
+    time.sleep(1.5)
+    return {vm: min(pages, rig.vm(vm)["pool_bytes"] // PAGE)}
+
+
+def sweep(rig, patience_s=120):
+    return {vm: rig.each_page(vm, "read", patience_s=patience_s) for vm in rig.uris}
+
+
+def conclude(rig):
+    """At rest: the status counts what is there, every page has a second copy, and no disk holds plaintext."""
+    rig.heal()
+    rig.rest()
+    time.sleep(1)
+    for vm, answers in sweep(rig).items():
+        held = PAGE * sum(saw not in (None, [[ZEROS, PER_PAGE]]) for _, saw in answers.values())
+        lost = PAGE * sum(saw is None for _, saw in answers.values())
+        status = rig.vm(vm)
+        rig.expect(held <= status["used_bytes"] <= held + lost, f"{held} bytes are readable and {lost} lost, of {status}")
+    rig.heal()
+    for node in rig.find("pool/[12]"):
+        with rig.down(node.name):
+            sweep(rig)
+        rig.heal()
+    for node in rig.nodes:
+        rig.expect(node.alive(), f"{node.name} has stopped by itself")
+        for file in node.files():
+            rig.expect(MARKER not in file.read_bytes(), f"{file} holds plaintext")

@@ -9,6 +9,7 @@ faults.json is a list; excuses.py describes its entries. One VM's histories must
 import argparse
 import json
 import sys
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from errno import EIO, ENOSPC
 
@@ -29,19 +30,27 @@ def check_contents(by_page):
             yield "wrong" if alien else "stale", f"{vm} page {page}: {step.request}; it could hold {sorted(possible)[:3]}"
 
 
+def latest_first(neighbours, before):
+    return (neighbours[n] for n in reversed(range(bisect_left(neighbours, before, key=lambda other: other.start))))
+
+
+def last_saved(request, neighbours, counts):
+    """When the latest change that counts, of those acknowledged before the request, was sent; or 0."""
+    return next((other.start for other in latest_first(neighbours, request.start)
+                 if other.op != "read" and other.error == 0 and other.end < request.start and counts(other)), 0)
+
+
 def may_be_lost(request, page, neighbours, excuses):
     """True if a fault could take the page, and it was not surely replaced between that and the request."""
-    replaced = max((other.start for other in neighbours if other.op != "read" and other.error == 0
-                    and other.end < request.start and len(other.sectors_of(page)) == PER_PAGE), default=0)
+    replaced = last_saved(request, neighbours, lambda other: len(other.sectors_of(page)) == PER_PAGE)
     return any(start < request.end and replaced < end for start, end in excuses.losses(request.vm))
 
 
-def surely_occupied(request, page, neighbours):
+def surely_occupied(request, neighbours):
     """True if the page counted towards the quota all through the request."""
-    written = max((other.start for other in neighbours if other.op == "write" and other.error == 0
-                   and other.end < request.start), default=None)
-    return written and not any(other.op in ("trim", "zero") and other.start < request.end and other.end > written
-                               for other in neighbours)
+    written = last_saved(request, neighbours, lambda other: other.op == "write")
+    return written and not any(other.op in ("trim", "zero") and other.end > written
+                               for other in latest_first(neighbours, request.end))
 
 
 def check_error(request, by_page, excuses):
@@ -53,7 +62,7 @@ def check_error(request, by_page, excuses):
     elif request.error == ENOSPC and request.op != "read":
         vm = excuses.history.vms.get(request.vm)
         at_quota = vm and vm["quota_bytes"] < vm["size_bytes"] and request.op == "write" and not all(
-            surely_occupied(request, page, near) and not may_be_lost(request, page, near, excuses) for page, near in pages)
+            surely_occupied(request, near) and not may_be_lost(request, page, near, excuses) for page, near in pages)
         if not at_quota and not (request.end - request.start > HOLD_S - 0.1 and excuses.lacks_room(request)):
             yield "refused", f"after {request.end - request.start:.2f} s: {request}"
     else:
@@ -90,7 +99,7 @@ def check_status(history, faults):
             if vm["used_bytes"] != vm["local_bytes"] + vm["pool_bytes"]:
                 yield "bad sums", f"at {began}: {vm}"
         for fault in faults:
-            down = fault["do"] in ("kill", "power", "pause", "wipe", "rollback")
+            down = fault["do"] in ("kill", "power", "reboot", "pause", "wipe", "rollback")
             if down and status["healthy"] and fault["start"] + 1 < began and ended < fault["end"] - 1:
                 yield "false health", f"at {began}, during {fault}"
 

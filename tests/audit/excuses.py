@@ -1,6 +1,6 @@
 """What the faults excuse. A fault is {"do", "target", "start", "end"}, in seconds of the wall clock.
 
-`do` is kill, power, pause, cut, wipe, rollback, corrupt, twin or overbook. `end` is when the node was started
+`do` is kill, power, reboot, pause, cut, wipe, rollback, corrupt, twin or overbook. `end` is when the node was started
 again, or the network healed. A fault of a host may add "spares": {VM: pages}, the pages known to be in the pool.
 """
 

@@ -61,6 +61,8 @@ def exhausted_pool(rig):
     with rig.fault("overbook", rig.find("pool/0")):
         batches = (rig.each_page("hog", "write", range(first, first + 32)) for first in range(0, 16384, 32))
         rig.expect(any(error == ENOSPC for batch in batches for error, _ in batch.values()), "the pool never filled")
+        pool = rig.wait_for("a full status", lambda: (status := rig.status())["healthy"] and status["pool"])
+        rig.expect(pool["used_bytes"] > 0.8 * pool["capacity_bytes"], f"refused with room to spare: {pool}")
         for fault in rig.down("host/0"), rig.down("pool/1"), rig.down("*"):
             during(fault, 1, 3)
             rig.each_page("hog", "read")
@@ -72,6 +74,7 @@ def welcomed(port, certificate, key):
     """Whether the port keeps, or answers, a TLS caller."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.set_alpn_protocols(["tierswap/1", "http/1.1"])
     if certificate:
         context.load_cert_chain(certificate, key)
     try:

@@ -44,6 +44,10 @@ def pool_disks(rig):
             rig.wait_for("repair without the owner", lambda: pool_is_whole(rig.status()))
 
 
+def has_second_copies(status):
+    return not status["pool"]["single_copy_bytes"] and "no answer in time" not in str(status)
+
+
 def repair_without_owner(rig):
     populate(rig, pool_nvm="96MiB")
     with ExitStack() as later:
@@ -51,7 +55,7 @@ def repair_without_owner(rig):
             for name in "pool/0", "pool/1":
                 later.enter_context(rig.down(name))
                 time.sleep(3)
-                rig.wait_for("repair without the owner", lambda: not rig.status()["pool"]["single_copy_bytes"])
+                rig.wait_for("repair without the owner", lambda: has_second_copies(rig.status()))
             later.enter_context(rig.down("pool/2"))
         rig.each_page("cold", "read")  # From the last node alone.
 
@@ -83,11 +87,63 @@ def many_disks(rig):
 
 
 def everything_goes_back(rig):
+    """No etcd member will vote, so the runbook's way out is taken. The registry is then old as well."""
     populate(rig)
     rig.keep_disks("*")
-    rig.each_page("a", "write")
-    during(rig.down("*", "rollback"), 0.5, 10)
+    for _ in range(2):
+        rig.each_page("a", "write")
+        during(rig.down("host/0"), 0)
+    during(rig.down("*", "rollback"), 0.5, 5)
+    with rig.down("etcd/[12]", "wipe"), rig.down("etcd/0"):
+        (survivor,) = rig.find("etcd/0")
+        survivor.start("--alone")
+        rig.wait_for("the survivor", lambda: not any(problem["node"] == "etcd/0" for problem in rig.status()["problems"]))
+        survivor.kill()
     sweep(rig)
+    rig.each_page("a", "write")
+    during(rig.down("host/0", "wipe"), 0)
+
+
+def etcd_lost(rig):
+    """The runbook's way out; a minute later the registry must be fit to recover a host from."""
+    populate(rig)
+    with rig.down("etcd/*", "wipe"):
+        for member in rig.find("etcd/*"):
+            member.reboot()
+            member.configured_path("first_start").touch()
+    rig.heal()
+    time.sleep(60)
+    during(rig.down("host/0", "wipe", spares=pool_pages(rig, "cold")), 0)
+
+
+def reboots(rig):
+    """With the runtime folder gone, only etcd can tell that a disk is old."""
+    populate(rig)
+    for patterns in "host/0", "pool/0", "host/* pool/*", "*":
+        during(rig.down(patterns, "reboot"), 0.5)
+        rig.heal()
+    for node in rig.find("host/1 pool/1"):
+        node.keep_disk()
+        rig.each_page("b", "write")
+        time.sleep(5)
+        with rig.down(node.name, "rollback"):
+            node.reboot()
+        rig.heal()
+
+
+def drain(rig):
+    populate(rig)
+    rig.expect(rig.command("pool", "drain", "3").returncode == 0, "the drain was refused")
+    for patterns in "pool/3", "pool/0", "host/0":
+        during(rig.down(patterns), 0.5, 0.5)
+    rig.wait_for("the drain", lambda: "DRAINING" not in str(status := rig.status()) and status["healthy"])
+    (retired,) = rig.find("pool/3")
+    retired.kill()
+    rig.nodes.remove(retired)
+    spares = pool_pages(rig, "cold")
+    with rig.down("pool/0"):
+        during(rig.down("host/0", "wipe", spares=spares), 0)
+        rig.each_page("cold", "read")
 
 
 def corrupt_pool(rig):

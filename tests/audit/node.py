@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 
@@ -29,13 +30,13 @@ class Node:
         self.signal(signal.SIGKILL)
         self.alive(within_s=60)
 
-    def spawn(self):
+    def spawn(self, *options):
         with open(self.log, "a") as log:
-            return subprocess.Popen(self.argv, stdout=log, stderr=log, group=self.group)
+            return subprocess.Popen([*self.argv, *options], stdout=log, stderr=log, group=self.group)
 
-    def start(self):
+    def start(self, *options):
         os.close(self.handle)
-        self.process = self.spawn()
+        self.process = self.spawn(*options)
         self.handle = os.pidfd_open(self.process.pid)
 
     def keep_disk(self):
@@ -57,6 +58,15 @@ class Node:
     def wipe(self):
         shutil.rmtree(self.data)
         self.data.mkdir(mode=0o700)
+
+    def configured_path(self, setting):
+        config = Path(self.argv[-1])
+        return config.parent / tomllib.loads(config.read_text())[setting]
+
+    def reboot(self):
+        """As far as a daemon can tell: its runtime folder is empty."""
+        for file in self.configured_path("runtime").iterdir():
+            file.unlink()
 
     def files(self):
         return [file for file in self.data.rglob("*") if file.is_file()]

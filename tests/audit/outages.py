@@ -95,7 +95,7 @@ def twins(rig):
                     rig.expect(False, f"a second {node.name} kept running")
                     twin.kill()
             time.sleep(2)
-    with rig.fault("wipe", rig.find("host/0")) as (host,):  # The disk is swapped under a paused daemon.
+    with rig.fault("corrupt", rig.find("host/0")) as (host,):  # The disk is emptied under a daemon that lives on.
         with rig.paused("host/0"):
             host.wipe()
             twin = host.spawn()

@@ -82,7 +82,8 @@ class Rig:
         return sample_status(TIERSWAP, self.cluster, self.log)
 
     def vm(self, name):
-        return next(vm for vm in self.status()["vms"] if vm["name"] == name)
+        """A status leaves out the VMs of a host that was slow to answer."""
+        return self.wait_for(f"{name} in the status", lambda: [vm for vm in self.status()["vms"] if vm["name"] == name])[0]
 
     def expect(self, holds, otherwise):
         if not holds:
@@ -90,10 +91,11 @@ class Rig:
 
     def wait_for(self, what, condition, patience_s=120):
         deadline = time.time() + patience_s
-        while not condition():
+        while not (found := condition()):
             if time.time() > deadline:
                 raise TimeoutError(f"waited {patience_s} s for {what}")
             time.sleep(0.2)
+        return found
 
     def heal(self):
         time.sleep(1.1)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the audit's scenarios, all of them unless some are named. A failed one's folder is kept.
+"""Runs the audit's scenarios, all of them unless some are named. A failed one's folder is kept; with AUDIT_KEEP set, all are.
 
     tests/audit/run.py [--jobs N] [SCENARIO...]
 """
@@ -49,7 +49,7 @@ def play(name):
     complaints = rig.complaints + check(history, rig.faults)
     verdict = f"FAILED  {name} (see {rig.folder})" if complaints else f"ok      {name}"
     print(f"{verdict}, {time.time() - started:.0f} s: {report(history, rig.faults, complaints)}")
-    if not complaints:
+    if not complaints and "AUDIT_KEEP" not in os.environ:
         shutil.rmtree(rig.folder)
     return not complaints
 

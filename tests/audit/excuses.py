@@ -1,7 +1,8 @@
 """What the faults excuse. A fault is {"do", "target", "start", "end"}, in seconds of the wall clock.
 
 `do` is kill, power, reboot, pause, cut, wipe, rollback, corrupt, twin or overbook. `end` is when the node was started
-again, or the network healed. A fault of a host may add "spares": {VM: pages}, the pages known to be in the pool.
+again, the network healed, or (for a corrupt pool node) its scrub had passed.
+A fault of a host may add "spares": {VM: pages}, the pages known to be in the pool.
 """
 
 import itertools
@@ -25,8 +26,8 @@ class Excuses:
         self.double_losses = list(self._double_losses())
 
     def _repaired(self, fault):
-        return next((ended for began, ended, status in self.history.samples
-                     if began > fault["end"] + 1 and pool_is_whole(status)), math.inf)
+        return min((ended for began, ended, status in self.history.samples
+                     if began > fault["end"] + 1 and pool_is_whole(status)), default=math.inf)
 
     def _double_losses(self):
         harms = sorted((f for f in self.faults if f["do"] in HARMS and kind_of(f) == "pool"), key=lambda f: f["start"])

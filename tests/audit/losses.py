@@ -9,6 +9,8 @@ import network
 from excuses import pool_is_whole
 from stages import during, pool_pages, populate, sweep
 
+SCRUB_S = 95  # A pool node rests for a minute between passes, and a pass takes up to 16 s.
+
 
 def host_disks(rig):
     populate(rig)
@@ -152,10 +154,10 @@ def corrupt_pool(rig):
         with rig.fault("corrupt", [node]):
             node.corrupt()
             sweep(rig)
-            time.sleep(40)  # Two rounds of its scrub.
+            time.sleep(SCRUB_S)
         rig.heal()
     with rig.fault("corrupt", rig.find("pool/2")):
-        during(rig.down("pool/2", "corrupt"), 0, 40)
+        during(rig.down("pool/2", "corrupt"), 0, SCRUB_S)
 
 
 def corrupt_host(rig):

@@ -17,7 +17,7 @@ def crashes(rig):
 
 
 def pauses(rig):
-    populate(rig, options=["--threads=2"], host_nvm="12MiB")
+    populate(rig, cold_mib=8, options=["--threads=2"])
     for patterns, seconds in ("host/0", 3), ("pool/0", 13), ("etcd/0", 4), ("pool/1 pool/2", 4), ("*", 4):
         during(rig.paused(patterns), seconds)
     with rig.paused("pool/1"):

@@ -5,10 +5,10 @@ import time
 from stamps import MARKER, PAGE, PER_PAGE, ZEROS
 
 
-def populate(rig, **cluster):
+def populate(rig, cold_mib=4, **cluster):
     """`cold` is written once and pushed into the pool. `a`, `b` and `tight` are under load, and outgrow their hosts."""
     rig.start(**cluster)
-    for vm in ("cold", 0, 4), ("a", 0, 16), ("b", 1, 16), ("tight", 1, 4, 1):
+    for vm in ("cold", 0, cold_mib), ("a", 0, 16), ("b", 1, 16), ("tight", 1, 4, 1):
         rig.add_vm(*vm)
     for vm in "cold", "a", "b":
         rig.each_page(vm, "write")

@@ -82,6 +82,22 @@ def without_etcd(rig):
     during(rig.down("host/0", "wipe"), 0.5)
 
 
+def unmounted_disk(rig):
+    """A start on an empty folder, which cannot get as far as serving, must not condemn the real disk."""
+    populate(rig)
+    (host,) = rig.find("host/0")
+    for absent in "pool/*", "etcd/*":
+        with rig.down(absent), rig.down("host/0"):
+            host.keep_disk()
+            host.wipe()
+            host.start()
+            time.sleep(4)
+            host.kill()
+            host.rollback()
+        rig.heal()
+        sweep(rig)
+
+
 def twins(rig):
     """A second daemon must give way to the first, even to a paused one."""
     populate(rig)

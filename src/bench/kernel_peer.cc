@@ -2,7 +2,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/swap.h>
+#include <unistd.h>
 
+#include <fstream>
+
+#include "base/size.h"
 #include "bench/child.h"
 #include "bench/kernel_setting.h"
 #include "bench/peers.h"
@@ -16,6 +20,17 @@ namespace fs = std::filesystem;
 
 const fs::path kCgroups = "/sys/fs/cgroup";
 const fs::path kZswap = "/sys/module/zswap/parameters";
+
+// Where the memory controller is still of version 1, this process's own cgroup in it.
+std::optional<fs::path> own_v1_cgroup() {
+  constexpr std::string_view kController = ":memory:/";
+  std::ifstream cgroups("/proc/self/cgroup");
+  for (std::string line; std::getline(cgroups, line);) {
+    const size_t at = line.find(kController);
+    if (at != std::string::npos) return kCgroups / "memory" / line.substr(at + kController.size());
+  }
+  return {};
+}
 
 // Changes to the machine, taken back in the opposite order.
 class Changes {
@@ -103,21 +118,21 @@ class KernelPeer final : public Service {
   Result<> add_cgroups() {
     const auto add_parent = [&](const fs::path& cgroup) {
       const Result<> added = changes_.add_cgroup(cgroup);
-      return added ? changes_.control_memory(cgroup) : added;
+      return added && !v1_ ? changes_.control_memory(cgroup) : added;
     };
-    Result<> added = changes_.control_memory(kCgroups);
+    const char* limit = v1_ ? "memory.limit_in_bytes" : "memory.max";
+    Result<> added = v1_ ? Result<>() : changes_.control_memory(kCgroups);
     if (added) added = add_parent(top_);
     for (uint32_t host = 0; added && host < context_.scenario.cluster.hosts; ++host) {
       added = add_parent(cgroup_of(host));
-      if (added && zswap_) {
+      if (added && zswap_ && !v1_) {
         added = write_setting(cgroup_of(host) / "memory.zswap.max",
                               std::to_string(context_.scenario.cluster.host_dram));
       }
     }
     for (const GuestSpec& guest : context_.guests) {
       if (added) added = changes_.add_cgroup(cgroup_of(guest));
-      if (added)
-        added = write_setting(cgroup_of(guest) / "memory.max", std::to_string(limit_of(guest)));
+      if (added) added = write_setting(cgroup_of(guest) / limit, std::to_string(limit_of(guest)));
     }
     return added;
   }
@@ -128,7 +143,7 @@ class KernelPeer final : public Service {
       return any.group->memory - any.group->resident;
     };
     const uint64_t limit = guest.group->resident + guest.group->memory / 512 + 64 * kKiB;
-    if (!zswap_ || swapped(guest) == 0) return limit;
+    if (!zswap_ || v1_ || swapped(guest) == 0) return limit;
     uint64_t by_host = 0;
     for (const GuestSpec& other : context_.guests)
       by_host += other.host == guest.host ? swapped(other) : 0;
@@ -139,7 +154,17 @@ class KernelPeer final : public Service {
 
   Result<> set_zswap() {
     if (!zswap_ && !fs::exists(kZswap)) return {};
-    return changes_.set(kZswap / "enabled", zswap_ ? "Y" : "N");
+    const Result<> set = changes_.set(kZswap / "enabled", zswap_ ? "Y" : "N");
+    return set && zswap_ && v1_ ? cap_zswap_as_a_whole() : set;
+  }
+
+  // Version 1 has only this limit, in whole percent of RAM. It is rounded in zswap's favour.
+  Result<> cap_zswap_as_a_whole() {
+    const uint64_t one_percent = sysconf(_SC_PHYS_PAGES) * kPageSize / 100;
+    const auto& cluster = context_.scenario.cluster;
+    const uint64_t percent = divide_up(cluster.hosts * cluster.host_dram, one_percent);
+    spdlog::info("zswap may use {}", format_size(percent * one_percent));
+    return changes_.set(kZswap / "max_pool_percent", std::to_string(percent));
   }
 
   // Once swap is half full the kernel gives up clean pages' slots, and must write them again.
@@ -154,7 +179,8 @@ class KernelPeer final : public Service {
 
   const ServiceContext context_;
   const bool zswap_;
-  const fs::path top_ = kCgroups / context_.directory.filename();
+  const std::optional<fs::path> v1_ = own_v1_cgroup();
+  const fs::path top_ = v1_.value_or(kCgroups) / context_.directory.filename();
   Changes changes_;
 };
 

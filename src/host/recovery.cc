@@ -22,6 +22,17 @@ bool may_have_forgotten(uint32_t node, const pb::FenceReply& reply, const pb::Ca
   return (known == catalog.incarnations().end() ? 0 : known->second) < reply.complete_since();
 }
 
+// The members that only other members remember, once the registry has gone back in time. They may
+// have the newest catalog, and so count as silent.
+size_t count_unlisted(const std::vector<pb::Reply>& replies, const Index& index) {
+  std::set<uint32_t> unlisted;
+  for (const pb::Reply& reply : replies) {
+    unlisted.insert(reply.fence().peers().begin(), reply.fence().peers().end());
+  }
+  for (const pb::PoolMember& member : index.members().members()) unlisted.erase(member.id());
+  return unlisted.size();
+}
+
 }  // namespace
 
 Task<> await_pool(Machine machine) {
@@ -119,8 +130,10 @@ Task<> Recovery::fence() {
   waiting_for_ = "all pool nodes but one, to fence them after a reboot";
   for (;; co_await loop_.sleep(loop_.jitter(kRetryPause))) {
     if (!co_await links_.refresh()) continue;
+    const std::vector<Link> asked = links_.all();
     const std::vector<pb::Reply> replies = co_await fence_nodes();
-    if (std::ranges::count(replies, false, &pb::Reply::has_fence) <= 1) co_return;
+    const size_t silent = std::ranges::count(replies, false, &pb::Reply::has_fence);
+    if (silent + count_unlisted(replies, index_) <= 1 && links_.all() == asked) co_return;
   }
 }
 
@@ -145,7 +158,7 @@ Task<std::optional<pb::Catalog>> Recovery::poll_nodes() {
     const pb::Catalog& catalog = reply.fence().catalog();
     if (decode(catalog.number()) > decode(highest.number())) highest = catalog;
   }
-  size_t silent = 0;
+  size_t silent = count_unlisted(replies, index_);
   size_t forgetful = 0;
   for (size_t i = 0; i < nodes.size(); ++i) {
     if (!replies[i].has_fence() || replies[i].fence().catching_up()) {

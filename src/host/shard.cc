@@ -72,11 +72,15 @@ Task<Epoch> Shard::Parts::begin_epoch() {
   const bool recovering = verdict.lost_data || index.standing().recovering();
   if (recovering) spdlog::warn("this disk is old or empty; recovering what the pool holds");
 
+  // A registry that has gone back in time issues an incarnation twice. The pool would take two runs
+  // of one epoch for the same, so each incarnation counts its boots from a random point.
+  const uint32_t former = journal.mark().incarnation;
+  const uint32_t last_boot =
+      former == verdict.incarnation ? index.standing().boot() : machine.loop.random() % INT32_MAX;
   pb::HostChange change;
   change.set_forget_pages(recovering);
-  change.mutable_standing()->set_boot(index.standing().boot() + 1);
+  change.mutable_standing()->set_boot(last_boot + 1);
   change.mutable_standing()->set_recovering(recovering);
-  const uint32_t former = journal.mark().incarnation;
   change.mutable_standing()->set_unfenced(index.standing().unfenced() ||
                                           (former != 0 && former != verdict.incarnation));
   stage.append(change);

@@ -122,6 +122,9 @@ Task<pb::Reply> FrontDesk::fence(OwnerId owner) {
   fence.set_incarnation(node_.journal.mark().incarnation);
   fence.set_complete_since(node_.state.complete_since());
   fence.set_catching_up(node_.state.catching_up());
+  for (const auto& [id, address] : node_.membership.others()) {
+    fence.add_peers(std::to_underlying(id));
+  }
   co_return reply;
 }
 

@@ -1,0 +1,56 @@
+// An operator who restores etcd takes it back in time. Nodes that run write their records again, so
+// the danger is in those that do not.
+#include <gtest/gtest.h>
+
+#include "sim/test_scene.h"
+
+namespace tierswap::sim {
+namespace {
+
+TEST(ForgetfulRegistry, ARecoveryWaitsForPoolNodesThatOnlyThePoolRemembers) {
+  Scene scene;
+  const auto backup = scene.world.etcd.keys;
+  const std::array newcomers = {&scene.cluster.add_pool_node(), &scene.cluster.add_pool_node()};
+  for (PoolServer* node : newcomers) node->start();
+  scene.world.run_for(10s);
+  for (size_t i = 0; i < 3; ++i) scene.node(i).kill();
+  ASSERT_TRUE(scene.world.run(scene.write(scene.pages_where(&Place::in_pool).front(), 10s)));
+
+  for (PoolServer* node : newcomers) node->kill();
+  scene.world.etcd.keys = backup;
+  for (size_t i = 0; i < 3; ++i) scene.node(i).start();
+  scene.replace_disk(scene.host);
+  EXPECT_FALSE(scene.host_comes_back());
+  scene.heal_and_read();
+}
+
+// Its first incarnation is issued to it a second time.
+TEST(ForgetfulRegistry, AHostThatStartsAfreshIsNotTakenForItsFormerSelf) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    Scene scene(seed);
+    ASSERT_GT(scene.write_all(scene.pages_where(&Place::in_pool)), 0);
+    scene.host.order_removal(scene.vm().model.spec.name());
+    scene.host.lose_power();
+    scene.world.etcd.keys.clear();
+    scene.world.run_for(3s);
+    scene.replace_disk(scene.host);
+    // The pool may tell it that it has a past, and then it starts again.
+    scene.host.computer().process.on_halt = [&] {
+      scene.world.loop.post([&] {
+        scene.host.kill();
+        scene.host.start();
+      });
+    };
+    scene.heal();
+
+    scene.cluster.order_vm(scene.host, 500, Duty::rest);
+    scene.heal();
+    scene.fill();
+    scene.anchor();
+    scene.replace_disk(scene.host);
+    scene.heal_and_read();
+  }
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -191,6 +191,7 @@ void Evictor::give_up(PageNo page) {
   --victims_;
   sweeper_.look_at({page, 1});
   shortage_.notify();
+  saved_.notify();  // A batch may have been waiting for this page.
 }
 
 Task<> Evictor::discard() {

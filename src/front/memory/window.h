@@ -13,7 +13,7 @@ class Window {
  public:
   void on_swap_out(Duration took) {
     pages_ = std::clamp(pages_ + (took > kSlow ? -0.5 : 0.25), kFewest, kMost);
-    typical_ += (took - typical_) / 16;
+    typical_ += (std::min(took, kOutage) - typical_) / 16;
   }
 
   uint32_t pages() const { return static_cast<uint32_t>(pages_); }
@@ -23,6 +23,8 @@ class Window {
 
  private:
   static constexpr Duration kSlow = 25ms;
+  // Waits are scaled by what is typical, so a pause or an outage must not count at its length.
+  static constexpr Duration kOutage = 1s;
   static constexpr double kFewest = 4;
   static constexpr double kMost = 64;
 

@@ -159,7 +159,7 @@ Task<Result<>> Admission::reserve(uint64_t quota_bytes, uint64_t in_place_of) {
   }
   const auto raised =
       co_await tiers_.pool.credit.raise_floor(pool_backing(total, nvm_bytes_, options_.overbook));
-  if (raised) co_return {};
+  if (!failed_with(raised, Code::no_space)) co_return raised;
   co_return refuse(raised.error().message + "; lower the quota, add pool nodes or raise overbook");
 }
 

@@ -38,6 +38,10 @@ class Cluster {
   Registry registry{admin.etcd};
   std::list<PoolServer> pool_servers;
   std::list<Host> hosts;
+  bool pool_has_changed = false;
+  // A node has joined in place of one that does not drain yet. Admission cannot know that, so the
+  // operator asks for no more room meanwhile.
+  bool drain_is_coming = false;
 
  private:
   void overhear(const Port& from, const Port& to, ByteView message);

@@ -28,6 +28,10 @@ CreditKeeper::CreditKeeper(Loop& loop, PoolLinks& links, ShardStats& stats, uint
 
 Task<Result<>> CreditKeeper::raise_floor(uint64_t bytes) {
   if (bytes == 0) co_return {};
+  // Room on a node that has just been told to drain backs nothing.
+  if (!co_await links_.refresh()) {
+    co_return fail(Code::unreachable, "etcd does not answer; try again once it has a quorum");
+  }
   const Time patience = loop_.now() + kGrantTimeout;
   while (links_.writable().size() < 2 && loop_.now() < patience) {
     co_await links_.changed().wait(patience);

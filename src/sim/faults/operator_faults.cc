@@ -2,6 +2,25 @@
 #include "sim/violation.h"
 
 namespace tierswap::sim {
+namespace {
+
+void add_pool_node(Cluster& cluster) {
+  spdlog::debug("fault: a pool node joins");
+  cluster.add_pool_node().start();
+}
+
+Task<> order_drain(Cluster& cluster, PoolServer& leaver) {
+  spdlog::debug("fault: {} is told to drain", leaver.name());
+  leaver.draining = true;
+  pb::PoolMember member;
+  member.set_id(std::to_underlying(leaver.options().id));
+  member.set_address(leaver.options().advertise);
+  member.set_state(pb::PoolMember::DRAINING);
+  while (!co_await cluster.registry.put_pool_member(member)) {
+  }
+}
+
+}  // namespace
 
 Task<> replace_vm(Cluster& cluster) {
   Random& random = cluster.world.random();
@@ -9,7 +28,7 @@ Task<> replace_vm(Cluster& cluster) {
   if (!host.tenants.empty() && random.chance(0.7))
     host.order_removal(random.pick(host.tenants).first);
   co_await a_while(cluster);
-  if (cluster.pool_servers.size() > cluster.plan.pool_nodes) co_return;  // One may be leaving.
+  if (cluster.drain_is_coming) co_return;
   cluster.order_vm(host, random.spread(64, 512), Duty::fill);
 }
 
@@ -17,8 +36,7 @@ Task<> replace_vm(Cluster& cluster) {
 Task<> change_quota(Cluster& cluster) {
   Random& random = cluster.world.random();
   Host& host = random.pick(cluster.hosts);
-  if (host.tenants.empty()) co_return;
-  if (cluster.pool_servers.size() > cluster.plan.pool_nodes) co_return;  // One may be leaving.
+  if (host.tenants.empty() || cluster.drain_is_coming) co_return;
   auto& [name, tenant] = random.pick(host.tenants);
   const uint64_t size = tenant.model.pages.size();
   const uint64_t used = std::ranges::count_if(tenant.model.pages, &PageModel::is_surely_stored);
@@ -41,25 +59,24 @@ Task<> replace_guest(Cluster& cluster) {
   co_return;
 }
 
-// A new node joins, and mostly an old one is then told to drain. Once it has left, it is destroyed.
+// A new node joins, and mostly an old one is told to drain, before that or after. Once it has left,
+// it is destroyed.
 Task<> replace_pool_node(Cluster& cluster) {
   Random& random = cluster.world.random();
-  if (cluster.pool_servers.size() > cluster.plan.pool_nodes) co_return;
-  if (std::ranges::any_of(cluster.hosts, &Host::has_orders)) co_return;
+  if (std::exchange(cluster.pool_has_changed, true)) co_return;
   PoolServer& leaver = random.pick(cluster.pool_servers);
-  spdlog::debug("fault: a pool node joins");
-  cluster.add_pool_node().start();
-  if (random.chance(0.2)) co_return;
-  co_await a_while(cluster);
+  if (random.chance(0.2)) co_return add_pool_node(cluster);
 
-  spdlog::debug("fault: {} is told to drain", leaver.name());
-  leaver.draining = true;
-  pb::PoolMember member;
-  member.set_id(std::to_underlying(leaver.options().id));
-  member.set_address(leaver.options().advertise);
-  member.set_state(pb::PoolMember::DRAINING);
-  while (!co_await cluster.registry.put_pool_member(member)) {
+  if (random.chance(0.5) || std::ranges::any_of(cluster.hosts, &Host::has_orders)) {
+    co_await order_drain(cluster, leaver);
+    co_await a_while(cluster);
+    co_return add_pool_node(cluster);
   }
+  cluster.drain_is_coming = true;
+  add_pool_node(cluster);
+  co_await a_while(cluster);
+  co_await order_drain(cluster, leaver);
+  cluster.drain_is_coming = false;
 }
 
 }  // namespace tierswap::sim

@@ -187,6 +187,9 @@ Result<pb::PageMap> Admin::map_of(const pb::VmSpec& vm) {
 
 Result<> Admin::drain(PoolNodeId node) { return parts_->loop.run(parts_->drain(node)); }
 
+// All the handshakes share one thread, so none ends much before the last.
+Duration Admin::usual_patience() const { return 1500ms + std::ssize(parts_->config.hosts) * 20ms; }
+
 ClusterView Admin::view(Duration patience, SilentVms silent) {
   return parts_->loop.run(
       survey(parts_->loop, *parts_->network, parts_->config, patience, parts_->watched, silent));

@@ -42,8 +42,6 @@ std::string nbd_uri(const std::string& vm, const std::string& socket);
 
 class Admin {
  public:
-  static constexpr Duration kPatience = 1500ms;
-
   // `directory` holds admin.toml. Views show only the nodes that pass `watched`.
   static Result<std::unique_ptr<Admin>> open(const std::filesystem::path& directory,
                                              NodeFilter watched = {});
@@ -59,12 +57,14 @@ class Admin {
   Result<> drain(PoolNodeId node);
 
   // Returns within `patience`, whatever hangs.
-  ClusterView view(Duration patience = kPatience, SilentVms silent = SilentVms::skipped);
-  ClusterView whole_view() { return view(kPatience, SilentVms::listed); }
+  ClusterView view(Duration patience, SilentVms silent = SilentVms::skipped);
+  ClusterView view() { return view(usual_patience()); }
+  ClusterView whole_view() { return view(usual_patience(), SilentVms::listed); }
 
  private:
   struct Parts;
   explicit Admin(std::unique_ptr<Parts> parts);
+  Duration usual_patience() const;
 
   std::unique_ptr<Parts> parts_;
 };

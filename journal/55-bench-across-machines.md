@@ -24,6 +24,11 @@ mapped files, and a part that finds them reads back every page of every disk. `t
 The first rehearsal admitted no guest. A part that sees only its host finds "reaches every pool node" true of a pool of none.
 It now waits for the scenario's number.
 
+## What it found
+
+The results are in [docs/scale.md](../docs/scale.md#on-separate-machines), and [56](56-an-overloaded-pool.md) has two faults of design. A third was small: from a one-core machine,
+`status` called all of 400 healthy hosts down. Its 411 handshakes share one thread, and took 1.6 s against a patience of 1.5 s. The patience now grows with the cluster.
+
 ## What is weak
 
 The histories must lie on storage that the power cut spares. A memory guest that dies leaves nothing to check. No lost page is excused,

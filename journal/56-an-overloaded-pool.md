@@ -32,6 +32,8 @@ cores a node the same storm stalled 0.12%.
 
 ## Left as it is
 
-With enough pool, the swap-outs' tail still misses our aim of 50 ms: p99 was 562 ms. It was 447 ms with only four hosts, so size is not the cause. The pool's and the hosts' disks show one burst
+With enough pool, the tail of memory guests' swap-outs still misses our aim of 50 ms: p99 was 562 ms. It was 447 ms with only four hosts, so size is not the cause. The pool's and the hosts' disks show one burst
 some ten seconds after the peak, of about 160 pages a guest. We believe, and did not prove, that every guest prefetches one region at the same instant, since all replay one trace in step,
-and that a host's one core then has 5,000 pages to save. Choosing those victims later would improve the figure and nothing else.
+and that a host's one core then has 5,000 pages to save. NBD guests, whose regions nobody prefetches, had a p99 of 6.7 ms. Choosing those victims later would improve the figure and nothing else.
+
+The NBD run had waits of up to 1.24 s, in reads from the pool. We do not know why. One pool machine had faulty links at about that time, but the new patience, which may reach 1 s, is a suspect too.

@@ -36,4 +36,4 @@ With enough pool, the tail of memory guests' swap-outs still misses our aim of 5
 some ten seconds after the peak, of about 160 pages a guest. We believe, and did not prove, that every guest prefetches one region at the same instant, since all replay one trace in step,
 and that a host's one core then has 5,000 pages to save. NBD guests, whose regions nobody prefetches, had a p99 of 6.7 ms. Choosing those victims later would improve the figure and nothing else.
 
-The NBD run had waits of up to 1.24 s, in reads from the pool. We do not know why. One pool machine had faulty links at about that time, but the new patience, which may reach 1 s, is a suspect too.
+In the NBD run nine guests, all on one host, waited about a second (1.24 s at most) for reads from the pool. We do not know why. Some links between machines were faulty at about that time, but the new patience, which may reach 1 s, is a suspect too.

@@ -153,7 +153,8 @@ pb::Credit Grants::credit(OwnerId owner) const {
   credit.set_granted_bytes(std::max(allowance(owner).limit, credit.used_bytes()));
   credit.set_incarnation(journal_.mark().incarnation);
   credit.set_block_bytes(journal_.extent_bytes());
-  const uint64_t taken = parts_of_others(owner).firm + credit.used_bytes();
+  credit.set_others_bytes(parts_of_others(owner).firm);
+  const uint64_t taken = credit.others_bytes() + credit.used_bytes();
   credit.set_room_bytes(excess(ceiling(Purpose::new_data), taken));
   credit.set_compaction_room_bytes(excess(ceiling(Purpose::compaction), taken));
   return credit;

@@ -13,6 +13,16 @@ constexpr Duration kReviewPeriod = 1s;
 constexpr uint64_t kRenewEvery = 10;
 constexpr Duration kGrantTimeout = 3s;
 
+// The least that must be asked of all, for their offers to add up to `needed`.
+uint64_t level_that_covers(std::vector<uint64_t> offers, uint64_t needed) {
+  std::ranges::sort(offers);
+  for (size_t i = 0; i < offers.size(); needed -= offers[i++]) {
+    const uint64_t level = divide_up(needed, offers.size() - i);
+    if (offers[i] >= level) return level;
+  }
+  return UINT64_MAX;
+}
+
 }  // namespace
 
 CreditKeeper::CreditKeeper(Loop& loop, PoolLinks& links, ShardStats& stats, uint64_t segment_bytes,
@@ -45,8 +55,11 @@ Task<Result<>> CreditKeeper::raise_floor(uint64_t bytes) {
     co_await gather(std::move(requests));
   }
   const uint64_t held = floor_held();
-  if (held >= 2 * bytes) co_return {};
+  if (held >= 2 * bytes && leaves_room_for_drains()) co_return {};
   lower_floor(former);
+  if (held >= 2 * bytes) {
+    co_return fail(Code::no_space, "the pool's last room is kept for what a draining node holds");
+  }
   co_return fail(Code::no_space,
                  fmt::format("this host's quotas would need {} of the pool, and the {} reachable "
                              "pool nodes can grant {}",
@@ -106,22 +119,21 @@ bool CreditKeeper::should_ask(const PoolLink& link) const {
           spare > 2 * asked.spare_bytes || 2 * spare < asked.spare_bytes);
 }
 
-// An even share of what the nodes that are silent or full do not hold. No node's counts for more
-// than one copy.
+// The lowest level at which the nodes hold enough, if each gives that or as much as it can. A
+// silent node keeps what it has, and no node's counts for more than one copy.
 uint64_t CreditKeeper::floor_share() const {
   uint64_t needed = 2 * floor_bytes_;
-  uint64_t sharers = 0;
+  std::vector<uint64_t> offers;
   for (const Link& link : links_.all()) {
-    if (link->member.state() != pb::PoolMember::ACTIVE) continue;
-    if (link->takes_writes() && !falls_short(*link)) {
-      ++sharers;
-    } else {
-      needed -= std::min(needed, link->credit.floor_bytes());
+    const uint64_t held = std::min(link->credit.floor_bytes(), floor_bytes_);
+    if (link->takes_writes()) {
+      offers.push_back(falls_short(*link) ? held : floor_bytes_);
+    } else if (link->member.state() == pb::PoolMember::ACTIVE) {
+      needed -= std::min(needed, held);
     }
   }
-  const uint64_t share =
-      sharers == 0 ? floor_bytes_ : std::min(divide_up(needed, sharers), floor_bytes_);
-  return std::max(share, divide_up(2 * floor_bytes_, std::max<size_t>(2, links_.all().size())));
+  const uint64_t even = divide_up(2 * floor_bytes_, std::max<size_t>(2, links_.all().size()));
+  return std::max(even, std::min(level_that_covers(std::move(offers), needed), floor_bytes_));
 }
 
 uint64_t CreditKeeper::spare_share() const {
@@ -135,6 +147,22 @@ uint64_t CreditKeeper::floor_held() const {
     held += std::min(link->credit.floor_bytes(), floor_bytes_);
   }
   return held;
+}
+
+// Other hosts may have yet to move their floors off a draining node. That node may not answer, but
+// floors are spread evenly, so they have about as much there as on any other.
+bool CreditKeeper::leaves_room_for_drains() const {
+  uint64_t unpromised = 0;
+  uint64_t to_move = 0;
+  for (const Link& link : links_.writable()) {
+    const pb::Credit& credit = link->credit;
+    const uint64_t unused_floor =
+        credit.floor_bytes() - std::min(credit.floor_bytes(), credit.used_bytes());
+    unpromised += credit.room_bytes() - std::min(credit.room_bytes(), unused_floor);
+    to_move = std::max(to_move, credit.others_bytes());
+  }
+  const auto drains = [](const Link& it) { return it->member.state() == pb::PoolMember::DRAINING; };
+  return unpromised >= to_move * std::ranges::count_if(links_.all(), drains);
 }
 
 bool CreditKeeper::falls_short(const PoolLink& link) const {

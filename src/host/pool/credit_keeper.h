@@ -36,6 +36,7 @@ class CreditKeeper {
   uint64_t floor_share() const;
   uint64_t spare_share() const;
   uint64_t floor_held() const;
+  bool leaves_room_for_drains() const;
   bool falls_short(const PoolLink& link) const;
   bool should_ask(const PoolLink& link) const;
   Task<Done> ask(Link link, uint64_t floor_bytes);

@@ -6,6 +6,10 @@
 
 #include "cli/command.h"
 
+// For jemalloc. With an arena for each thread, each would keep its own peak of freed memory.
+extern "C" const char* malloc_conf;
+const char* malloc_conf = "narenas:1,dirty_decay_ms:2000";
+
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_color_mt("tierswap"));

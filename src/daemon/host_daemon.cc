@@ -68,6 +68,7 @@ Result<> run_host(const HostConfig& config) {
   if (!network) return fail(network);
   const auto etcd = EtcdGateway::make(loop, config.etcd_options());
   if (!etcd) return fail(etcd);
+  nbd::Borrowed borrowed = 0;
   std::list<ShardThread> shards;
   HostControl control(loop, config, shards);
   Server server(loop, **network, std::bind_front(&HostControl::handle, &control));
@@ -77,7 +78,7 @@ Result<> run_host(const HostConfig& config) {
   if (!monitor) return fail(monitor);
 
   for (uint32_t shard = 0; shard < config.threads; ++shard) {
-    shards.emplace_back(loop, config, shard_options(config, shard, *secret));
+    shards.emplace_back(loop, config, borrowed, shard_options(config, shard, *secret));
   }
   Scope background;
   background.spawn(stay_registered(loop, Registry(**etcd), config));

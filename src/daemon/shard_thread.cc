@@ -16,10 +16,11 @@ pb::ShardStatus busy_status() {
 
 }  // namespace
 
-ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, ShardOptions options)
+ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, nbd::Borrowed& borrowed,
+                         ShardOptions options)
     : control_(control),
       config_(config),
-      sockets_(loop_, config),
+      sockets_(loop_, config, borrowed),
       thread_(&ShardThread::run, this, std::move(options)) {}
 
 // Nothing posted to the loop runs before the shard exists.

@@ -11,7 +11,8 @@ namespace tierswap {
 
 class ShardThread {
  public:
-  ShardThread(LinuxLoop& control, const HostConfig& config, ShardOptions options);
+  ShardThread(LinuxLoop& control, const HostConfig& config, nbd::Borrowed& borrowed,
+              ShardOptions options);
 
   // Ends when the shard serves. A shard that cannot start halts the process.
   Future<> serving() const { return serving_.future(); }

@@ -49,7 +49,8 @@ void VmSockets::open(SwapSpace& space) {
 Result<VmSockets::Pair> VmSockets::open_pair(SwapSpace& space) {
   const auto paths = socket_paths(config_.socket_folder(), space.spec().name());
   if (!paths) return fail(paths);
-  auto disk = NbdExport::open(loop_, space, paths->nbd(), std::chrono::seconds(config_.hold_s));
+  auto disk =
+      NbdExport::open(loop_, space, borrowed_, paths->nbd(), std::chrono::seconds(config_.hold_s));
   if (!disk) return fail(disk);
   auto memory = MemoryEndpoint::open(loop_, space, paths->memory());
   if (!memory) return fail(memory);

@@ -15,7 +15,8 @@ Result<pb::VmSockets> socket_paths(const std::filesystem::path& folder, const st
 
 class VmSockets {
  public:
-  VmSockets(LinuxLoop& loop, const HostConfig& config) : loop_(loop), config_(config) {}
+  VmSockets(LinuxLoop& loop, const HostConfig& config, nbd::Borrowed& borrowed)
+      : loop_(loop), config_(config), borrowed_(borrowed) {}
 
   void open(SwapSpace& space);
   void close(SwapSpace& space);
@@ -35,6 +36,7 @@ class VmSockets {
 
   LinuxLoop& loop_;
   const HostConfig& config_;
+  nbd::Borrowed& borrowed_;
   std::map<std::string, Result<Pair>> pairs_;
 };
 

@@ -47,6 +47,7 @@ Task<Result<>> store_page(Tiers tiers, VmState& vm, PageNo page, Version version
       co_return fail(Code::no_space, "every reachable tier is full");
     co_await tiers.local.wait_for_room(vm.id(), deadline);
   }
+  Bytes().swap(record);  // The journal has its own copy.
   co_await tiers.stage.durable();
   co_return {};
 }

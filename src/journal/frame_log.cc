@@ -36,6 +36,11 @@ Task<ByteView> FrameLog::read_ahead(uint64_t offset) {
   co_return ByteView(buffer_).substr(offset - extents_.offset_of(extent));
 }
 
+void FrameLog::end_reading() {
+  buffered_.reset();
+  Bytes().swap(buffer_);
+}
+
 void FrameLog::accept(const Entry& entry) {
   for (const NvmWrite& frame : entry.frames) extend_to(frame.offset);
   start_at(entry.end);

@@ -30,6 +30,8 @@ class FrameLog {
   // Makes the next commit that was read part of the log.
   void accept(const Entry& entry);
 
+  void end_reading();
+
   // Adds the commit's frames to `writes`. Fails if the disk has no extent left.
   Result<> append(const pb::Commit& commit, std::vector<NvmWrite>& writes);
   // Forgets what lies before `start`, and returns the extents that held it.

@@ -101,6 +101,7 @@ void Journal::start() {
     if (extents_.claim(extent)) release(extent);
   }
   extents_.free_unclaimed();
+  log_.end_reading();
 }
 
 }  // namespace tierswap

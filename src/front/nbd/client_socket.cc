@@ -19,13 +19,13 @@ constexpr size_t kRepliesAtOnce = 64;
 
 }  // namespace
 
-ClientSocket::ClientSocket(LinuxLoop& loop, Fd socket, Signal& progress)
+ClientSocket::ClientSocket(LinuxLoop& loop, Fd socket, Allowance& allowance)
     : loop_(loop),
       socket_(std::move(socket)),
       watch_(loop, socket_.get()),
       buffer_(std::make_unique_for_overwrite<char[]>(kBufferBytes)),
       input_(buffer_.get(), 0),
-      progress_(progress) {}
+      allowance_(allowance) {}
 
 Task<bool> ClientSocket::receive() {
   const size_t kept = input_.size();
@@ -41,20 +41,30 @@ Task<bool> ClientSocket::receive() {
 
 void ClientSocket::send(Bytes bytes) {
   if (bytes.empty()) return;
-  unsent_ += bytes.size();
-  output_.push_back(std::move(bytes));
+  queue(std::move(bytes));
   if (sender_.size() == 0) sender_.spawn(keep_sending());
+}
+
+void ClientSocket::send_at_once(Bytes bytes) {
+  queue(std::move(bytes));
+  if (!stuck_since_) send_some();
+  if (sender_.size() == 0) sender_.spawn(keep_sending());
+}
+
+void ClientSocket::queue(Bytes bytes) {
+  unsent_ += bytes.size();
+  allowance_.take(bytes.size());
+  output_.push_back(std::move(bytes));
 }
 
 Task<> ClientSocket::keep_sending() {
   while (!output_.empty()) {
     co_await loop_.yield();
-    while (!send_some()) {
+    while (!output_.empty() && !send_some()) {
       if (!stuck_since_) stuck_since_ = loop_.now();
       co_await watch_.writable();
     }
     stuck_since_.reset();
-    progress_.notify();
   }
 }
 
@@ -71,6 +81,7 @@ bool ClientSocket::send_some() {
   if (sent < 0) hang_up();
   const uint64_t gone = sent < 0 ? unsent_ : sent;
   unsent_ -= gone;
+  allowance_.give_back(gone);
   sent_of_first_ += gone;
   while (!output_.empty() && sent_of_first_ >= output_.front().size()) {
     sent_of_first_ -= output_.front().size();

@@ -4,16 +4,16 @@
 
 #include <deque>
 
+#include "front/nbd/allowance.h"
 #include "io/linux/fd.h"
 #include "io/linux/watch.h"
-#include "io/signal.h"
 
 namespace tierswap::nbd {
 
 class ClientSocket {
  public:
-  // `progress` is notified whenever unsent() falls.
-  ClientSocket(LinuxLoop& loop, Fd socket, Signal& progress);
+  // What is unsent counts against `allowance`.
+  ClientSocket(LinuxLoop& loop, Fd socket, Allowance& allowance);
 
   // What has arrived. The caller cuts off what it has used, and receive() adds more, moving the
   // rest. False at the end of the stream.
@@ -21,7 +21,8 @@ class ClientSocket {
   Task<bool> receive();
 
   void send(Bytes bytes);
-  uint64_t unsent() const { return unsent_; }
+  // Does not wait for the rest of the turn, or for whatever other work is queued on the loop.
+  void send_at_once(Bytes bytes);
   // For how long the client has taken nothing of what waits for it.
   Duration stuck_for() const { return stuck_since_ ? loop_.now() - *stuck_since_ : Duration(); }
 
@@ -31,6 +32,7 @@ class ClientSocket {
   void hang_up();
 
  private:
+  void queue(Bytes bytes);
   Task<> keep_sending();
   bool send_some();
 
@@ -43,7 +45,7 @@ class ClientSocket {
   uint64_t sent_of_first_ = 0;
   uint64_t unsent_ = 0;
   std::optional<Time> stuck_since_;
-  Signal& progress_;
+  Allowance& allowance_;
   Scope sender_;  // Empty unless there is output.
 };
 

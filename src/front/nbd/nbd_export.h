@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "front/nbd/allowance.h"
 #include "host/swap_space.h"
 #include "io/linux/linux_loop.h"
 
@@ -11,8 +12,10 @@ namespace tierswap {
 
 class NbdExport {
  public:
-  // A write that finds no room is held for `hold` before it is refused.
+  // A write that finds no room is held for `hold` before it is refused. All of a host's exports
+  // share `borrowed`.
   static Result<std::unique_ptr<NbdExport>> open(LinuxLoop& loop, SwapSpace& space,
+                                                 nbd::Borrowed& borrowed,
                                                  const std::filesystem::path& socket,
                                                  Duration hold = 10s);
   virtual ~NbdExport() = default;

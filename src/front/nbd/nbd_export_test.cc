@@ -123,7 +123,8 @@ struct NbdExportTest : testing::Test {
   std::string socket = folder / "nbd";
   LinuxLoop loop;
   MapSpace space{loop};
-  std::unique_ptr<NbdExport> served = NbdExport::open(loop, space, socket, 1h).value();
+  nbd::Borrowed borrowed = 0;
+  std::unique_ptr<NbdExport> served = NbdExport::open(loop, space, borrowed, socket, 1h).value();
   Client client{loop, socket};
 };
 
@@ -162,7 +163,7 @@ TEST_F(NbdExportTest, ReadsOvertakeAHeldWrite) {
 
 TEST_F(NbdExportTest, RefusesAWriteAfterTheHold) {
   served.reset();
-  served = NbdExport::open(loop, space, socket, 5ms).value();
+  served = NbdExport::open(loop, space, borrowed, socket, 5ms).value();
   space.held = {0};
   EXPECT_EQ(Client(loop, socket).write(0, "a"), ENOSPC);
 }
@@ -186,9 +187,9 @@ TEST_F(NbdExportTest, WritesOfAClosedConnectionNeverLandLate) {
   {
     // More than a session takes on at once, so that the last stay unread in the socket.
     Client old(loop, socket);
-    for (int i = 0; i < 270; ++i) old.send_write(0, Bytes(kPageSize, 'o'));
+    for (int i = 0; i < 526; ++i) old.send_write(0, Bytes(kPageSize, 'o'));
     old.send_write(kPageSize, Bytes(kPageSize, 'o'));
-    for (int i = 0; i < 1000; ++i) old.step();
+    for (int i = 0; i < 2000; ++i) old.step();
   }
   EXPECT_EQ(client.write(kPageSize, Bytes(kPageSize, 'n')), 0);
   release();
@@ -203,6 +204,23 @@ TEST_F(NbdExportTest, AClientThatTakesNoRepliesHoldsUpNobody) {
   loop.run(loop.sleep(20ms));
   EXPECT_EQ(client.write(0, "a"), 0);
   EXPECT_EQ(client.read(0, 8 * kMiB)[0], 'a');
+}
+
+TEST_F(NbdExportTest, HeldWritesShareOneBoundAndLeaveOthersTheirOwn) {
+  using nbd::Allowance;
+  space.held = {0};
+  std::list<Client> floods;
+  while (floods.size() < 4) {
+    Client& flood = floods.emplace_back(loop, socket);
+    for (int i = 0; i < 64; ++i) flood.send_write(0, Bytes(64 * kKiB, 'f'));
+    for (int i = 0; i < 500; ++i) flood.step();
+  }
+  EXPECT_GT(borrowed, Allowance::kMost);
+  EXPECT_LE(borrowed, Allowance::kShared);
+  EXPECT_EQ(client.write(kMiB, Bytes(kMiB, 'a')), 0);
+  EXPECT_TRUE(client.read(kMiB, kMiB) == Bytes(kMiB, 'a'));
+  served.reset();
+  EXPECT_EQ(borrowed, 0);
 }
 
 TEST_F(NbdExportTest, EndsItsTasksWhenDestroyed) {

@@ -5,8 +5,7 @@
 namespace tierswap::nbd {
 namespace {
 
-constexpr uint64_t kAllowance = 4 * kMiB;
-constexpr uint64_t kLeastCharge = 16 * kKiB;  // Which bounds the number of requests as well.
+constexpr uint64_t kLeastCharge = 8 * kKiB;  // Which bounds the number of requests as well.
 constexpr Duration kLongReaderPatience = 1s;
 
 bool reads(const Piece& piece) {
@@ -33,8 +32,8 @@ Session::Session(LinuxLoop& loop, Shared& shared, Fd socket)
     : loop_(loop),
       shared_(shared),
       number_(++shared.sessions_begun),
-      progress_(loop),
-      socket_(loop, std::move(socket), progress_) {}
+      allowance_(loop, shared.borrowed),
+      socket_(loop, std::move(socket), allowance_) {}
 
 Session::~Session() {
   if (shared_.long_reader == this) shared_.long_reader = nullptr;
@@ -50,7 +49,7 @@ Task<> Session::converse() {
     negotiating_ = false;
     co_await take_requests();
   }
-  while (held() > 0) co_await progress_.wait();
+  co_await allowance_.wait_until_empty();
   hang_up();
 }
 
@@ -59,7 +58,7 @@ Task<bool> Session::negotiate() {
   Negotiation negotiation(shared_.disk.name(), shared_.disk.size());
   socket_.send(Negotiation::greeting());
   while (true) {
-    while (held() > 0) co_await progress_.wait();
+    co_await allowance_.wait_until_empty();
     Bytes answer;
     const Step step = negotiation.advance(socket_.input(), answer);
     socket_.send(std::move(answer));
@@ -77,26 +76,22 @@ Task<> Session::take_requests() {
     }
     const Piece& piece = **next;
     if (piece.request.command == Command::disconnect) break;
-    if (held() + charge(piece) > kAllowance) co_await wait_for_room(charge(piece));
+    if (!allowance_.has_room(charge(piece))) co_await allowance_.wait_for_room(charge(piece));
+    if (charge(piece) > Allowance::kMost) co_await become_long_reader();
     if (changes(piece.request.command) && !may_change()) break;
-    scope_.spawn(serve(piece));
-    if (reads(piece)) {
+    // Somebody waits for a read, and probably for a write that comes alone.
+    if (reads(piece) || (allowance_.held() == 0 && socket_.input().empty()))
       loop_.expect_requests();
-      scope_.spawn(shared_.disk.read_ahead(piece.request.offset, piece.request.length));
-    }
+    scope_.spawn(serve(piece));
+    if (reads(piece)) shared_.disk.read_ahead(piece.request.offset, piece.request.length);
   }
-}
-
-Task<> Session::wait_for_room(uint64_t bytes) {
-  while (held() > 0 && held() + bytes > kAllowance) co_await progress_.wait();
-  if (bytes > kAllowance) co_await become_long_reader();
 }
 
 // A reply's header says whether the read worked, so even the longest is held whole. Only one
 // session at a time may do that, and it is cut off if it keeps another waiting by not listening.
 Task<> Session::become_long_reader() {
   while (Session* other = shared_.long_reader) {
-    if (other->held() <= kAllowance) break;
+    if (other->allowance_.held() <= Allowance::kMost) break;
     if (other->socket_.stuck_for() > kLongReaderPatience) other->hang_up();
     co_await loop_.sleep(1ms);
   }
@@ -115,7 +110,7 @@ bool Session::may_change() {
 
 Task<> Session::serve(Piece piece) {
   const Request& request = piece.request;
-  working_bytes_ += charge(piece);
+  allowance_.take(charge(piece));
   if (request.command == Command::write) {
     co_await write(piece);
   } else if (piece.verdict != Status::ok || request.command == Command::flush) {
@@ -127,16 +122,22 @@ Task<> Session::serve(Piece piece) {
     const Result<> result = co_await shared_.disk.zero(request.offset, request.length);
     socket_.send(reply_header(request.cookie, status_of(result)));
   }
-  working_bytes_ -= charge(piece);
-  progress_.notify();
+  allowance_.give_back(charge(piece));
 }
 
 Task<> Session::read(const Request& request) {
   Bytes reply = reply_header(request.cookie, Status::ok);
   reply.resize(kReplyBytes + request.length);
+  ++reads_running_;
   const Result<> result =
       co_await shared_.disk.read(request.offset, std::span(reply).subspan(kReplyBytes));
-  socket_.send(result ? std::move(reply) : reply_header(request.cookie, status_of(result)));
+  if (!result) reply = reply_header(request.cookie, status_of(result));
+  // A client with many reads under way gains more from their sharing a system call.
+  if (--reads_running_ == 0 && socket_.input().empty()) {
+    socket_.send_at_once(std::move(reply));
+  } else {
+    socket_.send(std::move(reply));
+  }
 }
 
 Task<> Session::write(const Piece& piece) {
@@ -145,7 +146,7 @@ Task<> Session::write(const Piece& piece) {
   whole->all_arrived = piece.last;
   if (whole->status == Status::ok && !piece.data.empty()) {
     ++whole->running;
-    const Result<> result = co_await shared_.disk.write(piece.offset, Bytes(piece.data));
+    const Result<> result = co_await shared_.disk.write(piece.offset, piece.data);
     if (!result) whole->status = status_of(result);
     --whole->running;
   }

@@ -14,6 +14,7 @@ class Session {
   // What the sessions of one export have in common.
   struct Shared {
     SwapDisk disk;
+    Borrowed& borrowed;
     uint64_t sessions_begun = 0;
     uint64_t last_changer = 0;       // The number of the session that made the last change.
     Session* long_reader = nullptr;  // The one that may be over its allowance.
@@ -39,7 +40,6 @@ class Session {
   Task<> converse();
   Task<bool> negotiate();
   Task<> take_requests();
-  Task<> wait_for_room(uint64_t bytes);
   Task<> become_long_reader();
   bool may_change();
 
@@ -47,15 +47,14 @@ class Session {
   Task<> read(const Request& request);
   Task<> write(const Piece& piece);
 
-  uint64_t held() const { return working_bytes_ + socket_.unsent(); }
-
   LinuxLoop& loop_;
   Shared& shared_;
   uint64_t number_;
   bool negotiating_ = true;
-  uint64_t working_bytes_ = 0;
+  uint32_t reads_running_ = 0;
+
   std::shared_ptr<Write> arriving_;
-  Signal progress_;
+  Allowance allowance_;
   ClientSocket socket_;
   Scope scope_;
 };

@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kFreedAtOnce = 4096;  // Pages.
 // A longer read is a copy of the disk, not a guest's fault.
 constexpr uint64_t kMaxFaultBytes = 256 * kKiB;
+constexpr size_t kMostToPrefetch = 256;
 
 PageRange pages_touched(uint64_t offset, uint64_t length) {
   const auto first = static_cast<PageNo>(offset / kPageSize);
@@ -72,27 +73,27 @@ Task<Result<>> SwapDisk::read_page(uint64_t offset, std::span<char> into) {
   co_return Result<>();
 }
 
-Task<Result<>> SwapDisk::write(uint64_t offset, Bytes data) {
+Task<Result<>> SwapDisk::write(uint64_t offset, ByteView data) {
   const Time arrived = loop_.now();
   const ChangeOrder::Place place(order_, pages_touched(offset, data.size()));
+  Task<Result<>> pages = for_each_page(offset, data.size(), [&](uint64_t at, uint64_t size) {
+    return write_page(offset + at, Bytes(data.substr(at, size)), arrived);
+  });
   co_await loop_.yield();  // Reads that came with this write go before its compression.
   co_await place.turn();
-  co_return co_await for_each_page(offset, data.size(), [&](uint64_t at, uint64_t size) {
-    return write_page(offset + at, ByteView(data).substr(at, size), arrived);
-  });
+  co_return co_await pages;
 }
 
 // The caller's place keeps every other change off the page between the read and the write.
-Task<Result<>> SwapDisk::write_page(uint64_t offset, ByteView data, Time arrived) {
+Task<Result<>> SwapDisk::write_page(uint64_t offset, Bytes data, Time arrived) {
   const auto page = static_cast<PageNo>(offset / kPageSize);
-  Bytes merged;
   if (data.size() < kPageSize) {
     Result<SwappedIn> old = co_await space_.swap_in(page, Need::write);
     if (!old) co_return fail(old);
-    merged = std::move(old->contents);
-    data = merged.replace(offset % kPageSize, data.size(), data);
+    data = std::move(old->contents.replace(offset % kPageSize, data.size(), data));
   }
-  Result<> saved = co_await space_.swap_out(page, pack(data), arrived + hold_);
+  PackedPage packed = pack(Bytes(std::move(data)));  // One copy is enough for the wait.
+  Result<> saved = co_await space_.swap_out(page, std::move(packed), arrived + hold_);
   if (saved) space_.count_swap_out(loop_.now() - arrived);
   co_return saved;
 }
@@ -104,8 +105,7 @@ Task<Result<>> SwapDisk::zero(uint64_t offset, uint64_t length) {
   Result<> result;
   for (const uint64_t end = offset + length; result && offset < end;) {
     if (const uint64_t part = head_of(offset, end - offset, kPageSize); part < kPageSize) {
-      const Bytes zeros(part, '\0');
-      result = co_await write_page(offset, zeros, arrived);
+      result = co_await write_page(offset, Bytes(part, '\0'), arrived);
       offset += part;
     } else {
       const uint64_t whole = std::min((end - offset) / kPageSize, kFreedAtOnce) * kPageSize;
@@ -117,17 +117,25 @@ Task<Result<>> SwapDisk::zero(uint64_t offset, uint64_t length) {
   co_return result;
 }
 
-Task<> SwapDisk::read_ahead(uint64_t offset, uint64_t length) {
-  if (length > kMaxFaultBytes) co_return;
+void SwapDisk::read_ahead(uint64_t offset, uint64_t length) {
+  if (length > kMaxFaultBytes) return;
   const PageRange read = pages_touched(offset, length);
   std::vector<PageNo> wanted;
   for (PageNo page = read.first; page < read.end(); ++page) {
     prefetcher_->on_miss(page, loop_.now(), wanted);
   }
-  if (wanted.empty()) co_return;
-  co_await loop_.yield();  // The read's own reply goes first, if it is ready.
   for (const PageNo page : wanted) {
-    if (!read.contains(page) && space_.is_stored(page)) space_.prefetch(page);
+    if (read.contains(page) || !space_.is_stored(page)) continue;
+    if (to_prefetch_.size() < kMostToPrefetch) to_prefetch_.push_back(page);
+  }
+  if (prefetching_.size() == 0 && !to_prefetch_.empty()) prefetching_.spawn(keep_prefetching());
+}
+
+// A page a turn, so that no guest's read waits behind a whole window.
+Task<> SwapDisk::keep_prefetching() {
+  for (; !to_prefetch_.empty(); to_prefetch_.pop_front()) {
+    co_await loop_.yield();
+    space_.prefetch(to_prefetch_.front());
   }
 }
 

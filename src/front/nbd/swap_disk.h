@@ -4,6 +4,7 @@
 // that overlaps an unanswered write may see each page from before it or after.
 #pragma once
 
+#include <deque>
 #include <span>
 
 #include "front/nbd/change_order.h"
@@ -19,21 +20,25 @@ class SwapDisk {
   uint64_t size() const { return space_.spec().size_bytes(); }
 
   Task<Result<>> read(uint64_t offset, std::span<char> into);
-  Task<Result<>> write(uint64_t offset, Bytes data);  // A piece at most.
+  // A piece at most. It is copied as the task starts.
+  Task<Result<>> write(uint64_t offset, ByteView data);
   Task<Result<>> zero(uint64_t offset, uint64_t length);
 
   // Fetches into DRAM what is likely to follow a read.
-  Task<> read_ahead(uint64_t offset, uint64_t length);
+  void read_ahead(uint64_t offset, uint64_t length);
 
  private:
   Task<Result<>> read_page(uint64_t offset, std::span<char> into);
-  Task<Result<>> write_page(uint64_t offset, ByteView data, Time arrived);
+  Task<Result<>> write_page(uint64_t offset, Bytes data, Time arrived);
+  Task<> keep_prefetching();
 
   Loop& loop_;
   SwapSpace& space_;
   Duration hold_;
   ChangeOrder order_;
   std::unique_ptr<Prefetcher> prefetcher_;
+  std::deque<PageNo> to_prefetch_;
+  Scope prefetching_;  // Empty unless there are such pages.
 };
 
 }  // namespace tierswap::nbd

@@ -27,7 +27,8 @@ void DramTier::offer(VmState& vm, PageNo page, const PackedPage& contents) {
   used_bytes_ += cost(contents.bytes.size());
   ++vm.dram_pages;
   positions_[version] = items_.size();
-  items_.push_back({version, &vm, page, {contents.bytes.begin(), contents.bytes.end()}});
+  items_.push_back(
+      {version, &vm, &vm.table.heat(page), {contents.bytes.begin(), contents.bytes.end()}});
 }
 
 void DramTier::erase(Version version) {
@@ -49,11 +50,16 @@ uint64_t DramTier::cost(uint64_t packed_bytes) {
 }
 
 std::pair<Version, float> DramTier::coldest_of_a_sample(Time now) {
-  std::pair<Version, float> coldest;
-  for (int i = 0; i < kSampleSize; ++i) {
-    const Item& item = items_[random_() % items_.size()];
-    const float warmth = item.vm->warmth(item.page, now);
-    if (i == 0 || warmth < coldest.second) coldest = {item.version, warmth};
+  // In passes, so that the misses in the processor's cache overlap.
+  std::array<const Item*, kSampleSize> sample;
+  for (const Item*& item : sample) item = &items_[random_() % items_.size()];
+  for (const Item* item : sample) __builtin_prefetch(item->heat);
+  std::pair<Version, float> coldest{Version::none, 0};
+  for (const Item* item : sample) {
+    const float warmth =
+        item->vm->ranking->warmth(*item->heat, record_bytes(item->packed.size()), now);
+    if (coldest.first == Version::none || warmth < coldest.second)
+      coldest = {item->version, warmth};
   }
   return coldest;
 }

@@ -27,8 +27,8 @@ class DramTier {
  private:
   struct Item {
     Version version;
-    VmState* vm;  // Its versions all go before it does.
-    PageNo page;
+    VmState* vm;               // Its versions all go before it does.
+    const Heat* heat;          // In its page table.
     std::vector<char> packed;  // A string's terminator would tip a whole page into the next size.
   };
 

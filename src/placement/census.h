@@ -23,6 +23,11 @@ class Census {
     return level;
   }
 
+  // The ticks that a thing spends in a class, on average.
+  static float width(int age_class) {
+    return 0.75F * static_cast<float>(1 << std::max(age_class, 1));
+  }
+
   void advance(uint32_t now) {
     for (int level = 0; level < kLevels; ++level) {
       const uint32_t passed = cohorts_between(now_, now, level);

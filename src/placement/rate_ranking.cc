@@ -11,9 +11,11 @@ constexpr uint32_t kTicks = 1U << Census::kTickBits;
 
 constexpr float kPrefetchCost = 0.05F;  // In faults. It takes a read, but nobody waits.
 constexpr float kMemorySeconds = 4;
-// A cell with little evidence takes the VM's rate, as if it had seen this many swap-ins at it.
+// A cell with little evidence takes its row's rate, as if it had seen this many swap-ins at it; and
+// likewise a row the VM's.
 constexpr float kImaginedCost = 8;
-constexpr uint32_t kLeastBytes = 256;  // Keeping track of a page takes room too.
+constexpr float kImaginedPageSeconds = 100;  // With no exit.
+constexpr uint32_t kLeastBytes = 256;        // Keeping track of a page takes room too.
 
 constexpr float kYouthSeconds = 10;
 constexpr float kTurnoverSeconds = 60;
@@ -69,7 +71,10 @@ uint32_t RateRanking::ticks_since(History history) const { return (tick_ - histo
 
 void RateRanking::restamp(Heat& heat, Kind kind, uint32_t streak) {
   const auto history = std::bit_cast<History>(std::exchange(heat, {}));
-  if (history.kind != 0) rows_[history.kind].census.add(history.tick, -1);
+  if (Row& row = rows_[history.kind]; history.kind != 0) {
+    row.census.add(history.tick, -1);
+    row.cells[Census::class_of(history.tick, tick_)].exits += 1;
+  }
   if (kind == Kind::unknown) return;
   rows_[std::to_underlying(kind)].census.add(tick_, 1);
   heat = std::bit_cast<Heat>(History{tick_, std::to_underlying(kind), streak});
@@ -87,15 +92,54 @@ void RateRanking::advance(Time now) {
   turnover_.rate = turnover_.cost / (turnover_.page_seconds + 1);
   whole_vm_.rate = (whole_vm_.cost + 1) / (whole_vm_.page_seconds + 1);
   for (Row& row : rows_) {
+    const float expected = row.pooled_rate(whole_vm_.rate);
     for (int age_class = 0; Cell & cell : row.cells) {
       // What is learnt of old pages stays true for longer.
       const auto age = static_cast<float>(seconds(kTick * (1 << age_class)));
       cell.pass(elapsed, row.census.population(age_class++), (kMemorySeconds + age) / 2);
-      cell.rate =
-          (cell.cost + kImaginedCost) / (cell.page_seconds + kImaginedCost / whole_vm_.rate);
-      cell.rate += demotion_risk(age);
+      cell.rate = cell.estimate(expected) + demotion_risk(age);
     }
+    row.look_ahead();
     row.census.advance(tick);
+  }
+}
+
+float RateRanking::Row::pooled_rate(float expected) const {
+  Cell all;
+  for (const Cell& cell : cells) {
+    all.cost += cell.cost;
+    all.page_seconds += cell.page_seconds;
+  }
+  return all.estimate(expected);
+}
+
+// A page that is not read while young may be about to be. So a cell's rate becomes the best that
+// keeping its pages until any later age would give, counting only those that are still there.
+void RateRanking::Row::look_ahead() {
+  struct Stay {
+    float seconds;  // In a cell, on average.
+    float survivors;
+  };
+  const auto stay = [&](int age_class, float share) {
+    const Cell& cell = cells[age_class];
+    const float width = share * Census::width(age_class) * static_cast<float>(seconds(kTick));
+    const float exit_rate = cell.exits / (cell.page_seconds + kImaginedPageSeconds) + 1e-4F;
+    const float leavers = -std::expm1(-exit_rate * width);
+    return Stay{leavers / exit_rate, 1 - leavers};
+  };
+  std::array<Stay, Census::kClasses> stays{};
+  for (int age_class = 0; age_class < Census::kClasses; ++age_class)
+    stays[age_class] = stay(age_class, 1);
+
+  for (int first = 0; first < Census::kClasses; ++first) {
+    auto [time, survivors] = stay(first, 0.5F);
+    float saved = time * cells[first].rate;
+    for (int later = first + 1; later < Census::kClasses; ++later) {
+      time += survivors * stays[later].seconds;
+      saved += survivors * stays[later].seconds * cells[later].rate;
+      survivors *= stays[later].survivors;
+      cells[first].rate = std::max(cells[first].rate, saved / time);
+    }
   }
 }
 
@@ -110,7 +154,12 @@ float RateRanking::demotion_risk(float age) const {
 void RateRanking::Cell::pass(float elapsed, int64_t pages, float memory) {
   const float forgotten = -std::expm1(-elapsed / memory);
   cost -= cost * forgotten;
+  exits -= exits * forgotten;
   page_seconds += (static_cast<float>(pages) * memory - page_seconds) * forgotten;
+}
+
+float RateRanking::Cell::estimate(float expected_rate) const {
+  return (cost + kImaginedCost) / (page_seconds + kImaginedCost / expected_rate);
 }
 
 float RateRanking::warmth(Heat heat, uint32_t bytes, Time now) {

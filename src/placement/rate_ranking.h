@@ -41,14 +41,19 @@ class RateRanking final : public Ranking {
 
   struct Cell {
     float page_seconds = 0;
-    float cost = 0;  // Of the swap-ins in that time.
+    float cost = 0;   // Of the swap-ins in that time.
+    float exits = 0;  // Pages that an event of any kind took out of the cell.
     float rate = 0;
 
     void pass(float elapsed, int64_t pages, float memory);  // Both in seconds.
+    float estimate(float expected_rate) const;
   };
   struct Row {
     Census census;
     std::array<Cell, Census::kClasses> cells;
+
+    float pooled_rate(float expected) const;
+    void look_ahead();
   };
 
   void advance(Time now);

@@ -17,6 +17,8 @@ constexpr uint64_t kBlocksInSegment = 16;
 // The share of a segment that must be garbage for its compaction to pay.
 constexpr double kEasyGarbage = 0.5;
 constexpr double kTightGarbage = 0.05;
+constexpr double kGarbageForSlack = 6;
+constexpr double kMostGarbage = 0.8;
 
 double garbage_share(uint64_t live_bytes, uint64_t bytes) {
   return 1 - static_cast<double>(live_bytes) / static_cast<double>(bytes);
@@ -44,8 +46,19 @@ Task<> Compactor::keep_compacting() {
 bool Compactor::is_worthwhile() const {
   const SegmentTable& segments = tiers_.index.segments();
   if (segments.bytes() == 0 || !tiers_.pool.catalog.is_reachable()) return false;
-  return tiers_.pool.uploader.pool_is_tight() ||
-         garbage_share(segments.live_bytes(), segments.bytes()) > kEasyGarbage;
+  return tiers_.pool.uploader.pool_is_tight() || is_mostly_garbage();
+}
+
+bool Compactor::is_mostly_garbage() const {
+  const SegmentTable& segments = tiers_.index.segments();
+  return garbage_share(segments.live_bytes(), segments.bytes()) > kEasyGarbage;
+}
+
+// A segment that is losing pages often empties by itself, so it is left for as long as there is
+// room: the bar comes down with the pool's slack.
+double Compactor::least_garbage() const {
+  return std::clamp(kGarbageForSlack * tiers_.pool.uploader.pool_slack(), kTightGarbage,
+                    is_mostly_garbage() ? kEasyGarbage : kMostGarbage);
 }
 
 std::vector<Serial> Compactor::choose() {
@@ -63,14 +76,14 @@ std::vector<Serial> Compactor::choose_for(std::optional<PoolNodeId> underused) {
   std::erase_if(unreadable_until_,
                 [&](const auto& entry) { return entry.second <= tiers_.loop.now(); });
   const Uploader& uploader = tiers_.pool.uploader;
-  const bool tight = uploader.pool_is_tight();
+  const double least = least_garbage();
   const uint64_t block = uploader.block_bytes();
   Candidates emptiest;
   for (const auto& [name, handle] : segments.by_name()) {
     const Segment& segment = segments.at(handle);
     const double garbage = garbage_share(kept_bytes(segment), round_up(segment.bytes, block));
-    const bool pays = underused ? std::ranges::count(segment.holders, *underused) == 0
-                                : garbage >= (tight ? kTightGarbage : kEasyGarbage);
+    const bool pays =
+        underused ? std::ranges::count(segment.holders, *underused) == 0 : garbage >= least;
     if (segment.live_bytes == 0 || !pays) continue;
     if (unreadable_until_.contains(name) || !tiers_.pool.reader.is_reachable(segment)) continue;
     emptiest.emplace(garbage, &segment);
@@ -87,7 +100,9 @@ std::vector<Serial> Compactor::choose_for(std::optional<PoolNodeId> underused) {
 // Empty unless it frees a block or evens out the nodes, or a small segment would be moved for ever.
 std::vector<Serial> Compactor::first_haul(const Candidates& emptiest, uint64_t block,
                                           bool evens_out) const {
-  const uint64_t blocks = refusals_ % 3 == 2 ? kBlocksInSegment / 2 : kBlocksInSegment;
+  // On a small node, what repairs leave of the reserve may hold no more than a quarter of a haul.
+  const uint64_t blocks =
+      refusals_ % 3 != 2 ? kBlocksInSegment : kBlocksInSegment / (refusals_ % 6 == 2 ? 2 : 4);
   const uint64_t most = std::max<uint64_t>(tiers_.local.extent_bytes(), blocks * block);
   std::vector<Serial> names;
   uint64_t kept = 0;

@@ -21,6 +21,8 @@ class Compactor {
 
   Task<> keep_compacting();
   bool is_worthwhile() const;
+  bool is_mostly_garbage() const;
+  double least_garbage() const;
   std::vector<Serial> choose();
   std::vector<Serial> choose_for(std::optional<PoolNodeId> underused);
   std::vector<Serial> first_haul(const Candidates& emptiest, uint64_t block, bool evens_out) const;

@@ -11,6 +11,7 @@ namespace tierswap {
 namespace {
 
 constexpr int kAttempts = 3;
+constexpr double kTightSlack = 0.2;
 constexpr uint64_t kNegligibleBlocks = 16;
 constexpr Duration kFullPoolPause = 200ms;
 
@@ -91,14 +92,17 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
   co_return stored;
 }
 
-bool Uploader::pool_is_tight() const {
+bool Uploader::pool_is_tight() const { return pool_slack() < kTightSlack; }
+
+double Uploader::pool_slack() const {
+  if (loop_.now() - 5s < full_until_) return 0;
   uint64_t used = 0;
   uint64_t room = 0;
   for (const Link& link : links_.writable()) {
     used += link->credit.used_bytes();
     room += link->credit.room_bytes();
   }
-  return loop_.now() - 5s < full_until_ || room < used / 4;
+  return used == 0 ? 1 : static_cast<double>(room) / static_cast<double>(room + used);
 }
 
 std::optional<PoolNodeId> Uploader::underused_node() const {

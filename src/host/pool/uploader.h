@@ -27,6 +27,8 @@ class Uploader {
   bool pool_is_full() const { return loop_.now() < full_until_; }
   // Whether it was in the last few seconds, or soon will be.
   bool pool_is_tight() const;
+  // The share of the pool that is free; none if it has lately refused an upload.
+  double pool_slack() const;
   // A node with more room than the others could ever match with second copies, if there is one.
   std::optional<PoolNodeId> underused_node() const;
 

@@ -40,6 +40,7 @@ void Vm::note_read(PageNo page, FetchedPage read) {
 
 Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
   const Time start = tiers_.loop.now();
+  if (need != Need::prefetch) tiers_.stage.note_read();
   auto fetched = co_await fetch_page(tiers_, state_, page);
   if (!fetched && need != Need::prefetch) ++tiers_.stats.lost_reads;
   if (!fetched || fetched->version == Version::none) co_return fetched;

@@ -50,7 +50,7 @@ void Journal::write(uint64_t offset, ByteView data) {
 }
 
 Future<> Journal::durable() {
-  if (next_.waiters.empty()) wake_.notify();
+  if (next_.waiters.empty() || next_.waiters.size() + 1 == company_) wake_.notify();
   has_work_ = true;
   return next_.waiters.emplace_back().future();
 }
@@ -66,13 +66,25 @@ Task<> Journal::keep_committing() {
     // Bad data in the last commit would pass for a torn write, so an empty one soon follows.
     const Time seal_at = wrote_data ? machine_.loop.now() + kSealDelay : kNever;
     while (!has_work_ && machine_.loop.now() < seal_at) co_await wake_.wait(seal_at);
-    const bool short_of_room = !next_.released.empty() && free_extents() < extent_count() / 16;
-    if (next_.waiters.empty() && !short_of_room) co_await wake_.wait_for(kLazyCommitDelay);
+    if (next_.waiters.empty() && !short_of_room()) co_await wake_.wait_for(kLazyCommitDelay);
+    co_await await_company();
     has_work_ = false;
     ++commits_begun_;
     wrote_data = !next_.writes.empty();
     co_await commit(std::exchange(next_, {}));
   }
+}
+
+Task<> Journal::await_company() {
+  const auto [waiters, latest] = pacer_.plan(machine_.loop.now());
+  company_ = waiters;
+  while (next_.waiters.size() < company_ && machine_.loop.now() < latest && !short_of_room()) {
+    co_await wake_.wait(latest);
+  }
+}
+
+bool Journal::short_of_room() const {
+  return !next_.released.empty() && free_extents() < extent_count() / 16;
 }
 
 Task<> Journal::commit(Batch batch) {
@@ -90,7 +102,9 @@ Task<> Journal::commit(Batch batch) {
   add_dump_pieces(batch.commit);
   const auto framed = log_.append(batch.commit, batch.writes);
   if (!framed) co_await machine_.loop.halt(framed.error().message);
+  const Time began = machine_.loop.now();
   co_await persist(std::move(batch.writes));
+  pacer_.note_commit(began, machine_.loop.now(), batch.waiters.size() + next_.waiters.size());
 
   mark_ = mark;
   machine_.witness.write(mark);

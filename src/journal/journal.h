@@ -15,6 +15,7 @@
 #include "io/machine.h"
 #include "io/signal.h"
 #include "journal/frame_log.h"
+#include "journal/pacer.h"
 
 namespace tierswap {
 
@@ -64,6 +65,8 @@ class Journal {
   // Returns once everything appended so far is durable and applied. Waiters resume in order, before
   // any later commit is applied.
   Future<> durable();
+  // Somebody waits for a read, so small commits should stand back for a moment.
+  void note_read() { pacer_.note_read(machine_.loop.now()); }
   // Counts the commits begun. A write() may continue the last one only while this is unchanged.
   uint64_t commits_begun() const { return commits_begun_; }
 
@@ -96,6 +99,8 @@ class Journal {
   void follow_dump(const pb::Commit& commit);
 
   Task<> keep_committing();
+  Task<> await_company();
+  bool short_of_room() const;
   Task<> commit(Batch batch);
   Task<> persist(std::vector<NvmWrite> writes);
   void note_work();
@@ -116,6 +121,8 @@ class Journal {
   Batch next_;
   bool has_work_ = false;
   uint64_t commits_begun_ = 0;
+  Pacer pacer_;
+  size_t company_ = 0;  // The number of waiters that the next commit is waiting to have.
   std::optional<LogPosition> dump_start_;
   std::optional<LogPosition> whole_dump_start_;  // Of the last that the replay saw to its end.
   std::vector<ExtentId> last_written_;

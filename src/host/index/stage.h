@@ -22,6 +22,7 @@ class Stage {
   void append(const pb::HostChange& change) { journal_.append(change.SerializeAsString()); }
 
   Future<> durable() { return journal_.durable(); }
+  void note_read() { journal_.note_read(); }
 
  private:
   void begin_change(VmState& vm, PageNo page, Place to);

@@ -50,7 +50,7 @@ void Journal::write(uint64_t offset, ByteView data) {
 }
 
 Future<> Journal::durable() {
-  if (next_.waiters.empty() || next_.waiters.size() + 1 == company_) wake_.notify();
+  if (next_.waiters.empty() || next_.waiters.size() + 1 == Pacer::kEnoughWaiters) wake_.notify();
   has_work_ = true;
   return next_.waiters.emplace_back().future();
 }
@@ -76,10 +76,10 @@ Task<> Journal::keep_committing() {
 }
 
 Task<> Journal::await_company() {
-  const auto [waiters, latest] = pacer_.plan(machine_.loop.now());
-  company_ = waiters;
-  while (next_.waiters.size() < company_ && machine_.loop.now() < latest && !short_of_room()) {
-    co_await wake_.wait(latest);
+  const Time start = pacer_.next_start(machine_.loop.now());
+  while (next_.waiters.size() < Pacer::kEnoughWaiters && machine_.loop.now() < start &&
+         !short_of_room()) {
+    co_await wake_.wait(start);
   }
 }
 
@@ -104,7 +104,7 @@ Task<> Journal::commit(Batch batch) {
   if (!framed) co_await machine_.loop.halt(framed.error().message);
   const Time began = machine_.loop.now();
   co_await persist(std::move(batch.writes));
-  pacer_.note_commit(began, machine_.loop.now(), batch.waiters.size() + next_.waiters.size());
+  pacer_.note_commit(began, batch.waiters.size() + next_.waiters.size());
 
   mark_ = mark;
   machine_.witness.write(mark);

@@ -122,7 +122,6 @@ class Journal {
   bool has_work_ = false;
   uint64_t commits_begun_ = 0;
   Pacer pacer_;
-  size_t company_ = 0;  // The number of waiters that the next commit is waiting to have.
   std::optional<LogPosition> dump_start_;
   std::optional<LogPosition> whole_dump_start_;  // Of the last that the replay saw to its end.
   std::vector<ExtentId> last_written_;

@@ -1,9 +1,7 @@
-// Decides how long a commit waits for company. A commit costs a sync, a frame and two visits from
-// the loop however little it holds, so it waits briefly if more changes are likely to come. A
-// writer that is alone never waits.
+// Decides how long a commit waits for company. However little it holds, a commit costs a sync, a
+// frame and two visits from the loop. Guests wait for their reads but write ahead of need, so while
+// there are reads, small commits keep their distance. A writer that is alone never waits.
 #pragma once
-
-#include <algorithm>
 
 #include "base/units.h"
 
@@ -11,37 +9,22 @@ namespace tierswap {
 
 class Pacer {
  public:
-  // The next commit starts when it has this many waiters, or else at this time.
-  struct Plan {
-    size_t waiters = 0;
-    Time latest;
-  };
+  static constexpr size_t kEnoughWaiters = 16;
 
   // `waiters` counts those that it has answered, and those that came meanwhile.
-  void note_commit(Time began, Time ended, size_t waiters) {
-    began_ = began;
-    ended_ = ended;
-    waiters_ = waiters;
+  void note_commit(Time began, size_t waiters) {
+    quiet_until_ = waiters > 1 && waiters < kEnoughWaiters ? began + kSpacing : Time();
   }
   void note_read(Time now) { reading_until_ = now + kReadsLast; }
 
-  Plan plan(Time now) const {
-    if (waiters_ <= 1) return {};
-    // Writers that were just answered are about to come back.
-    const Plan usual{waiters_, ended_ + std::min((ended_ - began_) / 2, kLongestWait)};
-    if (now >= reading_until_ || waiters_ >= kWorthACommit) return usual;
-    // Guests wait for reads, but write ahead of need.
-    return {kWorthACommit, std::max(usual.latest, began_ + kLongestWait)};
-  }
+  // When the next commit starts, unless it has enough waiters sooner.
+  Time next_start(Time now) const { return now < reading_until_ ? quiet_until_ : now; }
 
  private:
-  static constexpr Duration kLongestWait = 1ms;
+  static constexpr Duration kSpacing = 1ms;
   static constexpr Duration kReadsLast = 10ms;
-  static constexpr size_t kWorthACommit = 16;
 
-  Time began_;
-  Time ended_;
-  size_t waiters_ = 0;
+  Time quiet_until_;
   Time reading_until_;
 };
 

@@ -8,26 +8,21 @@ namespace {
 constexpr Time kBegan{1s};
 constexpr Time kEnded = kBegan + 200us;
 
-TEST(Pacer, ALoneWriterNeverWaits) {
+bool next_waits(size_t waiters, Time last_read) {
   Pacer pacer;
-  pacer.note_read(kEnded);
-  pacer.note_commit(kBegan, kEnded, 1);
-  EXPECT_LE(pacer.plan(kEnded).waiters, 1);
+  pacer.note_read(last_read);
+  pacer.note_commit(kBegan, waiters);
+  return pacer.next_start(kEnded) > kEnded;
 }
 
-TEST(Pacer, SmallCommitsWaitLongerWhileThereAreReads) {
-  Pacer pacer;
-  pacer.note_commit(kBegan, kEnded, 3);
-  const Pacer::Plan undisturbed = pacer.plan(kEnded);
-  pacer.note_read(kEnded);
-  EXPECT_GT(pacer.plan(kEnded).waiters, undisturbed.waiters);
-  EXPECT_GT(pacer.plan(kEnded).latest, undisturbed.latest);
+TEST(Pacer, SmallCommitsWaitOnlyWhileThereAreReads) {
+  EXPECT_TRUE(next_waits(3, kBegan));
+  EXPECT_FALSE(next_waits(3, kBegan - 500ms));
 }
 
-TEST(Pacer, OneSlowCommitDoesNotHoldUpTheNext) {
-  Pacer pacer;
-  pacer.note_commit(kBegan, kBegan + 5s, 100);
-  EXPECT_LE(pacer.plan(kBegan + 5s).latest, kBegan + 5s + 1ms);
+TEST(Pacer, NeitherALoneWriterNorACrowdWaits) {
+  EXPECT_FALSE(next_waits(1, kBegan));
+  EXPECT_FALSE(next_waits(100, kBegan));
 }
 
 }  // namespace

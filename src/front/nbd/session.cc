@@ -79,11 +79,11 @@ Task<> Session::take_requests() {
     if (!allowance_.has_room(charge(piece))) co_await allowance_.wait_for_room(charge(piece));
     if (charge(piece) > Allowance::kMost) co_await become_long_reader();
     if (changes(piece.request.command) && !may_change()) break;
-    // Somebody waits for a read, and probably for a write that comes alone.
-    if (reads(piece) || (allowance_.held() == 0 && socket_.input().empty()))
-      loop_.expect_requests();
     scope_.spawn(serve(piece));
-    if (reads(piece)) shared_.disk.read_ahead(piece.request.offset, piece.request.length);
+    if (reads(piece)) {
+      loop_.expect_requests();
+      shared_.disk.read_ahead(piece.request.offset, piece.request.length);
+    }
   }
 }
 

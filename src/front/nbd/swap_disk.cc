@@ -92,12 +92,8 @@ Task<Result<>> SwapDisk::write_page(uint64_t offset, Bytes data, Time arrived) {
     if (!old) co_return fail(old);
     data = std::move(old->contents.replace(offset % kPageSize, data.size(), data));
   }
-<<<<<<< HEAD
   PackedPage packed = pack(Bytes(std::move(data)));  // One copy is enough for the wait.
   Result<> saved = co_await space_.swap_out(page, std::move(packed), arrived + hold_);
-=======
-  Result<> saved = co_await space_.swap_out(page, pack_lazily(data), arrived + hold_);
->>>>>>> 382ca89 (Try storing pages raw, and compressing only those that the cleaner moves)
   if (saved) space_.count_swap_out(loop_.now() - arrived);
   co_return saved;
 }

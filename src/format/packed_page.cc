@@ -25,10 +25,6 @@ PackedPage pack(ByteView page) {
   return {length > kLongestCompressed ? Bytes(page) : Bytes(compressed.data(), length)};
 }
 
-PackedPage pack_lazily(ByteView page) {
-  return {page == ByteView(kZeros.data(), kPageSize) ? Bytes() : Bytes(page)};
-}
-
 bool unpack(ByteView packed, std::span<char, kPageSize> page) {
   if (packed.empty()) {
     std::ranges::fill(page, 0);

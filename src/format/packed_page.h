@@ -15,8 +15,6 @@ struct PackedPage {
 };
 
 PackedPage pack(ByteView page);
-// Only recognises zeros. The cleaner compresses the page if it ever has to move it.
-PackedPage pack_lazily(ByteView page);
 
 // False if `packed` did not come from pack().
 [[nodiscard]] bool unpack(ByteView packed, std::span<char, kPageSize> page);

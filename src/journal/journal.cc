@@ -9,8 +9,6 @@ namespace {
 
 // How long changes that nobody waits for may wait for company.
 constexpr Duration kLazyCommitDelay = 10ms;
-// How long a commit that somebody waits for is held back, so that others can join it.
-constexpr Duration kGatherDelay = 200us;
 constexpr Duration kSealDelay = 100ms;
 constexpr uint64_t kLeastDumpPerCommit = 32 * kKiB;
 
@@ -69,7 +67,7 @@ Task<> Journal::keep_committing() {
     const Time seal_at = wrote_data ? machine_.loop.now() + kSealDelay : kNever;
     while (!has_work_ && machine_.loop.now() < seal_at) co_await wake_.wait(seal_at);
     if (next_.waiters.empty() && !short_of_room()) co_await wake_.wait_for(kLazyCommitDelay);
-    if (!next_.waiters.empty()) co_await machine_.loop.sleep(kGatherDelay);
+    co_await await_company();
     has_work_ = false;
     ++commits_begun_;
     wrote_data = !next_.writes.empty();

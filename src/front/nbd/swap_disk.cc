@@ -92,7 +92,7 @@ Task<Result<>> SwapDisk::write_page(uint64_t offset, Bytes data, Time arrived) {
     if (!old) co_return fail(old);
     data = std::move(old->contents.replace(offset % kPageSize, data.size(), data));
   }
-  PackedPage packed = pack_lazily(Bytes(std::move(data)));  // One copy is enough for the wait.
+  PackedPage packed = pack(Bytes(std::move(data)));  // One copy is enough for the wait.
   Result<> saved = co_await space_.swap_out(page, std::move(packed), arrived + hold_);
   if (saved) space_.count_swap_out(loop_.now() - arrived);
   co_return saved;

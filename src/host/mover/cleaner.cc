@@ -1,7 +1,5 @@
 #include "host/mover/cleaner.h"
 
-#include <deque>
-
 #include "base/rare_path.h"
 #include "format/plain.h"
 
@@ -51,23 +49,6 @@ uint64_t bytes_of(const std::vector<Cargo>& cargo) {
   return bytes;
 }
 
-// Only the salt keeps the new record's nonce apart from the old one's.
-Task<> compress(Tiers tiers, std::vector<Cargo>& cargo, std::deque<Bytes>& resealed) {
-  Breather breather(tiers.loop);
-  for (Cargo& item : cargo) {
-    if (item.record.size() < kMaxRecordBytes) continue;
-    co_await breather.step();
-    VmState* vm = tiers.index.find(item.ref.vm);
-    const auto raw =
-        vm ? vm->sealer.open(item.ref.page, item.from.version, item.record) : std::nullopt;
-    if (!raw) continue;
-    const PackedPage packed = pack(raw->bytes);
-    if (packed.bytes.size() == kPageSize) continue;
-    item.record = resealed.emplace_back(
-        vm->sealer.seal(item.ref.page, item.from.version, tiers.loop.random(), packed));
-  }
-}
-
 }  // namespace
 
 Cleaner::Cleaner(Tiers tiers, Promoter& promoter)
@@ -92,9 +73,7 @@ Task<> Cleaner::keep_room() {
 Task<> Cleaner::clean(Victim victim) {
   under_way_.insert(victim.extent);
   const Bytes bytes = co_await tiers_.local.read(victim.extent);
-  std::vector<Cargo> cargo = co_await sound_records(victim.extent, bytes);
-  std::deque<Bytes> resealed;
-  co_await compress(tiers_, cargo, resealed);
+  const std::vector<Cargo> cargo = co_await sound_records(victim.extent, bytes);
   co_await demote_cold(cargo, victim.coldest_to_stay);
   rewrite_rest(cargo);
   co_await tiers_.stage.durable();

@@ -32,6 +32,14 @@ std::optional<fs::path> own_v1_cgroup() {
   return {};
 }
 
+bool is_out_of_memory(const fs::path& v1_cgroup) {
+  std::ifstream control(v1_cgroup / "memory.oom_control");
+  for (std::string line; std::getline(control, line);) {
+    if (line == "under_oom 1") return true;
+  }
+  return false;
+}
+
 // Changes to the machine, taken back in the opposite order.
 class Changes {
  public:
@@ -111,6 +119,21 @@ class KernelPeer final : public Service {
   Result<> prepare_for(RunClock::Stage /*stage*/) override { return {}; }
   ServiceRecord finish() override { return {}; }
 
+  // With swap to spare, reclaim still gives up now and then, when all of a guest's pages are in
+  // use. Under version 1 such a guest is not killed but waits, and is let go with a little more.
+  Result<> tend(const RunClock& /*clock*/) override {
+    if (!v1_ || real_now() < next_look_) return {};
+    next_look_ = real_now() + 100ms;
+    for (const GuestSpec& guest : context_.guests) {
+      if (!is_out_of_memory(cgroup_of(guest))) continue;
+      const uint64_t extra = extra_bytes_[guest.name()] += 256 * kKiB;
+      spdlog::warn("reclaim failed in {}, which gets {} more", guest.name(), format_size(extra));
+      const Result<> raised = set_limit(guest, limit_of(guest) + extra);
+      if (!raised) return raised;
+    }
+    return {};
+  }
+
  private:
   fs::path cgroup_of(uint32_t host) const { return top_ / fmt::format("host{}", host); }
   fs::path cgroup_of(const GuestSpec& guest) const { return cgroup_of(guest.host) / guest.name(); }
@@ -120,7 +143,6 @@ class KernelPeer final : public Service {
       const Result<> added = changes_.add_cgroup(cgroup);
       return added && !v1_ ? changes_.control_memory(cgroup) : added;
     };
-    const char* limit = v1_ ? "memory.limit_in_bytes" : "memory.max";
     Result<> added = v1_ ? Result<>() : changes_.control_memory(kCgroups);
     if (added) added = add_parent(top_);
     for (uint32_t host = 0; added && host < context_.scenario.cluster.hosts; ++host) {
@@ -132,9 +154,15 @@ class KernelPeer final : public Service {
     }
     for (const GuestSpec& guest : context_.guests) {
       if (added) added = changes_.add_cgroup(cgroup_of(guest));
-      if (added) added = write_setting(cgroup_of(guest) / limit, std::to_string(limit_of(guest)));
+      if (added && v1_) added = write_setting(cgroup_of(guest) / "memory.oom_control", "1");
+      if (added) added = set_limit(guest, limit_of(guest));
     }
     return added;
+  }
+
+  Result<> set_limit(const GuestSpec& guest, uint64_t bytes) const {
+    const char* setting = v1_ ? "memory.limit_in_bytes" : "memory.max";
+    return write_setting(cgroup_of(guest) / setting, std::to_string(bytes));
   }
 
   // The kernel charges a cgroup for its page tables and its part of zswap too, so both are added.
@@ -182,6 +210,8 @@ class KernelPeer final : public Service {
   const std::optional<fs::path> v1_ = own_v1_cgroup();
   const fs::path top_ = v1_.value_or(kCgroups) / context_.directory.filename();
   Changes changes_;
+  Time next_look_;
+  std::map<std::string, uint64_t> extra_bytes_;
 };
 
 }  // namespace

@@ -26,7 +26,7 @@ class ClusterService final : public Service {
 
   Result<std::unique_ptr<Ram>> attach(const GuestSpec& guest, const Contents& contents,
                                       Recorder& recorder) const override {
-    return attach_guest(kind_, sockets_[guest.index], guest, contents, recorder);
+    return attach_guest(kind_, admission_.sockets[guest.index], guest, contents, recorder);
   }
 
   Result<> prepare_for(RunClock::Stage stage) override {
@@ -52,7 +52,7 @@ class ClusterService final : public Service {
     ServiceRecord record = observer_->finish();
     saboteur_->add_to(record);
     record.measured = measured_;
-    record.admission = admission_;
+    record.admission = admission_.took;
     record.overbook = plan_.overbook;
     return record;
   }
@@ -85,11 +85,9 @@ class ClusterService final : public Service {
 
   Result<> admit_guests() {
     context_.progress(fmt::format("admitting {} VMs", context_.guests.size()));
-    const Time began = real_now();
-    auto sockets = admit(*admin_, context_.guests);
-    if (!sockets) return fail(sockets);
-    sockets_ = std::move(*sockets);
-    admission_ = real_now() - began;
+    auto admitted = admit(*admin_, context_.guests);
+    if (!admitted) return fail(admitted);
+    admission_ = std::move(*admitted);
     return {};
   }
 
@@ -111,8 +109,7 @@ class ClusterService final : public Service {
   std::unique_ptr<Observer> observer_;
   std::unique_ptr<Saboteur> saboteur_;
 
-  std::vector<pb::VmSockets> sockets_;
-  Duration admission_{};
+  Admission admission_;
   Counters measured_;  // While measuring, the totals at its start.
 };
 
@@ -125,7 +122,8 @@ Result<std::unique_ptr<Service>> start_cluster_service(const ServiceContext& con
   return service;
 }
 
-Result<std::vector<pb::VmSockets>> admit(Admin& admin, const std::vector<GuestSpec>& guests) {
+Result<Admission> admit(Admin& admin, const std::vector<GuestSpec>& guests) {
+  const Time began = real_now();
   std::vector<pb::VmSockets> sockets;
   std::vector<NewVm> vms;
   for (const GuestSpec& guest : guests) {
@@ -138,7 +136,7 @@ Result<std::vector<pb::VmSockets>> admit(Admin& admin, const std::vector<GuestSp
     }
     sockets.push_back(*added);
   }
-  return sockets;
+  return Admission{std::move(sockets), real_now() - began};
 }
 
 Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& sockets,

@@ -12,8 +12,13 @@ enum class GuestKind : uint8_t { memory, nbd };
 Result<std::unique_ptr<Service>> start_cluster_service(const ServiceContext& context,
                                                        const ClusterPlan& plan, GuestKind kind);
 
+struct Admission {
+  std::vector<pb::VmSockets> sockets;  // By guest.
+  Duration took{};
+};
+
 // Adds a VM for each guest.
-Result<std::vector<pb::VmSockets>> admit(Admin& admin, const std::vector<GuestSpec>& guests);
+Result<Admission> admit(Admin& admin, const std::vector<GuestSpec>& guests);
 Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& sockets,
                                           const GuestSpec& guest, const Contents& contents,
                                           Recorder& recorder);

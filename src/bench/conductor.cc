@@ -54,7 +54,7 @@ Result<std::vector<StallSample>> Conductor::run() {
 
 Result<> Conductor::start_guests() {
   for (const GuestSpec& guest : guests_.specs()) {
-    if (!console_.progress("starting " + guest.name())) return fail(Code::cancelled, "interrupted");
+    if (!console_.progress("starting " + guest.name())) return interrupted();
     if (auto forked = guests_.fork(guest, service_); !forked) return forked;
   }
   return {};
@@ -120,7 +120,7 @@ Result<> Conductor::require_guests(const std::string& doing, const Holdout& hold
 }
 
 Result<> Conductor::tick(const std::string& doing) {
-  if (!console_.progress(doing)) return fail(Code::cancelled, "interrupted");
+  if (!console_.progress(doing)) return interrupted();
   if (auto tended = service_.tend(clock_); !tended) return tended;
   if (const Time now = real_now(); now >= sampled_at_ + kSampleInterval) {
     sample_stall(now);

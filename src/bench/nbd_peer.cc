@@ -25,7 +25,7 @@ class NbdPeer final : public Service {
     for (const GuestSpec& guest : context_.guests) {
       while (!std::filesystem::exists(path_of(guest, "pid"))) {
         if (auto alive = check_server(servers_[guest.index]); !alive) return alive;
-        if (!context_.progress("starting " + server_)) return fail(Code::cancelled, "interrupted");
+        if (!context_.progress("starting " + server_)) return interrupted();
         std::this_thread::sleep_for(5ms);
       }
     }

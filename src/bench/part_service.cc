@@ -55,29 +55,25 @@ Result<> PartService::connect(uint32_t pool_nodes) {
     std::vector<std::string> awaited = not_ready(view);
     if (awaited.empty() && !reaches(view, pool_nodes)) awaited = {"the pool"};
     if (awaited.empty()) return {};
-    if (!context_.progress("waiting for " + awaited[0]))
-      return fail(Code::cancelled, "interrupted");
+    if (!context_.progress("waiting for " + awaited[0])) return interrupted();
   }
 }
 
 Result<> PartService::admit_guests() {
-  const Time began = real_now();
-  auto sockets = admit(*admin_, context_.guests);
-  if (!sockets) return fail(sockets);
-  sockets_ = std::move(*sockets);
-  admission_ = real_now() - began;
+  auto admitted = admit(*admin_, context_.guests);
+  if (!admitted) return fail(admitted);
+  admission_ = std::move(*admitted);
   return {};
 }
 
 Result<> PartService::find_guests() {
   const std::vector<PlacedVm> vms = vms_in(admin_->view(Observer::kPatiently));
   for (const GuestSpec& guest : context_.guests) {
-    const auto vm = std::ranges::find(
-        vms, guest.name(), [](const PlacedVm& placed) { return placed.status.spec().name(); });
+    const auto vm = std::ranges::find(vms, guest.name(), &PlacedVm::name);
     if (vm == vms.end()) {
       return fail(Code::lost, fmt::format("{} has forgotten {}", options_.name, guest.name()));
     }
-    sockets_.push_back(vm->status.sockets());
+    admission_.sockets.push_back(vm->status.sockets());
   }
   observer_->sample(Observer::kPatiently);
   return {};
@@ -90,12 +86,12 @@ void PartService::remove_guests() {
 }
 
 std::string PartService::disk_of(const GuestSpec& guest) const {
-  return nbd_uri(guest.name(), sockets_[guest.index].nbd());
+  return nbd_uri(guest.name(), admission_.sockets[guest.index].nbd());
 }
 
 Result<std::unique_ptr<Ram>> PartService::attach(const GuestSpec& guest, const Contents& contents,
                                                  Recorder& recorder) const {
-  return attach_guest(kind_, sockets_[guest.index], guest, contents, recorder);
+  return attach_guest(kind_, admission_.sockets[guest.index], guest, contents, recorder);
 }
 
 Result<> PartService::prepare_for(RunClock::Stage stage) {
@@ -114,7 +110,7 @@ Result<> PartService::await_start() {
                                            options_.name, seconds(late)));
   }
   while (real_now() < start_) {
-    if (!context_.progress("waiting for the start")) return fail(Code::cancelled, "interrupted");
+    if (!context_.progress("waiting for the start")) return interrupted();
     std::this_thread::sleep_until(std::min(start_, real_now() + 100ms));
   }
   observer_->sample_for(context_.scenario);
@@ -129,7 +125,7 @@ void PartService::find_daemon() {
 ServiceRecord PartService::finish() {
   ServiceRecord record = observer_->finish();
   record.measured = measured_;
-  record.admission = admission_;
+  record.admission = admission_.took;
   record.overbook = host_ ? host_->overbook : 1;
   return record;
 }

@@ -40,8 +40,7 @@ class PartService final : public Service {
   pid_t daemon_ = 0;
   std::unique_ptr<Admin> admin_;
   std::unique_ptr<Observer> observer_;
-  std::vector<pb::VmSockets> sockets_;
-  Duration admission_{};
+  Admission admission_;
   Counters measured_;  // While measuring, the totals at its start.
 };
 

@@ -14,7 +14,7 @@ Result<> write_out_file(const std::filesystem::path& path, uint64_t bytes,
   bool written = static_cast<bool>(file);
   for (uint64_t offset = 0; written && offset < bytes; offset += zeros.size()) {
     if (offset % (64 * kMiB) == 0 && !context.progress("writing out " + path.filename().string())) {
-      return fail(Code::cancelled, "interrupted");
+      return interrupted();
     }
     written = write(file.get(), zeros.data(), zeros.size()) == std::ssize(zeros);
   }

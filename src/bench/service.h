@@ -68,6 +68,8 @@ struct ServiceContext {
   std::function<bool(const std::string& doing)> progress;
 };
 
+inline auto interrupted() { return fail(Code::cancelled, "interrupted"); }
+
 // An NBD guest's memory over the export at `uri`.
 Result<std::unique_ptr<Ram>> attach_disk(const std::string& uri, const GuestSpec& guest,
                                          const Contents& contents, Recorder& recorder);

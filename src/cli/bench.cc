@@ -34,8 +34,8 @@ Result<> check_writable(const std::string& path) {
   return fail_errno("cannot write " + path);
 }
 
-Result<> save(const std::string& path, std::string (*render)(const Report&), const Report& report) {
-  if (path.empty() || (std::ofstream(path) << render(report) << std::flush)) return {};
+Result<> save(const std::string& path, auto render, const auto& figures) {
+  if (path.empty() || (std::ofstream(path) << render(figures) << std::flush)) return {};
   return fail_errno("cannot write " + path);
 }
 
@@ -52,9 +52,7 @@ Result<> bench_floor(const Arguments& arguments) {
   const std::filesystem::path folder = arguments.options.directory;
   const std::vector<FloorRow> rows = measure_floor(folder.empty() ? "/var/tmp" : folder);
   fmt::print("{}", floor_table(rows));
-  const std::string& path = arguments.json;
-  if (path.empty() || (std::ofstream(path) << floor_json(rows) << std::flush)) return {};
-  return fail_errno("cannot write " + path);
+  return save(arguments.json, floor_json, rows);
 }
 
 Result<> bench(Arguments arguments) {

@@ -6,6 +6,7 @@
 #include "base/size.h"
 #include "cli/command.h"
 #include "cli/vm_list.h"
+#include "daemon/process.h"
 #include "guest/paged_memory.h"
 #include "io/linux/fd.h"
 #include "preload/orders.h"
@@ -38,7 +39,7 @@ Result<pb::VmStatus> find_vm(const Options& options) {
   const auto admin = Admin::open(options.cluster);
   if (!admin) return fail(admin);
   for (const PlacedVm& vm : vms_in((*admin)->view(10s))) {
-    if (vm.status.spec().name() == options.vm) return vm.status;
+    if (vm.name() == options.vm) return vm.status;
   }
   return fail(Code::not_found, "no host that answers has a VM named " + options.vm +
                                    "; add it with `tierswap vm add`, with its RAM as --size");
@@ -57,14 +58,11 @@ void give_orders(const fs::path& library, const pb::VmStatus& vm, uint64_t resid
   set(preload::kRunner, ::getpid());
 }
 
-[[noreturn]] void become(std::vector<std::string> command, const sigset_t& mask) {
+[[noreturn]] void run_as_child(const std::vector<std::string>& command, const sigset_t& mask) {
   ::prctl(PR_SET_PDEATHSIG, SIGTERM);
   std::signal(SIGPIPE, SIG_DFL);
   ::sigprocmask(SIG_SETMASK, &mask, nullptr);
-  std::vector<char*> argv(command.size() + 1);
-  std::ranges::transform(command, argv.begin(), [](std::string& word) { return word.data(); });
-  ::execvp(argv[0], argv.data());
-  fmt::print(stderr, "tierswap: {}\n", fail_errno("cannot run " + command[0]).error().message);
+  fmt::print(stderr, "tierswap: {}\n", become(command).error().message);
   ::_exit(EXIT_FAILURE);
 }
 
@@ -79,7 +77,7 @@ std::optional<int> supervise(const std::vector<std::string>& command) {
   ::sigprocmask(SIG_BLOCK, &awaited, &before);
   const pid_t child = ::fork();
   ensure(child >= 0, "a process can be started");
-  if (child == 0) become(command, before);
+  if (child == 0) run_as_child(command, before);
 
   ::alarm(kSecondsToMapRam);
   bool caught = false;

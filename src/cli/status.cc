@@ -57,8 +57,7 @@ std::vector<std::string> problem_lines(std::span<const Problem> problems, size_t
 void print_vms(std::vector<PlacedVm> vms, size_t free_lines) {
   if (vms.empty() || free_lines <= kVmTableFrame) return;
   std::ranges::sort(vms, {}, [](const PlacedVm& vm) {
-    return std::tuple(!vm.silent, -recent_stall(vm.status),
-                      std::string_view(vm.status.spec().name()));
+    return std::tuple(!vm.silent, -recent_stall(vm.status), std::string_view(vm.name()));
   });
   const size_t shown = std::min(vms.size(), free_lines - kVmTableFrame);
   fmt::print("\n");

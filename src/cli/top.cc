@@ -55,7 +55,7 @@ std::vector<Row> rows_between(const Sample& before, const Sample& now) {
                     rate(&pb::VmStatus::swap_ins), rate(&pb::VmStatus::swap_outs)});
   }
   std::ranges::sort(rows, {}, [](const Row& row) {
-    return std::tuple(!row.vm->silent, -row.stall, row.vm->status.spec().name());
+    return std::tuple(!row.vm->silent, -row.stall, row.vm->name());
   });
   return rows;
 }

@@ -99,8 +99,7 @@ Result<> describe(Admin& admin, const PlacedVm& vm, bool as_json) {
 Result<> show(Admin& admin, const Options& options) {
   const std::string& name = options.vm.name;
   const std::vector<PlacedVm> vms = find_vms(admin);
-  const auto vm = std::ranges::find(
-      vms, name, [](const PlacedVm& placed) { return placed.status.spec().name(); });
+  const auto vm = std::ranges::find(vms, name, &PlacedVm::name);
   if (vm == vms.end())
     return fail(Code::not_found, "there is no VM named " + name + "; `tierswap vm ls` lists them");
   if (vm->silent) {

@@ -179,8 +179,7 @@ std::vector<PlacedVm> vms_in(const ClusterView& view) {
     vms.push_back({.host = host_of(OwnerId{spec.owner()}), .silent = true});
     *vms.back().status.mutable_spec() = spec;
   }
-  std::ranges::sort(
-      vms, {}, [](const PlacedVm& vm) -> const std::string& { return vm.status.spec().name(); });
+  std::ranges::sort(vms, {}, &PlacedVm::name);
   return vms;
 }
 

@@ -25,6 +25,8 @@ struct PlacedVm {
   uint32_t host = 0;
   pb::VmStatus status;
   bool silent = false;  // Its host does not serve, so only its spec is known.
+
+  const std::string& name() const { return status.spec().name(); }
 };
 
 // The share of the last minute that the guest was seen waiting.

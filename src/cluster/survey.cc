@@ -11,6 +11,15 @@ namespace {
 
 auto silence() { return fail(Code::unreachable, "no answer in time"); }
 
+// One call on a connection of its own.
+Task<Result<pb::Reply>> call_node(Loop& loop, Network& network, std::string name,
+                                  std::string address, pb::Request request, Duration patience) {
+  Peer peer(loop, network, std::move(name), std::move(address));
+  pb::Reply reply = co_await peer.call(std::move(request), patience);
+  if (const Result<> answered = outcome(reply); !answered) co_return fail(answered);
+  co_return reply;
+}
+
 class Survey {
  public:
   Survey(LinuxLoop& loop, Network& network, const AdminConfig& config, Duration patience,
@@ -132,14 +141,6 @@ class Survey {
 };
 
 }  // namespace
-
-Task<Result<pb::Reply>> call_node(Loop& loop, Network& network, std::string name,
-                                  std::string address, pb::Request request, Duration patience) {
-  Peer peer(loop, network, std::move(name), std::move(address));
-  pb::Reply reply = co_await peer.call(std::move(request), patience);
-  if (const Result<> answered = outcome(reply); !answered) co_return fail(answered);
-  co_return reply;
-}
 
 Task<ClusterView> survey(LinuxLoop& loop, Network& network, const AdminConfig& config,
                          Duration patience, NodeFilter watched, SilentVms silent) {

@@ -7,10 +7,6 @@
 
 namespace tierswap {
 
-// One call on a connection of its own.
-Task<Result<pb::Reply>> call_node(Loop& loop, Network& network, std::string name,
-                                  std::string address, pb::Request request, Duration patience);
-
 Task<ClusterView> survey(LinuxLoop& loop, Network& network, const AdminConfig& config,
                          Duration patience, NodeFilter watched, SilentVms silent);
 

@@ -66,7 +66,7 @@ class ModelGuest final : AccessBits {
         memory_(script.pages),
         accessed_(script.pages),
         loading_(script.pages),
-        resident_(policy.make_resident_set(script.pages, limit_, accessed_bits ? this : nullptr)),
+        resident_(policy.make_resident_set(script.pages, accessed_bits ? this : nullptr)),
         prefetcher_(policy.make_prefetcher(script.pages, resident_.get())) {}
 
   void perform(const Access& access) {

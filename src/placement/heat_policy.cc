@@ -30,8 +30,7 @@ class HeatPolicy final : public Policy {
  public:
   std::unique_ptr<Ranking> make_ranking() override { return std::make_unique<RateRanking>(); }
 
-  std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages, uint32_t,
-                                                 AccessBits* accessed) override {
+  std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages, AccessBits* accessed) override {
     return std::make_unique<LearningSet>(pages, accessed);
   }
 

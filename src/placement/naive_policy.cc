@@ -90,8 +90,7 @@ class NaivePolicy final : public Policy {
  public:
   std::unique_ptr<Ranking> make_ranking() override { return std::make_unique<RecencyRanking>(); }
 
-  std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages, uint32_t,
-                                                 AccessBits* accessed) override {
+  std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages, AccessBits* accessed) override {
     return std::make_unique<SecondChance>(pages, accessed);
   }
 

@@ -27,7 +27,7 @@ TEST(NaivePolicy, RecentIsWarmerAcrossTheClocksWrap) {
 TEST(NaivePolicy, EvictsInOrderButSparesTouchedPages) {
   TouchedPages touched;
   const auto policy = make_naive_policy();
-  const auto resident = policy->make_resident_set(8, 4, &touched);
+  const auto resident = policy->make_resident_set(8, &touched);
   for (const PageNo page : {0, 1, 2, 3}) resident->insert(page, Need::read, {});
   touched.pages = {0};
   resident->erase(2);

@@ -90,8 +90,7 @@ class Policy {
 
   virtual std::unique_ptr<Ranking> make_ranking() = 0;
   // `accessed` may be null.
-  virtual std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages, uint32_t limit,
-                                                         AccessBits* accessed) = 0;
+  virtual std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages, AccessBits* accessed) = 0;
   // `resident` is null for a swap disk, whose every read is a miss.
   virtual std::unique_ptr<Prefetcher> make_prefetcher(uint32_t pages, ResidentSet* resident) = 0;
 };

@@ -16,8 +16,7 @@ Frames::Frames(const Paging& paging)
     : paging_(paging),
       pages_(paging.memory->pages()),
       origins_(pages_.size()),
-      resident_(paging.space.policy().make_resident_set(pages_.size(), paging.resident_limit,
-                                                        paging.accessed)) {}
+      resident_(paging.space.policy().make_resident_set(pages_.size(), paging.accessed)) {}
 
 Frames::~Frames() {
   for (PageNo page = 0; page < pages_.size(); ++page) forget_origin(page);

@@ -105,7 +105,7 @@ Task<> LinuxGuestMemory::discard_aside(PageRange pages) {
   discarding_aside_ = true;
   const Deferred ended([this] { discarding_aside_ = false; });
   const Promise<> done;
-  const std::jthread helper([this, pages, done] {
+  const std::jthread discarder([this, pages, done] {
     discard(pages);
     loop_.post_from_any_thread([done] { done.set(); });
   });

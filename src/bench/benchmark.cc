@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "bench/peers.h"
+#include "bench/peers/peers.h"
 #include "bench/run_folder.h"
 #include "guest/paged_memory.h"
 

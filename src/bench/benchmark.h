@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bench/cluster_service.h"
-#include "bench/report.h"
+#include "bench/report/report.h"
 
 namespace tierswap {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "bench/saboteur.h"
+#include "bench/faults/saboteur.h"
 #include "cluster/node_process.h"
 #include "guest/mapped_ram.h"
 #include "host/backing.h"

@@ -4,8 +4,8 @@
 
 #include "bench/benchmark.h"
 #include "bench/floor.h"
-#include "bench/merge.h"
-#include "bench/part.h"
+#include "bench/parts/merge.h"
+#include "bench/parts/part.h"
 #include "cli/command.h"
 #include "io/linux/fd.h"
 #include "placement/policy.h"

@@ -4,7 +4,7 @@
 // No lost page is excused: nobody counted what was on a host's disk before it went.
 #pragma once
 
-#include "bench/report.h"
+#include "bench/report/report.h"
 
 namespace tierswap {
 

@@ -1,4 +1,4 @@
-#include "bench/saboteur.h"
+#include "bench/faults/saboteur.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "bench/disk_image.h"
+#include "bench/faults/disk_image.h"
 
 namespace tierswap {
 namespace {

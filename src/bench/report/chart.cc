@@ -1,4 +1,4 @@
-#include "bench/chart.h"
+#include "bench/report/chart.h"
 
 #include <fmt/format.h>
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/size.h"
-#include "bench/tables.h"
+#include "bench/report/tables.h"
 
 namespace tierswap {
 namespace {

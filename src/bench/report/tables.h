@@ -1,7 +1,7 @@
 // The tables that a report's text and its page both show.
 #pragma once
 
-#include "bench/report.h"
+#include "bench/report/report.h"
 
 namespace tierswap {
 

@@ -9,7 +9,7 @@
 #include "base/size.h"
 #include "bench/child.h"
 #include "bench/kernel_setting.h"
-#include "bench/peers.h"
+#include "bench/peers/peers.h"
 #include "guest/mapped_ram.h"
 #include "io/linux/fd.h"
 

@@ -4,8 +4,8 @@
 // fault begins by the scenario's clock and lasts by the real one, so none can hold up the warm-up.
 #pragma once
 
+#include "bench/faults/switchboard.h"
 #include "bench/observer.h"
-#include "bench/switchboard.h"
 #include "cluster/local_cluster.h"
 
 namespace tierswap {

@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "bench/report.h"
+#include "bench/report/report.h"
 
 namespace tierswap {
 namespace {

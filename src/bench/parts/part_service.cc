@@ -1,4 +1,4 @@
-#include "bench/part_service.h"
+#include "bench/parts/part_service.h"
 
 #include <fmt/format.h>
 

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "bench/child.h"
-#include "bench/peers.h"
+#include "bench/peers/peers.h"
 
 namespace tierswap {
 namespace {

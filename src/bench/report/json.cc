@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "bench/report.h"
+#include "bench/report/report.h"
 
 namespace tierswap {
 namespace {

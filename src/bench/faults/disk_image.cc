@@ -1,4 +1,4 @@
-#include "bench/disk_image.h"
+#include "bench/faults/disk_image.h"
 
 #include <fcntl.h>
 

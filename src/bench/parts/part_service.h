@@ -3,7 +3,7 @@
 #pragma once
 
 #include "bench/observer.h"
-#include "bench/part.h"
+#include "bench/parts/part.h"
 #include "daemon/config.h"
 
 namespace tierswap {

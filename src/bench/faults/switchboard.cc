@@ -1,4 +1,4 @@
-#include "bench/switchboard.h"
+#include "bench/faults/switchboard.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

@@ -1,9 +1,9 @@
-#include "bench/part.h"
+#include "bench/parts/part.h"
 
 #include <algorithm>
 
-#include "bench/part_record.h"
-#include "bench/part_service.h"
+#include "bench/parts/part_record.h"
+#include "bench/parts/part_service.h"
 #include "guest/nbd_client.h"
 
 namespace tierswap {

@@ -1,10 +1,10 @@
-#include "bench/part_record.h"
+#include "bench/parts/part_record.h"
 
 #include <zstd.h>
 
 #include <cstring>
 
-#include "bench/part.h"
+#include "bench/parts/part.h"
 #include "cluster/folder.h"
 #include "format/histogram.h"
 #include "guest/input_file.h"

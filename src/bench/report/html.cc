@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
 #include "base/size.h"
-#include "bench/chart.h"
-#include "bench/tables.h"
+#include "bench/report/chart.h"
+#include "bench/report/tables.h"
 
 namespace tierswap {
 namespace {

@@ -1,11 +1,11 @@
-#include "bench/merge.h"
+#include "bench/parts/merge.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
-#include "bench/part.h"
-#include "bench/part_record.h"
+#include "bench/parts/part.h"
+#include "bench/parts/part_record.h"
 
 namespace tierswap {
 namespace {

@@ -16,7 +16,7 @@ We read abstracts and published notes, not every full paper, and reproduced none
 | Leap | Most faults of a scanning program can be predicted from the last few | One trend for a whole process: guests run several scans at once |
 | Hermit, Canvas | Eviction stays off the fault's path; tenants do not share a queue | Kernel changes |
 | Nomad, HeMem | A move is a transaction that a write may abort; moves go in batches | |
-| Hydra, Carbink | Remote memory needs compaction | Erasure codes: the brief asks for two copies, and a fault should ask one node |
+| Hydra, Carbink | Remote memory needs compaction | Erasure codes: Kestrel wants two copies, and a fault should ask one node |
 | Google's far memory, Meta's TMO | Age for each job, compression, steering by stall | Neither survives the loss of a machine |
 
 None of them promises durability, replication and quotas together, so those parts are our own.

@@ -20,7 +20,7 @@ a refused write cannot take its fact back, and a fact can be forgotten only when
 the three are down, however many other nodes are up.
 
 **One numbered value. Chosen.** Each owner publishes a *catalog*: its segments, and a bit for each slot that
-says "current". It is a projection of the page table, so the host stores nothing for it. It goes to any two
+says "current". It is a projection of the page table, so the host stores nothing for it but the nodes' incarnations. It goes to any two
 nodes, as a difference from the last one where they have it. It costs a bit a page: 2 MiB for a Kestrel host.
 
 These were compared on paper, by the number of rules; only the last was built.
@@ -35,10 +35,11 @@ These were compared on paper, by the number of rules; only the last was built.
 4. A segment leaves the catalog only after a catalog with none of its bits was acknowledged, and the
    horizon passes only names that are listed or abandoned. So any catalog's word that a segment is dead is final.
 5. Recovery fences and hears all pool nodes but one, takes the highest catalog, and publishes it under its own
-   epoch before it serves. Every page not in it is lost.
+   epoch before it serves. Every page not in it is lost. A node that only other nodes remember counts as silent.
 6. A node that lost data takes back, from every other node, each catalog that is higher than its
    own. Until then it counts as silent. If another node lost data at the same time, neither can be sure
-   again: each counts as silent for catalogs written before its present incarnation.
+   again: each counts as silent for catalogs written before its present incarnation. If all answer and two are
+   in that doubt, no catalog is believed, and every pool page is lost.
 
 Sending a segment exposes nothing, since recovery reads only catalogs. Versions need no order, since nothing
 compares them. Nothing is collected, since a catalog replaces its predecessor.

@@ -19,8 +19,11 @@ the same function as on replay, so recovery is no separate code and a read never
 
 ## What follows from it
 
-- One commit is in flight at a time, so only the last can be torn. It carries checksums of its data.
+- One commit is in flight at a time, so only the last can be torn. It carries checksums of its data. Bad data there would
+  pass for a tear, so an empty commit follows soon ([36](36-what-the-simulator-found.md)).
 - An extent is reused one commit after it was released. Otherwise a torn commit could overwrite the data of the
   acknowledged one before it, which would then look torn too.
+- The log has room for one dump of the state, so a restart resumes a dump and does not begin another. With the
+  changes made during it, the room kept is some 3.6 times the table, more than the 2.5 that we reckoned with above.
 - The journal is the one place where a bad sector would cost every local page. Mirroring it would double
   5% of the tier, so each frame has a parity sector instead.

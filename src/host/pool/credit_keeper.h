@@ -10,7 +10,7 @@ namespace tierswap {
 
 class CreditKeeper {
  public:
-  // `floor_bytes` counts one copy, as in set_floor().
+  // `floor_bytes` counts one copy, as in raise_floor().
   CreditKeeper(Loop& loop, PoolLinks& links, ShardStats& stats, uint64_t segment_bytes,
                uint64_t floor_bytes);
 

@@ -1,0 +1,88 @@
+# The journal
+
+Each entry gives a problem, the options with their figures, the wrong guesses, and the choice. An entry is true of the day
+it was written; [docs/](../docs) describes the system as it is. To get the ideas, read 01, 02 and 03 first.
+
+## The shape of the whole
+
+| Entry | Decided |
+|---|---|
+| [01 Hierarchical swapping](01-hierarchical-swapping.md) | DRAM is a cache, local NVM the large tier, and the cold rest goes to a pool whose nodes each grant their own space |
+| [02 The catalog](02-the-catalog.md) | One numbered value on two pool nodes says which records are current |
+| [03 One journal](03-one-journal.md) | State changes only by applying a log after its sync, and is logged whole now and then |
+| [61 Forwarding and credit](61-forwarding-and-credit.md) | A manager in each pool node makes the second copy, and hosts hold credit ahead of need |
+
+## Paging a guest
+
+| Entry | Decided |
+|---|---|
+| [25 What outlives the daemon](25-what-outlives-the-daemon.md) | A bit for each page, kept with the guest, says whether a hole is zeros or stored |
+| [26 Where a fault is served](26-where-a-fault-is-served.md) | On the shard's own thread, which polls while cores are spare |
+| [27 Where the waiting went](27-where-the-waiting-went.md) | Background work goes a little each turn, and a fault brings its ready neighbours along |
+| [28 Noticing a store](28-noticing-a-store.md) | A keyed fingerprint, in place of write protection, finds unchanged pages |
+| [05 Storms on one machine](05-storms-on-one-machine.md) | Overload closes each guest's window of evictions; one thread stays the default |
+| [50 Paging QEMU](50-paging-qemu.md) | A preloaded library takes over an unmodified QEMU's RAM |
+| [51 Changing limits](51-changing-limits.md) | A new pager takes over, and a shrinking guest gets one frame back for every two |
+
+## Placement
+
+| Entry | Decided |
+|---|---|
+| [40 Choosing victims](40-choosing-victims.md) | Each guest learns what a resident page saves in the next lap |
+| [41 Prefetching](41-prefetching.md) | Streams and regions; no replay of earlier misses |
+| [42 Ranking and moving](42-ranking-and-moving.md) | Warmth is a learnt rate for each byte; demote when cleaning is dear, promote after three quick returns |
+
+## Disks, sockets and the loop
+
+| Entry | Decided |
+|---|---|
+| [10 The real loop](10-the-real-loop.md) | The loop keeps its own timers, and polls for those within 30 µs |
+| [11 The NVM file](11-the-nvm-file.md) | Cached reads are made on the loop, and a commit is one io_uring chain |
+| [12 NBD's order and memory](12-nbd-order-and-memory.md) | Changes to a page run in order of arrival, and a connection's memory is bounded |
+
+## The pool
+
+| Entry | Decided |
+|---|---|
+| [20 Redialling](20-redialling.md) | Dial again beside a silent line, and hang up only if that works |
+| [21 Who holds the other copy](21-who-holds-the-other-copy.md) | Partners are beliefs in memory, checked by stamps |
+| [22 Catching up](22-catching-up.md) | A node that lost data takes every higher catalog; a joint loss is admitted on both sides |
+| [23 Grants and extents](23-grants-and-extents.md) | Spare credit can be cut at any time, and a segment lies in any free extents |
+
+## Old and wrong disks
+
+| Entry | Decided |
+|---|---|
+| [15 Noticing an old disk](15-noticing-an-old-disk.md) | The change in etcd that issues an incarnation also raises the disk's mark |
+| [16 Starting etcd members](16-starting-etcd-members.md) | A minder follows etcd's log, and a member whose disk went back rejoins as a learner |
+| [71 The wrong disk](71-the-wrong-disk.md) | A host changes nothing until a recovery is possible, and stops if its file is deleted |
+
+## Operating it
+
+| Entry | Decided |
+|---|---|
+| [17 Daemons and local clusters](17-daemons-and-local-clusters.md) | There is no orderly shutdown; a local cluster claims its ports for life |
+| [75 What status shows](75-what-status-shows.md) | Trouble of the last ten minutes, the VMs that wait most, and a sampled map |
+| [76 Who may write etcd](76-who-may-write-etcd.md) | No roles, since etcd's JSON gateway cannot carry them; the gap is stated |
+| [77 A new user's hour](77-a-new-users-hour.md) | The demo installs less, and `host add` was added |
+
+## Measuring
+
+| Entry | Decided |
+|---|---|
+| [04 The baseline](04-baseline.md) | The commit and the figures that later work is measured against |
+| [13 The first fio figures](13-first-fio-figures.md) | The allocator and wake-ups, not the cryptography, were what to attack |
+| [30 Timing a guest](30-timing-a-guest.md) | A wait is a slow access with a page fault, and every access checks its whole page |
+| [43 Heat against naive](43-heat-against-naive.md) | Heat meets its aim for stall, and misses the one for bytes written |
+| [60 Rehearsing a storm](60-rehearsing-a-storm.md) | Simulate every host on the true clock, with 256 times fewer bytes |
+
+## Checking
+
+| Entry | Decided |
+|---|---|
+| [31 Faults from outside](31-faults-from-outside.md) | Cuts by network namespaces, and old disks by copying in two passes |
+| [35 The simulator](35-the-simulator.md) | Every answer is judged at once, and faults wait for their victim's next writes |
+| [36 What the simulator found](36-what-the-simulator-found.md) | Each failure, and whether it was mended or stated as a limit |
+| [52 Fuzzing](52-fuzzing.md) | Harnesses get past the checksums; both findings were in the TOML library |
+| [70 An independent check](70-independent-check.md) | The promises as listed from outside, and a checker that shares no code with the product |
+| [72 Stricter checks](72-stricter-checks.md) | Four excuses were narrowed, and the index is never overbooked |

@@ -76,13 +76,14 @@ Result<> Switchboard::plug_in(const std::string& node, const Fd& hub) {
   const auto port = static_cast<uint32_t>(ports_.size());
   ports_[node] = {port, std::move(*network)};
 
-  // The MTU is loopback's, or nearly.
+  // The MTU is loopback's, or nearly. The route names its source, as the kernel would never pick a
+  // loopback address for one.
   const Result<> wired = run_ip(
       {fmt::format(
            "link add name eth0 mtu 65535 type veth peer name port{} mtu 65535 netns /proc/{}/fd/{}",
            port, getpid(), hub.get()),
        fmt::format("address add {}/30 dev eth0", address(port, 2)), "link set eth0 up",
-       fmt::format("route add default via {}", address(port, 1))});
+       fmt::format("route add default via {} src {}", address(port, 1), address(port, 2))});
   ensure(setns(hub.get(), CLONE_NEWNET) == 0, "a process can return to its own namespace");
   if (!wired) return fail(wired);
   return run_ip({fmt::format("address add {}/30 dev port{}", address(port, 1), port),

@@ -72,6 +72,8 @@ class BenchTest(unittest.TestCase):
         """With no option the guests are memory guests wherever the machine allows them."""
         return [self.bench(scenario, *options) for options in ([], ["--guests", "nbd"])]
 
+
+class WithoutFaults(BenchTest):
     def test_smoke_uses_all_three_tiers(self):
         for result in self.for_both_kinds(ROOT / "workloads" / "smoke.toml"):
             with self.subTest(result["contender"]):
@@ -94,6 +96,8 @@ class BenchTest(unittest.TestCase):
                 self.assert_right(result)
                 self.assertEqual(result["refused"] + result["refused_unmeasured"], 0)
 
+
+class WithFaults(BenchTest):
     def test_nothing_is_wrong_or_lost_while_nodes_fail(self):
         faults = [
             (2, "kill", "pool/0", 1), (2.5, "pause", "pool/0", 1), (3, "kill", "host/0", 0.5),
@@ -121,6 +125,8 @@ class BenchTest(unittest.TestCase):
                 self.assert_right(result)
                 self.assertGreater(result["lost_with_disk"], 0)
 
+
+class Peers(BenchTest):
     def test_peers_run_the_same_guests(self):
         for peer in ("nbdkit", "qemu-nbd"):
             with self.subTest(peer):
@@ -140,6 +146,8 @@ class BenchTest(unittest.TestCase):
                 self.assertGreater(result[count], 0)
                 self.assertEqual(result["wrong"] + result["lost"], result[count])
 
+
+class Misuse(BenchTest):
     def test_an_interrupted_run_cleans_up(self):
         command = [TIERSWAP, "bench", self.scenario(600, [(0, "pause", "pool/0", 600)]), "--dir", self.data]
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as bench:

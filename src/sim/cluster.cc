@@ -1,6 +1,7 @@
 #include "sim/cluster.h"
 
 #include "base/rare_path.h"
+#include "host/backing.h"
 #include "host/local/local_log.h"
 #include "sim/violation.h"
 
@@ -10,6 +11,17 @@ namespace {
 constexpr auto kClusterName = "simulated";
 constexpr double kFullest = 0.85;  // Tiers this full must still work.
 constexpr uint64_t kPoolJournalBytes = 128 * kKiB;
+
+bool is_promised(const PoolServer* server) {
+  return 8 * server->status().granted_bytes() > 7 * server->status().capacity_bytes();
+}
+
+// Counts one copy.
+uint64_t backing_of(const Host& host, const Plan& plan) {
+  uint64_t pages = 0;
+  for (const auto& [name, tenant] : host.tenants) pages += tenant.model.most_quota;
+  return pool_backing(pages * kPageSize, plan.host_nvm_bytes, plan.overbook);
+}
 
 }  // namespace
 
@@ -160,9 +172,8 @@ void Cluster::begin_calm() {
 bool Cluster::may_refuse(Host& host) {
   if (calm_since_ > world.now() - kFairWait) return true;
   // Reservations that went with two pool disks may have been given to another host since.
-  if (pool_doomed_ && hosts.size() > 1 && std::ranges::all_of(pool(), [](const PoolServer* server) {
-        return 8 * server->status().granted_bytes() > 7 * server->status().capacity_bytes();
-      })) {
+  if (pool_doomed_ && hosts.size() > 1 && std::ranges::all_of(pool(), is_promised) &&
+      host.shard().status().pool().capacity_bytes() < 2 * backing_of(host, plan)) {
     return true;
   }
   const uint64_t stored = host.most_bytes_stored();
@@ -176,12 +187,17 @@ bool Cluster::may_refuse(Host& host) {
 }
 
 // Tiers this small lose much to whole pages not filling an extent, and to the journals. On tiers of
-// a real size neither allowance matters. A host that shares the pool cannot count on any of it.
+// a real size neither allowance matters. Another host may have all its pages in the pool.
 uint64_t Cluster::room_for(Host& host) {
   const uint64_t extent = host_extent_bytes(plan.host_nvm_bytes);
   const uint64_t extents = host.shard().status().local_room_bytes() / extent;
-  const uint64_t pool_bytes = pool().size() * (plan.pool_nvm_bytes - kPoolJournalBytes) / 2;
-  return (extents - 2) * (extent - kMaxRecordBytes) + (hosts.size() == 1 ? pool_bytes : 0);
+  uint64_t pool_bytes = pool().size() * (plan.pool_nvm_bytes - kPoolJournalBytes) / 2;
+  for (const Host& other : hosts) {
+    if (&other == &host) continue;
+    pool_bytes -=
+        std::min(pool_bytes, std::max(other.most_bytes_stored(), backing_of(other, plan)));
+  }
+  return (extents - 2) * (extent - kMaxRecordBytes) + pool_bytes;
 }
 
 }  // namespace tierswap::sim

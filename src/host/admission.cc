@@ -157,6 +157,11 @@ Task<Result<>> Admission::reserve(uint64_t quota_bytes, uint64_t in_place_of) {
         "{} of local NVM cannot index {} of quotas; lower the quota or give the host more NVM",
         format_size(nvm_bytes_), format_size(total)));
   }
+  if (!can_list(total, nvm_bytes_)) {
+    co_return refuse(fmt::format(
+        "one thread cannot keep {} of quotas in the pool; lower the quota or use more `threads`",
+        format_size(total)));
+  }
   const auto raised =
       co_await tiers_.pool.credit.raise_floor(pool_backing(total, nvm_bytes_, options_.overbook));
   if (!failed_with(raised, Code::no_space)) co_return raised;

@@ -14,6 +14,8 @@ constexpr uint64_t kExtentsWithoutData = 16;  // The log, the reserves and the o
 constexpr double kUsableShareOfPool = 0.92;
 constexpr double kRecordOverhead = 1.02;
 constexpr uint64_t kJournalBytesPerPage = 80;
+// A catalog of 31 MiB lists some 700 GiB of whole segments, and half of those may be garbage.
+constexpr uint64_t kMostListedBytes = 320 * kGiB;
 
 // Never overbooked: a page takes as much of the index however well it compresses.
 uint64_t journal_need(uint64_t quota_bytes) {
@@ -41,6 +43,10 @@ uint64_t pool_backing(uint64_t quota_bytes, uint64_t nvm_bytes, double overbook)
 
 bool can_index(uint64_t quota_bytes, uint64_t nvm_bytes) {
   return journal_need(quota_bytes) <= nvm_bytes / 2;
+}
+
+bool can_list(uint64_t quota_bytes, uint64_t nvm_bytes) {
+  return pool_backing(quota_bytes, nvm_bytes, 1) <= kMostListedBytes;
 }
 
 }  // namespace tierswap

@@ -37,9 +37,9 @@ Task<> Compactor::keep_compacting() {
   for (;;) {
     const uint32_t refusals_before = refusals_;
     if (is_worthwhile() && co_await compact(choose())) continue;
-    // A first refusal mostly means that the last haul's sources have yet to be dropped.
-    co_await tiers_.loop.sleep(
-        tiers_.loop.jitter(refusals_before == 0 && refusals_ == 1 ? kPeriod / 20 : kPeriod));
+    // The last haul's sources may have yet to be dropped, or a smaller haul may fit.
+    const bool hopeful = refusals_ > refusals_before && refusals_ < 3;
+    co_await tiers_.loop.sleep(tiers_.loop.jitter(hopeful ? kPeriod / 20 : kPeriod));
   }
 }
 
@@ -77,11 +77,14 @@ std::vector<Serial> Compactor::choose_for(std::optional<PoolNodeId> underused) {
                 [&](const auto& entry) { return entry.second <= tiers_.loop.now(); });
   const Uploader& uploader = tiers_.pool.uploader;
   const double least = least_garbage();
+  const bool tight = uploader.pool_is_tight();
   const uint64_t block = uploader.block_bytes();
   Candidates emptiest;
   for (const auto& [name, handle] : segments.by_name()) {
     const Segment& segment = segments.at(handle);
-    const double garbage = garbage_share(kept_bytes(segment), round_up(segment.bytes, block));
+    const uint64_t freed = freed_bytes(segment, tight);
+    if (freed < kept_bytes(segment)) continue;
+    const double garbage = garbage_share(kept_bytes(segment), freed);
     const bool pays =
         underused ? std::ranges::count(segment.holders, *underused) == 0 : garbage >= least;
     if (segment.live_bytes == 0 || !pays) continue;
@@ -97,6 +100,14 @@ std::vector<Serial> Compactor::choose_for(std::optional<PoolNodeId> underused) {
   return {};
 }
 
+// For each copy. A compaction borrows from the nodes' reserves, and what it frees on a node that is
+// leaving or down does not repay them. Once they were spent, nothing could make room again.
+uint64_t Compactor::freed_bytes(const Segment& segment, bool tight) const {
+  const Uploader& uploader = tiers_.pool.uploader;
+  const uint64_t copies = tight ? std::min<size_t>(2, uploader.writable_among(segment.holders)) : 2;
+  return round_up(segment.bytes, uploader.block_bytes()) * copies / 2;
+}
+
 // Empty unless it frees a block or evens out the nodes, or a small segment would be moved for ever.
 std::vector<Serial> Compactor::first_haul(const Candidates& emptiest, uint64_t block,
                                           bool evens_out) const {
@@ -104,13 +115,14 @@ std::vector<Serial> Compactor::first_haul(const Candidates& emptiest, uint64_t b
   const uint64_t blocks =
       refusals_ % 3 != 2 ? kBlocksInSegment : kBlocksInSegment / (refusals_ % 6 == 2 ? 2 : 4);
   const uint64_t most = std::max<uint64_t>(tiers_.local.extent_bytes(), blocks * block);
+  const bool tight = tiers_.pool.uploader.pool_is_tight();
   std::vector<Serial> names;
   uint64_t kept = 0;
   uint64_t freed = 0;
   for (const auto& [garbage, segment] : emptiest) {
     if (!names.empty() && kept + kept_bytes(*segment) > most) continue;
     kept += kept_bytes(*segment);
-    freed += round_up(segment->bytes, block);
+    freed += freed_bytes(*segment, tight);
     names.push_back(segment->name);
   }
   if (!evens_out && round_up(kept, block) >= freed) names.clear();

@@ -25,6 +25,7 @@ class Compactor {
   double least_garbage() const;
   std::vector<Serial> choose();
   std::vector<Serial> choose_for(std::optional<PoolNodeId> underused);
+  uint64_t freed_bytes(const Segment& segment, bool tight) const;
   std::vector<Serial> first_haul(const Candidates& emptiest, uint64_t block, bool evens_out) const;
   Task<bool> compact(std::vector<Serial> names);
   Task<Result<>> collect(Serial name, Haul& haul);

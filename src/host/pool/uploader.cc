@@ -117,6 +117,13 @@ std::optional<PoolNodeId> Uploader::underused_node() const {
   return {};
 }
 
+size_t Uploader::writable_among(const std::vector<PoolNodeId>& nodes) const {
+  return std::ranges::count_if(nodes, [this](PoolNodeId id) {
+    const Link link = links_.find(id);
+    return link && link->takes_writes();
+  });
+}
+
 uint64_t Uploader::block_bytes() const {
   uint32_t largest = 1;
   for (const Link& link : links_.all()) largest = std::max(largest, link->credit.block_bytes());

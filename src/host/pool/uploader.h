@@ -19,6 +19,7 @@ class Uploader {
 
   void drop(const std::vector<Serial>& names);
 
+  size_t writable_among(const std::vector<PoolNodeId>& nodes) const;
   // The nodes round a segment up to a multiple of this, or of less.
   uint64_t block_bytes() const;
 

@@ -157,6 +157,7 @@ pb::Credit Grants::credit(OwnerId owner) const {
   const uint64_t taken = credit.others_bytes() + credit.used_bytes();
   credit.set_room_bytes(excess(ceiling(Purpose::new_data), taken));
   credit.set_compaction_room_bytes(excess(ceiling(Purpose::compaction), taken));
+  credit.set_reserve_bytes(ceiling(Purpose::compaction) - ceiling(Purpose::new_data));
   return credit;
 }
 

@@ -20,6 +20,10 @@ constexpr Duration kFullPoolPause = 200ms;
 Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, bool frees_space) {
   Result<> stored = fail(Code::unreachable, "fewer than two pool nodes respond");
   for (int attempt = 0; attempt < kAttempts && links_.writable().size() >= 2; ++attempt) {
+    if (!frees_space && reserves_are_owed()) {
+      stored = fail(Code::no_space, "the pool's last room is kept for compaction");
+      break;
+    }
     // A name is never tried twice, so a late copy of a failed attempt is plain garbage.
     Segment segment{.name = {links_.epoch(), next_count_++},
                     .slots = static_cast<uint32_t>(records.size())};
@@ -90,6 +94,18 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
     credit.set_room_bytes(credit.room_bytes() - std::min(space, credit.room_bytes()));
   }
   co_return stored;
+}
+
+// A compaction may borrow on one node and free on another. If new data then took what it freed, the
+// reserves would dwindle until no haul fitted, however much garbage there was.
+bool Uploader::reserves_are_owed() const {
+  uint64_t room = 0;
+  uint64_t reserves = 0;
+  for (const Link& link : links_.writable()) {
+    room += link->credit.compaction_room_bytes();
+    reserves += link->credit.reserve_bytes();
+  }
+  return room < reserves * 3 / 4;
 }
 
 bool Uploader::pool_is_tight() const { return pool_slack() < kTightSlack; }

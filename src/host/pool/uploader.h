@@ -34,6 +34,7 @@ class Uploader {
   std::optional<PoolNodeId> underused_node() const;
 
  private:
+  bool reserves_are_owed() const;
   std::vector<Link> best_first(uint64_t bytes);
   Task<Result<>> put(Link primary, Link partner, Segment& segment, Bytes data, bool frees_space);
   Task<> drop_on(Link link, pb::Request request);

@@ -9,7 +9,7 @@ But `bench` was one process that owned the nodes, the guests and the clock.
 
 | Option | Trouble |
 |---|---|
-| A leader, with an agent on every machine | The partitions that we test would cut it off too, and it is a remote shell to secure |
+| A leader, with a follower on every machine | The partitions that we test would cut it off too, and it is a remote shell to secure |
 | Barriers in etcd | Loads the thing that is measured, and stops when its quorum does |
 | **Parts that share only a scenario and a start time, and a merge afterwards** | Clocks must be set, and faults come only as punctually as the operator's tools |
 

@@ -31,6 +31,7 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [40 Choosing victims](40-choosing-victims.md) | Each guest learns what a resident page saves in the next lap |
 | [41 Prefetching](41-prefetching.md) | Streams and regions; no replay of earlier misses |
 | [42 Ranking and moving](42-ranking-and-moving.md) | Warmth is a learnt rate for each byte; demote when cleaning is dear, promote after three quick returns |
+| [82 Wear with swap disks](82-wear-with-swap-disks.md) | Compaction goes only as hard as the pool is short, and warmth looks ahead to later ages |
 
 ## Disks, sockets and the loop
 
@@ -39,6 +40,9 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [10 The real loop](10-the-real-loop.md) | The loop keeps its own timers, and polls for those within 30 µs |
 | [11 The NVM file](11-the-nvm-file.md) | Cached reads are made on the loop, and a commit is one io_uring chain |
 | [12 NBD's order and memory](12-nbd-order-and-memory.md) | Changes to a page run in order of arrival, and a connection's memory is bounded |
+| [80 Where a disk guest waits](80-where-a-disk-guest-waits.md) | A lone read is answered at once; half of nbdkit's stall is missed |
+| [81 How long a commit waits](81-how-long-a-commit-waits.md) | Small commits keep 1 ms apart while guests read; four times the peers' writes is missed |
+| [83 A bound on memory](83-a-bound-on-memory.md) | A connection owns 128 KiB, and borrows the rest from one bound for the host |
 
 ## The pool
 
@@ -48,6 +52,7 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [21 Who holds the other copy](21-who-holds-the-other-copy.md) | Partners are beliefs in memory, checked by stamps |
 | [22 Catching up](22-catching-up.md) | A node that lost data takes every higher catalog; a joint loss is admitted on both sides |
 | [23 Grants and extents](23-grants-and-extents.md) | Spare credit can be cut at any time, and a segment lies in any free extents |
+| [56 An overloaded pool](56-an-overloaded-pool.md) | A second holder is asked only after the time that answers now take, and fewer victims queue |
 
 ## Old and wrong disks
 
@@ -74,6 +79,7 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [13 The first fio figures](13-first-fio-figures.md) | The allocator and wake-ups, not the cryptography, were what to attack |
 | [30 Timing a guest](30-timing-a-guest.md) | A wait is a slow access with a page fault, and every access checks its whole page |
 | [43 Heat against naive](43-heat-against-naive.md) | Heat meets its aim for stall, and misses the one for bytes written |
+| [55 Bench across machines](55-bench-across-machines.md) | Parts share only a scenario and a start time, and their records are merged |
 | [60 Rehearsing a storm](60-rehearsing-a-storm.md) | Simulate every host on the true clock, with 256 times fewer bytes |
 
 ## Checking

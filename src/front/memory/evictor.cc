@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint32_t kMostAway = 4096;
 
-constexpr uint32_t kSavesPerTurn = 2;  // Each is encrypted on the loop, where faults wait.
+constexpr uint32_t kSavesPerTurn = 1;  // Each is encrypted on the loop, where faults wait.
 constexpr uint32_t kLeastQuotaSlack = 16;
 constexpr Duration kRetryTime = 1ms;
 

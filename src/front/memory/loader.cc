@@ -11,8 +11,8 @@ constexpr size_t kMostQueued = 1024;
 constexpr uint32_t kMostLoads = 64;
 constexpr uint32_t kFramesKeptForFaults = 8;
 // A fault may have to wait for one turn's work.
-constexpr uint32_t kStartsPerTurn = 8;
-constexpr uint32_t kMaxRunPages = 8;
+constexpr uint32_t kStartsPerTurn = 2;
+constexpr uint32_t kMaxRunPages = 4;
 // A guest that has caught up with its prefetches would fault on each of them.
 constexpr uint32_t kMaxAwaitedRunPages = 32;
 

@@ -29,7 +29,7 @@ class Breather {
  public:
   explicit Breather(Loop& loop) : loop_(loop) {}
   Task<> step() {
-    if (++steps_ % 8 != 0 || loop_.now() < busy_until_) co_return;
+    if (++steps_ % 2 != 0 || loop_.now() < busy_until_) co_return;
     const Time paused = loop_.now();
     co_await loop_.yield();
     busy_until_ = loop_.now() + (loop_.now() - paused);

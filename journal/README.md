@@ -81,6 +81,9 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [43 Heat against naive](43-heat-against-naive.md) | Heat meets its aim for stall, and misses the one for bytes written |
 | [55 Bench across machines](55-bench-across-machines.md) | Parts share only a scenario and a start time, and their records are merged |
 | [60 Rehearsing a storm](60-rehearsing-a-storm.md) | Simulate every host on the true clock, with 256 times fewer bytes |
+| [85 A fixed wait before a commit](85-a-fixed-wait-before-a-commit.md) | None: it saves little, and a lone writer pays all of it |
+| [86 When to compress](86-when-to-compress.md) | On the way in; raw pages send nearly twice as many faults to the pool |
+| [87 The floor, and Linux](87-the-floor-and-linux.md) | Background work takes smaller turns, and a guest of the Linux peer waits instead of dying |
 
 ## Checking
 

@@ -6,7 +6,7 @@ Many pages come back, or are overwritten, before the cleaner ever sees them. Com
 
 ## What we built
 
-**On the way in.** The pager's helper thread packs a victim when it copies it. The same bytes serve in DRAM, on local NVM and in the pool.
+**On the way in.** The pager's worker thread packs a victim when it copies it. The same bytes serve in DRAM, on local NVM and in the pool.
 
 **Later** (083a64c, removed in 8cd171d; measured as the same change to b70a691). Only zeros are recognised on the way in. The cleaner opens each raw record that
 it is about to move or demote, compresses it, and seals it again.

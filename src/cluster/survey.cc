@@ -40,6 +40,11 @@ class Survey {
     for (uint32_t id = 0; id < config_.etcd.size(); ++id) start(ask_etcd(id));
     while (tasks_.size() > 0 && loop_.now() < deadline_) co_await progress_.wait(deadline_);
     for (const uint32_t id : left_) view_.pool_nodes.erase(id);
+    for (auto& [id, node] : view_.pool_nodes) {
+      // A node hears of its drain up to a second after the registry has.
+      if (node && node->state() == pb::PoolMember::ACTIVE && draining_.contains(id))
+        node->set_state(pb::PoolMember::DRAINING);
+    }
     std::erase_if(view_.silent_vms,
                   [this](const pb::VmSpec& vm) { return serves(OwnerId{vm.owner()}); });
     co_return std::move(view_);
@@ -95,6 +100,7 @@ class Survey {
     answer = pool ? Result<>() : fail(pool);
     if (!pool || std::exchange(listed_, true)) co_return;
     for (const pb::PoolMember& node : *pool) {
+      if (node.state() == pb::PoolMember::DRAINING) draining_.insert(node.id());
       if (node.state() == pb::PoolMember::LEFT) {
         left_.push_back(node.id());
       } else {
@@ -134,6 +140,7 @@ class Survey {
   ClusterView view_;
   std::set<std::string> asked_;
   std::vector<uint32_t> left_;
+  std::set<uint32_t> draining_;
   size_t open_host_calls_ = 0;
   bool listed_ = false;
   Signal progress_;

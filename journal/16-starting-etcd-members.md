@@ -19,7 +19,7 @@ A member with an old or empty disk must therefore leave, and come back as a lear
 
 The minder notes the member's identity and the place of its last record in the same witness that other nodes use, every 50 ms and
 once more when etcd has gone. It syncs the log first, so that a note never claims more than the disk holds. A disk that matches its
-note starts at once, with no other member needed. An empty disk may found a cluster only while a file from `init` says so.
+note starts with no other member needed. An empty disk may found a cluster only while a file from `init` says so.
 
 With no note, after a reboot, we fall back on the second option. So **a reboot, a rollback and no quorum among the others, all at
 once, can still lose a write.** That is the run above. Running nodes put their records back, and no page rests on etcd alone.
@@ -32,6 +32,9 @@ Three members on a busy 32-core machine, from restart until `status` was healthy
 ## Wrong guesses
 
 The place in the log is not enough. A rejoined member has a new, short log, so a disk from its former seat looks *ahead*. Hence the identity.
+
+A matching note is not enough either. After all three rebooted, one trusted a disk from its former seat, and noted it. etcd exited as a removed
+member, at that start and every later one. So a member now gives the others a second to say that its id is gone, and then rejoins. The times above are from before.
 
 We expected a lone survivor, started with `--alone`, to keep everything in its log, and wrote a test that said so. It failed: the last
 write was gone, though that member had acknowledged it. As far as we can tell, etcd keeps only what its log marks as committed, and writes that mark

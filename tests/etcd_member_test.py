@@ -3,7 +3,7 @@
 import time
 import unittest
 
-from cluster import Cluster, run, wait_until
+from cluster import Cluster, is_running, run, wait_until
 
 MEMBERS = ("etcd/0", "etcd/1", "etcd/2")
 
@@ -65,6 +65,29 @@ class OldDisk(EtcdTest):
                 self.cluster.forget_uptime("etcd/1")
             self.cluster.restart("etcd/1")
             self.assert_everywhere(f"rebooted {rebooted}")
+
+    def test_it_rejoins_after_it_has_trusted_a_disk_of_its_former_seat(self):
+        snapshot = self.cluster.snapshot("etcd/1")
+        self.cluster.kill("etcd/1")
+        self.cluster.wipe("etcd/1")
+        self.cluster.restart("etcd/1")
+        self.put("etcd/1", "kept")
+        self.assert_everywhere("kept")
+        self.cluster.kill(*MEMBERS)
+        self.cluster.roll_back("etcd/1", snapshot)
+        self.cluster.forget_uptime("etcd/1")
+        self.cluster.restart("etcd/1")
+        time.sleep(3)
+        self.cluster.kill("etcd/1")
+        self.cluster.restart("etcd/0", "etcd/2")
+        self.put("etcd/0", "later")
+
+        def answers():
+            if not is_running(self.cluster.nodes["etcd/1"]["pid"]):
+                self.cluster.restart("etcd/1")  # As its unit would.
+            return self.get("etcd/1")
+
+        self.assertEqual(wait_until(answers, self.cluster.logs), "later")
 
 
 class EmptyDisk(EtcdTest):

@@ -25,13 +25,13 @@ uint64_t record_after(const Fd& file, uint64_t offset) {
   return offset + kWord + round_up(length_at(file, offset), kWord);
 }
 
-uint32_t member_of(const Fd& file) {
+Bytes identity_of(const Fd& file) {
   const uint64_t second = record_after(file, 0);
   Bytes bytes(std::min(length_at(file, second), kMaxIdentityBytes), 0);
   std::ignore = ::pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(second + kWord));
   pb::EtcdLogRecord record;
   record.ParseFromString(bytes);
-  return static_cast<uint32_t>(checksum(record.data())) | 1;
+  return record.data();
 }
 
 }  // namespace
@@ -40,7 +40,13 @@ std::optional<DiskMark> EtcdLog::mark() {
   open_newest_file();
   if (!file_) return {};
   skip_to_last_record();
-  return DiskMark{member_, file_number_ << 32 | last_record_};
+  const uint32_t member = static_cast<uint32_t>(checksum(identity_)) | 1;
+  return DiskMark{member, file_number_ << 32 | last_record_};
+}
+
+uint64_t EtcdLog::member_id() const {
+  pb::EtcdLogOwner owner;
+  return owner.ParseFromString(identity_) ? owner.member_id() : 0;
 }
 
 // A folder that is swapped for an older one is not followed back.
@@ -59,7 +65,7 @@ void EtcdLog::open_newest_file() {
   file_name_ = newest;
   file_number_ = std::strtoull(newest.c_str(), nullptr, 16);
   last_record_ = 0;
-  member_ = member_of(file_);
+  identity_ = identity_of(file_);
 }
 
 // It stops at the start of the last record, not its end, because etcd may yet rewrite a torn one.

@@ -16,6 +16,8 @@ class EtcdLog {
 
   // Empty while there is no log. What the mark covers is durable.
   std::optional<DiskMark> mark();
+  // As etcd lists it. Zero unless mark() has found a log that says so.
+  uint64_t member_id() const;
 
  private:
   void open_newest_file();
@@ -26,7 +28,7 @@ class EtcdLog {
   Fd file_;
   uint64_t file_number_ = 0;
   uint64_t last_record_ = 0;
-  uint32_t member_ = 0;
+  std::string identity_;
 };
 
 }  // namespace tierswap

@@ -50,18 +50,22 @@ Task<EtcdStart> rejoin(const EtcdMemberConfig& config, EtcdSeat& seat, Witness& 
 Result<EtcdStart> choose_start(const EtcdMemberConfig& config, bool alone) {
   const Result<LockedWitness> locked = lock_witness(config);
   if (!locked) return fail(locked);
-  const std::optional<DiskMark> disk = EtcdLog(config.data).mark();
+  EtcdLog log(config.data);
+  const std::optional<DiskMark> disk = log.mark();
   const std::optional<DiskMark> noted = locked->witness->read();
 
   const EtcdStart as_it_is{.peers = config.peers};
   if (alone) return EtcdStart{.peers = {config.peers[config.id]}, .alone = true};
   if (config.peers.size() == 1) return as_it_is;  // There is nobody to learn from, or to mislead.
   if (std::error_code ignored; !noted && fs::exists(config.first_start, ignored)) return as_it_is;
-  if (disk && noted && disk->incarnation == noted->incarnation && *disk >= *noted) return as_it_is;
 
   LinuxLoop loop;
   Result<EtcdSeat> seat = EtcdSeat::find(loop, config);
   if (!seat) return fail(seat);
+  // A note may be of a disk that was taken on trust, whose seat had been given up long before.
+  const bool as_noted = disk && noted && disk->incarnation == noted->incarnation && *disk >= *noted;
+  if (as_noted && (log.member_id() == 0 || !loop.run(seat->is_gone(log.member_id()))))
+    return as_it_is;
   // After a reboot nothing speaks for or against the disk. Rejoining is safe either way, but if all
   // have rebooted there is nothing to rejoin.
   if (disk && !noted && !loop.run(seat->others_decide())) return as_it_is;

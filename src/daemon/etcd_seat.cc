@@ -11,6 +11,7 @@ using nlohmann::json;
 
 constexpr std::string_view kScheme = "https://";
 constexpr Duration kPause = 250ms;
+constexpr Duration kBriefly = 1s;
 
 }  // namespace
 
@@ -23,6 +24,23 @@ Result<EtcdSeat> EtcdSeat::find(LinuxLoop& loop, const EtcdMemberConfig& config)
 }
 
 Task<bool> EtcdSeat::others_decide() { co_return (co_await others_->get("quorum")).has_value(); }
+
+Task<bool> EtcdSeat::is_gone(uint64_t id) {
+  bool gone = false;
+  Signal answered(loop_);
+  Scope asking;
+  asking.spawn(look_for(id, gone, answered));
+  if (asking.size() > 0) co_await answered.wait(loop_.now() + kBriefly);
+  co_return gone;
+}
+
+Task<> EtcdSeat::look_for(uint64_t id, bool& gone, Signal& answered) {
+  if (co_await others_decide()) {
+    const std::vector<Member> listed = co_await members();
+    gone = std::ranges::count(listed, std::to_string(id), &Member::id) == 0;
+  }
+  answered.notify();
+}
 
 // A member lists what it has applied, so the read before makes the list current.
 Task<std::vector<EtcdSeat::Member>> EtcdSeat::members() {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "daemon/config.h"
+#include "io/signal.h"
 
 namespace tierswap {
 
@@ -13,6 +14,8 @@ class EtcdSeat {
 
   // Whether the others make a quorum without this member.
   Task<bool> others_decide();
+  // Whether they say, within a second, that they have no member of this id.
+  Task<bool> is_gone(uint64_t id);
 
   // These wait for as long as it takes.
   Task<> give_up();
@@ -29,6 +32,7 @@ class EtcdSeat {
   EtcdSeat(Loop& loop, std::string peer, std::unique_ptr<EtcdGateway> others)
       : loop_(loop), peer_(std::move(peer)), others_(std::move(others)) {}
 
+  Task<> look_for(uint64_t id, bool& gone, Signal& answered);
   Task<std::vector<Member>> members();
   Task<std::optional<Member>> own_entry();
   Task<> request(std::string change, nlohmann::json details);

@@ -93,9 +93,16 @@ Task<Result<>> SwapDisk::write_page(uint64_t offset, Bytes data, Time arrived) {
     data = std::move(old->contents.replace(offset % kPageSize, data.size(), data));
   }
   PackedPage packed = pack(Bytes(std::move(data)));  // One copy is enough for the wait.
-  Result<> saved = co_await space_.swap_out(page, std::move(packed), arrived + hold_);
+  Result<> saved = co_await space_.swap_out(page, std::move(packed), end_of_hold(arrived));
+  if (failed_with(saved, Code::no_space)) last_refusal_ = loop_.now();
   if (saved) space_.count_swap_out(loop_.now() - arrived);
   co_return saved;
+}
+
+// A hold starts with the change's turn, which a swap-in may have put off for any length of time.
+// But time spent behind a refused change counts, or the holds of a queue would add up.
+Time SwapDisk::end_of_hold(Time arrived) const {
+  return (last_refusal_ >= arrived ? arrived : loop_.now()) + hold_;
 }
 
 Task<Result<>> SwapDisk::zero(uint64_t offset, uint64_t length) {
@@ -109,7 +116,8 @@ Task<Result<>> SwapDisk::zero(uint64_t offset, uint64_t length) {
       offset += part;
     } else {
       const uint64_t whole = std::min((end - offset) / kPageSize, kFreedAtOnce) * kPageSize;
-      result = co_await space_.free(pages_touched(offset, whole), arrived + hold_);
+      result = co_await space_.free(pages_touched(offset, whole), end_of_hold(arrived));
+      if (failed_with(result, Code::no_space)) last_refusal_ = loop_.now();
       offset += whole;
       if (offset < end) co_await loop_.yield();
     }

@@ -30,11 +30,13 @@ class SwapDisk {
  private:
   Task<Result<>> read_page(uint64_t offset, std::span<char> into);
   Task<Result<>> write_page(uint64_t offset, Bytes data, Time arrived);
+  Time end_of_hold(Time arrived) const;
   Task<> keep_prefetching();
 
   Loop& loop_;
   SwapSpace& space_;
   Duration hold_;
+  Time last_refusal_ = Time::min();
   ChangeOrder order_;
   std::unique_ptr<Prefetcher> prefetcher_;
   std::deque<PageNo> to_prefetch_;

@@ -133,6 +133,24 @@ def reboots(rig):
         rig.heal()
 
 
+def former_seat(rig):
+    """All members reboot, and one has a disk from before it last rejoined. It may exit, as its unit starts it again."""
+    populate(rig)
+    (member,) = rig.find("etcd/2")
+    member.keep_disk()
+    during(rig.down("etcd/2", "wipe"), 0)
+    rig.heal()
+    with rig.down("etcd/[01]", "reboot"):
+        with rig.down("etcd/2", "rollback"):
+            member.reboot()
+        time.sleep(3)
+    for _ in range(5):
+        if not member.alive(within_s=5):
+            member.start()
+    if not member.alive(within_s=3):
+        raise TimeoutError("a member with a disk from a former seat keeps exiting")
+
+
 def drain(rig):
     populate(rig)
     rig.expect(rig.command("pool", "drain", "3").returncode == 0, "the drain was refused")

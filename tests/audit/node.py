@@ -39,13 +39,14 @@ class Node:
         self.process = self.spawn(*options)
         self.handle = os.pidfd_open(self.process.pid)
 
-    def keep_disk(self):
+    def keep_disk(self, resume=True):
         """Copies the disk as it is at one instant, for a later rollback."""
         self.signal(signal.SIGSTOP)
         time.sleep(0.1)
         shutil.rmtree(self.old_data, ignore_errors=True)
         self._copy(self.data, self.old_data)
-        self.signal(signal.SIGCONT)
+        if resume:
+            self.signal(signal.SIGCONT)
 
     def rollback(self):
         shutil.rmtree(self.data)

@@ -17,6 +17,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import changes
 import limits
 import losses
 import network
@@ -26,7 +27,7 @@ from history import assemble, read_events
 from rig import Rig
 from stages import conclude
 
-SCENARIOS = {name: function for module in (losses, outages, limits) for name, function in vars(module).items()
+SCENARIOS = {name: function for module in (losses, outages, limits, changes) for name, function in vars(module).items()
              if inspect.isfunction(function) and function.__module__ == module.__name__
              and list(inspect.signature(function).parameters) == ["rig"]}
 NEED_CUTS = ("partitions", "broken_link")

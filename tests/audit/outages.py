@@ -3,9 +3,12 @@
 import random
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from errno import ENOSPC
 
+from client import Client
 from stages import during, populate, sweep
+from stamps import PER_PAGE
 
 
 def crashes(rig):
@@ -45,6 +48,21 @@ def broken_link(rig):
             answers = rig.each_page("a", "write")
             rig.expect(not any(error for error, _ in answers.values()), f"refused, with {these} cut from {those}")
         rig.heal()
+
+
+def queued_write(rig):
+    """A whole page is not refused for having waited behind a part of one, which waited for the pool."""
+    populate(rig)
+    with ThreadPoolExecutor(2) as threads:
+        with rig.paused("pool/*"):
+            writes = []
+            for sectors in 1, PER_PAGE:
+                client = Client(rig.uris["cold"], rig.log)
+                client.connect()
+                writes.append(threads.submit(client.perform, [("write", n * PER_PAGE, sectors) for n in range(0, 512, 32)]))
+                time.sleep(1)
+            time.sleep(14)
+        rig.expect(all(error == 0 for error, _ in writes[1].result()), "a write that had only waited its turn was refused")
 
 
 def pool_unreachable(rig):

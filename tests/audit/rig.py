@@ -82,8 +82,9 @@ class Rig:
         return sample_status(TIERSWAP, self.cluster, self.log)
 
     def vm(self, name):
-        """A status leaves out the VMs of a host that was slow to answer."""
-        return self.wait_for(f"{name} in the status", lambda: [vm for vm in self.status()["vms"] if vm["name"] == name])[0]
+        """The VMs of a host that was slow to answer are listed without a URI, and as empty."""
+        return self.wait_for(f"{name} in the status",
+                             lambda: [vm for vm in self.status()["vms"] if vm["name"] == name and vm["uri"]])[0]
 
     def expect(self, holds, otherwise):
         if not holds:

@@ -5,7 +5,7 @@ All figures are from simulation. The host and the pool had passed their own test
 ## The runs
 
 The first 600 seeds gave 149 failures. Once some thousands passed, we ran seeds 1 to 100,000 in lots of 2,000, each lot on the newest
-code, so they span seven builds. 27 failed. A run of 100,000 on one build is still owed.
+code, so they span seven builds. 27 failed. A run on one build is at the end.
 No seed, then or before, got wrong or stale data, a grant beyond capacity, or plaintext. 300 seeds passed under the sanitizers.
 
 ## Pages and VMs lost
@@ -52,7 +52,16 @@ And when two pool disks are lost, an absent host's reservation may be given to a
 It counted a page that a bad sector had destroyed against its VM's quota (2 seeds), called a pool full only from 90% (2 seeds), and did
 not allow a node to halt once when its disk was swapped away and back.
 
-## Still open
+## The last run
 
-Once (seed 85622 on 9af9c8c) a drain never finished, with quotas that were not overbooked. The three remaining nodes were full, over a
-quarter of it with padding or garbage. We guess that the drain's copies had taken the reserve which compaction needs; that is not confirmed.
+After the remedies of [37](37-a-second-hunt.md), which also explains the drain that was left open here (seed 85622 on 9af9c8c), we ran 52,000 seeds on one build, 823d9c7:
+1 to 26,000 and 50,001 to 76,000. The aim was 100,000; a busy machine allowed no more. The two lots of 10,000 were the only ones large enough to be asked for every rare path, and
+the one without a failure reached them all. No seed got wrong, stale or lost data, passed a bound, showed plaintext or refused a write without cause. Four failed, and are still open:
+
+| Seed | Complaint | What we make of it |
+|---|---|---|
+| 56421 | A drain never finished | An overbooked pool was full, which is a stated limit. But part of it was another host's unused floor, so one node was 84% used, and the checker wants 85% |
+| 25005, 73284 | A second copy was never made | Overbooked too, with two hosts, after two pool disks were lost. All room was granted, much of it as floors that lay unused: in 73284 the nodes were 43% used. A repair may not take a floor's room, so pages kept one copy. This is worse than the stated limit suggests |
+| 66511 | A host stopped without cause | Its real disk came back after a start on an old one, also a stated limit. The checker allows one halt when etcd tells the host so. Here the pool's fence seems to have told it first |
+
+We widened no excuse. A run of 100,000 on one build is still owed.

@@ -92,6 +92,8 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [31 Faults from outside](31-faults-from-outside.md) | Cuts by network namespaces, and old disks by copying in two passes |
 | [35 The simulator](35-the-simulator.md) | Every answer is judged at once, and faults wait for their victim's next writes |
 | [36 What the simulator found](36-what-the-simulator-found.md) | Each failure, and whether it was mended or stated as a limit |
+| [37 A second hunt](37-a-second-hunt.md) | A restored etcd hides no catalog and repeats no epoch; floors and reserves survive a drain |
+| [38 Changed tests again](38-changed-tests-again.md) | Verdicts on later changes to fault tests; two more excuses were narrowed |
 | [52 Fuzzing](52-fuzzing.md) | Harnesses get past the checksums; both findings were in the TOML library |
 | [70 An independent check](70-independent-check.md) | The promises as listed from outside, and a checker that shares no code with the product |
 | [72 Stricter checks](72-stricter-checks.md) | Four excuses were narrowed, and the index is never overbooked |

@@ -16,7 +16,7 @@ No run read a wrong or stale page, lost a page of which a copy survived, or show
 | dcdb260 | One machine, 30 scenarios | Not summed | 27 passed; one failed for each finding |
 | **7310ec4** | Machines, the faults listed below | 1,372,462 | Passed, and both clusters ended healthy |
 | **7310ec4** | One machine, 30 scenarios | 3,655,356 | 28 passed; findings 1 and 2 failed theirs |
-| **1c94956** | One machine, 31 scenarios | 1,817,884 | 18 passed; not finished, so not checked: `host_disks`, `repair_without_owner`, `many_disks`, `corrupt_pool`, `corrupt_host`, `pauses`, `pool_unreachable`, `unmounted_disk`, `twins`, `strangers`, `reused_name`, `changed_quota`, `copied_disk` |
+| **1c94956** | One machine, 31 scenarios | 4,399,238 | All passed |
 
 Findings 1 and 3 depend on timing. That they did not show in every run on 7310ec4 was luck, so each has a scenario that forces it.
 

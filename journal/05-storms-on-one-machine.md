@@ -15,6 +15,7 @@ Every figure here is one run with memory guests. Those marked * are from a machi
 | As it was (`f8ca3b2`) | 1,204,190 | 9.4 s / 12.3 s | 37.7% |
 | Room given in order of asking; patience with slow nodes; daemons at a higher priority (`6517096`) | 47,122 | 3.6 s / 10.9 s | 29.5% |
 | A window on each guest's evictions; the index's size cached (`b70a691`)* | 0 | 82 ms / 5.4 s | 27.4% |
+| The same on the idle machine (`a454e99`) | 0; 62 outside the measured part | 84 ms / 5.5 s | 27.7% |
 
 - **A slow node was taken for a dead one,** we believe, after 150 ms, so its uploads were sent again to others just as
   busy: the first run wrote far more than it saved. A peer's patience now follows its recent slowness, up to 750 ms.
@@ -41,7 +42,7 @@ One shard reached 9,000 swap-outs a second over the run, of 131,000 offered.
 | The mover is slow | Timed its phases. Checking an extent took up to 400 ms, for 0.5 ms of work: it got one slice a turn, against thirty guests' | It now keeps half of a busy loop. p99 from 133 to 63 ms, and 15% more throughput in one run but not in the next |
 
 After that the shard's one thread is simply full, with a flat profile: installing pages 19%, commits 10%, the rest
-under 9% each. With `threads = 4` the idle machine ran the same burst at 16% stall in place of 57%.
+under 9% each. With `threads = 4` the idle machine ran the same burst at 16% stall in place of 57%. With all the changes, it gave 14% and 48%, and a swap-out p99.9 of 30 and 47 ms.
 
 ## Why one thread is still the default
 

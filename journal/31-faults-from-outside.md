@@ -43,3 +43,9 @@ A memory guest stops at its first error, so only NBD guests test the bound. The 
 
 `storm`, on 32 cores under a load of 130 that was partly other work, lost nothing but refused 951,165 swap-outs, with a median swap-out of 7.7 s. We suspect the same abandoning:
 a pool node that is 150 ms late with a ping counts as silent, and the work that it has been given is thrown away and sent again. This has not been confirmed, nor tried on a quiet machine.
+
+## The private network's addresses
+
+They were first from a private range. But they are written into the cluster's files, and a `status` run from outside the namespaces dialled them
+on the real network. They are now loopback addresses, which cannot leave the machine. The first form of that change (fc44cdb) left the kernel no source
+address, so every scenario with a cut hung at its start until 16d1491. We had taken a test that timed out in silence for one that passed.

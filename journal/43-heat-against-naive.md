@@ -55,3 +55,14 @@ misses is a round trip, so heat can only shorten them: 265,809 reads came from D
 10,485,760 pages written through a swap disk grew the host's anonymous memory by 23.7 bytes each; the table and heat are 20.25 of that. Ten empty 16 GiB disks
 grew it by 16 KiB in all, from memory already held; each has 64 KiB of chunk pointers and 3 KiB of rates. A *memory* guest costs more, for every page, resident or not:
 3 bytes for the victims and 25 for the pager's fingerprints and states. At 1.6x that alone is 75 bytes a swapped page, so the aim of 24 is met only by disks.
+
+## Again, at 1c94956
+
+One run each, in turn, with memory guests on an 8-core machine. The fault path, the cleaner and the journal had all changed since the runs above.
+
+| | Mean stall | Worst guest | NVM written, GiB | For each dirty byte | Demand swap-ins from the pool |
+|---|---|---|---|---|---|
+| `steady`, heat / naive | 0.61% / 3.52% | 4.6% / 12.4% | 1.7 / 2.6 | 1.01 / 1.41 | 17,209 / 101,061 |
+| `pingpong`, heat / naive | 0.31% / 5.12% | 0.6% / 9.8% | 1.9 / 3.4 | 2.12 / 3.26 | 10,038 / 207,741 |
+
+Heat now writes 0.65 of naive's bytes on `steady`, within the 0.75 that we aimed for. We did not find out which change did that.

@@ -8,17 +8,23 @@ namespace {
 // A pool read looks up this often, in case the page has moved to where it can be reached.
 constexpr Duration kPoolPatience = 6s;
 
+// A failed read may be the device's passing trouble, and giving up stops a guest. The pauses
+// double, up to 2 s in all. They are counted, not timed, since this process may be paused too.
+constexpr int kAttemptsIfUnreadable = 12;
+constexpr int kAttemptsIfCorrupt = 3;
+
 Task<Result<PackedPage>> read_local(Tiers tiers, VmState& vm, PageNo page, PageEntry entry) {
-  constexpr int kAttempts = 3;
-  for (int attempt = 0; attempt < kAttempts; ++attempt) {
+  for (int attempt = 1;; ++attempt) {
     const auto record = co_await tiers.local.read(entry.place);
     auto contents = record ? vm.sealer.open(page, entry.version, *record) : std::nullopt;
     if (contents) co_return std::move(*contents);
     if (vm.table.get(page) != entry) co_return fail(Code::not_found);  // The extent was reused.
-    ++tiers.stats.corrupt_reads;
+    if (attempt == 1) ++tiers.stats.corrupt_reads;
+    if (attempt >= (record ? kAttemptsIfCorrupt : kAttemptsIfUnreadable)) break;
+    if (!record) co_await tiers.loop.sleep(500us * (1 << attempt));
   }
   rare_path<"host: a local record is corrupt">();
-  co_return fail(Code::lost, "the page's record on local NVM is corrupt");
+  co_return fail(Code::lost, "the page's record on local NVM is corrupt or unreadable");
 }
 
 Task<Result<PackedPage>> read_pool(Tiers tiers, VmState& vm, PageNo page, PageEntry entry) {

@@ -8,13 +8,27 @@
 
 namespace tierswap {
 
-inline Task<Bytes> salvage(Nvm& nvm, uint64_t offset, uint64_t length) {
-  if (auto bytes = co_await nvm.read(offset, length)) co_return std::move(*bytes);
-  if (length <= kSectorSize)
-    co_return (co_await nvm.read(offset, length)).value_or(Bytes(length, 0));
+struct Salvaged {
+  Bytes bytes;
+  uint32_t unreadable_sectors = 0;
+};
+
+inline Task<Salvaged> salvage(Nvm& nvm, uint64_t offset, uint64_t length) {
+  auto bytes = co_await nvm.read(offset, length);
+  if (!bytes && length <= kSectorSize) bytes = co_await nvm.read(offset, length);
+  if (bytes) co_return Salvaged{std::move(*bytes)};
+  if (length <= kSectorSize) co_return Salvaged{Bytes(length, 0), 1};
   const uint64_t half = round_up(length / 2, kSectorSize);
-  const Bytes first = co_await salvage(nvm, offset, half);
-  co_return first + co_await salvage(nvm, offset + half, length - half);
+  const Salvaged first = co_await salvage(nvm, offset, half);
+  const Salvaged rest = co_await salvage(nvm, offset + half, length - half);
+  co_return Salvaged{first.bytes + rest.bytes, first.unreadable_sectors + rest.unreadable_sectors};
+}
+
+// The fault may pass, and starting without what could not be read would give it up for good.
+inline auto too_unreadable() {
+  return fail(Code::io,
+              "the NVM cannot be read; check the device, copy what is readable to another, or "
+              "empty the data folder to go on without it");
 }
 
 }  // namespace tierswap

@@ -1,7 +1,6 @@
 #include "journal/frame_log.h"
 
 #include "format/frame.h"
-#include "io/salvage.h"
 
 namespace tierswap {
 
@@ -33,12 +32,12 @@ Task<ByteView> FrameLog::read_ahead(uint64_t offset) {
     buffer_ = co_await salvage(nvm_, extents_.offset_of(extent), extents_.bytes());
     buffered_ = extent;
   }
-  co_return ByteView(buffer_).substr(offset - extents_.offset_of(extent));
+  co_return ByteView(buffer_.bytes).substr(offset - extents_.offset_of(extent));
 }
 
 void FrameLog::end_reading() {
   buffered_.reset();
-  Bytes().swap(buffer_);
+  Bytes().swap(buffer_.bytes);
 }
 
 void FrameLog::accept(const Entry& entry) {

@@ -4,7 +4,7 @@
 
 #include "base/task.h"
 #include "format/journal.pb.h"
-#include "io/nvm.h"
+#include "io/salvage.h"
 #include "journal/extents.h"
 
 namespace tierswap {
@@ -30,6 +30,8 @@ class FrameLog {
   // Makes the next commit that was read part of the log.
   void accept(const Entry& entry);
 
+  // Whether the last read may have found nothing only because the disk would not give it.
+  bool end_is_in_doubt() const { return buffer_.unreadable_sectors > 1; }
   void end_reading();
 
   // Adds the commit's frames to `writes`. Fails if the disk has no extent left.
@@ -49,7 +51,7 @@ class FrameLog {
   std::deque<ExtentId> chain_;
   LogPosition end_;
   std::optional<ExtentId> buffered_;
-  Bytes buffer_;
+  Salvaged buffer_;
 };
 
 }  // namespace tierswap

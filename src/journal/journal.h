@@ -46,8 +46,9 @@ class Journal {
 
   Journal(Machine machine, Journaled& state, Options options);
 
-  // Replays the log into the state; a blank or unreadable one gives the mark {0, 0}. Fails on a
-  // disk of another node, size or format. Then the owner claims its extents, and calls start().
+  // Replays the log into the state; a blank or garbled one gives the mark {0, 0}. Fails on a
+  // disk of another node, size or format, or that cannot be read. Then the owner claims its
+  // extents, and calls start().
   Task<Result<>> open();
   void claim(ExtentId extent);
   void start();

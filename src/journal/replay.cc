@@ -42,6 +42,7 @@ Task<Result<>> Journal::replay() {
     if (last) accept(*last);  // A successor proves that it was synced.
     last = std::move(next);
   }
+  if (log_.end_is_in_doubt()) co_return too_unreadable();
   if (!last) co_return {};
   co_return co_await settle_last(std::move(*last));
 }
@@ -52,7 +53,8 @@ Task<Result<>> Journal::settle_last(FrameLog::Entry last) {
   const bool acknowledged = machine_.witness.read() >= mark;
   std::vector<NvmWrite> writes = last.frames;
   for (const auto& data : last.commit.data()) {
-    Bytes bytes = co_await salvage(machine_.nvm, data.offset(), data.length());
+    auto [bytes, unreadable_sectors] = co_await salvage(machine_.nvm, data.offset(), data.length());
+    if (unreadable_sectors > 1) co_return too_unreadable();
     if (!acknowledged && checksum(bytes) != data.checksum()) {
       rare_path<"journal: a commit with torn data is dropped">();
       co_return {};

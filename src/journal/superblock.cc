@@ -52,10 +52,14 @@ Result<> compare(const pb::Superblock& found, const pb::Superblock& expected) {
 
 Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected) {
   std::optional<pb::Superblock> newest;
+  uint32_t unreadable = 0;
   for (const uint64_t offset : kOffsets) {
-    const auto copy = decode(co_await salvage(nvm, offset, kSectorSize));
+    const Salvaged sector = co_await salvage(nvm, offset, kSectorSize);
+    unreadable += sector.unreadable_sectors;
+    const auto copy = decode(sector.bytes);
     if (copy && (!newest || copy->generation() > newest->generation())) newest = copy;
   }
+  if (unreadable == kOffsets.size()) co_return too_unreadable();
   if (newest) {
     if (const auto same = compare(*newest, expected); !same) co_return fail(same);
   }

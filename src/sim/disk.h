@@ -41,6 +41,7 @@ class Disk final : public Nvm {
   Bandwidth reading;
   Bandwidth writing;
   bool syncs_fail = false;
+  bool reads_fail = false;
   std::function<void(uint64_t offset, uint64_t length)> on_read;
   std::function<void(const NvmWrite&)> on_write;
 

@@ -57,7 +57,8 @@ Task<> Node::run() {
 void Node::on_daemon_stopped(const std::string& reason) {
   const bool met_other_disk =
       reason.starts_with("another process has served as") && std::exchange(disk_was_swapped, false);
-  if (!computer().disk.syncs_fail && !met_other_disk)
+  const bool could_not_read = reason.starts_with("the NVM cannot be read") && reads_have_failed;
+  if (!computer().disk.syncs_fail && !met_other_disk && !could_not_read)
     violation("{} stopped without cause: {}", name_, reason);
   serving_ = false;
   world_.loop.post([this, life = starts_] {

@@ -50,6 +50,7 @@ class Node {
   // of that. It has had time to find them when the cluster has healed.
   bool disk_was_swapped = false;
   bool has_bad_sector = false;
+  bool reads_have_failed = false;
 
  protected:
   // Makes the daemon and starts it.

@@ -189,6 +189,34 @@ TEST(RecoveryTraps, ABadBitInAnIdleHostsLastWriteCostsOnlyThatPage) {
   scene.heal_and_read();
 }
 
+TEST(RecoveryTraps, ACleanerThatCannotReadGivesNothingUp) {
+  Scene scene;
+  Disk& disk = scene.host.computer().disk;
+  const auto local = scene.pages_where(&Place::is_local);
+  disk.reads_fail = true;
+  for (int round = 0; round < 3; ++round) scene.write_all({local.begin(), local.begin() + 20});
+  disk.reads_fail = false;
+  EXPECT_TRUE(scene.pages_where(&Place::is_lost).empty());
+  scene.heal_and_read();
+}
+
+TEST(RecoveryTraps, ADiskThatCannotBeReadIsNotTakenForAnEmptyOrAnOldOne) {
+  for (int good_reads = 0; good_reads < 6; ++good_reads) {
+    Scene scene;
+    Disk& disk = scene.host.computer().disk;
+    scene.host.kill();
+    scene.host.reads_have_failed = true;
+    int reads = 0;
+    disk.on_read = [&](uint64_t, uint64_t) { disk.reads_fail = reads++ >= good_reads; };
+    scene.host.start();
+    scene.world.run_for(3s);
+    scene.host.kill();
+    disk.on_read = nullptr;
+    disk.reads_fail = false;
+    scene.heal_and_read();
+  }
+}
+
 // Every start makes a commit, so some of them fall in a rewriting of the log.
 TEST(RecoveryTraps, FullNodesSurviveAnyNumberOfCrashesJustAfterStarting) {
   Scene scene(1, 4);

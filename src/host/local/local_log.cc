@@ -108,7 +108,7 @@ Future<Result<Bytes>> LocalLog::read(Place place) {
 }
 
 Task<Bytes> LocalLog::read(ExtentId extent) {
-  return salvage(nvm_, journal_.offset_of(extent), extent_bytes());
+  co_return (co_await salvage(nvm_, journal_.offset_of(extent), extent_bytes())).bytes;
 }
 
 uint64_t LocalLog::capacity_bytes() const {

@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint32_t kMostBytesAtOnce = 8 * kMiB;
 constexpr Duration kRetryPause = 10ms;
+constexpr Duration kUnreadablePause = 2s;
 constexpr Duration kIdlePause = 250ms;
 
 std::vector<Cargo> live_by_headers(Index& index, ExtentId extent, ByteView bytes) {
@@ -59,8 +60,8 @@ Cleaner::Cleaner(Tiers tiers, Promoter& promoter)
 Task<> Cleaner::keep_room() {
   for (LocalLog& local = tiers_.local;;) {
     Time next_look = kNever;
-    if (under_way_.size() < std::min(local.shortfall(), kMostBytesAtOnce / local.extent_bytes())) {
-      if (const auto victim = chooser_.choose(under_way_)) {
+    if (under_way_ < std::min(local.shortfall(), kMostBytesAtOnce / local.extent_bytes())) {
+      if (const auto victim = chooser_.choose(taken_)) {
         scope_.spawn(clean(*victim));
         continue;
       }
@@ -71,11 +72,15 @@ Task<> Cleaner::keep_room() {
 }
 
 Task<> Cleaner::clean(Victim victim) {
-  under_way_.insert(victim.extent);
-  const Bytes bytes = co_await tiers_.local.read(victim.extent);
-  const std::vector<Cargo> cargo = co_await sound_records(victim.extent, bytes);
-  co_await demote_cold(cargo, victim.coldest_to_stay);
-  rewrite_rest(cargo);
+  ++under_way_;
+  taken_.insert(victim.extent);
+  bool is_whole = false;
+  {
+    const Haul haul = co_await read_sound_records(victim.extent);
+    co_await demote_cold(haul.cargo, victim.coldest_to_stay);
+    rewrite_rest(haul.cargo);
+    is_whole = haul.is_whole;
+  }
   co_await tiers_.stage.durable();
 
   // An empty extent is free one commit later. Any other is left alone for a moment.
@@ -84,13 +89,18 @@ Task<> Cleaner::clean(Victim victim) {
   } else {
     co_await tiers_.loop.sleep(kRetryPause);
   }
-  under_way_.erase(victim.extent);
+  --under_way_;
+  if (!is_whole) {
+    tiers_.local.filled().notify();
+    co_await tiers_.loop.sleep(kUnreadablePause);
+  }
+  taken_.erase(victim.extent);
   tiers_.local.filled().notify();
 }
 
-Task<std::vector<Cargo>> Cleaner::sound_records(ExtentId extent, ByteView bytes) {
-  std::vector<Cargo> sound;
-
+Task<Cleaner::Haul> Cleaner::read_sound_records(ExtentId extent) {
+  Haul haul;
+  const ByteView bytes = haul.buffers.emplace_back(co_await tiers_.local.read(extent));
   std::vector<Cargo> live = live_by_headers(tiers_.index, extent, bytes);
   if (bytes_of(live) < tiers_.index.live_bytes(extent)) {
     live = live_by_tables(tiers_.index, extent, bytes);
@@ -99,23 +109,38 @@ Task<std::vector<Cargo>> Cleaner::sound_records(ExtentId extent, ByteView bytes)
   for (const Cargo& item : live) {
     co_await breather.step();
     if (is_sound(tiers_.index, item)) {
-      sound.push_back(item);
+      haul.cargo.push_back(item);
     } else {
-      co_await give_up_if_corrupt(item);
+      co_await rescue(item, haul);
     }
   }
-  co_return sound;
+  co_return haul;
 }
 
-// The extent may have been reused during the first read, so only a second one convicts.
-Task<> Cleaner::give_up_if_corrupt(Cargo cargo) {
-  const Bytes again = (co_await tiers_.local.read(cargo.from.place)).value_or("");
-  cargo.record = again;
+// The extent may have been reused during the first read, so only a second one convicts. One that
+// fails convicts nothing: the device may give the record another time.
+Task<> Cleaner::rescue(Cargo cargo, Haul& haul) {
+  const Result<Bytes> again = co_await tiers_.local.read(cargo.from.place);
   VmState* vm = if_unchanged(tiers_.index, cargo);
-  if (!vm || is_sound(tiers_.index, cargo)) co_return;
-  rare_path<"mover: a corrupt record is given up">();
+  if (!vm) co_return;
+  const Version version = cargo.from.version;
+  if (const auto cached = tiers_.dram.find(version)) {
+    rare_path<"mover: a bad record is sealed anew from DRAM">();
+    cargo.record = haul.buffers.emplace_back(
+        vm->sealer.seal(cargo.ref.page, version, tiers_.loop.random(), {Bytes(*cached)}));
+  } else {
+    cargo.record = haul.buffers.emplace_back(again.value_or(""));
+  }
+  if (is_sound(tiers_.index, cargo)) co_return haul.cargo.push_back(cargo);
+
   ++tiers_.stats.corrupt_reads;
-  tiers_.stage.place(*vm, cargo.ref.page, {.place = Place::lost()});
+  if (again) {
+    rare_path<"mover: a corrupt record is given up">();
+    tiers_.stage.place(*vm, cargo.ref.page, {.place = Place::lost()});
+  } else {
+    rare_path<"mover: an unreadable record stays behind">();
+    haul.is_whole = false;
+  }
 }
 
 Task<> Cleaner::demote_cold(const std::vector<Cargo>& cargo, float coldest_to_stay) {

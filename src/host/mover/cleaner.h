@@ -14,17 +14,24 @@ class Cleaner {
   Cleaner(Tiers tiers, Promoter& promoter);
 
  private:
+  struct Haul {
+    std::deque<Bytes> buffers;
+    std::vector<Cargo> cargo;
+    bool is_whole = true;  // Or else a record could not be read, and stays behind.
+  };
+
   Task<> keep_room();
   Task<> clean(Victim victim);
-  Task<std::vector<Cargo>> sound_records(ExtentId extent, ByteView bytes);
-  Task<> give_up_if_corrupt(Cargo cargo);
+  Task<Haul> read_sound_records(ExtentId extent);
+  Task<> rescue(Cargo cargo, Haul& haul);
   Task<> demote_cold(const std::vector<Cargo>& cargo, float coldest_to_stay);
   void rewrite_rest(const std::vector<Cargo>& cargo);
 
   Tiers tiers_;
   Promoter& promoter_;
   VictimChooser chooser_;
-  std::set<ExtentId> under_way_;
+  uint32_t under_way_ = 0;
+  std::set<ExtentId> taken_;  // Those under way, and those that are left alone for a while.
   Scope scope_;
 };
 

@@ -12,6 +12,9 @@ constexpr Duration kRetryPause = 100ms;
 constexpr Duration kCallTimeout = 5s;
 // A copy that repair is moving can be missed at both ends, but not time after time.
 constexpr int kDenialsToBelieve = 3;
+// A disk that fails to read may only be in passing trouble, so it is asked for about 2 s.
+constexpr int kFailedReadsInDenial = 7;
+constexpr int kDoubtToBelieve = kDenialsToBelieve * kFailedReadsInDenial;
 
 Task<> report_suspect(PoolLinks& links, Link link, Serial name) {
   pb::Request request;
@@ -25,7 +28,7 @@ struct PoolReader::Search {
   Wanted wanted;
   Signal news;
   bool found = false;
-  std::map<PoolNodeId, int> denials;  // In a row, for each node being asked.
+  std::map<PoolNodeId, int> doubts;  // For each node being asked, in failed reads in a row.
   Scope askers;
 };
 
@@ -72,7 +75,7 @@ std::vector<Link> PoolReader::likely_holders(Serial name) {
 }
 
 void PoolReader::ask(Search& search, const Link& link) {
-  if (search.denials.emplace(link->id(), 0).second) search.askers.spawn(keep_asking(search, link));
+  if (search.doubts.emplace(link->id(), 0).second) search.askers.spawn(keep_asking(search, link));
 }
 
 Task<> PoolReader::keep_asking(Search& search, Link link) {
@@ -95,17 +98,20 @@ Task<> PoolReader::keep_asking(Search& search, Link link) {
 
 bool PoolReader::verify(Search& search, const Link& link, const pb::Reply& reply) {
   const Result<> answered = outcome(reply);
-  const bool denied =
-      answered || failed_with(answered, Code::not_found) || failed_with(answered, Code::corrupt);
-  int& denials = search.denials[link->id()];
-  denials = denied ? denials + 1 : 0;
+  int& doubt = search.doubts[link->id()];
+  if (answered || failed_with(answered, Code::not_found)) {
+    doubt += kFailedReadsInDenial;
+  } else {
+    doubt = failed_with(answered, Code::corrupt) ? doubt + 1 : 0;
+  }
   if (!answered) return false;
   if (reply.data().size() == search.wanted.length && search.wanted.accept(reply.data()))
     return true;
 
   rare_path<"host: a pool node returns wrong bytes">();
   ++stats_.corrupt_reads;
-  if (denials == 1) scope_.spawn(report_suspect(links_, link, search.wanted.segment));
+  if (doubt < 2 * kFailedReadsInDenial)
+    scope_.spawn(report_suspect(links_, link, search.wanted.segment));
   return false;
 }
 
@@ -113,8 +119,8 @@ bool PoolReader::verify(Search& search, const Link& link, const pb::Reply& reply
 Task<bool> PoolReader::is_gone(Search& search) {
   const auto all_deny = [&] {
     return !search.found && std::ranges::all_of(links_.all(), [&](const Link& link) {
-      const auto asked = search.denials.find(link->id());
-      return asked != search.denials.end() && asked->second >= kDenialsToBelieve;
+      const auto asked = search.doubts.find(link->id());
+      return asked != search.doubts.end() && asked->second >= kDoubtToBelieve;
     });
   };
   co_return all_deny() && co_await links_.refresh() && all_deny();

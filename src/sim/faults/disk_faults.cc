@@ -66,6 +66,17 @@ Task<> fail_syncs(Cluster& cluster) {
   disk.syncs_fail = false;
 }
 
+// For less long than a swap-in keeps trying, so it excuses no error.
+Task<> fail_reads(Cluster& cluster) {
+  Node& node = any_node(cluster);
+  Disk& disk = node.computer().disk;
+  if (std::exchange(node.reads_have_failed, true)) co_return;
+  spdlog::debug("fault: reads fail on {}", node.name());
+  disk.reads_fail = true;
+  co_await cluster.world.loop.sleep(cluster.world.loop.jitter(500ms));
+  disk.reads_fail = false;
+}
+
 Task<> lose_host_disk(Cluster& cluster) {
   return lose_disk_maybe_twice(cluster, cluster.world.random().pick(cluster.hosts));
 }

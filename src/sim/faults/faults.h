@@ -23,6 +23,7 @@ Task<> upset_etcd(Cluster& cluster);
 
 // To disks.
 Task<> fail_syncs(Cluster& cluster);
+Task<> fail_reads(Cluster& cluster);
 Task<> lose_host_disk(Cluster& cluster);
 Task<> lose_pool_disk(Cluster& cluster);
 Task<> spoil_sector(Cluster& cluster);

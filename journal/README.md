@@ -23,6 +23,7 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [05 Storms on one machine](05-storms-on-one-machine.md) | Overload closes each guest's window of evictions; one thread stays the default |
 | [50 Paging QEMU](50-paging-qemu.md) | A preloaded library takes over an unmodified QEMU's RAM |
 | [51 Changing limits](51-changing-limits.md) | A new pager takes over, and a shrinking guest gets one frame back for every two |
+| [98 Disk or memory](98-disk-or-memory.md) | A first memory guest takes an unused VM for good; `vm set` loosens before it tightens |
 
 ## Placement
 

@@ -44,6 +44,7 @@ class MemoryGuest:
         fcntl.ioctl(self.faults, UFFDIO_REGISTER, struct.pack("4Q", self.address, pages * PAGE, 3, 0))
         self.lock = os.open(path + ".lock", os.O_RDWR)
         fcntl.fcntl(self.lock, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0))
+        self.admitted = False
         self.stopped = None  # The daemon's reason.
         self._closing = False
         self._link = socket.socket(socket.AF_UNIX)
@@ -60,6 +61,7 @@ class MemoryGuest:
                     if verdict[0] != 0:
                         self.stopped = verdict[1:].rstrip(b"\0").decode()
                         return
+                    self.admitted = True
             except OSError:
                 time.sleep(0.01)
             self._link.close()

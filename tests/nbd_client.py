@@ -29,9 +29,13 @@ def header(command, offset, length, cookie=0, flags=0):
 class NbdClient:
     def __init__(self, uri):
         self.socket = connect(uri)
-        self.receive(18)
-        self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0))
-        self.size, _ = struct.unpack(">QH", self.receive(10))
+        try:
+            self.receive(18)
+            self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0))
+            self.size, _ = struct.unpack(">QH", self.receive(10))
+        except OSError:
+            self.socket.close()
+            raise
 
     def __enter__(self):
         return self

@@ -49,12 +49,13 @@ void VmSockets::open(SwapSpace& space) {
 Result<VmSockets::Pair> VmSockets::open_pair(SwapSpace& space) {
   const auto paths = socket_paths(config_.socket_folder(), space.spec().name());
   if (!paths) return fail(paths);
-  auto disk =
-      NbdExport::open(loop_, space, borrowed_, paths->nbd(), std::chrono::seconds(config_.hold_s));
+  auto tenancy = std::make_unique<Tenancy>(space);
+  auto disk = NbdExport::open(loop_, space, *tenancy, borrowed_, paths->nbd(),
+                              std::chrono::seconds(config_.hold_s));
   if (!disk) return fail(disk);
-  auto memory = MemoryEndpoint::open(loop_, space, paths->memory());
+  auto memory = MemoryEndpoint::open(loop_, space, *tenancy, paths->memory());
   if (!memory) return fail(memory);
-  return Pair{std::move(*disk), std::move(*memory)};
+  return Pair{std::move(tenancy), std::move(*disk), std::move(*memory)};
 }
 
 void VmSockets::close(SwapSpace& space) {

@@ -180,7 +180,10 @@ void Admission::open(VmState& state) {
 
 // Also without cause now and then, since a change that timed out may take effect much later.
 Task<> Admission::keep_mirroring() {
-  for (int round = 1;; ++round) {
+  const auto is_memory = [](const auto& named) { return named.second.spec().is_memory(); };
+  for (int64_t round = 1, memories = 0;; ++round) {
+    const int64_t before = std::exchange(memories, std::ranges::count_if(vms_, is_memory));
+    mirror_in_doubt_ |= memories != before;
     if (std::exchange(mirror_in_doubt_, false) || round % kMirrorEvery == 0) {
       std::ignore = co_await one_at_a_time(mirror());
     }
@@ -199,7 +202,7 @@ Task<Result<>> Admission::mirror() {
   std::set<uint64_t> mirrored;
   for (const pb::VmSpec& spec : *listed) {
     const VmState* vm = tiers_.index.find(VmId{spec.id()});
-    if (vm && vm->spec.quota_bytes() == spec.quota_bytes()) mirrored.insert(spec.id());
+    if (vm && vm->spec.SerializeAsString() == spec.SerializeAsString()) mirrored.insert(spec.id());
     if (vm) continue;
     if (const auto erased = co_await registry_.erase_vm(spec); !erased) co_return erased;
   }

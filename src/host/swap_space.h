@@ -48,6 +48,9 @@ class SwapSpace {
   // Whether swap-outs, of any VM, are waiting for room.
   virtual bool is_short_of_room() const = 0;
 
+  // Sets `is_memory` in the spec, by a change that is ordered before all later ones.
+  virtual void record_as_memory() = 0;
+
   // For memory guests alone. From lend() to reclaim() the guest's memory holds the page, so its
   // stored copy is spare and may be dropped, and then reads as zeros. Lend once the page is
   // installed; reclaim before its eviction starts, and for every page when the guest detaches.

@@ -121,6 +121,12 @@ bool Vm::is_cut_off(PageNo page) const {
            tiers_.pool.reader.is_reachable(tiers_.index.segments().at(place.segment())));
 }
 
+void Vm::record_as_memory() {
+  pb::HostChange change;
+  change.add_vms_made_memory(state_.spec.id());
+  tiers_.stage.append(change);
+}
+
 void Vm::lend(PageNo page, Need need) {
   const PageEntry entry = state_.table.get(page);
   if (!entry.place.is_stored()) return;

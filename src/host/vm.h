@@ -27,6 +27,7 @@ class Vm final : public SwapSpace {
   bool is_cut_off(PageNo page) const override;
   bool is_short_of_room() const override { return tiers_.local.writers_wait(); }
 
+  void record_as_memory() override;
   void lend(PageNo page, Need need) override;
   void reclaim(PageNo page) override { state_.table.set_lent(page, false); }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;

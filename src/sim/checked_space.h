@@ -31,6 +31,7 @@ class CheckedSpace final : public SwapSpace {
   bool is_stored(PageNo page) const override { return space_.is_stored(page); }
   bool is_cut_off(PageNo page) const override { return space_.is_cut_off(page); }
   bool is_short_of_room() const override { return space_.is_short_of_room(); }
+  void record_as_memory() override { space_.record_as_memory(); }
   void count_swap_out(Duration since_chosen) override { space_.count_swap_out(since_chosen); }
   void count_wait(Duration guest_waited) override { space_.count_wait(guest_waited); }
 

@@ -79,6 +79,7 @@ class FakeSpace final : public SwapSpace {
   bool is_cut_off(PageNo page) const override { return cut_off_.contains(page); }
   bool is_short_of_room() const override { return false; }
 
+  void record_as_memory() override { vm.set_is_memory(true); }
   void lend(PageNo page, Need) override {
     ensure(lent.insert(page).second, "a page is lent once");
     if (drops_lent_copies) stored.erase(page);

@@ -20,18 +20,24 @@ constexpr Duration kLockPollTime = 200ms;
 
 }  // namespace
 
-// The lock file is empty unless the swap space may hold a guest's pages.
+// The lock file is empty unless the swap space may hold a guest's pages. So while a guest lives it
+// says that the VM is memory, even if the spec's word for that went with the host's disk.
 class MemoryEndpoint::Parts {
  public:
-  Parts(LinuxLoop& loop, SwapSpace& space, std::unique_ptr<UnixListener> listener,
+  Parts(LinuxLoop& loop, SwapSpace& space, Tenancy& tenancy, std::unique_ptr<UnixListener> listener,
         std::string lock_path, Fd lock)
       : loop_(loop),
         space_(space),
+        tenancy_(tenancy),
         listener_(std::move(listener)),
         lock_path_(std::move(lock_path)),
         lock_(std::move(lock)),
         door_(loop) {
-    if (::lseek(lock_.get(), 0, SEEK_END) > 0) cleaning_.emplace().spawn(clean_up());
+    const bool had_guest = ::lseek(lock_.get(), 0, SEEK_END) > 0;
+    if (had_guest) tenancy_.take_as_memory();
+    if (had_guest || (tenancy_.is_memory() && space_.used_pages() > 0)) {
+      cleaning_.emplace().spawn(clean_up());
+    }
     tasks_.spawn(accept());
   }
 
@@ -115,6 +121,7 @@ class MemoryEndpoint::Parts {
     auto request = co_await hear_hello(socket, watch);
     if (!request) co_return fail(request);
     if (!co_await vacancy()) co_return fail(Code::conflict, name() + " has a guest already");
+    if (const Result<> free = tenancy_.check_not_a_disk(); !free) co_return free;
     const auto memory = LinuxGuestMemory::adopt(
         loop_, std::move(*request), VmId{space_.spec().id()}, [this, &socket](const Error& why) {
           spdlog::error("stopping the guest of {}: {}", name(), why.message);
@@ -125,6 +132,7 @@ class MemoryEndpoint::Parts {
         Pager::admit(space_.spec(), (*memory)->pages(), (*memory)->resident_limit());
     if (!admitted) co_return admitted;
 
+    tenancy_.take_as_memory();
     cleaning_.reset();
     std::ignore = ::ftruncate(lock_.get(), 1);
     attach::send_verdict(socket, {});
@@ -165,6 +173,7 @@ class MemoryEndpoint::Parts {
 
   LinuxLoop& loop_;
   SwapSpace& space_;
+  Tenancy& tenancy_;
   std::unique_ptr<UnixListener> listener_;
   std::string lock_path_;
   Fd lock_;
@@ -177,14 +186,15 @@ class MemoryEndpoint::Parts {
 };
 
 Result<std::unique_ptr<MemoryEndpoint>> MemoryEndpoint::open(LinuxLoop& loop, SwapSpace& space,
+                                                             Tenancy& tenancy,
                                                              const std::string& path) {
   auto listener = UnixListener::open(loop, path);
   if (!listener) return fail(listener);
   const std::string lock_path = attach::lock_path(path);
   Fd lock(::open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!lock) return fail_errno("cannot open " + lock_path);
-  return std::unique_ptr<MemoryEndpoint>(new MemoryEndpoint(
-      std::make_unique<Parts>(loop, space, std::move(*listener), lock_path, std::move(lock))));
+  return std::unique_ptr<MemoryEndpoint>(new MemoryEndpoint(std::make_unique<Parts>(
+      loop, space, tenancy, std::move(*listener), lock_path, std::move(lock))));
 }
 
 MemoryEndpoint::MemoryEndpoint(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}

@@ -8,7 +8,7 @@
 #include <memory>
 #include <string>
 
-#include "host/swap_space.h"
+#include "front/tenancy.h"
 
 namespace tierswap {
 
@@ -18,7 +18,7 @@ class MemoryEndpoint {
  public:
   // Replaces a socket left at `path`, and keeps a file `path`.lock beside it.
   static Result<std::unique_ptr<MemoryEndpoint>> open(LinuxLoop& loop, SwapSpace& space,
-                                                      const std::string& path);
+                                                      Tenancy& tenancy, const std::string& path);
 
   // Leaves no task behind. An attached guest keeps its pages, and waits for the next endpoint.
   ~MemoryEndpoint();

@@ -11,10 +11,10 @@ constexpr size_t kMaxSessions = 64;
 
 class Export final : public NbdExport {
  public:
-  Export(LinuxLoop& loop, SwapSpace& space, nbd::Borrowed& borrowed, Duration hold,
-         std::unique_ptr<UnixListener> listener)
+  Export(LinuxLoop& loop, SwapSpace& space, Tenancy& tenancy, nbd::Borrowed& borrowed,
+         Duration hold, std::unique_ptr<UnixListener> listener)
       : loop_(loop),
-        shared_{.disk{loop, space, hold}, .borrowed = borrowed},
+        shared_{.disk{loop, space, hold}, .tenancy = tenancy, .borrowed = borrowed},
         listener_(std::move(listener)) {
     scope_.spawn(accept_all());
   }
@@ -54,12 +54,12 @@ class Export final : public NbdExport {
 }  // namespace
 
 Result<std::unique_ptr<NbdExport>> NbdExport::open(LinuxLoop& loop, SwapSpace& space,
-                                                   nbd::Borrowed& borrowed,
+                                                   Tenancy& tenancy, nbd::Borrowed& borrowed,
                                                    const std::filesystem::path& socket,
                                                    Duration hold) {
   Result<std::unique_ptr<UnixListener>> listener = UnixListener::open(loop, socket);
   if (!listener) return fail(listener);
-  return std::make_unique<Export>(loop, space, borrowed, hold, std::move(*listener));
+  return std::make_unique<Export>(loop, space, tenancy, borrowed, hold, std::move(*listener));
 }
 
 }  // namespace tierswap

@@ -5,7 +5,7 @@
 #include <filesystem>
 
 #include "front/nbd/allowance.h"
-#include "host/swap_space.h"
+#include "front/tenancy.h"
 #include "io/linux/linux_loop.h"
 
 namespace tierswap {
@@ -15,7 +15,7 @@ class NbdExport {
   // A write that finds no room is held for `hold` before it is refused. All of a host's exports
   // share `borrowed`.
   static Result<std::unique_ptr<NbdExport>> open(LinuxLoop& loop, SwapSpace& space,
-                                                 nbd::Borrowed& borrowed,
+                                                 Tenancy& tenancy, nbd::Borrowed& borrowed,
                                                  const std::filesystem::path& socket,
                                                  Duration hold = 10s);
   virtual ~NbdExport() = default;

@@ -53,6 +53,7 @@ struct MapSpace final : SwapSpace {
   bool is_zero(PageNo page) const override { return !is_stored(page); }
   bool is_cut_off(PageNo) const override { return false; }
   bool is_short_of_room() const override { return false; }
+  void record_as_memory() override {}
   void lend(PageNo, Need) override {}
   void reclaim(PageNo) override {}
   bool swap_out_unchanged(PageNo, Version, const PackedPage&) override { return false; }
@@ -123,8 +124,10 @@ struct NbdExportTest : testing::Test {
   std::string socket = folder / "nbd";
   LinuxLoop loop;
   MapSpace space{loop};
+  Tenancy tenancy{space};
   nbd::Borrowed borrowed = 0;
-  std::unique_ptr<NbdExport> served = NbdExport::open(loop, space, borrowed, socket, 1h).value();
+  std::unique_ptr<NbdExport> served =
+      NbdExport::open(loop, space, tenancy, borrowed, socket, 1h).value();
   Client client{loop, socket};
 };
 
@@ -135,6 +138,16 @@ TEST_F(NbdExportTest, AnswersToItsNameOrNoneInEitherHandshake) {
   for (const uint32_t handshake : {0U, LIBNBD_HANDSHAKE_FLAG_MASK}) {
     EXPECT_EQ(nbd_get_size(Client(loop, socket, "", handshake).nbd()), 64 << 20);
     EXPECT_EQ(nbd_aio_is_ready(Client(loop, socket, "vm1", handshake).nbd()), 0);
+  }
+}
+
+TEST_F(NbdExportTest, AClientKeepsAGuestOutAndAGuestAllClients) {
+  EXPECT_FALSE(tenancy.check_not_a_disk());
+  nbd_aio_disconnect(client.nbd(), 0);
+  while (!tenancy.check_not_a_disk()) client.step();
+  tenancy.take_as_memory();
+  for (const uint32_t handshake : {0U, LIBNBD_HANDSHAKE_FLAG_MASK}) {
+    EXPECT_EQ(nbd_aio_is_ready(Client(loop, socket, "vm0", handshake).nbd()), 0);
   }
 }
 
@@ -163,7 +176,7 @@ TEST_F(NbdExportTest, ReadsOvertakeAHeldWrite) {
 
 TEST_F(NbdExportTest, RefusesAWriteAfterTheHold) {
   served.reset();
-  served = NbdExport::open(loop, space, borrowed, socket, 5ms).value();
+  served = NbdExport::open(loop, space, tenancy, borrowed, socket, 5ms).value();
   space.held = {0};
   EXPECT_EQ(Client(loop, socket).write(0, "a"), ENOSPC);
 }

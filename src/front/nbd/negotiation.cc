@@ -22,6 +22,7 @@ constexpr uint32_t kAck = 1;
 constexpr uint32_t kServer = 2;
 constexpr uint32_t kInformation = 3;
 constexpr uint32_t kUnsupported = 0x80000001;
+constexpr uint32_t kForbidden = 0x80000002;
 constexpr uint32_t kInvalid = 0x80000003;
 constexpr uint32_t kUnknownExport = 0x80000006;
 
@@ -103,7 +104,7 @@ Negotiation::Step Negotiation::answer(uint32_t option, ByteView data, Bytes& out
 }
 
 Negotiation::Step Negotiation::open_by_name(ByteView name, Bytes& output) const {
-  if (!is_ours(name)) return Step::ended;
+  if (!is_ours(name) || withheld_) return Step::ended;
   put(output, size_, kAbilities);
   if (pads_) output.append(124, '\0');
   return Step::agreed;
@@ -113,6 +114,11 @@ bool Negotiation::describe(uint32_t option, ByteView data, Bytes& output) const 
   const std::optional<ByteView> name = asked_name(data);
   if (!name || !is_ours(*name)) {
     reply(output, option, name ? kUnknownExport : kInvalid, "this socket serves only " + name_);
+    return false;
+  }
+  if (withheld_) {
+    reply(output, option, kForbidden,
+          "VM " + name_ + " is a guest's memory, not a swap disk; add another VM for the disk");
     return false;
   }
   Bytes about_export;

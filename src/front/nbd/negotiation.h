@@ -17,6 +17,9 @@ class Negotiation {
 
   static Bytes greeting();
 
+  // For a VM that is a guest's memory. No client is let in from here on.
+  void withhold_export() { withheld_ = true; }
+
   // Takes at most one whole message from `input`, and appends the answer to `output`.
   Step advance(ByteView& input, Bytes& output);
 
@@ -31,6 +34,7 @@ class Negotiation {
   uint64_t size_;
   bool has_flags_ = false;
   bool pads_ = true;
+  bool withheld_ = false;
 };
 
 }  // namespace tierswap::nbd

@@ -36,6 +36,7 @@ Session::Session(LinuxLoop& loop, Shared& shared, Fd socket)
       socket_(loop, std::move(socket), allowance_) {}
 
 Session::~Session() {
+  if (!negotiating_) shared_.tenancy.disk_client_left();
   if (shared_.long_reader == this) shared_.long_reader = nullptr;
 }
 
@@ -45,22 +46,25 @@ Task<> Session::run() {
 }
 
 Task<> Session::converse() {
-  if (co_await negotiate()) {
-    negotiating_ = false;
-    co_await take_requests();
-  }
+  if (co_await negotiate()) co_await take_requests();
   co_await allowance_.wait_until_empty();
   hang_up();
 }
 
+// Nothing waits between the last look at the tenancy and this client's being counted in it.
 Task<bool> Session::negotiate() {
   using Step = Negotiation::Step;
   Negotiation negotiation(shared_.disk.name(), shared_.disk.size());
   socket_.send(Negotiation::greeting());
   while (true) {
     co_await allowance_.wait_until_empty();
+    if (shared_.tenancy.is_memory()) negotiation.withhold_export();
     Bytes answer;
     const Step step = negotiation.advance(socket_.input(), answer);
+    if (step == Step::agreed) {
+      negotiating_ = false;
+      shared_.tenancy.disk_client_came();
+    }
     socket_.send(std::move(answer));
     if (step == Step::agreed || step == Step::ended) co_return step == Step::agreed;
     if (step == Step::needs_input && !co_await socket_.receive()) co_return false;

@@ -6,6 +6,7 @@
 #include "front/nbd/client_socket.h"
 #include "front/nbd/request_parser.h"
 #include "front/nbd/swap_disk.h"
+#include "front/tenancy.h"
 
 namespace tierswap::nbd {
 
@@ -14,6 +15,7 @@ class Session {
   // What the sessions of one export have in common.
   struct Shared {
     SwapDisk disk;
+    Tenancy& tenancy;
     Borrowed& borrowed;
     uint64_t sessions_begun = 0;
     uint64_t last_changer = 0;       // The number of the session that made the last change.

@@ -45,6 +45,9 @@ void Index::apply(ByteView encoded) {
   for (const pb::VmSpec& spec : change.quotas_changed()) {
     if (VmState* vm = find(VmId{spec.id()})) vm->spec.set_quota_bytes(spec.quota_bytes());
   }
+  for (const uint64_t id : change.vms_made_memory()) {
+    if (VmState* vm = find(VmId{id})) vm->spec.set_is_memory(true);
+  }
 }
 
 void Index::add_vm(const pb::HostChange::VmAdded& added) {

@@ -1,0 +1,41 @@
+// Keeps a VM from being a swap disk and a guest's memory at once, since each would change the
+// other's pages. The VM's two front ends share it, on its shard's loop.
+//
+// A VM starts as a disk. A memory guest may take it while it has no client and no page, and from
+// then on it is memory for good, which its spec records. That record is staged before any of the
+// guest's pages, so none is durable without it.
+#pragma once
+
+#include "host/swap_space.h"
+
+namespace tierswap {
+
+class Tenancy {
+ public:
+  explicit Tenancy(SwapSpace& space) : space_(space) {}
+
+  bool is_memory() const { return taken_ || space_.spec().is_memory(); }
+
+  void disk_client_came() { ++disk_clients_; }
+  void disk_client_left() { --disk_clients_; }
+
+  // Whether a memory guest may attach.
+  Result<> check_not_a_disk() const {
+    if (is_memory() || (disk_clients_ == 0 && space_.used_pages() == 0)) return {};
+    const char* evidence = disk_clients_ > 0 ? "has a client" : "holds pages";
+    return fail(Code::conflict, "VM " + space_.spec().name() + " is a swap disk, and " + evidence +
+                                    "; add another VM, or remove this one and add it again");
+  }
+
+  void take_as_memory() {
+    if (!is_memory()) space_.record_as_memory();
+    taken_ = true;
+  }
+
+ private:
+  SwapSpace& space_;
+  uint32_t disk_clients_ = 0;
+  bool taken_ = false;  // The spec follows a commit later.
+};
+
+}  // namespace tierswap

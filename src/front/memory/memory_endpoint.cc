@@ -51,14 +51,16 @@ class MemoryEndpoint::Parts {
                             Task<Result<>> set_quota) {
     const Result<uint32_t> limit = check_limits(quota_bytes, resident_bytes);
     if (!limit) co_return fail(limit);
+    // A crash leaves either quota, and the higher resident limit suits both.
+    const uint32_t before = resident_limit();
+    if (guest_ != nullptr) guest_->memory->set_resident_limit(std::max(before, *limit));
     changing_limits_ = true;
     const Result<> result = co_await set_quota;
     changing_limits_ = false;
     door_.notify();
-    if (result && guest_ != nullptr) {
-      guest_->memory->set_resident_limit(*limit);
-      start_pager();
-    }
+    if (guest_ == nullptr) co_return result;
+    guest_->memory->set_resident_limit(result ? *limit : before);
+    if (result) start_pager();
     co_return result;
   }
 

@@ -199,12 +199,31 @@ class LimitsTest : public EndpointFixture {
     return done.get_future().get();
   }
 
+  // The daemon dies with the new quota durable or not, and before it hears of that.
+  void die_setting_limits(uint32_t quota, uint32_t resident, bool durable) {
+    in_daemon([&] {
+      const Promise<Result<>> never;
+      Scope dying;
+      dying.spawn(ignore(
+          endpoint_->set_limits(quota * kPageSize, resident * kPageSize, await(never.future()))));
+      if (durable) space_.vm.set_quota_bytes(quota * kPageSize);
+    });
+    stop_daemon();
+  }
+
+  std::optional<Error> refusal_;
+
  private:
   Task<> change(uint32_t quota, uint32_t resident, std::promise<Result<>>& done) {
     done.set_value(
-        co_await endpoint_->set_limits(quota * kPageSize, resident * kPageSize, agree()));
+        co_await endpoint_->set_limits(quota * kPageSize, resident * kPageSize, answer()));
   }
-  static Task<Result<>> agree() { co_return {}; }
+  Task<Result<>> answer() {
+    if (refusal_) co_return std::unexpected(*refusal_);
+    co_return {};
+  }
+  static Task<Result<>> await(Future<Result<>> future) { co_return co_await future; }
+  static Task<> ignore(Task<Result<>> task) { std::ignore = co_await task; }
 
   Scope scope_;
 };
@@ -230,6 +249,24 @@ TEST_F(LimitsTest, ANewLimitOutlivesTheDaemonButNotTheGuest) {
   attach();
   fill({0, kPages}, 200);
   expect_filled({0, kPages}, 200);
+}
+
+TEST_F(LimitsTest, ACrashInMidChangeLeavesLimitsThatSuitEachOther) {
+  RawGuest guest(kPages);
+  ASSERT_TRUE(guest.attach(socket_));
+  die_setting_limits(kPages / 2, kPages - kLimit, true);
+  start_daemon();
+  ASSERT_TRUE(guest.attach(socket_));
+  die_setting_limits(kPages, kLimit, false);
+  start_daemon();
+  EXPECT_TRUE(guest.attach(socket_));
+}
+
+TEST_F(LimitsTest, ARefusedQuotaLeavesTheResidentLimitAsItWas) {
+  attach();
+  refusal_ = Error{Code::no_space};
+  EXPECT_FALSE(set_limits(kPages, kPages));
+  EXPECT_EQ(in_daemon([&] { return endpoint_->resident_limit_bytes(); }), kLimit * kPageSize);
 }
 
 TEST_F(LimitsTest, LimitsThatTheGuestCouldNotWorkWithinAreRefused) {

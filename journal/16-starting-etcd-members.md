@@ -21,8 +21,8 @@ The minder notes the member's identity and the place of its last record in the s
 once more when etcd has gone. It syncs the log first, so that a note never claims more than the disk holds. A disk that matches its
 note starts with no other member needed. An empty disk may found a cluster only while a file from `init` says so.
 
-With no note, after a reboot, we fall back on the second option. So **a reboot, a rollback and no quorum among the others, all at
-once, can still lose a write.** That is the run above. Running nodes put their records back, and no page rests on etcd alone.
+With no note, after a reboot, we at first fell back on the second option. So a reboot, a rollback and no quorum among the others, all at
+once, could still lose a write. [Entry 91](91-a-roll-call.md) closes that.
 
 ## Measured
 

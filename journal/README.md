@@ -61,6 +61,7 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 |---|---|
 | [15 Noticing an old disk](15-noticing-an-old-disk.md) | The change in etcd that issues an incarnation also raises the disk's mark |
 | [16 Starting etcd members](16-starting-etcd-members.md) | A minder follows etcd's log, and a member whose disk went back rejoins as a learner |
+| [91 A roll call](91-a-roll-call.md) | Rebooted members hear from all the others, and no quorum forms without the newest log |
 | [71 The wrong disk](71-the-wrong-disk.md) | A host changes nothing until a recovery is possible, and stops if its file is deleted |
 | [120 A read that fails](120-a-read-that-fails.md) | Only bytes that were read and are wrong give up a page or a disk |
 

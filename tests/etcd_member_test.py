@@ -1,7 +1,9 @@
 """An etcd member whose disk went back must not vote until it has caught up."""
 
+import subprocess
 import time
 import unittest
+from pathlib import Path
 
 from cluster import Cluster, is_running, run, wait_until
 
@@ -88,6 +90,67 @@ class OldDisk(EtcdTest):
             return self.get("etcd/1")
 
         self.assertEqual(wait_until(answers, self.cluster.logs), "later")
+
+
+class NoEvidence(EtcdTest):
+    """A reboot takes away the note that would have given an old disk away."""
+
+    def go_back_and_reboot(self, *members):
+        def spoil(snapshot):
+            self.cluster.roll_back("etcd/1", snapshot)
+            for member in members:
+                self.cluster.forget_uptime(member)
+        return spoil
+
+    def test_an_old_disk_does_not_vote(self):
+        self.assert_no_quorum_with_a_lagging_member(self.go_back_and_reboot("etcd/1"))
+
+    def test_nor_when_all_have_rebooted(self):
+        self.assert_no_quorum_with_a_lagging_member(self.go_back_and_reboot(*MEMBERS))
+
+    def reboot_all(self):
+        self.cluster.kill(*MEMBERS)
+        for member in MEMBERS:
+            self.cluster.forget_uptime(member)
+
+    def test_two_make_a_quorum_when_the_third_says_that_it_has_nothing(self):
+        self.put("etcd/0", "kept")
+        self.assert_everywhere("kept")
+        self.reboot_all()
+        self.cluster.wipe("etcd/0")
+        self.cluster.restart(*MEMBERS)
+        self.assert_everywhere("kept")
+
+    def test_a_learner_is_not_counted_on_for_a_quorum(self):
+        """etcd/0 is made a learner by hand, and started as plain etcd, so that nothing promotes it."""
+        command = Path(f"/proc/{self.cluster.nodes['etcd/0']['pid']}/cmdline").read_text().split("\0")[:-1]
+        self.cluster.kill("etcd/0")
+        self.cluster.wipe("etcd/0")
+        self.put("etcd/1", "kept")
+        seat = next(line for line in self.etcdctl("etcd/1", "member", "list").stdout.splitlines() if "etcd0" in line)
+        number, _, _, url, *_ = seat.split(", ")
+        for change in ("remove", number), ("add", "etcd0", "--learner", f"--peer-urls={url}"):
+            wait_until(lambda: self.etcdctl("etcd/1", "member", *change).returncode == 0, self.cluster.logs)
+        self.assertEqual(wait_until(lambda: self.get("etcd/2"), "the change to spread"), "kept")
+        learner = subprocess.Popen([*command, "--initial-cluster-state=existing"], cwd=self.cluster.scratch,
+                                   stderr=subprocess.DEVNULL)
+        self.addCleanup(learner.wait)
+        self.addCleanup(learner.kill)
+        wait_until(lambda: ", started, etcd0" in self.etcdctl("etcd/1", "member", "list").stdout, "the learner")
+        self.cluster.kill("etcd/1", "etcd/2")
+        for member in "etcd/1", "etcd/2":
+            self.cluster.forget_uptime(member)
+        self.cluster.restart("etcd/1", "etcd/2")
+        self.assertEqual(wait_until(lambda: self.get("etcd/2"), self.cluster.logs), "kept")
+
+    def test_an_operator_overrides_when_a_member_is_gone_for_good(self):
+        self.put("etcd/0", "kept")
+        self.reboot_all()
+        self.cluster.restart("etcd/0", "etcd/1")
+        wait_until(lambda: "waiting to hear from etcd/2" in self.cluster.logs(), self.cluster.logs)
+        self.cluster.kill("etcd/0", "etcd/1")
+        self.cluster.restart("etcd/0", "etcd/1", extra=["--trust-disk"])
+        self.assertEqual(wait_until(lambda: self.get("etcd/1"), self.cluster.logs), "kept")
 
 
 class EmptyDisk(EtcdTest):

@@ -31,12 +31,18 @@ const Command kDaemons([](CLI::App& program) {
   add_daemon<PoolNodeConfig>(program, "pool-node", "Lend this machine's NVM to the pool",
                              run_pool_node);
 
-  const auto alone = std::make_shared<bool>(false);
-  add_daemon<EtcdMemberConfig>(
+  const auto order = std::make_shared<EtcdOverride>(EtcdOverride::none);
+  CLI::App& member = add_daemon<EtcdMemberConfig>(
       program, "etcd-member", "Run etcd, never voting from an old or empty disk",
-      [alone](const EtcdMemberConfig& config) { return run_etcd_member(config, *alone); })
-      .add_flag("--alone", *alone,
-                "Start a new etcd from this disk, when most others are gone for good");
+      [order](const EtcdMemberConfig& config) { return run_etcd_member(config, *order); });
+  CLI::Option* trust_disk = member.add_flag_callback(
+      "--trust-disk", [order] { *order = EtcdOverride::trust_disk; },
+      "Vote after a reboot without hearing from a member that is gone for good");
+  member
+      .add_flag_callback(
+          "--alone", [order] { *order = EtcdOverride::alone; },
+          "Start a new etcd from this disk, when most others are gone for good")
+      ->excludes(trust_disk);
 });
 
 }  // namespace

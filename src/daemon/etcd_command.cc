@@ -9,12 +9,6 @@
 namespace tierswap {
 namespace {
 
-// etcd binds only to IP addresses.
-std::string bindable(const std::string& address) {
-  const Address parsed = parse_address(address).value_or(Address{});
-  return is_ip(parsed.host) ? address : fmt::format("0.0.0.0:{}", parsed.port);
-}
-
 std::string member_list(const EtcdMemberConfig& config, const EtcdStart& start) {
   std::string list;
   for (const std::string& peer : start.peers) {
@@ -25,6 +19,11 @@ std::string member_list(const EtcdMemberConfig& config, const EtcdStart& start) 
 }
 
 }  // namespace
+
+std::string bindable(const std::string& address) {
+  const Address parsed = parse_address(address).value_or(Address{});
+  return is_ip(parsed.host) ? address : fmt::format("0.0.0.0:{}", parsed.port);
+}
 
 std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const EtcdStart& start) {
   const std::string& client = config.etcd[config.id];

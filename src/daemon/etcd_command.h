@@ -14,6 +14,9 @@ struct EtcdStart {
   bool alone = false;              // Forget the members that the disk knows of.
 };
 
+// Only an IP address can be listened on. For a name, that is all of them.
+std::string bindable(const std::string& address);
+
 std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const EtcdStart& start);
 
 }  // namespace tierswap

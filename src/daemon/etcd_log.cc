@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <ranges>
+
 #include "base/units.h"
 #include "format/checksum.h"
 #include "format/etcd_log.pb.h"
@@ -13,7 +15,7 @@ namespace {
 // file is made full of zeros, and its second record names the member.
 constexpr uint64_t kWord = sizeof(uint64_t);
 constexpr uint64_t kLengthMask = (uint64_t{1} << 56) - 1;
-constexpr uint64_t kMaxIdentityBytes = 256;
+constexpr uint64_t kMaxRecordBytes = 4 * kMiB;
 
 uint64_t length_at(const Fd& file, uint64_t offset) {
   uint64_t word = 0;
@@ -25,13 +27,20 @@ uint64_t record_after(const Fd& file, uint64_t offset) {
   return offset + kWord + round_up(length_at(file, offset), kWord);
 }
 
-Bytes identity_of(const Fd& file) {
-  const uint64_t second = record_after(file, 0);
-  Bytes bytes(std::min(length_at(file, second), kMaxIdentityBytes), 0);
-  std::ignore = ::pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(second + kWord));
+pb::EtcdLogRecord record_at(const Fd& file, uint64_t offset) {
+  Bytes bytes(std::min(length_at(file, offset), kMaxRecordBytes), 0);
+  std::ignore = ::pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset + kWord));
   pb::EtcdLogRecord record;
   record.ParseFromString(bytes);
-  return record.data();
+  return record;
+}
+
+// A torn record counts for nothing, or else for an entry that this member never acknowledged.
+template <class Message>
+LogEnd position_in(const pb::EtcdLogRecord& record) {
+  Message message;
+  return message.ParseFromString(record.data()) ? LogEnd{message.term(), message.index()}
+                                                : LogEnd{};
 }
 
 }  // namespace
@@ -49,15 +58,40 @@ uint64_t EtcdLog::member_id() const {
   return owner.ParseFromString(identity_) ? owner.member_id() : 0;
 }
 
-// A folder that is swapped for an older one is not followed back.
-void EtcdLog::open_newest_file() {
-  std::string newest = file_name_;
+// A new file may have no entry yet, and a snapshot may be of an earlier entry than the last.
+LogEnd EtcdLog::end() const {
+  LogEnd entry;
+  LogEnd snapshot;
+  for (const std::string& name : file_names() | std::views::reverse) {
+    const Fd file(::open((folder_ / name).c_str(), O_RDONLY | O_CLOEXEC));
+    for (uint64_t at = 0; length_at(file, at) > 0; at = record_after(file, at)) {
+      const pb::EtcdLogRecord record = record_at(file, at);
+      if (record.type() == pb::EtcdLogRecord::SNAPSHOT) {
+        snapshot = std::max(snapshot, position_in<pb::EtcdLogSnapshot>(record));
+      } else if (record.type() == pb::EtcdLogRecord::ENTRY) {
+        if (const LogEnd next = position_in<pb::EtcdLogEntry>(record); next.index > 0) entry = next;
+      }
+    }
+    if (entry.index > 0) break;
+  }
+  return std::max(entry, snapshot);
+}
+
+std::set<std::string> EtcdLog::file_names() const {
+  std::set<std::string> names;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(folder_, error), end; entry != end;
        entry.increment(error)) {
-    if (entry->path().extension() == ".wal")
-      newest = std::max(newest, entry->path().filename().string());
+    if (entry->path().extension() == ".wal") names.insert(entry->path().filename());
   }
+  return names;
+}
+
+// A folder that is swapped for an older one is not followed back.
+void EtcdLog::open_newest_file() {
+  std::set<std::string> names = file_names();
+  names.insert(file_name_);
+  const std::string& newest = *names.rbegin();
   if (newest == file_name_) return;
   Fd file(::open((folder_ / newest).c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return;
@@ -65,7 +99,7 @@ void EtcdLog::open_newest_file() {
   file_name_ = newest;
   file_number_ = std::strtoull(newest.c_str(), nullptr, 16);
   last_record_ = 0;
-  identity_ = identity_of(file_);
+  identity_ = record_at(file_, record_after(file_, 0)).data();
 }
 
 // It stops at the start of the last record, not its end, because etcd may yet rewrite a torn one.

@@ -4,11 +4,20 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 
 #include "base/ids.h"
 #include "io/linux/fd.h"
 
 namespace tierswap {
+
+// A log's last entry. Raft takes the greater for the newer log.
+struct LogEnd {
+  uint64_t term = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const LogEnd&) const = default;
+};
 
 class EtcdLog {
  public:
@@ -18,8 +27,11 @@ class EtcdLog {
   std::optional<DiskMark> mark();
   // As etcd lists it. Zero unless mark() has found a log that says so.
   uint64_t member_id() const;
+  // It reads a whole file or more, and is for a member that is stopped.
+  LogEnd end() const;
 
  private:
+  std::set<std::string> file_names() const;
   void open_newest_file();
   void skip_to_last_record();
 

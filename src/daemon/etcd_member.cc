@@ -9,6 +9,7 @@
 #include "daemon/daemons.h"
 #include "daemon/etcd_command.h"
 #include "daemon/etcd_log.h"
+#include "daemon/etcd_roll_call.h"
 #include "daemon/etcd_seat.h"
 #include "daemon/process.h"
 #include "io/linux/watch.h"
@@ -20,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kNoteEvery = 50ms;
+constexpr Duration kAskEvery = 250ms;
 constexpr DiskMark kVouchesForNothing{};
 
 // The lock passes from a minder to the next start, which so sees the minder's last note.
@@ -36,18 +38,28 @@ Result<LockedWitness> lock_witness(const EtcdMemberConfig& config) {
   return LockedWitness{std::move(*lock), std::move(*witness)};
 }
 
+// The disk goes before the seat, so that no crash leaves a disk whose seat has just been given up.
 Task<EtcdStart> rejoin(const EtcdMemberConfig& config, EtcdSeat& seat, Witness& witness) {
-  spdlog::warn(
-      "this member's disk may have gone back; it rejoins as a learner once the others have a "
-      "quorum");
   witness.write(kVouchesForNothing);
-  co_await seat.give_up();
   std::error_code ignored;
   fs::remove_all(config.data / "member", ignored);
+  co_await seat.give_up();
   co_return EtcdStart{.peers = co_await seat.take_as_learner(), .joins = true};
 }
 
-Result<EtcdStart> choose_start(const EtcdMemberConfig& config, bool alone) {
+// Rejoining is safe whatever the disk holds, but if most have rebooted there is nothing to rejoin.
+Task<EtcdStart> await_turn(Loop& loop, const EtcdMemberConfig& config, EtcdSeat& seat,
+                           EtcdRollCall& roll_call, Witness& witness) {
+  for (; !co_await seat.others_decide(); co_await loop.sleep(kAskEvery)) {
+    if (!co_await roll_call.may_start()) continue;
+    spdlog::info("every member has answered, and it is safe to start from this disk");
+    co_return EtcdStart{.peers = config.peers};
+  }
+  roll_call.withdraw();
+  co_return co_await rejoin(config, seat, witness);
+}
+
+Result<EtcdStart> choose_start(const EtcdMemberConfig& config, EtcdOverride order) {
   const Result<LockedWitness> locked = lock_witness(config);
   if (!locked) return fail(locked);
   EtcdLog log(config.data);
@@ -55,7 +67,12 @@ Result<EtcdStart> choose_start(const EtcdMemberConfig& config, bool alone) {
   const std::optional<DiskMark> noted = locked->witness->read();
 
   const EtcdStart as_it_is{.peers = config.peers};
-  if (alone) return EtcdStart{.peers = {config.peers[config.id]}, .alone = true};
+  if (order == EtcdOverride::alone)
+    return EtcdStart{.peers = {config.peers[config.id]}, .alone = true};
+  if (order == EtcdOverride::trust_disk) {
+    if (disk) return as_it_is;
+    return fail(Code::invalid, "this member has no disk to trust; start it without --trust-disk");
+  }
   if (config.peers.size() == 1) return as_it_is;  // There is nobody to learn from, or to mislead.
   if (std::error_code ignored; !noted && fs::exists(config.first_start, ignored)) return as_it_is;
 
@@ -66,10 +83,17 @@ Result<EtcdStart> choose_start(const EtcdMemberConfig& config, bool alone) {
   const bool as_noted = disk && noted && disk->incarnation == noted->incarnation && *disk >= *noted;
   if (as_noted && (log.member_id() == 0 || !loop.run(seat->is_gone(log.member_id()))))
     return as_it_is;
-  // After a reboot nothing speaks for or against the disk. Rejoining is safe either way, but if all
-  // have rebooted there is nothing to rejoin.
-  if (disk && !noted && !loop.run(seat->others_decide())) return as_it_is;
-  return loop.run(rejoin(config, *seat, *locked->witness));
+  if (noted) locked->witness->write(kVouchesForNothing);
+
+  // After a reboot nothing speaks for or against the disk.
+  const bool in_doubt = disk && !noted;
+  spdlog::warn("{}; it rejoins as a learner once the others have a quorum",
+               in_doubt ? "this member has rebooted, and cannot vouch for its disk"
+                        : "this member's disk is old or empty");
+  auto roll_call =
+      EtcdRollCall::join(loop, config, in_doubt ? std::optional(log.end()) : std::nullopt);
+  if (!roll_call) return fail(roll_call);
+  return loop.run(await_turn(loop, config, *seat, *roll_call, *locked->witness));
 }
 
 Task<> repeat(Loop& loop, std::function<void()> action) {
@@ -127,13 +151,13 @@ Result<Fd> start_minder(const EtcdMemberConfig& config) {
 
 }  // namespace
 
-Result<> run_etcd_member(const EtcdMemberConfig& config, bool alone) {
+Result<> run_etcd_member(const EtcdMemberConfig& config, EtcdOverride order) {
   const Result<Fd> lock = take_lock(node_lock(config.runtime));
   if (!lock) return fail(lock);
   ::fcntl(lock->get(), F_SETFD, 0);  // It passes to etcd.
   raise_file_limit();
   if (Result<> made = make_private_folder(config.data); !made) return made;
-  const Result<EtcdStart> start = choose_start(config, alone);
+  const Result<EtcdStart> start = choose_start(config, order);
   if (!start) return fail(start);
   const Result<Fd> pipe = start_minder(config);
   if (!pipe) return fail(pipe);

@@ -21,7 +21,6 @@ using asio::ip::tcp;
 using Stream = asio::ssl::stream<tcp::socket>;
 
 constexpr size_t kMaxIdleConnections = 2;
-constexpr uint64_t kMaxAnswerBytes = 256 * kMiB;
 
 // Shared with the exchanges, which may outlive the client.
 struct Server {
@@ -71,7 +70,7 @@ asio::awaitable<HttpAnswer> converse(std::shared_ptr<Server> server,
   co_await http::async_write(*exchange->stream, exchange->request, use_awaitable);
   boost::beast::flat_buffer buffer;
   http::response_parser<http::string_body> parser;
-  parser.body_limit(kMaxAnswerBytes);
+  parser.body_limit(kMaxHttpAnswerBytes);
   co_await http::async_read(*exchange->stream, buffer, parser, use_awaitable);
 
   if (parser.keep_alive() && !exchange->given_up && server->idle.size() < kMaxIdleConnections) {
@@ -93,9 +92,17 @@ class BeastClient final : public HttpsClient {
   BeastClient(LinuxLoop& loop, std::shared_ptr<Server> server)
       : loop_(loop), server_(std::move(server)) {}
 
+  Future<HttpAnswer> get(std::string path, Duration timeout) override {
+    return send({http::verb::get, path, 11}, timeout);
+  }
+
   Future<HttpAnswer> post(std::string path, std::string json, Duration timeout) override {
-    const auto exchange = std::make_shared<Exchange>();
-    exchange->request = {http::verb::post, path, 11, std::move(json)};
+    return send({http::verb::post, path, 11, std::move(json)}, timeout);
+  }
+
+ private:
+  Future<HttpAnswer> send(http::request<http::string_body> request, Duration timeout) {
+    const auto exchange = std::make_shared<Exchange>(std::move(request));
     exchange->request.set(http::field::host, server_->address.host);
     exchange->request.prepare_payload();
 
@@ -115,7 +122,6 @@ class BeastClient final : public HttpsClient {
     return exchange->answered.future();
   }
 
- private:
   LinuxLoop& loop_;
   std::shared_ptr<Server> server_;
 };

@@ -1,9 +1,11 @@
-// Posts to one server over mutual TLS, on connections that are kept alive. It belongs to its loop.
+// Calls one server over mutual TLS, on connections that are kept alive. It belongs to its loop.
 #pragma once
 
 #include "io/linux/tls_network.h"
 
 namespace tierswap {
+
+inline constexpr uint64_t kMaxHttpAnswerBytes = 256 * kMiB;
 
 struct HttpAnswer {
   bool sent = false;    // Whether the server may have seen the request.
@@ -18,6 +20,7 @@ class HttpsClient {
                                                    const TlsFiles& files);
   virtual ~HttpsClient() = default;
 
+  virtual Future<HttpAnswer> get(std::string path, Duration timeout) = 0;
   virtual Future<HttpAnswer> post(std::string path, std::string json, Duration timeout) = 0;
 };
 

@@ -32,6 +32,8 @@ std::unexpected<Error> unusable(std::string_view what, const std::filesystem::pa
               fmt::format("{} is not a readable PEM file with {}", path.native(), what));
 }
 
+}  // namespace
+
 Result<std::string> name_in(const X509* certificate) {
   std::array<char, 256> name{};
   const int size = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
@@ -39,8 +41,6 @@ Result<std::string> name_in(const X509* certificate) {
   if (size <= 0) return fail(Code::invalid, "its certificate has no common name; issue a new one");
   return std::string(name.data(), size);
 }
-
-}  // namespace
 
 Result<ssl::context> make_tls_context(const TlsFiles& files) {
   ssl::context context(ssl::context::tlsv13);

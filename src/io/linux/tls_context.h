@@ -10,6 +10,8 @@ namespace tierswap {
 
 Result<boost::asio::ssl::context> make_tls_context(const TlsFiles& files);
 
+Result<std::string> name_in(const X509* certificate);
+
 // After a handshake: the other end's name, if it speaks our protocol.
 Result<std::string> certified_peer(const SSL* session);
 

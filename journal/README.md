@@ -11,6 +11,7 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [02 The catalog](02-the-catalog.md) | One numbered value on two pool nodes says which records are current |
 | [03 One journal](03-one-journal.md) | State changes only by applying a log after its sync, and is logged whole now and then |
 | [61 Forwarding and credit](61-forwarding-and-credit.md) | A manager in each pool node makes the second copy, and hosts hold credit ahead of need |
+| [102 Slow is not full](102-slow-is-not-full.md) | A write is refused only after attempts to make room have failed for its whole hold |
 
 ## Paging a guest
 

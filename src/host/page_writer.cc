@@ -7,7 +7,7 @@ namespace {
 
 // Returns when no page in the range is busy, and the catalog has none of them.
 Task<Result<>> clear_the_way(Tiers tiers, VmState& vm, PageRange pages, Withholding& withheld,
-                             Time deadline) {
+                             Hold hold) {
   for (;;) {
     bool busy = false;
     bool listed = false;
@@ -16,7 +16,7 @@ Task<Result<>> clear_the_way(Tiers tiers, VmState& vm, PageRange pages, Withhold
       listed |= entry.place.in_pool() && withheld.add(entry.place);
     });
     if (listed) {
-      if (co_await tiers.pool.catalog.publish(deadline)) continue;
+      if (co_await tiers.pool.catalog.publish(hold)) continue;
       rare_path<"host: a change to a pool page is refused">();
       co_return fail(Code::no_space, "the page is in the pool, which cannot be reached");
     }
@@ -34,18 +34,19 @@ bool exceeds_quota(const VmState& vm, PageNo page) {
 
 Task<Result<>> store_page(Tiers tiers, VmState& vm, PageNo page, Version version, Bytes record,
                           Time deadline, StillWanted wanted) {
+  const Hold hold{tiers.loop.now(), deadline};
   Withholding withheld(tiers.index.segments());
   for (bool has_queued = false;; has_queued = true) {
-    const auto cleared = co_await clear_the_way(tiers, vm, {page, 1}, withheld, deadline);
+    const auto cleared = co_await clear_the_way(tiers, vm, {page, 1}, withheld, hold);
     if (!cleared) co_return cleared;
     if (wanted && !wanted()) co_return fail(Code::cancelled);
     if (exceeds_quota(vm, page)) co_return fail(Code::over_quota, "the VM is at its swap quota");
     // A newcomer that took room as it came free would starve those who wait for it.
     const bool its_turn = has_queued || !tiers.local.writers_wait();
     if (its_turn && tiers.local.append(LocalLog::Stream::fresh, vm, page, version, record)) break;
-    if (tiers.loop.now() >= deadline)
+    if (!co_await tiers.local.wait_for_room(vm.id(), hold)) {
       co_return fail(Code::no_space, "every reachable tier is full");
-    co_await tiers.local.wait_for_room(vm.id(), deadline);
+    }
   }
   Bytes().swap(record);  // The journal has its own copy.
   co_await tiers.stage.durable();
@@ -55,7 +56,8 @@ Task<Result<>> store_page(Tiers tiers, VmState& vm, PageNo page, Version version
 Task<Result<>> stage_clearing(Tiers tiers, VmState& vm, PageRange pages, Time deadline,
                               StillWanted wanted) {
   Withholding withheld(tiers.index.segments());
-  const auto cleared = co_await clear_the_way(tiers, vm, pages, withheld, deadline);
+  const auto cleared =
+      co_await clear_the_way(tiers, vm, pages, withheld, {tiers.loop.now(), deadline});
   if (!cleared) co_return cleared;
   if (wanted && !wanted()) co_return fail(Code::cancelled);
 

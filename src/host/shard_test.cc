@@ -140,6 +140,34 @@ TEST_F(ShardTest, ARefusedOverwriteLeavesAPoolPageAsItWas) {
   EXPECT_EQ(read(page), contents(page, 0));
 }
 
+TEST_F(ShardTest, SlowMovesDelayWritesButRefuseNone) {
+  computer.disk.read_latency = 2s;
+  const Time start = world.now();
+  fill(0);
+  EXPECT_GT(world.now() - start, 30s);
+  computer.disk.read_latency = 10us;
+  EXPECT_EQ(pages_that_read_as(0), kPages);
+}
+
+TEST_F(ShardTest, APauseLongerThanTheHoldRefusesNoWrite) {
+  for (uint64_t round = 0; round < 2; ++round) {  // They wait for room, then for the catalog.
+    world.loop.at(world.now() + (round == 0 ? 5ms : 10us), [this] { computer.process.pause(); });
+    world.loop.at(world.now() + 15s, [this] { computer.process.resume(); });
+    fill(round);
+    EXPECT_EQ(pages_that_read_as(round), kPages);
+  }
+}
+
+TEST_F(ShardTest, WithoutRoomAWriteIsRefusedWhenItsHoldEnds) {
+  pool.kill(0);
+  pool.kill(1);
+  Time sent;
+  PageNo page = 0;
+  do sent = world.now();
+  while (world.run(write(page++, 0)));
+  EXPECT_NEAR(seconds(world.now() - sent), 10.1, 0.1);
+}
+
 TEST_F(ShardTest, FreedPoolSpaceComesBack) {
   fill(0);
   const uint64_t full = pool.used_bytes();

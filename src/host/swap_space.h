@@ -30,8 +30,9 @@ class SwapSpace {
   // for as long as it takes. Fails only with `lost`.
   virtual Task<Result<SwappedIn>> swap_in(PageNo page, Need need) = 0;
 
-  // Returns once durable. Fails with `over_quota` at once, or with `no_space` when it still waits
-  // for room or for the pool at the deadline. A page of zeros is freed instead.
+  // Returns once durable. Fails with `over_quota` at once, or with `no_space` when room or the pool
+  // has been out of reach for as long as the deadline allowed; slow moves only delay it. A page of
+  // zeros is freed instead.
   virtual Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) = 0;
 
   // Returns once the pages durably read as zeros. After a failure some may have been freed.

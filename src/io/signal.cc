@@ -17,13 +17,6 @@ Task<> Signal::wait(Time deadline) {
   co_await woken.future();
 }
 
-void Signal::notify_one() {
-  if (!waiters_ || waiters_->empty()) return;
-  loop_.post([waiters = waiters_] {
-    if (!waiters->empty()) Promise<>(waiters->front()).set();
-  });
-}
-
 void Signal::notify() {
   if (!waiters_ || waiters_->empty()) return;
   loop_.post([waiters = std::exchange(waiters_, nullptr)] {

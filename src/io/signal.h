@@ -19,8 +19,6 @@ class Signal {
   Task<> wait_for(Duration time) { return wait(loop_.now() + time); }
 
   void notify();
-  // Wakes only whoever has waited longest by the time that the loop gets to it.
-  void notify_one();
 
  private:
   using Waiters = std::list<Promise<>>;

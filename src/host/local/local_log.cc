@@ -12,7 +12,8 @@ constexpr size_t kSampleSize = 24;
 }  // namespace
 
 LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, Stage& stage)
-    : nvm_(machine.nvm),
+    : loop_(machine.loop),
+      nvm_(machine.nvm),
       journal_(journal),
       index_(index),
       stage_(stage),
@@ -58,6 +59,7 @@ bool LocalLog::make_room(Stream stream, uint32_t length) {
   if (!id) return false;
   head = Head{.extent = {.id = *id}, .commit = journal_.commits_begun()};
   ++extents_taken_;
+  if (stream == Stream::fresh) blockage_.note_progress();
   return true;
 }
 
@@ -70,13 +72,21 @@ void LocalLog::note_record(Extent& extent, PageRef page) {
   }
 }
 
-Task<> LocalLog::wait_for_room(VmId vm, Time deadline) {
+bool LocalLog::has_fresh_room() const {
+  return heads_[std::to_underlying(Stream::fresh)] || journal_.free_extents() > kCleaningReserve;
+}
+
+Task<bool> LocalLog::wait_for_room(VmId vm, Hold hold) {
   rare_path<"host: a swap-out waits for room">();
-  co_await writers_.wait(vm, deadline);
+  const Time end = blockage_.earliest_end(hold, loop_.now());
+  if (loop_.now() >= end) co_return false;
   // Thousands may wait for room that holds dozens, so each wakes the next only while some is left.
-  if (heads_[std::to_underlying(Stream::fresh)] || journal_.free_extents() > kCleaningReserve) {
-    writers_.call_next();
-  }
+  // So does one that is cancelled, as it may have been called.
+  const Deferred pass_on([this] {
+    if (has_fresh_room()) writers_.call_next();
+  });
+  co_await writers_.wait(vm, hold.began, end);
+  co_return true;
 }
 
 Task<> LocalLog::close(Extent extent) {

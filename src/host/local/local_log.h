@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "host/hold.h"
 #include "host/index/stage.h"
 #include "host/local/waiting_room.h"
 
@@ -34,12 +35,19 @@ class LocalLog {
 
   // Stages the record as the page's new place. False, and nothing changed, if there is no room.
   bool append(Stream stream, VmState& vm, PageNo page, Version version, ByteView record);
-  Task<> wait_for_room(VmId vm, Time deadline);
+  // False once the hold has run out. Otherwise there may be room now.
+  Task<bool> wait_for_room(VmId vm, Hold hold);
+  // Of new room. The cleaner reports to it.
+  Blockage& blockage() { return blockage_; }
 
   Future<Result<Bytes>> read(Place place);
   Task<Bytes> read(ExtentId extent);
 
   const std::vector<Extent>& closed() const { return closed_; }
+  // Closed, or about to be.
+  bool has_full_extents() const {
+    return extents_taken_ > std::ranges::count_if(heads_, &std::optional<Head>::has_value);
+  }
   // Counts the extents closed since, from one.
   uint64_t age(const Extent& extent) const { return closings_ - extent.closings_before; }
   uint32_t extent_bytes() const { return journal_.extent_bytes(); }
@@ -64,11 +72,13 @@ class LocalLog {
   };
 
   bool make_room(Stream stream, uint32_t length);
+  bool has_fresh_room() const;
   void note_record(Extent& extent, PageRef page);
   Task<> close(Extent extent);
   void add_closed(Extent extent);
   void free_if_closed(ExtentId id);
 
+  Loop& loop_;
   Nvm& nvm_;
   Journal& journal_;
   Index& index_;
@@ -80,6 +90,7 @@ class LocalLog {
   uint64_t closings_ = 0;
   std::minstd_rand random_;
   WaitingRoom writers_;
+  Blockage blockage_;
   Signal filled_;
   Scope scope_;
 };

@@ -1,5 +1,5 @@
 // Where swap-outs wait for room. They are called VM by VM in turn, so a VM that sends thousands at
-// once delays a neighbour's single one by only one of them.
+// once delays a neighbour's single one by only one of them. Of one VM's, the oldest goes first.
 #pragma once
 
 #include <map>
@@ -14,36 +14,27 @@ class WaitingRoom {
  public:
   explicit WaitingRoom(Loop& loop) : loop_(loop) {}
 
-  // Returns when called, or at the deadline.
-  Task<> wait(VmId vm, Time deadline) {
-    const auto line = lines_.try_emplace(vm, loop_).first;
-    ++line->second.waiting;
-    const Deferred leave([&] {
-      if (--line->second.waiting == 0) lines_.erase(line);
-    });
-    co_await line->second.turn.wait(deadline);
+  // Returns when called, or at the deadline. Coming back does not cost the place.
+  Task<> wait(VmId vm, Time first_came, Time deadline) {
+    Signal turn(loop_);
+    const auto seat = seats_.emplace(std::pair(vm, first_came), &turn);
+    const Deferred leave([&] { seats_.erase(seat); });
+    co_await turn.wait(deadline);
   }
 
   void call_next() {
-    if (lines_.empty()) return;
-    auto next = lines_.upper_bound(last_called_);
-    if (next == lines_.end()) next = lines_.begin();
-    last_called_ = next->first;
-    next->second.turn.notify_one();
+    if (seats_.empty()) return;
+    auto next = seats_.upper_bound({last_called_, kNever});
+    if (next == seats_.end()) next = seats_.begin();
+    last_called_ = next->first.first;
+    next->second->notify();
   }
 
-  bool empty() const { return lines_.empty(); }
+  bool empty() const { return seats_.empty(); }
 
  private:
-  struct Line {
-    explicit Line(Loop& loop) : turn(loop) {}
-
-    Signal turn;
-    uint32_t waiting = 0;
-  };
-
   Loop& loop_;
-  std::map<VmId, Line> lines_;  // Only those with someone in them.
+  std::multimap<std::pair<VmId, Time>, Signal*> seats_;
   VmId last_called_{};
 };
 

@@ -61,6 +61,9 @@ Task<> Cleaner::keep_room() {
   for (LocalLog& local = tiers_.local;;) {
     Time next_look = kNever;
     if (under_way_ < std::min(local.shortfall(), kMostBytesAtOnce / local.extent_bytes())) {
+      if (!tiers_.pool.uploader.is_available() || !local.has_full_extents()) {
+        local.blockage().note_setback(tiers_.loop.now());
+      }
       if (const auto victim = chooser_.choose(taken_)) {
         scope_.spawn(clean(*victim));
         continue;
@@ -164,6 +167,9 @@ Task<> Cleaner::demote_cold(const std::vector<Cargo>& cargo, float coldest_to_st
   uint64_t written = 0;
   if (co_await ship(tiers_, cold, now, false, written)) {
     tiers_.stats.pingpong_bytes += 2 * returning_bytes;
+    if (written > 0) tiers_.local.blockage().note_progress();
+  } else {
+    tiers_.local.blockage().note_setback(tiers_.loop.now());
   }
   tiers_.stats.demoted_bytes += 2 * written;
 }

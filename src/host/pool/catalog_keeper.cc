@@ -31,12 +31,16 @@ CatalogKeeper::CatalogKeeper(Loop& loop, PoolLinks& links, Uploader& uploader,
   scope_.spawn(keep_publishing());
 }
 
-Task<bool> CatalogKeeper::publish(Time deadline) {
+Task<bool> CatalogKeeper::publish(Hold hold) {
   const uint64_t wanted = made_ + 1;
   stale_ = true;
   segments_.changed().notify();
-  while (acknowledged_ < wanted && loop_.now() < deadline) co_await published_.wait(deadline);
-  co_return acknowledged_ >= wanted;
+  while (acknowledged_ < wanted) {
+    const Time end = blockage_.earliest_end(hold, loop_.now());
+    if (loop_.now() >= end) co_return false;
+    co_await published_.wait(end);
+  }
+  co_return true;
 }
 
 // A node with a new incarnation may have lost data. A new catalog ends any doubt about it.
@@ -54,7 +58,10 @@ Task<> CatalogKeeper::watch_nodes() {
 Task<> CatalogKeeper::keep_publishing() {
   for (;;) {
     while (!stale_ && !segments_.has_changes()) co_await segments_.changed().wait();
-    while (!choose_keepers()) co_await links_.changed().wait();
+    while (!choose_keepers()) {
+      blockage_.note_setback(loop_.now());
+      co_await links_.changed().wait();
+    }
 
     std::vector<Serial> emptied;
     pb::Request request;
@@ -66,10 +73,12 @@ Task<> CatalogKeeper::keep_publishing() {
     keepers_have_last_ = stored.has_value();
     if (stored) {
       acknowledged_ = made_;
+      blockage_.note_progress();
       published_.notify();
       if (!emptied.empty()) scope_.spawn(retire(std::move(emptied)));
     } else {
       rare_path<"host: a catalog goes unacknowledged">();
+      blockage_.note_setback(loop_.now());
       stale_ = true;
       co_await loop_.sleep(loop_.jitter(kRetryPause));
     }

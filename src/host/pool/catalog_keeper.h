@@ -3,6 +3,7 @@
 #pragma once
 
 #include "format/catalog.pb.h"
+#include "host/hold.h"
 #include "host/pool/uploader.h"
 
 namespace tierswap {
@@ -12,8 +13,9 @@ class CatalogKeeper {
   CatalogKeeper(Loop& loop, PoolLinks& links, Uploader& uploader, SegmentTable& segments,
                 Stage& stage);
 
-  // Returns true once two nodes have a catalog made after this call, or false at the deadline.
-  Task<bool> publish(Time deadline);
+  // Returns true once two nodes have a catalog made after this call, or false if the hold runs out.
+  Task<bool> publish(Hold hold);
+  Task<bool> publish(Time deadline) { return publish({loop_.now(), deadline}); }
   bool has_published() const { return acknowledged_ > 0; }
   bool is_reachable() const { return links_.writable().size() >= 2; }
 
@@ -37,6 +39,7 @@ class CatalogKeeper {
   bool stale_ = true;
   std::map<uint32_t, uint32_t> incarnations_;
   std::set<Serial> retiring_;
+  Blockage blockage_;
   Signal published_;
   Scope scope_;
 };

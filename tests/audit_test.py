@@ -1,8 +1,9 @@
-"""A minute of the black-box audit, and proof that its checker notices doctored histories.
+"""Two minutes of the black-box audit, and proof that its checker notices doctored histories.
 
 The whole audit is tests/audit/run.py.
 """
 
+import math
 import subprocess
 import sys
 import unittest
@@ -12,15 +13,22 @@ from pathlib import Path
 AUDIT = Path(__file__).resolve().parent / "audit"
 sys.path.insert(0, str(AUDIT))
 
+import lanes
 import stamps
 from check import check
-from history import History, Request
+from history import Access, History, Life, Limit, Request
 
 
 class Audit(unittest.TestCase):
-    def test_promises_hold_through_each_kind_of_fault(self):
-        result = subprocess.run([sys.executable, AUDIT / "run.py", "short"], capture_output=True, text=True)
+    def play(self, scenario):
+        result = subprocess.run([sys.executable, AUDIT / "run.py", scenario], capture_output=True, text=True)
         self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+
+    def test_promises_hold_through_each_kind_of_fault(self):
+        self.play("short")
+
+    def test_guests_that_race_their_pager_lose_no_store(self):
+        self.play("hammered")
 
 
 def write(author, start, end, error=0, first=0, count=8, op="write"):
@@ -74,6 +82,8 @@ class DoctoredHistories(unittest.TestCase):
         for saw in 1, 2:
             self.assertEqual(self.verdict(write(2, 5, 6, None), read(saw, 7, 8)), "")
         self.assertEqual(self.verdict(write(2, 5, 6, None), read(1, 7, 8), read(2, 9, 10)), "stale")
+        late = write(2, 5, math.inf, None), read(1, 7, 8), read(2, 9, 10)
+        self.assertEqual(self.verdict(*late, faults=[fault("power", "host/0", 5.5, 6)]), "stale")
 
     def test_refusals(self):
         cut, tight = [fault("cut", "host/0", 5, 20)], [status(0, quota=4096)]
@@ -102,3 +112,77 @@ class DoctoredHistories(unittest.TestCase):
         self.assertEqual(self.verdict(samples=[status(0, granted=101)]), "over capacity")
         self.assertEqual(self.verdict(samples=[status(0, used=12288)]), "over quota")
         self.assertEqual(self.verdict(samples=[status(7)], faults=[fault("kill", "pool/0", 5, 9)]), "false health")
+
+
+def store(value, start, end):
+    return Access(0, "store", 0, [7], start, end, value)
+
+
+def load(body, start, end, word=0):
+    return Access(0, "load", 0, [7], start, end, words=[word], bodies=[body])
+
+
+def hammer(found, value, start, end, slip=None):
+    return Access(0, "hammer", 0, [7], start, end, value, words=[found], slips=[] if slip is None else [(7, slip)])
+
+
+def free(start, end):
+    return Access(0, "free", 1, [7], start, end)
+
+
+class DoctoredLives(unittest.TestCase):
+    """Each guest may hold 10 pages, and has stored 1 and read it back by second 4."""
+
+    def verdict(self, *accesses, faults=(), limits=(), **more):
+        life = Life("x", "vm", 10, 0, 0.5, 100, accesses=dict(enumerate([store(1, 1, 2), load(1, 3, 4), *accesses])), **more)
+        return " ".join(sorted({kind for kind, _ in check(History(lives={"x": life}, limits=limits), list(faults))}))
+
+    def test_old_contents_and_zeros(self):
+        self.assertEqual(self.verdict(store(2, 5, 6), load(2, 9, 10)), "")
+        for saw in 0, 1:
+            self.assertEqual(self.verdict(store(2, 5, 6), load(saw, 9, 10), faults=[fault("wipe", "host/0", 7, 8)]), "stale")
+
+    def test_foreign_contents(self):
+        body = lanes.body(5, 1, 7, 0)
+        self.assertEqual(self.verdict(load(lanes.author(5, body, 7, 0), 5, 6)), "")
+        for doctored in body[:-1] + bytes([body[-1] ^ 1]), lanes.body(6, 1, 7, 0), lanes.body(5, 1, 8, 0), bytes(8) + body[8:]:
+            self.assertEqual(self.verdict(load(lanes.author(5, doctored, 7, 0), 5, 6)), "wrong")
+
+    def test_frees(self):
+        self.assertEqual(self.verdict(free(5, 6), load(0, 7, 8)), "")
+        self.assertEqual(self.verdict(free(5, 6), load(1, 7, 8)), "stale")
+        self.assertEqual(self.verdict(free(5, 20), load(1, 6, 7), load(0, 8, 9)), "")
+        self.assertEqual(self.verdict(free(5, 20), load(0, 6, 7), load(1, 8, 9)), "stale")
+        self.assertEqual(self.verdict(free(5, 8), load(1, 6, 7), load(1, 9, 10)), "stale")
+
+    def test_a_store_may_fall_only_to_a_free_that_it_raced(self):
+        for saw in 0, 2, stamps.GARBAGE:
+            self.assertEqual(self.verdict(free(5, 8), store(2, 6, 7), load(saw, 9, 10)), "")
+        self.assertEqual(self.verdict(free(5, 8), store(2, 6, 7), load(2, 9, 10), load(0, 11, 12)), "stale")
+        self.assertEqual(self.verdict(free(5, 6), hammer(0, 2, 6, 7), load(0, 8, 9, word=2)), "")
+        self.assertEqual(self.verdict(free(5, 6), hammer(0, 2, 6, 7), load(0, 8, 9, word=0)), "stale")
+
+    def test_stores_undone_within_a_burst(self):
+        self.assertEqual(self.verdict(hammer(0, 2, 5, 8, slip=0), free(6, 7)), "")
+        self.assertEqual(self.verdict(hammer(0, 2, 5, 8, slip=0)), "stale")
+        self.assertEqual(self.verdict(hammer(0, 2, 5, 8, slip=9), free(6, 7)), "stale")
+
+    def test_stops(self):
+        stuck, lost, wipe = Access(0, "load", 0, [7], 95), "page 7 of VM vm is lost", [fault("wipe", "host/0", 5, 6)]
+        self.assertEqual(self.verdict(stuck, stop=(96, lost), faults=wipe), "")
+        self.assertEqual(self.verdict(stuck, stop=(96, lost), faults=[fault("kill", "host/0", 5, 6)]), "stopped")
+        self.assertEqual(self.verdict(stuck, stop=(96, lost), faults=[fault("wipe", "host/0", 0, 0.4)]), "stopped")
+        self.assertEqual(self.verdict(stuck, stop=(96, ""), faults=wipe), "stopped")
+        self.assertEqual(self.verdict(stop=(96, lost), faults=wipe), "stopped")
+
+    def test_waits(self):
+        self.assertEqual(self.verdict(load(1, 5, 50), faults=[fault("kill", "host/0", 5, 45)]), "")
+        self.assertEqual(self.verdict(store(2, 5, math.inf), faults=[fault("wipe", "host/0", 5, 6)]), "no progress")
+        self.assertEqual(self.verdict(swept=False), "no progress")
+
+    def test_limits(self):
+        self.assertEqual(self.verdict(frames=[(5, 6, 10, 11)]), "over the limit")
+        self.assertEqual(self.verdict(frames=[(5, 6, 10, 11)], limits=[Limit("vm", 11, 5.5, 7)]), "")
+        shrinking, lower = [(7, 8, 9, 10), (8, 9, 4, 9)], [Limit("vm", 4, 5, 6)]
+        self.assertEqual(self.verdict(frames=shrinking + [(9, 10, 4, 4)], limits=lower), "")
+        self.assertEqual(self.verdict(frames=shrinking + [(9, 10, 4, 5)], limits=lower), "over the limit")

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from limits import saved
 from node import Node
-from stages import during, pool_pages, populate, sweep
+from stages import during, lose_host_with, populate, retire, sweep
 
 
 def changed_quota(rig):
@@ -46,14 +46,8 @@ def replaced_pool(rig):
         during(rig.down(f"pool/{new} host/0"), 0.5)
         rig.heal()
         rig.expect(rig.command("pool", "drain", str(old)).returncode == 0, "the drain was refused")
-        rig.wait_for("the drain", lambda: "DRAINING" not in str(status := rig.status()) and status["healthy"])
-        (retired,) = rig.find(f"pool/{old}")
-        retired.kill()
-        rig.nodes.remove(retired)
-    spares = pool_pages(rig, "cold")
-    with rig.down("pool/3"):
-        during(rig.down("host/0", "wipe", spares=spares), 0)
-        rig.each_page("cold", "read")
+        retire(rig, f"pool/{old}")
+    lose_host_with(rig, "pool/3")
 
 
 def copied_disk(rig):

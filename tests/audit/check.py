@@ -8,17 +8,19 @@ faults.json is a list; excuses.py describes its entries. One VM's histories must
 
 import argparse
 import json
+import math
 import sys
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from errno import EIO, ENOSPC
 
-from excuses import Excuses
+from excuses import LONGEST_WAIT_S, Excuses
 from history import assemble, read_events
+from lives import check_lives
 from order import unexplained
 from stamps import GARBAGE, PER_PAGE
 
-HOLD_S, LONGEST_WAIT_S = 10, 20
+HOLD_S = 10
 
 
 def check_contents(by_page):
@@ -106,13 +108,16 @@ def check_status(history, faults):
 
 def check(history, faults):
     """Returns the complaints, each (kind, details)."""
-    by_page = defaultdict(list)
+    by_page, excuses = defaultdict(list), Excuses(faults, history)
     for request in history.requests:
+        if request.end == math.inf:
+            request.end = excuses.next_boot(request)
         for page in request.pages:
             by_page[request.vm, page].append(request)
-    complaints = [*check_contents(by_page), *check_answers(history, by_page, Excuses(faults, history)),
+    complaints = [*check_contents(by_page), *check_answers(history, by_page, excuses), *check_lives(history, excuses),
                   *check_spared(history, faults), *check_status(history, faults)]
-    if not any(request.op == "read" and request.error == 0 for request in history.requests):
+    disks = history.requests or not history.lives
+    if disks and not any(request.op == "read" and request.error == 0 for request in history.requests):
         complaints.append(("no progress", "nothing was ever read"))
     return complaints
 
@@ -120,7 +125,10 @@ def check(history, faults):
 def report(history, faults, complaints):
     outcomes = Counter({None: "unanswered", 0: "good", EIO: "EIO", ENOSPC: "ENOSPC"}.get(request.error, "odd")
                        for request in history.requests)
-    lines = [f"{len(history.requests)} requests {dict(outcomes)}, {len(history.samples)} samples, {len(faults)} faults"]
+    lives = history.lives.values()
+    pages = sum(len(access.pages) for life in lives for access in life.accesses.values())
+    lines = [f"{len(history.requests)} requests {dict(outcomes)}, {pages} pages touched in {len(lives)} lives "
+             f"({sum(bool(life.stop) for life in lives)} stopped), {len(history.samples)} samples, {len(faults)} faults"]
     for kind, count in Counter(kind for kind, _ in complaints).items():
         lines += [f"BROKEN {kind} ({count})"] + [f"    {text}" for other, text in complaints if other == kind][:5]
     return "\n".join(lines)

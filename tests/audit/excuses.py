@@ -9,7 +9,7 @@ import itertools
 import math
 
 HARMS = ("wipe", "rollback", "corrupt")
-RECOVERY_S = 5
+RECOVERY_S, LONGEST_WAIT_S = 5, 20
 
 
 def kind_of(fault):
@@ -43,6 +43,10 @@ class Excuses:
     def losses(self, vm):
         """The spans in which a page of this VM may have lost its last copy."""
         return [(f["start"], f["end"]) for f in self.of_host(vm) if f["do"] in HARMS] + self.double_losses
+
+    def next_boot(self, request):
+        """A client that lost power with its host noted no hang-up. What it sent cannot take effect after this."""
+        return min((f["end"] for f in self.of_host(request.vm) if f["do"] == "power" and f["end"] > request.start), default=math.inf)
 
     def _during(self, request):
         return [f for f in self.faults if f["start"] < request.end and request.start < f["end"] + RECOVERY_S]

@@ -28,11 +28,70 @@ class Request:
         return range(max(self.first, page * PER_PAGE), min(self.first + self.count, (page + 1) * PER_PAGE))
 
 
+@dataclass(slots=True)
+class Access:
+    """What one thread of a memory guest did to its lane of some pages. A free takes the pages whole."""
+    id: int
+    op: str
+    lane: int
+    pages: list = field(repr=False)
+    start: float
+    end: float = math.inf
+    value: int = None  # What a store left in the bodies, or a hammer in the words.
+    words: list = field(default=None, repr=False)  # What it found in each page.
+    bodies: list = field(default=None, repr=False)
+    slips: list = field(default=(), repr=False)  # (page, word) where a hammer did not find its own last store.
+
+
+@dataclass
+class Life:
+    name: str
+    vm: str
+    limit: int
+    born: float
+    attached: float = math.inf  # For the first time.
+    last_sign: float = 0
+    stop: tuple = None  # When the daemon stopped it, and why.
+    swept: bool = None  # Whether it could read every page at the end. None: it was stopped or killed.
+    accesses: dict = field(default_factory=dict)  # By id, each lane's in order.
+    frames: list = field(default_factory=list)  # (began, ended, least, most)
+
+    def __str__(self):
+        return f"guest {self.name} of {self.vm}"
+
+    def add(self, kind, at, event):
+        self.last_sign = max(at, self.last_sign)
+        if kind == "access":
+            self.accesses[event["id"]] = Access(event["id"], event["op"], event["lane"], event["pages"], at, value=event.get("value"))
+        elif kind == "done":
+            access = self.accesses[event["id"]]
+            access.end, access.words, access.bodies, access.slips = at, event.get("words"), event.get("bodies"), event.get("slips", ())
+        elif kind == "frames":
+            self.frames.append((event["began"], at, event["least"], event["most"]))
+        elif kind == "attached":
+            self.attached = min(at, self.attached)
+        elif kind == "stopped":
+            self.stop = at, event["message"]
+        elif kind == "ended":
+            self.swept = event["swept"]
+
+
+@dataclass
+class Limit:
+    """A resident limit that `vm set` granted."""
+    vm: str
+    pages: int
+    start: float
+    end: float
+
+
 @dataclass
 class History:
     requests: list = field(default_factory=list)
     samples: list = field(default_factory=list)  # (began, ended, status)
     vms: dict = field(default_factory=dict)  # What the status last said of each.
+    lives: dict = field(default_factory=dict)
+    limits: list = field(default_factory=list)
 
 
 def read_events(paths):
@@ -46,7 +105,13 @@ def assemble(events):
     history, requests = History(), {}
     for event in events:
         kind, at = event["event"], event["at"]
-        if kind == "request":
+        if kind == "born":
+            history.lives[event["life"]] = Life(event["life"], event["vm"], event["limit"], at)
+        elif "life" in event:
+            history.lives[event["life"]].add(kind, at, event)
+        elif kind == "limit":
+            history.limits.append(Limit(event["vm"], event["pages"], event["began"], at))
+        elif kind == "request":
             requests[event["id"]] = Request(*(event[key] for key in ("id", "vm", "op", "first", "count", "at")))
         elif kind == "answer":
             request = requests[event["id"]]

@@ -7,7 +7,7 @@ from errno import EIO
 
 import network
 from excuses import pool_is_whole
-from stages import during, pool_pages, populate, sweep
+from stages import during, lose_host_with, pool_pages, populate, retire, sweep
 
 SCRUB_S = 95  # A pool node rests for a minute between passes, and a pass takes up to 16 s.
 
@@ -156,14 +156,8 @@ def drain(rig):
     rig.expect(rig.command("pool", "drain", "3").returncode == 0, "the drain was refused")
     for patterns in "pool/3", "pool/0", "host/0":
         during(rig.down(patterns), 0.5, 0.5)
-    rig.wait_for("the drain", lambda: "DRAINING" not in str(status := rig.status()) and status["healthy"])
-    (retired,) = rig.find("pool/3")
-    retired.kill()
-    rig.nodes.remove(retired)
-    spares = pool_pages(rig, "cold")
-    with rig.down("pool/0"):
-        during(rig.down("host/0", "wipe", spares=spares), 0)
-        rig.each_page("cold", "read")
+    retire(rig, "pool/3")
+    lose_host_with(rig, "pool/0")
 
 
 def corrupt_pool(rig):

@@ -17,7 +17,7 @@ class Node:
         self.data, self.group = Path(entry["data"]), group
         self.ports = [int(address.rpartition(":")[2]) for address in entry["addresses"]]
         self.old_data = self.data.with_name("old-" + self.data.name)
-        self.handle = os.pidfd_open(self.pid)
+        self.handle, self.tenants = os.pidfd_open(self.pid), {}
 
     def alive(self, within_s=0):
         return not select.select([self.handle], [], [], within_s)[0]
@@ -65,9 +65,11 @@ class Node:
         return config.parent / tomllib.loads(config.read_text())[setting]
 
     def reboot(self):
-        """As far as a daemon can tell: its runtime folder is empty."""
+        """As far as a daemon can tell: its runtime folder is empty, and its memory guests are gone."""
         for file in self.configured_path("runtime").iterdir():
             file.unlink()
+        for tenant in self.tenants.values():
+            tenant.cut_short()
 
     def files(self):
         return [file for file in self.data.rglob("*") if file.is_file()]

@@ -3,7 +3,7 @@
 import random
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from errno import ENOSPC
 
 from client import Client
@@ -41,12 +41,21 @@ def partitions(rig):
 
 
 def broken_link(rig):
-    """Pool nodes that cannot reach each other, or a host that reaches just two, still leave room in reach."""
-    populate(rig)
+    """Pool nodes that cannot reach each other, or a host that reaches just two, still leave room in reach.
+
+    No write is refused. Those of `whole` must finish during the cut. One of `a` may wait for its end, behind a part of a page.
+    """
+    populate(rig, pool_nvm="96MiB")
+    rig.add_vm("whole", 0, 16)
+    rig.each_page("whole", "write")
+    rig.load("whole", options=["--whole-pages"])
     for these, those in ("pool/0", "pool/1"), ("host/0", "pool/[01]"), ("pool/0", "pool/*"):
-        with rig.cut(these, those):
-            answers = rig.each_page("a", "write")
-            rig.expect(not any(error for error, _ in answers.values()), f"refused, with {these} cut from {those}")
+        with ThreadPoolExecutor(1) as threads, rig.cut(these, those):
+            mixed = threads.submit(rig.each_page, "a", "write")
+            answers = list(rig.each_page("whole", "write").values())
+            wait([mixed], timeout=15)  # Longer than a write is held.
+        answers += mixed.result().values()
+        rig.expect(not any(error for error, _ in answers), f"refused, with {these} cut from {those}")
         rig.heal()
 
 

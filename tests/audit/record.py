@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Loads swap disks, and records what is sent and what comes back. It outlives restarts of the daemons.
+"""Loads swap disks and memory guests, and records what is sent and what comes back. It outlives restarts of the daemons.
 
     record.py --seconds 120 --out history.jsonl --fill --sweep [--cluster DIR] URI...
 
-A VM's histories, taken together, must begin when it was added. The output is appended to; SIGTERM ends the load early.
+A URI is a swap disk's, or a memory guest's as guest.py describes it. A guest always fills and sweeps, and one that is stopped
+is followed by another. A disk's histories, taken together, must begin when it was added. The output is appended to; SIGTERM ends the load early.
 """
 
 import argparse
@@ -16,6 +17,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from client import Client, Log
+from guest import Tenant
 from stamps import PER_PAGE
 
 
@@ -29,21 +31,21 @@ def choose_page(pages):
     return random.randrange(pages)
 
 
-def choose_request(pages):
+def choose_request(pages, whole_pages):
     op = random.choices(["read", "write", "trim", "zero"], [55, 41, 3, 1])[0]
     first, shape = choose_page(pages) * PER_PAGE, random.random()
     if shape < 0.75:
         count = PER_PAGE
-    elif shape < 0.88 or op == "trim":
+    elif shape < 0.88 or op == "trim" or whole_pages:
         count = PER_PAGE * random.randint(2, 8)
     else:
         first, count = first + random.randrange(PER_PAGE), random.randint(1, 12)
     return op, first, min(count, pages * PER_PAGE - first)
 
 
-def load(client, stop, pause_s):
+def load(client, stop, pause_s, whole_pages):
     while not stop.is_set() and (pages := client.connect(stop.is_set)):
-        requests, whim = [choose_request(pages) for _ in range(random.randint(1, 4))], random.random()
+        requests, whim = [choose_request(pages, whole_pages) for _ in range(random.randint(1, 4))], random.random()
         if whim < 0.003:
             client.perform([request for request in requests if request[0] == "write"], walk_away=True)
         elif whim < 0.01:
@@ -70,18 +72,23 @@ def watch(options, log, stop):
 def record(options):
     log, stop = Log(options.out), threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
-    with ThreadPoolExecutor(len(options.uris) * options.connections + 1) as threads:
+    disks = [uri for uri in options.uris if uri.startswith("nbd")]
+    tenants = [Tenant(options.out, uri) for uri in options.uris if uri not in disks]
+    with ThreadPoolExecutor(len(disks) * options.connections + 1) as threads:
         if options.fill:
-            list(threads.map(lambda uri: Client(uri, log).each_page("write"), options.uris))
-        jobs = [threads.submit(load, Client(uri, log), stop, options.pause_ms / 1000 * (1 + n))
-                for uri in options.uris for n in range(options.connections)]
+            list(threads.map(lambda uri: Client(uri, log).each_page("write"), disks))
+        jobs = [threads.submit(load, Client(uri, log), stop, options.pause_ms / 1000 * (1 + n), options.whole_pages)
+                for uri in disks for n in range(options.connections)]
         jobs += [threads.submit(watch, options, log, stop)] if options.cluster else []
         stop.wait(options.seconds)
         stop.set()
+        lives = [tenant.leave() for tenant in tenants]
         for job in jobs:
             job.result()
         if options.sweep:
-            list(threads.map(lambda uri: Client(uri, log).each_page("read"), options.uris))
+            list(threads.map(lambda uri: Client(uri, log).each_page("read"), disks))
+    for life in lives:
+        life.wait()
 
 
 if __name__ == "__main__":
@@ -91,6 +98,7 @@ if __name__ == "__main__":
     parser.add_argument("--out", required=True)
     parser.add_argument("--connections", type=int, default=4, help="to each VM")
     parser.add_argument("--pause-ms", type=float, default=2, help="the busiest connection's mean rest between bursts")
+    parser.add_argument("--whole-pages", action="store_true", help="never send part of a page")
     parser.add_argument("--fill", action="store_true", help="first write every page")
     parser.add_argument("--sweep", action="store_true", help="at the end, read every page")
     parser.add_argument("--cluster", help="also sample this cluster's status")

@@ -9,11 +9,14 @@ import sys
 import time
 from contextlib import contextmanager
 from pathlib import Path
+from urllib.parse import urlencode
 
 import network
 from client import Client, Log
+from guest import Tenant
 from node import Node
 from record import sample_status
+from stamps import PAGE
 
 HERE = Path(__file__).resolve().parent
 TIERSWAP = os.environ.get("TIERSWAP", str(HERE.parent.parent / "build/tierswap"))
@@ -45,6 +48,8 @@ class Rig:
         for process in self.recorders:
             process.kill()
         for node in self.nodes:
+            for tenant in node.tenants.values():
+                tenant.leave(signal.SIGKILL).wait()
             node.kill()
         if self.up:
             self.up.terminate()
@@ -57,23 +62,51 @@ class Rig:
     def command(self, *words):
         return subprocess.run([TIERSWAP, *words, "--cluster", self.cluster], capture_output=True, text=True)
 
-    def add_vm(self, name, host, mib, quota_mib=None):
+    def admit(self, name, host, mib, quota_mib=None):
         result = self.command("vm", "add", name, f"--host={host}", f"--size={mib}MiB", f"--quota={quota_mib or mib}MiB")
         if result.returncode:
             raise RuntimeError(result.stderr)
-        self.uris[name] = result.stdout.strip()
+        return result.stdout.strip()
+
+    def add_vm(self, name, *place_and_size):
+        self.uris[name] = self.admit(name, *place_and_size)
+
+    def add_guest(self, name, host, mib, resident, **habits):
+        self.admit(name, host, mib)
+        self.run_guest(name, resident, **habits)
+
+    def run_guest(self, name, resident, **habits):
+        vm = self.vm(name)
+        query = urlencode({"socket": vm["memory_socket"], "pages": vm["size_bytes"] // PAGE, "resident": resident, **habits})
+        self.find(vm["host"])[0].tenants[name] = Tenant(self.folder / f"{name}.jsonl", f"memory:///{name}?{query}")
+
+    def end_guests(self, *names):
+        """Those named, or all, read every page and leave. Their VMs must then become empty."""
+        lives = {name: node.tenants[name].leave() for node in self.nodes for name in node.tenants if name in names or not names}
+        for name, life in lives.items():
+            life.wait()
+            self.wait_for(f"the pages of {name} to be freed", lambda: self.vm(name)["used_bytes"] == 0)
+        for node in self.nodes:
+            node.tenants = {name: tenant for name, tenant in node.tenants.items() if name not in lives}
+
+    def noted(self, name, event):
+        """The events of that kind in the lives of a VM's guests, so far."""
+        history = self.folder / f"{name}.jsonl"
+        lines = history.read_text().splitlines(keepends=True) if history.exists() else []
+        return [json.loads(line) for line in lines if line.startswith(f'{{"event":"{event}"') and line.endswith("}\n")]
 
     def each_page(self, vm, op, pages=None, patience_s=120):
         return Client(self.uris[vm], self.log).each_page(op, pages, patience_s)
 
-    def load(self, *vms):
+    def load(self, *vms, options=()):
         for vm in vms:
-            self._record(vm, self.uris[vm])
+            self._record(vm, self.uris[vm], *options)
 
     def rest(self):
         """Ends the load, and goes on sampling the status."""
         for process in self.recorders[1:]:
             process.terminate()
+        self.end_guests()
         while self.recorders[1:]:
             self.expect(self.recorders[-1].wait(150) == 0, "a recorder failed")
             self.recorders.pop()

@@ -22,12 +22,15 @@ import limits
 import losses
 import network
 import outages
+import paging
 from check import check, report
 from history import assemble, read_events
+from memory import can_page
 from rig import Rig
 from stages import conclude
 
-SCENARIOS = {name: function for module in (losses, outages, limits, changes) for name, function in vars(module).items()
+SCENARIOS = {name: function for module in (losses, outages, limits, changes, paging)
+             for name, function in vars(module).items()
              if inspect.isfunction(function) and function.__module__ == module.__name__
              and list(inspect.signature(function).parameters) == ["rig"]}
 NEED_CUTS = ("partitions", "broken_link")
@@ -36,6 +39,9 @@ NEED_CUTS = ("partitions", "broken_link")
 def play(name):
     if name in NEED_CUTS and not network.can_cut():
         print(f"skipped {name}: it needs root, nft and a network namespace")
+        return True
+    if SCENARIOS[name].__module__ == "paging" and not can_page():
+        print(f"skipped {name}: it needs userfaultfd")
         return True
     rig, started = Rig(Path(tempfile.mkdtemp(prefix=f"audit-{name}-"))), time.time()
     try:

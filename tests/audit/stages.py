@@ -2,17 +2,23 @@
 
 import time
 
+from memory import can_page
 from stamps import MARKER, PAGE, PER_PAGE, ZEROS
 
 
 def populate(rig, cold_mib=4, **cluster):
-    """`cold` is written once and pushed into the pool. `a`, `b` and `tight` are under load, and outgrow their hosts."""
+    """`cold` is written once and pushed into the pool. `a`, `b` and `tight` are under load, and outgrow their hosts.
+
+    So are the memory guests `m0` and `m1`, where the kernel allows them.
+    """
     rig.start(**cluster)
     for vm in ("cold", 0, cold_mib), ("a", 0, 16), ("b", 1, 16), ("tight", 1, 4, 1):
         rig.add_vm(*vm)
     for vm in "cold", "a", "b":
         rig.each_page(vm, "write")
     rig.load("a", "b", "tight")
+    for host in range(2 if can_page() else 0):
+        rig.add_guest(f"m{host}", host, 6, resident=192, pause_ms=6)
     rig.wait_for("pages to reach the pool", lambda: all(rig.vm(vm)["pool_bytes"] for vm in ("cold", "a", "b")))
     time.sleep(1)
 
@@ -28,6 +34,22 @@ def pool_pages(rig, vm):
     pages = rig.vm(vm)["pool_bytes"] // PAGE
     time.sleep(1.5)
     return {vm: min(pages, rig.vm(vm)["pool_bytes"] // PAGE)}
+
+
+def lose_host_with(rig, pool_node):
+    """The idle VM's pool pages return, though its host loses its disk while a pool node is away."""
+    spares = pool_pages(rig, "cold")
+    with rig.down(pool_node):
+        during(rig.down("host/0", "wipe", spares=spares), 0)
+        rig.each_page("cold", "read")
+
+
+def retire(rig, name):
+    """Stops a draining pool node for good, as soon as the status says that it may be."""
+    rig.wait_for("the drain", lambda: "DRAINING" not in str(status := rig.status()) and status["healthy"])
+    (retired,) = rig.find(name)
+    retired.kill()
+    rig.nodes.remove(retired)
 
 
 def sweep(rig, patience_s=120):

@@ -1,0 +1,169 @@
+#!/usr/bin/env python3
+"""One life of a memory guest: it attaches, writes every page, races with its pager, and on SIGTERM reads every page.
+
+    guest.py HISTORY 'memory:///VM?socket=PATH&pages=N&resident=N[&pause_ms=MEAN][&idle=1]'
+"""
+
+import itertools
+import os
+import random
+import secrets
+import signal
+import subprocess
+import sys
+import threading
+import time
+import traceback
+from urllib.parse import parse_qsl, urlparse
+
+from client import Log
+from lanes import LANES, Lane
+from memory import Memory, compile_accesses
+from wire import PATIENCE_S, export_name
+
+BURSTS_S = 0, 0.0005  # One store to each page, or as many as fit.
+
+
+class Habits:
+    """Where a guest's threads go. They share a cursor, and so meet on the pages that are being fetched ahead.
+
+    The last quarter is quiet. Its pages mostly leave unchanged, and take turns among zeros and two other contents.
+    """
+
+    def __init__(self, memory):
+        self.memory, self.cursor, self.quiet = memory, 0, memory.pages * 3 // 4
+
+    def near(self, longest):
+        anywhere = random.random() < 0.3
+        first = (random.randrange(self.quiet) if anywhere else self.cursor + random.randint(-4, 32)) % self.quiet
+        return range(first, min(first + random.randint(1, longest), self.quiet))
+
+    def scan(self, lane):
+        stride = random.choice([1, 1, 1, 1, -1, 3])
+        first = self.cursor if random.random() < 0.9 else random.randrange(self.memory.pages)
+        pages = [(first + n * stride) % self.memory.pages for n in range(random.randint(4, 32))]
+        self.cursor = pages[-1] + stride
+        lane.load(pages)
+
+    def load(self, lane):
+        lane.load([random.randrange(self.memory.pages)])
+
+    def store(self, lane):
+        pages = self.near(8)
+        if random.random() < 0.5:
+            lane.load(pages)
+        lane.store(pages)
+
+    def revert(self, lane):
+        if lane.number == 0:
+            lane.store([random.randrange(self.quiet, self.memory.pages)], value=random.randrange(3))
+
+    def hammer_near(self, lane):
+        lane.hammer(self.near(8), random.choice(BURSTS_S))
+
+    def hammer_victims(self, lane):
+        resident = [page for page in self.memory.resident() if page < self.quiet]
+        lane.hammer(random.sample(resident, min(len(resident), 32)), random.choice(BURSTS_S))
+
+    def free(self, lane):
+        pages = self.near(random.choice([1, 1, 4, 16]))
+        lane.hammer(pages if random.random() < 0.7 else [], random.choice(BURSTS_S), freeing=pages)
+
+    def choose(self):
+        acts = self.scan, self.load, self.store, self.revert, self.hammer_near, self.hammer_victims, self.free
+        return random.choices(acts, [20, 15, 25, 8, 10, 15, 7])[0]
+
+
+class Life:
+    def __init__(self, log, uri):
+        self.settings = settings = dict(parse_qsl(urlparse(uri).query))
+        self.log, self.salt, self.ids = log, secrets.randbits(64), itertools.count(3)
+        self.name, self.native, limit = secrets.token_hex(4), compile_accesses(), int(settings["resident"])
+        self.memory = Memory(settings["socket"], int(settings["pages"]), limit, accessed_bits=random.random() < 0.5)
+        self.habits, self.attached, self.ending, self.counts = Habits(self.memory), threading.Event(), False, []
+        self.note("born", vm=export_name(uri), limit=limit)
+
+    def note(self, event, **fields):
+        self.log.note(event, life=self.name, **fields)
+
+    def count_frames(self):
+        self.counts.append(self.memory.frames())
+
+    def stay_attached(self):
+        self.memory.take_lock()
+        for message in self.memory.verdicts():
+            if message is not None:
+                self.note("stopped", message=message)
+                time.sleep(0.3)  # Whatever the threads are given meanwhile is judged too.
+                os._exit(0)
+            self.note("attached")
+            self.attached.set()
+
+    def work(self, lane):
+        batches = [range(first, min(first + 32, self.memory.pages)) for first in range(0, self.memory.pages, 32)]
+        self.attached.wait()
+        for pages in batches:
+            lane.load(pages)
+            lane.store([page for page in pages if page < self.habits.quiet or lane.number == 0])
+        self.note("filled")
+        while not self.ending:
+            if "idle" in self.settings:
+                time.sleep(0.1)
+                continue
+            for _ in range(8):
+                self.habits.choose()(lane)
+            time.sleep(random.random() * 16 * float(self.settings.get("pause_ms", 0)) / 1000)
+        for pages in batches:
+            lane.load(pages)
+
+    def fail(self, failure):
+        self.note("stopped", message="the guest failed: " + "".join(traceback.format_exception(failure.exc_value)))
+        os._exit(1)
+
+    def live(self):
+        threading.excepthook, parent, deadline = self.fail, os.getppid(), float("inf")
+        signal.signal(signal.SIGTERM, lambda *_: setattr(self, "ending", True))
+        workers = [threading.Thread(target=self.work, args=[Lane(self, number)]) for number in range(LANES)]
+        for thread in threading.Thread(target=self.stay_attached), *workers:
+            thread.start()
+        while any(worker.is_alive() for worker in workers) and time.time() < deadline and os.getppid() == parent:
+            began, self.counts = time.time(), []
+            time.sleep(0.1)
+            self.count_frames()
+            self.note("frames", began=began, least=min(self.counts), most=max(self.counts))
+            deadline = min(deadline, time.time() + PATIENCE_S) if self.ending else deadline
+        self.note("ended", swept=not any(worker.is_alive() for worker in workers))
+        os._exit(0)
+
+
+class Tenant:
+    """Keeps a VM's guest running, each life in a process of its own."""
+
+    def __init__(self, history, uri):
+        self.command, self.leaving, self.lock = [sys.executable, __file__, history, uri], False, threading.Lock()
+        self.process = subprocess.Popen(self.command)
+        threading.Thread(target=self._revive, daemon=True).start()
+
+    def _revive(self):
+        while not self.leaving:
+            self.process.wait()
+            time.sleep(0.2)
+            with self.lock:
+                if not self.leaving:
+                    self.process = subprocess.Popen(self.command)
+
+    def cut_short(self):
+        """Ends the present life, as a reboot does."""
+        with self.lock:
+            self.process.kill()
+            self.process.wait()
+
+    def leave(self, how=signal.SIGTERM):
+        with self.lock:
+            self.leaving = True
+            self.process.send_signal(how)
+        return self.process
+
+
+if __name__ == "__main__":
+    Life(Log(sys.argv[1]), sys.argv[2]).live()

@@ -1,0 +1,95 @@
+"""Memory that a host daemon pages, attached as docs/formats.md describes."""
+
+import ctypes
+import fcntl
+import mmap
+import os
+import platform
+import shutil
+import socket
+import struct
+import subprocess
+import tempfile
+import time
+from ctypes import c_char, c_double, c_uint64, c_void_p
+from pathlib import Path
+
+from stamps import PAGE
+
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+def compile_accesses():
+    with tempfile.NamedTemporaryFile(suffix=".so") as library:
+        subprocess.run([shutil.which("clang++-19") or "c++", "-O2", "-shared", "-fPIC", "-o", library.name,
+                        Path(__file__).with_name("touch.cc")], check=True)
+        native = ctypes.CDLL(library.name)
+    native.gather.argtypes = native.scatter.argtypes = [c_void_p, c_uint64, c_uint64, c_void_p]
+    native.hammer.argtypes = [c_void_p, c_uint64, c_double, c_uint64, c_void_p, c_void_p]
+    native.free_and_hammer.argtypes, native.free_and_hammer.restype = [c_void_p, c_uint64, *native.hammer.argtypes], c_double
+    return native
+
+
+def userfaultfd():
+    """For faults in user mode only, which needs no privilege. Negative if even that is forbidden."""
+    return libc.syscall({"x86_64": 323, "aarch64": 282}[platform.machine()], os.O_CLOEXEC | os.O_NONBLOCK | 1)
+
+
+def can_page():
+    if (fd := userfaultfd()) >= 0:
+        os.close(fd)
+    return fd >= 0
+
+
+def shared(pages):
+    fd = os.memfd_create("audit", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+    os.truncate(fd, pages * PAGE)
+    fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_GROW | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_SEAL)
+    return fd
+
+
+class Memory:
+    """It lasts as long as its process: closing the userfaultfd would turn every absent page into zeros."""
+
+    def __init__(self, path, pages, limit, accessed_bits):
+        bitmap_pages = -(-pages // (8 * PAGE))
+        self.path, self.pages, self.descriptors = path, pages, [shared(pages), userfaultfd(), shared(1 + bitmap_pages)]
+        self.view = mmap.mmap(self.descriptors[0], 0)
+        self.base = ctypes.addressof(c_char.from_buffer(self.view))
+        self.hello = b"tswpmem1" + struct.pack("=QII", self.base, pages, limit)
+        fcntl.ioctl(self.descriptors[1], 0xC018AA3F, struct.pack("=QQQ", 0xAA, 0x1128, 0))  # UFFDIO_API
+        fcntl.ioctl(self.descriptors[1], 0xC020AA00, struct.pack("=QQQQ", self.base, len(self.view), 3, 0))  # UFFDIO_REGISTER
+        self.descriptors += [shared(bitmap_pages)] if accessed_bits else []
+        self.accessed = mmap.mmap(self.descriptors[3] if accessed_bits else -1, bitmap_pages * PAGE)
+
+    def take_lock(self):
+        while True:
+            try:
+                self.lock = open(self.path + ".lock", "r+b")
+                return fcntl.fcntl(self.lock, fcntl.F_OFD_SETLK, struct.pack("hhqqq", fcntl.F_WRLCK, 0, 0, 0, 0))
+            except (FileNotFoundError, BlockingIOError):
+                time.sleep(0.05)
+
+    def verdicts(self):
+        """Attaches to one daemon after another. Yields None for each that accepts, and a message from one that does not."""
+        while True:
+            with socket.socket(socket.AF_UNIX) as self.line:
+                try:
+                    self.line.connect(self.path)
+                    socket.send_fds(self.line, [self.hello], self.descriptors)
+                    while verdict := self.line.recv(512, socket.MSG_WAITALL):
+                        yield verdict[1:].partition(b"\0")[0].decode() if verdict[0] else None
+                except OSError:
+                    time.sleep(0.02)
+
+    def mark_accessed(self, pages):
+        for page in pages:
+            self.accessed[page // 8] |= 1 << page % 8
+
+    def frames(self):
+        return os.fstat(self.descriptors[0]).st_blocks // 8
+
+    def resident(self):
+        present = ctypes.create_string_buffer(self.pages)
+        libc.mincore(c_void_p(self.base), c_uint64(len(self.view)), present)
+        return [page for page, flags in enumerate(present.raw) if flags & 1]

@@ -1,0 +1,115 @@
+"""Scenarios about memory guests. Every scenario that populates its cluster has two of them as well."""
+
+import random
+import re
+import signal
+import time
+
+from lanes import LANES
+from memory import Memory
+from stages import during, populate
+from stamps import PAGE
+
+
+def await_filled(rig, *names):
+    for name in names:
+        rig.wait_for(f"{name} to write its memory", lambda: len(rig.noted(name, "filled")) >= LANES)
+
+
+def start_hammering(rig, **cluster):
+    """Guests that never rest, in so few frames that any page is soon leaving or arriving."""
+    rig.start(**cluster)
+    guests = ("tiny", 0, 1, 16), ("small", 0, 1, 128), ("wide", 0, 8, 512), ("half", 1, 2, 256)
+    for guest in guests:
+        rig.add_guest(*guest)
+    await_filled(rig, *(name for name, *_ in guests))
+
+
+def hammered(rig):
+    start_hammering(rig, host_nvm="4MiB")
+    time.sleep(15)
+    rig.expect(rig.vm("wide")["pool_bytes"], "no page of a guest reached the pool")
+
+
+def hammered_through_crashes(rig):
+    """Each new daemon takes over guests in mid-eviction and mid-free."""
+    start_hammering(rig, options=["--threads=2"])
+    for _ in range(60):
+        during(random.choice([rig.down, rig.down, rig.paused])("host/*"), 0.05, random.random() ** 2)
+
+
+def dead_daemon(rig):
+    """Guests wait for longer than any timeout that the documents name, and then carry on."""
+    populate(rig)
+    for absence in rig.down("host/0"), rig.paused("host/0"), rig.down("pool/*"):
+        during(absence, 22, 3)
+    rig.expect(len(rig.noted("m0", "born")) == 1, "a guest did not outlast its daemon")
+
+
+def lost_memory(rig):
+    """A guest that needs a lost page is stopped. One whose swapped pages are all in the pool loses nothing."""
+    populate(rig)
+    for turn, do in enumerate(("wipe", "rollback", "wipe")):
+        idle = f"idle{turn}"
+        rig.keep_disks("host/0")
+        rig.add_guest(idle, 0, 2, resident=64, idle=1)
+        await_filled(rig, idle)
+        rig.wait_for("all its pages to reach the pool", lambda: rig.each_page("a", "write") and not rig.vm(idle)["local_bytes"])
+        time.sleep(1.5)
+        during(rig.down("host/0", do), 0.5)
+        rig.wait_for("the busy guest to be stopped", lambda: len(rig.noted("m0", "stopped")) > turn, patience_s=60)
+        rig.end_guests(idle)
+        rig.expect(not rig.noted(idle, "stopped"), f"a guest with every page in the pool was stopped after a {do}")
+
+
+def refusal(rig, name, resident):
+    """What the daemon says to a guest that holds no lock; None if it lets it in."""
+    vm = rig.vm(name)
+    verdicts = Memory(vm["memory_socket"], vm["size_bytes"] // PAGE, resident, accessed_bits=False).verdicts()
+    return next(verdicts)
+
+
+def least_quota(rig):
+    """A guest is refused a quota that it cannot work in. It works in the least that is asked of it, and keeps out others."""
+    populate(rig)
+    rig.admit("exact", 0, 4, 1)
+    needed = re.search(r"needs a quota of ([\d.]+ ?\w+)", refusal(rig, "exact", 128))[1].replace(" ", "")
+    rig.expect(rig.command("vm", "set", "exact", f"--quota={needed}").returncode == 0, f"{needed} was refused")
+    rig.run_guest("exact", 128)
+    await_filled(rig, "exact")
+    for fault in rig.down("host/0"), rig.paused("pool/*"), rig.down("*"):
+        rig.expect(rig.command("vm", "set", "exact", "--resident=256KiB").returncode, "the quota cannot hold the rest")
+        rig.expect(refusal(rig, "exact", 128), "a second guest was let in")
+        during(fault, 1, 3)
+        rig.heal()
+
+
+def changed_limit(rig):
+    """A new resident limit is reached, and then kept, also by the next daemon."""
+    start_hammering(rig, host_nvm="4MiB")
+    for pages in 64, 1024, 256, 32, 1536, 16:
+        began = time.time()
+        rig.expect(rig.command("vm", "set", "wide", f"--resident={pages * PAGE}").returncode == 0, f"{pages} pages were refused")
+        rig.log.note("limit", vm="wide", pages=pages, began=began)
+        during(rig.down("host/0"), 0, 1)
+        rig.wait_for("the guest to shrink", lambda: rig.noted("wide", "frames")[-1]["most"] <= pages, patience_s=20)
+        time.sleep(1)
+        rig.heal()
+
+
+def nowhere_to_go(rig):
+    """With every tier full, guests keep their pages and their limits, and wait. They go on when room returns."""
+    rig.start(pool_nodes=3, pool_nvm="12MiB", options=["--overbook=8"])
+    rig.add_guest("small", 0, 2, resident=64, pause_ms=2)
+    await_filled(rig, "small")
+    with rig.fault("overbook", rig.find("pool/0")):
+        rig.add_guest("hog", 0, 96, resident=256, idle=1)
+        rig.wait_for("the pool to fill", lambda: (pool := rig.status()["pool"])["used_bytes"] > 0.8 * pool["capacity_bytes"] > 0)
+        time.sleep(12)
+        for fault in rig.down("host/0"), rig.down("pool/1"), rig.down("*"):
+            during(fault, 1, 3)
+        rig.expect(not rig.noted("hog", "filled"), "the hog found room")
+        rig.find("host/0")[0].tenants["hog"].leave(signal.SIGKILL)
+        rig.end_guests("hog")
+    rig.add_guest("heir", 0, 12, resident=256)
+    await_filled(rig, "heir")

@@ -65,6 +65,7 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [91 A roll call](91-a-roll-call.md) | Rebooted members hear from all the others, and no quorum forms without the newest log |
 | [71 The wrong disk](71-the-wrong-disk.md) | A host changes nothing until a recovery is possible, and stops if its file is deleted |
 | [120 A read that fails](120-a-read-that-fails.md) | Only bytes that were read and are wrong give up a page or a disk |
+| [99 A missing mount](99-a-missing-mount.md) | A note beside the config tells a disk that is not mounted from one that was emptied |
 
 ## Operating it
 

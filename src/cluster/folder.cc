@@ -1,6 +1,5 @@
 #include "cluster/folder.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <fstream>
@@ -8,7 +7,7 @@
 
 #include "base/address.h"
 #include "daemon/etcd_command.h"
-#include "io/linux/fd.h"
+#include "daemon/process.h"
 
 namespace tierswap {
 namespace {
@@ -44,12 +43,14 @@ class Draft {
     host.secret = "host.secret";
     files_[folder_.config_file(kHostRole, host.id).replace_filename(host.secret)] =
         random_bytes(kSecretBytes);
+    host.mount_note = "host.mount";
     add_node(kHostRole, host);
   }
 
   void add(PoolNodeConfig node) {
     node.id = admin_.pool_nodes.size();
     admin_.pool_nodes.push_back(node.address());
+    node.mount_note = "pool-node.mount";
     add_node(kPoolRole, node);
   }
 
@@ -168,17 +169,5 @@ Result<> ClusterFolder::create(const Blueprint& blueprint) const {
 
 Result<> ClusterFolder::add(const HostConfig& node) const { return add_to(*this, node); }
 Result<> ClusterFolder::add(const PoolNodeConfig& node) const { return add_to(*this, node); }
-
-Result<> write_file(const fs::path& file, ByteView contents) {
-  std::error_code ignored;
-  fs::create_directories(file.parent_path(), ignored);
-  const fs::path draft = file.string() + ".new";
-  const Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!fd || ::write(fd.get(), contents.data(), contents.size()) != std::ssize(contents) ||
-      ::fsync(fd.get()) != 0 || ::rename(draft.c_str(), file.c_str()) != 0) {
-    return fail_errno("cannot write " + file.string());
-  }
-  return {};
-}
 
 }  // namespace tierswap

@@ -55,7 +55,4 @@ class ClusterFolder {
   std::filesystem::path path_;
 };
 
-// Replaces the file at a stroke. Only its owner may read it.
-Result<> write_file(const std::filesystem::path& file, ByteView contents);
-
 }  // namespace tierswap

@@ -52,6 +52,8 @@ Settings storage_settings(StorageConfig& config) {
   return Settings{
              {"listen", &config.listen, "The address to listen on.", kRequired},
              {"advertise", &config.advertise, "The address that others dial, if it differs."},
+             {"mount_note", &config.mount_note,
+              "Where it notes the mount that `data` is on, so as not to start without it."},
              {"nvm", &config.nvm, "The size of all this node's NVM files. Fixed once they exist.",
               kRequired},
              {"nvm_read_us", &config.nvm_read_us, "Latency added to each read. Use 0 on real NVM."},

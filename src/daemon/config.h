@@ -30,6 +30,7 @@ struct NodeConfig : Membership {
 struct StorageConfig : NodeConfig {
   std::string listen;
   std::string advertise;
+  std::filesystem::path mount_note;
   uint64_t nvm = 0;
   uint32_t nvm_read_us = 10;
   uint32_t nvm_write_us = 20;

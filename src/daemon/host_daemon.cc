@@ -5,6 +5,7 @@
 #include "daemon/daemons.h"
 #include "daemon/host_control.h"
 #include "daemon/metrics.h"
+#include "daemon/mount_note.h"
 #include "daemon/process.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
@@ -56,6 +57,7 @@ Result<> run_host(const HostConfig& config) {
   if (Result<> own = check_identity(config.tls, host_name(config.id)); !own) return own;
   const Result<Fd> lock = take_lock(node_lock(config.runtime));
   if (!lock) return fail(lock);
+  if (Result<> mounted = check_mount(config); !mounted) return mounted;
   if (Result<> made = make_private_folder(config.socket_folder()); !made) return made;
   const Result<Bytes> secret = read_secret(config.secret);
   if (!secret) return fail(secret);

@@ -1,5 +1,6 @@
 #include "daemon/daemons.h"
 #include "daemon/metrics.h"
+#include "daemon/mount_note.h"
 #include "daemon/process.h"
 #include "daemon/real_machine.h"
 #include "manager/pool_node.h"
@@ -17,6 +18,7 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
   if (Result<> own = check_identity(config.tls, node_name(id)); !own) return own;
   const Result<Fd> lock = take_lock(node_lock(config.runtime));
   if (!lock) return fail(lock);
+  if (Result<> mounted = check_mount(config); !mounted) return mounted;
   raise_file_limit();
   raise_priority();
 

@@ -30,6 +30,18 @@ Result<> make_private_folder(const std::filesystem::path& folder) {
   return fail(Code::conflict, folder.string() + " belongs to another user; run as that user");
 }
 
+Result<> write_file(const std::filesystem::path& file, ByteView contents) {
+  std::error_code ignored;
+  std::filesystem::create_directories(file.parent_path(), ignored);
+  const std::filesystem::path draft = file.string() + ".new";
+  const Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (!fd || ::write(fd.get(), contents.data(), contents.size()) != std::ssize(contents) ||
+      ::fsync(fd.get()) != 0 || ::rename(draft.c_str(), file.c_str()) != 0) {
+    return fail_errno("cannot write " + file.string());
+  }
+  return {};
+}
+
 Result<Fd> take_lock(const std::filesystem::path& file) {
   if (const Result<> made = make_private_folder(file.parent_path()); !made) return fail(made);
   Fd fd(::open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));

@@ -15,6 +15,9 @@ namespace tierswap {
 
 Result<> make_private_folder(const std::filesystem::path& folder);
 
+// Replaces the file at a stroke. Only its owner may read it.
+Result<> write_file(const std::filesystem::path& file, ByteView contents);
+
 // Locks the file, in a private folder that it makes if need be. The kernel lets go when the
 // process has exited, and not before, so a paused holder is never taken over from. A holder that is
 // dying is given a few seconds.

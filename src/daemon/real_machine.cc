@@ -9,11 +9,6 @@
 namespace tierswap {
 namespace {
 
-// Hosts and pool nodes name their files alike, so that each finds and refuses the other's.
-std::filesystem::path nvm_path(const StorageConfig& config, uint32_t share) {
-  return config.data / fmt::format("nvm{}", share);
-}
-
 NvmFileOptions nvm_options(const StorageConfig& config, uint32_t share, uint32_t shares) {
   return {.path = nvm_path(config, share),
           .size = config.nvm / shares / kPageSize * kPageSize,
@@ -23,6 +18,10 @@ NvmFileOptions nvm_options(const StorageConfig& config, uint32_t share, uint32_t
 }
 
 }  // namespace
+
+std::filesystem::path nvm_path(const StorageConfig& config, uint32_t share) {
+  return config.data / fmt::format("nvm{}", share);
+}
 
 Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& config, uint32_t share,
                                       uint32_t shares) {

@@ -6,6 +6,9 @@
 
 namespace tierswap {
 
+// Hosts and pool nodes name their files alike, so that each finds and refuses the other's.
+std::filesystem::path nvm_path(const StorageConfig& config, uint32_t share);
+
 class RealMachine {
  public:
   // Takes share number `share` of `shares` of the node's NVM. Blocks while it writes a new file.

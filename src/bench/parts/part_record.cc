@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "bench/parts/part.h"
-#include "cluster/folder.h"
+#include "daemon/process.h"
 #include "format/histogram.h"
 #include "guest/input_file.h"
 

@@ -1,0 +1,76 @@
+"""A disk that is not mounted is not taken for one that was emptied. Each start has mounts of its own."""
+
+import os
+import shlex
+import shutil
+import unittest
+from pathlib import Path
+
+from cluster import Cluster, run
+from nbd_client import PAGE, NbdClient
+
+PRIVATELY = ["unshare", *([] if os.geteuid() == 0 else ["--map-root-user"]), "--mount"]
+CONTENTS = os.urandom(PAGE)
+
+
+@unittest.skipIf(run(*PRIVATELY, "true", check=False).returncode, "mounts are not allowed")
+class MountTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(etcd_nodes=1))
+        self.uri = self.cluster.add_vm("vm0")
+        with NbdClient(self.uri) as disk:
+            self.assertEqual(disk.write(0, CONTENTS), 0)
+
+    def move_to_a_mount(self, name):
+        """Leaves the node down, once it has run with its disk mounted on its data folder."""
+        self.name, self.node = name, self.cluster.nodes[name]
+        self.plain, self.disk = self.node["argv"], self.cluster.scratch / "disk"
+        self.cluster.kill(name)
+        os.rename(self.node["data"], self.disk)
+        os.mkdir(self.node["data"])
+        self.serve(self.with_mount("--bind", self.disk))
+        self.cluster.kill(name)
+
+    def with_mount(self, *what):
+        mount = shlex.join(map(str, ["mount", *what, self.node["data"]]))
+        return [*PRIVATELY, "sh", "-c", f"{mount} && exec {shlex.join(self.plain)}"]
+
+    def serve(self, argv):
+        self.node["argv"] = argv
+        self.cluster.restart(self.name)
+        self.cluster.wait_healthy()
+
+    def refusal(self, argv):
+        done = run(*argv, check=False, timeout=60)
+        self.assertNotEqual(done.returncode, 0)
+        return done.stderr
+
+    def read(self):
+        with NbdClient(self.uri) as disk:
+            return disk.read(0, PAGE)
+
+    def test_a_host_waits_for_its_own_disk_even_after_a_reboot(self):
+        self.move_to_a_mount("host/0")
+        self.cluster.forget_uptime("host/0")
+        self.assertIn("mount that disk", self.refusal(self.plain))
+        self.assertEqual(os.listdir(self.node["data"]), [])
+        self.assertIn("another file system", self.refusal(self.with_mount("-t", "tmpfs", "other")))
+        shutil.copytree(self.disk, self.node["data"], dirs_exist_ok=True)  # Left under the mount.
+        self.assertIn("mount that disk", self.refusal(self.plain))
+        self.serve(self.with_mount("--bind", self.disk))
+        self.assertEqual(self.read(), CONTENTS)
+
+    def test_an_emptied_disk_recovers_by_itself(self):
+        self.move_to_a_mount("host/0")
+        (self.disk / "nvm0").unlink()
+        self.serve(self.with_mount("--bind", self.disk))
+        self.assertRaises(OSError, self.read)
+
+    def test_a_pool_node_starts_on_another_disk_once_it_is_told_to(self):
+        self.move_to_a_mount("pool/0")
+        Path(self.refusal(self.plain).split("delete ")[1].strip()).unlink()
+        self.serve(self.plain)
+
+
+if __name__ == "__main__":
+    unittest.main()

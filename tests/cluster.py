@@ -79,7 +79,10 @@ class Cluster:
             self._up = subprocess.Popen([TIERSWAP, "up", "--dir", self.dir, *self.options], stderr=output)
         wait_until(lambda: manifest.exists() or self._up.poll() is not None, self.logs)
         assert manifest.exists(), log.read_text()
-        self.nodes = {node["name"]: node for node in json.loads(manifest.read_text())["nodes"]}
+        self.read_manifest()
+
+    def read_manifest(self):
+        self.nodes = {node["name"]: node for node in json.loads((self.dir / "cluster.json").read_text())["nodes"]}
 
     def stop(self, how=signal.SIGTERM):
         """Returns `up`'s exit status."""
@@ -114,7 +117,10 @@ class Cluster:
         return Path(self.nodes[name]["argv"][-1])
 
     def signal(self, name, number):
-        os.kill(self.nodes[name]["pid"], number)
+        try:
+            os.kill(self.nodes[name]["pid"], number)
+        except ProcessLookupError:
+            raise AssertionError(f"{name} has ended by itself:{self.logs()}") from None
 
     def kill(self, *names):
         for name in names:

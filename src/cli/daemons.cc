@@ -1,6 +1,7 @@
 #include "daemon/daemons.h"
 
 #include "cli/add_node.h"
+#include "daemon/fatal_signals.h"
 
 namespace tierswap {
 namespace {
@@ -14,6 +15,7 @@ CLI::App& add_daemon(CLI::App& program, const std::string& name, const std::stri
   command.add_option("--config", *file, "The node's config file")->type_name("FILE")->required();
   on_run(command, [&command, file, run = std::move(run)]() -> Result<> {
     if (!command.get_subcommands().empty()) return {};  // That has run in the daemon's place.
+    explain_fatal_signals();
     const Result<Config> config = read_config<Config>(*file);
     if (!config) return fail(config);
     return run(*config);

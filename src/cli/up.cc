@@ -21,6 +21,9 @@ class Signals {
   Signals() {
     sigemptyset(&watched_);
     for (const int signal : {SIGINT, SIGTERM, SIGCHLD}) sigaddset(&watched_, signal);
+    struct sigaction hang_up{};
+    ::sigaction(SIGHUP, nullptr, &hang_up);
+    if (hang_up.sa_handler != SIG_IGN) sigaddset(&watched_, SIGHUP);
     ::pthread_sigmask(SIG_BLOCK, &watched_, nullptr);
   }
 
@@ -28,7 +31,7 @@ class Signals {
   bool asked_to_stop(time_t within_s) const {
     const timespec patience{.tv_sec = within_s};
     const int signal = ::sigtimedwait(&watched_, nullptr, &patience);
-    return signal == SIGINT || signal == SIGTERM;
+    return signal > 0 && signal != SIGCHLD;
   }
 
  private:

@@ -22,6 +22,17 @@ void take_default_signals() {
   std::signal(SIGTERM, SIG_DFL);
 }
 
+// Nothing can log its own SIGKILL.
+void log_end(const LocalNode& node, pid_t pid, const std::string& how) {
+  std::ofstream(node.log, std::ios::app) << fmt::format("process {} was {}\n", pid, how);
+}
+
+bool kill_and_log(const LocalNode& node, pid_t pid) {
+  if (::kill(pid, SIGKILL) != 0) return false;
+  log_end(node, pid, "killed by the command that runs its cluster");
+  return true;
+}
+
 }  // namespace
 
 Result<> start_process(LocalNode& node, const std::function<void(const LocalNode&)>& before_exec) {
@@ -38,6 +49,7 @@ Result<> start_process(LocalNode& node, const std::function<void(const LocalNode
   ::dup2(log.get(), STDERR_FILENO);
   ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   take_default_signals();
+  ::setpgid(0, 0);  // Or a paused node would bring SIGHUP on its parent, should their shell exit.
   if (before_exec) before_exec(node);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);  // After the hook: a change of credentials would clear it.
   if (::getppid() == parent) fmt::print(stderr, "{}\n", become(node.argv).error().message);
@@ -45,20 +57,23 @@ Result<> start_process(LocalNode& node, const std::function<void(const LocalNode
 }
 
 bool reap_process(LocalNode& node) {
-  if (node.pid == 0 || ::waitpid(node.pid, nullptr, WNOHANG) == 0) return false;
+  int status = 0;
+  if (node.pid == 0 || ::waitpid(node.pid, &status, WNOHANG) == 0) return false;
+  if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL)
+    log_end(node, node.pid, "ended by SIGKILL");
   node.pid = 0;
   return true;
 }
 
 void kill_processes(std::span<LocalNode> nodes) {
-  for (const LocalNode& node : nodes) {
-    if (node.pid != 0) ::kill(node.pid, SIGKILL);
+  for (LocalNode& node : nodes) {
+    if (node.pid != 0 && !reap_process(node)) kill_and_log(node, node.pid);
   }
   for (LocalNode& node : nodes) {
     if (node.pid != 0) ::waitpid(std::exchange(node.pid, 0), nullptr, 0);
-    for (pid_t holder = 0;
-         (holder = lock_holder(node_lock(node.runtime))) > 0 && ::kill(holder, SIGKILL) == 0;) {
-      std::this_thread::sleep_for(2ms);
+    const std::filesystem::path lock = node_lock(node.runtime);
+    for (pid_t holder = 0; (holder = lock_holder(lock)) > 0 && kill_and_log(node, holder);) {
+      while (lock_holder(lock) == holder) std::this_thread::sleep_for(2ms);
     }
   }
 }

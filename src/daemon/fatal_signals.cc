@@ -1,0 +1,52 @@
+#include "daemon/fatal_signals.h"
+
+#include <execinfo.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <tuple>
+
+namespace tierswap {
+namespace {
+
+void print_stack() {
+  std::array<void*, 64> frames{};
+  ::backtrace_symbols_fd(frames.data(), ::backtrace(frames.data(), frames.size()), STDERR_FILENO);
+}
+
+// The process may have been stopped anywhere, so this takes no lock and allocates nothing.
+void explain_and_die(int number, siginfo_t* about, void* /*context*/) {
+  const bool sent = about->si_code <= 0;
+  const bool gave_reason = number == SIGABRT && sent && about->si_pid == ::getpid();
+  if (!gave_reason) {
+    if (!sent && number != SIGINT) print_stack();
+    std::array<char, 80> line{};
+    char* end = fmt::format_to(line.data(), "stopping: SIG{} from ", ::sigabbrev_np(number));
+    end = sent ? fmt::format_to(end, "process {}\n", about->si_pid)
+               : fmt::format_to(end, "the kernel\n");
+    std::ignore = ::write(STDERR_FILENO, line.data(), end - line.data());
+  }
+  ::raise(number);
+}
+
+}  // namespace
+
+void explain_fatal_signals() {
+  void* frame = nullptr;
+  ::backtrace(&frame, 1);  // The first call loads a library.
+  std::signal(SIGHUP, SIG_IGN);
+  for (const int number : {SIGINT, SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGUSR1,
+                           SIGSEGV, SIGUSR2, SIGALRM, SIGTERM, SIGXCPU, SIGXFSZ, SIGSYS}) {
+    struct sigaction action{};
+    ::sigaction(number, nullptr, &action);
+    if (action.sa_handler != SIG_DFL) continue;  // Ignored on purpose, or a sanitizer's.
+    action.sa_sigaction = explain_and_die;
+    action.sa_flags = SA_SIGINFO | SA_RESETHAND;
+    ::sigaction(number, &action, nullptr);
+  }
+}
+
+}  // namespace tierswap

@@ -90,5 +90,8 @@ class MemoryGuest:
     def free(self, page):
         assert libc.madvise(ctypes.c_void_p(self.address + page * PAGE), PAGE, mmap.MADV_REMOVE) == 0
 
+    def first_absent_page(self):
+        return os.lseek(self.memory, 0, os.SEEK_HOLE) // PAGE
+
     def resident_pages(self):
         return os.fstat(self.memory).st_blocks * 512 // PAGE

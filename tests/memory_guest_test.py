@@ -78,12 +78,13 @@ class MemoryGuestTest(unittest.TestCase):
 
     def test_a_lost_page_stops_the_guest_instead_of_reading_as_zeros(self):
         self.cluster.kill("host/0")
+        absent = self.guest.first_absent_page()
         self.cluster.wipe("host/0")
         self.cluster.restart("host/0")
-        reader = threading.Thread(target=self.guest.read, args=[0], daemon=True)
+        reader = threading.Thread(target=self.guest.read, args=[absent], daemon=True)
         reader.start()
         wait_until(lambda: self.guest.stopped, self.cluster.logs)
-        self.assertIn("page 0 of VM vm0 is lost", self.guest.stopped)
+        self.assertIn(f"page {absent} of VM vm0 is lost", self.guest.stopped)
         time.sleep(0.2)
         self.assertTrue(reader.is_alive())
 

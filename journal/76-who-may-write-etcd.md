@@ -1,6 +1,6 @@
 # Who may write etcd
 
-etcd admits any certificate of the cluster, to every key. So a host that is broken into can forge another's disk record.
+etcd admits any certificate of the cluster, to every key. So a host that was broken into could forge another's disk record.
 That host stops, takes its disk for an old one, and gives up its local pages. Each key has one rightful writer, so roles looked like an easy cure.
 
 **Roles by certificate name.** Tried on Debian's etcd 3.4.23, with a user `host/0` allowed one prefix, and authentication on.
@@ -18,7 +18,7 @@ second, nameless certificate and a password, and keep its token fresh. Both need
 after it has lost every disk, and for each new node; today running nodes refill an empty etcd with no operator's help. `vms/NAME`
 would also have to stay open to all hosts, since that is how names are kept unique.
 
-**Chosen:** neither, for now, and [the promises](../docs/promises.md) say so. It is the largest gap in security that we know of.
+**Chosen:** neither, at the time. [Entry 92](92-a-gate-before-etcd.md) has since closed the gap, without roles.
 
 ## The metrics port
 

@@ -73,7 +73,8 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 |---|---|
 | [17 Daemons and local clusters](17-daemons-and-local-clusters.md) | There is no orderly shutdown; a local cluster claims its ports for life |
 | [75 What status shows](75-what-status-shows.md) | Trouble of the last ten minutes, the VMs that wait most, and a sampled map |
-| [76 Who may write etcd](76-who-may-write-etcd.md) | No roles, since etcd's JSON gateway cannot carry them; the gap is stated |
+| [76 Who may write etcd](76-who-may-write-etcd.md) | No roles, since etcd's JSON gateway cannot carry them |
+| [92 A gate before etcd](92-a-gate-before-etcd.md) | The minder takes the client port, and lets a node change only its own records |
 | [77 A new user's hour](77-a-new-users-hour.md) | The demo installs less, and `host add` was added |
 | [100 A silent end](100-a-silent-end.md) | Daemons ignore a hang-up, and the log names any signal that ends one |
 

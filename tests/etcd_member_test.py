@@ -1,5 +1,7 @@
 """An etcd member whose disk went back must not vote until it has caught up."""
 
+import os
+import signal
 import subprocess
 import time
 import unittest
@@ -187,6 +189,14 @@ class CurrentDisks(EtcdTest):
                 self.cluster.forget_uptime(member)
             self.cluster.restart(*MEMBERS)
             self.assert_everywhere(f"rebooted {rebooted}")
+
+    def test_a_member_ends_with_its_minder(self):
+        etcd = self.cluster.nodes["etcd/0"]["pid"]
+        minder = "".join(file.read_text() for file in Path(f"/proc/{etcd}/task").glob("*/children"))
+        os.kill(int(minder), signal.SIGKILL)
+        wait_until(lambda: not is_running(etcd), "etcd to end")
+        self.cluster.restart("etcd/0")
+        self.cluster.wait_healthy()
 
     def test_a_client_needs_a_certificate(self):
         address = self.cluster.nodes["etcd/0"]["addresses"][0]

@@ -32,7 +32,7 @@ std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const Etcd
       "etcd",
       fmt::format("--name=etcd{}", config.id),
       "--data-dir=" + config.data.string(),
-      "--listen-client-urls=https://" + bindable(client),
+      fmt::format("--listen-client-urls=unix://{}", kEtcdSocket),
       "--advertise-client-urls=https://" + client,
       "--listen-peer-urls=https://" + bindable(peer),
       "--initial-advertise-peer-urls=https://" + peer,
@@ -40,6 +40,10 @@ std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const Etcd
       "--initial-cluster-token=" + config.cluster,
       fmt::format("--initial-cluster-state={}", start.joins ? "existing" : "new"),
       fmt::format("--force-new-cluster={}", start.alone),
+      "--peer-client-cert-auth",
+      "--peer-trusted-ca-file=" + config.tls.ca.string(),
+      "--peer-cert-file=" + config.tls.certificate.string(),
+      "--peer-key-file=" + config.tls.key.string(),
       fmt::format("--peer-cert-allowed-hostname={}", kEtcdPeerName),
       "--experimental-peer-skip-client-san-verification",  // The name above does that job.
       "--pre-vote",
@@ -48,12 +52,6 @@ std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const Etcd
       "--logger=zap",
       "--log-level=warn",
   };
-  for (const std::string side : {"--", "--peer-"}) {
-    command.push_back(side + "client-cert-auth");
-    command.push_back(side + "trusted-ca-file=" + config.tls.ca.string());
-    command.push_back(side + "cert-file=" + config.tls.certificate.string());
-    command.push_back(side + "key-file=" + config.tls.key.string());
-  }
   if (!config.metrics.empty())
     command.push_back("--listen-metrics-urls=http://" + bindable(config.metrics));
   return command;

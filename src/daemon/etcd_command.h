@@ -8,6 +8,10 @@ namespace tierswap {
 // Only members' certificates carry this name, and only it is admitted as a peer.
 inline constexpr const char* kEtcdPeerName = "etcd.tierswap";
 
+// In the runtime folder, which is the working one: a full path could be too long. etcd insists on
+// a port.
+inline constexpr const char* kEtcdSocket = "etcd.sock:0";
+
 struct EtcdStart {
   std::vector<std::string> peers;  // The members, for an etcd whose disk is empty.
   bool joins = false;              // They are running already.

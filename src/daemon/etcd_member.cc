@@ -1,6 +1,6 @@
 // The process becomes etcd itself, so that a signal to it reaches the member. A small child, the
-// minder, stays beside it: it notes in the witness how far etcd's log has come, and asks for a
-// learner's promotion.
+// minder, stays beside it: it notes in the witness how far etcd's log has come, asks for a
+// learner's promotion, and keeps the gate.
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
@@ -8,6 +8,7 @@
 
 #include "daemon/daemons.h"
 #include "daemon/etcd_command.h"
+#include "daemon/etcd_gate.h"
 #include "daemon/etcd_log.h"
 #include "daemon/etcd_roll_call.h"
 #include "daemon/etcd_seat.h"
@@ -109,6 +110,8 @@ Task<> wait_for_end(LinuxLoop& loop, const Fd& pipe) {
 Result<> mind(const EtcdMemberConfig& config, const Fd& pipe) {
   const Result<LockedWitness> locked = lock_witness(config);
   if (!locked) return fail(locked);
+  auto gate = EtcdGate::open(config);
+  if (!gate) return fail(gate);
   EtcdLog log(config.data);
   std::optional<DiskMark> noted;
   const auto note = [&] {
@@ -125,16 +128,23 @@ Result<> mind(const EtcdMemberConfig& config, const Fd& pipe) {
   if (seat) tasks.spawn(seat->earn_vote());
   tasks.spawn(repeat(loop, note));
   loop.run(wait_for_end(loop, pipe));
+  gate->reset();  // The port is freed before the last note, which may wait for the disk.
   note();
   return {};
 }
 
-// Returns the end of the pipe that etcd is to hold.
+// Returns the end of the pipe that etcd is to hold. The kernel kills etcd when the other end
+// closes, since without its minder it would vote unnoted, and no client could reach it.
 Result<Fd> start_minder(const EtcdMemberConfig& config) {
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_NONBLOCK) != 0) return fail_errno("cannot make a pipe");
   const Fd minders_end(ends[0]);
   Fd etcds_end(ends[1]);
+  if (::fcntl(etcds_end.get(), F_SETOWN, ::getpid()) != 0 ||
+      ::fcntl(etcds_end.get(), F_SETSIG, SIGKILL) != 0 ||
+      ::fcntl(etcds_end.get(), F_SETFL, O_ASYNC) != 0) {
+    return fail_errno("cannot tie etcd to its minder");
+  }
   const pid_t child = ::fork();
   if (child < 0) return fail_errno("cannot fork");
   if (child > 0) return etcds_end;
@@ -144,7 +154,6 @@ Result<Fd> start_minder(const EtcdMemberConfig& config) {
   std::signal(SIGTERM, SIG_IGN);
   if (const Result<> minded = mind(config, minders_end); !minded) {
     spdlog::error("stopping etcd: {}", minded.error().message);
-    ::kill(::getppid(), SIGKILL);
   }
   ::_exit(0);
 }
@@ -156,6 +165,9 @@ Result<> run_etcd_member(const EtcdMemberConfig& config, EtcdOverride order) {
   if (!lock) return fail(lock);
   ::fcntl(lock->get(), F_SETFD, 0);  // It passes to etcd.
   raise_file_limit();
+  if (::chdir(config.runtime.c_str()) != 0)
+    return fail_errno("cannot enter " + config.runtime.string());
+  ::unlink(kEtcdSocket);  // etcd will not replace the one that its last run left.
   if (Result<> made = make_private_folder(config.data); !made) return made;
   const Result<EtcdStart> start = choose_start(config, order);
   if (!start) return fail(start);

@@ -1,5 +1,5 @@
-// What etcd holds, with types. Each key has one writer, so nothing contends. Never on a page's
-// path.
+// What etcd holds, with types. Each key has one writer, so nothing contends (rights.h). Never on a
+// page's path.
 //
 //   hosts/3  pool/0  disks/host/3/0  vms/NAME    the records of format/registry.proto, as JSON
 //   owned/host/3/0/NAME                          says which of vms/ an owner need look at

@@ -1,7 +1,5 @@
 #include "io/linux/etcd_gateway.h"
 
-#include <google/protobuf/stubs/strutil.h>
-
 #include <nlohmann/json.hpp>
 
 namespace tierswap {
@@ -13,25 +11,13 @@ constexpr unsigned kHttpOk = 200;
 constexpr Duration kReadTimeout = 1s;
 constexpr Duration kLongTimeout = 3s;
 
-std::string to_base64(const std::string& bytes) {
-  std::string text;
-  google::protobuf::Base64Escape(bytes, &text);
-  return text;
-}
-
-std::string from_base64(const std::string& text) {
-  std::string bytes;
-  google::protobuf::Base64Unescape(text, &bytes);
-  return bytes;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<EtcdGateway>> EtcdGateway::make(LinuxLoop& loop,
                                                        const EtcdOptions& options) {
   if (options.members.empty()) return fail(Code::invalid, "list at least one etcd member");
   auto gateway = std::make_unique<EtcdGateway>();
-  gateway->root_ = "/tierswap/" + options.cluster + "/";
+  gateway->root_ = etcd_root(options.cluster);
   gateway->favourite_ = loop.random() % options.members.size();
   for (const std::string& address : options.members) {
     auto client = HttpsClient::make(loop, address, options.tls);
@@ -61,39 +47,31 @@ Task<Result<json>> EtcdGateway::call(std::string method, json request, Kind kind
   co_return fail(Code::unreachable, trouble);
 }
 
-Task<Result<std::map<std::string, std::string>>> EtcdGateway::range(json request, Kind kind) {
-  const Result<json> reply = co_await call("kv/range", std::move(request), kind);
+Task<Result<std::map<std::string, std::string>>> EtcdGateway::range(EtcdRead read) {
+  const Result<json> reply = co_await call(EtcdRead::kMethod, read.to_json(),
+                                           read.is_prefix ? Kind::long_read : Kind::read);
   if (!reply) co_return fail(reply);
   std::map<std::string, std::string> found;
   for (const json& pair : reply->value("kvs", json::array())) {
-    found.emplace(from_base64(pair.value("key", "")).erase(0, root_.size()),
-                  from_base64(pair.value("value", "")));
+    found.emplace(etcd_bytes_at(pair, "/key").value_or("").erase(0, root_.size()),
+                  etcd_bytes_at(pair, "/value").value_or(""));
   }
   co_return found;
 }
 
 Task<Result<KeyValue::Value>> EtcdGateway::get(std::string key) {
-  const json request = {{"key", to_base64(root_ + key)}};
-  const auto found = co_await range(request, Kind::read);
+  const auto found = co_await range({.key = root_ + key});
   if (!found) co_return fail(found);
   co_return found->empty() ? Value() : found->begin()->second;
 }
 
 Task<Result<std::map<std::string, std::string>>> EtcdGateway::list(std::string prefix) {
-  const std::string first = root_ + prefix;
-  return range({{"key", to_base64(first)}, {"range_end", to_base64(first + '\xff')}},
-               Kind::long_read);
+  return range({.key = root_ + prefix, .is_prefix = true});
 }
 
 Task<Result<>> EtcdGateway::swap(std::string key, Value expected, Value desired) {
-  const std::string full_key = to_base64(root_ + key);
-  json test = {{"key", full_key}, {"target", "CREATE"}, {"create_revision", 0}};  // It is absent.
-  if (expected) test = {{"key", full_key}, {"target", "VALUE"}, {"value", to_base64(*expected)}};
-  json change = {{"request_delete_range", {{"key", full_key}}}};
-  if (desired) change = {{"request_put", {{"key", full_key}, {"value", to_base64(*desired)}}}};
-
-  const json request = {{"compare", json::array({test})}, {"success", json::array({change})}};
-  const Result<json> reply = co_await call("kv/txn", request, Kind::change);
+  const EtcdSwap request{root_ + key, std::move(expected), std::move(desired)};
+  const Result<json> reply = co_await call(EtcdSwap::kMethod, request.to_json(), Kind::change);
   if (!reply) co_return fail(reply);
   if (!reply->value("succeeded", false)) co_return fail(Code::conflict, key + " changed meanwhile");
   co_return {};

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "io/key_value.h"
+#include "io/linux/etcd_requests.h"
 #include "io/linux/https_client.h"
 
 namespace tierswap {
@@ -33,7 +33,7 @@ class EtcdGateway final : public KeyValue {
     std::unique_ptr<HttpsClient> client;
   };
 
-  Task<Result<std::map<std::string, std::string>>> range(nlohmann::json request, Kind kind);
+  Task<Result<std::map<std::string, std::string>>> range(EtcdRead read);
 
   std::string root_;
   std::vector<Member> members_;

@@ -49,14 +49,17 @@ int agree_to_http2(SSL* /*session*/, const unsigned char** chosen, unsigned char
   return SSL_TLSEXT_ERR_OK;
 }
 
+// Closing both ends stops the flow in the other direction too.
 awaitable<void> pour(auto& from, auto& to) {
   std::string bytes(kMaxRequestBytes, 0);
   boost::system::error_code ended;
+  auto noting_end = asio::redirect_error(use_awaitable, ended);
   while (!ended) {
-    auto noting_end = asio::redirect_error(use_awaitable, ended);
     const size_t size = co_await from.async_read_some(asio::buffer(bytes), noting_end);
     if (!ended) co_await asio::async_write(to, asio::buffer(bytes, size), noting_end);
   }
+  beast::get_lowest_layer(from).close();
+  beast::get_lowest_layer(to).close();
 }
 
 awaitable<Response> pass_on(Inside& inside, std::string path, std::string body) {
@@ -95,7 +98,7 @@ awaitable<void> screen_requests(const GateRules& rules, std::string caller, Outs
 }
 
 awaitable<void> serve(std::shared_ptr<Door> door, tcp::socket socket) {
-  using asio::experimental::awaitable_operators::operator||;
+  using asio::experimental::awaitable_operators::operator&&;
   socket.set_option(tcp::no_delay(true));
   socket.set_option(tcp::socket::keep_alive(true));
   Inside inside(socket.get_executor());
@@ -109,7 +112,7 @@ awaitable<void> serve(std::shared_ptr<Door> door, tcp::socket socket) {
   const GateRules& rules = door->rules;
   if (!rules.socket.empty()) co_await inside.socket().async_connect({rules.socket}, use_awaitable);
   if (rules.trusts && rules.trusts(*caller)) {
-    co_await (pour(outside, inside) || pour(inside, outside));
+    co_await (pour(outside, inside) && pour(inside, outside));
   } else {
     co_await screen_requests(rules, *caller, outside, inside);
   }

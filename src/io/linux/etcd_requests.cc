@@ -1,0 +1,57 @@
+#include "io/linux/etcd_requests.h"
+
+#include <google/protobuf/stubs/strutil.h>
+
+#include <nlohmann/json.hpp>
+
+namespace tierswap {
+namespace {
+
+using nlohmann::json;
+
+std::string to_base64(const std::string& bytes) {
+  std::string text;
+  google::protobuf::Base64Escape(bytes, &text);
+  return text;
+}
+
+}  // namespace
+
+KeyValue::Value etcd_bytes_at(const json& message, const std::string& path) {
+  const json::json_pointer place(path);
+  if (!message.contains(place) || !message[place].is_string()) return {};
+  std::string bytes;
+  google::protobuf::Base64Unescape(message[place].get<std::string>(), &bytes);
+  return bytes;
+}
+
+json EtcdRead::to_json() const {
+  json request = {{"key", to_base64(key)}};
+  if (is_prefix) request["range_end"] = to_base64(key + '\xff');
+  return request;
+}
+
+json EtcdSwap::to_json() const {
+  const std::string name = to_base64(key);
+  json test = {{"key", name}, {"target", "CREATE"}, {"create_revision", 0}};  // It is absent.
+  if (expected) test = {{"key", name}, {"target", "VALUE"}, {"value", to_base64(*expected)}};
+  json change = {{"request_delete_range", {{"key", name}}}};
+  if (desired) change = {{"request_put", {{"key", name}, {"value", to_base64(*desired)}}}};
+  return {{"compare", json::array({test})}, {"success", json::array({change})}};
+}
+
+std::optional<EtcdRead> EtcdRead::parse(const std::string& body) {
+  const json request = json::parse(body, nullptr, /*allow_exceptions=*/false);
+  EtcdRead read{etcd_bytes_at(request, "/key").value_or(""), request.contains("range_end")};
+  return read.to_json() == request ? std::optional(std::move(read)) : std::nullopt;
+}
+
+std::optional<EtcdSwap> EtcdSwap::parse(const std::string& body) {
+  const json request = json::parse(body, nullptr, /*allow_exceptions=*/false);
+  EtcdSwap swap{.key = etcd_bytes_at(request, "/compare/0/key").value_or(""),
+                .expected = etcd_bytes_at(request, "/compare/0/value"),
+                .desired = etcd_bytes_at(request, "/success/0/request_put/value")};
+  return swap.to_json() == request ? std::optional(std::move(swap)) : std::nullopt;
+}
+
+}  // namespace tierswap

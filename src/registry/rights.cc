@@ -1,0 +1,56 @@
+#include "registry/rights.h"
+
+#include <google/protobuf/util/json_util.h>
+
+#include "registry/registry.h"
+
+namespace tierswap {
+namespace {
+
+using Value = KeyValue::Value;
+
+// Readers believe what a record says of its own name, and one that they cannot parse would spoil a
+// whole list.
+template <class Record>
+bool is_absent_or(const Value& json, auto is_fit) {
+  Record record;
+  return !json ||
+         (google::protobuf::util::JsonStringToMessage(*json, &record).ok() && is_fit(record));
+}
+
+bool owns_disk(std::string_view node, std::string_view disk) {
+  const std::optional<OwnerId> owner = owner_named(disk);
+  return owner ? host_name(host_of(*owner)) == node : node_named(disk) && disk == node;
+}
+
+}  // namespace
+
+bool may_swap(std::string_view node, std::string_view key, const Value& before,
+              const Value& after) {
+  const std::string_view folder = key.substr(0, key.find('/') + 1);
+  const std::string_view rest = key.substr(folder.size());
+  if (folder == "disks/") {
+    return owns_disk(node, rest) && is_absent_or<pb::DiskRecord>(after, [](auto&) { return true; });
+  }
+  if (folder == "pool/") {
+    return key == node && is_absent_or<pb::PoolMember>(after, [&](const auto& member) {
+             return node_name(PoolNodeId{member.id()}) == node;
+           });
+  }
+  if (folder == "hosts/") {
+    return "host/" + std::string(rest) == node &&
+           is_absent_or<pb::HostRecord>(
+               after, [&](const auto& host) { return host_name(host.id()) == node; });
+  }
+  if (!node.starts_with("host/")) return false;
+  if (folder == "owned/") return rest.starts_with(std::string(node) + "/");
+
+  // Any host may take a free name. The swap fails unless `before` is what the key really holds.
+  const auto is_own = [&](const pb::VmSpec& vm) {
+    return vm.name() == rest && host_name(host_of(OwnerId{vm.owner()})) == node;
+  };
+  return folder == "vms/" && is_absent_or<pb::VmSpec>(before, is_own) &&
+         is_absent_or<pb::VmSpec>(after, is_own);
+}
+
+}  // namespace tierswap

@@ -1,0 +1,42 @@
+#include "registry/rights.h"
+
+#include <gtest/gtest.h>
+
+namespace tierswap {
+namespace {
+
+TEST(Rights, ANodeWritesOnlyItsOwnKeys) {
+  const std::multimap<std::string, std::string> owned = {
+      {"host/1", "hosts/1"},   {"host/1", "disks/host/1/0"},   {"host/1", "owned/host/1/0/a"},
+      {"host/10", "hosts/10"}, {"host/10", "disks/host/10/3"}, {"host/10", "owned/host/10/0/a"},
+      {"pool/1", "pool/1"},    {"pool/1", "disks/pool/1"},     {"pool/10", "disks/pool/10"}};
+  for (const auto& [owner, key] : owned) {
+    for (const char* node : {"host/1", "host/10", "pool/1", "pool/10", "", "host/"})
+      EXPECT_EQ(may_swap(node, key, "{}", {}), node == owner) << node << " " << key;
+  }
+  for (const char* key : {"", "other", "other/1", "disks/host/1", "disks/host/1/256", "hosts/01"})
+    EXPECT_FALSE(may_swap("host/1", key, {}, "{}")) << key;
+}
+
+TEST(Rights, ARecordMustParseAndBearItsOwnName) {
+  EXPECT_TRUE(may_swap("pool/1", "pool/1", {}, R"({"id":1})"));
+  EXPECT_FALSE(may_swap("pool/1", "pool/1", {}, R"({"id":2,"state":"LEFT"})"));
+  EXPECT_TRUE(may_swap("host/1", "hosts/1", {}, R"({"id":1})"));
+  EXPECT_FALSE(may_swap("host/1", "hosts/1", {}, R"({"id":2})"));
+  EXPECT_FALSE(may_swap("host/1", "disks/host/1/0", {}, "rubbish"));
+}
+
+TEST(Rights, AVmsRecordIsItsHosts) {
+  const std::string of_host_1 = R"({"name":"a","owner":256})";
+  const std::string of_host_2 = R"({"name":"a","owner":512})";
+  EXPECT_TRUE(may_swap("host/1", "vms/a", {}, of_host_1));
+  EXPECT_TRUE(may_swap("host/1", "vms/a", of_host_1, {}));
+  EXPECT_FALSE(may_swap("host/1", "vms/b", {}, of_host_1));
+  EXPECT_FALSE(may_swap("pool/1", "vms/a", {}, of_host_1));
+  EXPECT_FALSE(may_swap("host/2", "vms/a", {}, of_host_1));
+  EXPECT_FALSE(may_swap("host/2", "vms/a", of_host_1, {}));
+  EXPECT_FALSE(may_swap("host/2", "vms/a", of_host_1, of_host_2));
+}
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,94 @@
+"""Whoever has one node's key can change nothing in etcd but that node's own records."""
+
+import base64
+import http.client
+import json
+import ssl
+import tomllib
+import unittest
+
+from cluster import Cluster, is_running, run
+
+
+def encoded(text):
+    return base64.b64encode(text.encode("latin-1")).decode()
+
+
+class StolenKey(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.cluster = cls.enterClassContext(Cluster(hosts=2))
+        cls.cluster.add_vm("victim", host=0)
+        cls.root = f"/tierswap/{tomllib.loads(cls.cluster.config('host/0').read_text())['cluster']}/"
+
+    def tearDown(self):
+        self.assertTrue(all(is_running(node["pid"]) for node in self.cluster.nodes.values()))
+
+    def keys_of(self, node):
+        config = self.cluster.config(node)
+        return config.with_name("ca.crt"), config.with_suffix(".crt"), config.with_suffix(".key")
+
+    def post(self, thief, path, request, port=0):
+        """Returns the status and the answer. Port 1 is the one for other members."""
+        authority, certificate, key = self.keys_of(thief)
+        context = ssl.create_default_context(cafile=authority)
+        context.load_cert_chain(certificate, key)
+        etcd = http.client.HTTPSConnection(self.cluster.nodes["etcd/0"]["addresses"][port], context=context)
+        self.addCleanup(etcd.close)
+        etcd.request("POST", path, request if isinstance(request, str) else json.dumps(request))
+        answer = etcd.getresponse()
+        return answer.status, answer.read()
+
+    def read(self, key):
+        found = json.loads(self.post("host/1", "/v3/kv/range", {"key": encoded(self.root + key)})[1])
+        return base64.b64decode(found["kvs"][0]["value"]).decode() if "kvs" in found else None
+
+    def swap(self, key, value):
+        """The request that a node would make. None erases."""
+        name, present = {"key": encoded(self.root + key)}, self.read(key)
+        test = {"target": "VALUE", "value": encoded(present)} if present else {"target": "CREATE", "create_revision": 0}
+        change = {"request_put": name | {"value": encoded(value)}} if value else {"request_delete_range": name}
+        return {"compare": [name | test], "success": [change]}
+
+    def assert_refused(self, thief, path, request):
+        self.assertEqual(self.post(thief, path, request)[0], 403, f"{thief}: {path} {request}")
+
+    def test_it_writes_its_own_records(self):
+        self.assertEqual(self.post("host/1", "/v3/kv/txn", self.swap("owned/host/1/0/x", "1"))[0], 200)
+        self.assertEqual(self.read("owned/host/1/0/x"), "1")
+
+    def test_it_neither_forges_nor_erases_anothers(self):
+        forgeries = {"disks/host/0/0": '{"issued":9,"incarnation":9}', "disks/pool/0": '{"issued":9}', "hosts/0": "{}",
+                     "pool/0": '{"state":"LEFT"}', "vms/victim": '{"name":"victim","owner":256}', "owned/host/0/0/victim": "1"}
+        for thief in "host/1", "pool/1":
+            for key, forgery in forgeries.items():
+                self.assertIsNotNone(self.read(key), key)
+                for value in forgery, None:
+                    self.assert_refused(thief, "/v3/kv/txn", self.swap(key, value))
+
+    def test_nothing_rides_along_with_a_rightful_change(self):
+        own, others = self.swap("owned/host/1/0/y", None), self.swap("vms/victim", None)["success"]
+        wide = [{"request_delete_range": own["success"][0]["request_delete_range"] | {"range_end": encoded("\0")}}]
+        for more in {"success": others}, {"success": own["success"] + others}, {"failure": others}, {"success": wide}:
+            self.assert_refused("host/1", "/v3/kv/txn", own | more)
+        self.post("host/1", "/v3/kv/txn", '{"success":' + json.dumps(others) + "," + json.dumps(own)[1:])
+        self.assert_refused("host/1", "/v3/kv/txn", "[" * 8000 + "]" * 8000)
+        self.assertIsNotNone(self.read("vms/victim"))
+
+    def test_the_rest_of_etcd_is_closed_to_it(self):
+        for path in ("kv/put", "kv/deleterange", "kv/compaction", "cluster/member/remove", "cluster/member/add",
+                     "maintenance/alarm", "auth/enable", "kv/range/../deleterange"):
+            self.assert_refused("host/1", "/v3/" + path, {"key": encoded(self.root + "vms/victim")})
+        with self.assertRaises(OSError):
+            self.post("host/1", "/members", {}, port=1)
+
+    def test_grpc_is_for_members_and_operators(self):
+        for node, admitted in ("etcd/1", True), ("host/1", False):
+            authority, certificate, key = self.keys_of(node)
+            put = run("etcdctl", f"--endpoints=https://{self.cluster.nodes['etcd/0']['addresses'][0]}", f"--cacert={authority}",
+                      f"--cert={certificate}", f"--key={key}", "put", "key", "value", check=False)
+            self.assertEqual(put.returncode == 0, admitted, put.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()

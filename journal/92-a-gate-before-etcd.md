@@ -28,8 +28,8 @@ Admitting 3,000 VMs on 100 hosts: `storm.toml`, cut to 2 s and with smaller pool
 
 | | Seconds |
 |---|---|
-| Before | 3.2, 3.4 |
-| With the gate | 2.8, 3.3 |
+| Before | 3.2, 3.4, 3.8 |
+| With the gate | 2.8, 3.3, 3.4 |
 
 The hop costs nothing that we can see. Perhaps it is paid for by etcd's gateway no longer speaking TLS to etcd itself. A minder is 19 MB resident.
 The screen's fuzzer tried 283,955 inputs in a minute, and found nothing.

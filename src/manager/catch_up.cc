@@ -111,7 +111,7 @@ Task<pb::Reply> CatchUp::list_catalogs(PoolNodeId caller, pb::ListCatalogs reque
     auto& entry = *list.add_entries();
     entry.set_owner(std::to_underlying(owner));
     *entry.mutable_number() = encode(node_.state.catalog_of(owner).number());
-    entry.set_floor_bytes(node_.grants.credit(owner).floor_bytes());
+    entry.set_floor_bytes(node_.grants.floor_due(owner));
   }
   co_return reply;
 }

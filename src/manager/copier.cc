@@ -61,14 +61,19 @@ Task<std::vector<Stamp>> Copier::copy(CopyOrder order) {
   std::ranges::sort(order.candidates, {}, [&](PoolNodeId node) {
     return std::pair(node != order.preferred, affinity(order.key, node));
   });
-  for (const PoolNodeId target : order.candidates) {
-    if (takers.size() == order.copies || !node_.store.find(order.key)) break;
-    if (!node_.peers.stamp_of(target)) continue;
-    const pb::Reply reply = co_await node_.peers.call(target, request);
-    if (!outcome(reply)) continue;
-    rare_path<"repair: a segment was copied">();
-    takers.push_back(decode(target, reply.stamp()));
-    copied_bytes_ += put.data().size();
+  for (const bool last_resort : {false, true}) {
+    if (last_resort && !order.is_needed) break;
+    put.set_last_resort(last_resort);
+    for (const PoolNodeId target : std::exchange(order.candidates, {})) {
+      if (takers.size() == order.copies || !node_.store.find(order.key)) break;
+      if (!node_.peers.stamp_of(target)) continue;
+      const pb::Reply reply = co_await node_.peers.call(target, request);
+      if (failed_with(outcome(reply), Code::no_space)) order.candidates.push_back(target);
+      if (!outcome(reply)) continue;
+      rare_path<"repair: a segment was copied">();
+      takers.push_back(decode(target, reply.stamp()));
+      copied_bytes_ += put.data().size();
+    }
   }
   co_return takers;
 }

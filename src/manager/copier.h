@@ -13,6 +13,7 @@ struct CopyOrder {
   std::vector<PoolNodeId> candidates;
   size_t copies = 1;
   std::optional<PoolNodeId> preferred;
+  bool is_needed = true;  // If no node has room, it may then borrow some.
 };
 
 class Copier {

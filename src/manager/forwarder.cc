@@ -12,6 +12,10 @@ Purpose purpose_of(const pb::PutSegment& put) {
   return put.frees_space() ? Purpose::compaction : Purpose::new_data;
 }
 
+Purpose purpose_of_copy(const pb::PutSegment& put) {
+  return put.last_resort() ? Purpose::last_resort : Purpose::repair;
+}
+
 }  // namespace
 
 Task<pb::Reply> Forwarder::put_segment(pb::Request request) {
@@ -38,7 +42,7 @@ Task<pb::Reply> Forwarder::accept_segment(PoolNodeId sender, pb::Request request
   const bool is_repair = request.has_copy_segment();
   const pb::PutSegment& put = is_repair ? request.copy_segment() : request.put_segment();
   const auto staged =
-      stage(OwnerId{request.owner()}, put, is_repair ? Purpose::repair : purpose_of(put),
+      stage(OwnerId{request.owner()}, put, is_repair ? purpose_of_copy(put) : purpose_of(put),
             decode(sender, request.stamp()));
   if (!staged) co_return error_reply(staged.error());
   const SegmentKey key{OwnerId{request.owner()}, decode(put.name())};
@@ -75,12 +79,13 @@ Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, Purpose purp
   }
   const SegmentKey key{owner, decode(put.name())};
   const uint64_t space = node_.store.space_for(put.data().size());
+  const bool is_copy = purpose == Purpose::repair || purpose == Purpose::last_resort;
   Result<> staged = check_not_leaving();
-  if (staged && purpose == Purpose::new_data) staged = check_room_to_refill(space);
+  if (staged && purpose == Purpose::new_data) staged = check_room_for_repairs(space);
   if (staged) staged = node_.grants.admit(owner, space, purpose);
-  if (staged) staged = node_.store.add(owner, put, purpose != Purpose::repair);
+  if (staged) staged = node_.store.add(owner, put, !is_copy);
   if (staged) node_.partners.add(key, space, partner);
-  if (purpose == Purpose::repair && failed_with(staged, Code::no_space)) {
+  if (purpose == Purpose::last_resort && failed_with(staged, Code::no_space)) {
     node_.outgoing.note_refused_repair(space);
   }
   return staged;
@@ -91,11 +96,14 @@ Result<> Forwarder::check_not_leaving() const {
   return fail(Code::no_space, node_name(node_.membership.self()) + " is leaving the pool");
 }
 
-// In a full pool, the room that a node's lost copies took is the only room for their repair.
-Result<> Forwarder::check_room_to_refill(uint64_t bytes) const {
-  if (node_.state.standing() == pb::WHOLE) return {};
-  if (node_.grants.has_room_to_repair(node_.peers.single_copy_bytes() + bytes)) return {};
-  return fail(Code::no_space, "this pool node keeps its room for the copies that it lost");
+// Second copies go before new data. In a full pool, the room that a node's lost copies took is the
+// only room for their repair, so that node keeps all of it.
+Result<> Forwarder::check_room_for_repairs(uint64_t bytes) const {
+  const uint64_t kept = node_.state.standing() == pb::WHOLE ? node_.peers.share_of_overdue_bytes()
+                                                            : node_.peers.single_copy_bytes();
+  if (kept == 0 || node_.grants.has_room_to_repair(kept + bytes)) return {};
+  rare_path<"forwarder: new data gives way to repairs">();
+  return fail(Code::no_space, "this pool node keeps its last room for missing second copies");
 }
 
 Result<Stamp> Forwarder::reach(PoolNodeId partner) const {

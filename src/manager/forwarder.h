@@ -23,7 +23,7 @@ class Forwarder {
  private:
   Result<> stage(OwnerId owner, const pb::PutSegment& put, Purpose purpose, Stamp partner);
   Result<> check_not_leaving() const;
-  Result<> check_room_to_refill(uint64_t bytes) const;
+  Result<> check_room_for_repairs(uint64_t bytes) const;
   Result<Stamp> reach(PoolNodeId partner) const;
   Task<pb::Reply> relay_and_commit(PoolNodeId partner, pb::Request request);
 

@@ -43,12 +43,13 @@ Task<> Grants::request(OwnerId owner, pb::GrantRequest wanted) {
 }
 
 void Grants::presume_floor(OwnerId owner, uint64_t floor) {
-  if (!asked_.contains(owner) && floor > allowance(owner).floor) grant(owner, floor, 0);
+  if (!asked_.contains(owner) && floor > floor_due(owner)) grant(owner, floor, 0);
 }
 
 void Grants::grant(OwnerId owner, uint64_t floor, uint64_t spare) {
   const Parts others = parts_of_others(owner);
-  const uint64_t room = excess(ceiling(Purpose::new_data), others.firm);
+  const uint64_t room = room_for(owner, Purpose::new_data);
+  const uint64_t due = std::min(floor, floor_due(owner));
   floor = std::min(floor, std::max(room, allowance(owner).floor));
   const uint64_t used = store_.used_by(owner);
   const uint64_t firm = std::max(floor, used);
@@ -62,19 +63,29 @@ void Grants::grant(OwnerId owner, uint64_t floor, uint64_t spare) {
     cut_spares(spares, level);
     given = std::min(given, level);
   }
-  set(owner, {.floor = floor, .limit = given > 0 ? firm + given : floor});
+  set(owner,
+      {.floor = floor, .limit = given > 0 ? firm + given : floor, .lent = excess(due, floor)});
+}
+
+// The most that the owner could use. What others are owed is kept from it, unless it is owed too.
+uint64_t Grants::room_for(OwnerId owner, Purpose purpose) const {
+  const Parts others = parts_of_others(owner);
+  const uint64_t room = excess(ceiling(purpose), others.firm);
+  if (purpose == Purpose::compaction) return room;
+  return std::max(excess(room, others.owed), std::min(room, floor_due(owner)));
 }
 
 Result<> Grants::admit(OwnerId owner, uint64_t bytes, Purpose purpose) {
   const uint64_t needed = store_.used_by(owner) + bytes;
   if (needed <= allowance(owner).limit) return {};
 
-  const Parts others = parts_of_others(owner);
-  const uint64_t taken = others.firm + needed;
-  if (taken > ceiling(purpose)) {
+  if (purpose == Purpose::last_resort && has_room_to_repair(bytes)) {
+    borrow_floors(owner, excess(parts_of_others(owner).firm + needed, ceiling(purpose)));
+  } else if (needed > room_for(owner, purpose)) {
     return fail(Code::no_space, "all of this pool node's space is granted; add a pool node");
   }
-  const uint64_t room = excess(ceiling(Purpose::new_data), taken);
+  const Parts others = parts_of_others(owner);
+  const uint64_t room = excess(ceiling(Purpose::new_data), others.firm + needed);
   if (others.spare <= room) return {};
   // Cuts deeper than it must, so that the next put does not have to cut again.
   const Spares spares = spares_of_others(owner);
@@ -86,8 +97,26 @@ void Grants::cut_spares(const Spares& spares, uint64_t level) {
   for (const auto& [owner, spare] : spares) {
     if (spare <= level) continue;
     rare_path<"grants: spare credit taken back">();
-    const uint64_t floor = allowance(owner).floor;
-    set(owner, {.floor = floor, .limit = level > 0 ? accounts_[owner].parts.firm + level : floor});
+    Allowance cut = allowance(owner);
+    cut.limit = level > 0 ? accounts_[owner].parts.firm + level : cut.floor;
+    set(owner, cut);
+  }
+}
+
+// From those with most unused, so that each can go on writing for as long as possible.
+void Grants::borrow_floors(OwnerId borrower, uint64_t bytes) {
+  Spares unused;
+  uint64_t all_unused = 0;
+  for (const auto& [owner, account] : accounts_) {
+    if (owner == borrower) continue;
+    all_unused += unused[owner] = account.parts.firm - store_.used_by(owner);
+  }
+  const uint64_t level = fair_level(unused, all_unused - bytes);
+  for (const auto& [owner, idle] : unused) {
+    if (idle <= level) continue;
+    rare_path<"grants: an unused floor is lent to a repair">();
+    const uint64_t floor = store_.used_by(owner) + level;
+    set(owner, {.floor = floor, .limit = floor, .lent = floor_due(owner) - floor});
   }
 }
 
@@ -107,8 +136,13 @@ void Grants::recount(OwnerId owner) {
   Account& account = accounts_[owner];
   const uint64_t firm = std::max(account.allowance.floor, store_.used_by(owner));
   const Parts others = parts_of_others(owner);
-  account.parts = {firm, excess(account.allowance.limit, firm)};
-  total_ = {others.firm + account.parts.firm, others.spare + account.parts.spare};
+  const Parts own = {firm, excess(account.allowance.limit, firm), excess(floor_due(owner), firm)};
+  account.parts = own;
+  total_ = {others.firm + own.firm, others.spare + own.spare, others.owed + own.owed};
+}
+
+uint64_t Grants::floor_due(OwnerId owner) const {
+  return allowance(owner).floor + allowance(owner).lent;
 }
 
 Allowance Grants::allowance(OwnerId owner) const {
@@ -119,7 +153,7 @@ Allowance Grants::allowance(OwnerId owner) const {
 Grants::Parts Grants::parts_of_others(OwnerId owner) const {
   const auto found = accounts_.find(owner);
   const Parts own = found == accounts_.end() ? Parts{} : found->second.parts;
-  return {total_.firm - own.firm, total_.spare - own.spare};
+  return {total_.firm - own.firm, total_.spare - own.spare, total_.owed - own.owed};
 }
 
 Grants::Spares Grants::spares_of_others(OwnerId owner) const {
@@ -139,6 +173,7 @@ uint64_t Grants::ceiling(Purpose purpose) const {
     case Purpose::new_data:
       return grantable_part(space);
     case Purpose::repair:
+    case Purpose::last_resort:
       return space - space / 32;
     case Purpose::compaction:
       return space - space / 256;
@@ -154,9 +189,9 @@ pb::Credit Grants::credit(OwnerId owner) const {
   credit.set_incarnation(journal_.mark().incarnation);
   credit.set_block_bytes(journal_.extent_bytes());
   credit.set_others_bytes(parts_of_others(owner).firm);
-  const uint64_t taken = credit.others_bytes() + credit.used_bytes();
-  credit.set_room_bytes(excess(ceiling(Purpose::new_data), taken));
-  credit.set_compaction_room_bytes(excess(ceiling(Purpose::compaction), taken));
+  credit.set_room_bytes(excess(room_for(owner, Purpose::new_data), credit.used_bytes()));
+  credit.set_compaction_room_bytes(
+      excess(room_for(owner, Purpose::compaction), credit.used_bytes()));
   credit.set_reserve_bytes(ceiling(Purpose::compaction) - ceiling(Purpose::new_data));
   return credit;
 }

@@ -1,6 +1,7 @@
 // Shares out this node's space. An owner's grant is its floor or what it uses, whichever is more,
-// and a spare part on top. Only the spare part is ever taken back, which needs nobody's consent:
-// every put is checked here.
+// and a spare part on top. The spare part is taken back at need. The unused part of a floor is lent
+// to a repair that has nowhere else to go, and is then kept from all others' new data until it is
+// back. Neither needs consent: every put is checked here.
 //
 // Invariant: the grants never add up to more than the capacity, in memory or after any prefix of
 // the journal. Cuts are appended before the grant that they make room for.
@@ -11,8 +12,8 @@
 
 namespace tierswap {
 
-// How deep into the reserve a put may reach.
-enum class Purpose : uint8_t { new_data, repair, compaction };
+// How deep into the reserve a put may reach. Only a last resort reaches into others' floors.
+enum class Purpose : uint8_t { new_data, repair, last_resort, compaction };
 
 // A sixteenth of a node's space is never promised.
 constexpr uint64_t grantable_part(uint64_t space) { return space - space / 16; }
@@ -38,6 +39,7 @@ class Grants {
   }
 
   pb::Credit credit(OwnerId owner) const;
+  uint64_t floor_due(OwnerId owner) const;  // With what is lent.
   uint64_t granted() const { return total_.firm + total_.spare; }
   uint64_t room() const;  // Unused, outside the reserve.
   uint64_t capacity() const;
@@ -47,6 +49,7 @@ class Grants {
   struct Parts {
     uint64_t firm = 0;
     uint64_t spare = 0;
+    uint64_t owed = 0;  // What a floor that was lent would add to the firm part. Not granted.
   };
   struct Account {
     Allowance allowance;
@@ -56,9 +59,11 @@ class Grants {
 
   uint64_t ceiling(Purpose purpose) const;
   Parts parts_of_others(OwnerId owner) const;
+  uint64_t room_for(OwnerId owner, Purpose purpose) const;
   Spares spares_of_others(OwnerId owner) const;
   void grant(OwnerId owner, uint64_t floor, uint64_t spare);
   void cut_spares(const Spares& spares, uint64_t level);
+  void borrow_floors(OwnerId borrower, uint64_t bytes);
   void set(OwnerId owner, Allowance allowance);
   void recount(OwnerId owner);
   Allowance allowance(OwnerId owner) const;

@@ -82,5 +82,50 @@ TEST_F(Granting, AWipedNodeKeepsRoomForTheCopiesThatItLost) {
   EXPECT_LT(taken, refused / 16);
 }
 
+// The first owner has filled nodes 0 and 1. Node 2 is empty, and node 1 is about to be lost.
+struct GrantingAfterALoss : Granting {
+  GrantingAfterALoss() {
+    pool.add_node();
+    pool.world.run_for(2s);
+  }
+
+  const uint64_t segments = fill(first);
+};
+
+TEST_F(GrantingAfterALoss, ARepairBorrowsAnUnusedFloorWhichOnlyItsOwnerGetsBack) {
+  const uint64_t floor = second.grant(2, kGiB, 0).floor_bytes();
+  pool.kill(1);
+  pool.world.run_for(20s);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
+  EXPECT_LE(pool.status(2).granted_bytes(), pool.status(2).capacity_bytes());
+  EXPECT_LT(second.grant(2, floor, 0).floor_bytes(), kMiB);
+
+  pool.start(1);
+  pool.start(2);
+  pool.world.run_for(20s);
+  EXPECT_TRUE(failed_with(first.put(2, 1, segments + 1), Code::no_space));
+  EXPECT_EQ(TestOwner(pool, 2).grant(2, kMiB, 0).floor_bytes(), 0);
+  EXPECT_GT(second.grant(2, floor, 0).floor_bytes(), floor - kMiB);
+}
+
+TEST_F(GrantingAfterALoss, NoFloorIsBorrowedWhileAnotherNodeHasRoom) {
+  const uint64_t floor = second.grant(2, kGiB, 0).floor_bytes();
+  pool.add_node();
+  pool.kill(1);
+  pool.world.run_for(20s);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
+  EXPECT_GE(pool.status(2).granted_bytes() - pool.status(2).used_bytes(), floor);
+}
+
+TEST_F(GrantingAfterALoss, NewDataLeavesRoomForARepairThatIsDue) {
+  pool.nodes[0].computer.disk.read_latency = 100s;  // Holds the repair up.
+  pool.kill(1);
+  pool.add_node();
+  pool.world.run_for(12s);
+  uint64_t taken = 0;
+  while (second.put(2, 3, taken)) ++taken;
+  EXPECT_NEAR(taken, segments / 2, segments / 16);
+}
+
 }  // namespace
 }  // namespace tierswap

@@ -24,7 +24,8 @@ bool Outgoing::review(Time now) {
   if (!chosen_.empty() && (++reviews_ < kLeastPasses || now < chosen_until_)) return false;
   chosen_.clear();
   const uint64_t refused = std::exchange(refused_bytes_, 0);
-  refused > 0 && !grants_.has_room_to_repair(refused) ? make_room(refused) : even_out(now);
+  makes_room_ = refused > 0 && !grants_.has_room_to_repair(refused);
+  makes_room_ ? make_room(refused) : even_out(now);
   reviews_ = 0;
   chosen_until_ = now + kTryFor;
   return !chosen_.empty();

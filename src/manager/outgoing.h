@@ -28,6 +28,8 @@ class Outgoing {
 
   bool contains(SegmentKey key) const { return all_ || chosen_.contains(key); }
   bool empty() const { return !all_ && chosen_.empty(); }
+  // Otherwise it is only moved to even the nodes out, if at all.
+  bool must_go(SegmentKey key) const { return all_ || (makes_room_ && contains(key)); }
   std::optional<PoolNodeId> destination(SegmentKey key) const;
 
  private:
@@ -45,6 +47,7 @@ class Outgoing {
   const Peers& peers_;
   const Partners& partners_;
   bool all_ = false;
+  bool makes_room_ = false;
   std::map<SegmentKey, PoolNodeId> chosen_;
   uint32_t reviews_ = 0;  // Since they were chosen.
   Time chosen_until_;

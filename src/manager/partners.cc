@@ -51,4 +51,13 @@ uint64_t Partners::single_copy_bytes() const {
   return single;
 }
 
+uint64_t Partners::overdue_bytes() const {
+  const std::set<PoolNodeId> present = peers_.present();
+  uint64_t overdue = 0;
+  for (const auto& [stamp, bytes] : bytes_by_stamp_) {
+    if (stamp == kNoPartner || (stamp.run != 0 && !present.contains(stamp.node))) overdue += bytes;
+  }
+  return overdue;
+}
+
 }  // namespace tierswap

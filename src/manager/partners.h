@@ -23,6 +23,8 @@ class Partners {
 
   // Counts a segment unless a reachable node is known to hold it too.
   uint64_t single_copy_bytes() const;
+  // Of those, the ones whose partner is no longer waited for.
+  uint64_t overdue_bytes() const;
 
  private:
   struct Entry {

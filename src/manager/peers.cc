@@ -1,5 +1,7 @@
 #include "manager/peers.h"
 
+#include <algorithm>
+
 #include "registry/registry.h"
 #include "rpc/server.h"
 
@@ -69,7 +71,8 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
   link.heard_at = machine_.loop.now();
   if (reply.has_inquiry()) {
     const pb::InquiryReply& said = reply.inquiry();
-    link.load = {said.used_bytes(), said.room_bytes(), said.single_copy_bytes()};
+    link.load = {said.used_bytes(), said.room_bytes(), said.single_copy_bytes(),
+                 said.overdue_bytes()};
   }
   co_return reply;
 }
@@ -106,6 +109,16 @@ uint64_t Peers::single_copy_bytes() const {
   uint64_t sum = 0;
   for (const auto& [node, link] : links_) sum += link.load.single_copy_bytes;
   return sum;
+}
+
+// Each of them spreads its copies over the nodes that have room: this one, and the rest but itself.
+uint64_t Peers::share_of_overdue_bytes() const {
+  const auto all = loads();
+  const auto has_room = [](const auto& entry) { return entry.second.room_bytes > 0; };
+  const uint64_t with_room = 1 + std::ranges::count_if(all, has_room);
+  uint64_t share = 0;
+  for (const auto& entry : all) share += entry.second.overdue_bytes / (with_room - has_room(entry));
+  return share;
 }
 
 std::map<PoolNodeId, Load> Peers::loads() const {

@@ -28,6 +28,7 @@ struct Load {
   uint64_t used_bytes = 0;
   uint64_t room_bytes = 0;
   uint64_t single_copy_bytes = 0;
+  uint64_t overdue_bytes = 0;
 };
 
 class Peers {
@@ -46,6 +47,7 @@ class Peers {
   Time last_return() const { return last_return_; }  // When a node last ceased to be absent.
   uint64_t single_copy_bytes() const;                // On all of them, as each last said.
   std::map<PoolNodeId, Load> loads() const;          // Of those reachable, as each last said.
+  uint64_t share_of_overdue_bytes() const;           // What they are likely to send here.
   Signal& changed() { return changed_; }
 
   const pb::Stamp& own_stamp() const { return own_stamp_; }

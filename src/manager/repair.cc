@@ -86,6 +86,7 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
     } else if (auto order = node_.outgoing.contains(finding.key) ? hand_over(found, finding)
                                                                  : keep_paired(found, finding)) {
       order->preferred = node_.outgoing.destination(finding.key);
+      order->is_needed = finding.holders.empty() || node_.outgoing.must_go(finding.key);
       orders.push_back(std::move(*order));
     }
   }

@@ -41,7 +41,8 @@ void PoolState::apply(ByteView encoded) {
       return update_catalog(change.catalog());
     case pb::PoolChange::kAllowance:
       allowances_[OwnerId{change.allowance().owner()}] = {change.allowance().floor_bytes(),
-                                                          change.allowance().limit_bytes()};
+                                                          change.allowance().limit_bytes(),
+                                                          change.allowance().lent_bytes()};
       return;
     case pb::PoolChange::kFence:
       fences_[OwnerId{change.fence().owner()}] = Epoch{change.fence().epoch()};

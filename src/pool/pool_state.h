@@ -13,6 +13,7 @@ namespace tierswap {
 struct Allowance {
   uint64_t floor = 0;
   uint64_t limit = 0;  // At least the floor.
+  uint64_t lent = 0;   // Taken off the floor for a repair, and due back.
 
   bool operator==(const Allowance&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/limits.h"
 #include "base/size.h"
@@ -62,6 +63,7 @@ class Examiner {
     for (const auto& [id, answer] : view.pool_nodes) {
       node_ = node_name(PoolNodeId{id});
       answer ? examine(*answer) : note(kPoolNodeDown, answer.error().message);
+      if (answer && answer->state() == pb::PoolMember::ACTIVE) active_pool_nodes_.insert(id);
     }
     for (const auto& [id, answer] : view.hosts) {
       node_ = host_name(id);
@@ -118,14 +120,16 @@ class Examiner {
     examine(node.recent());
     if (node.damaged_segments() > 0 && node.recent().corruptions() == 0)
       note(kCorruption, fmt::format("{} segments could not be mended", node.damaged_segments()));
-    answering_pool_nodes_ += node.state() == pb::PoolMember::ACTIVE;
   }
 
   void examine(const pb::ShardStatus& shard) {
     if (!shard.serving()) return note(kHostRecovering, "waiting for " + shard.waiting_for());
-    if (shard.reachable_pool_nodes() < answering_pool_nodes_) {
-      note(kPoolUnreachable, fmt::format("reaches {} of {} running pool nodes",
-                                         shard.reachable_pool_nodes(), answering_pool_nodes_));
+    // By name, since a host may hear of a drain before this view does, or after.
+    const auto is_active = [this](uint32_t id) { return active_pool_nodes_.contains(id); };
+    const size_t reached = std::ranges::count_if(shard.reachable_pool_nodes(), is_active);
+    if (reached < active_pool_nodes_.size()) {
+      note(kPoolUnreachable,
+           fmt::format("reaches {} of {} running pool nodes", reached, active_pool_nodes_.size()));
     }
     if (exceeds(shard.local_record_bytes(), kHostFullShare, shard.local_room_bytes())) {
       note(kHostFilling, format_size(shard.local_record_bytes()) + " of pages, with room for " +
@@ -136,7 +140,7 @@ class Examiner {
   }
 
   std::string node_;
-  uint32_t answering_pool_nodes_ = 0;
+  std::set<uint32_t> active_pool_nodes_;  // That answer.
 };
 
 }  // namespace

@@ -14,7 +14,7 @@ class HealthTest : public testing::Test {
  protected:
   HealthTest() {
     shard.set_serving(true);
-    shard.set_reachable_pool_nodes(1);
+    shard.add_reachable_pool_nodes(0);
     node.set_caught_up(true);
   }
 
@@ -38,6 +38,17 @@ TEST_F(HealthTest, OldTroubleIsNoProblem) {
   shard.add_vms()->set_wait_ns(Duration(1h).count());
   node.set_corrupt_segments(5);
   EXPECT_THAT(codes(), IsEmpty());
+}
+
+TEST_F(HealthTest, ADrainingNodeNeitherMakesThePoolUnreachableNorHidesThatItIs) {
+  pb::PoolNodeStatus& leaver = *view.pool_nodes[1] = node;
+  shard.add_reachable_pool_nodes(1);
+  EXPECT_THAT(codes(), IsEmpty());
+  leaver.set_state(pb::PoolMember::DRAINING);
+  EXPECT_THAT(codes(), ElementsAre("DRAINING"));
+  shard.clear_reachable_pool_nodes();
+  shard.add_reachable_pool_nodes(1);
+  EXPECT_THAT(codes(), ElementsAre("DRAINING", "POOL_UNREACHABLE"));
 }
 
 TEST_F(HealthTest, RecentTroubleIsOnlyAWarning) {

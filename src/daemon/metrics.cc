@@ -108,7 +108,7 @@ void add_shard(Sheet& sheet, const Labels& labels, const pb::ShardStatus& shard)
                shard.pingpong_bytes());
   sheet.number("index_bytes", "Memory for page tables and heat.", labels, shard.index_bytes());
   sheet.number("reachable_pool_nodes", "Pool nodes that answer.", labels,
-               shard.reachable_pool_nodes());
+               shard.reachable_pool_nodes_size());
   for (const auto& [cause, bytes] : {std::pair{"cleaning", shard.cleaned_bytes()},
                                      {"demotion", shard.demoted_bytes()},
                                      {"promotion", shard.promoted_bytes()},

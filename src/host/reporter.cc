@@ -31,7 +31,9 @@ pb::ShardStatus Reporter::status(Tiers tiers, const PoolLinks& links,
                                  const Admission& admission) const {
   pb::ShardStatus status;
   status.set_serving(true);
-  status.set_reachable_pool_nodes(links.writable().size());
+  for (const Link& link : links.all()) {
+    if (link->writes.responsive()) status.add_reachable_pool_nodes(link->member.id());
+  }
   for (const auto& [name, vm] : admission.vms()) *status.add_vms() = vm.status();
   for (const auto& [id, vm] : tiers.index.vms()) {
     status.set_index_bytes(status.index_bytes() + vm.table.memory_bytes());

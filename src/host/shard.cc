@@ -86,7 +86,8 @@ Task<Epoch> Shard::Parts::begin_epoch() {
   stage.append(change);
   journal.set_incarnation(verdict.incarnation);
   co_await stage.durable();
-  co_await disk_check.confirm();
+  // A pool node that loses a fence takes it back from this mark.
+  co_await disk_check.confirm(recovering || index.standing().unfenced());
   co_return make_epoch(verdict.incarnation, index.standing().boot());
 }
 

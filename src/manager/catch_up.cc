@@ -17,9 +17,10 @@ Task<Result<>> CatchUp::begin() {
   const auto disks = co_await registry_.disks();
   if (!disks) co_return fail(disks);
   for (const auto& [name, record] : *disks) {
-    // An owner may fence as soon as its incarnation has been issued.
+    // An owner fences only once its incarnation is marked. One that was merely issued may never
+    // have been used, and must not cost the run before it its disk.
     if (const auto owner = owner_named(name)) {
-      node_.fences.raise(*owner, make_epoch(record.issued(), 0));
+      node_.fences.raise(*owner, make_epoch(record.incarnation(), 0));
     } else if (name == node_name(node_.membership.self())) {
       node_.journal.append(pool_change::complete_since(record.complete_since()));
     }

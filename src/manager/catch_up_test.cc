@@ -99,6 +99,7 @@ TEST_F(CatchingUp, ANewNodeThatCrashedWhileStartingHasLostNothing) {
 TEST_F(CatchingUp, FencesComeBackFromTheRegistry) {
   pb::DiskRecord record;
   record.set_issued(2);
+  record.set_incarnation(2);
   Registry registry(owner.computer.etcd);
   ASSERT_TRUE(pool.world.run(registry.swap_disk(disk_name(owner.id), {}, record)));
   wipe(2);

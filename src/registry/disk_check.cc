@@ -66,9 +66,9 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
   }
 }
 
-Task<> DiskCheck::confirm() {
+Task<> DiskCheck::confirm(bool insist) {
   ensure(journal_.mark().incarnation == incarnation_, "the incarnation is committed first");
-  while (!vouched_ && !co_await publish_mark()) {
+  while ((insist || !vouched_) && !co_await publish_mark()) {
     co_await machine_.loop.sleep(machine_.loop.jitter(kRetryAfter));
   }
   publisher_.emplace().spawn(keep_publishing());

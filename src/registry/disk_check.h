@@ -28,8 +28,9 @@ class DiskCheck {
   Task<DiskVerdict> examine(uint32_t above = 0);
 
   // Records a new incarnation in the registry, and keeps the mark there fresh from then on. Halts
-  // the node as soon as another process has taken a later incarnation.
-  Task<> confirm();
+  // the node as soon as another process has taken a later incarnation. With `insist`, it waits
+  // for the registry even if the witness has vouched.
+  Task<> confirm(bool insist = false);
 
  private:
   Task<DiskVerdict> take_incarnation(uint32_t above);

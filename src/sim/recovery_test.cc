@@ -217,6 +217,26 @@ TEST(RecoveryTraps, ADiskThatCannotBeReadIsNotTakenForAnEmptyOrAnOldOne) {
   }
 }
 
+TEST(RecoveryTraps, AnIncarnationThatWasNeverUsedFencesNobody) {
+  Scene scene;
+  Computer& computer = scene.host.computer();
+  scene.host.kill();
+  Registry& registry = scene.cluster.registry;
+  const pb::DiskRecord record = *scene.world.run(registry.disk(scene.host.disk_name()));
+  pb::DiskRecord taken = record;  // By a start on another disk, which got no further.
+  taken.set_issued(record.issued() + 1);
+  ASSERT_TRUE(scene.world.run(registry.swap_disk(scene.host.disk_name(), record, taken)));
+  scene.replace_disk(scene.node(0));
+  scene.world.run_for(3s);
+
+  computer.etcd.cut_off = true;
+  scene.heal_and_read();
+  scene.host.disk_was_swapped = true;
+  computer.etcd.cut_off = false;
+  scene.world.run_for(3s);
+  scene.heal_and_read();
+}
+
 // Every start makes a commit, so some of them fall in a rewriting of the log.
 TEST(RecoveryTraps, FullNodesSurviveAnyNumberOfCrashesJustAfterStarting) {
   Scene scene(1, 4);

@@ -1,13 +1,17 @@
 // Takes in owners' catalogs. Only each owner's highest is kept, and none is ever deleted.
+//
+// A catalog lies in the journal, outside any grant. Invariant: it grows only into room that nobody
+// uses and no other owner has reserved, but for a little that lets a full node be emptied.
 #pragma once
 
 #include "manager/fences.h"
+#include "manager/grants.h"
 
 namespace tierswap {
 
 class Catalogs {
  public:
-  Catalogs(Journal& journal, const PoolState& state, Fences& fences);
+  Catalogs(Journal& journal, const PoolState& state, Fences& fences, const Grants& grants);
 
   // On success, this catalog or a higher one is durable with the next commit. `conflict`: the
   // update's base is not what this node has.
@@ -16,10 +20,19 @@ class Catalogs {
   Serial highest(OwnerId owner) const;  // Staged or durable.
 
  private:
+  struct Staged {
+    Serial number;
+    uint64_t bytes = 0;  // Of all the owner's updates that the state does not show yet.
+  };
+
+  Result<> find_room(OwnerId owner, const pb::CatalogUpdate& update);
+
   Journal& journal_;
   const PoolState& state_;
   Fences& fences_;
-  std::map<OwnerId, Serial> staged_;
+  const Grants& grants_;
+  std::map<OwnerId, Staged> staged_;
+  std::map<OwnerId, uint64_t> fitted_bytes_;  // The size of each catalog when it last had room.
 };
 
 }  // namespace tierswap

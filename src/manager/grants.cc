@@ -198,6 +198,11 @@ pb::Credit Grants::credit(OwnerId owner) const {
 
 uint64_t Grants::room() const { return excess(ceiling(Purpose::new_data), store_.used()); }
 
+uint64_t Grants::room_for_catalog(OwnerId owner) const {
+  return excess(journal_.data_extents() * journal_.extent_bytes(),
+                parts_of_others(owner).firm + store_.used_by(owner));
+}
+
 uint64_t Grants::capacity() const { return journal_.extent_count() * journal_.extent_bytes(); }
 
 }  // namespace tierswap

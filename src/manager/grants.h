@@ -42,6 +42,7 @@ class Grants {
   uint64_t floor_due(OwnerId owner) const;  // With what is lent.
   uint64_t granted() const { return total_.firm + total_.spare; }
   uint64_t room() const;  // Unused, outside the reserve.
+  uint64_t room_for_catalog(OwnerId owner) const;
   uint64_t capacity() const;
 
  private:

@@ -60,6 +60,24 @@ TEST_F(Granting, AFullNodeStillTakesCompactionsCatalogsAndDrops) {
   EXPECT_TRUE(first.put(0, 1, refused + 2));
 }
 
+TEST_F(Granting, ACatalogNeverGrowsIntoAnothersFloor) {
+  for (const uint32_t n : {0, 1}) first.grant(n, 12 * kMiB, 0);
+  uint64_t number = 1;
+  ASSERT_TRUE(second.publish(0, 1, TestOwner::catalog(number)));
+  for (const uint64_t step : {64 * kKiB, uint64_t{200}}) {
+    for (;; ++number) {
+      ASSERT_LT(number, 2000);
+      pb::CatalogUpdate update = TestOwner::catalog(number + 1, {number});
+      *update.mutable_base() = encode(TestOwner::name(number));
+      update.mutable_catalog()->mutable_segments(0)->set_current(Bytes(step, 'x'));
+      if (!second.publish(0, 1, update)) break;
+    }
+  }
+  EXPECT_GE(fill(first) * 64 * kKiB, 12 * kMiB * 98 / 100);  // Less their own index.
+  EXPECT_TRUE(first.publish(0, 1, TestOwner::catalog(1, {1, 2, 3})));
+  EXPECT_TRUE(second.publish(0, 1, TestOwner::catalog(number + 2)));
+}
+
 TEST_F(Granting, AWipedNodeKeepsTheFloorOfAnOwnerThatIsDown) {
   for (const uint32_t n : {0, 1}) first.grant(n, 8 * kMiB, 0);
   pool.replace_disk(0);

@@ -18,7 +18,7 @@ struct Holdings {
         store(machine.nvm, journal, state),
         fences(journal, state),
         grants(journal, state, store),
-        catalogs(journal, state, fences),
+        catalogs(journal, state, fences, grants),
         peers(machine, options.repair_after),
         partners(state, store, peers),
         membership(machine, journal, state, options.id, options.advertise),

@@ -1,5 +1,7 @@
 #include "pool/held_catalog.h"
 
+#include <set>
+
 namespace tierswap {
 namespace {
 
@@ -49,12 +51,16 @@ uint64_t HeldCatalog::growth(const pb::CatalogUpdate& update) const {
   uint64_t replaced = encoded_bytes();
   if (has_base(update)) {
     replaced -= segment_bytes_;
-    for (const pb::Catalog::Segment& segment : update.catalog().segments()) {
-      const auto held = segments_.find(decode(segment.name()));
+    std::set<Serial> names;  // An update may name one twice.
+    for (const pb::Serial& name : update.removed()) names.insert(decode(name));
+    for (const auto& segment : update.catalog().segments()) names.insert(decode(segment.name()));
+    for (const Serial name : names) {
+      const auto held = segments_.find(name);
       if (held != segments_.end()) replaced += bytes_in_list(held->second);
     }
   }
-  const uint64_t added = update.catalog().ByteSizeLong();
+  uint64_t added = update.ByteSizeLong();
+  added += 2 * update.catalog().segments_size();  // What bytes_in_list() adds to the encoding.
   return added - std::min(added, replaced);
 }
 

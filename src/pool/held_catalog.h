@@ -22,7 +22,7 @@ class HeldCatalog {
 
   bool proves_dead(Serial name) const;
 
-  // How many bytes larger the update would make it.
+  // How many bytes larger the update would make it, at most.
   uint64_t growth(const pb::CatalogUpdate& update) const;
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/rare_path.h"
 #include "pool/changes.h"
 
 namespace tierswap {
@@ -38,10 +39,8 @@ Task<bool> Membership::is_listed() {
 Task<Result<>> Membership::refresh() {
   auto members = co_await registry_.pool_members();
   if (!members) co_return fail(members);
-  auto own = std::ranges::find(*members, std::to_underlying(self_), &pb::PoolMember::id);
-  if (own == members->end() || own->address() != address_) {
-    const auto announced = co_await announce(own == members->end() ? own_state() : own->state());
-    if (!announced) co_return announced;
+  if (const auto record = correction_of(*members)) {
+    if (const auto put = co_await registry_.put_pool_member(*record); !put) co_return put;
     co_return co_await refresh();
   }
   // Nobody is forgotten, so a registry that went backwards cannot hide a node that holds data.
@@ -57,6 +56,22 @@ Task<Result<>> Membership::refresh() {
   co_return {};
 }
 
+// A registry that went back in time may also list a node that has since left and been destroyed.
+// Every catch-up would wait for that node for ever, so whoever knows better says so.
+std::optional<pb::PoolMember> Membership::correction_of(
+    const std::vector<pb::PoolMember>& listed) const {
+  const auto own = std::ranges::find(listed, std::to_underlying(self_), &pb::PoolMember::id);
+  if (own == listed.end() || own->address() != address_) return own_record(own_state());
+  for (const auto& [id, known] : state_.members()) {
+    const auto found = std::ranges::find(listed, known.id(), &pb::PoolMember::id);
+    if (known.state() > (found == listed.end() ? pb::PoolMember::ACTIVE : found->state())) {
+      rare_path<"membership: the registry is reminded of a drain">();
+      return known;
+    }
+  }
+  return {};
+}
+
 void Membership::follow(std::function<void()> on_change) {
   scope_.spawn(keep_refreshing(std::move(on_change)));
 }
@@ -70,14 +85,16 @@ Task<> Membership::keep_refreshing(std::function<void()> on_change) {
   }
 }
 
-Task<Result<>> Membership::leave() { return announce(pb::PoolMember::LEFT); }
+Task<Result<>> Membership::leave() {
+  return registry_.put_pool_member(own_record(pb::PoolMember::LEFT));
+}
 
-Task<Result<>> Membership::announce(pb::PoolMember::State state) {
+pb::PoolMember Membership::own_record(pb::PoolMember::State state) const {
   pb::PoolMember member;
   member.set_id(std::to_underlying(self_));
   member.set_address(address_);
   member.set_state(state);
-  return registry_.put_pool_member(std::move(member));
+  return member;
 }
 
 pb::PoolMember::State Membership::own_state() const {

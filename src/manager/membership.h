@@ -32,7 +32,8 @@ class Membership {
 
  private:
   Task<> keep_refreshing(std::function<void()> on_change);
-  Task<Result<>> announce(pb::PoolMember::State state);
+  std::optional<pb::PoolMember> correction_of(const std::vector<pb::PoolMember>& listed) const;
+  pb::PoolMember own_record(pb::PoolMember::State state) const;
 
   Loop& loop_;
   Journal& journal_;

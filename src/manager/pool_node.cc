@@ -61,7 +61,9 @@ struct PoolNode::Parts {
         journal(machine, state,
                 {.label = options.cluster + "/" + node_name(options.id),
                  .extent_bytes = pool_extent_bytes(machine.nvm.size())}),
-        disk_check(machine, journal, node_name(options.id)) {}
+        disk_check(machine, journal, node_name(options.id)) {
+    disk_check.complete_since = [this] { return state.complete_since(); };
+  }
 
   Machine machine;
   const PoolNodeOptions options;

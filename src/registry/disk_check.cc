@@ -95,10 +95,9 @@ Task<bool> DiskCheck::publish_mark() {
   }
 
   // A record that went backwards is simply overtaken.
-  complete_since_ = std::max(complete_since_, record->complete_since());
   pb::DiskRecord desired = *record;
   desired.set_issued(incarnation_);
-  desired.set_complete_since(complete_since_);
+  desired.set_complete_since(std::max(complete_since(), record->complete_since()));
   set_mark(desired, disk);
   if (desired.SerializeAsString() == record->SerializeAsString()) co_return true;
   co_return (co_await registry_.swap_disk(name_, *record, desired)).has_value();

@@ -19,6 +19,9 @@ class DiskCheck {
  public:
   DiskCheck(Machine machine, Journal& journal, std::string disk_name);
 
+  // What a pool node's disk says, which is put back if the registry forgets it.
+  std::function<uint32_t()> complete_since = [] { return 0; };
+
   // Whether the evidence so far is against the disk. Unlike examine(), it leaves no trace.
   Task<bool> suspects_loss();
 
@@ -43,7 +46,6 @@ class DiskCheck {
   std::string name_;
   uint32_t incarnation_ = 0;
   bool vouched_ = false;
-  uint32_t complete_since_ = 0;  // The highest seen, in case the registry forgets it.
   std::optional<Scope> publisher_;
 };
 

@@ -128,7 +128,14 @@ Task<Result<std::vector<pb::PoolMember>>> Registry::pool_members() {
 }
 
 Task<Result<>> Registry::put_pool_member(pb::PoolMember member) {
-  return put(etcd_, node_name(PoolNodeId{member.id()}), to_json(member));
+  const std::string key = node_name(PoolNodeId{member.id()});
+  return update(etcd_, key, [key, desired = member](const Value& present) {
+    pb::PoolMember merged = desired;
+    if (const auto listed = from_json<pb::PoolMember>(key, present.value_or("{}"))) {
+      merged.set_state(std::max(desired.state(), listed->state()));
+    }
+    return to_json(merged);
+  });
 }
 
 Task<Result<std::vector<pb::VmSpec>>> Registry::vms() {

@@ -30,6 +30,7 @@ class Registry {
   Task<Result<>> put_host(pb::HostRecord host);
 
   Task<Result<std::vector<pb::PoolMember>>> pool_members();
+  // A member goes from active to draining to left, and this never takes it back.
   Task<Result<>> put_pool_member(pb::PoolMember member);
 
   Task<Result<std::vector<pb::VmSpec>>> vms();

@@ -59,9 +59,10 @@ PoolServer& Cluster::add_pool_node() {
 }
 
 void Cluster::add_host() {
+  const uint32_t id = hosts.size() / plan.threads;
   const ShardOptions options{.cluster = kClusterName,
-                             .owner = owner_id(hosts.size(), 0),
-                             .secret = Bytes(32, static_cast<char>('a' + hosts.size())),
+                             .owner = owner_id(id, hosts.size() % plan.threads),
+                             .secret = Bytes(32, static_cast<char>('a' + id)),
                              .dram_bytes = plan.dram_bytes,
                              .policy = plan.policy,
                              .overbook = plan.overbook,

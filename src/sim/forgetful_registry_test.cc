@@ -2,6 +2,7 @@
 // the danger is in those that do not.
 #include <gtest/gtest.h>
 
+#include "sim/faults/faults.h"
 #include "sim/test_scene.h"
 
 namespace tierswap::sim {
@@ -21,6 +22,18 @@ TEST(ForgetfulRegistry, ARecoveryWaitsForPoolNodesThatOnlyThePoolRemembers) {
   for (size_t i = 0; i < 3; ++i) scene.node(i).start();
   scene.replace_disk(scene.host);
   EXPECT_FALSE(scene.host_comes_back());
+  scene.heal_and_read();
+}
+
+TEST(ForgetfulRegistry, ANodeThatHasLeftIsNotWaitedFor) {
+  Scene scene;
+  const auto backup = scene.world.etcd.keys;
+  scene.cluster.add_pool_node().start();
+  scene.world.run(order_drain(scene.cluster, scene.node(0)));
+  scene.heal();
+  scene.world.etcd.keys = backup;
+  scene.world.run_for(3s);
+  scene.replace_disk(scene.node(0));
   scene.heal_and_read();
 }
 

@@ -7,6 +7,7 @@ namespace tierswap::sim {
 Plan Plan::draw(Random& random) {
   Plan plan;
   plan.hosts = random.one_of({1, 1, 1, 2});
+  plan.threads = random.between(1, plan.hosts);
   plan.pool_nodes = random.one_of({2, 3, 3, 3, 4, 4, 5});
   plan.dram_bytes = random.one_of({0, 16, 64, 256}) * kKiB;
   plan.host_nvm_bytes = random.between(16, 24) * 64 * kKiB;
@@ -37,10 +38,11 @@ Plan Plan::draw(Random& random) {
 
 std::string Plan::describe() const {
   return fmt::format(
-      "{} hosts of {} KiB DRAM and {} KiB NVM, {} pool nodes of {} KiB, policy {}, overbook {}, "
+      "{} hosts with {} shards of {} KiB DRAM and {} KiB NVM, {} pool nodes of {} KiB, policy {}, "
+      "overbook {}, "
       "{} storms of {:.1f} s",
-      hosts, dram_bytes / kKiB, host_nvm_bytes / kKiB, pool_nodes, pool_nvm_bytes / kKiB, policy,
-      overbook, storms, seconds(storm_time));
+      hosts / threads, threads, dram_bytes / kKiB, host_nvm_bytes / kKiB, pool_nodes,
+      pool_nvm_bytes / kKiB, policy, overbook, storms, seconds(storm_time));
 }
 
 }  // namespace tierswap::sim

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "sim/faults/faults.h"
 #include "sim/simulation.h"
 
 namespace tierswap::sim {
@@ -41,11 +42,7 @@ TEST_F(Reservations, TheRoomThatAnAbsentHostHasOnALeaverIsNotGivenAway) {
   first.kill();
   PoolServer& leaver = sim.cluster.pool_servers.front();
   leaver.kill();
-  pb::PoolMember member;
-  member.set_id(std::to_underlying(leaver.options().id));
-  member.set_address(leaver.options().advertise);
-  member.set_state(pb::PoolMember::DRAINING);
-  ASSERT_TRUE(sim.world.run(sim.cluster.registry.put_pool_member(member)));
+  sim.world.run(order_drain(sim.cluster, leaver));
   sim.cluster.add_pool_node().start();
   sim.world.run_for(2s);
   EXPECT_FALSE(admits(second, 300));

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kPatience = 60s;
 constexpr Duration kHelpAfter = 20s;
+constexpr Duration kRecordsAreBackAfter = 60s;  // As the runbook says.
 
 Task<> read_from(SwapSpace& space, PageNo first, uint32_t stride) {
   for (PageNo page = first; page < space.spec().size_bytes() / kPageSize; page += stride) {
@@ -36,9 +37,11 @@ void Simulation::run() {
     fill();
     anchor();
     order(Duty::work);
-    storm.rage();
+    const bool restores_etcd = i + 1 < cluster.plan.storms && world.random().chance(0.2);
+    restores_etcd ? storm.rage_and_restore_etcd() : storm.rage();
     order(Duty::rest);
     heal();
+    if (restores_etcd) world.run_for(kRecordsAreBackAfter);
     read_everything();
   }
   fill();

@@ -34,11 +34,13 @@ Task<> change_quota(Cluster& cluster);
 Task<> change_resident_limit(Cluster& cluster);
 Task<> replace_guest(Cluster& cluster);
 Task<> replace_pool_node(Cluster& cluster);
+Task<> restore_etcd(Cluster& cluster);
 
 // For the above: a host as often as a pool node.
 Node& any_node(Cluster& cluster);
 // A random instant would seldom fall between a write and its sync, or a request and its answer.
 Task<> awkward_moment(Cluster& cluster, Node& node);
 Future<> a_while(Cluster& cluster);
+Task<> order_drain(Cluster& cluster, PoolServer& leaver);
 
 }  // namespace tierswap::sim

@@ -1,3 +1,4 @@
+#include "base/rare_path.h"
 #include "sim/faults/faults.h"
 #include "sim/violation.h"
 
@@ -9,6 +10,8 @@ void add_pool_node(Cluster& cluster) {
   cluster.add_pool_node().start();
 }
 
+}  // namespace
+
 Task<> order_drain(Cluster& cluster, PoolServer& leaver) {
   spdlog::debug("fault: {} is told to drain", leaver.name());
   leaver.draining = true;
@@ -19,8 +22,6 @@ Task<> order_drain(Cluster& cluster, PoolServer& leaver) {
   while (!co_await cluster.registry.put_pool_member(member)) {
   }
 }
-
-}  // namespace
 
 Task<> replace_vm(Cluster& cluster) {
   Random& random = cluster.world.random();
@@ -77,6 +78,17 @@ Task<> replace_pool_node(Cluster& cluster) {
   co_await a_while(cluster);
   co_await order_drain(cluster, leaver);
   cluster.drain_is_coming = false;
+}
+
+// The operator repeats an order to drain, since nobody may have heard it.
+Task<> restore_etcd(Cluster& cluster) {
+  co_await awkward_moment(cluster, any_node(cluster));
+  spdlog::debug("fault: etcd goes back in time");
+  rare_path<"sim: etcd goes back in time">();
+  cluster.world.etcd.keys = cluster.world.random().pick(cluster.etcd_backups);
+  for (PoolServer* server : cluster.pool()) {
+    if (server->draining) co_await order_drain(cluster, *server);
+  }
 }
 
 }  // namespace tierswap::sim

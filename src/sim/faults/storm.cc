@@ -27,14 +27,23 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
   }
 }
 
-void Storm::rage() {
+void Storm::rage_and_restore_etcd() {
+  std::vector<Fault> faults = faults_;
+  for (const Fault fault : {lose_host_disk, lose_pool_disk, duplicate_host})
+    std::erase(faults, fault);
+  faults.insert(faults.end(), 1 + faults.size() / 4, restore_etcd);
+  rage(faults);
+}
+
+void Storm::rage(const std::vector<Fault>& faults) {
   World& world = cluster_.world;
   Scope under_way;
   for (const Time end = world.now() + cluster_.plan.storm_time; world.now() < end;) {
     if (world.random().chance(0.5)) any_node(cluster_).take_snapshot();
+    cluster_.etcd_backups.push_back(world.etcd.keys);
     world.run_for(world.loop.jitter(cluster_.plan.fault_gap));
     do {
-      under_way.spawn(world.random().pick(faults_)(cluster_));
+      under_way.spawn(world.random().pick(faults)(cluster_));
     } while (world.random().chance(0.3));
   }
   ensure(world.run_until([&] { return under_way.size() == 0; }), "every fault ends");

@@ -10,10 +10,14 @@ class Storm {
   explicit Storm(Cluster& cluster);
 
   // Returns when every fault has ended.
-  void rage();
+  void rage() { rage(faults_); }
+  // Likewise, but etcd goes back in time, and so no disk is lost or copied.
+  void rage_and_restore_etcd();
 
  private:
   using Fault = Task<> (*)(Cluster&);
+
+  void rage(const std::vector<Fault>& faults);
 
   Cluster& cluster_;
   std::vector<Fault> faults_;  // Some more than once.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/rare_path.h"
 #include "pool/changes.h"
 
 namespace tierswap {
@@ -39,16 +38,20 @@ Task<bool> Membership::is_listed() {
 Task<Result<>> Membership::refresh() {
   auto members = co_await registry_.pool_members();
   if (!members) co_return fail(members);
-  if (const auto record = correction_of(*members)) {
-    if (const auto put = co_await registry_.put_pool_member(*record); !put) co_return put;
-    co_return co_await refresh();
+  const auto own = std::ranges::find(*members, std::to_underlying(self_), &pb::PoolMember::id);
+  const bool is_missing = own == members->end() || own->address() != address_;
+  if (is_missing || has_forgotten_a_drain(*members)) {
+    if (const auto announced = co_await announce(own_state()); !announced) co_return announced;
+    if (is_missing) co_return co_await refresh();
   }
-  // Nobody is forgotten, so a registry that went backwards cannot hide a node that holds data.
-  for (const pb::PoolMember& member : *members) {
-    const auto known = state_.members().find(PoolNodeId{member.id()});
-    if (known != state_.members().end() && known->second.address() == member.address() &&
-        known->second.state() == member.state()) {
-      continue;
+  // Nothing is unlearnt, so a registry that went backwards can neither hide a node that holds data
+  // nor bring back one that has left, for which every catch-up would wait for ever.
+  for (pb::PoolMember& member : *members) {
+    if (const auto known = state_.members().find(PoolNodeId{member.id()});
+        known != state_.members().end()) {
+      member.set_state(std::max(member.state(), known->second.state()));
+      if (known->second.address() == member.address() && known->second.state() == member.state())
+        continue;
     }
     journal_.append(pool_change::member(member));
     staged_ = true;
@@ -56,20 +59,13 @@ Task<Result<>> Membership::refresh() {
   co_return {};
 }
 
-// A registry that went back in time may also list a node that has since left and been destroyed.
-// Every catch-up would wait for that node for ever, so whoever knows better says so.
-std::optional<pb::PoolMember> Membership::correction_of(
-    const std::vector<pb::PoolMember>& listed) const {
-  const auto own = std::ranges::find(listed, std::to_underlying(self_), &pb::PoolMember::id);
-  if (own == listed.end() || own->address() != address_) return own_record(own_state());
-  for (const auto& [id, known] : state_.members()) {
+bool Membership::has_forgotten_a_drain(const std::vector<pb::PoolMember>& listed) const {
+  return std::ranges::any_of(state_.members(), [&](const auto& entry) {
+    const auto& [id, known] = entry;
     const auto found = std::ranges::find(listed, known.id(), &pb::PoolMember::id);
-    if (known.state() > (found == listed.end() ? pb::PoolMember::ACTIVE : found->state())) {
-      rare_path<"membership: the registry is reminded of a drain">();
-      return known;
-    }
-  }
-  return {};
+    const auto state = found == listed.end() ? pb::PoolMember::ACTIVE : found->state();
+    return known.state() > state && (id == self_ || known.state() == pb::PoolMember::LEFT);
+  });
 }
 
 void Membership::follow(std::function<void()> on_change) {
@@ -85,16 +81,17 @@ Task<> Membership::keep_refreshing(std::function<void()> on_change) {
   }
 }
 
-Task<Result<>> Membership::leave() {
-  return registry_.put_pool_member(own_record(pb::PoolMember::LEFT));
-}
+Task<Result<>> Membership::leave() { return announce(pb::PoolMember::LEFT); }
 
-pb::PoolMember Membership::own_record(pb::PoolMember::State state) const {
+Task<Result<>> Membership::announce(pb::PoolMember::State state) {
   pb::PoolMember member;
   member.set_id(std::to_underlying(self_));
   member.set_address(address_);
   member.set_state(state);
-  return member;
+  for (const auto& [id, known] : state_.members()) {
+    if (known.state() == pb::PoolMember::LEFT) member.add_has_seen_leave(known.id());
+  }
+  return registry_.put_pool_member(std::move(member));
 }
 
 pb::PoolMember::State Membership::own_state() const {

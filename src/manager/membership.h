@@ -32,8 +32,8 @@ class Membership {
 
  private:
   Task<> keep_refreshing(std::function<void()> on_change);
-  std::optional<pb::PoolMember> correction_of(const std::vector<pb::PoolMember>& listed) const;
-  pb::PoolMember own_record(pb::PoolMember::State state) const;
+  bool has_forgotten_a_drain(const std::vector<pb::PoolMember>& listed) const;
+  Task<Result<>> announce(pb::PoolMember::State state);
 
   Loop& loop_;
   Journal& journal_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 namespace tierswap {
 namespace {
@@ -123,8 +124,24 @@ Task<Result<>> Registry::put_host(pb::HostRecord host) {
   return put(etcd_, fmt::format("hosts/{}", host.id()), to_json(host));
 }
 
+// A node that has left may be gone, and no other may write its record. So two that say so outvote
+// it; one alone could be in the wrong hands.
 Task<Result<std::vector<pb::PoolMember>>> Registry::pool_members() {
-  return records_in_order<pb::PoolMember>(etcd_, "pool/", &pb::PoolMember::id);
+  auto members = co_await records_in_order<pb::PoolMember>(etcd_, "pool/", &pb::PoolMember::id);
+  if (!members) co_return members;
+  std::map<uint32_t, std::set<uint32_t>> witnesses;
+  for (pb::PoolMember& member : *members) {
+    for (const uint32_t id : member.has_seen_leave()) witnesses[id].insert(member.id());
+    member.clear_has_seen_leave();
+  }
+  for (const auto& [id, who] : witnesses) {
+    if (who.size() < 2) continue;
+    auto found = std::ranges::lower_bound(*members, id, {}, &pb::PoolMember::id);
+    if (found == members->end() || found->id() != id) found = members->emplace(found);
+    found->set_id(id);
+    found->set_state(pb::PoolMember::LEFT);
+  }
+  co_return members;
 }
 
 Task<Result<>> Registry::put_pool_member(pb::PoolMember member) {

@@ -123,7 +123,6 @@ Task<Result<>> Admission::change_quota(std::string name, uint64_t quota_bytes) {
     tiers_.stage.append(change);
     co_await tiers_.stage.durable();
   }
-  mirror_in_doubt_ |= !result;
   release_unneeded_backing();
   co_return result;
 }
@@ -162,15 +161,22 @@ Task<Result<>> Admission::reserve(uint64_t quota_bytes, uint64_t in_place_of) {
         "one thread cannot keep {} of quotas in the pool; lower the quota or use more `threads`",
         format_size(total)));
   }
-  const auto raised =
-      co_await tiers_.pool.credit.raise_floor(pool_backing(total, nvm_bytes_, options_.overbook));
+  const uint64_t floor = pool_backing(total, nvm_bytes_, options_.overbook);
+  auto raised = co_await tiers_.pool.credit.raise_floor(floor);
+  // Pool nodes that lose their disks while this host is away go by the registry.
+  if (raised && floor > 0) raised = co_await registry_.put_floor(options_.owner, floor);
+  if (failed_with(raised, Code::unreachable)) release_unneeded_backing();
   if (!failed_with(raised, Code::no_space)) co_return raised;
   co_return refuse(raised.error().message + "; lower the quota, add pool nodes or raise overbook");
 }
 
+uint64_t Admission::backing() const {
+  return pool_backing(tiers_.index.total_quota(), nvm_bytes_, options_.overbook);
+}
+
 void Admission::release_unneeded_backing() {
-  tiers_.pool.credit.lower_floor(
-      pool_backing(tiers_.index.total_quota(), nvm_bytes_, options_.overbook));
+  tiers_.pool.credit.lower_floor(backing());
+  mirror_in_doubt_ = true;
 }
 
 void Admission::open(VmState& state) {
@@ -210,7 +216,7 @@ Task<Result<>> Admission::mirror() {
     if (mirrored.contains(vm.spec().id())) continue;
     if (const auto put = co_await registry_.put_vm(vm.spec()); !put) co_return put;
   }
-  co_return {};
+  co_return co_await registry_.put_floor(options_.owner, backing());
 }
 
 }  // namespace tierswap

@@ -26,6 +26,7 @@ class Admission {
   Task<Result<>> change_quota(std::string name, uint64_t quota_bytes);
   Result<> validate(const pb::VmSpec& spec) const;
   Task<Result<>> reserve(uint64_t quota_bytes, uint64_t in_place_of);
+  uint64_t backing() const;
   void release_unneeded_backing();
   void open(VmState& state);
   Task<> keep_mirroring();

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/rare_path.h"
 #include "rpc/server.h"
 
@@ -16,11 +18,16 @@ constexpr size_t kSegmentsPerTurn = 1024;
 Task<Result<>> CatchUp::begin() {
   const auto disks = co_await registry_.disks();
   if (!disks) co_return fail(disks);
+  const auto members = co_await registry_.pool_members();
+  if (!members) co_return fail(members);
+  const uint64_t sharers = std::max<uint64_t>(
+      2, std::ranges::count(*members, pb::PoolMember::ACTIVE, &pb::PoolMember::state));
   for (const auto& [name, record] : *disks) {
     // An owner fences only once its incarnation is marked. One that was merely issued may never
     // have been used, and must not cost the run before it its disk.
     if (const auto owner = owner_named(name)) {
       node_.fences.raise(*owner, make_epoch(record.incarnation(), 0));
+      node_.grants.presume_floor(*owner, divide_up(2 * record.floor_bytes(), sharers));
     } else if (name == node_name(node_.membership.self())) {
       node_.journal.append(pool_change::complete_since(record.complete_since()));
     }

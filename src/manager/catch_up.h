@@ -14,7 +14,8 @@ class CatchUp {
  public:
   CatchUp(Holdings& node, KeyValue& etcd) : node_(node), registry_(etcd) {}
 
-  // Stages what the registry knows that the disk has lost, and that this node is catching up.
+  // Stages what the registry knows of the lost fences and floors, and that this node is catching
+  // up.
   Task<Result<>> begin();
   // Carries on, if the state says that this node is not yet whole.
   void start();

@@ -100,7 +100,9 @@ Task<bool> DiskCheck::publish_mark() {
   desired.set_complete_since(std::max(complete_since(), record->complete_since()));
   set_mark(desired, disk);
   if (desired.SerializeAsString() == record->SerializeAsString()) co_return true;
-  co_return (co_await registry_.swap_disk(name_, *record, desired)).has_value();
+  const Result<> swapped = co_await registry_.swap_disk(name_, *record, desired);
+  if (failed_with(swapped, Code::conflict)) co_return co_await publish_mark();
+  co_return swapped.has_value();
 }
 
 }  // namespace tierswap

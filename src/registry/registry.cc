@@ -220,6 +220,16 @@ Task<Result<std::map<std::string, pb::DiskRecord>>> Registry::disks() {
   return records_under<pb::DiskRecord>(etcd_, "disks/");
 }
 
+Task<Result<>> Registry::put_floor(OwnerId owner, uint64_t bytes) {
+  const std::string key = "disks/" + disk_name(owner);
+  return update(etcd_, key, [key, bytes](const Value& present) -> Result<Value> {
+    auto record = from_json<pb::DiskRecord>(key, present.value_or("{}"));
+    if (!record) return fail(record);
+    record->set_floor_bytes(bytes);
+    return stored_form(*record);
+  });
+}
+
 Task<Result<>> Registry::swap_disk(std::string name, pb::DiskRecord expected,
                                    pb::DiskRecord desired) {
   return etcd_.swap("disks/" + name, stored_form(expected), stored_form(desired));

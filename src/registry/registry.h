@@ -44,6 +44,7 @@ class Registry {
   // An absent record reads as all zeros.
   Task<Result<pb::DiskRecord>> disk(std::string name);
   Task<Result<std::map<std::string, pb::DiskRecord>>> disks();
+  Task<Result<>> put_floor(OwnerId owner, uint64_t bytes);  // Into its disk's record.
   Task<Result<>> swap_disk(std::string name, pb::DiskRecord expected, pb::DiskRecord desired);
 
  private:

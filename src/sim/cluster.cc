@@ -12,10 +12,6 @@ constexpr auto kClusterName = "simulated";
 constexpr double kFullest = 0.85;  // Tiers this full must still work.
 constexpr uint64_t kPoolJournalBytes = 128 * kKiB;
 
-bool is_promised(const PoolServer* server) {
-  return 8 * server->status().granted_bytes() > 7 * server->status().capacity_bytes();
-}
-
 // Counts one copy.
 uint64_t backing_of(const Host& host, const Plan& plan) {
   uint64_t pages = 0;
@@ -172,11 +168,6 @@ void Cluster::begin_calm() {
 // Quotas that are not overbooked are backed in full. Otherwise the tiers must be full.
 bool Cluster::may_refuse(Host& host) {
   if (calm_since_ > world.now() - kFairWait) return true;
-  // Reservations that went with two pool disks may have been given to another host since.
-  if (pool_doomed_ && hosts.size() > 1 && std::ranges::all_of(pool(), is_promised) &&
-      host.shard().status().pool().capacity_bytes() < 2 * backing_of(host, plan)) {
-    return true;
-  }
   const uint64_t stored = host.most_bytes_stored();
   if (plan.overbook > 1 && stored > kFullest * room_for(host)) {
     rare_path<"sim: the pool is exhausted">();

@@ -37,6 +37,19 @@ TEST_F(Reservations, ARefusedVmLeavesThePoolToOthers) {
   EXPECT_TRUE(admits(second, 190));
 }
 
+TEST_F(Reservations, AnAbsentHostsRoomOutlastsEveryPoolDisk) {
+  ASSERT_TRUE(admits(first, 620));
+  first.kill();
+  for (PoolServer* server : sim.cluster.pool()) {
+    server->lose_power();
+    server->computer().disk.restore({});
+    server->start();
+  }
+  sim.world.run_for(5s);
+  EXPECT_FALSE(admits(second, 300));
+  EXPECT_TRUE(admits(second, 190));
+}
+
 TEST_F(Reservations, TheRoomThatAnAbsentHostHasOnALeaverIsNotGivenAway) {
   ASSERT_TRUE(admits(first, 620));
   first.kill();

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "host/local/local_log.h"
+#include "io/gather.h"
 #include "sim/audit.h"
 #include "sim/test_scene.h"
 
@@ -234,6 +235,26 @@ TEST(RecoveryTraps, AnIncarnationThatWasNeverUsedFencesNobody) {
   scene.host.disk_was_swapped = true;
   computer.etcd.cut_off = false;
   scene.world.run_for(3s);
+  scene.heal_and_read();
+}
+
+TEST(RecoveryTraps, OverwritesThatWaitForRoomDoNotKeepCompactionFromMakingIt) {
+  Scene scene(1, 4);
+  std::map<SegmentHandle, std::vector<PageNo>> by_segment;
+  for (const PageNo page : scene.pages_where(&Place::in_pool)) {
+    const Place place = scene.host.shard().place_of(scene.vm().model.id(), page);
+    by_segment[place.segment()].push_back(page);
+  }
+  std::vector<Task<Result<>>> writes;
+  std::vector<Task<Result<>>> frees;
+  for (const auto& [segment, pages] : by_segment) {
+    writes.push_back(scene.write(pages[0], 20s));
+    for (size_t i = 1; i < pages.size(); i += 2) {
+      frees.push_back(scene.vm().space()->free({pages[i], 1}, kNever));
+    }
+  }
+  std::ranges::move(frees, std::back_inserter(writes));
+  for (const Result<>& done : scene.world.run(gather(std::move(writes)))) EXPECT_TRUE(done);
   scene.heal_and_read();
 }
 

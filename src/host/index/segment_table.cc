@@ -54,10 +54,11 @@ void SegmentTable::strike(Place place) {
 
 void SegmentTable::withhold(Place place) { change(place.segment()).withheld.insert(place.slot()); }
 
-void SegmentTable::stop_withholding(Place place) {
-  Segment& segment = at(place.segment());
-  segment.withheld.erase(segment.withheld.find(place.slot()));
-  if (test_bit(segment.current, place.slot()) || segment.live_bytes == 0) change(place.segment());
+void SegmentTable::stop_withholding(Serial name, uint32_t slot) {
+  Segment* segment = find(name);
+  if (!segment) return;
+  segment->withheld.erase(segment->withheld.find(slot));
+  if (test_bit(segment->current, slot)) change(by_name_.at(name));
 }
 
 Segment& SegmentTable::change(SegmentHandle handle) {

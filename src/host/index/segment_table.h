@@ -43,7 +43,7 @@ class SegmentTable {
   // For good: a change that takes the page out of the pool has gone to the journal.
   void strike(Place place);
   void withhold(Place place);
-  void stop_withholding(Place place);
+  void stop_withholding(Serial name, uint32_t slot);  // It may have been erased meanwhile.
 
   // The names of segments that were added, changed or erased since the last call.
   std::set<Serial> take_changes() { return std::exchange(changes_, {}); }

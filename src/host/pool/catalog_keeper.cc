@@ -116,7 +116,7 @@ pb::CatalogUpdate CatalogKeeper::make_update(std::vector<Serial>& emptied) {
   for (const Serial name : names) {
     if (const Segment* segment = segments_.find(name)) {
       describe(*segment, *catalog.add_segments());
-      if (segment->live_bytes == 0 && segment->withheld.empty()) emptied.push_back(name);
+      if (segment->live_bytes == 0) emptied.push_back(name);
     } else {
       *update.add_removed() = encode(name);
     }

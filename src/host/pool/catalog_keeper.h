@@ -45,25 +45,26 @@ class CatalogKeeper {
 };
 
 // Keeps slots out of every catalog made while it lives. If no change to their pages follows, they
-// return in the next one.
+// return in the next one. It does not keep an emptied segment from being retired: the change may be
+// waiting for that very room. So it goes by names, which unlike handles are never used again.
 class Withholding {
  public:
   explicit Withholding(SegmentTable& segments) : segments_(segments) {}
   Withholding(const Withholding&) = delete;
   ~Withholding() {
-    for (const uint64_t bits : places_) segments_.stop_withholding(Place::from_bits(bits));
+    for (const auto& [name, slot] : slots_) segments_.stop_withholding(name, slot);
   }
 
   // False if it was withheld already.
   bool add(Place place) {
-    const bool added = places_.insert(place.bits()).second;
+    const bool added = slots_.emplace(segments_.at(place.segment()).name, place.slot()).second;
     if (added) segments_.withhold(place);
     return added;
   }
 
  private:
   SegmentTable& segments_;
-  std::set<uint64_t> places_;
+  std::set<std::pair<Serial, uint32_t>> slots_;
 };
 
 }  // namespace tierswap

@@ -90,7 +90,8 @@ class Life:
         self.counts.append(self.memory.frames())
 
     def stay_attached(self):
-        self.memory.take_lock()
+        while not self.memory.try_lock():
+            time.sleep(0.05)
         for message in self.memory.verdicts():
             if message is not None:
                 self.note("stopped", message=message)

@@ -88,36 +88,6 @@ def many_disks(rig):
         sweep(rig)
 
 
-def everything_goes_back(rig):
-    """No etcd member will vote, so the runbook's way out is taken. The registry is then old as well."""
-    populate(rig)
-    rig.keep_disks("*")
-    for _ in range(2):
-        rig.each_page("a", "write")
-        during(rig.down("host/0"), 0)
-    during(rig.down("*", "rollback"), 0.5, 5)
-    with rig.down("etcd/[12]", "wipe"), rig.down("etcd/0"):
-        (survivor,) = rig.find("etcd/0")
-        survivor.start("--alone")
-        rig.wait_for("the survivor", lambda: not any(problem["node"] == "etcd/0" for problem in rig.status()["problems"]))
-        survivor.kill()
-    sweep(rig)
-    rig.each_page("a", "write")
-    during(rig.down("host/0", "wipe"), 0)
-
-
-def etcd_lost(rig):
-    """The runbook's way out; a minute later the registry must be fit to recover a host from."""
-    populate(rig)
-    with rig.down("etcd/*", "wipe"):
-        for member in rig.find("etcd/*"):
-            member.reboot()
-            member.configured_path("first_start").touch()
-    rig.heal()
-    time.sleep(60)
-    during(rig.down("host/0", "wipe", spares=pool_pages(rig, "cold")), 0)
-
-
 def reboots(rig):
     """With the runtime folder gone, only etcd can tell that a disk is old."""
     populate(rig)
@@ -131,24 +101,6 @@ def reboots(rig):
         with rig.down(node.name, "rollback"):
             node.reboot()
         rig.heal()
-
-
-def former_seat(rig):
-    """All members reboot, and one has a disk from before it last rejoined. It may exit, as its unit starts it again."""
-    populate(rig)
-    (member,) = rig.find("etcd/2")
-    member.keep_disk()
-    during(rig.down("etcd/2", "wipe"), 0)
-    rig.heal()
-    with rig.down("etcd/[01]", "reboot"):
-        with rig.down("etcd/2", "rollback"):
-            member.reboot()
-        time.sleep(3)
-    for _ in range(5):
-        if not member.alive(within_s=5):
-            member.start()
-    if not member.alive(within_s=3):
-        raise TimeoutError("a member with a disk from a former seat keeps exiting")
 
 
 def drain(rig):

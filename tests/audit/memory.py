@@ -62,22 +62,22 @@ class Memory:
         self.descriptors += [shared(bitmap_pages)] if accessed_bits else []
         self.accessed = mmap.mmap(self.descriptors[3] if accessed_bits else -1, bitmap_pages * PAGE)
 
-    def take_lock(self):
-        while True:
-            try:
-                self.lock = open(self.path + ".lock", "r+b")
-                return fcntl.fcntl(self.lock, fcntl.F_OFD_SETLK, struct.pack("hhqqq", fcntl.F_WRLCK, 0, 0, 0, 0))
-            except (FileNotFoundError, BlockingIOError):
-                time.sleep(0.05)
+    def try_lock(self):
+        try:
+            self.lock = open(self.path + ".lock", "r+b")
+            fcntl.fcntl(self.lock, fcntl.F_OFD_SETLK, struct.pack("hhqqq", fcntl.F_WRLCK, 0, 0, 0, 0))
+            return True
+        except (FileNotFoundError, BlockingIOError):
+            return False
 
     def verdicts(self):
         """Attaches to one daemon after another. Yields None for each that accepts, and a message from one that does not."""
         while True:
-            with socket.socket(socket.AF_UNIX) as self.line:
+            with socket.socket(socket.AF_UNIX) as line:
                 try:
-                    self.line.connect(self.path)
-                    socket.send_fds(self.line, [self.hello], self.descriptors)
-                    while verdict := self.line.recv(512, socket.MSG_WAITALL):
+                    line.connect(self.path)
+                    socket.send_fds(line, [self.hello], self.descriptors)
+                    while verdict := line.recv(512, socket.MSG_WAITALL):
                         yield verdict[1:].partition(b"\0")[0].decode() if verdict[0] else None
                 except OSError:
                     time.sleep(0.02)

@@ -74,6 +74,18 @@ def queued_write(rig):
         rig.expect(all(error == 0 for error, _ in writes[1].result()), "a write that had only waited its turn was refused")
 
 
+def slow_machine(rig):
+    """Writes that wait for room are not refused because the host, or everything, stood still for longer than their hold."""
+    populate(rig)
+    for patterns in "host/0", "*", "host/0":
+        with ThreadPoolExecutor(16) as threads:
+            writers = [threads.submit(rig.each_page, "a", "write", range(n, 4096, 16)) for n in range(16)]
+            time.sleep(0.3)
+            for seconds in 11, *[0.2] * 20:
+                during(rig.paused(patterns), seconds, 0.005)
+        rig.expect(not any(error for writer in writers for error, _ in writer.result().values()), f"refused while {patterns} was slow")
+
+
 def pool_unreachable(rig):
     populate(rig)
     rig.add_vm("fresh", 0, 12)

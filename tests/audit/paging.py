@@ -9,6 +9,7 @@ from lanes import LANES
 from memory import Memory
 from stages import during, populate
 from stamps import PAGE
+from wire import Wire
 
 
 def await_filled(rig, *names):
@@ -63,10 +64,11 @@ def lost_memory(rig):
 
 
 def refusal(rig, name, resident):
-    """What the daemon says to a guest that holds no lock; None if it lets it in."""
+    """What the daemon says to a new guest, which takes the lock if it can; None if it lets it in."""
     vm = rig.vm(name)
-    verdicts = Memory(vm["memory_socket"], vm["size_bytes"] // PAGE, resident, accessed_bits=False).verdicts()
-    return next(verdicts)
+    memory = Memory(vm["memory_socket"], vm["size_bytes"] // PAGE, resident, accessed_bits=False)
+    memory.try_lock()
+    return next(memory.verdicts())
 
 
 def least_quota(rig):
@@ -82,6 +84,35 @@ def least_quota(rig):
         rig.expect(refusal(rig, "exact", 128), "a second guest was let in")
         during(fault, 1, 3)
         rig.heal()
+
+
+def admits_client(uri):
+    try:
+        Wire(uri).socket.close()
+        return True
+    except OSError:
+        return False
+
+
+def one_kind(rig):
+    """A disk with a page or a client takes no guest. A VM that has had a guest takes no client, also after a lost disk."""
+    populate(rig)
+    rig.add_vm("empty", 0, 1)
+    client = Wire(rig.uris["empty"])
+    rig.expect(refusal(rig, "empty", 64), "a guest was given a disk that has a client")
+    client.socket.close()
+    rig.keep_disks("host/0")
+    former = rig.admit("former", 0, 1)
+    rig.run_guest("former", 64)
+    await_filled(rig, "former")
+    rig.end_guests("former")
+    for do in "kill", "reboot", "rollback", "wipe":
+        during(rig.down("host/0", do), 0)
+        rig.heal()
+        rig.expect(refusal(rig, "cold", 512), f"after a {do}, a guest was given a disk that has pages")
+        for uri in former, rig.vm("m0")["uri"]:
+            rig.expect(not admits_client(uri), f"after a {do}, a client was given a guest's memory")
+    rig.expect(admits_client(rig.uris["cold"]), "a disk refused its client")
 
 
 def changed_limit(rig):

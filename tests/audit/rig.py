@@ -158,7 +158,7 @@ class Rig:
                 node.kill()
                 if do != "kill":
                     getattr(node, do)()
-            yield
+            yield nodes
             for node in nodes:
                 node.start()
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the audit's scenarios, all of them unless some are named. A failed one's folder is kept; with AUDIT_KEEP set, all are.
 
-    tests/audit/run.py [--jobs N] [SCENARIO...]
+    tests/audit/run.py [--jobs N] [--share K/N] [SCENARIO...]
 """
 
 import argparse
@@ -20,6 +20,7 @@ from pathlib import Path
 import changes
 import limits
 import losses
+import members
 import network
 import outages
 import paging
@@ -29,7 +30,7 @@ from memory import can_page
 from rig import Rig
 from stages import conclude
 
-SCENARIOS = {name: function for module in (losses, outages, limits, changes, paging)
+SCENARIOS = {name: function for module in (losses, members, outages, limits, changes, paging)
              for name, function in vars(module).items()
              if inspect.isfunction(function) and function.__module__ == module.__name__
              and list(inspect.signature(function).parameters) == ["rig"]}
@@ -69,8 +70,11 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("names", nargs="*", metavar="SCENARIO", help=" ".join(SCENARIOS))
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
+    parser.add_argument("--share", default="0/1", metavar="K/N", help="play the Kth of N shares, counting from 0")
     parser.add_argument("--here", choices=SCENARIOS, help=argparse.SUPPRESS)
     options = parser.parse_args()
+    share, shares = map(int, options.share.split("/"))
+    names = list(options.names or SCENARIOS)[share::shares]
     with ThreadPoolExecutor(options.jobs) as threads:
-        passed = [play(options.here)] if options.here else list(threads.map(play_apart, options.names or SCENARIOS))
+        passed = [play(options.here)] if options.here else list(threads.map(play_apart, names))
     sys.exit(not all(passed))

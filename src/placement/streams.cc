@@ -20,7 +20,8 @@ constexpr int kMaxSkipped = 1;
 constexpr int kMaxLag = 8;
 constexpr uint32_t kMaxMissesBetween = 64;
 
-// The longer a stream has stood still, the less often it is looked at.
+// The longer a stream has stood still, or kept a calm pace, the less often it is looked at.
+constexpr int kCalmForRest = 32;
 constexpr Duration kSoonestLook = 1ms;
 constexpr Duration kLatestLook = 250ms;
 constexpr Duration kLastLook = 30s;
@@ -44,6 +45,7 @@ bool Streams::on_miss(PageNo page, Time now, std::vector<PageNo>& wanted) {
 
   const bool had_window = stream->frontier != stream->head;
   stream->last_miss = misses_;
+  stream->hurried = now;
   std::erase(stream->ahead, page);
   grow(*stream, page, now);
   advance(*stream, now, [&](PageNo fetched) {
@@ -61,7 +63,10 @@ void Streams::on_tick(Time now, std::vector<PageNo>& wanted) {
     const uint32_t used = advance(stream, now, [&](PageNo fetched) {
       return resident_->presence(fetched) == Presence::used;
     });
-    if (4 * used > stream.depth) stream.depth = std::min(2 * stream.depth, max_depth_);
+    if (4 * used > stream.depth) {
+      stream.depth = std::min(2 * stream.depth, max_depth_);
+      stream.hurried += (now - stream.hurried) / 2;
+    }
     refill(stream, now, wanted);
   }
 }
@@ -160,7 +165,8 @@ void Streams::refill(Stream& stream, Time now, std::vector<PageNo>& wanted) {
   }
   const Duration still = now - stream.moved;
   const bool watch = sight_ == Sight::by_accessed_bit && !stream.ahead.empty() && still < kLastLook;
-  stream.next_look = watch ? now + std::clamp(still / 2, kSoonestLook, kLatestLook) : kNever;
+  const Duration rest = std::max(still / 2, (now - stream.hurried) / kCalmForRest);
+  stream.next_look = watch ? now + std::clamp(rest, kSoonestLook, kLatestLook) : kNever;
 }
 
 }  // namespace tierswap

@@ -31,6 +31,7 @@ class Streams {
     std::vector<PageNo> ahead;  // Fetched, and not yet seen to be used.
     uint32_t last_miss = 0;
     Time moved{};
+    Time hurried{};  // Its last miss. A look that finds much of the window used brings it nearer.
     Time next_look = kNever;
 
     int64_t steps(int64_t from, int64_t to) const { return (to - from) / stride; }

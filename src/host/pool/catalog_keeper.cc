@@ -8,6 +8,7 @@ namespace tierswap {
 namespace {
 
 constexpr Duration kRetryPause = 20ms;
+constexpr uint64_t kSlowestBytesPerSecond = 16 * kMiB;
 
 void describe(const Segment& segment, pb::Catalog::Segment& entry) {
   *entry.mutable_name() = encode(segment.name);
@@ -64,12 +65,9 @@ Task<> CatalogKeeper::keep_publishing() {
     }
 
     std::vector<Serial> emptied;
-    pb::Request request;
-    *request.mutable_put_catalog()->mutable_update() = make_update(emptied);
-    request.mutable_put_catalog()->set_partner(keepers_[1]->member.id());
+    const Time began = loop_.now();
     stale_ = false;
-    const auto stored =
-        outcome(co_await links_.call_pair(keepers_[0], keepers_[1], std::move(request)));
+    const Result<> stored = co_await send(make_update(emptied));
     keepers_have_last_ = stored.has_value();
     if (stored) {
       acknowledged_ = made_;
@@ -80,20 +78,37 @@ Task<> CatalogKeeper::keep_publishing() {
       rare_path<"host: a catalog goes unacknowledged">();
       blockage_.note_setback(loop_.now());
       stale_ = true;
-      co_await loop_.sleep(loop_.jitter(kRetryPause));
+      co_await loop_.sleep(began + loop_.jitter(kRetryPause) - loop_.now());
     }
   }
 }
 
-// Stays with a pair while it works, since a new pair needs the whole catalog.
+// Overwrites wait for this, so it does not wait until a node is known to be silent. Each time that
+// the patience runs out, it grows.
+Task<Result<>> CatalogKeeper::send(pb::CatalogUpdate update) {
+  const Duration timeout =
+      patience_.get() + time_to_move(update.ByteSizeLong(), kSlowestBytesPerSecond);
+  pb::Request request;
+  *request.mutable_put_catalog()->mutable_update() = std::move(update);
+  request.mutable_put_catalog()->set_partner(keepers_[1]->member.id());
+  const Time began = loop_.now();
+  const pb::Reply reply =
+      co_await links_.call_pair(keepers_[0], keepers_[1], std::move(request), timeout);
+  patience_.note_answer(std::min(loop_.now() - began, timeout));
+  co_return outcome(reply);
+}
+
+// Stays with a pair while it works, since a new pair needs the whole catalog. The new one avoids
+// the old, one of which may be dead.
 bool CatalogKeeper::choose_keepers() {
   if (keepers_have_last_ && keepers_[0]->takes_writes() && keepers_[1]->takes_writes()) return true;
   keepers_have_last_ = false;
-  const std::vector<Link> nodes = links_.writable();
-  if (nodes.size() < 2) return false;
-  const uint64_t first = loop_.random() % nodes.size();
-  const uint64_t second = first + 1 + loop_.random() % (nodes.size() - 1);
-  keepers_ = {nodes[first], nodes[second % nodes.size()]};
+  std::multimap<std::pair<bool, uint64_t>, Link> ranked;
+  for (const Link& link : links_.writable()) {
+    ranked.emplace(std::pair(link == keepers_[0] || link == keepers_[1], loop_.random()), link);
+  }
+  if (ranked.size() < 2) return false;
+  keepers_ = {ranked.begin()->second, std::next(ranked.begin())->second};
   return true;
 }
 

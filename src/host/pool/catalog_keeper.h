@@ -23,6 +23,7 @@ class CatalogKeeper {
   Task<> keep_publishing();
   Task<> watch_nodes();
   bool choose_keepers();
+  Task<Result<>> send(pb::CatalogUpdate update);
   pb::CatalogUpdate make_update(std::vector<Serial>& emptied);
   Task<> retire(std::vector<Serial> emptied);
 
@@ -39,6 +40,7 @@ class CatalogKeeper {
   bool stale_ = true;
   std::map<uint32_t, uint32_t> incarnations_;
   std::set<Serial> retiring_;
+  Patience patience_{kLeastWritePatience, kWriteTimeout};
   Blockage blockage_;
   Signal published_;
   Scope scope_;

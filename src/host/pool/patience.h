@@ -11,16 +11,18 @@ namespace tierswap {
 
 class Patience {
  public:
+  Patience(Duration least, Duration most) : least_(least), most_(most) {}
+
   void note_answer(Duration took) {
     spread_ += (std::chrono::abs(took - mean_) - spread_) / 4;
     mean_ += (took - mean_) / 8;
   }
 
-  Duration get() const { return std::clamp(2 * mean_ + 4 * spread_, kLeast, kMost); }
+  Duration get() const { return std::clamp(2 * mean_ + 4 * spread_, least_, most_); }
 
  private:
-  static constexpr Duration kLeast = 3ms;
-  static constexpr Duration kMost = 1s;
+  Duration least_;
+  Duration most_;
 
   Duration mean_{};
   Duration spread_{};

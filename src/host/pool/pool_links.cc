@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kRefreshPeriod = 5s;
 constexpr Duration kCrowdedRefreshPeriod = 1s;
 constexpr Duration kEagerRefreshPeriod = 300ms;
-constexpr Duration kPairTimeout = 10s;
+
 constexpr Duration kPartnerCheckPeriod = 100ms;
 
 }  // namespace
@@ -117,30 +117,20 @@ void PoolLinks::note_incarnation(uint32_t node, uint32_t incarnation) {
   changed_.notify();
 }
 
-Task<pb::Reply> PoolLinks::call_pair(Link primary, Link partner, pb::Request request) {
-  std::optional<pb::Reply> reply;
-  Signal answered(machine_.loop);
-  Scope in_flight;
-  in_flight.spawn(call_into(reply, answered, primary, std::move(request)));
-  for (bool late = false; !reply; late = true) {
-    if (!primary->writes.responsive() || !partner->writes.responsive()) {
-      rare_path<"host: a pool node falls silent during a write">();
-      co_return error_reply({Code::unreachable, "a pool node stopped responding"});
-    }
-    if (late) {
-      pb::Request ping;
-      ping.mutable_ping();
-      std::ignore = partner->writes.call(std::move(ping), kPairTimeout);
-    }
-    co_await answered.wait_for(kPartnerCheckPeriod);
-  }
-  co_return std::move(*reply);
+Task<pb::Reply> PoolLinks::call_pair(Link primary, Link partner, pb::Request request,
+                                     Duration timeout) {
+  Scope watch;
+  watch.spawn(keep_pinging(std::move(partner)));
+  co_return co_await call(std::move(primary), &PoolLink::writes, std::move(request), timeout);
 }
 
-Task<> PoolLinks::call_into(std::optional<pb::Reply>& reply, Signal& answered, Link link,
-                            pb::Request request) {
-  reply = co_await call(std::move(link), &PoolLink::writes, std::move(request), kPairTimeout);
-  answered.notify();
+Task<> PoolLinks::keep_pinging(Link link) {
+  pb::Request ping;
+  ping.mutable_ping();
+  for (;;) {
+    co_await machine_.loop.sleep(kPartnerCheckPeriod);
+    co_await link->writes.call(ping, kWriteTimeout);
+  }
 }
 
 }  // namespace tierswap

@@ -25,6 +25,10 @@ struct PoolLink {
 };
 using Link = std::shared_ptr<PoolLink>;
 
+// A durable write to two nodes is tried on others once it is later than usual, within these bounds.
+inline constexpr Duration kLeastWritePatience = 20ms;
+inline constexpr Duration kWriteTimeout = 10s;
+
 class PoolLinks {
  public:
   // `on_fenced` is given the epoch that has outranked this one.
@@ -48,14 +52,13 @@ class PoolLinks {
   Task<bool> refresh();
 
   Task<pb::Reply> call(Link link, Peer PoolLink::* lane, pb::Request request, Duration timeout);
-  // For a request that `primary` forwards. Gives up as soon as either node stops responding.
-  Task<pb::Reply> call_pair(Link primary, Link partner, pb::Request request);
+  // For a request that `primary` forwards. Meanwhile the silence of either node is noticed.
+  Task<pb::Reply> call_pair(Link primary, Link partner, pb::Request request, Duration timeout);
 
  private:
   void adopt(const pb::HostChange::Members& members);
   Task<> follow_registry();
-  Task<> call_into(std::optional<pb::Reply>& reply, Signal& answered, Link link,
-                   pb::Request request);
+  Task<> keep_pinging(Link link);
 
   Machine machine_;
   Index& index_;

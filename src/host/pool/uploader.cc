@@ -10,43 +10,80 @@
 namespace tierswap {
 namespace {
 
-constexpr int kAttempts = 3;
+constexpr uint32_t kAttempts = 4;
+constexpr Duration kLookEvery = 50ms;
 constexpr double kTightSlack = 0.2;
 constexpr uint64_t kNegligibleBlocks = 16;
 constexpr Duration kFullPoolPause = 200ms;
 
 }  // namespace
 
+// Shared with the attempts, as the losers outlast the upload.
+struct Uploader::Race {
+  explicit Race(Loop& loop) : news(loop) {}
+
+  size_t hopeful() const {
+    return std::ranges::count_if(under_way, [](const auto& nodes) {
+      return nodes.first->writes.responsive() && nodes.second->writes.responsive();
+    });
+  }
+
+  Signal news;
+  uint32_t attempts = 0;
+  std::list<std::pair<Link, Link>> under_way;
+  Result<Segment> result = fail(Code::unreachable, "fewer than two pool nodes respond");
+  bool is_over = false;
+};
+
 Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, bool frees_space) {
-  Result<> stored = fail(Code::unreachable, "fewer than two pool nodes respond");
-  for (int attempt = 0; attempt < kAttempts && links_.writable().size() >= 2; ++attempt) {
-    if (!frees_space && reserves_are_owed()) {
-      stored = fail(Code::no_space, "the pool's last room is kept for compaction");
+  const auto race = std::make_shared<Race>(loop_);
+  for (Time began; !race->result && links_.writable().size() >= 2;) {
+    const bool late = loop_.now() >= began + patience_.get() && links_.writable().size() > 2;
+    const bool may_try = race->attempts < kAttempts && (frees_space || !reserves_are_owed());
+    if (may_try && race->hopeful() < (late ? 2 : 1)) {
+      // A name is never tried twice, so a late copy of a failed attempt is plain garbage.
+      const Segment segment{.name = {links_.epoch(), next_count_++},
+                            .slots = static_cast<uint32_t>(records.size())};
+      scope_.spawn(attempt(race, segment, encode_segment(segment.name, records), frees_space));
+      began = loop_.now();
+    } else if (race->hopeful() == 0) {
+      if (race->attempts < kAttempts)
+        race->result = fail(Code::no_space, "the pool's last room is kept for compaction");
       break;
     }
-    // A name is never tried twice, so a late copy of a failed attempt is plain garbage.
-    Segment segment{.name = {links_.epoch(), next_count_++},
-                    .slots = static_cast<uint32_t>(records.size())};
-    unsettled_.insert(segment.name);
-    Bytes data = encode_segment(segment.name, records);
-    std::vector<Link> nodes = best_first(data.size());
-    // Compactions that fill one node's reserve while they free space on others would end for good.
-    if (frees_space && attempt == 0 && pool_is_tight()) {
-      std::ranges::sort(nodes, std::greater(), [](const Link& link) {
-        return std::pair(link->credit.compaction_room_bytes(), link->id());
-      });
-    }
-    stored = co_await put(nodes[0], nodes[1], segment, std::move(data), frees_space);
-    if (stored) co_return segment;
-
-    rare_path<"host: an upload is abandoned">();
-    settle(segment.name);
-    drop({segment.name});
-    // The first node's refusal came with its figures.
-    if (failed_with(stored, Code::no_space)) credit_.note_refusal(*nodes[1], segment.bytes);
+    co_await race->news.wait_for(std::min(patience_.get(), kLookEvery));
   }
-  if (failed_with(stored, Code::no_space)) full_until_ = loop_.now() + loop_.jitter(kFullPoolPause);
-  co_return fail(stored);
+  race->is_over = true;
+  if (failed_with(race->result, Code::no_space))
+    full_until_ = loop_.now() + loop_.jitter(kFullPoolPause);
+  co_return race->result;
+}
+
+Task<> Uploader::attempt(std::shared_ptr<Race> race, Segment segment, Bytes data,
+                         bool frees_space) {
+  unsettled_.insert(segment.name);
+  std::vector<Link> nodes = best_first(data.size());
+  // Compactions that fill one node's reserve while they free space on others would end for good.
+  if (race->attempts++ == 0 && frees_space && pool_is_tight()) {
+    std::ranges::sort(nodes, std::greater(), [](const Link& link) {
+      return std::pair(link->credit.compaction_room_bytes(), link->id());
+    });
+  }
+  if (!race->under_way.empty()) rare_path<"host: a late upload gets a rival">();
+  const auto pair = race->under_way.emplace(race->under_way.end(), nodes[0], nodes[1]);
+  const Result<> stored = co_await put(nodes[0], nodes[1], segment, std::move(data), frees_space);
+  race->under_way.erase(pair);
+  race->news.notify();
+  if (!race->is_over) {
+    race->result = stored ? Result<Segment>(segment) : fail(stored);
+    race->is_over = stored.has_value();
+    if (stored) co_return;
+  }
+  rare_path<"host: an upload is abandoned">();
+  settle(segment.name);
+  drop({segment.name});
+  // The first node's refusal came with its figures.
+  if (failed_with(stored, Code::no_space)) credit_.note_refusal(*nodes[1], segment.bytes);
 }
 
 // A segment needs two nodes, so room beyond what all the others have could never be used. A node
@@ -84,7 +121,10 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
   credit_.note_upload(segment.bytes);
   ++primary->uploads;
   ++partner->uploads;
-  const Result<> stored = outcome(co_await links_.call_pair(primary, partner, std::move(request)));
+  const Time start = loop_.now();
+  const Result<> stored =
+      outcome(co_await links_.call_pair(primary, partner, std::move(request), kWriteTimeout));
+  if (stored) patience_.note_answer(loop_.now() - start);
   --primary->uploads;
   --partner->uploads;
   // Only the primary answers, so the partner's figure is an estimate until it next does.

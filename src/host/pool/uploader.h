@@ -1,7 +1,11 @@
 // Puts new segments on two pool nodes, and has the nodes drop those that are no longer wanted.
+//
+// An attempt that is late gets a rival on other nodes, but is not given up, and the first to end
+// well wins. So a dead node costs a moment, and the work of a slow one is not wasted.
 #pragma once
 
 #include "host/pool/credit_keeper.h"
+#include "host/pool/patience.h"
 
 namespace tierswap {
 
@@ -34,7 +38,10 @@ class Uploader {
   std::optional<PoolNodeId> underused_node() const;
 
  private:
+  struct Race;
+
   bool reserves_are_owed() const;
+  Task<> attempt(std::shared_ptr<Race> race, Segment segment, Bytes data, bool frees_space);
   std::vector<Link> best_first(uint64_t bytes);
   Task<Result<>> put(Link primary, Link partner, Segment& segment, Bytes data, bool frees_space);
   Task<> drop_on(Link link, pb::Request request);
@@ -45,6 +52,7 @@ class Uploader {
   uint64_t next_count_ = 0;
   std::set<Serial> unsettled_;
   Time full_until_ = Time::min();
+  Patience patience_{kLeastWritePatience, kWriteTimeout};
   Scope scope_;
 };
 

@@ -26,6 +26,7 @@ struct Admin::Parts {
   LinuxLoop loop{};
   std::unique_ptr<Network> network{};
   std::unique_ptr<EtcdGateway> etcd{};
+  KeptLines lines{};
 
   Task<Result<std::unique_ptr<Peer>>> reach(uint32_t host);
   Task<Done> add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
@@ -191,8 +192,8 @@ Result<> Admin::drain(PoolNodeId node) { return parts_->loop.run(parts_->drain(n
 Duration Admin::usual_patience() const { return 1500ms + std::ssize(parts_->config.hosts) * 20ms; }
 
 ClusterView Admin::view(Duration patience, SilentVms silent) {
-  return parts_->loop.run(
-      survey(parts_->loop, *parts_->network, parts_->config, patience, parts_->watched, silent));
+  return parts_->loop.run(survey(parts_->loop, *parts_->network, parts_->lines, parts_->config,
+                                 patience, parts_->watched, silent));
 }
 
 }  // namespace tierswap

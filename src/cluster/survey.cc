@@ -4,28 +4,19 @@
 
 #include "io/signal.h"
 #include "registry/registry.h"
-#include "rpc/peer.h"
 
 namespace tierswap {
 namespace {
 
 auto silence() { return fail(Code::unreachable, "no answer in time"); }
 
-// One call on a connection of its own.
-Task<Result<pb::Reply>> call_node(Loop& loop, Network& network, std::string name,
-                                  std::string address, pb::Request request, Duration patience) {
-  Peer peer(loop, network, std::move(name), std::move(address));
-  pb::Reply reply = co_await peer.call(std::move(request), patience);
-  if (const Result<> answered = outcome(reply); !answered) co_return fail(answered);
-  co_return reply;
-}
-
 class Survey {
  public:
-  Survey(LinuxLoop& loop, Network& network, const AdminConfig& config, Duration patience,
-         NodeFilter watched, SilentVms silent)
+  Survey(LinuxLoop& loop, Network& network, KeptLines& lines, const AdminConfig& config,
+         Duration patience, NodeFilter watched, SilentVms silent)
       : loop_(loop),
         network_(network),
+        lines_(lines),
         config_(config),
         watched_(std::move(watched)),
         silent_(silent),
@@ -59,16 +50,31 @@ class Survey {
     progress_.notify();
   }
 
+  // A kept line that fails may only be stale, so a new one has the last word.
+  Task<Result<pb::Reply>> ask_status(std::string name, std::string address) {
+    pb::Request request;
+    request.mutable_status();
+    for (;;) {
+      std::unique_ptr<Peer> peer = std::move(lines_[{name, address}]);
+      const bool is_new = !peer;
+      if (is_new) peer = std::make_unique<Peer>(loop_, network_, name, address);
+      pb::Reply reply = co_await peer->call(request, deadline_ - loop_.now());
+      const Result<> answered = outcome(reply);
+      if (answered) {
+        lines_[{name, address}] = std::move(peer);
+        co_return reply;
+      }
+      if (is_new || loop_.now() >= deadline_) co_return fail(answered);
+    }
+  }
+
   // A node that the config has at a former address is asked at both.
   template <class Status>
   Task<> ask(std::map<uint32_t, Result<Status>>& answers, uint32_t id, std::string name,
              std::string address, const Status& (pb::Reply::*status)() const) {
     if (!watches(name) || !asked_.insert(name + " " + address).second) co_return;
     Result<Status>& answer = answers.try_emplace(id, silence()).first->second;
-    pb::Request request;
-    request.mutable_status();
-    const auto reply =
-        co_await call_node(loop_, network_, name, address, request, deadline_ - loop_.now());
+    const Result<pb::Reply> reply = co_await ask_status(name, address);
     if (reply) answer = ((*reply).*status)();
     if (!reply && !answer) answer = fail(reply);
   }
@@ -132,6 +138,7 @@ class Survey {
 
   LinuxLoop& loop_;
   Network& network_;
+  KeptLines& lines_;
   const AdminConfig& config_;
   const NodeFilter watched_;
   const SilentVms silent_;
@@ -149,9 +156,11 @@ class Survey {
 
 }  // namespace
 
-Task<ClusterView> survey(LinuxLoop& loop, Network& network, const AdminConfig& config,
-                         Duration patience, NodeFilter watched, SilentVms silent) {
-  co_return co_await Survey(loop, network, config, patience, std::move(watched), silent).run();
+Task<ClusterView> survey(LinuxLoop& loop, Network& network, KeptLines& lines,
+                         const AdminConfig& config, Duration patience, NodeFilter watched,
+                         SilentVms silent) {
+  co_return co_await Survey(loop, network, lines, config, patience, std::move(watched), silent)
+      .run();
 }
 
 }  // namespace tierswap

@@ -4,10 +4,16 @@
 
 #include "cluster/admin.h"
 #include "daemon/config.h"
+#include "rpc/peer.h"
 
 namespace tierswap {
 
-Task<ClusterView> survey(LinuxLoop& loop, Network& network, const AdminConfig& config,
-                         Duration patience, NodeFilter watched, SilentVms silent);
+// Connections that answered the last survey, by name and address. They save a frequent watcher, and
+// each node, a handshake every time.
+using KeptLines = std::map<std::pair<std::string, std::string>, std::unique_ptr<Peer>>;
+
+Task<ClusterView> survey(LinuxLoop& loop, Network& network, KeptLines& lines,
+                         const AdminConfig& config, Duration patience, NodeFilter watched,
+                         SilentVms silent);
 
 }  // namespace tierswap

@@ -6,7 +6,10 @@
 namespace tierswap {
 namespace {
 
-constexpr size_t kCandidates = 48;
+// Judging many small extents would cost more than cleaning one.
+constexpr size_t kBytesForACandidate = 16 * kKiB;
+constexpr size_t kFewestCandidates = 12;
+constexpr size_t kMostCandidates = 48;
 constexpr float kAllStay = std::numeric_limits<float>::lowest();
 constexpr float kAllLeave = INFINITY;
 
@@ -50,8 +53,10 @@ std::optional<Victim> VictimChooser::choose(const std::set<ExtentId>& taken) {
 std::vector<VictimChooser::Candidate> VictimChooser::sample(const std::set<ExtentId>& taken) {
   const auto& closed = tiers_.local.closed();
   std::vector<Candidate> candidates;
-  for (size_t i = 0; i < std::min(kCandidates, closed.size()); ++i) {
-    const auto& extent = closed[closed.size() <= kCandidates ? i : random_() % closed.size()];
+  const size_t count = std::clamp<size_t>(tiers_.local.extent_bytes() / kBytesForACandidate,
+                                          kFewestCandidates, kMostCandidates);
+  for (size_t i = 0; i < std::min(count, closed.size()); ++i) {
+    const auto& extent = closed[closed.size() <= count ? i : random_() % closed.size()];
     if (!taken.contains(extent.id)) candidates.push_back(inspect(extent));
   }
   return candidates;

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // The same sums, by the widest vectors that the processor has.
+#endif
 
 #include "base/units.h"
 

@@ -105,8 +105,8 @@ Task<> Shard::Parts::join_pool(Epoch epoch) {
   if (!recovering && !unfenced) co_return;
 
   // Otherwise a later loss could go by a catalog that this recovery did not see, or that a double
-  // left on the one node which is not fenced. That catalog could only cost pages, so a reboot does
-  // not wait for ever on a pool of two.
+  // left on the one node which is not fenced. A pool of two prevents that by itself, so a reboot
+  // does not wait for ever on it.
   waiting_for = "two pool nodes, to record what it has in the pool";
   const bool must_publish = recovering || links->all().size() > 2;
   if (links->all().size() >= 2)

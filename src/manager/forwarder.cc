@@ -69,6 +69,16 @@ Task<pb::Reply> Forwarder::put_catalog(pb::Request request) {
   co_return {};
 }
 
+Task<pb::Reply> Forwarder::check_partners_fence(const pb::Request& put) {
+  const PoolNodeId partner{put.put_catalog().partner()};
+  if (const auto reached = reach(partner); !reached) co_return error_reply(reached.error());
+  pb::Request question;
+  question.set_owner(put.owner());
+  question.set_epoch(put.epoch());
+  question.mutable_inquiry();
+  co_return co_await node_.peers.call(partner, std::move(question));
+}
+
 Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, Purpose purpose,
                           Stamp partner) {
   if (put.data().empty() || put.data().size() > kMaxSegmentBytes) {

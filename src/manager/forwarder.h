@@ -20,6 +20,10 @@ class Forwarder {
   // The second node's side of a put, or a repair's copy.
   Task<pb::Reply> accept_segment(PoolNodeId sender, pb::Request request);
 
+  // In a pool of two, a rebooted host serves even if it could fence one node only, and publish
+  // nothing. Its double must then leave no catalog on the other, or a recovery would go by that.
+  Task<pb::Reply> check_partners_fence(const pb::Request& put);
+
  private:
   Result<> stage(OwnerId owner, const pb::PutSegment& put, Purpose purpose, Stamp partner);
   Result<> check_not_leaving() const;

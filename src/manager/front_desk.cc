@@ -15,6 +15,10 @@ pb::Reply invalid(std::string why) { return error_reply({Code::invalid, std::mov
 Task<pb::Reply> FrontDesk::answer(std::string caller, pb::Request request) {
   const OwnerId owner{request.owner()};
   if (caller == host_name(host_of(owner)) && shard_of(owner) < kMaxShards) {
+    if (request.has_put_catalog() && node_.membership.others().size() == 1) {
+      pb::Reply reply = co_await forwarder_.check_partners_fence(request);
+      if (!outcome(reply)) co_return reply;
+    }
     if (auto refusal = check_fence(request)) co_return std::move(*refusal);
     pb::Reply reply = co_await answer_owner(std::move(request));
     reply.clear_stamp();
@@ -71,7 +75,7 @@ Task<pb::Reply> FrontDesk::answer_owner(pb::Request request) {
 
 Task<pb::Reply> FrontDesk::answer_manager(PoolNodeId caller, pb::Request request) {
   const OwnerId owner{request.owner()};
-  if (request.has_put_segment() || request.has_put_catalog()) {
+  if (request.has_put_segment() || request.has_put_catalog() || request.epoch() != 0) {
     if (auto refusal = check_fence(request)) co_return std::move(*refusal);
   }
   switch (request.body_case()) {

@@ -38,7 +38,6 @@ class Cluster {
   Registry registry{admin.etcd};
   std::list<PoolServer> pool_servers;
   std::list<Host> hosts;
-  std::vector<decltype(Etcd::keys)> etcd_backups{{}};
   bool pool_has_changed = false;
   // A node has joined in place of one that does not drain yet. Admission cannot know that, so the
   // operator asks for no more room meanwhile.

@@ -10,6 +10,12 @@ KeyValue::Value value_of(const Etcd& etcd, const std::string& key) {
 
 }  // namespace
 
+void Etcd::go_back() {
+  backups.resize(random.between(1, backups.size()));
+  keys = backups.back();
+  ++restores;
+}
+
 template <class T>
 Future<Result<T>> EtcdClient::call(std::function<Result<T>()> operation) {
   const Promise<Result<T>> answered;
@@ -27,7 +33,9 @@ Future<Result<T>> EtcdClient::call(std::function<Result<T>()> operation) {
     wait += random.stretch(etcd_.latency);
   } else {
     if (reaches && random.chance(0.7)) {
-      etcd_.loop.at(sent + random.spread(1ms, 4s), [=] { std::ignore = operation(); });
+      etcd_.loop.at(sent + random.spread(1ms, 4s), [=, &etcd = etcd_, then = etcd_.restores] {
+        if (etcd.restores == then) std::ignore = operation();
+      });
     }
     wait = random.spread(10ms, 2s);
   }

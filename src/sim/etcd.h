@@ -8,13 +8,20 @@
 namespace tierswap::sim {
 
 struct Etcd {
+  using Keys = std::map<std::string, std::string>;
+
+  // To one of the backups. What came after it is gone for good, late changes included.
+  void go_back();
+
   Process& loop;  // One that never stops.
   Random& random;
-  std::map<std::string, std::string> keys{};
+  Keys keys{};
+  std::vector<Keys> backups{Keys()};
   Duration latency = 1ms;  // One way; a call takes up to twice this.
   bool down = false;
   double flakiness = 0;  // The share of calls whose outcome stays unknown.
 
+  uint64_t restores = 0;
   uint64_t calls = 0;
   uint64_t swaps = 0;
   uint64_t conflicts = 0;

@@ -85,7 +85,7 @@ Task<> restore_etcd(Cluster& cluster) {
   co_await awkward_moment(cluster, any_node(cluster));
   spdlog::debug("fault: etcd goes back in time");
   rare_path<"sim: etcd goes back in time">();
-  cluster.world.etcd.keys = cluster.world.random().pick(cluster.etcd_backups);
+  cluster.world.etcd.go_back();
   for (PoolServer* server : cluster.pool()) {
     if (server->draining) co_await order_drain(cluster, *server);
   }

@@ -40,7 +40,7 @@ void Storm::rage(const std::vector<Fault>& faults) {
   Scope under_way;
   for (const Time end = world.now() + cluster_.plan.storm_time; world.now() < end;) {
     if (world.random().chance(0.5)) any_node(cluster_).take_snapshot();
-    cluster_.etcd_backups.push_back(world.etcd.keys);
+    world.etcd.backups.push_back(world.etcd.keys);
     world.run_for(world.loop.jitter(cluster_.plan.fault_gap));
     do {
       under_way.spawn(world.random().pick(faults)(cluster_));

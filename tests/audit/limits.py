@@ -3,11 +3,15 @@
 import socket
 import ssl
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from errno import ENOSPC
 from pathlib import Path
 from urllib.parse import parse_qs, urlparse
 
+from excuses import pool_is_whole
+from losses import has_second_copies
 from stages import during, populate
 
 
@@ -34,22 +38,60 @@ def quota(rig):
     rig.each_page("exact", "write")
 
 
-def fully_admitted(rig):
-    """Without overbooking, all that was admitted must fit, and go on fitting."""
-    rig.start(pool_nodes=3, pool_nvm="32MiB")
+def admit_all(rig, *hosts):
     for mib in 8, 1:
         try:
             for _ in range(40):
-                rig.add_vm(f"vm{len(rig.uris)}", len(rig.uris) % 2, mib)
+                rig.add_vm(f"vm{len(rig.uris)}", hosts[len(rig.uris) % len(hosts)], mib)
             rig.expect(False, "VMs were admitted without end")
         except RuntimeError:
             pass
+
+
+def fully_admitted(rig):
+    """Without overbooking, all that was admitted must fit, and go on fitting."""
+    rig.start(pool_nodes=3, pool_nvm="32MiB")
+    admit_all(rig, 0, 1)
     rig.load("vm0", "vm1")
     for fault in rig.down("host/0"), rig.down("pool/0", "wipe"), rig.down("*"):
         for vm in rig.uris:
             rig.each_page(vm, "write")
         during(fault, 0.5)
         rig.heal()
+
+
+def absent_owner(rig):
+    """A host's reservations outlast every pool disk, though it is away and another host takes all that it can."""
+    rig.start(pool_nodes=3, pool_nvm="32MiB")
+    admit_all(rig, 0)
+    admit_all(rig, 1)
+    admitted = len(rig.uris)
+    time.sleep(2)
+    with rig.down("host/0"):
+        during(rig.down("pool/*", "wipe"), 0)
+        rig.wait_for("the pool to catch up", lambda: pool_is_whole(rig.status()))
+        admit_all(rig, 1)
+    rig.expect(len(rig.uris) == admitted, f"{len(rig.uris) - admitted} more VMs were admitted on an absent host's room")
+    rig.heal()
+    for vm in rig.uris:
+        rig.each_page(vm, "write")
+
+
+def copies_before_reservations(rig):
+    """The pool is wholly reserved, and one host uses none of its part. Three nodes are lost, and second copies return."""
+    rig.start(pool_nodes=5, pool_nvm="32MiB")
+    rig.add_vm("used", 0, 32)
+    admit_all(rig, 1)
+    for _ in range(2):
+        rig.each_page("used", "write")
+    with ExitStack() as later, rig.down("host/*"):
+        for name in "pool/0", "pool/1", "pool/2":
+            later.enter_context(rig.down(name))
+            time.sleep(3)
+            rig.wait_for("second copies", lambda: has_second_copies(rig.status()), patience_s=60)
+    rig.heal()
+    for vm in rig.uris:
+        rig.each_page(vm, "write")
 
 
 def exhausted_pool(rig):

@@ -1,7 +1,13 @@
-"""Scenarios in which etcd's members lose their disks, or cannot tell that they have not."""
+"""Scenarios in which etcd's members lose their disks, cannot tell that they have not, or are called by a thief."""
 
+import itertools
+import json
+import ssl
 import time
-from contextlib import ExitStack
+from base64 import b64decode
+from contextlib import ExitStack, closing
+from http.client import HTTPSConnection
+from pathlib import Path
 
 from stages import during, pool_pages, populate, sweep
 
@@ -97,3 +103,49 @@ def member_gone_for_good(rig):
         rig.heal()
         during(rig.down("host/0", "wipe"), 0)
         rig.vm(way)
+
+
+def ask_etcd(rig, holder, call, request):
+    """Calls etcd's JSON gateway with the key of a node, or of the operator. Returns None if that is refused."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(*([node.configured_path(part) for node in rig.find(holder) for part in ("certificate", "key")]
+                              or [Path(rig.cluster, "keys", name) for name in ("admin.crt", "admin.key")]))
+    with closing(HTTPSConnection("127.0.0.1", rig.find("etcd/0")[0].ports[0], timeout=20, context=context)) as line:
+        line.request("POST", "/v3/" + call, json.dumps(request))
+        answer = line.getresponse()
+        return json.load(answer) if answer.status == 200 else None
+
+
+def swap(compared, **change):
+    return "kv/txn", {"compare": [{**compared, "target": "VALUE"}], "success": [change]}
+
+
+def forgeries(record, own):
+    """Ways to change another node's record, some under cover of the thief's own."""
+    key, forged = {"key": record["key"]}, {**record, "value": own["value"]}
+    yield from (("kv/put", forged), ("kv/deleterange", key), swap(record, request_put=forged), swap(record, request_delete_range=key))
+    yield from (swap(own, request_put=forged), swap(own, request_delete_range=key))
+    yield swap(own, request_delete_range={"key": own["key"], "range_end": "AA=="})
+    yield swap(own, request_txn={"success": [{"request_put": forged}]})
+    call, honest = swap(own, request_put=own)
+    yield from ((call, {**honest, branch: [{"request_put": own}, {"request_put": forged}]}) for branch in ("success", "failure"))
+
+
+def stolen_keys(rig):
+    """Each record is open to one node at most. The others can neither forge nor erase it, nor change the members."""
+    populate(rig)
+    everything, thieves = {"key": "AA==", "range_end": "AA=="}, [node.name for node in rig.find("host/* pool/*")]
+    records = [{part: found[part] for part in ("key", "value")} for found in ask_etcd(rig, "operator", "kv/range", everything)["kvs"]]
+    member = ask_etcd(rig, "operator", "cluster/member/list", {})["members"][-1]["ID"]
+    owned = {thief: [record for record in records if ask_etcd(rig, thief, *swap(record, request_put=record))] for thief in thieves}
+    keys = [b64decode(record["key"]) for own in owned.values() for record in own]
+    rig.expect(len(keys) == len(set(keys)), f"a record is open to several nodes: {sorted(keys)}")
+    rig.expect(all(owned.values()), "these requests are refused even for a node's own records")
+    for thief, record in itertools.product(("host/1", "pool/1"), records):
+        for attempt in forgeries(record, owned[thief][0]) if record not in owned[thief] else ():
+            rig.expect(ask_etcd(rig, thief, *attempt) is None, f"{thief} may change {b64decode(record['key'])} by {attempt}")
+    for attempt in (("kv/deleterange", everything), ("cluster/member/remove", {"ID": member}), ("auth/user/add", {"name": "root"}),
+                    ("cluster/member/add", {"peerURLs": ["https://127.0.0.1:1"], "isLearner": True})):
+        for thief in "host/1", "pool/1":
+            rig.expect(ask_etcd(rig, thief, *attempt) is None, f"{thief} may call {attempt[0]}")

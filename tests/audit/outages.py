@@ -137,6 +137,26 @@ def unmounted_disk(rig):
         sweep(rig)
 
 
+def missing_mount(rig):
+    """With all else in reach, a node refuses the bare folder, and an empty stranger mounted there. It leaves both empty."""
+    populate(rig)
+    for node in rig.find("host/0 pool/0"):
+        disk = node.data.with_name("mounted-" + node.data.name)
+        with rig.down(node.name):
+            node.data.rename(disk)
+            node.data.mkdir(mode=0o700)
+            subprocess.run(["mount", "--bind", disk, node.data], check=True)
+        rig.heal()
+        with rig.down(node.name):
+            for change in ["umount"], ["mount", "-t", "tmpfs", "stranger"]:
+                subprocess.run([*change, node.data], check=True)
+                node.start()
+                rig.expect(not node.alive(within_s=10) and not node.files(), f"{node.name} started after a {change[0]}")
+                node.kill()
+            subprocess.run(["mount", "--bind", disk, node.data], check=True)
+        rig.heal()
+
+
 def twins(rig):
     """A second daemon must give way to the first, even to a paused one."""
     populate(rig)

@@ -34,12 +34,12 @@ SCENARIOS = {name: function for module in (losses, members, outages, limits, cha
              for name, function in vars(module).items()
              if inspect.isfunction(function) and function.__module__ == module.__name__
              and list(inspect.signature(function).parameters) == ["rig"]}
-NEED_CUTS = ("partitions", "broken_link")
+NEED_ROOT = ("partitions", "broken_link", "missing_mount")
 
 
 def play(name):
-    if name in NEED_CUTS and not network.can_cut():
-        print(f"skipped {name}: it needs root, nft and a network namespace")
+    if name in NEED_ROOT and not network.can_cut():
+        print(f"skipped {name}: it needs root, nft and namespaces")
         return True
     if SCENARIOS[name].__module__ == "paging" and not can_page():
         print(f"skipped {name}: it needs userfaultfd")
@@ -58,6 +58,9 @@ def play(name):
     verdict = f"FAILED  {name} (see {rig.folder})" if complaints else f"ok      {name}"
     print(f"{verdict}, {time.time() - started:.0f} s: {report(history, rig.faults, complaints)}")
     if not complaints and "AUDIT_KEEP" not in os.environ:
+        for node in rig.nodes:
+            while f" {node.data} " in Path("/proc/self/mounts").read_text():
+                subprocess.run(["umount", node.data], check=True)
         shutil.rmtree(rig.folder)
     return not complaints
 

@@ -105,3 +105,4 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [70 An independent check](70-independent-check.md) | The promises as listed from outside, and a checker that shares no code with the product |
 | [72 Stricter checks](72-stricter-checks.md) | Four excuses were narrowed, and the index is never overbooked |
 | [90 The final check](90-final-check.md) | Real power loss and partitions gave no wrong or lost page; three findings, each with a scenario |
+| [101 Tests that raced](101-tests-that-raced.md) | A fault waits for the state that it needs, not for a time |

@@ -16,6 +16,7 @@ from cluster import PATIENCE_S, ROOT, TIERSWAP, tierswap, wait_until
 NODES = {"etcd": ("etcd-member", 1), "pool": ("pool-node", 3), "host": ("host", 2)}
 PARTS = ("host/0", "host/1", "pool")
 POWER_LOSS = '[[faults]]\nat_s = 4\ndo = "kill"\ntarget = "host/1"\nfor_s = 1\n'
+ENDLESS_S = 3600
 LEAD_S = 15  # For every part to admit its guests, on a busy machine too.
 
 
@@ -39,36 +40,46 @@ class PartsTest(unittest.TestCase):
             "--hosts", hosts, "--data", self.scratch / "data", "--runtime", self.scratch / "run",
         )
         self.nodes = {f"{kind}/{n}": self.start_node(kind, n) for kind in NODES for n in range(NODES[kind][1])}
-        wait_until(self.is_healthy, "the cluster")
+        wait_until(self.is_healthy, self.logs)
         self.start_at = int(time.time()) + LEAD_S
-        self.parts = {name: self.start_part(name) for name in PARTS}
+        # Host 1's guests run until the power goes, however late that is. Any that finished would free their pages.
+        endless = self.scratch / "endless.toml"
+        endless.write_text(SMALL.format(root=ROOT, duration_s=ENDLESS_S) + POWER_LOSS)
+        self.parts = {name: self.start_part(name, endless if name == "host/1" else self.scenario) for name in PARTS}
 
-    def start(self, *arguments):
-        process = subprocess.Popen([TIERSWAP, *map(str, arguments)], stderr=subprocess.PIPE, text=True)
-        self.addCleanup(process.stderr.close)
+    def start(self, name, *arguments):
+        with open(self.scratch / (name.replace("/", "") + ".log"), "a") as log:
+            process = subprocess.Popen([TIERSWAP, *map(str, arguments)], stderr=log)
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)
         return process
 
+    def logs(self):
+        return "".join(f"\n== {log.name}\n{log.read_text()[-700:]}" for log in sorted(self.scratch.glob("*.log")))
+
     def start_node(self, kind, number):
         command = NODES[kind][0]
-        return self.start(command, "--config", self.cluster / f"config/{kind}{number}/{command}.toml")
+        return self.start(f"{kind}{number}", command, "--config", self.cluster / f"config/{kind}{number}/{command}.toml")
 
     def record_of(self, part):
         return self.scratch / (part.replace("/", "") + ".zst")
 
-    def start_part(self, name):
+    def start_part(self, name, scenario):
         return self.start(
-            "bench", self.scenario, "--guests", "nbd", "--part", name, "--cluster", self.cluster,
+            f"part-{name}", "bench", scenario, "--guests", "nbd", "--part", name, "--cluster", self.cluster,
             "--start-at", self.start_at, "--record", self.record_of(name), "--ledger", self.scratch / "ledger",
         )
 
     def is_healthy(self):
         return '"healthy": true' in tierswap("status", "--cluster", self.cluster, "--json", check=False).stdout
 
+    def is_past_warm_up(self):
+        return f"of {ENDLESS_S} s: " in (self.scratch / "part-host1.log").read_text()
+
     def cut_power(self, loses_disk):
         """Host 1 dies with its guests, and starts again."""
         time.sleep(max(0, self.start_at + 4 - time.time()))
+        wait_until(self.is_past_warm_up, self.logs)
         for process in (self.nodes["host/1"], self.parts["host/1"]):
             process.kill()
             process.wait()
@@ -77,11 +88,11 @@ class PartsTest(unittest.TestCase):
         if loses_disk:
             shutil.rmtree(self.scratch / "data" / folder)
         self.start_node("host", 1)
-        self.parts["host/1"] = self.start_part("host/1")
+        self.parts["host/1"] = self.start_part("host/1", self.scenario)
 
     def merge(self, parts=PARTS):
         for part in self.parts.values():
-            self.assertEqual(part.wait(PATIENCE_S), 0, part.stderr.read())
+            self.assertEqual(part.wait(PATIENCE_S), 0, self.logs())
         records = map(self.record_of, parts)
         return tierswap("bench", self.scenario, "--json", self.scratch / "all.json", "--merge", *records, check=False)
 

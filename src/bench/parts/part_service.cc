@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "cluster/folder.h"
-#include "cluster/health.h"
 #include "daemon/process.h"
 
 namespace tierswap {
@@ -54,7 +53,10 @@ Result<> PartService::connect(uint32_t pool_nodes) {
     const ClusterView view = admin_->view();
     std::vector<std::string> awaited = not_ready(view);
     if (awaited.empty() && !reaches(view, pool_nodes)) awaited = {"the pool"};
-    if (awaited.empty()) return {};
+    if (awaited.empty()) {
+      vms_found_ = vms_in(view);
+      return {};
+    }
     if (!context_.progress("waiting for " + awaited[0])) return interrupted();
   }
 }
@@ -67,10 +69,9 @@ Result<> PartService::admit_guests() {
 }
 
 Result<> PartService::find_guests() {
-  const std::vector<PlacedVm> vms = vms_in(admin_->view(Observer::kPatiently));
   for (const GuestSpec& guest : context_.guests) {
-    const auto vm = std::ranges::find(vms, guest.name(), &PlacedVm::name);
-    if (vm == vms.end()) {
+    const auto vm = std::ranges::find(vms_found_, guest.name(), &PlacedVm::name);
+    if (vm == vms_found_.end()) {
       return fail(Code::lost, fmt::format("{} has forgotten {}", options_.name, guest.name()));
     }
     admission_.sockets.push_back(vm->status.sockets());

@@ -4,6 +4,7 @@
 
 #include "bench/observer.h"
 #include "bench/parts/part.h"
+#include "cluster/health.h"
 #include "daemon/config.h"
 
 namespace tierswap {
@@ -41,7 +42,8 @@ class PartService final : public Service {
   std::unique_ptr<Admin> admin_;
   std::unique_ptr<Observer> observer_;
   Admission admission_;
-  Counters measured_;  // While measuring, the totals at its start.
+  std::vector<PlacedVm> vms_found_;  // As the host listed them when it first served.
+  Counters measured_;                // While measuring, the totals at its start.
 };
 
 }  // namespace tierswap

@@ -133,9 +133,10 @@ def free(start, end):
 class DoctoredLives(unittest.TestCase):
     """Each guest may hold 10 pages, and has stored 1 and read it back by second 4."""
 
-    def verdict(self, *accesses, faults=(), limits=(), **more):
+    def verdict(self, *accesses, faults=(), limits=(), deaths=(), **more):
         life = Life("x", "vm", 10, 0, 0.5, 100, accesses=dict(enumerate([store(1, 1, 2), load(1, 3, 4), *accesses])), **more)
-        return " ".join(sorted({kind for kind, _ in check(History(lives={"x": life}, limits=limits), list(faults))}))
+        history = History(lives={"x": life}, limits=limits, deaths=deaths)
+        return " ".join(sorted({kind for kind, _ in check(history, list(faults))}))
 
     def test_old_contents_and_zeros(self):
         self.assertEqual(self.verdict(store(2, 5, 6), load(2, 9, 10)), "")
@@ -174,6 +175,7 @@ class DoctoredLives(unittest.TestCase):
         self.assertEqual(self.verdict(stuck, stop=(96, lost), faults=[fault("wipe", "host/0", 0, 0.4)]), "stopped")
         self.assertEqual(self.verdict(stuck, stop=(96, ""), faults=wipe), "stopped")
         self.assertEqual(self.verdict(stop=(96, lost), faults=wipe), "stopped")
+        self.assertEqual(self.verdict(deaths=[(96, "vm", -7)], faults=wipe), "stopped")
 
     def test_waits(self):
         self.assertEqual(self.verdict(load(1, 5, 50), faults=[fault("kill", "host/0", 5, 45)]), "")

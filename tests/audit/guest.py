@@ -9,7 +9,6 @@ import os
 import random
 import secrets
 import signal
-import subprocess
 import sys
 import threading
 import time
@@ -135,35 +134,6 @@ class Life:
             deadline = min(deadline, time.time() + PATIENCE_S) if self.ending else deadline
         self.note("ended", swept=not any(worker.is_alive() for worker in workers))
         os._exit(0)
-
-
-class Tenant:
-    """Keeps a VM's guest running, each life in a process of its own."""
-
-    def __init__(self, history, uri):
-        self.command, self.leaving, self.lock = [sys.executable, __file__, history, uri], False, threading.Lock()
-        self.process = subprocess.Popen(self.command)
-        threading.Thread(target=self._revive, daemon=True).start()
-
-    def _revive(self):
-        while not self.leaving:
-            self.process.wait()
-            time.sleep(0.2)
-            with self.lock:
-                if not self.leaving:
-                    self.process = subprocess.Popen(self.command)
-
-    def cut_short(self):
-        """Ends the present life, as a reboot does."""
-        with self.lock:
-            self.process.kill()
-            self.process.wait()
-
-    def leave(self, how=signal.SIGTERM):
-        with self.lock:
-            self.leaving = True
-            self.process.send_signal(how)
-        return self.process
 
 
 if __name__ == "__main__":

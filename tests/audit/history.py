@@ -92,6 +92,7 @@ class History:
     vms: dict = field(default_factory=dict)  # What the status last said of each.
     lives: dict = field(default_factory=dict)
     limits: list = field(default_factory=list)
+    deaths: list = field(default_factory=list)  # (when, VM, exit status) of guests that ended unasked and untold.
 
 
 def read_events(paths):
@@ -109,6 +110,8 @@ def assemble(events):
             history.lives[event["life"]] = Life(event["life"], event["vm"], event["limit"], at)
         elif "life" in event:
             history.lives[event["life"]].add(kind, at, event)
+        elif kind == "died":
+            history.deaths.append((at, event["vm"], event["status"]))
         elif kind == "limit":
             history.limits.append(Limit(event["vm"], event["pages"], event["began"], at))
         elif kind == "request":

@@ -108,6 +108,8 @@ def check_lives(history, excuses):
         yield from check_waits(life, excuses)
         if life.stop:
             yield from check_stop(life, excuses)
+    for at, vm, status in history.deaths:
+        yield "stopped", f"a guest of {vm} died at {at} with status {status}"
     for vm in {life.vm for life in history.lives.values()}:
         if not any(access.bodies for life in history.lives.values() if life.vm == vm for access in life.accesses.values()):
             yield "no progress", f"no guest of {vm} ever read a page"

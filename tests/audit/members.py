@@ -60,8 +60,8 @@ def former_seat(rig):
         raise TimeoutError("a member with a disk from a former seat keeps exiting")
 
 
-def registry_answers(rig):
-    return sum(problem["code"] == "ETCD_DOWN" for problem in rig.status()["problems"]) < 2
+def has_quorum(status):
+    return sum(problem["code"] == "ETCD_DOWN" for problem in status["problems"]) < 2
 
 
 def newest_log_away(rig):
@@ -70,7 +70,7 @@ def newest_log_away(rig):
     rig.keep_disks("etcd/1")
     with ExitStack() as later:
         with rig.down("etcd/2", "reboot"):
-            rig.wait_for("a quorum", lambda: registry_answers(rig))
+            rig.wait_for("a quorum", lambda: has_quorum(rig.status()))
             rig.add_vm("late", 0, 1)
             later.enter_context(rig.down("host/0", "wipe"))  # Now only etcd knows of that VM.
             later.enter_context(rig.down("etcd/0", "reboot"))
@@ -78,7 +78,7 @@ def newest_log_away(rig):
                 member.reboot()
         for _ in range(10):
             time.sleep(1)
-            rig.expect(not registry_answers(rig), "a quorum formed without the newest log")
+            rig.expect(not has_quorum(rig.status()), "a quorum formed without the newest log")
     rig.heal()
     rig.vm("late")
 
@@ -89,17 +89,17 @@ def member_gone_for_good(rig):
     for way in "trust", "replace":
         with rig.down("etcd/2", "wipe") as (gone,):
             gone.reboot()
-            rig.wait_for("a quorum", lambda: registry_answers(rig))
+            rig.wait_for("a quorum", lambda: has_quorum(rig.status()))
             rig.add_vm(way, 0, 1)
             during(rig.down("etcd/[01]", "reboot"), 0, 3)
             if way == "trust":
                 with rig.down("etcd/[01]") as waiting:
                     for member in waiting:
                         member.start("--trust-disk")
-                    rig.wait_for("the trusted members", lambda: registry_answers(rig))
+                    rig.wait_for("the trusted members", lambda: has_quorum(rig.status()))
                     for member in waiting:
                         member.kill()
-                rig.wait_for("a quorum of two", lambda: registry_answers(rig))
+                rig.wait_for("a quorum of two", lambda: has_quorum(rig.status()))
         rig.heal()
         during(rig.down("host/0", "wipe"), 0)
         rig.vm(way)

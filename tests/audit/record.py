@@ -4,7 +4,8 @@
     record.py --seconds 120 --out history.jsonl --fill --sweep [--cluster DIR] URI...
 
 A URI is a swap disk's, or a memory guest's as guest.py describes it. A guest always fills and sweeps, and one that is stopped
-is followed by another. A disk's histories, taken together, must begin when it was added. The output is appended to; SIGTERM ends the load early.
+is followed by another. A disk's histories, taken together, must begin when it was added.
+The output is appended to; SIGTERM ends the load early.
 """
 
 import argparse
@@ -17,8 +18,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from client import Client, Log
-from guest import Tenant
 from stamps import PER_PAGE
+from tenant import Tenant
 
 
 def choose_page(pages):
@@ -88,7 +89,7 @@ def record(options):
         if options.sweep:
             list(threads.map(lambda uri: Client(uri, log).each_page("read"), disks))
     for life in lives:
-        life.wait()
+        life.join()
 
 
 if __name__ == "__main__":

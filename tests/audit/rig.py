@@ -13,10 +13,10 @@ from urllib.parse import urlencode
 
 import network
 from client import Client, Log
-from guest import Tenant
 from node import Node
 from record import sample_status
 from stamps import PAGE
+from tenant import Tenant
 
 HERE = Path(__file__).resolve().parent
 TIERSWAP = os.environ.get("TIERSWAP", str(HERE.parent.parent / "build/tierswap"))
@@ -49,7 +49,7 @@ class Rig:
             process.kill()
         for node in self.nodes:
             for tenant in node.tenants.values():
-                tenant.leave(signal.SIGKILL).wait()
+                tenant.leave(signal.SIGKILL).join()
             node.kill()
         if self.up:
             self.up.terminate()
@@ -84,7 +84,7 @@ class Rig:
         """Those named, or all, read every page and leave. Their VMs must then become empty."""
         lives = {name: node.tenants[name].leave() for node in self.nodes for name in node.tenants if name in names or not names}
         for name, life in lives.items():
-            life.wait()
+            life.join()
             self.wait_for(f"the pages of {name} to be freed", lambda: self.vm(name)["used_bytes"] == 0)
         for node in self.nodes:
             node.tenants = {name: tenant for name, tenant in node.tenants.items() if name not in lives}

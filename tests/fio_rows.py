@@ -1,7 +1,8 @@
 """Times 4 KiB durable writes and reads with fio, on tierswap and on its peers, turn about.
 
-    python3 tests/fio_rows.py [--rounds 3] [--seconds 2] [--threads 1 8]
+    python3 tests/fio_rows.py [--rounds 3] [--seconds 2] [--threads 1 4 8]
 
+It prints every run, and then the ratios, each taken within one round. That takes about four minutes.
 It needs nbdkit and qemu-nbd. TMPDIR must be on a real disk. No latency is added to NVM, as the peers have none.
 """
 
@@ -12,6 +13,7 @@ import os
 import subprocess
 import tempfile
 from pathlib import Path
+from typing import NamedTuple
 
 from cluster import Cluster, run, wait_until
 
@@ -21,6 +23,16 @@ PEERS = {
     "nbdkit": "nbdkit -f -U {socket} --filter=fua file {file} fuamode=force",
     "qemu-nbd": "qemu-nbd -t -f raw --cache=directsync --aio=native -k {socket} {file}",
 }
+
+
+class Run(NamedTuple):
+    rate: float
+    p50_us: float
+    p99_us: float
+    cpu_us: float
+
+    def __str__(self):
+        return f"{self.rate:,.0f}; {self.p50_us:,.0f}/{self.p99_us:,.0f}; {self.cpu_us:.1f}"
 
 
 @contextlib.contextmanager
@@ -66,21 +78,51 @@ def measure(server, seconds):
             result = fio(uris[:vms], f"--rw=rand{verb}", "--bs=4k", f"--iodepth={depth}", *timing)[verb]
             cpu_us = (cpu_seconds(pids) - before) / result["total_ios"] * 1e6
             p50, p99 = (result["clat_ns"]["percentile"][f"{share}.000000"] / 1000 for share in (50, 99))
-            yield f"{result['iops']:,.0f}; {p50:,.0f}/{p99:,.0f}; {cpu_us:.0f}"
+            yield Run(result["iops"], p50, p99, cpu_us)
+
+
+def print_row(*cells):
+    print("|", " | ".join(map(str, cells)), "|", flush=True)
+
+
+def print_headings(corner):
+    print()
+    print_row(corner, *(f"{verb} {vms} x {depth}" for verb, vms, depth in ROWS))
+    print("|---" * (len(ROWS) + 1) + "|")
+
+
+def print_ratios(name, rounds, server, others, figure):
+    """One server's figure over that of the fastest of the others, in each row and round."""
+
+    def ratio(runs, row):
+        fastest = max((runs[other][row] for other in others), key=lambda run: run.rate)
+        return f"{getattr(runs[server][row], figure) / getattr(fastest, figure):.2f}"
+
+    print_row(name, *(", ".join(ratio(runs, row) for runs in rounds) for row in range(len(ROWS))))
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=2)
-    parser.add_argument("--threads", type=int, nargs="+", default=[1, 8])
+    parser.add_argument("--threads", type=int, nargs="+", default=[1, 4, 8])
     options = parser.parse_args()
-    headings = (f"{verb} {vms} x {depth}" for verb, vms, depth in ROWS)
-    print("| A second; p50/p99 µs; CPU µs each", *headings, sep=" | ", end=" |\n|---|---|---|---|---|\n")
-    for _ in range(options.rounds):
-        servers = {f"tierswap, threads = {threads}": ours(threads) for threads in options.threads}
-        for name, server in (servers | {name: peer(name) for name in PEERS}).items():
-            print(f"| {name}", *measure(server, options.seconds), sep=" | ", end=" |\n", flush=True)
+
+    print_headings("A second; p50/p99 µs; CPU µs each")
+    rounds = [{} for _ in range(options.rounds)]
+    for runs in rounds:
+        for server in (*options.threads, *PEERS):
+            runs[server] = list(measure(peer(server) if server in PEERS else ours(server), options.seconds))
+            print_row(server if server in PEERS else f"tierswap, threads = {server}", *runs[server])
+
+    print_headings("Over the best peer")
+    for threads in options.threads:
+        for name, figure in (("rate", "rate"), ("p99", "p99_us"), ("CPU", "cpu_us")):
+            print_ratios(f"threads = {threads}, {name}", rounds, threads, PEERS, figure)
+    fewest, *more = options.threads
+    print_headings(f"Rate over that with threads = {fewest}")
+    for threads in more:
+        print_ratios(f"threads = {threads}", rounds, threads, [fewest], "rate")
 
 
 if __name__ == "__main__":

@@ -109,6 +109,8 @@ void LinuxLoop::post_from_any_thread(Callback callback) {
 
 void LinuxLoop::expect_requests() { state_->vigil.on_request(now()); }
 
+bool LinuxLoop::is_polling() { return state_->vigil.should_poll(now()); }
+
 asio::io_context& LinuxLoop::context() { return state_->context; }
 
 void LinuxLoop::post(Callback callback) { state_->posted.push_back(std::move(callback)); }

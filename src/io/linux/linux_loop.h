@@ -42,6 +42,8 @@ class LinuxLoop final : public Loop {
 
   // Says that a guest has had to wait for this loop, so more such requests are likely.
   void expect_requests();
+  // Whether it stays awake for them, which it does only on cores that are spare.
+  bool is_polling();
 
   // For other Linux-side code. Only this loop may run it.
   boost::asio::io_context& context();

@@ -4,42 +4,39 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
-#include <algorithm>
-
 #include "base/limits.h"
 #include "base/task.h"
-#include "io/linux/disk_queue.h"
+#include "io/linux/disk_calls.h"
 #include "io/linux/fixed_file.h"
+#include "io/linux/read_ring.h"
+#include "io/linux/workers.h"
 
 namespace tierswap {
 namespace {
 
 // Copying more than this would hold up the faults that share the loop.
-constexpr uint64_t kMaxInlineRead = 256 * kKiB;
+constexpr uint64_t kLongestOnLoop = 32 * kKiB;
+constexpr size_t kReaders = 4;
 constexpr Duration kDeletionCheckPeriod = 1s;
 
-// Memory for direct I/O, which must start on a boundary.
-class AlignedBytes {
- public:
-  explicit AlignedBytes(uint64_t size)
-      : storage_(std::make_unique_for_overwrite<char[]>(size + kSectorSize)), size_(size) {}
-
-  std::span<char> span() const {
-    const auto address = reinterpret_cast<uintptr_t>(storage_.get());
-    return {storage_.get() + (round_up(address, kSectorSize) - address), size_};
-  }
-
- private:
-  std::unique_ptr<char[]> storage_;
-  uint64_t size_;
-};
+// Always through the loop, so that the waiter is free to destroy the file.
+template <class T>
+void answer(Loop& loop, Promise<T> promise, std::type_identity_t<T> result, Duration latency) {
+  loop.at(loop.now() + latency,
+          [promise = std::move(promise), result = std::move(result)]() mutable {
+            promise.set(std::move(result));
+          });
+}
 
 class NvmFile final : public Nvm {
  public:
   NvmFile(LinuxLoop& loop, NvmFileOptions options, Fd file)
-      : loop_(loop), options_(std::move(options)), file_(std::move(file)) {
-    if (options_.io_uring) queue_ = make_uring_queue(loop, file_.get());
-    if (!queue_) queue_ = make_thread_queue(loop, file_.get());
+      : loop_(loop),
+        options_(std::move(options)),
+        file_(std::move(file)),
+        ring_(options_.io_uring ? ReadRing::make(loop, file_.get()) : nullptr),
+        readers_(loop, kReaders),
+        writer_(loop, 1) {
     scope_.spawn(halt_once_deleted());
   }
 
@@ -50,31 +47,30 @@ class NvmFile final : public Nvm {
     if (!holds(offset, length)) {
       promise.set(fail(Code::invalid, "a read beyond the end of " + options_.path.native()));
     } else if (std::optional<Bytes> cached = read_cached(offset, length)) {
-      answer(promise, std::move(*cached), options_.read_latency);
+      answer(loop_, promise, std::move(*cached), options_.read_latency);
+    } else if (ring_ && length <= kLongestOnLoop) {
+      read_by_ring(offset, length, promise);
     } else {
-      read_from_disk(offset, length, promise);
+      readers_.run([=, this] {
+        return answering(promise, read_blocking(offset, length), options_.read_latency);
+      });
     }
     return promise.future();
   }
 
   Future<Result<>> persist(std::vector<NvmWrite> writes) override {
-    std::vector<DiskQueue::Run> runs;
-    std::vector<AlignedBytes> copies;
-    for (NvmWrite& write : writes) {
+    for (const NvmWrite& write : writes) {
       ensure(holds(write.offset, write.data.size()) && write.offset % kSectorSize == 0 &&
                  write.data.size() % kSectorSize == 0,
              "a write is whole sectors of the file");
-      std::span<char> bytes = write.data;
-      if (options_.direct) {
-        bytes = copies.emplace_back(bytes.size()).span();
-        std::ranges::copy(write.data, bytes.begin());
-      }
-      runs.push_back({write.offset, bytes});
     }
     const Promise<Result<>> promise;
-    queue_->write_and_sync(std::move(runs), [this, promise, writes = std::move(writes),
-                                             copies = std::move(copies)](int error) {
-      answer(promise, error != 0 ? failed("write", error) : still_exists(), options_.write_latency);
+    writer_.run([this, promise, writes = std::move(writes)]() mutable -> Callback {
+      const int error = write_and_sync(file_.get(), writes, options_.direct);
+      Callback done = answering(promise, error != 0 ? failed("write", error) : still_exists(),
+                                options_.write_latency);
+      // The buffers are freed on the loop, whose next commit then finds them at hand.
+      return [done = std::move(done), writes = std::move(writes)]() mutable { done(); };
     });
     return promise.future();
   }
@@ -98,7 +94,7 @@ class NvmFile final : public Nvm {
   }
 
   std::optional<Bytes> read_cached(uint64_t offset, uint64_t length) const {
-    if (options_.direct || length > kMaxInlineRead) return std::nullopt;
+    if (options_.direct || length > kLongestOnLoop) return std::nullopt;
     Bytes bytes(length, '\0');
     const iovec into{bytes.data(), length};
     const ssize_t got = ::preadv2(file_.get(), &into, 1, static_cast<off_t>(offset), RWF_NOWAIT);
@@ -106,41 +102,54 @@ class NvmFile final : public Nvm {
     return bytes;
   }
 
-  void read_from_disk(uint64_t offset, uint64_t length, const Promise<Result<Bytes>>& promise) {
-    const uint64_t lead = offset % kSectorSize;
-    AlignedBytes sectors(std::min(round_up(lead + length, kSectorSize), size() - (offset - lead)));
-    const DiskQueue::Run run{offset - lead, sectors.span()};
-    queue_->read(run, [=, this, sectors = std::move(sectors)](int error) {
-      if (error != 0) return answer(promise, failed("read", error), options_.read_latency);
-      answer(promise, Bytes(sectors.span().data() + lead, length), options_.read_latency);
+  void read_by_ring(uint64_t offset, uint64_t length, const Promise<Result<Bytes>>& promise) {
+    const auto sectors = std::make_shared<Sectors>(offset, length);
+    ring_->read(sectors->offset(), sectors->all(), [=, this](int error) {
+      answer(loop_, promise, contents(*sectors, error), options_.read_latency);
     });
+  }
+
+  Result<Bytes> read_blocking(uint64_t offset, uint64_t length) const {
+    if (options_.direct) {
+      const Sectors sectors(offset, length);
+      return contents(sectors, read_fully(file_.get(), sectors.offset(), sectors.all()));
+    }
+    Bytes bytes(length, '\0');
+    if (const int error = read_fully(file_.get(), offset, bytes)) return failed("read", error);
+    return bytes;
+  }
+
+  Result<Bytes> contents(const Sectors& sectors, int error) const {
+    if (error != 0) return failed("read", error);
+    return Bytes(sectors.range().data(), sectors.range().size());
   }
 
   std::unexpected<Error> failed(const std::string& verb, int error) const {
     return fail_errno("cannot " + verb + " " + options_.path.native(), error);
   }
 
-  // Always through the loop, so that the waiter is free to destroy this file.
+  // A worker's way to answer. It needs only the loop.
   template <class T>
-  void answer(Promise<T> promise, std::type_identity_t<T> result, Duration latency) {
-    loop_.at(loop_.now() + latency,
-             [promise = std::move(promise), result = std::move(result)]() mutable {
-               promise.set(std::move(result));
-             });
+  Callback answering(Promise<T> promise, std::type_identity_t<T> result, Duration latency) const {
+    return [&loop = loop_, promise, result = std::move(result), latency]() mutable {
+      answer(loop, promise, std::move(result), latency);
+    };
   }
 
   LinuxLoop& loop_;
-  NvmFileOptions options_;
-  Fd file_;
-  std::unique_ptr<DiskQueue> queue_;
+  const NvmFileOptions options_;
+  const Fd file_;
+  std::unique_ptr<ReadRing> ring_;
+  Workers readers_;
+  Workers writer_;
   Scope scope_;
 };
 
 Result<> bypass_cache(int file, const std::filesystem::path& path) {
   ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
-  const AlignedBytes probe(kSectorSize);
+  const Sectors probe(0, kSectorSize);
   if (::fcntl(file, F_SETFL, ::fcntl(file, F_GETFL) | O_DIRECT) != 0 ||
-      ::pread(file, probe.span().data(), kSectorSize, kSectorSize) < 0) {
+      ::pread(file, probe.all().data(), kSectorSize, kSectorSize) < 0) {
     return fail(Code::invalid, "the disk under " + path.native() +
                                    " has no direct I/O in 512-byte sectors; turn nvm_direct off");
   }

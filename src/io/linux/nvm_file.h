@@ -12,11 +12,11 @@ namespace tierswap {
 
 struct NvmFileOptions {
   std::filesystem::path path;
-  uint64_t size = 0;
+  uint64_t size = 0;  // Whole sectors.
   Duration read_latency = 10us;
   Duration write_latency = 20us;
   bool direct = false;   // Bypass the page cache.
-  bool io_uring = true;  // Threads do the work if this is off, or if the kernel refuses.
+  bool io_uring = true;  // For short reads. Threads do them if this is off, or is refused.
 };
 
 // Blocks while it writes out a file that is not there yet, folder included. Fails on a full disk,

@@ -1,0 +1,34 @@
+// The blocking calls behind an NVM file. They may run on any thread, and return zero or an errno.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "io/nvm.h"
+
+namespace tierswap {
+
+// Memory for the whole sectors around a range of a file, on a boundary as direct I/O needs it.
+class Sectors {
+ public:
+  Sectors(uint64_t offset, uint64_t length);
+
+  uint64_t offset() const { return offset_ - lead(); }
+  std::span<char> all() const;
+  std::span<char> range() const { return all().subspan(lead(), length_); }
+
+ private:
+  uint64_t lead() const;
+
+  uint64_t offset_;
+  uint64_t length_;
+  std::unique_ptr<char[]> storage_;
+};
+
+// A short read is an error.
+int read_fully(int file, uint64_t offset, std::span<char> into);
+
+// Writes that follow each other in the file share a system call.
+int write_and_sync(int file, std::span<NvmWrite> writes, bool direct);
+
+}  // namespace tierswap

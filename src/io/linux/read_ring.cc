@@ -1,0 +1,95 @@
+#include "io/linux/read_ring.h"
+
+#include <liburing.h>
+
+#include <deque>
+#include <unordered_map>
+
+#include "io/linux/watch.h"
+
+namespace tierswap {
+namespace {
+
+constexpr unsigned kRingEntries = 128;
+
+class Ring final : public ReadRing {
+ public:
+  Ring(LinuxLoop& loop, int file, const io_uring& ring)
+      : file_(file), ring_(ring), watch_(std::in_place, loop, ring.ring_fd) {
+    scope_.spawn(reap());
+  }
+
+  ~Ring() override {
+    watch_.reset();
+    while (!in_flight_.empty()) {
+      io_uring_cqe* completion = nullptr;
+      if (io_uring_wait_cqe(&ring_, &completion) == 0) take(completion);
+    }
+    io_uring_queue_exit(&ring_);
+  }
+
+  void read(uint64_t offset, std::span<char> into, Finish finish) override {
+    waiting_.push_back({offset, into, std::move(finish)});
+    submit();
+  }
+
+ private:
+  struct Read {
+    uint64_t offset = 0;
+    std::span<char> into;
+    Finish finish;
+  };
+
+  void submit() {
+    for (; !waiting_.empty() && in_flight_.size() < kRingEntries; waiting_.pop_front()) {
+      Read& read = waiting_.front();
+      io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+      ensure(entry != nullptr, "the ring has room for the reads in flight");
+      io_uring_prep_read(entry, file_, read.into.data(), read.into.size(), read.offset);
+      io_uring_sqe_set_data64(entry, ++reads_begun_);
+      in_flight_.emplace(reads_begun_, std::move(read));
+    }
+    while (io_uring_sq_ready(&ring_) > 0) {
+      const int result = io_uring_submit(&ring_);
+      ensure(result >= 0 || result == -EAGAIN || result == -EINTR, "the ring takes requests");
+    }
+  }
+
+  std::pair<Finish, int> take(io_uring_cqe* completion) {
+    Read read = std::move(in_flight_.extract(completion->user_data).mapped());
+    const int result = completion->res;
+    io_uring_cqe_seen(&ring_, completion);
+    if (result < 0) return {std::move(read.finish), -result};
+    return {std::move(read.finish), std::cmp_equal(result, read.into.size()) ? 0 : EIO};
+  }
+
+  Task<> reap() {
+    while (true) {
+      co_await watch_->readable();  // NOLINT(*-unchecked-optional-access)
+      io_uring_cqe* completion = nullptr;
+      while (io_uring_peek_cqe(&ring_, &completion) == 0) {
+        auto [finish, error] = take(completion);
+        finish(error);
+      }
+      submit();
+    }
+  }
+
+  int file_;
+  io_uring ring_;
+  std::optional<Watch> watch_;
+  std::deque<Read> waiting_;
+  std::unordered_map<uint64_t, Read> in_flight_;
+  uint64_t reads_begun_ = 0;
+  Scope scope_;
+};
+
+}  // namespace
+
+std::unique_ptr<ReadRing> ReadRing::make(LinuxLoop& loop, int file) {
+  io_uring ring{};
+  if (io_uring_queue_init(kRingEntries, &ring, 0) != 0) return nullptr;
+  return std::make_unique<Ring>(loop, file, ring);
+}
+
+}  // namespace tierswap

@@ -1,0 +1,23 @@
+// Reads a file through io_uring, and answers on the loop. The kernel copies cached bytes inside
+// read(), so this is for short reads. Destroying it waits for those begun, and calls nobody back.
+#pragma once
+
+#include <span>
+
+#include "io/linux/linux_loop.h"
+
+namespace tierswap {
+
+class ReadRing {
+ public:
+  // Gets zero or an errno; a short read is an error. It must own the memory that is read into.
+  using Finish = std::move_only_function<void(int error)>;
+
+  // Null where the kernel does not permit io_uring.
+  static std::unique_ptr<ReadRing> make(LinuxLoop& loop, int file);
+  virtual ~ReadRing() = default;
+
+  virtual void read(uint64_t offset, std::span<char> into, Finish finish) = 0;
+};
+
+}  // namespace tierswap

@@ -50,6 +50,7 @@ Task<Result<>> store_page(Tiers tiers, VmState& vm, PageNo page, Version version
   }
   Bytes().swap(record);  // The journal has its own copy.
   co_await tiers.stage.durable();
+  co_await tiers.loop.yield();  // A commit answers many, and faults must get in between them.
   co_return {};
 }
 

@@ -66,10 +66,7 @@ Result<> FrameLog::append(const pb::Commit& commit, std::vector<NvmWrite>& write
       chain_.push_back(*next);
       frame.next_offset = extents_.offset_of(*next);
     }
-    if (writes.empty() || writes.back().offset + writes.back().data.size() != end_.offset) {
-      writes.push_back({.offset = end_.offset});
-    }
-    writes.back().data += encode_frame(frame, end_.seed);
+    writes.push_back({end_.offset, encode_frame(frame, end_.seed)});
     end_.offset = frame.next_offset;
   }
   return {};

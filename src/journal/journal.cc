@@ -1,7 +1,6 @@
 #include "journal/journal.h"
 
 #include "base/rare_path.h"
-#include "format/checksum.h"
 #include "journal/superblock.h"
 
 namespace tierswap {
@@ -37,15 +36,12 @@ void Journal::append(ByteView change) {
 }
 
 void Journal::write(uint64_t offset, ByteView data) {
-  auto run = std::find_if(next_.writes.rbegin(), next_.writes.rend(), [&](const NvmWrite& write) {
-    return write.offset + write.data.size() == offset;
-  });
-  if (run != next_.writes.rend()) {
-    run->data += data;
-  } else {
-    ensure(offset % kSectorSize == 0, "a write shares no sector with an earlier commit");
-    next_.writes.push_back({offset, Bytes(data)});
-  }
+  next_.write(offset, data);
+  note_work();
+}
+
+void Journal::append_later(Callback append_them) {
+  append_them_ = std::move(append_them);
   note_work();
 }
 
@@ -68,6 +64,7 @@ Task<> Journal::keep_committing() {
     while (!has_work_ && machine_.loop.now() < seal_at) co_await wake_.wait(seal_at);
     if (next_.waiters.empty() && !short_of_room()) co_await wake_.wait_for(kLazyCommitDelay);
     co_await await_company();
+    if (append_them_) std::exchange(append_them_, nullptr)();
     has_work_ = false;
     ++commits_begun_;
     wrote_data = !next_.writes.empty();
@@ -91,13 +88,7 @@ Task<> Journal::commit(Batch batch) {
   const DiskMark mark{incarnation_.value_or(0), mark_.commits + 1};
   batch.commit.set_incarnation(mark.incarnation);
   batch.commit.set_number(mark.commits);
-  for (NvmWrite& write : batch.writes) {
-    write.data.resize(round_up(write.data.size(), kSectorSize));
-    auto& data = *batch.commit.add_data();
-    data.set_offset(write.offset);
-    data.set_length(write.data.size());
-    data.set_checksum(checksum(write.data));
-  }
+  batch.close_data();
   const uint32_t kept_back_before = kept_back();
   add_dump_pieces(batch.commit);
   const auto framed = log_.append(batch.commit, batch.writes);

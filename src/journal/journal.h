@@ -14,6 +14,7 @@
 #include "base/task.h"
 #include "io/machine.h"
 #include "io/signal.h"
+#include "journal/batch.h"
 #include "journal/frame_log.h"
 #include "journal/pacer.h"
 
@@ -63,6 +64,9 @@ class Journal {
   void append(ByteView change);
   void write(uint64_t offset,
              ByteView data);  // From a sector's start, or where the last one ended.
+  // For an owner that gathers small changes into one: `append_them` is called once, just before the
+  // next commit starts. It replaces any earlier callback.
+  void append_later(Callback append_them);
   // Returns once everything appended so far is durable and applied. Waiters resume in order, before
   // any later commit is applied.
   Future<> durable();
@@ -86,13 +90,6 @@ class Journal {
   uint64_t written_bytes() const { return written_bytes_; }
 
  private:
-  struct Batch {
-    pb::Commit commit;
-    std::vector<NvmWrite> writes;
-    std::vector<ExtentId> released;
-    std::vector<Promise<>> waiters;
-  };
-
   // replay.cc
   Task<Result<>> replay();
   Task<Result<>> settle_last(FrameLog::Entry last);
@@ -120,6 +117,7 @@ class Journal {
   DiskMark mark_;
   std::optional<uint32_t> incarnation_;
   Batch next_;
+  Callback append_them_;
   bool has_work_ = false;
   uint64_t commits_begun_ = 0;
   Pacer pacer_;

@@ -7,9 +7,20 @@ namespace tierswap {
 
 void Stage::place(VmState& vm, PageNo page, PageEntry entry) {
   begin_change(vm, page, entry.place);
-  pb::HostChange change;
-  add_placed(change, vm.id(), page, entry);
-  append(change);
+  if (VmId{placed_.placed().vm()} != vm.id()) append_placed();
+  add_placed(placed_, vm.id(), page, entry);
+  journal_.append_later([this] { append_placed(); });
+}
+
+void Stage::append(const pb::HostChange& change) {
+  append_placed();
+  journal_.append(change.SerializeAsString());
+}
+
+void Stage::append_placed() {
+  if (placed_.placed().pages().empty()) return;
+  journal_.append(placed_.SerializeAsString());
+  placed_.mutable_placed()->Clear();
 }
 
 void Stage::clear(VmState& vm, std::span<const PageNo> ascending) {

@@ -19,16 +19,19 @@ class Stage {
   void clear(VmState& vm, std::span<const PageNo> ascending);
 
   // For changes that are not to pages.
-  void append(const pb::HostChange& change) { journal_.append(change.SerializeAsString()); }
+  void append(const pb::HostChange& change);
 
   Future<> durable() { return journal_.durable(); }
   void note_read() { journal_.note_read(); }
 
  private:
   void begin_change(VmState& vm, PageNo page, Place to);
+  void append_placed();
 
   Journal& journal_;
   Index& index_;
+  // The latest changes, if they all place pages of one VM. As one, they cost a fraction.
+  pb::HostChange placed_;
 };
 
 }  // namespace tierswap

@@ -148,6 +148,8 @@ Task<> Session::write(const Piece& piece) {
   if (!arriving_) arriving_ = std::make_shared<Write>(piece.verdict);
   const std::shared_ptr<Write> whole = piece.last ? std::exchange(arriving_, nullptr) : arriving_;
   whole->all_arrived = piece.last;
+  const uint64_t number = ++writes_begun_;
+  const bool came_alone = allowance_.held() == charge(piece);
   if (whole->status == Status::ok && !piece.data.empty()) {
     ++whole->running;
     const Result<> result = co_await shared_.disk.write(piece.offset, piece.data);
@@ -156,6 +158,8 @@ Task<> Session::write(const Piece& piece) {
   }
   if (whole->all_arrived && whole->running == 0) {
     socket_.send(reply_header(piece.request.cookie, whole->status));
+    // A client that sends one write at a time is waiting for each, as a reader does.
+    if (came_alone && number == writes_begun_) loop_.expect_requests();
   }
 }
 

@@ -54,6 +54,7 @@ class Session {
   uint64_t number_;
   bool negotiating_ = true;
   uint32_t reads_running_ = 0;
+  uint64_t writes_begun_ = 0;
 
   std::shared_ptr<Write> arriving_;
   Allowance allowance_;

@@ -17,6 +17,6 @@ but guests free their pages as they end. The test still needs every part to be r
 
 ## A lost page that was never out
 
-A test wiped a host and had a guest touch its first page, which it had written before all others. On two cores it failed once: the guest was not
-stopped. In 170 tries of the same steps the page was still resident 129 times, and was rightly read; the other 41 guests were stopped. The test now
+A test wiped a host and had a guest touch its first page, which it had written before all others. It was the one failure of 861 when `make test` first ran whole
+on two cores (5668b33, 36 minutes on a busy machine): the guest was not stopped. In 170 tries of the same steps the page was still resident 129 times, and was rightly read; the other 41 guests were stopped. The test now
 touches a page that it has seen to be absent.

@@ -1,7 +1,9 @@
 #include "io/linux/tls_connection.h"
 
+#include <openssl/err.h>
+
 #include <array>
-#include <boost/asio/write.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/endian/buffers.hpp>
 #include <cstring>
 #include <deque>
@@ -16,6 +18,7 @@ using boost::system::error_code;
 using Length = boost::endian::big_uint32_buf_t;
 
 constexpr uint64_t kRecordBytes = 16 * kKiB;  // The most that TLS carries at once.
+constexpr uint64_t kGrowth = 16;  // Of a message's buffer, so that little is copied twice.
 constexpr uint64_t kMaxUnsentBytes = 2 * kMaxMessageBytes;
 
 // The part of a connection that lives until its last handler has run.
@@ -25,18 +28,19 @@ class Wire : public std::enable_shared_from_this<Wire> {
 
   void start(Connection::Callbacks callbacks) {
     callbacks_ = std::move(callbacks);
-    read();
+    // The first messages may have come with the handshake.
+    asio::post(stream_.socket().get_executor(), [self = shared_from_this()] { self->read({}); });
   }
 
   void send(Bytes message) {
     ensure(message.size() <= kMaxMessageBytes, "a message fits the limit");
-    if (!stream_.next_layer().is_open()) return;
+    if (!stream_.socket().is_open()) return;
     unsent_bytes_ += sizeof(Length) + message.size();
     if (unsent_bytes_ > kMaxUnsentBytes) return disconnect();
     const Length length(message.size());
     enqueue(Bytes(reinterpret_cast<const char*>(length.data()), sizeof length));
     enqueue(std::move(message));
-    if (sending_.empty()) write();
+    if (!sending_) write();
   }
 
   void abandon() {
@@ -47,13 +51,13 @@ class Wire : public std::enable_shared_from_this<Wire> {
  private:
   // Reading then fails, and that is what tells the owner.
   void disconnect() {
-    error_code ignored;
-    stream_.next_layer().close(ignored);  // NOLINT(bugprone-unused-return-value)
+    stream_.close();
     unsent_.clear();
   }
 
   // Small pieces share a record and a system call. Large ones are not copied.
   void enqueue(Bytes piece) {
+    if (piece.empty()) return;
     if (!unsent_.empty() && unsent_.back().size() + piece.size() <= kRecordBytes) {
       unsent_.back() += piece;
     } else {
@@ -62,26 +66,49 @@ class Wire : public std::enable_shared_from_this<Wire> {
   }
 
   void write() {
-    sending_ = std::move(unsent_.front());
-    unsent_.pop_front();
-    asio::async_write(stream_, asio::buffer(sending_),
-                      [this, self = shared_from_this()](error_code error, size_t /*size*/) {
-                        unsent_bytes_ -= std::exchange(sending_, {}).size();
-                        if (error) disconnect();
-                        if (!unsent_.empty()) write();
-                      });
+    for (uint64_t room = TlsStream::kBatchBytes; room > 0 && !unsent_.empty();) {
+      const ByteView part = ByteView(unsent_.front()).substr(sent_of_first_, room);
+      if (SSL_write(stream_.session(), part.data(), static_cast<int>(part.size())) <= 0)
+        return disconnect();
+      room -= part.size();
+      unsent_bytes_ -= part.size();
+      sent_of_first_ += part.size();
+      if (sent_of_first_ < unsent_.front().size()) continue;
+      unsent_.pop_front();
+      sent_of_first_ = 0;
+    }
+    flush();
   }
 
-  void read() {
-    stream_.async_read_some(asio::buffer(record_),
-                            [this, self = shared_from_this()](error_code error, size_t size) {
-                              if (!error && receive({record_.data(), size})) return read();
-                              disconnect();
-                              if (!abandoned_) callbacks_.on_close();
-                            });
+  void flush() {
+    sending_ = true;
+    stream_.send([this, self = shared_from_this()](error_code error) {
+      sending_ = false;
+      if (error) return disconnect();
+      if (stream_.has_output()) return flush();
+      if (!unsent_.empty()) write();
+    });
+  }
+
+  void read(error_code error) {
+    if (!error && take_records()) {
+      return stream_.receive([self = shared_from_this()](error_code end) { self->read(end); });
+    }
+    disconnect();
+    if (!abandoned_) callbacks_.on_close();
   }
 
   // False if the connection is over.
+  bool take_records() {
+    std::array<char, kRecordBytes> record;  // NOLINT(*-member-init)
+    int size = 0;
+    for (ERR_clear_error();
+         (size = SSL_read(stream_.session(), record.data(), record.size())) > 0;) {
+      if (!receive(ByteView(record.data(), size))) return false;
+    }
+    return SSL_get_error(stream_.session(), size) == SSL_ERROR_WANT_READ;
+  }
+
   bool receive(ByteView bytes) {
     while (!abandoned_) {
       if (!fill(header_, sizeof(Length), bytes)) return true;
@@ -97,6 +124,8 @@ class Wire : public std::enable_shared_from_this<Wire> {
 
   static bool fill(Bytes& part, size_t size, ByteView& bytes) {
     const ByteView taken = bytes.substr(0, size - part.size());
+    const size_t needed = part.size() + taken.size();
+    if (needed > part.capacity()) part.reserve(std::min(size, kGrowth * needed));
     part += taken;
     bytes.remove_prefix(taken.size());
     return part.size() == size;
@@ -106,12 +135,12 @@ class Wire : public std::enable_shared_from_this<Wire> {
   Connection::Callbacks callbacks_;
   bool abandoned_ = false;
 
-  std::array<char, kRecordBytes> record_{};
   Bytes header_;
   Bytes message_;
 
   std::deque<Bytes> unsent_;
-  Bytes sending_;
+  uint64_t sent_of_first_ = 0;
+  bool sending_ = false;
   uint64_t unsent_bytes_ = 0;
 };
 

@@ -1,8 +1,10 @@
 #include "io/linux/tls_handshake.h"
 
 #include <netinet/tcp.h>
+#include <openssl/err.h>
 
 #include <boost/asio/connect.hpp>
+#include <boost/asio/ssl/error.hpp>
 
 #include "io/linux/tls_context.h"
 
@@ -33,14 +35,16 @@ void tune(int socket) {
 }  // namespace
 
 TlsHandshake::TlsHandshake(TlsStream stream, Answer answer)
-    : stream_(std::move(stream)), answer_(std::move(answer)), timer_(stream_.get_executor()) {}
+    : stream_(std::move(stream)),
+      answer_(std::move(answer)),
+      timer_(stream_.socket().get_executor()) {}
 
 void TlsHandshake::dial(const HostPort& address) {
   const auto found = [this](const Tcp::resolver::results_type& results) {
     connect({results.begin(), results.end()});
   };
   // Names share one thread, where a number must not queue behind a slow one.
-  const auto resolver = std::make_shared<Tcp::resolver>(stream_.get_executor());
+  const auto resolver = std::make_shared<Tcp::resolver>(stream_.socket().get_executor());
   error_code is_name;
   const auto results =
       resolver->resolve(address.host, address.port, Tcp::resolver::numeric_host, is_name);
@@ -54,23 +58,41 @@ void TlsHandshake::dial(const HostPort& address) {
 
 void TlsHandshake::connect(const std::vector<Tcp::endpoint>& endpoints) {
   allow(kConnectLimit, "no answer");
-  asio::async_connect(stream_.next_layer(), endpoints,
+  asio::async_connect(stream_.socket(), endpoints,
                       [this, self = shared_from_this()](error_code error, const Tcp::endpoint&) {
-                        if (!failed(error)) shake(TlsStream::client, kDiallerLimit);
+                        if (failed(error)) return;
+                        SSL_set_connect_state(stream_.session());
+                        shake(kDiallerLimit);
                       });
 }
 
-void TlsHandshake::greet_caller() { shake(TlsStream::server, kListenerLimit); }
+void TlsHandshake::greet_caller() {
+  SSL_set_accept_state(stream_.session());
+  shake(kListenerLimit);
+}
 
-void TlsHandshake::shake(TlsStream::handshake_type side, Duration limit) {
-  tune(stream_.next_layer().native_handle());
+void TlsHandshake::shake(Duration limit) {
+  tune(stream_.socket().native_handle());
   allow(limit, "no handshake in time");
-  stream_.async_handshake(side, [this, self = shared_from_this()](error_code error) {
-    if (failed(error)) return;
-    Result<std::string> peer = certified_peer(stream_.native_handle());
-    if (!peer) return answer_(fail(peer));
-    answer_(make_tls_connection(std::move(stream_), std::move(*peer)));
-  });
+  advance();
+}
+
+void TlsHandshake::advance() {
+  const auto go_on = [this, self = shared_from_this()](error_code error) {
+    if (!failed(refusal_ ? refusal_ : error)) advance();
+  };
+  ERR_clear_error();
+  const int step = SSL_get_error(stream_.session(), SSL_do_handshake(stream_.session()));
+  if (step != SSL_ERROR_NONE && step != SSL_ERROR_WANT_READ && step != SSL_ERROR_WANT_WRITE) {
+    const auto reason = static_cast<int>(ERR_get_error());
+    refusal_ = reason != 0 ? error_code(reason, asio::error::get_ssl_category()) : asio::error::eof;
+  }
+  if (stream_.has_output()) return stream_.send(go_on);
+  if (failed(refusal_)) return;
+  if (step != SSL_ERROR_NONE) return stream_.receive(go_on);
+  Result<std::string> peer = certified_peer(stream_.session());
+  if (!peer) return answer_(fail(peer));
+  answer_(make_tls_connection(std::move(stream_), std::move(*peer)));
 }
 
 void TlsHandshake::allow(Duration limit, std::string_view otherwise) {
@@ -83,8 +105,7 @@ void TlsHandshake::allow(Duration limit, std::string_view otherwise) {
 
 void TlsHandshake::give_up(std::string why) {
   given_up_ = std::move(why);
-  error_code ignored;
-  stream_.next_layer().close(ignored);  // NOLINT(bugprone-unused-return-value)
+  stream_.close();
 }
 
 bool TlsHandshake::failed(const error_code& error) {

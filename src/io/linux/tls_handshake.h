@@ -27,14 +27,16 @@ class TlsHandshake : public std::enable_shared_from_this<TlsHandshake> {
   using Tcp = boost::asio::ip::tcp;
 
   void connect(const std::vector<Tcp::endpoint>& endpoints);
-  void shake(TlsStream::handshake_type side, Duration limit);
+  void shake(Duration limit);
+  void advance();
   void allow(Duration limit, std::string_view otherwise);
   bool failed(const boost::system::error_code& error);
 
   TlsStream stream_;
   Answer answer_;
   boost::asio::steady_timer timer_;
-  std::string given_up_;  // Why, if it was.
+  boost::system::error_code refusal_;  // The session's, while its alert is being sent.
+  std::string given_up_;               // Why, if it was.
 };
 
 }  // namespace tierswap

@@ -61,7 +61,8 @@ class TlsListener final : public Listener {
       if (handshakes_.size() == kMaxHandshakes) {
         handshakes_.extract(handshakes_.begin()).mapped()->give_up("too many callers at once");
       }
-      TlsStream stream(Tcp::socket(loop_.context(), protocol_, caller.release()), context_);
+      TlsStream stream(Tcp::socket(loop_.context(), protocol_, caller.release()),
+                       context_.native_handle());
       const auto handshake = std::make_shared<TlsHandshake>(
           std::move(stream), [this, id, weak = std::weak_ptr(acceptor_)](Connected connected) {
             const auto acceptor = weak.lock();
@@ -117,7 +118,9 @@ class TlsNetwork final : public Network {
       promise.set(std::move(connected));
     };
     if (const Result<HostPort> parts = split(address)) {
-      std::make_shared<TlsHandshake>(TlsStream(loop_.context(), context_), answer)->dial(*parts);
+      std::make_shared<TlsHandshake>(
+          TlsStream(Tcp::socket(loop_.context()), context_.native_handle()), answer)
+          ->dial(*parts);
     } else {
       promise.set(fail(parts));
     }

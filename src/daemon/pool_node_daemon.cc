@@ -20,7 +20,7 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
   if (!lock) return fail(lock);
   if (Result<> mounted = check_mount(config); !mounted) return mounted;
   raise_file_limit();
-  raise_priority();
+  raise_priority(kPoolNodeNice);
 
   LinuxLoop loop;
   const Result<RealMachine> real = RealMachine::open(loop, config);

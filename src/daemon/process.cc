@@ -81,9 +81,8 @@ void raise_file_limit() {
   ::setrlimit(RLIMIT_NOFILE, &files);
 }
 
-void raise_priority() {
-  constexpr int kNice = -10;
-  if (::setpriority(PRIO_PROCESS, 0, kNice) != 0)
+void raise_priority(int nice) {
+  if (::setpriority(PRIO_PROCESS, 0, nice) != 0)
     spdlog::warn("not permitted to raise its priority");
 }
 

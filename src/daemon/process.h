@@ -37,7 +37,9 @@ Result<> become(std::vector<std::string> command);
 void raise_file_limit();
 
 // Many guests wait for one daemon, so it runs ahead of them where that is permitted.
-void raise_priority();
+void raise_priority(int nice);
+inline constexpr int kHostNice = -10;
+inline constexpr int kPoolNodeNice = -20;  // Where it shares a machine with hosts, all wait for it.
 
 // Keeps a process that others need for freeing memory from waiting for memory itself, as far as it
 // is permitted.

@@ -14,8 +14,9 @@ namespace tierswap {
 // While a node's stamp stays the same, it holds every live segment that it said it held.
 struct Stamp {
   PoolNodeId node{};
-  uint64_t run = 0;       // Drawn when its process starts; never 0.
-  uint64_t revision = 0;  // Rises when it gives up a copy that two other nodes hold.
+  uint64_t run = 0;  // Drawn when its process starts; never 0.
+  uint64_t revision =
+      0;  // Rises when it gives up a copy that two others hold, or may have made a third.
 
   auto operator<=>(const Stamp&) const = default;
 };

@@ -45,6 +45,7 @@ Task<> Repair::keep_repairing() {
     const bool review = reviewed_at <= node_.peers.last_return() ||
                         node_.loop.now() > reviewed_at + kReviewCopiesEvery;
     const auto out_of_date = [this](Stamp partner) { return is_out_of_date(partner); };
+    if (reviewed_at <= node_.peers.last_return()) have_own_copies_reviewed();
     if (review) reviewed_at = node_.loop.now();
     if (review || !node_.outgoing.empty() ||
         std::ranges::any_of(node_.partners.stamps_in_use(), out_of_date)) {
@@ -52,6 +53,13 @@ Task<> Repair::keep_repairing() {
       co_await node_.loop.sleep(kRestBetweenPasses);
     }
   }
+}
+
+// A node may have returned to the takers of those copies before it did to this one, which then made
+// some too many. A new stamp makes them look again.
+void Repair::have_own_copies_reviewed() {
+  if (std::exchange(reviewed_bytes_, repaired_bytes()) < repaired_bytes())
+    node_.peers.revise_own_stamp();
 }
 
 Task<> Repair::pass(bool with_repaired_copies) {

@@ -19,6 +19,7 @@ class Repair {
 
  private:
   Task<> keep_repairing();
+  void have_own_copies_reviewed();
   Task<> pass(bool with_repaired_copies);
   Task<> settle(std::vector<SegmentKey> keys);
   std::optional<CopyOrder> keep_paired(const Survey& survey, const Finding& finding);
@@ -31,6 +32,7 @@ class Repair {
   Holdings& node_;
   const Scrub& scrub_;
   Copier copier_;
+  uint64_t reviewed_bytes_ = 0;
   Scope scope_;
 };
 

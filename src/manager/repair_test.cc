@@ -65,6 +65,15 @@ TEST_F(Repairing, ALongOutageIsRepairedAndTheOriginalsWinWhenTheNodeReturns) {
   expect_two_copies();
 }
 
+TEST_F(Repairing, ThirdCopiesGoAsSoonAsTheirMakersMeetAgain) {
+  pool.world.fabric.cut(pool.nodes[0].computer.port, pool.nodes[1].computer.port);
+  pool.world.run_for(15s);
+  ASSERT_GT(repaired(), 0);
+  pool.world.fabric.mend_all();
+  pool.world.run_for(5s);
+  expect_two_copies();
+}
+
 TEST_F(Repairing, AnOldDiskLosesItsDeadSegmentsAndKeepsALastCopy) {
   const sim::Image old = pool.nodes[0].computer.disk.durable();
   ASSERT_TRUE(owner.publish(2, 3, TestOwner::catalog(1, {}, 1)));

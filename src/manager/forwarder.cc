@@ -8,12 +8,9 @@
 namespace tierswap {
 namespace {
 
-Purpose purpose_of(const pb::PutSegment& put) {
+Purpose purpose_of(const pb::PutSegment& put, bool is_copy) {
+  if (is_copy) return put.last_resort() ? Purpose::repair : Purpose::new_data;
   return put.frees_space() ? Purpose::compaction : Purpose::new_data;
-}
-
-Purpose purpose_of_copy(const pb::PutSegment& put) {
-  return put.last_resort() ? Purpose::last_resort : Purpose::repair;
 }
 
 }  // namespace
@@ -24,7 +21,7 @@ Task<pb::Reply> Forwarder::put_segment(pb::Request request) {
   const PoolNodeId partner{put.partner()};
   const Result<Stamp> stamp = reach(partner);
   if (!stamp) co_return error_reply(stamp.error());
-  const auto staged = stage(key.owner, put, purpose_of(put), *stamp);
+  const auto staged = stage(key.owner, put, false, *stamp);
   if (!staged) co_return error_reply(staged.error());
 
   pb::Reply reply = co_await relay_and_commit(partner, std::move(request));
@@ -42,8 +39,7 @@ Task<pb::Reply> Forwarder::accept_segment(PoolNodeId sender, pb::Request request
   const bool is_repair = request.has_copy_segment();
   const pb::PutSegment& put = is_repair ? request.copy_segment() : request.put_segment();
   const auto staged =
-      stage(OwnerId{request.owner()}, put, is_repair ? purpose_of_copy(put) : purpose_of(put),
-            decode(sender, request.stamp()));
+      stage(OwnerId{request.owner()}, put, is_repair, decode(sender, request.stamp()));
   if (!staged) co_return error_reply(staged.error());
   const SegmentKey key{OwnerId{request.owner()}, decode(put.name())};
   const bool has_holes = !put.holes().empty();
@@ -79,8 +75,7 @@ Task<pb::Reply> Forwarder::check_partners_fence(const pb::Request& put) {
   co_return co_await node_.peers.call(partner, std::move(question));
 }
 
-Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, Purpose purpose,
-                          Stamp partner) {
+Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, bool is_copy, Stamp partner) {
   if (put.data().empty() || put.data().size() > kMaxSegmentBytes) {
     return fail(Code::invalid, "a segment is empty or too large");
   }
@@ -89,13 +84,13 @@ Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, Purpose purp
   }
   const SegmentKey key{owner, decode(put.name())};
   const uint64_t space = node_.store.space_for(put.data().size());
-  const bool is_copy = purpose == Purpose::repair || purpose == Purpose::last_resort;
+  const Purpose purpose = purpose_of(put, is_copy);
   Result<> staged = check_not_leaving();
-  if (staged && purpose == Purpose::new_data) staged = check_room_for_repairs(space);
+  if (staged && !is_copy && purpose == Purpose::new_data) staged = check_room_for_repairs(space);
   if (staged) staged = node_.grants.admit(owner, space, purpose);
   if (staged) staged = node_.store.add(owner, put, !is_copy);
   if (staged) node_.partners.add(key, space, partner);
-  if (purpose == Purpose::last_resort && failed_with(staged, Code::no_space)) {
+  if (purpose == Purpose::repair && failed_with(staged, Code::no_space)) {
     node_.outgoing.note_refused_repair(space);
   }
   return staged;

@@ -25,7 +25,7 @@ class Forwarder {
   Task<pb::Reply> check_partners_fence(const pb::Request& put);
 
  private:
-  Result<> stage(OwnerId owner, const pb::PutSegment& put, Purpose purpose, Stamp partner);
+  Result<> stage(OwnerId owner, const pb::PutSegment& put, bool is_copy, Stamp partner);
   Result<> check_not_leaving() const;
   Result<> check_room_for_repairs(uint64_t bytes) const;
   Result<Stamp> reach(PoolNodeId partner) const;

@@ -79,7 +79,7 @@ Result<> Grants::admit(OwnerId owner, uint64_t bytes, Purpose purpose) {
   const uint64_t needed = store_.used_by(owner) + bytes;
   if (needed <= allowance(owner).limit) return {};
 
-  if (purpose == Purpose::last_resort && has_room_to_repair(bytes)) {
+  if (purpose == Purpose::repair && has_room_to_repair(bytes)) {
     borrow_floors(owner, excess(parts_of_others(owner).firm + needed, ceiling(purpose)));
   } else if (needed > room_for(owner, purpose)) {
     return fail(Code::no_space, "all of this pool node's space is granted; add a pool node");
@@ -173,7 +173,6 @@ uint64_t Grants::ceiling(Purpose purpose) const {
     case Purpose::new_data:
       return grantable_part(space);
     case Purpose::repair:
-    case Purpose::last_resort:
       return space - space / 32;
     case Purpose::compaction:
       return space - space / 256;

@@ -12,8 +12,9 @@
 
 namespace tierswap {
 
-// How deep into the reserve a put may reach. Only a last resort reaches into others' floors.
-enum class Purpose : uint8_t { new_data, repair, last_resort, compaction };
+// How deep into the reserve a put may reach. Only a repair reaches into others' floors, and a copy
+// counts as one only as a last resort.
+enum class Purpose : uint8_t { new_data, repair, compaction };
 
 // A sixteenth of a node's space is never promised.
 constexpr uint64_t grantable_part(uint64_t space) { return space - space / 16; }

@@ -29,6 +29,10 @@ uint64_t kept_bytes(const Segment& segment) {
   return segment.live_bytes + summary_bytes(segment.slots);
 }
 
+bool is_on(const Segment& segment, PoolNodeId node) {
+  return std::ranges::count(segment.holders, node) > 0;
+}
+
 }  // namespace
 
 Compactor::Compactor(Tiers tiers) : tiers_(tiers) { scope_.spawn(keep_compacting()); }
@@ -46,7 +50,8 @@ Task<> Compactor::keep_compacting() {
 bool Compactor::is_worthwhile() const {
   const SegmentTable& segments = tiers_.index.segments();
   if (segments.bytes() == 0 || !tiers_.pool.catalog.is_reachable()) return false;
-  return tiers_.pool.uploader.pool_is_tight() || is_mostly_garbage();
+  const Uploader& uploader = tiers_.pool.uploader;
+  return uploader.pool_is_tight() || is_mostly_garbage() || uploader.overused_node();
 }
 
 bool Compactor::is_mostly_garbage() const {
@@ -66,12 +71,18 @@ std::vector<Serial> Compactor::choose() {
   // After a node's outage, the others may be full and it empty. Whatever is moved gets a copy
   // there.
   if (const auto underused = uploader.underused_node(); underused && uploader.pool_is_tight()) {
-    if (std::vector<Serial> names = choose_for(underused); !names.empty()) return names;
+    auto names = choose_for([&](const Segment& it) { return !is_on(it, *underused); });
+    if (!names.empty()) return names;
   }
-  return choose_for(std::nullopt);
+  if (const auto overused = uploader.overused_node()) {
+    rare_path<"mover: segments are moved off an overused node">();
+    auto names = choose_for([&](const Segment& it) { return is_on(it, *overused); });
+    if (!names.empty()) return names;
+  }
+  return choose_for(nullptr);
 }
 
-std::vector<Serial> Compactor::choose_for(std::optional<PoolNodeId> underused) {
+std::vector<Serial> Compactor::choose_for(const std::function<bool(const Segment&)>& is_misplaced) {
   SegmentTable& segments = tiers_.index.segments();
   std::erase_if(unreadable_until_,
                 [&](const auto& entry) { return entry.second <= tiers_.loop.now(); });
@@ -79,14 +90,14 @@ std::vector<Serial> Compactor::choose_for(std::optional<PoolNodeId> underused) {
   const double least = least_garbage();
   const bool tight = uploader.pool_is_tight();
   const uint64_t block = uploader.block_bytes();
+  const uint64_t room = uploader.compaction_room();
   Candidates emptiest;
   for (const auto& [name, handle] : segments.by_name()) {
     const Segment& segment = segments.at(handle);
     const uint64_t freed = freed_bytes(segment, tight);
-    if (freed < kept_bytes(segment)) continue;
+    if (kept_bytes(segment) > std::min(freed, room)) continue;
     const double garbage = garbage_share(kept_bytes(segment), freed);
-    const bool pays =
-        underused ? std::ranges::count(segment.holders, *underused) == 0 : garbage >= least;
+    const bool pays = is_misplaced ? is_misplaced(segment) : garbage >= least;
     if (segment.live_bytes == 0 || !pays) continue;
     if (unreadable_until_.contains(name) || !tiers_.pool.reader.is_reachable(segment)) continue;
     emptiest.emplace(garbage, &segment);
@@ -94,7 +105,7 @@ std::vector<Serial> Compactor::choose_for(std::optional<PoolNodeId> underused) {
   }
   // The emptiest may be a crumb that fits with no other, and must not hold up the rest.
   for (; !emptiest.empty(); emptiest.erase(emptiest.begin())) {
-    auto names = first_haul(emptiest, block, underused.has_value());
+    auto names = first_haul(emptiest, block, is_misplaced != nullptr);
     if (!names.empty()) return names;
   }
   return {};
@@ -111,10 +122,8 @@ uint64_t Compactor::freed_bytes(const Segment& segment, bool tight) const {
 // Empty unless it frees a block or evens out the nodes, or a small segment would be moved for ever.
 std::vector<Serial> Compactor::first_haul(const Candidates& emptiest, uint64_t block,
                                           bool evens_out) const {
-  // On a small node, what repairs leave of the reserve may hold no more than a quarter of a haul.
-  const uint64_t blocks =
-      refusals_ % 3 != 2 ? kBlocksInSegment : kBlocksInSegment / (refusals_ % 6 == 2 ? 2 : 4);
-  const uint64_t most = std::max<uint64_t>(tiers_.local.extent_bytes(), blocks * block);
+  const uint64_t usual = std::max<uint64_t>(tiers_.local.extent_bytes(), kBlocksInSegment * block);
+  const uint64_t most = std::min(usual, tiers_.pool.uploader.compaction_room());
   const bool tight = tiers_.pool.uploader.pool_is_tight();
   std::vector<Serial> names;
   uint64_t kept = 0;
@@ -126,7 +135,7 @@ std::vector<Serial> Compactor::first_haul(const Candidates& emptiest, uint64_t b
     names.push_back(segment->name);
   }
   if (!evens_out && round_up(kept, block) >= freed) names.clear();
-  if (evens_out && !names.empty()) rare_path<"mover: segments are moved to an underused node">();
+  if (evens_out && !names.empty()) rare_path<"mover: segments are moved to even out the nodes">();
   return names;
 }
 
@@ -138,7 +147,6 @@ Task<bool> Compactor::compact(std::vector<Serial> names) {
   for (size_t i = 0; i < names.size(); ++i) {
     if (!collected[i]) unreadable_until_[names[i]] = tiers_.loop.now() + kUnreadablePause;
   }
-  if (haul.cargo.empty() && refusals_ > 0) ++refusals_;
   if (haul.cargo.empty()) co_return false;
   rare_path<"mover: pool segments are compacted">();
   uint64_t written = 0;

@@ -1,6 +1,7 @@
 // Reclaims pool space: gathers the live records of the emptiest segments into a new one. It costs
 // two writes a record, so it waits until most of the space is garbage, unless the pool is short.
-// Then it also moves segments to a node whose room would otherwise be of no use.
+// Then it also moves segments to a node whose room would otherwise be of no use, and off one where
+// it holds more than its due.
 #pragma once
 
 #include "host/mover/cargo.h"
@@ -24,7 +25,8 @@ class Compactor {
   bool is_mostly_garbage() const;
   double least_garbage() const;
   std::vector<Serial> choose();
-  std::vector<Serial> choose_for(std::optional<PoolNodeId> underused);
+  // With `is_misplaced`, garbage does not count.
+  std::vector<Serial> choose_for(const std::function<bool(const Segment&)>& is_misplaced);
   uint64_t freed_bytes(const Segment& segment, bool tight) const;
   std::vector<Serial> first_haul(const Candidates& emptiest, uint64_t block, bool evens_out) const;
   Task<bool> compact(std::vector<Serial> names);
@@ -34,7 +36,7 @@ class Compactor {
 
   Tiers tiers_;
   std::map<Serial, Time> unreadable_until_;
-  uint32_t refusals_ = 0;  // In a row. Every third try is with a smaller haul.
+  uint32_t refusals_ = 0;  // In a row.
   Scope scope_;
 };
 

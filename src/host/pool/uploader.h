@@ -36,6 +36,11 @@ class Uploader {
   double pool_slack() const;
   // A node with more room than the others could ever match with second copies, if there is one.
   std::optional<PoolNodeId> underused_node() const;
+  // A crowded node on which this shard is above its floor, while its floors on two others lie
+  // unused. It then holds more than its due, and that is missing from someone else's floor.
+  std::optional<PoolNodeId> overused_node() const;
+  // The most that two nodes would take from a compaction.
+  uint64_t compaction_room() const;
 
  private:
   struct Race;

@@ -65,3 +65,5 @@ the one without a failure reached them all. No seed got wrong, stale or lost dat
 | 66511 | A host stopped without cause | Its real disk came back after a start on an old one, also a stated limit. The checker allows one halt when etcd tells the host so. Here the pool's fence seems to have told it first |
 
 We widened no excuse. A run of 100,000 on one build is still owed.
+
+All four have since been mended, as has the second stated limit: see [94](94-who-gets-the-last-room.md) and [95](95-what-more-seeds-found.md).

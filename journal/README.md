@@ -54,6 +54,7 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [21 Who holds the other copy](21-who-holds-the-other-copy.md) | Partners are beliefs in memory, checked by stamps |
 | [22 Catching up](22-catching-up.md) | A node that lost data takes every higher catalog; a joint loss is admitted on both sides |
 | [23 Grants and extents](23-grants-and-extents.md) | Spare credit can be cut at any time, and a segment lies in any free extents |
+| [94 Who gets the last room](94-who-gets-the-last-room.md) | A second copy, which may borrow unused floors; then their owners; then new data |
 | [56 An overloaded pool](56-an-overloaded-pool.md) | A second holder is asked only after the time that answers now take, and fewer victims queue |
 
 ## Old and wrong disks
@@ -105,4 +106,5 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [70 An independent check](70-independent-check.md) | The promises as listed from outside, and a checker that shares no code with the product |
 | [72 Stricter checks](72-stricter-checks.md) | Four excuses were narrowed, and the index is never overbooked |
 | [90 The final check](90-final-check.md) | Real power loss and partitions gave no wrong or lost page; three findings, each with a scenario |
+| [95 What more seeds found](95-what-more-seeds-found.md) | A fence needs a marked incarnation, two nodes outvote a restored etcd, and a waiting write pins no segment |
 | [101 Tests that raced](101-tests-that-raced.md) | A fault waits for the state that it needs, not for a time |

@@ -135,6 +135,20 @@ TEST_F(GrantingAfterALoss, NoFloorIsBorrowedWhileAnotherNodeHasRoom) {
   EXPECT_GE(pool.status(2).granted_bytes() - pool.status(2).used_bytes(), floor);
 }
 
+TEST(GrantingDuringADrain, RoomIsKeptOnlyForWhatHasYetToBeCopied) {
+  TestPool pool(3, 64 * kMiB);
+  TestOwner owner(pool);
+  constexpr uint64_t kSegments = 3300;  // Of 16 KiB, which fill two nodes to 80%.
+  for (uint64_t count = 0; count < kSegments; ++count)
+    ASSERT_TRUE(owner.put(count % 3, (count + 1) % 3, count, 16 * kKiB));
+  pool.nodes[0].computer.disk.read_latency = 200ms;
+  pool.drain(0);
+  uint64_t count = kSegments;
+  for (; pool.status(0).state() != pb::PoolMember::LEFT; pool.world.run_for(200ms)) {
+    ASSERT_TRUE(owner.put(1, 2, count++, 16 * kKiB));
+  }
+}
+
 TEST_F(GrantingAfterALoss, NewDataLeavesRoomForARepairThatIsDue) {
   pool.nodes[0].computer.disk.read_latency = 100s;  // Holds the repair up.
   pool.kill(1);

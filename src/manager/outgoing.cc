@@ -36,6 +36,16 @@ std::optional<PoolNodeId> Outgoing::destination(SegmentKey key) const {
   return found == chosen_.end() ? std::nullopt : std::optional(found->second);
 }
 
+uint64_t Outgoing::overdue_bytes() const {
+  if (!membership_.leaving()) return partners_.overdue_bytes();
+  return store_.used() - std::min(store_.used(), handed_over_bytes_);
+}
+
+uint64_t Outgoing::space_of(SegmentKey key) const {
+  const StoredSegment* segment = store_.find(key);
+  return segment ? store_.space_for(segment->bytes) : 0;
+}
+
 void Outgoing::make_room(uint64_t bytes) {
   Rooms rooms;
   for (const auto& [node, load] : peers_.loads()) rooms[node] = load.room_bytes;
@@ -88,9 +98,8 @@ void Outgoing::choose(uint64_t bytes, Rooms rooms, uint64_t stride) {
     last_considered_ = store_.first_after(last_considered_);
     if (!last_considered_ || seen % stride != 0) continue;
     const SegmentKey key = *last_considered_;
-    const StoredSegment* segment = store_.find(key);
-    if (!segment || chosen_.contains(key) || !is_ours_to_move(key)) continue;
-    const uint64_t space = store_.space_for(segment->bytes);
+    const uint64_t space = space_of(key);
+    if (space == 0 || chosen_.contains(key) || !is_ours_to_move(key)) continue;
     for (auto& [node, room] : rooms) {
       if (node == partners_.of(key).node || room < space) continue;
       chosen_.emplace(key, node);

@@ -22,6 +22,13 @@ class Outgoing {
         partners_(partners) {}
 
   void note_refused_repair(uint64_t bytes) { refused_bytes_ += bytes; }
+  // A segment is dropped a whole pass after it was handed over, and needs no more room meanwhile.
+  void note_handed_over(SegmentKey key) { handed_over_bytes_ += all_ ? space_of(key) : 0; }
+  void note_given_up(SegmentKey key) {
+    handed_over_bytes_ -= std::min(handed_over_bytes_, space_of(key));
+  }
+  // What this node is known to need room for elsewhere.
+  uint64_t overdue_bytes() const;
 
   // The only call that changes contains(). Returns whether any segment has been added.
   bool review(Time now);
@@ -40,6 +47,7 @@ class Outgoing {
   Rooms gifts_to_emptier_nodes() const;
   void choose(uint64_t bytes, Rooms rooms, uint64_t stride = 1);
   bool is_ours_to_move(SegmentKey key) const;
+  uint64_t space_of(SegmentKey key) const;  // Zero once it has gone.
 
   const Membership& membership_;
   const SegmentStore& store_;
@@ -54,6 +62,7 @@ class Outgoing {
   Time uneven_since_ = kNever;
   std::optional<SegmentKey> last_considered_;
   uint64_t refused_bytes_ = 0;
+  uint64_t handed_over_bytes_ = 0;  // Roughly, and only in a drain.
 };
 
 }  // namespace tierswap

@@ -100,7 +100,9 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
   }
   const auto takers = co_await copier_.run(orders);
   for (size_t i = 0; i < orders.size(); ++i) {
-    if (!takers[i].empty()) node_.partners.update(orders[i].key, takers[i].front());
+    if (takers[i].empty()) continue;
+    node_.partners.update(orders[i].key, takers[i].front());
+    node_.outgoing.note_handed_over(orders[i].key);
   }
 }
 
@@ -148,6 +150,7 @@ bool Repair::may_yet_answer(Stamp partner, const std::set<PoolNodeId>& in_doubt)
 }
 
 void Repair::give_up_copy(SegmentKey key) {
+  node_.outgoing.note_given_up(key);
   node_.store.drop(key);
   node_.peers.revise_own_stamp();
 }

@@ -44,5 +44,7 @@ first asks its partner whether the owner is fenced. An overwrite of a pool page 
 | A node trimmed its third copies, and a peer that had yet to see the returning node made them again. They stayed for a minute | The maker has them looked at again when it sees that node |
 | A drain filled two nodes' reserves while a third had room, and the emptiest segment no longer fitted | Copies use the reserve only as a last resort. Hauls are chosen to fit the room, which replaces trying smaller ones in turn |
 | In a fully reserved pool, one host filled a new node beyond its floor and kept its unused floors elsewhere. The other could never get its due | The first moves segments off that node |
+| A compaction took a node's last room just before the catalog had to move there from a leaver, so nothing could be freed | In a tight pool, publish before compacting |
 
-For the last we first had a new node presume everyone's floor. But hosts lower their floors again while the pool has the extra node, and admission then kept the same room back twice. It was not committed.
+The last two came from a scratch build that fills the pool with reservations and dense pages, and mostly drains, like that of [37](37-a-second-hunt.md).
+For the first of them we at first had a new node presume everyone's floor. But hosts lower their floors again while the pool has the extra node, and admission then kept the same room back twice. It was not committed.

@@ -148,13 +148,20 @@ Task<bool> Compactor::compact(std::vector<Serial> names) {
     if (!collected[i]) unreadable_until_[names[i]] = tiers_.loop.now() + kUnreadablePause;
   }
   if (haul.cargo.empty()) co_return false;
+  // Only a catalog frees the sources. If it must move to another node, it needs the last room
+  // first.
+  if (tiers_.pool.uploader.pool_is_tight() && !co_await publish()) co_return false;
   rare_path<"mover: pool segments are compacted">();
   uint64_t written = 0;
   const auto shipped = co_await ship(tiers_, haul.cargo, haul.demoted_at, true, written);
   refusals_ = failed_with(shipped, Code::no_space) ? refusals_ + 1 : 0;
   tiers_.stats.compacted_bytes += 2 * written;
   // The old segments are retired after the next catalog; until then they still look like garbage.
-  co_return shipped&& co_await tiers_.pool.catalog.publish(tiers_.loop.now() + kReadPatience);
+  co_return shipped&& co_await publish();
+}
+
+Task<bool> Compactor::publish() {
+  return tiers_.pool.catalog.publish(tiers_.loop.now() + kReadPatience);
 }
 
 Task<Result<>> Compactor::collect(Serial name, Haul& haul) {

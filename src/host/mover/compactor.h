@@ -30,6 +30,7 @@ class Compactor {
   uint64_t freed_bytes(const Segment& segment, bool tight) const;
   std::vector<Serial> first_haul(const Candidates& emptiest, uint64_t block, bool evens_out) const;
   Task<bool> compact(std::vector<Serial> names);
+  Task<bool> publish();
   Task<Result<>> collect(Serial name, Haul& haul);
   Task<Result<ByteView>> read(Serial name, uint32_t offset, uint32_t length, const Cargo* expected,
                               Haul& haul);

@@ -1,6 +1,7 @@
 #include "io/linux/vigil.h"
 
 #include <sched.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <fstream>
@@ -10,10 +11,9 @@ namespace {
 
 constexpr Duration kBoughtByRequest = 1ms;
 constexpr Duration kLongestVigil = 50ms;
-constexpr Duration kSampleInterval = 20ms;
-constexpr double kSampleWeight = 0.2;
+constexpr Duration kSampleInterval = 100ms;
 constexpr double kLeastCores = 4;
-constexpr double kMostBusyShare = 0.75;
+constexpr double kLeastIdleShare = 0.2;
 
 double usable_cores() {
   cpu_set_t allowed{};
@@ -26,16 +26,18 @@ double usable_cores() {
   return limited ? std::min(cores, quota / period) : cores;
 }
 
-double runnable_threads() {
-  double average = 0;
-  int runnable = 0;
-  std::ifstream("/proc/loadavg") >> average >> average >> average >> runnable;
-  return runnable;
+// The count of runnable threads would be simpler, but includes many that have just gone to sleep.
+Duration idle_time() {
+  static const auto cores = static_cast<double>(::get_nprocs());
+  double up = 0;
+  double idle = 0;
+  std::ifstream("/proc/uptime") >> up >> idle;
+  return std::chrono::round<Duration>(std::chrono::duration<double>(idle / cores));
 }
 
 }  // namespace
 
-Vigil::Cores Vigil::this_machine() { return {usable_cores(), runnable_threads}; }
+Vigil::Cores Vigil::this_machine() { return {usable_cores(), idle_time}; }
 
 void Vigil::on_request(Time now) {
   until_ = std::min(std::max(until_, now) + kBoughtByRequest, now + kLongestVigil);
@@ -43,11 +45,13 @@ void Vigil::on_request(Time now) {
 
 bool Vigil::should_poll(Time now) {
   if (!expects_requests(now) || cores_.usable < kLeastCores) return false;
-  if (now >= next_sample_) {
-    wanted_ += kSampleWeight * (cores_.wanted() - wanted_);
-    next_sample_ = now + kSampleInterval;
+  if (now >= sampled_at_ + kSampleInterval) {
+    const Duration idled = cores_.idled();
+    cores_are_spare_ = idled - idled_ >= kLeastIdleShare * (now - sampled_at_);
+    idled_ = idled;
+    sampled_at_ = now;
   }
-  return wanted_ <= kMostBusyShare * cores_.usable;
+  return cores_are_spare_;
 }
 
 }  // namespace tierswap

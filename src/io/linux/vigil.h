@@ -14,7 +14,7 @@ class Vigil {
  public:
   struct Cores {
     double usable = 0;
-    std::function<double()> wanted;  // By all the machine's threads, at this instant.
+    std::function<Duration()> idled;  // How long one of them has been idle so far, on average.
   };
 
   static Cores this_machine();
@@ -27,8 +27,9 @@ class Vigil {
  private:
   Cores cores_;
   Time until_;
-  Time next_sample_;
-  double wanted_ = 0;  // A moving average.
+  Time sampled_at_;
+Duration idled_{};
+bool cores_are_spare_ = false;
 };
 
 }  // namespace tierswap

@@ -7,9 +7,10 @@ namespace {
 
 // The share of the second half of two seconds in which it would poll.
 double polling_share(double cores, double wanted, Duration between_requests) {
-  Vigil vigil({cores, [wanted] { return wanted; }});
+  Duration time = 0s;
+Vigil vigil({cores, [&] { return std::chrono::round<Duration>(time * (1 - wanted / cores)); }});
   int polls = 0;
-  for (Duration time = 0s; time < 2s; time += 100us) {
+  for (; time < 2s; time += 100us) {
     if (time % between_requests == 0s) vigil.on_request(Time{time});
     if (vigil.should_poll(Time{time}) && time >= 1s) ++polls;
   }

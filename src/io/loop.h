@@ -24,6 +24,9 @@ class Loop {
   virtual ~Loop() = default;
 
   virtual Time now() const = 0;
+  // For cutting long work into slices. Where a callback takes no time, it is now and then true
+  // early.
+  virtual bool is_past(Time time) { return now() >= time; }
 
   // Runs the callback after those that are ready now, and after a look for new I/O.
   virtual void post(Callback callback) = 0;

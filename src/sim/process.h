@@ -19,6 +19,7 @@ class Process final : public Loop {
   void post(Callback callback) override { at(now(), std::move(callback)); }
   TimerId at(Time due, Callback callback) override;
   void cancel(TimerId timer) override;
+  bool is_past(Time time) override { return now() >= time || scheduler_.random().chance(0.1); }
   Future<> offload(Callback work) override;
   uint64_t random() override { return scheduler_.random().next(); }
   Future<> halt(std::string reason) override;

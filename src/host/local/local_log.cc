@@ -54,7 +54,7 @@ bool LocalLog::make_room(Stream stream, uint32_t length) {
 
   if (head) scope_.spawn(close(std::exchange(head, std::nullopt)->extent));
   filled_.notify();
-  if (stream == Stream::fresh && journal_.free_extents() <= kCleaningReserve) return false;
+  if (stream == Stream::fresh && is_down_to_reserve()) return false;
   const auto id = journal_.allocate();
   if (!id) return false;
   head = Head{.extent = {.id = *id}, .commit = journal_.commits_begun()};
@@ -73,8 +73,10 @@ void LocalLog::note_record(Extent& extent, PageRef page) {
 }
 
 bool LocalLog::has_fresh_room() const {
-  return heads_[std::to_underlying(Stream::fresh)] || journal_.free_extents() > kCleaningReserve;
+  return heads_[std::to_underlying(Stream::fresh)] || !is_down_to_reserve();
 }
+
+bool LocalLog::is_down_to_reserve() const { return journal_.free_extents() <= kCleaningReserve; }
 
 Task<bool> LocalLog::wait_for_room(VmId vm, Hold hold) {
   rare_path<"host: a swap-out waits for room">();

@@ -44,12 +44,13 @@ class LocalLog {
   Task<Bytes> read(ExtentId extent);
 
   const std::vector<Extent>& closed() const { return closed_; }
+  bool is_closed(ExtentId id) const { return positions_.contains(id); }
   // Closed, or about to be.
   bool has_full_extents() const {
     return extents_taken_ > std::ranges::count_if(heads_, &std::optional<Head>::has_value);
   }
   // Counts the extents closed since, from one.
-  uint64_t age(const Extent& extent) const { return closings_ - extent.closings_before; }
+  uint64_t age(uint64_t closings_before) const { return closings_ - closings_before; }
   uint32_t extent_bytes() const { return journal_.extent_bytes(); }
   // What new records may fill. It shrinks as the index grows, at times to below what is there.
   uint64_t capacity_bytes() const;
@@ -62,6 +63,7 @@ class LocalLog {
   bool writers_wait() const { return !writers_.empty(); }
   // Whether the survivors of one more extent are sure to fit.
   bool can_clean() const { return journal_.free_extents() > 0; }
+  bool is_down_to_reserve() const;
   // Notified when the shortfall may have grown.
   Signal& filled() { return filled_; }
 

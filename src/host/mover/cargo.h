@@ -27,17 +27,18 @@ Task<Result<>> ship(Tiers tiers, std::span<const Cargo> cargo, Time demoted_at, 
 // would starve the mover just when everyone waits for the room that it makes.
 class Breather {
  public:
-  explicit Breather(Loop& loop) : loop_(loop) {}
+  explicit Breather(Loop& loop) : loop_(loop), busy_until_(loop.now() + kShortestSlice) {}
   Task<> step() {
-    if (++steps_ % 2 != 0 || loop_.now() < busy_until_) co_return;
+    if (!loop_.is_past(busy_until_)) co_return;
     const Time paused = loop_.now();
     co_await loop_.yield();
-    busy_until_ = loop_.now() + (loop_.now() - paused);
+    busy_until_ = loop_.now() + std::max(loop_.now() - paused, kShortestSlice);
   }
 
  private:
+  static constexpr Duration kShortestSlice = 5us;
+
   Loop& loop_;
-  uint32_t steps_ = 0;
   Time busy_until_;
 };
 

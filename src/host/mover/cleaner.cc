@@ -11,8 +11,9 @@ constexpr Duration kRetryPause = 10ms;
 constexpr Duration kUnreadablePause = 2s;
 constexpr Duration kIdlePause = 250ms;
 
-std::vector<Cargo> live_by_headers(Index& index, ExtentId extent, ByteView bytes) {
+Task<std::vector<Cargo>> live_by_headers(Tiers tiers, ExtentId extent, ByteView bytes) {
   std::vector<Cargo> live;
+  Breather breather(tiers.loop);
   for (size_t offset = 0; offset + sizeof(RecordHeader) <= bytes.size();) {
     const auto header = load<RecordHeader>(bytes.substr(offset));
     if (header.packed_bytes == 0 || header.packed_bytes > kPageSize) {
@@ -21,13 +22,14 @@ std::vector<Cargo> live_by_headers(Index& index, ExtentId extent, ByteView bytes
     }
     const uint32_t length = record_bytes(header.packed_bytes);
     const PageEntry entry{header.version, Place::local(extent, offset, length)};
-    const VmState* vm = index.find(header.vm);
+    co_await breather.step();
+    const VmState* vm = tiers.index.find(header.vm);
     if (vm && header.page < vm->table.pages() && vm->table.get(header.page) == entry) {
       live.push_back({{header.vm, header.page}, entry, bytes.substr(offset, length)});
     }
     offset += length;
   }
-  return live;
+  co_return live;
 }
 
 // Slow, and needed only when a header is damaged.
@@ -64,7 +66,7 @@ Task<> Cleaner::keep_room() {
       if (!tiers_.pool.uploader.is_available() || !local.has_full_extents()) {
         local.blockage().note_setback(tiers_.loop.now());
       }
-      if (const auto victim = chooser_.choose(taken_)) {
+      if (const auto victim = co_await chooser_.choose(taken_)) {
         scope_.spawn(clean(*victim));
         continue;
       }
@@ -81,7 +83,7 @@ Task<> Cleaner::clean(Victim victim) {
   {
     const Haul haul = co_await read_sound_records(victim.extent);
     co_await demote_cold(haul.cargo, victim.coldest_to_stay);
-    rewrite_rest(haul.cargo);
+    co_await rewrite_rest(haul.cargo);
     is_whole = haul.is_whole;
   }
   co_await tiers_.stage.durable();
@@ -104,7 +106,7 @@ Task<> Cleaner::clean(Victim victim) {
 Task<Cleaner::Haul> Cleaner::read_sound_records(ExtentId extent) {
   Haul haul;
   const ByteView bytes = haul.buffers.emplace_back(co_await tiers_.local.read(extent));
-  std::vector<Cargo> live = live_by_headers(tiers_.index, extent, bytes);
+  std::vector<Cargo> live = co_await live_by_headers(tiers_, extent, bytes);
   if (bytes_of(live) < tiers_.index.live_bytes(extent)) {
     live = live_by_tables(tiers_.index, extent, bytes);
   }
@@ -151,7 +153,9 @@ Task<> Cleaner::demote_cold(const std::vector<Cargo>& cargo, float coldest_to_st
   const bool all_leave = coldest_to_stay == INFINITY;
   std::vector<Cargo> cold;
   uint64_t returning_bytes = 0;
+  Breather breather(tiers_.loop);
   for (const Cargo& item : cargo) {
+    co_await breather.step();
     VmState* vm = if_unchanged(tiers_.index, item);
     if (!vm || vm->table.is_lent(item.ref.page)) continue;
     if (vm->warmth(item.ref.page, now) >= coldest_to_stay) continue;
@@ -174,21 +178,23 @@ Task<> Cleaner::demote_cold(const std::vector<Cargo>& cargo, float coldest_to_st
   tiers_.stats.demoted_bytes += 2 * written;
 }
 
-// All in one go, so that cleanings cannot each take a part of the last free extent and none finish.
-void Cleaner::rewrite_rest(const std::vector<Cargo>& cargo) {
-  std::vector<Cargo> staying;
+// The last free extents are filled in one go, so that cleanings cannot each take a part and none
+// finish.
+Task<> Cleaner::rewrite_rest(const std::vector<Cargo>& cargo) {
+  LocalLog& local = tiers_.local;
+  bool has_room = local.can_clean();
+  Breather breather(tiers_.loop);
   for (const Cargo& item : cargo) {
-    VmState* vm = if_unchanged(tiers_.index, item);
-    if (vm && vm->table.is_lent(item.ref.page)) {
-      tiers_.stage.clear(*vm, {&item.ref.page, 1});
-    } else if (vm) {
-      staying.push_back(item);
+    if (!local.is_down_to_reserve()) {
+      co_await breather.step();
+      has_room = local.can_clean();
     }
-  }
-  if (!tiers_.local.can_clean()) return;
-  for (const Cargo& item : staying) {
-    if (tiers_.local.append(LocalLog::Stream::survivors, *tiers_.index.find(item.ref.vm),
-                            item.ref.page, item.from.version, item.record)) {
+    VmState* vm = if_unchanged(tiers_.index, item);
+    if (!vm) continue;
+    if (vm->table.is_lent(item.ref.page)) {
+      tiers_.stage.clear(*vm, {&item.ref.page, 1});
+    } else if (has_room && local.append(LocalLog::Stream::survivors, *vm, item.ref.page,
+                                        item.from.version, item.record)) {
       tiers_.stats.cleaned_bytes += item.record.size();
     }
   }

@@ -25,7 +25,7 @@ class Cleaner {
   Task<Haul> read_sound_records(ExtentId extent);
   Task<> rescue(Cargo cargo, Haul& haul);
   Task<> demote_cold(const std::vector<Cargo>& cargo, float coldest_to_stay);
-  void rewrite_rest(const std::vector<Cargo>& cargo);
+  Task<> rewrite_rest(const std::vector<Cargo>& cargo);
 
   Tiers tiers_;
   Promoter& promoter_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "host/mover/cargo.h"
+
 namespace tierswap {
 namespace {
 
@@ -20,7 +22,7 @@ constexpr double kHardShareRewritten = 0.7;
 constexpr double kRoomyOccupancy = 0.5;
 constexpr double kEasyOccupancy = 0.85;
 constexpr double kHardOccupancy = 0.98;
-constexpr double kLargestColdShare = 0.5;
+constexpr double kLargestColdShare = 0.25;
 
 // The chance that a spare copy, left alone, saves a write.
 constexpr double kSpareWorth = 0.5;
@@ -31,8 +33,13 @@ double progress(double value, double from, double to) {
 
 }  // namespace
 
-std::optional<Victim> VictimChooser::choose(const std::set<ExtentId>& taken) {
-  const std::vector<Candidate> candidates = sample(taken);
+Task<std::optional<Victim>> VictimChooser::choose(const std::set<ExtentId>& taken) {
+  std::vector<Candidate> candidates = co_await sample(taken);
+  std::erase_if(candidates, [&](const Candidate& c) { return !tiers_.local.is_closed(c.id); });
+  co_return choose_among(candidates);
+}
+
+std::optional<Victim> VictimChooser::choose_among(const std::vector<Candidate>& candidates) const {
   if (candidates.empty()) return {};
   const Bar bar = set_bar(candidates);
   const bool urgent = tiers_.local.writers_wait() || !tiers_.local.can_clean();
@@ -42,28 +49,30 @@ std::optional<Victim> VictimChooser::choose(const std::set<ExtentId>& taken) {
   const double extent_bytes = tiers_.local.extent_bytes();
   const bool meagre = gain(best, bar) < extent_bytes / (urgent ? 2 : 8);
   if ((meagre || !tiers_.local.can_clean()) && tiers_.pool.uploader.is_available()) {
-    return Victim{best.extent->id, kAllLeave};
+    return Victim{best.id, kAllLeave};
   }
   const double least_gain =
       urgent ? std::max<double>(kMaxRecordBytes, extent_bytes / 64) : extent_bytes / 8;
   if (gain(best, bar) < least_gain) return {};
-  return Victim{best.extent->id, bar.coldest_to_stay};
+  return Victim{best.id, bar.coldest_to_stay};
 }
 
-std::vector<VictimChooser::Candidate> VictimChooser::sample(const std::set<ExtentId>& taken) {
+Task<std::vector<VictimChooser::Candidate>> VictimChooser::sample(const std::set<ExtentId>& taken) {
   const auto& closed = tiers_.local.closed();
   std::vector<Candidate> candidates;
   const size_t count = std::clamp<size_t>(tiers_.local.extent_bytes() / kBytesForACandidate,
                                           kFewestCandidates, kMostCandidates);
+  Breather breather(tiers_.loop);
   for (size_t i = 0; i < std::min(count, closed.size()); ++i) {
     const auto& extent = closed[closed.size() <= count ? i : random_() % closed.size()];
     if (!taken.contains(extent.id)) candidates.push_back(inspect(extent));
+    if (!tiers_.local.writers_wait()) co_await breather.step();
   }
-  return candidates;
+  co_return candidates;
 }
 
 VictimChooser::Candidate VictimChooser::inspect(const LocalLog::Extent& extent) {
-  Candidate candidate{&extent};
+  Candidate candidate{extent.id, extent.written_bytes, extent.closings_before};
   const Time now = tiers_.loop.now();
   for (const auto [id, page] : extent.sample) {
     VmState* vm = tiers_.index.find(id);
@@ -110,20 +119,20 @@ double VictimChooser::share_to_demote(const std::vector<Candidate>& candidates) 
 
 // The bytes that would not be written back: dead, spare or cold.
 double VictimChooser::gain(const Candidate& candidate, Bar bar, double of_a_spare) const {
-  const double live = tiers_.index.live_bytes(candidate.extent->id);
+  const double live = tiers_.index.live_bytes(candidate.id);
   const auto cold =
       std::ranges::count_if(candidate.warmths, [&](float w) { return w < bar.coldest_to_stay; });
   // One imagined sample of the usual kind keeps a lone cold page from speaking for its extent.
   const double leaving = static_cast<double>(cold) + of_a_spare * candidate.spare + bar.share;
   const auto sampled = static_cast<double>(candidate.warmths.size() + candidate.spare + 1);
-  return candidate.extent->written_bytes - live + live * leaving / sampled;
+  return candidate.written_bytes - live + live * leaving / sampled;
 }
 
 // Gain over cost, and age: a young extent is still emptying by itself.
 double VictimChooser::merit(const Candidate& candidate, Bar bar) const {
   const double gained = gain(candidate, bar, 1 - kSpareWorth);
   const double cost = 1.05 * tiers_.local.extent_bytes() - gained;  // Even an empty one is read.
-  return gained / cost * std::sqrt(tiers_.local.age(*candidate.extent));
+  return gained / cost * std::sqrt(tiers_.local.age(candidate.closings_before));
 }
 
 }  // namespace tierswap

@@ -16,11 +16,13 @@ class VictimChooser {
   explicit VictimChooser(Tiers tiers) : tiers_(tiers), random_(tiers.loop.random()) {}
 
   // Empty if no extent is worth the work.
-  std::optional<Victim> choose(const std::set<ExtentId>& taken);
+  Task<std::optional<Victim>> choose(const std::set<ExtentId>& taken);
 
  private:
   struct Candidate {
-    const LocalLog::Extent* extent;
+    ExtentId id{};
+    uint32_t written_bytes = 0;
+    uint64_t closings_before = 0;
     std::vector<float> warmths;  // Of sampled pages that are live here, and not spare.
     uint32_t spare = 0;
   };
@@ -30,7 +32,8 @@ class VictimChooser {
     double share;
   };
 
-  std::vector<Candidate> sample(const std::set<ExtentId>& taken);
+  Task<std::vector<Candidate>> sample(const std::set<ExtentId>& taken);
+  std::optional<Victim> choose_among(const std::vector<Candidate>& candidates) const;
   Candidate inspect(const LocalLog::Extent& extent);
   Bar set_bar(const std::vector<Candidate>& candidates) const;
   double share_to_demote(const std::vector<Candidate>& candidates) const;

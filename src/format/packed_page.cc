@@ -1,9 +1,11 @@
 #include "format/packed_page.h"
 
 #include <lz4.h>
+#include <zstd.h>
 
 #include <algorithm>
 #include <array>
+#include <memory>
 
 #include "base/result.h"
 
@@ -11,30 +13,69 @@ namespace tierswap {
 namespace {
 
 // Saving less than this is not worth expanding the page on every swap-in.
-constexpr int kLongestCompressed = kPageSize - kPageSize / 16;
+constexpr size_t kLongestCompressed = kPageSize - kPageSize / 16;
 constexpr std::array<char, kPageSize> kZeros{};
+// As LZ4, these would be a match that reaches back beyond the start.
+constexpr ByteView kZstdMagic = "\x28\xb5\x2f\xfd";
+
+using Form = PackedPage::Form;
+using Buffer = std::array<char, 2 * kPageSize>;
+
+size_t compress_quickly(ByteView page, Buffer& out) {
+  return LZ4_compress_default(page.data(), out.data(), kPageSize, static_cast<int>(out.size()));
+}
+
+size_t compress_thoroughly(ByteView page, Buffer& out) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(),
+                                                                                ZSTD_freeCCtx);
+  return ZSTD_compressCCtx(context.get(), out.data(), out.size(), page.data(), kPageSize, 1);
+}
+
+size_t expand_zstd(ByteView packed, std::span<char, kPageSize> page) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(),
+                                                                                ZSTD_freeDCtx);
+  return ZSTD_decompressDCtx(context.get(), page.data(), kPageSize, packed.data(), packed.size());
+}
+
+Form form_of(ByteView packed) {
+  if (packed.empty()) return Form::zeros;
+  if (packed.size() == kPageSize) return Form::raw;
+  return packed.starts_with(kZstdMagic) ? Form::zstd : Form::lz4;
+}
 
 }  // namespace
 
-PackedPage pack(ByteView page) {
+Form PackedPage::form() const { return form_of(bytes); }
+
+PackedPage pack(ByteView page, Effort effort) {
   ensure(page.size() == kPageSize, "only whole pages are packed");
   if (page == ByteView(kZeros.data(), kPageSize)) return {};
-  std::array<char, LZ4_COMPRESSBOUND(kPageSize)> compressed;
-  const int length =
-      LZ4_compress_default(page.data(), compressed.data(), kPageSize, compressed.size());
-  return {length > kLongestCompressed ? Bytes(page) : Bytes(compressed.data(), length)};
+  Buffer out;
+  const size_t length =
+      effort == Effort::quick ? compress_quickly(page, out) : compress_thoroughly(page, out);
+  return {length > kLongestCompressed ? Bytes(page) : Bytes(out.data(), length)};
 }
 
 bool unpack(ByteView packed, std::span<char, kPageSize> page) {
-  if (packed.empty()) {
-    std::ranges::fill(page, 0);
-  } else if (packed.size() == kPageSize) {
-    std::ranges::copy(packed, page.begin());
-  } else {
-    const auto length = static_cast<int>(packed.size());
-    return LZ4_decompress_safe(packed.data(), page.data(), length, kPageSize) == kPageSize;
+  switch (form_of(packed)) {
+    case Form::zeros:
+      std::ranges::fill(page, 0);
+      return true;
+    case Form::raw:
+      std::ranges::copy(packed, page.begin());
+      return true;
+    case Form::lz4:
+      return LZ4_decompress_safe(packed.data(), page.data(), static_cast<int>(packed.size()),
+                                 kPageSize) == kPageSize;
+    case Form::zstd:
+      return expand_zstd(packed, page) == kPageSize;
   }
-  return true;
+}
+
+Bytes unpacked(const PackedPage& packed) {
+  Bytes page(kPageSize, '\0');
+  ensure(unpack(packed.bytes, std::span<char, kPageSize>(page)), "a packed page unpacks");
+  return page;
 }
 
 }  // namespace tierswap

@@ -7,16 +7,23 @@
 
 namespace tierswap {
 
-// The length tells the form: nothing for a page of zeros, a whole page as it is, otherwise LZ4.
 struct PackedPage {
+  enum class Form : uint8_t { zeros, raw, lz4, zstd };
+
   Bytes bytes;
 
+  Form form() const;
   bool is_zero() const { return bytes.empty(); }
 };
 
-PackedPage pack(ByteView page);
+// Thorough packing takes three times as long, and a third less room.
+enum class Effort : uint8_t { quick, thorough };
+
+PackedPage pack(ByteView page, Effort effort = Effort::quick);
 
 // False if `packed` did not come from pack().
 [[nodiscard]] bool unpack(ByteView packed, std::span<char, kPageSize> page);
+// For what certainly did.
+Bytes unpacked(const PackedPage& packed);
 
 }  // namespace tierswap

@@ -30,7 +30,7 @@ Bytes Sealer::seal(PageNo page, Version version, uint32_t salt, const PackedPage
                       .page = page,
                       .vm = vm_,
                       .version = version,
-                      .salt = salt};
+                      .salt = salt << 2 | std::to_underlying(contents.form())};
   Bytes record(record_bytes(header.packed_bytes), '\0');
   ensure(crypt(header, contents.bytes, &record[sizeof(header)], true), "encryption succeeds");
   record.replace(0, sizeof(header), view_of(header));

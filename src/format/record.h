@@ -34,7 +34,9 @@ class Sealer {
  public:
   Sealer(ByteView host_secret, VmId vm);
 
-  // Each version must stand for one content only. The salt is random, as a second line of defence.
+  // Each version must stand for one page's contents only. They may be packed in any form, so the
+  // form
+  // joins the nonce. The salt is random, as a second line of defence.
   Bytes seal(PageNo page, Version version, uint32_t salt, const PackedPage& contents);
   // Empty unless the record is exactly this version of this page.
   std::optional<PackedPage> open(PageNo page, Version version, ByteView record);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "format/plain.h"
 #include "format/segment.h"
 
 namespace tierswap {
@@ -28,6 +29,20 @@ TEST(Record, NoticesAnyChangedByte) {
     damaged[i] ^= 1;
     EXPECT_FALSE(sealer.open(7, Version{9}, damaged)) << i;
   }
+}
+
+TEST(Record, OnePagePackedInTwoFormsIsSealedUnderTwoNonces) {
+  Bytes page;
+  while (page.size() < kPageSize) page += std::to_string(page.size() % 97);
+  page.resize(kPageSize);
+  Sealer sealer("secret", VmId{1});
+  std::set<uint32_t> salts;
+  for (const Effort effort : {Effort::quick, Effort::thorough}) {
+    const Bytes record = sealer.seal(7, Version{9}, 0, pack(page, effort));
+    EXPECT_EQ(unpacked(sealer.open(7, Version{9}, record).value_or(PackedPage{})), page);
+    salts.insert(load<RecordHeader>(record).salt);
+  }
+  EXPECT_EQ(salts.size(), 2U);
 }
 
 TEST(Segment, SummaryListsItsRecordsUnderItsOwnNameOnly) {

@@ -49,7 +49,7 @@ class ShardTest : public testing::Test {
   Result<Bytes> read(PageNo page) {
     const auto in = world.run(vm->swap_in(page, Need::write));
     if (!in) return fail(in);
-    return in->contents;
+    return unpacked(in->contents);
   }
   uint32_t pages_that_read_as(uint64_t round) {
     uint32_t right = 0;

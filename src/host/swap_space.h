@@ -15,7 +15,7 @@ namespace tierswap {
 
 struct SwappedIn {
   Version version = Version::none;  // None for a page of zeros.
-  Bytes contents;                   // A whole page.
+  PackedPage contents;
 };
 
 class SwapSpace {

@@ -23,18 +23,15 @@ Vm::Vm(Tiers tiers, VmState& state, Policy& policy, Promoter& promoter)
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
   auto fetched = co_await fetch(page, need);
   if (!fetched) co_return fail(fetched);
-  SwappedIn in{fetched->version, Bytes(kPageSize, '\0')};
-  ensure(unpack(fetched->contents.bytes, std::span<char, kPageSize>(in.contents)),
-         "an authentic record unpacks");
-  if (need == Need::read && place_of(page).is_stored()) note_read(page, std::move(*fetched));
-  co_return in;
+  if (need == Need::read && place_of(page).is_stored()) note_read(page, *fetched);
+  co_return SwappedIn{fetched->version, std::move(fetched->contents)};
 }
 
 // Nothing has waited since the read, so its contents are still the page's.
-void Vm::note_read(PageNo page, FetchedPage read) {
+void Vm::note_read(PageNo page, const FetchedPage& read) {
   if (place_of(page).in_pool()) consider_promoting(page, read.contents);
   if (read.tier != Tier::dram && state_.ranking->caches_read(state_.table.heat(page))) {
-    tiers_.dram.offer(state_, page, std::move(read.contents));
+    tiers_.dram.offer(state_, page, read.contents);
   }
 }
 

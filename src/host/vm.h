@@ -43,7 +43,7 @@ class Vm final : public SwapSpace {
  private:
   Place place_of(PageNo page) const { return state_.table.get(page).place; }
   Task<Result<FetchedPage>> fetch(PageNo page, Need need);
-  void note_read(PageNo page, FetchedPage read);
+  void note_read(PageNo page, const FetchedPage& read);
   void note_swap_out(PageNo page, const PackedPage& contents);
   void consider_promoting(PageNo page, const PackedPage& contents);
   Task<> fetch_into_dram(PageNo page);

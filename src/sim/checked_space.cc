@@ -35,7 +35,7 @@ Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
     judge_loss(page, answer.error());
     co_return answer;
   }
-  const Stamp stamp = stamp_of(answer->contents);
+  const Stamp stamp = stamp_of(unpacked(answer->contents));
   spdlog::trace("{} page {} reads {:x}", model_.spec.name(), page, stamp);
   if (!touch(page).read(stamp)) {
     violation("stale data: {} reads {:x}, not {}", name_of(page), stamp, touch(page).describe());

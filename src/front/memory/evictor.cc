@@ -11,6 +11,8 @@ constexpr uint32_t kMostAway = 4096;
 constexpr uint32_t kSavesPerTurn = 1;  // Each is encrypted on the loop, where faults wait.
 constexpr uint32_t kLeastQuotaSlack = 16;
 constexpr Duration kRetryTime = 1ms;
+// Snapshots that take this long have queued, so there is no time to spare for packing them well.
+constexpr Duration kSlowSnapshots = 5ms;
 
 // Victims that take this long may be waiting for the pool, and others are tried beside them.
 constexpr Duration kStuckTime = 40ms;
@@ -105,11 +107,14 @@ Task<> Evictor::evict(std::vector<PageNo> victims) {
   victims_ += victims.size();
   while (!victims.empty()) {
     const auto snapshots = std::make_shared<Snapshots>();
+    const Effort effort = snapshots_took_ < kSlowSnapshots ? Effort::thorough : Effort::quick;
+    const Time asked = paging_.loop.now();
     Future<> taken = paging_.loop.offload(
-        [snapshots, victims, memory = paging_.memory, fingerprinter = fingerprinter_] {
-          *snapshots = take_snapshots(*memory, *fingerprinter, victims);
+        [snapshots, victims, effort, memory = paging_.memory, fingerprinter = fingerprinter_] {
+          *snapshots = take_snapshots(*memory, *fingerprinter, victims, effort);
         });
     co_await taken;
+    snapshots_took_ = paging_.loop.now() - asked;
     for (uint32_t begun = 0; Snapshot & snapshot : snapshots->taken) {
       Scope& saving = saving_[snapshot.page];
       saving.spawn(save(std::move(snapshot), chosen));

@@ -52,6 +52,7 @@ class Evictor {
 
   uint32_t victims_ = 0;
   uint32_t writes_ = 0;  // Swap-outs in flight.
+  Duration snapshots_took_{};
   Time last_progress_;
   Time resume_at_;
   std::vector<PageNo> to_discard_;

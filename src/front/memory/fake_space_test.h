@@ -47,7 +47,7 @@ class FakeSpace final : public SwapSpace {
 
   // What it returns is as old as can be, as if the read had been slow to come back.
   Task<Result<SwappedIn>> swap_in(PageNo page, Need) override {
-    SwappedIn in = is_stored(page) ? stored[page] : SwappedIn{.contents = Bytes(kPageSize, 0)};
+    SwappedIn in = is_stored(page) ? stored[page] : SwappedIn();
     co_await reads.pass(page);
     if (lost.contains(page)) co_return fail(Code::lost);
     co_return in;
@@ -61,9 +61,7 @@ class FakeSpace final : public SwapSpace {
     }
     co_await writes.pass(page);
     ensure(is_stored(page) || (stored.size() + 1) * kPageSize <= vm.quota_bytes(), "within quota");
-    Bytes whole(kPageSize, 0);
-    ensure(unpack(contents.bytes, std::span<char, kPageSize>(whole)), "it was packed");
-    stored[page] = {Version{++written}, whole};
+    stored[page] = {Version{++written}, std::move(contents)};
     co_return {};
   }
 

@@ -16,8 +16,6 @@ constexpr uint32_t kMaxRunPages = 4;
 // A guest that has caught up with its prefetches would fault on each of them.
 constexpr uint32_t kMaxAwaitedRunPages = 32;
 
-const SwappedIn kZeros{.contents = Bytes(kPageSize, '\0')};
-
 }  // namespace
 
 Loader::Loader(const Paging& paging, Frames& frames, Evictor& evictor)
@@ -71,12 +69,17 @@ void Loader::start(PageNo page, Need need) {
 }
 
 Task<> Loader::read(PageNo page, Need need) {
-  on_read(page, co_await paging_.space.swap_in(page, need));
+  on_read(page, (co_await paging_.space.swap_in(page, need)).value_or(SwappedIn()));
 }
 
-void Loader::on_read(PageNo page, Result<SwappedIn> read) {
+void Loader::on_read(PageNo page, const SwappedIn& read) {
   Load& load = loads_.at(page);
-  load.read = std::move(read);
+  if (read.version != Version::none) {
+    // A guest takes longer to wake than its page to unpack and install. One that is too quick only
+    // faults again.
+    if (load.need != Need::prefetch && frames_.can_serve_fault()) paging_.memory->wake({page, 1});
+    load.read = {read.version, unpacked(read.contents)};
+  }
   if (load.need != Need::prefetch) {
     if (frames_.vacant() <= 0) rare_path<"pager: fault waits for a frame">();
     demanded_.push_back(page);
@@ -90,10 +93,11 @@ void Loader::on_read(PageNo page, Result<SwappedIn> read) {
 }
 
 // Null if the page is lost. Zeros are never saved, so a saved page that reads as them is lost too.
-const SwappedIn* Loader::contents_of(PageNo page) const {
-  const Result<SwappedIn>& read = *loads_.at(page).read;  // NOLINT(*-unchecked-optional-access)
-  const bool has_data = read && read->version != Version::none;
-  if (paging_.memory->is_saved(page)) return has_data ? &*read : nullptr;
+const Loader::Page* Loader::contents_of(PageNo page) const {
+  static const Page kZeros{.bytes = Bytes(kPageSize, '\0')};
+  const Page& read = loads_.at(page).read;
+  const bool has_data = read.version != Version::none;
+  if (paging_.memory->is_saved(page)) return has_data ? &read : nullptr;
   if (has_data) rare_path<"pager: freed while loading">();
   return &kZeros;
 }
@@ -156,13 +160,13 @@ void Loader::install(PageRange run) {
   Bytes joined;
   joined.reserve(run.count * kPageSize);
   for (PageNo page = run.first; page < run.end(); ++page) {
-    const SwappedIn* in = contents_of(page);
+    const Page* in = contents_of(page);
     if (in == nullptr) {
       rare_path<"pager: guest needs a lost page">();
       return memory.stop({Code::lost, fmt::format("page {} of VM {} is lost: no copy of it is left",
                                                   page, paging_.space.spec().name())});
     }
-    joined += in->contents;
+    joined += in->bytes;
   }
   const Result<uint32_t> installed = memory.install(run.first, joined);
   if (!installed) return memory.stop(installed.error());
@@ -171,9 +175,9 @@ void Loader::install(PageRange run) {
   for (PageNo page = run.first; page < run.end(); ++page) {
     const Load& load = loads_.at(page);
     if (page - run.first < *installed) {
-      const SwappedIn& in = *contents_of(page);
+      const Page& in = *contents_of(page);
       Origin origin{in.version};
-      if (in.version != Version::none) origin.fingerprint = fingerprinter_.of(in.contents);
+      if (in.version != Version::none) origin.fingerprint = fingerprinter_.of(in.bytes);
       frames_.arrive(page, load.need, origin);
     } else {
       rare_path<"pager: install during a free">();

@@ -22,16 +22,20 @@ class Loader {
   void on_frames_vacated();
 
  private:
+  struct Page {
+    Version version = Version::none;  // None for zeros, and for a page that is lost.
+    Bytes bytes;
+  };
   struct Load {
     Need need;
     Time wanted_since;
-    std::optional<Result<SwappedIn>> read;
+    Page read;
   };
 
   bool start_if_queued(PageNo page);
   void start(PageNo page, Need need);
   Task<> read(PageNo page, Need need);
-  void on_read(PageNo page, Result<SwappedIn> read);
+  void on_read(PageNo page, const SwappedIn& read);
   void install_demanded();
   void resume_prefetching();
   Task<> keep_prefetching();
@@ -39,7 +43,7 @@ class Loader {
   bool install_prefetched();
   PageRange extend(PageRange run, uint32_t most);
   void install(PageRange run);
-  const SwappedIn* contents_of(PageNo page) const;
+  const Page* contents_of(PageNo page) const;
 
   const Paging& paging_;
   Frames& frames_;

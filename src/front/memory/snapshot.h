@@ -18,6 +18,6 @@ struct Snapshots {
 
 // Protects each page before reading it, so a snapshot stays true until the page is unprotected.
 Snapshots take_snapshots(GuestMemory& memory, Fingerprinter& fingerprinter,
-                         std::span<const PageNo> sorted);
+                         std::span<const PageNo> sorted, Effort effort);
 
 }  // namespace tierswap

@@ -23,10 +23,7 @@ struct MapSpace final : SwapSpace {
   Task<Result<SwappedIn>> swap_in(PageNo page, Need /*need*/) override {
     co_await loop.yield();
     if (lost.contains(page)) co_return fail(Code::lost);
-    SwappedIn in{.contents = Bytes(kPageSize, '\0')};
-    const std::span<char, kPageSize> into(in.contents);
-    EXPECT_TRUE(!pages.contains(page) || unpack(pages[page].bytes, into));
-    co_return in;
+    co_return SwappedIn{.contents = pages.contains(page) ? pages[page] : PackedPage()};
   }
 
   Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override {

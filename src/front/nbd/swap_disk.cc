@@ -69,7 +69,7 @@ Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
 Task<Result<>> SwapDisk::read_page(uint64_t offset, std::span<char> into) {
   const Result<SwappedIn> page = co_await space_.swap_in(offset / kPageSize, Need::read);
   if (!page) co_return fail(page);
-  page->contents.copy(into.data(), into.size(), offset % kPageSize);
+  unpacked(page->contents).copy(into.data(), into.size(), offset % kPageSize);
   co_return Result<>();
 }
 
@@ -88,9 +88,9 @@ Task<Result<>> SwapDisk::write(uint64_t offset, ByteView data) {
 Task<Result<>> SwapDisk::write_page(uint64_t offset, Bytes data, Time arrived) {
   const auto page = static_cast<PageNo>(offset / kPageSize);
   if (data.size() < kPageSize) {
-    Result<SwappedIn> old = co_await space_.swap_in(page, Need::write);
+    const Result<SwappedIn> old = co_await space_.swap_in(page, Need::write);
     if (!old) co_return fail(old);
-    data = std::move(old->contents.replace(offset % kPageSize, data.size(), data));
+    data = unpacked(old->contents).replace(offset % kPageSize, data.size(), data);
   }
   PackedPage packed = pack(Bytes(std::move(data)));  // One copy is enough for the wait.
   Result<> saved = co_await space_.swap_out(page, std::move(packed), end_of_hold(arrived));

@@ -28,8 +28,8 @@ class Vigil {
   Cores cores_;
   Time until_;
   Time sampled_at_;
-Duration idled_{};
-bool cores_are_spare_ = false;
+  Duration idled_{};
+  bool cores_are_spare_ = false;
 };
 
 }  // namespace tierswap

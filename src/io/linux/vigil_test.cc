@@ -8,7 +8,7 @@ namespace {
 // The share of the second half of two seconds in which it would poll.
 double polling_share(double cores, double wanted, Duration between_requests) {
   Duration time = 0s;
-Vigil vigil({cores, [&] { return std::chrono::round<Duration>(time * (1 - wanted / cores)); }});
+  Vigil vigil({cores, [&] { return std::chrono::round<Duration>(time * (1 - wanted / cores)); }});
   int polls = 0;
   for (; time < 2s; time += 100us) {
     if (time % between_requests == 0s) vigil.on_request(Time{time});

@@ -79,7 +79,7 @@ Task<> PacedGuest::read(PageNo page) {
   const Time start = loop_.now();
   const Result<SwappedIn> in = co_await space_.swap_in(page, Need::read);
   if (!in) violation("lost data: page {} of {}", page, space_.spec().name());
-  if (stamp_of(in->contents) != stamps_[page]) {
+  if (stamp_of(unpacked(in->contents)) != stamps_[page]) {
     violation("stale data: page {} of {}", page, space_.spec().name());
   }
   seen_.faults.record(loop_.now() - start);

@@ -2,8 +2,8 @@
 // were asked for, and the index tells it when a version has gone.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <random>
-#include <unordered_map>
 
 #include "host/index/vm_state.h"
 #include "io/loop.h"
@@ -39,7 +39,7 @@ class DramTier {
   uint64_t capacity_bytes_;
   uint64_t used_bytes_ = 0;
   std::deque<Item> items_;
-  std::unordered_map<Version, uint32_t> positions_;
+  boost::unordered_flat_map<Version, uint32_t> positions_;
   std::minstd_rand random_;
 };
 

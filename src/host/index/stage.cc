@@ -25,6 +25,7 @@ void Stage::append_placed() {
 
 void Stage::clear(VmState& vm, std::span<const PageNo> ascending) {
   if (ascending.empty()) return;
+  if (ascending.size() == 1) return place(vm, ascending.front(), {});  // So it joins others.
   pb::HostChange change;
   auto& cleared = *change.mutable_cleared();
   cleared.set_vm(vm.spec.id());

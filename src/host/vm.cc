@@ -73,8 +73,8 @@ bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& cont
 void Vm::note_swap_out(PageNo page, const PackedPage& contents) {
   ++swap_outs_;
   state_.ranking->on_swap_out(state_.table.heat(page), tiers_.loop.now());
-// While others wait, no time goes to caching for a VM that has never read a page back.
-if (swap_ins_ > 0 || !tiers_.local.writers_wait()) tiers_.dram.offer(state_, page, contents);
+  // While others wait, no time goes to caching for a VM that has never read a page back.
+  if (swap_ins_ > 0 || !tiers_.local.writers_wait()) tiers_.dram.offer(state_, page, contents);
 }
 
 Task<Result<>> Vm::free(PageRange pages, Time deadline) {

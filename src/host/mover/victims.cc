@@ -61,7 +61,8 @@ Task<std::vector<VictimChooser::Candidate>> VictimChooser::sample(const std::set
   const auto& closed = tiers_.local.closed();
   std::vector<Candidate> candidates;
   const size_t most = tiers_.local.writers_wait() ? 2 * kFewestCandidates : kMostCandidates;
-const size_t count = std::clamp<size_t>(tiers_.local.extent_bytes() / kBytesForACandidate, kFewestCandidates, most);
+  const size_t count = std::clamp<size_t>(tiers_.local.extent_bytes() / kBytesForACandidate,
+                                          kFewestCandidates, most);
   Breather breather(tiers_.loop);
   for (size_t i = 0; i < std::min(count, closed.size()); ++i) {
     const auto& extent = closed[closed.size() <= count ? i : random_() % closed.size()];

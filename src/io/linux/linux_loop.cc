@@ -10,6 +10,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <deque>
 #include <map>
+#include <thread>
 
 #include "io/linux/vigil.h"
 
@@ -90,12 +91,13 @@ void LinuxLoop::run() {
   State& state = *state_;
   while (!std::exchange(state.stopped, false)) {
     const Time time = now();
-    if (state.posted.empty() && state.next_due() > time + kSpinWithin &&
-        !state.vigil.should_poll(time)) {
+    const bool idle = state.posted.empty() && state.next_due() > time + kSpinWithin;
+    if (idle && !state.vigil.should_poll(time)) {
       state.sleep();
-    } else {
-      state.turn();
+      continue;
     }
+    if (idle) std::this_thread::yield();  // A guest that this loop woke is often put on its core.
+    state.turn();
   }
 }
 

@@ -55,8 +55,8 @@ def copied_disk(rig):
     populate(rig)
     (original,) = rig.find("host/0")
     config = Path(original.argv[-1])
-    settings = config.read_text()
-    for name, value in ("data", original.old_data), ("runtime", rig.folder / "elsewhere"), ("metrics", ""):
+    settings, elsewhere = config.read_text(), rig.folder / "elsewhere"
+    for name, value in ("data", original.old_data), ("runtime", elsewhere), ("sockets", ""), ("metrics", ""):
         settings = re.sub(f"(?m)^{name} = .*", f'{name} = "{value}"', settings)
     settings = re.sub("(?m)^listen = .*", f'listen = "127.0.0.2:{original.ports[0]}"', settings)
     config.with_name("copy.toml").write_text(settings)
@@ -67,7 +67,7 @@ def copied_disk(rig):
             launch(rig, "host/0", config.with_name("copy.toml"))
             rig.nodes.remove(original)
             for vm in "cold", "a":
-                rig.uris[vm] = rig.uris[vm].replace(str(original.configured_path("runtime").resolve()), str(rig.folder / "elsewhere"))
+                rig.uris[vm] = re.sub("socket=.*/", f"socket={elsewhere}/", rig.uris[vm])
                 rig.each_page(vm, "read")
             rig.load("a", "b")
             rig.each_page("a", "write")

@@ -108,3 +108,5 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [90 The final check](90-final-check.md) | Real power loss and partitions gave no wrong or lost page; three findings, each with a scenario |
 | [95 What more seeds found](95-what-more-seeds-found.md) | A fence needs a marked incarnation, two nodes outvote a restored etcd, and a waiting write pins no segment |
 | [101 Tests that raced](101-tests-that-raced.md) | A fault waits for the state that it needs, not for a time |
+| [108 Auditing memory guests](108-auditing-memory-guests.md) | Each thread has its own lane of every page, and hammers the pages that are leaving, arriving or just freed |
+| [109 Checking the new promises](109-checking-the-new-promises.md) | The list of promises brought up to date; 46 scenarios broke none |

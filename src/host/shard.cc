@@ -29,6 +29,7 @@ struct Shard::Parts {
   Callbacks callbacks;
   std::string waiting_for = "its journal to be read";
   ShardStats stats;
+  Backlog backlog;
   std::unique_ptr<Policy> policy = make_policy(options.policy);
   Index index{machine.loop, options.secret, *policy};
   Journal journal{machine, index, journal_options(options, machine.nvm.size())};
@@ -45,7 +46,7 @@ struct Shard::Parts {
   std::optional<Admission> admission;
   Scope scope;
 
-  Tiers tiers() { return {machine.loop, index, stage, dram, local, *pool, stats}; }
+  Tiers tiers() { return {machine.loop, index, stage, dram, local, *pool, stats, backlog}; }
   auto not_serving() const { return fail(Code::unreachable, "the host waits for " + waiting_for); }
 
   Task<> spare_former_disk();

@@ -9,6 +9,7 @@
 #include "base/task.h"
 #include "format/common.pb.h"
 #include "format/packed_page.h"
+#include "host/backlog.h"
 #include "placement/policy.h"
 
 namespace tierswap {
@@ -48,6 +49,7 @@ class SwapSpace {
   virtual bool is_cut_off(PageNo page) const = 0;
   // Whether swap-outs, of any VM, are waiting for room.
   virtual bool is_short_of_room() const = 0;
+  virtual Backlog& backlog() = 0;  // The whole shard's.
 
   // Sets `is_memory` in the spec, by a change that is ordered before all later ones.
   virtual void record_as_memory() = 0;

@@ -25,6 +25,7 @@ class Vm final : public SwapSpace {
   bool is_stored(PageNo page) const override { return place_of(page).is_stored(); }
   bool is_zero(PageNo page) const override;
   bool is_cut_off(PageNo page) const override;
+  Backlog& backlog() override { return tiers_.backlog; }
   bool is_short_of_room() const override { return tiers_.local.writers_wait(); }
 
   void record_as_memory() override;

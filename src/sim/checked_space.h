@@ -30,6 +30,7 @@ class CheckedSpace final : public SwapSpace {
   uint64_t used_pages() const override { return space_.used_pages(); }
   bool is_stored(PageNo page) const override { return space_.is_stored(page); }
   bool is_cut_off(PageNo page) const override { return space_.is_cut_off(page); }
+  Backlog& backlog() override { return space_.backlog(); }
   bool is_short_of_room() const override { return space_.is_short_of_room(); }
   void record_as_memory() override { space_.record_as_memory(); }
   void count_swap_out(Duration since_chosen) override { space_.count_swap_out(since_chosen); }

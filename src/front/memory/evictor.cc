@@ -14,6 +14,12 @@ constexpr Duration kRetryTime = 1ms;
 // Snapshots that take this long have queued, so there is no time to spare for packing them well.
 constexpr Duration kSlowSnapshots = 5ms;
 
+// A guest that has this many vacant frames can wait until the shard has worked off its backlog.
+constexpr int64_t kFramesToWaitWith = 5;
+constexpr uint32_t kUrgentBatch = 8;
+constexpr uint32_t kUsualBatch = 16;
+constexpr Duration kBacklogPollTime = 5ms;
+
 // Victims that take this long may be waiting for the pool, and others are tried beside them.
 constexpr Duration kStuckTime = 40ms;
 // If they wait for room, others would only join them; but some may need no write, and so no room.
@@ -49,6 +55,7 @@ Evictor::Evictor(const Paging& paging, Frames& frames, Sweeper& sweeper,
       on_frames_vacated_(std::move(on_frames_vacated)),
       most_away_(most_away_within_quota(paging)),
       headroom_(most_away_ / 2),
+      unsaved_(paging.space.backlog()),
       fingerprinter_(std::make_shared<Fingerprinter>(paging.key)),
       shortage_(paging.loop),
       saved_(paging.loop),
@@ -80,6 +87,11 @@ uint32_t Evictor::victims_wanted(bool stuck) const {
   return std::clamp<int64_t>(std::min(goal - away, most_victims - victims_), 0, window_.batch());
 }
 
+uint32_t Evictor::victims_admitted() const {
+  if (!paging_.space.backlog().is_full(paging_.loop.now())) return kUsualBatch;
+  return frames_.vacant() < kFramesToWaitWith ? kUrgentBatch : 0;
+}
+
 Task<> Evictor::choose() {
   Loop& loop = paging_.loop;
   for (;;) {
@@ -94,9 +106,15 @@ Task<> Evictor::choose() {
       co_await shortage_.wait(full ? loop.now() + patience : kNever);
       continue;
     }
+    const uint32_t admitted = std::min(wanted, victims_admitted());
+    if (admitted == 0) {
+      rare_path<"pager: victims wait for the backlog">();
+      co_await shortage_.wait_for(loop.jitter(kBacklogPollTime));
+      continue;
+    }
     if (stuck) rare_path<"pager: more victims beside stuck ones">();
     last_progress_ = loop.now();
-    std::vector<PageNo> victims = frames_.choose_victims(wanted);
+    std::vector<PageNo> victims = frames_.choose_victims(admitted);
     if (victims.empty()) resume_at_ = loop.now() + kRetryTime;
     co_await evict(std::move(victims));
   }
@@ -105,6 +123,7 @@ Task<> Evictor::choose() {
 Task<> Evictor::evict(std::vector<PageNo> victims) {
   const Time chosen = paging_.loop.now();
   victims_ += victims.size();
+  unsaved_.add(victims.size());
   while (!victims.empty()) {
     const auto snapshots = std::make_shared<Snapshots>();
     const Effort effort = snapshots_took_ < kSlowSnapshots ? Effort::thorough : Effort::quick;
@@ -131,6 +150,7 @@ Task<> Evictor::evict(std::vector<PageNo> victims) {
 Task<> Evictor::save(Snapshot snapshot, Time chosen) {
   const PageNo page = snapshot.page;
   const bool zeros = snapshot.contents.is_zero();
+  const Deferred ended([this] { unsaved_.end_one(paging_.loop.now()); });
   const bool safe = zeros || co_await store(std::move(snapshot), chosen);
   if (!safe || frames_.state(page) != PageState::outgoing) co_return give_up(page);
   frames_.begin_leaving(page, !zeros);

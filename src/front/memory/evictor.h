@@ -32,6 +32,7 @@ class Evictor {
 
  private:
   uint32_t victims_wanted(bool stuck) const;
+  uint32_t victims_admitted() const;
   Task<> choose();
   Task<> evict(std::vector<PageNo> victims);
   Task<> save(Snapshot snapshot, Time chosen);
@@ -48,6 +49,7 @@ class Evictor {
   uint32_t most_away_;  // Vacant frames and victims together.
   Headroom headroom_;
   Window window_;
+  Backlog::Share unsaved_;
   std::shared_ptr<Fingerprinter> fingerprinter_;  // The offloaded work's own.
 
   uint32_t victims_ = 0;

@@ -75,6 +75,7 @@ class FakeSpace final : public SwapSpace {
   bool is_stored(PageNo page) const override { return stored.contains(page); }
   bool is_zero(PageNo page) const override { return !is_stored(page); }
   bool is_cut_off(PageNo page) const override { return cut_off_.contains(page); }
+  Backlog& backlog() override { return backlog_; }
   bool is_short_of_room() const override { return false; }
 
   void record_as_memory() override { vm.set_is_memory(true); }
@@ -104,6 +105,7 @@ class FakeSpace final : public SwapSpace {
 
  private:
   Loop& loop_;
+  Backlog backlog_;
   std::set<PageNo> cut_off_;
 };
 

@@ -49,6 +49,7 @@ struct MapSpace final : SwapSpace {
   bool is_stored(PageNo page) const override { return pages.contains(page); }
   bool is_zero(PageNo page) const override { return !is_stored(page); }
   bool is_cut_off(PageNo) const override { return false; }
+  Backlog& backlog() override { return unsaved; }
   bool is_short_of_room() const override { return false; }
   void record_as_memory() override {}
   void lend(PageNo, Need) override {}
@@ -63,6 +64,7 @@ struct MapSpace final : SwapSpace {
   std::map<PageNo, PackedPage> pages;
   std::set<PageNo> changing, held, lost;
   Signal released;
+  Backlog unsaved;
 };
 
 // libnbd, driven from the server's own thread, so that a test decides when each client moves.

@@ -13,7 +13,9 @@ class Patience {
  public:
   Patience(Duration least, Duration most) : least_(least), most_(most) {}
 
+  // One answer that was held up for long says little about the next.
   void note_answer(Duration took) {
+    took = std::min(took, 2 * get());
     spread_ += (std::chrono::abs(took - mean_) - spread_) / 4;
     mean_ += (took - mean_) / 8;
   }

@@ -16,7 +16,6 @@ class Contents {
  public:
   Contents(const PageSample& sample, uint32_t guest) : sample_(sample), guest_(guest) {}
 
-  uint32_t guest() const { return guest_; }
   void fill(PageNo page, WriteNo stamp, char* bytes) const;
   // Looks at every byte.
   WriteNo identify(PageNo page, const char* bytes) const;

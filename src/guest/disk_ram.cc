@@ -8,7 +8,6 @@ namespace {
 
 constexpr size_t kMaxChangesUnderWay = 32;
 constexpr size_t kMaxFramesAhead = 64;
-constexpr size_t kMaxBatch = 16;
 constexpr Duration kBusyPollInterval = 50us;
 
 using Kind = NbdClient::Request::Kind;
@@ -22,8 +21,7 @@ DiskRam::DiskRam(const Options& options, const Contents& contents, Recorder& rec
       census_(memory_.bytes()),
       frames_(options.resident_bytes / kPageSize),
       pages_(options.bytes / kPageSize),
-      disk_(options.uri, contents, recorder),
-      random_(contents.guest() + 1) {
+      disk_(options.uri, contents, recorder) {
   for (size_t index = 0; index < frames_.size(); ++index) {
     frames_[index].bytes = &memory_.bytes()[index * kPageSize];
     free_.push_back(frames_[index]);
@@ -76,8 +74,6 @@ bool DiskRam::swap_in(PageNo page) {
 
 void DiskRam::reclaim() {
   const size_t ahead = std::clamp<size_t>(frames_.size() / 32, 1, kMaxFramesAhead);
-  if (by_age_.size() <= frames_.size() - ahead + slack_) return;
-  slack_ = random_() % (1 + std::min(ahead / 2, kMaxBatch));
   while (by_age_.size() > frames_.size() - ahead) {
     const PageNo page = by_age_.front().page;
     PageState& state = pages_[page];

@@ -1,13 +1,11 @@
 // Memory as a guest kernel keeps it over a swap disk: a fixed number of frames in exact LRU order.
-// Page N's slot is the disk's Nth 4 KiB. The oldest frames are written out ahead of need, a few at
-// a time, and stay taken until they are acknowledged. A clean page keeps its slot and is not
-// written again.
+// Page N's slot is the disk's Nth 4 KiB. The oldest frames are written out ahead of need, and stay
+// taken until they are acknowledged. A clean page keeps its slot and is not written again.
 //
 // A slot has one write, or only trims, under way at a time, and is not read meanwhile.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
-#include <random>
 
 #include "guest/anonymous_memory.h"
 #include "guest/nbd_client.h"
@@ -65,8 +63,6 @@ class DiskRam final : public Ram {
   boost::intrusive::list<Frame> by_age_;  // Oldest first.
   std::vector<PageState> pages_;
   NbdClient disk_;
-  std::mt19937 random_;
-  size_t slack_ = 0;  // How far the frames kept ahead may dwindle before the next batch.
 
   FaultWatch faults_;
   bool waited_ = false;

@@ -48,3 +48,21 @@ first asks its partner whether the owner is fenced. An overwrite of a pool page 
 
 The last two came from a scratch build that fills the pool with reservations and dense pages, and mostly drains, like that of [37](37-a-second-hunt.md).
 For the first of them we at first had a new node presume everyone's floor. But hosts lower their floors again while the pool has the extra node, and admission then kept the same room back twice. It was not committed.
+
+## The runs
+
+A seed that passes after a change proves little, so here are the rates. The scratch builds differ only in what they draw, and in logging.
+
+| Build | Seeds | Failed |
+|---|---|---|
+| 5668b33, before any of this | 60,000 | 1 |
+| With two shards and a restored etcd, after 781736b | 55,000 | 19 |
+| With 0a2dfc2 | 45,000 | 4 |
+| Scratch, with 0a2dfc2: two hosts, and many lost disks | 16,000 | 0 |
+| Scratch, at d9f9365: overbooked; and doubles in small pools | 8,000 each | 0 |
+| Scratch, fully reserved: at d9f9365 | 8,000 | 4 |
+| The same, with all remedies but the last | 8,000 | 1 |
+| The same, at 1a20438 | 12,000 | 0 |
+| **1a20438**, seeds 1 to 100,000 | 100,000 | **0** |
+
+That last run was four lots of 25,000, and each reached every rare path. Three of them ran on a binary with added logging.

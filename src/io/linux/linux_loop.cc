@@ -7,12 +7,13 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/asio/thread_pool.hpp>
+
 #include <deque>
 #include <map>
 #include <thread>
 
 #include "io/linux/vigil.h"
+#include "io/linux/workers.h"
 
 namespace tierswap {
 namespace {
@@ -75,7 +76,7 @@ struct LinuxLoop::State {
   std::vector<uint64_t> random_numbers;
   Vigil vigil;
   bool stopped = false;
-  std::optional<asio::thread_pool> worker;
+  std::optional<Workers> worker;
 };
 
 LinuxLoop::LinuxLoop() : state_(std::make_unique<State>()) {}
@@ -126,12 +127,13 @@ TimerId LinuxLoop::at(Time due, Callback callback) {
 void LinuxLoop::cancel(TimerId timer) { state_->timers.extract(timer); }
 
 Future<> LinuxLoop::offload(Callback work) {
-  if (!state_->worker) state_->worker.emplace(1);
+  if (!state_->worker) state_->worker.emplace(*this, 1);
+  state_->worker->give_way(is_polling());
   Promise<> done;
   Future<> future = done.future();
-  asio::post(*state_->worker, [this, work = std::move(work), done = std::move(done)]() mutable {
+  state_->worker->run([work = std::move(work), done = std::move(done)]() mutable -> Callback {
     std::exchange(work, nullptr)();
-    post_from_any_thread([done = std::move(done)] { done.set(); });
+    return [done = std::move(done)] { done.set(); };
   });
   return future;
 }

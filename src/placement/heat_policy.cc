@@ -11,33 +11,17 @@ namespace {
 // Streams explain what misses they can, and regions get the rest.
 class HeatPrefetcher final : public Prefetcher {
  public:
-  HeatPrefetcher(uint32_t pages, ResidentSet* resident)
-      : pages_(pages), resident_(resident), streams_(pages, resident) {
+  HeatPrefetcher(uint32_t pages, ResidentSet* resident) : streams_(pages, resident) {
     if (resident != nullptr) regions_.emplace(pages, *resident);
   }
 
   void on_miss(PageNo page, Time now, std::vector<PageNo>& wanted) override {
     if (!streams_.on_miss(page, now, wanted) && regions_) regions_->on_miss(page, wanted);
-    if (resident_ != nullptr && resident_->is_new(page)) want_new_neighbours(page, wanted);
   }
   void on_tick(Time now, std::vector<PageNo>& wanted) override { streams_.on_tick(now, wanted); }
   Time next_tick() const override { return streams_.next_tick(); }
 
  private:
-  void want_new_neighbours(PageNo page, std::vector<PageNo>& wanted) {
-    constexpr int64_t kReach = 64;
-    for (const int64_t direction : {1, -1}) {
-      for (int64_t step = 1; step <= kReach; ++step) {
-        const int64_t other = page + direction * step;
-        if (other < 0 || other >= pages_) break;
-        if (resident_->is_new(other) && resident_->presence(other) == Presence::absent)
-          wanted.push_back(other);
-      }
-    }
-  }
-
-  uint32_t pages_;
-  ResidentSet* resident_;
   Streams streams_;
   std::optional<Regions> regions_;
 };

@@ -20,7 +20,6 @@ class LearningSet final : public ResidentSet {
   std::optional<PageNo> evict(Time now) override;
 
   Presence presence(PageNo page) override;
-  bool is_new(PageNo page) const override { return pages_[page].often == 0; }
   bool sees_use() const override { return accessed_ != nullptr; }
   float price() const override;
 

@@ -63,8 +63,6 @@ class ResidentSet {
   virtual std::optional<PageNo> evict(Time now) = 0;
 
   virtual Presence presence(PageNo page) = 0;
-  // Whether the guest has made no use of the page before this moment, or none since freeing it.
-  virtual bool is_new(PageNo /*page*/) const { return false; }
   // Whether `unused` pages turn `used` when the guest touches them.
   virtual bool sees_use() const { return false; }
   // What a frame costs: the chance that a recent victim is the next page to be missed.

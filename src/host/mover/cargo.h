@@ -2,6 +2,8 @@
 // durable, and then switches only those pages that nobody has changed or begun to change meanwhile.
 #pragma once
 
+#include <deque>
+
 #include "host/tiers.h"
 
 namespace tierswap {
@@ -10,6 +12,16 @@ struct Cargo {
   PageRef ref;
   PageEntry from;
   ByteView record;
+};
+
+// What one move has read: its cargo, and the bytes that the cargo points into.
+struct Haul {
+  ByteView keep(Bytes bytes) { return buffers.emplace_back(std::move(bytes)); }
+
+  std::vector<Cargo> cargo;
+  std::deque<Bytes> buffers;
+  bool is_whole = true;           // Or else a record could not be read, and stays behind.
+  Time demoted_at = Time::min();  // Of a haul from the pool: when its youngest record got there.
 };
 
 // The page's VM, if the page is still where the move found it and may be switched now.
@@ -22,24 +34,5 @@ bool is_sound(Index& index, const Cargo& cargo);
 // `demoted_at` is when the youngest of them left local NVM.
 Task<Result<>> ship(Tiers tiers, std::span<const Cargo> cargo, Time demoted_at, bool frees_space,
                     uint64_t& written);
-
-// Lets faults in during long work, but keeps about half of a busy loop: a fixed slice each turn
-// would starve the mover just when everyone waits for the room that it makes.
-class Breather {
- public:
-  explicit Breather(Loop& loop) : loop_(loop), busy_until_(loop.now() + kShortestSlice) {}
-  Task<> step() {
-    if (!loop_.is_past(busy_until_)) co_return;
-    const Time paused = loop_.now();
-    co_await loop_.yield();
-    busy_until_ = loop_.now() + std::max(loop_.now() - paused, kShortestSlice);
-  }
-
- private:
-  static constexpr Duration kShortestSlice = 5us;
-
-  Loop& loop_;
-  Time busy_until_;
-};
 
 }  // namespace tierswap

@@ -2,6 +2,7 @@
 
 #include "base/rare_path.h"
 #include "format/plain.h"
+#include "host/mover/breather.h"
 
 namespace tierswap {
 namespace {
@@ -63,7 +64,7 @@ Task<> Cleaner::keep_room() {
   for (LocalLog& local = tiers_.local;;) {
     Time next_look = kNever;
     if (under_way_ < std::min(local.shortfall(), kMostBytesAtOnce / local.extent_bytes())) {
-      if (!tiers_.pool.uploader.is_available() || !local.has_full_extents()) {
+      if (!tiers_.pool.room.takes_uploads() || !local.has_full_extents()) {
         local.blockage().note_setback(tiers_.loop.now());
       }
       if (const auto victim = co_await chooser_.choose(taken_)) {
@@ -103,9 +104,9 @@ Task<> Cleaner::clean(Victim victim) {
   tiers_.local.filled().notify();
 }
 
-Task<Cleaner::Haul> Cleaner::read_sound_records(ExtentId extent) {
+Task<Haul> Cleaner::read_sound_records(ExtentId extent) {
   Haul haul;
-  const ByteView bytes = haul.buffers.emplace_back(co_await tiers_.local.read(extent));
+  const ByteView bytes = haul.keep(co_await tiers_.local.read(extent));
   std::vector<Cargo> live = co_await live_by_headers(tiers_, extent, bytes);
   if (bytes_of(live) < tiers_.index.live_bytes(extent)) {
     live = live_by_tables(tiers_.index, extent, bytes);
@@ -131,10 +132,10 @@ Task<> Cleaner::rescue(Cargo cargo, Haul& haul) {
   const Version version = cargo.from.version;
   if (const auto cached = tiers_.dram.find(version)) {
     rare_path<"mover: a bad record is sealed anew from DRAM">();
-    cargo.record = haul.buffers.emplace_back(
-        vm->sealer.seal(cargo.ref.page, version, tiers_.loop.random(), {Bytes(*cached)}));
+    cargo.record =
+        haul.keep(vm->sealer.seal(cargo.ref.page, version, tiers_.loop.random(), {Bytes(*cached)}));
   } else {
-    cargo.record = haul.buffers.emplace_back(again.value_or(""));
+    cargo.record = haul.keep(again.value_or(""));
   }
   if (is_sound(tiers_.index, cargo)) co_return haul.cargo.push_back(cargo);
 

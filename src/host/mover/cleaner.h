@@ -14,12 +14,6 @@ class Cleaner {
   Cleaner(Tiers tiers, Promoter& promoter);
 
  private:
-  struct Haul {
-    std::deque<Bytes> buffers;
-    std::vector<Cargo> cargo;
-    bool is_whole = true;  // Or else a record could not be read, and stays behind.
-  };
-
   Task<> keep_room();
   Task<> clean(Victim victim);
   Task<Haul> read_sound_records(ExtentId extent);

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "host/mover/cargo.h"
+#include "host/mover/breather.h"
 
 namespace tierswap {
 namespace {
@@ -43,12 +43,12 @@ std::optional<Victim> VictimChooser::choose_among(const std::vector<Candidate>& 
   if (candidates.empty()) return {};
   const Bar bar = set_bar(candidates);
   const bool urgent = tiers_.local.writers_wait() || !tiers_.local.can_clean();
-  const bool patient = !urgent && tiers_.pool.uploader.is_available();
+  const bool patient = !urgent && tiers_.pool.room.takes_uploads();
   const Candidate& best = *std::ranges::max_element(
       candidates, {}, [&](const Candidate& c) { return patient ? merit(c, bar) : gain(c, bar); });
   const double extent_bytes = tiers_.local.extent_bytes();
   const bool meagre = gain(best, bar) < extent_bytes / (urgent ? 2 : 8);
-  if ((meagre || !tiers_.local.can_clean()) && tiers_.pool.uploader.is_available()) {
+  if ((meagre || !tiers_.local.can_clean()) && tiers_.pool.room.takes_uploads()) {
     return Victim{best.id, kAllLeave};
   }
   const double least_gain =
@@ -101,7 +101,7 @@ VictimChooser::Bar VictimChooser::set_bar(const std::vector<Candidate>& candidat
 }
 
 double VictimChooser::share_to_demote(const std::vector<Candidate>& candidates) const {
-  if (!tiers_.pool.uploader.is_available()) return 0;
+  if (!tiers_.pool.room.takes_uploads()) return 0;
   double spare = 0;
   double sampled = 1;
   double best_gain = 0;

@@ -12,12 +12,14 @@ struct PoolClient {
   PoolClient(Loop& loop, PoolLinks& links, Index& index, Stage& stage, ShardStats& stats,
              uint64_t segment_bytes, uint64_t floor_bytes)
       : credit(loop, links, stats, segment_bytes, floor_bytes),
-        uploader(loop, links, credit),
+        room(loop, links),
+        uploader(loop, links, credit, room),
         catalog(loop, links, uploader, index.segments(), stage),
-        surveyor(loop, links, uploader, catalog, index.segments()),
+        surveyor(loop, links, room, uploader, catalog, index.segments()),
         reader(loop, links, index.segments(), stats) {}
 
   CreditKeeper credit;
+  PoolRoom room;
   Uploader uploader;
   CatalogKeeper catalog;
   Surveyor surveyor;

@@ -13,9 +13,14 @@ constexpr Duration kRetryPause = 1s;
 
 }  // namespace
 
-Surveyor::Surveyor(Loop& loop, PoolLinks& links, Uploader& uploader, CatalogKeeper& catalog,
-                   SegmentTable& segments)
-    : loop_(loop), links_(links), uploader_(uploader), catalog_(catalog), segments_(segments) {
+Surveyor::Surveyor(Loop& loop, PoolLinks& links, const PoolRoom& room, Uploader& uploader,
+                   CatalogKeeper& catalog, SegmentTable& segments)
+    : loop_(loop),
+      links_(links),
+      room_(room),
+      uploader_(uploader),
+      catalog_(catalog),
+      segments_(segments) {
   scope_.spawn(keep_surveying());
 }
 
@@ -24,7 +29,7 @@ Task<> Surveyor::keep_surveying() {
     for (const Link& link : links_.all()) {
       const Visit& visit = visits_[link->id()];
       // A drop that a node missed may be all that makes the pool full.
-      const bool urgent = uploader_.pool_is_full() && loop_.now() >= visit.began + kRetryPause;
+      const bool urgent = room_.is_full() && loop_.now() >= visit.began + kRetryPause;
       const bool due =
           urgent || visit.connection != link->writes.connections() || loop_.now() >= visit.next;
       if (due && !visit.under_way && link->writes.responsive()) scope_.spawn(survey(link));

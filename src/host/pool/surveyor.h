@@ -9,8 +9,8 @@ namespace tierswap {
 
 class Surveyor {
  public:
-  Surveyor(Loop& loop, PoolLinks& links, Uploader& uploader, CatalogKeeper& catalog,
-           SegmentTable& segments);
+  Surveyor(Loop& loop, PoolLinks& links, const PoolRoom& room, Uploader& uploader,
+           CatalogKeeper& catalog, SegmentTable& segments);
 
  private:
   struct Visit {
@@ -26,6 +26,7 @@ class Surveyor {
 
   Loop& loop_;
   PoolLinks& links_;
+  const PoolRoom& room_;
   Uploader& uploader_;
   CatalogKeeper& catalog_;
   SegmentTable& segments_;

@@ -12,9 +12,6 @@ namespace {
 
 constexpr uint32_t kAttempts = 4;
 constexpr Duration kLookEvery = 50ms;
-constexpr double kTightSlack = 0.2;
-constexpr uint64_t kNegligibleBlocks = 16;
-constexpr Duration kFullPoolPause = 200ms;
 
 }  // namespace
 
@@ -39,7 +36,7 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
   const auto race = std::make_shared<Race>(loop_);
   for (Time began; !race->result && links_.writable().size() >= 2;) {
     const bool late = loop_.now() >= began + patience_.get() && links_.writable().size() > 2;
-    const bool may_try = race->attempts < kAttempts && (frees_space || !reserves_are_owed());
+    const bool may_try = race->attempts < kAttempts && (frees_space || !room_.reserves_are_owed());
     if (may_try && race->hopeful() < (late ? 2 : 1)) {
       // A name is never tried twice, so a late copy of a failed attempt is plain garbage.
       const Segment segment{.name = {links_.epoch(), next_count_++},
@@ -54,8 +51,7 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
     co_await race->news.wait_for(std::min(patience_.get(), kLookEvery));
   }
   race->is_over = true;
-  if (failed_with(race->result, Code::no_space))
-    full_until_ = loop_.now() + loop_.jitter(kFullPoolPause);
+  if (failed_with(race->result, Code::no_space)) room_.note_refusal();
   co_return race->result;
 }
 
@@ -64,7 +60,7 @@ Task<> Uploader::attempt(std::shared_ptr<Race> race, Segment segment, Bytes data
   unsettled_.insert(segment.name);
   std::vector<Link> nodes = best_first(data.size());
   // Compactions that fill one node's reserve while they free space on others would end for good.
-  if (race->attempts++ == 0 && frees_space && pool_is_tight()) {
+  if (race->attempts++ == 0 && frees_space && room_.is_tight()) {
     std::ranges::sort(nodes, std::greater(), [](const Link& link) {
       return std::pair(link->credit.compaction_room_bytes(), link->id());
     });
@@ -129,84 +125,11 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
   --partner->uploads;
   // Only the primary answers, so the partner's figure is an estimate until it next does.
   if (pb::Credit& credit = partner->credit; stored) {
-    const uint64_t space = round_up(segment.bytes, block_bytes());
+    const uint64_t space = round_up(segment.bytes, room_.block_bytes());
     credit.set_used_bytes(credit.used_bytes() + space);
     credit.set_room_bytes(credit.room_bytes() - std::min(space, credit.room_bytes()));
   }
   co_return stored;
-}
-
-// A compaction may borrow on one node and free on another. If new data then took what it freed, the
-// reserves would dwindle until no haul fitted, however much garbage there was.
-bool Uploader::reserves_are_owed() const {
-  uint64_t room = 0;
-  uint64_t reserves = 0;
-  for (const Link& link : links_.writable()) {
-    room += link->credit.compaction_room_bytes();
-    reserves += link->credit.reserve_bytes();
-  }
-  return room < reserves * 3 / 4;
-}
-
-bool Uploader::pool_is_tight() const { return pool_slack() < kTightSlack; }
-
-double Uploader::pool_slack() const {
-  if (loop_.now() - 5s < full_until_) return 0;
-  uint64_t used = 0;
-  uint64_t room = 0;
-  for (const Link& link : links_.writable()) {
-    used += link->credit.used_bytes();
-    room += link->credit.room_bytes();
-  }
-  return used == 0 ? 1 : static_cast<double>(room) / static_cast<double>(room + used);
-}
-
-std::optional<PoolNodeId> Uploader::underused_node() const {
-  const std::vector<Link> nodes = links_.writable();
-  if (nodes.size() < 3) return {};
-  uint64_t all_room = 0;
-  for (const Link& link : nodes) all_room += link->credit.room_bytes();
-  for (const Link& link : nodes) {
-    const uint64_t room = link->credit.room_bytes();
-    if (room > 2 * (all_room - room) + kNegligibleBlocks * block_bytes()) return link->id();
-  }
-  return {};
-}
-
-std::optional<PoolNodeId> Uploader::overused_node() const {
-  const std::vector<Link> nodes = links_.writable();
-  const uint64_t negligible = kNegligibleBlocks * block_bytes();
-  for (const Link& link : nodes) {
-    const pb::Credit& here = link->credit;
-    if (here.used_bytes() <= here.floor_bytes() + here.room_bytes()) continue;
-    const auto is_better = [&](const Link& other) {
-      const pb::Credit& there = other->credit;
-      return there.floor_bytes() > there.used_bytes() + negligible &&
-             there.compaction_room_bytes() > here.compaction_room_bytes();
-    };
-    if (std::ranges::count_if(nodes, is_better) >= 2) return link->id();
-  }
-  return {};
-}
-
-uint64_t Uploader::compaction_room() const {
-  std::vector<uint64_t> rooms = {0, 0};
-  for (const Link& link : links_.writable()) rooms.push_back(link->credit.compaction_room_bytes());
-  std::ranges::sort(rooms, std::greater());
-  return rooms[1] - rooms[1] % block_bytes();
-}
-
-size_t Uploader::writable_among(const std::vector<PoolNodeId>& nodes) const {
-  return std::ranges::count_if(nodes, [this](PoolNodeId id) {
-    const Link link = links_.find(id);
-    return link && link->takes_writes();
-  });
-}
-
-uint64_t Uploader::block_bytes() const {
-  uint32_t largest = 1;
-  for (const Link& link : links_.all()) largest = std::max(largest, link->credit.block_bytes());
-  return largest;
 }
 
 Serial Uploader::horizon() const {

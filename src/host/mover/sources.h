@@ -1,0 +1,35 @@
+// Chooses which pool segments to compact next. That costs two writes a record, so it waits until
+// most of the space is garbage, unless the pool is short. Then it also moves segments to a node
+// whose room would otherwise be of no use, and off one where the shard holds more than its due.
+#pragma once
+
+#include "host/tiers.h"
+
+namespace tierswap {
+
+class SourceChooser {
+ public:
+  explicit SourceChooser(Tiers tiers) : tiers_(tiers), room_(tiers.pool.room) {}
+
+  // Whether to choose at all, which takes a look at every segment.
+  bool is_worthwhile() const;
+  std::vector<Serial> choose();
+  // It is passed over for a while.
+  void note_unreadable(Serial name);
+
+ private:
+  using Candidates = std::multimap<double, const Segment*, std::greater<>>;  // By their garbage.
+
+  bool is_mostly_garbage() const;
+  double least_garbage() const;
+  // With `is_misplaced`, garbage does not count.
+  std::vector<Serial> choose_for(const std::function<bool(const Segment&)>& is_misplaced);
+  uint64_t freed_bytes(const Segment& segment, bool tight) const;
+  std::vector<Serial> first_haul(const Candidates& emptiest, bool evens_out) const;
+
+  Tiers tiers_;
+  const PoolRoom& room_;
+  std::map<Serial, Time> unreadable_until_;
+};
+
+}  // namespace tierswap

@@ -79,9 +79,9 @@ Task<> LinuxGuestMemory::listen(Watch& watch) {
 Task<> LinuxGuestMemory::take_events() {
   const Result<std::span<uffd_msg>> read = faults_.read(notes().inbox);
   if (!read) co_return stop(read.error());
+  // One that blocks always polls as ready.
   if (read->empty() && (::fcntl(faults_.fd(), F_GETFL) & O_NONBLOCK) == 0) {
-    co_return stop(
-        {Code::invalid, "the guest's userfaultfd must not block"});  // It polls as ready.
+    co_return stop({Code::invalid, "the guest's userfaultfd must not block"});
   }
   for (const uffd_msg event : *read) {
     if (event.event != UFFD_EVENT_REMOVE) continue;

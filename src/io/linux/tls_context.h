@@ -10,6 +10,7 @@ namespace tierswap {
 
 Result<boost::asio::ssl::context> make_tls_context(const TlsFiles& files);
 
+// The common name, by which a node is known.
 Result<std::string> name_in(const X509* certificate);
 
 // After a handshake: the other end's name, if it speaks our protocol.

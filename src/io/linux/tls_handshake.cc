@@ -39,18 +39,18 @@ TlsHandshake::TlsHandshake(TlsStream stream, Answer answer)
       answer_(std::move(answer)),
       timer_(stream_.socket().get_executor()) {}
 
-void TlsHandshake::dial(const HostPort& address) {
+void TlsHandshake::dial(const Address& address) {
   const auto found = [this](const Tcp::resolver::results_type& results) {
     connect({results.begin(), results.end()});
   };
+  const std::string port = std::to_string(address.port);
   // Names share one thread, where a number must not queue behind a slow one.
   const auto resolver = std::make_shared<Tcp::resolver>(stream_.socket().get_executor());
   error_code is_name;
-  const auto results =
-      resolver->resolve(address.host, address.port, Tcp::resolver::numeric_host, is_name);
+  const auto results = resolver->resolve(address.host, port, Tcp::resolver::numeric_host, is_name);
   if (!is_name) return found(results);
   resolver->async_resolve(
-      address.host, address.port, Tcp::resolver::numeric_service,
+      address.host, port, Tcp::resolver::numeric_service,
       [this, self = shared_from_this(), resolver, found](error_code error, const auto& results) {
         if (!failed(error)) found(results);
       });

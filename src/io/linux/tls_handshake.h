@@ -4,14 +4,10 @@
 
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/address.h"
 #include "io/linux/tls_connection.h"
 
 namespace tierswap {
-
-struct HostPort {
-  std::string host;
-  std::string port;
-};
 
 class TlsHandshake : public std::enable_shared_from_this<TlsHandshake> {
  public:
@@ -19,7 +15,7 @@ class TlsHandshake : public std::enable_shared_from_this<TlsHandshake> {
 
   TlsHandshake(TlsStream stream, Answer answer);
 
-  void dial(const HostPort& address);
+  void dial(const Address& address);
   void greet_caller();
   void give_up(std::string why);
 

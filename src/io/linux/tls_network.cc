@@ -21,12 +21,6 @@ using Connected = Result<std::unique_ptr<Connection>>;
 constexpr size_t kMaxHandshakes = 512;
 constexpr Duration kComplaintGap = 10s;
 
-Result<HostPort> split(const std::string& address) {
-  const Result<Address> parsed = parse_address(address);
-  if (!parsed) return fail(parsed);
-  return HostPort{parsed->host, std::to_string(parsed->port)};
-}
-
 Result<Fd> listen_on(const Tcp::endpoint& endpoint, const std::string& address) {
   Fd socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const int on = 1;
@@ -98,11 +92,12 @@ class TlsNetwork final : public Network {
       : loop_(loop), context_(std::move(context)) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address, Acceptor acceptor) override {
-    const Result<HostPort> parts = split(address);
+    const Result<Address> parts = parse_address(address);
     if (!parts) return fail(parts);
     boost::system::error_code error;
-    const auto found = Tcp::resolver(loop_.context())
-                           .resolve(parts->host, parts->port, Tcp::resolver::passive, error);
+    const auto found =
+        Tcp::resolver(loop_.context())
+            .resolve(parts->host, std::to_string(parts->port), Tcp::resolver::passive, error);
     if (error) return fail(Code::invalid, "cannot listen on " + address + ": " + error.message());
     const Tcp::endpoint endpoint = *found.begin();
     Result<Fd> socket = listen_on(endpoint, address);
@@ -117,7 +112,7 @@ class TlsNetwork final : public Network {
       if (!connected) connected.error().message.insert(0, "cannot reach " + address + ": ");
       promise.set(std::move(connected));
     };
-    if (const Result<HostPort> parts = split(address)) {
+    if (const Result<Address> parts = parse_address(address)) {
       std::make_shared<TlsHandshake>(
           TlsStream(Tcp::socket(loop_.context()), context_.native_handle()), answer)
           ->dial(*parts);

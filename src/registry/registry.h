@@ -7,20 +7,12 @@
 
 #include <vector>
 
-#include "base/ids.h"
 #include "format/common.pb.h"
 #include "format/registry.pb.h"
 #include "io/key_value.h"
+#include "registry/names.h"
 
 namespace tierswap {
-
-std::string host_name(uint32_t host);    // "host/3"
-std::string node_name(PoolNodeId node);  // "pool/0"
-std::string disk_name(OwnerId owner);    // "host/3/0"; a pool node's disk goes by the node's name.
-
-// The reverse of node_name() and disk_name(). Empty for any other name.
-std::optional<PoolNodeId> node_named(std::string_view name);
-std::optional<OwnerId> owner_named(std::string_view name);
 
 class Registry {
  public:

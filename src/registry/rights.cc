@@ -2,7 +2,9 @@
 
 #include <google/protobuf/util/json_util.h>
 
-#include "registry/registry.h"
+#include "format/common.pb.h"
+#include "format/registry.pb.h"
+#include "registry/names.h"
 
 namespace tierswap {
 namespace {

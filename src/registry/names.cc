@@ -1,0 +1,37 @@
+#include "registry/names.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <utility>
+
+namespace tierswap {
+namespace {
+
+// The number after the first slash, or 0.
+uint32_t number_in(std::string_view name) {
+  name.remove_prefix(name.find('/') + 1);
+  uint32_t number = 0;
+  std::from_chars(name.data(), name.data() + name.size(), number);
+  return number;
+}
+
+}  // namespace
+
+std::string host_name(uint32_t host) { return fmt::format("host/{}", host); }
+std::string node_name(PoolNodeId node) { return fmt::format("pool/{}", std::to_underlying(node)); }
+std::string disk_name(OwnerId owner) {
+  return fmt::format("host/{}/{}", host_of(owner), shard_of(owner));
+}
+
+std::optional<PoolNodeId> node_named(std::string_view name) {
+  const PoolNodeId node{number_in(name)};
+  return node_name(node) == name ? std::optional(node) : std::nullopt;
+}
+
+std::optional<OwnerId> owner_named(std::string_view name) {
+  const OwnerId owner = owner_id(number_in(name), number_in(name.substr(name.find('/') + 1)));
+  return disk_name(owner) == name ? std::optional(owner) : std::nullopt;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,19 @@
+// The names that nodes and disks go by: in certificates, in etcd's keys and before an operator.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+
+namespace tierswap {
+
+std::string host_name(uint32_t host);    // "host/3"
+std::string node_name(PoolNodeId node);  // "pool/0"
+std::string disk_name(OwnerId owner);    // "host/3/0"; a pool node's disk goes by the node's name.
+
+// The reverse of node_name() and disk_name(). Empty for any other name.
+std::optional<PoolNodeId> node_named(std::string_view name);
+std::optional<OwnerId> owner_named(std::string_view name);
+
+}  // namespace tierswap

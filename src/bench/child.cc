@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "daemon/process.h"
+#include "io/linux/fd.h"
 
 namespace tierswap {
 

@@ -7,7 +7,7 @@
 
 #include "base/address.h"
 #include "daemon/etcd_command.h"
-#include "daemon/process.h"
+#include "daemon/files.h"
 
 namespace tierswap {
 namespace {

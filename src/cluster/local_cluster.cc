@@ -9,6 +9,7 @@
 #include "cluster/health.h"
 #include "cluster/local_layout.h"
 #include "cluster/node_process.h"
+#include "daemon/files.h"
 #include "daemon/process.h"
 
 namespace tierswap {

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <thread>
 
+#include "daemon/files.h"
 #include "daemon/process.h"
 
 namespace tierswap {

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "daemon/daemons.h"
+#include "daemon/files.h"
 #include "daemon/host_control.h"
 #include "daemon/metrics.h"
 #include "daemon/mount_note.h"

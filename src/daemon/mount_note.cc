@@ -7,7 +7,7 @@
 
 #include <fstream>
 
-#include "daemon/process.h"
+#include "daemon/files.h"
 #include "daemon/real_machine.h"
 
 namespace tierswap {

@@ -1,4 +1,5 @@
 #include "daemon/daemons.h"
+#include "daemon/files.h"
 #include "daemon/metrics.h"
 #include "daemon/mount_note.h"
 #include "daemon/process.h"

@@ -1,72 +1,19 @@
 #include "daemon/process.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
-#include <sys/stat.h>
 #include <systemd/sd-daemon.h>
 
 #include <fstream>
-#include <thread>
+
+#include "io/linux/fd.h"
 
 // jemalloc's, which only the program links, and not with sanitizers.
 extern "C" [[gnu::weak]] int mallctl(const char*, void*, size_t*, void*, size_t);
 
 namespace tierswap {
-namespace {
-
-constexpr Duration kDyingTime = 3s;
-
-}  // namespace
-
-Result<> make_private_folder(const std::filesystem::path& folder) {
-  std::error_code ignored;
-  std::filesystem::create_directories(folder.parent_path(), ignored);
-  struct stat found{};
-  if ((::mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) ||
-      ::stat(folder.c_str(), &found) != 0) {
-    return fail_errno("cannot make the folder " + folder.string());
-  }
-  if (found.st_uid == ::geteuid()) return {};
-  return fail(Code::conflict, folder.string() + " belongs to another user; run as that user");
-}
-
-Result<> write_file(const std::filesystem::path& file, ByteView contents) {
-  std::error_code ignored;
-  std::filesystem::create_directories(file.parent_path(), ignored);
-  const std::filesystem::path draft = file.string() + ".new";
-  const Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!fd || ::write(fd.get(), contents.data(), contents.size()) != std::ssize(contents) ||
-      ::fsync(fd.get()) != 0 || ::rename(draft.c_str(), file.c_str()) != 0) {
-    return fail_errno("cannot write " + file.string());
-  }
-  return {};
-}
-
-Result<Fd> take_lock(const std::filesystem::path& file) {
-  if (const Result<> made = make_private_folder(file.parent_path()); !made) return fail(made);
-  Fd fd(::open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (!fd) return fail_errno("cannot open " + file.string());
-  const struct flock whole{.l_type = F_WRLCK};
-  const Time deadline = std::chrono::steady_clock::now() + kDyingTime;
-  while (::fcntl(fd.get(), F_SETLK, &whole) != 0) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      return fail(Code::conflict, fmt::format("{} is in use by process {}; stop that first",
-                                              file.parent_path().string(), lock_holder(file)));
-    }
-    std::this_thread::sleep_for(2ms);
-  }
-  return fd;
-}
-
-pid_t lock_holder(const std::filesystem::path& file) {
-  const Fd fd(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock whole{.l_type = F_WRLCK};
-  if (!fd || ::fcntl(fd.get(), F_GETLK, &whole) != 0 || whole.l_type == F_UNLCK) return 0;
-  return whole.l_pid;
-}
 
 Result<> become(std::vector<std::string> command) {
   std::vector<char*> argv;

@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "bench/parts/part.h"
-#include "daemon/process.h"
+#include "daemon/files.h"
 #include "format/histogram.h"
 #include "guest/input_file.h"
 

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "cluster/folder.h"
-#include "daemon/process.h"
+#include "daemon/files.h"
 
 namespace tierswap {
 namespace {

@@ -18,14 +18,12 @@ constexpr Duration kHelloTime = 5s;
 constexpr Duration kHandOverTime = 500ms;  // The last guest's exit may not have been noticed yet.
 constexpr Duration kLockPollTime = 200ms;
 
-}  // namespace
-
 // The lock file is empty unless the swap space may hold a guest's pages. So while a guest lives it
 // says that the VM is memory, even if the spec's word for that went with the host's disk.
-class MemoryEndpoint::Parts {
+class Endpoint final : public MemoryEndpoint {
  public:
-  Parts(LinuxLoop& loop, SwapSpace& space, Tenancy& tenancy, std::unique_ptr<UnixListener> listener,
-        std::string lock_path, Fd lock)
+  Endpoint(LinuxLoop& loop, SwapSpace& space, Tenancy& tenancy,
+           std::unique_ptr<UnixListener> listener, std::string lock_path, Fd lock)
       : loop_(loop),
         space_(space),
         tenancy_(tenancy),
@@ -41,14 +39,14 @@ class MemoryEndpoint::Parts {
     tasks_.spawn(accept());
   }
 
-  void dismiss(std::string reason) {
+  void dismiss(std::string reason) override {
     if (guest_ != nullptr)
       attach::send_verdict(guest_->socket, fail(Code::not_found, std::move(reason)));
     ::unlink(lock_path_.c_str());
   }
 
   Task<Result<>> set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
-                            Task<Result<>> set_quota) {
+                            Task<Result<>> set_quota) override {
     const Result<uint32_t> limit = check_limits(quota_bytes, resident_bytes);
     if (!limit) co_return fail(limit);
     // A crash leaves either quota, and the higher resident limit suits both.
@@ -64,10 +62,8 @@ class MemoryEndpoint::Parts {
     co_return result;
   }
 
-  uint32_t resident_limit() const {
-    return guest_ != nullptr ? guest_->memory->resident_limit() : 0;
-  }
-  bool guest_holds(PageNo page) const {
+  uint64_t resident_limit_bytes() const override { return resident_limit() * kPageSize; }
+  bool guest_holds(PageNo page) const override {
     return guest_ != nullptr && guest_->pager && guest_->pager->holds(page);
   }
 
@@ -77,6 +73,10 @@ class MemoryEndpoint::Parts {
     std::shared_ptr<LinuxGuestMemory> memory;
     std::optional<Pager> pager;
   };
+
+  uint32_t resident_limit() const {
+    return guest_ != nullptr ? guest_->memory->resident_limit() : 0;
+  }
 
   // The guest's resident limit to be.
   Result<uint32_t> check_limits(uint64_t quota_bytes, uint64_t resident_bytes) const {
@@ -187,6 +187,8 @@ class MemoryEndpoint::Parts {
   Scope tasks_;
 };
 
+}  // namespace
+
 Result<std::unique_ptr<MemoryEndpoint>> MemoryEndpoint::open(LinuxLoop& loop, SwapSpace& space,
                                                              Tenancy& tenancy,
                                                              const std::string& path) {
@@ -195,24 +197,8 @@ Result<std::unique_ptr<MemoryEndpoint>> MemoryEndpoint::open(LinuxLoop& loop, Sw
   const std::string lock_path = attach::lock_path(path);
   Fd lock(::open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!lock) return fail_errno("cannot open " + lock_path);
-  return std::unique_ptr<MemoryEndpoint>(new MemoryEndpoint(std::make_unique<Parts>(
-      loop, space, tenancy, std::move(*listener), lock_path, std::move(lock))));
+  return std::make_unique<Endpoint>(loop, space, tenancy, std::move(*listener), lock_path,
+                                    std::move(lock));
 }
-
-MemoryEndpoint::MemoryEndpoint(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
-MemoryEndpoint::~MemoryEndpoint() = default;
-
-Task<Result<>> MemoryEndpoint::set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
-                                          Task<Result<>> set_quota) {
-  return parts_->set_limits(quota_bytes, resident_bytes, std::move(set_quota));
-}
-
-uint64_t MemoryEndpoint::resident_limit_bytes() const {
-  return uint64_t{parts_->resident_limit()} * kPageSize;
-}
-
-bool MemoryEndpoint::guest_holds(PageNo page) const { return parts_->guest_holds(page); }
-
-void MemoryEndpoint::dismiss(std::string reason) { parts_->dismiss(std::move(reason)); }
 
 }  // namespace tierswap

@@ -21,26 +21,20 @@ class MemoryEndpoint {
                                                       Tenancy& tenancy, const std::string& path);
 
   // Leaves no task behind. An attached guest keeps its pages, and waits for the next endpoint.
-  ~MemoryEndpoint();
+  virtual ~MemoryEndpoint() = default;
 
   // Stops the guest for good instead, as when its VM is removed.
-  void dismiss(std::string reason);
+  virtual void dismiss(std::string reason) = 0;
 
   // Runs `set_quota`, and then holds the guest to the new limits, unless it could not work within
   // them. Zero keeps its resident limit. No guest gets in meanwhile; the endpoint must outlive
   // this.
-  Task<Result<>> set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
-                            Task<Result<>> set_quota);
+  virtual Task<Result<>> set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
+                                    Task<Result<>> set_quota) = 0;
 
   // Zero and false while no guest is attached.
-  uint64_t resident_limit_bytes() const;
-  bool guest_holds(PageNo page) const;
-
- private:
-  class Parts;
-  explicit MemoryEndpoint(std::unique_ptr<Parts> parts);
-
-  std::unique_ptr<Parts> parts_;
+  virtual uint64_t resident_limit_bytes() const = 0;
+  virtual bool guest_holds(PageNo page) const = 0;
 };
 
 }  // namespace tierswap

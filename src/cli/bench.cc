@@ -61,7 +61,8 @@ Result<> bench(Arguments arguments) {
     return fail(Code::invalid, "name a scenario, such as workloads/smoke.toml, or give --floor");
   }
   if (!arguments.policy.empty() && make_policy(arguments.policy) == nullptr) {
-    return fail(Code::invalid, "there is no policy " + arguments.policy + "; use heat or naive");
+    return fail(Code::invalid,
+                "there is no policy " + arguments.policy + "; use " + policy_names());
   }
   if (!arguments.guests.empty()) {
     arguments.options.guests = arguments.guests == "nbd" ? GuestKind::nbd : GuestKind::memory;
@@ -121,7 +122,8 @@ const Command kBench([](CLI::App& program) {
   command
       .add_option("--guests", arguments->guests, "Default: memory, where userfaultfd is allowed")
       ->check(CLI::IsMember({"memory", "nbd"}));
-  auto* policy = command.add_option("--policy", arguments->policy, "heat (the default) or naive");
+  auto* policy =
+      command.add_option("--policy", arguments->policy, policy_names() + "; heat by default");
   command
       .add_option("--peer", arguments->options.peer,
                   "Run this in tierswap's place. linux and zswap need root, and change the "

@@ -94,7 +94,7 @@ Settings settings_of(HostConfig& config) {
               kRequired},
              {"sockets", &config.sockets,
               "The folder for the VMs' sockets. Empty: the runtime folder."},
-             {"policy", &config.policy, "What places pages: heat or naive."},
+             {"policy", &config.policy, "What places pages: " + policy_names() + "."},
              {"overbook", &config.overbook,
               "Quotas may add up to this many times the space behind them."},
              {"threads", &config.threads,
@@ -159,7 +159,7 @@ Result<> check(const HostConfig& config) {
   if (!(config.overbook >= 1)) return fail(Code::invalid, "`overbook` must be 1 or more");
   if (!make_policy(config.policy)) {
     return fail(Code::invalid,
-                fmt::format("there is no policy '{}'; use heat or naive", config.policy));
+                fmt::format("there is no policy '{}'; use {}", config.policy, policy_names()));
   }
   return check(static_cast<const StorageConfig&>(config));
 }

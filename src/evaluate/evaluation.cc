@@ -94,8 +94,8 @@ Result<std::vector<Evaluation>> evaluate(const Scenario& scenario,
                                          const std::vector<std::string>& policies) {
   for (const std::string& name : policies) {
     if (name == kOptimum || make_policy(name)) continue;
-    return fail(Code::invalid,
-                fmt::format("no policy is called {}; use heat, naive or optimum", name));
+    return fail(Code::invalid, fmt::format("no policy is called {}; use {}, or {}", name,
+                                           policy_names(), kOptimum));
   }
   const auto workload = Workload::load(scenario);
   if (!workload) return fail(workload);

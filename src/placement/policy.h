@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -97,5 +98,7 @@ class Policy {
 
 // Null for an unknown name.
 std::unique_ptr<Policy> make_policy(std::string_view name);
+// For messages: "heat or naive".
+std::string policy_names();
 
 }  // namespace tierswap

@@ -54,5 +54,5 @@ with nine nodes on one machine and kills for power losses, which shows nothing a
 
 - `stolen_keys` at first sent requests in a form that is refused to everyone, and so proved nothing. Only its control, that a node can write its own record, showed that. We took the form from the wire.
 - `copies_before_reservations` at first lost one node of three, and passed on the old build too. It now loses three of five.
-- The run on 68adc08 took a helper function for a 47th scenario, which failed at once.
+- The run on 68adc08 took an ordinary function for a 47th scenario, which failed at once.
 - `copied_disk` spent 90 s on a connection to the paused original, whose sockets the copy shared. It now has its own.

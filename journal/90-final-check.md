@@ -28,7 +28,7 @@ Findings 1 and 3 depend on timing. That they did not show in every run on 7310ec
 
 `queued_write` fails on 7310ec4. Two weaknesses remain. For a moment after a drain began, hosts were shown as POOL_UNREACHABLE; we did not look
 again after the remedy. And `broken_link` can still fail by chance: it ends its cut only when every page is written, so a write that rightly waits for the cut
-to end would hold it up. We also read 76bc489, which makes the audit wait for a silent host's figures; it is as strict as before.
+to end would hold it up. We also read 23db022, which makes the audit wait for a silent host's figures; it is as strict as before.
 
 ## What is promised
 

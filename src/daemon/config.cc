@@ -100,7 +100,7 @@ Settings settings_of(HostConfig& config) {
              {"threads", &config.threads,
               "Each takes an equal share of DRAM and NVM. Fixed once started."},
              {"hold_s", &config.hold_s,
-              "How long a swap disk's write waits for room before it is refused."},
+              "How long making room may fail before a swap disk's write is refused."},
              {"shield", &config.shield,
               "Whether to lock the daemon's memory and keep the OOM killer off it."},
              {"vm_metrics", &config.vm_metrics, "Whether the metrics include series for each VM."},

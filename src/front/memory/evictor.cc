@@ -6,46 +6,13 @@
 namespace tierswap {
 namespace {
 
-constexpr uint32_t kMostAway = 4096;
-
-constexpr uint32_t kSavesPerTurn = 1;  // Each is encrypted on the loop, where faults wait.
-constexpr uint32_t kLeastQuotaSlack = 16;
 constexpr Duration kRetryTime = 1ms;
 // Snapshots that take this long have queued, so there is no time to spare for packing them well.
 constexpr Duration kSlowSnapshots = 5ms;
-
-// A guest that has this many vacant frames can wait until the shard has worked off its backlog.
-constexpr int64_t kFramesToWaitWith = 5;
-constexpr uint32_t kUrgentBatch = 8;
-constexpr uint32_t kUsualBatch = 16;
 constexpr Duration kBacklogPollTime = 5ms;
-
-// Victims that take this long may be waiting for the pool, and others are tried beside them.
-constexpr Duration kStuckTime = 40ms;
-// If they wait for room, others would only join them; but some may need no write, and so no room.
-constexpr Duration kStuckForRoomTime = 1s;
 constexpr Duration kCutOffPollTime = 100ms;
 
-uint32_t most_away(uint32_t resident_limit) {
-  return std::clamp(resident_limit / 4, 2U, kMostAway);
-}
-
-uint64_t quota_pages(const Paging& paging) { return paging.space.spec().quota_bytes() / kPageSize; }
-
-// A vacant frame is one more page stored, so a tight quota limits them.
-uint32_t most_away_within_quota(const Paging& paging) {
-  const uint64_t pages = paging.memory->pages();
-  const uint64_t most = most_away(paging.resident_limit);
-  if (quota_pages(paging) >= pages) return most;
-  return std::min(most, quota_pages(paging) + paging.resident_limit - pages);
-}
-
 }  // namespace
-
-uint64_t Evictor::least_quota(uint32_t pages, uint32_t resident_limit) {
-  if (resident_limit >= pages) return 0;
-  return pages - resident_limit + std::min(most_away(resident_limit), kLeastQuotaSlack);
-}
 
 Evictor::Evictor(const Paging& paging, Frames& frames, Sweeper& sweeper,
                  std::function<void()> on_frames_vacated)
@@ -53,8 +20,7 @@ Evictor::Evictor(const Paging& paging, Frames& frames, Sweeper& sweeper,
       frames_(frames),
       sweeper_(sweeper),
       on_frames_vacated_(std::move(on_frames_vacated)),
-      most_away_(most_away_within_quota(paging)),
-      headroom_(most_away_ / 2),
+      pace_(paging, frames),
       unsaved_(paging.space.backlog()),
       fingerprinter_(std::make_shared<Fingerprinter>(paging.key)),
       shortage_(paging.loop),
@@ -68,45 +34,29 @@ void Evictor::start() {
 }
 
 void Evictor::on_frame_wanted() {
-  headroom_.on_frame_wanted(paging_.loop.now(), window_.typical_swap_out());
+  pace_.on_frame_wanted();
   check_headroom();
 }
 
 void Evictor::check_headroom() {
-  if (frames_.vacant() <= 0 || victims_wanted(false) > 0) shortage_.notify();
+  if (frames_.vacant() <= 0 || pace_.victims_wanted(victims_, false) > 0) shortage_.notify();
 }
 
 void Evictor::wake_when_left(PageNo page) { to_wake_.insert(page); }
-
-uint32_t Evictor::victims_wanted(bool stuck) const {
-  if (frames_.vacant() >= frames_.absent()) return 0;  // Everything fits.
-  const int64_t away = frames_.vacant() + victims_;
-  const int64_t most_victims = std::min(most_away_, (stuck ? 2 : 1) * window_.pages());
-  if (!stuck && (away >= headroom_.low() || victims_ > window_.batch())) return 0;
-  const int64_t goal = stuck ? most_away_ : headroom_.high();
-  return std::clamp<int64_t>(std::min(goal - away, most_victims - victims_), 0, window_.batch());
-}
-
-uint32_t Evictor::victims_admitted() const {
-  if (!paging_.space.backlog().is_full(paging_.loop.now())) return kUsualBatch;
-  return frames_.vacant() < kFramesToWaitWith ? kUrgentBatch : 0;
-}
 
 Task<> Evictor::choose() {
   Loop& loop = paging_.loop;
   for (;;) {
     if (loop.now() < resume_at_) co_await loop.sleep(resume_at_ - loop.now());
     const bool full = frames_.vacant() <= 0 && victims_ > 0;
-    const Duration patience = paging_.space.is_short_of_room()
-                                  ? kStuckForRoomTime
-                                  : kStuckTime + 2 * window_.typical_swap_out();
+    const Duration patience = pace_.patience();
     const bool stuck = full && loop.now() - last_progress_ >= patience;
-    const uint32_t wanted = victims_wanted(stuck);
+    const uint32_t wanted = pace_.victims_wanted(victims_, stuck);
     if (wanted == 0) {
       co_await shortage_.wait(full ? loop.now() + patience : kNever);
       continue;
     }
-    const uint32_t admitted = std::min(wanted, victims_admitted());
+    const uint32_t admitted = std::min(wanted, pace_.victims_admitted());
     if (admitted == 0) {
       rare_path<"pager: victims wait for the backlog">();
       co_await shortage_.wait_for(loop.jitter(kBacklogPollTime));
@@ -134,11 +84,11 @@ Task<> Evictor::evict(std::vector<PageNo> victims) {
         });
     co_await taken;
     snapshots_took_ = paging_.loop.now() - asked;
-    for (uint32_t begun = 0; Snapshot & snapshot : snapshots->taken) {
+    for (Snapshot& snapshot : snapshots->taken) {
       Scope& saving = saving_[snapshot.page];
       saving.spawn(save(std::move(snapshot), chosen));
       saving_began_.notify();
-      if (++begun % kSavesPerTurn == 0) co_await paging_.loop.yield();
+      co_await paging_.loop.yield();  // Each is encrypted on the loop, where faults wait.
     }
     victims = std::move(snapshots->missed);
     if (victims.empty()) break;
@@ -180,7 +130,7 @@ Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
   const Result<> stored = co_await space.swap_out(page, std::move(snapshot.contents), deadline);
   const Duration took = paging_.loop.now() - chosen;
   space.count_swap_out(took);
-  window_.on_swap_out(took);
+  pace_.on_swap_out(took);
   co_return stored.has_value();
 }
 
@@ -200,7 +150,7 @@ Task<> Evictor::cancel_blocked() {
 }
 
 bool Evictor::is_at_quota(PageNo page) const {
-  const uint64_t quota = quota_pages(paging_);
+  const uint64_t quota = paging_.space.spec().quota_bytes() / kPageSize;
   return quota * kPageSize < paging_.space.spec().size_bytes() && !paging_.space.is_stored(page) &&
          paging_.space.used_pages() + writes_ >= quota;
 }
@@ -223,9 +173,8 @@ Task<> Evictor::discard() {
   for (;;) {
     while (to_discard_.empty()) co_await saved_.wait();
     // Frames that came back one by one would each cost a starved guest a fault.
-    const Time latest = paging_.loop.now() + window_.typical_swap_out();
-    while (to_discard_.size() < std::min(victims_, window_.batch()) &&
-           paging_.loop.now() < latest) {
+    const Time latest = paging_.loop.now() + pace_.typical_swap_out();
+    while (to_discard_.size() < std::min(victims_, pace_.batch()) && paging_.loop.now() < latest) {
       co_await saved_.wait(latest);
     }
     std::vector<PageNo> pages = std::exchange(to_discard_, {});

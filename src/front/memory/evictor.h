@@ -8,18 +8,14 @@
 #include <functional>
 #include <map>
 
-#include "front/memory/headroom.h"
+#include "front/memory/pace.h"
 #include "front/memory/snapshot.h"
 #include "front/memory/sweeper.h"
-#include "front/memory/window.h"
 
 namespace tierswap {
 
 class Evictor {
  public:
-  // The least quota, in pages, with which such a guest can be evicted from.
-  static uint64_t least_quota(uint32_t pages, uint32_t resident_limit);
-
   Evictor(const Paging& paging, Frames& frames, Sweeper& sweeper,
           std::function<void()> on_frames_vacated);
 
@@ -31,8 +27,6 @@ class Evictor {
   void wake_when_left(PageNo page);
 
  private:
-  uint32_t victims_wanted(bool stuck) const;
-  uint32_t victims_admitted() const;
   Task<> choose();
   Task<> evict(std::vector<PageNo> victims);
   Task<> save(Snapshot snapshot, Time chosen);
@@ -46,9 +40,7 @@ class Evictor {
   Frames& frames_;
   Sweeper& sweeper_;
   std::function<void()> on_frames_vacated_;
-  uint32_t most_away_;  // Vacant frames and victims together.
-  Headroom headroom_;
-  Window window_;
+  Pace pace_;
   Backlog::Share unsaved_;
   std::shared_ptr<Fingerprinter> fingerprinter_;  // The offloaded work's own.
 

@@ -105,7 +105,7 @@ Result<> Pager::admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_li
     return fail(Code::invalid,
                 fmt::format("the resident limit must be at least {}", size(kLeastResidentPages)));
   }
-  const uint64_t least = Evictor::least_quota(pages, resident_limit);
+  const uint64_t least = Pace::least_quota(pages, resident_limit);
   if (least > vm.quota_bytes() / kPageSize) {
     return fail(Code::over_quota,
                 fmt::format("holding {} in {} needs a quota of {}KiB, and VM {} has {}; raise the "

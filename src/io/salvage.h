@@ -10,18 +10,20 @@ namespace tierswap {
 
 struct Salvaged {
   Bytes bytes;
-  uint32_t unreadable_sectors = 0;
+  std::vector<uint64_t> unreadable;  // The offsets of such sectors.
 };
 
 inline Task<Salvaged> salvage(Nvm& nvm, uint64_t offset, uint64_t length) {
   auto bytes = co_await nvm.read(offset, length);
   if (!bytes && length <= kSectorSize) bytes = co_await nvm.read(offset, length);
   if (bytes) co_return Salvaged{std::move(*bytes)};
-  if (length <= kSectorSize) co_return Salvaged{Bytes(length, 0), 1};
+  if (length <= kSectorSize) co_return Salvaged{Bytes(length, 0), {offset}};
   const uint64_t half = round_up(length / 2, kSectorSize);
-  const Salvaged first = co_await salvage(nvm, offset, half);
+  Salvaged all = co_await salvage(nvm, offset, half);
   const Salvaged rest = co_await salvage(nvm, offset + half, length - half);
-  co_return Salvaged{first.bytes + rest.bytes, first.unreadable_sectors + rest.unreadable_sectors};
+  all.bytes += rest.bytes;
+  all.unreadable.insert(all.unreadable.end(), rest.unreadable.begin(), rest.unreadable.end());
+  co_return all;
 }
 
 // The fault may pass, and starting without what could not be read would give it up for good.

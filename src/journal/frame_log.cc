@@ -1,5 +1,7 @@
 #include "journal/frame_log.h"
 
+#include <algorithm>
+
 #include "format/frame.h"
 
 namespace tierswap {
@@ -27,12 +29,20 @@ Task<std::optional<FrameLog::Entry>> FrameLog::read(LogPosition position) {
 }
 
 Task<ByteView> FrameLog::read_ahead(uint64_t offset) {
+  last_frame_sought_ = offset;
   const ExtentId extent = extents_.at(offset);
   if (buffered_ != extent) {
     buffer_ = co_await salvage(nvm_, extents_.offset_of(extent), extents_.bytes());
     buffered_ = extent;
   }
   co_return ByteView(buffer_.bytes).substr(offset - extents_.offset_of(extent));
+}
+
+bool FrameLog::end_is_in_doubt() const {
+  const auto may_be_in_frame = [this](uint64_t sector) {
+    return last_frame_sought_ <= sector && sector < last_frame_sought_ + kMaxFrameBytes;
+  };
+  return std::ranges::count_if(buffer_.unreadable, may_be_in_frame) > 1;
 }
 
 void FrameLog::end_reading() {

@@ -31,7 +31,7 @@ class FrameLog {
   void accept(const Entry& entry);
 
   // Whether the last read may have found nothing only because the disk would not give it.
-  bool end_is_in_doubt() const { return buffer_.unreadable_sectors > 1; }
+  bool end_is_in_doubt() const;
   void end_reading();
 
   // Adds the commit's frames to `writes`. Fails if the disk has no extent left.
@@ -52,6 +52,7 @@ class FrameLog {
   LogPosition end_;
   std::optional<ExtentId> buffered_;
   Salvaged buffer_;
+  uint64_t last_frame_sought_ = 0;
 };
 
 }  // namespace tierswap

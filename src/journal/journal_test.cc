@@ -118,6 +118,38 @@ TEST(Journal, SurvivesAnyOneBadSector) {
   }
 }
 
+TEST(Journal, SurvivesABadSectorInEveryFrame) {
+  Node node;
+  node.restart();
+  sim::Disk& disk = node.computer.disk;
+  std::vector<uint64_t> frames;
+  disk.on_write = [&](const NvmWrite& frame) { frames.push_back(frame.offset); };
+  for (uint64_t counter = 0; counter < 5; ++counter) {
+    node.set(counter, counter);
+    node.commit();
+  }
+  disk.on_write = nullptr;
+  for (const uint64_t offset : frames) disk.make_unreadable(offset);
+  ASSERT_TRUE(node.open());
+  EXPECT_EQ(node.state.values.size(), 5);
+}
+
+TEST(Journal, DoesNotWriteOverDataThatItCouldNotRead) {
+  const Bytes data(kSectorSize, 'd');
+  Node node;
+  node.restart();
+  sim::Disk& disk = node.computer.disk;
+  const uint64_t offset = node.journal->offset_of(*node.journal->allocate());
+  node.journal->write(offset, data);
+  node.commit();
+  node.computer.kill();
+  disk.on_read = [&](uint64_t at, uint64_t) { disk.reads_fail = at == offset; };
+  ASSERT_TRUE(node.open());
+  disk.on_read = nullptr;
+  disk.reads_fail = false;
+  EXPECT_EQ(node.world.run(disk.read(offset, data.size())), data);
+}
+
 TEST(Journal, HaltsOnAFailedSync) {
   Node node;
   node.restart();

@@ -53,13 +53,14 @@ Task<Result<>> Journal::settle_last(FrameLog::Entry last) {
   const bool acknowledged = machine_.witness.read() >= mark;
   std::vector<NvmWrite> writes = last.frames;
   for (const auto& data : last.commit.data()) {
-    auto [bytes, unreadable_sectors] = co_await salvage(machine_.nvm, data.offset(), data.length());
-    if (unreadable_sectors > 1) co_return too_unreadable();
+    auto [bytes, unreadable] = co_await salvage(machine_.nvm, data.offset(), data.length());
+    if (unreadable.size() > 1) co_return too_unreadable();
     if (!acknowledged && checksum(bytes) != data.checksum()) {
       rare_path<"journal: a commit with torn data is dropped">();
       co_return {};
     }
-    writes.push_back({data.offset(), std::move(bytes)});
+    // What could not be read may yet be there, and was synced if it was acknowledged.
+    if (unreadable.empty() || !acknowledged) writes.push_back({data.offset(), std::move(bytes)});
   }
   const auto rewritten = co_await machine_.nvm.persist(std::move(writes));
   if (rewritten) accept(last);

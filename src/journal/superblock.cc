@@ -55,7 +55,7 @@ Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superb
   uint32_t unreadable = 0;
   for (const uint64_t offset : kOffsets) {
     const Salvaged sector = co_await salvage(nvm, offset, kSectorSize);
-    unreadable += sector.unreadable_sectors;
+    unreadable += sector.unreadable.size();
     const auto copy = decode(sector.bytes);
     if (copy && (!newest || copy->generation() > newest->generation())) newest = copy;
   }

@@ -158,6 +158,26 @@ TEST_F(ShardTest, APauseLongerThanTheHoldRefusesNoWrite) {
   }
 }
 
+TEST_F(ShardTest, APauseJustAfterASetbackRefusesNoWrite) {
+  fill(0);
+  world.loop.at(world.now() + 10us, [this] {
+    for (auto& node : pool.nodes) node.computer.process.pause();
+  });
+  world.loop.at(world.now() + 2s, [this] {
+    computer.process.pause();
+    for (auto& node : pool.nodes) node.computer.process.resume();
+  });
+  world.loop.at(world.now() + 15s, [this] { computer.process.resume(); });
+  fill(1);
+}
+
+TEST_F(ShardTest, AWriteThatWaitsForAnUnreadableLogIsRefused) {
+  computer.disk.reads_fail = true;
+  Result<> written;
+  for (PageNo page = 0; written && page < kPages; ++page) written = world.run(write(page, 0));
+  EXPECT_TRUE(failed_with(written, Code::no_space));
+}
+
 TEST_F(ShardTest, WithoutRoomAWriteIsRefusedWhenItsHoldEnds) {
   pool.kill(0);
   pool.kill(1);

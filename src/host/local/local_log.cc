@@ -19,6 +19,7 @@ LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, Stage& stage
       stage_(stage),
       random_(machine.loop.random()),
       writers_(machine.loop),
+      blockage_(machine.loop),
       filled_(machine.loop) {
   index_.on_extent_emptied = [this](ExtentId id) { free_if_closed(id); };
   journal_.on_extents_freed([this] { writers_.call_next(); });
@@ -80,7 +81,7 @@ bool LocalLog::is_down_to_reserve() const { return journal_.free_extents() <= kC
 
 Task<bool> LocalLog::wait_for_room(VmId vm, Hold hold) {
   rare_path<"host: a swap-out waits for room">();
-  const Time end = blockage_.earliest_end(hold, loop_.now());
+  const Time end = blockage_.earliest_end(hold);
   if (loop_.now() >= end) co_return false;
   // Thousands may wait for room that holds dozens, so each wakes the next only while some is left.
   // So does one that is cancelled, as it may have been called.

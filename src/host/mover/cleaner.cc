@@ -65,7 +65,7 @@ Task<> Cleaner::keep_room() {
     Time next_look = kNever;
     if (under_way_ < std::min(local.shortfall(), kMostBytesAtOnce / local.extent_bytes())) {
       if (!tiers_.pool.room.takes_uploads() || !local.has_full_extents()) {
-        local.blockage().note_setback(tiers_.loop.now());
+        local.blockage().note_setback();
       }
       if (const auto victim = co_await chooser_.choose(taken_)) {
         scope_.spawn(clean(*victim));
@@ -97,6 +97,7 @@ Task<> Cleaner::clean(Victim victim) {
   }
   --under_way_;
   if (!is_whole) {
+    tiers_.local.blockage().note_setback();
     tiers_.local.filled().notify();
     co_await tiers_.loop.sleep(kUnreadablePause);
   }
@@ -174,7 +175,7 @@ Task<> Cleaner::demote_cold(const std::vector<Cargo>& cargo, float coldest_to_st
     tiers_.stats.pingpong_bytes += 2 * returning_bytes;
     if (written > 0) tiers_.local.blockage().note_progress();
   } else {
-    tiers_.local.blockage().note_setback(tiers_.loop.now());
+    tiers_.local.blockage().note_setback();
   }
   tiers_.stats.demoted_bytes += 2 * written;
 }

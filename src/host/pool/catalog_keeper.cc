@@ -27,6 +27,7 @@ CatalogKeeper::CatalogKeeper(Loop& loop, PoolLinks& links, Uploader& uploader,
       uploader_(uploader),
       segments_(segments),
       stage_(stage),
+      blockage_(loop),
       published_(loop) {
   scope_.spawn(watch_nodes());
   scope_.spawn(keep_publishing());
@@ -37,7 +38,7 @@ Task<bool> CatalogKeeper::publish(Hold hold) {
   stale_ = true;
   segments_.changed().notify();
   while (acknowledged_ < wanted) {
-    const Time end = blockage_.earliest_end(hold, loop_.now());
+    const Time end = blockage_.earliest_end(hold);
     if (loop_.now() >= end) co_return false;
     co_await published_.wait(end);
   }
@@ -60,7 +61,7 @@ Task<> CatalogKeeper::keep_publishing() {
   for (;;) {
     while (!stale_ && !segments_.has_changes()) co_await segments_.changed().wait();
     while (!choose_keepers()) {
-      blockage_.note_setback(loop_.now());
+      blockage_.note_setback();
       co_await links_.changed().wait();
     }
 
@@ -76,7 +77,7 @@ Task<> CatalogKeeper::keep_publishing() {
       if (!emptied.empty()) scope_.spawn(retire(std::move(emptied)));
     } else {
       rare_path<"host: a catalog goes unacknowledged">();
-      blockage_.note_setback(loop_.now());
+      blockage_.note_setback();
       stale_ = true;
       co_await loop_.sleep(began + loop_.jitter(kRetryPause) - loop_.now());
     }

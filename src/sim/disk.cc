@@ -37,6 +37,7 @@ Future<Result<Bytes>> Disk::read(uint64_t offset, uint64_t length) {
 }
 
 Result<Bytes> Disk::read_now(uint64_t offset, uint64_t length) {
+  reads_missed += reads_fail ? 1 : 0;
   if (reads_fail) return fail(Code::io, "the device is away");
   const uint64_t end = offset + length;
   if (const auto bad = unreadable_.lower_bound(sector_of(offset));

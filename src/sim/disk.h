@@ -42,6 +42,7 @@ class Disk final : public Nvm {
   Bandwidth writing;
   bool syncs_fail = false;
   bool reads_fail = false;
+  uint64_t reads_missed = 0;  // For that reason.
   std::function<void(uint64_t offset, uint64_t length)> on_read;
   std::function<void(const NvmWrite&)> on_write;
 

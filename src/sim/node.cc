@@ -41,6 +41,7 @@ void Node::start() {
   spdlog::debug("{} starts", name_);
   ++starts_;
   computer().boot();
+  computer().disk.reads_missed = 0;
   life_.emplace().spawn(run());
 }
 
@@ -57,7 +58,8 @@ Task<> Node::run() {
 void Node::on_daemon_stopped(const std::string& reason) {
   const bool met_other_disk =
       reason.starts_with("another process has served as") && std::exchange(disk_was_swapped, false);
-  const bool could_not_read = reason.starts_with("the NVM cannot be read") && reads_have_failed;
+  const bool could_not_read =
+      reason.starts_with("the NVM cannot be read") && computer().disk.reads_missed > 1;
   if (!computer().disk.syncs_fail && !met_other_disk && !could_not_read)
     violation("{} stopped without cause: {}", name_, reason);
   serving_ = false;

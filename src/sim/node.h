@@ -1,6 +1,6 @@
 // A computer and the daemon that it runs, kept as a service manager would: a daemon that stops over
-// a failed sync or a swapped disk is started again. One that stops for any other reason ends the
-// simulation.
+// a failed sync, a swapped disk or reads that failed in this very start is started again. One that
+// stops for any other reason ends the simulation.
 #pragma once
 
 #include <deque>

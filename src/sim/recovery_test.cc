@@ -206,7 +206,6 @@ TEST(RecoveryTraps, ADiskThatCannotBeReadIsNotTakenForAnEmptyOrAnOldOne) {
     Scene scene;
     Disk& disk = scene.host.computer().disk;
     scene.host.kill();
-    scene.host.reads_have_failed = true;
     int reads = 0;
     disk.on_read = [&](uint64_t, uint64_t) { disk.reads_fail = reads++ >= good_reads; };
     scene.host.start();

@@ -43,7 +43,8 @@ def partitions(rig):
 def broken_link(rig):
     """Pool nodes that cannot reach each other, or a host that reaches just two, still leave room in reach.
 
-    No write is refused. Those of `whole` must finish during the cut. One of `a` may wait for its end, behind a part of a page.
+    No write is refused. Those of `whole` must finish during the cut. So must those of `a`, unless the host is cut off from
+    both copies of a page: a write of a part of it then waits for the cut's end, and others behind it.
     """
     populate(rig, pool_nvm="96MiB")
     rig.add_vm("whole", 0, 16)
@@ -53,7 +54,7 @@ def broken_link(rig):
         with ThreadPoolExecutor(1) as threads, rig.cut(these, those):
             mixed = threads.submit(rig.each_page, "a", "write")
             answers = list(rig.each_page("whole", "write").values())
-            wait([mixed], timeout=15)  # Longer than a write is held.
+            wait([mixed], timeout=15 if these == "host/0" else None)  # Longer than a write is held.
         answers += mixed.result().values()
         rig.expect(not any(error for error, _ in answers), f"refused, with {these} cut from {those}")
         rig.heal()

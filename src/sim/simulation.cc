@@ -32,7 +32,7 @@ void Simulation::run() {
   scope_.spawn(keep_auditing());
   Storm storm(cluster);
   add_vms();
-  for (uint32_t i = 0; i < cluster.plan.storms; ++i) {
+  for (uint32_t i = 0; i < cluster.plan.storms;) {
     for (Node* node : cluster.nodes()) node->take_snapshot();
     fill();
     anchor();
@@ -43,6 +43,7 @@ void Simulation::run() {
     heal();
     if (restores_etcd) world.run_for(kRecordsAreBackAfter);
     read_everything();
+    if (!restores_etcd) ++i;  // Such a storm loses no disk, so it takes no other's place.
   }
   fill();
   expect_fresh_marks();

@@ -2,6 +2,7 @@
 
 Each entry gives a problem, the options with their figures, the wrong guesses, and the choice. An entry is true of the day
 it was written; [docs/](../docs) describes the system as it is. To get the ideas, read 01, 02 and 03 first.
+To see the code as an entry knew it, check out the commit that `git log --diff-filter=A -- journal/NAME` gives.
 
 ## The shape of the whole
 
@@ -12,6 +13,7 @@ it was written; [docs/](../docs) describes the system as it is. To get the ideas
 | [03 One journal](03-one-journal.md) | State changes only by applying a log after its sync, and is logged whole now and then |
 | [61 Forwarding and credit](61-forwarding-and-credit.md) | A manager in each pool node makes the second copy, and hosts hold credit ahead of need |
 | [102 Slow is not full](102-slow-is-not-full.md) | A write is refused only after attempts to make room have failed for its whole hold |
+| [117 Reading it again](117-reading-it-again.md) | Choosing is kept apart from doing, in the mover, the uploader and the evictor |
 
 ## Paging a guest
 

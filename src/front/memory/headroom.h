@@ -17,7 +17,7 @@ class Headroom {
   // A burst is all that is wanted while a swap-out is under way, which in a storm is long.
   void on_frame_wanted(Time now, Duration swap_out) {
     const double quiet = seconds(now - std::exchange(last_, now));
-    const Duration burst_time = std::clamp(2 * swap_out, kShortestBurst, kPeakTime);
+    const Duration burst_time = std::clamp(2 * swap_out, kShortestBurst, kLongestBurst);
     burst_ = burst_ * std::exp(-quiet / seconds(burst_time)) + 1;
     peak_ = std::max(burst_, peak_ * std::exp(-quiet / seconds(kPeakTime)));
   }
@@ -29,7 +29,8 @@ class Headroom {
  private:
   static constexpr uint32_t kLeast = 16;
   static constexpr Duration kShortestBurst = 10ms;
-  static constexpr Duration kPeakTime = 3s;
+  static constexpr Duration kLongestBurst = 3s;
+  static constexpr Duration kPeakTime = 10s;
 
   uint32_t most_;
   double burst_ = 0;

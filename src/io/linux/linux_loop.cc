@@ -128,7 +128,6 @@ void LinuxLoop::cancel(TimerId timer) { state_->timers.extract(timer); }
 
 Future<> LinuxLoop::offload(Callback work) {
   if (!state_->worker) state_->worker.emplace(*this, 1);
-  state_->worker->give_way(is_polling());
   Promise<> done;
   Future<> future = done.future();
   state_->worker->run([work = std::move(work), done = std::move(done)]() mutable -> Callback {

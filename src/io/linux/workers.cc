@@ -1,27 +1,11 @@
 #include "io/linux/workers.h"
 
-#include <pthread.h>
-
 namespace tierswap {
 namespace {
 
 // Waking a thread costs the loop several microseconds, and the job more. So while the loop itself
 // polls, and jobs follow each other this closely, a worker stays awake for the next.
 constexpr Duration kLinger = 80us;
-
-bool set_giving_way(pthread_t thread, bool on) {
-  const sched_param none{};
-  return ::pthread_setschedparam(thread, on ? SCHED_IDLE : SCHED_OTHER, &none) == 0;
-}
-
-// The way back takes a privilege.
-bool may_return_from_giving_way() {
-  bool returned = false;
-  std::jthread([&] {
-    returned = set_giving_way(::pthread_self(), true) && set_giving_way(::pthread_self(), false);
-  }).join();
-  return returned;
-}
 
 }  // namespace
 
@@ -42,13 +26,6 @@ void Workers::run(Job job) {
     threads_.emplace_back([this] { serve(); });
   }
   changed_.notify_one();
-}
-
-void Workers::give_way(bool wanted) {
-  if (threads_.empty() || std::exchange(gives_way_, wanted) == wanted) return;
-  static const bool permitted = may_return_from_giving_way();
-  if (!permitted) return;
-  for (std::jthread& thread : threads_) set_giving_way(thread.native_handle(), wanted);
 }
 
 void Workers::serve() {

@@ -22,9 +22,6 @@ class Workers {
   ~Workers();
 
   void run(Job job);
-  // Whether any thread that wakes may have a worker's core. For while cores are spare: a scheduler
-  // may queue a guest behind a long job even then. Otherwise the workers would starve.
-  void give_way(bool wanted);
 
  private:
   void serve();
@@ -32,7 +29,6 @@ class Workers {
 
   LinuxLoop& loop_;
   size_t most_threads_;
-  bool gives_way_ = false;
   std::atomic<ptrdiff_t> unfinished_ = 0;
   std::atomic<Time> last_finished_;
   std::atomic<bool> lingers_ = false;

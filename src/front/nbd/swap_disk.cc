@@ -10,6 +10,9 @@ constexpr uint64_t kFreedAtOnce = 4096;  // Pages.
 // A longer read is a copy of the disk, not a guest's fault.
 constexpr uint64_t kMaxFaultBytes = 256 * kKiB;
 constexpr size_t kMostToPrefetch = 256;
+// A write that waits this long for the loop shows that there is no time for packing pages well.
+constexpr Duration kLongTurn = 1ms;
+constexpr Duration kHurryLasts = 100ms;
 
 PageRange pages_touched(uint64_t offset, uint64_t length) {
   const auto first = static_cast<PageNo>(offset / kPageSize);
@@ -80,6 +83,7 @@ Task<Result<>> SwapDisk::write(uint64_t offset, ByteView data) {
     return write_page(offset + at, Bytes(data.substr(at, size)), arrived);
   });
   co_await loop_.yield();  // Reads that came with this write go before its compression.
+  if (loop_.now() > arrived + kLongTurn) hurried_until_ = loop_.now() + kHurryLasts;
   co_await place.turn();
   co_return co_await pages;
 }
@@ -92,11 +96,19 @@ Task<Result<>> SwapDisk::write_page(uint64_t offset, Bytes data, Time arrived) {
     if (!old) co_return fail(old);
     data = unpacked(old->contents).replace(offset % kPageSize, data.size(), data);
   }
-  PackedPage packed = pack(Bytes(std::move(data)));  // One copy is enough for the wait.
+  PackedPage packed = pack_in_time(std::move(data));  // One copy is enough for the wait.
   Result<> saved = co_await space_.swap_out(page, std::move(packed), end_of_hold(arrived));
   if (failed_with(saved, Code::no_space)) last_refusal_ = loop_.now();
   if (saved) space_.count_swap_out(loop_.now() - arrived);
   co_return saved;
+}
+
+// Finding that a page will not shrink is cheap only the quick way, and such pages come in runs.
+PackedPage SwapDisk::pack_in_time(Bytes page) {  // NOLINT(*-value-param): it is freed here.
+  const bool thorough = last_page_shrank_ && loop_.now() >= hurried_until_;
+  PackedPage packed = pack(page, thorough ? Effort::thorough : Effort::quick);
+  last_page_shrank_ = packed.bytes.size() < kPageSize;
+  return packed;
 }
 
 // A hold starts with the change's turn, which a swap-in may have put off for any length of time.

@@ -30,6 +30,7 @@ class SwapDisk {
  private:
   Task<Result<>> read_page(uint64_t offset, std::span<char> into);
   Task<Result<>> write_page(uint64_t offset, Bytes data, Time arrived);
+  PackedPage pack_in_time(Bytes page);
   Time end_of_hold(Time arrived) const;
   Task<> keep_prefetching();
 
@@ -37,6 +38,8 @@ class SwapDisk {
   SwapSpace& space_;
   Duration hold_;
   Time last_refusal_ = Time::min();
+  Time hurried_until_;
+  bool last_page_shrank_ = false;
   ChangeOrder order_;
   std::unique_ptr<Prefetcher> prefetcher_;
   std::deque<PageNo> to_prefetch_;

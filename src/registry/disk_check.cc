@@ -82,7 +82,7 @@ Task<> DiskCheck::keep_publishing() {
 }
 
 // Starts from a fresh read each time, so it does not matter how an earlier swap ended.
-Task<bool> DiskCheck::publish_mark() {
+Task<bool> DiskCheck::publish_mark(int retries) {
   const auto record = co_await registry_.disk(name_);
   if (!record) co_return false;
   const DiskMark disk = journal_.mark();
@@ -101,7 +101,8 @@ Task<bool> DiskCheck::publish_mark() {
   set_mark(desired, disk);
   if (desired.SerializeAsString() == record->SerializeAsString()) co_return true;
   const Result<> swapped = co_await registry_.swap_disk(name_, *record, desired);
-  if (failed_with(swapped, Code::conflict)) co_return co_await publish_mark();
+  if (failed_with(swapped, Code::conflict) && retries > 0)
+    co_return co_await publish_mark(retries - 1);
   co_return swapped.has_value();
 }
 

@@ -37,7 +37,7 @@ class DiskCheck {
 
  private:
   Task<DiskVerdict> take_incarnation(uint32_t above);
-  Task<bool> publish_mark();
+  Task<bool> publish_mark(int retries = 2);
   Task<> keep_publishing();
 
   Machine machine_;

@@ -62,6 +62,14 @@ TEST_F(DiskCheckTest, ARestartNeedsNoRegistryAndARebootTakesANewIncarnation) {
   EXPECT_EQ(start(/*above=*/7).incarnation, 8);
 }
 
+TEST_F(DiskCheckTest, ARecordThatNoSwapMatchesDoesNotFloodTheRegistry) {
+  start();
+  world.etcd.keys.at("disks/host/0/0") += "\n";
+  commit();
+  world.run_for(10s);
+  EXPECT_LT(world.etcd.calls, 100);
+}
+
 TEST_F(DiskCheckTest, TheWitnessNoticesOneMissingCommit) {
   start();
   const sim::Image old = computer.disk.durable();

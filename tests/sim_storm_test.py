@@ -17,6 +17,7 @@ class SimStorm(unittest.TestCase):
             with self.subTest(event):
                 found = storm("--event", event, "--pool-size", 2)
                 self.assertEqual(found["refused"], 0)
+                self.assertLess(found["swap_out_p999_ms"], 50)
                 self.assertLess(found["swap_out_max_ms"], 1000)
                 self.assertLess(found["bystander_fault_max_ms"], 1000)
                 self.assertLess(found["grant_p99_ms"], 10)

@@ -22,6 +22,7 @@ struct PoolLink {
   Peer writes;
   pb::Credit credit;
   uint32_t uploads = 0;
+  Time awaited_since;  // While there are uploads: the last end of one, or the start of the first.
 };
 using Link = std::shared_ptr<PoolLink>;
 

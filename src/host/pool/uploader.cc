@@ -82,11 +82,11 @@ Task<> Uploader::attempt(std::shared_ptr<Race> race, Segment segment, Bytes data
   if (failed_with(stored, Code::no_space)) credit_.note_refusal(*nodes[1], segment.bytes);
 }
 
-// A segment needs two nodes, so room beyond what all the others have could never be used. A node
-// that comes near that is part of every pair. Next come nodes with credit, then idle ones, and then
-// a draw weighted by their unused credit.
+// Nodes that are late come last. A segment needs two nodes, so room beyond what all the others have
+// could never be used. A node that comes near that is part of every pair. Next come nodes with
+// credit, then idle ones, and then a draw weighted by their unused credit.
 std::vector<Link> Uploader::best_first(uint64_t bytes) {
-  std::multimap<std::tuple<bool, bool, uint32_t, double>, Link> ranked;
+  std::multimap<std::tuple<Duration, bool, bool, uint32_t, double>, Link> ranked;
   uint64_t all_room = 0;
   for (const Link& link : links_.writable()) all_room += link->credit.room_bytes();
   for (const Link& link : links_.writable()) {
@@ -95,7 +95,9 @@ std::vector<Link> Uploader::best_first(uint64_t bytes) {
     const double draw =
         static_cast<double>(loop_.random() % 1024) / static_cast<double>(unused + 1);
     const bool roomiest = 5 * link->credit.room_bytes() > 2 * all_room;
-    ranked.emplace(std::tuple(!roomiest, unused < bytes, link->uploads, draw), link);
+    const Duration awaited = link->uploads > 0 ? loop_.now() - link->awaited_since : 0s;
+    const Duration late = std::max<Duration>(awaited - patience_.get(), 0s);
+    ranked.emplace(std::tuple(late, !roomiest, unused < bytes, link->uploads, draw), link);
   }
   std::vector<Link> nodes;
   for (const auto& [rank, link] : ranked) nodes.push_back(link);
@@ -115,14 +117,17 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
   put.set_frees_space(frees_space);
 
   credit_.note_upload(segment.bytes);
-  ++primary->uploads;
-  ++partner->uploads;
   const Time start = loop_.now();
+  for (const Link& link : {primary, partner}) {
+    if (link->uploads++ == 0) link->awaited_since = start;
+  }
   const Result<> stored =
       outcome(co_await links_.call_pair(primary, partner, std::move(request), kWriteTimeout));
   if (stored) patience_.note_answer(loop_.now() - start);
-  --primary->uploads;
-  --partner->uploads;
+  for (const Link& link : {primary, partner}) {
+    --link->uploads;
+    if (stored) link->awaited_since = loop_.now();
+  }
   // Only the primary answers, so the partner's figure is an estimate until it next does.
   if (pb::Credit& credit = partner->credit; stored) {
     const uint64_t space = round_up(segment.bytes, room_.block_bytes());

@@ -23,6 +23,10 @@ class Backlog {
       pages_ += pages;
       backlog_.pages_ += pages;
     }
+    // What the other pagers leave of the limit. A pager's own victims are bounded by its window.
+    double room(Time now) const {
+      return std::max(kLeastLimit, backlog_.ended_lately(now)) - (backlog_.pages_ - pages_);
+    }
     void end_one(Time now) {
       --pages_;
       --backlog_.pages_;
@@ -35,10 +39,8 @@ class Backlog {
     uint32_t pages_ = 0;
   };
 
-  bool is_full(Time now) const { return pages_ >= std::max(kLeastLimit, ended_lately(now)); }
-
  private:
-  static constexpr double kLeastLimit = 32;
+  static constexpr double kLeastLimit = 48;
   static constexpr Duration kMoment = 12ms;
 
   double ended_lately(Time now) const {

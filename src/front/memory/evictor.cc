@@ -56,7 +56,7 @@ Task<> Evictor::choose() {
       co_await shortage_.wait(full ? loop.now() + patience : kNever);
       continue;
     }
-    const uint32_t admitted = std::min(wanted, pace_.victims_admitted());
+    const uint32_t admitted = std::min(wanted, pace_.victims_admitted(unsaved_.room(loop.now())));
     if (admitted == 0) {
       rare_path<"pager: victims wait for the backlog">();
       co_await shortage_.wait_for(loop.jitter(kBacklogPollTime));

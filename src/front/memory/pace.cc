@@ -53,8 +53,8 @@ uint32_t Pace::victims_wanted(uint32_t victims, bool stuck) const {
   return std::clamp<int64_t>(std::min(goal - away, most_victims - victims), 0, window_.batch());
 }
 
-uint32_t Pace::victims_admitted() const {
-  if (!paging_.space.backlog().is_full(paging_.loop.now())) return kUsualBatch;
+uint32_t Pace::victims_admitted(double room_in_backlog) const {
+  if (room_in_backlog > 0) return std::max(kUsualBatch, static_cast<uint32_t>(room_in_backlog));
   return frames_.vacant() < kFramesToWaitWith ? kUrgentBatch : 0;
 }
 

@@ -21,7 +21,7 @@ class Pace {
   // Beside `victims` that are on their way, and perhaps stuck.
   uint32_t victims_wanted(uint32_t victims, bool stuck) const;
   // The most that the shard would take on.
-  uint32_t victims_admitted() const;
+  uint32_t victims_admitted(double room_in_backlog) const;
   // Victims are stuck once no frame has come of them for this long.
   Duration patience() const;
 

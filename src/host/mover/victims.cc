@@ -115,7 +115,8 @@ double VictimChooser::share_to_demote(const std::vector<Candidate>& candidates) 
   if (occupancy < kRoomyOccupancy) return 0;
   const double rewritten = 1 - best_gain / tiers_.local.extent_bytes();
   // The pool rounds a segment up to whole blocks, and would waste much of a small extent's quarter.
-  const double block = static_cast<double>(tiers_.pool.room.block_bytes()) / tiers_.local.extent_bytes();
+  const double block =
+      static_cast<double>(tiers_.pool.room.block_bytes()) / tiers_.local.extent_bytes();
   return std::clamp(block, kLargestColdShare, 2 * kLargestColdShare) *
          std::max(progress(rewritten, kEasyShareRewritten, kHardShareRewritten),
                   progress(occupancy, kEasyOccupancy, kHardOccupancy));

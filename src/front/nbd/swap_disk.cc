@@ -72,7 +72,11 @@ Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
 Task<Result<>> SwapDisk::read_page(uint64_t offset, std::span<char> into) {
   const Result<SwappedIn> page = co_await space_.swap_in(offset / kPageSize, Need::read);
   if (!page) co_return fail(page);
-  unpacked(page->contents).copy(into.data(), into.size(), offset % kPageSize);
+  if (into.size() == kPageSize) {
+    ensure(unpack(page->contents.bytes, into.first<kPageSize>()), "a packed page unpacks");
+  } else {
+    unpacked(page->contents).copy(into.data(), into.size(), offset % kPageSize);
+  }
   co_return Result<>();
 }
 

@@ -63,7 +63,6 @@ Result<> run_host(const HostConfig& config) {
   const Result<Bytes> secret = read_secret(config.secret);
   if (!secret) return fail(secret);
   raise_file_limit();
-  return_memory_in_background();
   raise_priority(kHostNice);
   if (config.shield) shield_from_memory_pressure();
 

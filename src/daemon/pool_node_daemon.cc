@@ -21,7 +21,6 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
   if (!lock) return fail(lock);
   if (Result<> mounted = check_mount(config); !mounted) return mounted;
   raise_file_limit();
-  return_memory_in_background();
   raise_priority(kPoolNodeNice);
 
   LinuxLoop loop;

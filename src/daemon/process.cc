@@ -10,9 +10,6 @@
 
 #include "io/linux/fd.h"
 
-// jemalloc's, which only the program links, and not with sanitizers.
-extern "C" [[gnu::weak]] int mallctl(const char*, void*, size_t*, void*, size_t);
-
 namespace tierswap {
 
 Result<> become(std::vector<std::string> command) {
@@ -29,11 +26,6 @@ void raise_file_limit() {
   ::getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &files);
-}
-
-void return_memory_in_background() {
-  bool on = true;
-  if (::mallctl != nullptr) ::mallctl("background_thread", nullptr, nullptr, &on, sizeof on);
 }
 
 void raise_priority(int nice) {

@@ -18,11 +18,6 @@ Result<> become(std::vector<std::string> command);
 
 void raise_file_limit();
 
-// Has a thread of the allocator's give free memory back. Otherwise whichever loop frees something
-// does it, in the middle of its work. A process that makes a user namespace may have no such
-// thread.
-void return_memory_in_background();
-
 // Many guests wait for one daemon, so it runs ahead of them where that is permitted.
 void raise_priority(int nice);
 inline constexpr int kHostNice = -10;

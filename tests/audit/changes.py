@@ -8,7 +8,7 @@ from pathlib import Path
 
 from limits import saved
 from node import Node
-from stages import during, lose_host_with, populate, retire, sweep
+from stages import during, lose_host_with, pool_pages, populate, retire, sweep
 
 
 def changed_quota(rig):
@@ -48,6 +48,18 @@ def replaced_pool(rig):
         rig.expect(rig.command("pool", "drain", str(old)).returncode == 0, "the drain was refused")
         retire(rig, f"pool/{old}")
     lose_host_with(rig, "pool/3")
+
+
+def added_host(rig):
+    """A new host needs no change to any other node, and its pool pages outlive its disk like any other's."""
+    populate(rig, pool_nvm="96MiB")
+    rig.expect(rig.command("host", "add").returncode == 0, "a host could not be added")
+    launch(rig, "host/2", Path(rig.cluster, "config/host2/host.toml"))
+    rig.wait_for("the host to take a VM", lambda: rig.command("vm", "add", "first", "--host=2", "--size=1MiB", "--quota=1MiB").returncode == 0)
+    rig.add_vm("new", 2, 16)
+    rig.each_page("new", "write")
+    rig.wait_for("its pages to reach the pool", lambda: rig.vm("new")["pool_bytes"])
+    during(rig.down("host/2", "wipe", spares=pool_pages(rig, "new")), 0)
 
 
 def copied_disk(rig):

@@ -4,9 +4,11 @@ import socket
 import ssl
 import subprocess
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from errno import ENOSPC
+from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import parse_qs, urlparse
 
@@ -146,6 +148,21 @@ def strangers(rig):
         rig.expect(welcomed(node.ports[0], keys / "admin.crt", keys / "admin.key"), f"{node.name} refused the operator")
     path = Path(parse_qs(urlparse(rig.uris["a"]).query)["socket"][0])
     rig.expect(path.stat().st_mode & 0o077 == 0, "a VM's socket is open to others")
+
+
+def discreet_metrics(rig):
+    """The one port that asks for no certificate names no VM."""
+    populate(rig)
+    rig.add_vm("confidential", 0, 1)
+    rig.each_page("confidential", "write")
+    for node in rig.nodes:
+        address = tomllib.loads(Path(node.argv[-1]).read_text())["metrics"]
+        for page in "metrics", "health":
+            with closing(HTTPConnection(address, timeout=20)) as line:
+                line.request("GET", "/" + page)
+                answer = line.getresponse()
+                rig.expect(answer.status == 200, f"{node.name} has no /{page}")
+                rig.expect(b"confidential" not in answer.read(), f"{node.name} names a VM in its /{page}")
 
 
 def reused_name(rig):

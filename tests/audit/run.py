@@ -24,13 +24,14 @@ import members
 import network
 import outages
 import paging
+import starts
 from check import check, report
 from history import assemble, read_events
 from memory import can_page
 from rig import Rig
 from stages import conclude
 
-SCENARIOS = {name: function for module in (losses, members, outages, limits, changes, paging)
+SCENARIOS = {name: function for module in (losses, members, outages, limits, changes, paging, starts)
              for name, function in vars(module).items()
              if inspect.isfunction(function) and function.__module__ == module.__name__
              and list(inspect.signature(function).parameters) == ["rig"]}

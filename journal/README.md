@@ -22,6 +22,7 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [25 What outlives the daemon](25-what-outlives-the-daemon.md) | A bit for each page, kept with the guest, says whether a hole is zeros or stored |
 | [26 Where a fault is served](26-where-a-fault-is-served.md) | On the shard's own thread, which polls while cores are spare |
 | [27 Where the waiting went](27-where-the-waiting-went.md) | Background work goes a little each turn, and a fault brings its ready neighbours along |
+| [121 What a wait is made of](121-what-a-wait-is-made-of.md) | The cleaner works in slices, a guest is woken while its page unpacks, and a polling loop gives way to it |
 | [28 Noticing a store](28-noticing-a-store.md) | A keyed fingerprint, in place of write protection, finds unchanged pages |
 | [05 Storms on one machine](05-storms-on-one-machine.md) | Overload closes each guest's window of evictions; one thread stays the default |
 | [50 Paging QEMU](50-paging-qemu.md) | A preloaded library takes over an unmodified QEMU's RAM |
@@ -35,6 +36,7 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [40 Choosing victims](40-choosing-victims.md) | Each guest learns what a resident page saves in the next lap |
 | [41 Prefetching](41-prefetching.md) | Streams and regions; no replay of earlier misses |
 | [42 Ranking and moving](42-ranking-and-moving.md) | Warmth is a learnt rate for each byte; demote when cleaning is dear, promote after three quick returns |
+| [122 Packing harder](122-packing-harder.md) | zstd while there is time: it halves the faults from the pool |
 | [82 Wear with swap disks](82-wear-with-swap-disks.md) | Compaction goes only as hard as the pool is short, and warmth looks ahead to later ages |
 
 ## Disks, sockets and the loop

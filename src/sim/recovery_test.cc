@@ -257,6 +257,26 @@ TEST(RecoveryTraps, OverwritesThatWaitForRoomDoNotKeepCompactionFromMakingIt) {
   scene.heal_and_read();
 }
 
+TEST(RecoveryTraps, ANewNodeIsFoundBeforeAFullPoolRefusesAWrite) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    Simulation sim(seed, {.dram_bytes = 0, .overbook = 4});
+    Host& host = sim.cluster.hosts.front();
+    for (Node* node : sim.cluster.nodes()) node->start();
+    sim.heal();
+    sim.cluster.order_vm(host, 2000, Duty::rest);
+    sim.heal();
+    sim.world.run_for(500ms);
+    sim.cluster.add_pool_node().start();
+    SwapSpace& space = *host.tenants.begin()->second.space();
+    const auto write = [&](PageNo page) {
+      const Bytes contents = contents_of(draw_stamp(sim.world.random(), 1));
+      return space.swap_out(page, pack(contents), host.computer().process.now() + 2s);
+    };
+    for (PageNo page = 0; page < 2000 && sim.world.run(write(page));) ++page;
+    EXPECT_EQ(host.shard().status().reachable_pool_nodes_size(), 4) << seed;
+  }
+}
+
 // Every start makes a commit, so some of them fall in a rewriting of the log.
 TEST(RecoveryTraps, FullNodesSurviveAnyNumberOfCrashesJustAfterStarting) {
   Scene scene(1, 4);

@@ -11,8 +11,11 @@ namespace {
 constexpr Duration kRefreshPeriod = 5s;
 constexpr Duration kCrowdedRefreshPeriod = 1s;
 constexpr Duration kEagerRefreshPeriod = 300ms;
-
 constexpr Duration kPartnerCheckPeriod = 100ms;
+
+bool is_crowded(const Link& link) {
+  return link->credit.room_bytes() < link->credit.used_bytes() / 8;
+}
 
 }  // namespace
 
@@ -52,12 +55,12 @@ Task<> PoolLinks::follow_registry() {
     co_await refresh();
     // Nodes that start together find each other quickly.
     const bool eager = links_.size() < 2 || machine_.loop.now() < start + 3s;
-    // Beside full nodes, a new one is awaited.
-    const bool crowded = std::ranges::any_of(links_, [](const Link& link) {
-      return link->credit.room_bytes() < link->credit.used_bytes() / 8;
-    });
-    const Duration usual = crowded ? kCrowdedRefreshPeriod : kRefreshPeriod;
-    co_await machine_.loop.sleep(machine_.loop.jitter(eager ? kEagerRefreshPeriod : usual));
+    Loop& loop = machine_.loop;
+    const Time due = loop.now() + (eager ? 0s : loop.jitter(kRefreshPeriod));
+    // Beside full nodes, a new one is awaited. They may fill at any time.
+    do {
+      co_await loop.sleep(loop.jitter(eager ? kEagerRefreshPeriod : kCrowdedRefreshPeriod));
+    } while (loop.now() < due && std::ranges::none_of(links_, is_crowded));
   }
 }
 

@@ -11,7 +11,7 @@ constexpr uint64_t kFreedAtOnce = 4096;  // Pages.
 constexpr uint64_t kMaxFaultBytes = 256 * kKiB;
 constexpr size_t kMostToPrefetch = 256;
 // A write that waits this long for the loop shows that there is no time for packing pages well.
-constexpr Duration kLongTurn = 1ms;
+constexpr Duration kLongTurn = 10ms;
 constexpr Duration kHurryLasts = 100ms;
 
 PageRange pages_touched(uint64_t offset, uint64_t length) {

@@ -28,6 +28,11 @@ their nodes, which steers new uploads away from a dead one. A catalog has no riv
 | Calm VMs on their hosts, max | 262 | 8.0 |
 | Bystanders, max | 330 | 3.5 |
 
+The 172 ms were probably uploads whose rival went to the dead node too, as the only one with credit left. Nodes that are late now come last (`f152087`), and at 120 hosts the worst went from 230 to 33 ms.
+
+Before that, the p99.9 at 400 hosts was suddenly 1.2 s, and we blamed a flood of rivals. Turning them off changed nothing. The cleaner had meanwhile begun to demote only a quarter of an extent, which here is a quarter of a pool
+block, and the padding had filled the pool (`1bfcb0d`).
+
 [docs/scale.md](../docs/scale.md#in-simulation) has 400 and 1,000 hosts. The price is that a stall of a pool node's disk makes its hosts send some segments twice, and whole catalogs. We did not count those.
 
 ## One late answer

@@ -36,7 +36,11 @@ hurried, so it must earn its rest, and one miss ends it. On the model a storm ta
 
 **The limit on victims.** [56](56-an-overloaded-pool.md) guessed that the tail came from every guest prefetching a region at once. Each guest's window closed only after slow swap-outs, so thirty open ones
 made a queue of 1,900. Now the shard admits what it has lately saved in 12 ms, and a guest that is down to its last frames goes regardless. A page that is chosen later stays its guest's for longer, so this is no
-trick on the figure. STEADY
+trick on the figure. On the finished code, with the limit and without, the p99.9 was 325 and 866 ms, and stall 0.32% and 0.41%.
+
+At first a guest's own victims counted against it, and one host of `steady` stalled 0.570% and 0.576%, against 0.540% and 0.553% with no limit. Now only its neighbours' do (`3ab1ce6`). That gave
+1.52% and 0.93% against 1.15% and 1.07%, on a machine that had turned too noisy to tell.
+
 With one host and its guests confined to one core, as on the separate machines, all the changes together took the p99.9 from 168 to 17 ms, and stall from 0.067% to 0.051%.
 
 **TLS.** The table shows no gain beyond the drift. The pool nodes' share at the same load went from 11.6% to 9.6%, with the wider checksums of `b576e32`. A pool node is still one thread.
@@ -52,6 +56,8 @@ With one host and its guests confined to one core, as on the separate machines, 
 
 A kernel does reclaim in batches, and they also took `steady` from 5.8% to 3.4% on this machine. But they change the workload and not the service, and would flatter every comparison with
 an earlier figure. They are in `f33e129`, and were removed in `6ac2554`. The last row gained nothing, and was not kept.
+
+The whole storm, on 32 slower cores, still wants more than it has: [docs/scale.md](../docs/scale.md#on-one-machine).
 
 ## Wrong guesses
 

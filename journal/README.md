@@ -60,6 +60,7 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [23 Grants and extents](23-grants-and-extents.md) | Spare credit can be cut at any time, and a segment lies in any free extents |
 | [94 Who gets the last room](94-who-gets-the-last-room.md) | A second copy, which may borrow unused floors; then their owners; then new data |
 | [56 An overloaded pool](56-an-overloaded-pool.md) | A second holder is asked only after the time that answers now take, and fewer victims queue |
+| [103 A rival for a late write](103-a-rival-for-a-late-write.md) | A late upload is tried elsewhere too, and the first to end wins; nobody waits for a verdict on the node |
 
 ## Old and wrong disks
 
@@ -93,6 +94,7 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [43 Heat against naive](43-heat-against-naive.md) | Heat meets its aim for stall, and misses the one for bytes written |
 | [55 Bench across machines](55-bench-across-machines.md) | Parts share only a scenario and a start time, and their records are merged |
 | [60 Rehearsing a storm](60-rehearsing-a-storm.md) | Simulate every host on the true clock, with 256 times fewer bytes |
+| [104 Where a storm's cores went](104-where-a-storms-cores-went.md) | Calm streams are looked at less, a shard limits its victims, and pool nodes go first |
 | [85 A fixed wait before a commit](85-a-fixed-wait-before-a-commit.md) | None: it saves little, and a lone writer pays all of it |
 | [86 When to compress](86-when-to-compress.md) | On the way in; raw pages send nearly twice as many faults to the pool |
 | [87 The floor, and Linux](87-the-floor-and-linux.md) | Background work takes smaller turns, and a guest of the Linux peer waits instead of dying |

@@ -22,7 +22,7 @@ constexpr double kHardShareRewritten = 0.7;
 constexpr double kRoomyOccupancy = 0.5;
 constexpr double kEasyOccupancy = 0.85;
 constexpr double kHardOccupancy = 0.98;
-constexpr double kLargestColdShare = 0.25;
+constexpr double kUsualColdShare = 0.25;
 
 // The chance that a spare copy, left alone, saves a write.
 constexpr double kSpareWorth = 0.5;
@@ -117,7 +117,7 @@ double VictimChooser::share_to_demote(const std::vector<Candidate>& candidates) 
   // The pool rounds a segment up to whole blocks, and would waste much of a small extent's quarter.
   const double block =
       static_cast<double>(tiers_.pool.room.block_bytes()) / tiers_.local.extent_bytes();
-  return std::clamp(block, kLargestColdShare, 2 * kLargestColdShare) *
+  return std::clamp(block, kUsualColdShare, 2 * kUsualColdShare) *
          std::max(progress(rewritten, kEasyShareRewritten, kHardShareRewritten),
                   progress(occupancy, kEasyOccupancy, kHardOccupancy));
 }

@@ -1,5 +1,7 @@
 # The NVM file: inline reads, and a commit as one io_uring chain
 
+The chain has since given way to a thread ([110](110-commits-beside-faults.md)).
+
 ## The problem
 
 A fault must never wait for a sync, and a swap-out is as slow as a commit, which is usually one run of data and

@@ -29,7 +29,11 @@ The waiters' work is still done, but a page at a time. From the squares of these
 - **One VM's successive placements are one change,** and so are clearings of single pages. A page's entry in the journal is 20 bytes instead of about 40.
 - **A swap-out yields once after its commit.**
 - **The DRAM tier's map is flat.** We had blamed Protocol Buffers for slow applying. Over half of its samples were in the old map, chasing nodes to forget overwritten versions.
-- **jemalloc gives memory back on its own thread.** Alone, that took the loop's page faults from 16,142 to 2,695, and in another pair from 21,651 to 2,310.
+
+## What did not stay
+
+**jemalloc giving memory back on its own thread** (92ea489, removed in 0e8eae1) took the loop's page faults from 16,142 to 2,695, and in another pair from 21,651 to 2,310. "After" has it.
+But under the load of [83](83-a-bound-on-memory.md) a daemon of one thread then peaked at 127 to 139 MiB, where 130 are allowed; without it, at 121 and 124. The faults were worth a few tenths of a µs.
 
 ## What is left
 

@@ -1,4 +1,4 @@
-# Durable writes again: the lone writer is level, and four times is out of the disk's reach
+# Durable writes again: the lone writer is nearly level, and four times is out of the disk's reach
 
 ## The problem
 
@@ -59,6 +59,7 @@ A lone write was the disk's time and three wake-ups: the loop, the writer, the l
 | The loop writes and syncs by itself | 4,004; 3,725 | 171, 177 |
 
 On an 8-core VM, in three rounds, the chosen way did 0.99, 1.20 and 1.01 times nbdkit; 200 µs did 0.92, 1.22 and 1.06; the loop by itself 0.94, 1.31 and 0.94.
+Later, with that machine busy, it did 0.80, 1.02 and 0.93.
 Polling alone had shown no gain in 81, and shows none here. Both threads have to be awake.
 
 Syncing on the loop is as fast for a third to a half of the CPU, but every other guest's fault would wait for the disk, for as long as the disk likes. We pay the CPU, and only

@@ -48,6 +48,9 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [12 NBD's order and memory](12-nbd-order-and-memory.md) | Changes to a page run in order of arrival, and a connection's memory is bounded |
 | [80 Where a disk guest waits](80-where-a-disk-guest-waits.md) | A lone read is answered at once; half of nbdkit's stall is missed |
 | [81 How long a commit waits](81-how-long-a-commit-waits.md) | Small commits keep 1 ms apart while guests read; four times the peers' writes is missed |
+| [110 Commits beside faults](110-commits-beside-faults.md) | A thread writes and makes long reads; a commit costs the loop a third of what it did |
+| [111 Durable writes again](111-durable-writes-again.md) | Loop and writer stay awake for a lone writer; four times the peers is beyond the disk |
+| [112 Packing a disk's pages](112-packing-a-disks-pages.md) | zstd on the loop, except in a flood: half the reads from the pool, and the same stall |
 | [83 A bound on memory](83-a-bound-on-memory.md) | A connection owns 128 KiB, and borrows the rest from one bound for the host |
 
 ## The pool

@@ -1,6 +1,6 @@
 # Changed fault tests, judged a third time
 
-This covers every change since 5668b33 to a test that existed then, judged by someone who wrote none of them. Three were looser than they had to be, and are strict again.
+This covers every change since 5668b33 to a test that existed then, judged by someone who wrote none of them. Four were looser than they had to be, and are strict again.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
@@ -10,7 +10,7 @@ This covers every change since 5668b33 to a test that existed then, judged by so
 | af4c294, a node that stops on an unreadable disk | The stop is new, and so is the fault | **No.** One spell of failed reads excused such a stop for the rest of the run. Now reads must have failed in that very start (a3a9f98) |
 | a489c6b, storms that restore etcd | No | **No.** They lose no disk, and took the place of storms that do. They are now played besides (8bdf0e9) |
 | a489c6b, two shards | No | Yes. Half of the plans with two hosts now have two shards instead, which compete for the pool just as hosts do |
-| d9f9365, no late change after a restore | The fault is new | Yes: a restored etcd cannot hold requests of its former life |
+| d9f9365, an etcd that goes only backwards | In part: a node that meets a higher incarnation must stop | **No.** It dropped the fault, though an operator can restore an old backup and then a newer one. The fault is back. It excuses one stop of each node, and no loss. Late changes rightly end with a restore |
 | bf1c0f6, the excuse for two lost pool disks | It was removed | Stricter |
 | 584a261, `FencesComeBackFromTheRegistry` | Yes: a number that was only issued must fence nobody | Yes. An owner is now marked before it fences, and a script checks the other case |
 | 063d944, the planted double grant | Its line had changed | Yes, it is the same bug |
@@ -21,3 +21,5 @@ This covers every change since 5668b33 to a test that existed then, judged by so
 | `vigil_test`, `health_test`, `sim_storm_test`, the fakes of a swap space | They follow their interfaces; the storm gained a bound | Yes |
 
 With the simulator strict again, one of seeds 1 to 4,000 failed. The fault was the system's, and had nothing to do with the excuses: see [116](116-a-reading-of-the-changes.md).
+
+With that mended and the abandoned futures back, seeds 1 to 8,000 passed; 784 of them returned to such a future. The planted double grant is caught by seed 24.

@@ -26,7 +26,7 @@ One storm in five, except a seed's last, now restores etcd from an earlier or an
 By reading we also found that a node which restarted after such a restore no longer put its `complete_since` back. It now takes that from its disk.
 
 **Our fault was wrong too.** It chose any backup, even one from a future that an earlier restore had abandoned. In two seeds a node then met an incarnation above its own, and stopped, as it must.
-The simulated etcd now goes only backwards (d9f9365). An operator who restores an old backup and then a newer one may still see a node restart once.
+The simulated etcd now goes only backwards (d9f9365). An operator who restores an old backup and then a newer one may still see a node restart once. [115](115-changed-tests-a-third-time.md) put that back into the storms.
 
 ## A page lost in a pool of two
 

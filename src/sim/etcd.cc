@@ -10,10 +10,14 @@ KeyValue::Value value_of(const Etcd& etcd, const std::string& key) {
 
 }  // namespace
 
-void Etcd::go_back() {
-  backups.resize(random.between(1, backups.size()));
-  keys = backups.back();
+bool Etcd::go_back() {
+  const bool revives = !abandoned.empty() && random.chance(0.5);
+  const size_t kept = revives ? 1 : random.between(1, backups.size());
+  keys = revives ? random.pick(abandoned) : backups[kept - 1];
+  abandoned.insert(abandoned.end(), backups.begin() + static_cast<long>(kept), backups.end());
+  backups.resize(kept);
   ++restores;
+  return revives;
 }
 
 template <class T>

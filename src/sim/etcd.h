@@ -10,13 +10,14 @@ namespace tierswap::sim {
 struct Etcd {
   using Keys = std::map<std::string, std::string>;
 
-  // To one of the backups. What came after it is gone for good, late changes included.
-  void go_back();
+  // To one of the backups, dropping late changes. True if an earlier restore had abandoned it.
+  bool go_back();
 
   Process& loop;  // One that never stops.
   Random& random;
   Keys keys{};
-  std::vector<Keys> backups{Keys()};
+  std::vector<Keys> backups{Keys()};  // Each of a state that led to the present one.
+  std::vector<Keys> abandoned{};
   Duration latency = 1ms;  // One way; a call takes up to twice this.
   bool down = false;
   double flakiness = 0;  // The share of calls whose outcome stays unknown.

@@ -85,7 +85,11 @@ Task<> restore_etcd(Cluster& cluster) {
   co_await awkward_moment(cluster, any_node(cluster));
   spdlog::debug("fault: etcd goes back in time");
   rare_path<"sim: etcd goes back in time">();
-  cluster.world.etcd.go_back();
+  // That may have issued incarnations which no disk has used. A node stops once, and loses nothing.
+  if (cluster.world.etcd.go_back()) {
+    rare_path<"sim: etcd returns to an abandoned future">();
+    for (Node* node : cluster.nodes()) node->disk_was_swapped = true;
+  }
   for (PoolServer* server : cluster.pool()) {
     if (server->draining) co_await order_drain(cluster, *server);
   }

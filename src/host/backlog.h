@@ -12,6 +12,10 @@ namespace tierswap {
 
 class Backlog {
  public:
+  static constexpr uint32_t kLeastLimit = 48;
+
+  explicit Backlog(uint32_t least_limit = kLeastLimit) : least_limit_(least_limit) {}
+
   // One pager's part.
   class Share {
    public:
@@ -25,7 +29,8 @@ class Backlog {
     }
     // What the other pagers leave of the limit. A pager's own victims are bounded by its window.
     double room(Time now) const {
-      return std::max(kLeastLimit, backlog_.ended_lately(now)) - (backlog_.pages_ - pages_);
+      return std::max(backlog_.least_limit_, backlog_.ended_lately(now)) -
+             (backlog_.pages_ - pages_);
     }
     void end_one(Time now) {
       --pages_;
@@ -40,13 +45,13 @@ class Backlog {
   };
 
  private:
-  static constexpr double kLeastLimit = 48;
   static constexpr Duration kMoment = 12ms;
 
   double ended_lately(Time now) const {
     return ended_ * std::exp(-seconds(now - last_end_) / seconds(kMoment));
   }
 
+  double least_limit_;
   uint32_t pages_ = 0;
   double ended_ = 0;
   Time last_end_;

@@ -29,7 +29,7 @@ struct Shard::Parts {
   Callbacks callbacks;
   std::string waiting_for = "its journal to be read";
   ShardStats stats;
-  Backlog backlog;
+  Backlog backlog{options.least_backlog};
   std::unique_ptr<Policy> policy = make_policy(options.policy);
   Index index{machine.loop, options.secret, *policy};
   Journal journal{machine, index, journal_options(options, machine.nvm.size())};

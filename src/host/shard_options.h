@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "host/backlog.h"
 
 namespace tierswap {
 
@@ -15,6 +16,7 @@ struct ShardOptions {
   std::string policy = "heat";
   double overbook = 1;  // Quotas may add up to this many times the space that backs them.
   uint64_t promotion_bytes_per_second = 4 * kMiB;
+  uint32_t least_backlog = Backlog::kLeastLimit;
 };
 
 }  // namespace tierswap

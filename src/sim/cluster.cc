@@ -62,7 +62,8 @@ void Cluster::add_host() {
                              .dram_bytes = plan.dram_bytes,
                              .policy = plan.policy,
                              .overbook = plan.overbook,
-                             .promotion_bytes_per_second = plan.promotion_bytes_per_second};
+                             .promotion_bytes_per_second = plan.promotion_bytes_per_second,
+                             .least_backlog = plan.least_backlog};
   Host& added = hosts.emplace_back(world, options, plan.host_nvm_bytes);
   added.excuses.may_refuse = [this, &added] { return may_refuse(added); };
 }

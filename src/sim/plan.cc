@@ -19,6 +19,7 @@ Plan Plan::draw(Random& random) {
   plan.policy = random.one_of({"naive", "heat", "heat"});
   plan.overbook = random.one_of({1, 1, 1, 2, 3});
   plan.promotion_bytes_per_second = random.spread(64 * kKiB, 64 * kMiB);
+  plan.least_backlog = random.one_of({2, 8, 48});  // These guests are small, and few.
   plan.repair_after = random.spread(200ms, 10s);
   plan.scrub_rest = random.one_of({2s, 60s, 60s});
 

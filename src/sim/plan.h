@@ -19,6 +19,7 @@ struct Plan {
   std::string policy = "naive";
   double overbook = 1;  // Above 1 the pool can run out.
   uint64_t promotion_bytes_per_second = 4 * kMiB;
+  uint32_t least_backlog = 48;
   Duration repair_after = 10s;
   Duration scrub_rest = 60s;
 

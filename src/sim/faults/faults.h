@@ -18,6 +18,7 @@ Task<> duplicate_host(Cluster& cluster);
 // To the network and the registry.
 Task<> cut_link(Cluster& cluster);
 Task<> split_cluster(Cluster& cluster);
+Task<> cut_host_off_for_long(Cluster& cluster);
 Task<> reset_connections(Cluster& cluster);
 Task<> upset_etcd(Cluster& cluster);
 

@@ -4,7 +4,8 @@
 namespace tierswap::sim {
 namespace {
 
-Task<> cut_between(Cluster& cluster, std::vector<Node*> near, std::vector<Node*> far) {
+Task<> cut_between(Cluster& cluster, std::vector<Node*> near, std::vector<Node*> far,
+                   Future<> (*lasts)(Cluster&) = a_while) {
   const bool both_ways = cluster.world.random().chance(0.6);
   std::vector<std::pair<Port*, Port*>> cuts;
   for (Node* from : near) {
@@ -15,7 +16,7 @@ Task<> cut_between(Cluster& cluster, std::vector<Node*> near, std::vector<Node*>
     }
   }
   for (const auto& [from, to] : cuts) cluster.world.fabric.cut(*from, *to);
-  co_await a_while(cluster);
+  co_await lasts(cluster);
   for (const auto& [from, to] : cuts) {
     spdlog::debug("{} -> {} is mended", from->name(), to->name());
     cluster.world.fabric.mend(*from, *to);
@@ -41,6 +42,16 @@ Task<> split_cluster(Cluster& cluster) {
     sides[node == &loner || random.chance(company)].push_back(node);
   if (random.chance(0.5)) std::swap(sides[0], sides[1]);
   co_await cut_between(cluster, sides[0], sides[1]);
+}
+
+// For longer than any change is held. That takes long to play, so it is seldom done.
+Task<> cut_host_off_for_long(Cluster& cluster) {
+  if (!cluster.world.random().chance(0.15)) co_return;
+  Node& host = cluster.world.random().pick(cluster.hosts);
+  co_await awkward_moment(cluster, host);
+  const auto pool = cluster.pool();
+  co_await cut_between(cluster, {&host}, {pool.begin(), pool.end()},
+                       [](Cluster& cut) { return cut.world.loop.sleep(13s); });
 }
 
 // This is also what corrupt bytes on the wire come to, since TLS drops the connection.

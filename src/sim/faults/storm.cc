@@ -16,7 +16,7 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
       {spoil_sector, 5},     {replace_vm, 1},
       {replace_guest, 1},    {replace_pool_node, 1},
       {change_quota, 3},     {change_resident_limit, 2},
-      {fail_reads, 2},
+      {fail_reads, 2},       {cut_host_off_for_long, 1},
   };
   Random& random = cluster.world.random();
   const double variety = random.one_of({0.2, 0.5, 1.0});

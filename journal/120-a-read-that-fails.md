@@ -22,3 +22,5 @@ So the simulator now makes all of a node's reads fail for about half a second, a
 ## A wrong guess
 
 The swap-in's patience was first a time. Seed 323 paused the host during it, and the host woke with its 2 s gone after two tries. It now counts tries.
+
+The pauses between them then doubled, so the last two were three quarters of the whole. In 2 of 100,000 seeds (43553 and 85138 on acc07bc) the clock jumped during both. They now grow by a millisecond each.

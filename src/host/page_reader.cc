@@ -8,9 +8,11 @@ namespace {
 // A pool read looks up this often, in case the page has moved to where it can be reached.
 constexpr Duration kPoolPatience = 6s;
 
-// A failed read may be the device's passing trouble, and giving up stops a guest. The pauses
-// double, up to 2 s in all. They are counted, not timed, since this process may be paused too.
-constexpr int kAttemptsIfUnreadable = 12;
+// A failed read may be the device's passing trouble, and giving up stops a guest. The pauses come
+// to 2 s. They are counted, and short, so that a pause of this process or a jump of its clock uses
+// up little.
+constexpr int kAttemptsIfUnreadable = 66;
+constexpr Duration kPauseGrowth = 1ms;
 constexpr int kAttemptsIfCorrupt = 3;
 
 Task<Result<PackedPage>> read_local(Tiers tiers, VmState& vm, PageNo page, PageEntry entry) {
@@ -21,7 +23,7 @@ Task<Result<PackedPage>> read_local(Tiers tiers, VmState& vm, PageNo page, PageE
     if (vm.table.get(page) != entry) co_return fail(Code::not_found);  // The extent was reused.
     if (attempt == 1) ++tiers.stats.corrupt_reads;
     if (attempt >= (record ? kAttemptsIfCorrupt : kAttemptsIfUnreadable)) break;
-    if (!record) co_await tiers.loop.sleep(500us * (1 << attempt));
+    if (!record) co_await tiers.loop.sleep(kPauseGrowth * (attempt - 1));
   }
   rare_path<"host: a local record is corrupt">();
   co_return fail(Code::lost, "the page's record on local NVM is corrupt or unreadable");

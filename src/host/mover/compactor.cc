@@ -67,8 +67,8 @@ Task<Result<>> Compactor::collect(Serial name, Haul& haul) {
   Breather breather(tiers_.loop);
   for (const auto& [ref, entry] : *owners) {
     Cargo item{ref, entry, whole->substr(entry.place.offset(), entry.place.length())};
-    if (!if_unchanged(tiers_.index, item)) continue;
     co_await breather.step();
+    if (!if_unchanged(tiers_.index, item)) continue;
     if (!is_sound(tiers_.index, item)) {
       const auto mended =
           co_await read(name, entry.place.offset(), entry.place.length(), &item, haul);

@@ -47,7 +47,7 @@ On processes, on an eight-core machine, four scenarios at a time, in 14 minutes.
 
 No promise was broken. One thing is slow: the error for a pool page whose copies are both gone took 0.25 to 0.55 s on average, with 32 reads in flight.
 
-**Memory guests have not yet been through a real power loss or a partition between machines.** `record.py` and `check.py` take them, and that run was rehearsed
+**Memory guests had not yet been through a real power loss or a partition between machines;** [entry 118](118-the-last-check.md) has that. `record.py` and `check.py` take them, and that run was rehearsed
 with nine nodes on one machine and kills for power losses, which shows nothing about syncs.
 
 ## Our own mistakes

@@ -1,0 +1,62 @@
+# The last check
+
+The whole check was repeated, before and after the last fixes, by someone who had written none of the system and had not read its source.
+The list of promises is that of entries [90](90-final-check.md) and [109](109-checking-the-new-promises.md), with the additions below. The logic was frozen at **19a71d7**.
+
+## Results
+
+No run read a wrong or stale page, lost a page of which a copy survived, or showed a VM beyond its quota or a grant beyond capacity.
+Every cluster healed. These are all the whole runs that were made: none was repeated on its commit, and no existing check was changed.
+
+On one machine: all 53 scenarios of `tests/audit/run.py`, shared among three eight-core machines, four at a time on each, in eight minutes. None was skipped.
+
+| Commit | Requests to disks | Pages touched by guests | Faults, one for each node hit | Verdict |
+|---|---|---|---|---|
+| cd5451a | 6,092,771 | 13,585,905 | 1,462 | All passed |
+| **19a71d7** | 5,859,290 | 12,552,579 | 1,483 | All passed |
+
+On nine separate machines, with real power loss:
+
+| Commit | Faults | Requests to disks | Pages touched by guests | Power losses of a machine | Verdict |
+|---|---|---|---|---|---|
+| f13b273 | Listed | 929,400 | 6,060,331 | 54 | Passed |
+| 07bfbdf | Drawn | 958,794 | 6,681,256 | 101 | Passed |
+| **19a71d7** | Listed | 859,482 | 5,307,542 | 54 | Passed |
+| **19a71d7** | Drawn | 830,445 | 5,262,507 | 112 | Passed |
+
+## The runs on separate machines
+
+The machines and their two clusters, one backed and one overbooked until it was full, were those of [entry 90](90-final-check.md#the-run-on-separate-machines).
+**Memory guests took part for the first time,** three on each host. A guest dies with its host's power, and lives through everything else. Guests were stopped
+only after their host's disk was harmed, each with a message about a lost page.
+
+- **Listed** is that entry's sequence: power losses, four partitions, and nine empty or old disks. The hosts' daemons were also killed under their guests.
+- **Drawn** is a fault about every four seconds for 190 s: a power loss of one machine, all members, all pool nodes or all nine, or a killed host daemon.
+  That is often sooner than [etcd's roll call](91-a-roll-call.md) and a rejoining take. Afterwards both hosts lost their disks in the backed cluster. No member needed an operator.
+
+As a control, each machine kept an unsynced overwrite pending. It was gone after every power loss but one in each listed run: the one that follows
+our own sync of host/0's file system, as we empty its disk. The lines that start the nodes and order the faults depend on the machines' provider, and are not kept.
+
+## Promises that had no check
+
+| Promise | Scenario |
+|---|---|
+| A rebooted host serves only with etcd and all pool nodes but one, and needs no more | `rebooted_host` |
+| A pool node with an old disk catches up until it has heard every other; deleted segments do not come back | `old_pool_disk` |
+| A journal survives one bad sector in each frame | `bad_sectors`, which damages every frame of every node |
+| A daemon whose NVM file is deleted acknowledges nothing more, and stops | `deleted_file` |
+| A lost page is not charged to the quota, and a write to it is a new page | `lost_pages_are_free` |
+| A new host needs no change to another node | `added_host` |
+| Metrics name no VM | `discreet_metrics` |
+
+All passed at their first run. Only `bad_sectors` was shown to be able to fail: with two sectors a frame, it finds 44,469 lost reads and writes.
+
+## Not checked
+
+- **Reads of a disk that fail.** We tried `strace`'s injected errors. The daemon made each such read again through io_uring, which `strace` cannot fail, and
+  so started where our draft expected it to refuse. The draft injected no real fault, and was dropped. Only [the simulator](120-a-read-that-fails.md) has these.
+- `tierswap run` and QEMU; upgrades and the packaged units; a `hold_s` other than 10; a memory guest whose daemon is fenced by a copy of its disk; a host reaching only its own segments.
+- Slow disks, lossy networks, and a power loss that tears a 4 KiB block. On separate machines, also pauses, corruption and drains.
+- Every figure for time, stall, wear and memory. Hosts had at most 8 MiB of NVM and pool nodes 96 MiB, so nothing here says anything of large disks.
+
+The error for a pool page whose copies are both gone is probably still slow: `many_disks`, which is mostly such reads, took 385 and 479 s.

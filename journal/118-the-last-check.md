@@ -1,19 +1,21 @@
 # The last check
 
 The whole check was repeated, before and after the last fixes, by someone who had written none of the system and had not read its source.
-The list of promises is that of entries [90](90-final-check.md) and [109](109-checking-the-new-promises.md), with the additions below. The logic was frozen at **19a71d7**.
+The list of promises is that of entries [90](90-final-check.md) and [109](109-checking-the-new-promises.md), with the additions below. The logic was frozen at 19a71d7.
+Two bugs were mended after that, in b7d1926 and **d397bb3**. This check had found neither.
 
 ## Results
 
 No run read a wrong or stale page, lost a page of which a copy survived, or showed a VM beyond its quota or a grant beyond capacity.
 Every cluster healed. These are all the whole runs that were made: none was repeated on its commit, and no existing check was changed.
 
-On one machine: all 53 scenarios of `tests/audit/run.py`, shared among three eight-core machines, four at a time on each, in eight minutes. None was skipped.
+On one machine: all 53 scenarios of `tests/audit/run.py`, shared among three eight-core machines, four at a time on each, in about eight minutes. None was skipped.
 
 | Commit | Requests to disks | Pages touched by guests | Faults, one for each node hit | Verdict |
 |---|---|---|---|---|
 | cd5451a | 6,092,771 | 13,585,905 | 1,462 | All passed |
-| **19a71d7** | 5,859,290 | 12,552,579 | 1,483 | All passed |
+| 19a71d7 | 5,859,290 | 12,552,579 | 1,483 | All passed |
+| acc07bc | 5,975,133 | 13,538,781 | 1,491 | All passed |
 
 On nine separate machines, with real power loss:
 
@@ -21,8 +23,9 @@ On nine separate machines, with real power loss:
 |---|---|---|---|---|---|
 | f13b273 | Listed | 929,400 | 6,060,331 | 54 | Passed |
 | 07bfbdf | Drawn | 958,794 | 6,681,256 | 101 | Passed |
-| **19a71d7** | Listed | 859,482 | 5,307,542 | 54 | Passed |
-| **19a71d7** | Drawn | 830,445 | 5,262,507 | 112 | Passed |
+| 19a71d7 | Listed | 859,482 | 5,307,542 | 54 | Passed |
+| 19a71d7 | Drawn | 830,445 | 5,262,507 | 112 | Passed |
+| acc07bc | Listed | 1,147,506 | 8,808,415 | 54 | Passed |
 
 ## The runs on separate machines
 
@@ -30,7 +33,7 @@ The machines and their two clusters, one backed and one overbooked until it was 
 **Memory guests took part for the first time,** three on each host. A guest dies with its host's power, and lives through everything else. Guests were stopped
 only after their host's disk was harmed, each with a message about a lost page.
 
-- **Listed** is that entry's sequence: power losses, four partitions, and nine empty or old disks. The hosts' daemons were also killed under their guests.
+- **Listed** is that entry's sequence: power losses, four partitions, and ten empty or old disks. The hosts' daemons were also killed under their guests.
 - **Drawn** is a fault about every four seconds for 190 s: a power loss of one machine, all members, all pool nodes or all nine, or a killed host daemon.
   That is often sooner than [etcd's roll call](91-a-roll-call.md) and a rejoining take. Afterwards both hosts lost their disks in the backed cluster. No member needed an operator.
 
@@ -59,4 +62,4 @@ All passed at their first run. Only `bad_sectors` was shown to be able to fail: 
 - Slow disks, lossy networks, and a power loss that tears a 4 KiB block. On separate machines, also pauses, corruption and drains.
 - Every figure for time, stall, wear and memory. Hosts had at most 8 MiB of NVM and pool nodes 96 MiB, so nothing here says anything of large disks.
 
-The error for a pool page whose copies are both gone is probably still slow: `many_disks`, which is mostly such reads, took 385 and 479 s.
+The error for a pool page whose copies are both gone is probably still slow: `many_disks`, which is mostly such reads, took 385 to 479 s.

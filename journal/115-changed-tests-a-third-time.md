@@ -20,6 +20,8 @@ This covers every change since 5668b33 to a test that existed then, judged by so
 | The audit's `populate`, and moved scenarios | Memory guests were added; the moves change no step | Stricter |
 | `vigil_test`, `health_test`, `sim_storm_test`, the fakes of a swap space | They follow their interfaces; the storm gained a bound | Yes |
 
+The four stricter versions were in turn checked by someone else. Three only narrow an excuse or add a storm. The fourth adds a fault and excuses one stop for it, with every check of data as before.
+
 With the simulator strict again, one of seeds 1 to 4,000 failed. The fault was the system's, and had nothing to do with the excuses: see [116](116-a-reading-of-the-changes.md).
 
 With that mended and the abandoned futures back, seeds 1 to 8,000 passed; 784 of them returned to such a future. The planted double grant is caught by seed 24.

@@ -149,7 +149,9 @@ bool Repair::may_yet_answer(Stamp partner, const std::set<PoolNodeId>& in_doubt)
   return !partner_answered && node_.loop.now() < node_.peers.last_return() + kReconnectTime;
 }
 
+// Copies with the same holes count as holders, but this one may yet have what they lack.
 void Repair::give_up_copy(SegmentKey key) {
+  if (scrub_.may_recover(key)) return;
   node_.outgoing.note_given_up(key);
   node_.store.drop(key);
   node_.peers.revise_own_stamp();

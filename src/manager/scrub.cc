@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kLeastBytesPerSecond = 4 * kMiB;
 constexpr uint64_t kSecondsForFullDisk = 7 * 24 * 3600;
+constexpr uint32_t kRetriesToBelieve = 10;
 constexpr Duration kRetryDamagedEvery = 2s;
 
 pb::Hole hole_at(ByteRange range, uint32_t right_checksum) {
@@ -52,7 +53,10 @@ Task<> Scrub::keep_checking_suspects() {
   for (Time retry_at = node_.loop.now();;
        co_await wake_.wait(damaged_.empty() ? kNever : retry_at)) {
     if (node_.loop.now() >= retry_at) {
-      for (const auto& [key, offsets] : damaged_) suspects_.insert(key);
+      for (auto& [key, damage] : damaged_) {
+        suspects_.insert(key);
+        ++damage.retries;
+      }
       retry_at = node_.loop.now() + kRetryDamagedEvery;
     }
     while (!suspects_.empty()) {
@@ -121,21 +125,28 @@ void Scrub::note_bad(SegmentKey key, uint64_t offset) {
     wake_.notify();
     spdlog::warn("a segment of {} has bad bytes on this disk", disk_name(key.owner));
   }
-  damaged_[key].insert(offset);
+  Damage& damage = damaged_[key];
+  if (damage.offsets.insert(offset).second) damage.retries = 0;
 }
 
 void Scrub::note_good(SegmentKey key, uint64_t offset) {
   const auto found = damaged_.find(key);
-  if (found != damaged_.end() && found->second.erase(offset) && found->second.empty()) {
+  if (found != damaged_.end() && found->second.offsets.erase(offset) &&
+      found->second.offsets.empty()) {
     damaged_.erase(found);
   }
+}
+
+bool Scrub::may_recover(SegmentKey key) const {
+  const auto found = damaged_.find(key);
+  return found != damaged_.end() && found->second.retries < kRetriesToBelieve;
 }
 
 uint32_t Scrub::damage(SegmentKey key) const {
   const auto found = damaged_.find(key);
   if (found == damaged_.end()) return 0;
   uint64_t sum = node_.journal.extent_bytes();
-  for (const uint64_t offset : found->second) sum = checksum(view_of(offset), sum);
+  for (const uint64_t offset : found->second.offsets) sum = checksum(view_of(offset), sum);
   return static_cast<uint32_t>(sum) | 1;
 }
 

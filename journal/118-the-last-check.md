@@ -2,12 +2,12 @@
 
 The whole check was repeated, before and after the last fixes, by someone who had written none of the system and had not read its source.
 The list of promises is that of entries [90](90-final-check.md) and [109](109-checking-the-new-promises.md), with the additions below. The logic was frozen at 19a71d7.
-Two bugs were mended after that, in b7d1926 and **d397bb3**. This check had found neither.
+Three bugs were mended after that, in b7d1926, d397bb3 and e46495f. This check had found none of them. It found [another](#the-finding-frees-that-overlap), which e46495f still has.
 
 ## Results
 
-No run read a wrong or stale page, lost a page of which a copy survived, or showed a VM beyond its quota or a grant beyond capacity.
-Every cluster healed. These are all the whole runs that were made: none was repeated on its commit, and no existing check was changed.
+No run read a wrong or stale page, got an error for a page of which a copy survived, or showed a VM beyond its quota or a grant beyond capacity.
+Every cluster healed. **One memory guest passed its resident limit, and was then stopped without cause.** These are all the whole runs that had ended: none was repeated on its commit, and no existing check was changed.
 
 On one machine: all 53 scenarios of `tests/audit/run.py`, shared among three eight-core machines, four at a time on each, in about eight minutes. None was skipped.
 
@@ -16,6 +16,7 @@ On one machine: all 53 scenarios of `tests/audit/run.py`, shared among three eig
 | cd5451a | 6,092,771 | 13,585,905 | 1,462 | All passed |
 | 19a71d7 | 5,859,290 | 12,552,579 | 1,483 | All passed |
 | acc07bc | 5,975,133 | 13,538,781 | 1,491 | All passed |
+| d397bb3 | 5,720,325 | 11,753,326 | 1,503 | **`corrupt_pool` failed;** 52 passed |
 
 On nine separate machines, with real power loss:
 
@@ -26,6 +27,15 @@ On nine separate machines, with real power loss:
 | 19a71d7 | Listed | 859,482 | 5,307,542 | 54 | Passed |
 | 19a71d7 | Drawn | 830,445 | 5,262,507 | 112 | Passed |
 | acc07bc | Listed | 1,147,506 | 8,808,415 | 54 | Passed |
+| d397bb3 | Listed | 983,810 | 7,038,047 | 54 | Passed |
+
+## The finding: frees that overlap
+
+No fault had touched the guest's host. One of its threads freed ten pages with `MADV_REMOVE` while another freed one of those, and the first used that page as soon as its call returned.
+From then on the memory held a page more than the limit. The page kept every store, but 5.7 s later the daemon said that it had been "filled behind the pager's back", and stopped the guest.
+From outside, it looks as if the pager took a resident page for absent.
+
+The earlier runs passed by luck. With guests whose threads mostly free the same pages, `hammered` failed on e46495f in both of two runs, of 33 s each: guests passed their limits in both, and four were stopped in one.
 
 ## The runs on separate machines
 
@@ -62,4 +72,4 @@ All passed at their first run. Only `bad_sectors` was shown to be able to fail: 
 - Slow disks, lossy networks, and a power loss that tears a 4 KiB block. On separate machines, also pauses, corruption and drains.
 - Every figure for time, stall, wear and memory. Hosts had at most 8 MiB of NVM and pool nodes 96 MiB, so nothing here says anything of large disks.
 
-The error for a pool page whose copies are both gone is probably still slow: `many_disks`, which is mostly such reads, took 385 to 479 s.
+The error for a pool page whose copies are both gone is probably still slow: `many_disks`, which is mostly such reads, took 351 to 479 s.

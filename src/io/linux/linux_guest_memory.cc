@@ -90,9 +90,15 @@ Task<> LinuxGuestMemory::take_events() {
   }
   Events copy;
   const std::span<const uffd_msg> events = empty_inbox(copy, read->size());
+  // All are punched by now, and their guests go on. A page that was installed on hearing of one
+  // free
+  // would be taken for a hole on hearing of the next, so the memory is busy until the last.
+  auto frees_left = std::ranges::count(events, UFFD_EVENT_REMOVE, &uffd_msg::event);
   for (const bool frees : {true, false}) {
     for (const uffd_msg& event : events) {
-      if ((event.event == UFFD_EVENT_REMOVE) == frees && observer_ != nullptr) report(event);
+      if ((event.event == UFFD_EVENT_REMOVE) != frees) continue;
+      if (frees) freeing_ = --frees_left > 0;
+      if (observer_ != nullptr) report(event);
     }
   }
   loop_.expect_requests();
@@ -102,8 +108,8 @@ Task<> LinuxGuestMemory::take_events() {
 // the loop nor other guests' evictions do that. Meanwhile the free stays in the inbox, and the
 // memory busy.
 Task<> LinuxGuestMemory::discard_aside(PageRange pages) {
-  discarding_aside_ = true;
-  const Deferred ended([this] { discarding_aside_ = false; });
+  freeing_ = true;
+  const Deferred ended([this] { freeing_ = false; });
   const Promise<> done;
   const std::jthread discarder([this, pages, done] {
     discard(pages);
@@ -164,7 +170,7 @@ bool LinuxGuestMemory::is_present(PageNo page) const {
 }
 
 Result<uint32_t> LinuxGuestMemory::install(PageNo first, ByteView contents) {
-  if (discarding_aside_) return 0;
+  if (freeing_) return 0;
   return faults_.copy(first, contents);
 }
 

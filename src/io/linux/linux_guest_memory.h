@@ -78,7 +78,7 @@ class LinuxGuestMemory final : public GuestMemory {
   uint32_t resident_limit_ = 0;  // A copy that the guest cannot change once it is admitted.
   OnStop on_stop_;
   Observer* observer_ = nullptr;
-  bool discarding_aside_ = false;
+  bool freeing_ = false;
   std::unique_ptr<Listening> listening_;
 };
 

@@ -30,6 +30,9 @@ class Audit(unittest.TestCase):
     def test_guests_that_race_their_pager_lose_no_store(self):
         self.play("hammered")
 
+    def test_frees_that_overlap_stop_no_guest(self):
+        self.play("overlapping_frees")
+
 
 def write(author, start, end, error=0, first=0, count=8, op="write"):
     return Request(author, "vm", op, first, count, start, end, error)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One life of a memory guest: it attaches, writes every page, races with its pager, and on SIGTERM reads every page.
 
-    guest.py HISTORY 'memory:///VM?socket=PATH&pages=N&resident=N[&pause_ms=MEAN][&idle=1]'
+    guest.py HISTORY 'memory:///VM?socket=PATH&pages=N&resident=N[&pause_ms=MEAN][&idle=1][&freeing=1]'
 """
 
 import itertools
@@ -28,6 +28,8 @@ class Habits:
 
     The last quarter is quiet. Its pages mostly leave unchanged, and take turns among zeros and two other contents.
     """
+
+    WEIGHTS = 20, 15, 25, 8, 10, 15, 7  # Of the acts in choose().
 
     def __init__(self, memory):
         self.memory, self.cursor, self.quiet = memory, 0, memory.pages * 3 // 4
@@ -64,13 +66,26 @@ class Habits:
         resident = [page for page in self.memory.resident() if page < self.quiet]
         lane.hammer(random.sample(resident, min(len(resident), 32)), random.choice(BURSTS_S))
 
+    def unwanted(self):
+        return self.near(random.choice([1, 1, 4, 16]))
+
     def free(self, lane):
-        pages = self.near(random.choice([1, 1, 4, 16]))
+        pages = self.unwanted()
         lane.hammer(pages if random.random() < 0.7 else [], random.choice(BURSTS_S), freeing=pages)
 
     def choose(self):
         acts = self.scan, self.load, self.store, self.revert, self.hammer_near, self.hammer_victims, self.free
-        return random.choices(acts, [20, 15, 25, 8, 10, 15, 7])[0]
+        return random.choices(acts, self.WEIGHTS)[0]
+
+
+class FreeingHabits(Habits):
+    """Threads that mostly free, and all from the same page, which moves on twenty times a second."""
+
+    WEIGHTS = 10, 5, 5, 1, 2, 2, 75
+
+    def unwanted(self):
+        first = int(time.time() * 20) * 7 % (self.quiet - 16)
+        return range(first, first + random.choice([1, 1, 4, 10]))
 
 
 class Life:
@@ -79,7 +94,8 @@ class Life:
         self.log, self.salt, self.ids = log, secrets.randbits(64), itertools.count(3)
         self.name, self.native, limit = secrets.token_hex(4), compile_accesses(), int(settings["resident"])
         self.memory = Memory(settings["socket"], int(settings["pages"]), limit, accessed_bits=random.random() < 0.5)
-        self.habits, self.attached, self.ending, self.counts = Habits(self.memory), threading.Event(), False, []
+        self.habits = (FreeingHabits if "freeing" in settings else Habits)(self.memory)
+        self.attached, self.ending, self.counts = threading.Event(), False, []
         self.note("born", vm=export_name(uri), limit=limit)
 
     def note(self, event, **fields):

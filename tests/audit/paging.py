@@ -17,12 +17,12 @@ def await_filled(rig, *names):
         rig.wait_for(f"{name} to write its memory", lambda: len(rig.noted(name, "filled")) >= LANES)
 
 
-def start_hammering(rig, **cluster):
+def start_hammering(rig, habits=None, **cluster):
     """Guests that never rest, in so few frames that any page is soon leaving or arriving."""
     rig.start(**cluster)
     guests = ("tiny", 0, 1, 16), ("small", 0, 1, 128), ("wide", 0, 8, 512), ("half", 1, 2, 256)
     for guest in guests:
-        rig.add_guest(*guest)
+        rig.add_guest(*guest, **(habits or {}))
     await_filled(rig, *(name for name, *_ in guests))
 
 
@@ -37,6 +37,12 @@ def hammered_through_crashes(rig):
     start_hammering(rig, options=["--threads=2"])
     for _ in range(60):
         during(random.choice([rig.down, rig.down, rig.paused])("host/*"), 0.05, random.random() ** 2)
+
+
+def overlapping_frees(rig):
+    """Threads free the same pages at once, and each uses them as soon as its own call returns."""
+    start_hammering(rig, habits={"freeing": 1}, host_nvm="4MiB")
+    time.sleep(15)
 
 
 def dead_daemon(rig):

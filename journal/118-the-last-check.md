@@ -2,14 +2,21 @@
 
 The whole check was repeated, before and after the last fixes, by someone who had written none of the system and had not read its source.
 The list of promises is that of entries [90](90-final-check.md) and [109](109-checking-the-new-promises.md), with the additions below. The logic was frozen at 19a71d7.
-Three bugs were mended after that, in b7d1926, d397bb3 and e46495f. This check had found none of them. It found [another](#the-finding-frees-that-overlap), which e46495f still has.
+Four bugs were mended after that. This check found only the last, and was repeated whole on 148f61f, which mends it.
+
+| Commit | Bug | Found by |
+|---|---|---|
+| b7d1926 | Two jumps of the clock used up a swap-in's [retries of a failed read](120-a-read-that-fails.md#a-wrong-guess) | The simulator |
+| d397bb3 | Compaction took a removed VM's record for a damaged one, and reported corruption | A storm on separate machines |
+| e46495f | A pool node whose [reads failed for a moment](120-a-read-that-fails.md) gave up the last copy | The simulator |
+| 148f61f | [Frees that overlap](#the-finding-frees-that-overlap) could stop a memory guest | This check |
 
 ## Results
 
 No run read a wrong or stale page, got an error for a page of which a copy survived, or showed a VM beyond its quota or a grant beyond capacity.
-Every cluster healed. **One memory guest passed its resident limit, and was then stopped without cause.** These are all the whole runs that had ended: none was repeated on its commit, and no existing check was changed.
+Every cluster healed. **On d397bb3, one memory guest passed its resident limit, and was then stopped without cause.** These are all the whole runs that had ended: none was repeated on its commit, and no existing check was changed.
 
-On one machine: all 53 scenarios of `tests/audit/run.py`, shared among three eight-core machines, four at a time on each, in about eight minutes. None was skipped.
+On one machine: all 53 scenarios that `tests/audit/run.py` then had, shared among three eight-core machines (ten for 148f61f), four at a time on each, in about eight minutes. None was skipped.
 
 | Commit | Requests to disks | Pages touched by guests | Faults, one for each node hit | Verdict |
 |---|---|---|---|---|
@@ -17,6 +24,8 @@ On one machine: all 53 scenarios of `tests/audit/run.py`, shared among three eig
 | 19a71d7 | 5,859,290 | 12,552,579 | 1,483 | All passed |
 | acc07bc | 5,975,133 | 13,538,781 | 1,491 | All passed |
 | d397bb3 | 5,720,325 | 11,753,326 | 1,503 | **`corrupt_pool` failed;** 52 passed |
+| e46495f | 5,593,209 | 11,913,299 | 1,472 | All passed, though it has the same bug |
+| 148f61f | 6,773,663 | 15,204,843 | 1,469 | All passed |
 
 On nine separate machines, with real power loss:
 
@@ -28,14 +37,25 @@ On nine separate machines, with real power loss:
 | 19a71d7 | Drawn | 830,445 | 5,262,507 | 112 | Passed |
 | acc07bc | Listed | 1,147,506 | 8,808,415 | 54 | Passed |
 | d397bb3 | Listed | 983,810 | 7,038,047 | 54 | Passed |
+| 148f61f | Listed | 910,342 | 6,159,389 | 54 | Passed |
 
 ## The finding: frees that overlap
 
 No fault had touched the guest's host. One of its threads freed ten pages with `MADV_REMOVE` while another freed one of those, and the first used that page as soon as its call returned.
 From then on the memory held a page more than the limit. The page kept every store, but 5.7 s later the daemon said that it had been "filled behind the pager's back", and stopped the guest.
-From outside, it looks as if the pager took a resident page for absent.
 
-The earlier runs passed by luck. With guests whose threads mostly free the same pages, `hammered` failed on e46495f in both of two runs, of 33 s each: guests passed their limits in both, and four were stopped in one.
+The cause, as the pager's author traced it: a batch of frees was punched first, and then reported one by one. A page that was installed on hearing of one free was
+taken for a hole on hearing of the next. Since 148f61f, nothing is installed between the frees of one batch.
+
+The other runs passed by luck: their guests' frees seldom meet. With threads that mostly free the same pages, `hammered` failed on e46495f in both of two runs.
+That is now a 54th scenario, `overlapping_frees`, which `tests/audit_test.py` plays too.
+
+| Build | Runs | Runs with a guest over its limit | Guests stopped |
+|---|---|---|---|
+| Before the fix | 11 | 11 | 16 |
+| 148f61f | 13 | 0 | 0 |
+
+Nine runs of each were on idle machines, and took 32 to 38 s. Five on a machine with a load average in the hundreds took 57 to 75 s; in the one that we read, the guests were slow to end.
 
 ## The runs on separate machines
 
@@ -72,4 +92,4 @@ All passed at their first run. Only `bad_sectors` was shown to be able to fail: 
 - Slow disks, lossy networks, and a power loss that tears a 4 KiB block. On separate machines, also pauses, corruption and drains.
 - Every figure for time, stall, wear and memory. Hosts had at most 8 MiB of NVM and pool nodes 96 MiB, so nothing here says anything of large disks.
 
-The error for a pool page whose copies are both gone is probably still slow: `many_disks`, which is mostly such reads, took 351 to 479 s.
+The error for a pool page whose copies are both gone is probably still slow: `many_disks`, which is mostly such reads, took 286 to 479 s.

@@ -121,4 +121,4 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [109 Checking the new promises](109-checking-the-new-promises.md) | The list of promises brought up to date; 46 scenarios broke none |
 | [115 Changed tests, a third time](115-changed-tests-a-third-time.md) | A verdict on each; four were looser than they had to be, and are strict again |
 | [116 A reading of the changes](116-a-reading-of-the-changes.md) | Six findings, one of which lost a page; the sanitizers found nothing in the daemons |
-| [118 The last check](118-the-last-check.md) | 53 scenarios, and real power loss and partitions, gave no wrong page; frees that overlap can stop a memory guest |
+| [118 The last check](118-the-last-check.md) | 53 scenarios, and real power loss and partitions, gave no wrong page; frees that overlap could stop a memory guest, which is mended and has a scenario |

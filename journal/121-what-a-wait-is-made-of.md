@@ -60,3 +60,8 @@ Under a flood the mover judges fewer extents, and VMs that never read skip the D
 
 We also tried bringing in the untouched neighbours of every first touch (9de0697, removed in 5b5b6df). On the model, with 64 on each side, it saved a fifth to a third of the first touches and 8% of
 `unseen`'s stall. In `steady` it pushed out as many pages as it saved faults.
+
+## What it all came to
+
+In turn with 5668b33 on four busy 8-core machines, this round's build stalled 0.85 and 1.05% against 1.49; 3.68 against 7.32 and 4.47; 1.63 against 4.63 and 2.95; and 2.20 and 0.85 against 1.52.
+That is about 0.6 times. On the machine that packs its threads it went from about 1.5% to 1.1%: the wake-up is now the largest part of a wait there, and we found nothing more to do about it.

@@ -91,8 +91,7 @@ Task<> LinuxGuestMemory::take_events() {
   Events copy;
   const std::span<const uffd_msg> events = empty_inbox(copy, read->size());
   // All are punched by now, and their guests go on. A page that was installed on hearing of one
-  // free
-  // would be taken for a hole on hearing of the next, so the memory is busy until the last.
+  // free would be taken for a hole on hearing of the next, so the memory is busy until the last.
   auto frees_left = std::ranges::count(events, UFFD_EVENT_REMOVE, &uffd_msg::event);
   for (const bool frees : {true, false}) {
     for (const uffd_msg& event : events) {

@@ -21,6 +21,7 @@ enum class Code : uint8_t {
   lost,  // Every copy of the page is gone.
   io,
   cancelled,
+  retired,  // An operator has removed the caller from the cluster for good.
 };
 
 struct Error {

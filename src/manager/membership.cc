@@ -50,8 +50,8 @@ Task<Result<>> Membership::refresh() {
     if (const auto known = state_.members().find(PoolNodeId{member.id()});
         known != state_.members().end()) {
       member.set_state(std::max(member.state(), known->second.state()));
-      if (known->second.address() == member.address() && known->second.state() == member.state())
-        continue;
+      member.set_retired(member.retired() || known->second.retired());
+      if (known->second.SerializeAsString() == member.SerializeAsString()) continue;
     }
     journal_.append(pool_change::member(member));
     staged_ = true;

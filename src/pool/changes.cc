@@ -46,6 +46,10 @@ Bytes member(const pb::PoolMember& member) {
   return encoded([&](auto& change) { *change.mutable_member() = member; });
 }
 
+Bytes retired_host(uint32_t host) {
+  return encoded([&](auto& change) { change.set_retired_host(host); });
+}
+
 Bytes standing(pb::Standing standing) {
   return encoded([&](auto& change) { change.set_standing(standing); });
 }

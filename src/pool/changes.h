@@ -11,6 +11,7 @@ Bytes catalog(OwnerId owner, const pb::CatalogUpdate& update);
 Bytes allowance(OwnerId owner, Allowance allowance);
 Bytes fence(OwnerId owner, Epoch epoch);
 Bytes member(const pb::PoolMember& member);
+Bytes retired_host(uint32_t host);
 Bytes standing(pb::Standing standing);
 Bytes complete_since(uint32_t incarnation);
 

@@ -40,11 +40,13 @@ void PoolState::apply(ByteView encoded) {
     case pb::PoolChange::kCatalog:
       return update_catalog(change.catalog());
     case pb::PoolChange::kAllowance:
+      if (is_retired(OwnerId{change.allowance().owner()})) return;
       allowances_[OwnerId{change.allowance().owner()}] = {change.allowance().floor_bytes(),
                                                           change.allowance().limit_bytes(),
                                                           change.allowance().lent_bytes()};
       return;
     case pb::PoolChange::kFence:
+      if (is_retired(OwnerId{change.fence().owner()})) return;
       fences_[OwnerId{change.fence().owner()}] = Epoch{change.fence().epoch()};
       return;
     case pb::PoolChange::kMember:
@@ -56,6 +58,8 @@ void PoolState::apply(ByteView encoded) {
     case pb::PoolChange::kCompleteSince:
       complete_since_ = std::max(complete_since_, change.complete_since());
       return;
+    case pb::PoolChange::kRetiredHost:
+      return retire_host(change.retired_host());
     case pb::PoolChange::BODY_NOT_SET:
       broken("the journal holds only changes that this format knows");
   }
@@ -75,11 +79,24 @@ void PoolState::drop_segment(SegmentKey key) {
 
 void PoolState::update_catalog(const pb::PoolChange::Catalog& change) {
   const OwnerId owner{change.owner()};
+  if (is_retired(owner)) return;
   if (has_base(change.update()) && !catalogs_.contains(owner)) return;  // The dump will bring it.
   HeldCatalog& catalog = catalogs_[owner];
   catalog_bytes_ -= catalog.encoded_bytes();
   catalog.apply(change.update());
   catalog_bytes_ += catalog.encoded_bytes();
+}
+
+// Its segments are dropped one by one afterwards, since the store has to release their blocks.
+void PoolState::retire_host(uint32_t host) {
+  retired_hosts_.insert(host);
+  const auto is_its = [host](const auto& entry) { return host_of(entry.first) == host; };
+  for (const auto& entry : catalogs_) {
+    if (is_its(entry)) catalog_bytes_ -= entry.second.encoded_bytes();
+  }
+  std::erase_if(catalogs_, is_its);
+  std::erase_if(allowances_, is_its);
+  std::erase_if(fences_, is_its);
 }
 
 void PoolState::begin_dump() { dumped_ = {}; }
@@ -88,6 +105,12 @@ std::optional<Bytes> PoolState::next_dump_piece() {
   if (!std::exchange(dumped_.standing, true)) return pool_change::standing(standing_);
   if (!std::exchange(dumped_.complete, true)) return pool_change::complete_since(complete_since_);
   if (const auto* next = step(members_, dumped_.member)) return pool_change::member(next->second);
+  const auto host = dumped_.retired_host ? retired_hosts_.upper_bound(*dumped_.retired_host)
+                                         : retired_hosts_.begin();
+  if (host != retired_hosts_.end()) {
+    dumped_.retired_host = *host;
+    return pool_change::retired_host(*host);
+  }
   if (const auto* next = step(fences_, dumped_.fence)) {
     return pool_change::fence(next->first, next->second);
   }
@@ -115,8 +138,8 @@ void PoolState::resume_dump(ByteView piece) {
 }
 
 uint64_t PoolState::dump_bytes() const {
-  const uint64_t entries =
-      1 + segments_.size() + catalogs_.size() + allowances_.size() + fences_.size();
+  const uint64_t entries = 1 + segments_.size() + catalogs_.size() + allowances_.size() +
+                           fences_.size() + retired_hosts_.size();
   return entries * kBytesPerEntry + blocks_ * kBytesPerBlock + catalog_bytes_ +
          members_.size() * kBytesPerMember;
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "pool/held_catalog.h"
 #include "pool/stored_segment.h"
@@ -28,11 +29,13 @@ class PoolState : public Journaled {
   const std::map<OwnerId, Allowance>& allowances() const { return allowances_; }
   const std::map<OwnerId, Epoch>& fences() const { return fences_; }
   const std::map<PoolNodeId, pb::PoolMember>& members() const { return members_; }
+  const std::set<uint32_t>& retired_hosts() const { return retired_hosts_; }
   pb::Standing standing() const { return standing_; }
   bool catching_up() const { return standing_ == pb::CATCHING_UP; }
   uint32_t complete_since() const { return complete_since_; }
 
   const HeldCatalog& catalog_of(OwnerId owner) const;  // An empty one if there is none.
+  bool is_retired(OwnerId owner) const { return retired_hosts_.contains(host_of(owner)); }
   bool proves_dead(SegmentKey key) const { return catalog_of(key.owner).proves_dead(key.name); }
 
   // Set after the replay.
@@ -48,12 +51,14 @@ class PoolState : public Journaled {
   void add_segment(const pb::StoredSegment& encoded);
   void drop_segment(SegmentKey key);
   void update_catalog(const pb::PoolChange::Catalog& change);
+  void retire_host(uint32_t host);
 
   Segments segments_;
   std::map<OwnerId, HeldCatalog> catalogs_;
   std::map<OwnerId, Allowance> allowances_;
   std::map<OwnerId, Epoch> fences_;
   std::map<PoolNodeId, pb::PoolMember> members_;
+  std::set<uint32_t> retired_hosts_;
   pb::Standing standing_ = pb::WHOLE;
   uint32_t complete_since_ = 0;
 
@@ -66,6 +71,7 @@ class PoolState : public Journaled {
     bool standing = false;
     bool complete = false;
     std::optional<PoolNodeId> member;
+    std::optional<uint32_t> retired_host;
     std::optional<OwnerId> fence;
     std::optional<OwnerId> allowance;
     std::optional<OwnerId> catalog;

@@ -24,6 +24,13 @@ std::string disk_name(OwnerId owner) {
   return fmt::format("host/{}/{}", host_of(owner), shard_of(owner));
 }
 
+std::string retirement_key(std::string_view node) { return fmt::format("retired/{}", node); }
+
+std::optional<uint32_t> host_named(std::string_view name) {
+  const uint32_t host = number_in(name);
+  return host_name(host) == name ? std::optional(host) : std::nullopt;
+}
+
 std::optional<PoolNodeId> node_named(std::string_view name) {
   const PoolNodeId node{number_in(name)};
   return node_name(node) == name ? std::optional(node) : std::nullopt;

@@ -13,6 +13,7 @@ using Value = KeyValue::Value;
 
 // A change whose answer was lost is found made, or is made, by the next try.
 constexpr int kTries = 3;
+constexpr size_t kWitnessesNeeded = 2;
 
 std::string to_json(const google::protobuf::Message& record) {
   google::protobuf::util::JsonPrintOptions options;
@@ -85,6 +86,18 @@ Result<pb::VmSpec> own_namesake(const pb::VmSpec& vm, const std::string& json) {
                           host_name(host_of(OwnerId{holder->owner()})), vm.name()));
 }
 
+// The members are in order of their ids, and stay so.
+pb::PoolMember& find_or_add(std::vector<pb::PoolMember>& members, uint32_t id) {
+  auto found = std::ranges::lower_bound(members, id, {}, &pb::PoolMember::id);
+  if (found == members.end() || found->id() != id) found = members.emplace(found);
+  found->set_id(id);
+  return *found;
+}
+
+Task<Result<>> erase(KeyValue& etcd, std::string key) {
+  return update(etcd, std::move(key), [](const Value& /*present*/) { return Value(); });
+}
+
 Value stored_form(const pb::DiskRecord& record) {
   return record.ByteSizeLong() == 0 ? Value() : to_json(record);
 }
@@ -99,24 +112,48 @@ Task<Result<>> Registry::put_host(pb::HostRecord host) {
   return put(etcd_, fmt::format("hosts/{}", host.id()), to_json(host));
 }
 
-// A node that has left may be gone, and no other may write its record. So two that say so outvote
-// it; one alone could be in the wrong hands.
-Task<Result<std::vector<pb::PoolMember>>> Registry::pool_members() {
+// After etcd is restored from a backup, a node that has left or was retired may look active again,
+// and no other node may write its record. So two pool nodes that say so outvote the record; one
+// alone could be in the wrong hands.
+Task<Result<Roster>> Registry::roster() {
   auto members = co_await records_in_order<pb::PoolMember>(etcd_, "pool/", &pb::PoolMember::id);
-  if (!members) co_return members;
-  std::map<uint32_t, std::set<uint32_t>> witnesses;
+  if (!members) co_return fail(members);
+  const auto retirements = co_await records_under<pb::Retirement>(etcd_, retirement_key(""));
+  if (!retirements) co_return fail(retirements);
+
+  std::map<uint32_t, std::set<uint32_t>> saw_leave;
+  std::map<std::string, std::set<uint32_t>> saw_retired;
   for (pb::PoolMember& member : *members) {
-    for (const uint32_t id : member.has_seen_leave()) witnesses[id].insert(member.id());
+    for (const uint32_t id : member.has_seen_leave()) saw_leave[id].insert(member.id());
+    for (const std::string& node : member.has_seen_retired()) saw_retired[node].insert(member.id());
     member.clear_has_seen_leave();
+    member.clear_has_seen_retired();
+    member.clear_retired();  // A node writes its own record, so that cannot decide.
   }
-  for (const auto& [id, who] : witnesses) {
-    if (who.size() < 2) continue;
-    auto found = std::ranges::lower_bound(*members, id, {}, &pb::PoolMember::id);
-    if (found == members->end() || found->id() != id) found = members->emplace(found);
-    found->set_id(id);
-    found->set_state(pb::PoolMember::LEFT);
+  Roster roster{.pool_members = std::move(*members)};
+  for (const auto& [node, record] : *retirements) roster.retired.insert(node);
+  for (const auto& [node, witnesses] : saw_retired) {
+    if (witnesses.size() >= kWitnessesNeeded) roster.retired.insert(node);
   }
-  co_return members;
+  // A retired node can no longer change its record, which therefore tells whether it had drained.
+  for (const std::string& node : roster.retired) {
+    const std::optional<PoolNodeId> id = node_named(node);
+    if (!id) continue;
+    pb::PoolMember& member = find_or_add(roster.pool_members, std::to_underlying(*id));
+    member.set_retired(member.state() != pb::PoolMember::LEFT);
+    member.set_state(pb::PoolMember::LEFT);
+  }
+  for (const auto& [id, witnesses] : saw_leave) {
+    if (witnesses.size() < kWitnessesNeeded) continue;
+    find_or_add(roster.pool_members, id).set_state(pb::PoolMember::LEFT);
+  }
+  co_return roster;
+}
+
+Task<Result<std::vector<pb::PoolMember>>> Registry::pool_members() {
+  Result<Roster> all = co_await roster();
+  if (!all) co_return fail(all);
+  co_return std::move(all->pool_members);
 }
 
 Task<Result<>> Registry::put_pool_member(pb::PoolMember member) {
@@ -128,6 +165,31 @@ Task<Result<>> Registry::put_pool_member(pb::PoolMember member) {
     }
     return to_json(merged);
   });
+}
+
+Task<Result<>> Registry::put_retirement(std::string node) {
+  pb::Retirement record;
+  record.set_node(node);
+  return put(etcd_, retirement_key(node), to_json(record));
+}
+
+// It goes by the VMs' own records, so that it also finds one that the index has missed.
+Task<Result<>> Registry::erase_host(uint32_t host) {
+  const auto all = co_await vms();
+  if (!all) co_return fail(all);
+  for (const pb::VmSpec& vm : *all) {
+    if (host_of(OwnerId{vm.owner()}) != host) continue;
+    const Result<> erased = co_await erase_vm(vm);
+    if (!erased && !failed_with(erased, Code::conflict)) co_return erased;
+  }
+  for (const char* folder : {"owned/", "disks/"}) {
+    const auto listed = co_await etcd_.list(folder + host_name(host) + "/");
+    if (!listed) co_return fail(listed);
+    for (const auto& [key, value] : *listed) {
+      if (const Result<> erased = co_await erase(etcd_, key); !erased) co_return erased;
+    }
+  }
+  co_return co_await erase(etcd_, fmt::format("hosts/{}", host));
 }
 
 Task<Result<std::vector<pb::VmSpec>>> Registry::vms() {

@@ -3,8 +3,10 @@
 //
 //   hosts/3  pool/0  disks/host/3/0  vms/NAME    the records of format/registry.proto, as JSON
 //   owned/host/3/0/NAME                          says which of vms/ an owner need look at
+//   retired/host/3  retired/pool/0               written only by an operator, and never erased
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "format/common.pb.h"
@@ -14,6 +16,12 @@
 
 namespace tierswap {
 
+// The pool's members, and the nodes that an operator has removed for good.
+struct Roster {
+  std::vector<pb::PoolMember> pool_members;  // By id. Every retired one is LEFT.
+  std::set<std::string> retired;             // Hosts and pool nodes, by name.
+};
+
 class Registry {
  public:
   explicit Registry(KeyValue& etcd) : etcd_(etcd) {}
@@ -21,9 +29,15 @@ class Registry {
   Task<Result<std::vector<pb::HostRecord>>> hosts();
   Task<Result<>> put_host(pb::HostRecord host);
 
+  Task<Result<Roster>> roster();
   Task<Result<std::vector<pb::PoolMember>>> pool_members();
   // A member goes from active to draining to left, and this never takes it back.
   Task<Result<>> put_pool_member(pb::PoolMember member);
+
+  // For an operator only. Both may be repeated. From the first on, etcd takes no change from the
+  // node; the second then erases a host's address, its disks' records and its VMs.
+  Task<Result<>> put_retirement(std::string node);
+  Task<Result<>> erase_host(uint32_t host);
 
   Task<Result<std::vector<pb::VmSpec>>> vms();
   Task<Result<std::vector<pb::VmSpec>>> vms_of(OwnerId owner);  // Reads no other owner's VMs.

@@ -70,7 +70,9 @@ Task<bool> PoolLinks::refresh() {
   // A node leaves by saying so. One that the registry has forgotten may still hold pages.
   std::map<uint32_t, pb::PoolMember> known;
   for (const auto& member : index_.members().members()) known[member.id()] = member;
-  for (const auto& member : *listed) known[member.id()] = member;
+  for (const auto& member : *listed) {
+    if (!known[member.id()].retired()) known[member.id()] = member;
+  }
 
   pb::HostChange change;
   for (const auto& [id, member] : known) *change.mutable_members()->add_members() = member;

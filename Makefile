@@ -6,7 +6,7 @@ CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-
                -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
-.PHONY: all demo demo-vm test fuzz format deb clean guest packages guest-packages test-packages
+.PHONY: all demo demo-vm test audit fuzz format deb clean guest packages guest-packages test-packages
 
 all: $(BUILD)/build.ninja
 	$(NINJA) -C $(BUILD) tierswap
@@ -21,6 +21,9 @@ test: all guest $(SANITIZED)/build.ninja
 	$(NINJA) -C $(BUILD) unit_tests
 	$(NINJA) -C $(SANITIZED) tierswap unit_tests fuzzers
 	@BUILD=$(BUILD) tools/run-tests $(ONLY)
+
+audit: all test-packages
+	TIERSWAP=$(abspath $(BUILD))/tierswap tests/audit/run.py $(ONLY)
 
 fuzz: $(FUZZED)/build.ninja
 	$(NINJA) -C $(FUZZED) fuzzers

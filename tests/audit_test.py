@@ -1,9 +1,11 @@
 """Two minutes of the black-box audit, and proof that its checker notices doctored histories.
 
-The whole audit is tests/audit/run.py.
+`make audit` runs the whole audit.
 """
 
+import ast
 import math
+import os
 import subprocess
 import sys
 import unittest
@@ -14,6 +16,7 @@ AUDIT = Path(__file__).resolve().parent / "audit"
 sys.path.insert(0, str(AUDIT))
 
 import lanes
+import run
 import stamps
 from check import check
 from history import Access, History, Life, Limit, Request
@@ -22,6 +25,8 @@ from history import Access, History, Life, Limit, Request
 class Audit(unittest.TestCase):
     def play(self, scenario):
         result = subprocess.run([sys.executable, AUDIT / "run.py", scenario], capture_output=True, text=True)
+        if result.returncode == run.SKIPPED:
+            self.skipTest(result.stdout.splitlines()[0])
         self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
 
     def test_promises_hold_through_each_kind_of_fault(self):
@@ -32,6 +37,20 @@ class Audit(unittest.TestCase):
 
     def test_frees_that_overlap_stop_no_guest(self):
         self.play("overlapping_frees")
+
+
+class Runner(unittest.TestCase):
+    def test_every_scenario_is_found_under_a_name_of_its_own(self):
+        written = [function.name for file in AUDIT.glob("*.py") if file.stem != "stages"
+                   for function in ast.parse(file.read_text()).body
+                   if isinstance(function, ast.FunctionDef) and ast.unparse(function.args) == "rig"]
+        self.assertCountEqual(run.SCENARIOS, written)
+
+    def test_a_scenario_that_cannot_be_played_is_not_passed(self):
+        without_nft = {**os.environ, "PATH": "/usr/bin"}
+        result = subprocess.run([sys.executable, AUDIT / "run.py", "partitions"], env=without_nft, capture_output=True, text=True)
+        self.assertEqual(result.returncode, run.SKIPPED)
+        self.assertEqual(result.stdout.splitlines()[-2:], ["skipped: partitions", "0 passed, 0 failed, 1 skipped"])
 
 
 def write(author, start, end, error=0, first=0, count=8, op="write"):

@@ -2,6 +2,9 @@
 """Runs the audit's scenarios, all of them unless some are named. A failed one's folder is kept; with AUDIT_KEEP set, all are.
 
     tests/audit/run.py [--jobs N] [--share K/N] [SCENARIO...]
+
+Exits with 1 if a scenario failed, otherwise with 77 if one was skipped, otherwise with 0. A scenario that had to leave
+out some of its faults or guests can still fail, but otherwise counts as skipped.
 """
 
 import argparse
@@ -36,15 +39,20 @@ SCENARIOS = {name: function for module in (losses, members, outages, limits, cha
              if inspect.isfunction(function) and function.__module__ == module.__name__
              and list(inspect.signature(function).parameters) == ["rig"]}
 NEED_ROOT = ("partitions", "broken_link", "missing_mount")
+CUT_IF_ROOT = ("storm", "short")
+PASSED, FAILED, SKIPPED = 0, 1, 77
 
 
 def play(name):
     if name in NEED_ROOT and not network.can_cut():
         print(f"skipped {name}: it needs root, nft and namespaces")
-        return True
+        return SKIPPED
     if SCENARIOS[name].__module__ == "paging" and not can_page():
         print(f"skipped {name}: it needs userfaultfd")
-        return True
+        return SKIPPED
+    left_out = [] if can_page() else ["memory guests, which need userfaultfd"]
+    if name in CUT_IF_ROOT and not network.can_cut():
+        left_out.append("partitions, which need root, nft and namespaces")
     rig, started = Rig(Path(tempfile.mkdtemp(prefix=f"audit-{name}-"))), time.time()
     try:
         SCENARIOS[name](rig)
@@ -56,18 +64,33 @@ def play(name):
     (rig.folder / "faults.json").write_text(json.dumps(rig.faults, indent=1))
     history = assemble(read_events(sorted(rig.folder.glob("*.jsonl"))))
     complaints = rig.complaints + check(history, rig.faults)
-    verdict = f"FAILED  {name} (see {rig.folder})" if complaints else f"ok      {name}"
+    if complaints:
+        outcome, verdict = FAILED, f"FAILED  {name} (see {rig.folder})"
+    elif left_out:
+        outcome, verdict = SKIPPED, f"skipped {name} in part: it was played without {', and without '.join(left_out)}"
+    else:
+        outcome, verdict = PASSED, f"ok      {name}"
     print(f"{verdict}, {time.time() - started:.0f} s: {report(history, rig.faults, complaints)}")
     if not complaints and "AUDIT_KEEP" not in os.environ:
         for node in rig.nodes:
             while f" {node.data} " in Path("/proc/self/mounts").read_text():
                 subprocess.run(["umount", node.data], check=True)
         shutil.rmtree(rig.folder)
-    return not complaints
+    return outcome
 
 
 def play_apart(name):
-    return subprocess.run(network.isolate([sys.executable, __file__, "--here", name])).returncode == 0
+    status = subprocess.run(network.isolate([sys.executable, __file__, "--here", name])).returncode
+    return status if status in (PASSED, SKIPPED) else FAILED
+
+
+def summarize(names, outcomes):
+    """Prints the closing lines, and returns the exit status."""
+    for word, wanted in ("skipped", SKIPPED), ("failed", FAILED):
+        for name in (name for name, outcome in zip(names, outcomes) if outcome == wanted):
+            print(f"{word}: {name}")
+    print(f"{outcomes.count(PASSED)} passed, {outcomes.count(FAILED)} failed, {outcomes.count(SKIPPED)} skipped")
+    return FAILED if FAILED in outcomes else SKIPPED if SKIPPED in outcomes else PASSED
 
 
 if __name__ == "__main__":
@@ -77,8 +100,10 @@ if __name__ == "__main__":
     parser.add_argument("--share", default="0/1", metavar="K/N", help="play the Kth of N shares, counting from 0")
     parser.add_argument("--here", choices=SCENARIOS, help=argparse.SUPPRESS)
     options = parser.parse_args()
+    if options.here:
+        sys.exit(play(options.here))
     share, shares = map(int, options.share.split("/"))
     names = list(options.names or SCENARIOS)[share::shares]
     with ThreadPoolExecutor(options.jobs) as threads:
-        passed = [play(options.here)] if options.here else list(threads.map(play_apart, names))
-    sys.exit(not all(passed))
+        outcomes = list(threads.map(play_apart, names))
+    sys.exit(summarize(names, outcomes))

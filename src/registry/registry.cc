@@ -1,10 +1,12 @@
 #include "registry/registry.h"
 
 #include <fmt/core.h>
-#include <google/protobuf/util/json_util.h>
+#include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
 #include <set>
+
+#include "registry/record_json.h"
 
 namespace tierswap {
 namespace {
@@ -14,21 +16,6 @@ using Value = KeyValue::Value;
 // A change whose answer was lost is found made, or is made, by the next try.
 constexpr int kTries = 3;
 constexpr size_t kWitnessesNeeded = 2;
-
-std::string to_json(const google::protobuf::Message& record) {
-  google::protobuf::util::JsonPrintOptions options;
-  options.preserve_proto_field_names = true;
-  std::string json;
-  ensure(MessageToJsonString(record, &json, options).ok(), "a record can be written as JSON");
-  return json;
-}
-
-template <class Record>
-Result<Record> from_json(const std::string& key, const std::string& json) {
-  Record record;
-  if (google::protobuf::util::JsonStringToMessage(json, &record).ok()) return record;
-  return fail(Code::corrupt, fmt::format("etcd's key {} is damaged or from a later release", key));
-}
 
 // By the rest of their keys.
 template <class Record>
@@ -98,8 +85,11 @@ Task<Result<>> erase(KeyValue& etcd, std::string key) {
   return update(etcd, std::move(key), [](const Value& /*present*/) { return Value(); });
 }
 
-Value stored_form(const pb::DiskRecord& record) {
-  return record.ByteSizeLong() == 0 ? Value() : to_json(record);
+// A disk's record that says nothing is not created.
+Result<Value> stored_form(const std::string& key, const pb::DiskRecord& record,
+                          const Value& present) {
+  if (!present && record.ByteSizeLong() == 0) return Value();
+  return to_json(key, record, present);
 }
 
 }  // namespace
@@ -109,7 +99,10 @@ Task<Result<std::vector<pb::HostRecord>>> Registry::hosts() {
 }
 
 Task<Result<>> Registry::put_host(pb::HostRecord host) {
-  return put(etcd_, fmt::format("hosts/{}", host.id()), to_json(host));
+  const std::string key = fmt::format("hosts/{}", host.id());
+  return update(etcd_, key, [key, record = std::move(host)](const Value& present) {
+    return to_json(key, record, present);
+  });
 }
 
 // After etcd is restored from a backup, a node that has left or was retired may look active again,
@@ -163,14 +156,16 @@ Task<Result<>> Registry::put_pool_member(pb::PoolMember member) {
     if (const auto listed = from_json<pb::PoolMember>(key, present.value_or("{}"))) {
       merged.set_state(std::max(desired.state(), listed->state()));
     }
-    return to_json(merged);
+    return to_json(key, merged, present);
   });
 }
 
 Task<Result<>> Registry::put_retirement(std::string node) {
   pb::Retirement record;
   record.set_node(node);
-  return put(etcd_, retirement_key(node), to_json(record));
+  const std::string key = retirement_key(node);
+  return update(etcd_, key,
+                [key, record](const Value& present) { return to_json(key, record, present); });
 }
 
 // It goes by the VMs' own records, so that it also finds one that the index has missed.
@@ -224,9 +219,11 @@ Task<Result<>> Registry::put_vm(pb::VmSpec vm) {
   const Result<> indexed = co_await put(etcd_, owned_key(vm), std::to_string(vm.id()));
   if (!indexed) co_return indexed;
   co_return co_await update(etcd_, vm_key(vm.name()), [&](const Value& present) -> Result<Value> {
-    if (!present) return to_json(vm);
-    if (const auto holder = own_namesake(vm, *present); !holder) return fail(holder);
-    return to_json(vm);
+    if (!present) return to_json(vm_key(vm.name()), vm, {});
+    const auto holder = own_namesake(vm, *present);
+    if (!holder) return fail(holder);
+    // An earlier VM of this name passes none of its fields on.
+    return to_json(vm_key(vm.name()), vm, holder->id() == vm.id() ? present : Value());
   });
 }
 
@@ -263,13 +260,25 @@ Task<Result<>> Registry::put_floor(OwnerId owner, uint64_t bytes) {
     auto record = from_json<pb::DiskRecord>(key, present.value_or("{}"));
     if (!record) return fail(record);
     record->set_floor_bytes(bytes);
-    return stored_form(*record);
+    return stored_form(key, *record, present);
   });
 }
 
+// etcd compares text. The first try supposes that this build wrote it, which saves a read. If
+// another build did, the fields that this one knows decide.
 Task<Result<>> Registry::swap_disk(std::string name, pb::DiskRecord expected,
                                    pb::DiskRecord desired) {
-  return etcd_.swap("disks/" + name, stored_form(expected), stored_form(desired));
+  const std::string key = "disks/" + name;
+  const Value supposed = *stored_form(key, expected, {});
+  const Result<> swapped = co_await etcd_.swap(key, supposed, *stored_form(key, desired, {}));
+  if (!failed_with(swapped, Code::conflict)) co_return swapped;
+
+  const Result<Value> present = co_await etcd_.get(key);
+  if (!present) co_return fail(present);
+  const auto record = from_json<pb::DiskRecord>(key, present->value_or("{}"));
+  if (!record) co_return fail(record);
+  if (!google::protobuf::util::MessageDifferencer::Equals(*record, expected)) co_return swapped;
+  co_return co_await etcd_.swap(key, *present, *stored_form(key, desired, *present));
 }
 
 }  // namespace tierswap

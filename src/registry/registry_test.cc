@@ -1,6 +1,6 @@
 #include "registry/registry.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "sim/computer.h"
 
@@ -51,6 +51,44 @@ TEST_F(RegistryTest, AnOwnerFindsAllItsVmsHoweverTheChangesEnded) {
   world.run_for(60s);
   EXPECT_GT(count_of(1), 0);
   EXPECT_EQ(count_of(1), world.run(registry.vms())->size());
+}
+
+TEST_F(RegistryTest, FieldsOfALaterBuildSurviveEveryChange) {
+  const std::string later = R"("rack":{"row":4},"version":99})";
+  world.etcd.keys = {{"hosts/1", R"({"id":1,"address":"old",)" + later},
+                     {"pool/0", "{" + later},
+                     {"vms/a", R"({"name":"a","id":"1","owner":256,)" + later},
+                     {"disks/host/1/0", R"({ "issued": 3, )" + later}};
+  pb::HostRecord host;
+  host.set_id(1);
+  ASSERT_TRUE(world.run(registry.put_host(host)));
+  ASSERT_TRUE(world.run(registry.put_pool_member({})));
+  ASSERT_TRUE(world.run(registry.put_vm(vm("a", 1))));
+  const pb::DiskRecord before = *world.run(registry.disk("host/1/0"));
+  pb::DiskRecord after = before;
+  after.set_issued(4);
+  ASSERT_TRUE(world.run(registry.swap_disk("host/1/0", before, after)));
+  EXPECT_TRUE(
+      failed_with(world.run(registry.swap_disk("host/1/0", before, after)), Code::conflict));
+
+  EXPECT_EQ(world.run(registry.disk("host/1/0"))->issued(), 4);
+  EXPECT_EQ(world.run(registry.hosts())->front().address(), "");
+  for (const char* key : {"hosts/1", "pool/0", "vms/a", "disks/host/1/0"}) {
+    EXPECT_THAT(world.etcd.keys.at(key), testing::HasSubstr(R"("rack":{"row":4})"));
+    EXPECT_THAT(world.etcd.keys.at(key), testing::HasSubstr(R"("version":99)"));
+  }
+}
+
+TEST_F(RegistryTest, ARecordThatNeedsALaterBuildIsRefusedAndLeftAlone) {
+  const std::string later = R"({"min_version":99,"version":99})";
+  world.etcd.keys = {{"hosts/0", later}, {"pool/0", later}, {"disks/pool/0", later}};
+  const auto before = world.etcd.keys;
+  EXPECT_THAT(world.run(registry.hosts()).error().message,
+              testing::HasSubstr("hosts/0 needs registry version 99"));
+  EXPECT_TRUE(failed_with(world.run(registry.put_host({})), Code::invalid));
+  EXPECT_TRUE(failed_with(world.run(registry.put_pool_member({})), Code::invalid));
+  EXPECT_TRUE(failed_with(world.run(registry.swap_disk("pool/0", {}, {})), Code::invalid));
+  EXPECT_EQ(world.etcd.keys, before);
 }
 
 }  // namespace

@@ -1,10 +1,9 @@
 #include "registry/rights.h"
 
-#include <google/protobuf/util/json_util.h>
-
 #include "format/common.pb.h"
 #include "format/registry.pb.h"
 #include "registry/names.h"
+#include "registry/record_json.h"
 
 namespace tierswap {
 namespace {
@@ -12,12 +11,12 @@ namespace {
 using Value = KeyValue::Value;
 
 // Readers believe what a record says of its own name, and one that they cannot parse would spoil a
-// whole list.
+// whole list. So would one that needs a later build, which is why etcd members are upgraded first.
 template <class Record>
 bool is_absent_or(const Value& json, auto is_fit) {
-  Record record;
-  return !json ||
-         (google::protobuf::util::JsonStringToMessage(*json, &record).ok() && is_fit(record));
+  if (!json) return true;
+  const Result<Record> record = from_json<Record>({}, *json);
+  return record && is_fit(*record);
 }
 
 bool owns_disk(std::string_view node, std::string_view disk) {

@@ -26,6 +26,13 @@ TEST(Rights, ARecordMustParseAndBearItsOwnName) {
   EXPECT_FALSE(may_swap("host/1", "disks/host/1/0", {}, "rubbish"));
 }
 
+TEST(Rights, ARecordMayHaveUnknownFieldsButMustNotShutOutThisBuild) {
+  EXPECT_TRUE(may_swap("host/1", "hosts/1", {}, R"({"id":1,"version":99,"rack":{"row":4}})"));
+  EXPECT_FALSE(may_swap("host/1", "hosts/1", {}, R"({"id":1,"min_version":99})"));
+  const std::string deep = std::string(50, '[') + std::string(50, ']');
+  EXPECT_FALSE(may_swap("host/1", "hosts/1", {}, R"({"id":1,"rack":)" + deep + "}"));
+}
+
 TEST(Rights, AVmsRecordIsItsHosts) {
   const std::string of_host_1 = R"({"name":"a","owner":256})";
   const std::string of_host_2 = R"({"name":"a","owner":512})";

@@ -5,24 +5,37 @@
 #include <array>
 #include <boost/asio/ssl/error.hpp>
 
+#include "base/versions.h"
+
 namespace tierswap {
 namespace {
 
 namespace ssl = boost::asio::ssl;
 
-// As ALPN lists them: a length, then a name.
-constexpr std::string_view kProtocols = "\012tierswap/1";
-constexpr std::string_view kOtherProtocol =
-    "it does not speak tierswap/1; run releases that share a protocol";
+// As ALPN lists them, newest first: a length, then a name.
+const std::vector<unsigned char>& protocols() {
+  static const std::vector<unsigned char> list = [] {
+    std::vector<unsigned char> names;
+    for (uint32_t version = kProtocolVersion; version >= kOldestProtocolVersion; --version) {
+      const std::string name = fmt::format("tierswap/{}", version);
+      names.push_back(name.size());
+      names.insert(names.end(), name.begin(), name.end());
+    }
+    return names;
+  }();
+  return list;
+}
 
-const unsigned char* protocols() {
-  return reinterpret_cast<const unsigned char*>(kProtocols.data());
+std::string no_shared_protocol() {
+  return fmt::format("it does not speak tierswap/{}; run releases that share a protocol",
+                     kProtocolVersion);
 }
 
 int choose_protocol(SSL* /*session*/, const unsigned char** chosen, unsigned char* chosen_size,
                     const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
-  const int outcome = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size,
-                                            protocols(), kProtocols.size(), offered, offered_size);
+  const int outcome =
+      SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size, protocols().data(),
+                            protocols().size(), offered, offered_size);
   return outcome == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
@@ -57,7 +70,7 @@ Result<ssl::context> make_tls_context(const TlsFiles& files) {
   context.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
   SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_num_tickets(native, 0);
-  SSL_CTX_set_alpn_protos(native, protocols(), kProtocols.size());
+  SSL_CTX_set_alpn_protos(native, protocols().data(), protocols().size());
   SSL_CTX_set_alpn_select_cb(native, choose_protocol, nullptr);
   return context;
 }
@@ -66,7 +79,7 @@ Result<std::string> certified_peer(const SSL* session) {
   const unsigned char* protocol = nullptr;
   unsigned protocol_size = 0;
   SSL_get0_alpn_selected(session, &protocol, &protocol_size);
-  if (protocol_size == 0) return fail(Code::invalid, std::string(kOtherProtocol));
+  if (protocol_size == 0) return fail(Code::invalid, no_shared_protocol());
 
   return name_in(SSL_get0_peer_certificate(session));
 }
@@ -86,7 +99,7 @@ std::string explain_handshake(const boost::system::error_code& error) {
   switch (ERR_GET_REASON(error.value())) {
     case SSL_R_NO_APPLICATION_PROTOCOL:
     case SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL:
-      return std::string(kOtherProtocol);
+      return no_shared_protocol();
     case SSL_R_CERTIFICATE_VERIFY_FAILED:
       return "its certificate has expired or is another cluster's; check the keys at both ends";
     default:

@@ -1,0 +1,19 @@
+// The versions of what nodes exchange. docs/formats.md says when each is raised, and
+// tools/check-formats fails if a format changes while its version does not. The version of the disk
+// format is in journal/superblock.h, and that of a memory guest's hello in io/linux/attach.h.
+#pragma once
+
+#include <cstdint>
+
+namespace tierswap {
+
+// Messages between nodes. A node offers every version in this range, and the newest that both ends
+// know is used.
+inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kOldestProtocolVersion = 2;
+
+// Records in etcd. Each one carries the version that wrote it, and the oldest that may read it.
+inline constexpr uint32_t kRegistryVersion = 2;
+inline constexpr uint32_t kOldestRegistryReader = 2;
+
+}  // namespace tierswap

@@ -1,28 +1,31 @@
-// The journal's unit on disk: a header and a payload in whole sectors, then a sector of parity that
-// makes up for any one of them. Each frame's checksum is seeded with the last one's, so leftovers
-// from an earlier use of the space never pass.
+// The journal's unit on disk: one sector, which a power loss never tears. A frame can be recognised
+// on its own, without the ones before it, so a reader can see that a log goes on beyond damage.
+// Its checksum is seeded with a random key that never leaves the disk, so nothing that a guest or
+// another node stores can pass for a frame.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/limits.h"
 
 namespace tierswap {
 
-inline constexpr uint64_t kMinFrameBytes = 2 * kSectorSize;
-inline constexpr uint64_t kMaxFrameBytes = 64 * kSectorSize;
+inline constexpr uint64_t kFramePayloadBytes = kSectorSize - 32;
 
 struct Frame {
-  Bytes payload;
-  uint64_t next_offset = 0;
+  uint64_t commit = 0;
+  uint32_t previous = 0;  // link_to() the frame before. It tells two attempts at a commit apart.
+  std::array<uint32_t, 2> next_extents{};  // Where the log goes on, if these extents end here.
   bool ends_commit = false;
+  bool repeated = false;  // The next sector holds this frame again.
+  Bytes payload;
+
+  bool operator==(const Frame&) const = default;
 };
 
-uint64_t frame_bytes(uint64_t payload_bytes);
-uint64_t payload_that_fits(uint64_t room);
-
-// Both move `seed` on to the next frame's. `disk` may run past the frame's end.
-Bytes encode_frame(const Frame& frame, uint64_t& seed);
-std::optional<Frame> decode_frame(ByteView disk, uint64_t& seed);
+Bytes encode_frame(const Frame& frame, uint64_t key);
+std::optional<Frame> decode_frame(ByteView sector, uint64_t key);
+uint32_t link_to(ByteView encoded_frame);
 
 }  // namespace tierswap

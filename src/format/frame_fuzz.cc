@@ -1,4 +1,5 @@
-// Any bytes may be taken for a frame, and a real frame survives any damage to one sector.
+// Any bytes may be offered as a frame. A real one decodes to what it was, but not once it has been
+// changed, and not under another disk's key.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/result.h"
@@ -7,21 +8,24 @@
 using namespace tierswap;
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  uint64_t seed = 0;
-  decode_frame({reinterpret_cast<const char*>(data), size}, seed);
+  decode_frame({reinterpret_cast<const char*>(data), std::min<size_t>(size, kSectorSize)}, 0);
 
   FuzzedDataProvider input(data, size);
-  const auto first_seed = seed = input.ConsumeIntegral<uint64_t>();
-  Frame frame{.payload = input.ConsumeRandomLengthString()};
-  frame.payload.resize(input.ConsumeIntegralInRange<size_t>(0, payload_that_fits(kMaxFrameBytes)));
-  Bytes disk = encode_frame(frame, seed);
-  const auto at = input.ConsumeIntegralInRange<size_t>(0, disk.size() - 1);
-  const Bytes damage = input.ConsumeRandomLengthString(kSectorSize - at % kSectorSize);
-  disk.replace(at, damage.size(), damage);
-  disk += input.ConsumeRemainingBytesAsString();
+  const auto key = input.ConsumeIntegral<uint64_t>();
+  const Frame frame{
+      .commit = input.ConsumeIntegral<uint64_t>(),
+      .previous = input.ConsumeIntegral<uint32_t>(),
+      .next_extents = {input.ConsumeIntegral<uint32_t>(), input.ConsumeIntegral<uint32_t>()},
+      .ends_commit = input.ConsumeBool(),
+      .repeated = input.ConsumeBool(),
+      .payload = input.ConsumeRandomLengthString(kFramePayloadBytes)};
+  const Bytes sector = encode_frame(frame, key);
+  ensure(decode_frame(sector, key) == frame, "a frame decodes to what it was");
+  ensure(!decode_frame(sector, key + 1), "another disk's frame is refused");
 
-  uint64_t seed_read = first_seed;
-  const std::optional<Frame> read = decode_frame(disk, seed_read);
-  ensure(read && read->payload == frame.payload && seed_read == seed, "the frame is mended");
+  const auto at = input.ConsumeIntegralInRange<size_t>(0, kSectorSize - 1);
+  const Bytes damage = input.ConsumeRandomLengthString(kSectorSize - at);
+  const Bytes damaged = Bytes(sector).replace(at, damage.size(), damage);
+  ensure(damaged == sector || !decode_frame(damaged, key), "a changed frame is refused");
   return 0;
 }

@@ -13,7 +13,7 @@ constexpr uint64_t kExtentsWithoutData = 16;  // The log, the reserves and the o
 // The rest is rounding, and garbage not worth compacting.
 constexpr double kUsableShareOfPool = 0.92;
 constexpr double kRecordOverhead = 1.02;
-constexpr uint64_t kJournalBytesPerPage = 80;
+constexpr uint64_t kJournalBytesPerPage = 160;
 // A catalog of 31 MiB lists some 700 GiB of whole segments, and half of those may be garbage.
 constexpr uint64_t kMostListedBytes = 320 * kGiB;
 

@@ -10,7 +10,7 @@ namespace tierswap {
 
 struct Salvaged {
   Bytes bytes;
-  std::vector<uint64_t> unreadable;  // The offsets of such sectors.
+  std::vector<uint64_t> unreadable;  // The offsets of such sectors, in order.
 };
 
 inline Task<Salvaged> salvage(Nvm& nvm, uint64_t offset, uint64_t length) {
@@ -24,13 +24,6 @@ inline Task<Salvaged> salvage(Nvm& nvm, uint64_t offset, uint64_t length) {
   all.bytes += rest.bytes;
   all.unreadable.insert(all.unreadable.end(), rest.unreadable.begin(), rest.unreadable.end());
   co_return all;
-}
-
-// The fault may pass, and starting without what could not be read would give it up for good.
-inline auto too_unreadable() {
-  return fail(Code::io,
-              "the NVM cannot be read; check the device, copy what is readable to another, or "
-              "empty the data folder to go on without it");
 }
 
 }  // namespace tierswap

@@ -1,6 +1,7 @@
-// The NVM after the superblocks, cut into equal extents, and which of them are free.
+// The NVM between the superblocks, cut into equal extents, and which of them are free.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <utility>
@@ -10,15 +11,18 @@
 
 namespace tierswap {
 
+// A device loses data in aligned blocks of this size.
+inline constexpr uint64_t kBlockSize = 4 * kKiB;
+
 enum class ExtentId : uint32_t {};
 
 class Extents {
  public:
-  static constexpr uint64_t kFirstOffset = 2 * kPageSize;
+  static constexpr uint64_t kFirstOffset = 2 * kBlockSize;
 
   Extents(uint64_t disk_bytes, uint64_t extent_bytes)
       : bytes_(extent_bytes),
-        claimed_(disk_bytes < kFirstOffset ? 0 : (disk_bytes - kFirstOffset) / extent_bytes) {}
+        claimed_((disk_bytes - std::min(disk_bytes, kFirstOffset + kBlockSize)) / extent_bytes) {}
 
   uint64_t bytes() const { return bytes_; }
   uint32_t count() const { return claimed_.size(); }
@@ -27,9 +31,6 @@ class Extents {
   uint64_t offset_of(ExtentId id) const { return kFirstOffset + std::to_underlying(id) * bytes_; }
   ExtentId at(uint64_t offset) const { return ExtentId((offset - kFirstOffset) / bytes_); }
   uint64_t room_after(uint64_t offset) const { return offset_of(at(offset)) + bytes_ - offset; }
-  bool contains(uint64_t offset) const {
-    return offset >= kFirstOffset && offset < offset_of(ExtentId{count()});
-  }
 
   // During recovery. False if it was claimed already.
   bool claim(ExtentId id) {

@@ -1,91 +1,180 @@
 #include "journal/frame_log.h"
 
 #include <algorithm>
+#include <span>
 
-#include "format/frame.h"
+#include "base/rare_path.h"
 
 namespace tierswap {
+namespace {
 
-void FrameLog::start_at(LogPosition start) {
-  extend_to(start.offset);
+uint64_t length_of(const Frame& frame) { return frame.repeated ? 2 * kSectorSize : kSectorSize; }
+uint64_t block_of(uint64_t offset) { return offset - offset % kBlockSize; }
+
+}  // namespace
+
+uint64_t FrameLog::region_offset(ExtentPair extents, size_t copy) const {
+  return extents_.offset_of(extents[copy]) + (extents[0] == extents[1] ? copy * region_bytes() : 0);
+}
+
+// Adds both copies of the frame to `writes`, and moves `position` past it. The frames of one commit
+// in one region make one write.
+void FrameLog::place(const Frame& frame, ByteView encoded, LogPosition& position,
+                     std::vector<NvmWrite>& writes) const {
+  if (writes.empty() || position.offset == 0) {
+    for (const size_t copy : {0, 1}) {
+      writes.emplace_back(region_offset(position.extents, copy) + position.offset);
+    }
+  }
+  for (NvmWrite& write : std::span(writes).last(2)) {
+    write.data += encoded;
+    if (frame.repeated) write.data += encoded;
+  }
+  position.offset += length_of(frame);
+  position.previous = link_to(encoded);
+  position.commit += frame.ends_commit ? 1 : 0;
+  if (position.offset == region_bytes()) {
+    position.extents = {ExtentId{frame.next_extents[0]}, ExtentId{frame.next_extents[1]}};
+    position.offset = 0;
+  }
+}
+
+void FrameLog::start_at(LogPosition start, uint64_t key) {
+  key_ = key;
+  extend_to(start.extents);
   end_ = start;
 }
 
 Task<std::optional<FrameLog::Entry>> FrameLog::read(LogPosition position) {
   Entry entry{.end = position};
   Bytes payload;
-  for (bool whole = false; !whole;) {
-    const ByteView disk = co_await read_ahead(entry.end.offset);
-    uint64_t seed = entry.end.seed;
-    const auto frame = decode_frame(disk, entry.end.seed);
-    if (!frame || !extents_.contains(frame->next_offset)) co_return std::nullopt;
-    entry.frames.push_back({entry.end.offset, encode_frame(*frame, seed)});
-    entry.end.offset = frame->next_offset;
+  while (entry.end.commit == position.commit) {
+    if (loaded_ != entry.end.extents) co_await load(entry.end.extents);
+    const auto frame = read_frame(entry);
+    if (!frame) co_return std::nullopt;
     payload += frame->payload;
-    whole = frame->ends_commit;
+    if (entry.end.offset == 0) entry.added.push_back(entry.end.extents);
   }
-  if (!entry.commit.ParseFromString(payload)) co_return std::nullopt;
+  ensure(entry.commit.ParseFromString(payload), "frames with right checksums hold a commit");
   co_return entry;
 }
 
-Task<ByteView> FrameLog::read_ahead(uint64_t offset) {
-  last_frame_sought_ = offset;
-  const ExtentId extent = extents_.at(offset);
-  if (buffered_ != extent) {
-    buffer_ = co_await salvage(nvm_, extents_.offset_of(extent), extents_.bytes());
-    buffered_ = extent;
+// Takes the entry's next frame from the first copy that has it, and mends the other in memory.
+std::optional<Frame> FrameLog::read_frame(Entry& entry) {
+  const uint64_t offset = last_sought_ = entry.end.offset;
+  for (const Region& source : regions_) {
+    const Bytes encoded = source.read.bytes.substr(offset, kSectorSize);
+    auto frame = decode_frame(encoded, key_);
+    if (!frame || !belongs_at(*frame, entry.end)) continue;
+    for (Region& region : regions_) {
+      for (uint64_t at = offset; at < offset + length_of(*frame); at += kSectorSize) {
+        if (region.read.bytes.compare(at, kSectorSize, encoded) == 0) continue;
+        region.read.bytes.replace(at, kSectorSize, encoded);
+        region.bad_blocks.insert(block_of(at));
+      }
+    }
+    last_commit_seen_ = frame->commit;
+    place(*frame, encoded, entry.end, entry.frames);
+    return frame;
   }
-  co_return ByteView(buffer_.bytes).substr(offset - extents_.offset_of(extent));
+  return {};
 }
 
-bool FrameLog::end_is_in_doubt() const {
-  const auto may_be_in_frame = [this](uint64_t sector) {
-    return last_frame_sought_ <= sector && sector < last_frame_sought_ + kMaxFrameBytes;
-  };
-  return std::ranges::count_if(buffer_.unreadable, may_be_in_frame) > 1;
+bool FrameLog::belongs_at(const Frame& frame, LogPosition position) const {
+  return frame.commit == position.commit && frame.previous == position.previous &&
+         position.offset + length_of(frame) <= region_bytes() &&
+         std::ranges::max(frame.next_extents) < extents_.count();
 }
 
-void FrameLog::end_reading() {
-  buffered_.reset();
-  Bytes().swap(buffer_.bytes);
+Task<> FrameLog::load(ExtentPair extents) {
+  unload();
+  for (const size_t copy : {0, 1}) {
+    Region& region = regions_[copy];
+    region.offset = region_offset(extents, copy);
+    region.read = co_await salvage(nvm_, region.offset, region_bytes());
+    for (const uint64_t sector : region.read.unreadable) {
+      region.bad_blocks.insert(block_of(sector - region.offset));
+    }
+  }
+  loaded_ = extents;
+}
+
+void FrameLog::unload() {
+  for (const Region& region : std::exchange(regions_, {})) {
+    for (const uint64_t block : region.bad_blocks) {
+      rare_path<"journal: one copy is repaired from the other">();
+      repairs_.push_back({region.offset + block, region.read.bytes.substr(block, kBlockSize)});
+    }
+  }
+  loaded_.reset();
+}
+
+uint64_t FrameLog::commits_proved_durable() const {
+  uint64_t latest = std::max<uint64_t>(last_commit_seen_, 1);
+  for (const Region& region : regions_) {
+    for (uint64_t at = last_sought_; at < region_bytes(); at += kSectorSize) {
+      const auto frame = decode_frame(ByteView(region.read.bytes).substr(at, kSectorSize), key_);
+      if (frame) latest = std::max(latest, frame->commit);
+    }
+  }
+  return latest - 1;
+}
+
+bool FrameLog::end_is_unreadable() const {
+  return std::ranges::all_of(regions_, [this](const Region& region) {
+    return std::ranges::binary_search(region.read.unreadable, region.offset + last_sought_);
+  });
+}
+
+std::vector<NvmWrite> FrameLog::end_reading() {
+  unload();
+  return std::exchange(repairs_, {});
 }
 
 void FrameLog::accept(const Entry& entry) {
-  for (const NvmWrite& frame : entry.frames) extend_to(frame.offset);
-  start_at(entry.end);
+  for (const ExtentPair extents : entry.added) extend_to(extents);
+  end_ = entry.end;
 }
 
-void FrameLog::extend_to(uint64_t offset) {
-  const ExtentId extent = extents_.at(offset);
-  if (!chain_.empty() && chain_.back() == extent) return;
-  extents_.claim(extent);
-  chain_.push_back(extent);
+void FrameLog::extend_to(ExtentPair extents) {
+  for (const ExtentId extent : extents) extents_.claim(extent);
+  chain_.push_back(extents);
 }
 
-Result<> FrameLog::append(const pb::Commit& commit, std::vector<NvmWrite>& writes) {
+std::optional<ExtentPair> FrameLog::take_extents() {
+  const auto first = extents_.take();
+  const auto second = extents_per_step() == 1 ? first : extents_.take();
+  if (!first || !second) return {};
+  return chain_.emplace_back(ExtentPair{*first, *second});
+}
+
+Result<> FrameLog::append(const pb::Commit& commit, bool repeat_last_frame,
+                          std::vector<NvmWrite>& writes) {
   const Bytes payload = commit.SerializeAsString();
+  std::vector<NvmWrite> frames;
   for (ByteView rest = payload; !rest.empty();) {
-    const uint64_t room = extents_.room_after(end_.offset);
-    Frame frame{.payload = Bytes(rest.substr(0, payload_that_fits(room)))};
+    const uint64_t room = region_bytes() - end_.offset;
+    Frame frame{.commit = end_.commit,
+                .previous = end_.previous,
+                .payload = Bytes(rest.substr(0, kFramePayloadBytes))};
     rest.remove_prefix(frame.payload.size());
     frame.ends_commit = rest.empty();
-    frame.next_offset = end_.offset + frame_bytes(frame.payload.size());
-    if (room - frame_bytes(frame.payload.size()) < kMinFrameBytes) {
-      const auto next = extents_.take();
+    frame.repeated = frame.ends_commit && repeat_last_frame && room > kSectorSize;
+    if (room == length_of(frame)) {
+      const auto next = take_extents();
       if (!next) return fail(Code::no_space, "the journal has no room left; give it more NVM");
-      chain_.push_back(*next);
-      frame.next_offset = extents_.offset_of(*next);
+      frame.next_extents = {std::to_underlying((*next)[0]), std::to_underlying((*next)[1])};
     }
-    writes.push_back({end_.offset, encode_frame(frame, end_.seed)});
-    end_.offset = frame.next_offset;
+    place(frame, encode_frame(frame, key_), end_, frames);
   }
+  std::ranges::move(frames, std::back_inserter(writes));
   return {};
 }
 
 std::vector<ExtentId> FrameLog::trim(LogPosition start) {
   std::vector<ExtentId> unused;
-  for (; chain_.front() != extents_.at(start.offset); chain_.pop_front()) {
-    unused.push_back(chain_.front());
+  for (; chain_.front() != start.extents; chain_.pop_front()) {
+    std::ranges::unique_copy(chain_.front(), std::back_inserter(unused));
   }
   return unused;
 }

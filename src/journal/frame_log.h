@@ -1,58 +1,109 @@
 // A run of commits, as frames in a chain of extents. It is read once from its start, and then only
 // appended to and trimmed.
+//
+// Every frame is stored twice, at the same offset in two regions that share no block, and either
+// copy is enough. The regions are the two halves of an extent, or two extents where an extent is
+// a single block.
 #pragma once
 
+#include <set>
+
 #include "base/task.h"
+#include "format/frame.h"
 #include "format/journal.pb.h"
 #include "io/salvage.h"
 #include "journal/extents.h"
 
 namespace tierswap {
 
+// The disk bytes that the log takes for a commit of this size, headers and both copies included.
+constexpr uint64_t log_bytes_for(uint64_t payload_bytes) {
+  return 2 * divide_up(payload_bytes, kFramePayloadBytes) * kSectorSize;
+}
+
+// The extents of the two regions. It names one extent twice if they are its halves.
+using ExtentPair = std::array<ExtentId, 2>;
+
+// Where a frame goes, and what it must say to belong there.
 struct LogPosition {
-  uint64_t offset = 0;
-  uint64_t seed = 0;
+  ExtentPair extents{};
+  uint64_t offset = 0;  // Within each region.
+  uint64_t commit = 1;
+  uint32_t previous = 0;
 };
 
 class FrameLog {
  public:
   struct Entry {
     pb::Commit commit;
-    std::vector<NvmWrite> frames;  // As they should be on disk.
+    std::vector<NvmWrite> frames;   // As they should be on disk.
+    std::vector<ExtentPair> added;  // What the chain grows by.
     LogPosition end;
   };
 
   FrameLog(Nvm& nvm, Extents& extents) : nvm_(nvm), extents_(extents) {}
 
-  void start_at(LogPosition start);
-  // The commit at `position`, or nothing where the log ends.
+  // How many extents the log grows by at a time.
+  uint32_t extents_per_step() const { return extents_.bytes() % (2 * kBlockSize) == 0 ? 1 : 2; }
+  // Where the log of a new disk starts.
+  LogPosition origin() const {
+    return {.extents = {ExtentId{0}, ExtentId{extents_per_step() - 1}}};
+  }
+
+  void start_at(LogPosition start, uint64_t key);
+  // The commit at `position`, or nothing if neither copy has one of its frames. Writes nothing.
   Task<std::optional<Entry>> read(LogPosition position);
   // Makes the next commit that was read part of the log.
   void accept(const Entry& entry);
 
-  // Whether the last read may have found nothing only because the disk would not give it.
-  bool end_is_in_doubt() const;
-  void end_reading();
+  // These describe the read that found nothing. Only one commit is written at a time, so a frame
+  // of any commit proves that all earlier ones were durable.
+  uint64_t commits_proved_durable() const;
+  bool end_is_unreadable() const;
+
+  // Returns the blocks in which a copy was bad, as they should be. They are whole, because a device
+  // cannot rewrite part of a block that it cannot read.
+  std::vector<NvmWrite> end_reading();
 
   // Adds the commit's frames to `writes`. Fails if the disk has no extent left.
-  Result<> append(const pb::Commit& commit, std::vector<NvmWrite>& writes);
+  Result<> append(const pb::Commit& commit, bool repeat_last_frame, std::vector<NvmWrite>& writes);
   // Forgets what lies before `start`, and returns the extents that held it.
   std::vector<ExtentId> trim(LogPosition start);
 
   LogPosition end() const { return end_; }
-  uint32_t extent_count() const { return chain_.size(); }
+  uint32_t extent_count() const { return chain_.size() * extents_per_step(); }
 
  private:
-  Task<ByteView> read_ahead(uint64_t offset);
-  void extend_to(uint64_t offset);
+  // One region as it was read, with the frames that it lacked filled in from the other.
+  struct Region {
+    uint64_t offset = 0;
+    Salvaged read;
+    std::set<uint64_t> bad_blocks;  // Their offsets within it.
+  };
+
+  uint64_t region_bytes() const { return extents_.bytes() * extents_per_step() / 2; }
+  uint64_t region_offset(ExtentPair extents, size_t copy) const;
+  void place(const Frame& frame, ByteView encoded, LogPosition& position,
+             std::vector<NvmWrite>& writes) const;
+  bool belongs_at(const Frame& frame, LogPosition position) const;
+  void extend_to(ExtentPair extents);
+  std::optional<ExtentPair> take_extents();
+  Task<> load(ExtentPair extents);
+  void unload();
+  std::optional<Frame> read_frame(Entry& entry);
 
   Nvm& nvm_;
   Extents& extents_;
-  std::deque<ExtentId> chain_;
+  uint64_t key_ = 0;
+  std::deque<ExtentPair> chain_;
   LogPosition end_;
-  std::optional<ExtentId> buffered_;
-  Salvaged buffer_;
-  uint64_t last_frame_sought_ = 0;
+
+  // While reading.
+  std::optional<ExtentPair> loaded_;
+  std::array<Region, 2> regions_;
+  uint64_t last_sought_ = 0;
+  uint64_t last_commit_seen_ = 0;
+  std::vector<NvmWrite> repairs_;
 };
 
 }  // namespace tierswap

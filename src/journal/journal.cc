@@ -8,7 +8,10 @@ namespace {
 
 // How long changes that nobody waits for may wait for company.
 constexpr Duration kLazyCommitDelay = 10ms;
-constexpr Duration kSealDelay = 100ms;
+// A commit is sealed once the superblock says that it is durable. A seal joins a later commit if
+// one comes in time, and is otherwise written alone.
+constexpr Duration kSealWithCommitAfter = 50ms;
+constexpr Duration kSealAloneAfter = 100ms;
 constexpr uint64_t kLeastDumpPerCommit = 32 * kKiB;
 
 }  // namespace
@@ -56,18 +59,20 @@ void Journal::note_work() {
 }
 
 Task<> Journal::keep_committing() {
-  for (bool wrote_data = false;;) {
+  for (;;) {
     // Whoever is still running may have more for this commit.
     co_await machine_.loop.yield();
-    // Bad data in the last commit would pass for a torn write, so an empty one soon follows.
-    const Time seal_at = wrote_data ? machine_.loop.now() + kSealDelay : kNever;
+    const Time seal_at = unsealed_since_ ? *unsealed_since_ + kSealAloneAfter : kNever;
     while (!has_work_ && machine_.loop.now() < seal_at) co_await wake_.wait(seal_at);
+    if (!has_work_) {
+      co_await persist(seal());
+      continue;
+    }
     if (next_.waiters.empty() && !short_of_room()) co_await wake_.wait_for(kLazyCommitDelay);
     co_await await_company();
     if (append_them_) std::exchange(append_them_, nullptr)();
     has_work_ = false;
     ++commits_begun_;
-    wrote_data = !next_.writes.empty();
     co_await commit(std::exchange(next_, {}));
   }
 }
@@ -91,13 +96,23 @@ Task<> Journal::commit(Batch batch) {
   batch.close_data();
   const uint32_t kept_back_before = kept_back();
   add_dump_pieces(batch.commit);
-  const auto framed = log_.append(batch.commit, batch.writes);
+  const ExtentPair extents_before = log_.end().extents;
+  // The first commit after a pause ends in two equal sectors, as every small commit did in format
+  // 1. Tools that inject faults find the journal on a disk by that.
+  const auto framed = log_.append(batch.commit, !unsealed_since_, batch.writes);
   if (!framed) co_await machine_.loop.halt(framed.error().message);
+  // A replay looks past damage only to the end of the extents that it is in, so a move is sealed.
+  if (log_has_moved_ ||
+      (unsealed_since_ && machine_.loop.now() >= *unsealed_since_ + kSealWithCommitAfter)) {
+    std::ranges::move(seal(), std::back_inserter(batch.writes));
+  }
+  log_has_moved_ = log_.end().extents != extents_before;
   const Time began = machine_.loop.now();
   co_await persist(std::move(batch.writes));
   pacer_.note_commit(began, batch.waiters.size() + next_.waiters.size());
 
   mark_ = mark;
+  if (!unsealed_since_) unsealed_since_ = machine_.loop.now();
   machine_.witness.write(mark);
   for (const Bytes& change : batch.commit.changes()) state_.apply(change);
   for (const ExtentId extent : batch.released) extents_.give_back(extent);
@@ -136,29 +151,47 @@ void Journal::add_dump_pieces(pb::Commit& commit) {
   note_work();
 }
 
-Task<> Journal::restart_log_at(LogPosition start) {
-  superblock_.set_log_offset(start.offset);
-  superblock_.set_log_seed(start.seed);
+// Without this, damage to the end of the log would pass for commits that were never made, and bad
+// data in the last commit for a torn write.
+std::vector<NvmWrite> Journal::seal() {
+  unsealed_since_.reset();
+  log_has_moved_ = false;
   superblock_.set_generation(superblock_.generation() + 1);
-  superblock_.set_whole_at_commit(mark_.commits);
-  co_await persist(superblock_writes(superblock_));
+  superblock_.set_durable_commits(mark_.commits);
+  return superblock_writes(superblock_, kSectorSize);
+}
+
+void Journal::set_log_start(LogPosition start) {
+  pb::Superblock::LogStart& stored = *superblock_.mutable_log_start();
+  stored.set_first_extent(std::to_underlying(start.extents[0]));
+  stored.set_second_extent(std::to_underlying(start.extents[1]));
+  stored.set_offset(start.offset);
+  stored.set_commit(start.commit);
+  stored.set_previous(start.previous);
+}
+
+Task<> Journal::restart_log_at(LogPosition start) {
+  set_log_start(start);
+  co_await persist(seal());
   for (const ExtentId extent : log_.trim(start)) extents_.give_back(extent);
   if (on_extents_freed_) on_extents_freed_();
 }
 
 uint32_t Journal::extents_before_dump() const {
   const uint64_t slack = std::min(machine_.nvm.size() / 256, 16 * kMiB);
-  return 1 + divide_up(2 * state_.dump_bytes() + slack, extent_bytes());
+  return log_.extents_per_step() +
+         divide_up(log_bytes_for(2 * state_.dump_bytes()) + slack, extent_bytes());
 }
 
 // The old log, a dump, the changes during it, and room for one large commit. The old log is longer
 // than planned after the state has shrunk.
 uint32_t Journal::log_budget() const {
   const uint64_t burst = std::min(machine_.nvm.size() / 128, 16 * kMiB);
-  const uint64_t dump = state_.dump_bytes() * 8 / 5;
+  const uint64_t dump = state_.dump_bytes() * 3 / 2;
   const uint32_t old_log = std::max(extents_before_dump(), dump_start_ ? 0 : log_.extent_count());
-  return 2 +
-         std::max<uint32_t>(log_.extent_count(), old_log + divide_up(dump + burst, extent_bytes()));
+  return 2 * log_.extents_per_step() +
+         std::max<uint32_t>(log_.extent_count(),
+                            old_log + divide_up(log_bytes_for(dump + burst), extent_bytes()));
 }
 
 uint32_t Journal::free_extents() const {

@@ -5,7 +5,8 @@
 //
 // Invariants: a change is applied to the state only once it is durable, in the order of appending,
 // by the same call as on replay. A commit survives a crash whole, data included, or not at all. A
-// failed write halts the node.
+// failed write halts the node. No one bad block loses any of the log, and worse damage is not taken
+// for its end: see "The journal" in docs/formats.md.
 #pragma once
 
 #include <optional>
@@ -42,14 +43,14 @@ class Journal {
  public:
   struct Options {
     std::string label;          // Whose disk this is. Another's is refused.
-    uint64_t extent_bytes = 0;  // Whole sectors, at least 4 KiB.
+    uint64_t extent_bytes = 0;  // Whole blocks.
   };
 
   Journal(Machine machine, Journaled& state, Options options);
 
-  // Replays the log into the state; a blank or garbled one gives the mark {0, 0}. Fails on a
-  // disk of another node, size or format, or that cannot be read. Then the owner claims its
-  // extents, and calls start().
+  // Replays the log into the state and repairs it; a blank disk gives the mark {0, 0}. Fails, and
+  // writes nothing, on a disk of another node, size or format, or whose log is beyond repair. Then
+  // the owner claims its extents, and calls start().
   Task<Result<>> open();
   void claim(ExtentId extent);
   void start();
@@ -91,8 +92,8 @@ class Journal {
 
  private:
   // replay.cc
-  Task<Result<>> replay();
-  Task<Result<>> settle_last(FrameLog::Entry last);
+  Task<Result<std::vector<NvmWrite>>> replay();
+  Task<Result<bool>> is_torn(const pb::Commit& commit, std::vector<NvmWrite>& writes);
   void accept(const FrameLog::Entry& entry);
   void follow_dump(const pb::Commit& commit);
 
@@ -103,6 +104,8 @@ class Journal {
   Task<> persist(std::vector<NvmWrite> writes);
   void note_work();
   void add_dump_pieces(pb::Commit& commit);
+  std::vector<NvmWrite> seal();
+  void set_log_start(LogPosition start);
   Task<> restart_log_at(LogPosition start);
   uint32_t extents_before_dump() const;
   uint32_t log_budget() const;
@@ -121,6 +124,8 @@ class Journal {
   bool has_work_ = false;
   uint64_t commits_begun_ = 0;
   Pacer pacer_;
+  std::optional<Time> unsealed_since_;  // When the first commit ended that the superblock omits.
+  bool log_has_moved_ = false;          // To other extents, since the last seal.
   std::optional<LogPosition> dump_start_;
   std::optional<LogPosition> whole_dump_start_;  // Of the last that the replay saw to its end.
   std::vector<ExtentId> last_written_;

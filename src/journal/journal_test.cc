@@ -2,67 +2,13 @@
 
 #include <gtest/gtest.h>
 
-#include "format/plain.h"
-#include "sim/computer.h"
+#include "journal/test_node.h"
 
 namespace tierswap {
 namespace {
 
-// A change sets one of some counters.
-class Counters final : public Journaled {
- public:
-  struct Change {
-    uint64_t counter;
-    uint64_t value;
-  };
-
-  void apply(ByteView change) override {
-    values[load<Change>(change).counter] = load<Change>(change).value;
-  }
-  void begin_dump() override { cursor_ = 0; }
-  std::optional<Bytes> next_dump_piece() override {
-    const auto next = values.lower_bound(cursor_);
-    if (next == values.end()) return {};
-    cursor_ = next->first + 1;
-    return Bytes(view_of(Change{next->first, next->second}));
-  }
-  uint64_t dump_bytes() const override { return values.size() * (sizeof(Change) + 2); }
-
-  std::map<uint64_t, uint64_t> values;
-
- private:
-  uint64_t cursor_ = 0;
-};
-
-struct Node {
-  explicit Node(uint64_t seed = 1) : world(seed) {}
-  ~Node() { computer.kill(); }
-
-  Result<> open(const std::string& label = "mine") {
-    computer.boot();
-    journal.reset();
-    state = {};
-    journal.emplace(computer.machine(), state, Journal::Options{label, 16 * kKiB});
-    return world.run(journal->open());
-  }
-  void restart() {
-    ASSERT_TRUE(open());
-    journal->start();
-    journal->set_incarnation(1);
-  }
-  void set(uint64_t counter, uint64_t value) {
-    journal->append(view_of(Counters::Change{counter, value}));
-  }
-  void commit() { world.run(journal->durable()); }
-
-  sim::World world;
-  sim::Computer computer{world, "host/0", 2 * kMiB};
-  Counters state;
-  std::optional<Journal> journal;
-};
-
 TEST(Journal, KeepsAcknowledgedCommitsWholeThroughPowerLossesAndDumps) {
-  Node node;
+  JournalNode node;
   node.restart();
   for (int round = 0; round < 200; ++round) {
     for (int i = 0; i < 10; ++i) {
@@ -85,7 +31,7 @@ TEST(Journal, DropsACommitWhoseDataWasTorn) {
   const Bytes data(16 * kSectorSize, 'd');
   std::set<bool> outcomes;
   for (uint64_t seed = 0; seed < 100; ++seed) {
-    Node node(seed);
+    JournalNode node(seed);
     node.restart();
     node.commit();
     node.journal->allocate();
@@ -103,40 +49,9 @@ TEST(Journal, DropsACommitWhoseDataWasTorn) {
   EXPECT_EQ(outcomes.size(), 2U);
 }
 
-TEST(Journal, SurvivesAnyOneBadSector) {
-  for (uint64_t offset = 0; offset < 20 * kKiB; offset += kSectorSize) {
-    Node node;
-    node.restart();
-    for (uint64_t counter = 0; counter < 300; ++counter) {
-      node.set(counter, counter);
-      if (counter % 100 == 99) node.commit();
-    }
-    const auto acknowledged = node.state.values;
-    node.computer.disk.make_unreadable(offset);
-    ASSERT_TRUE(node.open());
-    EXPECT_EQ(node.state.values, acknowledged) << offset;
-  }
-}
-
-TEST(Journal, SurvivesABadSectorInEveryFrame) {
-  Node node;
-  node.restart();
-  sim::Disk& disk = node.computer.disk;
-  std::vector<uint64_t> frames;
-  disk.on_write = [&](const NvmWrite& frame) { frames.push_back(frame.offset); };
-  for (uint64_t counter = 0; counter < 5; ++counter) {
-    node.set(counter, counter);
-    node.commit();
-  }
-  disk.on_write = nullptr;
-  for (const uint64_t offset : frames) disk.make_unreadable(offset);
-  ASSERT_TRUE(node.open());
-  EXPECT_EQ(node.state.values.size(), 5);
-}
-
 TEST(Journal, DoesNotWriteOverDataThatItCouldNotRead) {
   const Bytes data(kSectorSize, 'd');
-  Node node;
+  JournalNode node;
   node.restart();
   sim::Disk& disk = node.computer.disk;
   const uint64_t offset = node.journal->offset_of(*node.journal->allocate());
@@ -151,7 +66,7 @@ TEST(Journal, DoesNotWriteOverDataThatItCouldNotRead) {
 }
 
 TEST(Journal, HaltsOnAFailedSync) {
-  Node node;
+  JournalNode node;
   node.restart();
   node.computer.disk.syncs_fail = true;
   node.set(1, 1);
@@ -161,7 +76,7 @@ TEST(Journal, HaltsOnAFailedSync) {
 }
 
 TEST(Journal, RefusesAnotherNodesDisk) {
-  Node node;
+  JournalNode node;
   node.restart();
   EXPECT_TRUE(failed_with(node.open("yours"), Code::conflict));
 }

@@ -9,62 +9,109 @@
 #include "journal/superblock.h"
 
 namespace tierswap {
+namespace {
+
+LogPosition decode(const pb::Superblock::LogStart& start) {
+  return {.extents = {ExtentId{start.first_extent()}, ExtentId{start.second_extent()}},
+          .offset = start.offset(),
+          .commit = start.commit(),
+          .previous = start.previous()};
+}
+
+// Adds the sectors that could be read to `writes`. The others may yet hold what they should.
+void add_readable(std::vector<NvmWrite>& writes, uint64_t offset, const Salvaged& read) {
+  uint64_t from = offset;
+  const auto add_up_to = [&](uint64_t to) {
+    if (from < to) writes.push_back({from, read.bytes.substr(from - offset, to - from)});
+    from = to + kSectorSize;
+  };
+  std::ranges::for_each(read.unreadable, add_up_to);
+  add_up_to(offset + read.bytes.size());
+}
+
+}  // namespace
 
 Task<Result<>> Journal::open() {
   constexpr uint32_t kFewestExtents = 24;
   if (extents_.count() < kFewestExtents) {
-    co_return fail(Code::invalid, fmt::format("the NVM is too small; give it at least {}",
-                                              format_size((kFewestExtents + 1) * extent_bytes())));
+    const uint64_t least = kFewestExtents * extent_bytes() + std::max(extent_bytes(), 16 * kKiB);
+    co_return fail(Code::invalid,
+                   fmt::format("the NVM is too small; give it at least {}", format_size(least)));
   }
-  superblock_.set_log_offset(Extents::kFirstOffset);
-  superblock_.set_log_seed(machine_.loop.random());
+  superblock_.set_frame_key(machine_.loop.random());
+  set_log_start(log_.origin());
   const auto found = co_await read_superblock(machine_.nvm, superblock_);
   if (!found) co_return fail(found);
   superblock_ = found->value_or(superblock_);
+  auto last_commit = co_await replay();
+  if (!last_commit) co_return fail(last_commit);
 
-  // What a crashed process wrote can be read without being durable, so it is written again.
-  const auto rewritten = co_await machine_.nvm.persist(superblock_writes(superblock_));
-  if (!rewritten) co_return rewritten;
-  if (const auto replayed = co_await replay(); !replayed) co_return replayed;
-  if (mark_.commits < superblock_.whole_at_commit()) mark_.incarnation = 0;
+  // The disk is accepted, and may now be written. What a crashed process wrote can be read without
+  // being durable, so the superblock and the last commit are written again. The superblock goes
+  // first, because a repair does not keep what lies before the start that it names.
+  std::vector<NvmWrite> writes = log_.end_reading();
+  std::ranges::move(*last_commit, std::back_inserter(writes));
+  auto written = co_await machine_.nvm.persist(superblock_writes(superblock_, kBlockSize));
+  if (written && !writes.empty()) written = co_await machine_.nvm.persist(std::move(writes));
+  if (!written) co_return written;
+
+  if (superblock_.durable_commits() < mark_.commits) unsealed_since_ = machine_.loop.now();
   if (dump_start_) rare_path<"journal: a dump is resumed">();
-  if (whole_dump_start_ && whole_dump_start_->seed != superblock_.log_seed()) {
+  if (whole_dump_start_ && whole_dump_start_->commit != superblock_.log_start().commit()) {
     rare_path<"journal: a whole dump is found after the log's start">();
     co_await restart_log_at(*whole_dump_start_);
   }
   co_return {};
 }
 
-Task<Result<>> Journal::replay() {
-  log_.start_at({superblock_.log_offset(), superblock_.log_seed()});
+// Only reads. Returns the writes that make the last commit durable.
+Task<Result<std::vector<NvmWrite>>> Journal::replay() {
+  log_.start_at(decode(superblock_.log_start()), superblock_.frame_key());
   std::optional<FrameLog::Entry> last;
   while (auto next = co_await log_.read(last ? last->end : log_.end())) {
     if (last) accept(*last);  // A successor proves that it was synced.
     last = std::move(next);
   }
-  if (log_.end_is_in_doubt()) co_return too_unreadable();
-  if (!last) co_return {};
-  co_return co_await settle_last(std::move(*last));
-}
+  if (log_.end_is_unreadable()) co_return refuse_unreadable_disk();
 
-// The last commit may be torn, or whole but never synced. It is dropped, or made durable.
-Task<Result<>> Journal::settle_last(FrameLog::Entry last) {
-  const DiskMark mark{last.commit.incarnation(), last.commit.number()};
-  const bool acknowledged = machine_.witness.read() >= mark;
-  std::vector<NvmWrite> writes = last.frames;
-  for (const auto& data : last.commit.data()) {
-    auto [bytes, unreadable] = co_await salvage(machine_.nvm, data.offset(), data.length());
-    if (unreadable.size() > 1) co_return too_unreadable();
-    if (!acknowledged && checksum(bytes) != data.checksum()) {
+  const uint64_t found = last ? last->commit.number() : 0;
+  const uint64_t durable = std::max(superblock_.durable_commits(), log_.commits_proved_durable());
+  if (found < durable) {
+    rare_path<"journal: damage is told from the end of the log">();
+    co_return refuse_damaged_disk(
+        fmt::format("its journal breaks off in commit {}, but went on to commit {} at least",
+                    (last ? last->end : log_.end()).commit, durable));
+  }
+  if (!last) co_return {};
+
+  // Bad data in a commit that is known to have been synced is damage, and costs only its records.
+  std::vector<NvmWrite> writes = last->frames;
+  if (found > durable && machine_.witness.read() < DiskMark{last->commit.incarnation(), found}) {
+    const Result<bool> torn = co_await is_torn(last->commit, writes);
+    if (!torn) co_return fail(torn);
+    if (*torn) {
       rare_path<"journal: a commit with torn data is dropped">();
       co_return {};
     }
-    // What could not be read may yet be there, and was synced if it was acknowledged.
-    if (unreadable.empty() || !acknowledged) writes.push_back({data.offset(), std::move(bytes)});
   }
-  const auto rewritten = co_await machine_.nvm.persist(std::move(writes));
-  if (rewritten) accept(last);
-  co_return rewritten;
+  accept(*last);
+  co_return writes;
+}
+
+// Checks the commit's data, and adds it to `writes`. A power loss leaves each sector old or new,
+// but readable. So a piece that cannot be read is no sign of a tear: the commit may have been
+// acknowledged, and its pages had better be errors than go back to older contents.
+Task<Result<bool>> Journal::is_torn(const pb::Commit& commit, std::vector<NvmWrite>& writes) {
+  for (const auto& data : commit.data()) {
+    Salvaged read = co_await salvage(machine_.nvm, data.offset(), data.length());
+    if (!read.unreadable.empty()) {
+      if (!co_await answers_reads(machine_.nvm)) co_return refuse_unreadable_disk();
+      read = co_await salvage(machine_.nvm, data.offset(), data.length());
+    }
+    if (read.unreadable.empty() && checksum(read.bytes) != data.checksum()) co_return true;
+    add_readable(writes, data.offset(), read);
+  }
+  co_return false;
 }
 
 void Journal::accept(const FrameLog::Entry& entry) {
@@ -104,7 +151,6 @@ void Journal::start() {
     if (extents_.claim(extent)) release(extent);
   }
   extents_.free_unclaimed();
-  log_.end_reading();
 }
 
 }  // namespace tierswap

@@ -2,15 +2,16 @@
 
 #include <fmt/format.h>
 
-#include "base/limits.h"
+#include <set>
+
 #include "format/checksum.h"
 #include "format/plain.h"
 #include "io/salvage.h"
+#include "journal/extents.h"
 
 namespace tierswap {
 namespace {
 
-constexpr std::array<uint64_t, 2> kOffsets = {0, kPageSize};
 constexpr std::array<char, 8> kMagic = {'t', 'i', 'e', 'r', 's', 'w', 'a', 'p'};
 
 struct Header {
@@ -18,6 +19,10 @@ struct Header {
   uint64_t length;
   uint64_t checksum;
 };
+
+std::array<uint64_t, 3> offsets_on(uint64_t disk_bytes) {
+  return {0, kBlockSize, (disk_bytes / kBlockSize - 1) * kBlockSize};
+}
 
 std::optional<pb::Superblock> decode(ByteView sector) {
   const auto header = load<Header>(sector);
@@ -48,30 +53,73 @@ Result<> compare(const pb::Superblock& found, const pb::Superblock& expected) {
   return {};
 }
 
+// A new disk is all zeros, though it too may have one bad block. Extents are first used in order,
+// and are never zeroed, so a sample at each power of two meets what a used disk holds, however
+// little that is and however much of its start has been wiped.
+Task<bool> looks_blank(Nvm& nvm, std::set<uint64_t> odd_blocks) {
+  constexpr uint64_t kSampleBytes = 64 * kKiB;
+  const uint64_t end = offsets_on(nvm.size()).back();
+  for (uint64_t start = 0; start < end && odd_blocks.size() <= 1;
+       start = std::max(2 * start, kSampleBytes)) {
+    const Salvaged sample = co_await salvage(nvm, start, std::min(kSampleBytes, end - start));
+    for (const uint64_t sector : sample.unreadable) odd_blocks.insert(sector / kBlockSize);
+    for (uint64_t at = 0; at < sample.bytes.size(); at += kBlockSize) {
+      if (ByteView(sample.bytes).substr(at, kBlockSize).find_first_not_of('\0') != Bytes::npos) {
+        odd_blocks.insert((start + at) / kBlockSize);
+      }
+    }
+  }
+  co_return odd_blocks.size() <= 1;
+}
+
+constexpr std::string_view kAdvice =
+    "Nothing on it has been changed. Mend the device, or copy what is readable to another, and "
+    "start again. Or empty the data folder to go on without it: a host then loses every page that "
+    "is not in the pool, and a pool node every segment that has no other copy";
+
 }  // namespace
 
 Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected) {
   std::optional<pb::Superblock> newest;
-  uint32_t unreadable = 0;
-  for (const uint64_t offset : kOffsets) {
+  std::set<uint64_t> unreadable_blocks;
+  for (const uint64_t offset : offsets_on(nvm.size())) {
     const Salvaged sector = co_await salvage(nvm, offset, kSectorSize);
-    unreadable += sector.unreadable.size();
+    if (!sector.unreadable.empty()) unreadable_blocks.insert(offset / kBlockSize);
     const auto copy = decode(sector.bytes);
-    if (copy && (!newest || copy->generation() > newest->generation())) newest = copy;
+    if (!copy) continue;
+    if (const auto same = compare(*copy, expected); !same) co_return fail(same);
+    if (!newest || copy->generation() > newest->generation()) newest = copy;
   }
-  if (unreadable == kOffsets.size()) co_return too_unreadable();
-  if (newest) {
-    if (const auto same = compare(*newest, expected); !same) co_return fail(same);
-  }
-  co_return newest;
+  if (newest || co_await looks_blank(nvm, unreadable_blocks)) co_return newest;
+  const bool readable = unreadable_blocks.empty() && co_await answers_reads(nvm);
+  co_return readable ? refuse_damaged_disk("it is not blank, but no superblock is left")
+                     : refuse_unreadable_disk();
 }
 
-std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock) {
+Task<bool> answers_reads(Nvm& nvm) {
+  for (const uint64_t offset : offsets_on(nvm.size())) {
+    if (co_await nvm.read(offset, kSectorSize)) co_return true;
+  }
+  co_return false;
+}
+
+std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock, uint64_t length) {
   const Bytes body = superblock.SerializeAsString();
-  Bytes sector = Bytes(view_of(Header{kMagic, body.size(), checksum(body)})) + body;
-  ensure(sector.size() <= kSectorSize, "a superblock fits one sector, so it is never torn");
-  sector.resize(kSectorSize);
-  return {{kOffsets[0], sector}, {kOffsets[1], sector}};
+  Bytes copy = Bytes(view_of(Header{kMagic, body.size(), checksum(body)})) + body;
+  ensure(copy.size() <= kSectorSize, "a superblock fits one sector, so it is never torn");
+  copy.resize(length);
+  std::vector<NvmWrite> writes;
+  for (const uint64_t offset : offsets_on(superblock.disk_bytes()))
+    writes.push_back({offset, copy});
+  return writes;
+}
+
+std::unexpected<Error> refuse_damaged_disk(std::string_view finding) {
+  return fail(Code::corrupt, fmt::format("the NVM is damaged: {}. {}", finding, kAdvice));
+}
+
+std::unexpected<Error> refuse_unreadable_disk() {
+  return fail(Code::io, fmt::format("the NVM cannot be read. {}", kAdvice));
 }
 
 }  // namespace tierswap

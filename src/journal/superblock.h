@@ -1,4 +1,4 @@
-// The two identical sectors at the start of a disk. Either is enough.
+// Three identical sectors, in the first two blocks of a disk and in its last. Any one is enough.
 #pragma once
 
 #include <optional>
@@ -9,11 +9,20 @@
 
 namespace tierswap {
 
-inline constexpr uint32_t kDiskFormat = 1;
+inline constexpr uint32_t kDiskFormat = 2;
 
-// Empty for a blank disk. Fails unless the disk's format, label and sizes are those expected.
+// Empty for a blank disk. Fails unless the disk's format, label and sizes are those expected, and
+// for a disk that has been used but has no superblock left.
 Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected);
 
-std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock);
+// Tells a device that is away from one that has a bad block.
+Task<bool> answers_reads(Nvm& nvm);
+
+// Each copy is padded to `length`: a sector, or a whole block to mend one that cannot be read.
+std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock, uint64_t length);
+
+// Why a node does not start on a disk that has lost more than it can repair, and what to do.
+std::unexpected<Error> refuse_damaged_disk(std::string_view finding);
+std::unexpected<Error> refuse_unreadable_disk();
 
 }  // namespace tierswap

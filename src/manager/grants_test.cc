@@ -73,7 +73,7 @@ TEST_F(Granting, ACatalogNeverGrowsIntoAnothersFloor) {
       if (!second.publish(0, 1, update)) break;
     }
   }
-  EXPECT_GE(fill(first) * 64 * kKiB, 12 * kMiB * 98 / 100);  // Less their own index.
+  EXPECT_GE(fill(first) * 64 * kKiB, 12 * kMiB * 96 / 100);  // Less their own index, twice.
   EXPECT_TRUE(first.publish(0, 1, TestOwner::catalog(1, {1, 2, 3})));
   EXPECT_TRUE(second.publish(0, 1, TestOwner::catalog(number + 2)));
 }

@@ -125,4 +125,16 @@ void Disk::flip_bit(uint64_t offset) {
 
 void Disk::make_unreadable(uint64_t offset) { unreadable_.insert(sector_of(offset)); }
 
+void Disk::spoil(uint64_t offset, uint64_t length, Damage damage) {
+  if (damage == Damage::unreadable) {
+    for (uint64_t at = 0; at < length; at += kSectorSize) make_unreadable(offset + at);
+    return;
+  }
+  Bytes bytes(length, 0);
+  if (damage == Damage::garbage) {
+    for (char& byte : bytes) byte = static_cast<char>(random_.below(256));
+  }
+  durable_.write(offset, bytes);
+}
+
 }  // namespace tierswap::sim

@@ -13,6 +13,8 @@
 
 namespace tierswap::sim {
 
+enum class Damage : uint8_t { garbage, zeros, unreadable };
+
 class Disk final : public Nvm {
  public:
   Disk(Process& process, Random& random, uint64_t size)
@@ -34,6 +36,7 @@ class Disk final : public Nvm {
   void flip_bit(uint64_t offset);
   // Reads of the sector fail until it is written again.
   void make_unreadable(uint64_t offset);
+  void spoil(uint64_t offset, uint64_t length, Damage damage);  // Whole sectors.
 
   // Each access takes from its latency to twice that.
   Duration read_latency = 10us;

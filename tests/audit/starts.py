@@ -3,10 +3,9 @@
 import random
 import struct
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
-from functools import reduce
-from operator import xor
 
 from excuses import pool_is_whole
 from limits import saved
@@ -53,26 +52,26 @@ def old_pool_disk(rig):
 
 
 def frames(disk):
-    """Where each journal frame starts, and its sectors. A frame is known by its header and its parity: see docs/formats.md."""
+    """Where the copies of each journal frame lie. A frame is known by its header and by having a copy: see docs/formats.md."""
+    places = defaultdict(list)
     for start in range(8192, len(disk), SECTOR):
-        following, length, ends_commit = struct.unpack_from("<8xQII", disk, start)
-        sectors = -(-(24 + length) // SECTOR) + 1
-        if 0 < following < len(disk) and following % SECTOR == 0 and ends_commit < 2 and sectors <= 64:
-            if not reduce(xor, (int.from_bytes(disk[at:at + SECTOR]) for at in range(start, start + sectors * SECTOR, SECTOR))):
-                yield start, sectors
+        commit, length, ends_commit, repeated = struct.unpack_from("<8xQ12xHBB", disk, start)
+        if 0 < commit < 2**32 and 0 < length <= SECTOR - 32 and ends_commit < 2 and repeated < 2:
+            places[disk[start:start + SECTOR]].append(start)
+    return [copies for copies in places.values() if len(copies) > 1]
 
 
 def bad_sectors(rig):
-    """One sector in every frame of every journal is overwritten. No fault is noted that would excuse the loss of a page."""
+    """One copy of every frame of every journal is overwritten. No fault is noted that would excuse the loss of a page."""
     populate(rig)
     for do in "kill", "reboot":
         with rig.down("host/* pool/*", do) as nodes:
             for path in (file for node in nodes for file in node.files() if file.name.startswith("nvm")):
-                found = list(frames(path.read_bytes()))
+                found = frames(path.read_bytes())
                 rig.expect(found, f"no frame was found in {path}")
                 with open(path, "r+b", buffering=0) as file:
-                    for start, sectors in found:
-                        file.seek(start + random.randrange(sectors) * SECTOR)
+                    for copies in found:
+                        file.seek(random.choice(copies))
                         file.write(random.randbytes(SECTOR))
         rig.heal()
         sweep(rig)

@@ -1,0 +1,195 @@
+// What a journal makes of a damaged disk. Most tests try every place that the damage could be.
+#include <gtest/gtest.h>
+
+#include "journal/test_node.h"
+
+namespace tierswap {
+namespace {
+
+using sim::Damage;
+
+constexpr std::array kDamages = {Damage::garbage, Damage::zeros, Damage::unreadable};
+
+// A small disk after a power loss. Its log has been trimmed, spans several extents, and has small
+// commits and large ones.
+class DamagedJournal : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    node.restart();
+    for (uint64_t round = 0; round < 60 || node.journal->log_bytes() < 32 * kKiB; ++round) {
+      const uint64_t changes = round % 7 == 0 ? 150 : 2;
+      for (uint64_t i = 0; i < changes; ++i) node.set(node.world.random().below(400), round);
+      node.commit();
+    }
+  }
+
+  void cut_power() {
+    node.computer.lose_power();
+    image = disk.durable();
+    values = node.state.values;
+    mark = node.journal->mark();
+  }
+  void seal_and_cut_power() {
+    node.world.run_for(200ms);
+    cut_power();
+  }
+
+  testing::AssertionResult opens_whole() {
+    const Result<> opened = node.open();
+    if (!opened) return testing::AssertionFailure() << opened.error().message;
+    if (node.state.values == values && node.journal->mark() == mark) {
+      return testing::AssertionSuccess();
+    }
+    return testing::AssertionFailure() << "it opened at commit " << node.journal->mark().commits;
+  }
+
+  // Whether it refused. Otherwise it must have lost nothing.
+  bool refuses_untouched() {
+    bool wrote = false;
+    disk.on_write = [&](const NvmWrite&) { wrote = true; };
+    const Result<> opened = node.open();
+    disk.on_write = nullptr;
+    if (opened) {
+      EXPECT_TRUE(node.state.values == values && node.journal->mark() == mark);
+      return false;
+    }
+    EXPECT_FALSE(wrote);
+    EXPECT_TRUE(opened.error().message.contains("empty the data folder"));
+    return true;
+  }
+
+  // Returns where the two copies of its first frame went.
+  std::array<uint64_t, 2> commit_one_change() {
+    std::vector<uint64_t> offsets;
+    disk.on_write = [&](const NvmWrite& write) { offsets.push_back(write.offset); };
+    node.set(0, ~node.state.values[0]);
+    node.commit();
+    disk.on_write = nullptr;
+    return {offsets.at(0), offsets.at(1)};
+  }
+
+  // Counter 1000 says that the block was written.
+  uint64_t commit_a_block_of_data() {
+    const uint64_t offset = node.journal->offset_of(*node.journal->allocate());
+    node.journal->write(offset, Bytes(kBlockSize, 'd'));
+    node.set(1000, 1);
+    node.commit();
+    return offset;
+  }
+
+  void spoil_superblocks(Damage damage) {
+    disk.spoil(0, 2 * kBlockSize, damage);
+    disk.spoil(disk.size() - kBlockSize, kBlockSize, damage);
+  }
+
+  JournalNode node{1, GetParam() * 16 + 96 * kKiB + GetParam() * 4, GetParam()};
+  sim::Disk& disk = node.computer.disk;
+  sim::Image image;
+  std::map<uint64_t, uint64_t> values;
+  DiskMark mark;
+};
+
+INSTANTIATE_TEST_SUITE_P(ExtentBytes, DamagedJournal, testing::Values(4 * kKiB, 16 * kKiB));
+
+// The last commits are not sealed, so nothing but their own frames speaks for them.
+TEST_P(DamagedJournal, SurvivesAnyBadBlockAndAnyBadRunAcrossTwo) {
+  cut_power();
+  for (uint64_t offset = 0; offset + kBlockSize <= disk.size(); offset += kSectorSize) {
+    for (const Damage damage : kDamages) {
+      disk.restore(image);
+      disk.spoil(offset, kBlockSize, damage);
+      ASSERT_TRUE(opens_whole()) << "at " << offset << ", kind " << int{std::to_underlying(damage)};
+    }
+  }
+}
+
+TEST_P(DamagedJournal, RepairsEachBadBlockSoThatDamageDoesNotAddUp) {
+  cut_power();
+  for (const Damage damage : kDamages) {
+    for (uint64_t offset = 0; offset < disk.size(); offset += kBlockSize) {
+      disk.spoil(offset, kBlockSize, damage);
+      ASSERT_TRUE(opens_whole()) << offset;
+      node.computer.lose_power();
+    }
+  }
+}
+
+TEST_P(DamagedJournal, SurvivesABadSectorInEveryFrame) {
+  std::vector<uint64_t> sectors;
+  for (size_t i = 0; i < 10; ++i) sectors.push_back(commit_one_change()[i % 2]);
+  cut_power();
+  for (const uint64_t sector : sectors) disk.make_unreadable(sector);
+  EXPECT_TRUE(opens_whole());
+}
+
+TEST_P(DamagedJournal, AnyTwoBadBlocksLoseNothingOrAreRefused) {
+  seal_and_cut_power();
+  int refusals = 0;
+  for (uint64_t first = 0; first < disk.size(); first += kBlockSize) {
+    for (uint64_t second = 0; second < first; second += kBlockSize) {
+      for (const Damage damage : kDamages) {
+        disk.restore(image);
+        disk.spoil(first, kBlockSize, damage);
+        disk.spoil(second, kBlockSize, damage);
+        refusals += refuses_untouched() ? 1 : 0;
+        ASSERT_FALSE(HasFailure()) << first << " and " << second;
+      }
+    }
+  }
+  EXPECT_GT(refusals, 0);
+}
+
+TEST_P(DamagedJournal, ALaterCommitShowsThatALostOneWasNotTheLast) {
+  for (int i = 0; i < 40; ++i) {  // Often enough to meet the end of an extent.
+    const auto copies = commit_one_change();
+    commit_one_change();
+    const sim::Image whole = disk.durable();
+    JournalNode twin(1, disk.size(), GetParam());
+    twin.computer.disk.restore(whole);
+    for (const uint64_t copy : copies) twin.computer.disk.spoil(copy, kSectorSize, Damage::zeros);
+    ASSERT_TRUE(failed_with(twin.open(), Code::corrupt)) << i;
+  }
+}
+
+TEST_P(DamagedJournal, AUsedDiskWithoutSuperblocksIsNotBlank) {
+  cut_power();
+  for (const Damage damage : kDamages) {
+    disk.restore(image);
+    spoil_superblocks(damage);
+    EXPECT_TRUE(refuses_untouched());
+    disk.spoil(0, 64 * kKiB, damage);
+    EXPECT_TRUE(refuses_untouched());
+  }
+}
+
+TEST_P(DamagedJournal, ABlankDiskWithABadBlockIsBlank) {
+  cut_power();
+  for (uint64_t offset = 0; offset < disk.size(); offset += kBlockSize) {
+    for (const Damage damage : kDamages) {
+      disk.restore({});
+      disk.spoil(offset, kBlockSize, damage);
+      ASSERT_TRUE(node.open()) << offset;
+      ASSERT_EQ(node.journal->mark(), DiskMark{});
+    }
+  }
+}
+
+TEST_P(DamagedJournal, BadDataInASealedCommitDoesNotUndoIt) {
+  const uint64_t data = commit_a_block_of_data();
+  seal_and_cut_power();
+  for (const Damage damage : kDamages) {
+    disk.restore(image);
+    disk.spoil(data, kBlockSize, damage);
+    EXPECT_TRUE(opens_whole());
+  }
+}
+
+TEST_P(DamagedJournal, UnreadableDataInTheLastCommitDoesNotUndoIt) {
+  const uint64_t data = commit_a_block_of_data();
+  cut_power();
+  disk.spoil(data, kBlockSize, Damage::unreadable);
+  EXPECT_TRUE(opens_whole());
+}
+
+}  // namespace
+}  // namespace tierswap

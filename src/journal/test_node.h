@@ -1,0 +1,68 @@
+// For tests: a journal on a simulated disk, with the simplest state that it can keep.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "format/plain.h"
+#include "journal/journal.h"
+#include "sim/computer.h"
+
+namespace tierswap {
+
+// A change sets one of some counters.
+class Counters final : public Journaled {
+ public:
+  struct Change {
+    uint64_t counter;
+    uint64_t value;
+  };
+
+  void apply(ByteView change) override {
+    values[load<Change>(change).counter] = load<Change>(change).value;
+  }
+  void begin_dump() override { cursor_ = 0; }
+  std::optional<Bytes> next_dump_piece() override {
+    const auto next = values.lower_bound(cursor_);
+    if (next == values.end()) return {};
+    cursor_ = next->first + 1;
+    return Bytes(view_of(Change{next->first, next->second}));
+  }
+  uint64_t dump_bytes() const override { return values.size() * (sizeof(Change) + 2); }
+
+  std::map<uint64_t, uint64_t> values;
+
+ private:
+  uint64_t cursor_ = 0;
+};
+
+struct JournalNode {
+  explicit JournalNode(uint64_t seed = 1, uint64_t disk_bytes = 2 * kMiB,
+                       uint64_t extent_bytes = 16 * kKiB)
+      : world(seed), computer(world, "host/0", disk_bytes), extent_bytes(extent_bytes) {}
+  ~JournalNode() { computer.kill(); }
+
+  Result<> open(const std::string& label = "mine") {
+    computer.boot();
+    journal.reset();
+    state = {};
+    journal.emplace(computer.machine(), state, Journal::Options{label, extent_bytes});
+    return world.run(journal->open());
+  }
+  void restart() {
+    ASSERT_TRUE(open());
+    journal->start();
+    journal->set_incarnation(1);
+  }
+  void set(uint64_t counter, uint64_t value) {
+    journal->append(view_of(Counters::Change{counter, value}));
+  }
+  void commit() { world.run(journal->durable()); }
+
+  sim::World world;
+  sim::Computer computer;
+  uint64_t extent_bytes;
+  Counters state;
+  std::optional<Journal> journal;
+};
+
+}  // namespace tierswap

@@ -1,6 +1,7 @@
 #include "daemon/daemons.h"
 
 #include "cli/add_node.h"
+#include "cli/remove_node.h"
 #include "daemon/fatal_signals.h"
 
 namespace tierswap {
@@ -15,6 +16,9 @@ CLI::App& add_daemon(CLI::App& program, const std::string& name, const std::stri
   command.add_option("--config", *file, "The node's config file")->type_name("FILE")->required();
   on_run(command, [&command, file, run = std::move(run)]() -> Result<> {
     if (!command.get_subcommands().empty()) return {};  // That has run in the daemon's place.
+    if (file->empty()) {
+      return fail(Code::invalid, "give --config to run the daemon, or a subcommand; see --help");
+    }
     explain_fatal_signals();
     const Result<Config> config = read_config<Config>(*file);
     if (!config) return fail(config);
@@ -26,9 +30,11 @@ CLI::App& add_daemon(CLI::App& program, const std::string& name, const std::stri
 const Command kDaemons([](CLI::App& program) {
   CLI::App& host =
       add_daemon<HostConfig>(program, "host", "Serve the swap of this machine's VMs", run_host);
-  define_host_add(host).group("Subcommands")->preparse_callback([&host](size_t /*arguments*/) {
-    host.get_option("--config")->required(false);
-  });
+  define_host_add(host).group("Subcommands");
+  define_host_rm(host).group("Subcommands");
+  host.require_subcommand(0, 1);
+  // Only the daemon needs the option. CLI11 would demand it of a verb too, or of a misspelt one.
+  host.get_option("--config")->required(false);
 
   add_daemon<PoolNodeConfig>(program, "pool-node", "Lend this machine's NVM to the pool",
                              run_pool_node);

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/add_node.h"
+#include "cli/remove_node.h"
 #include "cluster/admin.h"
 #include "registry/registry.h"
 
@@ -17,9 +18,9 @@ Result<> drain(const Options& options) {
   if (!admin) return fail(admin);
   if (Result<> draining = (*admin)->drain(PoolNodeId{options.node}); !draining) return draining;
   fmt::print(stderr,
-             "{} is handing over what it holds. Stop it once `tierswap status` no longer shows "
-             "DRAINING.\n",
-             node_name(PoolNodeId{options.node}));
+             "{} is handing over what it holds. Once `tierswap status` no longer shows DRAINING, "
+             "run `tierswap pool rm {}`.\n",
+             node_name(PoolNodeId{options.node}), options.node);
   return {};
 }
 
@@ -36,6 +37,7 @@ const Command kPool([](CLI::App& program) {
   draining.add_option("N", options->node, "The N of pool/N")->required();
   add_cluster_option(draining, options->cluster);
   on_run(draining, [options] { return drain(*options); });
+  define_pool_rm(pool);
 });
 
 }  // namespace

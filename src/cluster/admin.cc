@@ -188,6 +188,17 @@ Result<pb::PageMap> Admin::map_of(const pb::VmSpec& vm) {
 
 Result<> Admin::drain(PoolNodeId node) { return parts_->loop.run(parts_->drain(node)); }
 
+Result<Removal::Report> Admin::remove_host(uint32_t id, bool force) {
+  Removal removal(parts_->loop, *parts_->network, *parts_->etcd);
+  return parts_->loop.run(removal.remove_host({id, force, id < parts_->config.hosts.size()}));
+}
+
+Result<Removal::Report> Admin::remove_pool_node(uint32_t id, bool force) {
+  Removal removal(parts_->loop, *parts_->network, *parts_->etcd);
+  return parts_->loop.run(
+      removal.remove_pool_node({id, force, id < parts_->config.pool_nodes.size()}));
+}
+
 // All the handshakes share one thread, so none ends much before the last.
 Duration Admin::usual_patience() const { return 1500ms + std::ssize(parts_->config.hosts) * 20ms; }
 

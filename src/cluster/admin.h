@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "admin/removal.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/units.h"
@@ -55,6 +56,10 @@ class Admin {
 
   // Tells the pool node to take nothing new, and to hand over what it holds.
   Result<> drain(PoolNodeId node);
+
+  // Retires the node for good; see admin/removal.h.
+  Result<Removal::Report> remove_host(uint32_t id, bool force);
+  Result<Removal::Report> remove_pool_node(uint32_t id, bool force);
 
   // Returns within `patience`, whatever hangs.
   ClusterView view(Duration patience, SilentVms silent = SilentVms::skipped);

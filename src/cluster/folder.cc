@@ -170,4 +170,14 @@ Result<> ClusterFolder::create(const Blueprint& blueprint) const {
 Result<> ClusterFolder::add(const HostConfig& node) const { return add_to(*this, node); }
 Result<> ClusterFolder::add(const PoolNodeConfig& node) const { return add_to(*this, node); }
 
+Result<> ClusterFolder::remove(const Role& role, uint32_t id) const {
+  Result<AdminConfig> admin = read_admin();
+  if (!admin) return fail(admin);
+  auto& addresses = role.name == kHostRole.name ? admin->hosts : admin->pool_nodes;
+  // The node may have been added from another copy of this folder.
+  if (id >= addresses.size()) return {};
+  addresses[id].clear();
+  return write_file(admin_file(), render_config(*admin));
+}
+
 }  // namespace tierswap

@@ -50,6 +50,9 @@ class ClusterFolder {
   // The node's id must be the next.
   Result<> add(const HostConfig& node) const;
   Result<> add(const PoolNodeConfig& node) const;
+  // Blanks a retired node's address in admin.toml. Its place in the list stays taken, and its
+  // config and keys stay where they are.
+  Result<> remove(const Role& role, uint32_t id) const;
 
  private:
   std::filesystem::path path_;

@@ -20,11 +20,17 @@ struct Kind {
 
 constexpr Kind kEtcdDown{"ETCD_DOWN",
                          "Start it, or let it catch up. Running guests do not need etcd.", true};
-constexpr Kind kPoolNodeDown{
-    "POOL_NODE_DOWN", "Start it, or mend its network. The other copies serve meanwhile.", true};
-constexpr Kind kPoolNodeBehind{
-    "POOL_NODE_CATCHING_UP", "Keep the other pool nodes and etcd running until it is done.", true};
-constexpr Kind kHostDown{"HOST_DOWN", "Start it, or mend its network. Its guests wait for it.",
+constexpr Kind kPoolNodeDown{"POOL_NODE_DOWN",
+                             "Start it, or mend its network. The other copies serve meanwhile. If "
+                             "it is dead for good, see `tierswap pool rm`.",
+                             true};
+constexpr Kind kPoolNodeBehind{"POOL_NODE_CATCHING_UP",
+                               "Keep the other pool nodes and etcd running until it is done. "
+                               "Retire one that is dead for good with `tierswap pool rm`.",
+                               true};
+constexpr Kind kHostDown{"HOST_DOWN",
+                         "Start it, or mend its network. Its guests wait for it. If it is dead for "
+                         "good, see `tierswap host rm`.",
                          true};
 constexpr Kind kHostRecovering{"HOST_RECOVERING", "Bring back what it waits for.", true};
 constexpr Kind kPoolUnreachable{"POOL_UNREACHABLE",

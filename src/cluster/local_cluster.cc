@@ -16,6 +16,19 @@ namespace tierswap {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+bool is_retired(const AdminConfig& admin, const std::string& node) {
+  const auto is_blank = [](const std::vector<std::string>& addresses, uint32_t id) {
+    return id < addresses.size() && addresses[id].empty();
+  };
+  if (const auto host = host_named(node)) return is_blank(admin.hosts, *host);
+  const auto id = node_named(node);
+  return id && is_blank(admin.pool_nodes, std::to_underlying(*id));
+}
+
+}  // namespace
+
 struct LocalCluster::Parts {
   fs::path directory;
   Hooks hooks;
@@ -44,6 +57,7 @@ Result<> LocalCluster::Parts::lay_out(const ClusterPlan& plan) {
   auto found = read_local_nodes(directory);
   if (!found) return fail(found);
   nodes = std::move(*found);
+  std::erase_if(nodes, [&](const LocalNode& node) { return is_retired(*admin, node.name); });
   return make_private_folder(directory / "logs");
 }
 

@@ -31,18 +31,21 @@ class Survey {
     for (uint32_t id = 0; id < config_.etcd.size(); ++id) start(ask_etcd(id));
     while (tasks_.size() > 0 && loop_.now() < deadline_) co_await progress_.wait(deadline_);
     for (const uint32_t id : left_) view_.pool_nodes.erase(id);
+    std::erase_if(view_.hosts, [this](const auto& host) { return is_retired(host.first); });
     for (auto& [id, node] : view_.pool_nodes) {
       // A node hears of its drain up to a second after the registry has.
       if (node && node->state() == pb::PoolMember::ACTIVE && draining_.contains(id))
         node->set_state(pb::PoolMember::DRAINING);
     }
-    std::erase_if(view_.silent_vms,
-                  [this](const pb::VmSpec& vm) { return serves(OwnerId{vm.owner()}); });
+    std::erase_if(view_.silent_vms, [this](const pb::VmSpec& vm) {
+      return serves(OwnerId{vm.owner()}) || is_retired(host_of(OwnerId{vm.owner()}));
+    });
     co_return std::move(view_);
   }
 
  private:
   bool watches(const std::string& node) const { return !watched_ || watched_(node); }
+  bool is_retired(uint32_t host) const { return retired_.contains(host_name(host)); }
   void start(Task<> task) { tasks_.spawn(then_notify(std::move(task))); }
 
   Task<> then_notify(Task<> task) {
@@ -72,6 +75,7 @@ class Survey {
   template <class Status>
   Task<> ask(std::map<uint32_t, Result<Status>>& answers, uint32_t id, std::string name,
              std::string address, const Status& (pb::Reply::*status)() const) {
+    if (address.empty()) co_return;  // It has been retired.
     if (!watches(name) || !asked_.insert(name + " " + address).second) co_return;
     Result<Status>& answer = answers.try_emplace(id, silence()).first->second;
     const Result<pb::Reply> reply = co_await ask_status(name, address);
@@ -102,10 +106,11 @@ class Survey {
       co_return;
     }
     Registry registry(**member);
-    const auto pool = co_await registry.pool_members();
-    answer = pool ? Result<>() : fail(pool);
-    if (!pool || std::exchange(listed_, true)) co_return;
-    for (const pb::PoolMember& node : *pool) {
+    const Result<Roster> roster = co_await registry.roster();
+    answer = roster ? Result<>() : fail(roster);
+    if (!roster || std::exchange(listed_, true)) co_return;
+    retired_ = roster->retired;
+    for (const pb::PoolMember& node : roster->pool_members) {
       if (node.state() == pb::PoolMember::DRAINING) draining_.insert(node.id());
       if (node.state() == pb::PoolMember::LEFT) {
         left_.push_back(node.id());
@@ -147,6 +152,7 @@ class Survey {
   ClusterView view_;
   std::set<std::string> asked_;
   std::vector<uint32_t> left_;
+  std::set<std::string> retired_;
   std::set<uint32_t> draining_;
   size_t open_host_calls_ = 0;
   bool listed_ = false;

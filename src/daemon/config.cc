@@ -125,7 +125,8 @@ Settings settings_of(EtcdMemberConfig& config) {
 Settings settings_of(AdminConfig& config) {
   return membership_settings(config) + foreign_etcd_settings(config) +
          Settings{
-             {"hosts", &config.hosts, "Hosts by number, to be asked even when etcd is down."},
+             {"hosts", &config.hosts,
+              "Hosts by number, to be asked even when etcd is down. A retired one is blank."},
              {"pool_nodes", &config.pool_nodes, "Pool nodes, likewise."},
          };
 }

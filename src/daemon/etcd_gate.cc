@@ -7,6 +7,7 @@
 
 #include "daemon/etcd_command.h"
 #include "io/linux/etcd_requests.h"
+#include "registry/names.h"
 #include "registry/rights.h"
 
 namespace tierswap {
@@ -28,6 +29,8 @@ bool is_trusted(const std::string& caller) {
 }  // namespace
 
 // A request is written afresh, so etcd cannot read into it anything that was not judged here.
+// Whether the caller is retired is left to etcd, in the same transaction, so that not even a swap
+// which is already under way can take effect after the retirement.
 GateRules::Ruling screen_etcd_request(const std::string& cluster,
                                       const GateRules::Request& request) {
   const std::string root = etcd_root(cluster);
@@ -35,7 +38,7 @@ GateRules::Ruling screen_etcd_request(const std::string& cluster,
   const auto swap = parse_as<EtcdSwap>(request, root);
   if (swap &&
       may_swap(request.caller, swap->key.substr(root.size()), swap->expected, swap->desired))
-    return swap->to_json().dump();
+    return swap->to_json_unless(root + retirement_key(request.caller)).dump();
   return HttpAnswer{.status = kHttpForbidden,
                     .body = request.caller + " may only read the registry of " + cluster +
                             " and change its own records"};

@@ -1,4 +1,6 @@
 // Whatever a host sends, what is passed on to etcd is a read, or a swap of a key that it may have.
+#include <nlohmann/json.hpp>
+
 #include "daemon/etcd_gate.h"
 #include "io/linux/etcd_requests.h"
 
@@ -12,7 +14,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   const auto change = screen_etcd_request("c", {"host/1", "/v3/kv/txn", body});
   if (const auto* passed = std::get_if<std::string>(&change)) {
-    const std::string key = EtcdSwap::parse(*passed).value_or(EtcdSwap{}).key;
+    const EtcdSwap swap = EtcdSwap::parse(body).value_or(EtcdSwap{});
+    ensure(*passed == swap.to_json_unless(etcd_root("c") + "retired/host/1").dump(),
+           "what is passed on is that swap, unless the host is retired");
+    const std::string& key = swap.key;
     const auto is_under = [&](const char* prefix) {
       return key.starts_with(etcd_root("c") + prefix);
     };

@@ -1,5 +1,7 @@
 #include "host/reporter.h"
 
+#include <algorithm>
+
 #include "base/limits.h"
 #include "format/histogram.h"
 
@@ -13,6 +15,19 @@ pb::TierStatus tier_status(const ShardStats::Reads& reads, uint64_t used, uint64
   status.set_swap_ins(reads.swap_ins);
   *status.mutable_demand_swap_in() = encode(reads.demand);
   return status;
+}
+
+uint64_t unreachable_bytes(SegmentTable& segments, const PoolLinks& links) {
+  const auto answers = [&](PoolNodeId node) {
+    const Link link = links.find(node);
+    return link && link->writes.responsive();
+  };
+  uint64_t bytes = 0;
+  for (const auto& [name, handle] : segments.by_name()) {
+    const Segment& segment = segments.at(handle);
+    if (std::ranges::none_of(segment.holders, answers)) bytes += segment.live_bytes;
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -58,6 +73,7 @@ void Reporter::add_tiers(Tiers tiers, const PoolLinks& links, pb::ShardStatus& s
   for (const Link& link : links.all()) granted += link->credit.granted_bytes();
   *status.mutable_pool() =
       tier_status(tiers.stats.reads(Tier::pool), 2 * tiers.index.segments().bytes(), granted);
+  status.set_unreachable_pool_bytes(unreachable_bytes(tiers.index.segments(), links));
 }
 
 void Reporter::add_counts(pb::ShardStatus& status) const {

@@ -11,6 +11,7 @@
 #include "host/recovery.h"
 #include "host/reporter.h"
 #include "registry/disk_check.h"
+#include "registry/retirement_watch.h"
 
 namespace tierswap {
 namespace {
@@ -152,6 +153,8 @@ Shard::Shard(Machine machine, ShardOptions options, Callbacks callbacks) {
 Shard::~Shard() = default;
 
 Task<Result<>> Shard::start() {
+  RetirementWatch retirement(parts_->machine, host_name(host_of(parts_->options.owner)));
+  co_await retirement.first_check();
   if (const auto opened = co_await parts_->journal.open(); !opened) co_return opened;
   parts_->local.claim_extents();
   parts_->journal.start();

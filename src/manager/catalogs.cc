@@ -55,7 +55,13 @@ Result<> Catalogs::find_room(OwnerId owner, const pb::CatalogUpdate& update) {
   return {};
 }
 
+void Catalogs::forget(OwnerId retired) {
+  staged_.erase(retired);
+  fitted_bytes_.erase(retired);
+}
+
 Serial Catalogs::highest(OwnerId owner) const {
+  if (state_.is_retired(owner)) return {Epoch{UINT64_MAX}, UINT64_MAX};
   const auto staged = staged_.find(owner);
   return staged == staged_.end() ? state_.catalog_of(owner).number() : staged->second.number;
 }

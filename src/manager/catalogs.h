@@ -1,4 +1,4 @@
-// Takes in owners' catalogs. Only each owner's highest is kept, and none is ever deleted.
+// Takes in owners' catalogs. Only each owner's highest is kept, until its host is retired.
 //
 // A catalog lies in the journal, outside any grant. Invariant: it grows only into room that nobody
 // uses and no other owner has reserved, but for a little that lets a full node be emptied.
@@ -17,7 +17,11 @@ class Catalogs {
   // update's base is not what this node has.
   Result<> stage(OwnerId owner, const pb::CatalogUpdate& update);
 
-  Serial highest(OwnerId owner) const;  // Staged or durable.
+  // Staged or durable. For a retired host it is above every number, so none of its catalogs is
+  // taken in or looked for.
+  Serial highest(OwnerId owner) const;
+
+  void forget(OwnerId retired);
 
  private:
   struct Staged {

@@ -27,7 +27,10 @@ Task<Result<>> Drain::try_to_leave() {
   if (node_.state.catching_up()) co_return fail(Code::conflict, "catching up before it leaves");
   if (const auto checked = co_await check_nothing_was_lost(); !checked) co_return checked;
   co_await node_.journal.durable();  // No catalog is accepted any more, but one may be staged.
-  for (const auto& [owner, catalog] : node_.state.catalogs()) {
+  std::vector<OwnerId> owners;       // A copy, since a host may be retired during a hand-over.
+  for (const auto& [owner, catalog] : node_.state.catalogs()) owners.push_back(owner);
+  for (const OwnerId owner : owners) {
+    if (node_.state.is_retired(owner)) continue;
     if (const auto handed = co_await hand_over(owner); !handed) co_return handed;
   }
   co_return co_await node_.membership.leave();
@@ -44,8 +47,8 @@ Task<Result<>> Drain::check_nothing_was_lost() {
     const auto& known = catalog.head().incarnations();
     const auto own = known.find(std::to_underlying(node_.membership.self()));
     if (own == known.end() || own->second < node_.state.complete_since()) {
-      co_return fail(Code::conflict,
-                     "a new catalog from " + disk_name(owner) + "; start that host");
+      co_return fail(Code::conflict, "a new catalog from " + disk_name(owner) +
+                                         "; start that host, or retire it with `tierswap host rm`");
     }
   }
   co_return {};

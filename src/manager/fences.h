@@ -20,6 +20,8 @@ class Fences {
     return highest;
   }
 
+  void forget(OwnerId retired) { highest_.erase(retired); }
+
  private:
   Journal& journal_;
   std::map<OwnerId, Epoch> highest_;

@@ -10,6 +10,11 @@ namespace {
 
 pb::Reply invalid(std::string why) { return error_reply({Code::invalid, std::move(why)}); }
 
+pb::Reply retired(const std::string& caller) {
+  rare_path<"manager: a request from a retired node">();
+  return error_reply({Code::retired, caller + " has been retired"});
+}
+
 }  // namespace
 
 Task<pb::Reply> FrontDesk::answer(std::string caller, pb::Request request) {
@@ -19,12 +24,14 @@ Task<pb::Reply> FrontDesk::answer(std::string caller, pb::Request request) {
       pb::Reply reply = co_await forwarder_.check_partners_fence(request);
       if (!outcome(reply)) co_return reply;
     }
+    if (node_.state.is_retired(owner)) co_return retired(caller);
     if (auto refusal = check_fence(request)) co_return std::move(*refusal);
     pb::Reply reply = co_await answer_owner(std::move(request));
     reply.clear_stamp();
     co_return reply;
   }
   if (const auto manager = node_named(caller)) {
+    if (node_.membership.was_removed_by_force(*manager)) co_return retired(caller);
     pb::Reply reply = co_await answer_manager(*manager, std::move(request));
     *reply.mutable_stamp() = node_.peers.own_stamp();
     co_return reply;
@@ -75,7 +82,12 @@ Task<pb::Reply> FrontDesk::answer_owner(pb::Request request) {
 
 Task<pb::Reply> FrontDesk::answer_manager(PoolNodeId caller, pb::Request request) {
   const OwnerId owner{request.owner()};
-  if (request.has_put_segment() || request.has_put_catalog() || request.epoch() != 0) {
+  const bool is_relayed =
+      request.has_put_segment() || request.has_put_catalog() || request.epoch() != 0;
+  if ((is_relayed || request.has_copy_segment()) && node_.state.is_retired(owner)) {
+    co_return invalid(host_name(host_of(owner)) + " has been retired");
+  }
+  if (is_relayed) {
     if (auto refusal = check_fence(request)) co_return std::move(*refusal);
   }
   switch (request.body_case()) {

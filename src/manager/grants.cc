@@ -29,7 +29,7 @@ uint64_t fair_level(const std::map<OwnerId, uint64_t>& wishes, uint64_t room) {
 }  // namespace
 
 Grants::Grants(Journal& journal, const PoolState& state, SegmentStore& store)
-    : journal_(journal), store_(store) {
+    : journal_(journal), state_(state), store_(store) {
   for (const auto& [owner, allowance] : state.allowances()) accounts_[owner].allowance = allowance;
   for (const auto& [key, segment] : state.segments()) accounts_.try_emplace(key.owner);
   for (const auto& [owner, account] : accounts_) recount(owner);
@@ -43,7 +43,15 @@ Task<> Grants::request(OwnerId owner, pb::GrantRequest wanted) {
 }
 
 void Grants::presume_floor(OwnerId owner, uint64_t floor) {
+  if (state_.is_retired(owner)) return;
   if (!asked_.contains(owner) && floor > floor_due(owner)) grant(owner, floor, 0);
+}
+
+void Grants::forget(OwnerId retired) {
+  ensure(store_.used_by(retired) == 0, "a retired host's segments are dropped first");
+  total_ = parts_of_others(retired);
+  accounts_.erase(retired);
+  asked_.erase(retired);
 }
 
 void Grants::grant(OwnerId owner, uint64_t floor, uint64_t spare) {

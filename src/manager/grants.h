@@ -30,6 +30,9 @@ class Grants {
   // After this node lost its grants: keeps a floor for an owner that has yet to ask again.
   void presume_floor(OwnerId owner, uint64_t floor);
 
+  // Closes the account of a retired host's shard, which uses no space any more.
+  void forget(OwnerId retired);
+
   // Lets the owner use `bytes` more, granting them on the spot if need be. The caller takes them
   // before it waits.
   Result<> admit(OwnerId owner, uint64_t bytes, Purpose purpose);
@@ -71,6 +74,7 @@ class Grants {
   Allowance allowance(OwnerId owner) const;
 
   Journal& journal_;
+  const PoolState& state_;
   const SegmentStore& store_;
   std::map<OwnerId, Account> accounts_;  // Has every owner that uses any space.
   Parts total_;  // Kept up, so that only a node that is short of space looks at all accounts.

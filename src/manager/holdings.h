@@ -19,7 +19,7 @@ struct Holdings {
         fences(journal, state),
         grants(journal, state, store),
         catalogs(journal, state, fences, grants),
-        peers(machine, options.repair_after),
+        peers(machine, options.id, options.repair_after),
         partners(state, store, peers),
         membership(machine, journal, state, options.id, options.advertise),
         outgoing(membership, store, grants, peers, partners) {}

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "pool/changes.h"
+#include "registry/retirement_watch.h"
 
 namespace tierswap {
 namespace {
@@ -15,7 +16,8 @@ constexpr Duration kFirstRefreshAfter = 50ms;
 
 Membership::Membership(Machine machine, Journal& journal, const PoolState& state, PoolNodeId self,
                        std::string address)
-    : loop_(machine.loop),
+    : machine_(machine),
+      loop_(machine.loop),
       journal_(journal),
       state_(state),
       registry_(machine.etcd),
@@ -36,17 +38,20 @@ Task<bool> Membership::is_listed() {
 }
 
 Task<Result<>> Membership::refresh() {
-  auto members = co_await registry_.pool_members();
-  if (!members) co_return fail(members);
-  const auto own = std::ranges::find(*members, std::to_underlying(self_), &pb::PoolMember::id);
-  const bool is_missing = own == members->end() || own->address() != address_;
-  if (is_missing || has_forgotten_a_drain(*members)) {
+  Result<Roster> roster = co_await registry_.roster();
+  if (!roster) co_return fail(roster);
+  auto& [members, retired] = *roster;
+  if (retired.contains(node_name(self_))) co_await halt_as_retired(machine_, node_name(self_));
+  const auto own = std::ranges::find(members, std::to_underlying(self_), &pb::PoolMember::id);
+  const bool is_missing = own == members.end() || own->address() != address_;
+  if (is_missing || has_forgotten_a_drain(members) ||
+      !std::ranges::includes(retired, known_retirements())) {
     if (const auto announced = co_await announce(own_state()); !announced) co_return announced;
     if (is_missing) co_return co_await refresh();
   }
   // Nothing is unlearnt, so a registry that went backwards can neither hide a node that holds data
   // nor bring back one that has left, for which every catch-up would wait for ever.
-  for (pb::PoolMember& member : *members) {
+  for (pb::PoolMember& member : members) {
     if (const auto known = state_.members().find(PoolNodeId{member.id()});
         known != state_.members().end()) {
       member.set_state(std::max(member.state(), known->second.state()));
@@ -54,6 +59,12 @@ Task<Result<>> Membership::refresh() {
       if (known->second.SerializeAsString() == member.SerializeAsString()) continue;
     }
     journal_.append(pool_change::member(member));
+    staged_ = true;
+  }
+  for (const std::string& node : retired) {
+    const std::optional<uint32_t> host = host_named(node);
+    if (!host || state_.retired_hosts().contains(*host)) continue;
+    journal_.append(pool_change::retired_host(*host));
     staged_ = true;
   }
   co_return {};
@@ -66,6 +77,21 @@ bool Membership::has_forgotten_a_drain(const std::vector<pb::PoolMember>& listed
     const auto state = found == listed.end() ? pb::PoolMember::ACTIVE : found->state();
     return known.state() > state && (id == self_ || known.state() == pb::PoolMember::LEFT);
   });
+}
+
+// A node that drained before it was retired is covered by has_seen_leave instead.
+std::set<std::string> Membership::known_retirements() const {
+  std::set<std::string> nodes;
+  for (const uint32_t host : state_.retired_hosts()) nodes.insert(host_name(host));
+  for (const auto& [id, member] : state_.members()) {
+    if (member.retired()) nodes.insert(node_name(id));
+  }
+  return nodes;
+}
+
+bool Membership::was_removed_by_force(PoolNodeId node) const {
+  const auto member = state_.members().find(node);
+  return member != state_.members().end() && member->second.retired();
 }
 
 void Membership::follow(std::function<void()> on_change) {
@@ -91,6 +117,7 @@ Task<Result<>> Membership::announce(pb::PoolMember::State state) {
   for (const auto& [id, known] : state_.members()) {
     if (known.state() == pb::PoolMember::LEFT) member.add_has_seen_leave(known.id());
   }
+  for (const std::string& node : known_retirements()) member.add_has_seen_retired(node);
   return registry_.put_pool_member(std::move(member));
 }
 

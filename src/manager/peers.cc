@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "registry/registry.h"
+#include "registry/retirement_watch.h"
 #include "rpc/server.h"
 
 namespace tierswap {
@@ -20,8 +20,8 @@ Peers::Link::Link(Machine machine, PoolNodeId node, const std::string& address)
       wake(machine.loop),
       peer(machine.loop, machine.network, node_name(node), address, [this] { wake.notify(); }) {}
 
-Peers::Peers(Machine machine, Duration patience)
-    : machine_(machine), patience_(patience), changed_(machine.loop) {
+Peers::Peers(Machine machine, PoolNodeId self, Duration patience)
+    : machine_(machine), self_(self), patience_(patience), changed_(machine.loop) {
   own_stamp_.set_run(machine.loop.random() | 1);
 }
 
@@ -59,6 +59,12 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
   }
   *request.mutable_stamp() = own_stamp_;
   pb::Reply reply = co_await found->second.peer.call(std::move(request), timeout);
+  if (Code(reply.error_code()) == Code::retired) {
+    refused_by_.insert(node);
+    if (refused_by_.size() >= 2) co_await halt_as_retired(machine_, node_name(self_));
+    // The reply may be passed on to a host, which must not take it to mean itself.
+    co_return error_reply({Code::unreachable, reply.error_message()});
+  }
   found = links_.find(node);
   if (found == links_.end() || !reply.has_stamp()) co_return reply;
 

@@ -35,11 +35,12 @@ struct Load {
 class Peers {
  public:
   // A node is absent once it has been unreachable for `patience`.
-  Peers(Machine machine, Duration patience);
+  Peers(Machine machine, PoolNodeId self, Duration patience);
 
   void set_members(const std::map<PoolNodeId, std::string>& addresses);
 
-  // Gives up within a second of the node falling silent.
+  // Gives up within a second of the node falling silent. Stops this node once two others have
+  // said that it is retired; one alone could be in the wrong hands.
   Task<pb::Reply> call(PoolNodeId node, pb::Request request);
 
   std::optional<Stamp> stamp_of(PoolNodeId node) const;  // Only while it is reachable.
@@ -72,9 +73,11 @@ class Peers {
   bool is_absent(const Link& link) const;
 
   Machine machine_;
+  const PoolNodeId self_;
   const Duration patience_;
   pb::Stamp own_stamp_;
   Time last_return_{};
+  std::set<PoolNodeId> refused_by_;
   Signal changed_;
   std::map<PoolNodeId, Link> links_;
 };

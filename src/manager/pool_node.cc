@@ -7,7 +7,9 @@
 #include "manager/drain.h"
 #include "manager/front_desk.h"
 #include "manager/repair.h"
+#include "manager/retired_hosts.h"
 #include "registry/disk_check.h"
+#include "registry/retirement_watch.h"
 #include "rpc/server.h"
 
 namespace tierswap {
@@ -23,13 +25,17 @@ struct Manager {
         catch_up(node, machine.etcd),
         repair(node, scrub),
         drain(node, catch_up),
+        retired_hosts(node),
         front_desk(node, scrub, catch_up),
         corruptions(machine.loop, kTroubleWindow, [this] { return scrub.ever_damaged(); }) {}
 
   void start() {
-    const auto connect = [this] { node.peers.set_members(node.membership.others()); };
-    connect();
-    node.membership.follow(connect);
+    const auto adopt_membership = [this] {
+      node.peers.set_members(node.membership.others());
+      retired_hosts.reclaim();
+    };
+    adopt_membership();
+    node.membership.follow(adopt_membership);
     catch_up.start();
     scrub.start();
     repair.start();
@@ -48,6 +54,7 @@ struct Manager {
   CatchUp catch_up;
   Repair repair;
   Drain drain;
+  RetiredHosts retired_hosts;
   FrontDesk front_desk;
   Growth corruptions;
 };
@@ -108,6 +115,8 @@ PoolNode::~PoolNode() = default;
 
 Task<Result<>> PoolNode::start() {
   auto& [machine, options, state, journal, disk_check, manager, server] = *parts_;
+  RetirementWatch retirement(machine, node_name(options.id));
+  co_await retirement.first_check();
   if (const auto opened = co_await journal.open(); !opened) co_return opened;
   manager = std::make_unique<Manager>(machine, journal, state, options);
   journal.start();
@@ -121,11 +130,15 @@ Task<Result<>> PoolNode::start() {
 }
 
 Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
-  if (!request.has_status() || caller != "admin") {
-    co_return co_await parts_->manager->front_desk.answer(std::move(caller), std::move(request));
-  }
+  Manager& manager = *parts_->manager;
   pb::Reply reply;
-  *reply.mutable_pool_node_status() = status();
+  if (caller == "admin" && request.has_status()) {
+    *reply.mutable_pool_node_status() = status();
+  } else if (caller == "admin" && request.has_usage_of_host()) {
+    *reply.mutable_host_usage() = manager.retired_hosts.usage_of(request.usage_of_host());
+  } else {
+    reply = co_await manager.front_desk.answer(std::move(caller), std::move(request));
+  }
   co_return reply;
 }
 

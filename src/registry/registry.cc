@@ -69,7 +69,8 @@ Result<pb::VmSpec> own_namesake(const pb::VmSpec& vm, const std::string& json) {
   auto holder = from_json<pb::VmSpec>(vm_key(vm.name()), json);
   if (!holder || holder->owner() == vm.owner()) return holder;
   return fail(Code::conflict,
-              fmt::format("{} already has a VM named {}; choose another name, or remove that VM",
+              fmt::format("{} already has a VM named {}; choose another name, or remove that VM "
+                          "(with `tierswap host rm` if its host is dead for good)",
                           host_name(host_of(OwnerId{holder->owner()})), vm.name()));
 }
 

@@ -1,5 +1,7 @@
 #include "sim/etcd.h"
 
+#include "registry/names.h"
+
 namespace tierswap::sim {
 namespace {
 
@@ -59,9 +61,10 @@ Task<Result<std::map<std::string, std::string>>> EtcdClient::list(std::string pr
 }
 
 Task<Result<>> EtcdClient::swap(std::string key, Value expected, Value desired) {
-  co_return co_await call<void>([&etcd = etcd_, key, expected, desired]() -> Result<> {
+  const std::string veto = retirement_key(process_.name());  // As the gate adds.
+  co_return co_await call<void>([&etcd = etcd_, key, expected, desired, veto]() -> Result<> {
     ++etcd.swaps;
-    if (value_of(etcd, key) != expected) {
+    if (value_of(etcd, key) != expected || etcd.keys.contains(veto)) {
       ++etcd.conflicts;
       return fail(Code::conflict, key + " has changed");
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare_path.h"
+#include "registry/retirement_watch.h"
 #include "rpc/server.h"
 
 namespace tierswap {
@@ -65,12 +66,14 @@ Task<> PoolLinks::follow_registry() {
 }
 
 Task<bool> PoolLinks::refresh() {
-  const auto listed = co_await registry_.pool_members();
-  if (!listed) co_return false;
+  const Result<Roster> roster = co_await registry_.roster();
+  if (!roster) co_return false;
+  const std::string host = host_name(host_of(owner_));
+  if (roster->retired.contains(host)) co_await halt_as_retired(machine_, host);
   // A node leaves by saying so. One that the registry has forgotten may still hold pages.
   std::map<uint32_t, pb::PoolMember> known;
   for (const auto& member : index_.members().members()) known[member.id()] = member;
-  for (const auto& member : *listed) {
+  for (const auto& member : roster->pool_members) {
     if (!known[member.id()].retired()) known[member.id()] = member;
   }
 
@@ -104,6 +107,9 @@ Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* lane, pb::Request re
   request.set_owner(std::to_underlying(owner_));
   request.set_epoch(std::to_underlying(epoch_));
   pb::Reply reply = co_await ((*link).*lane).call(std::move(request), timeout);
+  if (Code(reply.error_code()) == Code::retired) {
+    co_await halt_as_retired(machine_, host_name(host_of(owner_)));
+  }
   if (Code(reply.error_code()) == Code::fenced) on_fenced_(Epoch{reply.highest_epoch()});
   if (reply.has_credit()) link->credit = reply.credit();
   // The registry has the last word, but is asked only every few seconds.

@@ -15,6 +15,10 @@ std::string to_base64(const std::string& bytes) {
   return text;
 }
 
+json is_absent(const std::string& key) {
+  return {{"key", to_base64(key)}, {"target", "CREATE"}, {"create_revision", 0}};
+}
+
 }  // namespace
 
 KeyValue::Value etcd_bytes_at(const json& message, const std::string& path) {
@@ -33,11 +37,17 @@ json EtcdRead::to_json() const {
 
 json EtcdSwap::to_json() const {
   const std::string name = to_base64(key);
-  json test = {{"key", name}, {"target", "CREATE"}, {"create_revision", 0}};  // It is absent.
+  json test = is_absent(key);
   if (expected) test = {{"key", name}, {"target", "VALUE"}, {"value", to_base64(*expected)}};
   json change = {{"request_delete_range", {{"key", name}}}};
   if (desired) change = {{"request_put", {{"key", name}, {"value", to_base64(*desired)}}}};
   return {{"compare", json::array({test})}, {"success", json::array({change})}};
+}
+
+json EtcdSwap::to_json_unless(const std::string& veto) const {
+  json request = to_json();
+  request["compare"].push_back(is_absent(veto));
+  return request;
 }
 
 std::optional<EtcdRead> EtcdRead::parse(const std::string& body) {

@@ -23,6 +23,8 @@ struct EtcdSwap {
   static constexpr const char* kMethod = "kv/txn";
   static std::optional<EtcdSwap> parse(const std::string& body);
   nlohmann::json to_json() const;
+  // The same, but etcd also treats it as a conflict if the key `veto` exists.
+  nlohmann::json to_json_unless(const std::string& veto) const;
 
   std::string key;
   KeyValue::Value expected;

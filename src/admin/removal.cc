@@ -1,0 +1,279 @@
+#include "admin/removal.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/size.h"
+#include "io/gather.h"
+#include "rpc/peer.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kAnswerTimeout = 2s;  // A node that is silent for this long counts as down.
+constexpr Duration kAskEvery = 100ms;
+constexpr Duration kReclaimTimeout = 30s;
+
+using Addresses = std::map<std::string, std::string>;
+using Replies = std::map<std::string, pb::Reply>;
+
+pb::Request status_request() {
+  pb::Request request;
+  request.mutable_status();
+  return request;
+}
+
+pb::Request usage_request(uint32_t host) {
+  pb::Request request;
+  request.set_usage_of_host(host);
+  return request;
+}
+
+Addresses pool_addresses(const Roster& roster) {
+  Addresses addresses;
+  for (const pb::PoolMember& member : roster.pool_members) {
+    if (member.state() == pb::PoolMember::LEFT) continue;
+    addresses[node_name(PoolNodeId{member.id()})] = member.address();
+  }
+  return addresses;
+}
+
+std::vector<std::string> silent_among(const Addresses& asked, const Replies& replies) {
+  std::vector<std::string> silent;
+  for (const auto& [node, address] : asked) {
+    if (!replies.contains(node)) silent.push_back(node);
+  }
+  return silent;
+}
+
+std::unexpected<Error> no_such_node(const std::string& node) {
+  return fail(Code::not_found,
+              fmt::format("the cluster has no {}; `tierswap status` lists its nodes", node));
+}
+
+std::string describe_pool_usage(const Addresses& pool, const Replies& replies) {
+  uint64_t used = 0;
+  for (const auto& [node, reply] : replies) used += reply.host_usage().used_bytes();
+  std::string text = format_size(used) + " in the pool, counting both copies";
+  if (const auto silent = silent_among(pool, replies); !silent.empty()) {
+    text += fmt::format(" but not {}, which did not answer", fmt::join(silent, ", "));
+  }
+  return text;
+}
+
+// What giving up a pool node that has not drained would cost, going by the other nodes' statuses.
+Removal::Report describe_risk(const std::string& node, const Addresses& asked,
+                              const Replies& replies) {
+  uint64_t single_copy_bytes = 0;
+  std::vector<std::string> exposed;
+  std::vector<std::string> unheard = silent_among(asked, replies);
+  std::erase(unheard, node);
+  for (const auto& [name, reply] : replies) {
+    if (name != node) single_copy_bytes += reply.pool_node_status().single_copy_bytes();
+    const auto& shards = reply.host_status().shards();
+    if (!std::ranges::all_of(shards, &pb::ShardStatus::serving)) unheard.push_back(name);
+    uint64_t bytes = 0;
+    for (const pb::ShardStatus& shard : shards) bytes += shard.unreachable_pool_bytes();
+    if (bytes > 0) exposed.push_back(fmt::format("{} of {}'s pages", format_size(bytes), name));
+  }
+
+  Removal::Report risk;
+  risk.push_back(exposed.empty()
+                     ? "No host that answered has a page without a copy on a running pool node."
+                     : fmt::format("No running pool node has a copy of {}. Those that only {} "
+                                   "holds are lost with it.",
+                                   fmt::join(exposed, ", "), node));
+  if (!unheard.empty()) {
+    risk.push_back(
+        fmt::format("{} could not be asked, so more may be at risk.", fmt::join(unheard, ", ")));
+  }
+  if (single_copy_bytes > 0) {
+    risk.push_back(fmt::format("The other pool nodes hold {} that still needs a second copy.",
+                               format_size(single_copy_bytes)));
+  }
+  return risk;
+}
+
+}  // namespace
+
+Task<Result<Removal::Report>> Removal::remove_host(RemovalOrder order) {
+  const std::string host = host_name(order.id);
+  const Result<Roster> roster = co_await registry_.roster();
+  if (!roster) co_return fail(roster);
+  const Addresses pool = pool_addresses(*roster);
+
+  Result<Report> report = Report();
+  if (!roster->retired.contains(host)) report = co_await check_host(order, pool);
+  if (!report) co_return report;
+  // The retirement comes first, or the host could write its records again as they are erased.
+  Result<> done = co_await registry_.put_retirement(host);
+  if (done) done = co_await registry_.erase_host(order.id);
+  if (!done) co_return fail(done.error().code, done.error().message + "; run this command again");
+  std::ranges::move(co_await await_reclaim(order.id, pool), std::back_inserter(*report));
+  co_return report;
+}
+
+Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses pool) {
+  const std::string host = host_name(order.id);
+  Result<Addresses> nodes = co_await host_addresses({});
+  if (!nodes) co_return fail(nodes);
+  std::erase_if(*nodes, [&](const auto& entry) { return entry.first != host; });
+  if (nodes->empty() && !order.is_listed) co_return no_such_node(host);
+  const Replies own = co_await ask_all(*nodes, status_request());
+
+  // The host has the last word on its VMs, since etcd may have been restored from a backup.
+  std::set<std::string> vms;
+  std::set<std::string> in_use;
+  for (const auto& [name, reply] : own) {
+    for (const pb::ShardStatus& shard : reply.host_status().shards()) {
+      for (const pb::VmStatus& vm : shard.vms()) {
+        vms.insert(vm.spec().name());
+        if (vm.resident_limit_bytes() > 0) in_use.insert(vm.spec().name());
+      }
+    }
+  }
+  if (!in_use.empty()) {
+    co_return fail(Code::conflict,
+                   fmt::format("{} is not dead: it serves the guests of {}, which would lose their "
+                               "memory. Stop those guests or the host's daemon first.",
+                               host, fmt::join(in_use, ", ")));
+  }
+  const auto registered = co_await registry_.vms();
+  if (!registered) co_return fail(registered);
+  for (const pb::VmSpec& vm : *registered) {
+    if (host_of(OwnerId{vm.owner()}) == order.id) vms.insert(vm.name());
+  }
+  if (vms.empty()) co_return Report();
+
+  const std::string loss =
+      fmt::format("its VMs ({}) and their {}", fmt::join(vms, ", "),
+                  describe_pool_usage(pool, co_await ask_all(pool, usage_request(order.id))));
+  if (order.force) co_return Report{fmt::format("Deleted {}.", loss)};
+  co_return fail(Code::conflict,
+                 fmt::format("removing {} would delete {}. {}", host, loss,
+                             own.empty() ? "If the host is dead for good, add --force."
+                                         : "Remove them with `tierswap vm rm`, or add --force."));
+}
+
+// Pool nodes read the roster every second. Only those that answer are waited for.
+Task<Removal::Report> Removal::await_reclaim(uint32_t host, Addresses pool) {
+  Addresses waiting = pool;
+  for (const Time end = loop_.now() + kReclaimTimeout; !waiting.empty() && loop_.now() < end;) {
+    const Replies replies = co_await ask_all(std::exchange(waiting, {}), usage_request(host));
+    for (const auto& [node, reply] : replies) {
+      if (reply.host_usage().retired() && reply.host_usage().granted_bytes() == 0) {
+        pool.erase(node);
+      } else {
+        waiting[node] = pool.at(node);
+      }
+    }
+    if (!waiting.empty()) co_await loop_.sleep(kAskEvery);
+  }
+  Report report;
+  for (const auto& [node, address] : pool) {
+    report.push_back(node + " will free the host's space once it runs and reaches etcd.");
+  }
+  co_return report;
+}
+
+Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
+  const std::string node = node_name(PoolNodeId{order.id});
+  const Result<Roster> roster = co_await registry_.roster();
+  if (!roster) co_return fail(roster);
+  const auto member = std::ranges::find(roster->pool_members, order.id, &pb::PoolMember::id);
+  const bool is_member = member != roster->pool_members.end();
+  if (!is_member && !order.is_listed) co_return no_such_node(node);
+
+  Result<Report> report = Report();
+  if (!is_member || member->state() != pb::PoolMember::LEFT) {
+    report = co_await check_pool_node(order, *roster);
+    if (!report) co_return report;
+  } else if (!member->retired()) {
+    // It has drained. After a restore of etcd only other nodes' records may say so, and its own
+    // must, or it would count as removed by force.
+    if (const auto put = co_await registry_.put_pool_member(*member); !put) co_return fail(put);
+  }
+  if (const Result<> put = co_await registry_.put_retirement(node); !put) {
+    co_return fail(put.error().code, put.error().message + "; run this command again");
+  }
+  co_return report;
+}
+
+// For a node that has not drained.
+Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roster roster) {
+  const std::string node = node_name(PoolNodeId{order.id});
+  const auto stays = [&](const pb::PoolMember& member) {
+    return member.id() != order.id && member.state() == pb::PoolMember::ACTIVE;
+  };
+  if (std::ranges::count_if(roster.pool_members, stays) < 2) {
+    co_return fail(Code::invalid,
+                   fmt::format("without {} the pool could not keep two copies, so it could take no "
+                               "pages; add a node with `tierswap pool add` and start it first",
+                               node));
+  }
+  Result<Addresses> nodes = co_await host_addresses(roster);
+  if (!nodes) co_return fail(nodes);
+  nodes->merge(pool_addresses(roster));
+  const Replies replies = co_await ask_all(*nodes, status_request());
+
+  if (const auto own = replies.find(node); own != replies.end()) {
+    const pb::PoolNodeStatus& status = own->second.pool_node_status();
+    const std::string advice =
+        status.state() == pb::PoolMember::DRAINING
+            ? "Repeat this once `tierswap status` no longer shows it DRAINING."
+            : fmt::format("Empty it first with `tierswap pool drain {}`.", order.id);
+    if (status.single_copy_bytes() > 0) {
+      co_return fail(Code::conflict,
+                     fmt::format("{} is running, and may hold the only copy of {}. {}", node,
+                                 format_size(status.single_copy_bytes()), advice));
+    }
+    if (!order.force) {
+      co_return fail(Code::conflict, fmt::format("{} is running, and holds {}. {}", node,
+                                                 format_size(status.used_bytes()), advice));
+    }
+  }
+  Report risk = describe_risk(node, *nodes, replies);
+  if (!order.force) {
+    co_return fail(Code::conflict,
+                   fmt::format("{} does not answer, so it cannot hand over what it holds. {} If it "
+                               "is dead for good, add --force; its disk can never be used again.",
+                               node, fmt::join(risk, " ")));
+  }
+  risk.emplace_back("Stop no other pool node while `tierswap status` shows SINGLE_COPIES.");
+  co_return risk;
+}
+
+Task<Result<Addresses>> Removal::host_addresses(Roster roster) {
+  const auto hosts = co_await registry_.hosts();
+  if (!hosts) co_return fail(hosts);
+  Addresses addresses;
+  for (const pb::HostRecord& host : *hosts) {
+    const std::string name = host_name(host.id());
+    if (!roster.retired.contains(name)) addresses[name] = host.address();
+  }
+  co_return addresses;
+}
+
+Task<Replies> Removal::ask_all(Addresses nodes, pb::Request request) {
+  std::vector<Task<pb::Reply>> calls;
+  for (const auto& [node, address] : nodes) calls.push_back(ask(node, address, request));
+  std::vector<pb::Reply> answers = co_await gather(std::move(calls));
+  Replies replies;
+  for (auto answer = answers.begin(); const auto& [node, address] : nodes) {
+    if (outcome(*answer)) replies[node] = std::move(*answer);
+    ++answer;
+  }
+  co_return replies;
+}
+
+// A node that is only restarting must not be taken for dead, so a failed call is repeated.
+Task<pb::Reply> Removal::ask(std::string node, std::string address, pb::Request request) {
+  Peer peer(loop_, network_, std::move(node), std::move(address));
+  for (const Time end = loop_.now() + kAnswerTimeout;; co_await loop_.sleep(kAskEvery)) {
+    pb::Reply reply = co_await peer.call(request, kAnswerTimeout);
+    if (outcome(reply) || loop_.now() >= end) co_return reply;
+  }
+}
+
+}  // namespace tierswap

@@ -1,0 +1,55 @@
+// What `tierswap host rm` and `tierswap pool rm` do. It reaches the cluster only through the seams,
+// so the simulator runs it too.
+//
+// Each removal has one point of no return: the write of the node's key under retired/ in etcd.
+// Before it nothing has changed. Everything after it may be repeated, and the nodes act on the key
+// by themselves, so an interrupted removal is finished by running it again.
+#pragma once
+
+#include "format/messages.pb.h"
+#include "io/loop.h"
+#include "io/network.h"
+#include "registry/registry.h"
+
+namespace tierswap {
+
+struct RemovalOrder {
+  uint32_t id = 0;
+  bool force = false;
+  // The operator's own list has the node, which etcd lacks if it has never run. An unknown number
+  // is refused, or the node that is given it later would be retired from the start.
+  bool is_listed = false;
+};
+
+class Removal {
+ public:
+  // Sentences for the operator: what was lost, and what is still to happen.
+  using Report = std::vector<std::string>;
+
+  // The network must present the operator's certificate.
+  Removal(Loop& loop, Network& network, KeyValue& etcd)
+      : loop_(loop), network_(network), registry_(etcd) {}
+
+  // On success the VMs' names are free, and so is the host's space on every pool node that the
+  // report does not name.
+  Task<Result<Report>> remove_host(RemovalOrder order);
+  Task<Result<Report>> remove_pool_node(RemovalOrder order);
+
+ private:
+  using Addresses = std::map<std::string, std::string>;  // By the nodes' names.
+  using Replies = std::map<std::string, pb::Reply>;      // Of the nodes that answered.
+
+  Task<Result<Report>> check_host(RemovalOrder order, Addresses pool);
+  Task<Report> await_reclaim(uint32_t host, Addresses pool);
+  Task<Result<Report>> check_pool_node(RemovalOrder order, Roster roster);
+
+  Task<Result<Addresses>> host_addresses(Roster roster);
+  Task<Replies> ask_all(Addresses nodes, pb::Request request);
+  Task<pb::Reply> ask(std::string node, std::string address, pb::Request request);
+
+  Loop& loop_;
+  Network& network_;
+  Registry registry_;
+};
+
+}  // namespace tierswap

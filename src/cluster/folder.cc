@@ -25,6 +25,19 @@ void apply_nvm_plan(const ClusterPlan& plan, StorageConfig& config) {
   config.nvm_direct = plan.nvm_direct;
 }
 
+// Reading a config makes its paths absolute. Those within the folder are made relative again, so
+// that the folder can still be moved or copied.
+Result<> write_admin(const ClusterFolder& folder, AdminConfig admin) {
+  const fs::path home = fs::absolute(folder.admin_file()).parent_path().lexically_normal();
+  for (TlsFiles* files : {&admin.tls, &admin.etcd_tls}) {
+    for (fs::path* path : {&files->ca, &files->certificate, &files->key}) {
+      const fs::path within = path->lexically_relative(home);
+      if (!within.empty() && *within.begin() != "..") *path = within;
+    }
+  }
+  return write_file(folder.admin_file(), render_config(admin));
+}
+
 // Gathers a cluster's files, so that none is written unless every config is sound.
 class Draft {
  public:
@@ -71,7 +84,7 @@ class Draft {
     for (const auto& [file, contents] : files_) {
       if (Result<> written = write_file(file, contents); !written) return written;
     }
-    return write_file(folder_.admin_file(), render_config(admin_));
+    return write_admin(folder_, admin_);
   }
 
  private:
@@ -175,9 +188,9 @@ Result<> ClusterFolder::remove(const Role& role, uint32_t id) const {
   if (!admin) return fail(admin);
   auto& addresses = role.name == kHostRole.name ? admin->hosts : admin->pool_nodes;
   // The node may have been added from another copy of this folder.
-  if (id >= addresses.size()) return {};
+  if (id >= addresses.size()) addresses.resize(id + 1);
   addresses[id].clear();
-  return write_file(admin_file(), render_config(*admin));
+  return write_admin(*this, *admin);
 }
 
 }  // namespace tierswap

@@ -130,16 +130,19 @@ Task<Result<>> PoolNode::start() {
 }
 
 Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
-  Manager& manager = *parts_->manager;
   pb::Reply reply;
   if (caller == "admin" && request.has_status()) {
     *reply.mutable_pool_node_status() = status();
   } else if (caller == "admin" && request.has_usage_of_host()) {
-    *reply.mutable_host_usage() = manager.retired_hosts.usage_of(request.usage_of_host());
+    *reply.mutable_host_usage() = usage_of(request.usage_of_host());
   } else {
-    reply = co_await manager.front_desk.answer(std::move(caller), std::move(request));
+    reply = co_await parts_->manager->front_desk.answer(std::move(caller), std::move(request));
   }
   co_return reply;
+}
+
+pb::HostUsage PoolNode::usage_of(uint32_t host) const {
+  return parts_->manager->retired_hosts.usage_of(host);
 }
 
 pb::PoolNodeStatus PoolNode::status() const {

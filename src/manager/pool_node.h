@@ -30,6 +30,7 @@ class PoolNode {
 
   // May be called at any time.
   pb::PoolNodeStatus status() const;
+  pb::HostUsage usage_of(uint32_t host) const;  // Only once it has started.
 
  private:
   struct Parts;

@@ -27,7 +27,6 @@ RetirementWatch::RetirementWatch(Machine machine, std::string node) : checked_(m
 }
 
 Task<> RetirementWatch::keep_checking(Machine machine, std::string node) {
-  co_await machine.loop.yield();  // So that even an immediate answer finds first_check() waiting.
   for (Registry registry(machine.etcd);; co_await machine.loop.sleep(kCheckEvery)) {
     const Result<Roster> roster = co_await registry.roster();
     if (roster && roster->retired.contains(node)) co_await halt_as_retired(machine, node);

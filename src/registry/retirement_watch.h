@@ -18,7 +18,7 @@ class RetirementWatch {
   RetirementWatch(Machine machine, std::string node);
 
   // Returns once etcd has said that the node is not retired, or has not answered promptly.
-  Future<> first_check() { return checked_.wait_for(kFirstCheckTimeout); }
+  Task<> first_check() { return checked_.wait_for(kFirstCheckTimeout); }
 
  private:
   static constexpr Duration kFirstCheckTimeout = 250ms;

@@ -45,6 +45,23 @@ std::string outage(Cluster& cluster) {
   return {};
 }
 
+std::string remains_of_retired_nodes(Cluster& cluster) {
+  for (const Node* node : cluster.retired_by_force()) {
+    if (node->running()) return "the retired " + node->name() + " has not stopped";
+  }
+  for (const Host& host : cluster.retired_hosts) {
+    for (const PoolServer* server : cluster.pool()) {
+      if (server->usage_of(host.id()).granted_bytes() > 0) {
+        return server->name() + " still has space granted to the retired " + host.name();
+      }
+    }
+    for (const auto& [key, value] : cluster.world.etcd.keys) {
+      if (key.contains(host.name() + "/")) return "etcd still has the retired host's " + key;
+    }
+  }
+  return {};
+}
+
 std::string missing_copies(Cluster& cluster) {
   for (const PoolServer* server : cluster.pool()) {
     const pb::PoolNodeStatus status = server->status();
@@ -69,7 +86,8 @@ void audit_bounds(Cluster& cluster) {
 }
 
 std::string ailment(Cluster& cluster) {
-  const std::string found = outage(cluster);
+  std::string found = outage(cluster);
+  if (found.empty()) found = remains_of_retired_nodes(cluster);
   return found.empty() ? missing_copies(cluster) : found;
 }
 

@@ -55,7 +55,7 @@ PoolServer& Cluster::add_pool_node() {
 }
 
 void Cluster::add_host() {
-  const uint32_t id = hosts.size() / plan.threads;
+  const uint32_t id = (hosts.size() + retired_hosts.size()) / plan.threads;
   const ShardOptions options{.cluster = kClusterName,
                              .owner = owner_id(id, hosts.size() % plan.threads),
                              .secret = Bytes(32, static_cast<char>('a' + id)),
@@ -66,6 +66,24 @@ void Cluster::add_host() {
                              .least_backlog = plan.least_backlog};
   Host& added = hosts.emplace_back(world, options, plan.host_nvm_bytes);
   added.excuses.may_refuse = [this, &added] { return may_refuse(added); };
+}
+
+std::vector<std::pair<Host*, Host*>> Cluster::replace_host(uint32_t id) {
+  std::vector<std::pair<Host*, Host*>> pairs;
+  for (uint32_t shard = 0; shard < plan.threads; ++shard) {
+    retired_hosts.splice(retired_hosts.end(), hosts, std::ranges::find(hosts, id, &Host::id));
+    Host& old = retired_hosts.back();
+    old.expect_retirement();
+    // Until it stops, it may refuse writes and lose pages, but it may still give no wrong one.
+    old.excuses.may_refuse = [] { return true; };
+    old.excuses.rotten_pages = INT32_MAX;
+    pairs.emplace_back(&old, nullptr);
+  }
+  for (auto& [old, successor] : pairs) {
+    add_host();
+    successor = &hosts.back();
+  }
+  return pairs;
 }
 
 void Cluster::order_vm(Host& host, uint32_t pages, Duty duty) {
@@ -105,6 +123,15 @@ std::vector<Node*> Cluster::nodes() {
   std::vector<Node*> found;
   for (Host& host : hosts) found.push_back(&host);
   for (PoolServer* server : pool()) found.push_back(server);
+  return found;
+}
+
+std::vector<Node*> Cluster::retired_by_force() {
+  std::vector<Node*> found;
+  for (Host& host : retired_hosts) found.push_back(&host);
+  for (PoolServer& server : pool_servers) {
+    if (server.retired_by_force()) found.push_back(&server);
+  }
   return found;
 }
 

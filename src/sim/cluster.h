@@ -13,10 +13,14 @@ class Cluster {
   Cluster(World& world, Plan cluster_plan);
 
   PoolServer& add_pool_node();
+  // Moves the host's shards to `retired_hosts`. Returns each with its successor, which is a shard
+  // of a new host, and is not started yet.
+  std::vector<std::pair<Host*, Host*>> replace_host(uint32_t id);
   // Size, quota and kind of guest are left to chance.
   void order_vm(Host& host, uint32_t pages, Duty duty);
 
   std::vector<Node*> nodes();  // Those not retired.
+  std::vector<Node*> retired_by_force();
   std::vector<PoolServer*> pool();
   std::vector<Tenant*> tenants();
 
@@ -38,6 +42,7 @@ class Cluster {
   Registry registry{admin.etcd};
   std::list<PoolServer> pool_servers;
   std::list<Host> hosts;
+  std::list<Host> retired_hosts;
   bool pool_has_changed = false;
   // A node has joined in place of one that does not drain yet. Admission cannot know that, so the
   // operator asks for no more room meanwhile.

@@ -24,7 +24,8 @@ Task<Result<>> Host::run_daemon() {
   const Result<> started = co_await daemon_->shard.start();
   if (!started) co_return started;
   for (const auto& [name, tenant] : tenants) {
-    if (!daemon_->spaces.contains(name)) violation("lost data: {} has vanished", name);
+    if (!daemon_->spaces.contains(name) && !retired())
+      violation("lost data: {} has vanished", name);
   }
   computer().disk.on_read = [this, &disk = computer().disk](uint64_t offset, uint64_t length) {
     if (serving() && &disk == &computer().disk)

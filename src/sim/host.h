@@ -13,6 +13,7 @@ class Host final : public Node {
   Host(World& world, ShardOptions options, uint64_t nvm_bytes);
   ~Host() override;
 
+  uint32_t id() const { return host_of(options_.owner); }
   Shard& shard() { return daemon_->shard; }  // While it is serving.
 
   MoveWatch& moves() { return daemon_->moves; }  // Likewise.

@@ -37,7 +37,7 @@ void Node::move_to_new_computer() {
 }
 
 void Node::start() {
-  if (life_ || retired_) return;
+  if (life_ || (retired_ && !retired_by_force_)) return;
   spdlog::debug("{} starts", name_);
   ++starts_;
   computer().boot();
@@ -60,12 +60,14 @@ void Node::on_daemon_stopped(const std::string& reason) {
       reason.starts_with("another process has served as") && std::exchange(disk_was_swapped, false);
   const bool could_not_read =
       reason.starts_with("the NVM cannot be read") && computer().disk.reads_missed > 1;
-  if (!computer().disk.syncs_fail && !met_other_disk && !could_not_read)
+  const bool was_retired = retired_by_force_ && reason.starts_with(name_ + " was retired");
+  if (!was_retired && !computer().disk.syncs_fail && !met_other_disk && !could_not_read)
     violation("{} stopped without cause: {}", name_, reason);
   serving_ = false;
   world_.loop.post([this, life = starts_] {
     if (life != starts_ || !life_) return;
     kill();
+    if (retired_by_force_) return;
     world_.loop.at(world_.now() + world_.random().spread(10ms, 500ms), [this] { start(); });
   });
 }

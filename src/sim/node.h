@@ -27,13 +27,17 @@ class Node {
   const std::string& disk_name() const { return disk_name_; }
   Computer& computer() { return computers_.back(); }
 
-  void start();  // Unless it runs, or is retired.
+  void start();  // Unless it runs, or was destroyed by retire().
   void kill();
   void lose_power();
   void retire();
+  // An operator is about to retire it by force. It can still be started, and must stop by itself.
+  void expect_retirement() { retired_ = retired_by_force_ = true; }
 
   bool serving() const { return serving_; }
   bool retired() const { return retired_; }
+  bool retired_by_force() const { return retired_by_force_; }
+  bool running() const { return life_.has_value(); }
   uint64_t starts() const { return starts_; }
 
   // Comes just after its next write or message.
@@ -77,6 +81,7 @@ class Node {
   uint64_t starts_ = 0;
   bool serving_ = false;
   bool retired_ = false;
+  bool retired_by_force_ = false;
   std::optional<Scope> life_;  // Empty while the daemon is down.
 };
 

@@ -16,6 +16,7 @@ class PoolServer final : public Node {
 
   const PoolNodeOptions& options() const { return options_; }
   pb::PoolNodeStatus status() const { return daemon_->status(); }  // While it is serving.
+  pb::HostUsage usage_of(uint32_t host) const { return daemon_->usage_of(host); }  // Likewise.
 
   bool draining = false;
   bool lost_data = false;  // Since the cluster was last seen healed.

@@ -36,6 +36,9 @@ Task<> change_resident_limit(Cluster& cluster);
 Task<> replace_guest(Cluster& cluster);
 Task<> replace_pool_node(Cluster& cluster);
 Task<> restore_etcd(Cluster& cluster);
+Task<> retire_host(Cluster& cluster);
+Task<> retire_pool_node(Cluster& cluster);
+Task<> restart_retired_node(Cluster& cluster);
 
 // For the above: a host as often as a pool node.
 Node& any_node(Cluster& cluster);
@@ -43,5 +46,6 @@ Node& any_node(Cluster& cluster);
 Task<> awkward_moment(Cluster& cluster, Node& node);
 Future<> a_while(Cluster& cluster);
 Task<> order_drain(Cluster& cluster, PoolServer& leaver);
+Task<> order_host_removal(Cluster& cluster, uint32_t host);
 
 }  // namespace tierswap::sim

@@ -93,6 +93,10 @@ Task<> restore_etcd(Cluster& cluster) {
   for (PoolServer* server : cluster.pool()) {
     if (server->draining) co_await order_drain(cluster, *server);
   }
+  // As the runbook says, since the backup may hold the records of that host's VMs.
+  if (!cluster.retired_hosts.empty()) {
+    co_await order_host_removal(cluster, cluster.retired_hosts.front().id());
+  }
 }
 
 }  // namespace tierswap::sim

@@ -6,17 +6,31 @@ namespace tierswap::sim {
 
 Storm::Storm(Cluster& cluster) : cluster_(cluster) {
   const std::initializer_list<std::pair<Fault, uint32_t>> most_copies = {
-      {crash_node, 6},       {crash_node_again_and_again, 2},
-      {crash_every_node, 1}, {pause_node, 3},
-      {slow_node, 3},        {jump_clock, 1},
-      {duplicate_host, 1},   {cut_link, 6},
-      {split_cluster, 4},    {reset_connections, 3},
-      {upset_etcd, 2},       {fail_syncs, 2},
-      {lose_host_disk, 3},   {lose_pool_disk, 3},
-      {spoil_sector, 5},     {replace_vm, 1},
-      {replace_guest, 1},    {replace_pool_node, 1},
-      {change_quota, 3},     {change_resident_limit, 2},
-      {fail_reads, 2},       {cut_host_off_for_long, 1},
+      {crash_node, 6},
+      {crash_node_again_and_again, 2},
+      {crash_every_node, 1},
+      {pause_node, 3},
+      {slow_node, 3},
+      {jump_clock, 1},
+      {duplicate_host, 1},
+      {cut_link, 6},
+      {split_cluster, 4},
+      {reset_connections, 3},
+      {upset_etcd, 2},
+      {fail_syncs, 2},
+      {lose_host_disk, 3},
+      {lose_pool_disk, 3},
+      {spoil_sector, 5},
+      {replace_vm, 1},
+      {replace_guest, 1},
+      {replace_pool_node, 1},
+      {change_quota, 3},
+      {change_resident_limit, 2},
+      {fail_reads, 2},
+      {cut_host_off_for_long, 1},
+      {retire_host, 1},
+      {retire_pool_node, 1},
+      {restart_retired_node, 2},
   };
   Random& random = cluster.world.random();
   const double variety = random.one_of({0.2, 0.5, 1.0});
@@ -29,7 +43,7 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
 
 void Storm::rage_and_restore_etcd() {
   std::vector<Fault> faults = faults_;
-  for (const Fault fault : {lose_host_disk, lose_pool_disk, duplicate_host})
+  for (const Fault fault : {lose_host_disk, lose_pool_disk, retire_pool_node, duplicate_host})
     std::erase(faults, fault);
   faults.insert(faults.end(), 1 + faults.size() / 4, restore_etcd);
   rage(faults);

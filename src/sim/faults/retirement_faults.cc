@@ -1,0 +1,120 @@
+// An operator retires a host or a pool node with --force, rightly or wrongly taking it for dead.
+#include "admin/removal.h"
+#include "base/rare_path.h"
+#include "sim/faults/faults.h"
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+namespace {
+
+using Command = Task<Result<Removal::Report>> (Removal::*)(RemovalOrder);
+
+Task<> run_command(Cluster& cluster, Command command, uint32_t id, std::optional<bool>& succeeded) {
+  Removal removal(cluster.admin.process, cluster.admin.port, cluster.admin.etcd);
+  const auto report = co_await (removal.*command)({.id = id, .force = true, .is_listed = true});
+  spdlog::debug("the removal ends: {}", report ? "done" : report.error().message);
+  succeeded = report.has_value();
+}
+
+// The operator sometimes interrupts the command.
+Task<bool> try_command(Cluster& cluster, Command command, uint32_t id) {
+  World& world = cluster.world;
+  const Time interrupt_at =
+      world.random().chance(0.3) ? world.now() + world.random().spread(1ms, 3s) : kNever;
+  std::optional<bool> succeeded;
+  Scope running;
+  running.spawn(run_command(cluster, command, id, succeeded));
+  while (!succeeded && world.now() < interrupt_at) co_await world.loop.sleep(5ms);
+  if (!succeeded) rare_path<"sim: a removal is interrupted">();
+  co_return succeeded.value_or(false);
+}
+
+// The node has died, hangs, is cut off from the operator and etcd, or is in fact well.
+void strike(Cluster& cluster, Node& node) {
+  Computer& computer = node.computer();
+  switch (cluster.world.random().below(4)) {
+    case 0:
+      return node.lose_power();
+    case 1:
+      return computer.process.pause();
+    case 2:
+      computer.etcd.cut_off = true;
+      return cluster.world.fabric.cut(cluster.admin.port, computer.port);
+    default:
+      return;
+  }
+}
+
+Task<> reappear(Cluster& cluster, std::vector<Node*> nodes) {
+  for (Node* node : nodes) node->computer().process.resume();
+  co_await a_while(cluster);
+  for (Node* node : nodes) node->computer().etcd.cut_off = false;
+}
+
+}  // namespace
+
+Task<> order_host_removal(Cluster& cluster, uint32_t host) {
+  while (!co_await try_command(cluster, &Removal::remove_host, host)) {
+  }
+}
+
+// A new host takes its place, and is asked for VMs of the same names.
+Task<> retire_host(Cluster& cluster) {
+  Host& chosen = cluster.world.random().pick(cluster.hosts);
+  co_await awkward_moment(cluster, chosen);
+  if (!cluster.retired_hosts.empty()) co_return;
+  spdlog::debug("fault: {} is retired", chosen.name());
+
+  std::vector<Node*> shards;
+  std::vector<std::tuple<Host*, pb::VmSpec, Habits>> successors;
+  for (const auto& [old, successor] : cluster.replace_host(chosen.id())) {
+    shards.push_back(old);
+    for (const auto& [name, tenant] : old->tenants) {
+      successors.emplace_back(successor, tenant.model.spec, tenant.habits);
+    }
+    strike(cluster, *old);
+    successor->start();
+  }
+  co_await order_host_removal(cluster, chosen.id());
+  for (auto& [host, spec, habits] : successors) {
+    habits.duty = Duty::fill;
+    spec.clear_is_memory();
+    if (!cluster.drain_is_coming) host->order_vm(spec, habits);
+  }
+  co_await reappear(cluster, shards);
+}
+
+// A new node joins first, so that the pool keeps its size. To the model this is the loss of a disk.
+Task<> retire_pool_node(Cluster& cluster) {
+  PoolServer& victim = cluster.world.random().pick(cluster.pool_servers);
+  co_await awkward_moment(cluster, victim);
+  if (std::ranges::any_of(cluster.hosts, &Host::has_orders)) co_return;
+  if (std::exchange(cluster.pool_has_changed, true)) co_return;
+  spdlog::debug("fault: {} is retired", victim.name());
+  cluster.drain_is_coming = true;
+  cluster.add_pool_node().start();
+  victim.expect_retirement();
+  cluster.note_lost_disk(victim);
+  strike(cluster, victim);
+
+  const uint32_t id = std::to_underlying(victim.options().id);
+  for (int tries = 1; !co_await try_command(cluster, &Removal::remove_pool_node, id); ++tries) {
+    if (tries >= 3) victim.kill();  // The command refuses a running node that has an only copy.
+    co_await cluster.world.loop.sleep(300ms);
+  }
+  cluster.drain_is_coming = false;
+  co_await reappear(cluster, {&victim});
+}
+
+// With its disk, and often where only the pool nodes can tell it.
+Task<> restart_retired_node(Cluster& cluster) {
+  const std::vector<Node*> nodes = cluster.retired_by_force();
+  if (nodes.empty()) co_return;
+  Node& node = *cluster.world.random().pick(nodes);
+  spdlog::debug("fault: the retired {} is started", node.name());
+  node.computer().etcd.cut_off = cluster.world.random().chance(0.5);
+  node.start();
+  co_await reappear(cluster, {&node});
+}
+
+}  // namespace tierswap::sim

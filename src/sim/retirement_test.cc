@@ -1,0 +1,102 @@
+// Retirements that meet a restored etcd, or nodes that were away. Storms cover the rest.
+#include <gtest/gtest.h>
+
+#include "admin/removal.h"
+#include "sim/faults/faults.h"
+#include "sim/test_scene.h"
+
+namespace tierswap::sim {
+namespace {
+
+struct Retirement : testing::Test, Scene {
+  void retire_pool_node(PoolServer& victim) {
+    cluster.add_pool_node().start();
+    victim.lose_power();
+    victim.expect_retirement();
+    cluster.note_lost_disk(victim);
+    const RemovalOrder order{.id = std::to_underlying(victim.options().id), .force = true};
+    ASSERT_TRUE(world.run(removal.remove_pool_node(order)));
+  }
+  void retire_host() {
+    host.kill();
+    cluster.replace_host(0).front().second->start();
+    ASSERT_TRUE(world.run(removal.remove_host({.id = 0, .force = true, .is_listed = true})));
+  }
+  Roster roster() { return *world.run(cluster.registry.roster()); }
+  bool stops(Node& node) {
+    node.start();
+    return world.run_until([&] { return !node.running(); }, 20s);
+  }
+
+  Removal removal{cluster.admin.process, cluster.admin.port, cluster.admin.etcd};
+};
+
+TEST_F(Retirement, OfAPoolNodeOutlastsARestoreOfEtcd) {
+  const auto backup = world.etcd.keys;
+  PoolServer& victim = node(0);
+  retire_pool_node(victim);
+  heal();
+  world.etcd.keys = backup;
+  world.run_for(3s);
+  EXPECT_TRUE(roster().pool_members.at(0).retired());
+  EXPECT_TRUE(stops(victim));
+  replace_disk(node(0));
+  heal_and_read();
+}
+
+TEST_F(Retirement, OfAHostOutlastsARestoreOfEtcdAndOfAPoolDisk) {
+  const auto backup = world.etcd.keys;
+  node(0).take_snapshot();
+  retire_host();
+  heal();
+  world.etcd.keys = backup;
+  world.run_for(3s);
+  replace_disk(node(0), node(0).snapshots.back().image);
+  world.run_for(5s);
+  EXPECT_EQ(node(0).status().used_bytes(), 0);
+  EXPECT_EQ(node(0).usage_of(0).granted_bytes(), 0);
+  EXPECT_TRUE(stops(host));
+}
+
+TEST_F(Retirement, OfAHostReachesANodeThatWasDown) {
+  node(0).kill();
+  retire_host();
+  EXPECT_EQ(node(1).status().used_bytes(), 0);
+  EXPECT_TRUE(world.run(cluster.registry.vms())->empty());
+  node(0).start();
+  heal();
+  EXPECT_EQ(node(0).status().used_bytes(), 0);
+}
+
+TEST_F(Retirement, EndsTheHostsWritesToEtcd) {
+  const pb::VmSpec spec = vm().model.spec;
+  retire_host();
+  Computer impostor(world, "host/0");
+  EXPECT_FALSE(world.run(Registry(impostor.etcd).put_vm(spec)));
+}
+
+TEST_F(Retirement, AfterADrainDoesNotCountAsForced) {
+  const auto backup = world.etcd.keys;
+  cluster.add_pool_node().start();
+  world.run(order_drain(cluster, node(0)));
+  heal();
+  world.etcd.keys = backup;
+  world.run_for(3s);
+  ASSERT_TRUE(world.run(removal.remove_pool_node({.id = 0})));
+  EXPECT_TRUE(roster().retired.contains("pool/0"));
+  EXPECT_FALSE(roster().pool_members.at(0).retired());
+}
+
+TEST_F(Retirement, CannotBeForgedByOnePoolNode) {
+  node(0).kill();
+  pb::PoolMember forged = roster().pool_members.at(0);
+  forged.set_retired(true);
+  forged.add_has_seen_retired("host/0");
+  forged.add_has_seen_retired("host/0");
+  ASSERT_TRUE(world.run(cluster.registry.put_pool_member(forged)));
+  EXPECT_TRUE(roster().retired.empty());
+  EXPECT_FALSE(roster().pool_members.at(0).retired());
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kAnswerTimeout = 2s;  // A node that is silent for this long counts as down.
 constexpr Duration kAskEvery = 100ms;
-constexpr Duration kReclaimTimeout = 30s;
+constexpr Duration kPoolTimeout = 30s;  // For nodes that answer, but may be cut off from etcd.
 
 using Addresses = std::map<std::string, std::string>;
 using Replies = std::map<std::string, pb::Reply>;
@@ -110,7 +110,14 @@ Task<Result<Removal::Report>> Removal::remove_host(RemovalOrder order) {
   Result<> done = co_await registry_.put_retirement(host);
   if (done) done = co_await registry_.erase_host(order.id);
   if (!done) co_return fail(done.error().code, done.error().message + "; run this command again");
-  std::ranges::move(co_await await_reclaim(order.id, pool), std::back_inserter(*report));
+
+  const auto has_reclaimed = [](const pb::Reply& reply) {
+    return reply.host_usage().retired() && reply.host_usage().granted_bytes() == 0;
+  };
+  for (const auto& [late, address] :
+       co_await await_pool(pool, usage_request(order.id), has_reclaimed)) {
+    report->push_back(late + " will free the host's space once it runs and reaches etcd.");
+  }
   co_return report;
 }
 
@@ -129,7 +136,7 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
     for (const pb::ShardStatus& shard : reply.host_status().shards()) {
       for (const pb::VmStatus& vm : shard.vms()) {
         vms.insert(vm.spec().name());
-        if (vm.resident_limit_bytes() > 0) in_use.insert(vm.spec().name());
+        if (vm.in_use() || vm.resident_limit_bytes() > 0) in_use.insert(vm.spec().name());
       }
     }
   }
@@ -156,27 +163,6 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
                                          : "Remove them with `tierswap vm rm`, or add --force."));
 }
 
-// Pool nodes read the roster every second. Only those that answer are waited for.
-Task<Removal::Report> Removal::await_reclaim(uint32_t host, Addresses pool) {
-  Addresses waiting = pool;
-  for (const Time end = loop_.now() + kReclaimTimeout; !waiting.empty() && loop_.now() < end;) {
-    const Replies replies = co_await ask_all(std::exchange(waiting, {}), usage_request(host));
-    for (const auto& [node, reply] : replies) {
-      if (reply.host_usage().retired() && reply.host_usage().granted_bytes() == 0) {
-        pool.erase(node);
-      } else {
-        waiting[node] = pool.at(node);
-      }
-    }
-    if (!waiting.empty()) co_await loop_.sleep(kAskEvery);
-  }
-  Report report;
-  for (const auto& [node, address] : pool) {
-    report.push_back(node + " will free the host's space once it runs and reaches etcd.");
-  }
-  co_return report;
-}
-
 Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
   const std::string node = node_name(PoolNodeId{order.id});
   const Result<Roster> roster = co_await registry_.roster();
@@ -196,6 +182,15 @@ Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
   }
   if (const Result<> put = co_await registry_.put_retirement(node); !put) {
     co_return fail(put.error().code, put.error().message + "; run this command again");
+  }
+
+  Addresses others = pool_addresses(*roster);
+  others.erase(node);
+  const auto has_heard = [id = order.id](const pb::Reply& reply) {
+    return std::ranges::count(reply.pool_node_status().peers(), id) == 0;
+  };
+  for (const auto& [late, address] : co_await await_pool(others, status_request(), has_heard)) {
+    report->push_back(late + " will learn of this once it runs and reaches etcd.");
   }
   co_return report;
 }
@@ -242,6 +237,23 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
   }
   risk.emplace_back("Stop no other pool node while `tierswap status` shows SINGLE_COPIES.");
   co_return risk;
+}
+
+// Pool nodes read the roster every second. Once they have, the retirement holds even if etcd fails.
+Task<Addresses> Removal::await_pool(Addresses pool, pb::Request request,
+                                    std::function<bool(const pb::Reply&)> is_done) {
+  Addresses waiting = pool;
+  for (const Time end = loop_.now() + kPoolTimeout; !waiting.empty() && loop_.now() < end;) {
+    for (const auto& [node, reply] : co_await ask_all(std::exchange(waiting, {}), request)) {
+      if (is_done(reply)) {
+        pool.erase(node);
+      } else {
+        waiting[node] = pool.at(node);
+      }
+    }
+    if (!waiting.empty()) co_await loop_.sleep(kAskEvery);
+  }
+  co_return pool;
 }
 
 Task<Result<Addresses>> Removal::host_addresses(Roster roster) {

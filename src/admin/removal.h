@@ -6,6 +6,8 @@
 // by themselves, so an interrupted removal is finished by running it again.
 #pragma once
 
+#include <functional>
+
 #include "format/messages.pb.h"
 #include "io/loop.h"
 #include "io/network.h"
@@ -33,6 +35,7 @@ class Removal {
   // On success the VMs' names are free, and so is the host's space on every pool node that the
   // report does not name.
   Task<Result<Report>> remove_host(RemovalOrder order);
+  // On success every pool node that the report does not name has stopped counting on it.
   Task<Result<Report>> remove_pool_node(RemovalOrder order);
 
  private:
@@ -40,9 +43,12 @@ class Removal {
   using Replies = std::map<std::string, pb::Reply>;      // Of the nodes that answered.
 
   Task<Result<Report>> check_host(RemovalOrder order, Addresses pool);
-  Task<Report> await_reclaim(uint32_t host, Addresses pool);
   Task<Result<Report>> check_pool_node(RemovalOrder order, Roster roster);
 
+  // Repeats the request to each node until its reply satisfies `is_done`. Returns the nodes that
+  // fell silent or ran out of time.
+  Task<Addresses> await_pool(Addresses pool, pb::Request request,
+                             std::function<bool(const pb::Reply&)> is_done);
   Task<Result<Addresses>> host_addresses(Roster roster);
   Task<Replies> ask_all(Addresses nodes, pb::Request request);
   Task<pb::Reply> ask(std::string node, std::string address, pb::Request request);

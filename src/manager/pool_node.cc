@@ -164,6 +164,8 @@ pb::PoolNodeStatus PoolNode::status() const {
   status.set_corrupt_segments(manager.scrub.ever_damaged());
   status.set_damaged_segments(manager.scrub.damaged_segments());
   status.mutable_recent()->set_corruptions(manager.corruptions.lately());
+  for (const auto& [id, address] : node.membership.others())
+    status.add_peers(std::to_underlying(id));
   status.set_state(node.membership.own_state());
   return status;
 }

@@ -14,7 +14,8 @@ TEST(Rights, ANodeWritesOnlyItsOwnKeys) {
     for (const char* node : {"host/1", "host/10", "pool/1", "pool/10", "", "host/"})
       EXPECT_EQ(may_swap(node, key, "{}", {}), node == owner) << node << " " << key;
   }
-  for (const char* key : {"", "other", "other/1", "disks/host/1", "disks/host/1/256", "hosts/01", "retired/host/1", "retired/host/2"})
+  for (const char* key : {"", "other", "other/1", "disks/host/1", "disks/host/1/256", "hosts/01",
+                          "retired/host/1", "retired/host/2"})
     EXPECT_FALSE(may_swap("host/1", key, {}, "{}")) << key;
 }
 

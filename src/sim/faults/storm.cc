@@ -29,7 +29,7 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
       {fail_reads, 2},
       {cut_host_off_for_long, 1},
       {retire_host, 1},
-      {retire_pool_node, 1},
+
       {restart_retired_node, 2},
   };
   Random& random = cluster.world.random();

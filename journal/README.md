@@ -52,6 +52,9 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [111 Durable writes again](111-durable-writes-again.md) | Loop and writer stay awake for a lone writer; four times the peers is beyond the disk |
 | [112 Packing a disk's pages](112-packing-a-disks-pages.md) | zstd on the loop, except in a flood: half the reads from the pool, and the same stall |
 | [83 A bound on memory](83-a-bound-on-memory.md) | A connection owns 128 KiB, and borrows the rest from one bound for the host |
+| [155 A name is not an identity](155-a-name-is-not-an-identity.md) | Sockets and operators' requests go by the VM's id, and `vm rm` knows the clients of an earlier daemon |
+| [156 Pages carry their VM's kind](156-pages-carry-their-kind.md) | One bit of each version says that a page is memory, so no recovery takes it for a disk's |
+| [157 Request buffers for each VM](157-request-buffers-for-each-vm.md) | Replaces 83's bound for each connection; a read that waits for the pool holds no buffer |
 
 ## The pool
 

@@ -98,7 +98,7 @@ class MemoryGuestTest(unittest.TestCase):
         self.assert_pages(lambda page: ZEROS)
 
     def test_removing_the_vm_stops_its_guest(self):
-        self.cluster.command("vm", "rm", "vm0")
+        self.cluster.command("vm", "rm", "vm0", "--force")
         self.assertIn("removed", wait_until(lambda: self.guest.stopped, self.cluster.logs))
 
 

@@ -22,7 +22,9 @@ struct PageRange {
 enum class VmId : uint64_t {};
 
 // Names one swap-out's contents. Versions are compared for equality only; the journal orders them.
+// The top bit marks a memory guest's page, so that the pool's records alone show a VM's kind.
 enum class Version : uint64_t { none = 0 };
+inline constexpr uint64_t kMemoryVersionBit = uint64_t{1} << 63;
 
 // The N of "pool/N".
 enum class PoolNodeId : uint32_t {};

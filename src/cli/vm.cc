@@ -13,6 +13,8 @@ struct Options {
   std::string cluster;
   NewVm vm;
   uint64_t resident_bytes = 0;
+  uint64_t id = 0;
+  bool force = false;
   bool json = false;
   bool qemu = false;
   bool libvirt = false;
@@ -25,7 +27,19 @@ Result<> add(Admin& admin, const Options& options) {
   return {};
 }
 
-Result<> remove(Admin& admin, const Options& options) { return admin.remove_vm(options.vm.name); }
+Result<> remove(Admin& admin, const Options& options) {
+  pb::RemoveVm request;
+  request.set_name(options.vm.name);
+  request.set_id(options.id);
+  request.set_force(options.force);
+  const Result<pb::VmRemoved> removed = admin.remove_vm(request);
+  if (!removed) return fail(removed);
+  if (!removed->user().empty()) {
+    fmt::print(stderr, "removed VM {} while in use ({}); the {} that it had swapped out is lost\n",
+               options.vm.name, removed->user(), format_size(removed->stored_bytes()));
+  }
+  return {};
+}
 
 Result<> set(Admin& admin, const Options& options) {
   if (options.vm.quota_bytes == 0 && options.resident_bytes == 0) {
@@ -33,6 +47,7 @@ Result<> set(Admin& admin, const Options& options) {
   }
   pb::VmLimits limits;
   limits.set_name(options.vm.name);
+  limits.set_id(options.id);
   limits.set_quota_bytes(options.vm.quota_bytes);
   limits.set_resident_bytes(options.resident_bytes);
   return admin.set_vm(limits);
@@ -116,6 +131,13 @@ std::string not_zero(const std::string& size) {
   return parse_size(size) == uint64_t{0} ? "must be above zero" : "";
 }
 
+void add_id_option(CLI::App& command, uint64_t& id) {
+  command.add_option("--id", id, "Act only on the VM with this id, not on a later one of its name")
+      ->type_name("ID")
+      ->transform([](const std::string& digits) { return "0x" + digits; })
+      ->check(CLI::Range(uint64_t{1}, UINT64_MAX).description(""));
+}
+
 const Command kVm([](CLI::App& program) {
   CLI::App& vm = add_command(program, "vm", "Add, change, remove and list VMs",
                              "tierswap vm ls --cluster /var/tmp/cluster");
@@ -153,8 +175,14 @@ const Command kVm([](CLI::App& program) {
   add_size_option(setting, "--resident", options->resident_bytes,
                   "The most host memory that its paged guest may hold, for the rest of its life")
       ->check(not_zero);
+  add_id_option(setting, options->id);
 
-  add_verb("rm", "Remove a VM, and all that it has swapped out", "vm0 ", remove);
+  CLI::App& removing =
+      add_verb("rm", "Remove a VM, and all that it has swapped out", "vm0 ", remove);
+  removing.add_flag("--force", options->force,
+                    "Although it is in use: its swap disk fails, or its memory guest is stopped");
+  add_id_option(removing, options->id);
+
   add_verb("ls", "List the VMs", "", list).add_flag("--json", options->json, "Print JSON");
 
   CLI::App& showing =

@@ -12,6 +12,7 @@ nlohmann::ordered_json vms_as_json(std::span<const PlacedVm> vms) {
   auto list = nlohmann::ordered_json::array();
   for (const auto& [host, vm, silent] : vms) {
     list.push_back({{"name", vm.spec().name()},
+                    {"id", fmt::format("{:016x}", vm.spec().id())},
                     {"host", host_name(host)},
                     {"answers", !silent},
                     {"stall", recent_stall(vm)},

@@ -31,9 +31,10 @@ struct Admin::Parts {
   Task<Result<std::unique_ptr<Peer>>> reach(uint32_t host);
   Task<Done> add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
                         std::vector<Result<pb::VmSockets>>& results);
-  Task<Result<>> tell_host_of(pb::VmSpec vm, pb::Request request);
+  Task<Result<pb::VmSpec>> find_vm(std::string name, uint64_t id);
+  Task<Result<pb::Reply>> tell_host_of(pb::VmSpec vm, pb::Request request);
   Task<Result<pb::PageMap>> map_of(pb::VmSpec vm);
-  Task<Result<>> remove_vm(std::string name);
+  Task<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm removal);
   Task<Result<>> set_vm(pb::VmLimits limits);
   Task<Result<>> drain(PoolNodeId node);
 };
@@ -82,10 +83,20 @@ Task<Done> Admin::Parts::add_vms_of(uint32_t host, const std::vector<NewVm>& vms
   co_return Done{};
 }
 
-Task<Result<>> Admin::Parts::tell_host_of(pb::VmSpec vm, pb::Request request) {
+Task<Result<pb::VmSpec>> Admin::Parts::find_vm(std::string name, uint64_t id) {
+  const Result<pb::VmSpec> vm = co_await Registry(*etcd).find_vm(name);
+  if (!vm || id == 0 || vm->id() == id) co_return vm;
+  co_return fail(Code::conflict,
+                 fmt::format("the VM named {} has the id {:016x}, not {:016x}, and is unchanged",
+                             name, vm->id(), id));
+}
+
+Task<Result<pb::Reply>> Admin::Parts::tell_host_of(pb::VmSpec vm, pb::Request request) {
   const auto peer = co_await reach(host_of(OwnerId{vm.owner()}));
   if (!peer) co_return fail(peer);
-  co_return outcome(co_await (*peer)->call(request, kChangePatience));
+  const pb::Reply reply = co_await (*peer)->call(request, kChangePatience);
+  if (const Result<> done = outcome(reply); !done) co_return fail(done);
+  co_return reply;
 }
 
 Task<Result<pb::PageMap>> Admin::Parts::map_of(pb::VmSpec vm) {
@@ -99,22 +110,29 @@ Task<Result<pb::PageMap>> Admin::Parts::map_of(pb::VmSpec vm) {
 }
 
 Task<Result<>> Admin::Parts::set_vm(pb::VmLimits limits) {
-  const Result<pb::VmSpec> vm = co_await Registry(*etcd).find_vm(limits.name());
+  const Result<pb::VmSpec> vm = co_await find_vm(limits.name(), limits.id());
   if (!vm) co_return fail(vm);
+  limits.set_id(vm->id());
   pb::Request request;
   *request.mutable_set_vm() = std::move(limits);
-  co_return co_await tell_host_of(*vm, std::move(request));
+  const Result<pb::Reply> reply = co_await tell_host_of(*vm, std::move(request));
+  if (!reply) co_return fail(reply);
+  co_return {};
 }
 
-Task<Result<>> Admin::Parts::remove_vm(std::string name) {
-  const Result<pb::VmSpec> vm = co_await Registry(*etcd).find_vm(name);
+Task<Result<pb::VmRemoved>> Admin::Parts::remove_vm(pb::RemoveVm removal) {
+  const Result<pb::VmSpec> vm = co_await find_vm(removal.name(), removal.id());
   if (!vm) co_return fail(vm);
+  removal.set_id(vm->id());
   pb::Request request;
-  request.mutable_remove_vm()->set_name(name);
-  const Result<> removed = co_await tell_host_of(*vm, std::move(request));
+  *request.mutable_remove_vm() = std::move(removal);
+  const Result<pb::Reply> reply = co_await tell_host_of(*vm, std::move(request));
+  if (reply) co_return reply->vm_removed();
+  if (!failed_with(reply, Code::not_found)) co_return fail(reply);
   // Then the record is what an interrupted change left behind.
-  if (failed_with(removed, Code::not_found)) co_return co_await Registry(*etcd).erase_vm(*vm);
-  co_return removed;
+  const Result<> erased = co_await Registry(*etcd).erase_vm(*vm);
+  if (!erased) co_return fail(erased);
+  co_return pb::VmRemoved();
 }
 
 Task<Result<>> Admin::Parts::drain(PoolNodeId node) {
@@ -174,8 +192,8 @@ std::vector<Result<pb::VmSockets>> Admin::add_vms(const std::vector<NewVm>& vms)
   return results;
 }
 
-Result<> Admin::remove_vm(const std::string& name) {
-  return parts_->loop.run(parts_->remove_vm(name));
+Result<pb::VmRemoved> Admin::remove_vm(const pb::RemoveVm& request) {
+  return parts_->loop.run(parts_->remove_vm(request));
 }
 
 Result<> Admin::set_vm(const pb::VmLimits& limits) {

@@ -50,7 +50,8 @@ class Admin {
 
   // The results come in the order given.
   std::vector<Result<pb::VmSockets>> add_vms(const std::vector<NewVm>& vms);
-  Result<> remove_vm(const std::string& name);
+  // Without an id in the request, these two mean the VM that has the name when they begin.
+  Result<pb::VmRemoved> remove_vm(const pb::RemoveVm& request);
   Result<> set_vm(const pb::VmLimits& limits);
   Result<pb::PageMap> map_of(const pb::VmSpec& vm);
 

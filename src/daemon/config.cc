@@ -101,6 +101,8 @@ Settings settings_of(HostConfig& config) {
               "Each takes an equal share of DRAM and NVM. Fixed once started."},
              {"hold_s", &config.hold_s,
               "How long making room may fail before a swap disk's write is refused."},
+             {"request_memory", &config.request_memory,
+              "The most that all VMs' requests may hold. Each VM is charged 16 MiB of it."},
              {"shield", &config.shield,
               "Whether to lock the daemon's memory and keep the OOM killer off it."},
              {"vm_metrics", &config.vm_metrics, "Whether the metrics include series for each VM."},

@@ -49,6 +49,7 @@ struct HostConfig : StorageConfig {
   double overbook = 1;
   uint32_t threads = 1;
   uint32_t hold_s = 10;
+  uint64_t request_memory = 4 * kGiB;
   bool shield = true;
   bool vm_metrics = false;
 

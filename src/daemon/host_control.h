@@ -17,12 +17,19 @@ class HostControl {
   Task<pb::HostStatus> status();
 
  private:
+  struct Located {
+    ShardThread& shard;
+    const pb::VmStatus& vm;
+  };
+
   Task<pb::Reply> map_vm(std::string name);
   Task<Result<pb::Reply>> change(pb::Request request);
   Task<Result<pb::Reply>> add_vm(pb::VmSpec spec, pb::HostStatus now);
-  Task<Result<pb::Reply>> remove_vm(std::string name, pb::HostStatus now);
+  Task<Result<pb::Reply>> remove_vm(pb::RemoveVm request, pb::HostStatus now);
   Task<Result<pb::Reply>> set_vm(pb::VmLimits limits, pb::HostStatus now);
-  std::unexpected<Error> no_such_vm(const std::string& name) const;
+  Result<> check_room_for_clients(const pb::HostStatus& now) const;
+  Result<Located> locate(const pb::HostStatus& now, const std::string& name,
+                         std::optional<VmId> id = {}) const;
 
   const HostConfig& config_;
   std::list<ShardThread>& shards_;

@@ -1,5 +1,8 @@
 #include "daemon/shard_thread.h"
 
+#include <fmt/core.h>
+
+#include "base/size.h"
 #include "daemon/real_machine.h"
 
 namespace tierswap {
@@ -7,6 +10,9 @@ namespace {
 
 constexpr Duration kStatusPatience = 1s;
 constexpr uint32_t kMaxUnanswered = 64;
+// A client that has just exited may not have been noticed yet.
+constexpr Duration kLeavingTime = 500ms;
+constexpr Duration kLeavingPollTime = 10ms;
 
 pb::ShardStatus busy_status() {
   pb::ShardStatus status;
@@ -30,17 +36,21 @@ void ShardThread::run(ShardOptions options) {
     std::ignore = loop_.halt(real.error().message);
     return;
   }
-  shard_.emplace(real->machine(), std::move(options),
-                 Shard::Callbacks{.on_open = [this](SwapSpace& space) { sockets_.open(space); },
-                                  .on_close = [this](SwapSpace& space) { sockets_.close(space); }});
-  jobs_.spawn(start());
+  const OwnerId owner = options.owner;
+  shard_.emplace(
+      real->machine(), std::move(options),
+      Shard::Callbacks{
+          .on_open = [this](SwapSpace& space) { sockets_.open(space); },
+          .on_close = [this](SwapSpace& space) { sockets_.close(space.spec().name()); }});
+  jobs_.spawn(start(owner));
   loop_.run();
 }
 
-Task<> ShardThread::start() {
+Task<> ShardThread::start(OwnerId owner) {
   if (const Result<> started = co_await shard_->start(); !started) {
     co_await loop_.halt(started.error().message);
   }
+  sockets_.remove_stale_files(owner);
   control_.post_from_any_thread([this] { serving_.set(); });
 }
 
@@ -58,6 +68,22 @@ Task<pb::ShardStatus> ShardThread::status() {
   co_return co_await answered.future();
 }
 
+// A task does nothing until it is awaited, so it can be made here and run there. A promise may
+// travel to the shard's thread, but only the control loop ever sets or awaits it.
+template <class T>
+Future<T> ShardThread::run_there(Task<T> job) {
+  const Promise<T> done;
+  loop_.post_from_any_thread(
+      [this, job = std::move(job), done]() mutable { jobs_.spawn(relay(std::move(job), done)); });
+  return done.future();
+}
+
+template <class T>
+Task<> ShardThread::relay(Task<T> job, Promise<T> done) {
+  const T result = co_await job;
+  control_.post_from_any_thread([done, result] { done.set(result); });
+}
+
 pb::ShardStatus ShardThread::status_here() {
   pb::ShardStatus status = shard_->status();
   for (pb::VmStatus& vm : *status.mutable_vms()) {
@@ -67,30 +93,26 @@ pb::ShardStatus ShardThread::status_here() {
   return status;
 }
 
-Task<Result<pb::PageMap>> ShardThread::map_vm(std::string name) {
-  const auto map = std::make_shared<pb::PageMap>();
-  const Result<> drawn = co_await run_there([this, name, map] { return map_vm_here(name, map); });
-  if (!drawn) co_return fail(drawn);
-  co_return *map;
+Future<Result<pb::PageMap>> ShardThread::map_vm(std::string name) {
+  return run_there(map_vm_here(std::move(name)));
 }
 
-Task<Result<>> ShardThread::map_vm_here(std::string name, std::shared_ptr<pb::PageMap> map) {
-  if (const Result<> open = sockets_.outcome(name); !open) co_return open;
-  *map =
-      shard_->map_of(name, std::bind_front(&MemoryEndpoint::guest_holds, &sockets_.memory(name)));
-  co_return {};
+Future<Result<pb::VmSockets>> ShardThread::add_vm(pb::VmSpec spec) {
+  return run_there(add_vm_here(std::move(spec)));
 }
 
-Future<Result<>> ShardThread::add_vm(pb::VmSpec spec) {
-  return run_there([this, spec = std::move(spec)] { return add_vm_here(spec); });
-}
-
-Future<Result<>> ShardThread::remove_vm(std::string name) {
-  return run_there([this, name = std::move(name)] { return shard_->remove_vm(name); });
+Future<Result<pb::VmRemoved>> ShardThread::remove_vm(pb::RemoveVm request, uint64_t stored_bytes) {
+  return run_there(remove_vm_here(std::move(request), stored_bytes));
 }
 
 Future<Result<>> ShardThread::set_vm(pb::VmLimits limits) {
-  return run_there([this, limits = std::move(limits)] { return set_vm_here(limits); });
+  return run_there(set_vm_here(std::move(limits)));
+}
+
+Task<Result<pb::PageMap>> ShardThread::map_vm_here(std::string name) {
+  if (const Result<> open = sockets_.outcome(name); !open) co_return fail(open);
+  co_return shard_->map_of(name,
+                           std::bind_front(&MemoryEndpoint::guest_holds, &sockets_.memory(name)));
 }
 
 Task<Result<>> ShardThread::set_vm_here(pb::VmLimits limits) {
@@ -100,24 +122,34 @@ Task<Result<>> ShardThread::set_vm_here(pb::VmLimits limits) {
                   shard_->set_quota(limits.name(), limits.quota_bytes()));
 }
 
-Task<Result<>> ShardThread::add_vm_here(pb::VmSpec spec) {
-  if (const Result<> added = co_await shard_->add_vm(spec); !added) co_return added;
+Task<Result<pb::VmSockets>> ShardThread::add_vm_here(pb::VmSpec spec) {
+  if (const Result<> added = co_await shard_->add_vm(spec); !added) co_return fail(added);
   const Result<> reachable = sockets_.outcome(spec.name());
-  if (!reachable) std::ignore = co_await shard_->remove_vm(spec.name());
-  co_return reachable;
+  if (reachable) co_return sockets_.paths(spec.name());
+  std::ignore = co_await shard_->remove_vm(spec.name());
+  co_return fail(reachable);
 }
 
-// A promise may travel to the shard's thread, but only the control loop ever sets or awaits it.
-Future<Result<>> ShardThread::run_there(std::function<Task<Result<>>()> job) {
-  const Promise<Result<>> done;
-  loop_.post_from_any_thread(
-      [this, job = std::move(job), done] { jobs_.spawn(relay(job(), done)); });
-  return done.future();
-}
-
-Task<> ShardThread::relay(Task<Result<>> task, Promise<Result<>> done) {
-  const Result<> result = co_await task;
-  control_.post_from_any_thread([done, result] { done.set(result); });
+// Nothing waits between the last look for a user and the closing of the sockets, so a client is
+// either seen or never served.
+Task<Result<pb::VmRemoved>> ShardThread::remove_vm_here(pb::RemoveVm request,
+                                                        uint64_t stored_bytes) {
+  const std::string& name = request.name();
+  const Time deadline = loop_.now() + (request.force() ? 0s : kLeavingTime);
+  while (sockets_.user_of(name) && loop_.now() < deadline) co_await loop_.sleep(kLeavingPollTime);
+  const std::optional<std::string> user = sockets_.user_of(name);
+  if (user && !request.force()) {
+    co_return fail(Code::conflict,
+                   fmt::format("VM {} is in use: {}. Stop its guest first, or give --force to cut "
+                               "the guest off and discard the {} that it has swapped out",
+                               name, *user, format_size(stored_bytes)));
+  }
+  sockets_.close(name);
+  if (const Result<> removed = co_await shard_->remove_vm(name); !removed) co_return fail(removed);
+  pb::VmRemoved removed;
+  removed.set_stored_bytes(stored_bytes);
+  removed.set_user(user.value_or(""));
+  co_return removed;
 }
 
 }  // namespace tierswap

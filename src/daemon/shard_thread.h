@@ -20,21 +20,25 @@ class ShardThread {
   // Answers soon even if the thread is stuck.
   Task<pb::ShardStatus> status();
 
-  Future<Result<>> add_vm(pb::VmSpec spec);
-  Future<Result<>> remove_vm(std::string name);
+  Future<Result<pb::VmSockets>> add_vm(pb::VmSpec spec);
+  // `stored_bytes` is what the VM has swapped out, for the messages.
+  Future<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm request, uint64_t stored_bytes);
   // `limits` always has a quota: the present one, if that is to stay.
   Future<Result<>> set_vm(pb::VmLimits limits);
-  Task<Result<pb::PageMap>> map_vm(std::string name);
+  Future<Result<pb::PageMap>> map_vm(std::string name);
 
  private:
   void run(ShardOptions options);
-  Task<> start();
+  Task<> start(OwnerId owner);
   pb::ShardStatus status_here();
-  Task<Result<>> map_vm_here(std::string name, std::shared_ptr<pb::PageMap> map);
-  Task<Result<>> add_vm_here(pb::VmSpec spec);
+  Task<Result<pb::PageMap>> map_vm_here(std::string name);
+  Task<Result<pb::VmSockets>> add_vm_here(pb::VmSpec spec);
+  Task<Result<pb::VmRemoved>> remove_vm_here(pb::RemoveVm request, uint64_t stored_bytes);
   Task<Result<>> set_vm_here(pb::VmLimits limits);
-  Future<Result<>> run_there(std::function<Task<Result<>>()> job);
-  Task<> relay(Task<Result<>> task, Promise<Result<>> done);
+  template <class T>
+  Future<T> run_there(Task<T> job);
+  template <class T>
+  Task<> relay(Task<T> job, Promise<T> done);
 
   // The control loop's.
   LinuxLoop& control_;

@@ -1,73 +1,102 @@
 #include "daemon/vm_sockets.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/un.h>
 
-#include <algorithm>
+#include <set>
+
+#include "io/linux/attach.h"
 
 namespace tierswap {
 namespace {
 
-constexpr size_t kMaxNameLength = 64;
-constexpr size_t kMaxSocketPath = sizeof(sockaddr_un::sun_path) - 1;
+namespace fs = std::filesystem;
 
-bool is_plain_name(const std::string& name) {
-  const auto plain = [](unsigned char c) {
-    return std::isalnum(c) || c == '-' || c == '_' || c == '.';
-  };
-  return !name.empty() && name.size() <= kMaxNameLength && name[0] != '-' && name[0] != '.' &&
-         std::ranges::all_of(name, plain);
+// Lets each shard tell its own files from others in the same folder.
+std::string file_prefix(OwnerId owner) {
+  return fmt::format("vm-{}-{}-", host_of(owner), shard_of(owner));
+}
+
+std::string clients_path(const pb::VmSockets& paths) { return paths.nbd() + ".clients"; }
+
+// All of a VM's files have the same name up to the first dot.
+std::string vm_part(const fs::path& file) {
+  const std::string name = file.filename();
+  return name.substr(0, name.find('.'));
+}
+
+bool is_held_by_guest(const fs::path& file) {
+  const Fd opened(::open(file.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  return opened && attach::is_locked(opened);
 }
 
 }  // namespace
 
-Result<pb::VmSockets> socket_paths(const std::filesystem::path& folder, const std::string& vm) {
-  if (!is_plain_name(vm)) {
-    return fail(Code::invalid, fmt::format("name the VM with 1 to {} letters, digits, '_', '-' or "
-                                           "'.', the last two not first",
-                                           kMaxNameLength));
-  }
+pb::VmSockets socket_paths(const fs::path& folder, const pb::VmSpec& vm) {
+  const std::string stem = fmt::format("{}{:016x}", file_prefix(OwnerId{vm.owner()}), vm.id());
   pb::VmSockets paths;
-  paths.set_nbd(folder / (vm + ".nbd"));
-  paths.set_memory(folder / (vm + ".mem"));
-  if (paths.nbd().size() > kMaxSocketPath) {
-    return fail(Code::invalid,
-                fmt::format("{} is too long for a socket; shorten the VM's name by {}, or "
-                            "the host's `sockets` setting",
-                            paths.nbd(), paths.nbd().size() - kMaxSocketPath));
-  }
+  paths.set_nbd(folder / (stem + ".nbd"));
+  paths.set_memory(folder / (stem + ".mem"));
   return paths;
 }
 
 void VmSockets::open(SwapSpace& space) {
-  Result<Pair> pair = open_pair(space);
+  pb::VmSockets paths = socket_paths(config_.socket_folder(), space.spec());
+  Result<Pair> pair = open_pair(space, paths);
   if (!pair)
     spdlog::error("VM {} cannot be reached: {}", space.spec().name(), pair.error().message);
-  pairs_.emplace(space.spec().name(), std::move(pair));
+  vms_.emplace(space.spec().name(), Entry{std::move(paths), std::move(pair)});
 }
 
-Result<VmSockets::Pair> VmSockets::open_pair(SwapSpace& space) {
-  const auto paths = socket_paths(config_.socket_folder(), space.spec().name());
-  if (!paths) return fail(paths);
+Result<VmSockets::Pair> VmSockets::open_pair(SwapSpace& space, const pb::VmSockets& paths) {
   auto tenancy = std::make_unique<Tenancy>(space);
-  auto disk = NbdExport::open(loop_, space, *tenancy, borrowed_, paths->nbd(),
+  auto disk = NbdExport::open(loop_, space, *tenancy, borrowed_, paths.nbd(),
                               std::chrono::seconds(config_.hold_s));
   if (!disk) return fail(disk);
-  auto memory = MemoryEndpoint::open(loop_, space, *tenancy, paths->memory());
+  const Result<> remembered = tenancy->disk_clients().remember_in(clients_path(paths));
+  if (!remembered) return fail(remembered);
+  auto memory = MemoryEndpoint::open(loop_, space, *tenancy, paths.memory());
   if (!memory) return fail(memory);
   return Pair{std::move(tenancy), std::move(*disk), std::move(*memory)};
 }
 
-void VmSockets::close(SwapSpace& space) {
-  const auto closed = pairs_.extract(space.spec().name());
-  if (closed && closed.mapped()) closed.mapped()->memory->dismiss("its VM was removed");
+void VmSockets::close(const std::string& vm) {
+  const auto closed = vms_.extract(vm);
+  if (!closed) return;
+  const Entry& entry = closed.mapped();
+  if (entry.pair) entry.pair->memory->dismiss("its VM was removed");
+  ::unlink(clients_path(entry.paths).c_str());
+}
+
+// Removing its lock file would stop a guest, which is for an operator to decide.
+void VmSockets::remove_stale_files(OwnerId owner) const {
+  std::set<std::string> in_use;
+  for (const auto& [name, entry] : vms_) in_use.insert(vm_part(entry.paths.nbd()));
+  std::error_code ignored;
+  for (const fs::path& file : fs::directory_iterator(config_.socket_folder(), ignored)) {
+    const std::string vm = vm_part(file);
+    if (!vm.starts_with(file_prefix(owner)) || in_use.contains(vm)) continue;
+    if (is_held_by_guest(file)) {
+      spdlog::warn("a guest waits for a VM that this host no longer has; remove {} to stop it",
+                   file.string());
+    } else {
+      fs::remove(file, ignored);
+    }
+  }
 }
 
 Result<> VmSockets::outcome(const std::string& vm) const {
-  const auto pair = pairs_.find(vm);
-  if (pair == pairs_.end()) return fail(Code::not_found, "the VM was removed meanwhile");
-  if (!pair->second) return fail(pair->second);
+  const auto found = vms_.find(vm);
+  if (found == vms_.end()) return fail(Code::not_found, "the VM was removed meanwhile");
+  if (!found->second.pair) return fail(found->second.pair);
   return {};
+}
+
+std::optional<std::string> VmSockets::user_of(const std::string& vm) const {
+  if (!outcome(vm)) return std::nullopt;
+  const Pair& pair = *vms_.at(vm).pair;
+  if (pair.memory->has_guest()) return "a guest runs with it as its memory";
+  return pair.tenancy->disk_clients().describe_one();
 }
 
 }  // namespace tierswap

@@ -3,9 +3,10 @@
 //
 // A VM starts as a disk. A memory guest may take it while it has no client and no page, and from
 // then on it is memory for good, which its spec records. That record is staged before any of the
-// guest's pages, so none is durable without it.
+// guest's pages, so none is durable without it. The pages' versions carry it into the pool.
 #pragma once
 
+#include "front/disk_clients.h"
 #include "host/swap_space.h"
 
 namespace tierswap {
@@ -16,13 +17,13 @@ class Tenancy {
 
   bool is_memory() const { return taken_ || space_.spec().is_memory(); }
 
-  void disk_client_came() { ++disk_clients_; }
-  void disk_client_left() { --disk_clients_; }
+  DiskClients& disk_clients() { return disk_clients_; }
 
   // Whether a memory guest may attach.
   Result<> check_not_a_disk() const {
-    if (is_memory() || (disk_clients_ == 0 && space_.used_pages() == 0)) return {};
-    const char* evidence = disk_clients_ > 0 ? "has a client" : "holds pages";
+    const bool has_client = disk_clients_.describe_one().has_value();
+    if (is_memory() || (!has_client && space_.used_pages() == 0)) return {};
+    const char* evidence = has_client ? "has a client" : "holds pages";
     return fail(Code::conflict, "VM " + space_.spec().name() + " is a swap disk, and " + evidence +
                                     "; add another VM, or remove this one and add it again");
   }
@@ -34,7 +35,7 @@ class Tenancy {
 
  private:
   SwapSpace& space_;
-  uint32_t disk_clients_ = 0;
+  DiskClients disk_clients_;
   bool taken_ = false;  // The spec follows a commit later.
 };
 

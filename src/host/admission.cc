@@ -75,7 +75,7 @@ Task<Result<>> Admission::admit(pb::VmSpec spec) {
   spec.set_owner(std::to_underlying(options_.owner));
 
   if (const auto reserved = co_await reserve(spec.quota_bytes(), 0); !reserved) co_return reserved;
-  if (const auto named = co_await registry_.put_vm(spec); !named) {
+  if (const auto named = co_await registry_.add_vm(spec); !named) {
     release_unneeded_backing();
     co_return named;
   }
@@ -91,8 +91,6 @@ Task<Result<>> Admission::dismiss(std::string name) {
   const auto found = vms_.find(name);
   if (found == vms_.end()) co_return no_such_vm(name);
   const pb::VmSpec spec = found->second.spec();
-  if (const auto erased = co_await registry_.erase_vm(spec); !erased) co_return erased;
-
   callbacks_.on_close(found->second);
   vms_.erase(found);
   pb::HostChange change;
@@ -100,7 +98,13 @@ Task<Result<>> Admission::dismiss(std::string name) {
   tiers_.stage.append(change);
   co_await tiers_.stage.durable();
   release_unneeded_backing();
-  co_return {};
+
+  // The name is given up last, so a crash cannot leave this VM alive while another host takes it.
+  const Result<> erased = co_await registry_.erase_vm(spec);
+  if (erased || failed_with(erased, Code::conflict)) co_return {};
+  co_return fail(erased.error().code,
+                 fmt::format("VM {} is removed, but etcd still lists it ({}); repeat the command",
+                             name, erased.error().message));
 }
 
 Task<Result<>> Admission::change_quota(std::string name, uint64_t quota_bytes) {
@@ -214,7 +218,10 @@ Task<Result<>> Admission::mirror() {
   }
   for (const auto& [name, vm] : vms_) {
     if (mirrored.contains(vm.spec().id())) continue;
-    if (const auto put = co_await registry_.put_vm(vm.spec()); !put) co_return put;
+    // A name that another host has must not keep the other VMs out of the registry.
+    const auto put = co_await registry_.put_vm(vm.spec());
+    if (!put && !failed_with(put, Code::conflict)) co_return put;
+    mirror_in_doubt_ |= !put;
   }
   co_return co_await registry_.put_floor(options_.owner, backing());
 }

@@ -47,6 +47,8 @@ class SwapSpace {
   virtual bool is_zero(PageNo page) const = 0;
   // Whether reading or changing the page would now have to wait for an unreachable pool.
   virtual bool is_cut_off(PageNo page) const = 0;
+  // The same for reading alone, which one pool node is enough for. Both are estimates.
+  virtual bool is_readable(PageNo page) const { return !is_cut_off(page); }
   // Whether swap-outs, of any VM, are waiting for room.
   virtual bool is_short_of_room() const = 0;
   virtual Backlog& backlog() = 0;  // The whole shard's.

@@ -1,5 +1,6 @@
 #include "host/vm.h"
 
+#include "base/deferred.h"
 #include "host/page_map.h"
 #include "host/page_writer.h"
 
@@ -8,6 +9,10 @@ namespace {
 
 constexpr size_t kMostPrefetches = 128;
 constexpr size_t kMostDrops = 4096;
+// A sixteenth of the calls that a pool node takes from one host at a time, so that no VM can use
+// them up. It exceeds what prefetching and a disk's waiting reads can hold together.
+constexpr uint32_t kMostPoolReads = 256;
+constexpr Duration kPoolReadRecheck = 100ms;
 constexpr Duration kDropPatience = 1s;
 
 }  // namespace
@@ -18,7 +23,9 @@ Vm::Vm(Tiers tiers, VmState& state, Policy& policy, Promoter& promoter)
       state_(state),
       policy_(policy),
       promoter_(promoter),
-      last_version_(tiers.loop.random() % (UINT64_MAX - (uint64_t{1} << 56))) {}
+      last_version_(tiers.loop.random() % (kMemoryVersionBit - (uint64_t{1} << 56))) {
+  if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
+}
 
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
   auto fetched = co_await fetch(page, need);
@@ -38,6 +45,14 @@ void Vm::note_read(PageNo page, const FetchedPage& read) {
 Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
   const Time start = tiers_.loop.now();
   if (need != Need::prefetch) tiers_.stage.note_read();
+  while (pool_reads_ >= kMostPoolReads && needs_pool(page)) {
+    co_await pool_read_ended_.wait_for(kPoolReadRecheck);
+  }
+  const bool counted = needs_pool(page);
+  if (counted) ++pool_reads_;
+  const Deferred uncount([&] {
+    if (counted && pool_reads_-- >= kMostPoolReads) pool_read_ended_.notify();
+  });
   auto fetched = co_await fetch_page(tiers_, state_, page);
   if (!fetched && need != Need::prefetch) ++tiers_.stats.lost_reads;
   if (!fetched || fetched->version == Version::none) co_return fetched;
@@ -119,7 +134,18 @@ bool Vm::is_cut_off(PageNo page) const {
            tiers_.pool.reader.is_reachable(tiers_.index.segments().at(place.segment())));
 }
 
+bool Vm::needs_pool(PageNo page) const {
+  const PageEntry entry = state_.table.get(page);
+  return entry.place.in_pool() && !tiers_.dram.find(entry.version);
+}
+
+bool Vm::is_readable(PageNo page) const {
+  return !needs_pool(page) ||
+         tiers_.pool.reader.is_reachable(tiers_.index.segments().at(place_of(page).segment()));
+}
+
 void Vm::record_as_memory() {
+  last_version_ |= kMemoryVersionBit;
   pb::HostChange change;
   change.add_vms_made_memory(state_.spec.id());
   tiers_.stage.append(change);

@@ -25,6 +25,7 @@ class Vm final : public SwapSpace {
   bool is_stored(PageNo page) const override { return place_of(page).is_stored(); }
   bool is_zero(PageNo page) const override;
   bool is_cut_off(PageNo page) const override;
+  bool is_readable(PageNo page) const override;
   Backlog& backlog() override { return tiers_.backlog; }
   bool is_short_of_room() const override { return tiers_.local.writers_wait(); }
 
@@ -43,6 +44,7 @@ class Vm final : public SwapSpace {
 
  private:
   Place place_of(PageNo page) const { return state_.table.get(page).place; }
+  bool needs_pool(PageNo page) const;
   Task<Result<FetchedPage>> fetch(PageNo page, Need need);
   void note_read(PageNo page, const FetchedPage& read);
   void note_swap_out(PageNo page, const PackedPage& contents);
@@ -56,6 +58,8 @@ class Vm final : public SwapSpace {
   Policy& policy_;
   Promoter& promoter_;
   uint64_t last_version_;
+  uint32_t pool_reads_ = 0;
+  Signal pool_read_ended_{tiers_.loop};
   uint64_t swap_ins_ = 0;
   uint64_t swap_outs_ = 0;
   Duration waited_{};

@@ -216,15 +216,20 @@ Task<Result<pb::VmSpec>> Registry::find_vm(std::string name) {
                  fmt::format("there is no VM named {}; `tierswap vm ls` lists them", name));
 }
 
-Task<Result<>> Registry::put_vm(pb::VmSpec vm) {
+Task<Result<>> Registry::add_vm(pb::VmSpec vm) { return write_vm(std::move(vm), true); }
+Task<Result<>> Registry::put_vm(pb::VmSpec vm) { return write_vm(std::move(vm), false); }
+
+Task<Result<>> Registry::write_vm(pb::VmSpec vm, bool is_new) {
   const Result<> indexed = co_await put(etcd_, owned_key(vm), std::to_string(vm.id()));
   if (!indexed) co_return indexed;
   co_return co_await update(etcd_, vm_key(vm.name()), [&](const Value& present) -> Result<Value> {
     if (!present) return to_json(vm_key(vm.name()), vm, {});
     const auto holder = own_namesake(vm, *present);
     if (!holder) return fail(holder);
+    if (holder->id() == vm.id()) return to_json(vm_key(vm.name()), vm, present);
     // An earlier VM of this name passes none of its fields on.
-    return to_json(vm_key(vm.name()), vm, holder->id() == vm.id() ? present : Value());
+    if (is_new) return to_json(vm_key(vm.name()), vm, {});
+    return fail(Code::conflict, fmt::format("etcd lists another VM as {}; try again", vm.name()));
   });
 }
 

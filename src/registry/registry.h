@@ -42,8 +42,9 @@ class Registry {
   Task<Result<std::vector<pb::VmSpec>>> vms();
   Task<Result<std::vector<pb::VmSpec>>> vms_of(OwnerId owner);  // Reads no other owner's VMs.
   Task<Result<pb::VmSpec>> find_vm(std::string name);
-  // Both fail with `conflict` if another owner has the name, and may be repeated. Erasing leaves
-  // alone a later VM of the same name.
+  // All three fail with `conflict` if another owner has the name, and may be repeated. Only adding
+  // replaces the record of another of the owner's VMs, which a failed change has left behind.
+  Task<Result<>> add_vm(pb::VmSpec vm);
   Task<Result<>> put_vm(pb::VmSpec vm);
   Task<Result<>> erase_vm(pb::VmSpec vm);
 
@@ -54,6 +55,8 @@ class Registry {
   Task<Result<>> swap_disk(std::string name, pb::DiskRecord expected, pb::DiskRecord desired);
 
  private:
+  Task<Result<>> write_vm(pb::VmSpec vm, bool is_new);
+
   KeyValue& etcd_;
 };
 

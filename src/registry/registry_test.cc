@@ -44,7 +44,7 @@ TEST_F(RegistryTest, AnOwnerFindsAllItsVmsHoweverTheChangesEnded) {
   world.etcd.flakiness = 0.3;
   for (uint64_t id = 1; id <= 200; ++id) {
     const pb::VmSpec spec = vm(std::to_string(id % 50), 1, id);
-    std::ignore = world.run(registry.put_vm(spec));
+    std::ignore = world.run(registry.add_vm(spec));
     if (id % 3 == 0) std::ignore = world.run(registry.erase_vm(spec));
   }
   world.etcd.flakiness = 0;

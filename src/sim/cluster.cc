@@ -86,10 +86,10 @@ std::vector<std::pair<Host*, Host*>> Cluster::replace_host(uint32_t id) {
   return pairs;
 }
 
-void Cluster::order_vm(Host& host, uint32_t pages, Duty duty) {
+void Cluster::order_vm(Host& host, uint32_t pages, Duty duty, std::string name) {
   Random& random = world.random();
   pb::VmSpec spec;
-  spec.set_name(fmt::format("vm{}", vms_ordered_++));
+  spec.set_name(name.empty() ? fmt::format("vm{}", vms_ordered_++) : std::move(name));
   spec.set_size_bytes(pages * kPageSize);
   spec.set_quota_bytes(pages * kPageSize);
   Habits habits = plan.habits;

@@ -17,7 +17,7 @@ class Cluster {
   // of a new host, and is not started yet.
   std::vector<std::pair<Host*, Host*>> replace_host(uint32_t id);
   // Size, quota and kind of guest are left to chance.
-  void order_vm(Host& host, uint32_t pages, Duty duty);
+  void order_vm(Host& host, uint32_t pages, Duty duty, std::string name = {});
 
   std::vector<Node*> nodes();  // Those not retired.
   std::vector<Node*> retired_by_force();

@@ -52,9 +52,11 @@ void Host::on_machine_lost() {
 void Host::on_open(Daemon& daemon, SwapSpace& space) {
   if (&daemon != daemon_.get()) return;
   const std::string& name = space.spec().name();
-  if (removed_.contains(name)) violation("{} is back after its removal", name);
+  const VmId id{space.spec().id()};
+  if (removed_.contains(id)) violation("{} is back after its removal", name);
   daemon.spaces[name] = &space;
   if (const auto tenant = tenants.find(name); tenant != tenants.end()) {
+    if (tenant->second.model.id() != id) violation("wrong data: {} is another VM now", name);
     tenant->second.attach(daemon.loop, space);
   } else {
     unwanted_.insert(name);
@@ -116,12 +118,15 @@ Task<> Host::add_vm(pb::VmSpec spec, Habits habits) {
 }
 
 Task<> Host::remove_vm(std::string name) {
+  const auto open = daemon_->spaces.find(name);
+  const VmId id{open == daemon_->spaces.end() ? 0 : open->second->spec().id()};
   const Result<> removed = co_await daemon_->shard.remove_vm(name);
   spdlog::debug("removes {}: {}", name, removed ? "done" : removed.error().message);
   if (!removed && !failed_with(removed, Code::not_found)) co_return;
   if (daemon_->spaces.contains(name)) violation("{} is still open after its removal", name);
   unwanted_.erase(name);
-  if (removed) removed_.insert(name);
+  quotas_.erase(name);
+  if (removed) removed_.insert(id);
 }
 
 Task<> Host::set_quota(std::string name, uint64_t pages) {

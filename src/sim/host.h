@@ -25,6 +25,7 @@ class Host final : public Node {
   // adding met a crash is removed.
   void order_vm(pb::VmSpec spec, Habits habits);
   void order_removal(const std::string& name) { unwanted_.insert(name); }
+  bool is_removing(const std::string& name) const { return unwanted_.contains(name); }
   void order_quota(const std::string& name, uint64_t pages) { quotas_[name] = pages; }
   bool has_orders() const { return !orders_.empty() || !unwanted_.empty() || !quotas_.empty(); }
 
@@ -62,7 +63,7 @@ class Host final : public Node {
   std::deque<std::pair<pb::VmSpec, Habits>> orders_;
   std::map<std::string, uint64_t> quotas_;
   std::set<std::string> unwanted_;
-  std::set<std::string> removed_;
+  std::set<VmId> removed_;
   std::vector<std::unique_ptr<Daemon>> doubles_;
   std::unique_ptr<Daemon> daemon_;
 };

@@ -82,7 +82,10 @@ Result<> PartService::find_guests() {
 
 void PartService::remove_guests() {
   for (const GuestSpec& guest : context_.guests) {
-    if (!admin_->remove_vm(guest.name())) return;
+    pb::RemoveVm request;
+    request.set_name(guest.name());
+    request.set_force(true);  // After a failed run, its guests may still be attached.
+    if (!admin_->remove_vm(request)) return;
   }
 }
 

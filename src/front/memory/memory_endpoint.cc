@@ -13,7 +13,6 @@
 namespace tierswap {
 namespace {
 
-constexpr size_t kMostCallers = 8;
 constexpr Duration kHelloTime = 5s;
 constexpr Duration kHandOverTime = 500ms;  // The last guest's exit may not have been noticed yet.
 constexpr Duration kLockPollTime = 200ms;
@@ -62,6 +61,7 @@ class Endpoint final : public MemoryEndpoint {
     co_return result;
   }
 
+  bool has_guest() const override { return guest_ != nullptr || attach::is_locked(lock_); }
   uint64_t resident_limit_bytes() const override { return resident_limit() * kPageSize; }
   bool guest_holds(PageNo page) const override {
     return guest_ != nullptr && guest_->pager && guest_->pager->holds(page);

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "front/tenancy.h"
+#include "io/linux/attach.h"
 
 namespace tierswap {
 
@@ -16,6 +17,11 @@ class LinuxLoop;
 
 class MemoryEndpoint {
  public:
+  // Connections at a time, the guest's included. Further ones wait in the kernel's queue.
+  static constexpr size_t kMostCallers = 8;
+  // Each caller's socket and what it hands over, the listener, and the lock file.
+  static constexpr size_t kMostDescriptors = kMostCallers * (1 + attach::kMostDescriptors) + 2;
+
   // Replaces a socket left at `path`, and keeps a file `path`.lock beside it.
   static Result<std::unique_ptr<MemoryEndpoint>> open(LinuxLoop& loop, SwapSpace& space,
                                                       Tenancy& tenancy, const std::string& path);
@@ -31,6 +37,9 @@ class MemoryEndpoint {
   // this.
   virtual Task<Result<>> set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
                                     Task<Result<>> set_quota) = 0;
+
+  // Also true of a guest that is about to attach, or to attach again.
+  virtual bool has_guest() const = 0;
 
   // Zero and false while no guest is attached.
   virtual uint64_t resident_limit_bytes() const = 0;

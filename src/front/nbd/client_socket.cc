@@ -7,25 +7,30 @@
 #include <cstring>
 
 #include "front/nbd/negotiation.h"
-#include "front/nbd/request_parser.h"
 
 namespace tierswap::nbd {
 namespace {
 
-constexpr uint64_t kBufferBytes = 2 * kPieceBytes;
-static_assert(kBufferBytes > Negotiation::kMaxInputBytes);
+static_assert(ClientSocket::kInputBytes > Negotiation::kMaxInputBytes);
 
 constexpr size_t kRepliesAtOnce = 64;
 
 }  // namespace
 
-ClientSocket::ClientSocket(LinuxLoop& loop, Fd socket, Allowance& allowance)
+ClientSocket::ClientSocket(LinuxLoop& loop, Fd socket)
     : loop_(loop),
       socket_(std::move(socket)),
       watch_(loop, socket_.get()),
-      buffer_(std::make_unique_for_overwrite<char[]>(kBufferBytes)),
+      buffer_(std::make_unique_for_overwrite<char[]>(kInputBytes)),
       input_(buffer_.get(), 0),
-      allowance_(allowance) {}
+      progress_(loop) {}
+
+pid_t ClientSocket::client_process() const {
+  ucred client{};
+  socklen_t length = sizeof client;
+  ::getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &client, &length);
+  return client.pid;
+}
 
 Task<bool> ClientSocket::receive() {
   const size_t kept = input_.size();
@@ -33,38 +38,55 @@ Task<bool> ClientSocket::receive() {
   input_ = {buffer_.get(), kept};
   while (true) {
     co_await watch_.readable();
-    const ssize_t got = ::recv(socket_.get(), buffer_.get() + kept, kBufferBytes - kept, 0);
+    const ssize_t got = ::recv(socket_.get(), buffer_.get() + kept, kInputBytes - kept, 0);
     if (got > 0) input_ = {buffer_.get(), kept + got};
     if (got >= 0 || errno != EAGAIN) co_return got > 0;
   }
 }
 
-void ClientSocket::send(Bytes bytes) {
+void ClientSocket::send(Bytes bytes, Charge charge) {
   if (bytes.empty()) return;
-  queue(std::move(bytes));
-  if (sender_.size() == 0) sender_.spawn(keep_sending());
+  (in_long_reply_ ? held_back_ : output_).emplace_back(std::move(bytes), std::move(charge));
+  start_sending();
 }
 
-void ClientSocket::send_at_once(Bytes bytes) {
-  queue(std::move(bytes));
-  if (!stuck_since_) send_some();
-  if (sender_.size() == 0) sender_.spawn(keep_sending());
+void ClientSocket::send_at_once(Bytes bytes, Charge charge) {
+  if (in_long_reply_ || is_full_) return send(std::move(bytes), std::move(charge));
+  output_.emplace_back(std::move(bytes), std::move(charge));
+  send_some();
+  start_sending();
 }
 
-void ClientSocket::queue(Bytes bytes) {
-  unsent_ += bytes.size();
-  allowance_.take(bytes.size());
-  output_.push_back(std::move(bytes));
+Task<> ClientSocket::all_sent() {
+  while (!output_.empty()) co_await progress_.wait();
+}
+
+Task<> ClientSocket::begin_long_reply() {
+  while (in_long_reply_) co_await progress_.wait();
+  in_long_reply_ = true;
+}
+
+void ClientSocket::send_part(Bytes bytes) {
+  output_.emplace_back(std::move(bytes), Charge());
+  start_sending();
+}
+
+void ClientSocket::end_long_reply() {
+  in_long_reply_ = false;
+  for (Output& reply : std::exchange(held_back_, {})) output_.push_back(std::move(reply));
+  start_sending();
+  progress_.notify();
+}
+
+void ClientSocket::start_sending() {
+  if (sender_.size() == 0 && !output_.empty()) sender_.spawn(keep_sending());
 }
 
 Task<> ClientSocket::keep_sending() {
+  co_await loop_.yield();
   while (!output_.empty()) {
-    co_await loop_.yield();
-    while (!output_.empty() && !send_some()) {
-      if (!stuck_since_) stuck_since_ = loop_.now();
-      co_await watch_.writable();
-    }
-    stuck_since_.reset();
+    is_full_ = !send_some();
+    if (is_full_) co_await watch_.writable();
   }
 }
 
@@ -74,19 +96,20 @@ bool ClientSocket::send_some() {
   msghdr message{.msg_iov = parts.data(), .msg_iovlen = std::min(output_.size(), parts.size())};
   for (size_t i = 0; i < message.msg_iovlen; ++i) {
     const uint64_t skipped = i == 0 ? sent_of_first_ : 0;
-    parts[i] = {output_[i].data() + skipped, output_[i].size() - skipped};
+    parts[i] = {output_[i].bytes.data() + skipped, output_[i].bytes.size() - skipped};
   }
   const ssize_t sent = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
   if (sent < 0 && errno == EAGAIN) return false;
-  if (sent < 0) hang_up();
-  const uint64_t gone = sent < 0 ? unsent_ : sent;
-  unsent_ -= gone;
-  allowance_.give_back(gone);
-  sent_of_first_ += gone;
-  while (!output_.empty() && sent_of_first_ >= output_.front().size()) {
-    sent_of_first_ -= output_.front().size();
+  if (sent < 0) {
+    hang_up();
+    output_.clear();
+  }
+  sent_of_first_ = sent < 0 ? 0 : sent_of_first_ + sent;
+  while (!output_.empty() && sent_of_first_ >= output_.front().bytes.size()) {
+    sent_of_first_ -= output_.front().bytes.size();
     output_.pop_front();
   }
+  if (output_.empty()) progress_.notify();
   return true;
 }
 

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "front/nbd/allowance.h"
+#include "front/nbd/budget.h"
 #include "io/linux/fd.h"
 #include "io/linux/watch.h"
 
@@ -12,19 +12,27 @@ namespace tierswap::nbd {
 
 class ClientSocket {
  public:
-  // What is unsent counts against `allowance`.
-  ClientSocket(LinuxLoop& loop, Fd socket, Allowance& allowance);
+  static constexpr uint64_t kInputBytes = 2 * kPieceBytes;
+
+  ClientSocket(LinuxLoop& loop, Fd socket);
+
+  pid_t client_process() const;  // 0 if it cannot be told.
 
   // What has arrived. The caller cuts off what it has used, and receive() adds more, moving the
   // rest. False at the end of the stream.
   ByteView& input() { return input_; }
   Task<bool> receive();
 
-  void send(Bytes bytes);
+  // The charge ends when the bytes have been sent.
+  void send(Bytes bytes, Charge charge = {});
   // Does not wait for the rest of the turn, or for whatever other work is queued on the loop.
-  void send_at_once(Bytes bytes);
-  // For how long the client has taken nothing of what waits for it.
-  Duration stuck_for() const { return stuck_since_ ? loop_.now() - *stuck_since_ : Duration(); }
+  void send_at_once(Bytes bytes, Charge charge);
+  Task<> all_sent();
+
+  // For a reply that is sent in parts. Others are held back from its beginning to its end.
+  Task<> begin_long_reply();
+  void send_part(Bytes bytes);
+  void end_long_reply();
 
   // Both ways: a client that has only stopped sending still waits for its replies.
   Future<> hung_up() { return watch_.hung_up(); }
@@ -32,7 +40,12 @@ class ClientSocket {
   void hang_up();
 
  private:
-  void queue(Bytes bytes);
+  struct Output {
+    Bytes bytes;
+    Charge charge;
+  };
+
+  void start_sending();
   Task<> keep_sending();
   bool send_some();
 
@@ -41,12 +54,13 @@ class ClientSocket {
   Watch watch_;
   std::unique_ptr<char[]> buffer_;
   ByteView input_;
-  std::deque<Bytes> output_;
+  std::deque<Output> output_;
   uint64_t sent_of_first_ = 0;
-  uint64_t unsent_ = 0;
-  std::optional<Time> stuck_since_;
-  Allowance& allowance_;
-  Scope sender_;  // Empty unless there is output.
+  bool is_full_ = false;
+  bool in_long_reply_ = false;
+  std::deque<Output> held_back_;
+  Signal progress_;  // The output has become empty, or a long reply has ended.
+  Scope sender_;     // Empty unless there is output.
 };
 
 }  // namespace tierswap::nbd

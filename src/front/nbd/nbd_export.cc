@@ -6,15 +6,27 @@
 namespace tierswap {
 namespace {
 
-// With a session's allowance, this bounds an export's memory.
-constexpr size_t kMaxSessions = 64;
+constexpr uint64_t kOwnChangeBytes = 256 * kKiB;
+constexpr uint64_t kOwnReadBytes = 512 * kKiB;
+constexpr uint64_t kRetriedReadBytes = 128 * kKiB;
+constexpr uint64_t kMostBytesWithLoan = 4 * kMiB;
+
+// Each session has its input, and a piece in each of the three budgets.
+constexpr uint64_t kSessionBytes = nbd::ClientSocket::kInputBytes + 3 * nbd::kPieceBytes;
+static_assert(NbdExport::kMostSessions * kSessionBytes + kOwnChangeBytes + kOwnReadBytes +
+                  kRetriedReadBytes + nbd::ReadQueue::kMostParked * sizeof(nbd::ReadQueue::Read) <=
+              NbdExport::kMostBytes);
 
 class Export final : public NbdExport {
  public:
   Export(LinuxLoop& loop, SwapSpace& space, Tenancy& tenancy, nbd::Borrowed& borrowed,
          Duration hold, std::unique_ptr<UnixListener> listener)
       : loop_(loop),
-        shared_{.disk{loop, space, hold}, .tenancy = tenancy, .borrowed = borrowed},
+        shared_{.disk{loop, space, hold},
+                .tenancy = tenancy,
+                .changes{loop, borrowed, kOwnChangeBytes, kMostBytesWithLoan},
+                .reads{.ready{loop, borrowed, kOwnReadBytes, kMostBytesWithLoan},
+                       .retried{loop, borrowed, kRetriedReadBytes, kRetriedReadBytes}}},
         listener_(std::move(listener)) {
     scope_.spawn(accept_all());
   }
@@ -23,7 +35,7 @@ class Export final : public NbdExport {
   Task<> accept_all() {
     while (true) {
       Fd client = co_await listener_->accept();
-      if (sessions_.size() < kMaxSessions || co_await make_room()) {
+      if (sessions_.size() < kMostSessions || co_await make_room()) {
         scope_.spawn(serve(std::move(client)));
       }
     }
@@ -34,7 +46,7 @@ class Export final : public NbdExport {
     const auto idler = std::ranges::find_if(sessions_, &nbd::Session::is_negotiating);
     if (idler == sessions_.end()) co_return false;
     idler->hang_up();
-    while (sessions_.size() >= kMaxSessions) co_await loop_.yield();
+    while (sessions_.size() >= kMostSessions) co_await loop_.yield();
     co_return true;
   }
 

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "front/nbd/allowance.h"
+#include "front/nbd/budget.h"
 #include "front/tenancy.h"
 #include "io/linux/linux_loop.h"
 
@@ -12,6 +12,13 @@ namespace tierswap {
 
 class NbdExport {
  public:
+  // Connections at a time, including those that are still negotiating.
+  static constexpr size_t kMostSessions = 32;
+  // Those, one that waits for a place, the listener, and the list of clients.
+  static constexpr size_t kMostDescriptors = kMostSessions + 3;
+  // The most that requests and replies hold, apart from what is borrowed.
+  static constexpr uint64_t kMostBytes = 16 * kMiB;
+
   // A write that finds no room is held for `hold` before it is refused. All of a host's exports
   // share `borrowed`.
   static Result<std::unique_ptr<NbdExport>> open(LinuxLoop& loop, SwapSpace& space,

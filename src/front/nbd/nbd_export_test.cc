@@ -13,7 +13,8 @@
 namespace tierswap {
 namespace {
 
-// Pages in a map. A test can hold swap-outs and lose pages, and overlapping changes fail it.
+// Pages in a map. A test can hold swap-outs, and cut off or lose pages, and overlapping changes
+// fail it.
 struct MapSpace final : SwapSpace {
   explicit MapSpace(Loop& loop) : loop(loop), released(loop) {
     vm.set_name("vm0");
@@ -22,6 +23,7 @@ struct MapSpace final : SwapSpace {
 
   Task<Result<SwappedIn>> swap_in(PageNo page, Need /*need*/) override {
     co_await loop.yield();
+    while (cut_off.contains(page)) co_await released.wait();
     if (lost.contains(page)) co_return fail(Code::lost);
     co_return SwappedIn{.contents = pages.contains(page) ? pages[page] : PackedPage()};
   }
@@ -48,7 +50,7 @@ struct MapSpace final : SwapSpace {
   void prefetch(PageNo) override {}
   bool is_stored(PageNo page) const override { return pages.contains(page); }
   bool is_zero(PageNo page) const override { return !is_stored(page); }
-  bool is_cut_off(PageNo) const override { return false; }
+  bool is_cut_off(PageNo page) const override { return knows_of_cuts && cut_off.contains(page); }
   Backlog& backlog() override { return unsaved; }
   bool is_short_of_room() const override { return false; }
   void record_as_memory() override {}
@@ -62,7 +64,8 @@ struct MapSpace final : SwapSpace {
   pb::VmSpec vm;
   std::unique_ptr<Policy> naive = make_policy("naive");
   std::map<PageNo, PackedPage> pages;
-  std::set<PageNo> changing, held, lost;
+  std::set<PageNo> changing, held, lost, cut_off;
+  bool knows_of_cuts = true;
   Signal released;
   Backlog unsaved;
 };
@@ -116,6 +119,7 @@ class Client {
 struct NbdExportTest : testing::Test {
   void release() {
     space.held.clear();
+    space.cut_off.clear();
     space.released.notify();
   }
 
@@ -219,7 +223,6 @@ TEST_F(NbdExportTest, AClientThatTakesNoRepliesHoldsUpNobody) {
 }
 
 TEST_F(NbdExportTest, HeldWritesShareOneBoundAndLeaveOthersTheirOwn) {
-  using nbd::Allowance;
   space.held = {0};
   std::list<Client> floods;
   while (floods.size() < 4) {
@@ -227,12 +230,41 @@ TEST_F(NbdExportTest, HeldWritesShareOneBoundAndLeaveOthersTheirOwn) {
     for (int i = 0; i < 64; ++i) flood.send_write(0, Bytes(64 * kKiB, 'f'));
     for (int i = 0; i < 500; ++i) flood.step();
   }
-  EXPECT_GT(borrowed, Allowance::kMost);
-  EXPECT_LE(borrowed, Allowance::kShared);
+  EXPECT_GT(borrowed, nbd::kMostBorrowed - kMiB);
+  EXPECT_LE(borrowed, nbd::kMostBorrowed);
   EXPECT_EQ(client.write(kMiB, Bytes(kMiB, 'a')), 0);
   EXPECT_TRUE(client.read(kMiB, kMiB) == Bytes(kMiB, 'a'));
   served.reset();
   EXPECT_EQ(borrowed, 0);
+}
+
+TEST_F(NbdExportTest, ServesLongRequestsWithoutALoan) {
+  borrowed = nbd::kMostBorrowed;
+  Bytes data(3 * kMiB, '\0');
+  for (size_t i = 0; i < data.size(); ++i) data[i] = static_cast<char>(i % 251);
+  EXPECT_EQ(client.write(5, data), 0);
+  const int64_t long_read = client.send_read(0, 16 * kMiB);
+  EXPECT_EQ(client.write(20 * kMiB, "a"), 0);
+  EXPECT_EQ(client.finish(long_read), 0);
+  EXPECT_TRUE(client.read(5, data.size()) == data);
+  space.lost = {700};
+  EXPECT_EQ(client.finish(client.send_read(0, 3 * kMiB)), EIO);
+}
+
+TEST_F(NbdExportTest, ReadsGiveUpTheirBuffersWhenThePoolFailsUnderThem) {
+  for (const bool is_noticed : {true, false}) {
+    EXPECT_EQ(client.write(0, "pool"), 0);
+    space.cut_off = {0};
+    space.knows_of_cuts = false;
+    std::vector<int64_t> waiting;
+    while (waiting.size() < 6) waiting.push_back(client.send_read(0, kMiB));
+    for (int i = 0; i < 100; ++i) client.step();
+    space.knows_of_cuts = is_noticed;
+    EXPECT_EQ(client.write(8 * kMiB, "local"), 0);
+    EXPECT_EQ(client.read(8 * kMiB, 5), "local");
+    release();
+    for (const int64_t read : waiting) EXPECT_EQ(client.finish(read), 0);
+  }
 }
 
 TEST_F(NbdExportTest, EndsItsTasksWhenDestroyed) {

@@ -25,7 +25,7 @@ enum class Command : uint16_t {
   write_zeroes = 6,
 };
 
-enum class Status : uint32_t { ok = 0, io = 5, invalid = 22, no_space = 28 };
+enum class Status : uint32_t { ok = 0, io = 5, no_memory = 12, invalid = 22, no_space = 28 };
 
 struct Request {
   uint16_t flags = 0;

@@ -1,11 +1,10 @@
 // One client's connection, from the handshake on. Requests run side by side and are answered as
-// they end. A session stops reading while it holds its allowance of memory, so a client that takes
-// no replies holds up only itself. Destroying a session drops all its unfinished work.
+// they end. Reads and changes are charged to separate budgets of the VM, and a session stops
+// reading while the next request finds no room in its own. Destroying a session drops all its
+// unfinished work.
 #pragma once
 
-#include "front/nbd/client_socket.h"
-#include "front/nbd/request_parser.h"
-#include "front/nbd/swap_disk.h"
+#include "front/nbd/read_queue.h"
 #include "front/tenancy.h"
 
 namespace tierswap::nbd {
@@ -16,10 +15,10 @@ class Session {
   struct Shared {
     SwapDisk disk;
     Tenancy& tenancy;
-    Borrowed& borrowed;
+    Budget changes;
+    ReadQueue::Shared reads;
     uint64_t sessions_begun = 0;
-    uint64_t last_changer = 0;       // The number of the session that made the last change.
-    Session* long_reader = nullptr;  // The one that may be over its allowance.
+    uint64_t last_changer = 0;  // The number of the session that made the last change.
   };
 
   Session(LinuxLoop& loop, Shared& shared, Fd socket);
@@ -42,23 +41,24 @@ class Session {
   Task<> converse();
   Task<bool> negotiate();
   Task<> take_requests();
-  Task<> become_long_reader();
+  Task<> finish_requests();
   bool may_change();
 
-  Task<> serve(Piece piece);  // Copies the piece's data before it first waits.
-  Task<> read(const Request& request);
-  Task<> write(const Piece& piece);
+  Task<> serve(Piece piece, Charge charge);  // Copies the piece's data before it first waits.
+  Task<> write(const Piece& piece, Charge charge);
 
   LinuxLoop& loop_;
   Shared& shared_;
   uint64_t number_;
   bool negotiating_ = true;
-  uint32_t reads_running_ = 0;
   uint64_t writes_begun_ = 0;
 
   std::shared_ptr<Write> arriving_;
-  Allowance allowance_;
+  Budget::Account changes_;  // Also of the requests that are answered at once.
+  ReadQueue::Accounts read_accounts_;
   ClientSocket socket_;
+  pid_t client_ = socket_.client_process();
+  ReadQueue reads_;
   Scope scope_;
 };
 

@@ -80,6 +80,36 @@ Task<Result<>> SwapDisk::read_page(uint64_t offset, std::span<char> into) {
   co_return Result<>();
 }
 
+Task<Result<>> SwapDisk::verify(uint64_t offset, uint64_t length) {
+  for (const uint64_t end = offset + length; offset < end;) {
+    const uint64_t share = head_of(offset, end - offset, kPieceBytes);
+    const Result<> piece = co_await for_each_page(offset, share, [&](uint64_t at, uint64_t) {
+      return verify_page((offset + at) / kPageSize);
+    });
+    if (!piece) co_return piece;
+    offset += share;
+    co_await loop_.yield();
+  }
+  co_return Result<>();
+}
+
+// As a prefetch, so that the page is not heated twice. Only a real read counts a loss.
+Task<Result<>> SwapDisk::verify_page(PageNo page) {
+  Result<SwappedIn> read = co_await space_.swap_in(page, Need::prefetch);
+  if (!read) read = co_await space_.swap_in(page, Need::read);
+  if (!read) co_return fail(read);
+  co_return Result<>();
+}
+
+std::optional<PageNo> SwapDisk::first_unreadable(uint64_t offset, uint64_t length) const {
+  if (length == 0) return std::nullopt;
+  const PageRange pages = pages_touched(offset, length);
+  for (PageNo page = pages.first; page < pages.end(); ++page) {
+    if (!is_readable(page)) return page;
+  }
+  return std::nullopt;
+}
+
 Task<Result<>> SwapDisk::write(uint64_t offset, ByteView data) {
   const Time arrived = loop_.now();
   const ChangeOrder::Place place(order_, pages_touched(offset, data.size()));

@@ -20,6 +20,12 @@ class SwapDisk {
   uint64_t size() const { return space_.spec().size_bytes(); }
 
   Task<Result<>> read(uint64_t offset, std::span<char> into);
+  // Reads a range without keeping it, to learn whether a read will succeed.
+  Task<Result<>> verify(uint64_t offset, uint64_t length);
+  // The first page of a range that a read would have to wait for an unreachable pool for.
+  std::optional<PageNo> first_unreadable(uint64_t offset, uint64_t length) const;
+  bool is_readable(PageNo page) const { return space_.is_readable(page); }
+
   // A piece at most. It is copied as the task starts.
   Task<Result<>> write(uint64_t offset, ByteView data);
   Task<Result<>> zero(uint64_t offset, uint64_t length);
@@ -29,6 +35,7 @@ class SwapDisk {
 
  private:
   Task<Result<>> read_page(uint64_t offset, std::span<char> into);
+  Task<Result<>> verify_page(PageNo page);
   Task<Result<>> write_page(uint64_t offset, Bytes data, Time arrived);
   PackedPage pack_in_time(Bytes page);
   Time end_of_hold(Time arrived) const;

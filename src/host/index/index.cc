@@ -65,6 +65,7 @@ void Index::remove_vm(VmId id) {
 void Index::place_pages(const pb::HostChange::Placed& placed) {
   VmState* vm = find(VmId{placed.vm()});
   for (int i = 0; vm && i < placed.pages_size(); ++i) {
+    if ((placed.versions(i) & kMemoryVersionBit) != 0) vm->spec.set_is_memory(true);
     set_page(*vm, placed.pages(i),
              {Version{placed.versions(i)}, Place::from_bits(placed.places(i))});
   }

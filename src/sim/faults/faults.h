@@ -31,6 +31,7 @@ Task<> spoil_sector(Cluster& cluster);
 
 // What operators and guests do at the worst time.
 Task<> replace_vm(Cluster& cluster);
+Task<> reuse_name(Cluster& cluster);
 Task<> change_quota(Cluster& cluster);
 Task<> change_resident_limit(Cluster& cluster);
 Task<> replace_guest(Cluster& cluster);

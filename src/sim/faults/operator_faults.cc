@@ -33,6 +33,27 @@ Task<> replace_vm(Cluster& cluster) {
   cluster.order_vm(host, random.spread(64, 512), Duty::fill);
 }
 
+// The name is taken again as soon as the old VM has gone, while etcd may still apply late changes
+// to its record. The new VM's model holds only zeros, so any page that it inherits is wrong data.
+Task<> reuse_name(Cluster& cluster) {
+  World& world = cluster.world;
+  Host& former = world.random().pick(cluster.hosts);
+  if (former.tenants.empty()) co_return;
+  const std::string name = world.random().pick(former.tenants).first;
+  if (former.is_removing(name)) co_return;
+  former.order_removal(name);
+  for (const Time end = world.now() + 5s; former.is_removing(name);) {
+    if (world.now() > end) co_return;
+    co_await world.loop.sleep(10ms);
+  }
+  if (cluster.drain_is_coming) co_return;
+  Host& next = world.random().pick(cluster.hosts);
+  spdlog::debug("fault: the name {} is used again, on {}", name, next.name());
+  &next == &former ? rare_path<"sim: a name is reused on its host">()
+                   : rare_path<"sim: a name is reused on another host">();
+  cluster.order_vm(next, world.random().spread(64, 512), Duty::fill, name);
+}
+
 // Mostly to about what the VM has stored, where the change races the guest's writes.
 Task<> change_quota(Cluster& cluster) {
   Random& random = cluster.world.random();

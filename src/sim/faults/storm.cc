@@ -22,6 +22,7 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
       {lose_pool_disk, 3},
       {spoil_sector, 5},
       {replace_vm, 1},
+      {reuse_name, 2},
       {replace_guest, 1},
       {replace_pool_node, 1},
       {change_quota, 3},

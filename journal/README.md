@@ -89,6 +89,8 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [92 A gate before etcd](92-a-gate-before-etcd.md) | The minder takes the client port, and lets a node change only its own records |
 | [77 A new user's hour](77-a-new-users-hour.md) | The demo installs less, and `host add` was added |
 | [100 A silent end](100-a-silent-end.md) | Daemons ignore a hang-up, and the log names any signal that ends one |
+| [165 Retiring dead machines](165-retiring-dead-machines.md) | One key in etcd that only an operator can write; every node acts on it by itself, and remembers it |
+| [166 What `--force` may do](166-what-force-may-do.md) | It gives up a node that is silent, but not a running guest, a running only copy, or the pool's second node |
 
 ## Measuring
 

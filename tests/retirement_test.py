@@ -112,6 +112,7 @@ class LiveHost(RetirementTest):
         self.assert_refused("host", "rm", 2, "--force", saying=["no host/2"])
         with NbdClient(cluster.add_vm("busy", host=1)) as disk:
             self.assertEqual(disk.write(0, contents(0)), 0)
+            self.assert_refused("host", "rm", 1, "--force", saying=["not dead", "busy"])
         wait_until(lambda: "vm rm" in cluster.command("host", "rm", 1, check=False).stderr, "advice to remove the VM")
         cluster.command("vm", "rm", "busy")
         cluster.command("host", "rm", 1)

@@ -136,7 +136,7 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
     for (const pb::ShardStatus& shard : reply.host_status().shards()) {
       for (const pb::VmStatus& vm : shard.vms()) {
         vms.insert(vm.spec().name());
-        if (vm.in_use() || vm.resident_limit_bytes() > 0) in_use.insert(vm.spec().name());
+        if (vm.in_use()) in_use.insert(vm.spec().name());
       }
     }
   }

@@ -17,7 +17,8 @@ CLI::App& add_daemon(CLI::App& program, const std::string& name, const std::stri
   on_run(command, [&command, file, run = std::move(run)]() -> Result<> {
     if (!command.get_subcommands().empty()) return {};  // That has run in the daemon's place.
     if (file->empty()) {
-      return fail(Code::invalid, "give --config to run the daemon, or a subcommand; see --help");
+      return fail(Code::invalid,
+                  "--config is required to run the daemon; --help lists the subcommands");
     }
     explain_fatal_signals();
     const Result<Config> config = read_config<Config>(*file);

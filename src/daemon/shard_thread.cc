@@ -87,8 +87,10 @@ Task<> ShardThread::relay(Task<T> job, Promise<T> done) {
 pb::ShardStatus ShardThread::status_here() {
   pb::ShardStatus status = shard_->status();
   for (pb::VmStatus& vm : *status.mutable_vms()) {
-    if (const std::string& name = vm.spec().name(); sockets_.outcome(name))
-      vm.set_resident_limit_bytes(sockets_.memory(name).resident_limit_bytes());
+    const std::string& name = vm.spec().name();
+    if (!sockets_.outcome(name)) continue;
+    vm.set_resident_limit_bytes(sockets_.memory(name).resident_limit_bytes());
+    vm.set_in_use(sockets_.user_of(name).has_value());
   }
   return status;
 }

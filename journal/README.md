@@ -14,6 +14,9 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [61 Forwarding and credit](61-forwarding-and-credit.md) | A manager in each pool node makes the second copy, and hosts hold credit ahead of need |
 | [102 Slow is not full](102-slow-is-not-full.md) | A write is refused only after attempts to make room have failed for its whole hold |
 | [117 Reading it again](117-reading-it-again.md) | Choosing is kept apart from doing, in the mover, the uploader and the evictor |
+| [130 An old disk never answers](130-an-old-disk-never-answers.md) | A host's progress is kept in shared memory, in etcd and on the pool, and a majority of the pool is enough after a reboot |
+| [131 Catalogs are repaired too](131-catalogs-are-repaired-too.md) | A node hands its catalogs over when a partner is absent, and a recovery in doubt waits for an operator |
+| [132 Undoing a refused write](132-undoing-a-refused-write.md) | A write is refused only once the pool or etcd knows that its page is still current |
 
 ## Paging a guest
 

@@ -1,6 +1,7 @@
 #include "daemon/daemons.h"
 
 #include "cli/add_node.h"
+#include "cli/override_start.h"
 #include "cli/remove_node.h"
 #include "daemon/fatal_signals.h"
 
@@ -33,6 +34,7 @@ const Command kDaemons([](CLI::App& program) {
       add_daemon<HostConfig>(program, "host", "Serve the swap of this machine's VMs", run_host);
   define_host_add(host).group("Subcommands");
   define_host_rm(host).group("Subcommands");
+  define_start_overrides(host);
   host.require_subcommand(0, 1);
   // Only the daemon needs the option. CLI11 would demand it of a verb too, or of a misspelt one.
   host.get_option("--config")->required(false);

@@ -32,6 +32,7 @@ struct Admin::Parts {
   Task<Done> add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
                         std::vector<Result<pb::VmSockets>>& results);
   Task<Result<pb::VmSpec>> find_vm(std::string name, uint64_t id);
+  Task<Result<pb::Reply>> tell(uint32_t host, pb::Request request);
   Task<Result<pb::Reply>> tell_host_of(pb::VmSpec vm, pb::Request request);
   Task<Result<pb::PageMap>> map_of(pb::VmSpec vm);
   Task<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm removal);
@@ -92,7 +93,11 @@ Task<Result<pb::VmSpec>> Admin::Parts::find_vm(std::string name, uint64_t id) {
 }
 
 Task<Result<pb::Reply>> Admin::Parts::tell_host_of(pb::VmSpec vm, pb::Request request) {
-  const auto peer = co_await reach(host_of(OwnerId{vm.owner()}));
+  return tell(host_of(OwnerId{vm.owner()}), std::move(request));
+}
+
+Task<Result<pb::Reply>> Admin::Parts::tell(uint32_t host, pb::Request request) {
+  const auto peer = co_await reach(host);
   if (!peer) co_return fail(peer);
   const pb::Reply reply = co_await (*peer)->call(request, kChangePatience);
   if (const Result<> done = outcome(reply); !done) co_return fail(done);
@@ -198,6 +203,21 @@ Result<pb::VmRemoved> Admin::remove_vm(const pb::RemoveVm& request) {
 
 Result<> Admin::set_vm(const pb::VmLimits& limits) {
   return parts_->loop.run(parts_->set_vm(limits));
+}
+
+Result<pb::HostStatus> Admin::status_of(uint32_t host) {
+  pb::Request request;
+  request.mutable_status();
+  const Result<pb::Reply> reply = parts_->loop.run(parts_->tell(host, request));
+  if (!reply) return fail(reply);
+  return reply->host_status();
+}
+
+Result<> Admin::override_start(uint32_t host, pb::Remedy remedy) {
+  pb::Request request;
+  request.mutable_override_start()->set_remedy(remedy);
+  const Result<pb::Reply> reply = parts_->loop.run(parts_->tell(host, request));
+  return reply ? Result<>() : fail(reply);
 }
 
 Result<pb::PageMap> Admin::map_of(const pb::VmSpec& vm) {

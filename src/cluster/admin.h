@@ -54,6 +54,9 @@ class Admin {
   Result<pb::VmRemoved> remove_vm(const pb::RemoveVm& request);
   Result<> set_vm(const pb::VmLimits& limits);
   Result<pb::PageMap> map_of(const pb::VmSpec& vm);
+  // Both need no etcd if admin.toml lists the host.
+  Result<pb::HostStatus> status_of(uint32_t host);
+  Result<> override_start(uint32_t host, pb::Remedy remedy);
 
   // Tells the pool node to take nothing new, and to hand over what it holds.
   Result<> drain(PoolNodeId node);

@@ -104,6 +104,14 @@ class Examiner {
     }
   }
 
+  void note_waiting(const pb::ShardStatus& shard) {
+    note(kHostRecovering, "waiting for " + shard.waiting_for());
+    if (shard.remedy() == pb::NO_REMEDY) return;
+    problems.back().advice +=
+        fmt::format(" If you cannot, see `tierswap host {} {}`.", verb_for(shard.remedy()),
+                    node_.substr(node_.find('/') + 1));
+  }
+
   void examine_guests(const pb::ShardStatus& shard) {
     const auto stalling = std::ranges::count_if(
         shard.vms(), [](double stall) { return stall > kStallShare; }, recent_stall);
@@ -129,7 +137,7 @@ class Examiner {
   }
 
   void examine(const pb::ShardStatus& shard) {
-    if (!shard.serving()) return note(kHostRecovering, "waiting for " + shard.waiting_for());
+    if (!shard.serving()) return note_waiting(shard);
     // By name, since a host may hear of a drain before this view does, or after.
     const auto is_active = [this](uint32_t id) { return active_pool_nodes_.contains(id); };
     const size_t reached = std::ranges::count_if(shard.reachable_pool_nodes(), is_active);
@@ -157,6 +165,10 @@ std::vector<Problem> find_problems(const ClusterView& view) {
     return std::tuple(!p.grave, p.code, p.node.size(), p.node);
   });
   return problems;
+}
+
+std::string verb_for(pb::Remedy remedy) {
+  return remedy == pb::TRUST_DISK ? "trust-disk" : "discard-pages";
 }
 
 bool is_healthy(const std::vector<Problem>& problems) {

@@ -38,4 +38,7 @@ std::vector<PlacedVm> vms_in(const ClusterView& view);
 // The figures of the pool nodes that answered, added up.
 pb::PoolNodeStatus pool_total(const ClusterView& view);
 
+// The verb of `tierswap host` that applies a remedy.
+std::string verb_for(pb::Remedy remedy);
+
 }  // namespace tierswap

@@ -45,6 +45,9 @@ Task<pb::Reply> HostControl::handle(std::string caller, pb::Request request) {
     *reply.mutable_host_status() = co_await status();
     co_return reply;
   }
+  if (caller == "admin" && request.has_override_start()) {
+    co_return co_await override_start(request.override_start().remedy());
+  }
   if (caller == "admin" && request.has_map_vm()) co_return co_await map_vm(request.map_vm().name());
   if (caller != "admin" ||
       !(request.has_add_vm() || request.has_remove_vm() || request.has_set_vm())) {
@@ -70,6 +73,16 @@ Task<pb::HostStatus> HostControl::status() {
     }
   }
   co_return host;
+}
+
+// It succeeds if it applies to any shard.
+Task<pb::Reply> HostControl::override_start(pb::Remedy remedy) {
+  std::optional<Result<>> outcome;
+  for (ShardThread& shard : shards_) {
+    const Result<> applied = co_await shard.override_start(remedy);
+    if (applied || !outcome) outcome = applied;
+  }
+  co_return !outcome || *outcome ? pb::Reply() : error_reply(outcome->error());
 }
 
 Task<pb::Reply> HostControl::map_vm(std::string name) {

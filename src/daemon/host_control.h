@@ -23,6 +23,7 @@ class HostControl {
   };
 
   Task<pb::Reply> map_vm(std::string name);
+  Task<pb::Reply> override_start(pb::Remedy remedy);
   Task<Result<pb::Reply>> change(pb::Request request);
   Task<Result<pb::Reply>> add_vm(pb::VmSpec spec, pb::HostStatus now);
   Task<Result<pb::Reply>> remove_vm(pb::RemoveVm request, pb::HostStatus now);

@@ -95,6 +95,14 @@ pb::ShardStatus ShardThread::status_here() {
   return status;
 }
 
+Future<Result<>> ShardThread::override_start(pb::Remedy remedy) {
+  return run_there(override_start_here(remedy));
+}
+
+Task<Result<>> ShardThread::override_start_here(pb::Remedy remedy) {
+  co_return shard_->override_start(remedy);
+}
+
 Future<Result<pb::PageMap>> ShardThread::map_vm(std::string name) {
   return run_there(map_vm_here(std::move(name)));
 }

@@ -26,11 +26,13 @@ class ShardThread {
   // `limits` always has a quota: the present one, if that is to stay.
   Future<Result<>> set_vm(pb::VmLimits limits);
   Future<Result<pb::PageMap>> map_vm(std::string name);
+  Future<Result<>> override_start(pb::Remedy remedy);
 
  private:
   void run(ShardOptions options);
   Task<> start(OwnerId owner);
   pb::ShardStatus status_here();
+  Task<Result<>> override_start_here(pb::Remedy remedy);
   Task<Result<pb::PageMap>> map_vm_here(std::string name);
   Task<Result<pb::VmSockets>> add_vm_here(pb::VmSpec spec);
   Task<Result<pb::VmRemoved>> remove_vm_here(pb::RemoveVm request, uint64_t stored_bytes);

@@ -1,11 +1,13 @@
 #include "host/recovery.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "base/rare_path.h"
 #include "base/size.h"
 #include "format/bitmap.h"
 #include "host/index/changes.h"
+#include "host/pool/refusal_log.h"
 #include "host/pool/summary.h"
 #include "io/gather.h"
 
@@ -13,64 +15,56 @@ namespace tierswap {
 namespace {
 
 constexpr Duration kRetryPause = 200ms;
-constexpr Duration kFenceTimeout = 2s;
-constexpr int kSummariesAtOnce = 16;
+constexpr Duration kCallTimeout = 2s;
+constexpr size_t kSummariesAtOnce = 16;
 
-// Whether the node may have acknowledged a later catalog than this, and lost it for good.
-bool may_have_forgotten(uint32_t node, const pb::FenceReply& reply, const pb::Catalog& catalog) {
-  const auto known = catalog.incarnations().find(node);
-  return (known == catalog.incarnations().end() ? 0 : known->second) < reply.complete_since();
+uint64_t current_pages(const pb::Catalog::Segment& segment) {
+  uint64_t pages = 0;
+  for (const char byte : segment.current()) pages += std::popcount(static_cast<uint8_t>(byte));
+  return pages;
 }
 
-// The members that only other members remember, once the registry has gone back in time. They may
-// have the newest catalog, and so count as silent.
-size_t count_unlisted(const std::vector<pb::Reply>& replies, const Index& index) {
-  std::set<uint32_t> unlisted;
-  for (const pb::Reply& reply : replies) {
-    unlisted.insert(reply.fence().peers().begin(), reply.fence().peers().end());
-  }
-  for (const pb::PoolMember& member : index.members().members()) unlisted.erase(member.id());
-  return unlisted.size();
+std::string size_of_pages(const auto& segments) {
+  uint64_t pages = 0;
+  for (const pb::Catalog::Segment& segment : segments) pages += current_pages(segment);
+  return format_size(pages * kPageSize);
+}
+
+std::string names_of(const std::vector<PoolNodeId>& nodes) {
+  std::vector<std::string> names;
+  for (const PoolNodeId node : nodes) names.push_back(node_name(node));
+  return fmt::format("{}", fmt::join(names, " and "));
+}
+
+// Catalogs move between nodes. One could be missed at both ends, but only if a node lost its disk
+// or paired anew while the answers were coming in.
+bool is_same_run(const std::pair<const PoolNodeId, pb::DiskRecord>& before,
+                 const std::pair<const PoolNodeId, pb::DiskRecord>& after) {
+  return before.first == after.first && before.second.issued() == after.second.issued() &&
+         before.second.term() == after.second.term();
 }
 
 }  // namespace
 
-Task<> await_pool(Machine machine) {
-  Registry registry(machine.etcd);
-  Signal changed(machine.loop);
-  std::map<std::string, Peer> peers;
-  const auto is_silent = [&](const pb::PoolMember& member) {
-    if (member.state() == pb::PoolMember::LEFT) return false;
-    const std::string name = node_name(PoolNodeId{member.id()});
-    const auto [entry, added] =
-        peers.try_emplace(name + member.address(), machine.loop, machine.network, name,
-                          member.address(), [&changed] { changed.notify(); });
-    return !entry->second.responsive();
-  };
-  for (;; co_await changed.wait_for(machine.loop.jitter(kRetryPause))) {
-    const auto members = co_await registry.pool_members();
-    if (members && std::ranges::count_if(*members, is_silent) <= 1) co_return;
-  }
-}
-
 Recovery::Recovery(Machine machine, PoolLinks& links, Index& index, Stage& stage, ShardStats& stats,
-                   std::string& waiting_for)
+                   StartWait& wait)
     : loop_(machine.loop),
       registry_(machine.etcd),
       links_(links),
       index_(index),
       stage_(stage),
       reader_(machine.loop, links, index.segments(), stats),
-      waiting_for_(waiting_for) {}
+      wait_(wait) {}
 
 Task<> Recovery::run() {
-  waiting_for_ = "etcd, to list its VMs after losing its disk";
+  wait_.set("etcd, to list its VMs after losing its disk");
   pb::HostChange change;
   for (const pb::VmSpec& spec : co_await read_vms()) add_vm(change, spec, Place::lost());
 
-  waiting_for_ = "all pool nodes but one, to recover after losing its disk";
+  wait_.set("etcd and all pool nodes but one, to recover after losing its disk");
   const pb::Catalog catalog = co_await find_catalog();
-  for (const auto& [node, known] : catalog.incarnations()) {
+  for (const auto& [node, known] :
+       std::map(catalog.incarnations().begin(), catalog.incarnations().end())) {
     links_.note_incarnation(node, known);
   }
   for (const auto& listed : catalog.segments()) {
@@ -80,15 +74,8 @@ Task<> Recovery::run() {
   stage_.append(change);
   co_await stage_.durable();
 
-  waiting_for_ = "the pool, to list its pages after losing its disk";
-  for (int next = 0; next < catalog.segments_size();) {
-    std::vector<Task<Done>> batch;
-    while (batch.size() < kSummariesAtOnce && next < catalog.segments_size()) {
-      batch.push_back(adopt(catalog.segments(next++)));
-    }
-    co_await gather(std::move(batch));
-    co_await stage_.durable();
-  }
+  wait_.set("the pool, to list its pages after losing its disk");
+  co_await adopt_all({catalog.segments().begin(), catalog.segments().end()});
   co_await fit_quotas();
 }
 
@@ -114,81 +101,137 @@ Task<std::vector<pb::VmSpec>> Recovery::read_vms() {
 }
 
 Task<pb::Catalog> Recovery::find_catalog() {
-  for (;;) {
-    if (co_await links_.refresh()) {
-      const std::vector<Link> asked = links_.all();
-      auto catalog = co_await poll_nodes();
-      // A node that joined meanwhile may have been handed a catalog by one that was leaving.
-      if (catalog && co_await links_.refresh() && links_.all() == asked)
-        co_return std::move(*catalog);
-    }
-    co_await loop_.sleep(loop_.jitter(kRetryPause));
-  }
-}
-
-Task<> Recovery::fence() {
-  waiting_for_ = "all pool nodes but one, to fence them after a reboot";
   for (;; co_await loop_.sleep(loop_.jitter(kRetryPause))) {
-    if (!co_await links_.refresh()) continue;
-    const std::vector<Link> asked = links_.all();
-    const std::vector<pb::Reply> replies = co_await fence_nodes();
-    const size_t silent = std::ranges::count(replies, false, &pb::Reply::has_fence);
-    if (silent + count_unlisted(replies, index_) <= 1 && links_.all() == asked) co_return;
+    const auto nodes = co_await poll_nodes();
+    if (!nodes) continue;
+    CatalogProof proof = prove_catalog(*nodes);
+    if (proof.verdict == CatalogProof::Verdict::needs_more_answers) {
+      wait_.set(names_of(proof.obstacles) +
+                " to answer and catch up, to recover after losing its disk");
+    } else if (proof.verdict == CatalogProof::Verdict::newest) {
+      const auto refusals = co_await registry_.refusals(links_.owner());
+      if (!refusals) continue;
+      apply_refusals(*refusals, proof.highest);
+      co_return std::move(proof.highest);
+    } else {
+      rare_path<"recovery: the newest catalog may be gone">();
+      const auto has_segments = [](const NodeEvidence& it) {
+        return it.reply && it.reply->has_segments();
+      };
+      if (wait_.is_applied(pb::DISCARD_PAGES) || std::ranges::none_of(*nodes, has_segments))
+        co_return pb::Catalog();
+      wait_.set(
+          fmt::format("an operator: it has lost its disk, and its newest list of pool pages may "
+                      "have been lost with the disks of {}",
+                      names_of(proof.obstacles)),
+          pb::DISCARD_PAGES,
+          fmt::format("All of its pages in the pool are deleted ({} by the newest list that "
+                      "survives), and read as errors until they are written again.",
+                      size_of_pages(proof.highest.segments())));
+    }
   }
 }
 
-Task<std::vector<pb::Reply>> Recovery::fence_nodes() {
+// The same question fences the nodes, which leaves an earlier epoch no two nodes to write to.
+Task<std::optional<std::vector<NodeEvidence>>> Recovery::poll_nodes() {
+  if (!co_await links_.refresh()) co_return std::nullopt;
+  const auto before = co_await registry_.pool_disks();
+  if (!before) co_return std::nullopt;
+  const std::vector<Link> asked = links_.all();
   pb::Request request;
   request.mutable_fence();
+  const std::vector<pb::Reply> replies = co_await ask_all(request);
+  // A node that joined meanwhile may have been handed a catalog by one that was leaving.
+  const auto after = co_await registry_.pool_disks();
+  if (!after || !std::ranges::equal(*before, *after, is_same_run) || !co_await links_.refresh() ||
+      links_.all() != asked) {
+    co_return std::nullopt;
+  }
+
+  // A registry that has gone back in time may lack members that other members remember.
+  std::map<uint32_t, NodeEvidence> by_id;
+  for (size_t i = 0; i < asked.size(); ++i) {
+    NodeEvidence& node = by_id[asked[i]->member.id()];
+    if (replies[i].has_fence()) node.reply = replies[i].fence();
+    for (const uint32_t peer : replies[i].fence().peers()) by_id.try_emplace(peer);
+  }
+  for (const pb::PoolMember& member : index_.members().members()) {
+    if (member.state() == pb::PoolMember::LEFT) by_id.erase(member.id());
+    if (member.retired()) by_id[member.id()].is_retired = true;
+  }
+  std::vector<NodeEvidence> nodes;
+  for (auto& [id, node] : by_id) {
+    node.id = PoolNodeId{id};
+    if (before->contains(node.id)) node.record = before->at(node.id);
+    nodes.push_back(std::move(node));
+  }
+  co_return nodes;
+}
+
+Task<std::vector<pb::Reply>> Recovery::ask_all(pb::Request request) {
   std::vector<Task<pb::Reply>> calls;
   for (const Link& link : links_.all()) {
-    calls.push_back(links_.call(link, &PoolLink::writes, request, kFenceTimeout));
+    calls.push_back(links_.call(link, &PoolLink::writes, request, kCallTimeout));
   }
   return gather(std::move(calls));
 }
 
-// Every acknowledged catalog was on two nodes, so it is enough to be sure of all but one. The same
-// question fences them, which leaves an earlier epoch no two nodes to write to.
-Task<std::optional<pb::Catalog>> Recovery::poll_nodes() {
-  const std::vector<Link> nodes = links_.all();
-  const std::vector<pb::Reply> replies = co_await fence_nodes();
-
-  pb::Catalog highest;
-  for (const pb::Reply& reply : replies) {
-    const pb::Catalog& catalog = reply.fence().catalog();
-    if (decode(catalog.number()) > decode(highest.number())) highest = catalog;
-  }
-  size_t silent = count_unlisted(replies, index_);
-  size_t forgetful = 0;
-  for (size_t i = 0; i < nodes.size(); ++i) {
-    if (!replies[i].has_fence() || replies[i].fence().catching_up()) {
-      ++silent;
-    } else if (may_have_forgotten(nodes[i]->member.id(), replies[i].fence(), highest)) {
-      ++forgetful;
+Task<> Recovery::adopt_all(Listed segments) {
+  std::erase_if(segments, [](const auto& listed) { return current_pages(listed) == 0; });
+  for (;; co_await loop_.sleep(loop_.jitter(kRetryPause))) {
+    Listed unread;
+    for (size_t first = 0; first < segments.size(); first += kSummariesAtOnce) {
+      std::vector<Task<bool>> batch;
+      for (size_t i = first; i < std::min(first + kSummariesAtOnce, segments.size()); ++i) {
+        batch.push_back(adopt(segments[i]));
+      }
+      const std::vector<bool> adopted = co_await gather(std::move(batch));
+      for (size_t i = 0; i < adopted.size(); ++i) {
+        if (!adopted[i]) unread.push_back(segments[first + i]);
+      }
+      co_await stage_.durable();
     }
-  }
-  if (silent + forgetful <= 1) co_return highest;
-  if (silent > 0) co_return std::nullopt;
+    segments = std::move(unread);
+    if (!segments.empty()) co_await forget_absent(segments);
+    if (segments.empty() || wait_.is_applied(pb::DISCARD_PAGES)) co_return;
 
-  rare_path<"recovery: the newest catalog may be gone">();
-  spdlog::error(
-      "two pool nodes lost their disks together, so no pool page can be shown to be current");
-  co_return pb::Catalog();
+    wait_.set(
+        fmt::format("the pool to read {} damaged segments, after losing its disk", segments.size()),
+        pb::DISCARD_PAGES,
+        fmt::format("The {} of pages in those segments are deleted, and read as errors until "
+                    "they are written again. All other pool pages come back.",
+                    size_of_pages(segments)));
+  }
 }
 
-Task<Done> Recovery::adopt(const pb::Catalog::Segment& listed) {
-  if (listed.current().find_first_not_of('\0') == Bytes::npos) co_return {};
+Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
   const SegmentHandle handle = index_.segments().by_name().at(decode(listed.name()));
   const auto owners = co_await read_summary(reader_, handle, index_.segments().at(handle), kNever);
-  if (!owners) {
-    rare_path<"recovery: a listed segment is gone">();
-    co_return {};
-  }
+  if (!owners) co_return false;
   for (const auto& [ref, entry] : *owners) {
     VmState* vm = index_.find(ref.vm);
-    if (vm && test_bit(listed.current(), entry.place.slot())) stage_.place(*vm, ref.page, entry);
+    if (!vm || !test_bit(listed.current(), entry.place.slot())) continue;
+    // The refusal log may have added a second slot with the same contents.
+    const bool is_placed = vm->table.is_busy(ref.page) || vm->table.get(ref.page).place.is_stored();
+    if (!is_placed) stage_.place(*vm, ref.page, entry);
   }
-  co_return {};
+  co_return true;
+}
+
+// Removes the segments of which no node has any copy, so that there is nothing to wait for.
+Task<> Recovery::forget_absent(Listed& segments) {
+  pb::Request request;
+  request.mutable_list_segments();
+  std::set<Serial> held;
+  for (const pb::Reply& reply : co_await ask_all(request)) {
+    if (!outcome(reply)) co_return;
+    for (const auto& name : reply.segments().names()) held.insert(decode(name));
+  }
+  if (std::erase_if(segments, [&](const auto& listed) {
+        return !held.contains(decode(listed.name()));
+      }) > 0) {
+    rare_path<"recovery: a listed segment is gone">();
+  }
 }
 
 }  // namespace tierswap

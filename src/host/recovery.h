@@ -1,33 +1,34 @@
 // Rebuilds the index of a shard that has lost its disk: its VMs from the registry, and their pages
-// from the pool's highest catalog. Every other page of theirs is lost.
+// from the pool's newest catalog. Every other page of theirs is lost.
+//
+// What a recovery does not adopt is deleted afterwards. So while the pool holds pages that it
+// cannot prove current or cannot list, it waits, until an operator tells it to discard them.
 #pragma once
 
+#include "host/catalog_proof.h"
 #include "host/pool/pool_reader.h"
+#include "host/start_wait.h"
 
 namespace tierswap {
 
-// Returns once a recovery has a chance: all pool nodes but one can be reached. Changes nothing.
-Task<> await_pool(Machine machine);
-
 class Recovery {
  public:
-  // `waiting_for` is kept up to date, for the operator.
   Recovery(Machine machine, PoolLinks& links, Index& index, Stage& stage, ShardStats& stats,
-           std::string& waiting_for);
+           StartWait& wait);
 
   // The index must be empty. What is adopted may be served only after it has been published.
   Task<> run();
 
-  // Instead, for a disk that is whole but may be a copy. Returns once no earlier epoch can write a
-  // catalog, which it needs before it may delete anything.
-  Task<> fence();
-
  private:
+  using Listed = std::vector<pb::Catalog::Segment>;
+
   Task<std::vector<pb::VmSpec>> read_vms();
   Task<pb::Catalog> find_catalog();
-  Task<std::vector<pb::Reply>> fence_nodes();
-  Task<std::optional<pb::Catalog>> poll_nodes();
-  Task<Done> adopt(const pb::Catalog::Segment& listed);
+  Task<std::optional<std::vector<NodeEvidence>>> poll_nodes();
+  Task<std::vector<pb::Reply>> ask_all(pb::Request request);
+  Task<> adopt_all(Listed segments);
+  Task<bool> adopt(const pb::Catalog::Segment& listed);
+  Task<> forget_absent(Listed& segments);
   Task<> fit_quotas();
 
   Loop& loop_;
@@ -36,7 +37,7 @@ class Recovery {
   Index& index_;
   Stage& stage_;
   PoolReader reader_;
-  std::string& waiting_for_;
+  StartWait& wait_;
 };
 
 }  // namespace tierswap

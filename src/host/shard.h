@@ -28,6 +28,9 @@ class Shard {
   // Fails only on what an operator must mend.
   Task<Result<>> start();
 
+  // An operator's way to end a wait in start(). status() says which remedy applies, and its cost.
+  Result<> override_start(pb::Remedy remedy);
+
   // `spec` gives the name, size and quota.
   Task<Result<>> add_vm(pb::VmSpec spec);
   Task<Result<>> remove_vm(std::string name);

@@ -3,7 +3,8 @@
 // notice, and repair them.
 //
 // Invariant: for an acknowledged catalog and either node that it was put on, that node has it or a
-// higher one, or has yet to hear the other, or both have raised their complete_since past it.
+// higher one, or has yet to hear the other, or both have raised their complete_since past it,
+// or one of them has since put it on a third node (pairings.h), which makes a new pair.
 #pragma once
 
 #include "manager/holdings.h"
@@ -30,6 +31,9 @@ class CatchUp {
  private:
   Task<> become_whole();
   Task<> hear_everyone();
+  Task<> keep_progress_shared();
+  void copy_progress(const pb::CatalogList& list);
+  Task<bool> account_for(PoolNodeId peer);
   Task<Result<>> fetch(PoolNodeId peer, OwnerId owner);
   Task<Result<>> admit_incomplete();
   Task<> drop_dead_segments();

@@ -69,6 +69,39 @@ TEST_F(CatchingUp, ALossAfterTheOtherWasHeardIsNotAJointOne) {
   }
 }
 
+TEST_F(CatchingUp, ALossAfterTheCatalogWasHandedOverIsNotAJointOne) {
+  pool.replace_disk(0);
+  pool.world.run_for(12s);
+  wipe(1);
+  EXPECT_TRUE(catches_up(1));
+  pool.start(0);
+  for (const uint32_t n : {0, 1}) {
+    ASSERT_TRUE(catches_up(n));
+    EXPECT_EQ(owner.fence(n).complete_since(), 0);
+    EXPECT_EQ(owner.fence(n).catalog().number().count(), 7);
+  }
+}
+
+TEST_F(CatchingUp, ANodeThatWasAbsentSharesACatalogOnlyOnceTheRegistryKnowsOfItsReturn) {
+  pool.kill(0);
+  pool.world.run_for(12s);
+  pool.world.etcd.down = true;
+  pool.start(0);
+  pool.world.run_for(3s);
+  EXPECT_FALSE(owner.publish(0, 1, TestOwner::catalog(8)));
+  EXPECT_FALSE(owner.publish(1, 0, TestOwner::catalog(9)));
+  pool.world.etcd.down = false;
+  pool.world.run_for(3s);
+  EXPECT_TRUE(owner.publish(1, 0, TestOwner::catalog(10)));
+
+  pool.replace_disk(0);
+  wipe(1);
+  EXPECT_FALSE(catches_up(1));
+  pool.start(0);
+  ASSERT_TRUE(catches_up(1));
+  EXPECT_GT(owner.fence(1).complete_since(), 0);
+}
+
 TEST_F(CatchingUp, ANodeThatMayHaveLostACatalogLeavesOnlyAfterANewerOne) {
   ASSERT_TRUE(owner.publish(2, 3, TestOwner::catalog(8)));
   pool.replace_disk(0);

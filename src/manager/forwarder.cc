@@ -49,7 +49,7 @@ Task<pb::Reply> Forwarder::accept_segment(PoolNodeId sender, pb::Request request
   co_return {};
 }
 
-Task<pb::Reply> Forwarder::put_catalog(pb::Request request) {
+Task<pb::Reply> Forwarder::put_catalog(PoolNodeId sender, pb::Request request) {
   const pb::PutCatalog& put =
       request.has_put_catalog() ? request.put_catalog() : request.hand_over_catalog();
   const PoolNodeId partner{put.partner()};
@@ -57,6 +57,9 @@ Task<pb::Reply> Forwarder::put_catalog(pb::Request request) {
   if (const auto reached = reach(partner); !is_second && !reached) {
     co_return error_reply(reached.error());
   }
+  const auto paired = is_second ? check_term(sender, request.stamp().term())
+                                : check_term(partner, node_.peers.term_of(partner));
+  if (!paired) co_return error_reply(paired.error());
   if (const auto open = check_not_leaving(); !open) co_return error_reply(open.error());
   const auto staged = node_.catalogs.stage(OwnerId{request.owner()}, put.update());
   if (!staged) co_return error_reply(staged.error());
@@ -65,14 +68,11 @@ Task<pb::Reply> Forwarder::put_catalog(pb::Request request) {
   co_return {};
 }
 
-Task<pb::Reply> Forwarder::check_partners_fence(const pb::Request& put) {
-  const PoolNodeId partner{put.put_catalog().partner()};
-  if (const auto reached = reach(partner); !reached) co_return error_reply(reached.error());
-  pb::Request question;
-  question.set_owner(put.owner());
-  question.set_epoch(put.epoch());
-  question.mutable_inquiry();
-  co_return co_await node_.peers.call(partner, std::move(question));
+Result<> Forwarder::check_term(PoolNodeId other, uint64_t term) const {
+  if (term >= node_.pairings.least_term(other)) return {};
+  rare_path<"catalogs: a node that was absent is refused as a partner">();
+  return fail(Code::unreachable,
+              node_name(other) + " was absent, and has yet to rejoin through etcd");
 }
 
 Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, bool is_copy, Stamp partner) {

@@ -99,15 +99,5 @@ TEST_F(Forwarding, EverythingSurvivesManyRewritesOfTheLog) {
   EXPECT_THAT(owner.holders(1), ElementsAre(0, 1));
 }
 
-TEST(ForwardingInAPoolOfTwo, AnOwnerThatOneNodeHasFencedLeavesNoCatalogOnTheOther) {
-  TestPool pool(2);
-  TestOwner old(pool);
-  TestOwner successor(pool);
-  successor.epoch = make_epoch(2, 0);
-  successor.fence(1);
-  EXPECT_TRUE(failed_with(old.publish(0, 1, TestOwner::catalog(1)), Code::fenced));
-  EXPECT_FALSE(successor.fence(0).has_catalog());
-}
-
 }  // namespace
 }  // namespace tierswap

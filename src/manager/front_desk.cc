@@ -20,11 +20,9 @@ pb::Reply retired(const std::string& caller) {
 Task<pb::Reply> FrontDesk::answer(std::string caller, pb::Request request) {
   const OwnerId owner{request.owner()};
   if (caller == host_name(host_of(owner)) && shard_of(owner) < kMaxShards) {
-    if (request.has_put_catalog() && node_.membership.others().size() == 1) {
-      pb::Reply reply = co_await forwarder_.check_partners_fence(request);
-      if (!outcome(reply)) co_return reply;
-    }
     if (node_.state.is_retired(owner)) co_return retired(caller);
+    if (request.has_record_progress() && request.epoch() == 0)
+      co_return co_await record_progress(owner, {});
     if (auto refusal = check_fence(request)) co_return std::move(*refusal);
     pb::Reply reply = co_await answer_owner(std::move(request));
     reply.clear_stamp();
@@ -62,7 +60,7 @@ Task<pb::Reply> FrontDesk::answer_owner(pb::Request request) {
       if (PoolNodeId{request.put_catalog().partner()} == node_.membership.self()) {
         co_return invalid("a catalog's partner must be another node");
       }
-      co_return co_await forwarder_.put_catalog(std::move(request));
+      co_return co_await forwarder_.put_catalog({}, std::move(request));
     case pb::Request::kDropSegments:
       for (const auto& name : request.drop_segments().names())
         node_.store.drop({owner, decode(name)});
@@ -75,6 +73,8 @@ Task<pb::Reply> FrontDesk::answer_owner(pb::Request request) {
       co_return {};
     case pb::Request::kFence:
       co_return co_await fence(owner);
+    case pb::Request::kRecordProgress:
+      co_return co_await record_progress(owner, decode(request.record_progress()));
     default:
       co_return invalid("a pool node takes no such request from a host");
   }
@@ -96,11 +96,15 @@ Task<pb::Reply> FrontDesk::answer_manager(PoolNodeId caller, pb::Request request
       co_return co_await forwarder_.accept_segment(caller, std::move(request));
     case pb::Request::kPutCatalog:
     case pb::Request::kHandOverCatalog:
-      co_return co_await forwarder_.put_catalog(std::move(request));
+      co_return co_await forwarder_.put_catalog(caller, std::move(request));
     case pb::Request::kReadSegment:
       co_return co_await read_segment(owner, request.read_segment());
-    case pb::Request::kInquiry:
-      co_return co_await answer_inquiry(node_, scrub_, std::move(*request.mutable_inquiry()));
+    case pb::Request::kInquiry: {
+      pb::Reply reply =
+          co_await answer_inquiry(node_, scrub_, std::move(*request.mutable_inquiry()));
+      reply.mutable_inquiry()->set_least_term(node_.pairings.least_term(caller));
+      co_return reply;
+    }
     case pb::Request::kListCatalogs:
       co_return co_await catch_up_.list_catalogs(caller, request.list_catalogs());
     case pb::Request::kGetCatalog: {
@@ -138,9 +142,21 @@ Task<pb::Reply> FrontDesk::fence(OwnerId owner) {
   fence.set_incarnation(node_.journal.mark().incarnation);
   fence.set_complete_since(node_.state.complete_since());
   fence.set_catching_up(node_.state.catching_up());
+  fence.set_has_segments(node_.store.used_by(owner) > 0);
   for (const auto& [id, address] : node_.membership.others()) {
     fence.add_peers(std::to_underlying(id));
   }
+  co_return reply;
+}
+
+// Waiting for the commit also makes the caller's fence durable, and any mark accepted before it.
+Task<pb::Reply> FrontDesk::record_progress(OwnerId owner, DiskMark mark) {
+  if (mark > node_.state.progress_of(owner))
+    node_.journal.append(pool_change::progress(owner, mark));
+  co_await node_.journal.durable();
+  pb::Reply reply;
+  *reply.mutable_progress()->mutable_mark() = encode(node_.state.progress_of(owner));
+  reply.mutable_progress()->set_catching_up(node_.state.catching_up());
   co_return reply;
 }
 

@@ -4,6 +4,7 @@
 
 #include "manager/catalogs.h"
 #include "manager/outgoing.h"
+#include "manager/pairings.h"
 #include "manager/pool_node.h"
 
 namespace tierswap {
@@ -17,6 +18,7 @@ struct Holdings {
         state(state),
         store(machine.nvm, journal, state),
         fences(journal, state),
+        pairings(journal, state),
         grants(journal, state, store),
         catalogs(journal, state, fences, grants),
         peers(machine, options.id, options.repair_after),
@@ -30,6 +32,7 @@ struct Holdings {
   const PoolState& state;
   SegmentStore store;
   Fences fences;
+  Pairings pairings;
   Grants grants;
   Catalogs catalogs;
   Peers peers;

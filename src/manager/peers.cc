@@ -73,12 +73,14 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
   if (is_absent(link) || link.stamp.run == 0) last_return_ = machine_.loop.now();
   if (stamp_of(node) != stamp) changed_.notify();
   link.stamp = stamp;
+  link.term = reply.stamp().term();
   link.stamp_connection = link.peer.connections();
   link.heard_at = machine_.loop.now();
   if (reply.has_inquiry()) {
     const pb::InquiryReply& said = reply.inquiry();
     link.load = {said.used_bytes(), said.room_bytes(), said.single_copy_bytes(),
                  said.overdue_bytes()};
+    term_demanded_ = std::max(term_demanded_, said.least_term());
   }
   co_return reply;
 }
@@ -93,6 +95,11 @@ std::optional<Stamp> Peers::stamp_of(PoolNodeId node) const {
   const Link& link = found->second;
   if (!link.peer.responsive() || link.peer.connections() != link.stamp_connection) return {};
   return is_absent(link) ? std::nullopt : std::optional(link.stamp);
+}
+
+uint64_t Peers::term_of(PoolNodeId node) const {
+  const auto found = links_.find(node);
+  return found == links_.end() ? 0 : found->second.term;
 }
 
 std::vector<PoolNodeId> Peers::reachable() const {

@@ -55,12 +55,18 @@ class Peers {
   const pb::Stamp& own_stamp() const { return own_stamp_; }
   void revise_own_stamp() { own_stamp_.set_revision(own_stamp_.revision() + 1); }
 
+  // See manager/pairings.h. Terms only rise, so one that was heard a while ago is a lower bound.
+  void set_own_term(uint64_t term) { own_stamp_.set_term(term); }
+  uint64_t term_of(PoolNodeId node) const;
+  uint64_t term_demanded() const { return term_demanded_; }  // Of this node, by any other.
+
  private:
   struct Link {
     Link(Machine machine, PoolNodeId node, const std::string& address);
 
     Stamp stamp;
     uint64_t stamp_connection = 0;  // On a later connection, the node may have restarted.
+    uint64_t term = 0;
     Time heard_at;
     Load load;
     Signal wake;
@@ -76,6 +82,7 @@ class Peers {
   const PoolNodeId self_;
   const Duration patience_;
   pb::Stamp own_stamp_;
+  uint64_t term_demanded_ = 0;
   Time last_return_{};
   std::set<PoolNodeId> refused_by_;
   Signal changed_;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/growth.h"
+#include "manager/catalog_repair.h"
 #include "manager/drain.h"
 #include "manager/front_desk.h"
 #include "manager/repair.h"
@@ -23,6 +24,7 @@ struct Manager {
       : node(machine, journal, state, options),
         scrub(node, options.scrub_rest),
         catch_up(node, machine.etcd),
+        catalog_repair(node, catch_up, machine.etcd),
         repair(node, scrub),
         drain(node, catch_up),
         retired_hosts(node),
@@ -37,6 +39,7 @@ struct Manager {
     adopt_membership();
     node.membership.follow(adopt_membership);
     catch_up.start();
+    catalog_repair.start();
     scrub.start();
     repair.start();
     drain.start();
@@ -52,6 +55,7 @@ struct Manager {
   Holdings node;
   Scrub scrub;
   CatchUp catch_up;
+  CatalogRepair catalog_repair;
   Repair repair;
   Drain drain;
   RetiredHosts retired_hosts;
@@ -69,7 +73,10 @@ struct PoolNode::Parts {
                 {.label = options.cluster + "/" + node_name(options.id),
                  .extent_bytes = pool_extent_bytes(machine.nvm.size())}),
         disk_check(machine, journal, node_name(options.id)) {
-    disk_check.complete_since = [this] { return state.complete_since(); };
+    disk_check.add_to_record = [this](pb::DiskRecord& record) {
+      record.set_complete_since(std::max(record.complete_since(), state.complete_since()));
+      manager->node.pairings.copy_to(record);
+    };
   }
 
   Machine machine;

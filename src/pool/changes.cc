@@ -42,6 +42,17 @@ Bytes fence(OwnerId owner, Epoch epoch) {
   });
 }
 
+Bytes progress(OwnerId owner, DiskMark mark) {
+  return encoded([&](auto& change) {
+    change.mutable_progress()->set_owner(std::to_underlying(owner));
+    *change.mutable_progress()->mutable_mark() = encode(mark);
+  });
+}
+
+Bytes pairings(const pb::Pairings& pairings) {
+  return encoded([&](auto& change) { *change.mutable_pairings() = pairings; });
+}
+
 Bytes member(const pb::PoolMember& member) {
   return encoded([&](auto& change) { *change.mutable_member() = member; });
 }

@@ -10,6 +10,8 @@ Bytes drop_segment(SegmentKey key);
 Bytes catalog(OwnerId owner, const pb::CatalogUpdate& update);
 Bytes allowance(OwnerId owner, Allowance allowance);
 Bytes fence(OwnerId owner, Epoch epoch);
+Bytes progress(OwnerId owner, DiskMark mark);
+Bytes pairings(const pb::Pairings& pairings);
 Bytes member(const pb::PoolMember& member);
 Bytes retired_host(uint32_t host);
 Bytes standing(pb::Standing standing);

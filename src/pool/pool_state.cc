@@ -28,6 +28,11 @@ const HeldCatalog& PoolState::catalog_of(OwnerId owner) const {
   return found == catalogs_.end() ? none : found->second;
 }
 
+DiskMark PoolState::progress_of(OwnerId owner) const {
+  const auto found = progress_.find(owner);
+  return found == progress_.end() ? DiskMark{} : found->second;
+}
+
 void PoolState::apply(ByteView encoded) {
   pb::PoolChange change;
   ensure(change.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())),
@@ -48,6 +53,15 @@ void PoolState::apply(ByteView encoded) {
     case pb::PoolChange::kFence:
       if (is_retired(OwnerId{change.fence().owner()})) return;
       fences_[OwnerId{change.fence().owner()}] = Epoch{change.fence().epoch()};
+      return;
+    case pb::PoolChange::kProgress: {
+      if (is_retired(OwnerId{change.progress().owner()})) return;
+      DiskMark& mark = progress_[OwnerId{change.progress().owner()}];
+      mark = std::max(mark, decode(change.progress().mark()));
+      return;
+    }
+    case pb::PoolChange::kPairings:
+      pairings_ = change.pairings();
       return;
     case pb::PoolChange::kMember:
       members_[PoolNodeId{change.member().id()}] = change.member();
@@ -97,6 +111,7 @@ void PoolState::retire_host(uint32_t host) {
   std::erase_if(catalogs_, is_its);
   std::erase_if(allowances_, is_its);
   std::erase_if(fences_, is_its);
+  std::erase_if(progress_, is_its);
 }
 
 void PoolState::begin_dump() { dumped_ = {}; }
@@ -104,6 +119,7 @@ void PoolState::begin_dump() { dumped_ = {}; }
 std::optional<Bytes> PoolState::next_dump_piece() {
   if (!std::exchange(dumped_.standing, true)) return pool_change::standing(standing_);
   if (!std::exchange(dumped_.complete, true)) return pool_change::complete_since(complete_since_);
+  if (!std::exchange(dumped_.pairings, true)) return pool_change::pairings(pairings_);
   if (const auto* next = step(members_, dumped_.member)) return pool_change::member(next->second);
   const auto host = dumped_.retired_host ? retired_hosts_.upper_bound(*dumped_.retired_host)
                                          : retired_hosts_.begin();
@@ -113,6 +129,9 @@ std::optional<Bytes> PoolState::next_dump_piece() {
   }
   if (const auto* next = step(fences_, dumped_.fence)) {
     return pool_change::fence(next->first, next->second);
+  }
+  if (const auto* next = step(progress_, dumped_.progress)) {
+    return pool_change::progress(next->first, next->second);
   }
   if (const auto* next = step(allowances_, dumped_.allowance)) {
     return pool_change::allowance(next->first, next->second);
@@ -139,7 +158,7 @@ void PoolState::resume_dump(ByteView piece) {
 
 uint64_t PoolState::dump_bytes() const {
   const uint64_t entries = 1 + segments_.size() + catalogs_.size() + allowances_.size() +
-                           fences_.size() + retired_hosts_.size();
+                           fences_.size() + retired_hosts_.size() + progress_.size();
   return entries * kBytesPerEntry + blocks_ * kBytesPerBlock + catalog_bytes_ +
          members_.size() * kBytesPerMember;
 }

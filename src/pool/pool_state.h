@@ -28,6 +28,7 @@ class PoolState : public Journaled {
   const std::map<OwnerId, HeldCatalog>& catalogs() const { return catalogs_; }
   const std::map<OwnerId, Allowance>& allowances() const { return allowances_; }
   const std::map<OwnerId, Epoch>& fences() const { return fences_; }
+  const pb::Pairings& pairings() const { return pairings_; }
   const std::map<PoolNodeId, pb::PoolMember>& members() const { return members_; }
   const std::set<uint32_t>& retired_hosts() const { return retired_hosts_; }
   pb::Standing standing() const { return standing_; }
@@ -36,6 +37,7 @@ class PoolState : public Journaled {
 
   const HeldCatalog& catalog_of(OwnerId owner) const;  // An empty one if there is none.
   bool is_retired(OwnerId owner) const { return retired_hosts_.contains(host_of(owner)); }
+  DiskMark progress_of(OwnerId owner) const;
   bool proves_dead(SegmentKey key) const { return catalog_of(key.owner).proves_dead(key.name); }
 
   // Set after the replay.
@@ -57,6 +59,8 @@ class PoolState : public Journaled {
   std::map<OwnerId, HeldCatalog> catalogs_;
   std::map<OwnerId, Allowance> allowances_;
   std::map<OwnerId, Epoch> fences_;
+  std::map<OwnerId, DiskMark> progress_;
+  pb::Pairings pairings_;
   std::map<PoolNodeId, pb::PoolMember> members_;
   std::set<uint32_t> retired_hosts_;
   pb::Standing standing_ = pb::WHOLE;
@@ -70,9 +74,11 @@ class PoolState : public Journaled {
   struct Dumped {
     bool standing = false;
     bool complete = false;
+    bool pairings = false;
     std::optional<PoolNodeId> member;
     std::optional<uint32_t> retired_host;
     std::optional<OwnerId> fence;
+    std::optional<OwnerId> progress;
     std::optional<OwnerId> allowance;
     std::optional<OwnerId> catalog;
     std::optional<SegmentKey> segment;

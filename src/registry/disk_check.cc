@@ -7,10 +7,9 @@
 namespace tierswap {
 namespace {
 
-constexpr Duration kPublishEvery = 1s;
+// With the time that a write takes, the recorded mark is then at most a second old.
+constexpr Duration kPublishEvery = 750ms;
 constexpr Duration kRetryAfter = 100ms;
-
-DiskMark mark_in(const pb::DiskRecord& record) { return {record.incarnation(), record.commits()}; }
 
 void set_mark(pb::DiskRecord& record, DiskMark mark) {
   record.set_incarnation(mark.incarnation);
@@ -22,19 +21,11 @@ void set_mark(pb::DiskRecord& record, DiskMark mark) {
 DiskCheck::DiskCheck(Machine machine, Journal& journal, std::string disk_name)
     : machine_(machine), journal_(journal), registry_(machine.etcd), name_(std::move(disk_name)) {}
 
-Task<bool> DiskCheck::suspects_loss() {
-  if (const auto witnessed = machine_.witness.read()) co_return journal_.mark() < *witnessed;
-  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryAfter))) {
-    const auto record = co_await registry_.disk(name_);
-    if (record) co_return journal_.mark() < mark_in(*record);
-  }
-}
-
 Task<DiskVerdict> DiskCheck::examine(uint32_t above) {
   publisher_.reset();  // It would take our own new incarnation for a successor's.
   const DiskMark disk = journal_.mark();
   const std::optional<DiskMark> witnessed = machine_.witness.read();
-  vouched_ = witnessed && disk >= *witnessed && disk.incarnation > above;
+  vouched_ = witnessed && disk >= *witnessed && disk >= evidence_ && disk.incarnation > above;
   const DiskVerdict verdict =
       vouched_ ? DiskVerdict{.incarnation = disk.incarnation} : co_await take_incarnation(above);
   incarnation_ = verdict.incarnation;
@@ -49,7 +40,7 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
   for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryAfter))) {
     const auto record = co_await registry_.disk(name_);
     if (!record) continue;
-    const DiskMark furthest = std::max({disk, witnessed, mark_in(*record)});
+    const DiskMark furthest = std::max({disk, witnessed, evidence_, mark_in(*record)});
     const bool lost_data = disk < furthest && furthest != precaution;
     const uint32_t issued = std::max({record->issued(), furthest.incarnation, above}) + 1;
 
@@ -71,7 +62,7 @@ Task<> DiskCheck::confirm(bool insist) {
   while ((insist || !vouched_) && !co_await publish_mark()) {
     co_await machine_.loop.sleep(machine_.loop.jitter(kRetryAfter));
   }
-  publisher_.emplace().spawn(keep_publishing());
+  publish_in_background();
 }
 
 Task<> DiskCheck::keep_publishing() {
@@ -97,12 +88,14 @@ Task<bool> DiskCheck::publish_mark(int retries) {
   // A record that went backwards is simply overtaken.
   pb::DiskRecord desired = *record;
   desired.set_issued(incarnation_);
-  desired.set_complete_since(std::max(complete_since(), record->complete_since()));
+  add_to_record(desired);
+  published_ = mark_in(*record);
   set_mark(desired, disk);
   if (desired.SerializeAsString() == record->SerializeAsString()) co_return true;
   const Result<> swapped = co_await registry_.swap_disk(name_, *record, desired);
   if (failed_with(swapped, Code::conflict) && retries > 0)
     co_return co_await publish_mark(retries - 1);
+  if (swapped) published_ = disk;
   co_return swapped.has_value();
 }
 

@@ -20,10 +20,10 @@ class DiskCheck {
   DiskCheck(Machine machine, Journal& journal, std::string disk_name);
 
   // What a pool node's disk says, which is put back if the registry forgets it.
-  std::function<uint32_t()> complete_since = [] { return 0; };
+  std::function<void(pb::DiskRecord&)> add_to_record = [](pb::DiskRecord&) {};
 
-  // Whether the evidence so far is against the disk. Unlike examine(), it leaves no trace.
-  Task<bool> suspects_loss();
+  // Tells it of a mark that the disk is known to have reached, from another source.
+  void add_evidence(DiskMark mark) { evidence_ = std::max(evidence_, mark); }
 
   // If the witness vouches for the disk, keeps the incarnation and needs no registry. Otherwise
   // waits for the registry, and takes a new incarnation, which is also above `above`. It may be
@@ -34,6 +34,11 @@ class DiskCheck {
   // the node as soon as another process has taken a later incarnation. With `insist`, it waits
   // for the registry even if the witness has vouched.
   Task<> confirm(bool insist = false);
+  // The same without any wait, on an operator's word.
+  void publish_in_background() { publisher_.emplace().spawn(keep_publishing()); }
+
+  // The furthest mark that this process has seen the registry hold.
+  DiskMark published() const { return published_; }
 
  private:
   Task<DiskVerdict> take_incarnation(uint32_t above);
@@ -45,6 +50,8 @@ class DiskCheck {
   Registry registry_;
   std::string name_;
   uint32_t incarnation_ = 0;
+  DiskMark evidence_;
+  DiskMark published_;
   bool vouched_ = false;
   std::optional<Scope> publisher_;
 };

@@ -86,14 +86,38 @@ Task<Result<>> erase(KeyValue& etcd, std::string key) {
   return update(etcd, std::move(key), [](const Value& /*present*/) { return Value(); });
 }
 
-// A disk's record that says nothing is not created.
-Result<Value> stored_form(const std::string& key, const pb::DiskRecord& record,
+// A record that says nothing is not created.
+Result<Value> stored_form(const std::string& key, const google::protobuf::Message& record,
                           const Value& present) {
   if (!present && record.ByteSizeLong() == 0) return Value();
   return to_json(key, record, present);
 }
 
+// For both, an absent record is one that says nothing.
+template <class Record>
+Task<Result<Record>> read_record(KeyValue& etcd, std::string key) {
+  const Result<Value> found = co_await etcd.get(key);
+  if (!found) co_return fail(found);
+  co_return from_json<Record>(key, found->value_or("{}"));
+}
+
+template <class Record>
+Task<Result<>> update_record(KeyValue& etcd, std::string key, std::function<void(Record&)> change) {
+  co_return co_await update(etcd, key, [&](const Value& present) -> Result<Value> {
+    auto record = from_json<Record>(key, present.value_or("{}"));
+    if (!record) return fail(record);
+    change(*record);
+    return stored_form(key, *record, present);
+  });
+}
+
 }  // namespace
+
+uint64_t handed_over_below(const pb::DiskRecord& record, PoolNodeId partner) {
+  const auto found = std::ranges::find(record.handed_over(), std::to_underlying(partner),
+                                       &pb::DiskRecord::HandOver::partner);
+  return found == record.handed_over().end() ? 0 : found->below_term();
+}
 
 Task<Result<std::vector<pb::HostRecord>>> Registry::hosts() {
   return records_in_order<pb::HostRecord>(etcd_, "hosts/", &pb::HostRecord::id);
@@ -178,7 +202,7 @@ Task<Result<>> Registry::erase_host(uint32_t host) {
     const Result<> erased = co_await erase_vm(vm);
     if (!erased && !failed_with(erased, Code::conflict)) co_return erased;
   }
-  for (const char* folder : {"owned/", "disks/"}) {
+  for (const char* folder : {"owned/", "disks/", "refusals/"}) {
     const auto listed = co_await etcd_.list(folder + host_name(host) + "/");
     if (!listed) co_return fail(listed);
     for (const auto& [key, value] : *listed) {
@@ -250,24 +274,40 @@ Task<Result<>> Registry::erase_vm(pb::VmSpec vm) {
 }
 
 Task<Result<pb::DiskRecord>> Registry::disk(std::string name) {
-  const std::string key = "disks/" + name;
-  const Result<Value> found = co_await etcd_.get(key);
-  if (!found) co_return fail(found);
-  co_return from_json<pb::DiskRecord>(key, found->value_or("{}"));
+  return read_record<pb::DiskRecord>(etcd_, "disks/" + name);
 }
 
 Task<Result<std::map<std::string, pb::DiskRecord>>> Registry::disks() {
   return records_under<pb::DiskRecord>(etcd_, "disks/");
 }
 
+Task<Result<std::map<PoolNodeId, pb::DiskRecord>>> Registry::pool_disks() {
+  auto by_number = co_await records_under<pb::DiskRecord>(etcd_, "disks/pool/");
+  if (!by_number) co_return fail(by_number);
+  std::map<PoolNodeId, pb::DiskRecord> records;
+  for (auto& [number, record] : *by_number) {
+    if (const auto node = node_named("pool/" + number)) records.emplace(*node, std::move(record));
+  }
+  co_return records;
+}
+
+Task<Result<>> Registry::update_disk(std::string name,
+                                     std::function<void(pb::DiskRecord&)> change) {
+  return update_record(etcd_, "disks/" + name, std::move(change));
+}
+
 Task<Result<>> Registry::put_floor(OwnerId owner, uint64_t bytes) {
-  const std::string key = "disks/" + disk_name(owner);
-  return update(etcd_, key, [key, bytes](const Value& present) -> Result<Value> {
-    auto record = from_json<pb::DiskRecord>(key, present.value_or("{}"));
-    if (!record) return fail(record);
-    record->set_floor_bytes(bytes);
-    return stored_form(key, *record, present);
-  });
+  return update_disk(disk_name(owner),
+                     [bytes](pb::DiskRecord& record) { record.set_floor_bytes(bytes); });
+}
+
+Task<Result<pb::RefusalRecord>> Registry::refusals(OwnerId owner) {
+  return read_record<pb::RefusalRecord>(etcd_, "refusals/" + disk_name(owner));
+}
+
+Task<Result<>> Registry::update_refusals(OwnerId owner,
+                                         std::function<void(pb::RefusalRecord&)> change) {
+  return update_record(etcd_, "refusals/" + disk_name(owner), std::move(change));
 }
 
 // etcd compares text. The first try supposes that this build wrote it, which saves a read. If

@@ -2,6 +2,7 @@
 // page's path.
 //
 //   hosts/3  pool/0  disks/host/3/0  vms/NAME    the records of format/registry.proto, as JSON
+//   refusals/host/3/0                            see host/pool/refusal_log.h
 //   owned/host/3/0/NAME                          says which of vms/ an owner need look at
 //   retired/host/3  retired/pool/0               written only by an operator, and never erased
 #pragma once
@@ -21,6 +22,12 @@ struct Roster {
   std::vector<pb::PoolMember> pool_members;  // By id. Every retired one is LEFT.
   std::set<std::string> retired;             // Hosts and pool nodes, by name.
 };
+inline DiskMark mark_in(const pb::DiskRecord& record) {
+  return {record.incarnation(), record.commits()};
+}
+
+// Of a pool node's record; see manager/pairings.h.
+uint64_t handed_over_below(const pb::DiskRecord& record, PoolNodeId partner);
 
 class Registry {
  public:
@@ -53,6 +60,12 @@ class Registry {
   Task<Result<std::map<std::string, pb::DiskRecord>>> disks();
   Task<Result<>> put_floor(OwnerId owner, uint64_t bytes);  // Into its disk's record.
   Task<Result<>> swap_disk(std::string name, pb::DiskRecord expected, pb::DiskRecord desired);
+  Task<Result<>> update_disk(std::string name, std::function<void(pb::DiskRecord&)> change);
+  Task<Result<std::map<PoolNodeId, pb::DiskRecord>>> pool_disks();
+
+  // An absent record has no entries.
+  Task<Result<pb::RefusalRecord>> refusals(OwnerId owner);
+  Task<Result<>> update_refusals(OwnerId owner, std::function<void(pb::RefusalRecord&)> change);
 
  private:
   Task<Result<>> write_vm(pb::VmSpec vm, bool is_new);

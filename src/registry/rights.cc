@@ -44,6 +44,10 @@ bool may_swap(std::string_view node, std::string_view key, const Value& before,
                after, [&](const auto& host) { return host_name(host.id()) == node; });
   }
   if (!node.starts_with("host/")) return false;
+  if (folder == "refusals/") {
+    return owns_disk(node, rest) &&
+           is_absent_or<pb::RefusalRecord>(after, [](auto&) { return true; });
+  }
   if (folder == "owned/") return rest.starts_with(std::string(node) + "/");
 
   // Any host may take a free name. The swap fails unless `before` is what the key really holds.

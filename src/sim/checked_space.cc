@@ -12,6 +12,7 @@ CheckedSpace::~CheckedSpace() {
 
 VmModel::Page& CheckedSpace::touch(PageNo page) {
   model_.pages.at(page).anchored = false;  // Even a read may start a move.
+  ++model_.pages[page].requests;
   return model_.pages[page];
 }
 
@@ -63,12 +64,20 @@ Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time dea
   const Stamp stamp = stamp_of(contents);
   const Duration patience = deadline - loop_.now();
   model_.on_access(page, stamp == kZeros ? Access::free : Access::overwrite);
+  VmModel::Page& model = model_.pages.at(page);
+  const bool was_anchored = model.anchored;
   const PageModel::Ticket ticket = touch(page).begin(stamp);
-  const Deferred end([&] { touch(page).abandon(ticket); });
+  const uint64_t requests = model.requests;
+  bool stays_anchored = false;
+  const Deferred end([&] {
+    touch(page).abandon(ticket);
+    model.anchored = stays_anchored;
+  });
   spdlog::trace("{} page {} is sent {:x}", model_.spec.name(), page, stamp);
 
   const Result<> answer = co_await space_.swap_out(page, std::move(contents), deadline);
   spdlog::trace("{} page {} {} {:x}", model_.spec.name(), page, answer ? "took" : "refused", stamp);
+  stays_anchored = !answer && was_anchored && model.requests == requests && !spec().is_memory();
   if (answer) {
     touch(page).acknowledge(ticket);
   } else if (stamp != kZeros) {

@@ -19,6 +19,7 @@ class Host final : public Node {
   MoveWatch& moves() { return daemon_->moves; }  // Likewise.
   std::string waiting_for() const { return daemon_ ? daemon_->shard.status().waiting_for() : ""; }
 
+  pb::Remedy remedy() const { return daemon_ ? daemon_->shard.status().remedy() : pb::NO_REMEDY; }
   uint64_t most_bytes_stored() const;  // By the model, records and their summaries included.
 
   // These are carried out when the daemon can. None is tried again after a refusal. A VM whose

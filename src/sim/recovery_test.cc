@@ -57,6 +57,150 @@ TEST(RecoveryTraps, ARefusedWriteNeverComesBackAndItsPageReturnsToTheCatalog) {
   EXPECT_TRUE(scene.world.run(scene.vm().space()->swap_in(page, Need::read)));
 }
 
+// Each case cuts the host off one message later, so that its catalog is in turn unsent, on one
+// node, and on both without the host having heard so.
+TEST(RecoveryTraps, ARefusedWriteCostsNothingThoughTheDiskIsLostBeforeThePoolIsBack) {
+  uint32_t refused = 0;
+  for (Duration delay = 0us; delay < 3ms; delay += 100us) {
+    Scene scene;
+    const PageNo page = scene.pages_where(&Place::in_pool).front();
+    scene.world.loop.at(scene.world.now() + delay, [&] { scene.cut_host_off(); });
+    if (scene.world.run(scene.write(page))) continue;
+    ++refused;
+    scene.world.run_for(3ms);
+    ASSERT_TRUE(scene.vm().model.pages[page].anchored);
+    scene.replace_disk(scene.host);
+    scene.heal_and_read();
+  }
+  EXPECT_GT(refused, 2);
+}
+
+TEST(RecoveryTraps, AWriteThatComesAfterThePoolHasGoneIsRefusedWithoutTheRegistry) {
+  Scene scene;
+  const PageNo page = scene.pages_where(&Place::in_pool).front();
+  scene.world.etcd.down = true;
+  scene.node(0).computer().process.pause();
+  scene.node(1).computer().process.pause();
+  EXPECT_TRUE(failed_with(scene.world.run(scene.write(page)), Code::no_space));
+  scene.replace_disk(scene.host);
+  scene.node(0).computer().process.resume();
+  scene.node(1).computer().process.resume();
+  scene.world.etcd.down = false;
+  scene.heal_and_read();
+}
+
+TEST(RecoveryTraps, PagesThatCannotBeProvedCurrentStayUntilAnOperatorDiscardsThem) {
+  Scene scene;
+  scene.host.kill();
+  scene.node(0).kill();
+  scene.replace_disk(scene.node(1));
+  scene.replace_disk(scene.node(0));
+  scene.replace_disk(scene.host);
+  const uint64_t held = scene.node(2).status().used_bytes();
+  ASSERT_GT(held, 0);
+  EXPECT_FALSE(scene.host_comes_back());
+  EXPECT_EQ(scene.host.remedy(), pb::DISCARD_PAGES);
+  uint64_t held_now = 0;
+  for (size_t i = 0; i < 3; ++i) held_now += scene.node(i).status().used_bytes();
+  EXPECT_GE(held_now, 2 * held);
+  EXPECT_FALSE(scene.host.shard().override_start(pb::TRUST_DISK));
+  EXPECT_TRUE(scene.host.shard().override_start(pb::DISCARD_PAGES));
+  ASSERT_TRUE(scene.host_comes_back());
+  EXPECT_TRUE(scene.pages_where(&Place::in_pool).empty());
+  scene.heal_and_read();
+}
+
+TEST(RecoveryTraps, ARecoveryWaitsForSegmentsThatNoNodeCanReadJustNow) {
+  Scene scene;
+  const size_t in_pool = scene.pages_where(&Place::in_pool).size();
+  for (size_t i = 0; i < 3; ++i) scene.node(i).computer().disk.reads_fail = true;
+  scene.replace_disk(scene.host);
+  EXPECT_TRUE(
+      scene.world.run_until([&] { return scene.host.remedy() == pb::DISCARD_PAGES; }, 120s));
+  for (size_t i = 0; i < 3; ++i) scene.node(i).computer().disk.reads_fail = false;
+  scene.heal_and_read();
+  EXPECT_EQ(scene.pages_where(&Place::in_pool).size(), in_pool);
+}
+
+TEST(RecoveryTraps, ThePoolExposesADiskFromWithinAnOutageOfTheRegistry) {
+  for (const bool reboots : {true, false}) {
+    Scene scene;
+    scene.world.etcd.down = true;
+    const Image old = scene.host.computer().disk.durable();
+    const auto witnessed = scene.host.computer().witness.mark;
+    ASSERT_GT(scene.write_all(scene.pages_where(&Place::is_local)), 0);
+    scene.world.run_for(1s);
+    scene.node(0).kill();
+    scene.replace_disk(scene.host, old);
+    if (!reboots) scene.host.computer().witness.mark = witnessed;
+    EXPECT_FALSE(scene.host_comes_back());
+    EXPECT_EQ(scene.host.remedy(), pb::NO_REMEDY);
+    scene.world.etcd.down = false;
+    scene.heal_and_read();
+  }
+}
+
+TEST(RecoveryTraps, NodesThatJoinWhileAHostIsDownLearnHowFarItCame) {
+  Scene scene;
+  scene.world.etcd.down = true;
+  const Image old = scene.host.computer().disk.durable();
+  ASSERT_GT(scene.write_all(scene.pages_where(&Place::is_local)), 0);
+  scene.world.run_for(1s);
+  scene.host.lose_power();
+  scene.world.etcd.down = false;
+  for (int i = 0; i < 4; ++i) scene.cluster.add_pool_node().start();
+  scene.world.run_for(3s);
+  for (size_t i = 0; i < 3; ++i) scene.node(i).kill();
+  scene.replace_disk(scene.host, old);
+  EXPECT_FALSE(scene.host_comes_back());
+  scene.heal_and_read();
+}
+
+TEST(RecoveryTraps, AfterARebootAHostNeedsAMajorityOfThePoolOrAnOperator) {
+  Scene scene;
+  for (int i = 0; i < 2; ++i) scene.cluster.add_pool_node().start();
+  scene.world.run_for(10s);
+  const auto reboot = [&] {
+    scene.host.lose_power();
+    scene.host.start();
+    return scene.host_comes_back();
+  };
+  scene.node(0).kill();
+  scene.node(1).kill();
+  EXPECT_TRUE(reboot());
+  scene.node(2).kill();
+  EXPECT_FALSE(reboot());
+  scene.world.etcd.down = true;
+  EXPECT_FALSE(reboot());
+  EXPECT_TRUE(scene.host.shard().override_start(pb::TRUST_DISK));
+  EXPECT_TRUE(scene.host_comes_back());
+  scene.world.etcd.down = false;
+  scene.heal_and_read();
+}
+
+// The old daemon reaches just the two nodes that its successor could not fence.
+TEST(RecoveryTraps, ADoubleThatReachesAMinorityDeletesNothing) {
+  for (size_t spared = 0; spared < 3; ++spared) {
+    Scene scene;
+    for (int i = 0; i < 2; ++i) scene.cluster.add_pool_node().start();
+    scene.world.run_for(10s);
+    Computer& old = scene.host.leave_double();
+    old.etcd.cut_off = true;
+    for (size_t i = 0; PoolServer * server : scene.cluster.pool()) {
+      const bool is_unfenced = i < 3 && i != spared;
+      scene.world.fabric.cut(is_unfenced ? scene.host.computer().port : old.port,
+                             server->computer().port);
+      ++i;
+    }
+    scene.host.start();
+    ASSERT_TRUE(scene.host_comes_back());
+    old.process.resume();
+    scene.world.run_for(10s);
+    old.kill();
+    scene.heal_and_read();
+  }
+}
+
 TEST(RecoveryTraps, ADeletedSegmentOnAReturningDiskStaysDead) {
   for (size_t i = 0; i < 3; ++i) {
     Scene scene;

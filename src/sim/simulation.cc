@@ -45,6 +45,13 @@ void Simulation::run() {
     read_everything();
     if (!restores_etcd) ++i;  // Such a storm loses no disk, so it takes no other's place.
   }
+  if (world.random().chance(0.15)) {
+    fill();
+    anchor();
+    storm.lose_disks_in_turn();
+    heal();
+    read_everything();
+  }
   fill();
   expect_fresh_marks();
   read_without_one_pool_node();
@@ -118,6 +125,7 @@ void Simulation::heal() {
   Time well_since = world.now();
   Time help_at = world.now() + kHelpAfter;
   await("heal", [&] {
+    discard_unprovable_pages();
     const std::string found = ailment(cluster);
     if (!found.empty()) well_since = world.now();
     if (!found.empty() && world.now() > help_at) {
@@ -142,6 +150,17 @@ void Simulation::make_room_if_exhausted() {
     for (size_t i = 0; const auto& [name, tenant] : host.tenants) {
       if (i++ % 4 != 3) host.order_removal(name);
     }
+  }
+}
+
+// A host that asks for this although the faults have spared the proof is left to wait, which fails
+// the run.
+void Simulation::discard_unprovable_pages() {
+  if (!cluster.pool_may_have_lost_pages()) return;
+  for (Host& host : cluster.hosts) {
+    if (host.remedy() != pb::DISCARD_PAGES) continue;
+    rare_path<"sim: an operator discards pages that cannot be proved current">();
+    std::ignore = host.shard().override_start(pb::DISCARD_PAGES);
   }
 }
 

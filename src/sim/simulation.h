@@ -31,6 +31,7 @@ class Simulation {
   void order(Duty duty);
   void await(const char* goal, const std::function<std::string()>& obstacle);
   void make_room_if_exhausted();
+  void discard_unprovable_pages();
   void expect_fresh_marks();
   void read_without_one_pool_node();
   void remove_vms();

@@ -22,8 +22,10 @@ enum class Access : uint8_t { swap_in, overwrite, free };
 
 struct VmModel {
   struct Page : PageModel {
-    // Seen at rest in the pool, and not asked for since. It must outlast the host's disk.
+    // Seen at rest in the pool, and not asked for since but by a write that was refused. It must
+    // outlast the host's disk.
     bool anchored = false;
+    uint64_t requests = 0;
   };
 
   VmModel(pb::VmSpec vm, Excuses& host_excuses)

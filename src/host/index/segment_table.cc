@@ -52,13 +52,20 @@ void SegmentTable::strike(Place place) {
   set_bit(change(place.segment()).current, place.slot(), false);
 }
 
-void SegmentTable::withhold(Place place) { change(place.segment()).withheld.insert(place.slot()); }
+void SegmentTable::withhold(Place place) {
+  ++withholdings_;
+  ++change(place.segment()).withheld[place.slot()].changes;
+}
 
-void SegmentTable::stop_withholding(Serial name, uint32_t slot) {
+bool SegmentTable::stop_withholding(Serial name, uint32_t slot) {
+  --withholdings_;
   Segment* segment = find(name);
-  if (!segment) return;
-  segment->withheld.erase(segment->withheld.find(slot));
+  if (!segment) return false;
+  Segment::Withheld& withheld = segment->withheld.at(slot);
+  const bool was_omitted = withheld.was_omitted;
+  if (--withheld.changes == 0) segment->withheld.erase(slot);
   if (test_bit(segment->current, slot)) change(by_name_.at(name));
+  return was_omitted;
 }
 
 Segment& SegmentTable::change(SegmentHandle handle) {

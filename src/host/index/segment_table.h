@@ -10,15 +10,20 @@
 namespace tierswap {
 
 struct Segment {
+  struct Withheld {
+    uint32_t changes = 0;      // That are waiting to change the slot's page.
+    bool was_omitted = false;  // A catalog has been made without the slot.
+  };
+
   Serial name;
   uint32_t bytes = 0;
   uint32_t slots = 0;
 
   // The rest is worked out again after a restart.
   uint32_t live_bytes = 0;
-  Bytes current;                     // Slots that the table points to, and is not about to leave.
-  std::multiset<uint32_t> withheld;  // Slots that a waiting change wants out of the catalog.
-  std::vector<PoolNodeId> holders;   // A hint.
+  Bytes current;  // Slots that the table points to, and is not about to leave.
+  std::map<uint32_t, Withheld> withheld;  // Slots that a waiting change wants out of the catalog.
+  std::vector<PoolNodeId> holders;        // A hint.
   Time demoted_at = Time::min();
 };
 
@@ -43,7 +48,9 @@ class SegmentTable {
   // For good: a change that takes the page out of the pool has gone to the journal.
   void strike(Place place);
   void withhold(Place place);
-  void stop_withholding(Serial name, uint32_t slot);  // It may have been erased meanwhile.
+  // The segment may have been erased meanwhile. Returns whether a catalog has left the slot out.
+  bool stop_withholding(Serial name, uint32_t slot);
+  bool withholds_any() const { return withholdings_ > 0; }
 
   // The names of segments that were added, changed or erased since the last call.
   std::set<Serial> take_changes() { return std::exchange(changes_, {}); }
@@ -56,6 +63,7 @@ class SegmentTable {
   std::map<SegmentHandle, Segment> segments_;
   std::map<Serial, SegmentHandle> by_name_;
   uint32_t last_handle_ = 0;
+  uint64_t withholdings_ = 0;
   uint64_t bytes_ = 0;
   uint64_t live_bytes_ = 0;
   std::set<Serial> changes_;

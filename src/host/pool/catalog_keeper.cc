@@ -3,30 +3,38 @@
 #include "base/rare_path.h"
 #include "format/bitmap.h"
 #include "format/serial.h"
+#include "io/gather.h"
 
 namespace tierswap {
 namespace {
 
 constexpr Duration kRetryPause = 20ms;
+// For this long, an acknowledged catalog shows that its keepers can be reached.
+constexpr Duration kAnswerHoldsFor = 1ms;
 constexpr uint64_t kSlowestBytesPerSecond = 16 * kMiB;
 
-void describe(const Segment& segment, pb::Catalog::Segment& entry) {
+void describe(Segment& segment, pb::Catalog::Segment& entry) {
   *entry.mutable_name() = encode(segment.name);
   entry.set_bytes(segment.bytes);
   entry.set_slots(segment.slots);
   entry.set_current(segment.current);
-  for (const uint32_t slot : segment.withheld) set_bit(*entry.mutable_current(), slot, false);
+  for (auto& [slot, withheld] : segment.withheld) {
+    set_bit(*entry.mutable_current(), slot, false);
+    withheld.was_omitted = true;
+  }
 }
 
 }  // namespace
 
 CatalogKeeper::CatalogKeeper(Loop& loop, PoolLinks& links, Uploader& uploader,
-                             SegmentTable& segments, Stage& stage)
+                             SegmentTable& segments, Stage& stage, ProgressRecorder& progress)
     : loop_(loop),
       links_(links),
       uploader_(uploader),
       segments_(segments),
       stage_(stage),
+      progress_(progress),
+      refusals_(loop, links.registry(), links.owner()),
       blockage_(loop),
       published_(loop) {
   scope_.spawn(watch_nodes());
@@ -43,6 +51,19 @@ Task<bool> CatalogKeeper::publish(Hold hold) {
     co_await published_.wait(end);
   }
   co_return true;
+}
+
+Task<> CatalogKeeper::await_first() {
+  while (!has_published()) co_await published_.wait();
+}
+
+Task<> CatalogKeeper::undo(Withholding& withholding) {
+  std::vector<SlotName> omitted = withholding.release();
+  if (!omitted.empty()) {
+    stale_ = true;
+    segments_.changed().notify();
+  }
+  return refusals_.restore(std::move(omitted), {links_.epoch(), made_});
 }
 
 // A node with a new incarnation may have lost data. A new catalog ends any doubt about it.
@@ -67,11 +88,16 @@ Task<> CatalogKeeper::keep_publishing() {
 
     std::vector<Serial> emptied;
     const Time began = loop_.now();
-    stale_ = false;
-    const Result<> stored = co_await send(make_update(emptied));
-    keepers_have_last_ = stored.has_value();
+    bool stored = co_await keepers_answer();
+    if (stored) {
+      stale_ = false;
+      stored = (co_await send(make_update(emptied))).has_value();
+    }
+    keepers_have_last_ = stored;
     if (stored) {
       acknowledged_ = made_;
+      acknowledged_at_ = loop_.now();
+      refusals_.note_acknowledged({links_.epoch(), made_});
       blockage_.note_progress();
       published_.notify();
       if (!emptied.empty()) scope_.spawn(retire(std::move(emptied)));
@@ -82,6 +108,24 @@ Task<> CatalogKeeper::keep_publishing() {
       co_await loop_.sleep(began + loop_.jitter(kRetryPause) - loop_.now());
     }
   }
+}
+
+// Once a catalog has left a slot out, the change cannot be refused until the pool or the registry
+// has heard of the refusal. So no such catalog is sent to nodes that may have been silent all
+// along.
+Task<bool> CatalogKeeper::keepers_answer() {
+  if (!segments_.withholds_any() || loop_.now() <= acknowledged_at_ + kAnswerHoldsFor)
+    co_return true;
+  pb::Request ping;
+  ping.mutable_ping();
+  const Duration timeout = patience_.get();
+  std::vector<Task<pb::Reply>> calls;
+  for (const Link& keeper : keepers_)
+    calls.push_back(links_.call(keeper, &PoolLink::writes, ping, timeout));
+  const std::vector<pb::Reply> replies = co_await gather(std::move(calls));
+  const bool answered = outcome(replies[0]) && outcome(replies[1]);
+  if (!answered) patience_.note_answer(timeout);
+  co_return answered;
 }
 
 // Overwrites wait for this, so it does not wait until a node is known to be silent. Each time that
@@ -102,7 +146,10 @@ Task<Result<>> CatalogKeeper::send(pb::CatalogUpdate update) {
 // Stays with a pair while it works, since a new pair needs the whole catalog. The new one avoids
 // the old, one of which may be dead.
 bool CatalogKeeper::choose_keepers() {
-  if (keepers_have_last_ && keepers_[0]->takes_writes() && keepers_[1]->takes_writes()) return true;
+  const auto is_fit = [this](const Link& it) {
+    return it->takes_writes() && links_.find(it->id()) == it;
+  };
+  if (keepers_have_last_ && std::ranges::all_of(keepers_, is_fit)) return true;
   keepers_have_last_ = false;
   std::multimap<std::pair<bool, uint64_t>, Link> ranked;
   for (const Link& link : links_.writable()) {
@@ -130,7 +177,7 @@ pb::CatalogUpdate CatalogKeeper::make_update(std::vector<Serial>& emptied) {
   if (has_published()) *catalog.mutable_horizon() = encode(uploader_.horizon());
   catalog.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
   for (const Serial name : names) {
-    if (const Segment* segment = segments_.find(name)) {
+    if (Segment* segment = segments_.find(name)) {
       describe(*segment, *catalog.add_segments());
       if (segment->live_bytes == 0) emptied.push_back(name);
     } else {
@@ -140,11 +187,14 @@ pb::CatalogUpdate CatalogKeeper::make_update(std::vector<Serial>& emptied) {
   return update;
 }
 
-// No page can come to point into an empty segment, so it is still empty.
+// No page can come to point into an empty segment, so it is still empty. An earlier copy of this
+// disk may point into it though, so first that copy must be barred from serving.
 Task<> CatalogKeeper::retire(std::vector<Serial> emptied) {
   std::erase_if(emptied, [&](Serial name) {
     return !segments_.find(name) || !retiring_.insert(name).second;
   });
+  if (emptied.empty()) co_return;
+  co_await progress_.record();
   pb::HostChange change;
   for (const Serial name : emptied) {
     change.add_segments_retired(std::to_underlying(segments_.by_name().at(name)));

@@ -9,12 +9,12 @@ namespace tierswap {
 // The parts that change the pool. They go by the segment table, so they start only once it is
 // whole.
 struct PoolClient {
-  PoolClient(Loop& loop, PoolLinks& links, Index& index, Stage& stage, ShardStats& stats,
-             uint64_t segment_bytes, uint64_t floor_bytes)
+  PoolClient(Loop& loop, PoolLinks& links, ProgressRecorder& progress, Index& index, Stage& stage,
+             ShardStats& stats, uint64_t segment_bytes, uint64_t floor_bytes)
       : credit(loop, links, stats, segment_bytes, floor_bytes),
         room(loop, links),
         uploader(loop, links, credit, room),
-        catalog(loop, links, uploader, index.segments(), stage),
+        catalog(loop, links, uploader, index.segments(), stage, progress),
         surveyor(loop, links, room, uploader, catalog, index.segments()),
         reader(loop, links, index.segments(), stats) {}
 

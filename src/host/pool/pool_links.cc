@@ -90,6 +90,7 @@ Task<bool> PoolLinks::refresh() {
 void PoolLinks::adopt(const pb::HostChange::Members& members) {
   std::vector<Link> links;
   for (const auto& member : members.members()) {
+    if (member.retired()) note_incarnation(member.id(), kRetiredIncarnation);
     if (member.state() == pb::PoolMember::LEFT) continue;
     Link link = find(PoolNodeId{member.id()});
     if (!link || link->member.address() != member.address()) {

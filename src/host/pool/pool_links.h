@@ -30,6 +30,9 @@ using Link = std::shared_ptr<PoolLink>;
 inline constexpr Duration kLeastWritePatience = 20ms;
 inline constexpr Duration kWriteTimeout = 10s;
 
+// In place of a retired node's incarnation, this tells a recovery that no later catalog went there.
+inline constexpr uint32_t kRetiredIncarnation = UINT32_MAX;
+
 class PoolLinks {
  public:
   // `on_fenced` is given the epoch that has outranked this one.
@@ -38,6 +41,7 @@ class PoolLinks {
 
   OwnerId owner() const { return owner_; }
   Epoch epoch() const { return epoch_; }
+  Registry registry() const { return registry_; }
   const std::vector<Link>& all() const { return links_; }
   std::vector<Link> writable() const;
   Link find(PoolNodeId id) const;

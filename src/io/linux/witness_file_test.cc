@@ -27,8 +27,19 @@ TEST_F(WitnessFileTest, RemembersTheLastMarkUntilErased) {
 
 TEST_F(WitnessFileTest, ForgetsAMarkOfAnotherBoot) {
   open()->write({7, 1});
-  std::fstream(folder / "run/witness") << "another boot";
+  std::string name;
+  std::ifstream(folder / "run/witness") >> name;
+  ASSERT_TRUE(std::filesystem::remove("/dev/shm/" + name));
   EXPECT_FALSE(open()->read());
+}
+
+TEST_F(WitnessFileTest, ARestoredFolderDoesNotTakeTheMarkBack) {
+  open()->write({7, 1});
+  std::filesystem::copy(folder / "run", folder / "backup");
+  open()->write({7, 2});
+  std::filesystem::remove_all(folder / "run");
+  std::filesystem::copy(folder / "backup", folder / "run");
+  EXPECT_EQ(open()->read(), (DiskMark{7, 2}));
 }
 
 }  // namespace

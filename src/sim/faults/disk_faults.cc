@@ -40,6 +40,24 @@ Task<> lose_disk_maybe_twice(Cluster& cluster, Node& node) {
   if (cluster.world.random().chance(0.3)) co_await lose_disk(cluster, node);
 }
 
+void wipe(Cluster& cluster, Node& node) {
+  spdlog::debug("fault: {} stops, and its disk is emptied", node.name());
+  node.lose_power();
+  node.computer().disk.restore({});
+  cluster.note_lost_disk(node);
+}
+
+// By what an operator can see. It may not, if the other nodes lack room.
+Task<bool> repair_finishes(Cluster& cluster, std::vector<PoolServer*> others) {
+  co_await cluster.world.loop.sleep(cluster.plan.repair_after + 3s);
+  const auto is_repaired = [](const PoolServer* server) {
+    return server->serving() && server->status().single_copy_bytes() == 0;
+  };
+  for (int i = 0; i < 5 && !std::ranges::all_of(others, is_repaired); ++i)
+    co_await cluster.world.loop.sleep(1s);
+  co_return std::ranges::all_of(others, is_repaired);
+}
+
 // Whether the node went on serving, unhindered, for a good while.
 Task<bool> stays_well(Cluster& cluster, Node& node) {
   const uint64_t life = node.starts();
@@ -75,6 +93,34 @@ Task<> fail_reads(Cluster& cluster) {
   disk.reads_fail = true;
   co_await cluster.world.loop.sleep(cluster.world.loop.jitter(500ms));
   disk.reads_fail = false;
+}
+
+// The first pool node stays away throughout, and the host's loss falls anywhere in the sequence.
+Task<> lose_disks_in_turn(Cluster& cluster) {
+  World& world = cluster.world;
+  std::vector<PoolServer*> pool = cluster.pool();
+  if (pool.size() < 3 || std::ranges::any_of(pool, &PoolServer::rotten)) co_return;
+  Host& host = world.random().pick(cluster.hosts);
+  PoolServer& first = *world.random().pick(pool);
+  std::erase(pool, &first);
+  PoolServer& second = *world.random().pick(pool);
+  const uint64_t hosts_turn = world.random().below(3);
+
+  if (hosts_turn == 0) wipe(cluster, host);
+  wipe(cluster, first);
+  if (co_await repair_finishes(cluster, pool)) {
+    rare_path<"sim: a second pool disk is lost after the first was repaired">();
+    first.lost_data = false;
+    if (hosts_turn == 1) wipe(cluster, host);
+    wipe(cluster, second);
+    if (hosts_turn == 2) wipe(cluster, host);
+  }
+  for (std::vector<Node*> down = {&host, &first, &second}; !down.empty();) {
+    co_await a_while(cluster);
+    Node* node = world.random().pick(down);
+    node->start();
+    std::erase(down, node);
+  }
 }
 
 Task<> lose_host_disk(Cluster& cluster) {

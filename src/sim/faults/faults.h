@@ -27,6 +27,7 @@ Task<> fail_syncs(Cluster& cluster);
 Task<> fail_reads(Cluster& cluster);
 Task<> lose_host_disk(Cluster& cluster);
 Task<> lose_pool_disk(Cluster& cluster);
+Task<> lose_disks_in_turn(Cluster& cluster);  // With no other fault beside it.
 Task<> spoil_sector(Cluster& cluster);
 
 // What operators and guests do at the worst time.

@@ -104,10 +104,12 @@ Task<> duplicate_host(Cluster& cluster) {
   Computer& old = host.leave_double();
   old.etcd.cut_off = world.random().chance(0.7);
   const auto pool = cluster.pool();
-  const Port& unfenced = world.random().pick(pool)->computer().port;
+  std::vector<const Port*> unfenced;  // At most a minority.
+  for (uint64_t i = world.random().below((pool.size() + 1) / 2); i > 0; --i) {
+    unfenced.push_back(&world.random().pick(pool)->computer().port);
+  }
   const Port& successor = host.computer().port;
-  const bool cuts = pool.size() > 2 && world.random().chance(0.5);
-  if (cuts) world.fabric.cut(successor, unfenced);
+  for (const Port* node : unfenced) world.fabric.cut(successor, *node);
   host.start();
 
   for (int i = 0; i < 300 && !host.serving(); ++i) co_await world.loop.sleep(10ms);
@@ -118,7 +120,7 @@ Task<> duplicate_host(Cluster& cluster) {
     co_await a_while(cluster);
   }
   old.kill();
-  if (cuts) world.fabric.mend(successor, unfenced);
+  for (const Port* node : unfenced) world.fabric.mend(successor, *node);
 }
 
 }  // namespace tierswap::sim

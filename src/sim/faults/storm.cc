@@ -30,7 +30,7 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
       {fail_reads, 2},
       {cut_host_off_for_long, 1},
       {retire_host, 1},
-
+      {retire_pool_node, 1},
       {restart_retired_node, 2},
   };
   Random& random = cluster.world.random();
@@ -48,6 +48,12 @@ void Storm::rage_and_restore_etcd() {
     std::erase(faults, fault);
   faults.insert(faults.end(), 1 + faults.size() / 4, restore_etcd);
   rage(faults);
+}
+
+void Storm::lose_disks_in_turn() {
+  Scope under_way;
+  under_way.spawn(tierswap::sim::lose_disks_in_turn(cluster_));
+  ensure(cluster_.world.run_until([&] { return under_way.size() == 0; }, 1h), "every fault ends");
 }
 
 void Storm::rage(const std::vector<Fault>& faults) {

@@ -13,6 +13,9 @@ class Storm {
   void rage() { rage(faults_); }
   // Likewise, but etcd goes back in time, and so no disk is lost or copied.
   void rage_and_restore_etcd();
+  // A host and two pool nodes lose their disks, but the pool has time to repair the first of its
+  // two.
+  void lose_disks_in_turn();
 
  private:
   using Fault = Task<> (*)(Cluster&);

@@ -1,0 +1,49 @@
+// Asks the registry and the pool nodes how far a shard's disk is known to have come, and keeps
+// asking those that have not answered. It changes nothing anywhere, so a start on the wrong disk
+// does no harm for as long as it gets no further than this.
+#pragma once
+
+#include "format/host.pb.h"
+#include "io/machine.h"
+#include "registry/registry.h"
+#include "rpc/peer.h"
+
+namespace tierswap {
+
+class DiskEvidence {
+ public:
+  // `remembered` are the pool's members according to the disk.
+  DiskEvidence(Machine machine, OwnerId owner, const pb::HostChange::Members& remembered);
+
+  DiskMark furthest() const { return furthest_; }
+  bool has_registry() const { return has_registry_; }
+  // Whether a majority of the members has answered, not counting those that are catching up.
+  bool has_pool_majority() const;
+  size_t unreachable_nodes() const;
+
+  Signal& changed() { return changed_; }
+
+ private:
+  struct Node {
+    Node(Machine machine, const pb::PoolMember& member);
+
+    Peer peer;
+    bool has_answered = false;
+    Scope scope;
+  };
+
+  Task<> keep_asking_registry();
+  void note_member(const pb::PoolMember& member);
+  Task<> ask(Node& node);
+
+  Machine machine_;
+  OwnerId owner_;
+  DiskMark furthest_;
+  bool has_registry_ = false;
+  Signal changed_;
+  std::set<uint32_t> left_;
+  std::map<uint32_t, Node> nodes_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,34 @@
+// What a starting shard waits for, and how an operator can end that wait. A shard never settles a
+// doubt by itself at the risk of a wrong answer or of a surviving copy.
+#pragma once
+
+#include "base/result.h"
+#include "format/status.pb.h"
+#include "io/signal.h"
+
+namespace tierswap {
+
+class StartWait {
+ public:
+  explicit StartWait(Loop& loop) : changed_(loop) {}
+
+  // `what` completes "waiting for". `cost` says what the remedy would lose or put at risk.
+  void set(std::string what, pb::Remedy remedy = pb::NO_REMEDY, std::string cost = {});
+  const pb::ShardStatus& status() const { return status_; }
+
+  // The operator's order. It fails unless that remedy is on offer, and then holds for this start.
+  Result<> apply(pb::Remedy remedy);
+  bool is_applied(pb::Remedy remedy) const { return applied_ == remedy; }
+
+  // Runs `work` to its end and returns true, or cancels it once the remedy is applied.
+  Task<bool> unless_applied(pb::Remedy remedy, Task<> work);
+
+ private:
+  Task<> run(Task<> work, bool& done);
+
+  pb::ShardStatus status_;
+  pb::Remedy applied_ = pb::NO_REMEDY;
+  Signal changed_;
+};
+
+}  // namespace tierswap

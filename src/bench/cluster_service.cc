@@ -155,12 +155,14 @@ Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& s
 double overbooking_needed(const ClusterPlan& plan, const std::vector<GuestSpec>& guests) {
   // The pool keeps room for repair, and its nodes do not fill evenly.
   const uint64_t grantable = plan.pool_nodes * plan.pool_node_nvm / 2 * 3 / 4;
-  std::vector<uint64_t> quotas(plan.hosts);
-  for (const GuestSpec& guest : guests) quotas[guest.host] += guest.group->quota;
+  std::vector<Footprint> hosts(plan.hosts);
+  for (const GuestSpec& guest : guests) {
+    hosts[guest.host] += Footprint::of_vm(guest.group->memory, guest.group->quota);
+  }
   for (int tenths = 10;; tenths += 1 + tenths / 50) {
     const double overbook = tenths / 10.0;
     uint64_t backing = 0;
-    for (const uint64_t quota : quotas) backing += pool_backing(quota, plan.host_nvm, overbook);
+    for (const Footprint& vms : hosts) backing += pool_backing(vms, plan.host_nvm, overbook);
     if (backing <= grantable) return overbook;
   }
 }

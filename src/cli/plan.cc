@@ -3,6 +3,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "base/limits.h"
 #include "base/size.h"
 #include "cli/command.h"
 #include "cluster/forecast.h"
@@ -50,7 +51,7 @@ void print_verdict(const Estate& estate, const Forecast& it) {
   if (it.fits) {
     fmt::print("FITS: all {} VMs would be admitted.\n", estate.vms);
   } else if (it.least_overbook == 0) {
-    fmt::print("DOES NOT FIT: a host's NVM cannot index its VMs' pages; give it more.\n");
+    fmt::print("DOES NOT FIT: on a host, {}.\n", it.host_refusal);
   } else {
     fmt::print("DOES NOT FIT: add NVM or pool nodes, or admit the VMs with --overbook {:.2f}.\n",
                it.least_overbook);
@@ -94,6 +95,9 @@ Result<> plan(const Options& options) {
     return fail(Code::invalid, fmt::format("memory and NVM must each be from {} to {}",
                                            format_size(kLeastSize), format_size(kMostSize)));
   }
+  if (estate.vm_memory > kMaxVmBytes) {
+    return fail(Code::invalid, fmt::format("a VM has at most {}", format_size(kMaxVmBytes)));
+  }
   const Forecast it = forecast(estate);
   if (options.json) {
     fmt::print("{}\n", as_json(it).dump(2));
@@ -118,6 +122,7 @@ const Command kPlan([](CLI::App& program) {
                     "Guest memory over the RAM that holds it");
   add_size_option(command, "--host-dram", estate.host_dram, "Each host's DRAM tier");
   add_size_option(command, "--host-nvm", estate.host_nvm, "Each host's NVM");
+  add_size_option(command, "--index-memory", estate.index_memory, "Each host's `index_memory`");
   add_number_option(command, "--pool-nodes", estate.pool_nodes, {2, 1000}, "Pool nodes");
   add_size_option(command, "--pool-node-nvm", estate.pool_node_nvm, "Each pool node's NVM");
   add_number_option(command, "--overbook", estate.overbook, {1, 1000},

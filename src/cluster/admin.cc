@@ -120,9 +120,14 @@ Task<Result<>> Admin::Parts::set_vm(pb::VmLimits limits) {
   limits.set_id(vm->id());
   pb::Request request;
   *request.mutable_set_vm() = std::move(limits);
-  const Result<pb::Reply> reply = co_await tell_host_of(*vm, std::move(request));
-  if (!reply) co_return fail(reply);
-  co_return {};
+  const auto peer = co_await reach(host_of(OwnerId{vm->owner()}));
+  if (!peer) co_return fail(peer);
+  const Result<> set = outcome(co_await (*peer)->call(request, kChangePatience));
+  if (!failed_with(set, Code::unreachable)) co_return set;
+  co_return fail(Code::unreachable,
+                 set.error().message +
+                     ". The change may have taken effect, or may yet; repeat "
+                     "`vm set`, with the old limits or the new, until it succeeds");
 }
 
 Task<Result<pb::VmRemoved>> Admin::Parts::remove_vm(pb::RemoveVm removal) {

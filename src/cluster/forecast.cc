@@ -4,7 +4,6 @@
 
 #include "format/segment.h"
 #include "host/backing.h"
-#include "host/index/page_table.h"
 #include "host/local/local_log.h"
 #include "manager/copier.h"
 
@@ -28,18 +27,29 @@ double cleaning_factor(double occupancy) {
   return std::max(1.0, 0.8 / (1 - std::min(occupancy, kMostOccupancy)));
 }
 
-double reservation(const Estate& estate, double host_quota, double overbook) {
-  const uint64_t each = pool_backing(static_cast<uint64_t>(host_quota), estate.host_nvm, overbook);
-  return 2 * real(each) * estate.hosts;
+// Of a host with the most VMs.
+Footprint host_footprint(const Estate& estate, const Forecast& it) {
+  const auto vm = Footprint::of_vm(estate.vm_memory, static_cast<uint64_t>(it.vm_quota));
+  Footprint host;
+  for (uint64_t i = divide_up(estate.vms, estate.hosts); i > 0; --i) host += vm;
+  return host;
 }
 
 void add_admission(const Estate& estate, Forecast& it) {
+  const Footprint host = host_footprint(estate, it);
+  const auto reservation = [&](double overbook) {
+    return 2 * real(pool_backing(host, estate.host_nvm, overbook)) * estate.hosts;
+  };
   const auto fits_with = [&](double overbook) {
-    return reservation(estate, it.host_swapped, overbook) <= it.pool_grantable;
+    return reservation(overbook) <= it.pool_grantable;
   };
   it.pool_grantable = real(grantable_part(estate.pool_node_nvm)) * estate.pool_nodes;
-  it.pool_reserved = reservation(estate, it.host_swapped, estate.overbook);
-  if (!can_index(static_cast<uint64_t>(it.host_swapped), estate.host_nvm)) return;
+  it.pool_reserved = reservation(estate.overbook);
+  it.host_memory = real(host.memory_bytes);
+  if (const auto indexed = check_index_fits(host, estate.host_nvm, estate.index_memory); !indexed) {
+    it.host_refusal = indexed.error().message;
+    return;
+  }
   it.fits = fits_with(estate.overbook);
   uint64_t percent = 100;
   while (!fits_with(real(percent) / 100)) percent += percent / 100;
@@ -76,13 +86,8 @@ void add_rebuild(const Estate& estate, Forecast& it) {
                            real(copy_bytes_per_second(estate.pool_node_nvm));
 }
 
-// A host's is for guests that have swapped in every part of their memory. A segment is about half
-// of the extent that it came from.
-void add_memory(const Estate& estate, double host_vms, Forecast& it) {
-  PageTable table(PageTable::kChunkPages, Place::zero());
-  table.set(0, {});
-  it.host_memory = host_vms * real(table.memory_bytes()) *
-                   real(divide_up(estate.vm_memory, kPageSize * PageTable::kChunkPages));
+// A segment is about half of the extent that it came from.
+void add_pool_memory(const Estate& estate, Forecast& it) {
   const double segments = 2 / real(host_extent_bytes(estate.host_nvm));
   const double blocks = 1 / real(pool_extent_bytes(estate.pool_node_nvm));
   const double catalog_bits = 1 / stored_bytes_per_page(estate);
@@ -102,7 +107,7 @@ Forecast forecast(const Estate& estate) {
   add_admission(estate, it);
   add_placement(estate, it);
   add_rebuild(estate, it);
-  add_memory(estate, host_vms, it);
+  add_pool_memory(estate, it);
   return it;
 }
 

@@ -14,6 +14,7 @@ struct Estate {
   double overcommit = 1.6;
   uint64_t host_dram = 16 * kGiB;
   uint64_t host_nvm = 160 * kGiB;
+  uint64_t index_memory = 0;  // As in a host's config.
   uint32_t pool_nodes = 8;
   uint64_t pool_node_nvm = 6144 * kGiB;
   double overbook = 1;
@@ -30,6 +31,7 @@ struct Forecast {
   bool overflows = false;     // Whether the pages, compressed, are more than all tiers hold.
   bool rebuilds = false;      // Whether the other nodes have room for a lost one's copies.
   double least_overbook = 0;  // With which it fits. Zero if a host cannot index its VMs.
+  std::string host_refusal;   // Then, what admission would say.
 
   double vm_quota = 0;
   double swapped = 0;
@@ -48,7 +50,7 @@ struct Forecast {
   double host_disk_writes_per_day = 0;
   double pool_disk_writes_per_day = 0;
 
-  double host_memory = 0;  // Beside the DRAM tier.
+  double host_memory = 0;  // What admission charges, beside the DRAM tier.
   double pool_node_memory = 0;
 };
 

@@ -97,6 +97,9 @@ Settings settings_of(HostConfig& config) {
              {"policy", &config.policy, "What places pages: " + policy_names() + "."},
              {"overbook", &config.overbook,
               "Quotas may add up to this many times the space behind them."},
+             {"index_memory", &config.index_memory,
+              "The most memory that VMs' page tables and pagers may be promised. 0: a quarter of "
+              "`nvm`, and 256MiB for each thread."},
              {"threads", &config.threads,
               "Each takes an equal share of DRAM and NVM. Fixed once started."},
              {"hold_s", &config.hold_s,

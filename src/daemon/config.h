@@ -47,6 +47,7 @@ struct HostConfig : StorageConfig {
   std::filesystem::path sockets;
   std::string policy = ShardOptions().policy;
   double overbook = 1;
+  uint64_t index_memory = 0;
   uint32_t threads = 1;
   uint32_t hold_s = 10;
   uint64_t request_memory = 4 * kGiB;

@@ -28,6 +28,7 @@ ShardOptions shard_options(const HostConfig& config, uint32_t shard, const Bytes
           .owner = owner_id(config.id, shard),
           .secret = secret,
           .dram_bytes = config.dram / config.threads,
+          .index_memory = divide_up(config.index_memory, config.threads),
           .policy = config.policy,
           .overbook = config.overbook};
 }

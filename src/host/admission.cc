@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kMirrorRetry = 1s;
 constexpr int kMirrorEvery = 30;
+constexpr Duration kRoomPatience = 3s;
 
 Result<> fits(const VmState& vm, uint64_t quota_bytes) {
   const uint64_t used_bytes = (vm.used_pages() + vm.incoming_pages) * kPageSize;
@@ -74,7 +75,7 @@ Task<Result<>> Admission::admit(pb::VmSpec spec) {
   spec.set_id(tiers_.loop.random());
   spec.set_owner(std::to_underlying(options_.owner));
 
-  if (const auto reserved = co_await reserve(spec.quota_bytes(), 0); !reserved) co_return reserved;
+  if (const auto reserved = co_await reserve(spec); !reserved) co_return reserved;
   if (const auto named = co_await registry_.add_vm(spec); !named) {
     release_unneeded_backing();
     co_return named;
@@ -107,18 +108,23 @@ Task<Result<>> Admission::dismiss(std::string name) {
                              name, erased.error().message));
 }
 
+// Only `unreachable` leaves in doubt which quota the registry has. An unchanged quota is written
+// there too, so that an operator can end the doubt either way.
 Task<Result<>> Admission::change_quota(std::string name, uint64_t quota_bytes) {
   const auto found = vms_.find(name);
   if (found == vms_.end()) co_return no_such_vm(name);
   pb::VmSpec spec = found->second.spec();
   VmState& vm = *tiers_.index.find(VmId{spec.id()});
-  if (quota_bytes == spec.quota_bytes()) co_return {};
   spec.set_quota_bytes(quota_bytes);
 
   Result<> result = fits(vm, quota_bytes);
-  if (result) result = co_await reserve(quota_bytes, vm.spec.quota_bytes());
+  if (result) result = co_await reserve(spec);
   if (result) result = co_await registry_.put_vm(spec);
-  if (result) result = fits(vm, quota_bytes);  // The guest has gone on writing.
+  if (result && !(result = fits(vm, quota_bytes))) {
+    // The guest has gone on writing. A refusal must leave nothing that a recovery could find.
+    const Result<> undone = co_await registry_.put_vm(vm.spec);
+    if (!undone) result = fail(Code::unreachable, undone.error().message);
+  }
   if (result) {
     // A lower quota binds from here on, or writes could pass it before it is durable.
     vm.spec.set_quota_bytes(std::min(quota_bytes, vm.spec.quota_bytes()));
@@ -144,26 +150,28 @@ Result<> Admission::validate(const pb::VmSpec& spec) const {
   return {};
 }
 
-Task<Result<>> Admission::reserve(uint64_t quota_bytes, uint64_t in_place_of) {
-  if (quota_bytes < kPageSize || quota_bytes > kMaxVmBytes) {
+// For a new VM, or in place of what the VM has now.
+Task<Result<>> Admission::reserve(pb::VmSpec spec) {
+  if (spec.quota_bytes() < kPageSize || spec.quota_bytes() > kMaxVmBytes) {
     co_return fail(Code::invalid,
                    fmt::format("the quota must be from 4 KiB to {}", format_size(kMaxVmBytes)));
   }
-  if (quota_bytes <= in_place_of) co_return {};
+  const VmState* present = tiers_.index.find(VmId{spec.id()});
+  if (present && spec.quota_bytes() <= present->spec.quota_bytes()) co_return {};
   const auto refuse = [&](const std::string& why) {
     return fail(Code::no_space,
-                fmt::format("cannot reserve a quota of {}: {}", format_size(quota_bytes), why));
+                fmt::format("cannot reserve a quota of {} for a VM of {}: {}",
+                            format_size(spec.quota_bytes()), format_size(spec.size_bytes()), why));
   };
-  const uint64_t total = tiers_.index.total_quota() - in_place_of + quota_bytes;
-  if (!can_index(total, nvm_bytes_)) {
-    co_return refuse(fmt::format(
-        "{} of local NVM cannot index {} of quotas; lower the quota or give the host more NVM",
-        format_size(nvm_bytes_), format_size(total)));
+  Footprint total = Footprint::of_vm(spec.size_bytes(), spec.quota_bytes());
+  for (const auto& [id, vm] : tiers_.index.vms()) {
+    if (&vm != present) total += Footprint::of_vm(vm.spec.size_bytes(), vm.spec.quota_bytes());
   }
-  if (!can_list(total, nvm_bytes_)) {
-    co_return refuse(fmt::format(
-        "one thread cannot keep {} of quotas in the pool; lower the quota or use more `threads`",
-        format_size(total)));
+  if (const auto indexed = check_index_fits(total, nvm_bytes_, options_.index_memory); !indexed) {
+    co_return refuse(indexed.error().message);
+  }
+  if (!present && !co_await await_journal_room()) {
+    co_return refuse("local NVM is full, and no page can leave it now; see `tierswap status`");
   }
   const uint64_t floor = pool_backing(total, nvm_bytes_, options_.overbook);
   auto raised = co_await tiers_.pool.credit.raise_floor(floor);
@@ -174,8 +182,17 @@ Task<Result<>> Admission::reserve(uint64_t quota_bytes, uint64_t in_place_of) {
   co_return refuse(raised.error().message + "; lower the quota, add pool nodes or raise overbook");
 }
 
+// A new VM makes the index grow. The cleaner soon makes room for that, if it can at all.
+Task<bool> Admission::await_journal_room() {
+  const Time deadline = tiers_.loop.now() + kRoomPatience;
+  while (tiers_.stage.is_overdrawn() && tiers_.loop.now() < deadline) {
+    co_await tiers_.loop.sleep(kRoomPatience / 100);
+  }
+  co_return !tiers_.stage.is_overdrawn();
+}
+
 uint64_t Admission::backing() const {
-  return pool_backing(tiers_.index.total_quota(), nvm_bytes_, options_.overbook);
+  return pool_backing(total_footprint(tiers_.index), nvm_bytes_, options_.overbook);
 }
 
 void Admission::release_unneeded_backing() {

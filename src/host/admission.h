@@ -25,7 +25,8 @@ class Admission {
   Task<Result<>> dismiss(std::string name);
   Task<Result<>> change_quota(std::string name, uint64_t quota_bytes);
   Result<> validate(const pb::VmSpec& spec) const;
-  Task<Result<>> reserve(uint64_t quota_bytes, uint64_t in_place_of);
+  Task<Result<>> reserve(pb::VmSpec spec);
+  Task<bool> await_journal_room();
   uint64_t backing() const;
   void release_unneeded_backing();
   void open(VmState& state);

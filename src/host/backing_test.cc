@@ -14,7 +14,7 @@ TEST(Admitting, LocalNvmAloneBearsAllThatALargeHostCountsOn) {
   constexpr uint64_t kLarge = 160 * kGiB;
   constexpr uint64_t kSmall = 128 * kMiB;
   uint64_t quota = kLarge;
-  while (pool_backing(quota, kLarge, 1) > 0) quota -= 64 * kMiB;
+  while (pool_backing(Footprint::of_vm(quota, quota), kLarge, 1) > 0) quota -= 64 * kMiB;
   const uint32_t pages = quota / (kLarge / kSmall) / kPageSize;
 
   TestPool no_pool(0);

@@ -23,7 +23,8 @@ void count_stored(VmState& vm, const DramTier& dram, PageNo page, Time now,
   } else {
     stretch.set_pool(stretch.pool() + 1);
   }
-  stretch.set_warmth(stretch.warmth() + vm.ranking->warmth(vm.table.heat(page), kPageSize, now));
+  stretch.set_warmth(stretch.warmth() +
+                     vm.ranking->warmth(vm.table.heat_or_none(page), kPageSize, now));
 }
 
 }  // namespace

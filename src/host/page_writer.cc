@@ -5,11 +5,12 @@
 namespace tierswap {
 namespace {
 
-// Returns when no page in the range is busy, and the catalog has none of them.
+// Returns when no page in the range is busy, the catalog has none of them, and the next commit has
+// room for more changes.
 Task<Result<>> clear_the_way(Tiers tiers, VmState& vm, PageRange pages, Withholding& withheld,
                              Hold hold) {
   for (;;) {
-    bool busy = false;
+    bool busy = tiers.stage.is_backed_up();
     bool listed = false;
     vm.table.for_each(pages, [&](PageNo page, PageEntry entry) {
       busy |= vm.table.is_busy(page);
@@ -71,11 +72,7 @@ Task<Result<>> stage_clearing(Tiers tiers, VmState& vm, PageRange pages, Time de
   if (!cleared) co_return co_await refuse(tiers, vm, withheld, bool(wanted), cleared);
   if (wanted && !wanted()) co_return fail(Code::cancelled);
 
-  std::vector<PageNo> not_zero;
-  for (PageNo page = pages.first; page < pages.end(); ++page) {
-    if (!vm.table.get(page).place.is_zero()) not_zero.push_back(page);
-  }
-  tiers.stage.clear(vm, not_zero);
+  tiers.stage.clear(vm, pages);
   co_return {};
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "format/histogram.h"
+#include "host/backing.h"
 
 namespace tierswap {
 namespace {
@@ -53,6 +54,11 @@ pb::ShardStatus Reporter::status(Tiers tiers, const PoolLinks& links,
   for (const auto& [id, vm] : tiers.index.vms()) {
     status.set_index_bytes(status.index_bytes() + vm.table.memory_bytes());
   }
+  const Footprint charged = total_footprint(tiers.index);
+  status.set_charged_memory_bytes(charged.memory_bytes);
+  status.set_charged_journal_bytes(journal_room(charged, nvm_bytes_));
+  status.set_journal_bytes((journal_.extent_count() - journal_.data_extents()) *
+                           journal_.extent_bytes());
   add_tiers(tiers, links, status);
   add_counts(status);
   *status.mutable_recent() = recent();

@@ -28,7 +28,8 @@ constexpr auto kCostOfTrust =
 
 Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes) {
   return {.label = fmt::format("{} of cluster {}", disk_name(options.owner), options.cluster),
-          .extent_bytes = host_extent_bytes(nvm_bytes)};
+          .extent_bytes = host_extent_bytes(nvm_bytes),
+          .most_spare_bytes = host_spare_log_bytes(nvm_bytes)};
 }
 
 }  // namespace
@@ -175,7 +176,7 @@ Task<> Shard::Parts::join_pool() {
                             progress->fence_majority());
   }
   pool.emplace(machine.loop, *links, *progress, index, stage, stats, journal.extent_bytes(),
-               pool_backing(index.total_quota(), machine.nvm.size(), options.overbook));
+               pool_backing(total_footprint(index), machine.nvm.size(), options.overbook));
   if (!recovering && !rebooted) co_return;
 
   // Otherwise a later recovery could go by a catalog that this one did not see, or that an earlier

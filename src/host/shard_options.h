@@ -13,6 +13,7 @@ struct ShardOptions {
   OwnerId owner{};
   Bytes secret;  // The host's; each VM's key is derived from it. It must outlive the disk.
   uint64_t dram_bytes = 0;
+  uint64_t index_memory = 0;  // The most that VMs may be charged. Zero: a default; see backing.h.
   std::string policy = "heat";
   double overbook = 1;  // Quotas may add up to this many times the space that backs them.
   uint64_t promotion_bytes_per_second = 4 * kMiB;

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "host/index/page_table.h"
 #include "io/gather.h"
 #include "manager/test_pool.h"
 
@@ -198,14 +197,6 @@ TEST_F(ShardTest, FreedPoolSpaceComesBack) {
   ASSERT_TRUE(world.run(shard->remove_vm("vm")));
   world.run_for(2s);
   EXPECT_EQ(pool.used_bytes(), 0U);
-}
-
-TEST(PageTable, TakesUnder24BytesAPageAndAlmostNothingWhenUnused) {
-  EXPECT_LT(PageTable(16 * kGiB / kPageSize, Place::zero()).memory_bytes(), kMiB / 8);
-  constexpr uint32_t kMany = 10'000'000;
-  PageTable table(kMany, Place::zero());
-  for (PageNo page = 0; page < kMany; ++page) table.set(page, {Version{page}, Place::lost()});
-  EXPECT_LT(table.memory_bytes(), 21ULL * kMany);
 }
 
 }  // namespace

@@ -14,6 +14,9 @@ constexpr size_t kMostDrops = 4096;
 constexpr uint32_t kMostPoolReads = 256;
 constexpr Duration kPoolReadRecheck = 100ms;
 constexpr Duration kDropPatience = 1s;
+constexpr uint32_t kFreedAtOnce = 512;  // Pages.
+constexpr uint32_t kPassedOverAtOnce = 1 << 20;
+constexpr uint32_t kSlicesInTurn = 32;
 
 }  // namespace
 
@@ -92,18 +95,26 @@ void Vm::note_swap_out(PageNo page, const PackedPage& contents) {
   if (swap_ins_ > 0 || !tiers_.local.writers_wait()) tiers_.dram.offer(state_, page, contents);
 }
 
+// In slices, so that other VMs get their turn. What has never been used is passed over.
 Task<Result<>> Vm::free(PageRange pages, Time deadline) {
-  constexpr uint32_t kSlice = PageTable::kChunkPages;
-  for (uint32_t done = 0; done < pages.count; done += kSlice) {
-    const PageRange slice{pages.first + done, std::min(kSlice, pages.count - done)};
-    if (done > 0 && done % (32 * kSlice) == 0) co_await tiers_.stage.durable();
-    const auto staged = co_await stage_clearing(tiers_, state_, slice, deadline);
-    if (!staged) co_return count_if_refused(staged);
-    state_.table.for_each(slice, [&, now = tiers_.loop.now()](PageNo page, PageEntry) {
-      state_.ranking->on_free(state_.table.heat(page), now);
-    });
+  bool staged_any = false;
+  for (PageNo page = pages.first, slices = 1; page < pages.end(); ++slices) {
+    const uint32_t reach = state_.table.untouched().is_lost() ? kFreedAtOnce : kPassedOverAtOnce;
+    const PageRange ahead{page, std::min(reach, pages.end() - page)};
+    page = state_.table.first_to_free(ahead);
+    if (page < ahead.end()) {
+      const PageRange slice{page, std::min(kFreedAtOnce, pages.end() - page)};
+      const auto staged = co_await stage_clearing(tiers_, state_, slice, deadline);
+      if (!staged) co_return count_if_refused(staged);
+      state_.table.for_each(slice, [&, now = tiers_.loop.now()](PageNo freed, PageEntry) {
+        state_.forget_heat(freed, now);
+      });
+      page = slice.end();
+      staged_any = true;
+    }
+    if (slices % kSlicesInTurn == 0) co_await tiers_.loop.yield();
   }
-  co_await tiers_.stage.durable();
+  co_await (staged_any ? tiers_.stage.durable() : tiers_.loop.yield());
   co_return {};
 }
 

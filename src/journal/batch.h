@@ -15,6 +15,7 @@ struct Batch {
   void close_data();
 
   pb::Commit commit;
+  uint64_t change_bytes = 0;
   std::vector<NvmWrite> writes;
   std::vector<ExtentId> released;
   std::vector<Promise<>> waiters;

@@ -12,13 +12,13 @@ constexpr Duration kLazyCommitDelay = 10ms;
 // one comes in time, and is otherwise written alone.
 constexpr Duration kSealWithCommitAfter = 50ms;
 constexpr Duration kSealAloneAfter = 100ms;
-constexpr uint64_t kLeastDumpPerCommit = 32 * kKiB;
 
 }  // namespace
 
 Journal::Journal(Machine machine, Journaled& state, Options options)
     : machine_(machine),
       state_(state),
+      most_spare_bytes_(options.most_spare_bytes),
       extents_(machine.nvm.size(), options.extent_bytes),
       log_(machine.nvm, extents_),
       wake_(machine.loop) {
@@ -35,6 +35,7 @@ void Journal::set_incarnation(uint32_t incarnation) {
 
 void Journal::append(ByteView change) {
   next_.commit.add_changes(change.data(), change.size());
+  next_.change_bytes += change.size();
   note_work();
 }
 
@@ -73,7 +74,11 @@ Task<> Journal::keep_committing() {
     if (append_them_) std::exchange(append_them_, nullptr)();
     has_work_ = false;
     ++commits_begun_;
-    co_await commit(std::exchange(next_, {}));
+    Batch batch = std::exchange(next_, {});
+    batch.close_data();
+    co_await make_room(batch.commit);
+    advance_dump(batch.commit);
+    co_await commit(std::move(batch));
   }
 }
 
@@ -93,9 +98,7 @@ Task<> Journal::commit(Batch batch) {
   const DiskMark mark{incarnation_.value_or(0), mark_.commits + 1};
   batch.commit.set_incarnation(mark.incarnation);
   batch.commit.set_number(mark.commits);
-  batch.close_data();
   const uint32_t kept_back_before = kept_back();
-  add_dump_pieces(batch.commit);
   const ExtentPair extents_before = log_.end().extents;
   // The first commit after a pause ends in two equal sectors, as every small commit did in format
   // 1. Tools that inject faults find the journal on a disk by that.
@@ -114,7 +117,7 @@ Task<> Journal::commit(Batch batch) {
   mark_ = mark;
   if (!unsealed_since_) unsealed_since_ = machine_.loop.now();
   machine_.witness.write(mark);
-  for (const Bytes& change : batch.commit.changes()) state_.apply(change);
+  apply_changes(batch.commit);
   for (const ExtentId extent : batch.released) extents_.give_back(extent);
   const bool freed = !batch.released.empty() || kept_back() < kept_back_before;
   if (freed && on_extents_freed_) on_extents_freed_();
@@ -131,16 +134,13 @@ Task<> Journal::persist(std::vector<NvmWrite> writes) {
 }
 
 // All earlier commits are applied and this one's changes are not, so the pieces go before them.
-// They outweigh the changes two to one, which bounds how far the log grows during a dump.
-void Journal::add_dump_pieces(pb::Commit& commit) {
+void Journal::add_dump_pieces(pb::Commit& commit, uint64_t wanted) {
   if (!dump_start_) {
-    if (log_.extent_count() <= extents_before_dump()) return;
     dump_start_ = log_.end();
+    most_undumped_ = state_.dump_bytes();
     state_.begin_dump();
     commit.set_begins_dump(true);
   }
-  const uint64_t wanted =
-      std::max(std::min(kLeastDumpPerCommit, extent_bytes()), 2 * commit.ByteSizeLong());
   for (uint64_t taken = 0; taken < wanted;) {
     auto piece = state_.next_dump_piece();
     if (!piece) return commit.set_ends_dump(true);
@@ -175,31 +175,6 @@ Task<> Journal::restart_log_at(LogPosition start) {
   co_await persist(seal());
   for (const ExtentId extent : log_.trim(start)) extents_.give_back(extent);
   if (on_extents_freed_) on_extents_freed_();
-}
-
-uint32_t Journal::extents_before_dump() const {
-  const uint64_t slack = std::min(machine_.nvm.size() / 256, 16 * kMiB);
-  return log_.extents_per_step() +
-         divide_up(log_bytes_for(2 * state_.dump_bytes()) + slack, extent_bytes());
-}
-
-// The old log, a dump, the changes during it, and room for one large commit. The old log is longer
-// than planned after the state has shrunk.
-uint32_t Journal::log_budget() const {
-  const uint64_t burst = std::min(machine_.nvm.size() / 128, 16 * kMiB);
-  const uint64_t dump = state_.dump_bytes() * 3 / 2;
-  const uint32_t old_log = std::max(extents_before_dump(), dump_start_ ? 0 : log_.extent_count());
-  return 2 * log_.extents_per_step() +
-         std::max<uint32_t>(log_.extent_count(),
-                            old_log + divide_up(log_bytes_for(dump + burst), extent_bytes()));
-}
-
-uint32_t Journal::free_extents() const {
-  return extents_.free_count() - std::min(kept_back(), extents_.free_count());
-}
-
-uint32_t Journal::data_extents() const {
-  return extent_count() - std::min(log_budget(), extent_count());
 }
 
 std::optional<ExtentId> Journal::allocate() {

@@ -44,6 +44,9 @@ class Journal {
   struct Options {
     std::string label;          // Whose disk this is. Another's is refused.
     uint64_t extent_bytes = 0;  // Whole blocks.
+    // Limits the log's room beside two dumps, at the price of dumping a large state more often. The
+    // owner must then keep each commit within it.
+    uint64_t most_spare_bytes = UINT64_MAX;
   };
 
   Journal(Machine machine, Journaled& state, Options options);
@@ -76,6 +79,14 @@ class Journal {
   // Counts the commits begun. A write() may continue the last one only while this is unchanged.
   uint64_t commits_begun() const { return commits_begun_; }
 
+  // The next commit is full. Whoever can wait should append only after it: no change is refused,
+  // but a commit that does not fit the log's reserve waits for a whole dump.
+  bool is_backed_up() const { return next_.change_bytes >= full_commit_bytes(); }
+  // The state has grown into the room that is kept back, and should grow no more for now.
+  bool is_overdrawn() const { return extents_.free_count() < kept_back(); }
+  // What a state of this size adds to the room that the log holds or keeps back.
+  static uint64_t room_for_state(uint64_t dump_bytes, uint64_t most_spare_bytes);
+
   // Fails when only the log's own reserve is left.
   std::optional<ExtentId> allocate();
   // For an extent that the applied state no longer uses. It is free a commit later.
@@ -103,16 +114,25 @@ class Journal {
   Task<> commit(Batch batch);
   Task<> persist(std::vector<NvmWrite> writes);
   void note_work();
-  void add_dump_pieces(pb::Commit& commit);
+  void add_dump_pieces(pb::Commit& commit, uint64_t wanted);
   std::vector<NvmWrite> seal();
   void set_log_start(LogPosition start);
   Task<> restart_log_at(LogPosition start);
+
+  // room.cc
+  void advance_dump(pb::Commit& commit);
+  Task<> make_room(const pb::Commit& waiting);
+  bool can_dump_after(const pb::Commit& commit) const;
+  void apply_changes(const pb::Commit& commit);
+  uint64_t undumped_bytes() const;  // At most; of the dump under way, or else of the next.
+  uint64_t full_commit_bytes() const;
   uint32_t extents_before_dump() const;
   uint32_t log_budget() const;
   uint32_t kept_back() const { return log_budget() - log_.extent_count(); }
 
   Machine machine_;
   Journaled& state_;
+  uint64_t most_spare_bytes_;
   Extents extents_;
   FrameLog log_;
   pb::Superblock superblock_;
@@ -127,6 +147,7 @@ class Journal {
   std::optional<Time> unsealed_since_;  // When the first commit ended that the superblock omits.
   bool log_has_moved_ = false;          // To other extents, since the last seal.
   std::optional<LogPosition> dump_start_;
+  uint64_t most_undumped_ = 0;
   std::optional<LogPosition> whole_dump_start_;  // Of the last that the replay saw to its end.
   std::vector<ExtentId> last_written_;
   uint64_t written_bytes_ = 0;

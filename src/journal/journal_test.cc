@@ -65,6 +65,25 @@ TEST(Journal, DoesNotWriteOverDataThatItCouldNotRead) {
   EXPECT_EQ(node.world.run(disk.read(offset, data.size())), data);
 }
 
+TEST(Journal, TakesCommitsAsLargeAsItsStateOnAFullDisk) {
+  constexpr uint64_t kCounters = 12'000;
+  JournalNode node;
+  node.restart();
+  for (uint64_t round = 0; round < 40; ++round) {
+    const uint64_t changes = round % 3 == 0 ? kCounters : node.world.random().below(kCounters);
+    for (uint64_t counter = 0; counter < changes; ++counter) node.set(counter, round);
+    std::ignore = node.journal->durable();
+    node.world.run_for(1s);
+    ASSERT_TRUE(node.computer.process.alive()) << round;
+    while (node.journal->allocate()) {
+    }
+  }
+  const auto acknowledged = node.state.values;
+  node.computer.lose_power();
+  node.restart();
+  EXPECT_EQ(node.state.values, acknowledged);
+}
+
 TEST(Journal, HaltsOnAFailedSync) {
   JournalNode node;
   node.restart();

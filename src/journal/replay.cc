@@ -118,7 +118,7 @@ void Journal::accept(const FrameLog::Entry& entry) {
   follow_dump(entry.commit);
   log_.accept(entry);
   for (const Bytes& piece : entry.commit.dump()) state_.apply(piece);
-  for (const Bytes& change : entry.commit.changes()) state_.apply(change);
+  apply_changes(entry.commit);
   mark_ = {entry.commit.incarnation(), entry.commit.number()};
 
   last_written_.clear();
@@ -135,6 +135,7 @@ void Journal::accept(const FrameLog::Entry& entry) {
 void Journal::follow_dump(const pb::Commit& commit) {
   if (commit.begins_dump()) {
     dump_start_ = log_.end();
+    most_undumped_ = state_.dump_bytes();
     state_.begin_dump();
   }
   if (commit.ends_dump()) {

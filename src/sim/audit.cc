@@ -1,5 +1,7 @@
 #include "sim/audit.h"
 
+#include "host/index/page_table.h"
+#include "host/local/local_log.h"
 #include "sim/violation.h"
 
 namespace tierswap::sim {
@@ -9,8 +11,34 @@ void expect_within(const std::string& who, const char* what, uint64_t amount, ui
   if (amount > bound) violation("over {}: {} has {} of {}", what, who, amount, bound);
 }
 
+// A disk's table must follow what it stores now, which is stricter than what it was charged.
+void audit_index(Host& host, const pb::ShardStatus& status, const Plan& plan) {
+  constexpr uint64_t kPagesInFlight = 192;
+  uint64_t tables = 0;
+  for (const pb::VmStatus& vm : status.vms()) {
+    const auto tenant = host.tenants.find(vm.spec().name());
+    if (tenant == host.tenants.end()) return;  // It is being added or removed.
+    const uint64_t pages = vm.spec().size_bytes() / kPageSize;
+    const bool is_disk = tenant->second.habits.resident_pages == 0;
+    tables += PageTable::most_memory_bytes(
+        pages, is_disk ? vm.local_pages() + vm.pool_pages() + kPagesInFlight : pages);
+  }
+  if (!host.has_orders())
+    expect_within(host.name(), "its pages' memory", status.index_bytes(), tables);
+  expect_within(host.name(), "the memory charged", status.index_bytes(),
+                status.charged_memory_bytes());
+
+  // No VM is charged for the segments, or for what the log of an empty host keeps back.
+  const uint64_t uncharged = plan.host_nvm_bytes / 6 + 8 * host_extent_bytes(plan.host_nvm_bytes);
+  expect_within(host.name(), "the journal room charged", status.journal_bytes(),
+                host.most_charged_journal_bytes + uncharged);
+}
+
 void audit_host(Host& host, const Plan& plan) {
   const pb::ShardStatus status = host.shard().status();
+  host.most_charged_journal_bytes =
+      std::max(host.most_charged_journal_bytes, status.charged_journal_bytes());
+  audit_index(host, status, plan);
   expect_within(host.name(), "the DRAM tier's size", status.dram().used_bytes(), plan.dram_bytes);
   expect_within(host.name(), "the NVM's size", status.local().used_bytes(), plan.host_nvm_bytes);
   for (const pb::VmStatus& vm : status.vms()) {

@@ -30,8 +30,8 @@ uint64_t CheckedSpace::quota_pages() const {
 
 Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
   touch(page);
-  model_.on_access(page, Access::swap_in);
-  Result<SwappedIn> answer = co_await space_.swap_in(page, need);
+  model_.on_access(model_.in_vm(page), Access::swap_in);
+  Result<SwappedIn> answer = co_await space_.swap_in(model_.in_vm(page), need);
   if (!answer) {
     judge_loss(page, answer.error());
     co_return answer;
@@ -63,7 +63,7 @@ bool CheckedSpace::blame_bad_sector(PageNo page) {
 Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time deadline) {
   const Stamp stamp = stamp_of(contents);
   const Duration patience = deadline - loop_.now();
-  model_.on_access(page, stamp == kZeros ? Access::free : Access::overwrite);
+  model_.on_access(model_.in_vm(page), stamp == kZeros ? Access::free : Access::overwrite);
   VmModel::Page& model = model_.pages.at(page);
   const bool was_anchored = model.anchored;
   const PageModel::Ticket ticket = touch(page).begin(stamp);
@@ -75,7 +75,8 @@ Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time dea
   });
   spdlog::trace("{} page {} is sent {:x}", model_.spec.name(), page, stamp);
 
-  const Result<> answer = co_await space_.swap_out(page, std::move(contents), deadline);
+  const Result<> answer =
+      co_await space_.swap_out(model_.in_vm(page), std::move(contents), deadline);
   spdlog::trace("{} page {} {} {:x}", model_.spec.name(), page, answer ? "took" : "refused", stamp);
   stays_anchored = !answer && was_anchored && model.requests == requests && !spec().is_memory();
   if (answer) {
@@ -92,7 +93,7 @@ Task<Result<>> CheckedSpace::free(PageRange pages, Time deadline) {
   const Duration patience = deadline - loop_.now();
   std::map<PageNo, PageModel::Ticket> tickets;
   for (PageNo page = pages.first; page < pages.end(); ++page) {
-    model_.on_access(page, Access::free);
+    model_.on_access(model_.in_vm(page), Access::free);
     tickets[page] = touch(page).begin(kZeros);
   }
   const Deferred end([&] {
@@ -100,7 +101,8 @@ Task<Result<>> CheckedSpace::free(PageRange pages, Time deadline) {
   });
   spdlog::trace("{} frees {}..{}", model_.spec.name(), pages.first, pages.end());
 
-  const Result<> answer = co_await space_.free(pages, deadline);
+  const Result<> answer =
+      co_await space_.free({model_.in_vm(pages.first), pages.count * model_.stride}, deadline);
   spdlog::trace("{} {} {}..{}", model_.spec.name(), answer ? "freed" : "could not free",
                 pages.first, pages.end());
   if (answer) {
@@ -131,11 +133,11 @@ void CheckedSpace::judge_refusal(PageNo page, const Error& error, Duration patie
 
 void CheckedSpace::prefetch(PageNo page) {
   touch(page);
-  space_.prefetch(page);
+  space_.prefetch(model_.in_vm(page));
 }
 
 bool CheckedSpace::is_zero(PageNo page) const {
-  const bool zero = space_.is_zero(page);
+  const bool zero = space_.is_zero(model_.in_vm(page));
   if (zero && !model_.pages[page].may_hold(kZeros)) {
     violation("stale data: {} is said to be zeros, not {}", name_of(page),
               model_.pages[page].describe());
@@ -146,16 +148,16 @@ bool CheckedSpace::is_zero(PageNo page) const {
 void CheckedSpace::lend(PageNo page, Need need) {
   spdlog::trace("{} page {} is lent", model_.spec.name(), page);
   if (!lent_.contains(page)) lent_[page] = touch(page).begin(kZeros);
-  space_.lend(page, need);
+  space_.lend(model_.in_vm(page), need);
 }
 
 void CheckedSpace::reclaim(PageNo page) {
-  space_.reclaim(page);
+  space_.reclaim(model_.in_vm(page));
   if (const auto loan = lent_.extract(page)) touch(page).abandon(loan.mapped());
 }
 
 bool CheckedSpace::swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) {
-  if (!space_.swap_out_unchanged(page, version, contents)) return false;
+  if (!space_.swap_out_unchanged(model_.in_vm(page), version, contents)) return false;
   const Stamp stamp = stamp_of(contents);
   spdlog::trace("{} page {} still holds {:x}", model_.spec.name(), page, stamp);
   VmModel::Page& model = touch(page);

@@ -28,8 +28,8 @@ class CheckedSpace final : public SwapSpace {
   const pb::VmSpec& spec() const override { return space_.spec(); }
   Policy& policy() override { return space_.policy(); }
   uint64_t used_pages() const override { return space_.used_pages(); }
-  bool is_stored(PageNo page) const override { return space_.is_stored(page); }
-  bool is_cut_off(PageNo page) const override { return space_.is_cut_off(page); }
+  bool is_stored(PageNo page) const override { return space_.is_stored(model_.in_vm(page)); }
+  bool is_cut_off(PageNo page) const override { return space_.is_cut_off(model_.in_vm(page)); }
   Backlog& backlog() override { return space_.backlog(); }
   bool is_short_of_room() const override { return space_.is_short_of_room(); }
   void record_as_memory() override { space_.record_as_memory(); }

@@ -14,9 +14,11 @@ constexpr uint64_t kPoolJournalBytes = 128 * kKiB;
 
 // Counts one copy.
 uint64_t backing_of(const Host& host, const Plan& plan) {
-  uint64_t pages = 0;
-  for (const auto& [name, tenant] : host.tenants) pages += tenant.model.most_quota;
-  return pool_backing(pages * kPageSize, plan.host_nvm_bytes, plan.overbook);
+  Footprint vms;
+  for (const auto& [name, tenant] : host.tenants) {
+    vms += Footprint::of_vm(tenant.model.spec.size_bytes(), tenant.model.most_quota * kPageSize);
+  }
+  return pool_backing(vms, plan.host_nvm_bytes, plan.overbook);
 }
 
 }  // namespace
@@ -105,6 +107,9 @@ void Cluster::order_vm(Host& host, uint32_t pages, Duty duty, std::string name) 
       less.set_quota_bytes(spec.quota_bytes() - kPageSize);
       if (less.quota_bytes() == 0 || !Pager::admit(less, pages, habits.resident_pages)) break;
     }
+  } else if (plan.thin_disks > 0 && random.chance(plan.thin_disks)) {
+    habits.stride = random.one_of({3, 40, 130, 520});
+    spec.set_size_bytes(random.between(pages, pages * 3 / 2) * habits.stride * kPageSize);
   } else if (random.chance(0.3)) {
     spec.set_size_bytes(random.between(pages, pages * 3 / 2) * kPageSize);
   }

@@ -12,7 +12,7 @@ DiskGuest::DiskGuest(Loop& loop, Random& random, SwapSpace& space, Habits& habit
       random_(random),
       space_(space),
       habits_(habits),
-      pages_(space.spec().size_bytes() / kPageSize) {
+      pages_(space.spec().size_bytes() / kPageSize / habits.stride) {
   scope_.spawn(run());
 }
 
@@ -44,7 +44,8 @@ Task<> DiskGuest::request(PageNo page) {
   } else if (random_.chance(0.2)) {
     std::ignore = co_await space_.swap_out(page, {}, loop_.now() + patience);
   } else {
-    const uint32_t count = random_.chance(0.9) ? 1 : random_.spread(2, 32);
+    const uint32_t most = habits_.stride > 1 ? 4 * pages_ : 32;
+    const uint32_t count = random_.chance(0.9) ? 1 : random_.spread(2, most);
     std::ignore =
         co_await space_.free({page, std::min(count, pages_ - page)}, loop_.now() + patience);
   }

@@ -21,6 +21,8 @@ struct Habits {
   double writes = 0.5;          // The share of accesses that change a page.
   Duration pause = 50ms;        // Between bursts.
   uint32_t resident_pages = 0;  // A memory guest's limit; 0 for a guest with a swap disk.
+  // A thin disk is this many times larger, and its guest writes only pages that lie so far apart.
+  uint32_t stride = 1;
 };
 
 // The pages of one burst: a scan, a crowd on a few pages, or a scatter over all.

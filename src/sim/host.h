@@ -35,6 +35,7 @@ class Host final : public Node {
   Computer& leave_double();
 
   Excuses excuses;
+  uint64_t most_charged_journal_bytes = 0;  // So far. A log outlasts the VMs that made it long.
   std::map<std::string, Tenant> tenants;
 
  private:

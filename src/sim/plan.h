@@ -25,6 +25,7 @@ struct Plan {
 
   uint32_t vms_per_host = 1;
   double memory_guests = 0;  // Their share of the VMs.
+  double thin_disks = 0;     // Their share of the others.
   Habits habits;
 
   uint32_t storms = 1;

@@ -12,9 +12,9 @@ constexpr Duration kPatience = 60s;
 constexpr Duration kHelpAfter = 20s;
 constexpr Duration kRecordsAreBackAfter = 60s;  // As the runbook says.
 
-Task<> read_from(SwapSpace& space, PageNo first, uint32_t stride) {
-  for (PageNo page = first; page < space.spec().size_bytes() / kPageSize; page += stride) {
-    std::ignore = co_await space.swap_in(page, Need::read);
+Task<> read_from(Tenant& tenant, PageNo first, uint32_t stride) {
+  for (PageNo page = first; page < tenant.model.pages.size(); page += stride) {
+    std::ignore = co_await tenant.space()->swap_in(page, Need::read);
   }
 }
 
@@ -109,7 +109,8 @@ void Simulation::anchor() {
     for (Host& host : cluster.hosts) {
       for (auto& [name, tenant] : host.tenants) {
         for (PageNo number = 0; VmModel::Page & page : tenant.model.pages) {
-          const Place place = host.shard().place_of(tenant.model.id(), number++);
+          const Place place =
+              host.shard().place_of(tenant.model.id(), tenant.model.in_vm(number++));
           const bool in_pool = place.in_pool() && !page.is_changing();
           page.anchored = in_pool && (first_look || page.anchored);
           if (page.anchored && !cluster.pool_may_have_lost_pages()) page.pardon();
@@ -169,7 +170,7 @@ void Simulation::read_everything() {
   Scope readers;
   for (Tenant* tenant : cluster.tenants()) {
     for (PageNo first = 0; first < kReadersPerVm; ++first) {
-      readers.spawn(read_from(*tenant->space(), first, kReadersPerVm));
+      readers.spawn(read_from(*tenant, first, kReadersPerVm));
     }
   }
   await("give back every page", [&] { return readers.size() > 0 ? "a swap-in hangs" : ""; });

@@ -6,7 +6,7 @@
 namespace tierswap::sim {
 
 Tenant::Tenant(World& world, pb::VmSpec spec, Habits guest_habits, Excuses& excuses)
-    : model(std::move(spec), excuses), habits(guest_habits), world_(world) {}
+    : model(std::move(spec), guest_habits.stride, excuses), habits(guest_habits), world_(world) {}
 
 void Tenant::attach(Loop& daemon, SwapSpace& space) {
   front_.reset(new Front{daemon, {daemon, space, model}});

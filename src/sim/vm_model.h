@@ -28,12 +28,18 @@ struct VmModel {
     uint64_t requests = 0;
   };
 
-  VmModel(pb::VmSpec vm, Excuses& host_excuses)
-      : spec(std::move(vm)), pages(spec.size_bytes() / kPageSize), excuses(host_excuses) {}
+  VmModel(pb::VmSpec vm, uint32_t page_stride, Excuses& host_excuses)
+      : spec(std::move(vm)),
+        stride(page_stride),
+        pages(spec.size_bytes() / kPageSize / stride),
+        excuses(host_excuses) {}
 
   VmId id() const { return VmId{spec.id()}; }
+  // The guest and the model number only the pages that the guest uses.
+  PageNo in_vm(PageNo page) const { return page * stride; }
 
   const pb::VmSpec spec;  // As it was added.
+  const uint32_t stride;
   // In pages. They differ after a change that did not succeed, which a lost disk may bring to
   // light.
   uint64_t least_quota = spec.quota_bytes() / kPageSize;

@@ -6,6 +6,7 @@
 #include "base/size.h"
 #include "front/memory/evictor.h"
 #include "front/memory/read_ahead.h"
+#include "host/footprint.h"
 
 namespace tierswap {
 namespace {
@@ -112,6 +113,13 @@ Result<> Pager::admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_li
                             "quota or the resident limit",
                             size(pages), size(resident_limit), least * kPageSize / kKiB, vm.name(),
                             format_size(vm.quota_bytes())));
+  }
+  if (const uint64_t most = largest_memory_guest(vm.quota_bytes()); pages * kPageSize > most) {
+    return fail(
+        Code::over_quota,
+        fmt::format("with a quota of {}, VM {} may page a guest of up to {}, not {}; raise "
+                    "the quota",
+                    format_size(vm.quota_bytes()), vm.name(), format_size(most), size(pages)));
   }
   return {};
 }

@@ -1,6 +1,5 @@
 #include "host/index/index.h"
 
-#include "format/bitmap.h"
 #include "format/serial.h"
 
 namespace tierswap {
@@ -8,12 +7,6 @@ namespace tierswap {
 VmState* Index::find(VmId id) {
   const auto found = vms_.find(id);
   return found == vms_.end() ? nullptr : &found->second;
-}
-
-uint64_t Index::total_quota() const {
-  uint64_t bytes = 0;
-  for (const auto& [id, vm] : vms_) bytes += vm.spec.quota_bytes();
-  return bytes;
 }
 
 uint32_t Index::live_bytes(ExtentId extent) const {
@@ -40,6 +33,9 @@ void Index::apply(ByteView encoded) {
   }
   if (change.has_placed()) place_pages(change.placed());
   if (change.has_cleared()) clear_pages(change.cleared());
+  if (VmState* vm = change.has_freed() ? find(VmId{change.freed().vm()}) : nullptr) {
+    vm->table.mark_freed(change.freed().first(), change.freed().mask());
+  }
   for (const uint32_t handle : change.segments_retired()) segments_.erase(SegmentHandle{handle});
   for (const uint64_t id : change.vms_removed()) remove_vm(VmId{id});
   for (const pb::VmSpec& spec : change.quotas_changed()) {
@@ -73,22 +69,27 @@ void Index::place_pages(const pb::HostChange::Placed& placed) {
 
 void Index::clear_pages(const pb::HostChange::Cleared& cleared) {
   VmState* vm = find(VmId{cleared.vm()});
-  for (uint32_t i = 0; vm && i < cleared.mask().size() * 8; ++i) {
-    if (test_bit(cleared.mask(), i)) set_page(*vm, cleared.first() + i, {});
-  }
+  if (!vm) return;
+  const PageRange pages{cleared.first(), cleared.count()};
+  vm->table.for_each(pages, [&](PageNo page, PageEntry) {
+    if (vm->table.has_entry(page)) set_page(*vm, page, {});
+  });
+  vm->table.mark_freed(pages);
 }
 
 void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
-  const PageEntry old = vm.table.get(page);
+  const PageEntry old = vm.table.has_entry(page) ? vm.table.get(page) : PageEntry{};
   if (vm.table.is_busy(page) && entry.place.is_stored() && !old.place.is_stored()) {
     --vm.incoming_pages;
   }
+  vm.table.set(page, entry);
   vm.table.set_busy(page, false);
   if (entry == old) return;
-  vm.table.set(page, entry);
   count_in(vm, entry.place);
   count_out(vm, old.place);
   if (old.place.is_stored() && old.version != entry.version) on_version_gone(old.version);
+  // A read may have warmed the page since its free was staged, and heat would keep its leaf alive.
+  if (entry.place.is_zero() && !vm.table.is_lent(page)) vm.forget_heat(page, loop_.now());
 }
 
 void Index::count_in(VmState& vm, Place place) {
@@ -101,7 +102,7 @@ void Index::count_in(VmState& vm, Place place) {
   } else if (place.in_pool()) {
     segments_.add_record(place);
     ++vm.pool_pages;
-  } else if (place.is_lost() && place != vm.table.untouched()) {
+  } else if (place.is_lost()) {
     ++vm.damaged_pages;
   }
 }
@@ -115,7 +116,7 @@ void Index::count_out(VmState& vm, Place place) {
   } else if (place.in_pool()) {
     segments_.remove_record(place);
     --vm.pool_pages;
-  } else if (place.is_lost() && place != vm.table.untouched()) {
+  } else if (place.is_lost()) {
     --vm.damaged_pages;
   }
 }

@@ -12,9 +12,10 @@ namespace tierswap {
 class Index final : public Journaled {
  public:
   using Vms = std::map<VmId, VmState>;
+  static constexpr uint64_t kDumpBytesPerSegment = 40;
 
   Index(Loop& loop, Bytes host_secret, Policy& policy)
-      : host_secret_(std::move(host_secret)), policy_(policy), segments_(loop) {}
+      : loop_(loop), host_secret_(std::move(host_secret)), policy_(policy), segments_(loop) {}
 
   const pb::HostChange::Standing& standing() const { return standing_; }
   const pb::HostChange::Members& members() const { return members_; }
@@ -23,7 +24,6 @@ class Index final : public Journaled {
   VmState* find(VmId id);
   SegmentTable& segments() { return segments_; }
 
-  uint64_t total_quota() const;
   uint32_t live_bytes(ExtentId extent) const;
   uint64_t local_live_bytes() const { return local_live_bytes_; }
 
@@ -36,8 +36,19 @@ class Index final : public Journaled {
   std::optional<Bytes> next_dump_piece() override;
   void resume_dump(ByteView piece) override;
   uint64_t dump_bytes() const override;
+  // What a VM adds to it.
+  static uint64_t vm_dump_bytes(uint32_t pages, uint64_t entries, Place untouched);
 
  private:
+  // Where a dump goes on.
+  struct Cursor {
+    VmId vm{};
+    PageNo mask = 0;
+    PageNo page = 0;
+
+    static Cursor after(const pb::HostChange& piece);
+  };
+
   void add_vm(const pb::HostChange::VmAdded& added);
   void remove_vm(VmId id);
   void place_pages(const pb::HostChange::Placed& placed);
@@ -47,7 +58,9 @@ class Index final : public Journaled {
   void count_out(VmState& vm, Place place);
 
   pb::HostChange dump_all_but_pages();
+  static pb::HostChange dump_pages(const VmState& vm, Cursor from);
 
+  Loop& loop_;
   Bytes host_secret_;
   Policy& policy_;
 
@@ -60,7 +73,7 @@ class Index final : public Journaled {
   uint64_t local_live_bytes_ = 0;
 
   mutable std::optional<uint64_t> dump_bytes_;  // Asked for at every look for room.
-  std::optional<PageRef> dump_cursor_;          // Empty until the first piece has been taken.
+  std::optional<Cursor> dump_cursor_;           // Empty until the first piece has been taken.
 };
 
 }  // namespace tierswap

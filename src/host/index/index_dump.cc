@@ -1,27 +1,20 @@
 // The index as a series of changes. The first piece has every VM and segment, so that whatever
-// follows it in the journal refers only to what a replay already knows.
-#include "format/bitmap.h"
+// follows it in the journal refers only to what a replay already knows. Then come, VM by VM, the
+// masks of its freed pages and its entries.
+#include <google/protobuf/io/coded_stream.h>
+
 #include "host/index/changes.h"
 #include "host/index/index.h"
 
 namespace tierswap {
 namespace {
 
-pb::HostChange dump_chunk(const VmState& vm, PageNo first) {
-  pb::HostChange change;
-  vm.table.for_each({first, PageTable::kChunkPages}, [&](PageNo page, PageEntry entry) {
-    if (entry.place == vm.table.untouched()) return;
-    if (entry.place.is_zero()) {
-      auto& cleared = *change.mutable_cleared();
-      cleared.set_vm(vm.spec.id());
-      cleared.set_first(first);
-      set_bit(*cleared.mutable_mask(), page - first);
-    } else {
-      add_placed(change, vm.id(), page, entry);
-    }
-  });
-  return change;
-}
+constexpr int kEntriesInPiece = 512;
+
+// Upper bounds on the encoded sizes.
+constexpr uint64_t kBytesPerIndex = 1 * kKiB;
+constexpr uint64_t kBytesPerVm = 128;
+constexpr uint64_t kBytesPerPiece = 32;
 
 }  // namespace
 
@@ -29,18 +22,15 @@ void Index::begin_dump() { dump_cursor_.reset(); }
 
 std::optional<Bytes> Index::next_dump_piece() {
   if (!dump_cursor_) {
-    dump_cursor_.emplace();
+    dump_cursor_ = Cursor{};
     return dump_all_but_pages().SerializeAsString();
   }
   for (auto at = vms_.lower_bound(dump_cursor_->vm); at != vms_.end(); ++at) {
     const auto& [id, vm] = *at;
-    PageNo first = id == dump_cursor_->vm ? dump_cursor_->page : 0;
-    for (; first < vm.table.pages(); first += PageTable::kChunkPages) {
-      Bytes piece = dump_chunk(vm, first).SerializeAsString();
-      if (piece.empty()) continue;
-      dump_cursor_ = {id, first + PageTable::kChunkPages};
-      return piece;
-    }
+    const pb::HostChange piece = dump_pages(vm, id == dump_cursor_->vm ? *dump_cursor_ : Cursor{});
+    if (!piece.has_freed() && !piece.has_placed()) continue;
+    dump_cursor_ = Cursor::after(piece);
+    return piece.SerializeAsString();
   }
   return {};
 }
@@ -48,12 +38,13 @@ std::optional<Bytes> Index::next_dump_piece() {
 void Index::resume_dump(ByteView piece) {
   pb::HostChange change;
   change.ParseFromArray(piece.data(), static_cast<int>(piece.size()));
-  const auto after = [](uint64_t vm, PageNo page) {
-    return PageRef{VmId{vm}, (page / PageTable::kChunkPages + 1) * PageTable::kChunkPages};
-  };
-  dump_cursor_.emplace();
-  if (change.has_placed()) dump_cursor_ = after(change.placed().vm(), change.placed().pages(0));
-  if (change.has_cleared()) dump_cursor_ = after(change.cleared().vm(), change.cleared().first());
+  dump_cursor_ = Cursor::after(change);
+}
+
+Index::Cursor Index::Cursor::after(const pb::HostChange& piece) {
+  if (piece.has_freed()) return {VmId{piece.freed().vm()}, piece.freed().first() + 1, 0};
+  if (!piece.has_placed()) return {};
+  return {VmId{piece.placed().vm()}, UINT32_MAX, *piece.placed().pages().rbegin() + 1};
 }
 
 pb::HostChange Index::dump_all_but_pages() {
@@ -68,12 +59,41 @@ pb::HostChange Index::dump_all_but_pages() {
   return change;
 }
 
+// Empty when nothing of the VM is left.
+pb::HostChange Index::dump_pages(const VmState& vm, Cursor from) {
+  pb::HostChange change;
+  const PageTable& table = vm.table;
+  if (const auto mask = table.freed().lower_bound(from.mask); mask != table.freed().end()) {
+    change.mutable_freed()->set_vm(vm.spec.id());
+    change.mutable_freed()->set_first(mask->first);
+    change.mutable_freed()->set_mask(mask->second.data(), mask->second.size());
+    return change;
+  }
+  for (PageNo page = from.page; change.placed().pages_size() < kEntriesInPiece; ++page) {
+    page = table.first_in_use({page, table.pages() - page});
+    if (page == table.pages()) break;
+    if (table.has_entry(page)) add_placed(change, vm.id(), page, table.get(page));
+  }
+  return change;
+}
+
+uint64_t Index::vm_dump_bytes(uint32_t pages, uint64_t entries, Place untouched) {
+  const uint64_t per_entry =
+      sizeof(PageEntry) + google::protobuf::io::CodedOutputStream::VarintSize32(pages);
+  const uint64_t masks = untouched.is_lost() ? divide_up(pages, PageTable::kMaskPages) : 0;
+  return kBytesPerVm + entries * per_entry + divide_up(entries, kEntriesInPiece) * kBytesPerPiece +
+         masks * (PageTable::kMaskPages / 8 + kBytesPerPiece);
+}
+
+// Every mask that a VM could come to need is counted from its recovery on, when the disk is empty.
+// So the journal always holds the room for them, and a free never adds to this figure.
 uint64_t Index::dump_bytes() const {
   if (!dump_bytes_) {
-    dump_bytes_ = kKiB + segments_.by_name().size() * 40;
+    dump_bytes_ =
+        kBytesPerIndex + members_.ByteSizeLong() + segments_.count() * kDumpBytesPerSegment;
     for (const auto& [id, vm] : vms_) {
       *dump_bytes_ +=
-          128 + vm.table.chunk_count() * 112 + (vm.used_pages() + vm.damaged_pages) * 20;
+          vm_dump_bytes(vm.table.pages(), vm.used_pages() + vm.damaged_pages, vm.table.untouched());
     }
   }
   return *dump_bytes_;

@@ -1,7 +1,13 @@
-// One VM's pages: 20 bytes each, in chunks that exist only once a page of theirs has been used.
+// One VM's pages, in a radix tree whose memory follows the pages in use and not the VM's size. A
+// node exists only while it holds something: an entry, some heat or a flag. A page takes 20.5 bytes
+// among its neighbours, and 896 bytes alone.
+//
+// A page without an entry reads as zeros, except in a VM that was recovered after the loss of a
+// disk. There it is lost until it is freed, and one bit a page records which have been.
 #pragma once
 
 #include <bitset>
+#include <map>
 
 #include "host/index/place.h"
 #include "placement/policy.h"
@@ -18,26 +24,42 @@ struct PageEntry {
 class PageTable {
  public:
   static constexpr uint32_t kChunkPages = 512;
+  static constexpr uint32_t kMaskPages = 4096;
+  // Bitmaps of kMaskPages bits, by their first page.
+  using Masks = std::map<PageNo, std::array<char, kMaskPages / 8>>;
 
   // `untouched` is where a page is until it is set: zero, or lost after the loss of a disk.
-  PageTable(uint32_t pages, Place untouched)
-      : pages_(pages), untouched_(untouched), chunks_(divide_up(pages, kChunkPages)) {}
+  PageTable(uint32_t pages, Place untouched);
 
+  // The most that memory_bytes() can be while `in_use` pages have an entry, heat or a flag.
+  static uint64_t most_memory_bytes(uint64_t pages, uint64_t in_use);
+  uint64_t memory_bytes() const;
   uint32_t pages() const { return pages_; }
   Place untouched() const { return untouched_; }
-  bool has_chunk(PageNo page) const { return find(page) != nullptr; }
-  uint32_t chunk_count() const { return chunk_count_; }
-  uint64_t memory_bytes() const {
-    return chunks_.size() * sizeof(chunks_[0]) + chunk_count_ * sizeof(Chunk);
-  }
 
   PageEntry get(PageNo page) const {
-    const Chunk* chunk = find(page);
-    return chunk ? chunk->entries[page % kChunkPages] : PageEntry{.place = untouched_};
+    if (has_entry(page)) return find_leaf(page)->entries[page % kLeafPages];
+    return {.place = untouched_.is_lost() && !was_freed(page) ? Place::lost() : Place::zero()};
   }
-  void set(PageNo page, PageEntry entry) { make(page).entries[page % kChunkPages] = entry; }
+  // Whether the page is stored, or was lost by itself and not with the whole disk.
+  bool has_entry(PageNo page) const {
+    const Leaf* leaf = find_leaf(page);
+    return leaf && !leaf->entries[page % kLeafPages].place.is_zero();
+  }
+  void set(PageNo page, PageEntry entry);
 
-  Heat& heat(PageNo page) { return make(page).heat[page % kChunkPages]; }
+  // From now on these pages read as zeros while they have no entry.
+  void mark_freed(PageRange pages);
+  void mark_freed(PageNo first, ByteView mask);  // One of another table's freed().
+  const Masks& freed() const { return freed_; }
+  // The first page of the range that is busy, has heat or does not read as zeros; or its end.
+  PageNo first_to_free(PageRange pages) const;
+
+  // Of a stored page. The reference is valid for as long as the page stays stored.
+  Heat& heat(PageNo page);
+  Heat heat_or_none(PageNo page) const;
+  // Returns the heat that the page had.
+  Heat take_heat(PageNo page);
 
   // A change to the page is in the journal's hands. There is never more than one.
   bool is_busy(PageNo page) const { return test(&Chunk::busy, page); }
@@ -47,51 +69,63 @@ class PageTable {
   bool is_lent(PageNo page) const { return test(&Chunk::lent, page); }
   void set_lent(PageNo page, bool lent) { assign(&Chunk::lent, page, lent); }
 
-  // Calls visit(page, entry) for the pages in `range` whose chunks exist.
+  // The first page of the range that has an entry, has heat or is busy; or the range's end.
+  PageNo first_in_use(PageRange pages) const;
+  // Calls visit(page, entry) for each such page. It may change the table.
   void for_each(PageRange range, auto visit) const {
-    for (PageNo page = range.first; page < std::min(range.end(), pages_); ++page) {
-      if (has_chunk(page)) {
-        visit(page, get(page));
-      } else {
-        page |= kChunkPages - 1;
-      }
+    const PageNo end = std::min(range.end(), pages_);
+    for (PageNo page = range.first; page < end; ++page) {
+      page = first_in_use({page, end - page});
+      if (page < end) visit(page, get(page));
     }
   }
   void for_each(auto visit) const { for_each({0, pages_}, visit); }
 
  private:
+  static constexpr uint32_t kLeafPages = 32;
+
+  struct Leaf {
+    std::array<PageEntry, kLeafPages> entries;
+    std::array<Heat, kLeafPages> heat;
+
+    bool uses(uint32_t slot) const {
+      return !entries[slot].place.is_zero() || heat[slot].bits != 0;
+    }
+  };
   using Flags = std::bitset<kChunkPages>;
   struct Chunk {
-    std::array<PageEntry, kChunkPages> entries;
-    std::array<Heat, kChunkPages> heat;
+    std::array<std::unique_ptr<Leaf>, kChunkPages / kLeafPages> leaves;
     Flags busy;
     Flags lent;
   };
 
-  const Chunk* find(PageNo page) const {
+  static uint64_t bytes_of(uint64_t pages, uint64_t chunks, uint64_t leaves, uint64_t masks);
+
+  Chunk* find_chunk(PageNo page) const {
     ensure(page < pages_, "a page is within its VM");
     return chunks_[page / kChunkPages].get();
   }
-  Chunk& make(PageNo page) {
-    if (!find(page)) {
-      chunks_[page / kChunkPages] = std::make_unique<Chunk>();
-      chunks_[page / kChunkPages]->entries.fill({.place = untouched_});
-      ++chunk_count_;
-    }
-    return *chunks_[page / kChunkPages];
+  Leaf* find_leaf(PageNo page) const {
+    const Chunk* chunk = find_chunk(page);
+    return chunk ? chunk->leaves[page % kChunkPages / kLeafPages].get() : nullptr;
   }
   bool test(Flags Chunk::* flags, PageNo page) const {
-    const Chunk* chunk = find(page);
+    const Chunk* chunk = find_chunk(page);
     return chunk && (chunk->*flags)[page % kChunkPages];
   }
-  void assign(Flags Chunk::* flags, PageNo page, bool value) {
-    if (value || has_chunk(page)) (make(page).*flags)[page % kChunkPages] = value;
-  }
+  void assign(Flags Chunk::* flags, PageNo page, bool value);
+  bool was_freed(PageNo page) const;
+  Chunk& make_chunk(PageNo page);
+  Leaf& make_leaf(PageNo page);
+  void drop_leaf_if_empty(PageNo page);
+  void drop_chunk_if_empty(PageNo page);
 
   uint32_t pages_;
   Place untouched_;
   std::vector<std::unique_ptr<Chunk>> chunks_;
+  Masks freed_;
   uint32_t chunk_count_ = 0;
+  uint32_t leaf_count_ = 0;
 };
 
 }  // namespace tierswap

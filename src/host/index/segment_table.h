@@ -40,6 +40,7 @@ class SegmentTable {
   Segment& at(SegmentHandle handle) { return segments_.at(handle); }
   Segment* find(Serial name);
   const std::map<Serial, SegmentHandle>& by_name() const { return by_name_; }
+  uint64_t count() const { return segments_.size(); }
   uint64_t bytes() const { return bytes_; }
   uint64_t live_bytes() const { return live_bytes_; }
 

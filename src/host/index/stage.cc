@@ -1,14 +1,19 @@
 #include "host/index/stage.h"
 
-#include "format/bitmap.h"
 #include "host/index/changes.h"
 
 namespace tierswap {
+namespace {
+
+// The journal does not see what is gathered here, so it must be little.
+constexpr uint32_t kMostGathered = 256;
+
+}  // namespace
 
 void Stage::place(VmState& vm, PageNo page, PageEntry entry) {
   begin_change(vm, page, entry.place);
-  if (VmId{placed_.placed().vm()} != vm.id()) append_placed();
-  add_placed(placed_, vm.id(), page, entry);
+  add_placed(placed_[vm.id()], vm.id(), page, entry);
+  if (++gathered_ == kMostGathered) append_placed();
   journal_.append_later([this] { append_placed(); });
 }
 
@@ -18,22 +23,27 @@ void Stage::append(const pb::HostChange& change) {
 }
 
 void Stage::append_placed() {
-  if (placed_.placed().pages().empty()) return;
-  journal_.append(placed_.SerializeAsString());
-  placed_.mutable_placed()->Clear();
+  for (const auto& [vm, change] : placed_) journal_.append(change.SerializeAsString());
+  placed_.clear();
+  gathered_ = 0;
 }
 
-void Stage::clear(VmState& vm, std::span<const PageNo> ascending) {
-  if (ascending.empty()) return;
-  if (ascending.size() == 1) return place(vm, ascending.front(), {});  // So it joins others.
-  pb::HostChange change;
-  auto& cleared = *change.mutable_cleared();
-  cleared.set_vm(vm.spec.id());
-  cleared.set_first(ascending.front());
-  for (const PageNo page : ascending) {
-    begin_change(vm, page, Place::zero());
-    set_bit(*cleared.mutable_mask(), page - ascending.front());
+// A page without an entry does not become busy, which would take memory. A write that is staged
+// meanwhile is applied later, and so is not undone.
+void Stage::clear(VmState& vm, PageRange pages) {
+  if (pages.count == 1 && vm.table.has_entry(pages.first)) {
+    return place(vm, pages.first, {});  // So it joins others.
   }
+  bool all_zero = true;
+  for (PageNo page = pages.first; page < pages.end(); ++page) {
+    all_zero &= vm.table.get(page).place.is_zero();
+    if (vm.table.has_entry(page)) begin_change(vm, page, Place::zero());
+  }
+  if (all_zero) return;
+  pb::HostChange change;
+  change.mutable_cleared()->set_vm(vm.spec.id());
+  change.mutable_cleared()->set_first(pages.first);
+  change.mutable_cleared()->set_count(pages.count);
   append(change);
 }
 

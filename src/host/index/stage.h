@@ -5,8 +5,6 @@
 // takes it out of the pool, that the catalog no longer has it.
 #pragma once
 
-#include <span>
-
 #include "host/index/index.h"
 
 namespace tierswap {
@@ -16,12 +14,14 @@ class Stage {
   Stage(Journal& journal, Index& index) : journal_(journal), index_(index) {}
 
   void place(VmState& vm, PageNo page, PageEntry entry);
-  void clear(VmState& vm, std::span<const PageNo> ascending);
+  void clear(VmState& vm, PageRange pages);
 
   // For changes that are not to pages.
   void append(const pb::HostChange& change);
 
   Future<> durable() { return journal_.durable(); }
+  bool is_backed_up() const { return journal_.is_backed_up(); }
+  bool is_overdrawn() const { return journal_.is_overdrawn(); }
   void note_read() { journal_.note_read(); }
 
  private:
@@ -30,8 +30,9 @@ class Stage {
 
   Journal& journal_;
   Index& index_;
-  // The latest changes, if they all place pages of one VM. As one, they cost a fraction.
-  pb::HostChange placed_;
+  // The latest changes that place pages. As one change for each VM, they cost a fraction.
+  std::map<VmId, pb::HostChange> placed_;
+  uint32_t gathered_ = 0;
 };
 
 }  // namespace tierswap

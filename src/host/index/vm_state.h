@@ -23,7 +23,11 @@ struct VmState {
   uint64_t used_pages() const { return local_pages + pool_pages; }
   bool at_quota() const { return used_pages() + incoming_pages >= spec.quota_bytes() / kPageSize; }
   float warmth(PageNo page, Time now) {
-    return ranking->warmth(table.heat(page), table.get(page).place.length(), now);
+    return ranking->warmth(table.heat_or_none(page), table.get(page).place.length(), now);
+  }
+  void forget_heat(PageNo page, Time now) {
+    Heat heat = table.take_heat(page);
+    ranking->on_free(heat, now);
   }
 
   pb::VmSpec spec;

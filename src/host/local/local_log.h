@@ -16,6 +16,10 @@ inline uint64_t host_extent_bytes(uint64_t nvm_bytes) {
   return std::clamp(std::bit_floor(nvm_bytes / 256), 16 * kKiB, 2 * kMiB);
 }
 
+// Enough for the largest commit. Guests' changes wait once a commit is full. Beyond that come only
+// the records of the extents that are being cleaned, and those of one compacted segment.
+inline uint64_t host_spare_log_bytes(uint64_t nvm_bytes) { return nvm_bytes / 16; }
+
 class LocalLog {
  public:
   // Records that outlived a cleaning tend to live on, so they are kept apart from new ones.
@@ -51,6 +55,7 @@ class LocalLog {
   }
   // Counts the extents closed since, from one.
   uint64_t age(uint64_t closings_before) const { return closings_ - closings_before; }
+  uint64_t nvm_bytes() const { return nvm_.size(); }
   uint32_t extent_bytes() const { return journal_.extent_bytes(); }
   // What new records may fill. It shrinks as the index grows, at times to below what is there.
   uint64_t capacity_bytes() const;

@@ -1,6 +1,7 @@
 #include "host/mover/cargo.h"
 
 #include "base/rare_path.h"
+#include "host/footprint.h"
 #include "host/index/changes.h"
 
 namespace tierswap {
@@ -41,6 +42,9 @@ bool is_sound(Index& index, const Cargo& cargo) {
 Task<Result<>> ship(Tiers tiers, std::span<const Cargo> cargo, Time demoted_at, bool frees_space,
                     uint64_t& written) {
   while (!cargo.empty()) {
+    if (!frees_space && tiers.index.segments().count() >= most_segments(tiers.local.nvm_bytes())) {
+      co_return fail(Code::no_space, "the index has no room for a segment until others are merged");
+    }
     const auto load = cargo.first(std::min<size_t>(cargo.size(), kMaxSegmentSlots));
     cargo = cargo.subspan(load.size());
     std::vector<ByteView> records;

@@ -194,7 +194,7 @@ Task<> Cleaner::rewrite_rest(const std::vector<Cargo>& cargo) {
     VmState* vm = if_unchanged(tiers_.index, item);
     if (!vm) continue;
     if (vm->table.is_lent(item.ref.page)) {
-      tiers_.stage.clear(*vm, {&item.ref.page, 1});
+      tiers_.stage.clear(*vm, {item.ref.page, 1});
     } else if (has_room && local.append(LocalLog::Stream::survivors, *vm, item.ref.page,
                                         item.from.version, item.record)) {
       tiers_.stats.cleaned_bytes += item.record.size();

@@ -2,6 +2,7 @@
 
 #include "base/rare_path.h"
 #include "format/segment.h"
+#include "host/footprint.h"
 
 namespace tierswap {
 namespace {
@@ -34,7 +35,17 @@ bool is_on(const Segment& segment, PoolNodeId node) {
 bool SourceChooser::is_worthwhile() const {
   const SegmentTable& segments = tiers_.index.segments();
   if (segments.bytes() == 0 || !tiers_.pool.catalog.is_reachable()) return false;
-  return room_.is_tight() || is_mostly_garbage() || room_.overused_node();
+  return room_.is_tight() || is_mostly_garbage() || room_.overused_node() ||
+         has_too_many_segments();
+}
+
+// Merging starts at half of the limit, so that demotions seldom have to wait for it.
+bool SourceChooser::has_too_many_segments() const {
+  return tiers_.index.segments().count() > most_segments(tiers_.local.nvm_bytes()) / 2;
+}
+
+uint64_t SourceChooser::usual_haul_bytes() const {
+  return std::max<uint64_t>(tiers_.local.extent_bytes(), kBlocksInSegment * room_.block_bytes());
 }
 
 bool SourceChooser::is_mostly_garbage() const {
@@ -50,6 +61,13 @@ double SourceChooser::least_garbage() const {
 }
 
 std::vector<Serial> SourceChooser::choose() {
+  if (has_too_many_segments()) {
+    // Any two of these fit one segment, so each haul lowers the count.
+    auto names = choose_for([half = usual_haul_bytes() / 2](const Segment& it) {
+      return kept_bytes(it) <= half && it.slots <= kMaxSegmentSlots / 2;
+    });
+    if (names.size() > 1) return names;
+  }
   // After a node's outage, the others may be full and it empty. Whatever is moved gets a copy
   // there.
   if (const auto underused = room_.underused_node(); underused && room_.is_tight()) {
@@ -102,8 +120,7 @@ uint64_t SourceChooser::freed_bytes(const Segment& segment, bool tight) const {
 // Empty unless it frees a block or evens out the nodes, or a small segment would be moved for ever.
 std::vector<Serial> SourceChooser::first_haul(const Candidates& emptiest, bool evens_out) const {
   const uint64_t block = room_.block_bytes();
-  const uint64_t usual = std::max<uint64_t>(tiers_.local.extent_bytes(), kBlocksInSegment * block);
-  const uint64_t most = std::min(usual, room_.for_compaction());
+  const uint64_t most = std::min(usual_haul_bytes(), room_.for_compaction());
   const bool tight = room_.is_tight();
   std::vector<Serial> names;
   uint64_t kept = 0;

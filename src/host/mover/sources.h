@@ -1,6 +1,7 @@
 // Chooses which pool segments to compact next. That costs two writes a record, so it waits until
 // most of the space is garbage, unless the pool is short. Then it also moves segments to a node
 // whose room would otherwise be of no use, and off one where the shard holds more than its due.
+// It merges small segments when there are too many for the index, whatever room the pool has.
 #pragma once
 
 #include "host/tiers.h"
@@ -21,6 +22,8 @@ class SourceChooser {
   using Candidates = std::multimap<double, const Segment*, std::greater<>>;  // By their garbage.
 
   bool is_mostly_garbage() const;
+  bool has_too_many_segments() const;
+  uint64_t usual_haul_bytes() const;
   double least_garbage() const;
   // With `is_misplaced`, garbage does not count.
   std::vector<Serial> choose_for(const std::function<bool(const Segment&)>& is_misplaced);

@@ -1,0 +1,25 @@
+// What a VM is charged at admission: the most that it can take of its shard, whatever its guest
+// writes and frees, before or after the loss of a disk.
+#pragma once
+
+#include <cstdint>
+
+namespace tierswap {
+
+struct Footprint {
+  uint64_t quota_bytes = 0;
+  uint64_t dump_bytes = 0;    // Of the index. Its room in the journal follows from this.
+  uint64_t memory_bytes = 0;  // Of the daemon: the page table, and a pager if it is given one.
+
+  static Footprint of_vm(uint64_t size_bytes, uint64_t quota_bytes);
+  Footprint& operator+=(const Footprint& other);
+};
+
+// A pager takes memory for every page of its guest. A VM is charged for a guest of up to this size,
+// so that a large swap disk with a small quota does not pay for a pager that it cannot have.
+uint64_t largest_memory_guest(uint64_t quota_bytes);
+
+// Segments hold the pages of many VMs, so they are bounded for the whole shard and charged to none.
+uint64_t most_segments(uint64_t nvm_bytes);
+
+}  // namespace tierswap

@@ -59,6 +59,14 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [156 Pages carry their VM's kind](156-pages-carry-their-kind.md) | One bit of each version says that a page is memory, so no recovery takes it for a disk's |
 | [157 Request buffers for each VM](157-request-buffers-for-each-vm.md) | Replaces 83's bound for each connection; a read that waits for the pool holds no buffer |
 
+## Bounds on a tenant
+
+| Entry | Decided |
+|---|---|
+| [150 What a thin VM costs](150-what-a-thin-vm-costs.md) | The page table follows the pages in use, a freed page takes a bit, and admission charges the worst case |
+| [151 Room for the journal](151-room-for-the-journal.md) | A dump always fits: frees are paid for in advance, commits are bounded, and an oversized one waits for a dump |
+| [152 A failed change of quota](152-a-failed-change-of-quota.md) | A refusal is undone in etcd first; only an unanswered request is in doubt, and the command says so |
+
 ## The pool
 
 | Entry | Decided |

@@ -5,7 +5,7 @@ import re
 import unittest
 from pathlib import Path
 
-from cluster import Cluster, tierswap
+from cluster import PATIENCE_S, Cluster, run, tierswap
 from nbd_client import PAGE, TRIM, WRITE, NbdClient, header
 
 MIB, GIB = 1 << 20, 1 << 30
@@ -75,6 +75,24 @@ class DiscardAfterDiskLossTest(ThinVmCase):
 
     def test_with_a_large_quota(self):
         self.discard("256MiB")
+
+
+class SmallerDiskTest(ThinVmCase):
+    def test_a_recovery_that_might_not_fit_is_not_begun(self):
+        self.start("32MiB")
+        self.add_largest("1MiB")
+        self.cluster.kill("host/0")
+        self.cluster.wipe("host/0")
+        config = self.cluster.config("host/0")
+        before = config.read_text()
+        config.write_text(re.sub(r"(?m)^nvm = .*", 'nvm = "16MiB"', before))
+        done = run(*self.cluster.nodes["host/0"]["argv"], check=False, timeout=PATIENCE_S)
+        self.assertIn("set `nvm` as it was", done.stderr)
+        config.write_text(before)
+        self.cluster.wipe("host/0")
+        self.cluster.restart("host/0")
+        self.cluster.wait_healthy()
+        self.write_neighbour(0, MIB)
 
 
 class ScatteredWritesTest(ThinVmCase):

@@ -48,6 +48,14 @@ class QuotaTest(unittest.TestCase):
         self.assertEqual(self.set("--quota", "2MiB"), "")
         wait_until(lambda: self.granted() < 64 * MIB, "the grants to go back")
 
+    def test_an_unanswered_change_says_so_and_a_repeat_settles_it(self):
+        self.cluster.kill("pool/0", "pool/1", "pool/2")
+        self.assertIn("repeat `vm set`", self.set("--quota", "128MiB"))
+        self.cluster.restart("pool/0", "pool/1", "pool/2")
+        self.cluster.wait_healthy()
+        self.assertEqual(self.set("--quota", "2MiB"), "")
+        self.assertFalse(self.can_write(3))
+
     def test_what_cannot_hold_is_refused(self):
         self.assertTrue(self.can_write(2))
         self.assertIn("has 2.0 MiB swapped out", self.set("--quota", "1MiB"))

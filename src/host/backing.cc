@@ -52,6 +52,16 @@ uint64_t pool_backing(const Footprint& vms, uint64_t nvm_bytes, double overbook)
   return static_cast<uint64_t>(std::max(0.0, needed - local) / kUsableShareOfPool);
 }
 
+Result<> check_recovery_fits(const Footprint& vms, uint64_t nvm_bytes) {
+  const uint64_t journal = journal_room(vms, nvm_bytes);
+  if (journal <= nvm_bytes / 4 * 3) return {};
+  return fail(
+      Code::no_space,
+      fmt::format("{} of local NVM cannot index this host's VMs, whose journal could take "
+                  "{}; set `nvm` as it was before the loss, and empty the data folder again",
+                  format_size(nvm_bytes), format_size(journal)));
+}
+
 Result<> check_index_fits(const Footprint& vms, uint64_t nvm_bytes, uint64_t index_memory) {
   const uint64_t journal = journal_room(vms, nvm_bytes);
   const uint64_t most_journal = nvm_bytes / 8 * 5;

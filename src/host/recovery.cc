@@ -6,6 +6,7 @@
 #include "base/rare_path.h"
 #include "base/size.h"
 #include "format/bitmap.h"
+#include "host/backing.h"
 #include "host/index/changes.h"
 #include "host/pool/refusal_log.h"
 #include "host/pool/summary.h"
@@ -49,6 +50,7 @@ bool is_same_run(const std::pair<const PoolNodeId, pb::DiskRecord>& before,
 Recovery::Recovery(Machine machine, PoolLinks& links, Index& index, Stage& stage, ShardStats& stats,
                    StartWait& wait)
     : loop_(machine.loop),
+      nvm_bytes_(machine.nvm.size()),
       registry_(machine.etcd),
       links_(links),
       index_(index),
@@ -59,7 +61,14 @@ Recovery::Recovery(Machine machine, PoolLinks& links, Index& index, Stage& stage
 Task<> Recovery::run() {
   wait_.set("etcd, to list its VMs after losing its disk");
   pb::HostChange change;
-  for (const pb::VmSpec& spec : co_await read_vms()) add_vm(change, spec, Place::lost());
+  Footprint vms;
+  for (const pb::VmSpec& spec : co_await read_vms()) {
+    add_vm(change, spec, Place::lost());
+    vms += Footprint::of_vm(spec.size_bytes(), spec.quota_bytes());
+  }
+  if (const auto fits = check_recovery_fits(vms, nvm_bytes_); !fits) {
+    co_await loop_.halt(fits.error().message);
+  }
 
   wait_.set("etcd and all pool nodes but one, to recover after losing its disk");
   const pb::Catalog catalog = co_await find_catalog();

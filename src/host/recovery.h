@@ -32,6 +32,7 @@ class Recovery {
   Task<> fit_quotas();
 
   Loop& loop_;
+  uint64_t nvm_bytes_;
   Registry registry_;
   PoolLinks& links_;
   Index& index_;

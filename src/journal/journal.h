@@ -85,7 +85,7 @@ class Journal {
   // The state has grown into the room that is kept back, and should grow no more for now.
   bool is_overdrawn() const { return extents_.free_count() < kept_back(); }
   // What a state of this size adds to the room that the log holds or keeps back.
-  static uint64_t room_for_state(uint64_t dump_bytes, uint64_t most_spare_bytes);
+  static uint64_t room_for_state(uint64_t dump_bytes, uint64_t most_spare_bytes = UINT64_MAX);
 
   // Fails when only the log's own reserve is left.
   std::optional<ExtentId> allocate();

@@ -6,8 +6,6 @@
 namespace tierswap {
 namespace {
 
-// A byte of state takes up to this many in the log, and its reserve.
-constexpr uint64_t kLogBytesPerByte = 4;
 // In all, beyond the room that there is, so that an owner can let go of pages on a full node.
 constexpr uint64_t kHarmlessGrowth = 1 * kKiB;
 constexpr uint64_t kMaxCatalogBytes = kMaxMessageBytes - kMiB;
@@ -47,7 +45,7 @@ Result<> Catalogs::find_room(OwnerId owner, const pb::CatalogUpdate& update) {
     return fail(Code::no_space, "the catalog would not fit a message; give the host more shards");
   }
   uint64_t& fitted = fitted_bytes_.try_emplace(owner, held.encoded_bytes()).first->second;
-  if (growth * kLogBytesPerByte <= grants_.room_for_catalog(owner)) {
+  if (Journal::room_for_state(growth) <= grants_.room_for_catalog(owner)) {
     fitted = growth > 0 ? bytes : std::min(fitted, bytes);
   } else if (bytes > fitted + kHarmlessGrowth) {
     return fail(Code::no_space, "the pool node has no room for the catalog; add a pool node");

@@ -78,6 +78,24 @@ TEST_F(Granting, ACatalogNeverGrowsIntoAnothersFloor) {
   EXPECT_TRUE(second.publish(0, 1, TestOwner::catalog(number + 2)));
 }
 
+TEST_F(Granting, ANodeFullOfTinySegmentsTakesTheLargestCatalogWholeAgainAndRestarts) {
+  const auto catalog_of = [](uint64_t number, uint64_t bytes) {
+    pb::CatalogUpdate update = TestOwner::catalog(number, {1});
+    update.mutable_catalog()->mutable_segments(0)->set_current(Bytes(bytes, 'x'));
+    return update;
+  };
+  uint64_t bytes = 4 * kMiB;
+  while (!second.publish(0, 1, catalog_of(1, bytes))) bytes -= bytes / 16;
+  ASSERT_GT(bytes, kMiB);
+  for (uint64_t count = 1; first.put(0, 1, count, 100, true);) ++count;
+  for (uint64_t number = 2; number < 20; ++number) {
+    ASSERT_TRUE(second.publish(0, 1, catalog_of(number, bytes))) << number;
+    if (number % 5 > 0) continue;
+    pool.start(0);
+    pool.world.run_for(2s);
+  }
+}
+
 TEST_F(Granting, AWipedNodeKeepsTheFloorOfAnOwnerThatIsDown) {
   for (const uint32_t n : {0, 1}) first.grant(n, 8 * kMiB, 0);
   pool.replace_disk(0);

@@ -1,5 +1,6 @@
 """Changing a running VM's quota. real_vm_test.py changes a resident limit."""
 
+import re
 import unittest
 
 from cluster import Cluster, run, wait_until
@@ -22,6 +23,12 @@ class QuotaTest(unittest.TestCase):
         done = self.cluster.command("vm", "set", "vm0", *options, check=False)
         self.assertEqual(done.returncode != 0, done.stderr != "")
         return done.stderr
+
+    def restart_host_with(self, config):
+        self.cluster.kill("host/0")
+        self.cluster.config("host/0").write_text(config)
+        self.cluster.restart("host/0")
+        wait_until(lambda: self.cluster.command("vm", "show", "vm0", check=False).returncode == 0, "the host to serve")
 
     def granted(self):
         return self.cluster.status()["pool"]["granted_bytes"]
@@ -49,10 +56,10 @@ class QuotaTest(unittest.TestCase):
         wait_until(lambda: self.granted() < 64 * MIB, "the grants to go back")
 
     def test_an_unanswered_change_says_so_and_a_repeat_settles_it(self):
-        self.cluster.kill("pool/0", "pool/1", "pool/2")
-        self.assertIn("repeat `vm set`", self.set("--quota", "128MiB"))
-        self.cluster.restart("pool/0", "pool/1", "pool/2")
-        self.cluster.wait_healthy()
+        usual = self.cluster.config("host/0").read_text()
+        self.restart_host_with(re.sub(r"(?ms)^etcd = \[.*?\]", 'etcd = ["127.0.0.1:1"]', usual))
+        self.assertIn("repeat `vm set`", self.set("--quota", "4MiB"))
+        self.restart_host_with(usual)
         self.assertEqual(self.set("--quota", "2MiB"), "")
         self.assertFalse(self.can_write(3))
 

@@ -12,16 +12,27 @@ const unsigned char* raw(ByteView bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
 }
 
+using Key = std::array<unsigned char, 32>;
+
+Key derive(ByteView host_secret, ByteView purpose) {
+  Key key{};
+  ensure(HMAC(EVP_sha256(), host_secret.data(), static_cast<int>(host_secret.size()), raw(purpose),
+              purpose.size(), key.data(), nullptr) != nullptr,
+         "OpenSSL has HMAC-SHA256");
+  return key;
+}
+
 }  // namespace
+
+Bytes secret_check_value(ByteView host_secret) {
+  return Bytes(view_of(derive(host_secret, "tierswap secret check")));
+}
 
 Sealer::Sealer(ByteView host_secret, VmId vm)
     : vm_(vm), cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-  const Bytes purpose = "tierswap page key " + Bytes(view_of(vm));
-  std::array<unsigned char, 32> key{};
-  ensure(HMAC(EVP_sha256(), host_secret.data(), static_cast<int>(host_secret.size()), raw(purpose),
-              purpose.size(), key.data(), nullptr) != nullptr &&
-             EVP_CipherInit_ex(cipher_.get(), EVP_aes_256_gcm(), nullptr, key.data(), nullptr, 1),
-         "OpenSSL has AES-GCM and HMAC-SHA256");
+  Key key = derive(host_secret, "tierswap page key " + Bytes(view_of(vm)));
+  ensure(EVP_CipherInit_ex(cipher_.get(), EVP_aes_256_gcm(), nullptr, key.data(), nullptr, 1) == 1,
+         "OpenSSL has AES-GCM");
   OPENSSL_cleanse(key.data(), key.size());
 }
 

@@ -29,6 +29,9 @@ constexpr uint32_t record_bytes(uint32_t packed_bytes) {
 }
 inline constexpr uint32_t kMaxRecordBytes = record_bytes(kPageSize);
 
+// Tells one secret from another, and reveals neither the secret nor any key derived from it.
+Bytes secret_check_value(ByteView host_secret);
+
 // Seals and opens one VM's records, on one thread.
 class Sealer {
  public:

@@ -12,6 +12,7 @@
 #include "host/mover/compactor.h"
 #include "host/recovery.h"
 #include "host/reporter.h"
+#include "host/secret_check.h"
 #include "registry/disk_check.h"
 #include "registry/retirement_watch.h"
 
@@ -48,6 +49,7 @@ struct Shard::Parts {
   DiskCheck disk_check{machine, journal, disk_name(options.owner)};
   Reporter reporter{machine, stats, journal};
   Stage stage{journal, index};
+  SecretCheck secret_check{machine, options, index, stage};
   DramTier dram{machine.loop, options.dram_bytes};
   LocalLog local{machine, journal, index, stage};
   std::optional<PoolLinks> links;
@@ -241,6 +243,9 @@ Task<Result<>> Shard::start() {
   if (const auto opened = co_await parts_->journal.open(); !opened) co_return opened;
   parts_->local.claim_extents();
   parts_->journal.start();
+  if (const auto right = co_await parts_->secret_check.run(parts_->wait); !right) {
+    co_return right;
+  }
   co_await parts_->gather_evidence();
   parts_->connect_to_pool(co_await parts_->begin_epoch());
   co_await parts_->join_pool();

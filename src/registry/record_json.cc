@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 #include <google/protobuf/util/json_util.h>
+#include <spdlog/spdlog.h>
 
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "base/versions.h"
@@ -37,10 +39,14 @@ uint64_t version_in(const Json& record, const char* field) {
 Result<> check_version(const std::string& key, const Json& record) {
   const uint64_t needed = version_in(record, kMinVersion);
   if (needed <= kRegistryVersion) return {};
-  return fail(Code::invalid,
-              fmt::format("etcd's key {} needs registry version {}, and this build has version {}; "
-                          "upgrade tierswap on this machine",
-                          key, needed, kRegistryVersion));
+  const std::string message = fmt::format(
+      "etcd's key {} needs registry version {}, and this build has version {}; "
+      "upgrade tierswap on this machine",
+      key, needed, kRegistryVersion);
+  // Most callers try again without a word, as they would while etcd is down.
+  static std::once_flag logged;
+  std::call_once(logged, [&] { spdlog::error("{}", message); });
+  return fail(Code::invalid, message);
 }
 
 void keep_unknown_fields(const Descriptor& type, const Json& from, Json& to) {

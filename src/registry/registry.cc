@@ -202,7 +202,7 @@ Task<Result<>> Registry::erase_host(uint32_t host) {
     const Result<> erased = co_await erase_vm(vm);
     if (!erased && !failed_with(erased, Code::conflict)) co_return erased;
   }
-  for (const char* folder : {"owned/", "disks/", "refusals/"}) {
+  for (const char* folder : {"owned/", "disks/", "refusals/", "secrets/"}) {
     const auto listed = co_await etcd_.list(folder + host_name(host) + "/");
     if (!listed) co_return fail(listed);
     for (const auto& [key, value] : *listed) {
@@ -271,6 +271,19 @@ Task<Result<>> Registry::erase_vm(pb::VmSpec vm) {
     std::ignore = co_await etcd_.swap(owned_key(vm), std::to_string(vm.id()), {});
   }
   co_return erased;
+}
+
+Task<Result<Bytes>> Registry::claim_secret(OwnerId owner, Bytes check) {
+  const std::string key = "secrets/" + disk_name(owner);
+  pb::SecretRecord record;
+  const Result<> claimed = co_await update(etcd_, key, [&](const Value& present) -> Result<Value> {
+    record.set_check(check);
+    if (!present) return to_json(key, record, present);
+    if (const Result<> parsed = parse_record(key, *present, record); !parsed) return fail(parsed);
+    return present;
+  });
+  if (!claimed) co_return fail(claimed);
+  co_return record.check();
 }
 
 Task<Result<pb::DiskRecord>> Registry::disk(std::string name) {

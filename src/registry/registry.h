@@ -3,6 +3,7 @@
 //
 //   hosts/3  pool/0  disks/host/3/0  vms/NAME    the records of format/registry.proto, as JSON
 //   refusals/host/3/0                            see host/pool/refusal_log.h
+//   secrets/host/3/0                             see host/secret_check.h
 //   owned/host/3/0/NAME                          says which of vms/ an owner need look at
 //   retired/host/3  retired/pool/0               written only by an operator, and never erased
 #pragma once
@@ -10,6 +11,7 @@
 #include <set>
 #include <vector>
 
+#include "base/units.h"
 #include "format/common.pb.h"
 #include "format/registry.pb.h"
 #include "io/key_value.h"
@@ -54,6 +56,10 @@ class Registry {
   Task<Result<>> add_vm(pb::VmSpec vm);
   Task<Result<>> put_vm(pb::VmSpec vm);
   Task<Result<>> erase_vm(pb::VmSpec vm);
+
+  // Records the check value of a shard's secret, unless one is recorded already. Returns the one
+  // that etcd then holds.
+  Task<Result<Bytes>> claim_secret(OwnerId owner, Bytes check);
 
   // An absent record reads as all zeros.
   Task<Result<pb::DiskRecord>> disk(std::string name);

@@ -13,9 +13,9 @@ using Value = KeyValue::Value;
 // Readers believe what a record says of its own name, and one that they cannot parse would spoil a
 // whole list. So would one that needs a later build, which is why etcd members are upgraded first.
 template <class Record>
-bool is_absent_or(const Value& json, auto is_fit) {
+bool is_absent_or(std::string_view key, const Value& json, auto is_fit) {
   if (!json) return true;
-  const Result<Record> record = from_json<Record>({}, *json);
+  const Result<Record> record = from_json<Record>(std::string(key), *json);
   return record && is_fit(*record);
 }
 
@@ -31,17 +31,18 @@ bool may_swap(std::string_view node, std::string_view key, const Value& before,
   const std::string_view folder = key.substr(0, key.find('/') + 1);
   const std::string_view rest = key.substr(folder.size());
   if (folder == "disks/") {
-    return owns_disk(node, rest) && is_absent_or<pb::DiskRecord>(after, [](auto&) { return true; });
+    return owns_disk(node, rest) &&
+           is_absent_or<pb::DiskRecord>(key, after, [](auto&) { return true; });
   }
   if (folder == "pool/") {
-    return key == node && is_absent_or<pb::PoolMember>(after, [&](const auto& member) {
+    return key == node && is_absent_or<pb::PoolMember>(key, after, [&](const auto& member) {
              return node_name(PoolNodeId{member.id()}) == node;
            });
   }
   if (folder == "hosts/") {
     return "host/" + std::string(rest) == node &&
            is_absent_or<pb::HostRecord>(
-               after, [&](const auto& host) { return host_name(host.id()) == node; });
+               key, after, [&](const auto& host) { return host_name(host.id()) == node; });
   }
   if (!node.starts_with("host/")) return false;
   if (folder == "refusals/") {
@@ -49,13 +50,17 @@ bool may_swap(std::string_view node, std::string_view key, const Value& before,
            is_absent_or<pb::RefusalRecord>(after, [](auto&) { return true; });
   }
   if (folder == "owned/") return rest.starts_with(std::string(node) + "/");
+  if (folder == "secrets/") {
+    return owns_disk(node, rest) && !before &&
+           is_absent_or<pb::SecretRecord>(key, after, [](auto&) { return true; });
+  }
 
   // Any host may take a free name. The swap fails unless `before` is what the key really holds.
   const auto is_own = [&](const pb::VmSpec& vm) {
     return vm.name() == rest && host_name(host_of(OwnerId{vm.owner()})) == node;
   };
-  return folder == "vms/" && is_absent_or<pb::VmSpec>(before, is_own) &&
-         is_absent_or<pb::VmSpec>(after, is_own);
+  return folder == "vms/" && is_absent_or<pb::VmSpec>(key, before, is_own) &&
+         is_absent_or<pb::VmSpec>(key, after, is_own);
 }
 
 }  // namespace tierswap

@@ -34,6 +34,12 @@ TEST(Rights, ARecordMayHaveUnknownFieldsButMustNotShutOutThisBuild) {
   EXPECT_FALSE(may_swap("host/1", "hosts/1", {}, R"({"id":1,"rack":)" + deep + "}"));
 }
 
+TEST(Rights, AHostRecordsItsSecretOnce) {
+  EXPECT_TRUE(may_swap("host/1", "secrets/host/1/0", {}, R"({"check":"AA=="})"));
+  EXPECT_FALSE(may_swap("host/2", "secrets/host/1/0", {}, R"({"check":"AA=="})"));
+  EXPECT_FALSE(may_swap("host/1", "secrets/host/1/0", R"({"check":"AA=="})", {}));
+}
+
 TEST(Rights, AVmsRecordIsItsHosts) {
   const std::string of_host_1 = R"({"name":"a","owner":256})";
   const std::string of_host_2 = R"({"name":"a","owner":512})";

@@ -18,12 +18,15 @@ void Index::apply(ByteView encoded) {
   pb::HostChange change;
   ensure(change.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())),
          "a journal entry with a good checksum parses");
+  ensure(pb::HostChange::GetReflection()->GetUnknownFields(change).empty(),
+         "the journal holds only changes that this format knows");
   dump_bytes_.reset();
   if (change.forget_pages()) {
     while (!vms_.empty()) remove_vm(vms_.begin()->first);
     segments_.clear();
   }
   if (change.has_standing()) standing_ = change.standing();
+  if (!change.secret_check().empty()) secret_check_ = change.secret_check();
   if (change.has_members()) members_ = change.members();
   for (const auto& [node, incarnation] : change.incarnations()) incarnations_[node] = incarnation;
   for (const auto& added : change.vms_added()) add_vm(added);

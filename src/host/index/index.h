@@ -20,6 +20,7 @@ class Index final : public Journaled {
   const pb::HostChange::Standing& standing() const { return standing_; }
   const pb::HostChange::Members& members() const { return members_; }
   const std::map<uint32_t, uint32_t>& incarnations() const { return incarnations_; }
+  const Bytes& secret_check() const { return secret_check_; }  // Empty on a new disk.
   Vms& vms() { return vms_; }
   VmState* find(VmId id);
   SegmentTable& segments() { return segments_; }
@@ -62,6 +63,7 @@ class Index final : public Journaled {
 
   Loop& loop_;
   Bytes host_secret_;
+  Bytes secret_check_;
   Policy& policy_;
 
   pb::HostChange::Standing standing_;

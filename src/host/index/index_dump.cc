@@ -50,6 +50,7 @@ Index::Cursor Index::Cursor::after(const pb::HostChange& piece) {
 pb::HostChange Index::dump_all_but_pages() {
   pb::HostChange change;
   *change.mutable_standing() = standing_;
+  change.set_secret_check(secret_check_);
   *change.mutable_members() = members_;
   change.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
   for (const auto& [id, vm] : vms_) tierswap::add_vm(change, vm.spec, vm.table.untouched());

@@ -1,5 +1,7 @@
 #include "manager/drain.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace tierswap {
@@ -14,6 +16,11 @@ Task<> Drain::keep_watching() {
     co_await node_.loop.sleep(kLookEvery);
     if (node_.membership.own_state() != pb::PoolMember::DRAINING) {
       obstacle_.clear();
+    } else if (const uint64_t damaged = scrub_.damaged_segments()) {
+      obstacle_ = fmt::format(
+          "{} segments to become readable or be freed, since no other node has their bad blocks; "
+          "`tierswap pool rm {} --force` gives them up",
+          damaged, std::to_underlying(node_.membership.self()));
     } else if (!was_empty || node_.store.used() > 0) {
       // The extra round lets the former partners find the new copies before this node goes.
       obstacle_ = "handing its segments over, which needs room on two other nodes";

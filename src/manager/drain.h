@@ -4,12 +4,14 @@
 #pragma once
 
 #include "manager/catch_up.h"
+#include "manager/scrub.h"
 
 namespace tierswap {
 
 class Drain {
  public:
-  Drain(Holdings& node, CatchUp& catch_up) : node_(node), catch_up_(catch_up) {}
+  Drain(Holdings& node, CatchUp& catch_up, const Scrub& scrub)
+      : node_(node), catch_up_(catch_up), scrub_(scrub) {}
   void start() { scope_.spawn(keep_watching()); }
 
   // What stands in the way, in an operator's words. Empty unless the node is draining.
@@ -23,6 +25,7 @@ class Drain {
 
   Holdings& node_;
   CatchUp& catch_up_;
+  const Scrub& scrub_;
   std::string obstacle_;
   Scope scope_;
 };

@@ -26,7 +26,7 @@ struct Manager {
         catch_up(node, machine.etcd),
         catalog_repair(node, catch_up, machine.etcd),
         repair(node, scrub),
-        drain(node, catch_up),
+        drain(node, catch_up, scrub),
         retired_hosts(node),
         front_desk(node, scrub, catch_up),
         corruptions(machine.loop, kTroubleWindow, [this] { return scrub.ever_damaged(); }) {}

@@ -109,7 +109,7 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
 std::optional<CopyOrder> Repair::keep_paired(const Survey& survey, const Finding& finding) {
   if (is_surplus(survey, finding)) {
     rare_path<"repair: a third copy was trimmed">();
-    give_up_copy(finding.key);
+    give_up_copy(finding);
   } else if (!finding.holders.empty()) {
     const auto lasting = [](const Holder& it) { return std::pair(!it.outgoing, rank_of(it)); };
     node_.partners.update(finding.key, std::ranges::max(finding.holders, {}, lasting).stamp);
@@ -127,7 +127,7 @@ std::optional<CopyOrder> Repair::hand_over(const Survey& survey, const Finding& 
     if (may_yet_answer(node_.partners.of(finding.key), survey.in_doubt)) return {};
     return order_copies(survey, finding, 2 - staying_holders(finding));
   }
-  give_up_copy(finding.key);
+  give_up_copy(finding);
   return {};
 }
 
@@ -149,11 +149,16 @@ bool Repair::may_yet_answer(Stamp partner, const std::set<PoolNodeId>& in_doubt)
   return !partner_answered && node_.loop.now() < node_.peers.last_return() + kReconnectTime;
 }
 
-// Copies with the same holes count as holders, but this one may yet have what they lack.
-void Repair::give_up_copy(SegmentKey key) {
-  if (scrub_.may_recover(key)) return;
-  node_.outgoing.note_given_up(key);
-  node_.store.drop(key);
+// Copies with the same bad blocks count as holders, so that no more of them are made. They cannot
+// replace this one, whose blocks may read right again at any time.
+void Repair::give_up_copy(const Finding& finding) {
+  const auto replaces_ours = [](const Holder& it) { return it.whole && !it.outgoing; };
+  if (std::ranges::count_if(finding.holders, replaces_ours) < 2) {
+    rare_path<"repair: a damaged copy is kept">();
+    return;
+  }
+  node_.outgoing.note_given_up(finding.key);
+  node_.store.drop(finding.key);
   node_.peers.revise_own_stamp();
 }
 

@@ -2,7 +2,7 @@
 // about a partner may be out of date, it surveys the pool, and then drops, copies or trims.
 //
 // A copy is deleted only on a catalog's proof that it is dead, or because two other nodes have just
-// said that they hold it. repair.cc argues why such deletions cannot race down to one copy.
+// said that they hold all of it. repair.cc argues why such deletions cannot race down to one copy.
 #pragma once
 
 #include "manager/copier.h"
@@ -27,7 +27,7 @@ class Repair {
   bool is_surplus(const Survey& survey, const Finding& finding) const;
   bool is_out_of_date(Stamp partner) const;
   bool may_yet_answer(Stamp partner, const std::set<PoolNodeId>& in_doubt) const;
-  void give_up_copy(SegmentKey key);
+  void give_up_copy(const Finding& finding);
 
   Holdings& node_;
   const Scrub& scrub_;

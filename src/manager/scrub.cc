@@ -11,7 +11,6 @@ namespace {
 
 constexpr uint64_t kLeastBytesPerSecond = 4 * kMiB;
 constexpr uint64_t kSecondsForFullDisk = 7 * 24 * 3600;
-constexpr uint32_t kRetriesToBelieve = 10;
 constexpr Duration kRetryDamagedEvery = 2s;
 
 pb::Hole hole_at(ByteRange range, uint32_t right_checksum) {
@@ -53,10 +52,7 @@ Task<> Scrub::keep_checking_suspects() {
   for (Time retry_at = node_.loop.now();;
        co_await wake_.wait(damaged_.empty() ? kNever : retry_at)) {
     if (node_.loop.now() >= retry_at) {
-      for (auto& [key, damage] : damaged_) {
-        suspects_.insert(key);
-        ++damage.retries;
-      }
+      for (const auto& [key, offsets] : damaged_) suspects_.insert(key);
       retry_at = node_.loop.now() + kRetryDamagedEvery;
     }
     while (!suspects_.empty()) {
@@ -125,28 +121,21 @@ void Scrub::note_bad(SegmentKey key, uint64_t offset) {
     wake_.notify();
     spdlog::warn("a segment of {} has bad bytes on this disk", disk_name(key.owner));
   }
-  Damage& damage = damaged_[key];
-  if (damage.offsets.insert(offset).second) damage.retries = 0;
+  damaged_[key].insert(offset);
 }
 
 void Scrub::note_good(SegmentKey key, uint64_t offset) {
   const auto found = damaged_.find(key);
-  if (found != damaged_.end() && found->second.offsets.erase(offset) &&
-      found->second.offsets.empty()) {
+  if (found != damaged_.end() && found->second.erase(offset) && found->second.empty()) {
     damaged_.erase(found);
   }
-}
-
-bool Scrub::may_recover(SegmentKey key) const {
-  const auto found = damaged_.find(key);
-  return found != damaged_.end() && found->second.retries < kRetriesToBelieve;
 }
 
 uint32_t Scrub::damage(SegmentKey key) const {
   const auto found = damaged_.find(key);
   if (found == damaged_.end()) return 0;
   uint64_t sum = node_.journal.extent_bytes();
-  for (const uint64_t offset : found->second.offsets) sum = checksum(view_of(offset), sum);
+  for (const uint64_t offset : found->second) sum = checksum(view_of(offset), sum);
   return static_cast<uint32_t>(sum) | 1;
 }
 

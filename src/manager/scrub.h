@@ -22,8 +22,6 @@ class Scrub {
   }
   // Sums up which blocks were found bad and are not yet mended; 0 for none.
   uint32_t damage(SegmentKey key) const;
-  // Whether its damage is so new that it may be the device's passing trouble.
-  bool may_recover(SegmentKey key) const;
   uint64_t damaged_segments() const { return damaged_.size(); }
   uint64_t ever_damaged() const { return ever_damaged_; }
 
@@ -37,12 +35,7 @@ class Scrub {
   Holdings& node_;
   const Duration rest_;
   std::set<SegmentKey> suspects_;  // Both are subsets of the store, or soon will be.
-  struct Damage {
-    std::set<uint64_t> offsets;  // Of the bad blocks.
-    uint32_t retries = 0;
-  };
-
-  std::map<SegmentKey, Damage> damaged_;
+  std::map<SegmentKey, std::set<uint64_t>> damaged_;  // The offsets of the bad blocks.
   uint64_t ever_damaged_ = 0;
   Signal wake_;
   Scope scope_;

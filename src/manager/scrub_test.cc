@@ -55,5 +55,22 @@ TEST_F(Scrubbing, ARepairCopiesOnlyTheGoodBlocksAndTheRestCanStillBeMended) {
   EXPECT_EQ(pool.status(2).used_bytes(), 0);
 }
 
+TEST_F(Scrubbing, ADrainKeepsALastCopyThatCannotBeReadForAsLongAsItTakes) {
+  pool.add_node();
+  const uint64_t sector = find(0, 100);
+  pool.nodes[0].computer.disk.misread(sector, sim::Disk::Misread::fails);
+  pool.replace_disk(1);
+  pool.start(1);
+  pool.drain(0);
+  pool.world.run_for(600s);
+  EXPECT_EQ(pool.status(0).state(), pb::PoolMember::DRAINING);
+  EXPECT_THAT(pool.status(0).waiting_for(), testing::HasSubstr("pool rm 0 --force"));
+
+  pool.nodes[0].computer.disk.read_right_again(sector);
+  pool.world.run_for(30s);
+  EXPECT_EQ(pool.status(0).state(), pb::PoolMember::LEFT);
+  EXPECT_EQ(owner.holders(1).size(), 2);
+}
+
 }  // namespace
 }  // namespace tierswap

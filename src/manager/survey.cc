@@ -19,8 +19,8 @@ void take_in(Survey& survey, const Scrub& scrub, PoolNodeId peer, const pb::Repl
     const Answer& answer = said.answers(i);
     finding.dead = finding.dead || answer.dead();
     if (answer.held() && (answer.damage() == 0 || answer.damage() == scrub.damage(finding.key))) {
-      finding.holders.push_back(
-          {decode(peer, reply.stamp()), answer.original(), answer.outgoing()});
+      finding.holders.push_back({decode(peer, reply.stamp()), answer.original(), answer.outgoing(),
+                                 answer.damage() == 0});
     }
   }
 }

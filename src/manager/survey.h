@@ -9,6 +9,7 @@ struct Holder {
   Stamp stamp;
   bool original = false;
   bool outgoing = false;
+  bool whole = false;  // It knows of no bad block in its copy.
 };
 
 struct Finding {

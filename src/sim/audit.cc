@@ -97,6 +97,8 @@ std::string missing_copies(Cluster& cluster) {
       if (status.state() != pb::PoolMember::LEFT) return server->name() + " has not drained";
     } else if (status.single_copy_bytes() > 0) {
       return server->name() + " has segments with one copy";
+    } else if (status.damaged_segments() > 0 && !cluster.pool_may_have_lost_pages()) {
+      return server->name() + " has segments that are not mended";
     }
   }
   return {};

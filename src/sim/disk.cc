@@ -53,6 +53,11 @@ Result<Bytes> Disk::read_now(uint64_t offset, uint64_t length) {
     if (random_.chance(0.5)) continue;
     for (const NvmWrite& write : writes) overlay(data, offset, write.data, write.offset);
   }
+  for (auto it = misread_.lower_bound(sector_of(offset)); it != misread_.end() && it->first < end;
+       ++it) {
+    if (it->second == Misread::fails) return fail(Code::io, "unreadable sector");
+    overlay(data, offset, Bytes(kSectorSize, '?'), it->first);
+  }
   return data;
 }
 
@@ -85,6 +90,7 @@ Result<> Disk::finish(const Writes& writes) {
     durable_.write(write.offset, write.data);
     erase_range(unsynced_, write);
     erase_range(unreadable_, write);
+    erase_range(misread_, write);
   }
   return {};
 }
@@ -115,6 +121,7 @@ void Disk::restore(Image image) {
   durable_ = std::move(image);
   unsynced_.clear();
   unreadable_.clear();
+  misread_.clear();
 }
 
 void Disk::flip_bit(uint64_t offset) {
@@ -136,5 +143,9 @@ void Disk::spoil(uint64_t offset, uint64_t length, Damage damage) {
   }
   durable_.write(offset, bytes);
 }
+
+void Disk::misread(uint64_t offset, Misread how) { misread_[sector_of(offset)] = how; }
+
+void Disk::read_right_again(uint64_t offset) { misread_.erase(sector_of(offset)); }
 
 }  // namespace tierswap::sim

@@ -38,6 +38,12 @@ class Disk final : public Nvm {
   void make_unreadable(uint64_t offset);
   void spoil(uint64_t offset, uint64_t length, Damage damage);  // Whole sectors.
 
+  // The sector keeps its bytes, but reads do not return them until it is written or reads right
+  // again.
+  enum class Misread : uint8_t { fails, wrong_bytes };
+  void misread(uint64_t offset, Misread how);
+  void read_right_again(uint64_t offset);
+
   // Each access takes from its latency to twice that.
   Duration read_latency = 10us;
   Duration write_latency = 50us;
@@ -64,6 +70,7 @@ class Disk final : public Nvm {
   std::list<Writes> in_flight_;
   std::map<uint64_t, Bytes> unsynced_;  // Sectors, by offset.
   std::set<uint64_t> unreadable_;
+  std::map<uint64_t, Misread> misread_;
 };
 
 }  // namespace tierswap::sim

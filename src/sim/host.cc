@@ -15,9 +15,15 @@ Host::~Host() { kill(); }
 
 Host::Daemon::Daemon(Host& host, Machine machine)
     : loop(machine.loop),
-      shard(machine, host.options_,
+      shard(machine, host.options_for_this_start(),
             {.on_open = [this, &host](SwapSpace& space) { host.on_open(*this, space); },
              .on_close = [this, &host](SwapSpace& space) { host.on_close(*this, space); }}) {}
+
+ShardOptions Host::options_for_this_start() const {
+  ShardOptions options = options_;
+  if (runs_with_wrong_secret_) options.secret[0] ^= 1;
+  return options;
+}
 
 Task<Result<>> Host::run_daemon() {
   daemon_ = std::make_unique<Daemon>(*this, computer().machine());

@@ -49,6 +49,7 @@ class Host final : public Node {
     std::optional<Scope> scope{std::in_place};
   };
 
+  ShardOptions options_for_this_start() const;
   Task<Result<>> run_daemon() override;
   void destroy_daemon() override;
   void on_machine_lost() override;

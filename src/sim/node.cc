@@ -40,6 +40,7 @@ void Node::start() {
   if (life_ || (retired_ && !retired_by_force_)) return;
   spdlog::debug("{} starts", name_);
   ++starts_;
+  runs_with_wrong_secret_ = has_wrong_secret;
   computer().boot();
   computer().disk.reads_missed = 0;
   life_.emplace().spawn(run());
@@ -50,6 +51,7 @@ Task<> Node::run() {
   if (const Result<> started = co_await run_daemon(); !started) {
     co_return on_daemon_stopped(started.error().message);
   }
+  if (runs_with_wrong_secret_) violation("wrong secret: {} serves with it", name_);
   spdlog::debug("serves");
   serving_ = true;
   needs_witness = false;
@@ -60,8 +62,10 @@ void Node::on_daemon_stopped(const std::string& reason) {
       reason.starts_with("another process has served as") && std::exchange(disk_was_swapped, false);
   const bool could_not_read =
       reason.starts_with("the NVM cannot be read") && computer().disk.reads_missed > 1;
+  const bool met_wrong_secret = runs_with_wrong_secret_ && reason.starts_with("the secret is not");
   const bool was_retired = retired_by_force_ && reason.starts_with(name_ + " was retired");
-  if (!was_retired && !computer().disk.syncs_fail && !met_other_disk && !could_not_read)
+  if (!met_wrong_secret && !was_retired && !computer().disk.syncs_fail && !met_other_disk &&
+      !could_not_read)
     violation("{} stopped without cause: {}", name_, reason);
   serving_ = false;
   world_.loop.post([this, life = starts_] {

@@ -55,6 +55,7 @@ class Node {
   bool disk_was_swapped = false;
   bool has_bad_sector = false;
   bool reads_have_failed = false;
+  bool has_wrong_secret = false;  // From its next start on. Hosts only.
 
  protected:
   // Makes the daemon and starts it.
@@ -66,6 +67,7 @@ class Node {
   void move_to_new_computer();
 
   World& world_;
+  bool runs_with_wrong_secret_ = false;
 
  private:
   void add_computer();

@@ -132,6 +132,7 @@ void Simulation::heal() {
     if (!found.empty() && world.now() > help_at) {
       help_at += kHelpAfter;
       make_room_if_exhausted();
+      free_what_blocks_a_drain();
     }
     return found.empty() && world.now() < well_since + 1500ms ? "it keeps relapsing" : found;
   });
@@ -162,6 +163,19 @@ void Simulation::discard_unprovable_pages() {
     if (host.remedy() != pb::DISCARD_PAGES) continue;
     rare_path<"sim: an operator discards pages that cannot be proved current">();
     std::ignore = host.shard().override_start(pb::DISCARD_PAGES);
+  }
+}
+
+// A node keeps a last copy with bad blocks, and so cannot drain, until its owner lets go of it.
+void Simulation::free_what_blocks_a_drain() {
+  const auto is_blocked = [](const PoolServer* server) {
+    return server->draining && server->serving() && server->status().damaged_segments() > 0;
+  };
+  if (!cluster.pool_may_have_lost_pages() || std::ranges::none_of(cluster.pool(), is_blocked))
+    return;
+  spdlog::debug("every VM is removed, so that a drain can end");
+  for (Host& host : cluster.hosts) {
+    for (const auto& [name, tenant] : host.tenants) host.order_removal(name);
   }
 }
 

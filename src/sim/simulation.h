@@ -32,6 +32,7 @@ class Simulation {
   void await(const char* goal, const std::function<std::string()>& obstacle);
   void make_room_if_exhausted();
   void discard_unprovable_pages();
+  void free_what_blocks_a_drain();
   void expect_fresh_marks();
   void read_without_one_pool_node();
   void remove_vms();

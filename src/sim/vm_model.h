@@ -12,6 +12,10 @@ namespace tierswap::sim {
 // What a host may plead when it gives no data, or takes none.
 struct Excuses {
   uint32_t rotten_pages = 0;  // So many pages may yet turn out to have been under bad sectors.
+  // A swap-in may fail if it overlaps a time when sectors are misread. Its page is not lost by
+  // that.
+  uint32_t misreads_begun = 0;
+  uint32_t misreads_ended = 0;
   // Whether a change that has waited until now, for at least kFairWait, may be refused.
   std::function<bool()> may_refuse;
 };

@@ -8,6 +8,8 @@ namespace {
 
 constexpr uint32_t kCleaningReserve = 2;  // Extents that fresh records may not take.
 constexpr size_t kSampleSize = 24;
+// A device may rewrite a whole block of this size to change one sector of it.
+constexpr uint32_t kDeviceBlock = 4 * kKiB;
 
 }  // namespace
 
@@ -51,17 +53,76 @@ bool LocalLog::make_room(Stream stream, uint32_t length) {
   if (head && std::exchange(head->commit, journal_.commits_begun()) != journal_.commits_begun()) {
     head->extent.written_bytes = round_up(head->extent.written_bytes, kSectorSize);
   }
-  if (head && head->extent.written_bytes + length <= extent_bytes()) return true;
+  if (head && head->seek_room(length)) return true;
 
   if (head) scope_.spawn(close(std::exchange(head, std::nullopt)->extent));
   filled_.notify();
   if (stream == Stream::fresh && is_down_to_reserve()) return false;
-  const auto id = journal_.allocate();
-  if (!id) return false;
-  head = Head{.extent = {.id = *id}, .commit = journal_.commits_begun()};
-  ++extents_taken_;
+  head = open_extent();
+  if (!head) return false;
+  head->commit = journal_.commits_begun();
   if (stream == Stream::fresh) blockage_.note_progress();
-  return true;
+  return head->seek_room(length);
+}
+
+std::optional<LocalLog::Head> LocalLog::open_extent() {
+  if (!reusable_.empty()) {
+    Head head = std::move(reusable_.back());
+    reusable_.pop_back();
+    reusable_bytes_ -= head.room_bytes();
+    return head;
+  }
+  const auto id = journal_.allocate();
+  if (!id) return {};
+  ++extents_taken_;
+  return Head{.extent = {.id = *id}, .gaps = {{0, extent_bytes()}}};
+}
+
+bool LocalLog::Head::seek_room(uint32_t length) {
+  for (; !gaps.empty(); gaps.pop_front()) {
+    const Gap gap = gaps.front();
+    if (extent.written_bytes < gap.begin) {
+      extent.skipped_bytes += gap.begin - std::exchange(extent.written_bytes, gap.begin);
+    }
+    if (extent.written_bytes + length <= gap.end) return true;
+  }
+  return false;
+}
+
+uint32_t LocalLog::Head::room_bytes() const {
+  uint32_t bytes = 0;
+  for (const Gap gap : gaps) bytes += gap.end - gap.begin;
+  return bytes;
+}
+
+Task<bool> LocalLog::reuse_around(ExtentId id, std::vector<Place> damaged) {
+  Head head{.extent = {.id = id}};
+  uint32_t begin = 0;
+  const auto end_gap = [&](uint32_t end) {
+    if (end >= begin + kMaxRecordBytes) head.gaps.push_back({begin, end});
+  };
+  std::ranges::sort(damaged, {}, &Place::offset);
+  for (const Place place : damaged) {
+    end_gap(place.offset() / kDeviceBlock * kDeviceBlock);
+    begin = round_up(place.offset() + place.length(), kDeviceBlock);
+  }
+  end_gap(extent_bytes());
+  if (head.gaps.empty()) co_return false;
+
+  rare_path<"host: an extent is reused around its damaged records">();
+  remove_closed(id);
+  // A replay checks the last commit's data, which may lie in these gaps. So, as for an extent that
+  // is released, another commit comes first.
+  stage_.append({});
+  co_await journal_.durable();
+  reusable_bytes_ += head.room_bytes();
+  reusable_.push_back(std::move(head));
+  writers_.call_next();
+  co_return true;
+}
+
+uint32_t LocalLog::spare_extents() const {
+  return journal_.free_extents() + reusable_bytes_ / extent_bytes();
 }
 
 void LocalLog::note_record(Extent& extent, PageRef page) {
@@ -77,7 +138,7 @@ bool LocalLog::has_fresh_room() const {
   return heads_[std::to_underlying(Stream::fresh)] || !is_down_to_reserve();
 }
 
-bool LocalLog::is_down_to_reserve() const { return journal_.free_extents() <= kCleaningReserve; }
+bool LocalLog::is_down_to_reserve() const { return spare_extents() <= kCleaningReserve; }
 
 Task<bool> LocalLog::wait_for_room(VmId vm, Hold hold) {
   rare_path<"host: a swap-out waits for room">();
@@ -105,13 +166,17 @@ void LocalLog::add_closed(Extent extent) {
   closed_.push_back(std::move(extent));
 }
 
-void LocalLog::free_if_closed(ExtentId id) {
+void LocalLog::remove_closed(ExtentId id) {
   const auto found = positions_.find(id);
-  if (found == positions_.end()) return;
   positions_.at(closed_.back().id) = found->second;
   std::swap(closed_[found->second], closed_.back());
   closed_.pop_back();
   positions_.erase(found);
+}
+
+void LocalLog::free_if_closed(ExtentId id) {
+  if (!is_closed(id)) return;
+  remove_closed(id);
   journal_.release(id);
   --extents_taken_;
 }
@@ -139,7 +204,7 @@ double LocalLog::occupancy() const {
 
 uint32_t LocalLog::shortfall() const {
   const uint32_t wanted = kCleaningReserve + std::max(2U, journal_.data_extents() / 32);
-  return wanted - std::min(wanted, journal_.free_extents());
+  return wanted - std::min(wanted, spare_extents());
 }
 
 }  // namespace tierswap

@@ -1,8 +1,12 @@
 // The local NVM tier: records appended to extents, which go back to the journal once nothing in
 // them is live. An extent is open, then closed when its last record has been applied, then free.
+//
+// A record that cannot be read stays where it is, since it may read right later. Once nothing else
+// in its extent is live, the extent is opened again, and new records go around the damaged ones.
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <random>
 
 #include "host/hold.h"
@@ -28,6 +32,7 @@ class LocalLog {
   struct Extent {
     ExtentId id{};
     uint32_t written_bytes = 0;
+    uint32_t skipped_bytes = 0;  // Of those, the ones that were left alone around damaged records.
     uint32_t records = 0;
     uint64_t closings_before = 0;
     std::vector<PageRef> sample;  // Of the pages written here, for judging it without a read.
@@ -44,6 +49,10 @@ class LocalLog {
   // Of new room. The cleaner reports to it.
   Blockage& blockage() { return blockage_; }
 
+  // For a closed extent in which only these records are live. False, and nothing changed, if they
+  // leave too little room.
+  Task<bool> reuse_around(ExtentId id, std::vector<Place> damaged);
+
   Future<Result<Bytes>> read(Place place);
   Task<Bytes> read(ExtentId extent);
 
@@ -51,7 +60,8 @@ class LocalLog {
   bool is_closed(ExtentId id) const { return positions_.contains(id); }
   // Closed, or about to be.
   bool has_full_extents() const {
-    return extents_taken_ > std::ranges::count_if(heads_, &std::optional<Head>::has_value);
+    return extents_taken_ >
+           std::ssize(reusable_) + std::ranges::count_if(heads_, &std::optional<Head>::has_value);
   }
   // Counts the extents closed since, from one.
   uint64_t age(uint64_t closings_before) const { return closings_ - closings_before; }
@@ -67,22 +77,34 @@ class LocalLog {
   uint32_t shortfall() const;
   bool writers_wait() const { return !writers_.empty(); }
   // Whether the survivors of one more extent are sure to fit.
-  bool can_clean() const { return journal_.free_extents() > 0; }
+  bool can_clean() const { return journal_.free_extents() > 0 || !reusable_.empty(); }
   bool is_down_to_reserve() const;
   // Notified when the shortfall may have grown.
   Signal& filled() { return filled_; }
 
  private:
+  struct Gap {
+    uint32_t begin = 0;
+    uint32_t end = 0;
+  };
   struct Head {
+    // Moves on to the first gap that has room for the record, if there is one.
+    bool seek_room(uint32_t length);
+    uint32_t room_bytes() const;
+
     Extent extent;
-    uint64_t commit = 0;  // The one that its last record joined.
+    std::deque<Gap> gaps;  // Where records may go: the whole extent, unless it has damaged ones.
+    uint64_t commit = 0;   // The one that its last record joined.
   };
 
   bool make_room(Stream stream, uint32_t length);
+  std::optional<Head> open_extent();
+  uint32_t spare_extents() const;
   bool has_fresh_room() const;
   void note_record(Extent& extent, PageRef page);
   Task<> close(Extent extent);
   void add_closed(Extent extent);
+  void remove_closed(ExtentId id);
   void free_if_closed(ExtentId id);
 
   Loop& loop_;
@@ -91,6 +113,8 @@ class LocalLog {
   Index& index_;
   Stage& stage_;
   std::array<std::optional<Head>, 2> heads_;
+  std::vector<Head> reusable_;  // Opened before any free extent.
+  uint64_t reusable_bytes_ = 0;
   std::vector<Extent> closed_;
   std::unordered_map<ExtentId, uint32_t> positions_;
   uint32_t extents_taken_ = 0;

@@ -20,7 +20,7 @@ struct Haul {
 
   std::vector<Cargo> cargo;
   std::deque<Bytes> buffers;
-  bool is_whole = true;           // Or else a record could not be read, and stays behind.
+  std::vector<Cargo> damaged;     // These could not be read or failed their check, and stay behind.
   Time demoted_at = Time::min();  // Of a haul from the pool: when its youngest record got there.
 };
 

@@ -80,23 +80,25 @@ Task<> Cleaner::keep_room() {
 Task<> Cleaner::clean(Victim victim) {
   ++under_way_;
   taken_.insert(victim.extent);
-  bool is_whole = false;
+  std::vector<Cargo> damaged;
   {
     const Haul haul = co_await read_sound_records(victim.extent);
     co_await demote_cold(haul.cargo, victim.coldest_to_stay);
     co_await rewrite_rest(haul.cargo);
-    is_whole = haul.is_whole;
+    damaged = haul.damaged;
   }
   co_await tiers_.stage.durable();
 
   // An empty extent is free one commit later. Any other is left alone for a moment.
+  bool is_stuck = false;
   if (tiers_.index.live_bytes(victim.extent) == 0) {
     co_await tiers_.stage.durable();
-  } else {
+  } else if (!co_await reuse_around(victim.extent, damaged)) {
+    is_stuck = !damaged.empty();
     co_await tiers_.loop.sleep(kRetryPause);
   }
   --under_way_;
-  if (!is_whole) {
+  if (is_stuck) {
     tiers_.local.blockage().note_setback();
     tiers_.local.filled().notify();
     co_await tiers_.loop.sleep(kUnreadablePause);
@@ -124,8 +126,9 @@ Task<Haul> Cleaner::read_sound_records(ExtentId extent) {
   co_return haul;
 }
 
-// The extent may have been reused during the first read, so only a second one convicts. One that
-// fails convicts nothing: the device may give the record another time.
+// Reads the record again, since the extent may have been reused during the first read. If it is
+// still bad it stays where it is: the device may return the right bytes later, and a copy of the
+// wrong ones never would.
 Task<> Cleaner::rescue(Cargo cargo, Haul& haul) {
   const Result<Bytes> again = co_await tiers_.local.read(cargo.from.place);
   VmState* vm = if_unchanged(tiers_.index, cargo);
@@ -141,13 +144,26 @@ Task<> Cleaner::rescue(Cargo cargo, Haul& haul) {
   if (is_sound(tiers_.index, cargo)) co_return haul.cargo.push_back(cargo);
 
   ++tiers_.stats.corrupt_reads;
-  if (again) {
-    rare_path<"mover: a corrupt record is given up">();
-    tiers_.stage.place(*vm, cargo.ref.page, {.place = Place::lost()});
+  if (vm->table.is_lent(cargo.ref.page)) {
+    tiers_.stage.clear(*vm, {cargo.ref.page, 1});  // The guest's memory has the page.
   } else {
-    rare_path<"mover: an unreadable record stays behind">();
-    haul.is_whole = false;
+    rare_path<"mover: a damaged record stays behind">();
+    haul.damaged.push_back({cargo.ref, cargo.from});
   }
+}
+
+// If the records that are still in place account for all of the extent's live bytes, no other
+// record is live there, whatever has happened to the extent since it was read.
+Task<bool> Cleaner::reuse_around(ExtentId extent, std::vector<Cargo> damaged) {
+  std::vector<Place> places;
+  uint32_t bytes = 0;
+  for (const Cargo& item : damaged) {
+    if (!if_unchanged(tiers_.index, item)) continue;
+    places.push_back(item.from.place);
+    bytes += item.from.place.length();
+  }
+  if (bytes != tiers_.index.live_bytes(extent) || !tiers_.local.is_closed(extent)) co_return false;
+  co_return co_await tiers_.local.reuse_around(extent, std::move(places));
 }
 
 Task<> Cleaner::demote_cold(const std::vector<Cargo>& cargo, float coldest_to_stay) {

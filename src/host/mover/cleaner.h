@@ -1,6 +1,6 @@
 // Keeps room on local NVM by emptying extents. Cleaning and demotion are one pass: spare copies are
 // dropped, cold pages leave for the pool, and warm ones are appended again. Without the pool, all
-// stay.
+// stay. A damaged record is never moved or given up: the rest of its extent is reused around it.
 #pragma once
 
 #include "host/mover/cargo.h"
@@ -18,6 +18,7 @@ class Cleaner {
   Task<> clean(Victim victim);
   Task<Haul> read_sound_records(ExtentId extent);
   Task<> rescue(Cargo cargo, Haul& haul);
+  Task<bool> reuse_around(ExtentId extent, std::vector<Cargo> damaged);
   Task<> demote_cold(const std::vector<Cargo>& cargo, float coldest_to_stay);
   Task<> rewrite_rest(const std::vector<Cargo>& cargo);
 

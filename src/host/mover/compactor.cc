@@ -10,11 +10,13 @@ namespace {
 
 constexpr Duration kPeriod = 200ms;
 constexpr Duration kReadPatience = 3s;
+constexpr Duration kProbePause = 1s;
 
 }  // namespace
 
 Compactor::Compactor(Tiers tiers) : tiers_(tiers), chooser_(tiers) {
   scope_.spawn(keep_compacting());
+  scope_.spawn(keep_probing_damaged());
 }
 
 Task<> Compactor::keep_compacting() {
@@ -27,13 +29,28 @@ Task<> Compactor::keep_compacting() {
   }
 }
 
+// Reading a damaged segment takes seconds, so it is tried here, where it holds up no compaction.
+Task<> Compactor::keep_probing_damaged() {
+  for (;; co_await tiers_.loop.sleep(kProbePause)) {
+    for (const Serial name : std::set(chooser_.damaged())) {
+      Haul unused;
+      if (co_await collect(name, unused)) chooser_.damaged().erase(name);
+    }
+  }
+}
+
 Task<bool> Compactor::compact(std::vector<Serial> names) {
   Haul haul;
   std::vector<Task<Result<>>> collecting;
   for (const Serial name : names) collecting.push_back(collect(name, haul));
   const std::vector<Result<>> collected = co_await gather(std::move(collecting));
   for (size_t i = 0; i < names.size(); ++i) {
-    if (!collected[i]) chooser_.note_unreadable(names[i]);
+    if (failed_with(collected[i], Code::lost)) {
+      rare_path<"mover: a damaged segment stays">();
+      chooser_.damaged().insert(names[i]);
+    } else if (!collected[i]) {
+      chooser_.note_unreadable(names[i]);
+    }
   }
   if (haul.cargo.empty()) co_return false;
   // Only a catalog frees the sources. If it must move to another node, it needs the last room
@@ -61,9 +78,14 @@ Task<Result<>> Compactor::collect(Serial name, Haul& haul) {
   const auto owners = co_await read_summary(tiers_.pool.reader, segments.by_name().at(name),
                                             segment, tiers_.loop.now() + kReadPatience);
   if (!owners) co_return fail(owners);
-  const auto whole = co_await read(name, 0, segment.bytes, nullptr, haul);
+  auto whole = co_await read(name, 0, segment.bytes, nullptr, haul);
+  // Zeros fail every record's check, so each is then read alone.
+  if (failed_with(whole, Code::lost)) whole = haul.keep(Bytes(segment.bytes, '\0'));
   if (!whole) co_return fail(whole);
 
+  // All of the segment's live records move, or none. Moving some would spend the pool's reserve and
+  // free nothing to repay it with.
+  std::vector<Cargo> live;
   Breather breather(tiers_.loop);
   for (const auto& [ref, entry] : *owners) {
     Cargo item{ref, entry, whole->substr(entry.place.offset(), entry.place.length())};
@@ -75,8 +97,9 @@ Task<Result<>> Compactor::collect(Serial name, Haul& haul) {
       if (!mended) co_return fail(mended);
       item.record = *mended;
     }
-    haul.cargo.push_back(item);
+    live.push_back(item);
   }
+  haul.cargo.insert(haul.cargo.end(), live.begin(), live.end());
   co_return {};
 }
 

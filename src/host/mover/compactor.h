@@ -1,5 +1,5 @@
 // Reclaims pool space: gathers the live records of the segments that a SourceChooser names into a
-// new one.
+// new one. A segment stays as it is while no node has a good copy of one of its live records.
 #pragma once
 
 #include "host/mover/cargo.h"
@@ -13,6 +13,7 @@ class Compactor {
 
  private:
   Task<> keep_compacting();
+  Task<> keep_probing_damaged();
   Task<bool> compact(std::vector<Serial> names);
   Task<bool> publish();
   Task<Result<>> collect(Serial name, Haul& haul);

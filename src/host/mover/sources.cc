@@ -98,7 +98,8 @@ std::vector<Serial> SourceChooser::choose_for(
     const double garbage = garbage_share(kept_bytes(segment), freed);
     const bool pays = is_misplaced ? is_misplaced(segment) : garbage >= least;
     if (segment.live_bytes == 0 || !pays) continue;
-    if (unreadable_until_.contains(name) || !tiers_.pool.reader.is_reachable(segment)) continue;
+    if (unreadable_until_.contains(name) || damaged_.contains(name)) continue;
+    if (!tiers_.pool.reader.is_reachable(segment)) continue;
     emptiest.emplace(garbage, &segment);
     if (emptiest.size() > kMostSources) emptiest.erase(std::prev(emptiest.end()));
   }

@@ -17,6 +17,8 @@ class SourceChooser {
   std::vector<Serial> choose();
   // It is passed over for a while.
   void note_unreadable(Serial name);
+  // These have bytes that no node could give, and are passed over for as long as they are listed.
+  std::set<Serial>& damaged() { return damaged_; }
 
  private:
   using Candidates = std::multimap<double, const Segment*, std::greater<>>;  // By their garbage.
@@ -33,6 +35,7 @@ class SourceChooser {
   Tiers tiers_;
   const PoolRoom& room_;
   std::map<Serial, Time> unreadable_until_;
+  std::set<Serial> damaged_;
 };
 
 }  // namespace tierswap

@@ -73,7 +73,8 @@ Task<std::vector<VictimChooser::Candidate>> VictimChooser::sample(const std::set
 }
 
 VictimChooser::Candidate VictimChooser::inspect(const LocalLog::Extent& extent) {
-  Candidate candidate{extent.id, extent.written_bytes, extent.closings_before};
+  Candidate candidate{extent.id, extent.written_bytes - extent.skipped_bytes,
+                      extent.closings_before};
   const Time now = tiers_.loop.now();
   for (const auto [id, page] : extent.sample) {
     VmState* vm = tiers_.index.find(id);

@@ -8,6 +8,8 @@ namespace {
 // A sector holds parts of no more of the smallest records than this.
 constexpr uint32_t kMostRecordsInSector = 12;
 
+}  // namespace
+
 // A disk that is rolled back while its machine reboots is noticed only if the registry has a later
 // mark. That exception is stated, so every other rollback keeps the witness.
 Task<> lose_disk(Cluster& cluster, Node& node) {
@@ -35,7 +37,7 @@ Task<> lose_disk(Cluster& cluster, Node& node) {
   node.start();
 }
 
-Task<> lose_disk_maybe_twice(Cluster& cluster, Node& node) {
+static Task<> lose_disk_maybe_twice(Cluster& cluster, Node& node) {
   co_await lose_disk(cluster, node);
   if (cluster.world.random().chance(0.3)) co_await lose_disk(cluster, node);
 }
@@ -71,8 +73,6 @@ Task<bool> stays_well(Cluster& cluster, Node& node) {
   }
   co_return node.serving() && node.starts() == life;
 }
-
-}  // namespace
 
 Task<> fail_syncs(Cluster& cluster) {
   Node& node = any_node(cluster);

@@ -30,6 +30,12 @@ Task<> lose_pool_disk(Cluster& cluster);
 Task<> lose_disks_in_turn(Cluster& cluster);  // With no other fault beside it.
 Task<> spoil_sector(Cluster& cluster);
 
+// That only make data look lost.
+Task<> misread_local_records(Cluster& cluster);
+Task<> misread_pool_copies(Cluster& cluster);
+Task<> start_with_wrong_secret(Cluster& cluster);
+Task<> lose_host_disk_and_secret(Cluster& cluster);
+
 // What operators and guests do at the worst time.
 Task<> replace_vm(Cluster& cluster);
 Task<> reuse_name(Cluster& cluster);
@@ -47,6 +53,8 @@ Node& any_node(Cluster& cluster);
 // A random instant would seldom fall between a write and its sync, or a request and its answer.
 Task<> awkward_moment(Cluster& cluster, Node& node);
 Future<> a_while(Cluster& cluster);
+Task<> lose_disk(Cluster& cluster, Node& node);
+Task<bool> stays_well(Cluster& cluster, Node& node);
 Task<> order_drain(Cluster& cluster, PoolServer& leaver);
 Task<> order_host_removal(Cluster& cluster, uint32_t host);
 

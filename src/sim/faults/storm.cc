@@ -32,6 +32,10 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
       {retire_host, 1},
       {retire_pool_node, 1},
       {restart_retired_node, 2},
+      {misread_local_records, 2},
+      {misread_pool_copies, 2},
+      {start_with_wrong_secret, 1},
+      {lose_host_disk_and_secret, 1},
   };
   Random& random = cluster.world.random();
   const double variety = random.one_of({0.2, 0.5, 1.0});
@@ -44,7 +48,8 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
 
 void Storm::rage_and_restore_etcd() {
   std::vector<Fault> faults = faults_;
-  for (const Fault fault : {lose_host_disk, lose_pool_disk, retire_pool_node, duplicate_host})
+  for (const Fault fault : {lose_host_disk, lose_host_disk_and_secret, lose_pool_disk,
+                            retire_pool_node, duplicate_host})
     std::erase(faults, fault);
   faults.insert(faults.end(), 1 + faults.size() / 4, restore_etcd);
   rage(faults);

@@ -67,6 +67,8 @@ include(src/record/recorder.cmake)
 
 add_executable(unit_tests EXCLUDE_FROM_ALL ${test_sources})
 target_link_libraries(unit_tests PRIVATE core GTest::gmock GTest::gtest_main)
+set_source_files_properties(src/daemon/formats_test.cc PROPERTIES
+  COMPILE_DEFINITIONS SOURCE_FOLDER="${CMAKE_SOURCE_DIR}")
 
 file(GLOB_RECURSE fuzz_sources CONFIGURE_DEPENDS src/*_fuzz.cc)
 add_custom_target(fuzzers)

@@ -6,7 +6,7 @@ CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-
                -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
-.PHONY: all demo demo-vm test audit fuzz format deb clean guest packages guest-packages test-packages
+.PHONY: all demo demo-vm test audit fuzz format fingerprints deb clean guest packages guest-packages test-packages
 
 all: $(BUILD)/build.ninja
 	$(NINJA) -C $(BUILD) tierswap
@@ -35,6 +35,12 @@ deb: all
 
 format: test-packages
 	find src -name '*.h' -o -name '*.cc' | xargs clang-format-19 -i
+
+# Records the formats of a version that has just been raised. UNRELEASED=1 also replaces those of
+# a version that no release has had. See docs/formats.md.
+fingerprints: $(BUILD)/build.ninja
+	$(NINJA) -C $(BUILD) unit_tests
+	FINGERPRINTS=$(if $(UNRELEASED),replace,add) $(BUILD)/unit_tests --gtest_filter='Formats.*'
 
 clean:
 	rm -rf $(BUILD) $(SANITIZED) $(FUZZED)

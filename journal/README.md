@@ -88,12 +88,15 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [91 A roll call](91-a-roll-call.md) | Rebooted members hear from all the others, and no quorum forms without the newest log |
 | [71 The wrong disk](71-the-wrong-disk.md) | A host changes nothing until a recovery is possible, and stops if its file is deleted |
 | [120 A read that fails](120-a-read-that-fails.md) | Only bytes that were read and are wrong give up a page or a disk |
+| [145 The wrong secret](145-the-wrong-secret.md) | A check value on the disk and in etcd stops the host before it changes anything |
+| [146 Damaged records stay](146-damaged-records-stay.md) | No error gives up a copy; the space around a damaged record is reused. With a list of every place that drops data |
 | [99 A missing mount](99-a-missing-mount.md) | A note beside the config tells a disk that is not mounted from one that was emptied |
 
 ## Operating it
 
 | Entry | Decided |
 |---|---|
+| [147 Versions](147-versions.md) | Each format has a version and a fingerprint, and etcd's records keep the fields of later builds |
 | [17 Daemons and local clusters](17-daemons-and-local-clusters.md) | There is no orderly shutdown; a local cluster claims its ports for life |
 | [75 What status shows](75-what-status-shows.md) | Trouble of the last ten minutes, the VMs that wait most, and a sampled map |
 | [76 Who may write etcd](76-who-may-write-etcd.md) | No roles, since etcd's JSON gateway cannot carry them |

@@ -24,10 +24,33 @@ Bytes ping_message() {
   return request.SerializeAsString();
 }
 
+// The switch has no default, so the compiler asks for each new code.
+bool is_known_code(uint32_t number) {
+  if (number > UINT8_MAX) return false;
+  switch (static_cast<Code>(number)) {
+    case Code::invalid:
+    case Code::not_found:
+    case Code::conflict:
+    case Code::over_quota:
+    case Code::no_space:
+    case Code::unreachable:
+    case Code::fenced:
+    case Code::corrupt:
+    case Code::lost:
+    case Code::io:
+    case Code::cancelled:
+    case Code::retired:
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
+// An error of a later build is taken for `unreachable`, the one code that proves nothing.
 Result<> outcome(const pb::Reply& reply) {
   if (reply.error_code() == 0) return {};
+  if (!is_known_code(reply.error_code())) return fail(Code::unreachable, reply.error_message());
   return fail(static_cast<Code>(reply.error_code()), reply.error_message());
 }
 

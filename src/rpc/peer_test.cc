@@ -52,6 +52,24 @@ TEST_F(Calling, APausedNodeIsNoticedSoonAndKeepsItsCalls) {
   EXPECT_EQ(peer->connections(), 1);
 }
 
+TEST_F(Calling, AnUnknownFieldIsIgnoredAndAnUnknownRequestRefused) {
+  pb::Request later;
+  pb::Request::GetReflection()->MutableUnknownFields(&later)->AddLengthDelimited(9999, "new");
+  const Result<> refused = outcome(world.run(peer->call(later, 1s)));
+  EXPECT_TRUE(failed_with(refused, Code::invalid));
+  later.mutable_status();
+  EXPECT_TRUE(outcome(world.run(peer->call(later, 1s))));
+  EXPECT_EQ(peer->connections(), 1);
+}
+
+TEST_F(Calling, AnUnknownErrorProvesNothing) {
+  for (const uint32_t code : {200, 256 + std::to_underlying(Code::not_found)}) {
+    pb::Reply reply;
+    reply.set_error_code(code);
+    EXPECT_TRUE(failed_with(outcome(reply), Code::unreachable));
+  }
+}
+
 TEST_F(Calling, SlowWorkIsNotSilence) {
   work = 3s;
   EXPECT_TRUE(failed_with(call(2s), Code::unreachable));

@@ -10,6 +10,11 @@ constexpr uint64_t kMaxRequestsPerCaller = 4096;
 constexpr uint64_t kMaxRequestBytesPerCaller = 4 * kMaxMessageBytes;
 constexpr Duration kSweepInterval = 30s;
 
+bool has_unknown_body(const pb::Request& request) {
+  return request.body_case() == pb::Request::BODY_NOT_SET &&
+         !pb::Request::GetReflection()->GetUnknownFields(request).empty();
+}
+
 }  // namespace
 
 pb::Reply error_reply(const Error& error) {
@@ -50,6 +55,10 @@ void Server::receive(Caller& caller, uint64_t line, Bytes message) {
   }
   caller.lines.at(line).heard = true;
   if (request.has_ping()) return send(caller, line, request.id(), {});
+  if (has_unknown_body(request)) {
+    return send(caller, line, request.id(),
+                error_reply({Code::invalid, "this node does not know that request; upgrade it"}));
+  }
   const uint64_t bytes = message.size() + request.read_segment().length();
   if (caller.requests >= kMaxRequestsPerCaller ||
       caller.request_bytes + bytes > kMaxRequestBytesPerCaller) {

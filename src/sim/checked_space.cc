@@ -31,9 +31,9 @@ uint64_t CheckedSpace::quota_pages() const {
 Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
   touch(page);
   model_.on_access(model_.in_vm(page), Access::swap_in);
-  const uint32_t misreads_over = model_.excuses.misreads_ended;
+  const uint32_t misreads_over = model_.excuses.misreads->ended;
   Result<SwappedIn> answer = co_await space_.swap_in(model_.in_vm(page), need);
-  if (failed_with(answer, Code::lost) && model_.excuses.misreads_begun > misreads_over) {
+  if (failed_with(answer, Code::lost) && model_.excuses.misreads->begun > misreads_over) {
     rare_path<"sim: a swap-in fails while sectors are misread">();
     co_return answer;
   }

@@ -67,6 +67,7 @@ void Cluster::add_host() {
                              .promotion_bytes_per_second = plan.promotion_bytes_per_second,
                              .least_backlog = plan.least_backlog};
   Host& added = hosts.emplace_back(world, options, plan.host_nvm_bytes);
+  added.excuses.misreads = misreads;
   added.excuses.may_refuse = [this, &added] { return may_refuse(added); };
 }
 

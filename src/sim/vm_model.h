@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "base/ids.h"
 #include "format/common.pb.h"
@@ -9,13 +10,17 @@
 
 namespace tierswap::sim {
 
+// Counts the times when sectors were misread. A swap-in that overlaps one may fail, but its page is
+// not lost by that.
+struct Misreads {
+  uint32_t begun = 0;
+  uint32_t ended = 0;
+};
+
 // What a host may plead when it gives no data, or takes none.
 struct Excuses {
   uint32_t rotten_pages = 0;  // So many pages may yet turn out to have been under bad sectors.
-  // A swap-in may fail if it overlaps a time when sectors are misread. Its page is not lost by
-  // that.
-  uint32_t misreads_begun = 0;
-  uint32_t misreads_ended = 0;
+  std::shared_ptr<const Misreads> misreads = std::make_shared<Misreads>();
   // Whether a change that has waited until now, for at least kFairWait, may be refused.
   std::function<bool()> may_refuse;
 };

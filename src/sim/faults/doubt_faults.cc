@@ -79,11 +79,11 @@ Task<> misread(Cluster& cluster, std::vector<Node*> nodes, std::vector<Sector> s
   for (size_t i = 0; i < sectors.size(); ++i) {
     if (sectors[i].contents() == before[i]) sectors[i].disk->misread(sectors[i].offset, how);
   }
-  for (Host& host : cluster.hosts) ++host.excuses.misreads_begun;
+  ++cluster.misreads->begun;
   co_await cluster.world.loop.sleep(random.spread(500ms, 30s));
   spdlog::debug("those sectors read right again");
   for (const Sector& sector : sectors) sector.disk->read_right_again(sector.offset);
-  for (Host& host : cluster.hosts) ++host.excuses.misreads_ended;
+  ++cluster.misreads->ended;
 }
 
 }  // namespace
@@ -98,10 +98,11 @@ Task<> misread_pool_copies(Cluster& cluster) {
   co_await misread(cluster, {pool.begin(), pool.end()}, copies_of_pool_sectors(cluster));
 }
 
+// The first secret of a host is right by definition, so these two pick a host that has served.
 Task<> start_with_wrong_secret(Cluster& cluster) {
   Host& host = cluster.world.random().pick(cluster.hosts);
   co_await awkward_moment(cluster, host);
-  if (std::exchange(host.has_wrong_secret, true)) co_return;
+  if (!host.serving() || std::exchange(host.has_wrong_secret, true)) co_return;
   spdlog::debug("fault: {} is given the wrong secret", host.name());
   cluster.world.random().chance(0.5) ? host.lose_power() : host.kill();
   host.start();
@@ -111,7 +112,7 @@ Task<> start_with_wrong_secret(Cluster& cluster) {
 
 Task<> lose_host_disk_and_secret(Cluster& cluster) {
   Host& host = cluster.world.random().pick(cluster.hosts);
-  if (std::exchange(host.has_wrong_secret, true)) co_return;
+  if (!host.serving() || std::exchange(host.has_wrong_secret, true)) co_return;
   spdlog::debug("fault: {} is given the wrong secret", host.name());
   co_await lose_disk(cluster, host);
   co_await a_while(cluster);

@@ -47,7 +47,7 @@ bool may_swap(std::string_view node, std::string_view key, const Value& before,
   if (!node.starts_with("host/")) return false;
   if (folder == "refusals/") {
     return owns_disk(node, rest) &&
-           is_absent_or<pb::RefusalRecord>(after, [](auto&) { return true; });
+           is_absent_or<pb::RefusalRecord>(key, after, [](auto&) { return true; });
   }
   if (folder == "owned/") return rest.starts_with(std::string(node) + "/");
   if (folder == "secrets/") {

@@ -105,8 +105,6 @@ void Index::count_in(VmState& vm, Place place) {
   } else if (place.in_pool()) {
     segments_.add_record(place);
     ++vm.pool_pages;
-  } else if (place.is_lost()) {
-    ++vm.damaged_pages;
   }
 }
 
@@ -119,8 +117,6 @@ void Index::count_out(VmState& vm, Place place) {
   } else if (place.in_pool()) {
     segments_.remove_record(place);
     --vm.pool_pages;
-  } else if (place.is_lost()) {
-    --vm.damaged_pages;
   }
 }
 

@@ -93,8 +93,7 @@ uint64_t Index::dump_bytes() const {
     dump_bytes_ =
         kBytesPerIndex + members_.ByteSizeLong() + segments_.count() * kDumpBytesPerSegment;
     for (const auto& [id, vm] : vms_) {
-      *dump_bytes_ +=
-          vm_dump_bytes(vm.table.pages(), vm.used_pages() + vm.damaged_pages, vm.table.untouched());
+      *dump_bytes_ += vm_dump_bytes(vm.table.pages(), vm.used_pages(), vm.table.untouched());
     }
   }
   return *dump_bytes_;

@@ -38,7 +38,6 @@ struct VmState {
   uint64_t local_pages = 0;
   uint64_t pool_pages = 0;
   uint64_t incoming_pages = 0;  // Not stored yet, but about to be by a change under way.
-  uint64_t damaged_pages = 0;   // Lost one by one, to corruption.
   uint64_t dram_pages = 0;
 };
 

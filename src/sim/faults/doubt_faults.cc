@@ -31,8 +31,8 @@ std::vector<Sector> sectors_of_local_records(Cluster& cluster, Host& host) {
   std::vector<Sector> sectors;
   for (const auto& [name, tenant] : host.tenants) {
     for (uint64_t tries = random.spread(2, 40); tries > 0; --tries) {
-      const Place place =
-          host.shard().place_of(tenant.model.id(), random.below(tenant.model.pages.size()));
+      const Place place = host.shard().place_of(
+          tenant.model.id(), tenant.model.in_vm(random.below(tenant.model.pages.size())));
       if (!place.is_local()) continue;
       const uint64_t at =
           extents.offset_of(place.extent()) + place.offset() + random.below(place.length());

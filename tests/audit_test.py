@@ -38,6 +38,9 @@ class Audit(unittest.TestCase):
     def test_frees_that_overlap_stop_no_guest(self):
         self.play("overlapping_frees")
 
+    def test_madv_dontneed_frees_nothing(self):
+        self.play("unmapped_pages")
+
 
 class Runner(unittest.TestCase):
     def test_every_scenario_is_found_under_a_name_of_its_own(self):

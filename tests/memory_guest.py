@@ -15,6 +15,7 @@ PAGE = 4096
 SYS_USERFAULTFD = {"x86_64": 323, "aarch64": 282}[platform.machine()]
 UFFDIO_API, UFFDIO_REGISTER = 0xC018AA3F, 0xC020AA00
 FEATURES = 1 << 3 | 1 << 5 | 1 << 8 | 1 << 12  # Frees, shared memory, thread ids, protection.
+MISSING, WRITE_PROTECT = 1, 2
 VERDICT_BYTES = 512
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -37,11 +38,10 @@ class MemoryGuest:
         self.path, self.pages, self.resident = path, pages, resident
         self.memory = sealed_memfd(pages * PAGE)
         self.notes = sealed_memfd(PAGE * (2 + (pages - 1) // (8 * PAGE)))
-        self.mapping = mmap.mmap(self.memory, pages * PAGE)
-        self.mapping.madvise(mmap.MADV_DONTFORK)
-        self.address = ctypes.addressof(ctypes.c_char.from_buffer(self.mapping))
         fcntl.ioctl(self.faults, UFFDIO_API, struct.pack("3Q", 0xAA, FEATURES, 0))
-        fcntl.ioctl(self.faults, UFFDIO_REGISTER, struct.pack("4Q", self.address, pages * PAGE, 3, 0))
+        self._mappings = []
+        self.address = self._map(MISSING | WRITE_PROTECT)
+        self.free_window = self._map(MISSING)
         self.lock = os.open(path + ".lock", os.O_RDWR)
         fcntl.fcntl(self.lock, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0))
         self.admitted = False
@@ -51,8 +51,16 @@ class MemoryGuest:
         self._keeper = threading.Thread(target=self._stay_attached, daemon=True)
         self._keeper.start()
 
+    def _map(self, mode):
+        mapping = mmap.mmap(self.memory, self.pages * PAGE)
+        mapping.madvise(mmap.MADV_DONTFORK)
+        self._mappings.append(mapping)
+        address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+        fcntl.ioctl(self.faults, UFFDIO_REGISTER, struct.pack("4Q", address, len(mapping), mode, 0))
+        return address
+
     def _stay_attached(self):
-        hello = struct.pack("8sQII", b"tswpmem1", self.address, self.pages, self.resident)
+        hello = struct.pack("8sQQII", b"tswpmem2", self.address, self.free_window, self.pages, self.resident)
         while not self._closing and self.stopped is None:
             try:
                 self._link.connect(self.path)
@@ -88,7 +96,10 @@ class MemoryGuest:
         return contents.raw
 
     def free(self, page):
-        assert libc.madvise(ctypes.c_void_p(self.address + page * PAGE), PAGE, mmap.MADV_REMOVE) == 0
+        assert libc.madvise(ctypes.c_void_p(self.free_window + page * PAGE), PAGE, mmap.MADV_REMOVE) == 0
+
+    def unmap(self, first, count):
+        assert libc.madvise(ctypes.c_void_p(self.address + first * PAGE), count * PAGE, mmap.MADV_DONTNEED) == 0
 
     def first_absent_page(self):
         return os.lseek(self.memory, 0, os.SEEK_HOLE) // PAGE

@@ -67,6 +67,19 @@ class MemoryGuestTest(unittest.TestCase):
             worker.result(PATIENCE_S)
         self.assert_pages(expected.__getitem__)
 
+    def test_unmapped_pages_keep_their_contents_wherever_they_are(self):
+        self.guest.unmap(0, PAGES)
+        self.assert_pages(contents)
+        self.cluster.kill("host/0")
+        with ThreadPoolExecutor() as threads:
+            unmapping = threads.submit(self.guest.unmap, 0, PAGES)
+            self.cluster.restart("host/0")
+            unmapping.result(PATIENCE_S)
+        self.assert_pages(contents)
+        for page in range(0, PAGES, 2):
+            self.guest.free(page)
+        self.assert_pages(lambda page: contents(page) if page % 2 else ZEROS)
+
     def test_a_paused_daemon_is_never_replaced(self):
         self.cluster.signal("host/0", signal.SIGSTOP)
         try:

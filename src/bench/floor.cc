@@ -73,15 +73,16 @@ Result<Histogram> time_faults(Partner handler) {
   if (!file) return fail(file);
   const auto memory = Mapping::of(*file, kSamples * kPageSize);
   if (!memory) return fail(memory);
-  const auto faults =
-      Userfaultfd::create({reinterpret_cast<uint64_t>(memory->as<char>()), kSamples}, false);
+  const auto window = Mapping::of(*file, kSamples * kPageSize);
+  if (!window) return fail(window);
+  const auto faults = Userfaultfd::create({memory->address(), window->address(), kSamples}, false);
   if (!faults) return fail(faults);
   const Bytes page(kPageSize, 'x');
   const auto install = [&] {
     std::array<uffd_msg, 1> event{};
     const auto read = faults->read(event);
-    const auto pages = read && !read->empty() ? faults->pages_of(event[0]) : std::nullopt;
-    if (pages) std::ignore = faults->copy(pages->first, page);
+    const auto hole = read && !read->empty() ? faults->faulted_page(event[0]) : std::nullopt;
+    if (hole) std::ignore = faults->copy(*hole, page);
   };
   return time_against(handler, faults->fd(), install, [&](uint32_t sample) {
     return *memory->as<volatile char>(sample * kPageSize) == 'x';

@@ -94,7 +94,9 @@ class PagedRam final : public MappedRam {
   }
 
  private:
-  void discard(PageRange pages) override { paged_->free(pages); }
+  void discard(PageRange pages) override {
+    ensure(paged_->free(pages).has_value(), "guest memory can be freed");
+  }
   void after_wait() override { recorder_.count_resident(paged_->resident_bytes()); }
   // A survey takes time, and may count both a page and the one that the pager replaced it with.
   uint64_t resident_bytes(uint64_t /*surveyed*/) override { return paged_->resident_bytes(); }

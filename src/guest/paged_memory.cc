@@ -26,14 +26,17 @@ Result<SharedFile> share(const char* name, uint64_t bytes, void* address = nullp
 
 // Anything that touches a hole without asking the daemon fills it with zeros: a forked child, a
 // huge page, a core dump.
-Result<Userfaultfd> hand_over(std::span<char> memory, bool kernel_faults) {
-  if (::madvise(memory.data(), memory.size(), MADV_DONTFORK) != 0 ||
-      ::madvise(memory.data(), memory.size(), MADV_DONTDUMP) != 0) {
-    return fail_errno("cannot keep guest memory from forks and dumps");
+Result<Userfaultfd> hand_over(const Mapping& memory, const Mapping& free_window,
+                              bool kernel_faults) {
+  for (const std::span<char> bytes : {memory.bytes(), free_window.bytes()}) {
+    if (::madvise(bytes.data(), bytes.size(), MADV_DONTFORK) != 0 ||
+        ::madvise(bytes.data(), bytes.size(), MADV_DONTDUMP) != 0) {
+      return fail_errno("cannot keep guest memory from forks and dumps");
+    }
+    ::madvise(bytes.data(), bytes.size(), MADV_NOHUGEPAGE);  // Fails where there are none.
   }
-  ::madvise(memory.data(), memory.size(), MADV_NOHUGEPAGE);  // Fails where there are none.
-  const auto pages = static_cast<uint32_t>(memory.size() / kPageSize);
-  return Userfaultfd::create({reinterpret_cast<uint64_t>(memory.data()), pages}, kernel_faults);
+  const auto pages = static_cast<uint32_t>(memory.bytes().size() / kPageSize);
+  return Userfaultfd::create({memory.address(), free_window.address(), pages}, kernel_faults);
 }
 
 void print_and_exit(const Error& reason) {
@@ -48,6 +51,7 @@ void print_and_exit(const Error& reason) {
 struct PagedMemory::Parts {
   std::optional<Userfaultfd> faults;
   SharedFile memory;
+  Mapping free_window;
   SharedFile accessed;
   Fd notes;
   std::unique_ptr<DaemonLink> link;
@@ -56,7 +60,10 @@ struct PagedMemory::Parts {
     auto file = share("tierswap-guest", options.bytes, options.address);
     if (!file) return fail(file);
     memory = std::move(*file);
-    auto registered = hand_over(memory.mapping.bytes(), options.kernel_faults);
+    auto window = Mapping::of(memory.fd, options.bytes);
+    if (!window) return fail(window);
+    free_window = std::move(*window);
+    auto registered = hand_over(memory.mapping, free_window, options.kernel_faults);
     if (!registered) return fail(registered);
     faults = std::move(*registered);
     auto blank = create_memfd("tierswap-notes", attach::notes_bytes(pages));
@@ -90,7 +97,8 @@ Result<std::unique_ptr<PagedMemory>> PagedMemory::attach(Options options) {
   const uint64_t limit = std::min(options.resident_bytes, options.bytes) / kPageSize;
   auto link = DaemonLink::open({
       .socket = std::move(options.socket),
-      .hello = {.address = reinterpret_cast<uint64_t>(parts->memory.mapping.bytes().data()),
+      .hello = {.address = parts->memory.mapping.address(),
+                .free_window = parts->free_window.address(),
                 .pages = pages,
                 .resident_limit = static_cast<uint32_t>(limit)},
       .descriptors = parts->descriptors(),
@@ -108,10 +116,11 @@ PagedMemory::PagedMemory(std::unique_ptr<Parts> parts)
 
 PagedMemory::~PagedMemory() = default;
 
-void PagedMemory::free(PageRange pages) {
+Result<> PagedMemory::free(PageRange pages) {
   ensure(pages.end() * kPageSize <= bytes_.size(), "freed pages are the guest's");
-  ensure(::madvise(&bytes_[pages.first * kPageSize], pages.count * kPageSize, MADV_REMOVE) == 0,
-         "guest memory can be freed");
+  char* first = parts_->free_window.as<char>(pages.first * kPageSize);
+  if (::madvise(first, pages.count * kPageSize, MADV_REMOVE) == 0) return {};
+  return fail_errno("cannot free guest memory");
 }
 
 uint64_t PagedMemory::resident_bytes() const {

@@ -50,7 +50,8 @@ class PagedMemory {
   }
 
   // The pages read as zeros afterwards. One call for a range costs little more than for one page.
-  void free(PageRange pages);
+  // It fails if the process has locked its memory.
+  Result<> free(PageRange pages);
 
   // What the kernel says the memory holds now. One cheap system call.
   uint64_t resident_bytes() const;

@@ -43,7 +43,8 @@ class GuestMemory {
   virtual bool is_present(PageNo page) const = 0;
 
   // From the start of a free until shortly after on_free(), the memory is busy: the next three
-  // calls then do nothing, or only a part, and must be repeated later.
+  // calls then do nothing, or only a part, and must be repeated later. It is also busy for a moment
+  // when the guest unmaps pages with MADV_DONTNEED, which changes nothing and is not reported.
 
   // Fills holes with whole pages, writable, and wakes them. Returns how many, which is fewer than
   // all only when busy. Fails if the first is no hole.

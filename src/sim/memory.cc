@@ -38,7 +38,7 @@ std::vector<PageRange> Memory::present() const {
 }
 
 Result<uint32_t> Memory::install(PageNo first, ByteView contents) {
-  if (frees_under_way_ > 0) return 0;
+  if (advice_under_way_ > 0) return 0;
   uint32_t count = 0;
   for (Frame& frame : frames({first, static_cast<uint32_t>(contents.size() / kPageSize)})) {
     if (frame.present) violation("page {} is installed over itself", first + count);
@@ -52,13 +52,13 @@ Result<uint32_t> Memory::install(PageNo first, ByteView contents) {
 }
 
 bool Memory::protect(PageRange pages) {
-  if (frees_under_way_ > 0) return false;
+  if (advice_under_way_ > 0) return false;
   for (Frame& frame : frames(pages)) frame.is_protected = true;
   return true;
 }
 
 bool Memory::unprotect(PageRange pages) {
-  if (frees_under_way_ > 0) return false;
+  if (advice_under_way_ > 0) return false;
   for (Frame& frame : frames(pages)) frame.is_protected = false;
   wake(pages);
   return true;
@@ -105,17 +105,23 @@ Task<Stamp> Memory::access(PageNo page, std::optional<Stamp> replacement) {
 }
 
 Task<> Memory::free(PageRange pages) {
-  const Promise<> heard;
-  ++frees_under_way_;
-  report(Freed{pages, heard});
-  co_await heard.future();
-  co_await world_.loop.sleep(world_.random().spread(1us, 200us));
-  --frees_under_way_;
+  co_await advise(pages);
   co_await world_.loop.sleep(world_.random().spread(1us, 2ms));
   discard(pages);
 }
 
-void Memory::report(std::variant<Faulted, Freed> event) {
+Task<> Memory::unmap() { return advise(std::nullopt); }
+
+Task<> Memory::advise(std::optional<PageRange> freed) {
+  const Promise<> heard;
+  ++advice_under_way_;
+  report(Advised{freed, heard});
+  co_await heard.future();
+  co_await world_.loop.sleep(world_.random().spread(1us, 200us));
+  --advice_under_way_;
+}
+
+void Memory::report(std::variant<Faulted, Advised> event) {
   unread_.push_back(std::move(event));
   deliver_soon();
 }
@@ -133,11 +139,13 @@ void Memory::deliver() {
   if (const auto* faulted = std::get_if<Faulted>(&event)) {
     return observer_->on_fault(faulted->page, faulted->fault);
   }
-  const auto& freed = std::get<Freed>(event);
-  discard(freed.pages);
-  for (Frame& frame : frames(freed.pages)) frame.saved = false;
-  observer_->on_free(freed.pages);
-  freed.heard.set();
+  const auto& [freed, heard] = std::get<Advised>(event);
+  if (freed) {
+    discard(*freed);
+    for (Frame& frame : frames(*freed)) frame.saved = false;
+    observer_->on_free(*freed);
+  }
+  heard.set();
 }
 
 }  // namespace tierswap::sim

@@ -36,6 +36,8 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   // Gives the page's stamp, after replacing it if there is a new one. The old one is returned.
   Task<Stamp> access(PageNo page, std::optional<Stamp> replacement);
   Task<> free(PageRange pages);
+  // MADV_DONTNEED: it keeps the memory busy as a free does, and changes no page.
+  Task<> unmap();
   // A lower limit binds from the moment that the guest first comes within it.
   void set_resident_limit(uint32_t pages);
   const std::optional<Error>& stopped() const { return stopped_; }
@@ -52,13 +54,14 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
     PageNo page;
     Fault fault;
   };
-  struct Freed {
-    PageRange pages;
+  struct Advised {
+    std::optional<PageRange> freed;
     Promise<> heard;
   };
 
   std::span<Frame> frames(PageRange pages);
-  void report(std::variant<Faulted, Freed> event);
+  Task<> advise(std::optional<PageRange> freed);
+  void report(std::variant<Faulted, Advised> event);
   void deliver_soon();
   void deliver();
 
@@ -69,9 +72,9 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   uint32_t resident_limit_;
   uint32_t binding_limit_ = resident_limit_;
   bool shares_accessed_;
-  uint32_t frees_under_way_ = 0;
+  uint32_t advice_under_way_ = 0;
   Observer* observer_ = nullptr;
-  std::deque<std::variant<Faulted, Freed>> unread_;
+  std::deque<std::variant<Faulted, Advised>> unread_;
   std::multimap<PageNo, Promise<>> waiting_;
   std::optional<Error> stopped_;
 };

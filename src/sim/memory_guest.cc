@@ -30,6 +30,8 @@ Task<> MemoryGuest::burst() {
   while (const auto page = burst.next()) {
     if (random.chance(0.01)) {
       co_await free({*page, std::min<uint32_t>(random.spread(1, 32), pages_.size() - *page)});
+    } else if (random.chance(0.01)) {
+      co_await memory_->unmap();
     } else {
       co_await touch(*page, random.chance(habits_.writes));
     }

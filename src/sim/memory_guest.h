@@ -1,5 +1,5 @@
-// A guest whose processors load, store and free simulated memory, and check each page against what
-// they last put there. It carries on through restarts of the daemon.
+// A guest whose processors load, store, unmap and free simulated memory, and check each page
+// against what they last put there. It carries on through restarts of the daemon.
 #pragma once
 
 #include "sim/habits.h"

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One life of a memory guest: it attaches, writes every page, races with its pager, and on SIGTERM reads every page.
 
-    guest.py HISTORY 'memory:///VM?socket=PATH&pages=N&resident=N[&pause_ms=MEAN][&idle=1][&freeing=1]'
+    guest.py HISTORY 'memory:///VM?socket=PATH&pages=N&resident=N[&pause_ms=MEAN][&idle=1][&freeing=1][&unmapping=1]'
 """
 
 import itertools
@@ -88,13 +88,22 @@ class FreeingHabits(Habits):
         return range(first, first + random.choice([1, 1, 4, 10]))
 
 
+class UnmappingHabits(Habits):
+    """Threads that also drop their mappings of pages, with MADV_DONTNEED, before half of their acts."""
+
+    def choose(self):
+        if random.random() < 0.5:
+            self.memory.unmap(self.near(random.choice([1, 8, self.quiet])))
+        return super().choose()
+
+
 class Life:
     def __init__(self, log, uri):
         self.settings = settings = dict(parse_qsl(urlparse(uri).query))
         self.log, self.salt, self.ids = log, secrets.randbits(64), itertools.count(3)
         self.name, self.native, limit = secrets.token_hex(4), compile_accesses(), int(settings["resident"])
         self.memory = Memory(settings["socket"], int(settings["pages"]), limit, accessed_bits=random.random() < 0.5)
-        self.habits = (FreeingHabits if "freeing" in settings else Habits)(self.memory)
+        self.habits = (FreeingHabits if "freeing" in settings else UnmappingHabits if "unmapping" in settings else Habits)(self.memory)
         self.attached, self.ending, self.counts = threading.Event(), False, []
         self.note("born", vm=export_name(uri), limit=limit)
 

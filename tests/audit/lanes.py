@@ -68,7 +68,7 @@ class Lane:
         arguments = self._places(pages), len(pages), seconds, id, found, slips
         if freeing:
             self._begin(-id, "free", freeing)
-            freed = self.native.free_and_hammer(self.memory.base + freeing[0] * PAGE, len(freeing) * PAGE, *arguments)
+            freed = self.native.free_and_hammer(self.memory.free_base + freeing[0] * PAGE, len(freeing) * PAGE, *arguments)
             if not freed:
                 raise OSError("a free failed")
             self._end(-id, at=freed)

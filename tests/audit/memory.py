@@ -54,11 +54,12 @@ class Memory:
     def __init__(self, path, pages, limit, accessed_bits):
         bitmap_pages = -(-pages // (8 * PAGE))
         self.path, self.pages, self.descriptors = path, pages, [shared(pages), userfaultfd(), shared(1 + bitmap_pages)]
-        self.view = mmap.mmap(self.descriptors[0], 0)
-        self.base = ctypes.addressof(c_char.from_buffer(self.view))
-        self.hello = b"tswpmem1" + struct.pack("=QII", self.base, pages, limit)
+        self.view, self.window = mmap.mmap(self.descriptors[0], 0), mmap.mmap(self.descriptors[0], 0)
+        self.base, self.free_base = (ctypes.addressof(c_char.from_buffer(view)) for view in (self.view, self.window))
+        self.hello = b"tswpmem2" + struct.pack("=QQII", self.base, self.free_base, pages, limit)
         fcntl.ioctl(self.descriptors[1], 0xC018AA3F, struct.pack("=QQQ", 0xAA, 0x1128, 0))  # UFFDIO_API
-        fcntl.ioctl(self.descriptors[1], 0xC020AA00, struct.pack("=QQQQ", self.base, len(self.view), 3, 0))  # UFFDIO_REGISTER
+        for address, mode in (self.base, 3), (self.free_base, 1):
+            fcntl.ioctl(self.descriptors[1], 0xC020AA00, struct.pack("=QQQQ", address, len(self.view), mode, 0))  # UFFDIO_REGISTER
         self.descriptors += [shared(bitmap_pages)] if accessed_bits else []
         self.accessed = mmap.mmap(self.descriptors[3] if accessed_bits else -1, bitmap_pages * PAGE)
 
@@ -85,6 +86,11 @@ class Memory:
     def mark_accessed(self, pages):
         for page in pages:
             self.accessed[page // 8] |= 1 << page % 8
+
+    def unmap(self, pages):
+        """It changes no contents, so the history need not mention it."""
+        if libc.madvise(c_void_p(self.base + pages[0] * PAGE), c_uint64(len(pages) * PAGE), mmap.MADV_DONTNEED) != 0:
+            raise OSError("MADV_DONTNEED failed")
 
     def frames(self):
         return os.fstat(self.descriptors[0]).st_blocks // 8

@@ -45,6 +45,14 @@ def overlapping_frees(rig):
     time.sleep(15)
 
 
+def unmapped_pages(rig):
+    """MADV_DONTNEED hits pages that are resident, swapped out, leaving and arriving, and daemons die meanwhile."""
+    start_hammering(rig, habits={"unmapping": 1}, host_nvm="4MiB")
+    time.sleep(5)
+    for _ in range(15):
+        during(rig.down("host/*"), 0.05, random.random())
+
+
 def dead_daemon(rig):
     """Guests wait for longer than any timeout that the documents name, and then carry on."""
     populate(rig)

@@ -16,6 +16,9 @@ namespace {
 constexpr Duration kHelloTime = 5s;
 constexpr Duration kHandOverTime = 500ms;  // The last guest's exit may not have been noticed yet.
 constexpr Duration kLockPollTime = 200ms;
+// Attaching holds up the loop in proportion to the VM's size, so a process that does it over and
+// over is made to wait in between: about a second for 16 GiB.
+constexpr Duration kAttachGapPerPage = 250ns;
 
 // The lock file is empty unless the swap space may hold a guest's pages. So while a guest lives it
 // says that the VM is memory, even if the spec's word for that went with the host's disk.
@@ -122,6 +125,7 @@ class Endpoint final : public MemoryEndpoint {
     Watch watch(loop_, socket.get());
     auto request = co_await hear_hello(socket, watch);
     if (!request) co_return fail(request);
+    co_await turn_to_attach();
     if (!co_await vacancy()) co_return fail(Code::conflict, name() + " has a guest already");
     if (const Result<> free = tenancy_.check_not_a_disk(); !free) co_return free;
     const auto memory = LinuxGuestMemory::adopt(
@@ -157,6 +161,12 @@ class Endpoint final : public MemoryEndpoint {
     co_return attach::receive_hello(socket);
   }
 
+  Task<> turn_to_attach() {
+    while (loop_.now() < next_attach_) co_await loop_.sleep(next_attach_ - loop_.now());
+    const auto pages = static_cast<int64_t>(space_.spec().size_bytes() / kPageSize);
+    next_attach_ = loop_.now() + kAttachGapPerPage * pages;
+  }
+
   Task<bool> vacancy() {
     const Time deadline = loop_.now() + kHandOverTime;
     while (guest_ != nullptr && loop_.now() < deadline) co_await door_.wait(deadline);
@@ -182,6 +192,7 @@ class Endpoint final : public MemoryEndpoint {
   Guest* guest_ = nullptr;
   bool changing_limits_ = false;
   size_t callers_ = 0;
+  Time next_attach_{};
   Signal door_;  // A caller has left, or a change of limits has ended.
   std::optional<Scope> cleaning_;
   Scope tasks_;

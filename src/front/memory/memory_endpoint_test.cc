@@ -21,10 +21,12 @@ struct RawGuest {
       : memory(create_memfd("test", pages * kPageSize).value()),
         notes(create_memfd("test", attach::notes_bytes(pages)).value()),
         mapping(Mapping::of(memory, pages * kPageSize).value()),
-        hello{.address = reinterpret_cast<uint64_t>(mapping.as<char>()),
+        free_window(Mapping::of(memory, pages * kPageSize).value()),
+        hello{.address = mapping.address(),
+              .free_window = free_window.address(),
               .pages = pages,
               .resident_limit = pages / 4},
-        faults(Userfaultfd::create({hello.address, pages}, false).value()),
+        faults(Userfaultfd::create({hello.address, hello.free_window, pages}, false).value()),
         descriptors{memory.get(), faults.fd(), notes.get()} {}
 
   void connect(const std::string& path) {
@@ -45,6 +47,7 @@ struct RawGuest {
   Fd memory;
   Fd notes;
   Mapping mapping;
+  Mapping free_window;
   attach::Hello hello;
   Userfaultfd faults;
   std::vector<int> descriptors;
@@ -147,7 +150,7 @@ TEST_F(MemoryEndpointTest, AFreeThatADyingDaemonHadOnlyReadStillHolds) {
   ASSERT_TRUE(guest.attach(socket_));
   for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
   stop_daemon();
-  std::jthread freeing([&] { ::madvise(guest.mapping.as<char>(), kPageSize, MADV_REMOVE); });
+  std::jthread freeing([&] { ::madvise(guest.free_window.as<char>(), kPageSize, MADV_REMOVE); });
   const Mapping notes = Mapping::of(guest.notes, kPageSize).value();
   while (guest.faults.read({notes.as<uffd_msg>(sizeof(VmId)), 1})->empty()) ::sched_yield();
   freeing.join();
@@ -156,6 +159,31 @@ TEST_F(MemoryEndpointTest, AFreeThatADyingDaemonHadOnlyReadStillHolds) {
   ASSERT_TRUE(guest.attach(socket_));
   EXPECT_EQ(char{guest.byte(0)}, 0);
   EXPECT_EQ(char{guest.byte(1)}, 1);
+}
+
+TEST_F(MemoryEndpointTest, AnUnmappingThatADyingDaemonHadOnlyReadFreesNothing) {
+  RawGuest guest(kPages);
+  ASSERT_TRUE(guest.attach(socket_));
+  for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
+  stop_daemon();
+  std::jthread unmapping(
+      [&] { ::madvise(guest.mapping.as<char>(), kPages * kPageSize, MADV_DONTNEED); });
+  const Mapping notes = Mapping::of(guest.notes, kPageSize).value();
+  while (guest.faults.read({notes.as<uffd_msg>(sizeof(VmId)), 1})->empty()) ::sched_yield();
+  unmapping.join();
+  in_daemon([&] { space_.frees.shut = true; });  // A raw guest holds no lock that would keep them.
+  start_daemon();
+  ASSERT_TRUE(guest.attach(socket_));
+  for (PageNo page = 0; page < kPages; ++page) ASSERT_EQ(char{guest.byte(page)}, 1) << page;
+}
+
+TEST_F(MemoryEndpointTest, RefusesAnOldHelloAndAFreeWindowOverTheMemory) {
+  RawGuest old(kPages);
+  old.hello.magic.back() = '1';
+  EXPECT_THAT(old.attach(socket_).error().message, HasSubstr("version 2"));
+  RawGuest overlapping(kPages);
+  overlapping.hello.free_window = overlapping.hello.address + kPageSize;
+  EXPECT_THAT(overlapping.attach(socket_).error().message, HasSubstr("free window"));
 }
 
 TEST_F(MemoryEndpointTest, RefusesWrongDescriptors) {

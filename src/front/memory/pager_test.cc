@@ -68,7 +68,7 @@ TEST_F(PagerTest, AStoreToAnOutgoingPageNeitherWaitsNorIsLost) {
 TEST_F(PagerTest, AFreeBeatsAnEviction) {
   attach();
   const PageNo page = hold_an_eviction();
-  guest_->free({page, 1});
+  EXPECT_TRUE(guest_->free({page, 1}));
   in_daemon([&] { space_.writes.open(); });
   push_out_all_below(kLimit);
   EXPECT_EQ(uint64_t{word(page)}, 0);
@@ -78,7 +78,7 @@ TEST_F(PagerTest, AFreeBeatsAnEviction) {
 TEST_F(PagerTest, ALateReadDoesNotUndoAFree) {
   attach();
   auto load = hold_a_fault();
-  guest_->free({0, 1});
+  EXPECT_TRUE(guest_->free({0, 1}));
   in_daemon([&] { space_.reads.open(); });
   EXPECT_EQ(load.get(), 0);
 }
@@ -100,7 +100,7 @@ TEST_F(PagerTest, ALatePrefetchDoesNotUndoAFree) {
   }
   ASSERT_TRUE(prefetched);
   const PageNo freed = prefetched.value_or(0);
-  guest_->free({freed, 1});
+  EXPECT_TRUE(guest_->free({freed, 1}));
   in_daemon([&] { space_.reads.open(); });
   EXPECT_TRUE(eventually([&] { return space_.reads.held.empty(); }));
   EXPECT_EQ(uint64_t{word(freed)}, 0);
@@ -111,7 +111,7 @@ TEST_F(PagerTest, AFreeThatNeverReachedTheStoreOutlivesTheDaemon) {
   word(0) = 1;
   push_out_all_below(1);
   in_daemon([&] { space_.frees.shut = true; });
-  guest_->free({0, 1});
+  EXPECT_TRUE(guest_->free({0, 1}));
   stop_daemon();
   start_daemon();
   EXPECT_EQ(uint64_t{word(0)}, 0);
@@ -122,7 +122,7 @@ TEST_F(PagerTest, ALargeFreeHoldsWheneverTheDaemonStops) {
   attach();
   for (const bool restart : {false, true}) {
     fill({0, kPages}, 100);
-    guest_->free({1, kPages - 1});
+    EXPECT_TRUE(guest_->free({1, kPages - 1}));
     if (restart) stop_daemon();
     if (restart) start_daemon();
     expect_filled({0, 1}, 100);
@@ -195,7 +195,7 @@ TEST_F(PagerTest, ThreadsThatLoadStoreAndFreeSurviveRestarts) {
       const uint32_t dice = random() % 16;
       if (dice < 6) word(page) = expected[page] = random();
       if (dice != 6) continue;
-      guest_->free({page, 1});
+      EXPECT_TRUE(guest_->free({page, 1}));
       expected[page] = 0;
     }
   };

@@ -65,13 +65,19 @@ Result<Request> receive_hello(const Fd& socket) {
   request.descriptors = descriptors_in(envelope.header);
   const Hello& hello = request.hello;
   if (length != sizeof hello || hello.magic != Hello::kMagic) {
-    return fail(Code::invalid, "unknown hello; use the same tierswap for guest and daemon");
+    return fail(Code::invalid,
+                "unknown hello: this daemon speaks only version 2 of the attach protocol; use the "
+                "same tierswap for guest and daemon");
   }
   if ((envelope.header.msg_flags & MSG_CTRUNC) != 0) {
     return fail(Code::unreachable, "the host daemon could not take the guest's descriptors");
   }
   if (request.descriptors.size() < kAccessedBits || hello.address % kPageSize != 0) {
     return fail(Code::invalid, "the hello lacks descriptors, or its address is not a page's");
+  }
+  const auto [lower, higher] = std::minmax(hello.address, hello.free_window);
+  if (hello.free_window % kPageSize != 0 || higher - lower < hello.pages * kPageSize) {
+    return fail(Code::invalid, "the free window must be a second mapping, apart from the memory");
   }
   return request;
 }

@@ -15,10 +15,11 @@
 namespace tierswap::attach {
 
 struct Hello {
-  static constexpr std::array<char, 8> kMagic{'t', 's', 'w', 'p', 'm', 'e', 'm', '1'};
+  static constexpr std::array<char, 8> kMagic{'t', 's', 'w', 'p', 'm', 'e', 'm', '2'};
 
   std::array<char, 8> magic = kMagic;  // It ends in the version.
   uint64_t address = 0;
+  uint64_t free_window = 0;  // See Userfaultfd::Region.
   uint32_t pages = 0;
   uint32_t resident_limit = 0;
 };

@@ -25,9 +25,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const Fd notes = create_memfd("notes", attach::notes_bytes(kPages)).value();
   const Fd bits = create_memfd("bits", attach::bitmap_bytes(kPages)).value();
   const Mapping mapping = Mapping::of(memory, kPages * kPageSize).value();
-  attach::Hello hello{.address = reinterpret_cast<uint64_t>(mapping.bytes().data()),
-                      .pages = kPages};
-  const Result<Userfaultfd> faults = Userfaultfd::create({hello.address, kPages}, false);
+  const Mapping window = Mapping::of(memory, kPages * kPageSize).value();
+  attach::Hello hello{
+      .address = mapping.address(), .free_window = window.address(), .pages = kPages};
+  const Result<Userfaultfd> faults =
+      Userfaultfd::create({hello.address, hello.free_window, kPages}, false);
   std::array<int, 2> ends{};
   ensure(::socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) == 0, "there are sockets");
   const Fd guest(ends[0]);
@@ -38,6 +40,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (int& fd : sent) fd = input.ConsumeBool() ? input.PickValueInArray(held) : fd;
   maybe_garble(hello.magic, input);
   maybe_garble(hello.address, input);
+  maybe_garble(hello.free_window, input);
   maybe_garble(hello.pages, input);
   const Bytes junk = input.ConsumeRandomLengthString(1024);
   std::ignore = ::write(input.ConsumeBool() ? guest.get() : notes.get(), junk.data(), junk.size());

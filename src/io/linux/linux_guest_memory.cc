@@ -12,6 +12,8 @@ namespace tierswap {
 namespace {
 
 constexpr uint32_t kLargeFreePages = 128;
+// Other guests of the loop get a turn after this many pages of a free.
+constexpr uint32_t kFreeSlicePages = 4096;
 
 off_t offset_of(PageNo page) { return static_cast<off_t>(page * kPageSize); }
 uint64_t bit_of(PageNo page) { return uint64_t{1} << page % 64; }
@@ -31,8 +33,8 @@ Result<std::shared_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(LinuxLoop& loo
   if (!is_sealed_memfd(fds[attach::kMemory], pages * kPageSize)) {
     return fail(Code::invalid, "the guest's memory is no sealed memfd of the size that it claims");
   }
-  auto faults =
-      Userfaultfd::adopt(std::move(fds[attach::kUserfaultfd]), {request.hello.address, pages});
+  auto faults = Userfaultfd::adopt(std::move(fds[attach::kUserfaultfd]),
+                                   {request.hello.address, request.hello.free_window, pages});
   if (!faults) return fail(faults);
   auto notes = map_checked(fds[attach::kNotes], attach::notes_bytes(pages));
   if (!notes) return fail(notes);
@@ -60,6 +62,11 @@ LinuxGuestMemory::LinuxGuestMemory(LinuxLoop& loop, Fd memory, Userfaultfd fault
       faults_(std::move(faults)),
       on_stop_(std::move(on_stop)) {}
 
+// If the guest has exited, closing the memfd frees all its memory, which can take seconds.
+LinuxGuestMemory::~LinuxGuestMemory() {
+  std::thread([memory = std::move(memory_)] {}).detach();
+}
+
 void LinuxGuestMemory::observe(Observer* observer) {
   observer_ = observer;
   listening_.reset();
@@ -83,32 +90,54 @@ Task<> LinuxGuestMemory::take_events() {
   if (read->empty() && (::fcntl(faults_.fd(), F_GETFL) & O_NONBLOCK) == 0) {
     co_return stop({Code::invalid, "the guest's userfaultfd must not block"});
   }
-  for (const uffd_msg event : *read) {
-    if (event.event != UFFD_EVENT_REMOVE) continue;
-    const std::optional<PageRange> freed = faults_.pages_of(event);
-    if (freed && freed->count >= kLargeFreePages) co_await discard_aside(*freed);
+  Events copy;  // The guest could change the inbox while it is being acted on.
+  const std::span events = std::span(copy).first(read->size());
+  std::ranges::copy(*read, copy.begin());
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+
+  // A REMOVE event outside the free window is a MADV_DONTNEED, and needs nothing done: the pages
+  // keep their contents and their protection, and the kernel maps them again by itself.
+  std::vector<PageRange> frees;
+  for (const uffd_msg& event : events) {
+    if (const auto freed = faults_.freed_pages(event)) frees.push_back(*freed);
   }
-  Events copy;
-  const std::span<const uffd_msg> events = empty_inbox(copy, read->size());
-  // All are punched by now, and their guests go on. A page that was installed on hearing of one
-  // free would be taken for a hole on hearing of the next, so the memory is busy until the last.
-  auto frees_left = std::ranges::count(events, UFFD_EVENT_REMOVE, &uffd_msg::event);
-  for (const bool frees : {true, false}) {
-    for (const uffd_msg& event : events) {
-      if ((event.event == UFFD_EVENT_REMOVE) != frees) continue;
-      if (frees) freeing_ = --frees_left > 0;
-      if (observer_ != nullptr) report(event);
-    }
+  if (!frees.empty()) co_await carry_out(frees);
+  clear_inbox();
+  for (const uffd_msg& event : events) {
+    if (observer_ != nullptr && event.event != UFFD_EVENT_REMOVE) report_fault(event);
   }
   loop_.expect_requests();
 }
 
-// A large hole takes milliseconds to punch, or to wait for while the guest punches it, so neither
-// the loop nor other guests' evictions do that. Meanwhile the free stays in the inbox, and the
-// memory busy.
-Task<> LinuxGuestMemory::discard_aside(PageRange pages) {
+// Reading the events let the freeing threads go on. A page that was installed on hearing of one
+// free would be punched for the next, or by a daemon that replays the inbox, so the memory is busy
+// until the last has been carried out and the inbox cleared.
+Task<> LinuxGuestMemory::carry_out(std::span<const PageRange> frees) {
   freeing_ = true;
   const Deferred ended([this] { freeing_ = false; });
+  for (const PageRange& freed : frees) {
+    if (freed.count < kLargeFreePages) {
+      discard(freed);
+    } else {
+      co_await discard_aside(freed);
+    }
+    // An eviction may set a mark at any yield, until the observer has heard that its page is free.
+    for (PageRange slice{freed.first, 0}; slice.end() < freed.end();) {
+      if (slice.count > 0) co_await loop_.yield();
+      slice = {slice.end(), std::min(freed.end() - slice.end(), kFreeSlicePages)};
+      clear_marks(slice);
+      if (&freed == &frees.back() && slice.end() == freed.end()) {
+        clear_inbox();
+        freeing_ = false;
+      }
+      if (observer_ != nullptr) observer_->on_free(slice);
+    }
+  }
+}
+
+// A large hole takes milliseconds to punch, or to wait for while the guest punches it, so neither
+// the loop nor other guests' evictions do that.
+Task<> LinuxGuestMemory::discard_aside(PageRange pages) {
   const Promise<> done;
   const std::jthread discarder([this, pages, done] {
     discard(pages);
@@ -118,34 +147,35 @@ Task<> LinuxGuestMemory::discard_aside(PageRange pages) {
 }
 
 void LinuxGuestMemory::replay_inbox() {
-  Events unfinished;
-  empty_inbox(unfinished, unfinished.size());
-}
-
-std::span<const uffd_msg> LinuxGuestMemory::empty_inbox(Events& copy, size_t count) {
-  const std::span inbox = std::span(notes().inbox).first(count);
-  std::ranges::copy(inbox, copy.begin());
+  const Events unfinished = notes().inbox;
   std::atomic_signal_fence(std::memory_order_seq_cst);
-  for (const uffd_msg& event : std::span(copy).first(count)) {
-    const std::optional<PageRange> freed = faults_.pages_of(event);
-    if (event.event != UFFD_EVENT_REMOVE || !freed) continue;
-    for (PageNo page = freed->first; page < freed->end(); ++page) set_saved(page, false);
-    discard(*freed);
+  for (const uffd_msg& event : unfinished) {
+    if (const auto freed = faults_.freed_pages(event)) {
+      clear_marks(*freed);
+      discard(*freed);
+    }
   }
-  for (uffd_msg& event : inbox) event.event = 0;
-  return std::span(copy).first(count);
+  clear_inbox();
 }
 
-void LinuxGuestMemory::report(const uffd_msg& event) {
-  const std::optional<PageRange> pages = faults_.pages_of(event);
-  if (pages && event.event == UFFD_EVENT_REMOVE) return observer_->on_free(*pages);
-  if (!pages || event.event != UFFD_EVENT_PAGEFAULT) {
+void LinuxGuestMemory::clear_inbox() {
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // A crash must find the marks cleared.
+  for (uffd_msg& event : notes().inbox) event.event = 0;
+}
+
+void LinuxGuestMemory::clear_marks(PageRange pages) {
+  for (PageNo page = pages.first; page < pages.end(); ++page) set_saved(page, false);
+}
+
+void LinuxGuestMemory::report_fault(const uffd_msg& event) {
+  const std::optional<PageNo> page = faults_.faulted_page(event);
+  if (!page) {
     return stop({Code::invalid, "the guest's userfaultfd reports more than its memory's faults"});
   }
   const uint64_t flags = event.arg.pagefault.flags;
   const Fault on_hole =
       (flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0 ? Fault::write_hole : Fault::read_hole;
-  observer_->on_fault(pages->first,
+  observer_->on_fault(*page,
                       (flags & UFFD_PAGEFAULT_FLAG_WP) != 0 ? Fault::write_protected : on_hole);
 }
 

@@ -24,6 +24,8 @@ class LinuxGuestMemory final : public GuestMemory {
   static Result<std::shared_ptr<LinuxGuestMemory>> adopt(LinuxLoop& loop, attach::Request request,
                                                          VmId vm, OnStop on_stop);
 
+  ~LinuxGuestMemory() override;
+
   uint32_t pages() const override { return faults_.pages(); }
   void observe(Observer* observer) override;
   std::vector<PageRange> present() const override;
@@ -65,10 +67,12 @@ class LinuxGuestMemory final : public GuestMemory {
   Notes& notes() const { return *notes_.as<Notes>(); }
   Task<> listen(Watch& watch);
   Task<> take_events();
+  Task<> carry_out(std::span<const PageRange> frees);
   Task<> discard_aside(PageRange pages);
   void replay_inbox();
-  std::span<const uffd_msg> empty_inbox(Events& copy, size_t count);
-  void report(const uffd_msg& event);
+  void clear_inbox();
+  void clear_marks(PageRange pages);
+  void report_fault(const uffd_msg& event);
 
   LinuxLoop& loop_;
   Fd memory_;

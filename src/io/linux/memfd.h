@@ -27,6 +27,7 @@ class Mapping {
   static Result<Mapping> of(const Fd& fd, uint64_t bytes, void* address = nullptr);
 
   std::span<char> bytes() const { return bytes_; }
+  uint64_t address() const { return reinterpret_cast<uint64_t>(bytes_.data()); }
   template <class T>
   T* as(uint64_t offset = 0) const {
     return reinterpret_cast<T*>(bytes_.data() + offset);

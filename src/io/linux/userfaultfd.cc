@@ -45,8 +45,11 @@ Result<Userfaultfd> Userfaultfd::create(Region region, bool kernel_faults) {
   uffdio_api api{.api = UFFD_API, .features = kFeatures};
   uffdio_register registration{.range = made.range_of({0, region.pages}),
                                .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
+  uffdio_register window{.range = {region.free_window, registration.range.len},
+                         .mode = UFFDIO_REGISTER_MODE_MISSING};
   if (::ioctl(made.fd(), UFFDIO_API, &api) != 0 ||
-      ::ioctl(made.fd(), UFFDIO_REGISTER, &registration) != 0) {
+      ::ioctl(made.fd(), UFFDIO_REGISTER, &registration) != 0 ||
+      ::ioctl(made.fd(), UFFDIO_REGISTER, &window) != 0) {
     return fail_errno("userfaultfd cannot protect shared memory; it takes Linux 5.19 or later");
   }
   return made;
@@ -72,18 +75,20 @@ Result<std::span<uffd_msg>> Userfaultfd::read(std::span<uffd_msg> into) const {
   return into.first(std::max<ssize_t>(length, 0) / sizeof(uffd_msg));
 }
 
-std::optional<PageRange> Userfaultfd::pages_of(const uffd_msg& event) const {
-  const bool fault = event.event == UFFD_EVENT_PAGEFAULT;
-  const uffdio_range all = range_of({0, region_.pages});
+std::optional<PageNo> Userfaultfd::faulted_page(const uffd_msg& event) const {
+  const uint64_t page = (event.arg.pagefault.address - region_.address) / kPageSize;
+  if (event.event != UFFD_EVENT_PAGEFAULT || page >= region_.pages) return std::nullopt;
+  return static_cast<PageNo>(page);
+}
+
+std::optional<PageRange> Userfaultfd::freed_pages(const uffd_msg& event) const {
   const auto page_at = [&](uint64_t address) {
-    const uint64_t inside =
-        std::min<uint64_t>(std::max<uint64_t>(address, all.start) - all.start, all.len);
-    return static_cast<PageNo>(inside / kPageSize);
+    const uint64_t offset = std::max(address, region_.free_window) - region_.free_window;
+    return static_cast<PageNo>(std::min<uint64_t>(offset / kPageSize, region_.pages));
   };
-  const PageNo first = page_at(fault ? event.arg.pagefault.address : event.arg.remove.start);
-  const PageNo end =
-      page_at(fault ? event.arg.pagefault.address + kPageSize : event.arg.remove.end);
-  if (end <= first) return std::nullopt;
+  const PageNo first = page_at(event.arg.remove.start);
+  const PageNo end = page_at(event.arg.remove.end);
+  if (event.event != UFFD_EVENT_REMOVE || end <= first) return std::nullopt;
   return PageRange{first, end - first};
 }
 

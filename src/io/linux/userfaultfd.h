@@ -15,12 +15,16 @@ namespace tierswap {
 
 class Userfaultfd {
  public:
+  // Two shared mappings of one file. The kernel reports MADV_DONTNEED, which keeps the contents,
+  // exactly as it reports MADV_REMOVE, so only the address can tell a free: the memory is accessed
+  // at `address`, and freed with MADV_REMOVE in the free window, which is never accessed.
   struct Region {
     uint64_t address = 0;
+    uint64_t free_window = 0;
     uint32_t pages = 0;
   };
 
-  // Registers a shared mapping of this process for holes, protected pages and frees.
+  // Registers this process's mappings for holes, protected pages and frees.
   static Result<Userfaultfd> create(Region region, bool kernel_faults);
   // Takes a descriptor from another process, if it is a userfaultfd.
   static Result<Userfaultfd> adopt(Fd fd, Region region);
@@ -30,8 +34,9 @@ class Userfaultfd {
 
   // Takes the waiting events, and so lets frees go ahead. Never blocks.
   Result<std::span<uffd_msg>> read(std::span<uffd_msg> into) const;
-  // The pages of the region that an event concerns, if any.
-  std::optional<PageRange> pages_of(const uffd_msg& event) const;
+  // Each is empty for any other kind of event, and for one outside the region.
+  std::optional<PageNo> faulted_page(const uffd_msg& event) const;
+  std::optional<PageRange> freed_pages(const uffd_msg& event) const;
 
   // As in GuestMemory. A process that has gone counts as busy.
   Result<uint32_t> copy(PageNo first, ByteView contents) const;

@@ -69,15 +69,22 @@ Result<> list(Admin& admin, const Options& options) {
 
 // A guest dies of a read error and spins on a write error, so the disk waits out a restart of the
 // host daemon, and pauses the VM if that fails. Discards let a guest give its swap slots back.
-void print_qemu_options(const std::string& name, const std::string& socket) {
+//
+// The disk's pages cannot follow a guest to another host, and QEMU has no option that forbids
+// migration. It does refuse to migrate a guest that is an ivshmem peer, so both forms add such a
+// device, which nothing uses.
+void print_qemu_options(const pb::VmStatus& vm) {
   fmt::print(
       "-blockdev driver=nbd,node-name=tierswap,server.type=unix,server.path={},export={},"
       "reconnect-delay=86400,discard=unmap "
-      "-device virtio-blk-pci,drive=tierswap,serial=tierswap,werror=stop,rerror=stop\n",
-      socket, name);
+      "-device virtio-blk-pci,drive=tierswap,serial=tierswap,werror=stop,rerror=stop "
+      "-object memory-backend-ram,id=tierswap-no-migration,size=4096 "
+      "-device ivshmem-plain,memdev=tierswap-no-migration,master=off\n",
+      vm.sockets().nbd(), vm.spec().name());
 }
 
-void print_libvirt_disk(const std::string& name, const std::string& socket) {
+// libvirt backs the device with a file of this name, so no two VMs may have the same one.
+void print_libvirt_devices(const pb::VmStatus& vm) {
   fmt::print(R"(<disk type='network' device='disk'>
   <driver name='qemu' type='raw' discard='unmap' error_policy='stop' rerror_policy='stop'/>
   <source protocol='nbd' name='{}'>
@@ -87,8 +94,12 @@ void print_libvirt_disk(const std::string& name, const std::string& socket) {
   <target dev='vdz' bus='virtio'/>
   <serial>tierswap</serial>
 </disk>
+<shmem name='tierswap-no-migration-{}' role='peer'>
+  <model type='ivshmem-plain'/>
+  <size unit='M'>1</size>
+</shmem>
 )",
-             name, socket);
+             vm.spec().name(), vm.sockets().nbd(), vm.spec().id());
 }
 
 Result<> describe(Admin& admin, const PlacedVm& vm, bool as_json) {
@@ -123,7 +134,7 @@ Result<> show(Admin& admin, const Options& options) {
                             host_name(vm->host)));
   }
   if (!options.qemu && !options.libvirt) return describe(admin, *vm, options.json);
-  (options.qemu ? print_qemu_options : print_libvirt_disk)(name, vm->status.sockets().nbd());
+  (options.qemu ? print_qemu_options : print_libvirt_devices)(vm->status);
   return {};
 }
 

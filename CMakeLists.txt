@@ -55,7 +55,8 @@ endif()
 target_compile_definitions(tierswap PRIVATE TIERSWAP_VERSION="${PROJECT_VERSION}")
 
 # What `tierswap run` loads into QEMU. It holds the guest's side of paging, and shows only its hooks.
-add_library(tierswap-preload MODULE src/preload/hooks.cc src/base/result.cc src/base/size.cc
+add_library(tierswap-preload MODULE src/preload/bounce.cc src/preload/hooks.cc
+  src/preload/syscall_filter.cc src/base/result.cc src/base/size.cc
   src/guest/daemon_link.cc src/guest/paged_memory.cc
   src/io/linux/attach.cc src/io/linux/memfd.cc src/io/linux/userfaultfd.cc)
 target_include_directories(tierswap-preload PRIVATE src)

@@ -31,7 +31,7 @@ took a 256 MiB guest from 127 MiB resident and 115 MiB stored to 19 and 64.
 
 *Pinned pages.* A read with `O_DIRECT` pins its page, and the disk writes to it later, without a fault. If the pager
 evicts it in between, the guest gets the old bytes. We did not reproduce this. Dropping the flag quietly would change
-what the operator asked of their disk, so the open is refused, as is VFIO.
+what the operator asked of their disk, so the open is refused, as is VFIO. That check proved easy to get past; [journal/160](160-direct-io-into-paged-ram.md) replaces it.
 
 ## Measured
 

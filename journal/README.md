@@ -29,6 +29,10 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [28 Noticing a store](28-noticing-a-store.md) | A keyed fingerprint, in place of write protection, finds unchanged pages |
 | [05 Storms on one machine](05-storms-on-one-machine.md) | Overload closes each guest's window of evictions; one thread stays the default |
 | [50 Paging QEMU](50-paging-qemu.md) | A preloaded library takes over an unmodified QEMU's RAM |
+| [160 Direct I/O into paged RAM](160-direct-io-into-paged-ram.md) | Reads go through a private buffer, and a seccomp filter refuses all else that could pin |
+| [161 Migrations that must fail](161-migrations-that-must-fail.md) | A swap disk comes with a migration blocker, and a paged QEMU cannot make a userfaultfd |
+| [162 Telling a free from an unmapping](162-telling-a-free-from-an-unmapping.md) | Frees go through a second mapping, so the event's address says which it is |
+| [163 A hostile hypervisor](163-a-hostile-hypervisor.md) | Work that a guest can ask for is sliced or paced; kernel locks are left to its confinement |
 | [51 Changing limits](51-changing-limits.md) | A new pager takes over, and a shrinking guest gets one frame back for every two |
 | [98 Disk or memory](98-disk-or-memory.md) | A first memory guest takes an unused VM for good; `vm set` loosens before it tightens |
 

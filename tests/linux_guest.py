@@ -24,15 +24,16 @@ def qemu_command(ram_mib):
 class LinuxGuest:
     """Use it in a `with` block. `launcher` goes before QEMU's command line, and `options` after."""
 
-    def __init__(self, scratch, ram_mib, options, launcher=()):
+    def __init__(self, scratch, ram_mib, options, launcher=(), pass_fds=()):
         self._monitor = scratch / "monitor"
         self._argv = [*launcher, *qemu_command(ram_mib), *options, "-qmp", f"unix:{self._monitor},server=on,wait=off"]
+        self._pass_fds = pass_fds
         self._lines = []
         self._seen = 0
 
     def __enter__(self):
         self._process = subprocess.Popen(list(map(str, self._argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                         stderr=subprocess.STDOUT, text=True, errors="replace")
+                                         stderr=subprocess.STDOUT, text=True, errors="replace", pass_fds=self._pass_fds)
         self._reader = threading.Thread(target=self._read_console)
         self._reader.start()
         return self
@@ -80,14 +81,25 @@ class LinuxGuest:
         self.type("poweroff -f")
         return self._process.wait(PATIENCE_S)
 
-    def monitor(self, command, **arguments):
-        with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rw") as stream:
-            connection.connect(str(self._monitor))
-            for request in {"execute": "qmp_capabilities"}, {"execute": command, "arguments": arguments}:
-                print(json.dumps(request), file=stream, flush=True)
+    def ask(self, *requests):
+        """Sends (command, arguments, descriptors...) over one monitor connection, and returns the last reply."""
+        with socket.socket(socket.AF_UNIX) as connection, connection.makefile() as stream:
+            wait_until(lambda: connection.connect_ex(str(self._monitor)) == 0, self._console)
+            for command, arguments, *descriptors in ("qmp_capabilities", {}), *requests:
+                socket.send_fds(connection, [json.dumps({"execute": command, "arguments": arguments}).encode()], descriptors)
                 reply = next(reply for reply in map(json.loads, stream) if reply.keys() & {"return", "error"})
-            assert "return" in reply, reply
-            return reply["return"]
+            return reply
+
+    def monitor(self, command, **arguments):
+        reply = self.ask((command, arguments))
+        assert "return" in reply, reply
+        return reply["return"]
+
+    def refusal(self, command, **arguments):
+        """Returns the message of a monitor command that must fail."""
+        reply = self.ask((command, arguments))
+        assert "error" in reply, reply
+        return reply["error"]["desc"]
 
     def pid(self):
         """QEMU's own, behind any launcher."""

@@ -66,8 +66,13 @@ void give_orders(const fs::path& library, const pb::VmStatus& vm, uint64_t resid
   ::_exit(EXIT_FAILURE);
 }
 
-// The command's exit status, or none if it never mapped the RAM. It is not left to run unpaged.
-std::optional<int> supervise(const std::vector<std::string>& command) {
+struct Outcome {
+  bool mapped_ram;
+  int status;  // As waitpid() gives it.
+};
+
+// A command that does not map the RAM in time is killed, so that it does not run unpaged.
+Outcome supervise(const std::vector<std::string>& command) {
   sigset_t awaited;
   sigset_t before;
   ::sigemptyset(&awaited);
@@ -88,8 +93,7 @@ std::optional<int> supervise(const std::vector<std::string>& command) {
     if (number == SIGALRM && !caught) ::kill(child, SIGKILL);
     if (number == SIGTERM || number == SIGINT || number == SIGHUP) ::kill(child, number);
   }
-  if (!caught) return std::nullopt;
-  return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+  return {caught, status};
 }
 
 Result<> run(const Options& options) {
@@ -101,8 +105,16 @@ Result<> run(const Options& options) {
   const uint64_t least = std::clamp(options.resident_bytes, kPageSize, vm->spec().size_bytes());
   give_orders(*library, *vm, options.resident_bytes, least);
 
-  const std::optional<int> status = supervise(options.command);
-  if (status) throw CLI::RuntimeError(*status);
+  const auto [mapped_ram, status] = supervise(options.command);
+  if (mapped_ram) {
+    throw CLI::RuntimeError(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
+  }
+  if (WIFEXITED(status) && WEXITSTATUS(status) != 0) {
+    return fail(Code::invalid,
+                options.command[0] +
+                    " failed before it mapped its guest's RAM. If a disk was "
+                    "refused: paged RAM needs aio=threads, not aio=native or aio=io_uring");
+  }
   return fail(Code::invalid,
               fmt::format("{} mapped no guest RAM of {} or more, so nothing was paged; run a "
                           "dynamically linked QEMU with -m {}M",

@@ -1,0 +1,90 @@
+"""Direct reads into paged RAM give the right bytes, and whatever else could pin a page is refused."""
+
+import hashlib
+import os
+import random
+import shutil
+import struct
+import tempfile
+import unittest
+from pathlib import Path
+
+from cluster import ROOT, TIERSWAP, Cluster, run
+from linux_guest import LinuxGuest
+
+MIB = 1 << 20
+
+
+class PagedTest(unittest.TestCase):
+    def start(self, size, resident, **options):
+        self.cluster = self.enterContext(Cluster(etcd_nodes=1, **options))
+        self.cluster.add_vm("vm0", size=size)
+        self.launcher = [TIERSWAP, "run", "vm0", "--cluster", self.cluster.dir, "--resident", resident, "--"]
+        if "userfaultfd is not allowed" in (refusal := run(*self.launcher, "true", check=False).stderr):
+            self.skipTest(refusal)
+
+    def write_disk(self, contents):
+        """In /var/tmp, since /tmp may be a tmpfs, whose reads are never really direct."""
+        disk = self.enterContext(tempfile.NamedTemporaryFile(dir="/var/tmp"))
+        disk.write(contents)
+        disk.flush()
+        os.fsync(disk.fileno())
+        return disk.name
+
+
+class SystemCallTest(PagedTest):
+    """The checks themselves are in fake_hypervisor.cc."""
+
+    @classmethod
+    def setUpClass(cls):
+        cls.program = Path(cls.enterClassContext(tempfile.TemporaryDirectory())) / "fake_hypervisor"
+        run(shutil.which("clang++-19") or "c++", "-std=c++20", "-O2", "-pthread", "-o", cls.program,
+            ROOT / "tests" / "fake_hypervisor.cc")
+
+    def check(self, name):
+        self.start("32MiB", "2MiB", host_nvm="64MiB")
+        disk = self.write_disk(b"".join(struct.pack("=Q", block + 1) * 512 for block in range(8192)))
+        return run(*self.launcher, self.program, name, disk)
+
+    def test_every_kind_of_read_is_right_while_its_pages_are_evicted(self):
+        self.check("reads")
+
+    def test_calls_that_could_pin_are_refused_however_they_are_made(self):
+        self.assertIn("cannot be used with paged RAM", self.check("refusals").stderr)
+
+    def test_only_a_balloons_advice_frees_pages(self):
+        self.check("advice")
+
+
+class DirectDiskTest(PagedTest):
+    def test_a_guest_reads_direct_disks_right_and_outlives_a_refused_hot_plug(self):
+        self.start("256MiB", "64MiB", host_dram="32MiB", host_nvm="512MiB")
+        contents = random.Random(1).randbytes(128 * MIB)
+        path = self.write_disk(contents)
+        inherited, passed = os.open(path, os.O_RDONLY), os.open(path, os.O_RDONLY | os.O_DIRECT)
+        for fd in inherited, passed:
+            self.addCleanup(os.close, fd)
+        options = ["-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
+                   "-add-fd", f"fd={inherited},set=1",
+                   "-drive", "file=/dev/fdset/1,if=virtio,format=raw,readonly=on,cache=none"]
+        guest = self.enterContext(LinuxGuest(self.cluster.scratch, 256, options, self.launcher, [inherited]))
+        guest.expect("is up")
+
+        node = {"driver": "file", "node-name": "late", "filename": path, "read-only": True, "cache": {"direct": True}}
+        for aio in "native", "io_uring":
+            self.assertIn("Unable to use", guest.refusal("blockdev-add", **node, aio=aio))
+        self.assertIn("return", guest.ask(("add-fd", {"fdset-id": 2}, passed), ("blockdev-add", {**node, "filename": "/dev/fdset/2"})))
+        adapter = {"driver": "vhost-scsi-pci", "wwpn": "naa.1", "vhostfd": "adapter"}  # Any descriptor will do.
+        self.assertIn("not permitted", guest.ask(("getfd", {"fdname": "adapter"}, passed), ("device_add", adapter))["error"]["desc"])
+        guest.expect("cannot be used with paged RAM")
+        guest.monitor("device_add", driver="virtio-blk-pci", drive="late")
+        guest.shell("until [ -b /dev/vdb ]; do echo 1 >/sys/bus/pci/rescan; sleep 1; done")
+
+        self.assertTrue(os.O_DIRECT & int(Path(f"/proc/self/fdinfo/{inherited}").read_text().split()[3], 8))
+        for device in "vda", "vdb", "vda":
+            guest.type(f"dd if=/dev/{device} bs=64M iflag=direct 2>/dev/null | md5sum")
+            self.assertIn(hashlib.md5(contents).hexdigest(), guest.expect("  -"))
+
+
+if __name__ == "__main__":
+    unittest.main()

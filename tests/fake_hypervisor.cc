@@ -1,0 +1,132 @@
+// Maps RAM as QEMU does, for `tierswap run` to page, and then uses it in the ways that could pin a
+// page or free it. It prints the first expectation that fails, and exits with 1.
+//
+//     fake_hypervisor reads|refusals|advice FILE
+//
+// Block n of FILE, which is as large as the RAM, is filled with the 64-bit number n + 1.
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdint>
+#include <cstdio>
+#include <random>
+#include <source_location>
+#include <string_view>
+#include <thread>
+#include <vector>
+
+namespace {
+
+constexpr size_t kPages = 8192;
+constexpr size_t kPageBytes = 4096;
+
+struct Page {
+  uint64_t words[kPageBytes / sizeof(uint64_t)];
+
+  bool holds(uint64_t value) const { return std::ranges::count(words, value) == std::ssize(words); }
+};
+
+Page* ram;
+
+void expect(bool holds, std::source_location where = std::source_location::current()) {
+  if (holds) return;
+  std::fprintf(stderr, "line %u does not hold; errno is %d\n", where.line(), errno);
+  _exit(1);
+}
+
+bool refused(long result) { return result == -1 && errno == EPERM; }
+
+// Runs are longer than one bounce buffer, and all of them together exceed the resident limit.
+void read_repeatedly(const char* path, size_t first, size_t count) {
+  constexpr size_t kRun = 300;
+  constexpr ssize_t kBytes = kRun * kPageBytes;
+  std::mt19937 random(first);
+  const int fd = open(path, O_RDONLY);
+  for (int turn = 0; turn < 60; ++turn) {
+    // Not through the C library, as if another process that shares the descriptor had done it.
+    expect(syscall(SYS_fcntl, fd, F_SETFL, turn % 7 == 0 ? 0 : O_DIRECT) == 0);
+    Page* pages = &ram[first + random() % (count - kRun)];
+    const size_t block = random() % (kPages - kRun);
+    const auto offset = static_cast<off_t>(block * kPageBytes);
+    const iovec parts[] = {{pages, 512}, {pages->words + 64, kBytes - 512}};
+    expect(lseek(fd, offset, SEEK_SET) == offset);
+    expect(kBytes == (turn % 5 == 0   ? read(fd, pages, kBytes)
+                      : turn % 5 == 1 ? pread(fd, pages, kBytes, offset)
+                      : turn % 5 == 2 ? readv(fd, parts, 2)
+                      : turn % 5 == 3 ? preadv(fd, parts, 2, offset)
+                                      : preadv2(fd, parts, 2, offset, 0)));
+    for (size_t i = 0; i < kRun; ++i) expect(pages[i].holds(block + i + 1));
+  }
+  ram[first + 1].words[0] = 0;
+  expect(pread(fd, &ram[first], 2 * kPageBytes, (kPages - 1) * kPageBytes) == kPageBytes);
+  expect(ram[first].holds(kPages) && ram[first + 1].words[0] == 0);
+}
+
+void check_reads(const char* path) {
+  std::vector<std::jthread> threads;
+  for (size_t first = 0; first < kPages; first += kPages / 4) {
+    threads.emplace_back(read_repeatedly, path, first, kPages / 4);
+  }
+}
+
+void check_refusals(const char* path) {
+  const int fd = open(path, O_RDONLY);
+  char own[8];
+  expect(syscall(SYS_pread64, fd, own, sizeof own, 0L, 0L) == sizeof own);
+  for (Page* page : {ram, ram + kPages / 2 - 1, ram + kPages / 2, ram + kPages - 1}) {
+    const iovec part{page, kPageBytes};
+    for (const long call : {SYS_read, SYS_pread64}) {
+      expect(refused(syscall(call, fd, page, kPageBytes, 0L, 0L)));
+    }
+    for (const long call : {SYS_readv, SYS_preadv, SYS_preadv2}) {
+      expect(refused(syscall(call, fd, &part, 1L, 0L, 0L, 0L)));
+    }
+    expect(refused(syscall(SYS_madvise, page, kPageBytes, MADV_REMOVE)));
+  }
+  expect(syscall(SYS_pread64, fd, ram + kPages, 1L, 0L, 0L) == -1 && errno == EFAULT);
+  for (const long call : {SYS_io_setup, SYS_io_submit, SYS_io_uring_setup, SYS_io_uring_enter,
+                          SYS_io_uring_register, SYS_process_vm_writev, SYS_userfaultfd}) {
+    expect(refused(syscall(call, 0L, 0L, 0L, 0L, 0L, 0L)));
+  }
+  // SG_IO, NVME_IOCTL_IO_CMD, CDROM_SEND_PACKET, VFIO_IOMMU_MAP_DMA, RDMA_VERBS_IOCTL,
+  // UDMABUF_CREATE, VHOST_SET_OWNER, KVM_MEMORY_ENCRYPT_REG_REGION and USERFAULTFD_IOC_NEW.
+  for (const unsigned long request : {0x2285U, 0xc0484e43U, 0x5393U, 0x3b71U, 0xc0181b01U,
+                                      0x40187542U, 0xaf01U, 0x8010aebbU, 0xaa00U}) {
+    expect(refused(ioctl(fd, request, own)));
+    expect(refused(syscall(SYS_ioctl, fd, request, own, 0L, 0L)));
+  }
+  expect(ioctl(fd, FIONREAD, own) == 0);
+}
+
+// The C library's MADV_DONTNEED is the balloon's, and frees. The kernel's own keeps shared memory.
+void check_advice() {
+  for (size_t page = 0; page < kPages; ++page) std::ranges::fill(ram[page].words, page + 1);
+  expect(syscall(SYS_madvise, ram, kPages * kPageBytes, MADV_DONTNEED) == 0);
+  for (size_t page = 0; page < kPages; ++page) expect(ram[page].holds(page + 1));
+  expect(madvise(ram + 1, 5000 * kPageBytes, MADV_DONTNEED) == 0);
+  expect(madvise(ram + kPages - 1, kPageBytes, MADV_REMOVE) == 0);
+  for (size_t page = 0; page < kPages; ++page) {
+    const bool freed = (page >= 1 && page <= 5000) || page == kPages - 1;
+    expect(ram[page].holds(freed ? 0 : page + 1));
+  }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  expect(argc == 3);
+  // The RAM straddles a multiple of 4 GiB, where a filter's 32-bit comparisons could go wrong.
+  ram = reinterpret_cast<Page*>(uint64_t{1} << 37) - kPages / 2;
+  expect(mmap64(ram, kPages * kPageBytes, PROT_READ | PROT_WRITE,
+                MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == ram);
+  const std::string_view check = argv[1];
+  if (check == "reads") check_reads(argv[2]);
+  if (check == "refusals") check_refusals(argv[2]);
+  if (check == "advice") check_advice();
+}

@@ -1,0 +1,88 @@
+"""A migration between two real QEMUs either moves the right memory, or fails and leaves the source running."""
+
+import shlex
+import unittest
+
+from cluster import TIERSWAP, Cluster, run, wait_until
+from linux_guest import LinuxGuest
+
+POST_COPY = [{"capability": "postcopy-ram", "state": True}]
+
+
+class TwoHostsTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1, host_nvm="256MiB", pool_node_nvm="256MiB"))
+        for host, name in enumerate(("source", "target")):
+            self.cluster.add_vm(name, size="256MiB", host=host)
+        self.uri = f"unix:{self.cluster.scratch}/stream"
+
+    def start(self, name, ram_mib, options, launcher=()):
+        folder = self.cluster.scratch / f"{name}{len(list(self.cluster.scratch.iterdir()))}"
+        folder.mkdir()
+        return self.enterContext(LinuxGuest(folder, ram_mib, options, launcher))
+
+    def fill(self, guest, mib):
+        guest.type(f"churn {mib}")
+        guest.expect("all right")
+        self.assertGreater(self.cluster.vm("source")["used_bytes"], 0)
+
+    def check_memory(self, guest):
+        guest.type("round")
+        guest.expect("all right")
+
+
+class SwapDiskMigrationTest(TwoHostsTest):
+    def test_it_is_refused_and_the_guest_carries_on(self):
+        disk = lambda name: shlex.split(self.cluster.command("vm", "show", name, "--qemu").stdout)
+        source = self.start("source", 160, disk("source"))
+        target = self.start("target", 160, [*disk("target"), "-incoming", self.uri])
+        source.expect("is up")
+        source.shell("mkswap /dev/vda && swapon -d /dev/vda")
+        self.fill(source, 140)
+        self.assertEqual(target.monitor("query-status")["status"], "inmigrate")
+        self.assertIn("Migration is disabled", source.refusal("migrate", uri=self.uri))
+        self.check_memory(source)
+
+
+class PagedRamMigrationTest(TwoHostsTest):
+    def start_paged(self, name, *options):
+        launcher = [TIERSWAP, "run", name, "--cluster", self.cluster.dir, "--resident", "96MiB", "--"]
+        if "userfaultfd is not allowed" in (refusal := run(*launcher, "true", check=False).stderr):
+            self.skipTest(refusal)
+        return self.start(name, 192, options, launcher)
+
+    def outcome(self, source):
+        def ended():
+            status = source.monitor("query-migrate")["status"]
+            return status in ("completed", "failed", "postcopy-paused") and status
+
+        return wait_until(ended, "the migration to end")
+
+    def test_post_copy_fails_in_time_and_pre_copy_then_works(self):
+        source = self.start_paged("source")
+        source.expect("is up")
+        self.fill(source, 100)
+        snapshot = [{"capability": "background-snapshot", "state": True}]
+        self.assertIn("not supported", source.refusal("migrate-set-capabilities", capabilities=snapshot))
+
+        target = self.start_paged("target", "-incoming", self.uri)
+        self.assertIn("not supported", target.refusal("migrate-set-capabilities", capabilities=POST_COPY))
+        # An operator who ignores that refusal loses only the target.
+        source.monitor("migrate-set-capabilities", capabilities=POST_COPY)
+        source.monitor("migrate", uri=self.uri)
+        target.expect("load of migration failed")
+        source.ask(("migrate-start-postcopy", {}))
+        self.assertEqual(self.outcome(source), "failed")
+        self.check_memory(source)
+
+        target = self.start_paged("target", "-incoming", self.uri)
+        self.assertEqual(target.monitor("query-status")["status"], "inmigrate")
+        source.monitor("migrate-set-capabilities", capabilities=[{**POST_COPY[0], "state": False}])
+        source.monitor("migrate", uri=self.uri)
+        self.assertEqual(self.outcome(source), "completed")
+        self.check_memory(target)
+        self.assertGreater(self.cluster.vm("target")["used_bytes"], 0)
+
+
+if __name__ == "__main__":
+    unittest.main()

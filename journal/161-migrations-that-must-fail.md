@@ -33,4 +33,5 @@ The seccomp filter of [journal 160](160-direct-io-into-paged-ram.md) now fails a
 Reading QEMU's command line would not have worked, since capabilities are set later, through the monitor.
 
 An operator may ignore the target's refusal and go on. The target then exits at the first message, and a source that is still in pre-copy carries on.
-One that was told to switch at once may do so before it notices. That is so with any target that lacks the capability, and nothing on the source tells us in time.
+One that was told to switch at once may do so before it notices, and is then stranded: once in five tries on an overloaded machine. That is so with any target that lacks the capability, and nothing on the source tells us in time.
+We could look for post-copy's announcement in what the source sends, but TLS hides it, and a guest's own traffic could look the same.

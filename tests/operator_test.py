@@ -184,6 +184,16 @@ class Resizing(OperatorTest):
         cluster.kill("pool/1")
         fio(uri, "64M", "--verify_only")
 
+    def test_a_drain_that_would_leave_reservations_unbacked_needs_force(self):
+        cluster = self.enterContext(Cluster(pool_nodes=3, etcd_nodes=1, host_nvm="8MiB", pool_node_nvm="32MiB"))
+        cluster.add_vm("reserved", size="36MiB")
+        cluster.kill("host/0")  # Its reservation counts all the same.
+        refusal = cluster.command("pool", "drain", 0, check=False)
+        self.assertNotEqual(refusal.returncode, 0)
+        self.assertRegex(refusal.stderr, "hosts have reserved or stored .* can back only .*--force")
+        cluster.command("pool", "drain", 0, "--force")
+        wait_until(lambda: "2 of 2 pool nodes" in cluster.command("status", check=False).stdout, cluster.logs)
+
 
 class Installing(OperatorTest):
     def setUp(self):

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/drain_check.h"
 #include "cluster/folder.h"
 #include "cluster/survey.h"
 #include "daemon/process.h"
@@ -230,6 +231,12 @@ Result<pb::PageMap> Admin::map_of(const pb::VmSpec& vm) {
 }
 
 Result<> Admin::drain(PoolNodeId node) { return parts_->loop.run(parts_->drain(node)); }
+
+Result<> Admin::can_do_without(PoolNodeId node) {
+  Registry registry(*parts_->etcd);
+  const auto disks = parts_->loop.run(registry.disks());
+  return disks ? check_drain(node, view(), *disks) : fail(disks);
+}
 
 Result<Removal::Report> Admin::remove_host(uint32_t id, bool force) {
   Removal removal(parts_->loop, *parts_->network, *parts_->etcd);

@@ -60,6 +60,8 @@ class Admin {
 
   // Tells the pool node to take nothing new, and to hand over what it holds.
   Result<> drain(PoolNodeId node);
+  // Fails if the other nodes could not back what the hosts have reserved or stored.
+  Result<> can_do_without(PoolNodeId node);
 
   // Retires the node for good; see admin/removal.h.
   Result<Removal::Report> remove_host(uint32_t id, bool force);

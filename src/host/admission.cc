@@ -176,7 +176,8 @@ Task<Result<>> Admission::reserve(pb::VmSpec spec) {
   const uint64_t floor = pool_backing(total, nvm_bytes_, options_.overbook);
   auto raised = co_await tiers_.pool.credit.raise_floor(floor);
   // Pool nodes that lose their disks while this host is away go by the registry.
-  if (raised && floor > 0) raised = co_await registry_.put_floor(options_.owner, floor);
+  const uint64_t guaranteed = tiers_.pool.credit.guaranteed_bytes();
+  if (raised && guaranteed > 0) raised = co_await registry_.put_floor(options_.owner, guaranteed);
   if (failed_with(raised, Code::unreachable)) release_unneeded_backing();
   if (!failed_with(raised, Code::no_space)) co_return raised;
   co_return refuse(raised.error().message + "; lower the quota, add pool nodes or raise overbook");
@@ -240,7 +241,7 @@ Task<Result<>> Admission::mirror() {
     if (!put && !failed_with(put, Code::conflict)) co_return put;
     mirror_in_doubt_ |= !put;
   }
-  co_return co_await registry_.put_floor(options_.owner, backing());
+  co_return co_await registry_.put_floor(options_.owner, tiers_.pool.credit.guaranteed_bytes());
 }
 
 }  // namespace tierswap

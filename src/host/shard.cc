@@ -178,7 +178,8 @@ Task<> Shard::Parts::join_pool() {
                             progress->fence_majority());
   }
   pool.emplace(machine.loop, *links, *progress, index, stage, stats, journal.extent_bytes(),
-               pool_backing(total_footprint(index), machine.nvm.size(), options.overbook));
+               pool_backing(total_footprint(index), machine.nvm.size(), options.overbook),
+               options.overbook > 1);
   if (!recovering && !rebooted) co_return;
 
   // Otherwise a later recovery could go by a catalog that this one did not see, or that an earlier

@@ -10,7 +10,8 @@ namespace {
 
 Purpose purpose_of(const pb::PutSegment& put, bool is_copy) {
   if (is_copy) return put.last_resort() ? Purpose::repair : Purpose::new_data;
-  return put.frees_space() ? Purpose::compaction : Purpose::new_data;
+  if (put.frees_space()) return Purpose::compaction;
+  return put.last_resort() ? Purpose::reserved : Purpose::new_data;
 }
 
 }  // namespace
@@ -86,7 +87,7 @@ Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, bool is_copy
   const uint64_t space = node_.store.space_for(put.data().size());
   const Purpose purpose = purpose_of(put, is_copy);
   Result<> staged = check_not_leaving();
-  if (staged && !is_copy && purpose == Purpose::new_data) staged = check_room_for_repairs(space);
+  if (staged && !is_copy && purpose != Purpose::compaction) staged = check_room_for_repairs(space);
   if (staged) staged = node_.grants.admit(owner, space, purpose);
   if (staged) staged = node_.store.add(owner, put, !is_copy);
   if (staged) node_.partners.add(key, space, partner);
@@ -101,12 +102,10 @@ Result<> Forwarder::check_not_leaving() const {
   return fail(Code::no_space, node_name(node_.membership.self()) + " is leaving the pool");
 }
 
-// Second copies go before new data. In a full pool, the room that a node's lost copies took is the
-// only room for their repair, so that node keeps all of it.
+// Second copies go before new data. Their part of the reserve is left as a margin for error.
 Result<> Forwarder::check_room_for_repairs(uint64_t bytes) const {
-  const uint64_t kept = node_.state.standing() == pb::WHOLE ? node_.peers.share_of_overdue_bytes()
-                                                            : node_.peers.single_copy_bytes();
-  if (kept == 0 || node_.grants.has_room_to_repair(kept + bytes)) return {};
+  const uint64_t kept = node_.peers.share_of_repairs(node_.state.standing() != pb::WHOLE);
+  if (kept == 0 || kept + bytes <= node_.grants.room()) return {};
   rare_path<"forwarder: new data gives way to repairs">();
   return fail(Code::no_space, "this pool node keeps its last room for missing second copies");
 }

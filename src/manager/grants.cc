@@ -1,7 +1,6 @@
 #include "manager/grants.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "base/rare_path.h"
 #include "pool/changes.h"
@@ -9,21 +8,12 @@
 namespace tierswap {
 namespace {
 
-constexpr uint64_t kUnlimited = std::numeric_limits<uint64_t>::max();
-
 uint64_t excess(uint64_t amount, uint64_t over) { return amount - std::min(amount, over); }
 
-// The highest level at which the wishes, each cut off at that level, fit into `room`.
-uint64_t fair_level(const std::map<OwnerId, uint64_t>& wishes, uint64_t room) {
-  std::vector<uint64_t> rising;
-  for (const auto& [owner, wish] : wishes) rising.push_back(wish);
-  std::ranges::sort(rising);
-  for (size_t i = 0; i < rising.size(); ++i) {
-    const uint64_t share = room / (rising.size() - i);
-    if (rising[i] > share) return share;
-    room -= rising[i];
-  }
-  return kUnlimited;
+// What one claim gets if all of them must fit into `available`.
+uint64_t share(uint64_t claim, uint64_t all_claims, uint64_t available) {
+  if (all_claims <= available) return claim;
+  return static_cast<uint64_t>(static_cast<__uint128_t>(claim) * available / all_claims);
 }
 
 }  // namespace
@@ -33,182 +23,153 @@ Grants::Grants(Journal& journal, const PoolState& state, SegmentStore& store)
   for (const auto& [owner, allowance] : state.allowances()) accounts_[owner].allowance = allowance;
   for (const auto& [key, segment] : state.segments()) accounts_.try_emplace(key.owner);
   for (const auto& [owner, account] : accounts_) recount(owner);
+  shortfall_ = std::min(overdraft(), total_.guaranteed);
   store.on_use_changed([this](OwnerId owner) { recount(owner); });
 }
 
 Task<> Grants::request(OwnerId owner, pb::GrantRequest wanted) {
   asked_.insert(owner);
-  grant(owner, wanted.floor_bytes(), std::min(wanted.spare_bytes(), capacity()));
+  accounts_[owner].expected_use =
+      store_.used_by(owner) + std::min(wanted.spare_bytes(), capacity());
+  set_floor(owner, {.floor = wanted.floor_bytes(), .overbooked = wanted.overbooked()});
   if (journal_.commits_begun() < accounts_[owner].floor_durable_at) co_await journal_.durable();
 }
 
 void Grants::presume_floor(OwnerId owner, uint64_t floor) {
   if (state_.is_retired(owner)) return;
-  if (!asked_.contains(owner) && floor > floor_due(owner)) grant(owner, floor, 0);
+  if (!asked_.contains(owner) && floor > floor_due(owner)) set_floor(owner, {.floor = floor});
 }
 
 void Grants::forget(OwnerId retired) {
   ensure(store_.used_by(retired) == 0, "a retired host's segments are dropped first");
-  total_ = parts_of_others(retired);
+  Account& account = accounts_[retired];
+  account.allowance = {};
+  account.expected_use = 0;
+  recount(retired);
   accounts_.erase(retired);
   asked_.erase(retired);
 }
 
-void Grants::grant(OwnerId owner, uint64_t floor, uint64_t spare) {
-  const Parts others = parts_of_others(owner);
-  const uint64_t room = room_for(owner, Purpose::new_data);
-  const uint64_t due = std::min(floor, floor_due(owner));
-  floor = std::min(floor, std::max(room, allowance(owner).floor));
-  const uint64_t used = store_.used_by(owner);
-  const uint64_t firm = std::max(floor, used);
-
-  uint64_t given = excess(used + spare, firm);
-  if (others.spare + given > excess(room, firm)) {
-    const Spares spares = spares_of_others(owner);
-    Spares wishes = spares;
-    wishes[owner] = given;
-    const uint64_t level = fair_level(wishes, excess(room, firm));
-    cut_spares(spares, level);
-    given = std::min(given, level);
+void Grants::set_floor(OwnerId owner, Allowance wanted) {
+  Account& account = accounts_[owner];
+  const uint64_t unbooked = excess(grantable(), total_.booked - account.claims.booked);
+  wanted.floor = std::min(wanted.floor, std::max(unbooked, account.allowance.floor));
+  if (account.allowance != wanted) {
+    account.allowance = wanted;
+    journal_.append(pool_change::allowance(owner, wanted));
+    // The change joins the next commit, which has ended when the one after begins.
+    account.floor_durable_at = journal_.commits_begun() + 2;
   }
-  set(owner,
-      {.floor = floor, .limit = given > 0 ? firm + given : floor, .lent = excess(due, floor)});
-}
-
-// The most that the owner could use. What others are owed is kept from it, unless it is owed too.
-uint64_t Grants::room_for(OwnerId owner, Purpose purpose) const {
-  const Parts others = parts_of_others(owner);
-  const uint64_t room = excess(ceiling(purpose), others.firm);
-  if (purpose == Purpose::compaction) return room;
-  return std::max(excess(room, others.owed), std::min(room, floor_due(owner)));
+  // If the owner has stopped overbooking, others may be using its floor.
+  const uint64_t overdraft_before = overdraft();
+  recount(owner);
+  shortfall_ = std::min(shortfall_ + excess(overdraft(), overdraft_before), total_.guaranteed);
 }
 
 Result<> Grants::admit(OwnerId owner, uint64_t bytes, Purpose purpose) {
-  const uint64_t needed = store_.used_by(owner) + bytes;
-  if (needed <= allowance(owner).limit) return {};
-
-  if (purpose == Purpose::repair && has_room_to_repair(bytes)) {
-    borrow_floors(owner, excess(parts_of_others(owner).firm + needed, ceiling(purpose)));
-  } else if (needed > room_for(owner, purpose)) {
-    return fail(Code::no_space, "all of this pool node's space is granted; add a pool node");
+  if (bytes > room_for(owner, purpose)) {
+    return fail(Code::no_space,
+                "all of this pool node's space is used or reserved; add a pool node");
   }
-  const Parts others = parts_of_others(owner);
-  const uint64_t room = excess(ceiling(Purpose::new_data), others.firm + needed);
-  if (others.spare <= room) return {};
-  // Cuts deeper than it must, so that the next put does not have to cut again.
-  const Spares spares = spares_of_others(owner);
-  cut_spares(spares, fair_level(spares, room / 2));
+  const uint64_t from_others = excess(bytes, held_for(owner) + not_held_back(ceiling(purpose)));
+  if (from_others > 0) rare_path<"grants: a put of last resort uses another's floor">();
+  shortfall_ += from_others;
   return {};
 }
 
-void Grants::cut_spares(const Spares& spares, uint64_t level) {
-  for (const auto& [owner, spare] : spares) {
-    if (spare <= level) continue;
-    rare_path<"grants: spare credit taken back">();
-    Allowance cut = allowance(owner);
-    cut.limit = level > 0 ? accounts_[owner].parts.firm + level : cut.floor;
-    set(owner, cut);
-  }
+uint64_t Grants::room_for(OwnerId owner, Purpose purpose) const {
+  const bool is_last_resort = purpose == Purpose::reserved || purpose == Purpose::repair;
+  return not_held_back(ceiling(purpose)) + (is_last_resort ? held_back() : held_for(owner));
 }
 
-// From those with most unused, so that each can go on writing for as long as possible.
-void Grants::borrow_floors(OwnerId borrower, uint64_t bytes) {
-  Spares unused;
-  uint64_t all_unused = 0;
-  for (const auto& [owner, account] : accounts_) {
-    if (owner == borrower) continue;
-    all_unused += unused[owner] = account.parts.firm - store_.used_by(owner);
-  }
-  const uint64_t level = fair_level(unused, all_unused - bytes);
-  for (const auto& [owner, idle] : unused) {
-    if (idle <= level) continue;
-    rare_path<"grants: an unused floor is lent to a repair">();
-    const uint64_t floor = store_.used_by(owner) + level;
-    set(owner, {.floor = floor, .limit = floor, .lent = floor_due(owner) - floor});
-  }
+uint64_t Grants::not_held_back(uint64_t ceiling) const {
+  return excess(ceiling, store_.used() + held_back());
 }
 
-void Grants::set(OwnerId owner, Allowance allowance) {
-  Account& account = accounts_[owner];
-  if (account.allowance == allowance) return;
-  // The change joins the next commit, which has ended when the one after begins.
-  if (account.allowance.floor != allowance.floor) {
-    account.floor_durable_at = journal_.commits_begun() + 2;
-  }
-  account.allowance = allowance;
-  recount(owner);
-  journal_.append(pool_change::allowance(owner, allowance));
+uint64_t Grants::held_for(OwnerId owner) const {
+  return std::min(account_of(owner).claims.guaranteed, held_back());
 }
 
+// By how much the node is too small for what it stores and has guaranteed.
+uint64_t Grants::overdraft() const {
+  return excess(store_.used() + total_.guaranteed, grantable());
+}
+
+// Space that is freed goes to the reserve first, then to the floors, and then to anyone.
 void Grants::recount(OwnerId owner) {
   Account& account = accounts_[owner];
-  const uint64_t firm = std::max(account.allowance.floor, store_.used_by(owner));
-  const Parts others = parts_of_others(owner);
-  const Parts own = {firm, excess(account.allowance.limit, firm), excess(floor_due(owner), firm)};
-  account.parts = own;
-  total_ = {others.firm + own.firm, others.spare + own.spare, others.owed + own.owed};
+  const uint64_t used = store_.used_by(owner);
+  Claims now{.booked = std::max(account.allowance.floor, used),
+             .guaranteed = excess(floor_due(owner), used)};
+  now.wanted = std::max(now.booked, account.expected_use) - used - now.guaranteed;
+  const Claims before = std::exchange(account.claims, now);
+  total_.booked += now.booked - before.booked;
+  total_.guaranteed += now.guaranteed - before.guaranteed;
+  total_.wanted += now.wanted - before.wanted;
+  shortfall_ = std::min({shortfall_, overdraft(), total_.guaranteed});
+}
+
+const Grants::Account& Grants::account_of(OwnerId owner) const {
+  static const Account kNone;
+  const auto found = accounts_.find(owner);
+  return found == accounts_.end() ? kNone : found->second;
 }
 
 uint64_t Grants::floor_due(OwnerId owner) const {
-  return allowance(owner).floor + allowance(owner).lent;
+  const Allowance& allowance = account_of(owner).allowance;
+  return allowance.overbooked ? 0 : allowance.floor;
 }
 
-Allowance Grants::allowance(OwnerId owner) const {
-  const auto found = accounts_.find(owner);
-  return found == accounts_.end() ? Allowance{} : found->second.allowance;
+uint64_t Grants::grant_of(OwnerId owner) const {
+  const Claims& claims = account_of(owner).claims;
+  return store_.used_by(owner) + share(claims.guaranteed, total_.guaranteed, held_back()) +
+         share(claims.wanted, total_.wanted, not_held_back(grantable()));
 }
 
-Grants::Parts Grants::parts_of_others(OwnerId owner) const {
-  const auto found = accounts_.find(owner);
-  const Parts own = found == accounts_.end() ? Parts{} : found->second.parts;
-  return {total_.firm - own.firm, total_.spare - own.spare, total_.owed - own.owed};
+uint64_t Grants::granted() const {
+  uint64_t sum = 0;
+  for (const auto& [owner, account] : accounts_) sum += grant_of(owner);
+  return sum;
 }
 
-Grants::Spares Grants::spares_of_others(OwnerId owner) const {
-  Spares spares;
-  for (const auto& [other, account] : accounts_) {
-    const uint64_t spare = account.parts.spare;
-    if (other != owner && spare > 0) spares.emplace_hint(spares.end(), other, spare);
-  }
-  return spares;
-}
-
-// Repairs may use half of what is never promised, and compactions nearly all: they are
-// how a full pool gets room again. The rest lets the catalogs grow.
+// Repairs may use half of the reserve, and compactions nearly all: they are how a full pool gets
+// room again. The rest lets the catalogs grow.
 uint64_t Grants::ceiling(Purpose purpose) const {
-  const uint64_t space = journal_.data_extents() * journal_.extent_bytes();
   switch (purpose) {
     case Purpose::new_data:
-      return grantable_part(space);
+    case Purpose::reserved:
+      return grantable_part(space());
     case Purpose::repair:
-      return space - space / 32;
+      return space() - space() / 32;
     case Purpose::compaction:
-      return space - space / 256;
+      return space() - space() / 256;
   }
   std::unreachable();
 }
 
 pb::Credit Grants::credit(OwnerId owner) const {
+  const Account& account = account_of(owner);
   pb::Credit credit;
-  credit.set_floor_bytes(allowance(owner).floor);
+  credit.set_floor_bytes(account.allowance.floor);
   credit.set_used_bytes(store_.used_by(owner));
-  credit.set_granted_bytes(std::max(allowance(owner).limit, credit.used_bytes()));
+  credit.set_granted_bytes(grant_of(owner));
   credit.set_incarnation(journal_.mark().incarnation);
   credit.set_block_bytes(journal_.extent_bytes());
-  credit.set_others_bytes(parts_of_others(owner).firm);
-  credit.set_room_bytes(excess(room_for(owner, Purpose::new_data), credit.used_bytes()));
-  credit.set_compaction_room_bytes(
-      excess(room_for(owner, Purpose::compaction), credit.used_bytes()));
-  credit.set_reserve_bytes(ceiling(Purpose::compaction) - ceiling(Purpose::new_data));
+  credit.set_others_bytes(total_.booked - account.claims.booked);
+  credit.set_room_bytes(room_for(owner, Purpose::new_data));
+  credit.set_last_resort_room_bytes(room_for(owner, Purpose::reserved));
+  credit.set_compaction_room_bytes(room_for(owner, Purpose::compaction));
+  credit.set_reserve_bytes(ceiling(Purpose::compaction) - grantable());
   return credit;
 }
 
-uint64_t Grants::room() const { return excess(ceiling(Purpose::new_data), store_.used()); }
+uint64_t Grants::room() const { return excess(grantable(), store_.used()); }
 
 uint64_t Grants::room_for_catalog(OwnerId owner) const {
-  return excess(journal_.data_extents() * journal_.extent_bytes(),
-                parts_of_others(owner).firm + store_.used_by(owner));
+  return not_held_back(space()) + held_for(owner);
 }
+
+uint64_t Grants::space() const { return journal_.data_extents() * journal_.extent_bytes(); }
 
 uint64_t Grants::capacity() const { return journal_.extent_count() * journal_.extent_bytes(); }
 

@@ -50,6 +50,37 @@ TEST_F(Granting, APutTakesOthersSpareCreditButNeverTheirFloor) {
   EXPECT_LE(pool.status(0).granted_bytes(), pool.status(0).capacity_bytes());
 }
 
+TEST_F(Granting, AnOverbookedFloorLimitsAdmissionButHoldsNothingBack) {
+  first.overbooks = true;
+  const uint64_t all = first.grant(0, kGiB, 0).floor_bytes();
+  EXPECT_EQ(second.grant(0, kMiB, 0).floor_bytes(), 0);
+  EXPECT_GT(fill(second) * 64 * kKiB, all * 98 / 100);
+  EXPECT_LE(pool.status(0).granted_bytes(), pool.status(0).capacity_bytes());
+}
+
+TEST_F(Granting, ALastResortUsesOthersFloorsButLeavesRoomToCompact) {
+  const uint64_t all = first.grant(0, kGiB, 0).floor_bytes();
+  second.last_resort = true;
+  const uint64_t refused = fill(second);
+  EXPECT_GT(refused * 64 * kKiB, all * 98 / 100);
+  EXPECT_LE(pool.status(0).granted_bytes(), pool.status(0).capacity_bytes());
+
+  for (const uint32_t n : {0, 1}) {
+    for (uint64_t count = 1; count < refused / 2; ++count) second.drop(n, count);
+  }
+  second.last_resort = false;
+  EXPECT_TRUE(failed_with(second.put(0, 1, refused + 1), Code::no_space));
+  EXPECT_TRUE(second.put(0, 1, refused + 2, 64 * kKiB, true));
+  EXPECT_GE(fill(first), refused / 2 - 2);
+}
+
+TEST_F(Granting, CompactionsNeverReachIntoAnothersFloor) {
+  const uint64_t all = first.grant(0, kGiB, 0).floor_bytes();
+  for (uint64_t count = 1; count < 100; ++count)
+    std::ignore = second.put(0, 1, count, 64 * kKiB, true);
+  EXPECT_GE(first.grant(0, all, 0).room_bytes(), all);
+}
+
 TEST_F(Granting, AFullNodeStillTakesCompactionsCatalogsAndDrops) {
   const uint64_t refused = fill(first);
   EXPECT_TRUE(first.put(0, 1, refused + 1, 64 * kKiB, true));
@@ -115,7 +146,11 @@ TEST_F(Granting, AWipedNodeKeepsRoomForTheCopiesThatItLost) {
   pool.world.run_for(2s);
   uint64_t taken = 0;
   while (second.put(0, 2, taken)) ++taken;
-  EXPECT_LT(taken, refused / 16);
+  EXPECT_NEAR(taken, refused / 2, refused / 16);  // The two nodes need only half of their room.
+
+  pool.nodes[1].computer.disk.read_latency = 10us;
+  pool.world.run_for(30s);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
 }
 
 // The first owner has filled nodes 0 and 1. Node 2 is empty, and node 1 is about to be lost.
@@ -134,14 +169,14 @@ TEST_F(GrantingAfterALoss, ARepairBorrowsAnUnusedFloorWhichOnlyItsOwnerGetsBack)
   pool.world.run_for(20s);
   EXPECT_EQ(pool.single_copy_bytes(), 0);
   EXPECT_LE(pool.status(2).granted_bytes(), pool.status(2).capacity_bytes());
-  EXPECT_LT(second.grant(2, floor, 0).floor_bytes(), kMiB);
+  EXPECT_LT(second.grant(2, floor, 0).granted_bytes(), kMiB);
 
   pool.start(1);
   pool.start(2);
   pool.world.run_for(20s);
   EXPECT_TRUE(failed_with(first.put(2, 1, segments + 1), Code::no_space));
   EXPECT_EQ(TestOwner(pool, 2).grant(2, kMiB, 0).floor_bytes(), 0);
-  EXPECT_GT(second.grant(2, floor, 0).floor_bytes(), floor - kMiB);
+  EXPECT_GT(second.grant(2, floor, 0).granted_bytes(), floor - kMiB);
 }
 
 TEST_F(GrantingAfterALoss, NoFloorIsBorrowedWhileAnotherNodeHasRoom) {
@@ -175,6 +210,19 @@ TEST_F(GrantingAfterALoss, NewDataLeavesRoomForARepairThatIsDue) {
   uint64_t taken = 0;
   while (second.put(2, 3, taken)) ++taken;
   EXPECT_NEAR(taken, segments / 2, segments / 16);
+}
+
+// Nodes 3 and 4 each have less room than a third of the repair, but node 2 can take all of it.
+TEST_F(GrantingAfterALoss, NoRoomIsKeptForARepairThatFitsElsewhere) {
+  pool.nodes[0].computer.disk.read_latency = 100s;
+  pool.kill(1);
+  for (int i = 0; i < 2; ++i) pool.add_node();
+  pool.world.run_for(2s);
+  uint64_t count = 0;
+  while (count < segments * 3 / 4) ASSERT_TRUE(second.put(3, 4, count++));
+  pool.world.run_for(12s);
+  for (; count < segments * 7 / 8; pool.world.run_for(200ms))
+    ASSERT_TRUE(second.put(3, 4, count++));
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ struct Holdings {
         pairings(journal, state),
         grants(journal, state, store),
         catalogs(journal, state, fences, grants),
-        peers(machine, options.id, options.repair_after),
+        peers(machine, options.id, options.repair_after, [this] { return grants.room(); }),
         partners(state, store, peers),
         membership(machine, journal, state, options.id, options.advertise),
         outgoing(membership, store, grants, peers, partners) {}

@@ -20,8 +20,13 @@ Peers::Link::Link(Machine machine, PoolNodeId node, const std::string& address)
       wake(machine.loop),
       peer(machine.loop, machine.network, node_name(node), address, [this] { wake.notify(); }) {}
 
-Peers::Peers(Machine machine, PoolNodeId self, Duration patience)
-    : machine_(machine), self_(self), patience_(patience), changed_(machine.loop) {
+Peers::Peers(Machine machine, PoolNodeId self, Duration patience,
+             std::function<uint64_t()> own_room)
+    : machine_(machine),
+      self_(self),
+      patience_(patience),
+      own_room_(std::move(own_room)),
+      changed_(machine.loop) {
   own_stamp_.set_run(machine.loop.random() | 1);
 }
 
@@ -79,7 +84,8 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
   if (reply.has_inquiry()) {
     const pb::InquiryReply& said = reply.inquiry();
     link.load = {said.used_bytes(), said.room_bytes(), said.single_copy_bytes(),
-                 said.overdue_bytes()};
+                 said.overdue_bytes(), said.refilling()};
+    link.room_ratio = static_cast<double>(said.room_bytes()) / static_cast<double>(own_room_() + 1);
     term_demanded_ = std::max(term_demanded_, said.least_term());
   }
   co_return reply;
@@ -124,14 +130,27 @@ uint64_t Peers::single_copy_bytes() const {
   return sum;
 }
 
-// Each of them spreads its copies over the nodes that have room: this one, and the rest but itself.
-uint64_t Peers::share_of_overdue_bytes() const {
-  const auto all = loads();
-  const auto has_room = [](const auto& entry) { return entry.second.room_bytes > 0; };
-  const uint64_t with_room = 1 + std::ranges::count_if(all, has_room);
-  uint64_t share = 0;
-  for (const auto& entry : all) share += entry.second.overdue_bytes / (with_room - has_room(entry));
-  return share;
+// A node's missing copies may go to any node but itself. Each keeps room for them in proportion to
+// what it has, so none refuses new data until the pool as a whole would be short. The proportions
+// are those of the last greetings: beside this node's present room, the others' old figures would
+// let each node of a pool that fills fast count on the rest.
+//
+// After a node has lost its disk, single copies are due before their holders have found that out.
+uint64_t Peers::share_of_repairs(bool is_refilling) const {
+  const std::vector<PoolNodeId> nodes = reachable();
+  double all_ratios = 0;
+  for (const PoolNodeId node : nodes) {
+    all_ratios += links_.at(node).room_ratio;
+    is_refilling |= links_.at(node).load.refilling;
+  }
+  double share = 0;
+  for (const PoolNodeId node : nodes) {
+    const Link& link = links_.at(node);
+    const uint64_t due =
+        std::max(link.load.overdue_bytes, is_refilling ? link.load.single_copy_bytes : 0);
+    share += static_cast<double>(due) / (1 + all_ratios - link.room_ratio);
+  }
+  return static_cast<uint64_t>(share);
 }
 
 std::map<PoolNodeId, Load> Peers::loads() const {

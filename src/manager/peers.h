@@ -2,6 +2,7 @@
 // its stamp. A node that is not reachable is first in doubt, and after a while absent.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -30,12 +31,14 @@ struct Load {
   uint64_t room_bytes = 0;
   uint64_t single_copy_bytes = 0;
   uint64_t overdue_bytes = 0;
+  bool refilling = false;
 };
 
 class Peers {
  public:
-  // A node is absent once it has been unreachable for `patience`.
-  Peers(Machine machine, PoolNodeId self, Duration patience);
+  // A node is absent once it has been unreachable for `patience`. `own_room` gives this node's
+  // room.
+  Peers(Machine machine, PoolNodeId self, Duration patience, std::function<uint64_t()> own_room);
 
   void set_members(const std::map<PoolNodeId, std::string>& addresses);
 
@@ -45,11 +48,11 @@ class Peers {
 
   std::optional<Stamp> stamp_of(PoolNodeId node) const;  // Only while it is reachable.
   std::vector<PoolNodeId> reachable() const;
-  std::set<PoolNodeId> present() const;              // Reachable or in doubt.
-  Time last_return() const { return last_return_; }  // When a node last ceased to be absent.
-  uint64_t single_copy_bytes() const;                // On all of them, as each last said.
-  std::map<PoolNodeId, Load> loads() const;          // Of those reachable, as each last said.
-  uint64_t share_of_overdue_bytes() const;           // What they are likely to send here.
+  std::set<PoolNodeId> present() const;                // Reachable or in doubt.
+  Time last_return() const { return last_return_; }    // When a node last ceased to be absent.
+  uint64_t single_copy_bytes() const;                  // On all of them, as each last said.
+  std::map<PoolNodeId, Load> loads() const;            // Of those reachable, as each last said.
+  uint64_t share_of_repairs(bool is_refilling) const;  // What this node keeps room for.
   Signal& changed() { return changed_; }
 
   const pb::Stamp& own_stamp() const { return own_stamp_; }
@@ -69,6 +72,7 @@ class Peers {
     uint64_t term = 0;
     Time heard_at;
     Load load;
+    double room_ratio = 0;  // Its room over this node's, at the moment when it last told.
     Signal wake;
     Peer peer;
     Scope scope;
@@ -81,6 +85,7 @@ class Peers {
   Machine machine_;
   const PoolNodeId self_;
   const Duration patience_;
+  std::function<uint64_t()> own_room_;
   pb::Stamp own_stamp_;
   uint64_t term_demanded_ = 0;
   Time last_return_{};

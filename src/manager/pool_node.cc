@@ -163,6 +163,7 @@ pb::PoolNodeStatus PoolNode::status() const {
   status.set_caught_up(parts_->server && !node.state.catching_up());
   status.set_waiting_for(parts_->server ? manager.waiting_for() : "etcd, to check its disk");
   status.set_capacity_bytes(node.grants.capacity());
+  status.set_grantable_bytes(node.grants.grantable());
   status.set_granted_bytes(node.grants.granted());
   status.set_used_bytes(node.store.used());
   status.set_single_copy_bytes(node.partners.single_copy_bytes());

@@ -64,6 +64,7 @@ Task<pb::Reply> answer_inquiry(Holdings& node, const Scrub& scrub, pb::Inquiry i
   said.set_leaving(node.membership.leaving());
   said.set_single_copy_bytes(node.partners.single_copy_bytes());
   said.set_overdue_bytes(node.outgoing.overdue_bytes());
+  said.set_refilling(node.state.standing() != pb::WHOLE);
   said.set_room_bytes(said.leaving() ? 0 : node.grants.room());
   said.set_used_bytes(said.leaving() ? 0 : node.store.used());
   for (const auto& key : inquiry.keys()) *said.add_answers() = answer_for(node, scrub, decode(key));

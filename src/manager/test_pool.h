@@ -106,6 +106,7 @@ class TestOwner {
     put.set_checksum(checksum(put.data()));
     put.set_partner(partner);
     put.set_frees_space(frees_space);
+    put.set_last_resort(last_resort);
     return outcome(call(node, request));
   }
 
@@ -139,6 +140,7 @@ class TestOwner {
     pb::Request request;
     request.mutable_grant()->set_floor_bytes(floor);
     request.mutable_grant()->set_spare_bytes(spare);
+    request.mutable_grant()->set_overbooked(overbooks);
     return call(node, request).credit();
   }
 
@@ -170,6 +172,9 @@ class TestOwner {
   OwnerId id;
   Epoch epoch = kFirstEpoch;
   sim::Computer computer;
+
+  bool overbooks = false;
+  bool last_resort = false;
 
  private:
   TestPool& pool_;

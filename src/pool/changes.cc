@@ -30,8 +30,7 @@ Bytes allowance(OwnerId owner, Allowance allowance) {
   return encoded([&](auto& change) {
     change.mutable_allowance()->set_owner(std::to_underlying(owner));
     change.mutable_allowance()->set_floor_bytes(allowance.floor);
-    change.mutable_allowance()->set_limit_bytes(allowance.limit);
-    change.mutable_allowance()->set_lent_bytes(allowance.lent);
+    change.mutable_allowance()->set_overbooked(allowance.overbooked);
   });
 }
 

@@ -47,8 +47,7 @@ void PoolState::apply(ByteView encoded) {
     case pb::PoolChange::kAllowance:
       if (is_retired(OwnerId{change.allowance().owner()})) return;
       allowances_[OwnerId{change.allowance().owner()}] = {change.allowance().floor_bytes(),
-                                                          change.allowance().limit_bytes(),
-                                                          change.allowance().lent_bytes()};
+                                                          change.allowance().overbooked()};
       return;
     case pb::PoolChange::kFence:
       if (is_retired(OwnerId{change.fence().owner()})) return;

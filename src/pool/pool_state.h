@@ -10,11 +10,10 @@
 
 namespace tierswap {
 
-// An owner is granted its limit, or what it uses if that is more.
+// What an owner has reserved on this node. See manager/grants.h.
 struct Allowance {
   uint64_t floor = 0;
-  uint64_t limit = 0;  // At least the floor.
-  uint64_t lent = 0;   // Taken off the floor for a repair, and due back.
+  bool overbooked = false;
 
   bool operator==(const Allowance&) const = default;
 };

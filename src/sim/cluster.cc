@@ -12,13 +12,15 @@ constexpr auto kClusterName = "simulated";
 constexpr double kFullest = 0.85;  // Tiers this full must still work.
 constexpr uint64_t kPoolJournalBytes = 128 * kKiB;
 
-// Counts one copy.
-uint64_t backing_of(const Host& host, const Plan& plan) {
+// The pool space that the host is guaranteed, counting one copy. Each fifteen bytes that a node
+// promises keep a sixteenth in its reserve.
+uint64_t guarantee_of(const Host& host, const Plan& plan) {
+  if (host.options().overbook > 1) return 0;
   Footprint vms;
   for (const auto& [name, tenant] : host.tenants) {
     vms += Footprint::of_vm(tenant.model.spec.size_bytes(), tenant.model.most_quota * kPageSize);
   }
-  return pool_backing(vms, plan.host_nvm_bytes, plan.overbook);
+  return pool_backing(vms, plan.host_nvm_bytes, 1) * 16 / 15;
 }
 
 }  // namespace
@@ -63,7 +65,7 @@ void Cluster::add_host() {
                              .secret = Bytes(32, static_cast<char>('a' + id)),
                              .dram_bytes = plan.dram_bytes,
                              .policy = plan.policy,
-                             .overbook = plan.overbook,
+                             .overbook = id > 0 || plan.first_host_overbooks ? plan.overbook : 1,
                              .promotion_bytes_per_second = plan.promotion_bytes_per_second,
                              .least_backlog = plan.least_backlog};
   Host& added = hosts.emplace_back(world, options, plan.host_nvm_bytes);
@@ -97,6 +99,7 @@ void Cluster::order_vm(Host& host, uint32_t pages, Duty duty, std::string name) 
   spec.set_quota_bytes(pages * kPageSize);
   Habits habits = plan.habits;
   habits.duty = duty;
+  if (plan.first_host_needs_little && &host == &hosts.front()) habits.fullness = 0.03;
   if (random.chance(plan.memory_guests)) {
     habits.resident_pages = random.between(pages / 16, pages / 3);
     while (habits.resident_pages <= pages && !Pager::admit(spec, pages, habits.resident_pages)) {
@@ -199,11 +202,14 @@ void Cluster::begin_calm() {
   for (Node* node : nodes()) node->disk_was_swapped = false;
 }
 
-// Quotas that are not overbooked are backed in full. Otherwise the tiers must be full.
+// While every pool node serves, quotas that are not overbooked are backed in full. Otherwise the
+// tiers must be full.
 bool Cluster::may_refuse(Host& host) {
   if (calm_since_ > world.now() - kFairWait) return true;
   const uint64_t stored = host.most_bytes_stored();
-  if (plan.overbook > 1 && stored > kFullest * room_for(host)) {
+  const bool is_backed =
+      host.options().overbook == 1 && std::ranges::all_of(pool(), &Node::serving);
+  if (!is_backed && stored > kFullest * room_for(host)) {
     rare_path<"sim: the pool is exhausted">();
     return true;
   }
@@ -213,15 +219,17 @@ bool Cluster::may_refuse(Host& host) {
 }
 
 // Tiers this small lose much to whole pages not filling an extent, and to the journals. On tiers of
-// a real size neither allowance matters. Another host may have all its pages in the pool.
+// a real size neither allowance matters. Another host may have all its pages in the pool. What it
+// is guaranteed and does not use is kept only from a host that overbooks.
 uint64_t Cluster::room_for(Host& host) {
   const uint64_t extent = host_extent_bytes(plan.host_nvm_bytes);
   const uint64_t extents = host.shard().status().local_room_bytes() / extent;
-  uint64_t pool_bytes = pool().size() * (plan.pool_nvm_bytes - kPoolJournalBytes) / 2;
+  const uint64_t nodes = std::ranges::count_if(pool(), &Node::serving);
+  uint64_t pool_bytes = nodes * (plan.pool_nvm_bytes - kPoolJournalBytes) / 2;
   for (const Host& other : hosts) {
     if (&other == &host) continue;
-    pool_bytes -=
-        std::min(pool_bytes, std::max(other.most_bytes_stored(), backing_of(other, plan)));
+    const uint64_t kept = host.options().overbook > 1 ? guarantee_of(other, plan) : 0;
+    pool_bytes -= std::min(pool_bytes, std::max(other.most_bytes_stored(), kept));
   }
   return (extents - 2) * (extent - kMaxRecordBytes) + pool_bytes;
 }

@@ -34,6 +34,8 @@ class Cluster {
 
   // Calm lasts from when the cluster is seen healed until the next fault.
   void begin_calm();
+  // The same, while one pool node stays lost.
+  void begin_calm_without_a_node() { calm_since_ = world.now(); }
   void end_calm() { calm_since_ = kNever; }
 
   World& world;

@@ -37,6 +37,27 @@ TEST(ForgetfulRegistry, ANodeThatHasLeftIsNotWaitedFor) {
   scene.heal_and_read();
 }
 
+TEST(ForgetfulRegistry, ANameThatAnotherHostHasTakenKeepsNoOtherVmUnlisted) {
+  Scene scene;
+  const std::string name = scene.vm().model.spec.name();
+  pb::VmSpec contested;
+  contested.set_name("a");  // It is written back before the other.
+  contested.set_size_bytes(kPageSize);
+  contested.set_quota_bytes(kPageSize);
+  scene.host.order_vm(contested, {});
+  scene.heal();
+
+  std::erase_if(scene.world.etcd.keys, [](const auto& entry) {
+    return entry.first.contains("vms/") || entry.first.contains("owned/");
+  });
+  contested.set_owner(std::to_underlying(owner_id(7, 0)));
+  ASSERT_TRUE(scene.world.run(scene.cluster.registry.put_vm(contested)));
+  scene.world.run_for(60s);
+  EXPECT_TRUE(scene.world.run(scene.cluster.registry.find_vm(name)));
+  EXPECT_EQ(scene.host.shard().status().vms_size(), 2);
+  scene.read_everything();
+}
+
 // Its first incarnation is issued to it a second time.
 TEST(ForgetfulRegistry, AHostThatStartsAfreshIsNotTakenForItsFormerSelf) {
   for (uint64_t seed = 0; seed < 4; ++seed) {

@@ -11,6 +11,8 @@ namespace tierswap::sim {
 class Host final : public Node {
  public:
   Host(World& world, ShardOptions options, uint64_t nvm_bytes);
+
+  const ShardOptions& options() const { return options_; }
   ~Host() override;
 
   uint32_t id() const { return host_of(options_.owner); }

@@ -18,6 +18,7 @@ Plan Plan::draw(Random& random) {
   }
   plan.policy = random.one_of({"naive", "heat", "heat"});
   plan.overbook = random.one_of({1, 1, 1, 2, 3});
+  plan.first_host_overbooks = plan.hosts == plan.threads || random.chance(0.5);
   plan.promotion_bytes_per_second = random.spread(64 * kKiB, 64 * kMiB);
   plan.least_backlog = random.one_of({2, 8, 48});  // These guests are small, and few.
   plan.repair_after = random.spread(200ms, 10s);
@@ -31,6 +32,7 @@ Plan Plan::draw(Random& random) {
   plan.habits.fullness = random.one_of({0.7, 0.95, 1.0});
   plan.habits.writes = random.one_of({0.2, 0.5, 0.8});
   plan.habits.pause = random.spread(20ms, 80ms) * plan.vms_per_host * plan.hosts;
+  plan.first_host_needs_little = plan.hosts > 1 && random.chance(0.4);
 
   plan.storms = random.between(1, 3);
   plan.storm_time = random.spread(2s, 6s) / plan.storms;

@@ -17,7 +17,8 @@ struct Plan {
   uint64_t host_nvm_bytes = kMiB;
   uint64_t pool_nvm_bytes = 2 * kMiB;
   std::string policy = "naive";
-  double overbook = 1;  // Above 1 the pool can run out.
+  double overbook = 1;               // Above 1 the pool can run out.
+  bool first_host_overbooks = true;  // Otherwise only the others do.
   uint64_t promotion_bytes_per_second = 4 * kMiB;
   uint32_t least_backlog = 48;
   Duration repair_after = 10s;
@@ -27,6 +28,7 @@ struct Plan {
   double memory_guests = 0;  // Their share of the VMs.
   double thin_disks = 0;     // Their share of the others.
   Habits habits;
+  bool first_host_needs_little = false;  // Its guests leave most of their quotas unused.
 
   uint32_t storms = 1;
   Duration storm_time = 2s;

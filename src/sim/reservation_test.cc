@@ -9,7 +9,7 @@ namespace tierswap::sim {
 namespace {
 
 struct Reservations : testing::Test {
-  Reservations() {
+  explicit Reservations(const Plan& plan = {.hosts = 2}) : sim(1, plan) {
     spdlog::set_level(spdlog::level::critical);
     for (Node* node : sim.cluster.nodes()) node->start();
     sim.heal();
@@ -25,7 +25,36 @@ struct Reservations : testing::Test {
     return host.tenants.contains(spec.name());
   }
 
-  Simulation sim{1, {.hosts = 2}};
+  // Gives the host a VM with as large a quota as it admits, up to `pages`.
+  void admit_most(Host& host, uint32_t pages) {
+    while (!admits(host, pages)) pages -= 20;
+  }
+
+  // Writes pages that do not compress, until one is refused. Returns whether none was.
+  bool fills(Host& host) {
+    for (auto& [name, tenant] : host.tenants) {
+      for (PageNo page = 0; page < tenant.model.pages.size(); ++page) {
+        const Time deadline = host.computer().process.now() + kFairWait;
+        const PackedPage packed = pack(contents_of(draw_stamp(sim.world.random(), 1)));
+        if (!sim.world.run(tenant.space()->swap_out(page, packed, deadline))) return false;
+      }
+    }
+    return true;
+  }
+
+  // Of the nodes that serve and stay.
+  double fullness() {
+    double used = 0;
+    double capacity = 0;
+    for (const PoolServer* server : sim.cluster.pool()) {
+      if (!server->serving() || server->draining) continue;
+      used += static_cast<double>(server->status().used_bytes());
+      capacity += static_cast<double>(server->status().capacity_bytes());
+    }
+    return used / capacity;
+  }
+
+  Simulation sim;
   Host& first = sim.cluster.hosts.front();
   Host& second = sim.cluster.hosts.back();
   int orders = 0;
@@ -60,6 +89,70 @@ TEST_F(Reservations, TheRoomThatAnAbsentHostHasOnALeaverIsNotGivenAway) {
   sim.world.run_for(2s);
   EXPECT_FALSE(admits(second, 300));
   EXPECT_TRUE(admits(second, 190));
+}
+
+// The two hosts have reserved about half of the pool each, and store nothing yet.
+struct FullyReserved : Reservations {
+  FullyReserved() : Reservations({.hosts = 2, .pool_nodes = 4}) {
+    EXPECT_TRUE(admits(first, 540));
+    admit_most(second, 700);
+    sim.cluster.end_calm();
+  }
+
+  void expect_all_room_to_be_usable() {
+    EXPECT_TRUE(fills(first)) << fullness();
+    EXPECT_FALSE(fills(second));
+    EXPECT_GT(fullness(), 0.85);
+  }
+};
+
+TEST_F(FullyReserved, WhileANodeIsLostNoWriteIsRefusedBesideAnUnusedReservation) {
+  sim.cluster.pool_servers.front().kill();
+  sim.world.run_for(15s);
+  expect_all_room_to_be_usable();
+}
+
+TEST_F(FullyReserved, AfterADrainNoWriteIsRefusedBesideAnUnusedReservation) {
+  sim.world.run(order_drain(sim.cluster, sim.cluster.pool_servers.front()));
+  sim.heal();
+  sim.cluster.end_calm();
+  expect_all_room_to_be_usable();
+}
+
+TEST_F(FullyReserved, EveryQuotaIsBackedAgainOnceALostNodeReturns) {
+  PoolServer& lost = sim.cluster.pool_servers.front();
+  lost.kill();
+  sim.world.run_for(15s);
+  fills(first);
+  lost.start();
+  sim.heal();
+  EXPECT_TRUE(fills(second));
+  EXPECT_TRUE(fills(first));
+}
+
+struct Overbooked : Reservations {
+  explicit Overbooked(bool both = true)
+      : Reservations({.hosts = 2, .overbook = 3, .first_host_overbooks = both}) {
+    sim.cluster.end_calm();
+  }
+};
+
+TEST_F(Overbooked, OneHostMayFillThePoolThatAnotherHasReservedAndDoesNotUse) {
+  ASSERT_TRUE(admits(first, 1200));
+  ASSERT_TRUE(admits(second, 1200));
+  EXPECT_FALSE(fills(second));
+  EXPECT_GT(fullness(), 0.85);
+}
+
+struct PartlyOverbooked : Overbooked {
+  PartlyOverbooked() : Overbooked(false) {}
+};
+
+TEST_F(PartlyOverbooked, AHostThatDoesNotOverbookIsNotRefusedBecauseAnotherDoes) {
+  ASSERT_TRUE(admits(first, 450));
+  admit_most(second, 1200);
+  for (int round = 0; round < 3; ++round) EXPECT_FALSE(fills(second));
+  EXPECT_TRUE(fills(first));
 }
 
 }  // namespace

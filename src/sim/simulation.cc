@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kPatience = 60s;
 constexpr Duration kHelpAfter = 20s;
+constexpr Duration kRepairTime = 3s;
 constexpr Duration kRecordsAreBackAfter = 60s;  // As the runbook says.
 
 Task<> read_from(Tenant& tenant, PageNo first, uint32_t stride) {
@@ -142,8 +143,7 @@ void Simulation::heal() {
   cluster.begin_calm();
 }
 
-// Second copies are not promised in an overbooked pool that has filled up, until there is room
-// again.
+// Second copies need room, which an overbooked pool that has filled up does not have.
 void Simulation::make_room_if_exhausted() {
   if (cluster.plan.overbook == 1 || !lacks_only_room(cluster)) return;
   rare_path<"sim: VMs are removed so that an exhausted pool can heal">();
@@ -216,7 +216,19 @@ void Simulation::read_without_one_pool_node() {
   cluster.end_calm();
   absent.kill();
   read_everything();
+  if (pool.size() > 2 && world.random().chance(0.3)) work_without_one_pool_node();
   absent.start();
+}
+
+// What is left of the pool must serve whoever needs it, although it cannot back every quota.
+void Simulation::work_without_one_pool_node() {
+  world.run_for(cluster.plan.repair_after + kRepairTime);
+  cluster.begin_calm_without_a_node();
+  world.run_for(kFairWait);
+  order(Duty::work);
+  world.run_for(2 * kFairWait);
+  order(Duty::rest);
+  cluster.end_calm();
 }
 
 void Simulation::remove_vms() {

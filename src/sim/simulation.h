@@ -35,6 +35,7 @@ class Simulation {
   void free_what_blocks_a_drain();
   void expect_fresh_marks();
   void read_without_one_pool_node();
+  void work_without_one_pool_node();
   void remove_vms();
   Task<> keep_auditing();
 

@@ -35,8 +35,7 @@ bool is_on(const Segment& segment, PoolNodeId node) {
 bool SourceChooser::is_worthwhile() const {
   const SegmentTable& segments = tiers_.index.segments();
   if (segments.bytes() == 0 || !tiers_.pool.catalog.is_reachable()) return false;
-  return room_.is_tight() || is_mostly_garbage() || room_.overused_node() ||
-         has_too_many_segments();
+  return room_.is_tight() || is_mostly_garbage() || has_too_many_segments();
 }
 
 // Merging starts at half of the limit, so that demotions seldom have to wait for it.
@@ -72,11 +71,6 @@ std::vector<Serial> SourceChooser::choose() {
   // there.
   if (const auto underused = room_.underused_node(); underused && room_.is_tight()) {
     auto names = choose_for([&](const Segment& it) { return !is_on(it, *underused); });
-    if (!names.empty()) return names;
-  }
-  if (const auto overused = room_.overused_node()) {
-    rare_path<"mover: segments are moved off an overused node">();
-    auto names = choose_for([&](const Segment& it) { return is_on(it, *overused); });
     if (!names.empty()) return names;
   }
   return choose_for(nullptr);

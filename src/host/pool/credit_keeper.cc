@@ -26,12 +26,13 @@ uint64_t level_that_covers(std::vector<uint64_t> offers, uint64_t needed) {
 }  // namespace
 
 CreditKeeper::CreditKeeper(Loop& loop, PoolLinks& links, ShardStats& stats, uint64_t segment_bytes,
-                           uint64_t floor_bytes)
+                           uint64_t floor_bytes, bool overbooks)
     : loop_(loop),
       links_(links),
       stats_(stats),
       segment_bytes_(segment_bytes),
-      floor_bytes_(floor_bytes) {
+      floor_bytes_(floor_bytes),
+      overbooks_(overbooks) {
   scope_.spawn(keep_asking());
   scope_.spawn(review_rate());
 }
@@ -77,7 +78,7 @@ void CreditKeeper::note_upload(uint64_t bytes) {
 }
 
 void CreditKeeper::note_refusal(const PoolLink& link, uint64_t bytes) {
-  if (link.credit.room_bytes() < bytes) return;
+  if (link.credit.last_resort_room_bytes() < bytes) return;
   asked_[link.id()].connection = 0;
   links_.changed().notify();
 }
@@ -176,6 +177,7 @@ Task<Done> CreditKeeper::ask(Link link, uint64_t floor_bytes) {
   pb::Request request;
   request.mutable_grant()->set_floor_bytes(asking.floor_bytes);
   request.mutable_grant()->set_spare_bytes(asking.spare_bytes);
+  request.mutable_grant()->set_overbooked(overbooks_);
 
   const Time start = loop_.now();
   const pb::Reply reply = co_await links_.call(link, &PoolLink::reads, request, kGrantTimeout);

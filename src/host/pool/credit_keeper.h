@@ -12,11 +12,13 @@ class CreditKeeper {
  public:
   // `floor_bytes` counts one copy, as in raise_floor().
   CreditKeeper(Loop& loop, PoolLinks& links, ShardStats& stats, uint64_t segment_bytes,
-               uint64_t floor_bytes);
+               uint64_t floor_bytes, bool overbooks);
 
   // Reserves room for two copies of this much. If the pool cannot, the floor stays as it was.
   Task<Result<>> raise_floor(uint64_t bytes);
   void lower_floor(uint64_t bytes);
+  // The floor, counting one copy, or zero if the quotas are overbooked.
+  uint64_t guaranteed_bytes() const { return overbooks_ ? 0 : floor_bytes_; }
 
   void note_upload(uint64_t bytes);
   // A put of `bytes` to this node and another was refused. If this one seemed to have room, that
@@ -46,6 +48,7 @@ class CreditKeeper {
   ShardStats& stats_;
   uint64_t segment_bytes_;
   uint64_t floor_bytes_;
+  bool overbooks_;
   uint64_t recent_upload_bytes_ = 0;  // Halves every second.
   std::map<PoolNodeId, Asked> asked_;
   Scope scope_;

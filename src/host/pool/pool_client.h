@@ -10,10 +10,10 @@ namespace tierswap {
 // whole.
 struct PoolClient {
   PoolClient(Loop& loop, PoolLinks& links, ProgressRecorder& progress, Index& index, Stage& stage,
-             ShardStats& stats, uint64_t segment_bytes, uint64_t floor_bytes)
-      : credit(loop, links, stats, segment_bytes, floor_bytes),
+             ShardStats& stats, uint64_t segment_bytes, uint64_t floor_bytes, bool overbooks)
+      : credit(loop, links, stats, segment_bytes, floor_bytes, overbooks),
         room(loop, links),
-        uploader(loop, links, credit, room),
+        uploader(loop, links, credit, room, index.segments()),
         catalog(loop, links, uploader, index.segments(), stage, progress),
         surveyor(loop, links, room, uploader, catalog, index.segments()),
         reader(loop, links, index.segments(), stats) {}

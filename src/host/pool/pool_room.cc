@@ -51,22 +51,6 @@ std::optional<PoolNodeId> PoolRoom::underused_node() const {
   return {};
 }
 
-std::optional<PoolNodeId> PoolRoom::overused_node() const {
-  const std::vector<Link> nodes = links_.writable();
-  const uint64_t negligible = kNegligibleBlocks * block_bytes();
-  for (const Link& link : nodes) {
-    const pb::Credit& here = link->credit;
-    if (here.used_bytes() <= here.floor_bytes() + here.room_bytes()) continue;
-    const auto is_better = [&](const Link& other) {
-      const pb::Credit& there = other->credit;
-      return there.floor_bytes() > there.used_bytes() + negligible &&
-             there.compaction_room_bytes() > here.compaction_room_bytes();
-    };
-    if (std::ranges::count_if(nodes, is_better) >= 2) return link->id();
-  }
-  return {};
-}
-
 uint64_t PoolRoom::for_compaction() const {
   std::vector<uint64_t> rooms = {0, 0};
   for (const Link& link : links_.writable()) rooms.push_back(link->credit.compaction_room_bytes());

@@ -27,9 +27,6 @@ class PoolRoom {
 
   // A node with more room than the others could ever match with second copies, if there is one.
   std::optional<PoolNodeId> underused_node() const;
-  // A crowded node on which this shard is above its floor, while its floors on two others lie
-  // unused. It then holds more than its due, and that is missing from someone else's floor.
-  std::optional<PoolNodeId> overused_node() const;
 
   size_t writable_among(const std::vector<PoolNodeId>& nodes) const;
   // The nodes round a segment up to a multiple of this, or of less.

@@ -58,7 +58,9 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
 Task<> Uploader::attempt(std::shared_ptr<Race> race, Segment segment, Bytes data,
                          bool frees_space) {
   unsettled_.insert(segment.name);
-  std::vector<Link> nodes = best_first(data.size());
+  Claim claim = frees_space ? Claim::compaction : Claim::own_room;
+  if (!frees_space && needs_last_resort(data.size())) claim = Claim::last_resort;
+  std::vector<Link> nodes = best_first(data.size(), claim);
   // Compactions that fill one node's reserve while they free space on others would end for good.
   if (race->attempts++ == 0 && frees_space && room_.is_tight()) {
     std::ranges::sort(nodes, std::greater(), [](const Link& link) {
@@ -67,7 +69,7 @@ Task<> Uploader::attempt(std::shared_ptr<Race> race, Segment segment, Bytes data
   }
   if (!race->under_way.empty()) rare_path<"host: a late upload gets a rival">();
   const auto pair = race->under_way.emplace(race->under_way.end(), nodes[0], nodes[1]);
-  const Result<> stored = co_await put(nodes[0], nodes[1], segment, std::move(data), frees_space);
+  const Result<> stored = co_await put(nodes[0], nodes[1], segment, std::move(data), claim);
   race->under_way.erase(pair);
   race->news.notify();
   if (!race->is_over) {
@@ -82,22 +84,43 @@ Task<> Uploader::attempt(std::shared_ptr<Race> race, Segment segment, Bytes data
   if (failed_with(stored, Code::no_space)) credit_.note_refusal(*nodes[1], segment.bytes);
 }
 
-// Nodes that are late come last. A segment needs two nodes, so room beyond what all the others have
-// could never be used. A node that comes near that is part of every pair. Next come nodes with
-// credit, then idle ones, and then a draw weighted by their unused credit.
-std::vector<Link> Uploader::best_first(uint64_t bytes) {
-  std::multimap<std::tuple<Duration, bool, bool, uint32_t, double>, Link> ranked;
+// A shard that is within its reservation finds no room if the pool has lost a node, or if another
+// shard has had to use its floor. It may then use the others' floors in turn. Garbage counts, so
+// that it is compacted first.
+bool Uploader::needs_last_resort(uint64_t bytes) const {
+  const uint64_t block = room_.block_bytes();
+  const uint64_t stored = segments_.bytes() + segments_.count() * block / 2;
+  const auto has_room = [&](const Link& link) {
+    return link->credit.room_bytes() >= round_up(bytes, block);
+  };
+  return stored + bytes <= credit_.guaranteed_bytes() &&
+         std::ranges::count_if(links_.writable(), has_room) < 2;
+}
+
+// Nodes that are late come last, and before them those without room. A segment needs two nodes, so
+// room beyond what all the others have could never be used. A node that comes near that is part of
+// every pair. Next come nodes with credit, then idle ones, and then a draw weighted by their unused
+// credit.
+std::vector<Link> Uploader::best_first(uint64_t bytes, Claim claim) {
+  const auto room_on = [claim](const Link& link) {
+    const pb::Credit& credit = link->credit;
+    return claim == Claim::last_resort ? credit.last_resort_room_bytes() : credit.room_bytes();
+  };
+  const uint64_t space = round_up(bytes, room_.block_bytes());
+  std::multimap<std::tuple<Duration, bool, bool, bool, uint32_t, double>, Link> ranked;
   uint64_t all_room = 0;
-  for (const Link& link : links_.writable()) all_room += link->credit.room_bytes();
+  for (const Link& link : links_.writable()) all_room += room_on(link);
   for (const Link& link : links_.writable()) {
     const uint64_t granted = link->credit.granted_bytes();
     const uint64_t unused = granted - std::min(granted, link->credit.used_bytes());
     const double draw =
         static_cast<double>(loop_.random() % 1024) / static_cast<double>(unused + 1);
-    const bool roomiest = 5 * link->credit.room_bytes() > 2 * all_room;
+    const bool roomiest = 5 * room_on(link) > 2 * all_room;
     const Duration awaited = link->uploads > 0 ? loop_.now() - link->awaited_since : 0s;
     const Duration late = std::max<Duration>(awaited - patience_.get(), 0s);
-    ranked.emplace(std::tuple(late, !roomiest, unused < bytes, link->uploads, draw), link);
+    ranked.emplace(
+        std::tuple(late, room_on(link) < space, !roomiest, unused < bytes, link->uploads, draw),
+        link);
   }
   std::vector<Link> nodes;
   for (const auto& [rank, link] : ranked) nodes.push_back(link);
@@ -105,7 +128,7 @@ std::vector<Link> Uploader::best_first(uint64_t bytes) {
 }
 
 Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes data,
-                             bool frees_space) {
+                             Claim claim) {
   segment.bytes = data.size();
   segment.holders = {primary->id(), partner->id()};
   pb::Request request;
@@ -114,7 +137,8 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
   put.set_checksum(checksum(data));
   put.set_data(std::move(data));
   put.set_partner(partner->member.id());
-  put.set_frees_space(frees_space);
+  put.set_frees_space(claim == Claim::compaction);
+  put.set_last_resort(claim == Claim::last_resort);
 
   credit_.note_upload(segment.bytes);
   const Time start = loop_.now();
@@ -132,7 +156,9 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
   if (pb::Credit& credit = partner->credit; stored) {
     const uint64_t space = round_up(segment.bytes, room_.block_bytes());
     credit.set_used_bytes(credit.used_bytes() + space);
-    credit.set_room_bytes(credit.room_bytes() - std::min(space, credit.room_bytes()));
+    const auto less_space = [space](uint64_t room) { return room - std::min(space, room); };
+    credit.set_room_bytes(less_space(credit.room_bytes()));
+    credit.set_last_resort_room_bytes(less_space(credit.last_resort_room_bytes()));
   }
   co_return stored;
 }

@@ -4,6 +4,7 @@
 // well wins. So a dead node costs a moment, and the work of a slow one is not wasted.
 #pragma once
 
+#include "host/index/segment_table.h"
 #include "host/pool/credit_keeper.h"
 #include "host/pool/patience.h"
 #include "host/pool/pool_room.h"
@@ -12,8 +13,9 @@ namespace tierswap {
 
 class Uploader {
  public:
-  Uploader(Loop& loop, PoolLinks& links, CreditKeeper& credit, PoolRoom& room)
-      : loop_(loop), links_(links), credit_(credit), room_(room) {}
+  Uploader(Loop& loop, PoolLinks& links, CreditKeeper& credit, PoolRoom& room,
+           const SegmentTable& segments)
+      : loop_(loop), links_(links), credit_(credit), room_(room), segments_(segments) {}
 
   // The segment is safe from collection until settle() is called with its name.
   Task<Result<Segment>> upload(const std::vector<ByteView>& records, bool frees_space);
@@ -26,16 +28,19 @@ class Uploader {
 
  private:
   struct Race;
+  enum class Claim : uint8_t { own_room, compaction, last_resort };
 
   Task<> attempt(std::shared_ptr<Race> race, Segment segment, Bytes data, bool frees_space);
-  std::vector<Link> best_first(uint64_t bytes);
-  Task<Result<>> put(Link primary, Link partner, Segment& segment, Bytes data, bool frees_space);
+  bool needs_last_resort(uint64_t bytes) const;
+  std::vector<Link> best_first(uint64_t bytes, Claim claim);
+  Task<Result<>> put(Link primary, Link partner, Segment& segment, Bytes data, Claim claim);
   Task<> drop_on(Link link, pb::Request request);
 
   Loop& loop_;
   PoolLinks& links_;
   CreditKeeper& credit_;
   PoolRoom& room_;
+  const SegmentTable& segments_;
   uint64_t next_count_ = 0;
   std::set<Serial> unsettled_;
   Patience patience_{kLeastWritePatience, kWriteTimeout};

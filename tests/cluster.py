@@ -135,6 +135,14 @@ class Cluster:
                 self._restarted.append(subprocess.Popen([*node["argv"], *extra], stdout=log, stderr=log))
             node["pid"] = self._restarted[-1].pid
 
+    def crash(self, name, *losses):
+        """Kills a node, calls each of `losses` with its name, and restarts it. Returns when the cluster is healthy."""
+        self.kill(name)
+        for lose in losses:
+            lose(name)
+        self.restart(name)
+        self.wait_healthy()
+
     def wipe(self, name):
         """Empties the disk of a node that is down."""
         shutil.rmtree(self.nodes[name]["data"])

@@ -36,13 +36,6 @@ class TenancyTest(unittest.TestCase):
         for page, contents in enumerate(self.contents):
             self.guest.write(page, contents)
 
-    def restart_host(self, *losses):
-        self.cluster.kill("host/0")
-        for lose in losses:
-            lose("host/0")
-        self.cluster.restart("host/0")
-        self.cluster.wait_healthy()
-
     def assert_no_disk(self):
         written = run("qemu-io", "-f", "raw", "-c", "write 0 1M", self.uri, check=False)
         self.assertIn("is a guest's memory", written.stderr)
@@ -52,7 +45,7 @@ class TenancyTest(unittest.TestCase):
         self.fill_guest()
         self.assert_no_disk()
         self.guest.path = "/nowhere"
-        self.restart_host()
+        self.cluster.crash("host/0")
         self.assert_no_disk()
         self.guest.path = self.socket
         self.assertTrue([self.guest.read(page) for page in range(PAGES)] == self.contents)
@@ -70,7 +63,7 @@ class TenancyTest(unittest.TestCase):
 
     def test_a_guest_that_died_in_a_reboot_leaves_its_vm_to_the_next(self):
         self.fill_guest()
-        self.restart_host(lambda _: self.end_guest(), self.cluster.forget_uptime)
+        self.cluster.crash("host/0", lambda _: self.end_guest(), self.cluster.forget_uptime)
         self.assert_no_disk()
         wait_until(lambda: self.cluster.vm("vm0")["used_bytes"] == 0, "its pages to be freed")
         self.fill_guest()
@@ -80,7 +73,7 @@ class TenancyTest(unittest.TestCase):
             self.assertIn("has a client", self.attach() or "")
             self.assertEqual(disk.write(0, self.contents[0]), 0)
         self.end_guest()
-        self.restart_host(self.cluster.forget_uptime)
+        self.cluster.crash("host/0", self.cluster.forget_uptime)
         self.assertIn("holds pages", self.attach() or "")
         with NbdClient(self.uri) as disk:
             self.assertEqual(disk.read(0, PAGE), self.contents[0])

@@ -1,11 +1,13 @@
 """`vm rm` spares a VM that is in use, and a removed VM's clients never reach the next of its name."""
 
 import os
+import re
+import signal
 import subprocess
 import unittest
 from pathlib import Path
 
-from cluster import PATIENCE_S, Cluster, run, wait_until
+from cluster import PATIENCE_S, TIERSWAP, Cluster, run, wait_until
 from memory_guest import MemoryGuest
 from nbd_client import PAGE, NbdClient
 
@@ -23,18 +25,14 @@ class RemovalTest(unittest.TestCase):
     def remove(self, *options):
         return self.cluster.command("vm", "rm", "web", *options, check=False)
 
+    def start_removal(self):
+        return subprocess.Popen([TIERSWAP, "vm", "rm", "web", "--cluster", self.cluster.dir], stderr=subprocess.PIPE, text=True)
+
     def assert_kept(self, reason, *options):
         refused = self.remove(*options)
         self.assertNotEqual(refused.returncode, 0)
         self.assertIn(reason, refused.stderr)
         self.assertEqual([vm["name"] for vm in self.cluster.status()["vms"]], ["web"])
-
-    def restart_host(self, *losses):
-        self.cluster.kill("host/0")
-        for lose in losses:
-            lose("host/0")
-        self.cluster.restart("host/0")
-        self.cluster.wait_healthy()
 
     def start_qemu(self):
         """QEMU's block layer, which reconnects as a guest's does. It has written a page of ones."""
@@ -67,7 +65,7 @@ class ReusedName(RemovalTest):
             old.append(self.uri)
             self.uri = self.add(host)
         for losses in (), (self.cluster.forget_uptime,), (self.cluster.forget_uptime, self.cluster.wipe):
-            self.restart_host(*losses)
+            self.cluster.crash("host/0", *losses)
             self.assertEqual(self.cluster.vm("web")["uri"], self.uri)
             NbdClient(self.uri).socket.close()
             for uri in old:
@@ -81,12 +79,33 @@ class ReusedName(RemovalTest):
         changed = self.cluster.command("vm", "set", "web", "--quota=4KiB", "--id", old, check=False)
         self.assertIn("unchanged", changed.stderr)
 
+    def test_a_delayed_command_spares_the_new_vm(self):
+        """The command has asked etcd by the time that it dials the host. If it gives up instead of going on, try again."""
+        port = int(self.cluster.nodes["host/0"]["addresses"][0].rsplit(":")[-1])
+        callers = lambda: set(re.findall(rf"(\S+) \S+:{port:04X} 01 ", Path("/proc/net/tcp").read_text()))
+
+        def refused_by_the_host():
+            self.cluster.signal("host/0", signal.SIGSTOP)
+            before, delayed = callers(), self.start_removal()
+            self.addCleanup(delayed.kill)
+            wait_until(lambda: callers() - before, "the command to dial the host")
+            delayed.send_signal(signal.SIGSTOP)
+            self.cluster.signal("host/0", signal.SIGCONT)
+            self.assertEqual(self.remove().returncode, 0)
+            uri = self.add()
+            delayed.send_signal(signal.SIGCONT)
+            complaint = delayed.communicate()[1]
+            self.assertEqual(self.cluster.vm("web")["uri"], uri)
+            return "belongs to another VM" in complaint
+
+        wait_until(refused_by_the_host, "a delayed command to reach the host")
+
     def test_no_file_outlasts_its_vm(self):
         socket = Path(self.cluster.vm("web")["memory_socket"])
         files = sorted(socket.parent.glob(socket.stem + ".*"))
         self.assertEqual(self.remove().returncode, 0)
         self.assertFalse(any(map(Path.exists, files)))
-        self.restart_host(lambda _: [file.touch() for file in files])
+        self.cluster.crash("host/0", lambda _: [file.touch() for file in files])
         wait_until(lambda: not any(map(Path.exists, files)), "stale files to be removed")
 
 
@@ -94,7 +113,7 @@ class InUse(RemovalTest):
     def test_a_disk_is_in_use_until_the_client_of_an_earlier_daemon_exits(self):
         qemu = self.start_qemu()
         for _ in range(2):
-            self.restart_host()
+            self.cluster.crash("host/0")
             self.assert_kept(f"process {qemu.pid}")
         run("qemu-io", "-f", "raw", "-c", "read -P 1 0 4k", self.uri)
         self.assert_kept(f"process {qemu.pid}")
@@ -104,8 +123,7 @@ class InUse(RemovalTest):
 
     def test_a_client_that_races_the_removal_is_seen_or_never_served(self):
         for _ in range(10):
-            removing = subprocess.Popen([self.cluster.nodes["host/0"]["argv"][0], "vm", "rm", "web", "--cluster", self.cluster.dir],
-                                        stderr=subprocess.DEVNULL)
+            removing = self.start_removal()
             while removing.poll() is None:
                 try:
                     client = NbdClient(self.uri)
@@ -113,6 +131,7 @@ class InUse(RemovalTest):
                     continue
                 with client:
                     self.assertEqual(client.write(0, b"mine"), 0)
+            removing.communicate()
             if removing.returncode == 0:
                 self.uri = self.add()
 
@@ -123,7 +142,7 @@ class InUse(RemovalTest):
             guest.write(page, os.urandom(PAGE))
         self.assert_kept("a guest runs")
         guest.path = "/nowhere"
-        self.restart_host()
+        self.cluster.crash("host/0")
         self.assert_kept("a guest runs")
         self.assertIn("is lost", self.remove("--force").stderr)
         self.assertEqual(os.fstat(guest.lock).st_nlink, 0)  # Which tells a guest to stop.

@@ -171,7 +171,9 @@ def reused_name(rig):
     rig.rest()
     rig.keep_disks("host/0")
     rig.expect(rig.command("vm", "rm", "cold").returncode == 0, "a VM could not be removed")
+    former = rig.uris["cold"]
     rig.add_vm("cold", 0, 4)
+    rig.expect(rig.uris["cold"] != former, "the removed VM's clients would reach the new one")
     rig.log.note("reborn", vm="cold")
     rig.each_page("cold", "read")
     for do in "kill", "rollback", "wipe":

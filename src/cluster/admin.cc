@@ -18,6 +18,7 @@ namespace {
 
 constexpr Duration kChangePatience = 30s;
 constexpr Duration kConnectPatience = 3s;
+constexpr int kLookups = 3;  // A busy etcd may miss the deadline of one.
 
 }  // namespace
 
@@ -86,7 +87,10 @@ Task<Done> Admin::Parts::add_vms_of(uint32_t host, const std::vector<NewVm>& vms
 }
 
 Task<Result<pb::VmSpec>> Admin::Parts::find_vm(std::string name, uint64_t id) {
-  const Result<pb::VmSpec> vm = co_await Registry(*etcd).find_vm(name);
+  Result<pb::VmSpec> vm = fail(Code::unreachable);
+  for (int tried = 0; tried < kLookups && failed_with(vm, Code::unreachable); ++tried) {
+    vm = co_await Registry(*etcd).find_vm(name);
+  }
   if (!vm || id == 0 || vm->id() == id) co_return vm;
   co_return fail(Code::conflict,
                  fmt::format("the VM named {} has the id {:016x}, not {:016x}, and is unchanged",

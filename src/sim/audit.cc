@@ -122,9 +122,11 @@ std::string ailment(Cluster& cluster) {
 }
 
 bool pool_is_full(Cluster& cluster) {
+  constexpr uint64_t kJournalMirrorBytes = 64 * kKiB;  // Half the journal of a full node here.
   return std::ranges::all_of(cluster.pool(), [](const PoolServer* server) {
     const pb::PoolNodeStatus status = server->status();
-    return server->draining || 100 * status.used_bytes() > 85 * status.capacity_bytes();
+    const uint64_t room = status.capacity_bytes() - kJournalMirrorBytes;
+    return server->draining || 100 * status.used_bytes() > 85 * room;
   });
 }
 

@@ -148,4 +148,9 @@ void Disk::misread(uint64_t offset, Misread how) { misread_[sector_of(offset)] =
 
 void Disk::read_right_again(uint64_t offset) { misread_.erase(sector_of(offset)); }
 
+void Disk::zero_unreadable() {
+  for (const uint64_t sector : std::exchange(unreadable_, {}))
+    spoil(sector, kSectorSize, Damage::zeros);
+}
+
 }  // namespace tierswap::sim

@@ -37,6 +37,8 @@ class Disk final : public Nvm {
   // Reads of the sector fail until it is written again.
   void make_unreadable(uint64_t offset);
   void spoil(uint64_t offset, uint64_t length, Damage damage);  // Whole sectors.
+  // As if what is readable were copied to a new device: the other sectors become zeros.
+  void zero_unreadable();
 
   // The sector keeps its bytes, but reads do not return them until it is written or reads right
   // again.

@@ -1,5 +1,6 @@
 #include "sim/node.h"
 
+#include "journal/extents.h"
 #include "sim/stamp.h"
 #include "sim/violation.h"
 
@@ -21,7 +22,10 @@ void Node::add_computer() {
   added.disk.read_latency = random.spread(2us, 200us);
   added.disk.write_latency = random.spread(10us, 2ms);
   if (random.chance(0.2)) added.port.sending.bytes_per_second = random.spread(30 * kMiB, kGiB);
-  added.disk.on_write = [this](const NvmWrite& write) { note_write(write); };
+  added.disk.on_write = [this, &added](const NvmWrite& write) {
+    if (&added == &computer()) note_own_write(write);
+    note_write(write);
+  };
   added.process.on_halt = [this, &added] {
     spdlog::debug("halts: {}", *added.process.halted());
     if (&added == &computer()) on_daemon_stopped(*added.process.halted());
@@ -60,12 +64,19 @@ Task<> Node::run() {
 void Node::on_daemon_stopped(const std::string& reason) {
   const bool met_other_disk =
       reason.starts_with("another process has served as") && std::exchange(disk_was_swapped, false);
-  const bool could_not_read =
-      reason.starts_with("the NVM cannot be read") && computer().disk.reads_missed > 1;
-  const bool met_wrong_secret = runs_with_wrong_secret_ && reason.starts_with("the secret is not");
+  const bool unreadable = reason.starts_with("the NVM cannot be read");
+  const bool damaged = reason.starts_with("the NVM is damaged");
+  const bool refused_disk = unreadable || damaged;
+  const bool could_not_read = unreadable && computer().disk.reads_missed > 1;
+  if (refused_disk && last_start_that_wrote_ == starts_)
+    violation("{} wrote to a disk that it refused", name_);
+  refusals += damaged ? 1 : 0;
+  if (unreadable && may_refuse_disk) computer().disk.zero_unreadable();
   const bool was_retired = retired_by_force_ && reason.starts_with(name_ + " was retired");
+  const bool had_to_refuse = could_not_read || (refused_disk && may_refuse_disk);
+  const bool met_wrong_secret = runs_with_wrong_secret_ && reason.starts_with("the secret is not");
   if (!met_wrong_secret && !was_retired && !computer().disk.syncs_fail && !met_other_disk &&
-      !could_not_read)
+      !had_to_refuse)
     violation("{} stopped without cause: {}", name_, reason);
   serving_ = false;
   world_.loop.post([this, life = starts_] {
@@ -110,6 +121,16 @@ void Node::note_write(const NvmWrite& write) {
   written_offsets.push_back(write.offset + world_.random().below(within));
   if (written_offsets.size() > 256) written_offsets.pop_front();
   note_output();
+}
+
+// A daemon that was left behind writes to another disk, and does not count here.
+void Node::note_own_write(const NvmWrite& write) {
+  last_start_that_wrote_ = starts_;
+  if (write.data == last_write_.data && last_write_.offset >= Extents::kFirstOffset) {
+    mirrored_offsets.push_back({last_write_.offset, write.offset});
+    if (mirrored_offsets.size() > 64) mirrored_offsets.pop_front();
+  }
+  last_write_ = write;
 }
 
 Future<> Node::next_output(Duration limit) {

@@ -1,8 +1,9 @@
 // A computer and the daemon that it runs, kept as a service manager would: a daemon that stops over
-// a failed sync, a swapped disk or reads that failed in this very start is started again. One that
-// stops for any other reason ends the simulation.
+// a failed sync, a swapped or badly damaged disk or reads that failed in this very start is started
+// again. One that stops for any other reason ends the simulation.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <list>
 
@@ -48,6 +49,8 @@ class Node {
 
   std::vector<Snapshot> snapshots;
   std::deque<uint64_t> written_offsets;  // One in each of the latest writes.
+  // Where the two copies of the latest journal writes began.
+  std::deque<std::array<uint64_t, 2>> mirrored_offsets;
   // Only the witness can tell that the disk is old. Losing it now is the one case not promised.
   bool needs_witness = false;
   // It may have been started on another disk meanwhile, and may stop, once, on finding the traces
@@ -56,6 +59,10 @@ class Node {
   bool has_bad_sector = false;
   bool reads_have_failed = false;
   bool has_wrong_secret = false;  // From its next start on. Hosts only.
+  // It has had more damage than a journal survives, and may refuse to start. If it cannot read the
+  // disk, its operator copies what is readable. Refusals for damage are counted.
+  bool may_refuse_disk = false;
+  uint64_t refusals = 0;
 
  protected:
   // Makes the daemon and starts it.
@@ -72,6 +79,7 @@ class Node {
  private:
   void add_computer();
   void note_write(const NvmWrite& write);
+  void note_own_write(const NvmWrite& write);
   Task<> run();
   void on_daemon_stopped(const std::string& reason);
 
@@ -80,6 +88,8 @@ class Node {
   uint64_t nvm_bytes_;
   std::list<Computer> computers_;
   std::vector<Promise<>> awaiting_output_;
+  NvmWrite last_write_;
+  uint64_t last_start_that_wrote_ = 0;
   uint64_t starts_ = 0;
   bool serving_ = false;
   bool retired_ = false;

@@ -1,4 +1,5 @@
 #include "base/rare_path.h"
+#include "host/local/local_log.h"
 #include "sim/faults/faults.h"
 #include "sim/violation.h"
 
@@ -74,6 +75,64 @@ Task<bool> stays_well(Cluster& cluster, Node& node) {
   co_return node.serving() && node.starts() == life;
 }
 
+namespace {
+
+uint64_t block_of(uint64_t offset) { return offset - offset % kBlockSize; }
+
+// Recent ones are the likeliest.
+auto pick_recent(Random& random, const auto& history) {
+  return *(history.end() - random.spread(1, history.size()));
+}
+
+Damage any_damage(Random& random) {
+  return random.one_of({Damage::garbage, Damage::zeros, Damage::unreadable});
+}
+
+// Those of the blocks that were not written while the node stayed well. All that they hold is
+// sealed, so damage to them cannot pass for a torn write.
+Task<std::set<uint64_t>> await_settled(Cluster& cluster, Node& node, std::set<uint64_t> blocks) {
+  const Image before = node.computer().disk.durable();
+  if (!co_await stays_well(cluster, node)) co_return {};
+  std::erase_if(blocks, [&](uint64_t block) {
+    return node.computer().disk.durable().read(block, kBlockSize) != before.read(block, kBlockSize);
+  });
+  co_return blocks;
+}
+
+// Only these pages may be lost with the block.
+uint32_t pages_in(Node& node, uint64_t block) {
+  auto* host = dynamic_cast<Host*>(&node);
+  if (!host) return 0;
+  const uint64_t disk_bytes = node.computer().disk.size();
+  const Extents extents(disk_bytes, host_extent_bytes(disk_bytes));
+  uint32_t count = 0;
+  for (const auto& [name, tenant] : host->tenants) {
+    for (PageNo page = 0; page < tenant.model.pages.size(); ++page) {
+      const Place place = host->shard().place_of(tenant.model.id(), tenant.model.in_vm(page));
+      if (!place.is_local()) continue;
+      const uint64_t start = extents.offset_of(place.extent()) + place.offset();
+      count += start < block + kBlockSize && block < start + place.length() ? 1 : 0;
+    }
+  }
+  return count;
+}
+
+void spoil(Cluster& cluster, Node& node, const std::set<uint64_t>& blocks) {
+  const Damage damage = any_damage(cluster.world.random());
+  for (const uint64_t block : blocks) {
+    spdlog::debug("fault: the block at {} of {} goes bad, in way {}", block, node.name(),
+                  std::to_underlying(damage));
+    node.computer().disk.spoil(block, kBlockSize, damage);
+    cluster.note_bad_sector(node, pages_in(node, block));
+  }
+}
+
+void crash(Cluster& cluster, Node& node) {
+  cluster.world.random().chance(0.6) ? node.lose_power() : node.kill();
+}
+
+}  // namespace
+
 Task<> fail_syncs(Cluster& cluster) {
   Node& node = any_node(cluster);
   co_await awkward_moment(cluster, node);
@@ -133,7 +192,7 @@ Task<> lose_pool_disk(Cluster& cluster) {
 }
 
 // A sector that goes bad the moment it is written looks like a torn write, so this waits a little.
-// A disk gets one bad sector at most, which is what its journal is built to survive.
+// A disk gets one bad sector or block at most, which is what its journal is built to survive.
 Task<> spoil_sector(Cluster& cluster) {
   Random& random = cluster.world.random();
   Node& node = any_node(cluster);
@@ -151,6 +210,63 @@ Task<> spoil_sector(Cluster& cluster) {
                 unreadable ? "is unreadable" : "flips");
   unreadable ? disk.make_unreadable(offset) : disk.flip_bit(offset);
   cluster.note_bad_sector(node, unreadable ? kMostRecordsInSector : 1);
+}
+
+Task<> spoil_block(Cluster& cluster) {
+  Node& node = any_node(cluster);
+  if (node.written_offsets.empty() || std::exchange(node.has_bad_sector, true)) co_return;
+  const uint64_t block = block_of(pick_recent(cluster.world.random(), node.written_offsets));
+  spoil(cluster, node, co_await await_settled(cluster, node, {block}));
+}
+
+// The block that is being appended to needs no time to settle, and excuses no loss at all.
+Task<> spoil_end_of_journal(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  Node& node = any_node(cluster);
+  if (!co_await stays_well(cluster, node)) co_return;
+  co_await awkward_moment(cluster, node);
+  if (!node.serving() || std::exchange(node.has_bad_sector, true)) co_return;
+  const uint64_t block = block_of(random.pick(node.mirrored_offsets.back()));
+  spdlog::debug("fault: the journal's last block, at {} of {}, goes bad", block, node.name());
+  node.computer().disk.spoil(block, kBlockSize, any_damage(random));
+  if (random.chance(0.5)) co_await awkward_moment(cluster, node);
+  crash(cluster, node);
+  node.start();
+}
+
+// The node may refuse to start, and then its operator empties the disk. Until then only the pages
+// in the blocks are excused, so a node that takes the disk for an old or a blank one is caught.
+Task<> spoil_many_blocks(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  Node& node = any_node(cluster);
+  if (node.mirrored_offsets.empty() || std::exchange(node.has_bad_sector, true)) co_return;
+  std::set<uint64_t> blocks;
+  for (uint64_t left = random.between(1, 3); left > 0; --left) {
+    for (const uint64_t copy : pick_recent(random, node.mirrored_offsets))
+      blocks.insert(block_of(copy));
+    blocks.insert(block_of(pick_recent(random, node.written_offsets)));
+  }
+  blocks = co_await await_settled(cluster, node, std::move(blocks));
+  if (blocks.empty()) co_return;
+  if (random.chance(0.3)) blocks.insert({0, kBlockSize});
+  if (random.chance(0.5)) blocks.insert(node.computer().disk.size() - kBlockSize);
+  spoil(cluster, node, blocks);
+  crash(cluster, node);
+
+  node.may_refuse_disk = true;
+  const uint64_t refusals = node.refusals;
+  node.start();
+  for (const Time end = cluster.world.now() + 20s; node.refusals == refusals;) {
+    if (node.serving() || cluster.world.now() > end) break;
+    co_await cluster.world.loop.sleep(10ms);
+  }
+  if (node.refusals == refusals || node.retired()) co_return;
+  rare_path<"sim: an operator empties a disk that its node refuses">();
+  node.kill();
+  node.disk_was_swapped = true;
+  node.computer().disk.restore({});
+  cluster.note_lost_disk(node);
+  node.start();
 }
 
 }  // namespace tierswap::sim

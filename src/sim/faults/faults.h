@@ -29,6 +29,9 @@ Task<> lose_host_disk(Cluster& cluster);
 Task<> lose_pool_disk(Cluster& cluster);
 Task<> lose_disks_in_turn(Cluster& cluster);  // With no other fault beside it.
 Task<> spoil_sector(Cluster& cluster);
+Task<> spoil_block(Cluster& cluster);
+Task<> spoil_end_of_journal(Cluster& cluster);
+Task<> spoil_many_blocks(Cluster& cluster);
 
 // That only make data look lost.
 Task<> misread_local_records(Cluster& cluster);

@@ -28,6 +28,9 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
       {change_quota, 3},
       {change_resident_limit, 2},
       {fail_reads, 2},
+      {spoil_block, 4},
+      {spoil_end_of_journal, 3},
+      {spoil_many_blocks, 2},
       {cut_host_off_for_long, 1},
       {retire_host, 1},
       {retire_pool_node, 1},
@@ -49,7 +52,7 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
 void Storm::rage_and_restore_etcd() {
   std::vector<Fault> faults = faults_;
   for (const Fault fault : {lose_host_disk, lose_host_disk_and_secret, lose_pool_disk,
-                            retire_pool_node, duplicate_host})
+                            spoil_many_blocks, retire_pool_node, duplicate_host})
     std::erase(faults, fault);
   faults.insert(faults.end(), 1 + faults.size() / 4, restore_etcd);
   rage(faults);

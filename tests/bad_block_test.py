@@ -1,0 +1,127 @@
+"""Damage to a node's NVM file: one bad block loses nothing, and worse is refused without a change."""
+
+import os
+import struct
+import unittest
+from contextlib import suppress
+from pathlib import Path
+
+from cluster import Cluster, run, wait_until
+from nbd_client import PAGE, NbdClient
+
+SECTOR = 512
+PAGES = 1024
+
+
+def sectors_of(image):
+    return [image[at:at + SECTOR] for at in range(0, len(image), SECTOR)]
+
+
+def is_sealed(file, frame):
+    """Whether the superblock's last field, the count of durable commits, covers the frame."""
+    image = file.read_bytes()
+    length, = struct.unpack_from("<Q", image, 8)
+    *earlier, durable = image[24:24 + length]
+    while earlier[-1] >= 128:  # A varint, read backwards.
+        durable = durable * 128 + earlier.pop() - 128
+    return durable >= struct.unpack_from("<Q", image, frame + 8)[0]
+
+
+class BadBlocks(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(etcd_nodes=1, host_nvm="64MiB", pool_node_nvm="64MiB"))
+        self.uri = self.cluster.add_vm("vm0")
+        self.file = self.file_of("host/0")
+        self.contents = {}
+        self.write(range(PAGES))
+
+    def file_of(self, name):
+        return max(Path(self.cluster.nodes[name]["data"]).iterdir(), key=lambda file: file.stat().st_size)
+
+    def write(self, pages):
+        with NbdClient(self.uri) as disk:
+            for page in pages:
+                self.contents[page] = os.urandom(PAGE)
+                self.assertEqual(disk.write(page * PAGE, self.contents[page]), 0)
+
+    def write_and_find_frame(self, page):
+        """Returns the offsets of the two copies of a frame that the write added to the journal."""
+        before = sectors_of(self.file.read_bytes())
+        self.write([page])
+        first_seen = {}
+        for number, sector in enumerate(sectors_of(self.file.read_bytes())):
+            if sector != before[number] and not sector.startswith(b"tierswap"):
+                if (number - first_seen.setdefault(sector, number)) * SECTOR >= PAGE:
+                    return first_seen[sector] * SECTOR, number * SECTOR
+        self.fail("the write left no frame with a copy in another block")
+
+    def spoil(self, offset, damage, file=None):
+        with (file or self.file).open("r+b") as disk:
+            disk.seek(offset)
+            disk.write(damage)
+
+    def connect(self):
+        with suppress(OSError):
+            return NbdClient(self.uri)
+
+    def expect_every_page_back(self):
+        self.cluster.restart("host/0")
+        with wait_until(self.connect, self.cluster.logs) as disk:
+            wrong = [page for page, contents in self.contents.items() if disk.read(page * PAGE, PAGE) != contents]
+        self.assertEqual(wrong, [])
+
+    def expect_refusal(self, name):
+        before = self.file_of(name).read_bytes()
+        done = run(*self.cluster.nodes[name]["argv"], check=False, timeout=60)
+        self.assertNotEqual(done.returncode, 0)
+        self.assertRegex(done.stderr, "the NVM is damaged.*empty the data folder.*loses")
+        self.assertTrue(self.file_of(name).read_bytes() == before)
+
+    def test_one_bad_block_of_the_journal_loses_nothing(self):
+        """With etcd down while the pages are written, only the journal knows of them after a reboot."""
+        for reboot, copy, damage in (False, 0, os.urandom(PAGE)), (True, 0, os.urandom(PAGE)), (True, 1, bytes(PAGE)):
+            if reboot:
+                self.cluster.kill("etcd/0")
+            frame = self.write_and_find_frame(0)[copy]
+            self.write(range(1, 64))
+            self.cluster.kill("host/0")
+            self.spoil(frame - frame % PAGE, damage)
+            if reboot:
+                self.cluster.forget_uptime("host/0")
+                self.cluster.restart("etcd/0")
+            self.expect_every_page_back()
+
+    def test_a_host_that_has_lost_both_copies_waits_for_its_operator(self):
+        copies = self.write_and_find_frame(0)
+        # Nothing follows the commit, so only its seal can speak for it.
+        wait_until(lambda: is_sealed(self.file, copies[0]), "the commit to be sealed")
+        self.cluster.kill("host/0")
+        whole = self.file.read_bytes()
+        for frame in copies:
+            self.spoil(frame - frame % PAGE, bytes(PAGE))
+        self.expect_refusal("host/0")
+        self.cluster.forget_uptime("host/0")
+        self.expect_refusal("host/0")
+        self.file.write_bytes(whole)
+        self.expect_every_page_back()
+
+    def test_a_used_disk_without_superblocks_is_not_taken_for_a_blank_one(self):
+        for name in "pool/0", "host/0":
+            self.cluster.kill(name)
+            file = self.file_of(name)
+            for offset in 0, PAGE, file.stat().st_size - PAGE:
+                self.spoil(offset, bytes(PAGE), file)
+            self.expect_refusal(name)
+            self.cluster.wipe(name)
+            self.cluster.restart(name)
+            wait_until(lambda: name not in {problem["node"] for problem in self.cluster.status()["problems"]
+                                            if problem["code"] != "PAGES_LOST"}, self.cluster.logs)
+
+    def test_the_last_superblock_is_enough(self):
+        self.cluster.kill("host/0")
+        self.spoil(0, os.urandom(2 * PAGE))
+        self.expect_every_page_back()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -26,4 +26,4 @@ the same function as on replay, so recovery is no separate code and a read never
 - The log has room for one dump of the state, so a restart resumes a dump and does not begin another. With the
   changes made during it, the room kept is some 3.6 times the table, more than the 2.5 that we reckoned with above.
 - The journal is the one place where a bad sector would cost every local page. Mirroring it would double
-  5% of the tier, so each frame has a parity sector instead.
+  5% of the tier, so each frame had a parity sector instead. That proved too little, and it is now mirrored ([140](140-a-journal-that-survives-a-bad-block.md)).

@@ -146,3 +146,6 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [115 Changed tests, a third time](115-changed-tests-a-third-time.md) | A verdict on each; four were looser than they had to be, and are strict again |
 | [116 A reading of the changes](116-a-reading-of-the-changes.md) | Six findings, one of which lost a page; the sanitizers found nothing in the daemons |
 | [118 The last check](118-the-last-check.md) | 53 scenarios, and real power loss and partitions, gave no wrong page; frees that overlap could stop a memory guest, which is mended and has a scenario |
+| [140 A journal that survives a bad block](140-a-journal-that-survives-a-bad-block.md) | Frames of one sector, stored twice; 1 to 2% more bytes written under load, and twice the room |
+| [141 Telling damage from the end of the log](141-telling-damage-from-the-end-of-the-log.md) | The superblock says how far the log is durable, frames identify themselves, and a blank disk must look blank |
+| [142 Bad data in the last commit](142-bad-data-in-the-last-commit.md) | What can be told from a torn write, and why the rest would take a second sync |

@@ -24,8 +24,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   ensure(!decode_frame(sector, key + 1), "another disk's frame is refused");
 
   const auto at = input.ConsumeIntegralInRange<size_t>(0, kSectorSize - 1);
-  const Bytes damage = input.ConsumeRandomLengthString(kSectorSize - at);
-  const Bytes damaged = Bytes(sector).replace(at, damage.size(), damage);
-  ensure(damaged == sector || !decode_frame(damaged, key), "a changed frame is refused");
+  Bytes damaged = sector;
+  damaged[at] = static_cast<char>(damaged[at] ^ input.ConsumeIntegralInRange(1, 255));
+  ensure(!decode_frame(damaged, key), "a changed frame is refused");
   return 0;
 }

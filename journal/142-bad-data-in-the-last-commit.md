@@ -1,0 +1,33 @@
+# Bad data in the last commit
+
+## The problem
+
+A commit writes its data and its frames under one sync. After a power loss, the last commit's frames may be whole while its data has the wrong checksum.
+If the commit was torn, it was never acknowledged, and must be dropped, so that the earlier contents of its pages come back. If it was acknowledged
+and a block went bad afterwards, it must be kept, so that those pages are errors and not stale.
+
+On a new disk, a block that was never written and a block that was written and then zeroed are the same bytes. No rule that looks only at the disk can get both right.
+
+## Options
+
+| Option | Cost | |
+|---|---|---|
+| Sync the data, then the frames | 257 µs for a commit of one page, against 155 µs (measured with plain `fdatasync`, medians of 1,000) | Exact |
+| A parity block over each commit's data | Up to 4 KiB a commit: 2.4 bytes a byte for a lone writer, against 1.4 (on paper) | Exact for one block |
+| Always keep the commit | None | Every ordinary power loss would turn pages into errors although their acknowledged contents survive |
+| Record a checksum of what the data overwrites | A read before every write (on paper) | Still wrong for zeros |
+| Seal at once after every commit | Twice the syncs for a lone writer (on paper) | Shortens the window, and does not close it |
+| **Use all the evidence that is free** | None | Leaves a window |
+
+The exact options charge every swap-out for a case that needs a power loss within 0.1 s of a node's last commit, and a silent failure of a block of that
+one commit before the node starts again. We did not take them.
+
+The commit is now kept, and only the bad records are errors, if any of these holds:
+
+- It is sealed, which takes 0.1 s.
+- The witness has its mark, which covers every restart without a reboot.
+- Any frame of the next commit reached the disk. Before, the next commit had to be whole.
+- The bad data cannot be read. A power loss leaves sectors old or new, but readable, and devices report most failures as read errors. The node first
+  checks that the device answers at all, and reads again, so that a passing outage does not make it keep a torn commit.
+
+Otherwise it is dropped, and [the promises](../docs/promises.md#not-promised) say so. If a mark outside the disk has reached that commit, the disk then counts as old.

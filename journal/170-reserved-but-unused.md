@@ -1,6 +1,6 @@
 # Reserved, but unused
 
-All figures are from simulation. This replaces the loans of [94](94-who-gets-the-last-room.md) and the journalled spare credit of [23](23-grants-and-extents.md).
+Figures are from simulation unless said otherwise. This replaces the loans of [94](94-who-gets-the-last-room.md) and the journalled spare credit of [23](23-grants-and-extents.md).
 
 ## The problem
 
@@ -12,6 +12,7 @@ reserve the pool between them, one writes, and the other stays idle (`src/sim/re
 | One node of four is lost | 44% | The writer fills its quota, and the first refusal comes above 85% |
 | One node of four was drained | 44% | The same |
 | Both hosts overbook three times | 50% | Above 85% |
+| Real processes: both overbook four times, three nodes of 64 MiB, fio writes to one VM | 51% | 92% |
 
 The cause was one rule: an unused floor was kept from every other host's new data, whether or not the pool could still honour all floors,
 and whether or not the floor guaranteed anything. Random seeds never showed it. The checker counted other hosts' reservations as full, excused every refusal while a node was down, and all hosts
@@ -52,7 +53,7 @@ Each node now keeps back a share in proportion to its room, so that all of them 
 ## The checker
 
 It now also writes while a pool node stays lost, draws clusters in which one host needs little or does not overbook, and counts an unused reservation as full only to a host that overbooks beside one that does not.
-With the old rule planted (`overbooked-floors-lie-idle`), 5,000 seeds passed until hosts were made unequal. Then seed 3 failed.
+With the old rule planted (`overbooked-floors-lie-idle`), 5,000 seeds passed until hosts were made unequal. Then it was caught within a few hundred.
 
 Our first version of that last excuse was wrong: it took the guarantee out of the raw space, and so charged the whole pool's reserve to the small remainder. It blamed 8 of 4,000 seeds. In those that we read, the free space was about what the other host was guaranteed.
 

@@ -42,6 +42,7 @@ Admission::Admission(Machine machine, Tiers tiers, const ShardOptions& options,
       turn_(machine.loop) {
   for (auto& [id, state] : tiers_.index.vms()) open(state);
   scope_.spawn(keep_mirroring());
+  scope_.spawn(keep_erasing_tombstones());
 }
 
 Admission::~Admission() {
@@ -216,6 +217,19 @@ Task<> Admission::keep_mirroring() {
       std::ignore = co_await one_at_a_time(mirror());
     }
     co_await tiers_.loop.sleep(tiers_.loop.jitter(kMirrorRetry));
+  }
+}
+
+// A tombstone is needed until the pool has a catalog that was made after the VM's removal.
+Task<> Admission::keep_erasing_tombstones() {
+  for (;;) {
+    co_await tiers_.loop.sleep(tiers_.loop.jitter(kMirrorEvery * kMirrorRetry));
+    std::set<VmId> removed =
+        (co_await registry_.tombstones(options_.owner)).value_or(std::set<VmId>());
+    std::erase_if(removed, [this](VmId vm) { return tiers_.index.find(vm) != nullptr; });
+    if (removed.empty() || !co_await tiers_.pool.catalog.publish(kNever)) continue;
+    for (const VmId vm : removed)
+      std::ignore = co_await registry_.erase_tombstone(options_.owner, vm);
   }
 }
 

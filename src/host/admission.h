@@ -32,6 +32,7 @@ class Admission {
   void open(VmState& state);
   Task<> keep_mirroring();
   Task<Result<>> mirror();
+  Task<> keep_erasing_tombstones();
 
   Tiers tiers_;
   uint64_t nvm_bytes_;

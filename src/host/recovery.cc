@@ -85,7 +85,30 @@ Task<> Recovery::run() {
 
   wait_.set("the pool, to list its pages after losing its disk");
   co_await adopt_all({catalog.segments().begin(), catalog.segments().end()});
+  co_await account_for_unknown_vms();
   co_await fit_quotas();
+}
+
+// Without a VM's record its pages cannot be served. If the VM was not removed, then etcd has been
+// restored from before it was added, and a later backup could still bring it back.
+Task<> Recovery::account_for_unknown_vms() {
+  for (; !unknown_pages_.empty(); co_await loop_.sleep(loop_.jitter(kRetryPause))) {
+    const auto removed = co_await registry_.tombstones(links_.owner());
+    if (!removed) continue;
+    std::erase_if(unknown_pages_,
+                  [&](const auto& entry) { return removed->contains(entry.first); });
+    if (unknown_pages_.empty() || wait_.take(pb::DISCARD_PAGES)) co_return;
+    uint64_t pages = 0;
+    for (const auto& [vm, count] : unknown_pages_) pages += count;
+    wait_.set(
+        fmt::format(
+            "an operator: it has lost its disk, and the pool holds pages of {} VMs that etcd "
+            "does not list. If etcd has a later backup, restore that and restart this daemon",
+            unknown_pages_.size()),
+        pb::DISCARD_PAGES,
+        fmt::format("The {} of pages of those VMs are deleted. All other pool pages come back.",
+                    format_size(pages * kPageSize)));
+  }
 }
 
 // The registry may hold a lower quota that never came into force, and that the VM has outgrown.
@@ -127,7 +150,7 @@ Task<pb::Catalog> Recovery::find_catalog() {
       const auto has_segments = [](const NodeEvidence& it) {
         return it.reply && it.reply->has_segments();
       };
-      if (wait_.is_applied(pb::DISCARD_PAGES) || std::ranges::none_of(*nodes, has_segments))
+      if (wait_.take(pb::DISCARD_PAGES) || std::ranges::none_of(*nodes, has_segments))
         co_return pb::Catalog();
       wait_.set(
           fmt::format("an operator: it has lost its disk, and its newest list of pool pages may "
@@ -202,7 +225,7 @@ Task<> Recovery::adopt_all(Listed segments) {
     }
     segments = std::move(unread);
     if (!segments.empty()) co_await forget_absent(segments);
-    if (segments.empty() || wait_.is_applied(pb::DISCARD_PAGES)) co_return;
+    if (segments.empty() || wait_.take(pb::DISCARD_PAGES)) co_return;
 
     wait_.set(
         fmt::format("the pool to read {} damaged segments, after losing its disk", segments.size()),
@@ -219,7 +242,11 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
   if (!owners) co_return false;
   for (const auto& [ref, entry] : *owners) {
     VmState* vm = index_.find(ref.vm);
-    if (!vm || !test_bit(listed.current(), entry.place.slot())) continue;
+    if (!test_bit(listed.current(), entry.place.slot())) continue;
+    if (!vm) {
+      ++unknown_pages_[ref.vm];
+      continue;
+    }
     // The refusal log may have added a second slot with the same contents.
     const bool is_placed = vm->table.is_busy(ref.page) || vm->table.get(ref.page).place.is_stored();
     if (!is_placed) stage_.place(*vm, ref.page, entry);

@@ -29,6 +29,7 @@ class Recovery {
   Task<> adopt_all(Listed segments);
   Task<bool> adopt(const pb::Catalog::Segment& listed);
   Task<> forget_absent(Listed& segments);
+  Task<> account_for_unknown_vms();
   Task<> fit_quotas();
 
   Loop& loop_;
@@ -39,6 +40,7 @@ class Recovery {
   Stage& stage_;
   PoolReader reader_;
   StartWait& wait_;
+  std::map<VmId, uint64_t> unknown_pages_;  // Current ones, of VMs that the registry does not list.
 };
 
 }  // namespace tierswap

@@ -82,11 +82,12 @@ struct Shard::Parts {
 // new epoch makes every other copy of the disk an old one, so none begins before that.
 Task<> Shard::Parts::gather_evidence() {
   DiskEvidence evidence(machine, options.owner, index.members());
-  const DiskMark disk = journal.mark();
   const std::optional<DiskMark> witnessed = machine.witness.read();
   const Time began = machine.loop.now();
   for (bool has_warned = false;; co_await evidence.changed().wait_for(kLookEvery)) {
     const bool is_late = machine.loop.now() >= began + kSecondOpinionTime;
+    co_await journal.note_synced(evidence.furthest());
+    const DiskMark disk = journal.mark();
     if (index.standing().recovering() ||
         disk < std::max(evidence.furthest(), witnessed.value_or(disk))) {
       if (!std::exchange(has_warned, true)) {
@@ -96,12 +97,12 @@ Task<> Shard::Parts::gather_evidence() {
       if (evidence.has_registry() && evidence.unreachable_nodes() <= 1) break;
     } else if (evidence.has_registry() && evidence.has_pool_majority()) {
       break;
-    } else if (witnessed || disk == DiskMark{}) {
-      wait.set("etcd, to confirm that its disk is current");
-      if (is_late && (witnessed || evidence.has_registry())) break;
+    } else if (witnessed) {
+      wait.set("etcd and the pool, to confirm that its disk is current");
+      if (is_late) break;
     } else {
       wait.set(
-          fmt::format("{}, to confirm that its disk is current after a reboot",
+          fmt::format("{}, to confirm that its disk is current",
                       evidence.has_registry()        ? "a majority of the pool nodes"
                       : evidence.has_pool_majority() ? "etcd"
                                                      : "etcd and a majority of the pool nodes"),
@@ -242,12 +243,12 @@ Task<Result<>> Shard::start() {
   RetirementWatch retirement(parts_->machine, host_name(host_of(parts_->options.owner)));
   co_await retirement.first_check();
   if (const auto opened = co_await parts_->journal.open(); !opened) co_return opened;
-  parts_->local.claim_extents();
-  parts_->journal.start();
   if (const auto right = co_await parts_->secret_check.run(parts_->wait); !right) {
     co_return right;
   }
   co_await parts_->gather_evidence();
+  parts_->local.claim_extents();
+  parts_->journal.start();
   parts_->connect_to_pool(co_await parts_->begin_epoch());
   co_await parts_->join_pool();
   if (parts_->is_stepping_down) co_await Promise().future();  // The process is about to halt.

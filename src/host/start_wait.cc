@@ -20,6 +20,13 @@ Result<> StartWait::apply(pb::Remedy remedy) {
   return {};
 }
 
+bool StartWait::take(pb::Remedy remedy) {
+  if (!is_applied(remedy)) return false;
+  applied_ = pb::NO_REMEDY;
+  set("its start to go on");
+  return true;
+}
+
 Task<bool> StartWait::unless_applied(pb::Remedy remedy, Task<> work) {
   bool done = false;
   Scope scope;

@@ -16,9 +16,12 @@ class StartWait {
   void set(std::string what, pb::Remedy remedy = pb::NO_REMEDY, std::string cost = {});
   const pb::ShardStatus& status() const { return status_; }
 
-  // The operator's order. It fails unless that remedy is on offer, and then holds for this start.
+  // The operator's order. It fails unless that remedy is on offer, and then holds until it is
+  // taken.
   Result<> apply(pb::Remedy remedy);
   bool is_applied(pb::Remedy remedy) const { return applied_ == remedy; }
+  // For an order that covers only the cost that was stated for it. Returns whether it was given.
+  bool take(pb::Remedy remedy);
 
   // Runs `work` to its end and returns true, or cancels it once the remedy is applied.
   Task<bool> unless_applied(pb::Remedy remedy, Task<> work);

@@ -55,6 +55,9 @@ class Journal {
   // writes nothing, on a disk of another node, size or format, or whose log is beyond repair. Then
   // the owner claims its extents, and calls start().
   Task<Result<>> open();
+  // Before start(): another node has heard that this commit was synced. If the replay dropped it
+  // for bad data, that was damage and not a torn write, so the commit is applied after all.
+  Task<> note_synced(DiskMark mark);
   void claim(ExtentId extent);
   void start();
 
@@ -104,6 +107,7 @@ class Journal {
  private:
   // replay.cc
   Task<Result<std::vector<NvmWrite>>> replay();
+  Task<> finish_replay();
   Task<Result<bool>> is_torn(const pb::Commit& commit, std::vector<NvmWrite>& writes);
   void accept(const FrameLog::Entry& entry);
   void follow_dump(const pb::Commit& commit);
@@ -149,6 +153,7 @@ class Journal {
   std::optional<LogPosition> dump_start_;
   uint64_t most_undumped_ = 0;
   std::optional<LogPosition> whole_dump_start_;  // Of the last that the replay saw to its end.
+  std::optional<FrameLog::Entry> torn_commit_;   // Until start().
   std::vector<ExtentId> last_written_;
   uint64_t written_bytes_ = 0;
   std::function<void()> on_extents_freed_;

@@ -53,15 +53,25 @@ Task<Result<>> Journal::open() {
   std::ranges::move(*last_commit, std::back_inserter(writes));
   auto written = co_await machine_.nvm.persist(superblock_writes(superblock_, kBlockSize));
   if (written && !writes.empty()) written = co_await machine_.nvm.persist(std::move(writes));
-  if (!written) co_return written;
+  if (written) co_await finish_replay();
+  co_return written;
+}
 
+Task<> Journal::note_synced(DiskMark mark) {
+  if (!torn_commit_ ||
+      mark != DiskMark{torn_commit_->commit.incarnation(), torn_commit_->commit.number()})
+    co_return;
+  accept(*std::exchange(torn_commit_, std::nullopt));
+  co_await finish_replay();
+}
+
+Task<> Journal::finish_replay() {
   if (superblock_.durable_commits() < mark_.commits) unsealed_since_ = machine_.loop.now();
   if (dump_start_) rare_path<"journal: a dump is resumed">();
   if (whole_dump_start_ && whole_dump_start_->commit != superblock_.log_start().commit()) {
     rare_path<"journal: a whole dump is found after the log's start">();
     co_await restart_log_at(*whole_dump_start_);
   }
-  co_return {};
 }
 
 // Only reads. Returns the writes that make the last commit durable.
@@ -91,6 +101,7 @@ Task<Result<std::vector<NvmWrite>>> Journal::replay() {
     if (!torn) co_return fail(torn);
     if (*torn) {
       rare_path<"journal: a commit with torn data is dropped">();
+      torn_commit_ = std::move(last);
       co_return {};
     }
   }
@@ -148,6 +159,7 @@ void Journal::follow_dump(const pb::Commit& commit) {
 void Journal::claim(ExtentId extent) { extents_.claim(extent); }
 
 void Journal::start() {
+  torn_commit_.reset();
   for (const ExtentId extent : std::exchange(last_written_, {})) {
     if (extents_.claim(extent)) release(extent);
   }

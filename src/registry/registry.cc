@@ -60,6 +60,7 @@ Task<Result<>> put(KeyValue& etcd, std::string key, std::string value) {
 
 std::string vm_key(const std::string& name) { return "vms/" + name; }
 std::string owned_prefix(OwnerId owner) { return "owned/" + disk_name(owner) + "/"; }
+std::string tombstone_prefix(OwnerId owner) { return "removed/" + disk_name(owner) + "/"; }
 std::string owned_key(const pb::VmSpec& vm) {
   return owned_prefix(OwnerId{vm.owner()}) + vm.name();
 }
@@ -202,7 +203,7 @@ Task<Result<>> Registry::erase_host(uint32_t host) {
     const Result<> erased = co_await erase_vm(vm);
     if (!erased && !failed_with(erased, Code::conflict)) co_return erased;
   }
-  for (const char* folder : {"owned/", "disks/", "refusals/", "secrets/"}) {
+  for (const char* folder : {"owned/", "disks/", "refusals/", "removed/", "secrets/"}) {
     const auto listed = co_await etcd_.list(folder + host_name(host) + "/");
     if (!listed) co_return fail(listed);
     for (const auto& [key, value] : *listed) {
@@ -257,7 +258,24 @@ Task<Result<>> Registry::write_vm(pb::VmSpec vm, bool is_new) {
   });
 }
 
+Task<Result<std::set<VmId>>> Registry::tombstones(OwnerId owner) {
+  const std::string prefix = tombstone_prefix(owner);
+  const auto listed = co_await etcd_.list(prefix);
+  if (!listed) co_return fail(listed);
+  std::set<VmId> vms;
+  for (const auto& [key, name] : *listed)
+    vms.insert(VmId{std::strtoull(&key[prefix.size()], nullptr, 10)});
+  co_return vms;
+}
+
+Task<Result<>> Registry::erase_tombstone(OwnerId owner, VmId vm) {
+  return erase(etcd_, tombstone_prefix(owner) + std::to_string(std::to_underlying(vm)));
+}
+
 Task<Result<>> Registry::erase_vm(pb::VmSpec vm) {
+  const Result<> noted = co_await put(
+      etcd_, tombstone_prefix(OwnerId{vm.owner()}) + std::to_string(vm.id()), vm.name());
+  if (!noted) co_return noted;
   bool name_is_free = true;
   const Result<> erased =
       co_await update(etcd_, vm_key(vm.name()), [&](const Value& present) -> Result<Value> {

@@ -5,6 +5,7 @@
 //   refusals/host/3/0                            see host/pool/refusal_log.h
 //   secrets/host/3/0                             see host/secret_check.h
 //   owned/host/3/0/NAME                          says which of vms/ an owner need look at
+//   removed/host/3/0/ID                          a removed VM whose pages a catalog may still list
 //   retired/host/3  retired/pool/0               written only by an operator, and never erased
 #pragma once
 
@@ -56,6 +57,10 @@ class Registry {
   Task<Result<>> add_vm(pb::VmSpec vm);
   Task<Result<>> put_vm(pb::VmSpec vm);
   Task<Result<>> erase_vm(pb::VmSpec vm);
+  // Erasing a VM leaves a tombstone, so that a recovery can tell it from one that etcd has
+  // forgotten.
+  Task<Result<std::set<VmId>>> tombstones(OwnerId owner);
+  Task<Result<>> erase_tombstone(OwnerId owner, VmId vm);
 
   // Records the check value of a shard's secret, unless one is recorded already. Returns the one
   // that etcd then holds.

@@ -37,7 +37,7 @@ TEST_F(RegistryTest, ErasingSparesALaterVmOfTheSameName) {
   EXPECT_TRUE(world.run(registry.erase_vm(vm("a", 1, /*id=*/1))));
   EXPECT_EQ(count_of(1), 1);
   EXPECT_TRUE(world.run(registry.erase_vm(vm("a", 1, /*id=*/2))));
-  EXPECT_TRUE(world.etcd.keys.empty());
+  for (const auto& [key, value] : world.etcd.keys) EXPECT_TRUE(key.starts_with("removed/")) << key;
 }
 
 TEST_F(RegistryTest, AnOwnerFindsAllItsVmsHoweverTheChangesEnded) {

@@ -25,6 +25,35 @@ TEST(ForgetfulRegistry, ARecoveryWaitsForPoolNodesThatOnlyThePoolRemembers) {
   scene.heal_and_read();
 }
 
+TEST(ForgetfulRegistry, ARecoveryKeepsThePagesOfAVmThatTheRegistryHasForgotten) {
+  Scene scene;
+  scene.host.kill();
+  const auto later_backup = scene.world.etcd.keys;
+  std::erase_if(scene.world.etcd.keys,
+                [](const auto& entry) { return entry.first.starts_with("vms/"); });
+  scene.replace_disk(scene.host);
+  EXPECT_FALSE(scene.host_comes_back());
+  EXPECT_EQ(scene.host.remedy(), pb::DISCARD_PAGES);
+  scene.host.kill();
+  scene.world.etcd.keys = later_backup;
+  scene.heal_and_read();
+}
+
+TEST(ForgetfulRegistry, AVmThatWasRemovedWithoutThePoolIsNotTakenForAForgottenOne) {
+  Scene scene;
+  scene.cut_host_off();
+  scene.node(0).kill();
+  scene.node(1).kill();
+  scene.node(2).kill();
+  scene.host.order_removal(scene.vm().model.spec.name());
+  scene.world.run_for(100s);
+  ASSERT_TRUE(scene.host.tenants.empty());
+  scene.replace_disk(scene.host);
+  scene.heal_and_read();
+  scene.world.run_for(100s);
+  EXPECT_TRUE(scene.world.run(scene.cluster.registry.tombstones(owner_id(0, 0)))->empty());
+}
+
 TEST(ForgetfulRegistry, ANodeThatHasLeftIsNotWaitedFor) {
   Scene scene;
   const auto backup = scene.world.etcd.keys;
@@ -75,6 +104,9 @@ TEST(ForgetfulRegistry, AHostThatStartsAfreshIsNotTakenForItsFormerSelf) {
         scene.host.start();
       });
     };
+    ASSERT_TRUE(
+        scene.world.run_until([&] { return scene.host.remedy() == pb::DISCARD_PAGES; }, 20s));
+    ASSERT_TRUE(scene.host.shard().override_start(pb::DISCARD_PAGES));
     scene.heal();
 
     scene.cluster.order_vm(scene.host, 500, Duty::rest);

@@ -334,6 +334,25 @@ TEST(RecoveryTraps, ABadBitInAnIdleHostsLastWriteCostsOnlyThatPage) {
   scene.heal_and_read();
 }
 
+// The power fails before the disk itself shows that its last commit was synced, but etcd has heard
+// so.
+TEST(RecoveryTraps, ABadBitInACommitThatOthersKnowOfCostsOnlyThatPage) {
+  Scene scene;
+  const PageNo page = scene.pages_where(&Place::is_local).front();
+  ASSERT_TRUE(scene.world.run(scene.write(page)));
+  const Place place = scene.host.shard().place_of(scene.vm().model.id(), page);
+  const DiskMark mark = *scene.host.computer().witness.mark;
+  scene.host.lose_power();
+  ASSERT_TRUE(scene.world.run(scene.cluster.registry.update_disk(
+      scene.host.disk_name(),
+      [mark](pb::DiskRecord& record) { record.set_commits(mark.commits); })));
+  const Extents extents(kMiB, host_extent_bytes(kMiB));
+  scene.host.computer().disk.flip_bit(extents.offset_of(place.extent()) + place.offset());
+  ++scene.host.excuses.rotten_pages;
+  scene.heal_and_read();
+  EXPECT_TRUE(scene.pages_where(&Place::is_lost).empty());
+}
+
 TEST(RecoveryTraps, ACleanerThatCannotReadGivesNothingUp) {
   Scene scene;
   Disk& disk = scene.host.computer().disk;

@@ -34,48 +34,46 @@ target_include_directories(schemas SYSTEM PUBLIC ${generated})
 target_compile_options(schemas PRIVATE -w)
 target_link_libraries(schemas PUBLIC PkgConfig::LIBS)
 
-# Every source under src/ is part of one library, except tests, fuzzers, cli/ and preload/.
-file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/*.cc)
-file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS src/*_test.cc)
-list(FILTER sources EXCLUDE REGEX "_(test|fuzz)\\.cc$")
-set(cli_sources ${sources})
-list(FILTER cli_sources INCLUDE REGEX "/src/cli/")
-list(FILTER sources EXCLUDE REGEX "/src/(cli/|preload/|record/recorder)")
+# A layer is one folder's sources, less its tests and fuzzers, as a library: host/index becomes the
+# target host_index. It may include only the layers that it USES, and those that they use.
+# tools/check-includes reads these calls to enforce that. A PROGRAM is a layer with a main().
+function(layer folder)
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" PROGRAM USES)
+  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cc ${folder}/*.h)
+  list(FILTER sources EXCLUDE REGEX "(/test_[^/]*|_(test|fuzz)\\.(cc|h))$")
+  list(TRANSFORM ARG_USES REPLACE "/" "_")
+  if(ARG_PROGRAM)
+    add_executable(${ARG_PROGRAM} ${sources})
+    target_compile_definitions(${ARG_PROGRAM} PRIVATE TIERSWAP_VERSION="${PROJECT_VERSION}")
+    # With pages of every size coming and going, glibc's allocator took a quarter of a busy shard's time.
+    target_link_libraries(${ARG_PROGRAM} PRIVATE ${ARG_USES} $<$<NOT:$<BOOL:${SANITIZE}>>:jemalloc>)
+    return()
+  endif()
+  string(REPLACE "/" "_" target ${folder})
+  add_library(${target} STATIC ${sources})
+  target_include_directories(${target} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(${target} PUBLIC schemas ${ARG_USES})
+  set_property(GLOBAL APPEND PROPERTY layers ${target})
+endfunction()
 
-add_library(core STATIC ${sources})
-target_include_directories(core PUBLIC src)
-target_link_libraries(core PUBLIC schemas)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+add_subdirectory(src)
+add_subdirectory(lab)
 
-add_executable(tierswap ${cli_sources})
-target_link_libraries(tierswap PRIVATE core)
-if(NOT SANITIZE)
-  # With pages of every size coming and going, glibc's allocator took a quarter of a busy shard's time.
-  target_link_libraries(tierswap PRIVATE jemalloc)
-endif()
-target_compile_definitions(tierswap PRIVATE TIERSWAP_VERSION="${PROJECT_VERSION}")
-
-# What `tierswap run` loads into QEMU. It holds the guest's side of paging, and shows only its hooks.
-add_library(tierswap-preload MODULE src/preload/bounce.cc src/preload/hooks.cc
-  src/preload/syscall_filter.cc src/base/result.cc src/base/size.cc
-  src/guest/daemon_link.cc src/guest/paged_memory.cc
-  src/io/linux/attach.cc src/io/linux/memfd.cc src/io/linux/userfaultfd.cc)
-target_include_directories(tierswap-preload PRIVATE src)
-target_compile_options(tierswap-preload PRIVATE -fvisibility=hidden -fno-sanitize=all)
-target_link_libraries(tierswap-preload PRIVATE fmt -fno-sanitize=all -Wl,--no-undefined)
-add_dependencies(tierswap tierswap-preload)
-
-include(src/record/recorder.cmake)
-
+# Tests and fuzzers lie beside the code, and may use any layer.
+get_property(layers GLOBAL PROPERTY layers)
+file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS src/*_test.cc lab/*_test.cc)
 add_executable(unit_tests EXCLUDE_FROM_ALL ${test_sources})
-target_link_libraries(unit_tests PRIVATE core GTest::gmock GTest::gtest_main)
+target_link_libraries(unit_tests PRIVATE ${layers} GTest::gmock GTest::gtest_main)
 set_source_files_properties(src/daemon/formats_test.cc PROPERTIES
   COMPILE_DEFINITIONS SOURCE_FOLDER="${CMAKE_SOURCE_DIR}")
 
-file(GLOB_RECURSE fuzz_sources CONFIGURE_DEPENDS src/*_fuzz.cc)
+file(GLOB_RECURSE fuzz_sources CONFIGURE_DEPENDS src/*_fuzz.cc lab/*_fuzz.cc)
 add_custom_target(fuzzers)
 foreach(source ${fuzz_sources})
   cmake_path(GET source STEM fuzzer)
   add_executable(${fuzzer} EXCLUDE_FROM_ALL ${source})
-  target_link_libraries(${fuzzer} PRIVATE core -fsanitize=fuzzer)
+  target_link_libraries(${fuzzer} PRIVATE ${layers} -fsanitize=fuzzer)
   add_dependencies(fuzzers ${fuzzer})
 endforeach()

@@ -9,7 +9,7 @@ NINJA := ninja $(if $(JOBS),-j$(JOBS))
 .PHONY: all demo demo-vm test audit fuzz format fingerprints deb clean guest packages guest-packages test-packages
 
 all: $(BUILD)/build.ninja
-	$(NINJA) -C $(BUILD) tierswap
+	$(NINJA) -C $(BUILD) tierswap tierswap-lab
 
 demo: all
 	$(BUILD)/tierswap bench workloads/demo.toml
@@ -19,7 +19,7 @@ demo-vm: all guest
 
 test: all guest $(SANITIZED)/build.ninja
 	$(NINJA) -C $(BUILD) unit_tests
-	$(NINJA) -C $(SANITIZED) tierswap unit_tests fuzzers
+	$(NINJA) -C $(SANITIZED) tierswap tierswap-lab unit_tests fuzzers
 	@BUILD=$(BUILD) tools/run-tests $(ONLY)
 
 audit: all test-packages
@@ -34,7 +34,7 @@ deb: all
 	packaging/make-deb $(BUILD)
 
 format: test-packages
-	find src -name '*.h' -o -name '*.cc' | xargs clang-format-19 -i
+	find src lab -name '*.h' -o -name '*.cc' | xargs clang-format-19 -i
 
 # Records the formats of a version that has just been raised. UNRELEASED=1 also replaces those of
 # a version that no release has had. See docs/formats.md.

@@ -103,7 +103,7 @@ class Watching(OperatorTest):
             self.assertIn(path, self.cluster.command("vm", "show", "busy", form).stdout)
 
     def test_the_runbook_has_every_code(self):
-        for code in re.findall(r'\{\s*"([A-Z_]+)",', (ROOT / "src/cluster/health.cc").read_text()):
+        for code in re.findall(r'\{\s*"([A-Z_]+)",', (ROOT / "src/admin/health.cc").read_text()):
             self.assertIn(f"## {code}\n", (ROOT / "docs/runbook.md").read_text())
 
 

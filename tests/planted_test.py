@@ -34,13 +34,13 @@ def writing_to(command, output):
 
 
 def build(bug, folder):
-    source, changed, program = folder / "bug.cc", folder / "bug.o", folder / "tierswap"
+    source, changed, program = folder / "bug.cc", folder / "bug.o", folder / "tierswap-lab"
     source.write_text(with_bug(bug))
     commands = json.loads((BUILD / "compile_commands.json").read_text())
     compiling = next(entry["command"] for entry in commands if entry["file"].endswith("/" + bug["file"]))
     run(*writing_to(compiling, changed)[:-1], source, "-w", cwd=BUILD)
 
-    steps = run("ninja", "-t", "commands", "-s", "tierswap", cwd=BUILD).stdout.split("&&")
+    steps = run("ninja", "-t", "commands", "-s", "tierswap-lab", cwd=BUILD).stdout.split("&&")
     linker, *arguments = writing_to(next(step for step in steps if " -o " in step), program)
     run(linker, changed, *arguments, cwd=BUILD)
     return program

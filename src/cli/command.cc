@@ -1,6 +1,11 @@
 #include "cli/command.h"
 
 #include <fmt/core.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
 
 #include "base/size.h"
 
@@ -9,6 +14,23 @@ namespace tierswap {
 std::vector<Command::Definition>& Command::all() {
   static std::vector<Definition> definitions;
   return definitions;
+}
+
+int run_commands(CLI::App& program, int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_color_mt("tierswap"));
+  spdlog::set_pattern("%H:%M:%S.%e %^%l%$: %v");
+  spdlog::cfg::load_env_levels();
+
+  program.require_subcommand(0, 1);
+  for (const auto define : Command::all()) define(program);
+  try {
+    program.parse(argc, argv);
+    if (program.get_subcommands().empty()) throw CLI::CallForHelp();
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error);
+  }
+  return 0;
 }
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,

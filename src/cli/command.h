@@ -22,6 +22,10 @@ struct Command {
   static std::vector<Definition>& all();
 };
 
+// All that main() does: parses the arguments, runs the command that they name, and returns its
+// status.
+int run_commands(CLI::App& program, int argc, char** argv);
+
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
                       const std::string& example);
 

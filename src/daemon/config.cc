@@ -4,7 +4,7 @@
 
 #include "base/address.h"
 #include "base/limits.h"
-#include "placement/policy.h"
+#include "host/placement/policy.h"
 
 namespace tierswap {
 namespace {

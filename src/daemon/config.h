@@ -2,7 +2,7 @@
 #pragma once
 
 #include "daemon/settings.h"
-#include "host/shard_options.h"
+#include "host/placement/policy.h"
 #include "io/linux/etcd_gateway.h"
 
 namespace tierswap {
@@ -45,7 +45,7 @@ struct HostConfig : StorageConfig {
   uint64_t dram = 0;
   std::filesystem::path secret;
   std::filesystem::path sockets;
-  std::string policy = ShardOptions().policy;
+  std::string policy = kDefaultPolicy;
   double overbook = 1;
   uint64_t index_memory = 0;
   uint32_t threads = 1;

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "attach/protocol.h"
 #include "base/versions.h"
 #include "format/checksum.h"
 #include "format/frame.h"
@@ -18,8 +19,7 @@
 #include "format/pool.pb.h"
 #include "format/registry.pb.h"
 #include "format/segment.h"
-#include "host/index/place.h"
-#include "io/linux/attach.h"
+#include "host/index/page_location.h"
 #include "journal/superblock.h"
 
 namespace tierswap {

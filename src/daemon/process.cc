@@ -60,4 +60,9 @@ Task<> feed_watchdog(Loop& loop) {
   }
 }
 
+std::filesystem::path program_folder() {
+  std::error_code ignored;
+  return std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path();
+}
+
 }  // namespace tierswap

@@ -4,6 +4,7 @@
 // SIGKILL does, and every start takes the one, well-worn path of recovery.
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -30,5 +31,8 @@ void shield_from_memory_pressure();
 // For systemd, if it is listening.
 void announce_ready(const std::string& name);
 Task<> feed_watchdog(Loop& loop);
+
+// The folder of the running program, which the project's other programs are installed beside.
+std::filesystem::path program_folder();
 
 }  // namespace tierswap

@@ -4,7 +4,7 @@
 
 #include "base/limits.h"
 #include "io/linux/nvm_file.h"
-#include "io/linux/witness_file.h"
+#include "io/linux/rollback_marker_file.h"
 
 namespace tierswap {
 namespace {

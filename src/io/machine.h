@@ -5,7 +5,7 @@
 #include "io/loop.h"
 #include "io/network.h"
 #include "io/nvm.h"
-#include "io/witness.h"
+#include "io/rollback_marker.h"
 
 namespace tierswap {
 

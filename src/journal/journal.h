@@ -17,7 +17,7 @@
 #include "io/signal.h"
 #include "journal/batch.h"
 #include "journal/frame_log.h"
-#include "journal/pacer.h"
+#include "journal/group_commit_delay.h"
 
 namespace tierswap {
 

@@ -2,8 +2,8 @@
 // page's path.
 //
 //   hosts/3  pool/0  disks/host/3/0  vms/NAME    the records of format/registry.proto, as JSON
-//   refusals/host/3/0                            see host/pool/refusal_log.h
-//   secrets/host/3/0                             see host/secret_check.h
+//   refusals/host/3/0                            see host/pool_client/refusal_log.h
+//   secrets/host/3/0                             see host/shard/secret_check.h
 //   owned/host/3/0/NAME                          says which of vms/ an owner need look at
 //   removed/host/3/0/ID                          a removed VM whose pages a catalog may still list
 //   retired/host/3  retired/pool/0               written only by an operator, and never erased
@@ -29,7 +29,7 @@ inline DiskMark mark_in(const pb::DiskRecord& record) {
   return {record.incarnation(), record.commits()};
 }
 
-// Of a pool node's record; see manager/pairings.h.
+// Of a pool node's record; see pool/manager/pairings.h.
 uint64_t handed_over_below(const pb::DiskRecord& record, PoolNodeId partner);
 
 class Registry {

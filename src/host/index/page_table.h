@@ -9,8 +9,8 @@
 #include <bitset>
 #include <map>
 
-#include "host/index/place.h"
-#include "placement/policy.h"
+#include "host/index/page_location.h"
+#include "host/placement/policy.h"
 
 namespace tierswap {
 

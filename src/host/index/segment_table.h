@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "host/index/place.h"
+#include "host/index/page_location.h"
 #include "io/signal.h"
 
 namespace tierswap {

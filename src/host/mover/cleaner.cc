@@ -2,7 +2,7 @@
 
 #include "base/rare_path.h"
 #include "format/plain.h"
-#include "host/mover/breather.h"
+#include "io/yield_budget.h"
 
 namespace tierswap {
 namespace {

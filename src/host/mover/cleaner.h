@@ -3,7 +3,7 @@
 // stay. A damaged record is never moved or given up: the rest of its extent is reused around it.
 #pragma once
 
-#include "host/mover/cargo.h"
+#include "host/mover/move_batch.h"
 #include "host/mover/promoter.h"
 #include "host/mover/victims.h"
 

@@ -1,9 +1,9 @@
 #include "host/mover/compactor.h"
 
 #include "base/rare_path.h"
-#include "host/mover/breather.h"
-#include "host/pool/summary.h"
+#include "host/pool_client/summary.h"
 #include "io/gather.h"
+#include "io/yield_budget.h"
 
 namespace tierswap {
 namespace {

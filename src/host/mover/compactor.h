@@ -2,7 +2,7 @@
 // new one. A segment stays as it is while no node has a good copy of one of its live records.
 #pragma once
 
-#include "host/mover/cargo.h"
+#include "host/mover/move_batch.h"
 #include "host/mover/sources.h"
 
 namespace tierswap {

@@ -1,7 +1,7 @@
 #include "host/mover/promoter.h"
 
 #include "base/rare_path.h"
-#include "host/page_writer.h"
+#include "host/store/page_writer.h"
 
 namespace tierswap {
 namespace {

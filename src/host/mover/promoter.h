@@ -3,7 +3,7 @@
 
 #include <unordered_map>
 
-#include "host/tiers.h"
+#include "host/store/tiers.h"
 
 namespace tierswap {
 

@@ -2,7 +2,7 @@
 
 #include "base/rare_path.h"
 #include "format/segment.h"
-#include "host/footprint.h"
+#include "host/index/footprint.h"
 
 namespace tierswap {
 namespace {

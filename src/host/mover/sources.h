@@ -4,7 +4,7 @@
 // It merges small segments when there are too many for the index, whatever room the pool has.
 #pragma once
 
-#include "host/tiers.h"
+#include "host/store/tiers.h"
 
 namespace tierswap {
 

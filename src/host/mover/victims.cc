@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "host/mover/breather.h"
+#include "io/yield_budget.h"
 
 namespace tierswap {
 namespace {

@@ -2,7 +2,7 @@
 // pool. It looks at a bounded sample, so the work does not grow with the tier.
 #pragma once
 
-#include "host/tiers.h"
+#include "host/store/tiers.h"
 
 namespace tierswap {
 

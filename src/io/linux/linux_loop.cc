@@ -12,7 +12,7 @@
 #include <map>
 #include <thread>
 
-#include "io/linux/vigil.h"
+#include "io/linux/busy_poll_policy.h"
 #include "io/linux/workers.h"
 
 namespace tierswap {

@@ -1,0 +1,16 @@
+# The laboratory: what checks and measures the product. No part of it is linked into a daemon.
+layer(replay USES attach format)
+layer(check USES replay)
+layer(record USES replay)
+layer(sim USES admin host/pager host/shard pool/manager sim/faults)
+layer(sim/faults USES sim)
+layer(sim/scale USES sim)
+layer(bench USES admin bench/faults bench/peers bench/report check)
+layer(bench/faults USES bench)
+layer(bench/peers USES bench)
+layer(bench/report USES bench)
+layer(bench/parts USES bench)
+layer(model USES bench)
+layer(commands PROGRAM tierswap-lab USES bench/parts cli model record sim/scale)
+
+add_subdirectory(record/tool)

@@ -1,0 +1,91 @@
+#include "bench/benchmark.h"
+
+#include <fmt/format.h>
+
+#include "attach/paged_memory.h"
+#include "bench/peers/peers.h"
+#include "bench/run_folder.h"
+
+namespace tierswap {
+namespace {
+
+struct Contender {
+  std::string name;
+  std::unique_ptr<Service> service;
+};
+
+Result<GuestKind> choose_guests(std::optional<GuestKind> wanted, Console& console) {
+  if (wanted == GuestKind::nbd) return GuestKind::nbd;
+  const Result<> allowed = PagedMemory::probe();
+  if (allowed) return GuestKind::memory;
+  if (wanted) return fail(allowed);
+  console.say("Falling back to NBD guests: " + allowed.error().message);
+  return GuestKind::nbd;
+}
+
+Result<Contender> start_tierswap(const ServiceContext& context, const BenchOptions& options,
+                                 Console& console) {
+  const auto kind = choose_guests(options.guests, console);
+  if (!kind) return fail(kind);
+  ClusterPlan plan = context.scenario.cluster;
+  if (plan.overbook == 0) plan.overbook = overbooking_needed(plan, context.guests);
+  if (plan.overbook > 1) {
+    console.say(fmt::format("Overbooking quotas up to {}x, to admit every guest.", plan.overbook));
+  }
+  auto service = start_cluster_service(context, plan, *kind);
+  if (!service) return fail(service);
+  return Contender{
+      fmt::format("tierswap{}, {} guests", plan.policy.empty() ? "" : " " + plan.policy,
+                  kind == GuestKind::nbd ? "NBD" : "memory"),
+      std::move(*service)};
+}
+
+Result<Contender> start_peer(const ServiceContext& context, const BenchOptions& options) {
+  const std::string& name = options.peer;
+  const bool serves_nbd = name == "nbdkit" || name == "qemu-nbd";
+  if (!context.scenario.faults.empty()) {
+    return fail(Code::invalid, "a peer has no nodes to fail; use a scenario without faults");
+  }
+  if (options.guests && serves_nbd != (options.guests == GuestKind::nbd)) {
+    return fail(Code::invalid, name + " cannot serve that kind of guest; leave --guests out");
+  }
+  auto service =
+      serves_nbd ? start_nbd_peer(context, name) : start_kernel_peer(context, name == "zswap");
+  if (!service) return fail(service);
+  return Contender{name, std::move(*service)};
+}
+
+}  // namespace
+
+Result<Report> run_benchmark(const Scenario& scenario, const BenchOptions& options) {
+  Console console;
+  const auto workload = Workload::load(scenario);
+  if (!workload) return fail(workload);
+  const auto folder = RunFolder::create(options.directory);
+  if (!folder) return fail(folder);
+  if (options.keep_data) {
+    (*folder)->keep();
+    console.say("The data and the logs will stay in " + (*folder)->path().string());
+  }
+
+  const ServiceContext context{scenario, workload->guests(), (*folder)->path(),
+                               [&](const std::string& doing) { return console.progress(doing); }};
+  const bool ours = options.peer.empty();
+  const auto contender =
+      ours ? start_tierswap(context, options, console) : start_peer(context, options);
+  if (!contender) return fail(contender);
+
+  GuestProcesses guests(scenario, workload->guests());
+  auto stall = Conductor(scenario, *contender->service, guests, console).run();
+  if (!stall) return fail(stall);
+  guests.stop();
+
+  Report report = compile_report(scenario, guests, contender->service->finish());
+  report.contender = contender->name;
+  report.has_tiers = ours;
+  report.stall = std::move(*stall);
+  if (ours) check_resident_limits(workload->guests(), report);
+  return report;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,170 @@
+#include "bench/cluster_service.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "admin/node_process.h"
+#include "bench/faults/fault_injector.h"
+#include "host/store/backing.h"
+#include "replay/mapped_ram.h"
+
+namespace tierswap {
+namespace {
+
+class ClusterService final : public Service {
+ public:
+  ClusterService(ServiceContext context, ClusterPlan plan, GuestKind kind)
+      : context_(std::move(context)), kind_(kind), plan_(std::move(plan)) {}
+
+  Result<> start() {
+    Result<> done = lay_network();
+    if (done) done = start_nodes();
+    if (done) done = admit_guests();
+    return done ? post_watch() : done;
+  }
+
+  Result<std::unique_ptr<Ram>> attach(const GuestSpec& guest, const Contents& contents,
+                                      Recorder& recorder) const override {
+    return attach_guest(kind_, admission_.sockets[guest.index], guest, contents, recorder);
+  }
+
+  Result<> prepare_for(RunClock::Stage stage) override {
+    const Counters totals = observer_->sample(Observer::kPatiently);
+    if (stage == RunClock::Stage::warming_up) observer_->sample_for(context_.scenario);
+    if (stage == RunClock::Stage::measuring) measured_ = totals;
+    if (stage != RunClock::Stage::verifying) return {};
+    measured_ = totals.since(measured_);
+    return saboteur_->end_all();
+  }
+
+  Result<> tend(const RunClock& clock) override {
+    if (const auto dead = cluster_->reap(); !dead.empty()) {
+      return fail(Code::io, fmt::format("{} has stopped by itself (--keep keeps its log): {}",
+                                        dead[0], last_words(*cluster_->find(dead[0]))));
+    }
+    const Time now = real_now();
+    if (now < clock.origin() || now >= clock.end()) return {};
+    return saboteur_->act(clock.scenario_time(now));
+  }
+
+  ServiceRecord finish() override {
+    ServiceRecord record = observer_->finish();
+    saboteur_->add_to(record);
+    record.measured = measured_;
+    record.admission = admission_.took;
+    record.overbook = plan_.overbook;
+    return record;
+  }
+
+ private:
+  const std::vector<Fault>& faults() const { return context_.scenario.faults; }
+  std::filesystem::path directory() const { return context_.directory / "cluster"; }
+
+  Result<> lay_network() {
+    if (std::ranges::count(faults(), Fault::Kind::cut, &Fault::kind) == 0) return {};
+    auto board = Switchboard::create(node_names(plan_));
+    if (!board) return fail(board);
+    switchboard_ = std::make_unique<Switchboard>(std::move(*board));
+    plan_.ip_of = [this](const std::string& node) { return switchboard_->ip_of(node); };
+    return {};
+  }
+
+  Result<> start_nodes() {
+    const auto enter_network = [this](const LocalNode& node) {
+      if (switchboard_) switchboard_->enter(node.name);
+    };
+    auto cluster = LocalCluster::start(directory(), plan_, {context_.progress, enter_network});
+    if (!cluster) return fail(cluster);
+    cluster_ = std::move(*cluster);
+    auto admin = Admin::open(directory());
+    if (!admin) return fail(admin);
+    admin_ = std::move(*admin);
+    return {};
+  }
+
+  Result<> admit_guests() {
+    context_.progress(fmt::format("admitting {} VMs", context_.guests.size()));
+    auto admitted = admit(*admin_, context_.guests);
+    if (!admitted) return fail(admitted);
+    admission_ = std::move(*admitted);
+    return {};
+  }
+
+  Result<> post_watch() {
+    observer_ = std::make_unique<Observer>(*admin_);
+    for (const LocalNode& node : cluster_->nodes()) observer_->set_process(node.name, node.pid);
+    saboteur_ = std::make_unique<Saboteur>(faults(), *cluster_, *observer_, switchboard_.get(),
+                                           context_.directory);
+    return saboteur_->prepare();
+  }
+
+  const ServiceContext context_;
+  const GuestKind kind_;
+  ClusterPlan plan_;
+
+  std::unique_ptr<Switchboard> switchboard_;
+  std::unique_ptr<LocalCluster> cluster_;
+  std::unique_ptr<Admin> admin_;
+  std::unique_ptr<Observer> observer_;
+  std::unique_ptr<Saboteur> saboteur_;
+
+  Admission admission_;
+  Counters measured_;  // While measuring, the totals at its start.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Service>> start_cluster_service(const ServiceContext& context,
+                                                       const ClusterPlan& plan, GuestKind kind) {
+  auto service = std::make_unique<ClusterService>(context, plan, kind);
+  if (const auto started = service->start(); !started) return fail(started);
+  return service;
+}
+
+Result<Admission> admit(Admin& admin, const std::vector<GuestSpec>& guests) {
+  const Time began = real_now();
+  std::vector<pb::VmSockets> sockets;
+  std::vector<NewVm> vms;
+  for (const GuestSpec& guest : guests) {
+    vms.push_back({guest.name(), guest.host, guest.group->memory, guest.group->quota});
+  }
+  for (const Result<pb::VmSockets>& added : admin.add_vms(vms)) {
+    if (!added) {
+      return fail(added.error().code, fmt::format("cannot admit {}: {}", vms[sockets.size()].name,
+                                                  added.error().message));
+    }
+    sockets.push_back(*added);
+  }
+  return Admission{std::move(sockets), real_now() - began};
+}
+
+Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& sockets,
+                                          const GuestSpec& guest, const Contents& contents,
+                                          Recorder& recorder) {
+  if (kind == GuestKind::nbd) {
+    return attach_disk(nbd_uri(guest.name(), sockets.nbd()), guest, contents, recorder);
+  }
+  return make_paged_ram({.socket = sockets.memory(),
+                         .bytes = guest.group->memory,
+                         .resident_bytes = guest.group->resident,
+                         .share_accessed_bits = guest.group->accessed_bits},
+                        recorder);
+}
+
+double overbooking_needed(const ClusterPlan& plan, const std::vector<GuestSpec>& guests) {
+  // The pool keeps room for repair, and its nodes do not fill evenly.
+  const uint64_t grantable = plan.pool_nodes * plan.pool_node_nvm / 2 * 3 / 4;
+  std::vector<Footprint> hosts(plan.hosts);
+  for (const GuestSpec& guest : guests) {
+    hosts[guest.host] += Footprint::of_vm(guest.group->memory, guest.group->quota);
+  }
+  for (int tenths = 10;; tenths += 1 + tenths / 50) {
+    const double overbook = tenths / 10.0;
+    uint64_t backing = 0;
+    for (const Footprint& vms : hosts) backing += pool_backing(vms, plan.host_nvm, overbook);
+    if (backing <= grantable) return overbook;
+  }
+}
+
+}  // namespace tierswap

@@ -1,0 +1,89 @@
+// A finished run's figures, and the three forms in which they are shown.
+#pragma once
+
+#include <optional>
+
+#include "bench/run_controller.h"
+
+namespace tierswap {
+
+struct GuestReport {
+  uint32_t host = 0;
+  uint32_t group = 0;
+  Duration wall_time{};  // Zero if none of it was measured.
+  double stall = 0;
+  double pace = 0;  // Trace replayed against the wall time that was not stalled; 1 if it kept up.
+  Histogram faults;
+  uint64_t peak_resident_bytes = 0;
+};
+
+// Several guests' figures together.
+struct GroupReport {
+  std::string label;
+  uint32_t guests = 0;
+  double mean_stall = 0;
+  double worst_stall = 0;
+  Histogram faults;
+};
+
+// What guests and status showed of one fault. Times after it count from its end; one that is
+// missing never came, or does not apply.
+struct FaultReport {
+  Fault fault;
+  Duration began{};  // In scenario time.
+  Duration lasted{};
+  Duration
+      longest_wait{};  // Of those open at any time from its start to two seconds after its end.
+  Duration resumed_after{};  // When the last wait that it left open was over.
+  std::optional<Duration> serving_after;
+  std::optional<Duration> two_copies_after;
+  uint64_t refused = 0;
+};
+
+struct Report {
+  std::string scenario;
+  std::string contender;  // Such as "tierswap, memory guests".
+  bool has_tiers = false;
+  Duration measured_from{};  // Since the start, as on the charts.
+  Duration measured_for{};
+
+  std::vector<GuestReport> guests;
+  std::vector<GroupReport> groups;
+  GroupReport all;
+  Histogram swap_outs;
+  ServiceRecord service;
+  uint64_t dirty_bytes = 0;
+
+  uint64_t wrong = 0;
+  uint64_t lost = 0;  // With a copy that should have survived, or never verified.
+  uint64_t lost_with_disk = 0;
+  uint64_t refused = 0;
+  uint64_t refused_unmeasured = 0;  // In the warm-up or the final check.
+  uint64_t swap_ins_judged = 0;     // From the record of events.
+  std::vector<std::string> broken_promises;
+
+  Time origin;
+  std::vector<StallSample> stall;
+  std::vector<FaultReport> faults;
+
+  uint64_t count(Counters::Count which) const { return service.measured.counts[which]; }
+  uint64_t moved_bytes() const { return count(Counters::demoted) + count(Counters::promoted); }
+};
+
+inline constexpr std::array kTierNames{"dram", "local", "pool"};
+
+// The guests must have been stopped.
+Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
+                      ServiceRecord service);
+void check_resident_limits(const std::vector<GuestSpec>& guests, Report& report);
+FaultReport report_fault(const AppliedFault& applied, const GuestProcesses& guests,
+                         const ServiceRecord& service);
+
+// NVM bytes written, by cause. They add up to all that was written.
+std::vector<std::pair<std::string, uint64_t>> writes_by_cause(const Report& report);
+
+std::string as_text(const Report& report);
+std::string as_json(const Report& report);
+std::string as_html(const Report& report);
+
+}  // namespace tierswap

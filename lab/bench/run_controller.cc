@@ -1,0 +1,153 @@
+#include "bench/run_controller.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kTick = 5ms;
+constexpr Duration kSampleInterval = 250ms;
+// Guests that get nowhere for this long, beyond any fault, have hung.
+constexpr Duration kPatience = 60s;
+
+using Phase = Tally::Phase;
+using Stage = RunClock::Stage;
+
+}  // namespace
+
+Conductor::Conductor(const Scenario& scenario, Service& service, GuestProcesses& guests,
+                     Console& console)
+    : scenario_(scenario),
+      service_(service),
+      guests_(guests),
+      console_(console),
+      clock_(guests.clock()),
+      waited_(guests.specs().size()) {}
+
+Result<std::vector<StallSample>> Conductor::run() {
+  const auto unattached = [](const GuestSpec& /*guest*/, Phase phase) {
+    return phase < Phase::ready;
+  };
+  const auto cold = [&](const GuestSpec& guest, Phase phase) {
+    return phase < Phase::warmed && guest.replay.holds_up(scenario_.warmup);
+  };
+  const auto unverified = [](const GuestSpec& /*guest*/, Phase phase) {
+    return phase < Phase::verified;
+  };
+  Result<> done = start_guests();
+  if (done) done = require_guests("attaching", unattached);
+  if (done) done = hand_over_guests();
+  if (done) done = enter(Stage::warming_up);
+  if (done) done = run_until(scenario_.warmup);
+  if (done) done = require_guests("warming", cold);
+  if (done) done = enter(Stage::measuring);
+  if (done) done = run_until(scenario_.duration);
+  if (done) done = enter(Stage::verifying);
+  if (!done) return fail(done);
+  if (const auto ended = await_guests("checking every page", unverified); !ended)
+    return fail(ended);
+  if (const auto healthy = guests_.check_health(); !healthy) return fail(healthy);
+  return std::move(stall_);
+}
+
+Result<> Conductor::start_guests() {
+  for (const GuestSpec& guest : guests_.specs()) {
+    if (!console_.progress("starting " + guest.name())) return interrupted();
+    if (auto forked = guests_.fork(guest, service_); !forked) return forked;
+  }
+  return {};
+}
+
+Result<> Conductor::hand_over_guests() {
+  Result<> adopted = guests_.check_health();
+  for (const GuestSpec& guest : guests_.specs()) {
+    if (adopted) adopted = service_.adopt(guest, guests_.process(guest));
+  }
+  return adopted;
+}
+
+Result<> Conductor::enter(Stage stage) {
+  Result<> prepared = service_.prepare_for(stage);
+  if (prepared) clock_.enter(stage);
+  return prepared;
+}
+
+Result<> Conductor::run_until(Duration scenario_time) {
+  Result<> ticked;
+  for (Duration time; ticked && (time = clock_.scenario_time(real_now())) < scenario_time;) {
+    const StallSample last = stall_.empty() ? StallSample{} : stall_.back();
+    ticked =
+        tick(fmt::format("{:.0f} of {:.0f} s{}: stall {:.2f}%, worst guest {:.2f}%", seconds(time),
+                         seconds(scenario_.duration), time < scenario_.warmup ? " (warm-up)" : "",
+                         100 * last.mean, 100 * last.worst));
+  }
+  return ticked;
+}
+
+// False if some have hung.
+Result<bool> Conductor::await_guests(const std::string& doing, const Holdout& holds_out) {
+  Duration patience = kPatience;
+  for (const Fault& fault : scenario_.faults)
+    patience = std::max(patience, kPatience + fault.lasts);
+
+  uint64_t last_accesses = 0;
+  for (Time moved_at = real_now(); real_now() < moved_at + patience;) {
+    uint64_t holdouts = 0;
+    uint64_t accesses = 0;
+    for (const GuestSpec& guest : guests_.specs()) {
+      const Tally& tally = guests_.tally(guest);
+      if (!holds_out(guest, tally.phase)) continue;
+      ++holdouts;
+      accesses += 1 + tally.accesses;
+    }
+    if (holdouts == 0) return true;
+    if (std::exchange(last_accesses, accesses) != accesses) moved_at = real_now();
+    if (const auto ticked = tick(fmt::format("{}: {} guests to go", doing, holdouts)); !ticked) {
+      return fail(ticked);
+    }
+  }
+  return false;
+}
+
+Result<> Conductor::require_guests(const std::string& doing, const Holdout& holds_out) {
+  const auto done = await_guests(doing, holds_out);
+  if (!done) return fail(done);
+  if (*done) return {};
+  return fail(Code::unreachable,
+              fmt::format("guests have hung while {}; do the tiers have room for them?", doing));
+}
+
+Result<> Conductor::tick(const std::string& doing) {
+  if (!console_.progress(doing)) return interrupted();
+  if (auto tended = service_.tend(clock_); !tended) return tended;
+  if (const Time now = real_now(); now >= sampled_at_ + kSampleInterval) {
+    sample_stall(now);
+    if (auto healthy = guests_.check_health(); !healthy) return healthy;
+  }
+  std::this_thread::sleep_for(kTick);
+  return {};
+}
+
+void Conductor::sample_stall(Time now) {
+  const Duration interval = now - std::exchange(sampled_at_, now);
+  if (now < clock_.origin() || now > clock_.end()) return;
+  StallSample sample{.time = now};
+  double running = 0;
+  for (const GuestSpec& guest : guests_.specs()) {
+    const Tally& tally = guests_.tally(guest);
+    if (tally.started.load() > now || tally.phase > Phase::verified) continue;
+    const Duration finished_waits = tally.waited;
+    const Duration waited = finished_waits + (now - std::min(now, tally.access_began.load()));
+    const Duration more = std::clamp<Duration>(waited - waited_[guest.index], 0s, interval);
+    waited_[guest.index] += more;
+    sample.mean += seconds(more) / seconds(interval);
+    sample.worst = std::max(sample.worst, seconds(more) / seconds(interval));
+    ++running;
+  }
+  sample.mean /= std::max(running, 1.0);
+  stall_.push_back(sample);
+}
+
+}  // namespace tierswap

@@ -1,0 +1,59 @@
+// A benchmark as its TOML file describes it. workloads/README.md explains the keys.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "admin/plan.h"
+#include "base/result.h"
+
+namespace tierswap {
+
+struct GuestGroup {
+  std::vector<uint32_t> hosts;
+  uint32_t per_host = 1;
+  std::filesystem::path trace;
+  std::filesystem::path contents;  // Empty for incompressible pages.
+  uint64_t memory = 0;
+  uint64_t resident = 0;
+  uint64_t quota = 0;
+  Duration start{};
+  Duration stagger{};
+  double speed = 1;
+  bool loop = false;
+  bool warm = false;
+  bool accessed_bits = true;
+};
+
+struct Fault {
+  enum class Kind : uint8_t { kill, pause, cut, wipe, rollback };
+
+  Kind kind{};
+  std::string target;              // As written.
+  std::vector<std::string> nodes;  // The processes that it means.
+  Duration at{};
+  Duration lasts{};
+
+  bool loses_disk() const { return kind == Kind::wipe || kind == Kind::rollback; }
+  bool kills() const { return kind == Kind::kill || loses_disk(); }
+};
+
+std::string_view name_of(Fault::Kind kind);
+
+struct Scenario {
+  std::string name;
+  uint64_t seed = 1;
+  Duration duration{};
+  Duration warmup{};
+  ClusterPlan cluster;  // Its `overbook` is zero unless the file sets it.
+  std::vector<GuestGroup> groups;
+  std::vector<Fault> faults;
+};
+
+// An error names the file and the line, and says what to change.
+Result<Scenario> load_scenario(const std::filesystem::path& path);
+
+// "host/0", ..., "pool/0", ..., "etcd/0", ...
+std::vector<std::string> node_names(const ClusterPlan& plan);
+
+}  // namespace tierswap

@@ -1,0 +1,141 @@
+#include <fmt/core.h>
+
+#include <fstream>
+
+#include "bench/benchmark.h"
+#include "bench/parts/merge.h"
+#include "bench/parts/part.h"
+#include "bench/primitives.h"
+#include "cli/command.h"
+#include "host/placement/policy.h"
+#include "io/linux/fd.h"
+
+namespace tierswap {
+namespace {
+
+struct Arguments {
+  std::string scenario;
+  std::string json;
+  std::string html;
+  std::string guests;
+  std::string policy;
+  bool floor = false;
+  BenchOptions options;
+  PartOptions part;
+  std::vector<std::string> records;
+};
+
+// Finds out before a long run, not after it.
+Result<> check_writable(const std::string& path) {
+  const std::filesystem::path folder =
+      std::filesystem::absolute(path.empty() ? "." : path).parent_path();
+  if (path.empty() || access(path.c_str(), W_OK) == 0 || access(folder.c_str(), W_OK) == 0)
+    return {};
+  return fail_errno("cannot write " + path);
+}
+
+Result<> save(const std::string& path, auto render, const auto& figures) {
+  if (path.empty() || (std::ofstream(path) << render(figures) << std::flush)) return {};
+  return fail_errno("cannot write " + path);
+}
+
+Result<> publish(const Report& report, const Arguments& arguments) {
+  fmt::print("{}", as_text(report));
+  std::fflush(stdout);
+  Result<> saved = save(arguments.json, as_json, report);
+  if (saved) saved = save(arguments.html, as_html, report);
+  if (report.broken_promises.empty()) return saved;
+  return fail(Code::corrupt, "a promise was broken: " + report.broken_promises[0]);
+}
+
+Result<> bench_floor(const Arguments& arguments) {
+  const std::filesystem::path folder = arguments.options.directory;
+  const std::vector<FloorRow> rows = measure_floor(folder.empty() ? "/var/tmp" : folder);
+  fmt::print("{}", floor_table(rows));
+  return save(arguments.json, floor_json, rows);
+}
+
+Result<> bench(Arguments arguments) {
+  if (arguments.floor) return bench_floor(arguments);
+  if (arguments.scenario.empty()) {
+    return fail(Code::invalid, "name a scenario, such as workloads/smoke.toml, or give --floor");
+  }
+  if (!arguments.policy.empty() && make_policy(arguments.policy) == nullptr) {
+    return fail(Code::invalid,
+                "there is no policy " + arguments.policy + "; use " + policy_names());
+  }
+  if (!arguments.guests.empty()) {
+    arguments.options.guests = arguments.guests == "nbd" ? GuestKind::nbd : GuestKind::memory;
+  }
+  for (const std::string& output :
+       {arguments.json, arguments.html, arguments.part.record.string()}) {
+    if (auto writable = check_writable(output); !writable) return writable;
+  }
+  auto scenario = load_scenario(arguments.scenario);
+  if (!scenario) return fail(scenario);
+  scenario->cluster.policy = arguments.policy;
+  if (!arguments.part.name.empty()) {
+    return run_part(*scenario, arguments.part,
+                    arguments.options.guests.value_or(GuestKind::memory));
+  }
+  const auto report = arguments.records.empty() ? run_benchmark(*scenario, arguments.options)
+                                                : merge_parts(*scenario, arguments.records);
+  return report ? publish(*report, arguments) : fail(report);
+}
+
+void add_part_options(CLI::App& command, Arguments& arguments) {
+  const auto add = [&](const char* name, auto& place, const char* type, const char* help) {
+    return command.add_option(name, place, help)->type_name(type)->group("Across machines");
+  };
+  const auto ends_in_zst = [](const std::string& file) {
+    return file.ends_with(".zst") ? "" : "the name must end in .zst";
+  };
+  PartOptions& options = arguments.part;
+  auto* part = add("--part", options.name, "NAME", "Play this machine's part: host/N, or pool");
+  for (auto* needed :
+       {add("--cluster", options.cluster, "DIR", "The folder that `init --scenario` made"),
+        add("--start-at", options.start_at, "SECONDS", "The Unix time at which every part starts"),
+        add("--record", options.record, "FILE.zst", "Write what the part saw here")
+            ->check(ends_in_zst)}) {
+    part->needs(needed->needs(part));
+  }
+  add("--ledger", options.ledger, "DIR", "Keep histories here, to check them after a crash")
+      ->needs(part);
+  add("--merge", arguments.records, "FILE.zst", "Report on the records of all the parts")
+      ->excludes(part);
+}
+
+const Command kBench([](CLI::App& program) {
+  CLI::App& command =
+      add_command(program, "bench", "Runs a scenario's guests and faults, and checks every page",
+                  "tierswap bench workloads/steady.toml --json steady.json --html steady.html");
+  auto arguments = std::make_shared<Arguments>();
+  auto* scenario =
+      command.add_option("scenario", arguments->scenario, "A TOML file; see workloads/README.md")
+          ->type_name("FILE");
+  command
+      .add_flag("--floor", arguments->floor,
+                "Time this machine's bare fault, sync and round trip instead")
+      ->excludes(scenario);
+  command.add_option("--json", arguments->json, "Write the figures here")->type_name("FILE");
+  command.add_option("--html", arguments->html, "Write a page of charts here")->type_name("FILE");
+  command
+      .add_option("--guests", arguments->guests, "Default: memory, where userfaultfd is allowed")
+      ->check(CLI::IsMember({"memory", "nbd"}));
+  auto* policy =
+      command.add_option("--policy", arguments->policy, policy_names() + "; heat by default");
+  command
+      .add_option("--peer", arguments->options.peer,
+                  "Run this in tierswap's place. linux and zswap need root, and change the "
+                  "machine's swap settings while they run")
+      ->check(CLI::IsMember({"nbdkit", "qemu-nbd", "linux", "zswap"}))
+      ->excludes(policy);
+  command.add_option("--dir", arguments->options.directory, "Put the data under this folder")
+      ->type_name("DIR");
+  command.add_flag("--keep", arguments->options.keep_data, "Leave the data and the nodes' logs");
+  add_part_options(command, *arguments);
+  on_run(command, [arguments] { return bench(*arguments); });
+});
+
+}  // namespace
+}  // namespace tierswap

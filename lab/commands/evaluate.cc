@@ -1,0 +1,42 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "model/evaluation.h"
+
+namespace tierswap {
+namespace {
+
+struct Options {
+  std::string scenario;
+  std::vector<std::string> policies{"naive", "heat", std::string(kOptimum)};
+  bool no_accessed_bits = false;
+};
+
+Result<> run(const Options& options) {
+  auto scenario = load_scenario(options.scenario);
+  if (!scenario) return fail(scenario);
+  if (options.no_accessed_bits) {
+    for (GuestGroup& group : scenario->groups) group.accessed_bits = false;
+  }
+  const auto evaluations = evaluate(*scenario, options.policies);
+  if (!evaluations) return fail(evaluations);
+  fmt::print("{}", describe(*scenario, *evaluations));
+  return {};
+}
+
+const Command kEvaluate([](CLI::App& program) {
+  CLI::App& command =
+      add_command(program, "evaluate", "Compares placement policies on a model, with no cluster",
+                  "tierswap evaluate workloads/steady.toml");
+  auto options = std::make_shared<Options>();
+  command.add_option("scenario", options->scenario, "A scenario, as for bench")->required();
+  command.add_option("--policy", options->policies, "Which to compare")
+      ->delimiter(',')
+      ->capture_default_str();
+  command.add_flag("--no-accessed-bits", options->no_accessed_bits,
+                   "Guests share no accessed bits");
+  on_run(command, [options] { return run(*options); });
+});
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,96 @@
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <set>
+#include <thread>
+
+#include "cli/command.h"
+#include "commands/sim_storm.h"
+#include "sim/seeds.h"
+
+namespace tierswap {
+namespace {
+
+// So many seeds are enough to reach every rare path.
+constexpr uint64_t kSeedsForCoverage = 10000;
+
+struct Options {
+  std::string seeds = "1..1000";
+  uint32_t jobs = std::thread::hardware_concurrency();
+  int verbosity = 0;
+  bool keep_going = false;
+  bool show_paths = false;
+};
+
+struct Tally {
+  void add(const sim::SeedOutcome& outcome) {
+    ++runs;
+    fingerprint += outcome.fingerprint;
+    for (const auto& [name, count] : outcome.rare_paths) seeds_by_path[name] += count > 0;
+    if (outcome.failure.empty()) return;
+    fmt::print("seed {}: {}\n", outcome.seed, outcome.failure);
+    std::fflush(stdout);
+    failed.insert(outcome.seed);
+  }
+
+  uint64_t runs = 0;
+  uint64_t fingerprint = 0;
+  std::set<uint64_t> failed;
+  std::map<std::string_view, uint64_t> seeds_by_path;
+};
+
+Result<> judge(const Tally& tally, const Options& options) {
+  std::string unreached;
+  for (const auto& [name, seeds] : tally.seeds_by_path) {
+    if (options.show_paths) fmt::print("{:8} seeds  {}\n", seeds, name);
+    if (seeds == 0) unreached += fmt::format("\n  {}", name);
+  }
+  if (!tally.failed.empty()) {
+    return fail(Code::corrupt,
+                fmt::format("{} of {} seeds failed; replay one with: tierswap sim --seeds {} -v",
+                            tally.failed.size(), tally.runs, *tally.failed.begin()));
+  }
+  if (tally.runs >= kSeedsForCoverage && !unreached.empty()) {
+    return fail(Code::not_found, "no seed reached these rare paths:" + unreached);
+  }
+  fmt::print("{} seeds passed; fingerprint {:016x}\n", tally.runs, tally.fingerprint);
+  return {};
+}
+
+Result<> simulate(const Options& options) {
+  const auto seeds = sim::SeedRange::parse(options.seeds);
+  if (!seeds) return fail(seeds);
+  Tally tally;
+  if (options.verbosity > 0) {
+    if (seeds->count() > 1)
+      return fail(Code::invalid, "a verbose run is of one seed; name just one");
+    spdlog::set_level(options.verbosity > 1 ? spdlog::level::trace : spdlog::level::debug);
+    tally.add({.seed = seeds->first, .fingerprint = sim::run_seed(seeds->first)});
+    return judge(tally, options);
+  }
+  sim::run_seeds(*seeds, options.jobs, [&](const sim::SeedOutcome& outcome) {
+    tally.add(outcome);
+    if (isatty(STDERR_FILENO)) fmt::print(stderr, "{} of {} seeds\r", tally.runs, seeds->count());
+    return tally.failed.empty() || options.keep_going;
+  });
+  return judge(tally, options);
+}
+
+const Command kSim([](CLI::App& program) {
+  CLI::App& command =
+      add_command(program, "sim", "Check the promises in simulated clusters, under faults",
+                  "tierswap sim --seeds 1..1000");
+  auto options = std::make_shared<Options>();
+  command.add_option("--seeds", options->seeds, "FIRST..LAST, or one seed")->capture_default_str();
+  command.add_option("--jobs", options->jobs, "Seeds to run at once; by default one for each core")
+      ->check(CLI::Range(1, 1024));
+  command.add_flag("-v,--verbose", options->verbosity,
+                   "Tell one seed's story; twice for every request");
+  command.add_flag("--keep-going", options->keep_going, "Do not stop at the first failure");
+  command.add_flag("--paths", options->show_paths, "Show how many seeds reached each rare path");
+  const CLI::App& storm = add_storm_command(command);
+  on_run(command, [options, &storm] { return storm.parsed() ? Result<>() : simulate(*options); });
+});
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,28 @@
+// Judges policies on a scenario's memory guests in seconds, on a model, beside the offline optimum.
+// It counts faults and puts a fixed price on each; queues, syncs and failures are not modelled.
+#pragma once
+
+#include <string>
+
+#include "bench/scenario.h"
+#include "model/model_host.h"
+
+namespace tierswap {
+
+// Belady's rule in each guest and in each tier, with no prefetching.
+inline constexpr std::string_view kOptimum = "optimum";
+
+struct Evaluation {
+  std::string policy;
+  Score total;
+  std::vector<Score> groups;
+  double mean_stall = 0;
+  double worst_stall = 0;
+};
+
+Result<std::vector<Evaluation>> evaluate(const Scenario& scenario,
+                                         const std::vector<std::string>& policies);
+
+std::string describe(const Scenario& scenario, const std::vector<Evaluation>& evaluations);
+
+}  // namespace tierswap

@@ -1,0 +1,200 @@
+#include "model/model_guest.h"
+
+#include <deque>
+#include <queue>
+
+#include "base/result.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kFaultTime = 20us;
+constexpr Duration kPrefetchDelay = 100us;
+constexpr Duration kPrefetchTimePerPage = 4us;
+
+// Logs a guest's swaps, and knows which of them need a read or a write.
+class Memory {
+ public:
+  explicit Memory(uint32_t pages) : pages_(pages) {}
+
+  bool holds(PageNo page) const { return pages_[page].resident; }
+  uint32_t held() const { return held_; }
+  SwapLog take_log() { return std::move(log_); }
+
+  void bring_in(PageNo page, bool demanded, Duration time) {
+    if (pages_[page].has_data) {
+      log_.push_back({time, page, demanded ? Swap::Kind::demand : Swap::Kind::prefetch});
+    } else if (demanded) {
+      log_.push_back({time, page, Swap::Kind::first_touch});
+    }
+    pages_[page].resident = true;
+    ++held_;
+  }
+
+  void store(PageNo page) { pages_[page] = {.resident = true, .has_data = true, .changed = true}; }
+
+  void evict(PageNo page, Duration time) {
+    Page& state = pages_[page];
+    const auto kind = state.changed ? Swap::Kind::out_changed : Swap::Kind::out_unchanged;
+    if (state.has_data) log_.push_back({time, page, kind});
+    state = {.has_data = state.has_data};
+    --held_;
+  }
+
+  void free(PageNo page, Duration time) {
+    if (pages_[page].has_data) log_.push_back({time, page, Swap::Kind::free});
+    if (holds(page)) --held_;
+    pages_[page] = {};
+  }
+
+ private:
+  struct Page {
+    bool resident = false;
+    bool has_data = false;
+    bool changed = false;
+  };
+
+  std::vector<Page> pages_;
+  uint32_t held_ = 0;
+  SwapLog log_;
+};
+
+class ModelGuest final : AccessBits {
+ public:
+  ModelGuest(const Script& script, Policy& policy, bool accessed_bits)
+      : limit_(script.resident_limit),
+        memory_(script.pages),
+        accessed_(script.pages),
+        loading_(script.pages),
+        resident_(policy.make_resident_set(script.pages, accessed_bits ? this : nullptr)),
+        prefetcher_(policy.make_prefetcher(script.pages, resident_.get())) {}
+
+  void perform(const Access& access) {
+    script_time_ = access.time;
+    const Time due = Time{access.time} + stalled_;
+    while (next_event() <= due) run_event();
+    now_ = due;
+    if (access.op == Op::free) {
+      if (memory_.holds(access.page)) resident_->erase(access.page);
+      return memory_.free(access.page, script_time_);
+    }
+    accessed_[access.page] = true;
+    if (!memory_.holds(access.page)) fault(access);
+    if (access.op == Op::write) memory_.store(access.page);
+  }
+
+  SwapLog take_log() { return memory_.take_log(); }
+
+ private:
+  struct Load {
+    Time done;
+    PageNo page;
+  };
+
+  bool take(PageNo page) override { return std::exchange(accessed_[page], 0) != 0; }
+
+  Time next_event() const { return std::min(next_tick_, loads_.empty() ? kNever : loads_[0].done); }
+
+  void run_event() {
+    now_ = std::max(now_, next_event());
+    if (next_tick_ <= now_) {
+      prefetcher_->on_tick(now_, wanted_);
+      return start_loads();
+    }
+    const PageNo page = loads_.front().page;
+    loads_.pop_front();
+    loading_[page] = false;
+    if (!memory_.holds(page)) install(page, Need::prefetch);
+  }
+
+  void fault(const Access& access) {
+    stalled_ += kFaultTime;
+    install(access.page, access.op == Op::write ? Need::write : Need::read);
+    prefetcher_->on_miss(access.page, now_, wanted_);
+    start_loads();
+  }
+
+  void start_loads() {
+    for (const PageNo page : wanted_) {
+      if (memory_.holds(page) || loading_[page] || loads_.size() >= limit_ / 4) continue;
+      loading_[page] = true;
+      last_load_ = std::max(now_ + kPrefetchDelay, last_load_ + kPrefetchTimePerPage);
+      loads_.push_back({last_load_, page});
+    }
+    wanted_.clear();
+    next_tick_ = prefetcher_->next_tick();
+  }
+
+  void install(PageNo page, Need need) {
+    if (memory_.held() == limit_) {
+      const std::optional<PageNo> victim = resident_->evict(now_);
+      if (!victim || !memory_.holds(*victim)) broken("a full guest has a resident victim");
+      memory_.evict(*victim, script_time_);
+    }
+    memory_.bring_in(page, need != Need::prefetch, script_time_);
+    resident_->insert(page, need, now_);
+  }
+
+  uint32_t limit_;
+  Memory memory_;
+  std::vector<uint8_t> accessed_;
+  std::vector<bool> loading_;
+  std::unique_ptr<ResidentSet> resident_;
+  std::unique_ptr<Prefetcher> prefetcher_;
+
+  // The policy's clock includes stalls, which give prefetches time. The log's does not.
+  Time now_;
+  Duration script_time_{};
+  Duration stalled_{};
+  Time next_tick_ = kNever;
+  Time last_load_;
+  std::deque<Load> loads_;
+  std::vector<PageNo> wanted_;
+};
+
+// For each access, the index of the next that needs the same contents.
+std::vector<uint32_t> next_uses(const Script& script) {
+  constexpr uint32_t kNone = UINT32_MAX;
+  std::vector<uint32_t> next(script.accesses.size());
+  std::vector<uint32_t> upcoming(script.pages, kNone);
+  for (uint32_t index = next.size(); index-- > 0;) {
+    const Access& access = script.accesses[index];
+    next[index] = std::exchange(upcoming[access.page], access.op == Op::free ? kNone : index);
+  }
+  return next;
+}
+
+}  // namespace
+
+SwapLog page_guest(const Script& script, Policy& policy, bool accessed_bits) {
+  ModelGuest guest(script, policy, accessed_bits);
+  for (const Access& access : script.accesses) guest.perform(access);
+  return guest.take_log();
+}
+
+SwapLog page_guest_optimally(const Script& script) {
+  const std::vector<uint32_t> next = next_uses(script);
+  Memory memory(script.pages);
+  // An entry whose use has come sinks below all that are still to come.
+  std::priority_queue<std::pair<uint32_t, PageNo>> by_next_use;
+  std::vector<uint32_t> next_use(script.pages);
+  for (size_t index = 0; index < next.size(); ++index) {
+    const auto [time, page, op] = script.accesses[index];
+    if (op == Op::free) {
+      memory.free(page, time);
+      continue;
+    }
+    while (!memory.holds(page) && memory.held() == script.resident_limit) {
+      const auto [use, victim] = by_next_use.top();
+      by_next_use.pop();
+      if (memory.holds(victim) && use == next_use[victim]) memory.evict(victim, time);
+    }
+    if (!memory.holds(page)) memory.bring_in(page, true, time);
+    if (op == Op::write) memory.store(page);
+    next_use[page] = next[index];
+    by_next_use.emplace(next[index], page);
+  }
+  return memory.take_log();
+}
+
+}  // namespace tierswap

@@ -1,0 +1,76 @@
+// What the heat policy makes of simple patterns, with accessed bits and without.
+#include "model/model_guest.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace tierswap {
+namespace {
+
+constexpr uint32_t kPages = 8192;
+constexpr uint32_t kAccesses = 60'000;
+
+// Every page is written, and then page_at(0), page_at(1)... are read.
+Script reading(auto page_at) {
+  Script script{.pages = kPages, .resident_limit = kPages * 5 / 8};
+  for (uint32_t step = 0; step < kPages + kAccesses; ++step) {
+    const bool filling = step < kPages;
+    const PageNo page = filling ? step : page_at(step - kPages) % kPages;
+    script.accesses.push_back({step * 100us, page, filling ? Op::write : Op::read});
+  }
+  return script;
+}
+
+class HeatPatterns : public testing::TestWithParam<bool> {
+ protected:
+  static double faults_over_naive(const Script& script) {
+    return static_cast<double>(count_faults(page_guest(script, *make_policy("heat"), GetParam()))) /
+           static_cast<double>(count_faults(page_guest(script, *make_policy("naive"), GetParam())));
+  }
+
+  std::minstd_rand random;
+};
+
+TEST_P(HeatPatterns, FollowsRunsInBothDirectionsAndWithStrides) {
+  const double most = GetParam() ? 0.02 : 0.08;
+  EXPECT_LT(faults_over_naive(reading([](uint32_t step) { return step; })), most);
+  EXPECT_LT(faults_over_naive(reading([](uint32_t step) { return ~step; })), most);
+  EXPECT_LT(faults_over_naive(reading([](uint32_t step) { return 7 * step; })), 3 * most);
+}
+
+TEST_P(HeatPatterns, FollowsEightRunsAtOnce) {
+  const auto page_at = [](uint32_t step) { return step % 8 * 1021 + step / 8; };
+  EXPECT_LT(faults_over_naive(reading(page_at)), 0.15);
+}
+
+TEST_P(HeatPatterns, FetchesARegionThatComesBackInNoOrder) {
+  const auto page_at = [&](uint32_t step) { return step / 10'000 * 2730 + random() % 2730; };
+  EXPECT_LT(faults_over_naive(reading(page_at)), 0.4);
+}
+
+TEST_P(HeatPatterns, KeepsAPartOfALoopThatItCannotPredict) {
+  std::vector<PageNo> order(kPages);
+  for (PageNo page = 0; page < kPages; ++page)
+    std::swap(order[page] = page, order[random() % (page + 1)]);
+  EXPECT_LT(faults_over_naive(reading([&](uint32_t step) { return order[step % kPages]; })), 0.7);
+}
+
+TEST_P(HeatPatterns, StopsPrefetchingWhereAccessesAreRandom) {
+  const Script script = reading([&](uint32_t) { return random(); });
+  const SwapLog log = page_guest(script, *make_policy("heat"), GetParam());
+  EXPECT_LT(std::ranges::count(log, Swap::Kind::prefetch, &Swap::kind), count_faults(log) / 10);
+  EXPECT_LT(faults_over_naive(script), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(AccessedBits, HeatPatterns, testing::Bool());
+
+TEST(Optimum, MissesOnlyWhatCannotFitOfALoop) {
+  Script script{.pages = 4, .resident_limit = 3};
+  for (PageNo step = 0; step < 16; ++step) script.accesses.push_back({{}, step % 4, Op::write});
+  EXPECT_EQ(count_faults(page_guest_optimally(script)), 4 + 12 / 3);
+  EXPECT_EQ(count_faults(page_guest(script, *make_policy("naive"), false)), 16);
+}
+
+}  // namespace
+}  // namespace tierswap

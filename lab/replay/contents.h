@@ -1,0 +1,30 @@
+// What a guest's pages hold: a stamp of guest, page and version, then a page of the sample that the
+// stamp picks. So a page's bytes say which write they came from, and nothing need be kept to check.
+#pragma once
+
+#include "base/ids.h"
+#include "replay/page_sample.h"
+
+namespace tierswap {
+
+// Counts a guest's writes from 1.
+using WriteNo = uint32_t;
+inline constexpr WriteNo kZeros = 0;
+inline constexpr WriteNo kGarbage = UINT32_MAX;  // Nothing that the guest ever wrote to that page.
+
+class Contents {
+ public:
+  Contents(const PageSample& sample, uint32_t guest) : sample_(sample), guest_(guest) {}
+
+  void fill(PageNo page, WriteNo stamp, char* bytes) const;
+  // Looks at every byte.
+  WriteNo identify(PageNo page, const char* bytes) const;
+
+ private:
+  ByteView body(PageNo page, WriteNo stamp) const;
+
+  const PageSample& sample_;
+  const uint32_t guest_;
+};
+
+}  // namespace tierswap

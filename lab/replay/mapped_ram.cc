@@ -1,0 +1,137 @@
+#include "replay/mapped_ram.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "replay/anonymous_memory.h"
+
+namespace tierswap {
+namespace {
+
+// Counts dirty swap-outs without the pager's word for it: a page that was stored to has left if a
+// survey misses it, or if the guest has to wait for it.
+class MappedRam : public Ram {
+ public:
+  MappedRam(std::span<char> memory, Recorder& recorder)
+      : memory_(memory), recorder_(recorder), census_(memory), dirty_(memory.size() / kPageSize) {}
+
+  Page open(PageNo page, Op op) override {
+    opened_ = {.page = page, .written = op == Op::write, .was_dirty = dirty_[page] != 0};
+    if (opened_.written) dirty_[page] = true;
+    return {.bytes = &memory_[page * kPageSize]};
+  }
+
+  void free(PageRange pages) final {
+    std::fill_n(&dirty_[pages.first], pages.count, false);
+    opened_ = {};
+    discard(pages);
+    freed_ = true;
+  }
+
+  bool waited() final {
+    if (!faults_.faulted_since_last_call() && !freed_) return false;
+    freed_ = false;
+    if (std::exchange(opened_.was_dirty, false)) {
+      dirty_[opened_.page] = opened_.written;
+      recorder_.count_dirty_pages(1);
+    }
+    after_wait();
+    return true;
+  }
+
+  void idle_until(Time now, Time until) final {
+    if (now >= next_survey_) {
+      survey();
+      next_survey_ = now + kSurveyInterval;
+    }
+    if (until > now) std::this_thread::sleep_until(std::min(until, next_survey_));
+  }
+
+  bool records_traffic() const final { return false; }
+
+ protected:
+  virtual void discard(PageRange pages) = 0;
+  virtual void after_wait() {}
+  virtual uint64_t resident_bytes(uint64_t surveyed) { return surveyed; }
+
+  std::span<char> memory_;
+  Recorder& recorder_;
+
+ private:
+  struct Opened {
+    PageNo page = 0;
+    bool written = false;
+    bool was_dirty = false;
+  };
+
+  void survey() {
+    recorder_.count_resident(resident_bytes(census_.survey()));
+    uint64_t gone = 0;
+    for (size_t page = 0; page < dirty_.size(); ++page) {
+      if (!census_.has(page)) gone += std::exchange(dirty_[page], false);
+    }
+    recorder_.count_dirty_pages(gone);
+  }
+
+  PageCensus census_;
+  std::vector<uint8_t> dirty_;
+  Opened opened_;
+  FaultWatch faults_;
+  bool freed_ = false;
+  Time next_survey_{};
+};
+
+class PagedRam final : public MappedRam {
+ public:
+  PagedRam(std::unique_ptr<PagedMemory> paged, Recorder& recorder)
+      : MappedRam(paged->bytes(), recorder), paged_(std::move(paged)) {}
+
+  Page open(PageNo page, Op op) override {
+    paged_->mark_accessed(page);
+    return MappedRam::open(page, op);
+  }
+
+ private:
+  void discard(PageRange pages) override {
+    ensure(paged_->free(pages).has_value(), "guest memory can be freed");
+  }
+  void after_wait() override { recorder_.count_resident(paged_->resident_bytes()); }
+  // A survey takes time, and may count both a page and the one that the pager replaced it with.
+  uint64_t resident_bytes(uint64_t /*surveyed*/) override { return paged_->resident_bytes(); }
+
+  std::unique_ptr<PagedMemory> paged_;
+};
+
+class OrdinaryRam final : public MappedRam {
+ public:
+  OrdinaryRam(std::unique_ptr<AnonymousMemory> mapping, Recorder& recorder)
+      : MappedRam(mapping->bytes(), recorder), mapping_(std::move(mapping)) {}
+
+ private:
+  void discard(PageRange pages) override {
+    madvise(&memory_[pages.first * kPageSize], pages.count * kPageSize, MADV_DONTNEED);
+  }
+
+  std::unique_ptr<AnonymousMemory> mapping_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Ram>> make_paged_ram(PagedMemory::Options options, Recorder& recorder) {
+  options.on_stop = [&recorder](const Error& why) {
+    recorder.stop(why);
+    _exit(1);
+  };
+  auto paged = PagedMemory::attach(std::move(options));
+  if (!paged) return fail(paged);
+  return std::make_unique<PagedRam>(std::move(*paged), recorder);
+}
+
+std::unique_ptr<Ram> make_ordinary_ram(uint64_t bytes, Recorder& recorder) {
+  return std::make_unique<OrdinaryRam>(
+      std::make_unique<AnonymousMemory>(bytes, AnonymousMemory::Sharing::none), recorder);
+}
+
+}  // namespace tierswap

@@ -1,0 +1,56 @@
+#include "replay/recorder.h"
+
+namespace tierswap {
+
+void Recorder::append(const Event& event) {
+  if (!keeps_events()) return;
+  if (tally_.events < events_.size()) events_[tally_.events] = event;
+  ++tally_.events;
+}
+
+void Recorder::note(Event::Kind kind, PageRange pages, WriteNo stamp) {
+  append({.kind = kind, .stamp = stamp, .pages = pages, .time = real_now()});
+}
+
+void Recorder::count_wait(Time from, Time until) {
+  tally_.waited = tally_.waited.load() + (until - from);
+  if (until - from >= kLongWait) {
+    append({.kind = Event::Kind::waited, .time = until, .length = until - from});
+  }
+  count_stall(from, until);
+}
+
+void Recorder::count_stall(Time from, Time until) {
+  const Duration measured = clock_.measured(from, until);
+  tally_.stalled += measured;
+  if (measured > kShortestFault) tally_.faults.record(measured);
+}
+
+void Recorder::count_swap_out(Time chosen) {
+  const Duration measured = clock_.measured(chosen, real_now());
+  if (measured > 0s) tally_.swap_outs.record(measured);
+}
+
+void Recorder::count_dirty_pages(uint64_t pages) {
+  if (clock_.measures(real_now())) tally_.dirty_pages += pages;
+}
+
+void Recorder::count_refusal() {
+  ++tally_.all_refusals;
+  if (clock_.measures(real_now())) ++tally_.refusals;
+}
+
+void Recorder::count_resident(uint64_t bytes) {
+  tally_.peak_resident_bytes = std::max(tally_.peak_resident_bytes, bytes);
+}
+
+void Recorder::stop(const Error& why) {
+  why.message.copy(tally_.why_stopped.data(), tally_.why_stopped.size() - 1);
+  if (why.code == Code::lost) {
+    ++tally_.lost;
+    note(Event::Kind::stopped, {});
+  }
+  tally_.phase = why.code == Code::lost ? Tally::Phase::stopped_at_lost_page : Tally::Phase::failed;
+}
+
+}  // namespace tierswap

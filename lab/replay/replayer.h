@@ -1,0 +1,60 @@
+// A guest's life: start, warm, replay a trace at its pace, and check everything at the end.
+//
+// Each access checks the whole page against what was last written, since a page can leave and be
+// prefetched back with no sign. A wait moves the rest of the trace later by as much.
+#pragma once
+
+#include "replay/ram.h"
+
+namespace tierswap {
+
+struct Replay {
+  const Trace* trace = nullptr;
+  uint32_t pages = 0;
+  Duration start{};  // In scenario time.
+  double speed = 1;  // Zero is flat out.
+  bool loop = false;
+  bool warm = false;
+  Duration enter_at{};  // In trace time.
+
+  // Whether the warm-up's end waits for this guest.
+  bool holds_up(Duration warmup) const { return warm && start <= warmup; }
+};
+
+class Replayer {
+ public:
+  Replayer(const Replay& replay, const Contents& contents, Ram& ram, Recorder& recorder);
+
+  // Returns when every page has been verified.
+  void run();
+
+  // The two main parts of run(). The first returns when the trace or the run ends.
+  void play();
+  void verify();
+
+ private:
+  void await_start();
+  void warm();
+  std::span<const Access> perform(std::span<const Access> accesses);
+  bool await_turn(Duration trace_step);
+  bool idle_until(Time until);
+
+  void access(PageNo page, Op op);
+  void check(PageNo page, WriteNo found, bool waited);
+  void free(PageRange pages);
+  template <class Action>
+  bool timed(Action action);
+
+  const Replay replay_;
+  const Contents& contents_;
+  Ram& ram_;
+  Recorder& recorder_;
+  const RunClock& clock_;
+  Tally& tally_;
+
+  std::vector<WriteNo> expected_;
+  WriteNo last_stamp_ = kZeros;
+  Time due_{};  // When the present access should run.
+};
+
+}  // namespace tierswap

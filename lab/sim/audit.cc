@@ -1,0 +1,152 @@
+#include "sim/audit.h"
+
+#include "host/index/page_table.h"
+#include "host/store/local_log.h"
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+namespace {
+
+void expect_within(const std::string& who, const char* what, uint64_t amount, uint64_t bound) {
+  if (amount > bound) violation("over {}: {} has {} of {}", what, who, amount, bound);
+}
+
+// A disk's table must follow what it stores now, which is stricter than what it was charged.
+void audit_index(Host& host, const pb::ShardStatus& status, const Plan& plan) {
+  constexpr uint64_t kPagesInFlight = 192;
+  uint64_t tables = 0;
+  for (const pb::VmStatus& vm : status.vms()) {
+    const auto tenant = host.tenants.find(vm.spec().name());
+    if (tenant == host.tenants.end()) return;  // It is being added or removed.
+    const uint64_t pages = vm.spec().size_bytes() / kPageSize;
+    const bool is_disk = tenant->second.habits.resident_pages == 0;
+    tables += PageTable::most_memory_bytes(
+        pages, is_disk ? vm.local_pages() + vm.pool_pages() + kPagesInFlight : pages);
+  }
+  if (!host.has_orders())
+    expect_within(host.name(), "its pages' memory", status.index_bytes(), tables);
+  expect_within(host.name(), "the memory charged", status.index_bytes(),
+                status.charged_memory_bytes());
+
+  // No VM is charged for the segments, or for what the log of an empty host keeps back.
+  const uint64_t uncharged = plan.host_nvm_bytes / 6 + 8 * host_extent_bytes(plan.host_nvm_bytes);
+  expect_within(host.name(), "the journal room charged", status.journal_bytes(),
+                host.most_charged_journal_bytes + uncharged);
+}
+
+void audit_host(Host& host, const Plan& plan) {
+  const pb::ShardStatus status = host.shard().status();
+  host.most_charged_journal_bytes =
+      std::max(host.most_charged_journal_bytes, status.charged_journal_bytes());
+  audit_index(host, status, plan);
+  expect_within(host.name(), "the DRAM tier's size", status.dram().used_bytes(), plan.dram_bytes);
+  expect_within(host.name(), "the NVM's size", status.local().used_bytes(), plan.host_nvm_bytes);
+  for (const pb::VmStatus& vm : status.vms()) {
+    expect_within(vm.spec().name(), "quota", vm.local_pages() + vm.pool_pages(),
+                  vm.spec().quota_bytes() / kPageSize);
+  }
+  for (const auto& [name, tenant] : host.tenants) {
+    // A page under a bad sector may have been given up, which the model learns only by reading it.
+    expect_within(name, "quota",
+                  std::ranges::count_if(tenant.model.pages, &PageModel::is_surely_stored),
+                  tenant.model.most_quota + host.excuses.rotten_pages);
+  }
+}
+
+void audit_pool_node(const PoolServer& server, const Plan& plan) {
+  const pb::PoolNodeStatus status = server.status();
+  expect_within(server.name(), "capacity", status.granted_bytes(), status.capacity_bytes());
+  expect_within(server.name(), "the NVM's size", status.capacity_bytes(), plan.pool_nvm_bytes);
+}
+
+std::string outage(Cluster& cluster) {
+  for (const PoolServer* server : cluster.pool()) {
+    if (!server->serving()) return server->name() + " does not serve";
+    if (const auto status = server->status(); !server->draining && !status.caught_up()) {
+      return server->name() + " has not caught up: " + status.waiting_for();
+    }
+  }
+  for (Host& host : cluster.hosts) {
+    if (!host.serving()) return host.name() + " does not serve: " + host.waiting_for();
+    if (host.has_orders()) return host.name() + " has not done as its operator said";
+  }
+  return {};
+}
+
+std::string remains_of_retired_nodes(Cluster& cluster) {
+  for (const Node* node : cluster.retired_by_force()) {
+    if (node->running()) return "the retired " + node->name() + " has not stopped";
+  }
+  for (const Host& host : cluster.retired_hosts) {
+    for (const PoolServer* server : cluster.pool()) {
+      if (server->usage_of(host.id()).granted_bytes() > 0) {
+        return server->name() + " still has space granted to the retired " + host.name();
+      }
+    }
+    for (const auto& [key, value] : cluster.world.etcd.keys) {
+      if (key.contains(host.name() + "/")) return "etcd still has the retired host's " + key;
+    }
+  }
+  return {};
+}
+
+std::string missing_copies(Cluster& cluster) {
+  for (const PoolServer* server : cluster.pool()) {
+    const pb::PoolNodeStatus status = server->status();
+    if (server->draining) {
+      if (status.state() != pb::PoolMember::LEFT) return server->name() + " has not drained";
+    } else if (status.single_copy_bytes() > 0) {
+      return server->name() + " has segments with one copy";
+    } else if (status.damaged_segments() > 0 && !cluster.pool_may_have_lost_pages()) {
+      return server->name() + " has segments that are not mended";
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void audit_bounds(Cluster& cluster) {
+  for (Host& host : cluster.hosts) {
+    if (host.serving()) audit_host(host, cluster.plan);
+  }
+  for (const PoolServer& server : cluster.pool_servers) {
+    if (server.serving()) audit_pool_node(server, cluster.plan);
+  }
+}
+
+std::string ailment(Cluster& cluster) {
+  std::string found = outage(cluster);
+  if (found.empty()) found = remains_of_retired_nodes(cluster);
+  return found.empty() ? missing_copies(cluster) : found;
+}
+
+bool pool_is_full(Cluster& cluster) {
+  constexpr uint64_t kJournalMirrorBytes = 64 * kKiB;  // Half the journal of a full node here.
+  return std::ranges::all_of(cluster.pool(), [](const PoolServer* server) {
+    const pb::PoolNodeStatus status = server->status();
+    const uint64_t room = status.capacity_bytes() - kJournalMirrorBytes;
+    return server->draining || 100 * status.used_bytes() > 85 * room;
+  });
+}
+
+bool lacks_only_room(Cluster& cluster) {
+  return outage(cluster).empty() && !missing_copies(cluster).empty() && pool_is_full(cluster);
+}
+
+std::string garbage(Cluster& cluster) {
+  for (const PoolServer* server : cluster.pool()) {
+    if (const uint64_t used = server->status().used_bytes()) {
+      return fmt::format("{} still stores {} bytes", server->name(), used);
+    }
+  }
+  for (Host& host : cluster.hosts) {
+    const pb::ShardStatus status = host.shard().status();
+    if (status.dram().used_bytes() + status.local_record_bytes() + status.pool().used_bytes() > 0) {
+      return host.name() + " still stores pages: " + status.ShortDebugString();
+    }
+  }
+  return {};
+}
+
+}  // namespace tierswap::sim

@@ -1,0 +1,54 @@
+// Stands between a front end and a VM's swap space, and holds every answer against the model. It
+// adds no wait, so the front end sees the very races that it would see without it.
+#pragma once
+
+#include <map>
+
+#include "host/swap/swap_space.h"
+#include "io/loop.h"
+#include "sim/vm_model.h"
+
+namespace tierswap::sim {
+
+class CheckedSpace final : public SwapSpace {
+ public:
+  CheckedSpace(Loop& loop, SwapSpace& space, VmModel& model)
+      : loop_(loop), space_(space), model_(model) {}
+  ~CheckedSpace() override;
+
+  Task<Result<SwappedIn>> swap_in(PageNo page, Need need) override;
+  Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override;
+  Task<Result<>> free(PageRange pages, Time deadline) override;
+  void prefetch(PageNo page) override;
+  bool is_zero(PageNo page) const override;
+  void lend(PageNo page, Need need) override;
+  void reclaim(PageNo page) override;
+  bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
+
+  const pb::VmSpec& spec() const override { return space_.spec(); }
+  Policy& policy() override { return space_.policy(); }
+  uint64_t used_pages() const override { return space_.used_pages(); }
+  bool is_stored(PageNo page) const override { return space_.is_stored(model_.in_vm(page)); }
+  bool is_cut_off(PageNo page) const override { return space_.is_cut_off(model_.in_vm(page)); }
+  Backlog& backlog() override { return space_.backlog(); }
+  bool is_short_of_room() const override { return space_.is_short_of_room(); }
+  void record_as_memory() override { space_.record_as_memory(); }
+  void count_swap_out(Duration since_chosen) override { space_.count_swap_out(since_chosen); }
+  void count_wait(Duration guest_waited) override { space_.count_wait(guest_waited); }
+
+ private:
+  VmModel::Page& touch(PageNo page);
+  std::string name_of(PageNo page) const;
+  uint64_t quota_pages() const;  // The one in force, which must be one that the model allows.
+  void judge_loss(PageNo page, const Error& error);
+  void judge_refusal(PageNo page, const Error& error, Duration patience);
+  bool blame_bad_sector(PageNo page);  // False once more pages have been blamed than it can hold.
+
+  Loop& loop_;
+  SwapSpace& space_;
+  VmModel& model_;
+  // Lending begins a change to zeros that is never acknowledged: the copy may be dropped, or not.
+  std::map<PageNo, PageModel::Ticket> lent_;
+};
+
+}  // namespace tierswap::sim

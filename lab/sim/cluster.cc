@@ -1,0 +1,237 @@
+#include "sim/cluster.h"
+
+#include "base/rare_path.h"
+#include "host/store/backing.h"
+#include "host/store/local_log.h"
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+namespace {
+
+constexpr auto kClusterName = "simulated";
+constexpr double kFullest = 0.85;  // Tiers this full must still work.
+constexpr uint64_t kPoolJournalBytes = 128 * kKiB;
+
+// The pool space that the host is guaranteed, counting one copy. Each fifteen bytes that a node
+// promises keep a sixteenth in its reserve.
+uint64_t guarantee_of(const Host& host, const Plan& plan) {
+  if (host.options().overbook > 1) return 0;
+  Footprint vms;
+  for (const auto& [name, tenant] : host.tenants) {
+    vms += Footprint::of_vm(tenant.model.spec.size_bytes(), tenant.model.most_quota * kPageSize);
+  }
+  return pool_backing(vms, plan.host_nvm_bytes, 1) * 16 / 15;
+}
+
+}  // namespace
+
+Cluster::Cluster(World& world, Plan cluster_plan) : world(world), plan(std::move(cluster_plan)) {
+  world.fabric.on_send = std::bind_front(&Cluster::overhear, this);
+  while (pool_servers.size() < plan.pool_nodes) add_pool_node();
+  while (hosts.size() < plan.hosts) add_host();
+}
+
+void Cluster::overhear(const Port& from, const Port& to, ByteView message) {
+  if (shows_plaintext(message)) violation("plaintext on the wire, from {}", from.name());
+  for (Host& host : hosts) {
+    const Port* own = &host.computer().port;
+    if (own == &from) host.note_output();
+    if (own == &from && host.serving()) host.moves().on_request_to(to.name(), message);
+    if (own == &to && host.serving()) host.moves().on_reply_from(from.name(), message);
+  }
+  for (PoolServer& server : pool_servers) {
+    if (&server.computer().port == &from) server.note_output();
+  }
+}
+
+PoolServer& Cluster::add_pool_node() {
+  const auto id = PoolNodeId(pool_servers.size());
+  const std::string address = node_name(id) + ":1";
+  PoolServer& added = pool_servers.emplace_back(world,
+                                                PoolNodeOptions{.cluster = kClusterName,
+                                                                .id = id,
+                                                                .listen = address,
+                                                                .advertise = address,
+                                                                .repair_after = plan.repair_after,
+                                                                .scrub_rest = plan.scrub_rest},
+                                                plan.pool_nvm_bytes);
+  return added;
+}
+
+void Cluster::add_host() {
+  const uint32_t id = (hosts.size() + retired_hosts.size()) / plan.threads;
+  const ShardOptions options{.cluster = kClusterName,
+                             .owner = owner_id(id, hosts.size() % plan.threads),
+                             .secret = Bytes(32, static_cast<char>('a' + id)),
+                             .dram_bytes = plan.dram_bytes,
+                             .policy = plan.policy,
+                             .overbook = id > 0 || plan.first_host_overbooks ? plan.overbook : 1,
+                             .promotion_bytes_per_second = plan.promotion_bytes_per_second,
+                             .least_backlog = plan.least_backlog};
+  Host& added = hosts.emplace_back(world, options, plan.host_nvm_bytes);
+  added.excuses.misreads = misreads;
+  added.excuses.may_refuse = [this, &added] { return may_refuse(added); };
+}
+
+std::vector<std::pair<Host*, Host*>> Cluster::replace_host(uint32_t id) {
+  std::vector<std::pair<Host*, Host*>> pairs;
+  for (uint32_t shard = 0; shard < plan.threads; ++shard) {
+    retired_hosts.splice(retired_hosts.end(), hosts, std::ranges::find(hosts, id, &Host::id));
+    Host& old = retired_hosts.back();
+    old.expect_retirement();
+    // Until it stops, it may refuse writes and lose pages, but it may still give no wrong one.
+    old.excuses.may_refuse = [] { return true; };
+    old.excuses.rotten_pages = INT32_MAX;
+    pairs.emplace_back(&old, nullptr);
+  }
+  for (auto& [old, successor] : pairs) {
+    add_host();
+    successor = &hosts.back();
+  }
+  return pairs;
+}
+
+void Cluster::order_vm(Host& host, uint32_t pages, Duty duty, std::string name) {
+  Random& random = world.random();
+  pb::VmSpec spec;
+  spec.set_name(name.empty() ? fmt::format("vm{}", vms_ordered_++) : std::move(name));
+  spec.set_size_bytes(pages * kPageSize);
+  spec.set_quota_bytes(pages * kPageSize);
+  Habits habits = plan.habits;
+  habits.duty = duty;
+  if (plan.first_host_needs_little && &host == &hosts.front()) habits.fullness = 0.03;
+  if (random.chance(plan.memory_guests)) {
+    habits.resident_pages = random.between(pages / 16, pages / 3);
+    while (habits.resident_pages <= pages && !Pager::admit(spec, pages, habits.resident_pages)) {
+      ++habits.resident_pages;
+    }
+    if (habits.resident_pages > pages) return;
+    // Some get the least quota that a guest is admitted with.
+    for (pb::VmSpec less = spec; random.chance(0.99); spec = less) {
+      less.set_quota_bytes(spec.quota_bytes() - kPageSize);
+      if (less.quota_bytes() == 0 || !Pager::admit(less, pages, habits.resident_pages)) break;
+    }
+  } else if (plan.thin_disks > 0 && random.chance(plan.thin_disks)) {
+    habits.stride = random.one_of({3, 40, 130, 520});
+    spec.set_size_bytes(random.between(pages, pages * 3 / 2) * habits.stride * kPageSize);
+  } else if (random.chance(0.3)) {
+    spec.set_size_bytes(random.between(pages, pages * 3 / 2) * kPageSize);
+  }
+  host.order_vm(spec, habits);
+}
+
+std::vector<PoolServer*> Cluster::pool() {
+  std::vector<PoolServer*> found;
+  for (PoolServer& server : pool_servers) {
+    if (!server.retired()) found.push_back(&server);
+  }
+  return found;
+}
+
+std::vector<Node*> Cluster::nodes() {
+  std::vector<Node*> found;
+  for (Host& host : hosts) found.push_back(&host);
+  for (PoolServer* server : pool()) found.push_back(server);
+  return found;
+}
+
+std::vector<Node*> Cluster::retired_by_force() {
+  std::vector<Node*> found;
+  for (Host& host : retired_hosts) found.push_back(&host);
+  for (PoolServer& server : pool_servers) {
+    if (server.retired_by_force()) found.push_back(&server);
+  }
+  return found;
+}
+
+std::vector<Tenant*> Cluster::tenants() {
+  std::vector<Tenant*> found;
+  for (Host& host : hosts) {
+    for (auto& [name, tenant] : host.tenants) found.push_back(&tenant);
+  }
+  return found;
+}
+
+void Cluster::note_lost_disk(Node& node) {
+  if (auto* server = dynamic_cast<PoolServer*>(&node)) {
+    server->lost_data = true;
+    return doom_if_two_pool_disks_are_harmed();
+  }
+  for (auto& [name, tenant] : dynamic_cast<Host&>(node).tenants) {
+    for (VmModel::Page& page : tenant.model.pages) {
+      page.anchored ? rare_path<"sim: a pool page must outlast its host's disk">() : page.doom();
+    }
+  }
+}
+
+void Cluster::note_bad_sector(Node& node, uint32_t most_pages) {
+  if (auto* server = dynamic_cast<PoolServer*>(&node)) {
+    server->rotten = true;
+    return doom_if_two_pool_disks_are_harmed();
+  }
+  dynamic_cast<Host&>(node).excuses.rotten_pages += most_pages;
+}
+
+void Cluster::doom_if_two_pool_disks_are_harmed() {
+  const auto harmed = [](const PoolServer& server) { return server.lost_data || server.rotten; };
+  if (std::ranges::count_if(pool_servers, harmed) < 2) return;
+  rare_path<"sim: two pool disks are harmed at once">();
+  pool_doomed_ = true;
+  for (Tenant* tenant : tenants()) {
+    for (VmModel::Page& page : tenant->model.pages) page.doom();
+  }
+}
+
+void Cluster::log_statuses() {
+  for (Host& host : hosts) {
+    if (!host.serving()) continue;
+    const pb::ShardStatus status = host.shard().status();
+    spdlog::info("{} uses {} of {} bytes of its NVM, and {} of {} in the pool", host.name(),
+                 status.local_record_bytes(), status.local_room_bytes(), status.pool().used_bytes(),
+                 status.pool().capacity_bytes());
+  }
+  for (const PoolServer* server : pool()) {
+    if (server->serving())
+      spdlog::info("{}: {}", server->name(), server->status().ShortDebugString());
+  }
+}
+
+void Cluster::begin_calm() {
+  calm_since_ = world.now();
+  for (PoolServer& server : pool_servers) server.lost_data = false;
+  for (Node* node : nodes()) node->disk_was_swapped = false;
+}
+
+// While every pool node serves, quotas that are not overbooked are backed in full. Otherwise the
+// tiers must be full.
+bool Cluster::may_refuse(Host& host) {
+  if (calm_since_ > world.now() - kFairWait) return true;
+  const uint64_t stored = host.most_bytes_stored();
+  const bool is_backed =
+      host.options().overbook == 1 && std::ranges::all_of(pool(), &Node::serving);
+  if (!is_backed && stored > kFullest * room_for(host)) {
+    rare_path<"sim: the pool is exhausted">();
+    return true;
+  }
+  spdlog::info("{} stores at most {} bytes in {}", host.name(), stored, room_for(host));
+  log_statuses();
+  return false;
+}
+
+// Tiers this small lose much to whole pages not filling an extent, and to the journals. On tiers of
+// a real size neither allowance matters. Another host may have all its pages in the pool. What it
+// is guaranteed and does not use is kept only from a host that overbooks.
+uint64_t Cluster::room_for(Host& host) {
+  const uint64_t extent = host_extent_bytes(plan.host_nvm_bytes);
+  const uint64_t extents = host.shard().status().local_room_bytes() / extent;
+  const uint64_t nodes = std::ranges::count_if(pool(), &Node::serving);
+  uint64_t pool_bytes = nodes * (plan.pool_nvm_bytes - kPoolJournalBytes) / 2;
+  for (const Host& other : hosts) {
+    if (&other == &host) continue;
+    const uint64_t kept = host.options().overbook > 1 ? guarantee_of(other, plan) : 0;
+    pool_bytes -= std::min(pool_bytes, std::max(other.most_bytes_stored(), kept));
+  }
+  return (extents - 2) * (extent - kMaxRecordBytes) + pool_bytes;
+}
+
+}  // namespace tierswap::sim

@@ -1,0 +1,34 @@
+// Uses a swap space as a swap disk's front end does, only with less care: its requests overlap on
+// the same pages, some have no patience, and some are destroyed in mid-flight. It goes with the
+// daemon.
+#pragma once
+
+#include "host/swap/swap_space.h"
+#include "io/loop.h"
+#include "sim/guest_behavior.h"
+#include "sim/vm_model.h"
+
+namespace tierswap::sim {
+
+class DiskGuest {
+ public:
+  DiskGuest(Loop& loop, Random& random, SwapSpace& space, Habits& habits);
+
+ private:
+  Task<> run();
+  Task<> burst();
+  Task<> request(PageNo page);
+  Task<> give_up_on(Task<> request);
+  Task<> fill();
+  Task<> fill_from(PageNo& next);
+  Task<Result<>> write(PageNo page, Duration patience);
+
+  Loop& loop_;
+  Random& random_;
+  SwapSpace& space_;
+  Habits& habits_;
+  uint32_t pages_;
+  Scope scope_;
+};
+
+}  // namespace tierswap::sim

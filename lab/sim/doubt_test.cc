@@ -1,0 +1,108 @@
+// Data that only looks lost: each test makes it readable again, and expects every page back.
+#include <gtest/gtest.h>
+
+#include "format/plain.h"
+#include "host/store/local_log.h"
+#include "sim/test_scene.h"
+
+namespace tierswap::sim {
+namespace {
+
+constexpr auto kMisreads = {Disk::Misread::fails, Disk::Misread::wrong_bytes};
+
+TEST(Doubt, AHostWithTheWrongSecretStopsWhetherItsDiskIsCurrentOrEmpty) {
+  for (const bool disk_is_lost : {false, true}) {
+    Scene scene;
+    const size_t in_pool = scene.pages_where(&Place::in_pool).size();
+    scene.host.has_wrong_secret = true;
+    scene.host.kill();
+    const auto record = scene.world.etcd.keys.at("disks/host/0/0");
+    disk_is_lost ? scene.replace_disk(scene.host) : scene.host.start();
+    EXPECT_FALSE(scene.host_comes_back());
+    EXPECT_EQ(scene.world.etcd.keys.at("disks/host/0/0"), record);
+    scene.host.has_wrong_secret = false;
+    scene.heal_and_read();
+    EXPECT_EQ(scene.pages_where(&Place::in_pool).size(), in_pool);
+  }
+}
+
+TEST(Doubt, ARunningHostPutsItsSecretsCheckValueBackIntoEtcd) {
+  Scene scene;
+  const std::string record = scene.world.etcd.keys.extract("secrets/host/0/0").mapped();
+  scene.world.run_for(40s);
+  EXPECT_EQ(scene.world.etcd.keys["secrets/host/0/0"], record);
+}
+
+// Every extent gets a damaged record, so a log that set such extents aside would have no room left.
+TEST(Doubt, DamagedLocalRecordsStayAndTheRoomAroundThemIsUsed) {
+  for (const Disk::Misread how : kMisreads) {
+    Scene scene;
+    Disk& disk = scene.host.computer().disk;
+    const Extents extents(kMiB, host_extent_bytes(kMiB));
+    std::map<PageNo, uint64_t> damaged;
+    std::vector<PageNo> others;
+    for (const PageNo page : scene.pages_where(&Place::is_local)) {
+      const Place place = scene.host.shard().place_of(scene.vm().model.id(), page);
+      if (place.offset() == 0) {
+        damaged[page] = extents.offset_of(place.extent());
+        disk.misread(damaged[page], how);
+      } else if (others.size() < 40) {
+        others.push_back(page);
+      }
+    }
+    ASSERT_GT(damaged.size(), 30);
+    for (int round = 0; round < 20; ++round) EXPECT_EQ(scene.write_all(others), others.size());
+
+    EXPECT_GT(scene.host.shard().status().corrupt_reads(), damaged.size() / 2);
+    scene.world.run_for(5s);
+    const uint64_t at_rest = scene.host.shard().status().nvm_written_bytes();
+    scene.world.run_for(20s);
+    EXPECT_LT(scene.host.shard().status().nvm_written_bytes() - at_rest, 64 * kKiB);
+
+    scene.host.lose_power();
+    for (const auto& [page, offset] : damaged) disk.read_right_again(offset);
+    scene.heal_and_read();
+  }
+}
+
+// One record is bad on both nodes. All others but one of its neighbours are freed.
+TEST(Doubt, ADamagedPoolRecordPinsItsSegmentOnlyUntilItIsFreed) {
+  for (const Disk::Misread how : kMisreads) {
+    Scene scene;
+    const auto place_of = [&](PageNo page) {
+      return scene.host.shard().place_of(scene.vm().model.id(), page);
+    };
+    const std::vector<PageNo> in_pool = scene.pages_where(&Place::in_pool);
+    std::map<SegmentHandle, std::map<uint32_t, PageNo>> by_offset;
+    for (const PageNo page : in_pool)
+      by_offset[place_of(page).segment()][place_of(page).offset()] = page;
+    const auto fullest = std::ranges::max_element(by_offset, {}, [](const auto& it) {
+                           return it.second.size();
+                         })->second;
+    const PageNo bad = fullest.begin()->second;
+    const PageNo good = fullest.rbegin()->second;
+    const Place place = place_of(bad);
+    const RecordHeader header{.page = bad, .vm = scene.vm().model.id()};
+    const ByteView page_and_vm = view_of(header).substr(offsetof(RecordHeader, page), 12);
+    std::vector<std::pair<Disk*, uint64_t>> copies;
+    for (PoolServer* server : scene.cluster.pool()) {
+      Disk& disk = server->computer().disk;
+      const size_t at = disk.durable().read(0, disk.size()).find(page_and_vm);
+      if (at != Bytes::npos) copies.emplace_back(&disk, at);
+    }
+    ASSERT_EQ(copies.size(), 2);
+    for (const auto& [disk, at] : copies) disk->misread(at, how);
+    for (const PageNo page : in_pool) {
+      if (page != bad && page != good) ASSERT_TRUE(scene.free(page));
+    }
+    scene.world.run_for(30s);
+    EXPECT_EQ(place_of(bad), place);
+    ASSERT_TRUE(scene.free(bad));
+    scene.world.run_for(30s);
+    EXPECT_NE(place_of(good).segment(), place.segment());
+    scene.heal_and_read();
+  }
+}
+
+}  // namespace
+}  // namespace tierswap::sim

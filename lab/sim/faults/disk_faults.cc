@@ -1,0 +1,272 @@
+#include "base/rare_path.h"
+#include "host/store/local_log.h"
+#include "sim/faults/faults.h"
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+namespace {
+
+// A sector holds parts of no more of the smallest records than this.
+constexpr uint32_t kMostRecordsInSector = 12;
+
+}  // namespace
+
+// A disk that is rolled back while its machine reboots is noticed only if the registry has a later
+// mark. That exception is stated, so every other rollback keeps the witness.
+Task<> lose_disk(Cluster& cluster, Node& node) {
+  Random& random = cluster.world.random();
+  const auto record = co_await cluster.registry.disk(node.disk_name());
+  co_await awkward_moment(cluster, node);
+  if (node.retired()) co_return;
+
+  Node::Snapshot snapshot;
+  if (!node.snapshots.empty() && random.chance(0.6)) snapshot = random.pick(node.snapshots);
+  const bool registry_can_tell =
+      snapshot.bound == DiskMark{} ||
+      (record && DiskMark{record->incarnation(), record->commits()} > snapshot.bound);
+  if (!registry_can_tell && !node.computer().witness.mark) co_return;
+  spdlog::debug("fault: the disk of {} goes back to before commit {}.{}", node.name(),
+                snapshot.bound.incarnation, snapshot.bound.commits);
+
+  if (!node.serving()) rare_path<"sim: a disk is lost before its node has recovered">();
+  node.disk_was_swapped |= !node.serving();
+  node.needs_witness |= !registry_can_tell;
+  random.chance(0.5) ? node.lose_power() : node.kill();
+  node.computer().disk.restore(std::move(snapshot.image));
+  cluster.note_lost_disk(node);
+  co_await a_while(cluster);
+  node.start();
+}
+
+static Task<> lose_disk_maybe_twice(Cluster& cluster, Node& node) {
+  co_await lose_disk(cluster, node);
+  if (cluster.world.random().chance(0.3)) co_await lose_disk(cluster, node);
+}
+
+void wipe(Cluster& cluster, Node& node) {
+  spdlog::debug("fault: {} stops, and its disk is emptied", node.name());
+  node.lose_power();
+  node.computer().disk.restore({});
+  cluster.note_lost_disk(node);
+}
+
+// By what an operator can see. It may not, if the other nodes lack room.
+Task<bool> repair_finishes(Cluster& cluster, std::vector<PoolServer*> others) {
+  co_await cluster.world.loop.sleep(cluster.plan.repair_after + 3s);
+  const auto is_repaired = [](const PoolServer* server) {
+    return server->serving() && server->status().single_copy_bytes() == 0;
+  };
+  for (int i = 0; i < 5 && !std::ranges::all_of(others, is_repaired); ++i)
+    co_await cluster.world.loop.sleep(1s);
+  co_return std::ranges::all_of(others, is_repaired);
+}
+
+// Whether the node went on serving, unhindered, for a good while.
+Task<bool> stays_well(Cluster& cluster, Node& node) {
+  const uint64_t life = node.starts();
+  for (int i = 0; i < 10; ++i) {
+    const Computer& computer = node.computer();
+    if (!node.serving() || node.starts() != life || computer.process.paused() ||
+        std::max(computer.disk.write_latency, 50 * computer.process.callback_cost) > 5ms) {
+      co_return false;
+    }
+    co_await cluster.world.loop.sleep(30ms);
+  }
+  co_return node.serving() && node.starts() == life;
+}
+
+namespace {
+
+uint64_t block_of(uint64_t offset) { return offset - offset % kBlockSize; }
+
+// Recent ones are the likeliest.
+auto pick_recent(Random& random, const auto& history) {
+  return *(history.end() - random.spread(1, history.size()));
+}
+
+Damage any_damage(Random& random) {
+  return random.one_of({Damage::garbage, Damage::zeros, Damage::unreadable});
+}
+
+// Those of the blocks that were not written while the node stayed well. All that they hold is
+// sealed, so damage to them cannot pass for a torn write.
+Task<std::set<uint64_t>> await_settled(Cluster& cluster, Node& node, std::set<uint64_t> blocks) {
+  const Image before = node.computer().disk.durable();
+  if (!co_await stays_well(cluster, node)) co_return {};
+  std::erase_if(blocks, [&](uint64_t block) {
+    return node.computer().disk.durable().read(block, kBlockSize) != before.read(block, kBlockSize);
+  });
+  co_return blocks;
+}
+
+// Only these pages may be lost with the block.
+uint32_t pages_in(Node& node, uint64_t block) {
+  auto* host = dynamic_cast<Host*>(&node);
+  if (!host) return 0;
+  const uint64_t disk_bytes = node.computer().disk.size();
+  const Extents extents(disk_bytes, host_extent_bytes(disk_bytes));
+  uint32_t count = 0;
+  for (const auto& [name, tenant] : host->tenants) {
+    for (PageNo page = 0; page < tenant.model.pages.size(); ++page) {
+      const Place place = host->shard().place_of(tenant.model.id(), tenant.model.in_vm(page));
+      if (!place.is_local()) continue;
+      const uint64_t start = extents.offset_of(place.extent()) + place.offset();
+      count += start < block + kBlockSize && block < start + place.length() ? 1 : 0;
+    }
+  }
+  return count;
+}
+
+void spoil(Cluster& cluster, Node& node, const std::set<uint64_t>& blocks) {
+  const Damage damage = any_damage(cluster.world.random());
+  for (const uint64_t block : blocks) {
+    spdlog::debug("fault: the block at {} of {} goes bad, in way {}", block, node.name(),
+                  std::to_underlying(damage));
+    node.computer().disk.spoil(block, kBlockSize, damage);
+    cluster.note_bad_sector(node, pages_in(node, block));
+  }
+}
+
+void crash(Cluster& cluster, Node& node) {
+  cluster.world.random().chance(0.6) ? node.lose_power() : node.kill();
+}
+
+}  // namespace
+
+Task<> fail_syncs(Cluster& cluster) {
+  Node& node = any_node(cluster);
+  co_await awkward_moment(cluster, node);
+  spdlog::debug("fault: syncs fail on {}", node.name());
+  Disk& disk = node.computer().disk;
+  disk.syncs_fail = true;
+  co_await a_while(cluster);
+  disk.syncs_fail = false;
+}
+
+// For less long than a swap-in keeps trying, so it excuses no error.
+Task<> fail_reads(Cluster& cluster) {
+  Node& node = any_node(cluster);
+  Disk& disk = node.computer().disk;
+  if (std::exchange(node.reads_have_failed, true)) co_return;
+  spdlog::debug("fault: reads fail on {}", node.name());
+  disk.reads_fail = true;
+  co_await cluster.world.loop.sleep(cluster.world.loop.jitter(500ms));
+  disk.reads_fail = false;
+}
+
+// The first pool node stays away throughout, and the host's loss falls anywhere in the sequence.
+Task<> lose_disks_in_turn(Cluster& cluster) {
+  World& world = cluster.world;
+  std::vector<PoolServer*> pool = cluster.pool();
+  if (pool.size() < 3 || std::ranges::any_of(pool, &PoolServer::rotten)) co_return;
+  Host& host = world.random().pick(cluster.hosts);
+  PoolServer& first = *world.random().pick(pool);
+  std::erase(pool, &first);
+  PoolServer& second = *world.random().pick(pool);
+  const uint64_t hosts_turn = world.random().below(3);
+
+  if (hosts_turn == 0) wipe(cluster, host);
+  wipe(cluster, first);
+  if (co_await repair_finishes(cluster, pool)) {
+    rare_path<"sim: a second pool disk is lost after the first was repaired">();
+    first.lost_data = false;
+    if (hosts_turn == 1) wipe(cluster, host);
+    wipe(cluster, second);
+    if (hosts_turn == 2) wipe(cluster, host);
+  }
+  for (std::vector<Node*> down = {&host, &first, &second}; !down.empty();) {
+    co_await a_while(cluster);
+    Node* node = world.random().pick(down);
+    node->start();
+    std::erase(down, node);
+  }
+}
+
+Task<> lose_host_disk(Cluster& cluster) {
+  return lose_disk_maybe_twice(cluster, cluster.world.random().pick(cluster.hosts));
+}
+
+Task<> lose_pool_disk(Cluster& cluster) {
+  const auto pool = cluster.pool();
+  return lose_disk_maybe_twice(cluster, *cluster.world.random().pick(pool));
+}
+
+// A sector that goes bad the moment it is written looks like a torn write, so this waits a little.
+// A disk gets one bad sector or block at most, which is what its journal is built to survive.
+Task<> spoil_sector(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  Node& node = any_node(cluster);
+  if (node.written_offsets.empty() || std::exchange(node.has_bad_sector, true)) co_return;
+  const uint64_t age = random.spread(1, node.written_offsets.size());
+  const uint64_t offset = *(node.written_offsets.end() - age);
+  const Bytes before =
+      node.computer().disk.durable().read(offset - offset % kSectorSize, kSectorSize);
+  if (!co_await stays_well(cluster, node)) co_return;
+
+  Disk& disk = node.computer().disk;
+  if (disk.durable().read(offset - offset % kSectorSize, kSectorSize) != before) co_return;
+  const bool unreadable = random.chance(0.4);
+  spdlog::debug("fault: byte {} of {} {}", offset, node.name(),
+                unreadable ? "is unreadable" : "flips");
+  unreadable ? disk.make_unreadable(offset) : disk.flip_bit(offset);
+  cluster.note_bad_sector(node, unreadable ? kMostRecordsInSector : 1);
+}
+
+Task<> spoil_block(Cluster& cluster) {
+  Node& node = any_node(cluster);
+  if (node.written_offsets.empty() || std::exchange(node.has_bad_sector, true)) co_return;
+  const uint64_t block = block_of(pick_recent(cluster.world.random(), node.written_offsets));
+  spoil(cluster, node, co_await await_settled(cluster, node, {block}));
+}
+
+// The block that is being appended to needs no time to settle, and excuses no loss at all.
+Task<> spoil_end_of_journal(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  Node& node = any_node(cluster);
+  if (!co_await stays_well(cluster, node)) co_return;
+  co_await awkward_moment(cluster, node);
+  if (!node.serving() || std::exchange(node.has_bad_sector, true)) co_return;
+  const uint64_t block = block_of(random.pick(node.mirrored_offsets.back()));
+  spdlog::debug("fault: the journal's last block, at {} of {}, goes bad", block, node.name());
+  node.computer().disk.spoil(block, kBlockSize, any_damage(random));
+  if (random.chance(0.5)) co_await awkward_moment(cluster, node);
+  crash(cluster, node);
+  node.start();
+}
+
+// The node may refuse to start, and then its operator empties the disk. Until then only the pages
+// in the blocks are excused, so a node that takes the disk for an old or a blank one is caught.
+Task<> spoil_many_blocks(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  Node& node = any_node(cluster);
+  if (node.mirrored_offsets.empty() || std::exchange(node.has_bad_sector, true)) co_return;
+  std::set<uint64_t> blocks;
+  for (uint64_t left = random.between(1, 3); left > 0; --left) {
+    for (const uint64_t copy : pick_recent(random, node.mirrored_offsets))
+      blocks.insert(block_of(copy));
+    blocks.insert(block_of(pick_recent(random, node.written_offsets)));
+  }
+  blocks = co_await await_settled(cluster, node, std::move(blocks));
+  if (blocks.empty()) co_return;
+  if (random.chance(0.3)) blocks.insert({0, kBlockSize});
+  if (random.chance(0.5)) blocks.insert(node.computer().disk.size() - kBlockSize);
+  spoil(cluster, node, blocks);
+  crash(cluster, node);
+
+  node.may_refuse_disk = true;
+  const uint64_t refusals = node.refusals;
+  node.start();
+  for (const Time end = cluster.world.now() + 20s; node.refusals == refusals;) {
+    if (node.serving() || cluster.world.now() > end) break;
+    co_await cluster.world.loop.sleep(10ms);
+  }
+  if (node.refusals == refusals || node.retired()) co_return;
+  rare_path<"sim: an operator empties a disk that its node refuses">();
+  node.kill();
+  node.disk_was_swapped = true;
+  node.computer().disk.restore({});
+  cluster.note_lost_disk(node);
+  node.start();
+}
+
+}  // namespace tierswap::sim

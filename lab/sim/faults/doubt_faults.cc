@@ -1,0 +1,122 @@
+// Faults that make data look lost although it is not. They excuse errors while they last, and no
+// loss afterwards.
+#include <spdlog/spdlog.h>
+
+#include <bitset>
+
+#include "host/store/local_log.h"
+#include "sim/faults/faults.h"
+
+namespace tierswap::sim {
+namespace {
+
+struct Sector {
+  Bytes contents() const { return disk->durable().read(offset, kSectorSize); }
+
+  Disk* disk;
+  uint64_t offset;
+};
+
+// A sector of encrypted contents, which is no part of a journal.
+bool looks_random(ByteView sector) {
+  std::bitset<256> values;
+  for (const unsigned char byte : sector) values.set(byte);
+  return values.count() > 205;
+}
+
+std::vector<Sector> sectors_of_local_records(Cluster& cluster, Host& host) {
+  Random& random = cluster.world.random();
+  const uint64_t nvm_bytes = cluster.plan.host_nvm_bytes;
+  const Extents extents(nvm_bytes, host_extent_bytes(nvm_bytes));
+  std::vector<Sector> sectors;
+  for (const auto& [name, tenant] : host.tenants) {
+    for (uint64_t tries = random.spread(2, 40); tries > 0; --tries) {
+      const Place place = host.shard().place_of(
+          tenant.model.id(), tenant.model.in_vm(random.below(tenant.model.pages.size())));
+      if (!place.is_local()) continue;
+      const uint64_t at =
+          extents.offset_of(place.extent()) + place.offset() + random.below(place.length());
+      sectors.push_back({&host.computer().disk, at - at % kSectorSize});
+    }
+  }
+  return sectors;
+}
+
+// Every copy of a few sectors of segments, found by their contents.
+std::vector<Sector> copies_of_pool_sectors(Cluster& cluster) {
+  std::map<Bytes, std::vector<Sector>> by_contents;
+  for (PoolServer* server : cluster.pool()) {
+    for (uint64_t offset = 0; offset < cluster.plan.pool_nvm_bytes; offset += kSectorSize) {
+      const Sector sector{&server->computer().disk, offset};
+      if (Bytes bytes = sector.contents(); looks_random(bytes)) {
+        by_contents[std::move(bytes)].push_back(sector);
+      }
+    }
+  }
+  std::vector<Sector> sectors;
+  for (const auto& [contents, copies] : by_contents) {
+    if (copies.front().disk != copies.back().disk && cluster.world.random().chance(0.005)) {
+      sectors.insert(sectors.end(), copies.begin(), copies.end());
+    }
+  }
+  return sectors;
+}
+
+// Bad data in a node's last commit would pass for a torn write, so the sectors must have been
+// written a while ago.
+Task<> misread(Cluster& cluster, std::vector<Node*> nodes, std::vector<Sector> sectors) {
+  std::vector<Bytes> before;
+  for (const Sector& sector : sectors) before.push_back(sector.contents());
+  for (Node* node : nodes) {
+    if (!co_await stays_well(cluster, *node)) co_return;
+  }
+
+  Random& random = cluster.world.random();
+  const auto how = random.one_of({Disk::Misread::fails, Disk::Misread::wrong_bytes});
+  spdlog::debug("fault: up to {} sectors, on {} and {} more nodes, {}", sectors.size(),
+                nodes.front()->name(), nodes.size() - 1,
+                how == Disk::Misread::fails ? "cannot be read" : "read wrong");
+  for (size_t i = 0; i < sectors.size(); ++i) {
+    if (sectors[i].contents() == before[i]) sectors[i].disk->misread(sectors[i].offset, how);
+  }
+  ++cluster.misreads->begun;
+  co_await cluster.world.loop.sleep(random.spread(500ms, 30s));
+  spdlog::debug("those sectors read right again");
+  for (const Sector& sector : sectors) sector.disk->read_right_again(sector.offset);
+  ++cluster.misreads->ended;
+}
+
+}  // namespace
+
+Task<> misread_local_records(Cluster& cluster) {
+  Host& host = cluster.world.random().pick(cluster.hosts);
+  if (host.serving()) co_await misread(cluster, {&host}, sectors_of_local_records(cluster, host));
+}
+
+Task<> misread_pool_copies(Cluster& cluster) {
+  const auto pool = cluster.pool();
+  co_await misread(cluster, {pool.begin(), pool.end()}, copies_of_pool_sectors(cluster));
+}
+
+// The first secret of a host is right by definition, so these two pick a host that has served.
+Task<> start_with_wrong_secret(Cluster& cluster) {
+  Host& host = cluster.world.random().pick(cluster.hosts);
+  co_await awkward_moment(cluster, host);
+  if (!host.serving() || std::exchange(host.has_wrong_secret, true)) co_return;
+  spdlog::debug("fault: {} is given the wrong secret", host.name());
+  cluster.world.random().chance(0.5) ? host.lose_power() : host.kill();
+  host.start();
+  co_await a_while(cluster);
+  host.has_wrong_secret = false;
+}
+
+Task<> lose_host_disk_and_secret(Cluster& cluster) {
+  Host& host = cluster.world.random().pick(cluster.hosts);
+  if (!host.serving() || std::exchange(host.has_wrong_secret, true)) co_return;
+  spdlog::debug("fault: {} is given the wrong secret", host.name());
+  co_await lose_disk(cluster, host);
+  co_await a_while(cluster);
+  host.has_wrong_secret = false;
+}
+
+}  // namespace tierswap::sim

@@ -1,0 +1,148 @@
+#include "sim/node.h"
+
+#include "journal/extents.h"
+#include "sim/content_id.h"
+#include "sim/violation.h"
+
+namespace tierswap::sim {
+
+Node::Node(World& world, std::string name, std::string disk_name, uint64_t nvm_bytes)
+    : world_(world),
+      name_(std::move(name)),
+      disk_name_(std::move(disk_name)),
+      nvm_bytes_(nvm_bytes) {
+  add_computer();
+}
+
+void Node::add_computer() {
+  Computer& added = computers_.emplace_back(world_, name_, nvm_bytes_);
+  Random& random = world_.random();
+  added.process.jump_clock(random.spread(1s, 1000h));
+  added.process.callback_cost = random.spread(200ns, 10us);
+  added.disk.read_latency = random.spread(2us, 200us);
+  added.disk.write_latency = random.spread(10us, 2ms);
+  if (random.chance(0.2)) added.port.sending.bytes_per_second = random.spread(30 * kMiB, kGiB);
+  added.disk.on_write = [this, &added](const NvmWrite& write) {
+    if (&added == &computer()) note_own_write(write);
+    note_write(write);
+  };
+  added.process.on_halt = [this, &added] {
+    spdlog::debug("halts: {}", *added.process.halted());
+    if (&added == &computer()) on_daemon_stopped(*added.process.halted());
+  };
+}
+
+void Node::move_to_new_computer() {
+  ensure(serving_, "only a daemon that has started is left behind");
+  life_.reset();
+  serving_ = false;
+  on_machine_lost();
+  add_computer();
+}
+
+void Node::start() {
+  if (life_ || (retired_ && !retired_by_force_)) return;
+  spdlog::debug("{} starts", name_);
+  ++starts_;
+  runs_with_wrong_secret_ = has_wrong_secret;
+  computer().boot();
+  computer().disk.reads_missed = 0;
+  life_.emplace().spawn(run());
+}
+
+Task<> Node::run() {
+  co_await computer().process.yield();
+  if (const Result<> started = co_await run_daemon(); !started) {
+    co_return on_daemon_stopped(started.error().message);
+  }
+  if (runs_with_wrong_secret_) violation("wrong secret: {} serves with it", name_);
+  spdlog::debug("serves");
+  serving_ = true;
+  needs_witness = false;
+}
+
+void Node::on_daemon_stopped(const std::string& reason) {
+  const bool met_other_disk =
+      reason.starts_with("another process has served as") && std::exchange(disk_was_swapped, false);
+  const bool unreadable = reason.starts_with("the NVM cannot be read");
+  const bool damaged = reason.starts_with("the NVM is damaged");
+  const bool refused_disk = unreadable || damaged;
+  const bool could_not_read = unreadable && computer().disk.reads_missed > 1;
+  if (refused_disk && last_start_that_wrote_ == starts_)
+    violation("{} wrote to a disk that it refused", name_);
+  refusals += damaged ? 1 : 0;
+  if (unreadable && may_refuse_disk) computer().disk.zero_unreadable();
+  const bool was_retired = retired_by_force_ && reason.starts_with(name_ + " was retired");
+  const bool had_to_refuse = could_not_read || (refused_disk && may_refuse_disk);
+  const bool met_wrong_secret = runs_with_wrong_secret_ && reason.starts_with("the secret is not");
+  if (!met_wrong_secret && !was_retired && !computer().disk.syncs_fail && !met_other_disk &&
+      !had_to_refuse)
+    violation("{} stopped without cause: {}", name_, reason);
+  serving_ = false;
+  world_.loop.post([this, life = starts_] {
+    if (life != starts_ || !life_) return;
+    kill();
+    if (retired_by_force_) return;
+    world_.loop.at(world_.now() + world_.random().spread(10ms, 500ms), [this] { start(); });
+  });
+}
+
+void Node::kill() {
+  computer().kill();
+  serving_ = false;
+  life_.reset();
+  destroy_daemon();
+}
+
+void Node::lose_power() {
+  if (needs_witness) return kill();
+  computer().lose_power();
+  kill();
+  on_machine_lost();
+}
+
+void Node::retire() {
+  retired_ = true;
+  lose_power();
+}
+
+// One commit may be durable that the witness has not heard of.
+void Node::take_snapshot() {
+  const std::optional<DiskMark> mark = computer().witness.mark;
+  if (!serving_ || !mark) return;
+  snapshots.emplace_back(computer().disk.durable(), DiskMark{mark->incarnation, mark->commits + 1});
+}
+
+void Node::note_write(const NvmWrite& write) {
+  if (shows_plaintext(write.data)) violation("plaintext on the disk of {}", name_);
+  if (write.data.empty()) return;
+  // Headers come first, and are where damage is most trouble.
+  const uint64_t within = world_.random().chance(0.5) ? 32 : write.data.size();
+  written_offsets.push_back(write.offset + world_.random().below(within));
+  if (written_offsets.size() > 256) written_offsets.pop_front();
+  note_output();
+}
+
+// A daemon that was left behind writes to another disk, and does not count here.
+void Node::note_own_write(const NvmWrite& write) {
+  last_start_that_wrote_ = starts_;
+  if (write.data == last_write_.data && last_write_.offset >= Extents::kFirstOffset) {
+    mirrored_offsets.push_back({last_write_.offset, write.offset});
+    if (mirrored_offsets.size() > 64) mirrored_offsets.pop_front();
+  }
+  last_write_ = write;
+}
+
+Future<> Node::next_output(Duration limit) {
+  const Promise<>& heard = awaiting_output_.emplace_back();
+  world_.loop.at(world_.now() + limit, [heard] { heard.set(); });
+  return heard.future();
+}
+
+void Node::note_output() {
+  for (const Promise<>& heard : std::exchange(awaiting_output_, {})) {
+    world_.loop.post([heard] { heard.set(); });
+  }
+}
+
+}  // namespace tierswap::sim

@@ -1,0 +1,38 @@
+// The shape of one simulation. Tiers are tiny, so that a few thousand requests fill them, and each
+// seed leaves some faults out, so that the rest get to go deep.
+#pragma once
+
+#include "sim/guest_behavior.h"
+
+namespace tierswap::sim {
+
+struct Plan {
+  static Plan draw(Random& random);
+  std::string describe() const;
+
+  uint32_t hosts = 1;  // Each shard counts, and has a computer to itself: they share only keys.
+  uint32_t threads = 1;
+  uint32_t pool_nodes = 3;
+  uint64_t dram_bytes = 64 * kKiB;
+  uint64_t host_nvm_bytes = kMiB;
+  uint64_t pool_nvm_bytes = 2 * kMiB;
+  std::string policy = "naive";
+  double overbook = 1;               // Above 1 the pool can run out.
+  bool first_host_overbooks = true;  // Otherwise only the others do.
+  uint64_t promotion_bytes_per_second = 4 * kMiB;
+  uint32_t least_backlog = 48;
+  Duration repair_after = 10s;
+  Duration scrub_rest = 60s;
+
+  uint32_t vms_per_host = 1;
+  double memory_guests = 0;  // Their share of the VMs.
+  double thin_disks = 0;     // Their share of the others.
+  Habits habits;
+  bool first_host_needs_little = false;  // Its guests leave most of their quotas unused.
+
+  uint32_t storms = 1;
+  Duration storm_time = 2s;
+  Duration fault_gap = 500ms;
+};
+
+}  // namespace tierswap::sim

@@ -1,0 +1,36 @@
+// A simulated computer that runs the shipped pool node.
+#pragma once
+
+#include "pool/manager/pool_node.h"
+#include "registry/registry.h"
+#include "sim/node.h"
+
+namespace tierswap::sim {
+
+class PoolServer final : public Node {
+ public:
+  PoolServer(World& world, PoolNodeOptions options, uint64_t nvm_bytes)
+      : Node(world, node_name(options.id), node_name(options.id), nvm_bytes),
+        options_(std::move(options)) {}
+  ~PoolServer() override { kill(); }
+
+  const PoolNodeOptions& options() const { return options_; }
+  pb::PoolNodeStatus status() const { return daemon_->status(); }  // While it is serving.
+  pb::HostUsage usage_of(uint32_t host) const { return daemon_->usage_of(host); }  // Likewise.
+
+  bool draining = false;
+  bool lost_data = false;  // Since the cluster was last seen healed.
+  bool rotten = false;     // A bad sector may lie unnoticed for any length of time.
+
+ private:
+  Task<Result<>> run_daemon() override {
+    daemon_ = std::make_unique<PoolNode>(computer().machine(), options_);
+    return daemon_->start();
+  }
+  void destroy_daemon() override { daemon_.reset(); }
+
+  PoolNodeOptions options_;
+  std::unique_ptr<PoolNode> daemon_;
+};
+
+}  // namespace tierswap::sim

@@ -1,0 +1,54 @@
+// One VM through the life of a simulation: its model, its guest, and, while a daemon serves it, the
+// front end between them.
+#pragma once
+
+#include "host/pager/pager.h"
+#include "sim/checked_space.h"
+#include "sim/disk_guest.h"
+#include "sim/memory_guest.h"
+
+namespace tierswap::sim {
+
+class Tenant {
+ public:
+  Tenant(World& world, pb::VmSpec spec, Habits guest_habits, Excuses& excuses);
+
+  void attach(Loop& daemon, SwapSpace& space);
+  void detach() { front_.reset(); }
+  // Null while no daemon serves the VM.
+  SwapSpace* space() { return front_ ? &front_->space : nullptr; }
+
+  // The machine has gone, and a memory guest with it. Only while detached.
+  void forget_guest() { guest_.reset(); }
+  // A memory guest exits, and a new one takes its place.
+  void replace_guest();
+
+  // Whether a memory guest could go on under this quota. A disk always can.
+  bool admits_quota(uint64_t pages) const { return admits(pages, habits.resident_pages); }
+  // Does nothing unless a pager runs, and every quota that the VM may have allows the limit.
+  void set_resident_limit(uint32_t pages);
+  // A pager's limits are fixed, so this follows any change of them.
+  void restart_pager();
+
+  VmModel model;
+  Habits habits;
+
+ private:
+  struct Front {
+    Loop& daemon;
+    CheckedSpace space;
+    std::optional<DiskGuest> disk{};
+    std::optional<Pager> pager{};
+    bool guest_exits = false;
+    Scope scope{};
+  };
+
+  bool admits(uint64_t quota_pages, uint32_t resident_pages) const;
+  Task<> page_guests(Front& front);
+
+  World& world_;
+  std::optional<MemoryGuest> guest_;
+  std::unique_ptr<Front> front_;
+};
+
+}  // namespace tierswap::sim

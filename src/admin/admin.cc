@@ -1,0 +1,264 @@
+#include "admin/admin.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "admin/drain_check.h"
+#include "admin/folder.h"
+#include "admin/status_poll.h"
+#include "daemon/process.h"
+#include "io/gather.h"
+#include "registry/registry.h"
+#include "rpc/peer.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kChangePatience = 30s;
+constexpr Duration kConnectPatience = 3s;
+constexpr int kLookups = 3;  // A busy etcd may miss the deadline of one.
+
+}  // namespace
+
+struct Admin::Parts {
+  AdminConfig config;
+  NodeFilter watched;
+  LinuxLoop loop{};
+  std::unique_ptr<Network> network{};
+  std::unique_ptr<EtcdGateway> etcd{};
+  KeptLines lines{};
+
+  Task<Result<std::unique_ptr<Peer>>> reach(uint32_t host);
+  Task<Done> add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
+                        std::vector<Result<pb::VmSockets>>& results);
+  Task<Result<pb::VmSpec>> find_vm(std::string name, uint64_t id);
+  Task<Result<pb::Reply>> tell(uint32_t host, pb::Request request);
+  Task<Result<pb::Reply>> tell_host_of(pb::VmSpec vm, pb::Request request);
+  Task<Result<pb::PageMap>> map_of(pb::VmSpec vm);
+  Task<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm removal);
+  Task<Result<>> set_vm(pb::VmLimits limits);
+  Task<Result<>> drain(PoolNodeId node);
+};
+
+// A ping may be repeated until a busy host has shaken hands. A change may not.
+Task<Result<std::unique_ptr<Peer>>> Admin::Parts::reach(uint32_t host) {
+  std::string address = host < config.hosts.size() ? config.hosts[host] : "";
+  if (address.empty()) {
+    const auto hosts = co_await Registry(*etcd).hosts();
+    if (!hosts) co_return fail(hosts);
+    const auto record = std::ranges::find(*hosts, host, &pb::HostRecord::id);
+    if (record == hosts->end()) {
+      co_return fail(
+          Code::not_found,
+          fmt::format("the cluster has no {}; `tierswap status` lists its hosts", host_name(host)));
+    }
+    address = record->address();
+  }
+  auto peer = std::make_unique<Peer>(loop, *network, host_name(host), address);
+  pb::Request ping;
+  ping.mutable_ping();
+  for (const Time deadline = loop.now() + kConnectPatience;; co_await loop.sleep(100ms)) {
+    const Result<> answered = outcome(co_await peer->call(ping, kConnectPatience));
+    if (answered) co_return peer;
+    if (loop.now() >= deadline) co_return fail(answered);
+  }
+}
+
+Task<Done> Admin::Parts::add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
+                                    std::vector<Result<pb::VmSockets>>& results) {
+  const auto peer = co_await reach(host);
+  for (size_t i = 0; i < vms.size(); ++i) {
+    if (vms[i].host != host) continue;
+    if (!peer) {
+      results[i] = fail(peer);
+      continue;
+    }
+    pb::Request request;
+    request.mutable_add_vm()->set_name(vms[i].name);
+    request.mutable_add_vm()->set_size_bytes(vms[i].size_bytes);
+    request.mutable_add_vm()->set_quota_bytes(vms[i].quota_bytes);
+    const pb::Reply reply = co_await (*peer)->call(request, kChangePatience);
+    const Result<> added = outcome(reply);
+    results[i] = added ? Result<pb::VmSockets>(reply.vm_sockets()) : fail(added);
+  }
+  co_return Done{};
+}
+
+Task<Result<pb::VmSpec>> Admin::Parts::find_vm(std::string name, uint64_t id) {
+  Result<pb::VmSpec> vm = fail(Code::unreachable);
+  for (int tried = 0; tried < kLookups && failed_with(vm, Code::unreachable); ++tried) {
+    vm = co_await Registry(*etcd).find_vm(name);
+  }
+  if (!vm || id == 0 || vm->id() == id) co_return vm;
+  co_return fail(Code::conflict,
+                 fmt::format("the VM named {} has the id {:016x}, not {:016x}, and is unchanged",
+                             name, vm->id(), id));
+}
+
+Task<Result<pb::Reply>> Admin::Parts::tell_host_of(pb::VmSpec vm, pb::Request request) {
+  return tell(host_of(OwnerId{vm.owner()}), std::move(request));
+}
+
+Task<Result<pb::Reply>> Admin::Parts::tell(uint32_t host, pb::Request request) {
+  const auto peer = co_await reach(host);
+  if (!peer) co_return fail(peer);
+  const pb::Reply reply = co_await (*peer)->call(request, kChangePatience);
+  if (const Result<> done = outcome(reply); !done) co_return fail(done);
+  co_return reply;
+}
+
+Task<Result<pb::PageMap>> Admin::Parts::map_of(pb::VmSpec vm) {
+  const auto peer = co_await reach(host_of(OwnerId{vm.owner()}));
+  if (!peer) co_return fail(peer);
+  pb::Request request;
+  request.mutable_map_vm()->set_name(vm.name());
+  const pb::Reply reply = co_await (*peer)->call(request, kConnectPatience);
+  if (const Result<> drawn = outcome(reply); !drawn) co_return fail(drawn);
+  co_return reply.page_map();
+}
+
+Task<Result<>> Admin::Parts::set_vm(pb::VmLimits limits) {
+  const Result<pb::VmSpec> vm = co_await find_vm(limits.name(), limits.id());
+  if (!vm) co_return fail(vm);
+  limits.set_id(vm->id());
+  pb::Request request;
+  *request.mutable_set_vm() = std::move(limits);
+  const auto peer = co_await reach(host_of(OwnerId{vm->owner()}));
+  if (!peer) co_return fail(peer);
+  const Result<> set = outcome(co_await (*peer)->call(request, kChangePatience));
+  if (!failed_with(set, Code::unreachable)) co_return set;
+  co_return fail(Code::unreachable,
+                 set.error().message +
+                     ". The change may have taken effect, or may yet; repeat "
+                     "`vm set`, with the old limits or the new, until it succeeds");
+}
+
+Task<Result<pb::VmRemoved>> Admin::Parts::remove_vm(pb::RemoveVm removal) {
+  const Result<pb::VmSpec> vm = co_await find_vm(removal.name(), removal.id());
+  if (!vm) co_return fail(vm);
+  removal.set_id(vm->id());
+  pb::Request request;
+  *request.mutable_remove_vm() = std::move(removal);
+  const Result<pb::Reply> reply = co_await tell_host_of(*vm, std::move(request));
+  if (reply) co_return reply->vm_removed();
+  if (!failed_with(reply, Code::not_found)) co_return fail(reply);
+  // Then the record is what an interrupted change left behind.
+  const Result<> erased = co_await Registry(*etcd).erase_vm(*vm);
+  if (!erased) co_return fail(erased);
+  co_return pb::VmRemoved();
+}
+
+Task<Result<>> Admin::Parts::drain(PoolNodeId node) {
+  Registry registry(*etcd);
+  auto members = co_await registry.pool_members();
+  if (!members) co_return fail(members);
+  const auto member = std::ranges::find(*members, std::to_underlying(node), &pb::PoolMember::id);
+  if (member == members->end()) {
+    co_return fail(
+        Code::not_found,
+        fmt::format("the cluster has no {}; `tierswap status` lists its nodes", node_name(node)));
+  }
+  if (member->state() != pb::PoolMember::ACTIVE) co_return {};
+  if (std::ranges::count(*members, pb::PoolMember::ACTIVE, &pb::PoolMember::state) <= 2) {
+    co_return fail(Code::invalid,
+                   "two copies need two other nodes; add one with `tierswap pool add` first");
+  }
+  member->set_state(pb::PoolMember::DRAINING);
+  co_return co_await registry.put_pool_member(*member);
+}
+
+std::string nbd_uri(const std::string& vm, const std::string& socket) {
+  std::string uri = "nbd+unix:///" + vm + "?socket=";
+  for (const unsigned char c : socket) {
+    const bool plain = std::isalnum(c) || std::string_view("/._-~").contains(static_cast<char>(c));
+    uri += plain ? std::string(1, static_cast<char>(c)) : fmt::format("%{:02X}", c);
+  }
+  return uri;
+}
+
+Result<std::unique_ptr<Admin>> Admin::open(const std::filesystem::path& directory,
+                                           NodeFilter watched) {
+  raise_file_limit();
+  const Result<AdminConfig> config = ClusterFolder(directory).read_admin();
+  if (!config) return fail(config);
+  auto parts = std::make_unique<Parts>(*config, std::move(watched));
+  auto network = make_tls_network(parts->loop, config->tls);
+  if (!network) return fail(network);
+  auto etcd = EtcdGateway::make(parts->loop, config->etcd_options());
+  if (!etcd) return fail(etcd);
+  parts->network = std::move(*network);
+  parts->etcd = std::move(*etcd);
+  return std::unique_ptr<Admin>(new Admin(std::move(parts)));
+}
+
+Admin::Admin(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Admin::~Admin() = default;
+
+std::vector<Result<pb::VmSockets>> Admin::add_vms(const std::vector<NewVm>& vms) {
+  std::vector<Result<pb::VmSockets>> results(vms.size());
+  std::set<uint32_t> hosts;
+  std::vector<Task<Done>> tasks;
+  for (const NewVm& vm : vms) {
+    if (hosts.insert(vm.host).second) tasks.push_back(parts_->add_vms_of(vm.host, vms, results));
+  }
+  parts_->loop.run(gather(std::move(tasks)));
+  return results;
+}
+
+Result<pb::VmRemoved> Admin::remove_vm(const pb::RemoveVm& request) {
+  return parts_->loop.run(parts_->remove_vm(request));
+}
+
+Result<> Admin::set_vm(const pb::VmLimits& limits) {
+  return parts_->loop.run(parts_->set_vm(limits));
+}
+
+Result<pb::HostStatus> Admin::status_of(uint32_t host) {
+  pb::Request request;
+  request.mutable_status();
+  const Result<pb::Reply> reply = parts_->loop.run(parts_->tell(host, request));
+  if (!reply) return fail(reply);
+  return reply->host_status();
+}
+
+Result<> Admin::override_start(uint32_t host, pb::Remedy remedy) {
+  pb::Request request;
+  request.mutable_override_start()->set_remedy(remedy);
+  const Result<pb::Reply> reply = parts_->loop.run(parts_->tell(host, request));
+  return reply ? Result<>() : fail(reply);
+}
+
+Result<pb::PageMap> Admin::map_of(const pb::VmSpec& vm) {
+  return parts_->loop.run(parts_->map_of(vm));
+}
+
+Result<> Admin::drain(PoolNodeId node) { return parts_->loop.run(parts_->drain(node)); }
+
+Result<> Admin::can_do_without(PoolNodeId node) {
+  Registry registry(*parts_->etcd);
+  const auto disks = parts_->loop.run(registry.disks());
+  return disks ? check_drain(node, view(), *disks) : fail(disks);
+}
+
+Result<Removal::Report> Admin::remove_host(uint32_t id, bool force) {
+  Removal removal(parts_->loop, *parts_->network, *parts_->etcd);
+  return parts_->loop.run(removal.remove_host({id, force, id < parts_->config.hosts.size()}));
+}
+
+Result<Removal::Report> Admin::remove_pool_node(uint32_t id, bool force) {
+  Removal removal(parts_->loop, *parts_->network, *parts_->etcd);
+  return parts_->loop.run(
+      removal.remove_pool_node({id, force, id < parts_->config.pool_nodes.size()}));
+}
+
+// All the handshakes share one thread, so none ends much before the last.
+Duration Admin::usual_patience() const { return 1500ms + std::ssize(parts_->config.hosts) * 20ms; }
+
+ClusterView Admin::view(Duration patience, SilentVms silent) {
+  return parts_->loop.run(survey(parts_->loop, *parts_->network, parts_->lines, parts_->config,
+                                 patience, parts_->watched, silent));
+}
+
+}  // namespace tierswap

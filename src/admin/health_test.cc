@@ -1,0 +1,90 @@
+#include "admin/health.h"
+
+#include <gmock/gmock.h>
+
+#include "base/limits.h"
+
+namespace tierswap {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class HealthTest : public testing::Test {
+ protected:
+  HealthTest() {
+    shard.set_serving(true);
+    shard.add_reachable_pool_nodes(0);
+    node.set_caught_up(true);
+  }
+
+  std::vector<std::string> codes() const {
+    std::vector<std::string> codes;
+    for (const Problem& problem : find_problems(view)) codes.push_back(problem.code);
+    return codes;
+  }
+  bool healthy() const { return is_healthy(find_problems(view)); }
+
+  ClusterView view;
+  pb::ShardStatus& shard = *view.hosts[0]->add_shards();
+  pb::PoolNodeStatus& node = *view.pool_nodes[0];
+};
+
+TEST_F(HealthTest, OldTroubleIsNoProblem) {
+  shard.set_refused(5);
+  shard.set_lost_reads(5);
+  shard.set_corrupt_reads(5);
+  shard.set_pingpong_bytes(kGiB);
+  shard.add_vms()->set_wait_ns(Duration(1h).count());
+  node.set_corrupt_segments(5);
+  EXPECT_THAT(codes(), IsEmpty());
+}
+
+TEST_F(HealthTest, ADrainingNodeNeitherMakesThePoolUnreachableNorHidesThatItIs) {
+  pb::PoolNodeStatus& leaver = *view.pool_nodes[1] = node;
+  shard.add_reachable_pool_nodes(1);
+  EXPECT_THAT(codes(), IsEmpty());
+  leaver.set_state(pb::PoolMember::DRAINING);
+  EXPECT_THAT(codes(), ElementsAre("DRAINING"));
+  shard.clear_reachable_pool_nodes();
+  shard.add_reachable_pool_nodes(1);
+  EXPECT_THAT(codes(), ElementsAre("DRAINING", "POOL_UNREACHABLE"));
+}
+
+TEST_F(HealthTest, RecentTroubleIsOnlyAWarning) {
+  shard.mutable_recent()->set_refused(1);
+  shard.mutable_recent()->set_lost_reads(1);
+  shard.mutable_recent()->set_pingpong_bytes(kGiB);
+  shard.mutable_recent()->set_nvm_written_bytes(10 * kGiB);
+  shard.add_vms()->set_recent_wait_ns((kStallWindow / 10).count());
+  node.mutable_recent()->set_corruptions(1);
+  EXPECT_THAT(codes(), ElementsAre("CORRUPTION", "PAGES_LOST", "REFUSALS", "STALLING", "WEAR"));
+  EXPECT_TRUE(healthy());
+}
+
+TEST_F(HealthTest, AHostIsFullWhenItsPagesHaveNoRoomThoughItsNvmHasSome) {
+  shard.mutable_local()->set_capacity_bytes(100 * kMiB);
+  shard.mutable_local()->set_used_bytes(70 * kMiB);
+  shard.set_local_room_bytes(60 * kMiB);
+  shard.set_local_record_bytes(59 * kMiB);
+  EXPECT_THAT(codes(), ElementsAre("HOST_FILLING"));
+}
+
+TEST_F(HealthTest, DamageShowsUntilItIsMended) {
+  node.set_damaged_segments(1);
+  EXPECT_THAT(codes(), ElementsAre("CORRUPTION"));
+}
+
+TEST_F(HealthTest, ANodeThatIsDownOrCatchingUpIsUnhealthy) {
+  node.set_caught_up(false);
+  EXPECT_FALSE(healthy());
+  node.set_caught_up(true);
+  shard.set_serving(false);
+  EXPECT_FALSE(healthy());
+  shard.set_serving(true);
+  view.etcd_members[0] = fail(Code::unreachable, "no answer");
+  EXPECT_FALSE(healthy());
+}
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,69 @@
+// A whole cluster on this machine, each node a child process, all its files under one folder:
+//
+//   admin.toml, config/, keys/    written once, when the folder is new
+//   host0/, pool0/, etcd0/        a node's disk, and nothing else
+//   run/host0/                    its lock, witness and sockets
+//   logs/host0.log                its stderr
+//   cluster.json                  there while the cluster runs
+//
+// Only the thread that started it may use it; the nodes die with that thread at the latest.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "admin/plan.h"
+#include "base/result.h"
+
+namespace tierswap {
+
+struct LocalNode {
+  std::string name;  // "host/0", "pool/0" or "etcd/0".
+  pid_t pid = 0;     // 0 while it is down.
+  std::vector<std::string> argv;
+  std::filesystem::path data;
+  std::filesystem::path runtime;
+  std::filesystem::path log;
+  std::vector<std::string> addresses;  // "IP:port", each at which other nodes reach it.
+  std::string metrics;
+};
+
+class LocalCluster {
+ public:
+  struct Hooks {
+    // Called many times a second during the start. Returning false gives the start up.
+    std::function<bool(const std::string& progress)> on_progress;
+    // Called in each node's process just before its program starts. This is the place to enter a
+    // network namespace, or to take a group id by which a firewall rule can tell the node's
+    // packets.
+    std::function<void(const LocalNode& node)> before_exec;
+  };
+
+  // Returns when every node serves and every host reaches the pool. A folder that already holds a
+  // cluster keeps its data, addresses and settings, and the plan is ignored.
+  static Result<std::unique_ptr<LocalCluster>> start(const std::filesystem::path& directory,
+                                                     const ClusterPlan& plan, Hooks hooks = {});
+  // Stops every node, paused ones too. The files stay.
+  ~LocalCluster();
+
+  const std::vector<LocalNode>& nodes() const;
+  const LocalNode* find(const std::string& name) const;  // Null if there is none.
+
+  // SIGKILL; returns when the process has gone. Harmless if the node is down.
+  void kill(const std::string& name);
+  // Starts a node that is down, and does not wait for it to serve. Harmless if it is up.
+  Result<> restart(const std::string& name);
+  // Notes the nodes that have exited since the last call, and returns their names.
+  std::vector<std::string> reap();
+
+ private:
+  struct Parts;
+  explicit LocalCluster(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tierswap

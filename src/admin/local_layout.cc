@@ -1,0 +1,108 @@
+#include "admin/local_layout.h"
+
+#include "daemon/process.h"
+
+#include <fmt/core.h>
+
+namespace tierswap {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kLongestSocketFolder = 50;
+
+// Paths are relative to config/NODE/, so the cluster's folder may be moved.
+void place(NodeConfig& config, const Role& role, const std::string& ip, Ports& ports) {
+  config.data = fmt::format("../../{}{}", role.name, config.id);
+  config.runtime = fmt::format("../../run/{}{}", role.name, config.id);
+  config.metrics = ports.pick(ip);
+}
+
+std::string ip_in(const ClusterPlan& plan, const Role& role, uint32_t id) {
+  return plan.ip_of(fmt::format("{}/{}", role.name, id));
+}
+
+void add_etcd(Blueprint& blueprint, const ClusterPlan& plan, Ports& ports) {
+  std::vector<std::string> peers;
+  for (uint32_t id = 0; id < plan.etcd_nodes; ++id) {
+    const std::string ip = ip_in(plan, kEtcdRole, id);
+    blueprint.etcd_members.emplace_back().id = id;
+    place(blueprint.etcd_members.back(), kEtcdRole, ip, ports);
+    blueprint.etcd.push_back(ports.pick(ip));
+    peers.push_back(ports.pick(ip));
+  }
+  for (EtcdMemberConfig& member : blueprint.etcd_members) member.peers = peers;
+}
+
+std::vector<std::string> addresses_of(const StorageConfig& config) { return {config.listen}; }
+std::vector<std::string> addresses_of(const EtcdMemberConfig& config) {
+  return {config.etcd[config.id], config.peers[config.id]};
+}
+
+template <class Config>
+Result<> read_nodes(const fs::path& directory, const Role& role, std::vector<LocalNode>& nodes) {
+  std::error_code ignored;
+  for (uint32_t id = 0;; ++id) {
+    const fs::path file = ClusterFolder(directory).config_file(role, id);
+    if (!fs::exists(file, ignored)) return {};
+    const Result<Config> config = read_config<Config>(file);
+    if (!config) return fail(config);
+    if (config->runtime.parent_path() != directory / "run") {
+      return fail(Code::invalid,
+                  file.string() + " is for another machine; give `up` a folder of its own");
+    }
+    nodes.push_back({.name = fmt::format("{}/{}", role.name, id),
+                     .argv = {program_folder() / "tierswap", role.command, "--config", file},
+                     .data = config->data,
+                     .runtime = config->runtime,
+                     .log = directory / "logs" / fmt::format("{}{}.log", role.name, id),
+                     .addresses = addresses_of(*config),
+                     .metrics = config->metrics});
+  }
+}
+
+}  // namespace
+
+void place_locally(StorageConfig& config, const Role& role, const std::string& ip, Ports& ports) {
+  place(config, role, ip, ports);
+  config.listen = ports.pick(ip);
+}
+
+Result<Blueprint> local_blueprint(const fs::path& directory, const ClusterPlan& plan,
+                                  Ports& ports) {
+  if (plan.etcd_nodes == 0) return fail(Code::invalid, "a cluster needs at least one etcd member");
+  if (plan.pool_nodes == 1) {
+    return fail(Code::invalid,
+                "the pool keeps two copies of everything; give it two nodes or more, or none");
+  }
+  Blueprint blueprint{.cluster = new_cluster_name("local")};
+  add_etcd(blueprint, plan, ports);
+  for (uint32_t id = 0; id < plan.pool_nodes; ++id) {
+    PoolNodeConfig& node = blueprint.pool_nodes.emplace_back(pool_node_config(plan));
+    node.id = id;
+    place_locally(node, kPoolRole, ip_in(plan, kPoolRole, id), ports);
+  }
+  for (uint32_t id = 0; id < plan.hosts; ++id) {
+    HostConfig& host = blueprint.hosts.emplace_back(host_config(plan));
+    host.id = id;
+    place_locally(host, kHostRole, ip_in(plan, kHostRole, id), ports);
+    host.shield = false;  // This machine has other work, which matters no less.
+    if ((directory / "run/host000").string().size() > kLongestSocketFolder) {
+      host.sockets = short_socket_folder(blueprint.cluster) / host.data.filename();
+    }
+  }
+  return blueprint;
+}
+
+Result<std::vector<LocalNode>> read_local_nodes(const fs::path& directory) {
+  std::vector<LocalNode> nodes;
+  Result<> read = read_nodes<HostConfig>(directory, kHostRole, nodes);
+  if (read) read = read_nodes<PoolNodeConfig>(directory, kPoolRole, nodes);
+  if (read) read = read_nodes<EtcdMemberConfig>(directory, kEtcdRole, nodes);
+  if (!read) return fail(read);
+  return nodes;
+}
+
+fs::path short_socket_folder(const std::string& cluster) { return "/tmp/tierswap-" + cluster; }
+
+}  // namespace tierswap

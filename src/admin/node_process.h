@@ -1,0 +1,22 @@
+// The process of a local cluster's node.
+#pragma once
+
+#include <span>
+
+#include "admin/local_cluster.h"
+
+namespace tierswap {
+
+// The child dies with the calling thread.
+Result<> start_process(LocalNode& node, const std::function<void(const LocalNode&)>& before_exec);
+
+// Whether the node's child has exited since the last look.
+bool reap_process(LocalNode& node);
+
+// Kills the nodes, also those that someone else started again, and waits until they have gone.
+void kill_processes(std::span<LocalNode> nodes);
+
+// The last thing that the node logged.
+std::string last_words(const LocalNode& node);
+
+}  // namespace tierswap

@@ -1,0 +1,68 @@
+#include "admin/ports.h"
+
+#include <fmt/core.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <fstream>
+
+#include "base/address.h"
+
+namespace tierswap {
+namespace {
+
+constexpr int kTries = 1000;
+
+// Below the ports that the kernel gives to outgoing connections, if that leaves enough.
+std::uniform_int_distribution<uint16_t> quiet_ports() {
+  constexpr uint16_t kLowest = 10000;
+  constexpr uint16_t kUsualEnd = 32768;
+  uint16_t end = kUsualEnd;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> end;
+  return std::uniform_int_distribution<uint16_t>(kLowest,
+                                                 (end > kLowest + kTries ? end : kUsualEnd) - 1);
+}
+
+bool is_free(uint16_t port) {
+  const Fd probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in any{.sin_family = AF_INET, .sin_port = htons(port)};
+  return ::bind(probe.get(), reinterpret_cast<const sockaddr*>(&any), sizeof any) == 0;
+}
+
+// A claim is an abstract Unix socket: like a port, it belongs to a network namespace and goes with
+// its process.
+Fd claim(uint16_t port) {
+  Fd socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_un name{.sun_family = AF_UNIX};
+  fmt::format_to(&name.sun_path[1], "tierswap-port-{}", port);
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) return Fd();
+  return socket;
+}
+
+}  // namespace
+
+std::string Ports::pick(const std::string& ip) {
+  auto candidates = quiet_ports();
+  for (int tried = 0; tried < kTries; ++tried) {
+    const uint16_t port = candidates(random_);
+    if (Fd claimed = claim(port); claimed && is_free(port)) {
+      claims_.emplace(port, std::move(claimed));
+      return fmt::format("{}:{}", ip, port);
+    }
+  }
+  return {};
+}
+
+Result<> Ports::reclaim(const std::string& address) {
+  const Result<Address> parsed = parse_address(address);
+  if (!parsed) return fail(parsed);
+  if (claims_.contains(parsed->port)) return {};
+  Fd claimed = claim(parsed->port);
+  if (!claimed)
+    return fail(Code::conflict, "another cluster has taken " + address + "; stop it first");
+  claims_.emplace(parsed->port, std::move(claimed));
+  return {};
+}
+
+}  // namespace tierswap

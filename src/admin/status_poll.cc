@@ -1,0 +1,172 @@
+#include "admin/status_poll.h"
+
+#include <set>
+
+#include "io/signal.h"
+#include "registry/registry.h"
+
+namespace tierswap {
+namespace {
+
+auto silence() { return fail(Code::unreachable, "no answer in time"); }
+
+class Survey {
+ public:
+  Survey(LinuxLoop& loop, Network& network, KeptLines& lines, const AdminConfig& config,
+         Duration patience, NodeFilter watched, SilentVms silent)
+      : loop_(loop),
+        network_(network),
+        lines_(lines),
+        config_(config),
+        watched_(std::move(watched)),
+        silent_(silent),
+        half_time_(loop.now() + patience / 2),
+        deadline_(loop.now() + patience),
+        progress_(loop) {}
+
+  Task<ClusterView> run() {
+    for (uint32_t id = 0; id < config_.hosts.size(); ++id) start(ask_host(id, config_.hosts[id]));
+    for (uint32_t id = 0; id < config_.pool_nodes.size(); ++id)
+      start(ask_pool_node(id, config_.pool_nodes[id]));
+    for (uint32_t id = 0; id < config_.etcd.size(); ++id) start(ask_etcd(id));
+    while (tasks_.size() > 0 && loop_.now() < deadline_) co_await progress_.wait(deadline_);
+    for (const uint32_t id : left_) view_.pool_nodes.erase(id);
+    std::erase_if(view_.hosts, [this](const auto& host) { return is_retired(host.first); });
+    for (auto& [id, node] : view_.pool_nodes) {
+      // A node hears of its drain up to a second after the registry has.
+      if (node && node->state() == pb::PoolMember::ACTIVE && draining_.contains(id))
+        node->set_state(pb::PoolMember::DRAINING);
+    }
+    std::erase_if(view_.silent_vms, [this](const pb::VmSpec& vm) {
+      return serves(OwnerId{vm.owner()}) || is_retired(host_of(OwnerId{vm.owner()}));
+    });
+    co_return std::move(view_);
+  }
+
+ private:
+  bool watches(const std::string& node) const { return !watched_ || watched_(node); }
+  bool is_retired(uint32_t host) const { return retired_.contains(host_name(host)); }
+  void start(Task<> task) { tasks_.spawn(then_notify(std::move(task))); }
+
+  Task<> then_notify(Task<> task) {
+    co_await task;
+    progress_.notify();
+  }
+
+  // A kept line that fails may only be stale, so a new one has the last word.
+  Task<Result<pb::Reply>> ask_status(std::string name, std::string address) {
+    pb::Request request;
+    request.mutable_status();
+    for (;;) {
+      std::unique_ptr<Peer> peer = std::move(lines_[{name, address}]);
+      const bool is_new = !peer;
+      if (is_new) peer = std::make_unique<Peer>(loop_, network_, name, address);
+      pb::Reply reply = co_await peer->call(request, deadline_ - loop_.now());
+      const Result<> answered = outcome(reply);
+      if (answered) {
+        lines_[{name, address}] = std::move(peer);
+        co_return reply;
+      }
+      if (is_new || loop_.now() >= deadline_) co_return fail(answered);
+    }
+  }
+
+  // A node that the config has at a former address is asked at both.
+  template <class Status>
+  Task<> ask(std::map<uint32_t, Result<Status>>& answers, uint32_t id, std::string name,
+             std::string address, const Status& (pb::Reply::*status)() const) {
+    if (address.empty()) co_return;  // It has been retired.
+    if (!watches(name) || !asked_.insert(name + " " + address).second) co_return;
+    Result<Status>& answer = answers.try_emplace(id, silence()).first->second;
+    const Result<pb::Reply> reply = co_await ask_status(name, address);
+    if (reply) answer = ((*reply).*status)();
+    if (!reply && !answer) answer = fail(reply);
+  }
+
+  Task<> ask_host(uint32_t id, std::string address) {
+    ++open_host_calls_;
+    co_await ask(view_.hosts, id, host_name(id), std::move(address), &pb::Reply::host_status);
+    --open_host_calls_;
+  }
+
+  Task<> ask_pool_node(uint32_t id, const std::string& address) {
+    return ask(view_.pool_nodes, id, node_name(PoolNodeId{id}), address,
+               &pb::Reply::pool_node_status);
+  }
+
+  // Only a member that votes, and is in touch with a quorum, answers a read.
+  Task<> ask_etcd(uint32_t id) {
+    if (!watches("etcd/" + std::to_string(id))) co_return;
+    Result<>& answer = view_.etcd_members.try_emplace(id, silence()).first->second;
+    EtcdOptions options = config_.etcd_options();
+    options.members = {config_.etcd[id]};
+    const auto member = EtcdGateway::make(loop_, options);
+    if (!member) {
+      answer = fail(member);
+      co_return;
+    }
+    Registry registry(**member);
+    const Result<Roster> roster = co_await registry.roster();
+    answer = roster ? Result<>() : fail(roster);
+    if (!roster || std::exchange(listed_, true)) co_return;
+    retired_ = roster->retired;
+    for (const pb::PoolMember& node : roster->pool_members) {
+      if (node.state() == pb::PoolMember::DRAINING) draining_.insert(node.id());
+      if (node.state() == pb::PoolMember::LEFT) {
+        left_.push_back(node.id());
+      } else {
+        start(ask_pool_node(node.id(), node.address()));
+      }
+    }
+    const auto hosts = co_await registry.hosts();
+    if (!hosts) co_return;
+    for (const pb::HostRecord& host : *hosts) start(ask_host(host.id(), host.address()));
+    if (silent_ == SilentVms::listed) co_await list_vms_if_needed(registry);
+  }
+
+  // A hung host is known for sure only at the deadline, which would be too late to ask.
+  Task<> list_vms_if_needed(Registry& registry) {
+    while (open_host_calls_ > 0 && loop_.now() < half_time_) co_await progress_.wait(half_time_);
+    const auto serves_all = [](const auto& host) {
+      return host.second && std::ranges::all_of(host.second->shards(), &pb::ShardStatus::serving);
+    };
+    if (std::ranges::all_of(view_.hosts, serves_all)) co_return;
+    if (auto vms = co_await registry.vms()) view_.silent_vms = std::move(*vms);
+  }
+
+  bool serves(OwnerId owner) const {
+    const auto host = view_.hosts.find(host_of(owner));
+    const auto shard = static_cast<int>(shard_of(owner));
+    return host != view_.hosts.end() && host->second && shard < host->second->shards_size() &&
+           host->second->shards(shard).serving();
+  }
+
+  LinuxLoop& loop_;
+  Network& network_;
+  KeptLines& lines_;
+  const AdminConfig& config_;
+  const NodeFilter watched_;
+  const SilentVms silent_;
+  const Time half_time_;
+  const Time deadline_;
+  ClusterView view_;
+  std::set<std::string> asked_;
+  std::vector<uint32_t> left_;
+  std::set<std::string> retired_;
+  std::set<uint32_t> draining_;
+  size_t open_host_calls_ = 0;
+  bool listed_ = false;
+  Signal progress_;
+  Scope tasks_;
+};
+
+}  // namespace
+
+Task<ClusterView> survey(LinuxLoop& loop, Network& network, KeptLines& lines,
+                         const AdminConfig& config, Duration patience, NodeFilter watched,
+                         SilentVms silent) {
+  co_return co_await Survey(loop, network, lines, config, patience, std::move(watched), silent)
+      .run();
+}
+
+}  // namespace tierswap

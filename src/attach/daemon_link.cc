@@ -1,0 +1,98 @@
+#include "attach/daemon_link.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include <csignal>
+
+namespace tierswap {
+namespace {
+
+constexpr int kRedialMilliseconds = 10;
+
+std::unexpected<Error> no_daemon(const std::string& socket) {
+  const std::string what =
+      "no host daemon answers at " + socket + "; is the VM added, and its host up?";
+  return fail(Code::unreachable, fail_errno(what).error().message);
+}
+
+bool was_removed(const Fd& file) {
+  struct stat status{};
+  return ::fstat(file.get(), &status) == 0 && status.st_nlink == 0;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DaemonLink>> DaemonLink::open(Options options) {
+  std::unique_ptr<DaemonLink> link(new DaemonLink(std::move(options)));
+  link->closing_ = Fd(::eventfd(0, EFD_CLOEXEC));
+  if (!link->closing_) return fail_errno("cannot make an eventfd");
+  if (const Result<> locked = link->lock(); !locked) return fail(locked);
+  if (const Result<> admitted = link->dial(); !admitted) return fail(admitted);
+
+  // The process's signals are meant for its own threads, which may touch the memory; this may not.
+  sigset_t all;
+  sigset_t before;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  link->keeper_ = std::thread(&DaemonLink::stay_attached, link.get());
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return link;
+}
+
+DaemonLink::~DaemonLink() {
+  if (!keeper_.joinable()) return;
+  ::eventfd_write(closing_.get(), 1);
+  keeper_.join();
+  lock_ = Fd();  // Before the hang-up, at which the daemon looks at it.
+}
+
+Result<> DaemonLink::lock() {
+  lock_ = Fd(::open(attach::lock_path(options_.socket).c_str(), O_RDWR | O_CLOEXEC));
+  if (!lock_) return no_daemon(options_.socket);
+  if (attach::take_lock(lock_)) return {};
+  return fail(Code::conflict, "the VM at " + options_.socket + " has a guest already");
+}
+
+Result<> DaemonLink::dial() {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  options_.socket.copy(address.sun_path, sizeof address.sun_path - 1);
+  socket_ = Fd(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (::connect(socket_.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
+    return no_daemon(options_.socket);
+  }
+  const Result<> sent = attach::send_hello(socket_, options_.hello, options_.descriptors);
+  return sent ? next_verdict() : sent;
+}
+
+Result<> DaemonLink::next_verdict() {
+  std::array<pollfd, 2> waits{{{closing_.get(), POLLIN, 0}, {socket_.get(), POLLIN, 0}}};
+  TEMP_FAILURE_RETRY(::poll(waits.data(), waits.size(), -1));
+  if (waits[0].revents != 0) return fail(Code::cancelled);
+  return attach::receive_verdict(socket_);
+}
+
+void DaemonLink::stay_attached() {
+  Result<> verdict;
+  while (verdict || failed_with(verdict, Code::unreachable)) {
+    if (verdict) {
+      verdict = next_verdict();
+    } else if (closes_within(kRedialMilliseconds)) {
+      return;
+    } else {
+      verdict = was_removed(lock_) ? fail(Code::not_found, "the guest's VM was removed") : dial();
+    }
+  }
+  if (!failed_with(verdict, Code::cancelled)) options_.on_stop(verdict.error());
+}
+
+bool DaemonLink::closes_within(int milliseconds) const {
+  pollfd wait{closing_.get(), POLLIN, 0};
+  return ::poll(&wait, 1, milliseconds) > 0;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,50 @@
+#include "attach/memfd.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+
+namespace tierswap {
+namespace {
+
+constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
+constexpr int kWriteSeals = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
+
+}  // namespace
+
+Result<Fd> create_memfd(const char* name, uint64_t bytes) {
+  Fd fd(::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!fd || ::ftruncate(fd.get(), static_cast<off_t>(bytes)) != 0 ||
+      ::fcntl(fd.get(), F_ADD_SEALS, kSeals) != 0) {
+    return fail_errno("cannot make a memfd");
+  }
+  return fd;
+}
+
+bool is_sealed_memfd(const Fd& fd, uint64_t bytes) {
+  // Seals come first: asking any other kind of file about itself might block.
+  const int seals = ::fcntl(fd.get(), F_GET_SEALS);
+  if (seals < 0 || (seals & (kSeals | kWriteSeals)) != kSeals) return false;
+  struct stat file{};
+  struct statfs system{};
+  return (::fcntl(fd.get(), F_GETFL) & O_ACCMODE) == O_RDWR && ::fstat(fd.get(), &file) == 0 &&
+         std::cmp_equal(file.st_size, bytes) && ::fstatfs(fd.get(), &system) == 0 &&
+         system.f_type == TMPFS_MAGIC;
+}
+
+Mapping::~Mapping() {
+  if (!bytes_.empty()) ::munmap(bytes_.data(), bytes_.size());
+}
+
+Result<Mapping> Mapping::of(const Fd& fd, uint64_t bytes, void* address) {
+  const int flags = MAP_SHARED | (address == nullptr ? 0 : MAP_FIXED);
+  void* start = ::mmap(address, bytes, PROT_READ | PROT_WRITE, flags, fd.get(), 0);
+  if (start == MAP_FAILED) return fail_errno("cannot map a memfd");
+  Mapping mapping;
+  mapping.bytes_ = {static_cast<char*>(start), bytes};
+  return mapping;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,132 @@
+#include "attach/paged_memory.h"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include "attach/daemon_link.h"
+#include "attach/memfd.h"
+#include "attach/userfaultfd.h"
+
+namespace tierswap {
+namespace {
+
+struct SharedFile {
+  Fd fd;
+  Mapping mapping;
+};
+
+Result<SharedFile> share(const char* name, uint64_t bytes, void* address = nullptr) {
+  Result<Fd> fd = create_memfd(name, bytes);
+  if (!fd) return fail(fd);
+  Result<Mapping> mapping = Mapping::of(*fd, bytes, address);
+  if (!mapping) return fail(mapping);
+  return SharedFile{std::move(*fd), std::move(*mapping)};
+}
+
+// Anything that touches a hole without asking the daemon fills it with zeros: a forked child, a
+// huge page, a core dump.
+Result<Userfaultfd> hand_over(const Mapping& memory, const Mapping& free_window,
+                              bool kernel_faults) {
+  for (const std::span<char> bytes : {memory.bytes(), free_window.bytes()}) {
+    if (::madvise(bytes.data(), bytes.size(), MADV_DONTFORK) != 0 ||
+        ::madvise(bytes.data(), bytes.size(), MADV_DONTDUMP) != 0) {
+      return fail_errno("cannot keep guest memory from forks and dumps");
+    }
+    ::madvise(bytes.data(), bytes.size(), MADV_NOHUGEPAGE);  // Fails where there are none.
+  }
+  const auto pages = static_cast<uint32_t>(memory.bytes().size() / kPageSize);
+  return Userfaultfd::create({memory.address(), free_window.address(), pages}, kernel_faults);
+}
+
+void print_and_exit(const Error& reason) {
+  fmt::print(stderr, "tierswap: the guest is stopped: {}\n", reason.message);
+  ::_exit(EXIT_FAILURE);
+}
+
+}  // namespace
+
+// Members go in reverse: the mapping before the userfaultfd, without which holes would read as
+// zeros.
+struct PagedMemory::Parts {
+  std::optional<Userfaultfd> faults;
+  SharedFile memory;
+  Mapping free_window;
+  SharedFile accessed;
+  Fd notes;
+  std::unique_ptr<DaemonLink> link;
+
+  Result<> make(const Options& options, uint32_t pages) {
+    auto file = share("tierswap-guest", options.bytes, options.address);
+    if (!file) return fail(file);
+    memory = std::move(*file);
+    auto window = Mapping::of(memory.fd, options.bytes);
+    if (!window) return fail(window);
+    free_window = std::move(*window);
+    auto registered = hand_over(memory.mapping, free_window, options.kernel_faults);
+    if (!registered) return fail(registered);
+    faults = std::move(*registered);
+    auto blank = create_memfd("tierswap-notes", attach::notes_bytes(pages));
+    if (!blank) return fail(blank);
+    notes = std::move(*blank);
+    if (!options.share_accessed_bits) return {};
+    auto bits = share("tierswap-accessed", attach::bitmap_bytes(pages));
+    if (!bits) return fail(bits);
+    accessed = std::move(*bits);
+    return {};
+  }
+
+  std::vector<int> descriptors() const {
+    std::vector<int> fds{memory.fd.get(), faults->fd(), notes.get()};  // NOLINT(*-optional-access)
+    if (accessed.fd) fds.push_back(accessed.fd.get());
+    return fds;
+  }
+};
+
+Result<> PagedMemory::probe(bool kernel_faults) {
+  return Parts().make({.bytes = kPageSize, .kernel_faults = kernel_faults}, 1);
+}
+
+Result<std::unique_ptr<PagedMemory>> PagedMemory::attach(Options options) {
+  if (options.bytes == 0 || options.bytes % kPageSize != 0 || options.bytes > kMaxVmBytes) {
+    return fail(Code::invalid, "a guest's memory must be whole pages of 4 KiB, up to 8 TiB");
+  }
+  const auto pages = static_cast<uint32_t>(options.bytes / kPageSize);
+  auto parts = std::make_unique<Parts>();
+  if (const Result<> made = parts->make(options, pages); !made) return fail(made);
+  const uint64_t limit = std::min(options.resident_bytes, options.bytes) / kPageSize;
+  auto link = DaemonLink::open({
+      .socket = std::move(options.socket),
+      .hello = {.address = parts->memory.mapping.address(),
+                .free_window = parts->free_window.address(),
+                .pages = pages,
+                .resident_limit = static_cast<uint32_t>(limit)},
+      .descriptors = parts->descriptors(),
+      .on_stop = options.on_stop ? std::move(options.on_stop) : print_and_exit,
+  });
+  if (!link) return fail(link);
+  parts->link = std::move(*link);
+  return std::unique_ptr<PagedMemory>(new PagedMemory(std::move(parts)));
+}
+
+PagedMemory::PagedMemory(std::unique_ptr<Parts> parts)
+    : parts_(std::move(parts)),
+      bytes_(parts_->memory.mapping.bytes()),
+      accessed_(parts_->accessed.mapping.as<uint64_t>()) {}
+
+PagedMemory::~PagedMemory() = default;
+
+Result<> PagedMemory::free(PageRange pages) {
+  ensure(pages.end() * kPageSize <= bytes_.size(), "freed pages are the guest's");
+  char* first = parts_->free_window.as<char>(pages.first * kPageSize);
+  if (::madvise(first, pages.count * kPageSize, MADV_REMOVE) == 0) return {};
+  return fail_errno("cannot free guest memory");
+}
+
+uint64_t PagedMemory::resident_bytes() const {
+  struct stat file{};
+  ensure(::fstat(parts_->memory.fd.get(), &file) == 0, "a memfd has a status");
+  return file.st_blocks * kSectorSize;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,114 @@
+#include "attach/protocol.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace tierswap::attach {
+namespace {
+
+struct Verdict {
+  uint8_t code = 0;  // Zero admits.
+  std::array<char, 511> text{};
+};
+
+// A hello and its descriptors, as sendmsg() and recvmsg() want them.
+struct Envelope {
+  explicit Envelope(Hello& hello) : body{&hello, sizeof hello} {}
+
+  iovec body;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(kMostDescriptors * sizeof(int))> control{};
+  msghdr header{.msg_iov = &body,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+};
+
+std::vector<Fd> descriptors_in(msghdr& header) {
+  std::vector<Fd> descriptors;
+  const cmsghdr* rights = CMSG_FIRSTHDR(&header);
+  if (rights == nullptr || rights->cmsg_type != SCM_RIGHTS) return descriptors;
+  for (size_t at = 0; CMSG_LEN(at + sizeof(int)) <= rights->cmsg_len; at += sizeof(int)) {
+    int fd = -1;
+    std::memcpy(&fd, CMSG_DATA(rights) + at, sizeof fd);
+    descriptors.emplace_back(fd);
+  }
+  return descriptors;
+}
+
+}  // namespace
+
+Result<> send_hello(const Fd& socket, const Hello& hello, const std::vector<int>& descriptors) {
+  ensure(descriptors.size() <= kMostDescriptors, "the descriptors fit");
+  Hello body = hello;
+  Envelope envelope(body);
+  const size_t length = descriptors.size() * sizeof(int);
+  cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
+  rights->cmsg_len = CMSG_LEN(length);
+  rights->cmsg_level = SOL_SOCKET;
+  rights->cmsg_type = SCM_RIGHTS;
+  std::ranges::copy(descriptors, reinterpret_cast<int*>(CMSG_DATA(rights)));
+  envelope.header.msg_controllen = CMSG_SPACE(length);
+  if (::sendmsg(socket.get(), &envelope.header, MSG_NOSIGNAL) != sizeof hello) {
+    return fail(Code::unreachable, fail_errno("cannot greet the host daemon").error().message);
+  }
+  return {};
+}
+
+Result<Request> receive_hello(const Fd& socket) {
+  Request request;
+  Envelope envelope(request.hello);
+  const ssize_t length = ::recvmsg(socket.get(), &envelope.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  if (length < 0) return fail(Code::unreachable, "the guest's hello did not arrive");
+  request.descriptors = descriptors_in(envelope.header);
+  const Hello& hello = request.hello;
+  if (length != sizeof hello || hello.magic != Hello::kMagic) {
+    return fail(Code::invalid,
+                "unknown hello: this daemon speaks only version 2 of the attach protocol; use the "
+                "same tierswap for guest and daemon");
+  }
+  if ((envelope.header.msg_flags & MSG_CTRUNC) != 0) {
+    return fail(Code::unreachable, "the host daemon could not take the guest's descriptors");
+  }
+  if (request.descriptors.size() < kAccessedBits || hello.address % kPageSize != 0) {
+    return fail(Code::invalid, "the hello lacks descriptors, or its address is not a page's");
+  }
+  const auto [lower, higher] = std::minmax(hello.address, hello.free_window);
+  if (hello.free_window % kPageSize != 0 || higher - lower < hello.pages * kPageSize) {
+    return fail(Code::invalid, "the free window must be a second mapping, apart from the memory");
+  }
+  return request;
+}
+
+void send_verdict(const Fd& socket, const Result<>& verdict) {
+  Verdict message;
+  if (!verdict) {
+    message.code = std::to_underlying(verdict.error().code);
+    verdict.error().message.copy(message.text.data(), message.text.size());
+  }
+  ::send(socket.get(), &message, sizeof message, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+Result<> receive_verdict(const Fd& socket) {
+  Verdict message;
+  if (TEMP_FAILURE_RETRY(::recv(socket.get(), &message, sizeof message, MSG_WAITALL)) !=
+      sizeof message) {
+    return fail(Code::unreachable, "the host daemon hung up");
+  }
+  if (message.code == 0) return {};
+  return fail(Code{message.code}, {message.text.begin(), std::ranges::find(message.text, '\0')});
+}
+
+bool take_lock(const Fd& file) {
+  const flock whole{.l_type = F_WRLCK};
+  return ::fcntl(file.get(), F_OFD_SETLK, &whole) == 0;
+}
+
+bool is_locked(const Fd& file) {
+  flock whole{.l_type = F_WRLCK};
+  return ::fcntl(file.get(), F_OFD_GETLK, &whole) != 0 || whole.l_type != F_UNLCK;
+}
+
+}  // namespace tierswap::attach

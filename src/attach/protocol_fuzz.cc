@@ -1,0 +1,58 @@
+// A guest may send any hello, with any descriptors, and with anything in the notes that it keeps.
+#include <fuzzer/FuzzedDataProvider.h>
+#include <sys/socket.h>
+
+#include "host/pager/linux_guest_memory.h"
+#include "io/linux/linux_loop.h"
+
+using namespace tierswap;
+
+namespace {
+
+constexpr uint32_t kPages = 64;
+
+template <class T>
+void maybe_garble(T& value, FuzzedDataProvider& input) {
+  if (input.ConsumeBool()) input.ConsumeData(&value, sizeof value);
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  static LinuxLoop loop;
+  FuzzedDataProvider input(data, size);
+  const Fd memory = create_memfd("memory", kPages * kPageSize).value();
+  const Fd notes = create_memfd("notes", attach::notes_bytes(kPages)).value();
+  const Fd bits = create_memfd("bits", attach::bitmap_bytes(kPages)).value();
+  const Mapping mapping = Mapping::of(memory, kPages * kPageSize).value();
+  const Mapping window = Mapping::of(memory, kPages * kPageSize).value();
+  attach::Hello hello{
+      .address = mapping.address(), .free_window = window.address(), .pages = kPages};
+  const Result<Userfaultfd> faults =
+      Userfaultfd::create({hello.address, hello.free_window, kPages}, false);
+  std::array<int, 2> ends{};
+  ensure(::socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) == 0, "there are sockets");
+  const Fd guest(ends[0]);
+  const Fd daemon(ends[1]);
+
+  const std::array held{memory.get(), faults ? faults->fd() : bits.get(), notes.get(), bits.get()};
+  std::vector<int> sent(held.begin(), held.end() - input.ConsumeIntegralInRange(0, 3));
+  for (int& fd : sent) fd = input.ConsumeBool() ? input.PickValueInArray(held) : fd;
+  maybe_garble(hello.magic, input);
+  maybe_garble(hello.address, input);
+  maybe_garble(hello.free_window, input);
+  maybe_garble(hello.pages, input);
+  const Bytes junk = input.ConsumeRandomLengthString(1024);
+  std::ignore = ::write(input.ConsumeBool() ? guest.get() : notes.get(), junk.data(), junk.size());
+  ensure(attach::send_hello(guest, hello, sent).has_value(), "the hello is sent");
+
+  if (Result<attach::Request> request = attach::receive_hello(daemon)) {
+    const auto adopted = LinuxGuestMemory::adopt(loop, std::move(*request), VmId{1}, nullptr);
+    for (const PageRange run : adopted ? (*adopted)->present() : std::vector<PageRange>()) {
+      ensure(run.end() <= (*adopted)->pages(), "only the guest's own pages are present");
+    }
+  }
+  ::shutdown(guest.get(), SHUT_WR);
+  std::ignore = attach::receive_verdict(daemon);  // Of whatever is left.
+  return 0;
+}

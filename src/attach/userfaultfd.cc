@@ -1,0 +1,123 @@
+#include "attach/userfaultfd.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/limits.h"
+
+namespace tierswap {
+namespace {
+
+constexpr uint64_t kFeatures =
+    UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_WP_HUGETLBFS_SHMEM | UFFD_FEATURE_EVENT_REMOVE;
+
+Result<Fd> open_userfaultfd(bool kernel_faults) {
+  const int flags = O_CLOEXEC | O_NONBLOCK | (kernel_faults ? 0 : UFFD_USER_MODE_ONLY);
+  Fd fd(static_cast<int>(::syscall(SYS_userfaultfd, flags)));
+  if (fd) return fd;
+  return fail_errno(
+      kernel_faults ? "userfaultfd is not allowed; run with CAP_SYS_PTRACE, or set "
+                      "vm.unprivileged_userfaultfd=1"
+                    : "userfaultfd is not allowed; a container's seccomp profile must permit it");
+}
+
+// What the kernel says of a descriptor: for a userfaultfd, a line "API: version:features:ioctls".
+std::optional<uint64_t> features_of(const Fd& fd) {
+  std::ifstream info(fmt::format("/proc/self/fdinfo/{}", fd.get()));
+  for (std::string line; std::getline(info, line);) {
+    if (line.starts_with("API:\taa:")) return std::strtoull(&line[8], nullptr, 16);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<Userfaultfd> Userfaultfd::create(Region region, bool kernel_faults) {
+  Result<Fd> fd = open_userfaultfd(kernel_faults);
+  if (!fd) return fail(fd);
+  Userfaultfd made(std::move(*fd), region);
+  uffdio_api api{.api = UFFD_API, .features = kFeatures};
+  uffdio_register registration{.range = made.range_of({0, region.pages}),
+                               .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
+  uffdio_register window{.range = {region.free_window, registration.range.len},
+                         .mode = UFFDIO_REGISTER_MODE_MISSING};
+  if (::ioctl(made.fd(), UFFDIO_API, &api) != 0 ||
+      ::ioctl(made.fd(), UFFDIO_REGISTER, &registration) != 0 ||
+      ::ioctl(made.fd(), UFFDIO_REGISTER, &window) != 0) {
+    return fail_errno("userfaultfd cannot protect shared memory; it takes Linux 5.19 or later");
+  }
+  return made;
+}
+
+Result<Userfaultfd> Userfaultfd::adopt(Fd fd, Region region) {
+  // Reading a fork's event would put a descriptor into this process.
+  const uint64_t features = features_of(fd).value_or(0);
+  if ((features & (kFeatures | UFFD_FEATURE_EVENT_FORK)) != kFeatures) {
+    return fail(Code::invalid, "the guest sent no userfaultfd, or one with the wrong features");
+  }
+  return Userfaultfd(std::move(fd), region);
+}
+
+Result<std::span<uffd_msg>> Userfaultfd::read(std::span<uffd_msg> into) const {
+  // The other holder could clear O_NONBLOCK. Kernels before 6.10 offer nothing better.
+  const iovec buffer{into.data(), into.size_bytes()};
+  ssize_t length = ::preadv2(fd(), &buffer, 1, -1, RWF_NOWAIT);
+  if (length < 0 && errno == EOPNOTSUPP) {
+    length = ::fcntl(fd(), F_SETFL, O_NONBLOCK) == 0 ? ::readv(fd(), &buffer, 1) : -1;
+  }
+  if (length < 0 && errno != EAGAIN) return fail_errno("cannot read the guest's userfaultfd");
+  return into.first(std::max<ssize_t>(length, 0) / sizeof(uffd_msg));
+}
+
+std::optional<PageNo> Userfaultfd::faulted_page(const uffd_msg& event) const {
+  const uint64_t page = (event.arg.pagefault.address - region_.address) / kPageSize;
+  if (event.event != UFFD_EVENT_PAGEFAULT || page >= region_.pages) return std::nullopt;
+  return static_cast<PageNo>(page);
+}
+
+std::optional<PageRange> Userfaultfd::freed_pages(const uffd_msg& event) const {
+  const auto page_at = [&](uint64_t address) {
+    const uint64_t offset = std::max(address, region_.free_window) - region_.free_window;
+    return static_cast<PageNo>(std::min<uint64_t>(offset / kPageSize, region_.pages));
+  };
+  const PageNo first = page_at(event.arg.remove.start);
+  const PageNo end = page_at(event.arg.remove.end);
+  if (event.event != UFFD_EVENT_REMOVE || end <= first) return std::nullopt;
+  return PageRange{first, end - first};
+}
+
+Result<uint32_t> Userfaultfd::copy(PageNo first, ByteView contents) const {
+  uffdio_copy request{.dst = range_of({first, 1}).start,
+                      .src = reinterpret_cast<uint64_t>(contents.data()),
+                      .len = contents.size()};
+  if (::ioctl(fd(), UFFDIO_COPY, &request) != 0 && errno == EEXIST) {
+    return fail(Code::corrupt,
+                fmt::format("page {} was filled behind the pager's back; nothing but the guest's "
+                            "own mapping may touch its memory",
+                            first));
+  }
+  return std::max<int64_t>(request.copy, 0) / kPageSize;
+}
+
+bool Userfaultfd::set_protected(PageRange pages, bool on) const {
+  uffdio_writeprotect request{.range = range_of(pages),
+                              .mode = on ? UFFDIO_WRITEPROTECT_MODE_WP : 0};
+  return ::ioctl(fd(), UFFDIO_WRITEPROTECT, &request) == 0;
+}
+
+void Userfaultfd::wake(PageRange pages) const {
+  uffdio_range range = range_of(pages);
+  ::ioctl(fd(), UFFDIO_WAKE, &range);
+}
+
+uffdio_range Userfaultfd::range_of(PageRange pages) const {
+  return {.start = region_.address + pages.first * kPageSize, .len = pages.count * kPageSize};
+}
+
+}  // namespace tierswap

@@ -1,0 +1,91 @@
+#include "cli/commands/add_node.h"
+
+#include <fmt/core.h>
+
+#include "admin/local_layout.h"
+#include "admin/production_layout.h"
+
+namespace tierswap {
+namespace {
+
+struct Options {
+  std::string cluster;
+  std::string machine;
+  uint64_t nvm = 0;
+  uint64_t dram = 0;
+};
+
+// A new node is like the first of its kind, but for what the options say.
+HostConfig next_host(const ClusterFolder& folder, const AdminConfig& admin,
+                     const Options& options) {
+  auto host = read_config<HostConfig>(folder.config_file(kHostRole, 0)).value_or(host_config({}));
+  host.id = admin.hosts.size();
+  if (options.dram > 0) host.dram = options.dram;
+  if (options.machine.empty() && !host.sockets.empty())
+    host.sockets.replace_filename(fmt::format("host{}", host.id));
+  return host;
+}
+
+PoolNodeConfig next_pool_node(const ClusterFolder& folder, const AdminConfig& admin,
+                              const Options& /*options*/) {
+  auto node =
+      read_config<PoolNodeConfig>(folder.config_file(kPoolRole, 0)).value_or(pool_node_config({}));
+  node.id = admin.pool_nodes.size();
+  return node;
+}
+
+Result<> add(const Role& role, auto next_node, const Options& options) {
+  const ClusterFolder folder(options.cluster);
+  const Result<AdminConfig> admin = folder.read_admin();
+  if (!admin) return fail(admin);
+  auto node = next_node(folder, *admin, options);
+  if (options.nvm > 0) node.nvm = options.nvm;
+  Ports ports;
+  if (options.machine.empty()) {
+    place_locally(node, role, "127.0.0.1", ports);
+  } else {
+    place_on_machine(node, role, options.machine);
+  }
+  if (Result<> added = folder.add(node); !added) return added;
+
+  const std::string file = folder.config_file(role, node.id);
+  fmt::print("{}\n", file);
+  fmt::print(stderr, "{}/{} joins when it starts. {}\n", role.name, node.id,
+             options.machine.empty()
+                 ? fmt::format("Run: tierswap {} --config {}", role.command, file)
+                 : fmt::format("Copy that folder's files to its /etc/tierswap, and start "
+                               "tierswap-{}.",
+                               role.command));
+  return {};
+}
+
+CLI::App& define_add(CLI::App& parent, const Role& role, auto next_node,
+                     const std::shared_ptr<Options>& options) {
+  CLI::App& command =
+      add_command(parent, "add", fmt::format("Make the keys and config for a new {}/N", role.name),
+                  fmt::format("tierswap {} add --machine 10.0.0.9 --cluster ./cluster", role.name));
+  add_cluster_option(command, options->cluster);
+  command
+      .add_option("--machine", options->machine,
+                  "Where it is to run; leave out for a cluster of `up`")
+      ->type_name("MACHINE[:PORT]");
+  add_size_option(command, "--nvm", options->nvm,
+                  fmt::format("Its NVM; by default as much as {}/0 has", role.name));
+  on_run(command, [&role, next_node, options] { return add(role, next_node, *options); });
+  return command;
+}
+
+}  // namespace
+
+CLI::App& define_host_add(CLI::App& host) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = define_add(host, kHostRole, next_host, options);
+  add_size_option(command, "--dram", options->dram, "Its DRAM tier; by default as host/0's");
+  return command;
+}
+
+CLI::App& define_pool_add(CLI::App& pool) {
+  return define_add(pool, kPoolRole, next_pool_node, std::make_shared<Options>());
+}
+
+}  // namespace tierswap

@@ -1,0 +1,58 @@
+#include "cli/commands/override_start.h"
+
+#include <fmt/core.h>
+
+#include "admin/admin.h"
+#include "admin/health.h"
+#include "registry/names.h"
+
+namespace tierswap {
+namespace {
+
+struct Options {
+  std::string cluster;
+  uint32_t host = 0;
+  bool force = false;
+};
+
+Result<> override_start(pb::Remedy remedy, const Options& options) {
+  const auto admin = Admin::open(options.cluster);
+  if (!admin) return fail(admin);
+  const Result<pb::HostStatus> status = (*admin)->status_of(options.host);
+  if (!status) return fail(status);
+  const std::string name = host_name(options.host);
+  bool applies = false;
+  for (const pb::ShardStatus& shard : status->shards()) {
+    if (shard.remedy() != remedy) continue;
+    fmt::print(stderr, "{} is waiting for {}.\n{}\n", name, shard.waiting_for(),
+               shard.cost_of_remedy());
+    applies = true;
+  }
+  if (!applies)
+    return fail(Code::conflict, name + " is not waiting for this; see `tierswap status`");
+  if (!options.force) return fail(Code::invalid, "nothing was changed; add --force to go ahead");
+  return (*admin)->override_start(options.host, remedy);
+}
+
+void define(CLI::App& host, pb::Remedy remedy, const std::string& summary) {
+  const std::string verb = verb_for(remedy);
+  CLI::App& command =
+      add_command(host, verb, summary, fmt::format("tierswap host {} 3 --cluster ./cluster", verb));
+  const auto options = std::make_shared<Options>();
+  command.group("Subcommands");
+  command.add_option("N", options->host, "The N of host/N")->required();
+  add_cluster_option(command, options->cluster);
+  command.add_flag("--force", options->force, "Go ahead; without this, only say what is at stake");
+  on_run(command, [remedy, options] { return override_start(remedy, *options); });
+}
+
+}  // namespace
+
+void define_start_overrides(CLI::App& host) {
+  define(host, pb::TRUST_DISK,
+         "Let a rebooted host serve, although etcd or the pool cannot confirm its disk");
+  define(host, pb::DISCARD_PAGES,
+         "Let a host that lost its disk give up the pool pages that it cannot recover");
+}
+
+}  // namespace tierswap

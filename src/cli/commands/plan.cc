@@ -1,0 +1,142 @@
+#include <fmt/core.h>
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "admin/forecast.h"
+#include "base/limits.h"
+#include "base/size.h"
+#include "cli/command.h"
+
+namespace tierswap {
+namespace {
+
+constexpr uint64_t kLeastSize = 4 * kMiB;
+constexpr uint64_t kMostSize = 65536 * kGiB;
+
+struct Options {
+  Estate estate;
+  bool json = false;
+};
+
+uint64_t whole(double bytes) { return std::llround(bytes); }
+std::string size(double bytes) { return format_size(whole(bytes)); }
+
+nlohmann::ordered_json as_json(const Forecast& it) {
+  return {{"fits", it.fits},
+          {"overflows", it.overflows},
+          {"rebuilds", it.rebuilds},
+          {"least_overbook", it.least_overbook},
+          {"vm_quota_bytes", whole(it.vm_quota)},
+          {"swapped_bytes", whole(it.swapped)},
+          {"host",
+           {{"swapped_bytes", whole(it.host_swapped)},
+            {"dram_bytes", whole(it.host_in_dram)},
+            {"nvm_bytes", whole(it.host_in_nvm)},
+            {"index_bytes", whole(it.host_memory)},
+            {"disk_writes_per_day", it.host_disk_writes_per_day}}},
+          {"pool",
+           {{"grantable_bytes", whole(it.pool_grantable)},
+            {"reserved_bytes", whole(it.pool_reserved)},
+            {"used_bytes", whole(it.pool_used)},
+            {"read_bytes_per_second", whole(it.pool_reads)},
+            {"written_bytes_per_second", whole(it.pool_writes)},
+            {"storm_written_bytes_per_second", whole(it.storm_pool_writes)},
+            {"rebuild_seconds", whole(it.rebuild_seconds)},
+            {"node_memory_bytes", whole(it.pool_node_memory)},
+            {"disk_writes_per_day", it.pool_disk_writes_per_day}}}};
+}
+
+void print_verdict(const Estate& estate, const Forecast& it) {
+  if (it.fits) {
+    fmt::print("FITS: all {} VMs would be admitted.\n", estate.vms);
+  } else if (it.least_overbook == 0) {
+    fmt::print("DOES NOT FIT: on a host, {}.\n", it.host_refusal);
+  } else {
+    fmt::print("DOES NOT FIT: add NVM or pool nodes, or admit the VMs with --overbook {:.2f}.\n",
+               it.least_overbook);
+  }
+  if (it.overflows) {
+    fmt::print("Every tier would fill up, and swap-outs be refused; add NVM or pool nodes.\n");
+  } else if (!it.rebuilds) {
+    fmt::print("A lost pool node's copies would have nowhere to go; add a pool node.\n");
+  }
+}
+
+void print_figures(const Estate& estate, const Forecast& it) {
+  const auto row = [](const char* name, const std::string& text) {
+    fmt::print("{:14}{}\n", name, text);
+  };
+  const auto rate = [&](double total) {
+    return fmt::format("{}/s ({}/s a node)", size(total), size(total / estate.pool_nodes));
+  };
+  row("Swapped out", fmt::format("{}: {} a VM, {} a host", size(it.swapped), size(it.vm_quota),
+                                 size(it.host_swapped)));
+  row("Each host", fmt::format("{} in its {} of NVM, {} of that cached", size(it.host_in_nvm),
+                               format_size(estate.host_nvm), size(it.host_in_dram)));
+  row("Pool", fmt::format("{} used and {} reserved, of {} that it can grant", size(it.pool_used),
+                          size(it.pool_reserved), size(it.pool_grantable)));
+  row("Pool reads", "up to " + rate(it.pool_reads));
+  row("Pool writes", "up to " + rate(it.pool_writes));
+  row("In a storm", rate(it.storm_pool_writes) + ", once local NVM is full");
+  if (it.rebuilds) {
+    row("Rebuild", fmt::format("{:.0f} min after losing a pool node", it.rebuild_seconds / 60));
+  }
+  row("Wear", fmt::format("up to {:.1f} whole disks a day on a host, {:.1f} on a pool node",
+                          it.host_disk_writes_per_day, it.pool_disk_writes_per_day));
+  row("Index memory", fmt::format("up to {} on a host, {} on a pool node", size(it.host_memory),
+                                  size(it.pool_node_memory)));
+}
+
+Result<> plan(const Options& options) {
+  const Estate& estate = options.estate;
+  for (const uint64_t bytes : {estate.vm_memory, estate.host_nvm, estate.pool_node_nvm}) {
+    if (bytes >= kLeastSize && bytes <= kMostSize) continue;
+    return fail(Code::invalid, fmt::format("memory and NVM must each be from {} to {}",
+                                           format_size(kLeastSize), format_size(kMostSize)));
+  }
+  if (estate.vm_memory > kMaxVmBytes) {
+    return fail(Code::invalid, fmt::format("a VM has at most {}", format_size(kMaxVmBytes)));
+  }
+  const Forecast it = forecast(estate);
+  if (options.json) {
+    fmt::print("{}\n", as_json(it).dump(2));
+  } else {
+    print_verdict(estate, it);
+    fmt::print("\n");
+    print_figures(estate, it);
+  }
+  return {};
+}
+
+const Command kPlan([](CLI::App& program) {
+  CLI::App& command =
+      add_command(program, "plan", "Work out whether a cluster fits, and its traffic and wear",
+                  "tierswap plan --hosts 1000 --vms 30000 --pool-nodes 20");
+  auto options = std::make_shared<Options>();
+  Estate& estate = options->estate;
+  add_number_option(command, "--hosts", estate.hosts, {1, 1e5}, "Hosts");
+  add_number_option(command, "--vms", estate.vms, {1, 1e6}, "VMs on all of them");
+  add_size_option(command, "--vm-memory", estate.vm_memory, "Each guest's memory");
+  add_number_option(command, "--overcommit", estate.overcommit, {1, 100},
+                    "Guest memory over the RAM that holds it");
+  add_size_option(command, "--host-dram", estate.host_dram, "Each host's DRAM tier");
+  add_size_option(command, "--host-nvm", estate.host_nvm, "Each host's NVM");
+  add_size_option(command, "--index-memory", estate.index_memory, "Each host's `index_memory`");
+  add_number_option(command, "--pool-nodes", estate.pool_nodes, {2, 1000}, "Pool nodes");
+  add_size_option(command, "--pool-node-nvm", estate.pool_node_nvm, "Each pool node's NVM");
+  add_number_option(command, "--overbook", estate.overbook, {1, 1000},
+                    "Quotas may add up to this many times the space");
+  add_number_option(command, "--compression", estate.compression, {1, 100},
+                    "How many times smaller a page becomes");
+  add_number_option(command, "--swaps", estate.swaps_per_second, {0, 1e7},
+                    "A host's swap-ins a second, and its swap-outs");
+  add_number_option(command, "--storm-vms", estate.storm_vms, {0, 1e6}, "VMs that spike at once");
+  add_size_option(command, "--storm-rate", estate.storm_bytes_per_minute,
+                  "What each of them swaps out in a minute");
+  command.add_flag("--json", options->json, "Print JSON");
+  on_run(command, [options] { return plan(*options); });
+});
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,141 @@
+#include <fmt/core.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include "attach/paged_memory.h"
+#include "attach/preload_orders.h"
+#include "base/limits.h"
+#include "base/size.h"
+#include "cli/command.h"
+#include "cli/commands/vm_list.h"
+#include "daemon/process.h"
+#include "io/linux/fd.h"
+
+namespace tierswap {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr unsigned kSecondsToMapRam = 30;
+
+struct Options {
+  std::string cluster;
+  std::string vm;
+  uint64_t resident_bytes = 0;
+  std::vector<std::string> command;
+};
+
+// Beside the program in a build folder, or where the package puts it.
+Result<fs::path> find_library() {
+  const fs::path here = program_folder();
+  for (const fs::path& folder : {here, here.parent_path() / "lib/tierswap"}) {
+    if (fs::exists(folder / preload::kLibrary)) return folder / preload::kLibrary;
+  }
+  return fail(Code::not_found,
+              fmt::format("{} is not in {}; run `make`", preload::kLibrary, here.string()));
+}
+
+Result<pb::VmStatus> find_vm(const Options& options) {
+  const auto admin = Admin::open(options.cluster);
+  if (!admin) return fail(admin);
+  for (const PlacedVm& vm : vms_in((*admin)->view(10s))) {
+    if (vm.name() == options.vm) return vm.status;
+  }
+  return fail(Code::not_found, "no host that answers has a VM named " + options.vm +
+                                   "; add it with `tierswap vm add`, with its RAM as --size");
+}
+
+void give_orders(const fs::path& library, const pb::VmStatus& vm, uint64_t resident,
+                 uint64_t least) {
+  const auto set = [](const char* name, const auto& value) {
+    ::setenv(name, fmt::format("{}", value).c_str(), 1);
+  };
+  const char* others = std::getenv("LD_PRELOAD");
+  set("LD_PRELOAD", others == nullptr ? library.string() : library.string() + ":" + others);
+  set(preload::kSocket, vm.sockets().memory());
+  set(preload::kResidentBytes, resident);
+  set(preload::kLeastRamBytes, least);
+  set(preload::kRunner, ::getpid());
+}
+
+[[noreturn]] void run_as_child(const std::vector<std::string>& command, const sigset_t& mask) {
+  ::prctl(PR_SET_PDEATHSIG, SIGTERM);
+  std::signal(SIGPIPE, SIG_DFL);
+  ::sigprocmask(SIG_SETMASK, &mask, nullptr);
+  fmt::print(stderr, "tierswap: {}\n", become(command).error().message);
+  ::_exit(EXIT_FAILURE);
+}
+
+struct Outcome {
+  bool mapped_ram;
+  int status;  // As waitpid() gives it.
+};
+
+// A command that does not map the RAM in time is killed, so that it does not run unpaged.
+Outcome supervise(const std::vector<std::string>& command) {
+  sigset_t awaited;
+  sigset_t before;
+  ::sigemptyset(&awaited);
+  for (const int number : {preload::kCaughtSignal, SIGALRM, SIGCHLD, SIGTERM, SIGINT, SIGHUP}) {
+    ::sigaddset(&awaited, number);
+  }
+  ::sigprocmask(SIG_BLOCK, &awaited, &before);
+  const pid_t child = ::fork();
+  ensure(child >= 0, "a process can be started");
+  if (child == 0) run_as_child(command, before);
+
+  ::alarm(kSecondsToMapRam);
+  bool caught = false;
+  int status = 0;
+  for (int number = 0; number != SIGCHLD || ::waitpid(child, &status, WNOHANG) != child;) {
+    ::sigwait(&awaited, &number);  // The lowest comes first, so a catch is heard before the exit.
+    caught |= number == preload::kCaughtSignal;
+    if (number == SIGALRM && !caught) ::kill(child, SIGKILL);
+    if (number == SIGTERM || number == SIGINT || number == SIGHUP) ::kill(child, number);
+  }
+  return {caught, status};
+}
+
+Result<> run(const Options& options) {
+  if (const Result<> allowed = PagedMemory::probe(true); !allowed) return allowed;
+  const Result<fs::path> library = find_library();
+  if (!library) return fail(library);
+  const Result<pb::VmStatus> vm = find_vm(options);
+  if (!vm) return fail(vm);
+  const uint64_t least = std::clamp(options.resident_bytes, kPageSize, vm->spec().size_bytes());
+  give_orders(*library, *vm, options.resident_bytes, least);
+
+  const auto [mapped_ram, status] = supervise(options.command);
+  if (mapped_ram) {
+    throw CLI::RuntimeError(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
+  }
+  if (WIFEXITED(status) && WEXITSTATUS(status) != 0) {
+    return fail(Code::invalid,
+                options.command[0] +
+                    " failed before it mapped its guest's RAM. If a disk was "
+                    "refused: paged RAM needs aio=threads, not aio=native or aio=io_uring");
+  }
+  return fail(Code::invalid,
+              fmt::format("{} mapped no guest RAM of {} or more, so nothing was paged; run a "
+                          "dynamically linked QEMU with -m {}M",
+                          options.command[0], format_size(least), vm->spec().size_bytes() / kMiB));
+}
+
+const Command kRun([](CLI::App& program) {
+  CLI::App& command = add_command(
+      program, "run", "Run an unmodified QEMU, with its guest's RAM paged by this host's daemon",
+      "tierswap run vm0 --cluster /var/tmp/cluster --resident 160MiB -- qemu-system-x86_64 -m 256 "
+      "disk.img");
+  const auto options = std::make_shared<Options>();
+  command.add_option("NAME", options->vm, "A VM of this host, at least as large as the RAM")
+      ->required();
+  command.add_option("COMMAND", options->command, "QEMU and its options, after --")->required();
+  add_cluster_option(command, options->cluster);
+  add_size_option(command, "--resident", options->resident_bytes,
+                  "The most of the RAM that may be in host memory")
+      ->required();
+  on_run(command, [options] { return run(*options); });
+});
+
+}  // namespace
+}  // namespace tierswap

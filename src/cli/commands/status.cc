@@ -1,0 +1,125 @@
+#include <fmt/core.h>
+
+#include "base/size.h"
+#include "cli/command.h"
+#include "cli/commands/vm_list.h"
+
+namespace tierswap {
+namespace {
+
+// So that it stays one screen, however large the cluster.
+constexpr size_t kScreenLines = 23;
+constexpr size_t kSummaryLines = 6;
+constexpr size_t kVmTableFrame = 3;
+
+struct Options {
+  std::string cluster;
+  bool json = false;
+};
+
+void print_json(const ClusterView& view, const std::vector<Problem>& problems) {
+  const pb::PoolNodeStatus pool = pool_total(view);
+  nlohmann::ordered_json status = {{"healthy", is_healthy(problems)},
+                                   {"problems", nlohmann::json::array()},
+                                   {"pool",
+                                    {{"capacity_bytes", pool.capacity_bytes()},
+                                     {"granted_bytes", pool.granted_bytes()},
+                                     {"used_bytes", pool.used_bytes()},
+                                     {"single_copy_bytes", pool.single_copy_bytes()}}},
+                                   {"vms", vms_as_json(vms_in(view))}};
+  for (const Problem& problem : problems) {
+    status["problems"].push_back({{"code", problem.code},
+                                  {"node", problem.node},
+                                  {"detail", problem.detail},
+                                  {"advice", problem.advice}});
+  }
+  fmt::print("{}\n", status.dump(2));
+}
+
+// Names up to `most_nodes` nodes for each kind of problem.
+std::vector<std::string> problem_lines(std::span<const Problem> problems, size_t most_nodes) {
+  std::vector<std::string> lines;
+  while (!problems.empty()) {
+    const Problem& first = problems.front();
+    const size_t alike = std::ranges::count(problems, first.code, &Problem::code);
+    if (most_nodes > 1) lines.emplace_back();
+    lines.push_back(fmt::format("{}: {}", first.code, first.advice));
+    for (const Problem& problem : problems.first(std::min(alike, most_nodes))) {
+      lines.push_back(fmt::format("  {}: {}", problem.node, problem.detail));
+    }
+    if (alike > most_nodes) lines.back() += fmt::format(" (and {} more)", alike - most_nodes);
+    problems = problems.subspan(alike);
+  }
+  return lines;
+}
+
+// Those that suffer most, as many as fit.
+void print_vms(std::vector<PlacedVm> vms, size_t free_lines) {
+  if (vms.empty() || free_lines <= kVmTableFrame) return;
+  std::ranges::sort(vms, {}, [](const PlacedVm& vm) {
+    return std::tuple(!vm.silent, -recent_stall(vm.status), std::string_view(vm.name()));
+  });
+  const size_t shown = std::min(vms.size(), free_lines - kVmTableFrame);
+  fmt::print("\n");
+  print_vm_table(std::span(vms).first(shown));
+  if (shown < vms.size()) fmt::print("and {} more; see `tierswap vm ls`\n", vms.size() - shown);
+}
+
+std::string answering(const auto& nodes) {
+  const auto count =
+      std::ranges::count_if(nodes, [](const auto& node) { return node.second.has_value(); });
+  return fmt::format("{} of {}", count, nodes.size());
+}
+
+void print_tier(const char* name, const ClusterView& view,
+                const pb::TierStatus& (pb::ShardStatus::*tier)() const) {
+  uint64_t used = 0;
+  uint64_t capacity = 0;
+  for (const auto& [id, host] : view.hosts) {
+    if (!host) continue;
+    for (const pb::ShardStatus& shard : host->shards()) {
+      used += (shard.*tier)().used_bytes();
+      capacity += (shard.*tier)().capacity_bytes();
+    }
+  }
+  fmt::print("{:<7}{} used of {}\n", name, format_size(used), format_size(capacity));
+}
+
+void print_screen(const ClusterView& view, const std::vector<Problem>& problems) {
+  fmt::print("{}\n", !is_healthy(problems) ? "UNHEALTHY"
+                     : problems.empty()    ? "HEALTHY"
+                                           : "HEALTHY, with warnings");
+  std::vector<std::string> lines = problem_lines(problems, 3);
+  if (lines.size() + kSummaryLines > kScreenLines) lines = problem_lines(problems, 1);
+  for (const std::string& line : lines) fmt::print("{}\n", line);
+  fmt::print("\nup     {} hosts, {} pool nodes, {} etcd members\n", answering(view.hosts),
+             answering(view.pool_nodes), answering(view.etcd_members));
+  print_tier("DRAM", view, &pb::ShardStatus::dram);
+  print_tier("local", view, &pb::ShardStatus::local);
+  const pb::PoolNodeStatus pool = pool_total(view);
+  fmt::print("pool   {} used of {}, {} granted\n", format_size(pool.used_bytes()),
+             format_size(pool.capacity_bytes()), format_size(pool.granted_bytes()));
+
+  print_vms(vms_in(view), kScreenLines - std::min(kScreenLines, lines.size() + kSummaryLines));
+}
+
+Result<> status(const Options& options) {
+  const auto admin = Admin::open(options.cluster);
+  if (!admin) return fail(admin);
+  const ClusterView view = (*admin)->whole_view();
+  (options.json ? print_json : print_screen)(view, find_problems(view));
+  return {};
+}
+
+const Command kStatus([](CLI::App& program) {
+  CLI::App& command =
+      add_command(program, "status", "Say whether the cluster is well, and what to do if not",
+                  "tierswap status --cluster /var/tmp/cluster");
+  const auto options = std::make_shared<Options>();
+  add_cluster_option(command, options->cluster);
+  command.add_flag("--json", options->json, "Print everything, as JSON");
+  on_run(command, [options] { return status(*options); });
+});
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,116 @@
+#include <fmt/core.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "admin/health.h"
+#include "base/limits.h"
+#include "base/size.h"
+#include "cli/command.h"
+#include "registry/registry.h"
+
+namespace tierswap {
+namespace {
+
+constexpr size_t kHeadingLines = 4;
+
+struct Options {
+  std::string cluster;
+  double interval_s = 1;
+  uint32_t count = 0;
+};
+
+struct Sample {
+  explicit Sample(Admin& admin) {
+    const ClusterView view = admin.whole_view();
+    healthy = is_healthy(find_problems(view));
+    for (PlacedVm& vm : vms_in(view)) vms.emplace(vm.status.spec().id(), std::move(vm));
+  }
+
+  Time taken = std::chrono::steady_clock::now();
+  bool healthy = false;
+  std::map<uint64_t, PlacedVm> vms;
+};
+
+struct Row {
+  const PlacedVm* vm = nullptr;
+  double stall = 0;
+  double swap_ins = 0;
+  double swap_outs = 0;
+};
+
+// Those that suffer most come first.
+std::vector<Row> rows_between(const Sample& before, const Sample& now) {
+  std::vector<Row> rows;
+  for (const auto& [id, vm] : now.vms) {
+    const bool known = before.vms.contains(id) && !before.vms.at(id).silent;
+    const pb::VmStatus& earlier = known ? before.vms.at(id).status : vm.status;
+    const auto rate = [&](uint64_t (pb::VmStatus::*counter)() const) {
+      const uint64_t from = (earlier.*counter)();
+      const uint64_t to = (vm.status.*counter)();  // Lower if the host has restarted.
+      return static_cast<double>(to >= from ? to - from : to) / seconds(now.taken - before.taken);
+    };
+    rows.push_back({&vm, std::min(1.0, rate(&pb::VmStatus::wait_ns) * seconds(1ns)),
+                    rate(&pb::VmStatus::swap_ins), rate(&pb::VmStatus::swap_outs)});
+  }
+  std::ranges::sort(rows, {}, [](const Row& row) {
+    return std::tuple(!row.vm->silent, -row.stall, row.vm->name());
+  });
+  return rows;
+}
+
+void draw(const Sample& before, const Sample& now) {
+  std::vector<Row> rows = rows_between(before, now);
+  if (winsize screen{};
+      ::ioctl(STDOUT_FILENO, TIOCGWINSZ, &screen) == 0 && screen.ws_row > kHeadingLines) {
+    rows.resize(std::min(rows.size(), screen.ws_row - kHeadingLines));
+    fmt::print("\033[H\033[2J");
+  }
+  static constexpr auto kRow = "{:<14} {:<8} {:>6} {:>7} {:>7} {:>10} {:>10} {:>10}\n";
+  fmt::print("{} VM{}; {}\n\n", now.vms.size(), now.vms.size() == 1 ? "" : "s",
+             now.healthy ? "healthy" : "UNHEALTHY, see `tierswap status`");
+  fmt::print(kRow, "VM", "HOST", "STALL", "IN/s", "OUT/s", "DRAM", "LOCAL", "POOL");
+  for (const Row& row : rows) {
+    const pb::VmStatus& vm = row.vm->status;
+    if (row.vm->silent) {
+      fmt::print(kRow, vm.spec().name(), host_name(row.vm->host), "silent", "?", "?", "?", "?",
+                 "?");
+      continue;
+    }
+    fmt::print(kRow, vm.spec().name(), host_name(row.vm->host),
+               fmt::format("{:.1f}%", 100 * row.stall), std::lround(row.swap_ins),
+               std::lround(row.swap_outs), format_size(vm.dram_pages() * kPageSize),
+               format_size(vm.local_pages() * kPageSize), format_size(vm.pool_pages() * kPageSize));
+  }
+  std::fflush(stdout);
+}
+
+Result<> top(const Options& options) {
+  const auto admin = Admin::open(options.cluster);
+  if (!admin) return fail(admin);
+  Sample before(**admin);
+  for (uint32_t drawn = 0; !std::ferror(stdout) && (options.count == 0 || drawn < options.count);
+       ++drawn) {
+    std::this_thread::sleep_for(std::chrono::duration<double>(options.interval_s));
+    Sample now(**admin);
+    draw(before, now);
+    before = std::move(now);
+  }
+  return {};
+}
+
+const Command kTop([](CLI::App& program) {
+  CLI::App& command = add_command(program, "top", "Watch the VMs, those that stall most first",
+                                  "tierswap top --cluster /var/tmp/cluster");
+  const auto options = std::make_shared<Options>();
+  add_cluster_option(command, options->cluster);
+  command.add_option("--interval", options->interval_s, "Seconds between screens")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command.add_option("--count", options->count, "Stop after this many screens");
+  on_run(command, [options] { return top(*options); });
+});
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,207 @@
+#include <fmt/core.h>
+
+#include "base/size.h"
+#include "cli/command.h"
+#include "cli/commands/vm_list.h"
+#include "cli/commands/vm_map.h"
+#include "registry/registry.h"
+
+namespace tierswap {
+namespace {
+
+struct Options {
+  std::string cluster;
+  NewVm vm;
+  uint64_t resident_bytes = 0;
+  uint64_t id = 0;
+  bool force = false;
+  bool json = false;
+  bool qemu = false;
+  bool libvirt = false;
+};
+
+Result<> add(Admin& admin, const Options& options) {
+  const Result<pb::VmSockets> sockets = admin.add_vms({options.vm}).front();
+  if (!sockets) return fail(sockets);
+  fmt::print("{}\n", nbd_uri(options.vm.name, sockets->nbd()));
+  return {};
+}
+
+Result<> remove(Admin& admin, const Options& options) {
+  pb::RemoveVm request;
+  request.set_name(options.vm.name);
+  request.set_id(options.id);
+  request.set_force(options.force);
+  const Result<pb::VmRemoved> removed = admin.remove_vm(request);
+  if (!removed) return fail(removed);
+  if (!removed->user().empty()) {
+    fmt::print(stderr, "removed VM {} while in use ({}); the {} that it had swapped out is lost\n",
+               options.vm.name, removed->user(), format_size(removed->stored_bytes()));
+  }
+  return {};
+}
+
+Result<> set(Admin& admin, const Options& options) {
+  if (options.vm.quota_bytes == 0 && options.resident_bytes == 0) {
+    return fail(Code::invalid, "say what to change, with --quota or --resident");
+  }
+  pb::VmLimits limits;
+  limits.set_name(options.vm.name);
+  limits.set_id(options.id);
+  limits.set_quota_bytes(options.vm.quota_bytes);
+  limits.set_resident_bytes(options.resident_bytes);
+  return admin.set_vm(limits);
+}
+
+std::vector<PlacedVm> find_vms(Admin& admin) {
+  const ClusterView view = admin.whole_view();
+  const auto answers = [](const auto& node) { return node.second.has_value(); };
+  if (!std::ranges::all_of(view.hosts, answers) && std::ranges::none_of(view.etcd_members, answers))
+    fmt::print(stderr, "etcd does not answer, so the VMs of hosts that are down are left out\n");
+  return vms_in(view);
+}
+
+Result<> list(Admin& admin, const Options& options) {
+  const std::vector<PlacedVm> vms = find_vms(admin);
+  options.json ? fmt::print("{}\n", vms_as_json(vms).dump(2)) : print_vm_table(vms);
+  return {};
+}
+
+// A guest dies of a read error and spins on a write error, so the disk waits out a restart of the
+// host daemon, and pauses the VM if that fails. Discards let a guest give its swap slots back.
+//
+// The disk's pages cannot follow a guest to another host, and QEMU has no option that forbids
+// migration. It does refuse to migrate a guest that is an ivshmem peer, so both forms add such a
+// device, which nothing uses.
+void print_qemu_options(const pb::VmStatus& vm) {
+  fmt::print(
+      "-blockdev driver=nbd,node-name=tierswap,server.type=unix,server.path={},export={},"
+      "reconnect-delay=86400,discard=unmap "
+      "-device virtio-blk-pci,drive=tierswap,serial=tierswap,werror=stop,rerror=stop "
+      "-object memory-backend-ram,id=tierswap-no-migration,size=4096 "
+      "-device ivshmem-plain,memdev=tierswap-no-migration,master=off\n",
+      vm.sockets().nbd(), vm.spec().name());
+}
+
+// libvirt backs the device with a file of this name, so no two VMs may have the same one.
+void print_libvirt_devices(const pb::VmStatus& vm) {
+  fmt::print(R"(<disk type='network' device='disk'>
+  <driver name='qemu' type='raw' discard='unmap' error_policy='stop' rerror_policy='stop'/>
+  <source protocol='nbd' name='{}'>
+    <host transport='unix' socket='{}'/>
+    <reconnect delay='86400'/>
+  </source>
+  <target dev='vdz' bus='virtio'/>
+  <serial>tierswap</serial>
+</disk>
+<shmem name='tierswap-no-migration-{}' role='peer'>
+  <model type='ivshmem-plain'/>
+  <size unit='M'>1</size>
+</shmem>
+)",
+             vm.spec().name(), vm.sockets().nbd(), vm.spec().id());
+}
+
+Result<> describe(Admin& admin, const PlacedVm& vm, bool as_json) {
+  const pb::VmStatus& status = vm.status;
+  const Result<pb::PageMap> map = admin.map_of(status.spec());
+  if (!map) return fail(map);
+  if (as_json) {
+    nlohmann::ordered_json json = vms_as_json({&vm, 1}).front();
+    json["map"] = map_as_json(*map);
+    fmt::print("{}\n", json.dump(2));
+    return {};
+  }
+  print_vm_table({&vm, 1});
+  fmt::print("\n");
+  print_map(*map, status.spec().size_bytes());
+  fmt::print("\nswap disk  {}\nmemory     {}\n",
+             nbd_uri(status.spec().name(), status.sockets().nbd()), status.sockets().memory());
+  if (status.resident_limit_bytes() > 0)
+    fmt::print("resident   {} at most\n", format_size(status.resident_limit_bytes()));
+  return {};
+}
+
+Result<> show(Admin& admin, const Options& options) {
+  const std::string& name = options.vm.name;
+  const std::vector<PlacedVm> vms = find_vms(admin);
+  const auto vm = std::ranges::find(vms, name, &PlacedVm::name);
+  if (vm == vms.end())
+    return fail(Code::not_found, "there is no VM named " + name + "; `tierswap vm ls` lists them");
+  if (vm->silent) {
+    return fail(Code::unreachable,
+                fmt::format("{} is on {}, which does not serve; see `tierswap status`", name,
+                            host_name(vm->host)));
+  }
+  if (!options.qemu && !options.libvirt) return describe(admin, *vm, options.json);
+  (options.qemu ? print_qemu_options : print_libvirt_devices)(vm->status);
+  return {};
+}
+
+std::string not_zero(const std::string& size) {
+  return parse_size(size) == uint64_t{0} ? "must be above zero" : "";
+}
+
+void add_id_option(CLI::App& command, uint64_t& id) {
+  command.add_option("--id", id, "Act only on the VM with this id, not on a later one of its name")
+      ->type_name("ID")
+      ->transform([](const std::string& digits) { return "0x" + digits; })
+      ->check(CLI::Range(uint64_t{1}, UINT64_MAX).description(""));
+}
+
+const Command kVm([](CLI::App& program) {
+  CLI::App& vm = add_command(program, "vm", "Add, change, remove and list VMs",
+                             "tierswap vm ls --cluster /var/tmp/cluster");
+  vm.require_subcommand(1);
+  const auto options = std::make_shared<Options>();
+  const auto add_verb = [&](const std::string& verb, const char* summary,
+                            const std::string& example, auto action) -> CLI::App& {
+    CLI::App& command =
+        add_command(vm, verb, summary,
+                    fmt::format("tierswap vm {} {}--cluster /var/tmp/cluster", verb, example));
+    if (verb != "ls") command.add_option("NAME", options->vm.name, "The VM's name")->required();
+    add_cluster_option(command, options->cluster);
+    on_run(command, [options, action]() -> Result<> {
+      const auto admin = Admin::open(options->cluster);
+      if (!admin) return fail(admin);
+      return action(**admin, *options);
+    });
+    return command;
+  };
+
+  CLI::App& adding = add_verb("add", "Give a VM swap, and print its NBD URI",
+                              "vm0 --host 0 --size 512MiB --quota 256MiB ", add);
+  adding.add_option("--host", options->vm.host, "The N of the host/N that runs it")->required();
+  add_size_option(adding, "--size", options->vm.size_bytes, "Its swap disk, or its memory")
+      ->required();
+  add_size_option(adding, "--quota", options->vm.quota_bytes,
+                  "The most that it may have swapped out")
+      ->required();
+
+  CLI::App& setting =
+      add_verb("set", "Change a running VM's limits", "vm0 --resident 128MiB ", set);
+  add_size_option(setting, "--quota", options->vm.quota_bytes,
+                  "The most that it may have swapped out")
+      ->check(not_zero);
+  add_size_option(setting, "--resident", options->resident_bytes,
+                  "The most host memory that its paged guest may hold, for the rest of its life")
+      ->check(not_zero);
+  add_id_option(setting, options->id);
+
+  CLI::App& removing =
+      add_verb("rm", "Remove a VM, and all that it has swapped out", "vm0 ", remove);
+  removing.add_flag("--force", options->force,
+                    "Although it is in use: its swap disk fails, or its memory guest is stopped");
+  add_id_option(removing, options->id);
+
+  add_verb("ls", "List the VMs", "", list).add_flag("--json", options->json, "Print JSON");
+
+  CLI::App& showing =
+      add_verb("show", "Show where a VM's pages are, and how to attach it", "vm0 --qemu ", show);
+  showing.add_flag("--json", options->json, "Print JSON");
+  showing.add_flag("--qemu", options->qemu, "Print QEMU's options for its swap disk");
+  showing.add_flag("--libvirt", options->libvirt, "Print libvirt's XML for its swap disk");
+});
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,49 @@
+#include "cli/commands/vm_list.h"
+
+#include <fmt/core.h>
+
+#include "base/limits.h"
+#include "base/size.h"
+#include "registry/registry.h"
+
+namespace tierswap {
+
+nlohmann::ordered_json vms_as_json(std::span<const PlacedVm> vms) {
+  auto list = nlohmann::ordered_json::array();
+  for (const auto& [host, vm, silent] : vms) {
+    list.push_back({{"name", vm.spec().name()},
+                    {"id", fmt::format("{:016x}", vm.spec().id())},
+                    {"host", host_name(host)},
+                    {"answers", !silent},
+                    {"stall", recent_stall(vm)},
+                    {"size_bytes", vm.spec().size_bytes()},
+                    {"quota_bytes", vm.spec().quota_bytes()},
+                    {"resident_limit_bytes", vm.resident_limit_bytes()},
+                    {"used_bytes", (vm.local_pages() + vm.pool_pages()) * kPageSize},
+                    {"dram_bytes", vm.dram_pages() * kPageSize},
+                    {"local_bytes", vm.local_pages() * kPageSize},
+                    {"pool_bytes", vm.pool_pages() * kPageSize},
+                    {"uri", silent ? "" : nbd_uri(vm.spec().name(), vm.sockets().nbd())},
+                    {"memory_socket", vm.sockets().memory()}});
+  }
+  return list;
+}
+
+void print_vm_table(std::span<const PlacedVm> vms) {
+  static constexpr auto kRow = "{:<12} {:<8} {:>6} {:>9} {:>9} {:>9} {:>9} {:>9}\n";
+  const auto size = [](uint64_t pages) { return format_size(pages * kPageSize); };
+  fmt::print(kRow, "VM", "HOST", "STALL", "QUOTA", "USED", "DRAM", "LOCAL", "POOL");
+  for (const auto& [host, vm, silent] : vms) {
+    const std::string quota = format_size(vm.spec().quota_bytes());
+    if (silent) {
+      fmt::print(kRow, vm.spec().name(), host_name(host), "silent", quota, "?", "?", "?", "?");
+    } else {
+      fmt::print(kRow, vm.spec().name(), host_name(host),
+                 fmt::format("{:.1f}%", 100 * recent_stall(vm)), quota,
+                 size(vm.local_pages() + vm.pool_pages()), size(vm.dram_pages()),
+                 size(vm.local_pages()), size(vm.pool_pages()));
+    }
+  }
+}
+
+}  // namespace tierswap

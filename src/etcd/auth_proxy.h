@@ -1,0 +1,28 @@
+// What stands on a member's client port, since etcd itself listens only on a socket in its private
+// runtime folder. Operators and members reach all of etcd. A host or a pool node may read the
+// registry, and make the changes that registry/rights.h allows it.
+#pragma once
+
+#include <thread>
+
+#include "daemon/config.h"
+#include "etcd/https_proxy.h"
+
+namespace tierswap {
+
+GateRules::Ruling screen_etcd_request(const std::string& cluster,
+                                      const GateRules::Request& request);
+
+// It has a thread of its own, so that no caller waits for the minder's syncs.
+class EtcdGate {
+ public:
+  static Result<std::unique_ptr<EtcdGate>> open(const EtcdMemberConfig& config);
+  ~EtcdGate() { loop_.stop(); }
+
+ private:
+  LinuxLoop loop_;
+  std::unique_ptr<HttpsGate> gate_;
+  std::jthread thread_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,60 @@
+#include "etcd/command_line.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/address.h"
+
+namespace tierswap {
+namespace {
+
+std::string member_list(const EtcdMemberConfig& config, const EtcdStart& start) {
+  std::string list;
+  for (const std::string& peer : start.peers) {
+    const auto id = std::ranges::find(config.peers, peer) - config.peers.begin();
+    list += fmt::format("{}etcd{}=https://{}", list.empty() ? "" : ",", id, peer);
+  }
+  return list;
+}
+
+}  // namespace
+
+std::string bindable(const std::string& address) {
+  const Address parsed = parse_address(address).value_or(Address{});
+  return is_ip(parsed.host) ? address : fmt::format("0.0.0.0:{}", parsed.port);
+}
+
+std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const EtcdStart& start) {
+  const std::string& client = config.etcd[config.id];
+  const std::string& peer = config.peers[config.id];
+  std::vector<std::string> command = {
+      "etcd",
+      fmt::format("--name=etcd{}", config.id),
+      "--data-dir=" + config.data.string(),
+      fmt::format("--listen-client-urls=unix://{}", kEtcdSocket),
+      "--advertise-client-urls=https://" + client,
+      "--listen-peer-urls=https://" + bindable(peer),
+      "--initial-advertise-peer-urls=https://" + peer,
+      "--initial-cluster=" + member_list(config, start),
+      "--initial-cluster-token=" + config.cluster,
+      fmt::format("--initial-cluster-state={}", start.joins ? "existing" : "new"),
+      fmt::format("--force-new-cluster={}", start.alone),
+      "--peer-client-cert-auth",
+      "--peer-trusted-ca-file=" + config.tls.ca.string(),
+      "--peer-cert-file=" + config.tls.certificate.string(),
+      "--peer-key-file=" + config.tls.key.string(),
+      fmt::format("--peer-cert-allowed-hostname={}", kEtcdPeerName),
+      "--experimental-peer-skip-client-san-verification",  // The name above does that job.
+      "--pre-vote",
+      "--auto-compaction-retention=5m",  // Every node writes its mark each second.
+      "--snapshot-count=10000",
+      "--logger=zap",
+      "--log-level=warn",
+  };
+  if (!config.metrics.empty())
+    command.push_back("--listen-metrics-urls=http://" + bindable(config.metrics));
+  return command;
+}
+
+}  // namespace tierswap

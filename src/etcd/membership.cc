@@ -1,0 +1,102 @@
+#include "etcd/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+namespace tierswap {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::string_view kScheme = "https://";
+constexpr Duration kPause = 250ms;
+constexpr Duration kBriefly = 1s;
+
+}  // namespace
+
+Result<EtcdSeat> EtcdSeat::find(LinuxLoop& loop, const EtcdMemberConfig& config) {
+  EtcdOptions options = config.etcd_options();
+  options.members.erase(options.members.begin() + config.id);
+  auto others = EtcdGateway::make(loop, options);
+  if (!others) return fail(others);
+  return EtcdSeat(loop, config.peers[config.id], std::move(*others));
+}
+
+Task<bool> EtcdSeat::others_decide() { co_return (co_await others_->get("quorum")).has_value(); }
+
+Task<bool> EtcdSeat::is_gone(uint64_t id) {
+  bool gone = false;
+  Signal answered(loop_);
+  Scope asking;
+  asking.spawn(look_for(id, gone, answered));
+  if (asking.size() > 0) co_await answered.wait(loop_.now() + kBriefly);
+  co_return gone;
+}
+
+Task<> EtcdSeat::look_for(uint64_t id, bool& gone, Signal& answered) {
+  if (co_await others_decide()) {
+    const std::vector<Member> listed = co_await members();
+    gone = std::ranges::count(listed, std::to_string(id), &Member::id) == 0;
+  }
+  answered.notify();
+}
+
+// A member lists what it has applied, so the read before makes the list current.
+Task<std::vector<EtcdSeat::Member>> EtcdSeat::members() {
+  for (;; co_await loop_.sleep(kPause)) {
+    if (!co_await others_decide()) continue;
+    const auto reply =
+        co_await others_->call("cluster/member/list", json::object(), EtcdGateway::Kind::read);
+    if (!reply) continue;
+    std::vector<Member> listed;
+    for (const json& member : reply->value("members", json::array())) {
+      listed.push_back(
+          {.id = member.value("ID", ""),
+           .peer = member.value("/peerURLs/0"_json_pointer, "").erase(0, kScheme.size()),
+           .learner = member.value("isLearner", false)});
+    }
+    co_return listed;
+  }
+}
+
+Task<std::optional<EtcdSeat::Member>> EtcdSeat::own_entry() {
+  for (const Member& member : co_await members()) {
+    if (member.peer == peer_) co_return member;
+  }
+  co_return std::nullopt;
+}
+
+// etcd refuses changes for a few seconds after any trouble. Callers look at the list to see what
+// came of one. The pause also lets the followers apply it, before this member's etcd asks them.
+Task<> EtcdSeat::request(std::string change, json details) {
+  const auto reply = co_await others_->call("cluster/member/" + change, std::move(details),
+                                            EtcdGateway::Kind::change);
+  if (!reply) spdlog::debug("member {}: {}", change, reply.error().message);
+  co_await loop_.sleep(kPause);
+}
+
+Task<> EtcdSeat::give_up() {
+  while (const std::optional<Member> own = co_await own_entry()) {
+    const json details = {{"ID", own->id}};
+    co_await request("remove", details);
+  }
+}
+
+Task<std::vector<std::string>> EtcdSeat::take_as_learner() {
+  const json details = {{"peerURLs", {std::string(kScheme) + peer_}}, {"isLearner", true}};
+  while (!co_await own_entry()) co_await request("add", details);
+  std::vector<std::string> peers;
+  for (const Member& member : co_await members()) peers.push_back(member.peer);
+  co_return peers;
+}
+
+// The leader itself refuses a learner that is behind.
+Task<> EtcdSeat::earn_vote() {
+  for (auto own = co_await own_entry(); own && own->learner; own = co_await own_entry()) {
+    const json details = {{"ID", own->id}};
+    co_await request("promote", details);
+  }
+}
+
+}  // namespace tierswap

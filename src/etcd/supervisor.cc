@@ -1,0 +1,88 @@
+#include "etcd/supervisor.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "daemon/files.h"
+#include "etcd/auth_proxy.h"
+#include "etcd/membership.h"
+#include "etcd/wal_follower.h"
+#include "io/linux/watch.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kNoteEvery = 50ms;
+
+Task<> repeat(Loop& loop, std::function<void()> action) {
+  for (;; co_await loop.sleep(kNoteEvery)) action();
+}
+
+Task<> wait_for_end(LinuxLoop& loop, const Fd& pipe) {
+  Watch watch(loop, pipe.get());
+  co_await watch.readable();
+}
+
+// Returns when etcd has gone, which closes the pipe.
+Result<> mind(const EtcdMemberConfig& config, const Fd& pipe) {
+  const Result<LockedWitness> locked = lock_witness(config);
+  if (!locked) return fail(locked);
+  auto gate = EtcdGate::open(config);
+  if (!gate) return fail(gate);
+  EtcdLog log(config.data);
+  std::optional<DiskMark> noted;
+  const auto note = [&] {
+    const std::optional<DiskMark> mark = log.mark();
+    if (!mark || mark == noted) return;
+    locked->witness->write(*mark);
+    if (std::error_code ignored; !noted) std::filesystem::remove(config.first_start, ignored);
+    noted = mark;
+  };
+
+  LinuxLoop loop;
+  Result<EtcdSeat> seat = EtcdSeat::find(loop, config);
+  Scope tasks;
+  if (seat) tasks.spawn(seat->earn_vote());
+  tasks.spawn(repeat(loop, note));
+  loop.run(wait_for_end(loop, pipe));
+  gate->reset();  // The port is freed before the last note, which may wait for the disk.
+  note();
+  return {};
+}
+
+}  // namespace
+
+Result<LockedWitness> lock_witness(const EtcdMemberConfig& config) {
+  Result<Fd> lock = take_lock(config.runtime / "witness.lock");
+  if (!lock) return fail(lock);
+  auto witness = open_witness_file(config.runtime / "witness");
+  if (!witness) return fail(witness);
+  return LockedWitness{std::move(*lock), std::move(*witness)};
+}
+
+Result<Fd> start_minder(const EtcdMemberConfig& config) {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_NONBLOCK) != 0) return fail_errno("cannot make a pipe");
+  const Fd minders_end(ends[0]);
+  Fd etcds_end(ends[1]);
+  if (::fcntl(etcds_end.get(), F_SETOWN, ::getpid()) != 0 ||
+      ::fcntl(etcds_end.get(), F_SETSIG, SIGKILL) != 0 ||
+      ::fcntl(etcds_end.get(), F_SETFL, O_ASYNC) != 0) {
+    return fail_errno("cannot tie etcd to its minder");
+  }
+  const pid_t child = ::fork();
+  if (child < 0) return fail_errno("cannot fork");
+  if (child > 0) return etcds_end;
+
+  etcds_end = Fd();
+  std::signal(SIGINT, SIG_IGN);
+  std::signal(SIGTERM, SIG_IGN);
+  if (const Result<> minded = mind(config, minders_end); !minded) {
+    spdlog::error("stopping etcd: {}", minded.error().message);
+  }
+  ::_exit(0);
+}
+
+}  // namespace tierswap

@@ -1,0 +1,186 @@
+#include "host/daemon/host_control.h"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "base/size.h"
+#include "io/gather.h"
+#include "registry/registry.h"
+#include "rpc/server.h"
+
+namespace tierswap {
+namespace {
+
+constexpr size_t kMaxNameLength = 64;
+// For files, timers and connections to other nodes.
+constexpr uint64_t kDescriptorsPerShard = 128;
+
+uint64_t quota_sum(const pb::ShardStatus& shard) {
+  uint64_t sum = 0;
+  for (const pb::VmStatus& vm : shard.vms()) sum += vm.spec().quota_bytes();
+  return sum;
+}
+
+// A name is part of a URI and of QEMU's options.
+Result<> check_name(const std::string& name) {
+  const auto plain = [](unsigned char c) {
+    return std::isalnum(c) || c == '-' || c == '_' || c == '.';
+  };
+  if (!name.empty() && name.size() <= kMaxNameLength && name[0] != '-' && name[0] != '.' &&
+      std::ranges::all_of(name, plain)) {
+    return {};
+  }
+  return fail(Code::invalid, fmt::format("name the VM with 1 to {} letters, digits, '_', '-' or "
+                                         "'.', the last two not first",
+                                         kMaxNameLength));
+}
+
+}  // namespace
+
+Task<pb::Reply> HostControl::handle(std::string caller, pb::Request request) {
+  if (caller == "admin" && request.has_status()) {
+    pb::Reply reply;
+    *reply.mutable_host_status() = co_await status();
+    co_return reply;
+  }
+  if (caller == "admin" && request.has_override_start()) {
+    co_return co_await override_start(request.override_start().remedy());
+  }
+  if (caller == "admin" && request.has_map_vm()) co_return co_await map_vm(request.map_vm().name());
+  if (caller != "admin" ||
+      !(request.has_add_vm() || request.has_remove_vm() || request.has_set_vm())) {
+    co_return error_reply({Code::invalid, "a host takes no such call from " + caller});
+  }
+  while (changing_) co_await change_ended_.wait();
+  changing_ = true;
+  const Result<pb::Reply> reply = co_await change(std::move(request));
+  changing_ = false;
+  change_ended_.notify();
+  co_return reply ? *reply : error_reply(reply.error());
+}
+
+Task<pb::HostStatus> HostControl::status() {
+  std::vector<Task<pb::ShardStatus>> asked;
+  for (ShardThread& shard : shards_) asked.push_back(shard.status());
+  pb::HostStatus host;
+  for (pb::ShardStatus& shard : co_await gather(std::move(asked)))
+    *host.add_shards() = std::move(shard);
+  for (pb::ShardStatus& shard : *host.mutable_shards()) {
+    for (pb::VmStatus& vm : *shard.mutable_vms()) {
+      *vm.mutable_sockets() = socket_paths(config_.socket_folder(), vm.spec());
+    }
+  }
+  co_return host;
+}
+
+// It succeeds if it applies to any shard.
+Task<pb::Reply> HostControl::override_start(pb::Remedy remedy) {
+  std::optional<Result<>> outcome;
+  for (ShardThread& shard : shards_) {
+    const Result<> applied = co_await shard.override_start(remedy);
+    if (applied || !outcome) outcome = applied;
+  }
+  co_return !outcome || *outcome ? pb::Reply() : error_reply(outcome->error());
+}
+
+Task<pb::Reply> HostControl::map_vm(std::string name) {
+  const pb::HostStatus now = co_await status();
+  const Result<Located> found = locate(now, name);
+  if (!found) co_return error_reply(found.error());
+  const Result<pb::PageMap> map = co_await found->shard.map_vm(name);
+  if (!map) co_return error_reply(map.error());
+  pb::Reply reply;
+  *reply.mutable_page_map() = *map;
+  co_return reply;
+}
+
+Task<Result<pb::Reply>> HostControl::change(pb::Request request) {
+  const pb::HostStatus now = co_await status();
+  for (const pb::ShardStatus& shard : now.shards()) {
+    if (shard.serving()) continue;
+    co_return fail(Code::unreachable, fmt::format("{} is waiting for {}; try again when it serves",
+                                                  host_name(config_.id), shard.waiting_for()));
+  }
+  if (request.has_add_vm()) co_return co_await add_vm(request.add_vm(), now);
+  if (request.has_set_vm()) co_return co_await set_vm(request.set_vm(), now);
+  co_return co_await remove_vm(request.remove_vm(), now);
+}
+
+Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, pb::HostStatus now) {
+  if (const Result<> plain = check_name(spec.name()); !plain) co_return fail(plain);
+  if (locate(now, spec.name())) {
+    co_return fail(Code::conflict,
+                   fmt::format("a VM named {} already exists; choose another name", spec.name()));
+  }
+  if (const Result<> room = check_room_for_clients(now); !room) co_return fail(room);
+  const auto emptiest =
+      std::ranges::min_element(now.shards(), {}, quota_sum) - now.shards().begin();
+  const auto paths = co_await std::next(shards_.begin(), emptiest)->add_vm(std::move(spec));
+  if (!paths) co_return fail(paths);
+  pb::Reply reply;
+  *reply.mutable_vm_sockets() = *paths;
+  co_return reply;
+}
+
+Task<Result<pb::Reply>> HostControl::remove_vm(pb::RemoveVm request, pb::HostStatus now) {
+  const Result<Located> found = locate(now, request.name(), VmId{request.id()});
+  if (!found) co_return fail(found);
+  const uint64_t stored_bytes = (found->vm.local_pages() + found->vm.pool_pages()) * kPageSize;
+  const auto removed = co_await found->shard.remove_vm(std::move(request), stored_bytes);
+  if (!removed) co_return fail(removed);
+  pb::Reply reply;
+  *reply.mutable_vm_removed() = *removed;
+  co_return reply;
+}
+
+Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus now) {
+  const Result<Located> found = locate(now, limits.name(), VmId{limits.id()});
+  if (!found) co_return fail(found);
+  if (limits.quota_bytes() == 0) limits.set_quota_bytes(found->vm.spec().quota_bytes());
+  const Result<> set = co_await found->shard.set_vm(std::move(limits));
+  if (!set) co_return fail(set);
+  co_return pb::Reply();
+}
+
+// Each VM is charged the most that its clients can hold, so all can do their worst at once.
+Result<> HostControl::check_room_for_clients(const pb::HostStatus& now) const {
+  uint64_t vms = 1;
+  for (const pb::ShardStatus& shard : now.shards()) vms += shard.vms_size();
+  if (const uint64_t bytes = vms * VmSockets::kMostRequestBytes; bytes > config_.request_memory) {
+    return fail(Code::no_space,
+                fmt::format("the requests of {} VMs may take {} of memory; raise `request_memory` "
+                            "of {} from {}, or use another host",
+                            vms, format_size(bytes), host_name(config_.id),
+                            format_size(config_.request_memory)));
+  }
+  const uint64_t descriptors =
+      vms * VmSockets::kMostDescriptors + (1 + shards_.size()) * kDescriptorsPerShard;
+  rlimit files{};
+  if (::getrlimit(RLIMIT_NOFILE, &files) == 0 && descriptors > files.rlim_cur) {
+    return fail(Code::no_space,
+                fmt::format("{} VMs may need {} open files, and {} is allowed {}; raise its limit "
+                            "(LimitNOFILE or ulimit -n), or use another host",
+                            vms, descriptors, host_name(config_.id), files.rlim_cur));
+  }
+  return {};
+}
+
+// A request may be delayed for any time, and the name may have gone to another VM meanwhile.
+Result<HostControl::Located> HostControl::locate(const pb::HostStatus& now, const std::string& name,
+                                                 std::optional<VmId> id) const {
+  auto thread = shards_.begin();
+  for (const pb::ShardStatus& shard : now.shards()) {
+    for (const pb::VmStatus& vm : shard.vms()) {
+      if (vm.spec().name() != name) continue;
+      if (!id || *id == VmId{vm.spec().id()}) return Located{*thread, vm};
+      return fail(Code::conflict,
+                  fmt::format("the name {} now belongs to another VM, which is unchanged", name));
+    }
+    ++thread;
+  }
+  return fail(Code::not_found, fmt::format("{} has no VM named {}", host_name(config_.id), name));
+}
+
+}  // namespace tierswap

@@ -1,0 +1,41 @@
+// Answers an operator's calls to a host, by asking its shards. It belongs to the control loop.
+#pragma once
+
+#include <list>
+
+#include "host/daemon/shard_thread.h"
+#include "io/signal.h"
+
+namespace tierswap {
+
+class HostControl {
+ public:
+  HostControl(Loop& loop, const HostConfig& config, std::list<ShardThread>& shards)
+      : config_(config), shards_(shards), change_ended_(loop) {}
+
+  Task<pb::Reply> handle(std::string caller, pb::Request request);
+  Task<pb::HostStatus> status();
+
+ private:
+  struct Located {
+    ShardThread& shard;
+    const pb::VmStatus& vm;
+  };
+
+  Task<pb::Reply> map_vm(std::string name);
+  Task<pb::Reply> override_start(pb::Remedy remedy);
+  Task<Result<pb::Reply>> change(pb::Request request);
+  Task<Result<pb::Reply>> add_vm(pb::VmSpec spec, pb::HostStatus now);
+  Task<Result<pb::Reply>> remove_vm(pb::RemoveVm request, pb::HostStatus now);
+  Task<Result<pb::Reply>> set_vm(pb::VmLimits limits, pb::HostStatus now);
+  Result<> check_room_for_clients(const pb::HostStatus& now) const;
+  Result<Located> locate(const pb::HostStatus& now, const std::string& name,
+                         std::optional<VmId> id = {}) const;
+
+  const HostConfig& config_;
+  std::list<ShardThread>& shards_;
+  bool changing_ = false;  // One change at a time, so that each sees the quotas of the last.
+  Signal change_ended_;
+};
+
+}  // namespace tierswap

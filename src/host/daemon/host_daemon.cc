@@ -1,0 +1,95 @@
+#include <fmt/core.h>
+
+#include <fstream>
+
+#include "daemon/daemons.h"
+#include "daemon/files.h"
+#include "daemon/metrics.h"
+#include "daemon/mount_note.h"
+#include "daemon/process.h"
+#include "host/daemon/host_control.h"
+#include "registry/registry.h"
+#include "rpc/server.h"
+
+namespace tierswap {
+namespace {
+
+Result<Bytes> read_secret(const std::filesystem::path& file) {
+  Bytes secret(kSecretBytes + 1, 0);
+  std::ifstream in(file, std::ios::binary);
+  secret.resize(in.read(secret.data(), std::ssize(secret)).gcount());
+  if (secret.size() == kSecretBytes) return secret;
+  return fail(Code::invalid, fmt::format("{} must be this host's secret, {} bytes; restore it",
+                                         file.string(), kSecretBytes));
+}
+
+ShardOptions shard_options(const HostConfig& config, uint32_t shard, const Bytes& secret) {
+  return {.cluster = config.cluster,
+          .owner = owner_id(config.id, shard),
+          .secret = secret,
+          .dram_bytes = config.dram / config.threads,
+          .index_memory = divide_up(config.index_memory, config.threads),
+          .policy = config.policy,
+          .overbook = config.overbook};
+}
+
+// Again and again, since the registry may be down now, or forget later.
+Task<> stay_registered(Loop& loop, Registry registry, const HostConfig& config) {
+  pb::HostRecord record;
+  record.set_id(config.id);
+  record.set_address(config.address());
+  for (;;) {
+    const Result<> registered = co_await registry.put_host(record);
+    co_await loop.sleep(loop.jitter(registered ? 30s : 1s));
+  }
+}
+
+Task<Checkup> examine(HostControl& control, bool each_vm) {
+  co_return checkup_of(co_await control.status(), each_vm);
+}
+
+Task<> announce_when_serving(std::list<ShardThread>& shards, std::string name) {
+  for (const ShardThread& shard : shards) co_await shard.serving();
+  announce_ready(name);
+}
+
+}  // namespace
+
+Result<> run_host(const HostConfig& config) {
+  if (Result<> own = check_identity(config.tls, host_name(config.id)); !own) return own;
+  const Result<Fd> lock = take_lock(node_lock(config.runtime));
+  if (!lock) return fail(lock);
+  if (Result<> mounted = check_mount(config); !mounted) return mounted;
+  if (Result<> made = make_private_folder(config.socket_folder()); !made) return made;
+  const Result<Bytes> secret = read_secret(config.secret);
+  if (!secret) return fail(secret);
+  raise_file_limit();
+  raise_priority(kHostNice);
+  if (config.shield) shield_from_memory_pressure();
+
+  LinuxLoop loop;
+  const auto network = make_tls_network(loop, config.tls);
+  if (!network) return fail(network);
+  const auto etcd = EtcdGateway::make(loop, config.etcd_options());
+  if (!etcd) return fail(etcd);
+  nbd::Borrowed borrowed = 0;
+  std::list<ShardThread> shards;
+  HostControl control(loop, config, shards);
+  Server server(loop, **network, std::bind_front(&HostControl::handle, &control));
+  if (Result<> listening = server.listen(config.listen); !listening) return listening;
+  const auto monitor =
+      Monitor::open(loop, config.metrics, [&] { return examine(control, config.vm_metrics); });
+  if (!monitor) return fail(monitor);
+
+  for (uint32_t shard = 0; shard < config.threads; ++shard) {
+    shards.emplace_back(loop, config, borrowed, shard_options(config, shard, *secret));
+  }
+  Scope background;
+  background.spawn(stay_registered(loop, Registry(**etcd), config));
+  background.spawn(announce_when_serving(shards, host_name(config.id)));
+  background.spawn(feed_watchdog(loop));
+  loop.run();
+  return {};
+}
+
+}  // namespace tierswap

@@ -1,0 +1,165 @@
+#include "host/daemon/shard_thread.h"
+
+#include <fmt/core.h>
+
+#include "base/size.h"
+#include "daemon/real_machine.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kStatusPatience = 1s;
+constexpr uint32_t kMaxUnanswered = 64;
+// A client that has just exited may not have been noticed yet.
+constexpr Duration kLeavingTime = 500ms;
+constexpr Duration kLeavingPollTime = 10ms;
+
+pb::ShardStatus busy_status() {
+  pb::ShardStatus status;
+  status.set_waiting_for("its thread, which is writing out a new NVM file or is overloaded");
+  return status;
+}
+
+}  // namespace
+
+ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, nbd::Borrowed& borrowed,
+                         ShardOptions options)
+    : control_(control),
+      config_(config),
+      sockets_(loop_, config, borrowed),
+      thread_(&ShardThread::run, this, std::move(options)) {}
+
+// Nothing posted to the loop runs before the shard exists.
+void ShardThread::run(ShardOptions options) {
+  const auto real = RealMachine::open(loop_, config_, shard_of(options.owner), config_.threads);
+  if (!real) {
+    std::ignore = loop_.halt(real.error().message);
+    return;
+  }
+  const OwnerId owner = options.owner;
+  shard_.emplace(
+      real->machine(), std::move(options),
+      Shard::Callbacks{
+          .on_open = [this](SwapSpace& space) { sockets_.open(space); },
+          .on_close = [this](SwapSpace& space) { sockets_.close(space.spec().name()); }});
+  jobs_.spawn(start(owner));
+  loop_.run();
+}
+
+Task<> ShardThread::start(OwnerId owner) {
+  if (const Result<> started = co_await shard_->start(); !started) {
+    co_await loop_.halt(started.error().message);
+  }
+  sockets_.remove_stale_files(owner);
+  control_.post_from_any_thread([this] { serving_.set(); });
+}
+
+Task<pb::ShardStatus> ShardThread::status() {
+  if (unanswered_ >= kMaxUnanswered) co_return busy_status();
+  ++unanswered_;
+  const Promise<pb::ShardStatus> answered;
+  loop_.post_from_any_thread([this, answered] {
+    control_.post_from_any_thread([this, answered, status = status_here()] {
+      --unanswered_;
+      answered.set(status);
+    });
+  });
+  control_.at(control_.now() + kStatusPatience, [answered] { answered.set(busy_status()); });
+  co_return co_await answered.future();
+}
+
+// A task does nothing until it is awaited, so it can be made here and run there. A promise may
+// travel to the shard's thread, but only the control loop ever sets or awaits it.
+template <class T>
+Future<T> ShardThread::run_there(Task<T> job) {
+  const Promise<T> done;
+  loop_.post_from_any_thread(
+      [this, job = std::move(job), done]() mutable { jobs_.spawn(relay(std::move(job), done)); });
+  return done.future();
+}
+
+template <class T>
+Task<> ShardThread::relay(Task<T> job, Promise<T> done) {
+  const T result = co_await job;
+  control_.post_from_any_thread([done, result] { done.set(result); });
+}
+
+pb::ShardStatus ShardThread::status_here() {
+  pb::ShardStatus status = shard_->status();
+  for (pb::VmStatus& vm : *status.mutable_vms()) {
+    const std::string& name = vm.spec().name();
+    if (!sockets_.outcome(name)) continue;
+    vm.set_resident_limit_bytes(sockets_.memory(name).resident_limit_bytes());
+    vm.set_in_use(sockets_.user_of(name).has_value());
+  }
+  return status;
+}
+
+Future<Result<>> ShardThread::override_start(pb::Remedy remedy) {
+  return run_there(override_start_here(remedy));
+}
+
+Task<Result<>> ShardThread::override_start_here(pb::Remedy remedy) {
+  co_return shard_->override_start(remedy);
+}
+
+Future<Result<pb::PageMap>> ShardThread::map_vm(std::string name) {
+  return run_there(map_vm_here(std::move(name)));
+}
+
+Future<Result<pb::VmSockets>> ShardThread::add_vm(pb::VmSpec spec) {
+  return run_there(add_vm_here(std::move(spec)));
+}
+
+Future<Result<pb::VmRemoved>> ShardThread::remove_vm(pb::RemoveVm request, uint64_t stored_bytes) {
+  return run_there(remove_vm_here(std::move(request), stored_bytes));
+}
+
+Future<Result<>> ShardThread::set_vm(pb::VmLimits limits) {
+  return run_there(set_vm_here(std::move(limits)));
+}
+
+Task<Result<pb::PageMap>> ShardThread::map_vm_here(std::string name) {
+  if (const Result<> open = sockets_.outcome(name); !open) co_return fail(open);
+  co_return shard_->map_of(name,
+                           std::bind_front(&MemoryEndpoint::guest_holds, &sockets_.memory(name)));
+}
+
+Task<Result<>> ShardThread::set_vm_here(pb::VmLimits limits) {
+  if (const Result<> open = sockets_.outcome(limits.name()); !open) co_return open;
+  co_return co_await sockets_.memory(limits.name())
+      .set_limits(limits.quota_bytes(), limits.resident_bytes(),
+                  shard_->set_quota(limits.name(), limits.quota_bytes()));
+}
+
+Task<Result<pb::VmSockets>> ShardThread::add_vm_here(pb::VmSpec spec) {
+  if (const Result<> added = co_await shard_->add_vm(spec); !added) co_return fail(added);
+  const Result<> reachable = sockets_.outcome(spec.name());
+  if (reachable) co_return sockets_.paths(spec.name());
+  std::ignore = co_await shard_->remove_vm(spec.name());
+  co_return fail(reachable);
+}
+
+// Nothing waits between the last look for a user and the closing of the sockets, so a client is
+// either seen or never served.
+Task<Result<pb::VmRemoved>> ShardThread::remove_vm_here(pb::RemoveVm request,
+                                                        uint64_t stored_bytes) {
+  const std::string& name = request.name();
+  const Time deadline = loop_.now() + (request.force() ? 0s : kLeavingTime);
+  while (sockets_.user_of(name) && loop_.now() < deadline) co_await loop_.sleep(kLeavingPollTime);
+  const std::optional<std::string> user = sockets_.user_of(name);
+  if (user && !request.force()) {
+    co_return fail(Code::conflict,
+                   fmt::format("VM {} is in use: {}. Stop its guest first, or give --force to cut "
+                               "the guest off and discard the {} that it has swapped out",
+                               name, *user, format_size(stored_bytes)));
+  }
+  sockets_.close(name);
+  if (const Result<> removed = co_await shard_->remove_vm(name); !removed) co_return fail(removed);
+  pb::VmRemoved removed;
+  removed.set_stored_bytes(stored_bytes);
+  removed.set_user(user.value_or(""));
+  co_return removed;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,60 @@
+// Runs one shard on a thread of its own, for the rest of the process's life: it is never destroyed.
+// Its methods are for the control loop, and are carried out on the shard's.
+#pragma once
+
+#include <thread>
+
+#include "host/daemon/vm_sockets.h"
+#include "host/shard/shard.h"
+
+namespace tierswap {
+
+class ShardThread {
+ public:
+  ShardThread(LinuxLoop& control, const HostConfig& config, nbd::Borrowed& borrowed,
+              ShardOptions options);
+
+  // Ends when the shard serves. A shard that cannot start halts the process.
+  Future<> serving() const { return serving_.future(); }
+
+  // Answers soon even if the thread is stuck.
+  Task<pb::ShardStatus> status();
+
+  Future<Result<pb::VmSockets>> add_vm(pb::VmSpec spec);
+  // `stored_bytes` is what the VM has swapped out, for the messages.
+  Future<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm request, uint64_t stored_bytes);
+  // `limits` always has a quota: the present one, if that is to stay.
+  Future<Result<>> set_vm(pb::VmLimits limits);
+  Future<Result<pb::PageMap>> map_vm(std::string name);
+  Future<Result<>> override_start(pb::Remedy remedy);
+
+ private:
+  void run(ShardOptions options);
+  Task<> start(OwnerId owner);
+  pb::ShardStatus status_here();
+  Task<Result<>> override_start_here(pb::Remedy remedy);
+  Task<Result<pb::PageMap>> map_vm_here(std::string name);
+  Task<Result<pb::VmSockets>> add_vm_here(pb::VmSpec spec);
+  Task<Result<pb::VmRemoved>> remove_vm_here(pb::RemoveVm request, uint64_t stored_bytes);
+  Task<Result<>> set_vm_here(pb::VmLimits limits);
+  template <class T>
+  Future<T> run_there(Task<T> job);
+  template <class T>
+  Task<> relay(Task<T> job, Promise<T> done);
+
+  // The control loop's.
+  LinuxLoop& control_;
+  const HostConfig& config_;
+  Promise<> serving_;
+  uint32_t unanswered_ = 0;
+
+  // The thread's.
+  LinuxLoop loop_;
+  VmSockets sockets_;
+  std::optional<Shard> shard_;
+  Scope jobs_;
+
+  std::thread thread_;
+};
+
+}  // namespace tierswap

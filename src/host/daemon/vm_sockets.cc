@@ -1,0 +1,102 @@
+#include "host/daemon/vm_sockets.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "attach/protocol.h"
+
+namespace tierswap {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Lets each shard tell its own files from others in the same folder.
+std::string file_prefix(OwnerId owner) {
+  return fmt::format("vm-{}-{}-", host_of(owner), shard_of(owner));
+}
+
+std::string clients_path(const pb::VmSockets& paths) { return paths.nbd() + ".clients"; }
+
+// All of a VM's files have the same name up to the first dot.
+std::string vm_part(const fs::path& file) {
+  const std::string name = file.filename();
+  return name.substr(0, name.find('.'));
+}
+
+bool is_held_by_guest(const fs::path& file) {
+  const Fd opened(::open(file.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  return opened && attach::is_locked(opened);
+}
+
+}  // namespace
+
+pb::VmSockets socket_paths(const fs::path& folder, const pb::VmSpec& vm) {
+  const std::string stem = fmt::format("{}{:016x}", file_prefix(OwnerId{vm.owner()}), vm.id());
+  pb::VmSockets paths;
+  paths.set_nbd(folder / (stem + ".nbd"));
+  paths.set_memory(folder / (stem + ".mem"));
+  return paths;
+}
+
+void VmSockets::open(SwapSpace& space) {
+  pb::VmSockets paths = socket_paths(config_.socket_folder(), space.spec());
+  Result<Pair> pair = open_pair(space, paths);
+  if (!pair)
+    spdlog::error("VM {} cannot be reached: {}", space.spec().name(), pair.error().message);
+  vms_.emplace(space.spec().name(), Entry{std::move(paths), std::move(pair)});
+}
+
+Result<VmSockets::Pair> VmSockets::open_pair(SwapSpace& space, const pb::VmSockets& paths) {
+  auto tenancy = std::make_unique<Tenancy>(space);
+  auto disk = NbdExport::open(loop_, space, *tenancy, borrowed_, paths.nbd(),
+                              std::chrono::seconds(config_.hold_s));
+  if (!disk) return fail(disk);
+  const Result<> remembered = tenancy->disk_clients().remember_in(clients_path(paths));
+  if (!remembered) return fail(remembered);
+  auto memory = MemoryEndpoint::open(loop_, space, *tenancy, paths.memory());
+  if (!memory) return fail(memory);
+  return Pair{std::move(tenancy), std::move(*disk), std::move(*memory)};
+}
+
+void VmSockets::close(const std::string& vm) {
+  const auto closed = vms_.extract(vm);
+  if (!closed) return;
+  const Entry& entry = closed.mapped();
+  if (entry.pair) entry.pair->memory->dismiss("its VM was removed");
+  ::unlink(clients_path(entry.paths).c_str());
+}
+
+// Removing its lock file would stop a guest, which is for an operator to decide.
+void VmSockets::remove_stale_files(OwnerId owner) const {
+  std::set<std::string> in_use;
+  for (const auto& [name, entry] : vms_) in_use.insert(vm_part(entry.paths.nbd()));
+  std::error_code ignored;
+  for (const fs::path& file : fs::directory_iterator(config_.socket_folder(), ignored)) {
+    const std::string vm = vm_part(file);
+    if (!vm.starts_with(file_prefix(owner)) || in_use.contains(vm)) continue;
+    if (is_held_by_guest(file)) {
+      spdlog::warn("a guest waits for a VM that this host no longer has; remove {} to stop it",
+                   file.string());
+    } else {
+      fs::remove(file, ignored);
+    }
+  }
+}
+
+Result<> VmSockets::outcome(const std::string& vm) const {
+  const auto found = vms_.find(vm);
+  if (found == vms_.end()) return fail(Code::not_found, "the VM was removed meanwhile");
+  if (!found->second.pair) return fail(found->second.pair);
+  return {};
+}
+
+std::optional<std::string> VmSockets::user_of(const std::string& vm) const {
+  if (!outcome(vm)) return std::nullopt;
+  const Pair& pair = *vms_.at(vm).pair;
+  if (pair.memory->has_guest()) return "a guest runs with it as its memory";
+  return pair.tenancy->disk_clients().describe_one();
+}
+
+}  // namespace tierswap

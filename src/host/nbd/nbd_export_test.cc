@@ -1,0 +1,280 @@
+#include "host/nbd/nbd_export.h"
+
+#include <gtest/gtest.h>
+#include <libnbd.h>
+
+#include <map>
+#include <set>
+
+#include "base/deferred.h"
+#include "io/linux/scratch_folder.h"
+#include "io/signal.h"
+
+namespace tierswap {
+namespace {
+
+// Pages in a map. A test can hold swap-outs, and cut off or lose pages, and overlapping changes
+// fail it.
+struct MapSpace final : SwapSpace {
+  explicit MapSpace(Loop& loop) : loop(loop), released(loop) {
+    vm.set_name("vm0");
+    vm.set_size_bytes(64 * kMiB);
+  }
+
+  Task<Result<SwappedIn>> swap_in(PageNo page, Need /*need*/) override {
+    co_await loop.yield();
+    while (cut_off.contains(page)) co_await released.wait();
+    if (lost.contains(page)) co_return fail(Code::lost);
+    co_return SwappedIn{.contents = pages.contains(page) ? pages[page] : PackedPage()};
+  }
+
+  Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override {
+    EXPECT_TRUE(changing.insert(page).second);
+    const Deferred ended([&] { changing.erase(page); });
+    co_await loop.sleep(loop.jitter(100us));
+    while (held.contains(page) && loop.now() < deadline) co_await released.wait(deadline);
+    if (held.contains(page)) co_return fail(Code::no_space);
+    pages[page] = std::move(contents);
+    lost.erase(page);
+    co_return Result<>();
+  }
+
+  Task<Result<>> free(PageRange range, Time /*deadline*/) override {
+    pages.erase(pages.lower_bound(range.first), pages.lower_bound(range.end()));
+    co_return Result<>();
+  }
+
+  const pb::VmSpec& spec() const override { return vm; }
+  Policy& policy() override { return *naive; }
+  uint64_t used_pages() const override { return pages.size(); }
+  void prefetch(PageNo) override {}
+  bool is_stored(PageNo page) const override { return pages.contains(page); }
+  bool is_zero(PageNo page) const override { return !is_stored(page); }
+  bool is_cut_off(PageNo page) const override { return knows_of_cuts && cut_off.contains(page); }
+  Backlog& backlog() override { return unsaved; }
+  bool is_short_of_room() const override { return false; }
+  void record_as_memory() override {}
+  void lend(PageNo, Need) override {}
+  void reclaim(PageNo) override {}
+  bool swap_out_unchanged(PageNo, Version, const PackedPage&) override { return false; }
+  void count_swap_out(Duration) override {}
+  void count_wait(Duration) override {}
+
+  Loop& loop;
+  pb::VmSpec vm;
+  std::unique_ptr<Policy> naive = make_policy("naive");
+  std::map<PageNo, PackedPage> pages;
+  std::set<PageNo> changing, held, lost, cut_off;
+  bool knows_of_cuts = true;
+  Signal released;
+  Backlog unsaved;
+};
+
+// libnbd, driven from the server's own thread, so that a test decides when each client moves.
+class Client {
+ public:
+  Client(LinuxLoop& loop, const std::string& socket, const char* name = "vm0",
+         uint32_t handshake = LIBNBD_HANDSHAKE_FLAG_MASK)
+      : loop_(loop) {
+    nbd_set_strict_mode(nbd(), 0);
+    nbd_set_handshake_flags(nbd(), handshake);
+    nbd_set_export_name(nbd(), name);
+    nbd_aio_connect_unix(nbd(), socket.c_str());
+    while (nbd_aio_is_connecting(nbd()) != 0) step();
+  }
+
+  nbd_handle* nbd() { return handle_.get(); }
+
+  int64_t send_write(uint64_t offset, Bytes data) {
+    const Bytes& kept = buffers_.emplace_back(std::move(data));
+    return nbd_aio_pwrite(nbd(), kept.data(), kept.size(), offset, {}, 0);
+  }
+  int64_t send_read(uint64_t offset, uint64_t length) {
+    return nbd_aio_pread(nbd(), buffers_.emplace_back(length, '?').data(), length, offset, {}, 0);
+  }
+
+  // Zero or an errno.
+  int finish(int64_t cookie) {
+    int state = 0;
+    while ((state = nbd_aio_command_completed(nbd(), cookie)) == 0) step();
+    return state > 0 ? 0 : nbd_get_errno();
+  }
+  int write(uint64_t offset, Bytes data) { return finish(send_write(offset, std::move(data))); }
+  Bytes read(uint64_t offset, uint64_t length) {
+    EXPECT_EQ(finish(send_read(offset, length)), 0);
+    return buffers_.back();
+  }
+
+  void step() {
+    loop_.run(loop_.yield());
+    nbd_poll(nbd(), 0);
+  }
+
+ private:
+  LinuxLoop& loop_;
+  std::list<Bytes> buffers_;
+  std::unique_ptr<nbd_handle, decltype(&nbd_close)> handle_{nbd_create(), nbd_close};
+};
+
+struct NbdExportTest : testing::Test {
+  void release() {
+    space.held.clear();
+    space.cut_off.clear();
+    space.released.notify();
+  }
+
+  ScratchFolder folder;
+  std::string socket = folder / "nbd";
+  LinuxLoop loop;
+  MapSpace space{loop};
+  Tenancy tenancy{space};
+  nbd::Borrowed borrowed = 0;
+  std::unique_ptr<NbdExport> served =
+      NbdExport::open(loop, space, tenancy, borrowed, socket, 1h).value();
+  Client client{loop, socket};
+};
+
+TEST_F(NbdExportTest, AnswersToItsNameOrNoneInEitherHandshake) {
+  EXPECT_EQ(std::filesystem::status(socket).permissions(), std::filesystem::perms{0600});
+  EXPECT_EQ(nbd_is_rotational(client.nbd()), 0);
+  EXPECT_EQ(nbd_can_multi_conn(client.nbd()), 1);
+  for (const uint32_t handshake : {0U, LIBNBD_HANDSHAKE_FLAG_MASK}) {
+    EXPECT_EQ(nbd_get_size(Client(loop, socket, "", handshake).nbd()), 64 << 20);
+    EXPECT_EQ(nbd_aio_is_ready(Client(loop, socket, "vm1", handshake).nbd()), 0);
+  }
+}
+
+TEST_F(NbdExportTest, AClientKeepsAGuestOutAndAGuestAllClients) {
+  EXPECT_FALSE(tenancy.check_not_a_disk());
+  nbd_aio_disconnect(client.nbd(), 0);
+  while (!tenancy.check_not_a_disk()) client.step();
+  tenancy.take_as_memory();
+  for (const uint32_t handshake : {0U, LIBNBD_HANDSHAKE_FLAG_MASK}) {
+    EXPECT_EQ(nbd_aio_is_ready(Client(loop, socket, "vm0", handshake).nbd()), 0);
+  }
+}
+
+TEST_F(NbdExportTest, AppliesOverlappingUnalignedChangesInOrder) {
+  Bytes expected(kMiB, '\0');
+  std::vector<int64_t> cookies;
+  for (uint64_t i = 1; i < 200; ++i) {
+    const uint64_t offset = i * 104729 % (kMiB / 2);
+    const uint64_t length = 1 + i * 7919 % (i % 5 == 0 ? 300'000 : 9000);
+    const Bytes data(length, static_cast<char>(i % 4 == 0 ? 0 : i));
+    expected.replace(offset, length, data);
+    cookies.push_back(i % 4 == 0 ? nbd_aio_trim(client.nbd(), length, offset, {}, 0)
+                                 : client.send_write(offset, data));
+  }
+  for (const int64_t cookie : cookies) EXPECT_EQ(client.finish(cookie), 0);
+  EXPECT_TRUE(client.read(3, kMiB - 7) == expected.substr(3, kMiB - 7));
+}
+
+TEST_F(NbdExportTest, ReadsOvertakeAHeldWrite) {
+  space.held = {0};
+  const int64_t held = client.send_write(0, Bytes(kPageSize, 'a'));
+  EXPECT_EQ(client.read(0, 1), Bytes(1, '\0'));
+  release();
+  EXPECT_EQ(client.finish(held), 0);
+}
+
+TEST_F(NbdExportTest, RefusesAWriteAfterTheHold) {
+  served.reset();
+  served = NbdExport::open(loop, space, tenancy, borrowed, socket, 5ms).value();
+  space.held = {0};
+  EXPECT_EQ(Client(loop, socket).write(0, "a"), ENOSPC);
+}
+
+TEST_F(NbdExportTest, ALostPageFailsUntilItIsWrittenWhole) {
+  space.lost = {2000};
+  EXPECT_EQ(client.finish(client.send_read(0, 16 * kMiB)), EIO);
+  EXPECT_EQ(client.write(2000 * kPageSize, "part"), EIO);
+  EXPECT_EQ(client.write(2000 * kPageSize, Bytes(kPageSize, 'a')), 0);
+  EXPECT_EQ(client.read(2000 * kPageSize, 2), "aa");
+}
+
+TEST_F(NbdExportTest, CarriesOnAfterRequestsOutOfRange) {
+  EXPECT_EQ(client.write(64 * kMiB - 1, Bytes(kMiB, 'a')), ENOSPC);
+  EXPECT_EQ(client.finish(client.send_read(64 * kMiB, 1)), EINVAL);
+  EXPECT_EQ(client.read(64 * kMiB - 1, 1), Bytes(1, '\0'));
+}
+
+TEST_F(NbdExportTest, WritesOfAClosedConnectionNeverLandLate) {
+  space.held = {0};
+  {
+    // More than a session takes on at once, so that the last stay unread in the socket.
+    Client old(loop, socket);
+    for (int i = 0; i < 526; ++i) old.send_write(0, Bytes(kPageSize, 'o'));
+    old.send_write(kPageSize, Bytes(kPageSize, 'o'));
+    for (int i = 0; i < 2000; ++i) old.step();
+  }
+  EXPECT_EQ(client.write(kPageSize, Bytes(kPageSize, 'n')), 0);
+  release();
+  EXPECT_EQ(client.write(0, Bytes(kPageSize, 'n')), 0);
+  loop.run(loop.sleep(100ms));
+  EXPECT_TRUE(client.read(0, 2 * kPageSize) == Bytes(2 * kPageSize, 'n'));
+}
+
+TEST_F(NbdExportTest, AClientThatTakesNoRepliesHoldsUpNobody) {
+  Client stuck(loop, socket);
+  for (int i = 0; i < 2; ++i) stuck.send_read(0, 8 * kMiB);
+  loop.run(loop.sleep(20ms));
+  EXPECT_EQ(client.write(0, "a"), 0);
+  EXPECT_EQ(client.read(0, 8 * kMiB)[0], 'a');
+}
+
+TEST_F(NbdExportTest, HeldWritesShareOneBoundAndLeaveOthersTheirOwn) {
+  space.held = {0};
+  std::list<Client> floods;
+  while (floods.size() < 4) {
+    Client& flood = floods.emplace_back(loop, socket);
+    for (int i = 0; i < 64; ++i) flood.send_write(0, Bytes(64 * kKiB, 'f'));
+    for (int i = 0; i < 500; ++i) flood.step();
+  }
+  EXPECT_GT(borrowed, nbd::kMostBorrowed - kMiB);
+  EXPECT_LE(borrowed, nbd::kMostBorrowed);
+  EXPECT_EQ(client.write(kMiB, Bytes(kMiB, 'a')), 0);
+  EXPECT_TRUE(client.read(kMiB, kMiB) == Bytes(kMiB, 'a'));
+  served.reset();
+  EXPECT_EQ(borrowed, 0);
+}
+
+TEST_F(NbdExportTest, ServesLongRequestsWithoutALoan) {
+  borrowed = nbd::kMostBorrowed;
+  Bytes data(3 * kMiB, '\0');
+  for (size_t i = 0; i < data.size(); ++i) data[i] = static_cast<char>(i % 251);
+  EXPECT_EQ(client.write(5, data), 0);
+  const int64_t long_read = client.send_read(0, 16 * kMiB);
+  EXPECT_EQ(client.write(20 * kMiB, "a"), 0);
+  EXPECT_EQ(client.finish(long_read), 0);
+  EXPECT_TRUE(client.read(5, data.size()) == data);
+  space.lost = {700};
+  EXPECT_EQ(client.finish(client.send_read(0, 3 * kMiB)), EIO);
+}
+
+TEST_F(NbdExportTest, ReadsGiveUpTheirBuffersWhenThePoolFailsUnderThem) {
+  for (const bool is_noticed : {true, false}) {
+    EXPECT_EQ(client.write(0, "pool"), 0);
+    space.cut_off = {0};
+    space.knows_of_cuts = false;
+    std::vector<int64_t> waiting;
+    while (waiting.size() < 6) waiting.push_back(client.send_read(0, kMiB));
+    for (int i = 0; i < 100; ++i) client.step();
+    space.knows_of_cuts = is_noticed;
+    EXPECT_EQ(client.write(8 * kMiB, "local"), 0);
+    EXPECT_EQ(client.read(8 * kMiB, 5), "local");
+    release();
+    for (const int64_t read : waiting) EXPECT_EQ(client.finish(read), 0);
+  }
+}
+
+TEST_F(NbdExportTest, EndsItsTasksWhenDestroyed) {
+  space.held = {0};
+  const int64_t held = client.send_write(0, "a");
+  while (space.changing.empty()) client.step();
+  served.reset();
+  EXPECT_TRUE(space.changing.empty());
+  EXPECT_NE(client.finish(held), 0);
+}
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,116 @@
+#include "host/nbd/read_queue.h"
+
+namespace tierswap::nbd {
+namespace {
+
+constexpr Duration kRecheckTime = 100ms;
+constexpr int kRechecksUntilSlow = 20;
+constexpr Duration kRetryPatience = 10s;  // Then another parked read gets its turn.
+constexpr size_t kRecheckedPerTurn = 256;
+
+uint64_t cost_of(const ReadQueue::Read& read) {
+  return std::max<uint64_t>(kLeastCharge, read.length);
+}
+
+}  // namespace
+
+Task<> ReadQueue::add(Read read) {
+  Budget::Account& account = accounts_.ready;
+  const std::optional<PageNo> unreadable = disk_.first_unreadable(read.offset, read.length);
+  const uint64_t cost = unreadable ? kLeastCharge : cost_of(read);
+  while (!account.can_start(cost)) co_await account.wait_for_change();
+  if (!unreadable) co_return start(read, false);
+  read.awaited = unreadable;
+  park(read, Charge(account, cost));
+}
+
+void ReadQueue::start(Read read, bool is_retry) {
+  Budget::Account& account = is_retry ? accounts_.retried : accounts_.ready;
+  const uint64_t cost = account.has_room(cost_of(read)) ? cost_of(read) : kPieceBytes;
+  running_.spawn(serve(read, Charge(account, cost), is_retry));
+}
+
+// The pool may fail while the read runs. Then the attempt is cancelled, which frees its buffer.
+Task<> ReadQueue::serve(Read read, Charge charge, bool is_retry) {
+  const bool is_long = read.length > charge.bytes();
+  std::optional<Status> status;
+  Signal ended(loop_);
+  Scope attempting;
+  attempting.spawn(attempt(read, charge, status, ended));
+  for (int rechecks = 1; !status; ++rechecks) {
+    co_await ended.wait_for(is_retry ? kRetryPatience : kRecheckTime);
+    if (status) break;
+    read.awaited = disk_.first_unreadable(read.offset, read.length);
+    const bool is_slow = !is_retry && rechecks >= kRechecksUntilSlow;
+    if (read.awaited || is_slow) co_return park(read, std::move(charge));
+  }
+  if (is_long && status == Status::ok) co_await send_in_pieces(read);
+}
+
+// Sends the reply, unless the read is long and will succeed.
+Task<> ReadQueue::attempt(Read read, Charge& charge, std::optional<Status>& status, Signal& ended) {
+  const bool is_long = read.length > charge.bytes();
+  Bytes reply = reply_header(read.cookie, Status::ok);
+  if (!is_long) reply.resize(kReplyBytes + read.length);
+  Task<Result<>> reading = is_long ? disk_.verify(read.offset, read.length)
+                                   : disk_.read(read.offset, std::span(reply).subspan(kReplyBytes));
+  status = (co_await reading) ? Status::ok : Status::io;
+  ended.notify();
+  if (status == Status::io) {
+    socket_.send(reply_header(read.cookie, Status::io), std::move(charge));
+  } else if (is_long) {
+    co_return;
+  } else if (running_.size() == 1 && socket_.input().empty()) {
+    socket_.send_at_once(std::move(reply), std::move(charge));
+  } else {
+    // A client with many reads under way gains more from their sharing a system call.
+    socket_.send(std::move(reply), std::move(charge));
+  }
+}
+
+// A page that was lost since it was verified can only be reported by hanging up.
+Task<> ReadQueue::send_in_pieces(Read read) {
+  co_await socket_.begin_long_reply();
+  socket_.send_part(reply_header(read.cookie, Status::ok));
+  for (uint64_t offset = read.offset, end = offset + read.length; offset < end;) {
+    Bytes piece(std::min(end - offset, kPieceBytes - offset % kPieceBytes), '\0');
+    if (!co_await disk_.read(offset, piece)) co_return socket_.hang_up();
+    offset += piece.size();
+    socket_.send_part(std::move(piece));
+    co_await socket_.all_sent();
+  }
+  socket_.end_long_reply();
+}
+
+// Past the bound, the only other choice is to stop reading the socket, writes included.
+void ReadQueue::park(Read read, Charge charge) {
+  if (shared_.parked >= kMostParked) {
+    return socket_.send(reply_header(read.cookie, Status::no_memory), std::move(charge));
+  }
+  ++shared_.parked;
+  parked_.push_back(read);
+  if (retrying_.size() == 0) retrying_.spawn(retry_parked());
+}
+
+// The read that is being looked at stays at the front, and so stays counted, through every wait.
+Task<> ReadQueue::retry_parked() {
+  while (!parked_.empty()) {
+    co_await loop_.sleep(kRecheckTime);
+    for (size_t left = parked_.size(); left > 0; --left) {
+      const Read read = parked_.front();
+      const bool is_readable = read.awaited && disk_.is_readable(*read.awaited);
+      Budget::Account& account = is_readable ? accounts_.ready : accounts_.retried;
+      while (is_readable && !account.can_start(cost_of(read))) co_await account.wait_for_change();
+      parked_.pop_front();
+      if (account.can_start(cost_of(read))) {
+        --shared_.parked;
+        start(read, !is_readable);
+      } else {
+        parked_.push_back(read);
+      }
+      if (is_readable || left % kRecheckedPerTurn == 0) co_await loop_.yield();
+    }
+  }
+}
+
+}  // namespace tierswap::nbd

@@ -1,0 +1,50 @@
+#include "host/nbd/request_parser.h"
+
+#include <gtest/gtest.h>
+
+namespace tierswap::nbd {
+namespace {
+
+Bytes request(Command command, uint64_t offset, uint32_t length, uint16_t flags = 0) {
+  Bytes bytes;
+  put(bytes, kRequestMagic, flags, static_cast<uint16_t>(command), uint64_t{7}, offset, length);
+  return bytes;
+}
+
+Status verdict(ByteView input) { return RequestParser(kGiB).next(input).value().value().verdict; }
+
+TEST(RequestParser, CutsAWriteAtBoundariesHoweverItArrives) {
+  const Bytes stream = request(Command::write, kPieceBytes - 10, kPieceBytes + 15) +
+                       Bytes(kPieceBytes + 15, 'x') + request(Command::flush, 0, 0);
+  RequestParser parser(kGiB);
+  std::vector<std::tuple<uint64_t, size_t, bool>> pieces;
+  for (ByteView input = ByteView(stream).substr(0, 0);
+       input.data() != stream.data() + stream.size();) {
+    input = {input.data(), input.size() + 1};
+    if (const auto piece = parser.next(input).value()) {
+      pieces.emplace_back(piece->offset, piece->data.size(), piece->last);
+    }
+  }
+  EXPECT_EQ(pieces, (decltype(pieces){{kPieceBytes - 10, 10, false},
+                                      {kPieceBytes, kPieceBytes, false},
+                                      {2 * kPieceBytes, 5, true},
+                                      {0, 0, true}}));
+}
+
+TEST(RequestParser, JudgesRangesFlagsAndCommands) {
+  EXPECT_EQ(verdict(request(Command::read, kGiB - 1, 1)), Status::ok);
+  EXPECT_EQ(verdict(request(Command::read, kGiB - 1, 2)), Status::invalid);
+  EXPECT_EQ(verdict(request(Command::read, 0, kMaxReadBytes + 1)), Status::invalid);
+  EXPECT_EQ(verdict(request(Command::trim, UINT64_MAX, 2)), Status::invalid);
+  EXPECT_EQ(verdict(request(Command::write_zeroes, kGiB, 1)), Status::no_space);
+  EXPECT_EQ(verdict(request(Command::read, 0, 1, 0x80)), Status::invalid);
+  EXPECT_EQ(verdict(request(Command{99}, 0, 1)), Status::invalid);
+}
+
+TEST(RequestParser, FailsOnWhatIsNotARequest) {
+  ByteView input = "GET / HTTP/1.1 and some more text";
+  EXPECT_FALSE(RequestParser(kGiB).next(input));
+}
+
+}  // namespace
+}  // namespace tierswap::nbd

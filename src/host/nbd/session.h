@@ -1,0 +1,65 @@
+// One client's connection, from the handshake on. Requests run side by side and are answered as
+// they end. Reads and changes are charged to separate budgets of the VM, and a session stops
+// reading while the next request finds no room in its own. Destroying a session drops all its
+// unfinished work.
+#pragma once
+
+#include "host/nbd/read_queue.h"
+#include "host/swap/vm_mode.h"
+
+namespace tierswap::nbd {
+
+class Session {
+ public:
+  // What the sessions of one export have in common.
+  struct Shared {
+    SwapDisk disk;
+    Tenancy& tenancy;
+    Budget changes;
+    ReadQueue::Shared reads;
+    uint64_t sessions_begun = 0;
+    uint64_t last_changer = 0;  // The number of the session that made the last change.
+  };
+
+  Session(LinuxLoop& loop, Shared& shared, Fd socket);
+  ~Session();
+
+  // Returns when either side has hung up.
+  Task<> run();
+
+  bool is_negotiating() const { return negotiating_; }
+  void hang_up() { socket_.hang_up(); }
+
+ private:
+  // A write's pieces share one, and the last of them to end sends the reply.
+  struct Write {
+    Status status = Status::ok;
+    uint32_t running = 0;
+    bool all_arrived = false;
+  };
+
+  Task<> converse();
+  Task<bool> negotiate();
+  Task<> take_requests();
+  Task<> finish_requests();
+  bool may_change();
+
+  Task<> serve(Piece piece, Charge charge);  // Copies the piece's data before it first waits.
+  Task<> write(const Piece& piece, Charge charge);
+
+  LinuxLoop& loop_;
+  Shared& shared_;
+  uint64_t number_;
+  bool negotiating_ = true;
+  uint64_t writes_begun_ = 0;
+
+  std::shared_ptr<Write> arriving_;
+  Budget::Account changes_;  // Also of the requests that are answered at once.
+  ReadQueue::Accounts read_accounts_;
+  ClientSocket socket_;
+  pid_t client_ = socket_.client_process();
+  ReadQueue reads_;
+  Scope scope_;
+};
+
+}  // namespace tierswap::nbd

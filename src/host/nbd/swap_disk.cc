@@ -1,0 +1,196 @@
+#include "host/nbd/swap_disk.h"
+
+#include "host/nbd/request_parser.h"
+#include "io/gather.h"
+
+namespace tierswap::nbd {
+namespace {
+
+constexpr uint64_t kFreedAtOnce = 4096;  // Pages.
+// A longer read is a copy of the disk, not a guest's fault.
+constexpr uint64_t kMaxFaultBytes = 256 * kKiB;
+constexpr size_t kMostToPrefetch = 256;
+// A write that waits this long for the loop shows that there is no time for packing pages well.
+constexpr Duration kLongTurn = 10ms;
+constexpr Duration kHurryLasts = 100ms;
+
+PageRange pages_touched(uint64_t offset, uint64_t length) {
+  const auto first = static_cast<PageNo>(offset / kPageSize);
+  return {first, static_cast<uint32_t>(divide_up(offset + length, kPageSize) - first)};
+}
+
+// How much of a range lies before the next multiple of `unit`.
+uint64_t head_of(uint64_t offset, uint64_t length, uint64_t unit) {
+  return std::min(length, unit - offset % unit);
+}
+
+Task<Result<>> first_failure(std::vector<Task<Result<>>> tasks) {
+  for (Result<>& result : co_await gather(std::move(tasks))) {
+    if (!result) co_return std::move(result);
+  }
+  co_return Result<>();
+}
+
+// Runs `part(start, length)` side by side for each page's share of a range.
+Task<Result<>> for_each_page(uint64_t offset, uint64_t length, auto part) {
+  if (head_of(offset, length, kPageSize) == length) return part(0, length);
+  std::vector<Task<Result<>>> tasks;
+  for (uint64_t start = 0; start < length;) {
+    const uint64_t share = head_of(offset + start, length - start, kPageSize);
+    tasks.push_back(part(start, share));
+    start += share;
+  }
+  return first_failure(std::move(tasks));
+}
+
+}  // namespace
+
+SwapDisk::SwapDisk(Loop& loop, SwapSpace& space, Duration hold)
+    : loop_(loop),
+      space_(space),
+      hold_(hold),
+      order_(loop),
+      prefetcher_(space.policy().make_prefetcher(pages_touched(0, size()).count, nullptr)) {}
+
+Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
+  const Time arrived = loop_.now();
+  while (!into.empty()) {
+    const uint64_t length =
+        into.size() <= kPieceBytes ? into.size() : head_of(offset, into.size(), kPieceBytes);
+    const Result<> piece = co_await for_each_page(offset, length, [&](uint64_t at, uint64_t size) {
+      return read_page(offset + at, into.subspan(at, size));
+    });
+    if (!piece) co_return piece;
+    offset += length;
+    into = into.subspan(length);
+    if (!into.empty()) co_await loop_.yield();
+  }
+  space_.count_wait(loop_.now() - arrived);
+  co_return Result<>();
+}
+
+Task<Result<>> SwapDisk::read_page(uint64_t offset, std::span<char> into) {
+  const Result<SwappedIn> page = co_await space_.swap_in(offset / kPageSize, Need::read);
+  if (!page) co_return fail(page);
+  if (into.size() == kPageSize) {
+    ensure(unpack(page->contents.bytes, into.first<kPageSize>()), "a packed page unpacks");
+  } else {
+    unpacked(page->contents).copy(into.data(), into.size(), offset % kPageSize);
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> SwapDisk::verify(uint64_t offset, uint64_t length) {
+  for (const uint64_t end = offset + length; offset < end;) {
+    const uint64_t share = head_of(offset, end - offset, kPieceBytes);
+    const Result<> piece = co_await for_each_page(offset, share, [&](uint64_t at, uint64_t) {
+      return verify_page((offset + at) / kPageSize);
+    });
+    if (!piece) co_return piece;
+    offset += share;
+    co_await loop_.yield();
+  }
+  co_return Result<>();
+}
+
+// As a prefetch, so that the page is not heated twice. Only a real read counts a loss.
+Task<Result<>> SwapDisk::verify_page(PageNo page) {
+  Result<SwappedIn> read = co_await space_.swap_in(page, Need::prefetch);
+  if (!read) read = co_await space_.swap_in(page, Need::read);
+  if (!read) co_return fail(read);
+  co_return Result<>();
+}
+
+std::optional<PageNo> SwapDisk::first_unreadable(uint64_t offset, uint64_t length) const {
+  if (length == 0) return std::nullopt;
+  const PageRange pages = pages_touched(offset, length);
+  for (PageNo page = pages.first; page < pages.end(); ++page) {
+    if (!is_readable(page)) return page;
+  }
+  return std::nullopt;
+}
+
+Task<Result<>> SwapDisk::write(uint64_t offset, ByteView data) {
+  const Time arrived = loop_.now();
+  const ChangeOrder::Place place(order_, pages_touched(offset, data.size()));
+  Task<Result<>> pages = for_each_page(offset, data.size(), [&](uint64_t at, uint64_t size) {
+    return write_page(offset + at, Bytes(data.substr(at, size)), arrived);
+  });
+  co_await loop_.yield();  // Reads that came with this write go before its compression.
+  if (loop_.now() > arrived + kLongTurn) hurried_until_ = loop_.now() + kHurryLasts;
+  co_await place.turn();
+  co_return co_await pages;
+}
+
+// The caller's place keeps every other change off the page between the read and the write.
+Task<Result<>> SwapDisk::write_page(uint64_t offset, Bytes data, Time arrived) {
+  const auto page = static_cast<PageNo>(offset / kPageSize);
+  if (data.size() < kPageSize) {
+    const Result<SwappedIn> old = co_await space_.swap_in(page, Need::write);
+    if (!old) co_return fail(old);
+    data = unpacked(old->contents).replace(offset % kPageSize, data.size(), data);
+  }
+  PackedPage packed = pack_in_time(std::move(data));  // One copy is enough for the wait.
+  Result<> saved = co_await space_.swap_out(page, std::move(packed), end_of_hold(arrived));
+  if (failed_with(saved, Code::no_space)) last_refusal_ = loop_.now();
+  if (saved) space_.count_swap_out(loop_.now() - arrived);
+  co_return saved;
+}
+
+// Finding that a page will not shrink is cheap only the quick way, and such pages come in runs.
+PackedPage SwapDisk::pack_in_time(Bytes page) {  // NOLINT(*-value-param): it is freed here.
+  const bool thorough = last_page_shrank_ && loop_.now() >= hurried_until_;
+  PackedPage packed = pack(page, thorough ? Effort::thorough : Effort::quick);
+  last_page_shrank_ = packed.bytes.size() < kPageSize;
+  return packed;
+}
+
+// A hold starts with the change's turn, which a swap-in may have put off for any length of time.
+// But time spent behind a refused change counts, or the holds of a queue would add up.
+Time SwapDisk::end_of_hold(Time arrived) const {
+  return (last_refusal_ >= arrived ? arrived : loop_.now()) + hold_;
+}
+
+Task<Result<>> SwapDisk::zero(uint64_t offset, uint64_t length) {
+  const Time arrived = loop_.now();
+  const ChangeOrder::Place place(order_, pages_touched(offset, length));
+  co_await place.turn();
+  Result<> result;
+  for (const uint64_t end = offset + length; result && offset < end;) {
+    if (const uint64_t part = head_of(offset, end - offset, kPageSize); part < kPageSize) {
+      result = co_await write_page(offset, Bytes(part, '\0'), arrived);
+      offset += part;
+    } else {
+      const uint64_t whole = std::min((end - offset) / kPageSize, kFreedAtOnce) * kPageSize;
+      result = co_await space_.free(pages_touched(offset, whole), end_of_hold(arrived));
+      if (failed_with(result, Code::no_space)) last_refusal_ = loop_.now();
+      offset += whole;
+      if (offset < end) co_await loop_.yield();
+    }
+  }
+  co_return result;
+}
+
+void SwapDisk::read_ahead(uint64_t offset, uint64_t length) {
+  if (length > kMaxFaultBytes) return;
+  const PageRange read = pages_touched(offset, length);
+  std::vector<PageNo> wanted;
+  for (PageNo page = read.first; page < read.end(); ++page) {
+    prefetcher_->on_miss(page, loop_.now(), wanted);
+  }
+  for (const PageNo page : wanted) {
+    if (read.contains(page) || !space_.is_stored(page)) continue;
+    if (to_prefetch_.size() < kMostToPrefetch) to_prefetch_.push_back(page);
+  }
+  if (prefetching_.size() == 0 && !to_prefetch_.empty()) prefetching_.spawn(keep_prefetching());
+}
+
+// A page a turn, so that no guest's read waits behind a whole window.
+Task<> SwapDisk::keep_prefetching() {
+  for (; !to_prefetch_.empty(); to_prefetch_.pop_front()) {
+    co_await loop_.yield();
+    space_.prefetch(to_prefetch_.front());
+  }
+}
+
+}  // namespace tierswap::nbd

@@ -1,0 +1,112 @@
+// A swap space in a map, whose operations a test can hold back, to force each race.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "host/swap/swap_space.h"
+#include "io/signal.h"
+
+namespace tierswap {
+
+class FakeSpace final : public SwapSpace {
+ public:
+  // While shut, it holds back whoever passes.
+  struct Gate {
+    explicit Gate(Loop& loop) : opened(loop) {}
+    Task<> pass(PageNo page) {
+      held.insert(page);
+      while (shut && page != exception) co_await opened.wait();
+      held.erase(page);
+    }
+    void let_through(PageNo page) {
+      exception = page;
+      opened.notify();
+    }
+    void open() {
+      shut = false;
+      opened.notify();
+    }
+
+    bool shut = false;
+    std::optional<PageNo> exception;
+    std::set<PageNo> held;
+    Signal opened;
+  };
+
+  FakeSpace(Loop& loop, uint32_t pages) : reads(loop), writes(loop), frees(loop), loop_(loop) {
+    vm.set_name("vm0");
+    vm.set_id(7);
+    vm.set_size_bytes(pages * kPageSize);
+    vm.set_quota_bytes(pages * kPageSize);
+  }
+
+  const pb::VmSpec& spec() const override { return vm; }
+  Policy& policy() override { return *placement; }
+  uint64_t used_pages() const override { return stored.size(); }
+
+  // What it returns is as old as can be, as if the read had been slow to come back.
+  Task<Result<SwappedIn>> swap_in(PageNo page, Need) override {
+    SwappedIn in = is_stored(page) ? stored[page] : SwappedIn();
+    co_await reads.pass(page);
+    if (lost.contains(page)) co_return fail(Code::lost);
+    co_return in;
+  }
+
+  Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override {
+    if (slow.contains(page)) {
+      cut_off_.insert(page);
+      co_await loop_.sleep(deadline - loop_.now());
+      co_return fail(Code::no_space);
+    }
+    co_await writes.pass(page);
+    ensure(is_stored(page) || (stored.size() + 1) * kPageSize <= vm.quota_bytes(), "within quota");
+    stored[page] = {Version{++written}, std::move(contents)};
+    co_return {};
+  }
+
+  Task<Result<>> free(PageRange pages, Time) override {
+    co_await frees.pass(pages.first);
+    stored.erase(stored.lower_bound(pages.first), stored.lower_bound(pages.end()));
+    co_return {};
+  }
+
+  void prefetch(PageNo) override {}
+  bool is_stored(PageNo page) const override { return stored.contains(page); }
+  bool is_zero(PageNo page) const override { return !is_stored(page); }
+  bool is_cut_off(PageNo page) const override { return cut_off_.contains(page); }
+  Backlog& backlog() override { return backlog_; }
+  bool is_short_of_room() const override { return false; }
+
+  void record_as_memory() override { vm.set_is_memory(true); }
+  void lend(PageNo page, Need) override {
+    ensure(lent.insert(page).second, "a page is lent once");
+    if (drops_lent_copies) stored.erase(page);
+  }
+  void reclaim(PageNo page) override { ensure(lent.erase(page) == 1, "it was lent"); }
+  bool swap_out_unchanged(PageNo page, Version version, const PackedPage&) override {
+    return is_stored(page) && stored[page].version == version;
+  }
+
+  void count_swap_out(Duration) override {}
+  void count_wait(Duration) override {}
+
+  pb::VmSpec vm;
+  std::unique_ptr<Policy> placement = make_policy("naive");
+  std::map<PageNo, SwappedIn> stored;
+  std::set<PageNo> lent;
+  std::set<PageNo> lost;
+  std::set<PageNo> slow;  // Cut off, which shows only once a swap-out is waiting.
+  bool drops_lent_copies = false;
+  uint64_t written = 0;
+  Gate reads;
+  Gate writes;
+  Gate frees;
+
+ private:
+  Loop& loop_;
+  Backlog backlog_;
+  std::set<PageNo> cut_off_;
+};
+
+}  // namespace tierswap

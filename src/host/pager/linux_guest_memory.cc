@@ -1,0 +1,238 @@
+#include "host/pager/linux_guest_memory.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+
+#include "base/deferred.h"
+
+namespace tierswap {
+namespace {
+
+constexpr uint32_t kLargeFreePages = 128;
+// Other guests of the loop get a turn after this many pages of a free.
+constexpr uint32_t kFreeSlicePages = 4096;
+
+off_t offset_of(PageNo page) { return static_cast<off_t>(page * kPageSize); }
+uint64_t bit_of(PageNo page) { return uint64_t{1} << page % 64; }
+
+Result<Mapping> map_checked(const Fd& fd, uint64_t bytes) {
+  if (!is_sealed_memfd(fd, bytes)) return fail(Code::invalid, "a memfd is missing or not sealed");
+  return Mapping::of(fd, bytes);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(LinuxLoop& loop,
+                                                                  attach::Request request, VmId vm,
+                                                                  OnStop on_stop) {
+  const uint32_t pages = request.hello.pages;
+  std::vector<Fd>& fds = request.descriptors;
+  if (!is_sealed_memfd(fds[attach::kMemory], pages * kPageSize)) {
+    return fail(Code::invalid, "the guest's memory is no sealed memfd of the size that it claims");
+  }
+  auto faults = Userfaultfd::adopt(std::move(fds[attach::kUserfaultfd]),
+                                   {request.hello.address, request.hello.free_window, pages});
+  if (!faults) return fail(faults);
+  auto notes = map_checked(fds[attach::kNotes], attach::notes_bytes(pages));
+  if (!notes) return fail(notes);
+  auto accessed = fds.size() > attach::kAccessedBits
+                      ? map_checked(fds[attach::kAccessedBits], attach::bitmap_bytes(pages))
+                      : Mapping();
+  if (!accessed) return fail(accessed);
+
+  VmId& owner = notes->as<Notes>()->vm;
+  if (owner != VmId{} && owner != vm) return fail(Code::not_found, "the guest's VM was removed");
+  owner = vm;
+  std::shared_ptr<LinuxGuestMemory> memory(new LinuxGuestMemory(
+      loop, std::move(fds[attach::kMemory]), std::move(*faults), std::move(on_stop)));
+  memory->notes_ = std::move(*notes);
+  memory->accessed_ = std::move(*accessed);
+  const uint32_t changed_limit = memory->notes().resident_limit;
+  memory->set_resident_limit(changed_limit != 0 ? changed_limit : request.hello.resident_limit);
+  memory->replay_inbox();
+  return memory;
+}
+
+LinuxGuestMemory::LinuxGuestMemory(LinuxLoop& loop, Fd memory, Userfaultfd faults, OnStop on_stop)
+    : loop_(loop),
+      memory_(std::move(memory)),
+      faults_(std::move(faults)),
+      on_stop_(std::move(on_stop)) {}
+
+// If the guest has exited, closing the memfd frees all its memory, which can take seconds.
+LinuxGuestMemory::~LinuxGuestMemory() {
+  std::thread([memory = std::move(memory_)] {}).detach();
+}
+
+void LinuxGuestMemory::observe(Observer* observer) {
+  observer_ = observer;
+  listening_.reset();
+  replay_inbox();
+  if (observer == nullptr) return;
+  listening_.reset(new Listening{.watch = Watch(loop_, faults_.fd())});
+  listening_->task.spawn(listen(listening_->watch));
+}
+
+Task<> LinuxGuestMemory::listen(Watch& watch) {
+  while (observer_ != nullptr) {
+    co_await watch.readable();
+    if (observer_ != nullptr) co_await take_events();
+  }
+}
+
+Task<> LinuxGuestMemory::take_events() {
+  const Result<std::span<uffd_msg>> read = faults_.read(notes().inbox);
+  if (!read) co_return stop(read.error());
+  // One that blocks always polls as ready.
+  if (read->empty() && (::fcntl(faults_.fd(), F_GETFL) & O_NONBLOCK) == 0) {
+    co_return stop({Code::invalid, "the guest's userfaultfd must not block"});
+  }
+  Events copy;  // The guest could change the inbox while it is being acted on.
+  const std::span events = std::span(copy).first(read->size());
+  std::ranges::copy(*read, copy.begin());
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+
+  // A REMOVE event outside the free window is a MADV_DONTNEED, and needs nothing done: the pages
+  // keep their contents and their protection, and the kernel maps them again by itself.
+  std::vector<PageRange> frees;
+  for (const uffd_msg& event : events) {
+    if (const auto freed = faults_.freed_pages(event)) frees.push_back(*freed);
+  }
+  if (!frees.empty()) co_await carry_out(frees);
+  clear_inbox();
+  for (const uffd_msg& event : events) {
+    if (observer_ != nullptr && event.event != UFFD_EVENT_REMOVE) report_fault(event);
+  }
+  loop_.expect_requests();
+}
+
+// Reading the events let the freeing threads go on. A page that was installed on hearing of one
+// free would be punched for the next, or by a daemon that replays the inbox, so the memory is busy
+// until the last has been carried out and the inbox cleared.
+Task<> LinuxGuestMemory::carry_out(std::span<const PageRange> frees) {
+  freeing_ = true;
+  const Deferred ended([this] { freeing_ = false; });
+  for (const PageRange& freed : frees) {
+    if (freed.count < kLargeFreePages) {
+      discard(freed);
+    } else {
+      co_await discard_aside(freed);
+    }
+    // An eviction may set a mark at any yield, until the observer has heard that its page is free.
+    for (PageRange slice{freed.first, 0}; slice.end() < freed.end();) {
+      if (slice.count > 0) co_await loop_.yield();
+      slice = {slice.end(), std::min(freed.end() - slice.end(), kFreeSlicePages)};
+      clear_marks(slice);
+      if (&freed == &frees.back() && slice.end() == freed.end()) {
+        clear_inbox();
+        freeing_ = false;
+      }
+      if (observer_ != nullptr) observer_->on_free(slice);
+    }
+  }
+}
+
+// A large hole takes milliseconds to punch, or to wait for while the guest punches it, so neither
+// the loop nor other guests' evictions do that.
+Task<> LinuxGuestMemory::discard_aside(PageRange pages) {
+  const Promise<> done;
+  const std::jthread discarder([this, pages, done] {
+    discard(pages);
+    loop_.post_from_any_thread([done] { done.set(); });
+  });
+  co_await done.future();
+}
+
+void LinuxGuestMemory::replay_inbox() {
+  const Events unfinished = notes().inbox;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  for (const uffd_msg& event : unfinished) {
+    if (const auto freed = faults_.freed_pages(event)) {
+      clear_marks(*freed);
+      discard(*freed);
+    }
+  }
+  clear_inbox();
+}
+
+void LinuxGuestMemory::clear_inbox() {
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // A crash must find the marks cleared.
+  for (uffd_msg& event : notes().inbox) event.event = 0;
+}
+
+void LinuxGuestMemory::clear_marks(PageRange pages) {
+  for (PageNo page = pages.first; page < pages.end(); ++page) set_saved(page, false);
+}
+
+void LinuxGuestMemory::report_fault(const uffd_msg& event) {
+  const std::optional<PageNo> page = faults_.faulted_page(event);
+  if (!page) {
+    return stop({Code::invalid, "the guest's userfaultfd reports more than its memory's faults"});
+  }
+  const uint64_t flags = event.arg.pagefault.flags;
+  const Fault on_hole =
+      (flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0 ? Fault::write_hole : Fault::read_hole;
+  observer_->on_fault(*page,
+                      (flags & UFFD_PAGEFAULT_FLAG_WP) != 0 ? Fault::write_protected : on_hole);
+}
+
+std::vector<PageRange> LinuxGuestMemory::present() const {
+  std::vector<PageRange> runs;
+  for (off_t end = 0;;) {
+    const off_t start = ::lseek(memory_.get(), end, SEEK_DATA);
+    if (start < 0) return runs;
+    end = ::lseek(memory_.get(), start, SEEK_HOLE);
+    if (end <= start) {
+      end = start + offset_of(1);  // A free's discard came in between.
+      continue;
+    }
+    runs.push_back(
+        {static_cast<PageNo>(start / kPageSize), static_cast<uint32_t>((end - start) / kPageSize)});
+  }
+}
+
+bool LinuxGuestMemory::is_present(PageNo page) const {
+  return ::lseek(memory_.get(), offset_of(page), SEEK_DATA) == offset_of(page);
+}
+
+Result<uint32_t> LinuxGuestMemory::install(PageNo first, ByteView contents) {
+  if (freeing_) return 0;
+  return faults_.copy(first, contents);
+}
+
+Bytes LinuxGuestMemory::read(PageRange pages) const {
+  Bytes bytes(pages.count * kPageSize, '\0');
+  const ssize_t length = ::pread(memory_.get(), bytes.data(), bytes.size(), offset_of(pages.first));
+  ensure(std::cmp_equal(length, bytes.size()), "a sealed memfd can be read");
+  return bytes;
+}
+
+void LinuxGuestMemory::discard(PageRange pages) {
+  ::fallocate(memory_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(pages.first),
+              offset_of(pages.count));
+}
+
+bool LinuxGuestMemory::is_saved(PageNo page) const {
+  return (notes_.as<uint64_t>(kPageSize)[page / 64] & bit_of(page)) != 0;
+}
+
+void LinuxGuestMemory::set_saved(PageNo page, bool saved) {
+  uint64_t& word = notes_.as<uint64_t>(kPageSize)[page / 64];
+  word = saved ? word | bit_of(page) : word & ~bit_of(page);
+}
+
+bool LinuxGuestMemory::take_accessed(PageNo page) {
+  const std::atomic_ref word(accessed_.as<uint64_t>()[page / 64]);
+  if ((word.load(std::memory_order_relaxed) & bit_of(page)) == 0) return false;
+  word.fetch_and(~bit_of(page));
+  return true;
+}
+
+void LinuxGuestMemory::stop(Error reason) {
+  if (std::exchange(observer_, nullptr) != nullptr) on_stop_(reason);
+}
+
+}  // namespace tierswap

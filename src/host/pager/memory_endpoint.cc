@@ -1,0 +1,215 @@
+#include "host/pager/memory_endpoint.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include "base/deferred.h"
+#include "host/pager/linux_guest_memory.h"
+#include "host/pager/pager.h"
+#include "io/linux/unix_listener.h"
+#include "io/signal.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kHelloTime = 5s;
+constexpr Duration kHandOverTime = 500ms;  // The last guest's exit may not have been noticed yet.
+constexpr Duration kLockPollTime = 200ms;
+// Attaching holds up the loop in proportion to the VM's size, so a process that does it over and
+// over is made to wait in between: about a second for 16 GiB.
+constexpr Duration kAttachGapPerPage = 250ns;
+
+// The lock file is empty unless the swap space may hold a guest's pages. So while a guest lives it
+// says that the VM is memory, even if the spec's word for that went with the host's disk.
+class Endpoint final : public MemoryEndpoint {
+ public:
+  Endpoint(LinuxLoop& loop, SwapSpace& space, Tenancy& tenancy,
+           std::unique_ptr<UnixListener> listener, std::string lock_path, Fd lock)
+      : loop_(loop),
+        space_(space),
+        tenancy_(tenancy),
+        listener_(std::move(listener)),
+        lock_path_(std::move(lock_path)),
+        lock_(std::move(lock)),
+        door_(loop) {
+    const bool had_guest = ::lseek(lock_.get(), 0, SEEK_END) > 0;
+    if (had_guest) tenancy_.take_as_memory();
+    if (had_guest || (tenancy_.is_memory() && space_.used_pages() > 0)) {
+      cleaning_.emplace().spawn(clean_up());
+    }
+    tasks_.spawn(accept());
+  }
+
+  void dismiss(std::string reason) override {
+    if (guest_ != nullptr)
+      attach::send_verdict(guest_->socket, fail(Code::not_found, std::move(reason)));
+    ::unlink(lock_path_.c_str());
+  }
+
+  Task<Result<>> set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
+                            Task<Result<>> set_quota) override {
+    const Result<uint32_t> limit = check_limits(quota_bytes, resident_bytes);
+    if (!limit) co_return fail(limit);
+    // A crash leaves either quota, and the higher resident limit suits both.
+    const uint32_t before = resident_limit();
+    if (guest_ != nullptr) guest_->memory->set_resident_limit(std::max(before, *limit));
+    changing_limits_ = true;
+    const Result<> result = co_await set_quota;
+    changing_limits_ = false;
+    door_.notify();
+    if (guest_ == nullptr) co_return result;
+    guest_->memory->set_resident_limit(result ? *limit : before);
+    if (result) start_pager();
+    co_return result;
+  }
+
+  bool has_guest() const override { return guest_ != nullptr || attach::is_locked(lock_); }
+  uint64_t resident_limit_bytes() const override { return resident_limit() * kPageSize; }
+  bool guest_holds(PageNo page) const override {
+    return guest_ != nullptr && guest_->pager && guest_->pager->holds(page);
+  }
+
+ private:
+  struct Guest {
+    const Fd& socket;
+    std::shared_ptr<LinuxGuestMemory> memory;
+    std::optional<Pager> pager;
+  };
+
+  uint32_t resident_limit() const {
+    return guest_ != nullptr ? guest_->memory->resident_limit() : 0;
+  }
+
+  // The guest's resident limit to be.
+  Result<uint32_t> check_limits(uint64_t quota_bytes, uint64_t resident_bytes) const {
+    if (guest_ == nullptr) {
+      if (attach::is_locked(lock_)) {
+        return fail(Code::unreachable, "the guest of " + name() + " is attaching; try again");
+      }
+      if (resident_bytes == 0) return 0;
+      return fail(Code::not_found, name() + " has no paged guest; start one with `tierswap run`");
+    }
+    const uint32_t pages = guest_->memory->pages();
+    const uint32_t limit = resident_bytes == 0
+                               ? guest_->memory->resident_limit()
+                               : std::min<uint64_t>(resident_bytes / kPageSize, pages);
+    pb::VmSpec changed = space_.spec();
+    changed.set_quota_bytes(quota_bytes);
+    if (const Result<> fits = Pager::admit(changed, pages, limit); !fits) return fail(fits);
+    return limit;
+  }
+
+  // A pager's limits are fixed. One with other limits takes over, as it would after a crash.
+  void start_pager() {
+    guest_->pager.emplace(loop_, space_, guest_->memory, guest_->memory->resident_limit());
+  }
+
+  Task<> accept() {
+    for (;;) {
+      while (callers_ >= kMostCallers) co_await door_.wait();
+      Fd socket = co_await listener_->accept();
+      tasks_.spawn(serve(std::move(socket)));
+    }
+  }
+
+  Task<> serve(Fd socket) {
+    ++callers_;
+    const Result<> served = co_await attach_and_page(socket);
+    if (!served) attach::send_verdict(socket, served);
+    --callers_;
+    door_.notify();
+  }
+
+  Task<Result<>> attach_and_page(const Fd& socket) {
+    Watch watch(loop_, socket.get());
+    auto request = co_await hear_hello(socket, watch);
+    if (!request) co_return fail(request);
+    co_await turn_to_attach();
+    if (!co_await vacancy()) co_return fail(Code::conflict, name() + " has a guest already");
+    if (const Result<> free = tenancy_.check_not_a_disk(); !free) co_return free;
+    const auto memory = LinuxGuestMemory::adopt(
+        loop_, std::move(*request), VmId{space_.spec().id()}, [this, &socket](const Error& why) {
+          spdlog::error("stopping the guest of {}: {}", name(), why.message);
+          attach::send_verdict(socket, std::unexpected(why));
+        });
+    if (!memory) co_return fail(memory);
+    const Result<> admitted =
+        Pager::admit(space_.spec(), (*memory)->pages(), (*memory)->resident_limit());
+    if (!admitted) co_return admitted;
+
+    tenancy_.take_as_memory();
+    cleaning_.reset();
+    std::ignore = ::ftruncate(lock_.get(), 1);
+    attach::send_verdict(socket, {});
+    {
+      Guest guest{socket, *memory};
+      guest_ = &guest;
+      start_pager();
+      co_await watch.readable();  // A guest says nothing more, so this is its end.
+    }
+    guest_ = nullptr;
+    cleaning_.emplace().spawn(clean_up());
+    co_return {};
+  }
+
+  Task<Result<attach::Request>> hear_hello(const Fd& socket, Watch& watch) {
+    const TimerId impatience =
+        loop_.at(loop_.now() + kHelloTime, [&socket] { ::shutdown(socket.get(), SHUT_RDWR); });
+    const Deferred calm([&] { loop_.cancel(impatience); });
+    co_await watch.readable();
+    co_return attach::receive_hello(socket);
+  }
+
+  Task<> turn_to_attach() {
+    while (loop_.now() < next_attach_) co_await loop_.sleep(next_attach_ - loop_.now());
+    const auto pages = static_cast<int64_t>(space_.spec().size_bytes() / kPageSize);
+    next_attach_ = loop_.now() + kAttachGapPerPage * pages;
+  }
+
+  Task<bool> vacancy() {
+    const Time deadline = loop_.now() + kHandOverTime;
+    while (guest_ != nullptr && loop_.now() < deadline) co_await door_.wait(deadline);
+    while (changing_limits_) co_await door_.wait();
+    co_return guest_ == nullptr;
+  }
+
+  // While the lock is held, the guest may yet attach again.
+  Task<> clean_up() {
+    while (attach::is_locked(lock_)) co_await loop_.sleep(kLockPollTime);
+    co_await release_guest_pages(loop_, space_);
+    std::ignore = ::ftruncate(lock_.get(), 0);
+  }
+
+  std::string name() const { return "VM " + space_.spec().name(); }
+
+  LinuxLoop& loop_;
+  SwapSpace& space_;
+  Tenancy& tenancy_;
+  std::unique_ptr<UnixListener> listener_;
+  std::string lock_path_;
+  Fd lock_;
+  Guest* guest_ = nullptr;
+  bool changing_limits_ = false;
+  size_t callers_ = 0;
+  Time next_attach_{};
+  Signal door_;  // A caller has left, or a change of limits has ended.
+  std::optional<Scope> cleaning_;
+  Scope tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<MemoryEndpoint>> MemoryEndpoint::open(LinuxLoop& loop, SwapSpace& space,
+                                                             Tenancy& tenancy,
+                                                             const std::string& path) {
+  auto listener = UnixListener::open(loop, path);
+  if (!listener) return fail(listener);
+  const std::string lock_path = attach::lock_path(path);
+  Fd lock(::open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (!lock) return fail_errno("cannot open " + lock_path);
+  return std::make_unique<Endpoint>(loop, space, tenancy, std::move(*listener), lock_path,
+                                    std::move(lock));
+}
+
+}  // namespace tierswap

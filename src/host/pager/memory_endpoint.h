@@ -1,0 +1,49 @@
+// The Unix socket at which one VM's memory guest attaches, and that guest's pager. It belongs to
+// the loop of the VM's shard. Only the daemon's own user may connect.
+//
+// Epochs cannot fence a guest's memory: open an endpoint only while holding the host's lock, which
+// proves that every earlier daemon has exited.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "attach/protocol.h"
+#include "host/swap/vm_mode.h"
+
+namespace tierswap {
+
+class LinuxLoop;
+
+class MemoryEndpoint {
+ public:
+  // Connections at a time, the guest's included. Further ones wait in the kernel's queue.
+  static constexpr size_t kMostCallers = 8;
+  // Each caller's socket and what it hands over, the listener, and the lock file.
+  static constexpr size_t kMostDescriptors = kMostCallers * (1 + attach::kMostDescriptors) + 2;
+
+  // Replaces a socket left at `path`, and keeps a file `path`.lock beside it.
+  static Result<std::unique_ptr<MemoryEndpoint>> open(LinuxLoop& loop, SwapSpace& space,
+                                                      Tenancy& tenancy, const std::string& path);
+
+  // Leaves no task behind. An attached guest keeps its pages, and waits for the next endpoint.
+  virtual ~MemoryEndpoint() = default;
+
+  // Stops the guest for good instead, as when its VM is removed.
+  virtual void dismiss(std::string reason) = 0;
+
+  // Runs `set_quota`, and then holds the guest to the new limits, unless it could not work within
+  // them. Zero keeps its resident limit. No guest gets in meanwhile; the endpoint must outlive
+  // this.
+  virtual Task<Result<>> set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
+                                    Task<Result<>> set_quota) = 0;
+
+  // Also true of a guest that is about to attach, or to attach again.
+  virtual bool has_guest() const = 0;
+
+  // Zero and false while no guest is attached.
+  virtual uint64_t resident_limit_bytes() const = 0;
+  virtual bool guest_holds(PageNo page) const = 0;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,308 @@
+// Who may attach, what a guest inherits, and what a hostile one can do.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include "attach/memfd.h"
+#include "attach/protocol.h"
+#include "attach/userfaultfd.h"
+#include "host/pager/endpoint_fixture_test.h"
+
+namespace tierswap {
+namespace {
+
+using testing::HasSubstr;
+
+// A guest that keeps its own descriptors, and can misuse them.
+struct RawGuest {
+  explicit RawGuest(uint32_t pages)
+      : memory(create_memfd("test", pages * kPageSize).value()),
+        notes(create_memfd("test", attach::notes_bytes(pages)).value()),
+        mapping(Mapping::of(memory, pages * kPageSize).value()),
+        free_window(Mapping::of(memory, pages * kPageSize).value()),
+        hello{.address = mapping.address(),
+              .free_window = free_window.address(),
+              .pages = pages,
+              .resident_limit = pages / 4},
+        faults(Userfaultfd::create({hello.address, hello.free_window, pages}, false).value()),
+        descriptors{memory.get(), faults.fd(), notes.get()} {}
+
+  void connect(const std::string& path) {
+    sockaddr_un address{.sun_family = AF_UNIX};
+    path.copy(address.sun_path, path.size());
+    socket = Fd(::socket(AF_UNIX, SOCK_STREAM, 0));
+    ASSERT_EQ(::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
+  }
+
+  Result<> attach(const std::string& path) {
+    connect(path);
+    EXPECT_TRUE(attach::send_hello(socket, hello, descriptors));
+    return attach::receive_verdict(socket);
+  }
+
+  volatile char& byte(PageNo page) const { return *mapping.as<char>(page * kPageSize); }
+
+  Fd memory;
+  Fd notes;
+  Mapping mapping;
+  Mapping free_window;
+  attach::Hello hello;
+  Userfaultfd faults;
+  std::vector<int> descriptors;
+  Fd socket;
+};
+
+class MemoryEndpointTest : public EndpointFixture {
+ protected:
+  // The stopped guest is left waiting, so the test lets it go by filling the page itself.
+  Error expect_stop(RawGuest& guest, PageNo page) {
+    std::jthread load([&] { std::ignore = char{guest.byte(page)}; });
+    const Result<> verdict = attach::receive_verdict(guest.socket);
+    std::ignore = guest.faults.copy(page, Bytes(kPageSize, 'x'));
+    guest.faults.wake({page, 1});
+    return verdict.error();
+  }
+};
+
+TEST_F(MemoryEndpointTest, OnlyTheOwnerMayConnect) {
+  using std::filesystem::perms;
+  EXPECT_EQ(std::filesystem::status(socket_).permissions(), perms::owner_read | perms::owner_write);
+}
+
+TEST_F(MemoryEndpointTest, RefusesAGuestBeyondSizeOrQuota) {
+  EXPECT_TRUE(failed_with(try_attach(kPages + 1), Code::invalid));
+  in_daemon([&] { space_.vm.set_quota_bytes((kPages - kLimit) * kPageSize); });
+  EXPECT_TRUE(failed_with(try_attach(), Code::over_quota));
+}
+
+TEST_F(MemoryEndpointTest, OneGuestAtATimeEvenBetweenDaemons) {
+  attach();
+  EXPECT_TRUE(failed_with(RawGuest(kPages).attach(socket_), Code::conflict));
+  stop_daemon();
+  start_daemon();
+  EXPECT_TRUE(failed_with(try_attach(), Code::conflict));
+}
+
+TEST_F(MemoryEndpointTest, ANewGuestNeverSeesItsPredecessorsPages) {
+  attach();
+  fill({0, kPages}, 100);
+  in_daemon([&] { space_.frees.shut = true; });
+  guest_.reset();
+  attach();
+  stop_daemon();
+  start_daemon();
+  for (PageNo page = 0; page < kLimit / 2; ++page) EXPECT_EQ(uint64_t{word(page)}, 0);
+}
+
+TEST_F(MemoryEndpointTest, AGuestsPagesAreFreedWhenItExitsWithOrWithoutADaemon) {
+  for (const bool daemon_is_down : {false, true}) {
+    attach();
+    fill({0, kPages}, 100);
+    if (daemon_is_down) stop_daemon();
+    guest_.reset();
+    if (daemon_is_down) start_daemon();
+    EXPECT_TRUE(eventually([&] { return space_.stored.empty(); }));
+  }
+}
+
+TEST_F(MemoryEndpointTest, AGuestIsStoppedWhenItsVmIsRemoved) {
+  attach();
+  stop_daemon();
+  space_.vm.set_id(8);
+  start_daemon();
+  EXPECT_EQ(stopped_.get_future().get().code, Code::not_found);
+}
+
+TEST_F(MemoryEndpointTest, ALostPageStopsTheGuest) {
+  RawGuest guest(kPages);
+  ASSERT_TRUE(guest.attach(socket_));
+  for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
+  in_daemon([&] { space_.lost.insert(3); });
+  EXPECT_THAT(expect_stop(guest, 3).message, HasSubstr("page 3 of VM vm0 is lost"));
+}
+
+TEST_F(MemoryEndpointTest, ASavedPageThatReadsAsZerosStopsTheGuest) {
+  RawGuest guest(kPages);
+  ASSERT_TRUE(guest.attach(socket_));
+  for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
+  in_daemon([&] { space_.stored.erase(3); });
+  EXPECT_EQ(expect_stop(guest, 3).code, Code::lost);
+}
+
+TEST_F(MemoryEndpointTest, AHoleFilledBehindThePagersBackStopsTheGuest) {
+  RawGuest guest(kPages);
+  ASSERT_TRUE(guest.attach(socket_));
+  for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
+  in_daemon([&] { space_.reads.shut = true; });
+  std::jthread intruder([&] {
+    eventually([&] { return space_.reads.held.contains(3); });
+    std::ignore = ::pwrite(guest.memory.get(), "", 1, 3 * kPageSize);
+    in_daemon([&] { space_.reads.open(); });
+  });
+  EXPECT_EQ(expect_stop(guest, 3).code, Code::corrupt);
+}
+
+// Plays a daemon that is killed the instant that it has read the event.
+TEST_F(MemoryEndpointTest, AFreeThatADyingDaemonHadOnlyReadStillHolds) {
+  RawGuest guest(kPages);
+  ASSERT_TRUE(guest.attach(socket_));
+  for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
+  stop_daemon();
+  std::jthread freeing([&] { ::madvise(guest.free_window.as<char>(), kPageSize, MADV_REMOVE); });
+  const Mapping notes = Mapping::of(guest.notes, kPageSize).value();
+  while (guest.faults.read({notes.as<uffd_msg>(sizeof(VmId)), 1})->empty()) ::sched_yield();
+  freeing.join();
+  in_daemon([&] { space_.frees.shut = true; });
+  start_daemon();
+  ASSERT_TRUE(guest.attach(socket_));
+  EXPECT_EQ(char{guest.byte(0)}, 0);
+  EXPECT_EQ(char{guest.byte(1)}, 1);
+}
+
+TEST_F(MemoryEndpointTest, AnUnmappingThatADyingDaemonHadOnlyReadFreesNothing) {
+  RawGuest guest(kPages);
+  ASSERT_TRUE(guest.attach(socket_));
+  for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
+  stop_daemon();
+  std::jthread unmapping(
+      [&] { ::madvise(guest.mapping.as<char>(), kPages * kPageSize, MADV_DONTNEED); });
+  const Mapping notes = Mapping::of(guest.notes, kPageSize).value();
+  while (guest.faults.read({notes.as<uffd_msg>(sizeof(VmId)), 1})->empty()) ::sched_yield();
+  unmapping.join();
+  in_daemon([&] { space_.frees.shut = true; });  // A raw guest holds no lock that would keep them.
+  start_daemon();
+  ASSERT_TRUE(guest.attach(socket_));
+  for (PageNo page = 0; page < kPages; ++page) ASSERT_EQ(char{guest.byte(page)}, 1) << page;
+}
+
+TEST_F(MemoryEndpointTest, RefusesAnOldHelloAndAFreeWindowOverTheMemory) {
+  RawGuest old(kPages);
+  old.hello.magic.back() = '1';
+  EXPECT_THAT(old.attach(socket_).error().message, HasSubstr("version 2"));
+  RawGuest overlapping(kPages);
+  overlapping.hello.free_window = overlapping.hello.address + kPageSize;
+  EXPECT_THAT(overlapping.attach(socket_).error().message, HasSubstr("free window"));
+}
+
+TEST_F(MemoryEndpointTest, RefusesWrongDescriptors) {
+  const Fd shrinkable(::memfd_create("test", 0));
+  ASSERT_EQ(::ftruncate(shrinkable.get(), kPages * kPageSize), 0);
+  const Fd too_small = create_memfd("test", 1).value();
+  for (size_t place = 0; place < attach::kMostDescriptors; ++place) {
+    for (const int wrong : {shrinkable.get(), too_small.get(), STDERR_FILENO}) {
+      RawGuest guest(kPages);
+      guest.descriptors.resize(std::max(guest.descriptors.size(), place + 1));
+      guest.descriptors[place] = wrong;
+      EXPECT_TRUE(failed_with(guest.attach(socket_), Code::invalid)) << place;
+    }
+  }
+}
+
+TEST_F(MemoryEndpointTest, SilentAndBabblingCallersHoldUpNobody) {
+  RawGuest silent(kPages);
+  silent.connect(socket_);
+  RawGuest babbling(kPages);
+  babbling.connect(socket_);
+  ASSERT_EQ(::write(babbling.socket.get(), "hello", 5), 5);
+  EXPECT_TRUE(failed_with(attach::receive_verdict(babbling.socket), Code::invalid));
+  attach();
+  fill({0, kPages}, 100);
+}
+
+TEST_F(MemoryEndpointTest, ABlockingUserfaultfdDoesNotBlockTheDaemon) {
+  RawGuest guest(kPages);
+  ASSERT_EQ(::fcntl(guest.faults.fd(), F_SETFL, 0), 0);
+  ASSERT_TRUE(guest.attach(socket_));
+  std::this_thread::sleep_for(20ms);
+  EXPECT_TRUE(in_daemon([] { return true; }));
+}
+
+class LimitsTest : public EndpointFixture {
+ protected:
+  Result<> set_limits(uint32_t quota, uint32_t resident) {
+    std::promise<Result<>> done;
+    in_daemon([&] { scope_.spawn(change(quota, resident, done)); });
+    return done.get_future().get();
+  }
+
+  // The daemon dies with the new quota durable or not, and before it hears of that.
+  void die_setting_limits(uint32_t quota, uint32_t resident, bool durable) {
+    in_daemon([&] {
+      const Promise<Result<>> never;
+      Scope dying;
+      dying.spawn(ignore(
+          endpoint_->set_limits(quota * kPageSize, resident * kPageSize, await(never.future()))));
+      if (durable) space_.vm.set_quota_bytes(quota * kPageSize);
+    });
+    stop_daemon();
+  }
+
+  std::optional<Error> refusal_;
+
+ private:
+  Task<> change(uint32_t quota, uint32_t resident, std::promise<Result<>>& done) {
+    done.set_value(
+        co_await endpoint_->set_limits(quota * kPageSize, resident * kPageSize, answer()));
+  }
+  Task<Result<>> answer() {
+    if (refusal_) co_return std::unexpected(*refusal_);
+    co_return {};
+  }
+  static Task<Result<>> await(Future<Result<>> future) { co_return co_await future; }
+  static Task<> ignore(Task<Result<>> task) { std::ignore = co_await task; }
+
+  Scope scope_;
+};
+
+TEST_F(LimitsTest, AGuestGrowsToItsWholeMemoryAndShrinksBackWhileIdle) {
+  attach();
+  ASSERT_TRUE(set_limits(kPages, kPages));
+  fill({0, kPages}, 100);
+  EXPECT_EQ(guest_->resident_bytes(), kPages * kPageSize);
+  ASSERT_TRUE(set_limits(kPages, kLimit));
+  ASSERT_TRUE(eventually([&] { return guest_->resident_bytes() < kLimit * kPageSize; }));
+  expect_filled({0, kPages}, 100);
+}
+
+TEST_F(LimitsTest, ANewLimitOutlivesTheDaemonButNotTheGuest) {
+  attach();
+  ASSERT_TRUE(set_limits(kPages, kPages));
+  stop_daemon();
+  start_daemon();
+  fill({0, kPages}, 100);
+  EXPECT_EQ(guest_->resident_bytes(), kPages * kPageSize);
+  guest_.reset();
+  attach();
+  fill({0, kPages}, 200);
+  expect_filled({0, kPages}, 200);
+}
+
+TEST_F(LimitsTest, ACrashInMidChangeLeavesLimitsThatSuitEachOther) {
+  RawGuest guest(kPages);
+  ASSERT_TRUE(guest.attach(socket_));
+  die_setting_limits(kPages / 2, kPages - kLimit, true);
+  start_daemon();
+  ASSERT_TRUE(guest.attach(socket_));
+  die_setting_limits(kPages, kLimit, false);
+  start_daemon();
+  EXPECT_TRUE(guest.attach(socket_));
+}
+
+TEST_F(LimitsTest, ARefusedQuotaLeavesTheResidentLimitAsItWas) {
+  attach();
+  refusal_ = Error{Code::no_space};
+  EXPECT_FALSE(set_limits(kPages, kPages));
+  EXPECT_EQ(in_daemon([&] { return endpoint_->resident_limit_bytes(); }), kLimit * kPageSize);
+}
+
+TEST_F(LimitsTest, LimitsThatTheGuestCouldNotWorkWithinAreRefused) {
+  EXPECT_TRUE(failed_with(set_limits(kPages, kLimit), Code::not_found));
+  attach();
+  EXPECT_TRUE(failed_with(set_limits(kPages - kLimit, 0), Code::over_quota));
+  EXPECT_TRUE(failed_with(set_limits(kPages, 1), Code::invalid));
+}
+
+}  // namespace
+}  // namespace tierswap

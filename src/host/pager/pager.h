@@ -1,0 +1,35 @@
+// Keeps one guest's memory within its resident limit: serves its faults from the swap space, and
+// evicts ahead of need. It may be destroyed at any time, as in a crash; the next pager of the same
+// memory carries on. A swap space has one pager at a time.
+#pragma once
+
+#include <memory>
+
+#include "host/swap/swap_space.h"
+#include "io/guest_memory.h"
+#include "io/loop.h"
+
+namespace tierswap {
+
+class Pager {
+ public:
+  // Whether a guest of this size can be held to this limit within the VM's size and quota.
+  static Result<> admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_limit);
+
+  // For an admitted guest, new or not. Stored pages that are not its own are freed.
+  Pager(Loop& loop, SwapSpace& space, const std::shared_ptr<GuestMemory>& memory,
+        uint32_t resident_limit);
+  ~Pager();
+
+  // Whether the page takes up host memory now.
+  bool holds(PageNo page) const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+// Frees all that a guest left when it exited. Destroy the task before making the next pager.
+Task<> release_guest_pages(Loop& loop, SwapSpace& space);
+
+}  // namespace tierswap

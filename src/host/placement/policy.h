@@ -1,0 +1,105 @@
+// Decides where pages live. A policy does no I/O and reads no clock, so the daemon, the simulator
+// and the offline evaluator all run the same code. Nothing here can affect what a page holds.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace tierswap {
+
+// A page's history, in a form that only its policy reads. Zero means none, as after a restart.
+struct Heat {
+  uint32_t bits = 0;
+};
+
+// Why a page is swapped in.
+enum class Need : uint8_t { read, write, prefetch };
+
+// Ranks one VM's stored pages.
+class Ranking {
+ public:
+  virtual ~Ranking() = default;
+
+  virtual void on_swap_out(Heat& heat, Time now) = 0;  // Unchanged pages too.
+  virtual void on_swap_in(Heat& heat, Need need, Time now) = 0;
+  virtual void on_free(Heat& heat, Time now) = 0;
+
+  // The warmest pages get DRAM and the coldest leave for the pool. Comparable across a shard's VMs.
+  // `bytes` is the room that the page takes.
+  virtual float warmth(Heat heat, uint32_t bytes, Time now) = 0;
+
+  // Whether the stored copy of a page that has just entered a memory guest is worth its space.
+  virtual bool keeps_copy(Heat heat, Need need, Tier from) const = 0;
+  // Whether a page just swapped in may be read again with no swap-out between, so deserves DRAM.
+  virtual bool caches_read(Heat heat) const = 0;
+  // Whether a page just read from the pool, whose copy is kept, should move to local NVM.
+  virtual bool promotes(Heat heat, Time now) const = 0;
+};
+
+// A guest's accessed bits, where it has any.
+class AccessBits {
+ public:
+  virtual ~AccessBits() = default;
+  // Whether the page was touched since the last call for it.
+  virtual bool take(PageNo page) = 0;
+};
+
+// `unused` is a prefetched page that the guest has not been seen to touch.
+enum class Presence : uint8_t { absent, unused, used };
+
+// Chooses which page leaves a memory guest.
+class ResidentSet {
+ public:
+  virtual ~ResidentSet() = default;
+
+  virtual void insert(PageNo page, Need need, Time now) = 0;
+  virtual void erase(PageNo page) = 0;
+  // Removes and returns the page that is least likely to be missed.
+  virtual std::optional<PageNo> evict(Time now) = 0;
+
+  virtual Presence presence(PageNo page) = 0;
+  // Whether `unused` pages turn `used` when the guest touches them.
+  virtual bool sees_use() const { return false; }
+  // What a frame costs: the chance that a recent victim is the next page to be missed.
+  virtual float price() const { return 0; }
+};
+
+// Guesses which pages one guest needs next.
+class Prefetcher {
+ public:
+  virtual ~Prefetcher() = default;
+
+  // Both append pages to fetch, most urgent first. The caller skips those that it has.
+  virtual void on_miss(PageNo page, Time now, std::vector<PageNo>& wanted) = 0;
+  // Keeps ahead of a guest that no longer misses, by looking at what it has used.
+  virtual void on_tick(Time now, std::vector<PageNo>& wanted) = 0;
+
+  // When on_tick() is due, or kNever. Either call may change it.
+  virtual Time next_tick() const = 0;
+};
+
+// One for each shard. It outlives what it makes.
+class Policy {
+ public:
+  virtual ~Policy() = default;
+
+  virtual std::unique_ptr<Ranking> make_ranking() = 0;
+  // `accessed` may be null.
+  virtual std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages, AccessBits* accessed) = 0;
+  // `resident` is null for a swap disk, whose every read is a miss.
+  virtual std::unique_ptr<Prefetcher> make_prefetcher(uint32_t pages, ResidentSet* resident) = 0;
+};
+
+// Null for an unknown name.
+std::unique_ptr<Policy> make_policy(std::string_view name);
+// For messages: "heat or naive".
+std::string policy_names();
+inline constexpr auto kDefaultPolicy = "heat";
+
+}  // namespace tierswap

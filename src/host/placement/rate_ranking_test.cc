@@ -1,0 +1,87 @@
+#include "host/placement/rate_ranking.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/limits.h"
+
+namespace tierswap {
+namespace {
+
+struct StoredPages {
+  explicit StoredPages(Time now) {
+    for (Heat& page : heat) ranking.on_swap_out(page, now);
+  }
+
+  // One of the first `among` pages comes in, and goes out again.
+  void cycle(Need need, Time now, size_t among = 1000) {
+    Heat& page = heat[random() % among];
+    ranking.on_swap_in(page, need, now);
+    ranking.on_swap_out(page, now);
+  }
+
+  float warmth(Time now, PageRange pages = {0, 1000}) {
+    float sum = 0;
+    for (PageNo page = pages.first; page < pages.end(); ++page) {
+      sum += ranking.warmth(heat[page], kPageSize, now);
+    }
+    return sum / static_cast<float>(pages.count);
+  }
+
+  RateRanking ranking;
+  std::vector<Heat> heat = std::vector<Heat>(1000);
+  std::minstd_rand random;
+};
+
+class RateRankingTest : public testing::Test {
+ protected:
+  void for_a_while(Duration time, Duration step, auto action) {
+    for (const Time end = now + time; now < end; now += step) action();
+  }
+
+  Time now{(1U << Census::kTickBits) * 250ms - 10s};  // The clock wraps during each test.
+  StoredPages first{now};
+  StoredPages second{now};
+};
+
+TEST_F(RateRankingTest, AScanIsColderThanFewerFaults) {
+  for_a_while(20s, 10ms, [&] {
+    first.cycle(Need::read, now);
+    for (int page = 0; page < 5; ++page) second.cycle(Need::prefetch, now);
+  });
+  EXPECT_GT(first.warmth(now), 2 * second.warmth(now));
+}
+
+TEST_F(RateRankingTest, FollowsAChangeOfPhaseWithinSeconds) {
+  for_a_while(60s, 5ms, [&] { first.cycle(Need::read, now); });
+  EXPECT_GT(first.warmth(now), 100 * second.warmth(now));
+  for_a_while(5s, 5ms, [&] { second.cycle(Need::read, now); });
+  EXPECT_GT(second.warmth(now), first.warmth(now));
+}
+
+TEST_F(RateRankingTest, TellsOneVmsHotPagesFromItsColdOnes) {
+  for_a_while(20s, 5ms, [&] { first.cycle(Need::read, now, 100); });
+  EXPECT_GT(first.warmth(now, {0, 100}), 10 * first.warmth(now, {100, 900}));
+}
+
+TEST_F(RateRankingTest, PromotesOnlyAPageThatKeepsBeingRead) {
+  const auto promotes_after = [&](Duration pause) {
+    first.ranking.on_swap_in(first.heat[0], Need::prefetch, now += pause);
+    first.ranking.on_swap_in(first.heat[0], Need::read, now);
+    return first.ranking.promotes(first.heat[0], now);
+  };
+  for (int read = 0; read < 5; ++read) EXPECT_FALSE(promotes_after(20s));
+  EXPECT_FALSE(promotes_after(3s));
+  EXPECT_TRUE(promotes_after(3s));
+}
+
+TEST_F(RateRankingTest, APageWithNoHistoryIsColdestAndGainsOne) {
+  Heat restarted;
+  EXPECT_LT(first.ranking.warmth(restarted, kPageSize, now + 1s), first.warmth(now + 1s));
+  first.ranking.on_swap_in(restarted, Need::read, now + 1s);
+  EXPECT_GT(first.ranking.warmth(restarted, kPageSize, now + 1s), 0);
+}
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,208 @@
+#include "host/pool_client/catalog_publisher.h"
+
+#include "base/rare_path.h"
+#include "format/bitmap.h"
+#include "format/serial.h"
+#include "io/gather.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kRetryPause = 20ms;
+// For this long, an acknowledged catalog shows that its keepers can be reached.
+constexpr Duration kAnswerHoldsFor = 1ms;
+constexpr uint64_t kSlowestBytesPerSecond = 16 * kMiB;
+
+void describe(Segment& segment, pb::Catalog::Segment& entry) {
+  *entry.mutable_name() = encode(segment.name);
+  entry.set_bytes(segment.bytes);
+  entry.set_slots(segment.slots);
+  entry.set_current(segment.current);
+  for (auto& [slot, withheld] : segment.withheld) {
+    set_bit(*entry.mutable_current(), slot, false);
+    withheld.was_omitted = true;
+  }
+}
+
+}  // namespace
+
+CatalogKeeper::CatalogKeeper(Loop& loop, PoolLinks& links, Uploader& uploader,
+                             SegmentTable& segments, Stage& stage, ProgressRecorder& progress)
+    : loop_(loop),
+      links_(links),
+      uploader_(uploader),
+      segments_(segments),
+      stage_(stage),
+      progress_(progress),
+      refusals_(loop, links.registry(), links.owner()),
+      blockage_(loop),
+      published_(loop) {
+  scope_.spawn(watch_nodes());
+  scope_.spawn(keep_publishing());
+}
+
+Task<bool> CatalogKeeper::publish(Hold hold) {
+  const uint64_t wanted = made_ + 1;
+  stale_ = true;
+  segments_.changed().notify();
+  while (acknowledged_ < wanted) {
+    const Time end = blockage_.earliest_end(hold);
+    if (loop_.now() >= end) co_return false;
+    co_await published_.wait(end);
+  }
+  co_return true;
+}
+
+Task<> CatalogKeeper::await_first() {
+  while (!has_published()) co_await published_.wait();
+}
+
+Task<> CatalogKeeper::undo(Withholding& withholding) {
+  std::vector<SlotName> omitted = withholding.release();
+  if (!omitted.empty()) {
+    stale_ = true;
+    segments_.changed().notify();
+  }
+  return refusals_.restore(std::move(omitted), {links_.epoch(), made_});
+}
+
+// A node with a new incarnation may have lost data. A new catalog ends any doubt about it.
+Task<> CatalogKeeper::watch_nodes() {
+  for (;;) {
+    if (incarnations_ != links_.incarnations()) {
+      incarnations_ = links_.incarnations();
+      stale_ = true;
+      segments_.changed().notify();
+    }
+    co_await links_.changed().wait();
+  }
+}
+
+Task<> CatalogKeeper::keep_publishing() {
+  for (;;) {
+    while (!stale_ && !segments_.has_changes()) co_await segments_.changed().wait();
+    while (!choose_keepers()) {
+      blockage_.note_setback();
+      co_await links_.changed().wait();
+    }
+
+    std::vector<Serial> emptied;
+    const Time began = loop_.now();
+    bool stored = co_await keepers_answer();
+    if (stored) {
+      stale_ = false;
+      stored = (co_await send(make_update(emptied))).has_value();
+    }
+    keepers_have_last_ = stored;
+    if (stored) {
+      acknowledged_ = made_;
+      acknowledged_at_ = loop_.now();
+      refusals_.note_acknowledged({links_.epoch(), made_});
+      blockage_.note_progress();
+      published_.notify();
+      if (!emptied.empty()) scope_.spawn(retire(std::move(emptied)));
+    } else {
+      rare_path<"host: a catalog goes unacknowledged">();
+      blockage_.note_setback();
+      stale_ = true;
+      co_await loop_.sleep(began + loop_.jitter(kRetryPause) - loop_.now());
+    }
+  }
+}
+
+// Once a catalog has left a slot out, the change cannot be refused until the pool or the registry
+// has heard of the refusal. So no such catalog is sent to nodes that may have been silent all
+// along.
+Task<bool> CatalogKeeper::keepers_answer() {
+  if (!segments_.withholds_any() || loop_.now() <= acknowledged_at_ + kAnswerHoldsFor)
+    co_return true;
+  pb::Request ping;
+  ping.mutable_ping();
+  const Duration timeout = patience_.get();
+  std::vector<Task<pb::Reply>> calls;
+  for (const Link& keeper : keepers_)
+    calls.push_back(links_.call(keeper, &PoolLink::writes, ping, timeout));
+  const std::vector<pb::Reply> replies = co_await gather(std::move(calls));
+  const bool answered = outcome(replies[0]) && outcome(replies[1]);
+  if (!answered) patience_.note_answer(timeout);
+  co_return answered;
+}
+
+// Overwrites wait for this, so it does not wait until a node is known to be silent. Each time that
+// the patience runs out, it grows.
+Task<Result<>> CatalogKeeper::send(pb::CatalogUpdate update) {
+  const Duration timeout =
+      patience_.get() + time_to_move(update.ByteSizeLong(), kSlowestBytesPerSecond);
+  pb::Request request;
+  *request.mutable_put_catalog()->mutable_update() = std::move(update);
+  request.mutable_put_catalog()->set_partner(keepers_[1]->member.id());
+  const Time began = loop_.now();
+  const pb::Reply reply =
+      co_await links_.call_pair(keepers_[0], keepers_[1], std::move(request), timeout);
+  patience_.note_answer(std::min(loop_.now() - began, timeout));
+  co_return outcome(reply);
+}
+
+// Stays with a pair while it works, since a new pair needs the whole catalog. The new one avoids
+// the old, one of which may be dead.
+bool CatalogKeeper::choose_keepers() {
+  const auto is_fit = [this](const Link& it) {
+    return it->takes_writes() && links_.find(it->id()) == it;
+  };
+  if (keepers_have_last_ && std::ranges::all_of(keepers_, is_fit)) return true;
+  keepers_have_last_ = false;
+  std::multimap<std::pair<bool, uint64_t>, Link> ranked;
+  for (const Link& link : links_.writable()) {
+    ranked.emplace(std::pair(link == keepers_[0] || link == keepers_[1], loop_.random()), link);
+  }
+  if (ranked.size() < 2) return false;
+  keepers_ = {ranked.begin()->second, std::next(ranked.begin())->second};
+  return true;
+}
+
+pb::CatalogUpdate CatalogKeeper::make_update(std::vector<Serial>& emptied) {
+  pb::CatalogUpdate update;
+  std::set<Serial> names = segments_.take_changes();
+  if (keepers_have_last_) {
+    *update.mutable_base() = encode(Serial{links_.epoch(), made_});
+  } else {
+    names.clear();
+    for (const auto& [name, handle] : segments_.by_name()) names.insert(names.end(), name);
+  }
+
+  pb::Catalog& catalog = *update.mutable_catalog();
+  *catalog.mutable_number() = encode(Serial{links_.epoch(), ++made_});
+  // Until a catalog of this epoch is safe, a recovery might still go by one of an earlier epoch, so
+  // this one may call nothing dead.
+  if (has_published()) *catalog.mutable_horizon() = encode(uploader_.horizon());
+  catalog.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
+  for (const Serial name : names) {
+    if (Segment* segment = segments_.find(name)) {
+      describe(*segment, *catalog.add_segments());
+      if (segment->live_bytes == 0) emptied.push_back(name);
+    } else {
+      *update.add_removed() = encode(name);
+    }
+  }
+  return update;
+}
+
+// No page can come to point into an empty segment, so it is still empty. An earlier copy of this
+// disk may point into it though, so first that copy must be barred from serving.
+Task<> CatalogKeeper::retire(std::vector<Serial> emptied) {
+  std::erase_if(emptied, [&](Serial name) {
+    return !segments_.find(name) || !retiring_.insert(name).second;
+  });
+  if (emptied.empty()) co_return;
+  co_await progress_.record();
+  pb::HostChange change;
+  for (const Serial name : emptied) {
+    change.add_segments_retired(std::to_underlying(segments_.by_name().at(name)));
+  }
+  stage_.append(change);
+  co_await stage_.durable();
+  for (const Serial name : emptied) retiring_.erase(name);
+  uploader_.drop(emptied);
+}
+
+}  // namespace tierswap

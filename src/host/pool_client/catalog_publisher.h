@@ -1,0 +1,62 @@
+// Keeps the pool's catalog of this shard in step with the segment table, one catalog at a time, and
+// retires segments that it has shown to be empty. The rules are in journal/02-the-catalog.md.
+#pragma once
+
+#include "format/catalog.pb.h"
+#include "host/pool_client/progress_recorder.h"
+#include "host/pool_client/refusal_log.h"
+#include "host/pool_client/uploader.h"
+#include "io/deadline.h"
+
+namespace tierswap {
+
+class CatalogKeeper {
+ public:
+  CatalogKeeper(Loop& loop, PoolLinks& links, Uploader& uploader, SegmentTable& segments,
+                Stage& stage, ProgressRecorder& progress);
+
+  // Returns true once two nodes have a catalog made after this call, or false if the hold runs out.
+  Task<bool> publish(Hold hold);
+  Task<bool> publish(Time deadline) { return publish({loop_.now(), deadline}); }
+  // Returns once two nodes have any catalog of this epoch.
+  Task<> await_first();
+
+  // For a change that is about to be refused. Ends its withholding, and returns once a recovery
+  // would find its pages again.
+  Task<> undo(Withholding& withholding);
+
+  bool has_published() const { return acknowledged_ > 0; }
+  bool is_reachable() const { return links_.writable().size() >= 2; }
+
+ private:
+  Task<> keep_publishing();
+  Task<> watch_nodes();
+  bool choose_keepers();
+  Task<bool> keepers_answer();
+  Task<Result<>> send(pb::CatalogUpdate update);
+  pb::CatalogUpdate make_update(std::vector<Serial>& emptied);
+  Task<> retire(std::vector<Serial> emptied);
+
+  Loop& loop_;
+  PoolLinks& links_;
+  Uploader& uploader_;
+  SegmentTable& segments_;
+  Stage& stage_;
+  ProgressRecorder& progress_;
+  RefusalLog refusals_;
+
+  uint64_t made_ = 0;
+  uint64_t acknowledged_ = 0;
+  Time acknowledged_at_;
+  std::array<Link, 2> keepers_;
+  bool keepers_have_last_ = false;
+  bool stale_ = true;
+  std::map<uint32_t, uint32_t> incarnations_;
+  std::set<Serial> retiring_;
+  Patience patience_{kLeastWritePatience, kWriteTimeout};
+  Blockage blockage_;
+  Signal published_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,148 @@
+#include "host/pool_client/pool_links.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "registry/retirement_watch.h"
+#include "rpc/server.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kRefreshPeriod = 5s;
+constexpr Duration kCrowdedRefreshPeriod = 1s;
+constexpr Duration kEagerRefreshPeriod = 300ms;
+constexpr Duration kPartnerCheckPeriod = 100ms;
+
+bool is_crowded(const Link& link) {
+  return link->credit.room_bytes() < link->credit.used_bytes() / 8;
+}
+
+}  // namespace
+
+PoolLink::PoolLink(Machine machine, const pb::PoolMember& node,
+                   const std::function<void()>& on_change)
+    : member(node),
+      reads(machine.loop, machine.network, node_name(id()), node.address(), on_change),
+      writes(machine.loop, machine.network, node_name(id()), node.address(), on_change) {}
+
+PoolLinks::PoolLinks(Machine machine, Index& index, Stage& stage, OwnerId owner, Epoch epoch,
+                     std::function<void(Epoch)> on_fenced)
+    : machine_(machine),
+      index_(index),
+      stage_(stage),
+      registry_(machine.etcd),
+      owner_(owner),
+      epoch_(epoch),
+      on_fenced_(std::move(on_fenced)),
+      changed_(machine.loop) {
+  adopt(index_.members());
+  scope_.spawn(follow_registry());
+}
+
+std::vector<Link> PoolLinks::writable() const {
+  std::vector<Link> writable;
+  std::ranges::copy_if(links_, std::back_inserter(writable), &PoolLink::takes_writes);
+  return writable;
+}
+
+Link PoolLinks::find(PoolNodeId id) const {
+  const auto found = std::ranges::find(links_, id, &PoolLink::id);
+  return found == links_.end() ? nullptr : *found;
+}
+
+Task<> PoolLinks::follow_registry() {
+  for (const Time start = machine_.loop.now();;) {
+    co_await refresh();
+    // Nodes that start together find each other quickly.
+    const bool eager = links_.size() < 2 || machine_.loop.now() < start + 3s;
+    Loop& loop = machine_.loop;
+    const Time due = loop.now() + (eager ? 0s : loop.jitter(kRefreshPeriod));
+    // Beside full nodes, a new one is awaited. They may fill at any time.
+    do {
+      co_await loop.sleep(loop.jitter(eager ? kEagerRefreshPeriod : kCrowdedRefreshPeriod));
+    } while (loop.now() < due && std::ranges::none_of(links_, is_crowded));
+  }
+}
+
+Task<bool> PoolLinks::refresh() {
+  const Result<Roster> roster = co_await registry_.roster();
+  if (!roster) co_return false;
+  const std::string host = host_name(host_of(owner_));
+  if (roster->retired.contains(host)) co_await halt_as_retired(machine_, host);
+  // A node leaves by saying so. One that the registry has forgotten may still hold pages.
+  std::map<uint32_t, pb::PoolMember> known;
+  for (const auto& member : index_.members().members()) known[member.id()] = member;
+  for (const auto& member : roster->pool_members) {
+    if (!known[member.id()].retired()) known[member.id()] = member;
+  }
+
+  pb::HostChange change;
+  for (const auto& [id, member] : known) *change.mutable_members()->add_members() = member;
+  if (change.members().SerializeAsString() != index_.members().SerializeAsString()) {
+    stage_.append(change);
+    co_await stage_.durable();
+  }
+  adopt(index_.members());
+  co_return true;
+}
+
+void PoolLinks::adopt(const pb::HostChange::Members& members) {
+  std::vector<Link> links;
+  for (const auto& member : members.members()) {
+    if (member.retired()) note_incarnation(member.id(), kRetiredIncarnation);
+    if (member.state() == pb::PoolMember::LEFT) continue;
+    Link link = find(PoolNodeId{member.id()});
+    if (!link || link->member.address() != member.address()) {
+      link = std::make_shared<PoolLink>(machine_, member, [this] { changed_.notify(); });
+    }
+    link->member = member;
+    links.push_back(link);
+  }
+  links_ = std::move(links);
+  changed_.notify();
+}
+
+Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* lane, pb::Request request,
+                                Duration timeout) {
+  request.set_owner(std::to_underlying(owner_));
+  request.set_epoch(std::to_underlying(epoch_));
+  pb::Reply reply = co_await ((*link).*lane).call(std::move(request), timeout);
+  if (Code(reply.error_code()) == Code::retired) {
+    co_await halt_as_retired(machine_, host_name(host_of(owner_)));
+  }
+  if (Code(reply.error_code()) == Code::fenced) on_fenced_(Epoch{reply.highest_epoch()});
+  if (reply.has_credit()) link->credit = reply.credit();
+  // The registry has the last word, but is asked only every few seconds.
+  if (reply.credit().leaving()) link->member.set_state(pb::PoolMember::DRAINING);
+  note_incarnation(link->member.id(),
+                   std::max(reply.credit().incarnation(), reply.fence().incarnation()));
+  co_return reply;
+}
+
+void PoolLinks::note_incarnation(uint32_t node, uint32_t incarnation) {
+  if (incarnation == 0 || incarnation <= incarnations_[node]) return;
+  incarnations_[node] = incarnation;
+  pb::HostChange change;
+  (*change.mutable_incarnations())[node] = incarnation;
+  stage_.append(change);
+  changed_.notify();
+}
+
+Task<pb::Reply> PoolLinks::call_pair(Link primary, Link partner, pb::Request request,
+                                     Duration timeout) {
+  Scope watch;
+  watch.spawn(keep_pinging(std::move(partner)));
+  co_return co_await call(std::move(primary), &PoolLink::writes, std::move(request), timeout);
+}
+
+Task<> PoolLinks::keep_pinging(Link link) {
+  pb::Request ping;
+  ping.mutable_ping();
+  for (;;) {
+    co_await machine_.loop.sleep(kPartnerCheckPeriod);
+    co_await link->writes.call(ping, kWriteTimeout);
+  }
+}
+
+}  // namespace tierswap

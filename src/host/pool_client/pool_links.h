@@ -1,0 +1,81 @@
+// A shard's connections to the pool's members, whom it learns from the registry and remembers in
+// its journal. Every request goes out under the shard's epoch.
+#pragma once
+
+#include "host/index/index_writer.h"
+#include "registry/registry.h"
+#include "rpc/peer.h"
+
+namespace tierswap {
+
+// Shared with the calls in flight, which may outlast the node's membership.
+struct PoolLink {
+  PoolLink(Machine machine, const pb::PoolMember& node, const std::function<void()>& on_change);
+
+  PoolNodeId id() const { return PoolNodeId{member.id()}; }
+  bool takes_writes() const {
+    return member.state() == pb::PoolMember::ACTIVE && writes.responsive();
+  }
+
+  pb::PoolMember member;
+  Peer reads;  // Apart, so that a fault never queues behind a segment.
+  Peer writes;
+  pb::Credit credit;
+  uint32_t uploads = 0;
+  Time awaited_since;  // While there are uploads: the last end of one, or the start of the first.
+};
+using Link = std::shared_ptr<PoolLink>;
+
+// A durable write to two nodes is tried on others once it is later than usual, within these bounds.
+inline constexpr Duration kLeastWritePatience = 20ms;
+inline constexpr Duration kWriteTimeout = 10s;
+
+// In place of a retired node's incarnation, this tells a recovery that no later catalog went there.
+inline constexpr uint32_t kRetiredIncarnation = UINT32_MAX;
+
+class PoolLinks {
+ public:
+  // `on_fenced` is given the epoch that has outranked this one.
+  PoolLinks(Machine machine, Index& index, Stage& stage, OwnerId owner, Epoch epoch,
+            std::function<void(Epoch)> on_fenced);
+
+  OwnerId owner() const { return owner_; }
+  Epoch epoch() const { return epoch_; }
+  Registry registry() const { return registry_; }
+  const std::vector<Link>& all() const { return links_; }
+  std::vector<Link> writable() const;
+  Link find(PoolNodeId id) const;
+  // Notified when members, their responsiveness or their incarnations change.
+  Signal& changed() { return changed_; }
+
+  // The highest heard of each node, by this run or an earlier one. A catalog that knew less than
+  // its predecessor would bring back a doubt that had been settled.
+  const std::map<uint32_t, uint32_t>& incarnations() const { return incarnations_; }
+  void note_incarnation(uint32_t node, uint32_t incarnation);
+
+  // Asks the registry now. False if it did not answer.
+  Task<bool> refresh();
+
+  Task<pb::Reply> call(Link link, Peer PoolLink::* lane, pb::Request request, Duration timeout);
+  // For a request that `primary` forwards. Meanwhile the silence of either node is noticed.
+  Task<pb::Reply> call_pair(Link primary, Link partner, pb::Request request, Duration timeout);
+
+ private:
+  void adopt(const pb::HostChange::Members& members);
+  Task<> follow_registry();
+  Task<> keep_pinging(Link link);
+
+  Machine machine_;
+  Index& index_;
+  Stage& stage_;
+  Registry registry_;
+  OwnerId owner_;
+  Epoch epoch_;
+  std::function<void(Epoch)> on_fenced_;
+  Signal changed_;
+  std::vector<Link> links_;
+  std::map<uint32_t, uint32_t> incarnations_ = index_.incarnations();
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,47 @@
+// Reads bytes of a segment from whichever node has them. It asks one likely holder, soon the other,
+// and then everyone, and takes the first answer that the caller can verify.
+#pragma once
+
+#include "host/index/stats.h"
+#include "host/pool_client/pool_links.h"
+#include "io/adaptive_timeout.h"
+
+namespace tierswap {
+
+class PoolReader {
+ public:
+  struct Wanted {
+    Serial segment;
+    uint32_t offset = 0;
+    uint32_t length = 0;
+    // Called until it returns true; it keeps what it needs of the bytes.
+    std::function<bool(ByteView)> accept;
+  };
+
+  PoolReader(Loop& loop, PoolLinks& links, SegmentTable& segments, ShardStats& stats)
+      : loop_(loop), links_(links), segments_(segments), stats_(stats) {}
+
+  // Fails with `lost` only when every member has denied having the bytes, more than once; with
+  // `unreachable` at the deadline; and with `not_found` if the segment is retired meanwhile.
+  Task<Result<>> read(Wanted wanted, Time deadline);
+
+  bool is_reachable(const Segment& segment) const;
+
+ private:
+  struct Search;
+
+  std::vector<Link> likely_holders(Serial name);
+  void ask(Search& search, const Link& link);
+  Task<> keep_asking(Search& search, Link link);
+  bool verify(Search& search, const Link& link, const pb::Reply& reply);
+  Task<bool> is_gone(Search& search);
+
+  Loop& loop_;
+  PoolLinks& links_;
+  SegmentTable& segments_;
+  ShardStats& stats_;
+  Patience patience_{3ms, 500ms};
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,74 @@
+#include "host/pool_client/pool_room.h"
+
+#include <algorithm>
+
+namespace tierswap {
+namespace {
+
+constexpr double kTightSlack = 0.2;
+constexpr uint64_t kNegligibleBlocks = 16;
+constexpr Duration kFullPoolPause = 200ms;
+constexpr Duration kTightAfterRefusal = 5s;
+
+}  // namespace
+
+void PoolRoom::note_refusal() { full_until_ = loop_.now() + loop_.jitter(kFullPoolPause); }
+
+// A compaction may borrow on one node and free on another. If new data then took what it freed, the
+// reserves would dwindle until no haul fitted, however much garbage there was.
+bool PoolRoom::reserves_are_owed() const {
+  uint64_t room = 0;
+  uint64_t reserves = 0;
+  for (const Link& link : links_.writable()) {
+    room += link->credit.compaction_room_bytes();
+    reserves += link->credit.reserve_bytes();
+  }
+  return room < reserves * 3 / 4;
+}
+
+bool PoolRoom::is_tight() const { return slack() < kTightSlack; }
+
+double PoolRoom::slack() const {
+  if (loop_.now() - kTightAfterRefusal < full_until_) return 0;
+  uint64_t used = 0;
+  uint64_t room = 0;
+  for (const Link& link : links_.writable()) {
+    used += link->credit.used_bytes();
+    room += link->credit.room_bytes();
+  }
+  return used == 0 ? 1 : static_cast<double>(room) / static_cast<double>(room + used);
+}
+
+std::optional<PoolNodeId> PoolRoom::underused_node() const {
+  const std::vector<Link> nodes = links_.writable();
+  if (nodes.size() < 3) return {};
+  uint64_t all_room = 0;
+  for (const Link& link : nodes) all_room += link->credit.room_bytes();
+  for (const Link& link : nodes) {
+    const uint64_t room = link->credit.room_bytes();
+    if (room > 2 * (all_room - room) + kNegligibleBlocks * block_bytes()) return link->id();
+  }
+  return {};
+}
+
+uint64_t PoolRoom::for_compaction() const {
+  std::vector<uint64_t> rooms = {0, 0};
+  for (const Link& link : links_.writable()) rooms.push_back(link->credit.compaction_room_bytes());
+  std::ranges::sort(rooms, std::greater());
+  return rooms[1] - rooms[1] % block_bytes();
+}
+
+size_t PoolRoom::writable_among(const std::vector<PoolNodeId>& nodes) const {
+  return std::ranges::count_if(nodes, [this](PoolNodeId id) {
+    const Link link = links_.find(id);
+    return link && link->takes_writes();
+  });
+}
+
+uint64_t PoolRoom::block_bytes() const {
+  uint32_t largest = 1;
+  for (const Link& link : links_.all()) largest = std::max(largest, link->credit.block_bytes());
+  return largest;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,41 @@
+// How much room a shard believes the pool to have, and where. It goes by the nodes' latest answers,
+// and asks nothing itself.
+#pragma once
+
+#include "host/pool_client/pool_links.h"
+
+namespace tierswap {
+
+class PoolRoom {
+ public:
+  PoolRoom(Loop& loop, PoolLinks& links) : loop_(loop), links_(links) {}
+
+  // An upload has found no room, so the pool counts as full for a moment.
+  void note_refusal();
+  bool is_full() const { return loop_.now() < full_until_; }
+  // Whether an upload is worth trying.
+  bool takes_uploads() const { return !is_full() && links_.writable().size() >= 2; }
+
+  // Whether it was full in the last few seconds, or soon will be.
+  bool is_tight() const;
+  // The share of the pool that is free; none if it has lately refused an upload.
+  double slack() const;
+  // While they are, no new data may be sent.
+  bool reserves_are_owed() const;
+  // The most that two nodes would take from a compaction.
+  uint64_t for_compaction() const;
+
+  // A node with more room than the others could ever match with second copies, if there is one.
+  std::optional<PoolNodeId> underused_node() const;
+
+  size_t writable_among(const std::vector<PoolNodeId>& nodes) const;
+  // The nodes round a segment up to a multiple of this, or of less.
+  uint64_t block_bytes() const;
+
+ private:
+  Loop& loop_;
+  PoolLinks& links_;
+  Time full_until_ = Time::min();
+};
+
+}  // namespace tierswap

@@ -1,0 +1,87 @@
+#include "host/pool_client/progress_recorder.h"
+
+#include "format/serial.h"
+
+namespace tierswap {
+namespace {
+
+// With the time that a write takes, the recorded mark is then at most a second old.
+constexpr Duration kRecordEvery = 750ms;
+constexpr Duration kRetryPause = 200ms;
+constexpr Duration kCallTimeout = 3s;
+
+}  // namespace
+
+ProgressRecorder::ProgressRecorder(Loop& loop, PoolLinks& links, Disk disk)
+    : loop_(loop), links_(links), disk_(std::move(disk)), recorded_(loop) {
+  scope_.spawn(keep_ticking());
+  scope_.spawn(keep_telling());
+}
+
+Task<> ProgressRecorder::fence_majority() {
+  while (!co_await links_.refresh()) co_await loop_.sleep(loop_.jitter(kRetryPause));
+  const DiskMark mark = request_recording();
+  while (!majority_has(mark, true)) co_await recorded_.wait_for(kRetryPause);
+}
+
+Task<> ProgressRecorder::record() {
+  const DiskMark mark = request_recording();
+  while (!majority_has(mark, false) && disk_.mark_in_registry() < mark) {
+    co_await recorded_.wait_for(kRetryPause);
+  }
+}
+
+DiskMark ProgressRecorder::request_recording() {
+  wanted_ = disk_.mark();
+  for (const Link& link : links_.all()) scope_.spawn(tell(link));
+  return wanted_;
+}
+
+bool ProgressRecorder::majority_has(DiskMark mark, bool only_caught_up) {
+  const size_t count = std::ranges::count_if(links_.all(), [&](const Link& link) {
+    const Node& node = nodes_[link->id()];
+    return node.recorded >= mark && (node.is_caught_up || !only_caught_up);
+  });
+  return links_.all().empty() || 2 * count > links_.all().size();
+}
+
+Task<> ProgressRecorder::keep_ticking() {
+  for (;; co_await loop_.sleep(kRecordEvery)) request_recording();
+}
+
+Task<> ProgressRecorder::keep_telling() {
+  for (;;) {
+    co_await links_.changed().wait();
+    for (const Link& link : links_.all()) {
+      if (nodes_[link->id()].connection != link->reads.connections()) scope_.spawn(tell(link));
+    }
+  }
+}
+
+// One request to a node at a time, so a slow node gets fewer of them.
+Task<> ProgressRecorder::tell(Link link) {
+  Node& node = nodes_[link->id()];
+  if (std::exchange(node.is_being_told, true)) co_return;
+  const auto is_behind = [&] {
+    return node.recorded < wanted_ || !node.is_caught_up ||
+           node.connection != link->reads.connections();
+  };
+  while (link->reads.responsive() && is_behind()) {
+    const DiskMark mark = disk_.mark();
+    const uint64_t connection = link->reads.connections();
+    pb::Request request;
+    *request.mutable_record_progress() = encode(mark);
+    const pb::Reply reply = co_await links_.call(link, &PoolLink::reads, request, kCallTimeout);
+    if (!reply.has_progress()) break;
+    if (const DiskMark known = decode(reply.progress().mark()); known > disk_.mark()) {
+      disk_.on_outrun(known);
+      break;
+    }
+    node = {mark, connection, !reply.progress().catching_up(), true};
+    recorded_.notify();
+    if (!node.is_caught_up && node.recorded >= wanted_) break;  // The next tick asks again.
+  }
+  node.is_being_told = false;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,51 @@
+// Keeps the mark of a shard's disk recorded on the pool nodes, as DiskCheck does in the registry. A
+// shard that has rebooted asks both, so either is enough to expose an old disk.
+//
+// The same request carries the shard's epoch, so it also fences every earlier run of the shard.
+#pragma once
+
+#include "host/pool_client/pool_links.h"
+
+namespace tierswap {
+
+class ProgressRecorder {
+ public:
+  struct Disk {
+    std::function<DiskMark()> mark;
+    std::function<DiskMark()> mark_in_registry;
+    std::function<void(DiskMark)> on_outrun;  // A pool node knows of this later mark.
+  };
+
+  ProgressRecorder(Loop& loop, PoolLinks& links, Disk disk);
+
+  // Returns once a majority of the members is fenced, and knows of no later mark than the disk's.
+  Task<> fence_majority();
+
+  // Returns once the present mark is in the registry or on a majority of the members. From then on
+  // no daemon can start from an earlier copy of this disk, and none has done so before.
+  Task<> record();
+
+ private:
+  struct Node {
+    DiskMark recorded;
+    uint64_t connection = 0;  // On a later one, the node may have a new disk.
+    bool is_caught_up = false;
+    bool is_being_told = false;
+  };
+
+  Task<> keep_ticking();
+  Task<> keep_telling();
+  Task<> tell(Link link);
+  DiskMark request_recording();
+  bool majority_has(DiskMark mark, bool only_caught_up);
+
+  Loop& loop_;
+  PoolLinks& links_;
+  Disk disk_;
+  DiskMark wanted_;
+  std::map<PoolNodeId, Node> nodes_;
+  Signal recorded_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,184 @@
+#include "host/pool_client/uploader.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "format/checksum.h"
+#include "format/segment.h"
+#include "format/serial.h"
+
+namespace tierswap {
+namespace {
+
+constexpr uint32_t kAttempts = 4;
+constexpr Duration kLookEvery = 50ms;
+
+}  // namespace
+
+// Shared with the attempts, as the losers outlast the upload.
+struct Uploader::Race {
+  explicit Race(Loop& loop) : news(loop) {}
+
+  size_t hopeful() const {
+    return std::ranges::count_if(under_way, [](const auto& nodes) {
+      return nodes.first->writes.responsive() && nodes.second->writes.responsive();
+    });
+  }
+
+  Signal news;
+  uint32_t attempts = 0;
+  std::list<std::pair<Link, Link>> under_way;
+  Result<Segment> result = fail(Code::unreachable, "fewer than two pool nodes respond");
+  bool is_over = false;
+};
+
+Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, bool frees_space) {
+  const auto race = std::make_shared<Race>(loop_);
+  for (Time began; !race->result && links_.writable().size() >= 2;) {
+    const bool late = loop_.now() >= began + patience_.get() && links_.writable().size() > 2;
+    const bool may_try = race->attempts < kAttempts && (frees_space || !room_.reserves_are_owed());
+    if (may_try && race->hopeful() < (late ? 2 : 1)) {
+      // A name is never tried twice, so a late copy of a failed attempt is plain garbage.
+      const Segment segment{.name = {links_.epoch(), next_count_++},
+                            .slots = static_cast<uint32_t>(records.size())};
+      scope_.spawn(attempt(race, segment, encode_segment(segment.name, records), frees_space));
+      began = loop_.now();
+    } else if (race->hopeful() == 0) {
+      if (race->attempts < kAttempts)
+        race->result = fail(Code::no_space, "the pool's last room is kept for compaction");
+      break;
+    }
+    co_await race->news.wait_for(std::min(patience_.get(), kLookEvery));
+  }
+  race->is_over = true;
+  if (failed_with(race->result, Code::no_space)) room_.note_refusal();
+  co_return race->result;
+}
+
+Task<> Uploader::attempt(std::shared_ptr<Race> race, Segment segment, Bytes data,
+                         bool frees_space) {
+  unsettled_.insert(segment.name);
+  Claim claim = frees_space ? Claim::compaction : Claim::own_room;
+  if (!frees_space && needs_last_resort(data.size())) claim = Claim::last_resort;
+  std::vector<Link> nodes = best_first(data.size(), claim);
+  // Compactions that fill one node's reserve while they free space on others would end for good.
+  if (race->attempts++ == 0 && frees_space && room_.is_tight()) {
+    std::ranges::sort(nodes, std::greater(), [](const Link& link) {
+      return std::pair(link->credit.compaction_room_bytes(), link->id());
+    });
+  }
+  if (!race->under_way.empty()) rare_path<"host: a late upload gets a rival">();
+  const auto pair = race->under_way.emplace(race->under_way.end(), nodes[0], nodes[1]);
+  const Result<> stored = co_await put(nodes[0], nodes[1], segment, std::move(data), claim);
+  race->under_way.erase(pair);
+  race->news.notify();
+  if (!race->is_over) {
+    race->result = stored ? Result<Segment>(segment) : fail(stored);
+    race->is_over = stored.has_value();
+    if (stored) co_return;
+  }
+  rare_path<"host: an upload is abandoned">();
+  settle(segment.name);
+  drop({segment.name});
+  // The first node's refusal came with its figures.
+  if (failed_with(stored, Code::no_space)) credit_.note_refusal(*nodes[1], segment.bytes);
+}
+
+// A shard that is within its reservation finds no room if the pool has lost a node, or if another
+// shard has had to use its floor. It may then use the others' floors in turn. Garbage counts, so
+// that it is compacted first.
+bool Uploader::needs_last_resort(uint64_t bytes) const {
+  const uint64_t block = room_.block_bytes();
+  const uint64_t stored = segments_.bytes() + segments_.count() * block / 2;
+  const auto has_room = [&](const Link& link) {
+    return link->credit.room_bytes() >= round_up(bytes, block);
+  };
+  return stored + bytes <= credit_.guaranteed_bytes() &&
+         std::ranges::count_if(links_.writable(), has_room) < 2;
+}
+
+// Nodes that are late come last, and before them those without room. A segment needs two nodes, so
+// room beyond what all the others have could never be used. A node that comes near that is part of
+// every pair. Next come nodes with credit, then idle ones, and then a draw weighted by their unused
+// credit.
+std::vector<Link> Uploader::best_first(uint64_t bytes, Claim claim) {
+  const auto room_on = [claim](const Link& link) {
+    const pb::Credit& credit = link->credit;
+    return claim == Claim::last_resort ? credit.last_resort_room_bytes() : credit.room_bytes();
+  };
+  const uint64_t space = round_up(bytes, room_.block_bytes());
+  std::multimap<std::tuple<Duration, bool, bool, bool, uint32_t, double>, Link> ranked;
+  uint64_t all_room = 0;
+  for (const Link& link : links_.writable()) all_room += room_on(link);
+  for (const Link& link : links_.writable()) {
+    const uint64_t granted = link->credit.granted_bytes();
+    const uint64_t unused = granted - std::min(granted, link->credit.used_bytes());
+    const double draw =
+        static_cast<double>(loop_.random() % 1024) / static_cast<double>(unused + 1);
+    const bool roomiest = 5 * room_on(link) > 2 * all_room;
+    const Duration awaited = link->uploads > 0 ? loop_.now() - link->awaited_since : 0s;
+    const Duration late = std::max<Duration>(awaited - patience_.get(), 0s);
+    ranked.emplace(
+        std::tuple(late, room_on(link) < space, !roomiest, unused < bytes, link->uploads, draw),
+        link);
+  }
+  std::vector<Link> nodes;
+  for (const auto& [rank, link] : ranked) nodes.push_back(link);
+  return nodes;
+}
+
+Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes data,
+                             Claim claim) {
+  segment.bytes = data.size();
+  segment.holders = {primary->id(), partner->id()};
+  pb::Request request;
+  auto& put = *request.mutable_put_segment();
+  *put.mutable_name() = encode(segment.name);
+  put.set_checksum(checksum(data));
+  put.set_data(std::move(data));
+  put.set_partner(partner->member.id());
+  put.set_frees_space(claim == Claim::compaction);
+  put.set_last_resort(claim == Claim::last_resort);
+
+  credit_.note_upload(segment.bytes);
+  const Time start = loop_.now();
+  for (const Link& link : {primary, partner}) {
+    if (link->uploads++ == 0) link->awaited_since = start;
+  }
+  const Result<> stored =
+      outcome(co_await links_.call_pair(primary, partner, std::move(request), kWriteTimeout));
+  if (stored) patience_.note_answer(loop_.now() - start);
+  for (const Link& link : {primary, partner}) {
+    --link->uploads;
+    if (stored) link->awaited_since = loop_.now();
+  }
+  // Only the primary answers, so the partner's figure is an estimate until it next does.
+  if (pb::Credit& credit = partner->credit; stored) {
+    const uint64_t space = round_up(segment.bytes, room_.block_bytes());
+    credit.set_used_bytes(credit.used_bytes() + space);
+    const auto less_space = [space](uint64_t room) { return room - std::min(space, room); };
+    credit.set_room_bytes(less_space(credit.room_bytes()));
+    credit.set_last_resort_room_bytes(less_space(credit.last_resort_room_bytes()));
+  }
+  co_return stored;
+}
+
+Serial Uploader::horizon() const {
+  return unsettled_.empty() ? Serial{links_.epoch(), next_count_} : *unsettled_.begin();
+}
+
+// Repair may have put a copy anywhere. A node that misses this is swept when it returns.
+void Uploader::drop(const std::vector<Serial>& names) {
+  if (names.empty()) return;
+  pb::Request request;
+  for (const Serial name : names) *request.mutable_drop_segments()->add_names() = encode(name);
+  for (const Link& link : links_.all()) {
+    if (link->writes.responsive()) scope_.spawn(drop_on(link, request));
+  }
+}
+
+Task<> Uploader::drop_on(Link link, pb::Request request) {
+  co_await links_.call(link, &PoolLink::writes, std::move(request), 5s);
+}
+
+}  // namespace tierswap

@@ -1,0 +1,50 @@
+// Puts new segments on two pool nodes, and has the nodes drop those that are no longer wanted.
+//
+// An attempt that is late gets a rival on other nodes, but is not given up, and the first to end
+// well wins. So a dead node costs a moment, and the work of a slow one is not wasted.
+#pragma once
+
+#include "host/index/segment_table.h"
+#include "host/pool_client/credit_manager.h"
+#include "host/pool_client/pool_room.h"
+#include "io/adaptive_timeout.h"
+
+namespace tierswap {
+
+class Uploader {
+ public:
+  Uploader(Loop& loop, PoolLinks& links, CreditKeeper& credit, PoolRoom& room,
+           const SegmentTable& segments)
+      : loop_(loop), links_(links), credit_(credit), room_(room), segments_(segments) {}
+
+  // The segment is safe from collection until settle() is called with its name.
+  Task<Result<Segment>> upload(const std::vector<ByteView>& records, bool frees_space);
+  // The segment is in the index now, or never will be.
+  void settle(Serial name) { unsettled_.erase(name); }
+  // Every name below this one is settled.
+  Serial horizon() const;
+
+  void drop(const std::vector<Serial>& names);
+
+ private:
+  struct Race;
+  enum class Claim : uint8_t { own_room, compaction, last_resort };
+
+  Task<> attempt(std::shared_ptr<Race> race, Segment segment, Bytes data, bool frees_space);
+  bool needs_last_resort(uint64_t bytes) const;
+  std::vector<Link> best_first(uint64_t bytes, Claim claim);
+  Task<Result<>> put(Link primary, Link partner, Segment& segment, Bytes data, Claim claim);
+  Task<> drop_on(Link link, pb::Request request);
+
+  Loop& loop_;
+  PoolLinks& links_;
+  CreditKeeper& credit_;
+  PoolRoom& room_;
+  const SegmentTable& segments_;
+  uint64_t next_count_ = 0;
+  std::set<Serial> unsettled_;
+  Patience patience_{kLeastWritePatience, kWriteTimeout};
+  Scope scope_;
+};
+
+}  // namespace tierswap

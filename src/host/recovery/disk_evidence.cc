@@ -1,0 +1,75 @@
+#include "host/recovery/disk_evidence.h"
+
+#include "format/serial.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kRetryPause = 200ms;
+constexpr Duration kCallTimeout = 2s;
+
+}  // namespace
+
+DiskEvidence::Node::Node(Machine machine, const pb::PoolMember& member)
+    : peer(machine.loop, machine.network, node_name(PoolNodeId{member.id()}), member.address()) {}
+
+DiskEvidence::DiskEvidence(Machine machine, OwnerId owner,
+                           const pb::HostChange::Members& remembered)
+    : machine_(machine), owner_(owner), changed_(machine.loop) {
+  for (const pb::PoolMember& member : remembered.members()) note_member(member);
+  scope_.spawn(keep_asking_registry());
+}
+
+bool DiskEvidence::has_pool_majority() const {
+  const size_t answered =
+      std::ranges::count_if(nodes_, [](const auto& entry) { return entry.second.has_answered; });
+  return nodes_.empty() || 2 * answered > nodes_.size();
+}
+
+size_t DiskEvidence::unreachable_nodes() const {
+  return std::ranges::count_if(nodes_,
+                               [](const auto& entry) { return !entry.second.peer.responsive(); });
+}
+
+// The list of members is read again and again, since an operator may retire the nodes that are
+// down.
+Task<> DiskEvidence::keep_asking_registry() {
+  Registry registry(machine_.etcd);
+  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryPause))) {
+    const auto record = co_await registry.disk(disk_name(owner_));
+    if (!record) continue;
+    furthest_ = std::max(furthest_, mark_in(*record));
+    const auto members = co_await registry.pool_members();
+    if (!members) continue;
+    for (const pb::PoolMember& member : *members) note_member(member);
+    has_registry_ = true;
+    changed_.notify();
+  }
+}
+
+void DiskEvidence::note_member(const pb::PoolMember& member) {
+  if (member.state() == pb::PoolMember::LEFT) left_.insert(member.id());
+  const auto known = nodes_.find(member.id());
+  if (known != nodes_.end() &&
+      (left_.contains(member.id()) || known->second.peer.address() != member.address())) {
+    nodes_.erase(known);
+  }
+  if (left_.contains(member.id())) return;
+  const auto [entry, is_new] = nodes_.try_emplace(member.id(), machine_, member);
+  if (is_new) entry->second.scope.spawn(ask(entry->second));
+}
+
+Task<> DiskEvidence::ask(Node& node) {
+  pb::Request request;
+  request.set_owner(std::to_underlying(owner_));
+  request.mutable_record_progress();
+  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryPause))) {
+    const pb::Reply reply = co_await node.peer.call(request, kCallTimeout);
+    furthest_ = std::max(furthest_, decode(reply.progress().mark()));
+    node.has_answered = reply.has_progress() && !reply.progress().catching_up();
+    changed_.notify();
+    if (node.has_answered) co_return;
+  }
+}
+
+}  // namespace tierswap

@@ -1,0 +1,273 @@
+#include "host/recovery/recovery.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/rare_path.h"
+#include "base/size.h"
+#include "format/bitmap.h"
+#include "host/index/changes.h"
+#include "host/pool_client/refusal_log.h"
+#include "host/pool_client/summary.h"
+#include "host/store/backing.h"
+#include "io/gather.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kRetryPause = 200ms;
+constexpr Duration kCallTimeout = 2s;
+constexpr size_t kSummariesAtOnce = 16;
+
+uint64_t current_pages(const pb::Catalog::Segment& segment) {
+  uint64_t pages = 0;
+  for (const char byte : segment.current()) pages += std::popcount(static_cast<uint8_t>(byte));
+  return pages;
+}
+
+std::string size_of_pages(const auto& segments) {
+  uint64_t pages = 0;
+  for (const pb::Catalog::Segment& segment : segments) pages += current_pages(segment);
+  return format_size(pages * kPageSize);
+}
+
+std::string names_of(const std::vector<PoolNodeId>& nodes) {
+  std::vector<std::string> names;
+  for (const PoolNodeId node : nodes) names.push_back(node_name(node));
+  return fmt::format("{}", fmt::join(names, " and "));
+}
+
+// Catalogs move between nodes. One could be missed at both ends, but only if a node lost its disk
+// or paired anew while the answers were coming in.
+bool is_same_run(const std::pair<const PoolNodeId, pb::DiskRecord>& before,
+                 const std::pair<const PoolNodeId, pb::DiskRecord>& after) {
+  return before.first == after.first && before.second.issued() == after.second.issued() &&
+         before.second.term() == after.second.term();
+}
+
+}  // namespace
+
+Recovery::Recovery(Machine machine, PoolLinks& links, Index& index, Stage& stage, ShardStats& stats,
+                   StartWait& wait)
+    : loop_(machine.loop),
+      nvm_bytes_(machine.nvm.size()),
+      registry_(machine.etcd),
+      links_(links),
+      index_(index),
+      stage_(stage),
+      reader_(machine.loop, links, index.segments(), stats),
+      wait_(wait) {}
+
+Task<> Recovery::run() {
+  wait_.set("etcd, to list its VMs after losing its disk");
+  pb::HostChange change;
+  Footprint vms;
+  for (const pb::VmSpec& spec : co_await read_vms()) {
+    add_vm(change, spec, Place::lost());
+    vms += Footprint::of_vm(spec.size_bytes(), spec.quota_bytes());
+  }
+  if (const auto fits = check_recovery_fits(vms, nvm_bytes_); !fits) {
+    co_await loop_.halt(fits.error().message);
+  }
+
+  wait_.set("etcd and all pool nodes but one, to recover after losing its disk");
+  const pb::Catalog catalog = co_await find_catalog();
+  for (const auto& [node, known] :
+       std::map(catalog.incarnations().begin(), catalog.incarnations().end())) {
+    links_.note_incarnation(node, known);
+  }
+  for (const auto& listed : catalog.segments()) {
+    add_segment(change, index_.segments().reserve_handle(),
+                {decode(listed.name()), listed.bytes(), listed.slots()});
+  }
+  stage_.append(change);
+  co_await stage_.durable();
+
+  wait_.set("the pool, to list its pages after losing its disk");
+  co_await adopt_all({catalog.segments().begin(), catalog.segments().end()});
+  co_await account_for_unknown_vms();
+  co_await fit_quotas();
+}
+
+// Without a VM's record its pages cannot be served. If the VM was not removed, then etcd has been
+// restored from before it was added, and a later backup could still bring it back.
+Task<> Recovery::account_for_unknown_vms() {
+  for (; !unknown_pages_.empty(); co_await loop_.sleep(loop_.jitter(kRetryPause))) {
+    const auto removed = co_await registry_.tombstones(links_.owner());
+    if (!removed) continue;
+    std::erase_if(unknown_pages_,
+                  [&](const auto& entry) { return removed->contains(entry.first); });
+    if (unknown_pages_.empty() || wait_.take(pb::DISCARD_PAGES)) co_return;
+    uint64_t pages = 0;
+    for (const auto& [vm, count] : unknown_pages_) pages += count;
+    wait_.set(
+        fmt::format(
+            "an operator: it has lost its disk, and the pool holds pages of {} VMs that etcd "
+            "does not list. If etcd has a later backup, restore that and restart this daemon",
+            unknown_pages_.size()),
+        pb::DISCARD_PAGES,
+        fmt::format("The {} of pages of those VMs are deleted. All other pool pages come back.",
+                    format_size(pages * kPageSize)));
+  }
+}
+
+// The registry may hold a lower quota that never came into force, and that the VM has outgrown.
+Task<> Recovery::fit_quotas() {
+  pb::HostChange change;
+  for (const auto& [id, vm] : index_.vms()) {
+    if (vm.used_pages() * kPageSize <= vm.spec.quota_bytes()) continue;
+    pb::VmSpec& spec = *change.add_quotas_changed() = vm.spec;
+    spec.set_quota_bytes(vm.used_pages() * kPageSize);
+    spdlog::warn("VM {} gets a quota of {}, to hold its pages", spec.name(),
+                 format_size(spec.quota_bytes()));
+  }
+  stage_.append(change);
+  co_await stage_.durable();
+}
+
+Task<std::vector<pb::VmSpec>> Recovery::read_vms() {
+  for (;;) {
+    if (auto vms = co_await registry_.vms_of(links_.owner())) co_return std::move(*vms);
+    co_await loop_.sleep(loop_.jitter(kRetryPause));
+  }
+}
+
+Task<pb::Catalog> Recovery::find_catalog() {
+  for (;; co_await loop_.sleep(loop_.jitter(kRetryPause))) {
+    const auto nodes = co_await poll_nodes();
+    if (!nodes) continue;
+    CatalogProof proof = prove_catalog(*nodes);
+    if (proof.verdict == CatalogProof::Verdict::needs_more_answers) {
+      wait_.set(names_of(proof.obstacles) +
+                " to answer and catch up, to recover after losing its disk");
+    } else if (proof.verdict == CatalogProof::Verdict::newest) {
+      const auto refusals = co_await registry_.refusals(links_.owner());
+      if (!refusals) continue;
+      apply_refusals(*refusals, proof.highest);
+      co_return std::move(proof.highest);
+    } else {
+      rare_path<"recovery: the newest catalog may be gone">();
+      const auto has_segments = [](const NodeEvidence& it) {
+        return it.reply && it.reply->has_segments();
+      };
+      if (wait_.take(pb::DISCARD_PAGES) || std::ranges::none_of(*nodes, has_segments))
+        co_return pb::Catalog();
+      wait_.set(
+          fmt::format("an operator: it has lost its disk, and its newest list of pool pages may "
+                      "have been lost with the disks of {}",
+                      names_of(proof.obstacles)),
+          pb::DISCARD_PAGES,
+          fmt::format("All of its pages in the pool are deleted ({} by the newest list that "
+                      "survives), and read as errors until they are written again.",
+                      size_of_pages(proof.highest.segments())));
+    }
+  }
+}
+
+// The same question fences the nodes, which leaves an earlier epoch no two nodes to write to.
+Task<std::optional<std::vector<NodeEvidence>>> Recovery::poll_nodes() {
+  if (!co_await links_.refresh()) co_return std::nullopt;
+  const auto before = co_await registry_.pool_disks();
+  if (!before) co_return std::nullopt;
+  const std::vector<Link> asked = links_.all();
+  pb::Request request;
+  request.mutable_fence();
+  const std::vector<pb::Reply> replies = co_await ask_all(request);
+  // A node that joined meanwhile may have been handed a catalog by one that was leaving.
+  const auto after = co_await registry_.pool_disks();
+  if (!after || !std::ranges::equal(*before, *after, is_same_run) || !co_await links_.refresh() ||
+      links_.all() != asked) {
+    co_return std::nullopt;
+  }
+
+  // A registry that has gone back in time may lack members that other members remember.
+  std::map<uint32_t, NodeEvidence> by_id;
+  for (size_t i = 0; i < asked.size(); ++i) {
+    NodeEvidence& node = by_id[asked[i]->member.id()];
+    if (replies[i].has_fence()) node.reply = replies[i].fence();
+    for (const uint32_t peer : replies[i].fence().peers()) by_id.try_emplace(peer);
+  }
+  for (const pb::PoolMember& member : index_.members().members()) {
+    if (member.state() == pb::PoolMember::LEFT) by_id.erase(member.id());
+    if (member.retired()) by_id[member.id()].is_retired = true;
+  }
+  std::vector<NodeEvidence> nodes;
+  for (auto& [id, node] : by_id) {
+    node.id = PoolNodeId{id};
+    if (before->contains(node.id)) node.record = before->at(node.id);
+    nodes.push_back(std::move(node));
+  }
+  co_return nodes;
+}
+
+Task<std::vector<pb::Reply>> Recovery::ask_all(pb::Request request) {
+  std::vector<Task<pb::Reply>> calls;
+  for (const Link& link : links_.all()) {
+    calls.push_back(links_.call(link, &PoolLink::writes, request, kCallTimeout));
+  }
+  return gather(std::move(calls));
+}
+
+Task<> Recovery::adopt_all(Listed segments) {
+  std::erase_if(segments, [](const auto& listed) { return current_pages(listed) == 0; });
+  for (;; co_await loop_.sleep(loop_.jitter(kRetryPause))) {
+    Listed unread;
+    for (size_t first = 0; first < segments.size(); first += kSummariesAtOnce) {
+      std::vector<Task<bool>> batch;
+      for (size_t i = first; i < std::min(first + kSummariesAtOnce, segments.size()); ++i) {
+        batch.push_back(adopt(segments[i]));
+      }
+      const std::vector<bool> adopted = co_await gather(std::move(batch));
+      for (size_t i = 0; i < adopted.size(); ++i) {
+        if (!adopted[i]) unread.push_back(segments[first + i]);
+      }
+      co_await stage_.durable();
+    }
+    segments = std::move(unread);
+    if (!segments.empty()) co_await forget_absent(segments);
+    if (segments.empty() || wait_.take(pb::DISCARD_PAGES)) co_return;
+
+    wait_.set(
+        fmt::format("the pool to read {} damaged segments, after losing its disk", segments.size()),
+        pb::DISCARD_PAGES,
+        fmt::format("The {} of pages in those segments are deleted, and read as errors until "
+                    "they are written again. All other pool pages come back.",
+                    size_of_pages(segments)));
+  }
+}
+
+Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
+  const SegmentHandle handle = index_.segments().by_name().at(decode(listed.name()));
+  const auto owners = co_await read_summary(reader_, handle, index_.segments().at(handle), kNever);
+  if (!owners) co_return false;
+  for (const auto& [ref, entry] : *owners) {
+    VmState* vm = index_.find(ref.vm);
+    if (!test_bit(listed.current(), entry.place.slot())) continue;
+    if (!vm) {
+      ++unknown_pages_[ref.vm];
+      continue;
+    }
+    // The refusal log may have added a second slot with the same contents.
+    const bool is_placed = vm->table.is_busy(ref.page) || vm->table.get(ref.page).place.is_stored();
+    if (!is_placed) stage_.place(*vm, ref.page, entry);
+  }
+  co_return true;
+}
+
+// Removes the segments of which no node has any copy, so that there is nothing to wait for.
+Task<> Recovery::forget_absent(Listed& segments) {
+  pb::Request request;
+  request.mutable_list_segments();
+  std::set<Serial> held;
+  for (const pb::Reply& reply : co_await ask_all(request)) {
+    if (!outcome(reply)) co_return;
+    for (const auto& name : reply.segments().names()) held.insert(decode(name));
+  }
+  if (std::erase_if(segments, [&](const auto& listed) {
+        return !held.contains(decode(listed.name()));
+      }) > 0) {
+    rare_path<"recovery: a listed segment is gone">();
+  }
+}
+
+}  // namespace tierswap

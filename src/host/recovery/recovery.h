@@ -1,0 +1,46 @@
+// Rebuilds the index of a shard that has lost its disk: its VMs from the registry, and their pages
+// from the pool's newest catalog. Every other page of theirs is lost.
+//
+// What a recovery does not adopt is deleted afterwards. So while the pool holds pages that it
+// cannot prove current or cannot list, it waits, until an operator tells it to discard them.
+#pragma once
+
+#include "host/pool_client/pool_reader.h"
+#include "host/recovery/catalog_proof.h"
+#include "host/recovery/start_wait.h"
+
+namespace tierswap {
+
+class Recovery {
+ public:
+  Recovery(Machine machine, PoolLinks& links, Index& index, Stage& stage, ShardStats& stats,
+           StartWait& wait);
+
+  // The index must be empty. What is adopted may be served only after it has been published.
+  Task<> run();
+
+ private:
+  using Listed = std::vector<pb::Catalog::Segment>;
+
+  Task<std::vector<pb::VmSpec>> read_vms();
+  Task<pb::Catalog> find_catalog();
+  Task<std::optional<std::vector<NodeEvidence>>> poll_nodes();
+  Task<std::vector<pb::Reply>> ask_all(pb::Request request);
+  Task<> adopt_all(Listed segments);
+  Task<bool> adopt(const pb::Catalog::Segment& listed);
+  Task<> forget_absent(Listed& segments);
+  Task<> account_for_unknown_vms();
+  Task<> fit_quotas();
+
+  Loop& loop_;
+  uint64_t nvm_bytes_;
+  Registry registry_;
+  PoolLinks& links_;
+  Index& index_;
+  Stage& stage_;
+  PoolReader reader_;
+  StartWait& wait_;
+  std::map<VmId, uint64_t> unknown_pages_;  // Current ones, of VMs that the registry does not list.
+};
+
+}  // namespace tierswap

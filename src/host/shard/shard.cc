@@ -1,0 +1,294 @@
+#include "host/shard/shard.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/rare_path.h"
+#include "format/serial.h"
+#include "host/mover/cleaner.h"
+#include "host/mover/compactor.h"
+#include "host/recovery/disk_evidence.h"
+#include "host/recovery/recovery.h"
+#include "host/shard/admission.h"
+#include "host/shard/reporter.h"
+#include "host/shard/secret_check.h"
+#include "host/store/backing.h"
+#include "registry/disk_check.h"
+#include "registry/retirement_watch.h"
+
+namespace tierswap {
+namespace {
+
+// How long a restart waits for etcd and the pool, when the witness has vouched for the disk.
+constexpr Duration kSecondOpinionTime = 300ms;
+constexpr Duration kLookEvery = 50ms;
+
+constexpr auto kCostOfTrust =
+    "If this disk was restored from a copy, or a daemon still runs on another copy of it, guests "
+    "will read stale pages without any error. Otherwise nothing is lost.";
+
+Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes) {
+  return {.label = fmt::format("{} of cluster {}", disk_name(options.owner), options.cluster),
+          .extent_bytes = host_extent_bytes(nvm_bytes),
+          .most_spare_bytes = host_spare_log_bytes(nvm_bytes)};
+}
+
+}  // namespace
+
+// In order of construction. The optional parts start work of their own, so each waits its turn.
+struct Shard::Parts {
+  Machine machine;
+  ShardOptions options;
+  Callbacks callbacks;
+  StartWait wait{machine.loop};
+  ShardStats stats;
+  Backlog backlog{options.least_backlog};
+  std::unique_ptr<Policy> policy = make_policy(options.policy);
+  Index index{machine.loop, options.secret, *policy};
+  Journal journal{machine, index, journal_options(options, machine.nvm.size())};
+  DiskCheck disk_check{machine, journal, disk_name(options.owner)};
+  Reporter reporter{machine, stats, journal};
+  Stage stage{journal, index};
+  SecretCheck secret_check{machine, options, index, stage};
+  DramTier dram{machine.loop, options.dram_bytes};
+  LocalLog local{machine, journal, index, stage};
+  std::optional<PoolLinks> links;
+  std::optional<ProgressRecorder> progress;
+  std::optional<PoolClient> pool;
+  std::optional<Promoter> promoter;
+  std::optional<Cleaner> cleaner;
+  std::optional<Compactor> compactor;
+  std::optional<Admission> admission;
+  bool is_stepping_down = false;
+  Scope scope;
+
+  Tiers tiers() { return {machine.loop, index, stage, dram, local, *pool, stats, backlog}; }
+  auto not_serving() const {
+    return fail(Code::unreachable, "the host waits for " + wait.status().waiting_for());
+  }
+
+  Task<> gather_evidence();
+  Task<Epoch> begin_epoch();
+  Task<DiskVerdict> examine_disk();
+  void connect_to_pool(Epoch epoch);
+  Task<> join_pool();
+  Task<bool> unless_trusted(std::string what, Task<> work);
+  void serve();
+  Task<> step_down(Epoch outranked_by);
+  Future<> record_standing(pb::HostChange::Standing standing);
+};
+
+// Returns once the disk is known to be current, or known to be old and a recovery is possible. A
+// new epoch makes every other copy of the disk an old one, so none begins before that.
+Task<> Shard::Parts::gather_evidence() {
+  DiskEvidence evidence(machine, options.owner, index.members());
+  const std::optional<DiskMark> witnessed = machine.witness.read();
+  const Time began = machine.loop.now();
+  for (bool has_warned = false;; co_await evidence.changed().wait_for(kLookEvery)) {
+    const bool is_late = machine.loop.now() >= began + kSecondOpinionTime;
+    co_await journal.note_synced(evidence.furthest());
+    const DiskMark disk = journal.mark();
+    if (index.standing().recovering() ||
+        disk < std::max(evidence.furthest(), witnessed.value_or(disk))) {
+      if (!std::exchange(has_warned, true)) {
+        spdlog::warn("this disk is old or empty; if it is the wrong one, stop this daemon now");
+      }
+      wait.set("etcd and all pool nodes but one, to recover after losing its disk");
+      if (evidence.has_registry() && evidence.unreachable_nodes() <= 1) break;
+    } else if (evidence.has_registry() && evidence.has_pool_majority()) {
+      break;
+    } else if (witnessed) {
+      wait.set("etcd and the pool, to confirm that its disk is current");
+      if (is_late) break;
+    } else {
+      wait.set(
+          fmt::format("{}, to confirm that its disk is current",
+                      evidence.has_registry()        ? "a majority of the pool nodes"
+                      : evidence.has_pool_majority() ? "etcd"
+                                                     : "etcd and a majority of the pool nodes"),
+          pb::TRUST_DISK, kCostOfTrust);
+      if (wait.is_applied(pb::TRUST_DISK)) break;
+    }
+  }
+  disk_check.add_evidence(evidence.furthest());
+}
+
+// The operator's word takes the place of the witness's.
+Task<DiskVerdict> Shard::Parts::examine_disk() {
+  wait.set("etcd, to confirm that its disk is current");
+  if (wait.is_applied(pb::TRUST_DISK)) machine.witness.write(journal.mark());
+  return disk_check.examine(index.standing().outranked_by());
+}
+
+Task<Epoch> Shard::Parts::begin_epoch() {
+  const DiskVerdict verdict = co_await examine_disk();
+  const bool recovering = verdict.lost_data || index.standing().recovering();
+  if (recovering) spdlog::warn("this disk is old or empty; recovering what the pool holds");
+
+  // A registry that has gone back in time issues an incarnation twice. The pool would take two runs
+  // of one epoch for the same, so each incarnation counts its boots from a random point.
+  const DiskMark former = journal.mark();
+  const bool is_new = former.incarnation != verdict.incarnation;
+  const uint32_t last_boot = is_new ? machine.loop.random() % INT32_MAX : index.standing().boot();
+  pb::HostChange change;
+  change.set_forget_pages(recovering);
+  pb::HostChange::Standing& standing = *change.mutable_standing();
+  standing.set_boot(last_boot + 1);
+  standing.set_recovering(recovering);
+  if (!recovering && index.standing().has_unfenced_since()) {
+    *standing.mutable_unfenced_since() = index.standing().unfenced_since();
+  } else if (!recovering && is_new && former.incarnation != 0) {
+    *standing.mutable_unfenced_since() = encode(former);
+  }
+  stage.append(change);
+  journal.set_incarnation(verdict.incarnation);
+  co_await stage.durable();
+
+  // A pool node that loses a fence takes it back from this mark.
+  if (!standing.has_unfenced_since()) {
+    co_await disk_check.confirm(recovering);
+  } else if (!co_await unless_trusted("etcd, to record its reboot", disk_check.confirm(true))) {
+    disk_check.publish_in_background();
+  }
+  co_return make_epoch(verdict.incarnation, index.standing().boot());
+}
+
+void Shard::Parts::connect_to_pool(Epoch epoch) {
+  links.emplace(machine, index, stage, options.owner, epoch,
+                [this](Epoch higher) { scope.spawn(step_down(higher)); });
+  // Until the pool is fenced, this run's own commits must not hide that another has got further.
+  const auto mark = [this] {
+    return index.standing().has_unfenced_since() ? decode(index.standing().unfenced_since())
+                                                 : journal.mark();
+  };
+  const auto on_outrun = [this](DiskMark later) {
+    scope.spawn(step_down(make_epoch(later.incarnation, 0)));
+  };
+  progress.emplace(
+      machine.loop, *links,
+      ProgressRecorder::Disk{mark, [this] { return disk_check.published(); }, on_outrun});
+}
+
+Task<> Shard::Parts::join_pool() {
+  const bool recovering = index.standing().recovering();
+  const bool rebooted = index.standing().has_unfenced_since();
+  if (recovering) {
+    co_await Recovery(machine, *links, index, stage, stats, wait).run();
+  } else if (rebooted) {
+    co_await unless_trusted("etcd and a majority of the pool nodes, to fence its earlier runs",
+                            progress->fence_majority());
+  }
+  pool.emplace(machine.loop, *links, *progress, index, stage, stats, journal.extent_bytes(),
+               pool_backing(total_footprint(index), machine.nvm.size(), options.overbook),
+               options.overbook > 1);
+  if (!recovering && !rebooted) co_return;
+
+  // Otherwise a later recovery could go by a catalog that this one did not see, or that an earlier
+  // run has put on nodes which are not fenced.
+  const std::string what = "two pool nodes, to record what it has in the pool";
+  if (links->all().size() >= 2 && recovering) {
+    wait.set(what);
+    co_await pool->catalog.await_first();
+  } else if (links->all().size() >= 2) {
+    co_await unless_trusted(what, pool->catalog.await_first());
+  }
+  // An answer that came meanwhile may have shown the disk to be old, and that must stay on record.
+  if (!is_stepping_down) co_await record_standing({});
+}
+
+Task<bool> Shard::Parts::unless_trusted(std::string what, Task<> work) {
+  wait.set(std::move(what), pb::TRUST_DISK, kCostOfTrust);
+  return wait.unless_applied(pb::TRUST_DISK, std::move(work));
+}
+
+void Shard::Parts::serve() {
+  promoter.emplace(tiers(), options.promotion_bytes_per_second);
+  cleaner.emplace(tiers(), *promoter);
+  compactor.emplace(tiers());
+  admission.emplace(machine, tiers(), options, journal.mark().incarnation, *policy, *promoter,
+                    callbacks);
+}
+
+// The pool has seen a later run of this shard, so this disk is not the current one.
+Task<> Shard::Parts::step_down(Epoch outranked_by) {
+  rare_path<"host: fenced by the pool">();
+  if (std::exchange(is_stepping_down, true)) co_return;
+  pb::HostChange::Standing standing;
+  standing.set_recovering(true);
+  standing.set_outranked_by(incarnation_of(outranked_by));
+  co_await record_standing(standing);
+  machine.witness.erase();
+  co_await machine.loop.halt("another daemon has taken over this host's VMs");
+}
+
+// Within the present boot.
+Future<> Shard::Parts::record_standing(pb::HostChange::Standing standing) {
+  pb::HostChange change;
+  standing.set_boot(index.standing().boot());
+  *change.mutable_standing() = standing;
+  stage.append(change);
+  return stage.durable();
+}
+
+Shard::Shard(Machine machine, ShardOptions options, Callbacks callbacks) {
+  ensure(make_policy(options.policy) != nullptr, "the policy's name has been checked");
+  parts_.reset(new Parts{machine, std::move(options), std::move(callbacks)});
+  parts_->wait.set("its journal to be read");
+  parts_->index.on_version_gone = [this](Version version) { parts_->dram.erase(version); };
+}
+
+Shard::~Shard() = default;
+
+Task<Result<>> Shard::start() {
+  RetirementWatch retirement(parts_->machine, host_name(host_of(parts_->options.owner)));
+  co_await retirement.first_check();
+  if (const auto opened = co_await parts_->journal.open(); !opened) co_return opened;
+  if (const auto right = co_await parts_->secret_check.run(parts_->wait); !right) {
+    co_return right;
+  }
+  co_await parts_->gather_evidence();
+  parts_->local.claim_extents();
+  parts_->journal.start();
+  parts_->connect_to_pool(co_await parts_->begin_epoch());
+  co_await parts_->join_pool();
+  if (parts_->is_stepping_down) co_await Promise().future();  // The process is about to halt.
+  parts_->serve();
+  co_return {};
+}
+
+Task<Result<>> Shard::add_vm(pb::VmSpec spec) {
+  if (!parts_->admission) co_return parts_->not_serving();
+  co_return co_await parts_->admission->add(std::move(spec));
+}
+
+Task<Result<>> Shard::remove_vm(std::string name) {
+  if (!parts_->admission) co_return parts_->not_serving();
+  co_return co_await parts_->admission->remove(std::move(name));
+}
+
+Task<Result<>> Shard::set_quota(std::string name, uint64_t quota_bytes) {
+  if (!parts_->admission) co_return parts_->not_serving();
+  co_return co_await parts_->admission->set_quota(std::move(name), quota_bytes);
+}
+
+Place Shard::place_of(VmId vm, PageNo page) const {
+  return parts_->index.vms().at(vm).table.get(page).place;
+}
+
+pb::PageMap Shard::map_of(const std::string& vm,
+                          const std::function<bool(PageNo)>& in_guest) const {
+  return parts_->admission->vms().at(vm).map(in_guest);
+}
+
+pb::ShardStatus Shard::status() const {
+  Parts& parts = *parts_;
+  if (parts.admission) return parts.reporter.status(parts.tiers(), *parts.links, *parts.admission);
+  return parts.wait.status();
+}
+
+Result<> Shard::override_start(pb::Remedy remedy) {
+  if (parts_->admission) return fail(Code::conflict, "that does not apply: the host is serving");
+  return parts_->wait.apply(remedy);
+}
+
+}  // namespace tierswap

@@ -1,0 +1,50 @@
+// One thread's share of a host: some of its VMs, with their own DRAM, NVM file and place in the
+// pool. Shards share nothing. This class only puts the parts together and starts them in order.
+#pragma once
+
+#include <functional>
+
+#include "format/status.pb.h"
+#include "host/index/page_location.h"
+#include "host/shard/shard_options.h"
+#include "host/swap/swap_space.h"
+#include "io/machine.h"
+
+namespace tierswap {
+
+class Shard {
+ public:
+  // How front ends learn of VMs. After `on_close` returns, nothing may use the space, and no task
+  // of it may be left.
+  struct Callbacks {
+    std::function<void(SwapSpace&)> on_open;
+    std::function<void(SwapSpace&)> on_close;
+  };
+
+  Shard(Machine machine, ShardOptions options, Callbacks callbacks);
+  ~Shard();
+
+  // Recovers, from the pool if the disk is old or empty, opens each VM, and returns when serving.
+  // Fails only on what an operator must mend.
+  Task<Result<>> start();
+
+  // An operator's way to end a wait in start(). status() says which remedy applies, and its cost.
+  Result<> override_start(pb::Remedy remedy);
+
+  // `spec` gives the name, size and quota.
+  Task<Result<>> add_vm(pb::VmSpec spec);
+  Task<Result<>> remove_vm(std::string name);
+  // Refuses a quota below what the VM has stored.
+  Task<Result<>> set_quota(std::string name, uint64_t quota_bytes);
+
+  pb::ShardStatus status() const;
+  // Of an open VM. `in_guest` says which pages a memory guest holds.
+  pb::PageMap map_of(const std::string& vm, const std::function<bool(PageNo)>& in_guest) const;
+  Place place_of(VmId vm, PageNo page) const;  // Of an open VM, for checks from outside.
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tierswap

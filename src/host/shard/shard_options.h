@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "host/placement/policy.h"
+#include "host/swap/backlog.h"
+
+namespace tierswap {
+
+struct ShardOptions {
+  std::string cluster;  // The cluster's name, which marks its disks.
+  OwnerId owner{};
+  Bytes secret;  // The host's; each VM's key is derived from it. It must outlive the disk.
+  uint64_t dram_bytes = 0;
+  uint64_t index_memory = 0;  // The most that VMs may be charged. Zero: a default; see backing.h.
+  std::string policy = kDefaultPolicy;
+  double overbook = 1;  // Quotas may add up to this many times the space that backs them.
+  uint64_t promotion_bytes_per_second = 4 * kMiB;
+  uint32_t least_backlog = Backlog::kLeastLimit;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,72 @@
+// A VM's swap space: reads and writes, with the heat, the DRAM fills and the counting that go with
+// them. It must be destroyed before its state leaves the index.
+#pragma once
+
+#include "host/mover/promoter.h"
+#include "host/store/page_reader.h"
+#include "host/swap/swap_space.h"
+#include "io/windowed_counter.h"
+
+namespace tierswap {
+
+class Vm final : public SwapSpace {
+ public:
+  Vm(Tiers tiers, VmState& state, Policy& policy, Promoter& promoter);
+
+  const pb::VmSpec& spec() const override { return state_.spec; }
+  Policy& policy() override { return policy_; }
+  uint64_t used_pages() const override { return state_.used_pages(); }
+
+  Task<Result<SwappedIn>> swap_in(PageNo page, Need need) override;
+  Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override;
+  Task<Result<>> free(PageRange pages, Time deadline) override;
+  void prefetch(PageNo page) override;
+
+  bool is_stored(PageNo page) const override { return place_of(page).is_stored(); }
+  bool is_zero(PageNo page) const override;
+  bool is_cut_off(PageNo page) const override;
+  bool is_readable(PageNo page) const override;
+  Backlog& backlog() override { return tiers_.backlog; }
+  bool is_short_of_room() const override { return tiers_.local.writers_wait(); }
+
+  void record_as_memory() override;
+  void lend(PageNo page, Need need) override;
+  void reclaim(PageNo page) override { state_.table.set_lent(page, false); }
+  bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
+
+  void count_swap_out(Duration since_chosen) override {
+    tiers_.stats.swap_out.record(since_chosen);
+  }
+  void count_wait(Duration guest_waited) override { waited_ += guest_waited; }
+
+  pb::VmStatus status() const;
+  pb::PageMap map(const std::function<bool(PageNo)>& in_guest) const;
+
+ private:
+  Place place_of(PageNo page) const { return state_.table.get(page).place; }
+  bool needs_pool(PageNo page) const;
+  Task<Result<FetchedPage>> fetch(PageNo page, Need need);
+  void note_read(PageNo page, const FetchedPage& read);
+  void note_swap_out(PageNo page, const PackedPage& contents);
+  void consider_promoting(PageNo page, const PackedPage& contents);
+  Task<> fetch_into_dram(PageNo page);
+  Task<> drop_spare_copy(PageNo page);
+  Result<> count_if_refused(Result<> result);
+
+  Tiers tiers_;
+  VmState& state_;
+  Policy& policy_;
+  Promoter& promoter_;
+  uint64_t last_version_;
+  uint32_t pool_reads_ = 0;
+  Signal pool_read_ended_{tiers_.loop};
+  uint64_t swap_ins_ = 0;
+  uint64_t swap_outs_ = 0;
+  Duration waited_{};
+  Growth recent_wait_ns_{tiers_.loop, kStallWindow, [this] { return waited_.count(); }};
+  Scope prefetches_;
+  Scope drops_;
+  Scope promotions_;
+};
+
+}  // namespace tierswap

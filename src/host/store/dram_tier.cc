@@ -1,0 +1,67 @@
+#include "host/store/dram_tier.h"
+
+namespace tierswap {
+namespace {
+
+constexpr int kSampleSize = 8;
+constexpr uint64_t kMapBytes = 48;
+
+}  // namespace
+
+std::optional<ByteView> DramTier::find(Version version) const {
+  const auto found = positions_.find(version);
+  if (found == positions_.end()) return {};
+  return ByteView(items_[found->second].packed);
+}
+
+void DramTier::offer(VmState& vm, PageNo page, const PackedPage& contents) {
+  const Version version = vm.table.get(page).version;
+  if (version == Version::none || positions_.contains(version)) return;
+  const Time now = loop_.now();
+  while (used_bytes_ + cost(contents.bytes.size()) > capacity_bytes_) {
+    if (items_.empty()) return;
+    const auto [victim, warmth] = coldest_of_a_sample(now);
+    if (warmth > vm.warmth(page, now)) return;
+    erase(victim);
+  }
+  used_bytes_ += cost(contents.bytes.size());
+  ++vm.dram_pages;
+  positions_[version] = items_.size();
+  items_.push_back(
+      {version, &vm, &vm.table.heat(page), {contents.bytes.begin(), contents.bytes.end()}});
+}
+
+void DramTier::erase(Version version) {
+  const auto found = positions_.find(version);
+  if (found == positions_.end()) return;
+  Item& item = items_[found->second];
+  used_bytes_ -= cost(item.packed.size());
+  --item.vm->dram_pages;
+  positions_.at(items_.back().version) = found->second;
+  std::swap(item, items_.back());
+  items_.pop_back();
+  positions_.erase(found);
+}
+
+// The allocator rounds odd sizes up, by a sixteenth on average.
+uint64_t DramTier::cost(uint64_t packed_bytes) {
+  const uint64_t rounding = packed_bytes == kPageSize ? 0 : packed_bytes / 16;
+  return packed_bytes + rounding + sizeof(Item) + kMapBytes;
+}
+
+std::pair<Version, float> DramTier::coldest_of_a_sample(Time now) {
+  // In passes, so that the misses in the processor's cache overlap.
+  std::array<const Item*, kSampleSize> sample;
+  for (const Item*& item : sample) item = &items_[random_() % items_.size()];
+  for (const Item* item : sample) __builtin_prefetch(item->heat);
+  std::pair<Version, float> coldest{Version::none, 0};
+  for (const Item* item : sample) {
+    const float warmth =
+        item->vm->ranking->warmth(*item->heat, record_bytes(item->packed.size()), now);
+    if (coldest.first == Version::none || warmth < coldest.second)
+      coldest = {item->version, warmth};
+  }
+  return coldest;
+}
+
+}  // namespace tierswap

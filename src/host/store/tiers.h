@@ -1,0 +1,22 @@
+// What the parts that read, write and move pages all work on. The shard owns it all.
+#pragma once
+
+#include "host/pool_client/pool_client.h"
+#include "host/store/dram_tier.h"
+#include "host/store/local_log.h"
+#include "host/swap/backlog.h"
+
+namespace tierswap {
+
+struct Tiers {
+  Loop& loop;
+  Index& index;
+  Stage& stage;
+  DramTier& dram;
+  LocalLog& local;
+  PoolClient& pool;
+  ShardStats& stats;
+  Backlog& backlog;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,42 @@
+// Keeps a VM from being a swap disk and a guest's memory at once, since each would change the
+// other's pages. The VM's two front ends share it, on its shard's loop.
+//
+// A VM starts as a disk. A memory guest may take it while it has no client and no page, and from
+// then on it is memory for good, which its spec records. That record is staged before any of the
+// guest's pages, so none is durable without it. The pages' versions carry it into the pool.
+#pragma once
+
+#include "host/swap/disk_clients.h"
+#include "host/swap/swap_space.h"
+
+namespace tierswap {
+
+class Tenancy {
+ public:
+  explicit Tenancy(SwapSpace& space) : space_(space) {}
+
+  bool is_memory() const { return taken_ || space_.spec().is_memory(); }
+
+  DiskClients& disk_clients() { return disk_clients_; }
+
+  // Whether a memory guest may attach.
+  Result<> check_not_a_disk() const {
+    const bool has_client = disk_clients_.describe_one().has_value();
+    if (is_memory() || (!has_client && space_.used_pages() == 0)) return {};
+    const char* evidence = has_client ? "has a client" : "holds pages";
+    return fail(Code::conflict, "VM " + space_.spec().name() + " is a swap disk, and " + evidence +
+                                    "; add another VM, or remove this one and add it again");
+  }
+
+  void take_as_memory() {
+    if (!is_memory()) space_.record_as_memory();
+    taken_ = true;
+  }
+
+ private:
+  SwapSpace& space_;
+  DiskClients disk_clients_;
+  bool taken_ = false;  // The spec follows a commit later.
+};
+
+}  // namespace tierswap

@@ -1,0 +1,121 @@
+#include "io/linux/rollback_marker_file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <atomic>
+#include <fstream>
+#include <random>
+
+#include "io/linux/fd.h"
+
+namespace tierswap {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kSharedMemory = "/dev/shm";
+constexpr std::string_view kPrefix = "tierswap-witness-";
+// A younger note may belong to a process that has yet to write its file.
+constexpr std::chrono::hours kLeastAgeToRemove{1};
+
+// A mark is written to the spare slot, and then one store makes that slot current.
+struct Note {
+  enum Slot : uint32_t { none, first, second };
+
+  std::atomic<Slot> current;
+  std::array<DiskMark, 2> marks;
+  std::array<char, 4000> named_in;  // The path of the file, or nothing if that is too long.
+};
+
+class WitnessFile final : public Witness {
+ public:
+  explicit WitnessFile(Note& note) : note_(note) {}
+  ~WitnessFile() override { ::munmap(&note_, sizeof note_); }
+
+  std::optional<DiskMark> read() const override {
+    const Note::Slot slot = note_.current;
+    if (slot != Note::first && slot != Note::second) return std::nullopt;
+    return note_.marks[slot - Note::first];
+  }
+
+  void write(DiskMark mark) override {
+    const Note::Slot spare = note_.current == Note::first ? Note::second : Note::first;
+    note_.marks[spare - Note::first] = mark;
+    note_.current = spare;
+  }
+
+  void erase() override { note_.current = Note::none; }
+
+ private:
+  Note& note_;
+};
+
+std::string name_in(const fs::path& file) {
+  std::string name;
+  std::ifstream(file) >> name;
+  return name.starts_with(kPrefix) && !name.contains('/') ? name : "";
+}
+
+// Anybody may create a name in shared memory, so only this user's note counts.
+Fd open_note(const std::string& name) {
+  Fd note(::shm_open(name.c_str(), O_RDWR, 0));
+  struct stat about{};
+  const bool is_own = note && ::fstat(note.get(), &about) == 0 && about.st_uid == ::geteuid() &&
+                      about.st_size == sizeof(Note);
+  return is_own ? std::move(note) : Fd();
+}
+
+// Clusters that come and go would otherwise leave their notes behind until the next reboot.
+void remove_unused_notes() {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(kSharedMemory, ignored)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(kPrefix)) continue;
+    if (entry.last_write_time(ignored) > fs::file_time_type::clock::now() - kLeastAgeToRemove)
+      continue;
+    decltype(Note::named_in) file{};
+    const Fd note = open_note(name);
+    if (!note || ::pread(note.get(), file.data(), file.size() - 1, offsetof(Note, named_in)) <= 0)
+      continue;
+    if (file[0] != '\0' && name_in(file.data()) != name) ::shm_unlink(name.c_str());
+  }
+}
+
+Result<Fd> create_note(const fs::path& file) {
+  remove_unused_notes();
+  std::random_device random;
+  const std::string name =
+      fmt::format("{}{:08x}{:08x}{:08x}", kPrefix, random(), random(), random());
+  Fd note(::shm_open(name.c_str(), O_RDWR | O_CREAT | O_EXCL, 0600));
+  if (!note) return fail_errno(fmt::format("cannot create a file in {}", kSharedMemory));
+  // Allocated now, or a lack of room would be a SIGBUS at the first commit.
+  if (const int error = ::posix_fallocate(note.get(), 0, sizeof(Note))) {
+    return fail_errno(fmt::format("cannot write to {}", kSharedMemory), error);
+  }
+  std::error_code left_to_write;
+  fs::create_directories(file.parent_path(), left_to_write);
+  if (!(std::ofstream(file) << name << std::endl))
+    return fail_errno("cannot write " + file.native());
+  const std::string path = fs::absolute(file, left_to_write);
+  if (path.size() < sizeof(Note::named_in)) {
+    std::ignore = ::pwrite(note.get(), path.data(), path.size(), offsetof(Note, named_in));
+  }
+  return note;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Witness>> open_witness_file(const fs::path& path) {
+  Fd existing = open_note(name_in(path));
+  const Result<Fd> shared = existing ? Result<Fd>(std::move(existing)) : create_note(path);
+  if (!shared) return fail(shared);
+  void* note = ::mmap(nullptr, sizeof(Note), PROT_READ | PROT_WRITE, MAP_SHARED, shared->get(), 0);
+  if (note == MAP_FAILED) return fail_errno("cannot map the note that " + path.native() + " names");
+  return std::make_unique<WitnessFile>(*static_cast<Note*>(note));
+}
+
+}  // namespace tierswap

@@ -1,0 +1,46 @@
+#include "io/linux/rollback_marker_file.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "io/linux/scratch_folder.h"
+
+namespace tierswap {
+namespace {
+
+struct WitnessFileTest : testing::Test {
+  std::unique_ptr<Witness> open() { return open_witness_file(folder / "run/witness").value(); }
+
+  ScratchFolder folder;
+};
+
+TEST_F(WitnessFileTest, RemembersTheLastMarkUntilErased) {
+  EXPECT_FALSE(open()->read());
+  for (uint64_t commits = 1; commits < 4; ++commits) {
+    open()->write({7, commits});
+    EXPECT_EQ(open()->read(), (DiskMark{7, commits}));
+  }
+  open()->erase();
+  EXPECT_FALSE(open()->read());
+}
+
+TEST_F(WitnessFileTest, ForgetsAMarkOfAnotherBoot) {
+  open()->write({7, 1});
+  std::string name;
+  std::ifstream(folder / "run/witness") >> name;
+  ASSERT_TRUE(std::filesystem::remove("/dev/shm/" + name));
+  EXPECT_FALSE(open()->read());
+}
+
+TEST_F(WitnessFileTest, ARestoredFolderDoesNotTakeTheMarkBack) {
+  open()->write({7, 1});
+  std::filesystem::copy(folder / "run", folder / "backup");
+  open()->write({7, 2});
+  std::filesystem::remove_all(folder / "run");
+  std::filesystem::copy(folder / "backup", folder / "run");
+  EXPECT_EQ(open()->read(), (DiskMark{7, 2}));
+}
+
+}  // namespace
+}  // namespace tierswap

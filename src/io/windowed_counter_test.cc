@@ -1,0 +1,25 @@
+#include "io/windowed_counter.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/world.h"
+
+namespace tierswap {
+namespace {
+
+TEST(Growth, CountsAnEventForAWindowAndThenForgetsIt) {
+  sim::World world;
+  uint64_t events = 0;
+  const Growth growth(world.loop, 100s, [&] { return events; });
+  for (const Duration quiet : {0s, 7s, 1234s}) {
+    world.run_for(quiet);
+    events += 3;
+    world.run_for(99s);
+    EXPECT_EQ(growth.lately(), 3);
+    world.run_for(12s);
+    EXPECT_EQ(growth.lately(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,30 @@
+// The highest epoch seen from each owner. A higher one takes force at once, and is in the journal
+// ahead of anything done under it.
+#pragma once
+
+#include "pool/store/changes.h"
+
+namespace tierswap {
+
+class Fences {
+ public:
+  Fences(Journal& journal, const PoolState& state) : journal_(journal), highest_(state.fences()) {}
+
+  // Returns the highest epoch, which is `epoch` unless that one is fenced.
+  Epoch raise(OwnerId owner, Epoch epoch) {
+    Epoch& highest = highest_[owner];
+    if (epoch > highest) {
+      highest = epoch;
+      journal_.append(pool_change::fence(owner, epoch));
+    }
+    return highest;
+  }
+
+  void forget(OwnerId retired) { highest_.erase(retired); }
+
+ private:
+  Journal& journal_;
+  std::map<OwnerId, Epoch> highest_;
+};
+
+}  // namespace tierswap

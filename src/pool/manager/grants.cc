@@ -1,0 +1,176 @@
+#include "pool/manager/grants.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "pool/store/changes.h"
+
+namespace tierswap {
+namespace {
+
+uint64_t excess(uint64_t amount, uint64_t over) { return amount - std::min(amount, over); }
+
+// What one claim gets if all of them must fit into `available`.
+uint64_t share(uint64_t claim, uint64_t all_claims, uint64_t available) {
+  if (all_claims <= available) return claim;
+  return static_cast<uint64_t>(static_cast<__uint128_t>(claim) * available / all_claims);
+}
+
+}  // namespace
+
+Grants::Grants(Journal& journal, const PoolState& state, SegmentStore& store)
+    : journal_(journal), state_(state), store_(store) {
+  for (const auto& [owner, allowance] : state.allowances()) accounts_[owner].allowance = allowance;
+  for (const auto& [key, segment] : state.segments()) accounts_.try_emplace(key.owner);
+  for (const auto& [owner, account] : accounts_) recount(owner);
+  shortfall_ = std::min(overdraft(), total_.guaranteed);
+  store.on_use_changed([this](OwnerId owner) { recount(owner); });
+}
+
+Task<> Grants::request(OwnerId owner, pb::GrantRequest wanted) {
+  asked_.insert(owner);
+  accounts_[owner].expected_use =
+      store_.used_by(owner) + std::min(wanted.spare_bytes(), capacity());
+  set_floor(owner, {.floor = wanted.floor_bytes(), .overbooked = wanted.overbooked()});
+  if (journal_.commits_begun() < accounts_[owner].floor_durable_at) co_await journal_.durable();
+}
+
+void Grants::presume_floor(OwnerId owner, uint64_t floor) {
+  if (state_.is_retired(owner)) return;
+  if (!asked_.contains(owner) && floor > floor_due(owner)) set_floor(owner, {.floor = floor});
+}
+
+void Grants::forget(OwnerId retired) {
+  ensure(store_.used_by(retired) == 0, "a retired host's segments are dropped first");
+  Account& account = accounts_[retired];
+  account.allowance = {};
+  account.expected_use = 0;
+  recount(retired);
+  accounts_.erase(retired);
+  asked_.erase(retired);
+}
+
+void Grants::set_floor(OwnerId owner, Allowance wanted) {
+  Account& account = accounts_[owner];
+  const uint64_t unbooked = excess(grantable(), total_.booked - account.claims.booked);
+  wanted.floor = std::min(wanted.floor, std::max(unbooked, account.allowance.floor));
+  if (account.allowance != wanted) {
+    account.allowance = wanted;
+    journal_.append(pool_change::allowance(owner, wanted));
+    // The change joins the next commit, which has ended when the one after begins.
+    account.floor_durable_at = journal_.commits_begun() + 2;
+  }
+  // If the owner has stopped overbooking, others may be using its floor.
+  const uint64_t overdraft_before = overdraft();
+  recount(owner);
+  shortfall_ = std::min(shortfall_ + excess(overdraft(), overdraft_before), total_.guaranteed);
+}
+
+Result<> Grants::admit(OwnerId owner, uint64_t bytes, Purpose purpose) {
+  if (bytes > room_for(owner, purpose)) {
+    return fail(Code::no_space,
+                "all of this pool node's space is used or reserved; add a pool node");
+  }
+  const uint64_t from_others = excess(bytes, held_for(owner) + not_held_back(ceiling(purpose)));
+  if (from_others > 0) rare_path<"grants: a put of last resort uses another's floor">();
+  shortfall_ += from_others;
+  return {};
+}
+
+uint64_t Grants::room_for(OwnerId owner, Purpose purpose) const {
+  const bool is_last_resort = purpose == Purpose::reserved || purpose == Purpose::repair;
+  return not_held_back(ceiling(purpose)) + (is_last_resort ? held_back() : held_for(owner));
+}
+
+uint64_t Grants::not_held_back(uint64_t ceiling) const {
+  return excess(ceiling, store_.used() + held_back());
+}
+
+uint64_t Grants::held_for(OwnerId owner) const {
+  return std::min(account_of(owner).claims.guaranteed, held_back());
+}
+
+// By how much the node is too small for what it stores and has guaranteed.
+uint64_t Grants::overdraft() const {
+  return excess(store_.used() + total_.guaranteed, grantable());
+}
+
+// Space that is freed goes to the reserve first, then to the floors, and then to anyone.
+void Grants::recount(OwnerId owner) {
+  Account& account = accounts_[owner];
+  const uint64_t used = store_.used_by(owner);
+  Claims now{.booked = std::max(account.allowance.floor, used),
+             .guaranteed = excess(floor_due(owner), used)};
+  now.wanted = std::max(now.booked, account.expected_use) - used - now.guaranteed;
+  const Claims before = std::exchange(account.claims, now);
+  total_.booked += now.booked - before.booked;
+  total_.guaranteed += now.guaranteed - before.guaranteed;
+  total_.wanted += now.wanted - before.wanted;
+  shortfall_ = std::min({shortfall_, overdraft(), total_.guaranteed});
+}
+
+const Grants::Account& Grants::account_of(OwnerId owner) const {
+  static const Account kNone;
+  const auto found = accounts_.find(owner);
+  return found == accounts_.end() ? kNone : found->second;
+}
+
+uint64_t Grants::floor_due(OwnerId owner) const {
+  const Allowance& allowance = account_of(owner).allowance;
+  return allowance.overbooked ? 0 : allowance.floor;
+}
+
+uint64_t Grants::grant_of(OwnerId owner) const {
+  const Claims& claims = account_of(owner).claims;
+  return store_.used_by(owner) + share(claims.guaranteed, total_.guaranteed, held_back()) +
+         share(claims.wanted, total_.wanted, not_held_back(grantable()));
+}
+
+uint64_t Grants::granted() const {
+  uint64_t sum = 0;
+  for (const auto& [owner, account] : accounts_) sum += grant_of(owner);
+  return sum;
+}
+
+// Repairs may use half of the reserve, and compactions nearly all: they are how a full pool gets
+// room again. The rest lets the catalogs grow.
+uint64_t Grants::ceiling(Purpose purpose) const {
+  switch (purpose) {
+    case Purpose::new_data:
+    case Purpose::reserved:
+      return grantable_part(space());
+    case Purpose::repair:
+      return space() - space() / 32;
+    case Purpose::compaction:
+      return space() - space() / 256;
+  }
+  std::unreachable();
+}
+
+pb::Credit Grants::credit(OwnerId owner) const {
+  const Account& account = account_of(owner);
+  pb::Credit credit;
+  credit.set_floor_bytes(account.allowance.floor);
+  credit.set_used_bytes(store_.used_by(owner));
+  credit.set_granted_bytes(grant_of(owner));
+  credit.set_incarnation(journal_.mark().incarnation);
+  credit.set_block_bytes(journal_.extent_bytes());
+  credit.set_others_bytes(total_.booked - account.claims.booked);
+  credit.set_room_bytes(room_for(owner, Purpose::new_data));
+  credit.set_last_resort_room_bytes(room_for(owner, Purpose::reserved));
+  credit.set_compaction_room_bytes(room_for(owner, Purpose::compaction));
+  credit.set_reserve_bytes(ceiling(Purpose::compaction) - grantable());
+  return credit;
+}
+
+uint64_t Grants::room() const { return excess(grantable(), store_.used()); }
+
+uint64_t Grants::room_for_catalog(OwnerId owner) const {
+  return not_held_back(space()) + held_for(owner);
+}
+
+uint64_t Grants::space() const { return journal_.data_extents() * journal_.extent_bytes(); }
+
+uint64_t Grants::capacity() const { return journal_.extent_count() * journal_.extent_bytes(); }
+
+}  // namespace tierswap

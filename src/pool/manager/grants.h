@@ -1,0 +1,99 @@
+// Decides who may use this node's free space. Every put is checked here, so no decision needs an
+// owner's consent.
+//
+// An owner's floor is its share on this node of what it reserved when it admitted its VMs. Floors
+// are given only out of space that is neither used nor in another floor. The unused part of a floor
+// is held back from everyone else, unless its owner overbooks: then it promises nothing, and counts
+// only towards admission. Space that is not held back goes to whoever asks first.
+//
+// Once the pool has lost a node, the rest may be unable to honour every floor. So as a last resort,
+// a second copy, and a host that is still within its reservation, may also use what is held back.
+//
+// A grant is what the owner uses, and its share of the free space. Only floors are journalled, and
+// shares are worked out from the free space when they are asked for. So the grants never add up to
+// more than the capacity, whatever a crash undoes.
+#pragma once
+
+#include "format/messages.pb.h"
+#include "pool/store/segment_store.h"
+
+namespace tierswap {
+
+enum class Purpose : uint8_t {
+  new_data,    // May use the owner's own floor, and space that is not held back.
+  reserved,    // New data within a reservation, as a last resort: also others' floors.
+  repair,      // A second copy, as a last resort: also others' floors, and half of the reserve.
+  compaction,  // Like new data, and nearly all of the reserve.
+};
+
+// A sixteenth of a node's space is the reserve, which is never promised.
+constexpr uint64_t grantable_part(uint64_t space) { return space - space / 16; }
+
+class Grants {
+ public:
+  Grants(Journal& journal, const PoolState& state, SegmentStore& store);
+
+  // Gives as much of the floor as it can, and returns once that is durable.
+  Task<> request(OwnerId owner, pb::GrantRequest wanted);
+
+  // After this node lost its grants: keeps a floor for an owner that has yet to ask again.
+  void presume_floor(OwnerId owner, uint64_t floor);
+
+  // Closes the account of a retired host's shard, which uses no space any more.
+  void forget(OwnerId retired);
+
+  // Lets the owner use `bytes` more, whatever its grant. The caller takes them before it waits.
+  Result<> admit(OwnerId owner, uint64_t bytes, Purpose purpose);
+
+  // Whether a repair could still put this much on the disk.
+  bool has_room_to_repair(uint64_t bytes) const {
+    return store_.used() + bytes <= ceiling(Purpose::repair);
+  }
+
+  pb::Credit credit(OwnerId owner) const;
+  uint64_t floor_due(OwnerId owner) const;  // Zero if the owner overbooks.
+  uint64_t granted() const;                 // To all owners.
+  uint64_t grantable() const { return ceiling(Purpose::new_data); }
+  uint64_t room() const;  // Unused, outside the reserve.
+  uint64_t room_for_catalog(OwnerId owner) const;
+  uint64_t capacity() const;
+
+ private:
+  // Of one owner, or added up over all.
+  struct Claims {
+    uint64_t booked = 0;      // The floor, or what is used if that is more.
+    uint64_t guaranteed = 0;  // The unused part of a floor that is not overbooked.
+    uint64_t wanted = 0;      // What else the owner expects to use.
+  };
+  struct Account {
+    Allowance allowance;
+    uint64_t expected_use = 0;
+    Claims claims;
+    uint64_t floor_durable_at = 0;  // By the time that so many commits have begun.
+  };
+
+  uint64_t space() const;
+  uint64_t ceiling(Purpose purpose) const;
+  uint64_t held_back() const { return total_.guaranteed - shortfall_; }
+  uint64_t not_held_back(uint64_t ceiling) const;
+  uint64_t held_for(OwnerId owner) const;
+  uint64_t overdraft() const;
+  uint64_t room_for(OwnerId owner, Purpose purpose) const;
+  uint64_t grant_of(OwnerId owner) const;
+  void set_floor(OwnerId owner, Allowance wanted);
+  void recount(OwnerId owner);
+  const Account& account_of(OwnerId owner) const;
+
+  Journal& journal_;
+  const PoolState& state_;
+  const SegmentStore& store_;
+  std::map<OwnerId, Account> accounts_;  // Has every owner that uses any space.
+  Claims total_;
+  // How much of the guaranteed floors has gone to puts of last resort, and has not come back. What
+  // a compaction takes from the reserve is not counted: an owner could otherwise take over others'
+  // floors by compacting into them, one reserve after another.
+  uint64_t shortfall_ = 0;
+  std::set<OwnerId> asked_;  // Since this process started.
+};
+
+}  // namespace tierswap

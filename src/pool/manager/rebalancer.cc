@@ -1,0 +1,119 @@
+#include "pool/manager/rebalancer.h"
+
+#include "base/rare_path.h"
+
+namespace tierswap {
+namespace {
+
+constexpr Duration kTryFor = 6s;
+constexpr uint32_t kLeastPasses = 3;  // One copies and the next drops, however long each takes.
+constexpr size_t kMostConsidered = 4096;
+constexpr Duration kTolerableFor = 3s;
+constexpr double kTolerableGap = 0.05;  // Between the shares of two nodes that are full.
+
+double size_of(const Load& load) { return static_cast<double>(load.used_bytes + load.room_bytes); }
+double fullness(const Load& load) { return static_cast<double>(load.used_bytes) / size_of(load); }
+
+}  // namespace
+
+bool Outgoing::review(Time now) {
+  const bool was_draining = std::exchange(all_, membership_.leaving());
+  if (all_) return !was_draining;
+
+  std::erase_if(chosen_, [this](const auto& move) { return !store_.find(move.first); });
+  if (!chosen_.empty() && (++reviews_ < kLeastPasses || now < chosen_until_)) return false;
+  chosen_.clear();
+  const uint64_t refused = std::exchange(refused_bytes_, 0);
+  makes_room_ = refused > 0 && !grants_.has_room_to_repair(refused);
+  makes_room_ ? make_room(refused) : even_out(now);
+  reviews_ = 0;
+  chosen_until_ = now + kTryFor;
+  return !chosen_.empty();
+}
+
+std::optional<PoolNodeId> Outgoing::destination(SegmentKey key) const {
+  const auto found = chosen_.find(key);
+  return found == chosen_.end() ? std::nullopt : std::optional(found->second);
+}
+
+uint64_t Outgoing::overdue_bytes() const {
+  if (!membership_.leaving()) return partners_.overdue_bytes();
+  return store_.used() - std::min(store_.used(), handed_over_bytes_);
+}
+
+uint64_t Outgoing::space_of(SegmentKey key) const {
+  const StoredSegment* segment = store_.find(key);
+  return segment ? store_.space_for(segment->bytes) : 0;
+}
+
+void Outgoing::make_room(uint64_t bytes) {
+  Rooms rooms;
+  for (const auto& [node, load] : peers_.loads()) rooms[node] = load.room_bytes;
+  choose(bytes, std::move(rooms));
+  if (!chosen_.empty()) rare_path<"repair: a segment is moved to make room">();
+}
+
+// The others' figures are up to half a second old, so a pool that fills fast only seems uneven.
+void Outgoing::even_out(Time now) {
+  const Rooms gifts = gifts_to_emptier_nodes();
+  uneven_since_ = gifts.empty() ? kNever : std::min(uneven_since_, now);
+  if (gifts.empty() || now < uneven_since_ + kTolerableFor) return;
+  uint64_t bytes = 1;
+  for (const auto& [node, gift] : gifts) bytes += gift;
+  // The store is in order of owners, and each of them should end up on every node.
+  choose(bytes, gifts, 1 + store_.used() / (3 * bytes));
+  if (!chosen_.empty()) rare_path<"repair: a segment is moved to an emptier node">();
+}
+
+// The nodes above the mean fill those below it, each in proportion to its surplus, so that together
+// they do not overshoot. Repairs and drains go first.
+Outgoing::Rooms Outgoing::gifts_to_emptier_nodes() const {
+  const Load own{store_.used(), grants_.room(), partners_.single_copy_bytes()};
+  auto loads = peers_.loads();
+  loads[membership_.self()] = own;
+  Load pool;
+  for (const auto& [node, load] : loads) {
+    if (load.single_copy_bytes > 0 || size_of(load) == 0) return {};
+    pool.used_bytes += load.used_bytes;
+    pool.room_bytes += load.room_bytes;
+  }
+  const auto surplus = [&](const Load& it) {
+    return (fullness(it) - fullness(pool)) * size_of(it);
+  };
+  if (surplus(own) <= 0) return {};
+  double all_surplus = 0;
+  for (const auto& [node, load] : loads) all_surplus += std::max(0.0, surplus(load));
+
+  Rooms rooms;
+  for (const auto& [node, load] : loads) {
+    if (surplus(load) >= 0 || fullness(own) - fullness(load) < kTolerableGap) continue;
+    rooms[node] = static_cast<uint64_t>(-surplus(load) * surplus(own) / all_surplus);
+  }
+  return rooms;
+}
+
+// Picks segments that fit on a node which does not hold them, going round the store over time.
+void Outgoing::choose(uint64_t bytes, Rooms rooms, uint64_t stride) {
+  for (size_t seen = 0; seen < kMostConsidered && bytes > 0; ++seen) {
+    last_considered_ = store_.first_after(last_considered_);
+    if (!last_considered_ || seen % stride != 0) continue;
+    const SegmentKey key = *last_considered_;
+    const uint64_t space = space_of(key);
+    if (space == 0 || chosen_.contains(key) || !is_ours_to_move(key)) continue;
+    for (auto& [node, room] : rooms) {
+      if (node == partners_.of(key).node || room < space) continue;
+      chosen_.emplace(key, node);
+      room -= space;
+      bytes -= std::min(bytes, space);
+      break;
+    }
+  }
+}
+
+// If both holders gave a segment away at once, it would need room on two nodes.
+bool Outgoing::is_ours_to_move(SegmentKey key) const {
+  const Stamp partner = partners_.of(key);
+  return partner.run != 0 && (key.name.count % 2 == 0) == (membership_.self() < partner.node);
+}
+
+}  // namespace tierswap

@@ -1,0 +1,171 @@
+#include <gmock/gmock.h>
+
+#include "pool/manager/test_pool.h"
+
+namespace tierswap {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr uint64_t kSegments = 24;
+constexpr uint64_t kTwoCopies = 2 * kSegments * 64 * kKiB;
+
+struct Repairing : testing::Test {
+  explicit Repairing(uint64_t seed = 1) : pool(4, 16 * kMiB, seed) {
+    for (uint64_t count = 0; count < kSegments; ++count) {
+      EXPECT_TRUE(owner.put(count % 4, (count + 1) % 4, count));
+    }
+  }
+
+  void expect_two_copies() {
+    for (uint64_t count = 0; count < kSegments; ++count) {
+      EXPECT_THAT(owner.holders(count), SizeIs(2)) << count;
+    }
+    EXPECT_EQ(pool.single_copy_bytes(), 0);
+    EXPECT_EQ(pool.used_bytes(), kTwoCopies);
+  }
+  uint64_t repaired() const { return pool.total(&pb::PoolNodeStatus::repaired_bytes); }
+
+  TestPool pool;
+  TestOwner owner{pool};
+};
+
+TEST_F(Repairing, AWipedNodesCopiesComeBackWithoutTheOwner) {
+  pool.replace_disk(0);
+  pool.world.run_for(100ms);
+  EXPECT_EQ(pool.single_copy_bytes(), kTwoCopies / 4);
+  pool.start(0);
+  pool.world.run_for(3s);
+  expect_two_copies();
+}
+
+TEST_F(Repairing, AShortOutageCopiesNothing) {
+  pool.kill(1);
+  pool.world.run_for(8s);
+  pool.start(1);
+  pool.world.run_for(15s);
+  EXPECT_EQ(repaired(), 0);
+  expect_two_copies();
+}
+
+TEST_F(Repairing, ALongOutageIsRepairedAndTheOriginalsWinWhenTheNodeReturns) {
+  pool.kill(1);
+  pool.world.run_for(15s);
+  expect_two_copies();
+  pool.start(1);
+  pool.world.run_for(5s);
+  expect_two_copies();
+  EXPECT_THAT(owner.holders(0), ElementsAre(0, 1));
+
+  pool.replace_disk(1);  // The partners must have found their way back to it.
+  pool.start(1);
+  pool.world.run_for(3s);
+  expect_two_copies();
+}
+
+TEST_F(Repairing, ThirdCopiesGoAsSoonAsTheirMakersMeetAgain) {
+  pool.world.fabric.cut(pool.nodes[0].computer.port, pool.nodes[1].computer.port);
+  pool.world.run_for(15s);
+  ASSERT_GT(repaired(), 0);
+  pool.world.fabric.mend_all();
+  pool.world.run_for(5s);
+  expect_two_copies();
+}
+
+TEST_F(Repairing, AnOldDiskLosesItsDeadSegmentsAndKeepsALastCopy) {
+  const sim::Image old = pool.nodes[0].computer.disk.durable();
+  ASSERT_TRUE(owner.publish(2, 3, TestOwner::catalog(1, {}, 1)));
+  for (const uint32_t n : {0, 1}) owner.drop(n, 0);
+  pool.replace_disk(0, old);
+  pool.replace_disk(1);
+  for (const uint32_t n : {0, 1}) pool.start(n);
+  pool.world.run_for(5s);
+  EXPECT_THAT(owner.holders(0), IsEmpty());
+  EXPECT_THAT(owner.holders(4), SizeIs(2));
+}
+
+TEST_F(Repairing, ADrainedNodeLeavesWithNothingEverBelowTwoCopies) {
+  ASSERT_TRUE(owner.publish(0, 1, TestOwner::catalog(7)));
+  pool.add_node();
+  for (const uint32_t n : {0, 1}) pool.drain(n);
+  EXPECT_TRUE(pool.world.run_until([&] {
+    EXPECT_EQ(pool.single_copy_bytes(), 0);
+    return pool.status(0).state() == pb::PoolMember::LEFT &&
+           pool.status(1).state() == pb::PoolMember::LEFT;
+  }));
+  EXPECT_FALSE(owner.put(0, 2, 100));
+  for (const uint32_t n : {0, 1}) pool.kill(n);
+  pool.world.run_for(3s);
+  expect_two_copies();
+  int with_catalog = 0;
+  for (const uint32_t n : {2, 3, 4}) with_catalog += owner.fence(n).has_catalog();
+  EXPECT_GE(with_catalog, 2);
+}
+
+TEST(RepairingAnUnevenPool, FullNodesMoveSegmentsToTheHolderToMakeRoom) {
+  TestPool pool(4, 4 * kMiB);
+  TestOwner owner(pool);
+  uint64_t count = 0;
+  while (count < 12) ASSERT_TRUE(owner.put(0, 3, count++));
+  while (owner.put(1, 2, count)) ++count;
+  pool.kill(3);
+  pool.world.run_for(60s);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
+  while (count-- > 0) EXPECT_THAT(owner.holders(count), SizeIs(2)) << count;
+}
+
+TEST(RepairingAnUnevenPool, ANewNodeGetsItsShareAndNoSegmentIsEverSingle) {
+  TestPool pool(3);
+  TestOwner owner(pool);
+  constexpr uint64_t kCount = 240;
+  for (uint64_t count = 0; count < kCount; ++count) {
+    ASSERT_TRUE(owner.put(count % 3, (count + 1) % 3, count));
+  }
+  const uint64_t used = pool.used_bytes();
+  pool.add_node();
+  for (int look = 0; look < 20; ++look) {
+    pool.world.run_for(1s);
+    for (uint64_t count = 0; count < kCount; ++count) ASSERT_GE(owner.holders(count).size(), 2);
+  }
+  EXPECT_EQ(pool.used_bytes(), used);
+  for (const uint32_t n : {0, 1, 2, 3}) EXPECT_NEAR(pool.status(n).used_bytes(), used / 4, kMiB);
+
+  const uint64_t moved = pool.total(&pb::PoolNodeStatus::repaired_bytes);
+  pool.world.run_for(100s);
+  EXPECT_EQ(pool.total(&pb::PoolNodeStatus::repaired_bytes), moved);
+  EXPECT_LE(moved, used / 4);
+}
+
+struct RepairingInChaos : Repairing, testing::WithParamInterface<int> {
+  RepairingInChaos() : Repairing(GetParam()) {}
+};
+
+TEST_P(RepairingInChaos, TrimmingNeverGoesBelowTwoCopiesAndEndsAtTwo) {
+  sim::Random& random = pool.world.random();
+  for (int round = 0; round < 12; ++round) {
+    for (int cut = 0; cut < 3; ++cut) {
+      pool.world.fabric.cut(random.pick(pool.nodes).computer.port,
+                            random.pick(pool.nodes).computer.port);
+    }
+    if (random.chance(0.3)) pool.start(random.below(4));
+    sim::Process& paused = random.pick(pool.nodes).computer.process;
+    pool.world.run_for(random.spread(1ms, 15s));
+    paused.pause();
+    pool.world.run_for(random.spread(1ms, 15s));
+    paused.resume();
+    if (random.chance(0.6)) pool.world.fabric.mend_all();
+    for (uint64_t count = 0; count < kSegments; ++count) {
+      ASSERT_GE(owner.holders(count).size(), 2);
+    }
+  }
+  pool.world.fabric.mend_all();
+  pool.world.run_for(70s);
+  expect_two_copies();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RepairingInChaos, testing::Range(0, 20));
+
+}  // namespace
+}  // namespace tierswap

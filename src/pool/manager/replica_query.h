@@ -1,0 +1,32 @@
+// Asks the other nodes who holds some segments, and answers when they ask.
+#pragma once
+
+#include "pool/manager/scrub.h"
+
+namespace tierswap {
+
+struct Holder {
+  Stamp stamp;
+  bool original = false;
+  bool outgoing = false;
+  bool whole = false;  // It knows of no bad block in its copy.
+};
+
+struct Finding {
+  SegmentKey key;
+  bool dead = false;            // Some catalog, here or elsewhere, proves it.
+  std::vector<Holder> holders;  // Of a copy that is whole, or has just the same bad blocks as ours.
+};
+
+struct Survey {
+  Time asked_at;
+  std::vector<Finding> findings;
+  std::vector<PoolNodeId> staying;  // Answered, and may take copies.
+  std::set<PoolNodeId> in_doubt;    // Did not answer, but are not yet absent.
+};
+
+Task<Survey> survey(Holdings& node, const Scrub& scrub, std::vector<SegmentKey> keys);
+
+Task<pb::Reply> answer_inquiry(Holdings& node, const Scrub& scrub, pb::Inquiry inquiry);
+
+}  // namespace tierswap

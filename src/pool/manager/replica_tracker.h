@@ -1,0 +1,42 @@
+// For each segment here, the other node that is believed to hold it, and under which stamp. This is
+// kept in memory only: after a restart nothing is believed until the others have been asked.
+#pragma once
+
+#include "pool/manager/peers.h"
+#include "pool/store/segment_store.h"
+
+namespace tierswap {
+
+// Stand-ins for a stamp, which match no node's.
+inline constexpr Stamp kPartnerUnknown{};
+inline constexpr Stamp kNoPartner{.revision = 1};
+
+class Partners {
+ public:
+  Partners(const PoolState& state, SegmentStore& store, const Peers& peers);
+
+  void add(SegmentKey key, uint64_t bytes, Stamp partner);
+  void update(SegmentKey key, Stamp partner);  // Ignores a segment that has gone.
+
+  Stamp of(SegmentKey key) const;
+  std::vector<Stamp> stamps_in_use() const;
+
+  // Counts a segment unless a reachable node is known to hold it too.
+  uint64_t single_copy_bytes() const;
+  // Of those, the ones whose partner is no longer waited for.
+  uint64_t overdue_bytes() const;
+
+ private:
+  struct Entry {
+    Stamp partner;
+    uint64_t bytes = 0;
+  };
+
+  void erase(SegmentKey key);
+
+  const Peers& peers_;
+  std::map<SegmentKey, Entry> entries_;
+  std::map<Stamp, uint64_t> bytes_by_stamp_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,49 @@
+#include "pool/manager/retired_hosts.h"
+
+#include "base/limits.h"
+#include "base/rare_path.h"
+
+namespace tierswap {
+namespace {
+
+constexpr size_t kDropsPerCommit = 1024;
+
+}  // namespace
+
+void RetiredHosts::reclaim() {
+  for (const uint32_t host : node_.state.retired_hosts()) {
+    if (begun_.insert(host).second) scope_.spawn(reclaim(host));
+  }
+}
+
+Task<> RetiredHosts::reclaim(uint32_t host) {
+  std::optional<SegmentKey> key = SegmentKey{.owner = owner_id(host, 0)};
+  for (size_t dropped = 1; key && host_of(key->owner) == host; ++dropped) {
+    node_.store.drop(*key);
+    if (dropped % kDropsPerCommit == 0) co_await node_.journal.durable();
+    key = node_.store.first_after(key);
+  }
+  if (usage_of(host).used_bytes() > 0) {
+    rare_path<"manager: a retired host's segments are dropped">();
+    co_await node_.journal.durable();
+  }
+  for (uint32_t shard = 0; shard < kMaxShards; ++shard) {
+    const OwnerId owner = owner_id(host, shard);
+    node_.grants.forget(owner);
+    node_.catalogs.forget(owner);
+    node_.fences.forget(owner);
+  }
+}
+
+pb::HostUsage RetiredHosts::usage_of(uint32_t host) const {
+  pb::HostUsage usage;
+  usage.set_retired(node_.state.retired_hosts().contains(host));
+  for (uint32_t shard = 0; shard < kMaxShards; ++shard) {
+    const pb::Credit credit = node_.grants.credit(owner_id(host, shard));
+    usage.set_used_bytes(usage.used_bytes() + credit.used_bytes());
+    usage.set_granted_bytes(usage.granted_bytes() + credit.granted_bytes());
+  }
+  return usage;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,76 @@
+#include <gmock/gmock.h>
+
+#include "pool/manager/test_pool.h"
+
+namespace tierswap {
+namespace {
+
+using testing::ElementsAre;
+
+struct Scrubbing : testing::Test {
+  Scrubbing() { EXPECT_TRUE(owner.put(0, 1, 1)); }
+
+  // Where a byte of the segment lies on a node's disk.
+  uint64_t find(uint32_t n, uint64_t offset) {
+    const sim::Disk& disk = pool.nodes[n].computer.disk;
+    return disk.durable().read(0, disk.size()).find(TestOwner::contents(1).substr(offset, 64));
+  }
+  void spoil(uint32_t n, uint64_t offset) { pool.nodes[n].computer.disk.flip_bit(find(n, offset)); }
+
+  TestPool pool{3, 4 * kMiB};
+  TestOwner owner{pool};
+};
+
+TEST_F(Scrubbing, ASuspectedCopyIsMendedAtOnce) {
+  spoil(0, 20'000);
+  pb::Request request;
+  *request.mutable_suspect_segments()->add_names() = encode(TestOwner::name(1));
+  owner.call(0, request);
+  pool.world.run_for(100ms);
+  EXPECT_THAT(owner.holders(1), ElementsAre(0, 1));
+  EXPECT_EQ(pool.status(0).corrupt_segments(), 1);
+  EXPECT_EQ(pool.status(0).damaged_segments(), 0);
+}
+
+TEST_F(Scrubbing, TwoCopiesThatAreBadInDifferentBlocksHealUnasked) {
+  spoil(0, 100);
+  pool.nodes[1].computer.disk.make_unreadable(find(1, 40'000));
+  pool.world.run_for(70s);
+  EXPECT_THAT(owner.holders(1), ElementsAre(0, 1));
+}
+
+TEST_F(Scrubbing, ARepairCopiesOnlyTheGoodBlocksAndTheRestCanStillBeMended) {
+  spoil(0, 100);
+  pool.kill(1);
+  pool.world.run_for(20s);
+  pool.start(2);
+  pool.world.run_for(3s);
+  EXPECT_EQ(owner.read(2, 1, 0, 200), Bytes(200, '\0'));
+  EXPECT_EQ(owner.read(2, 1, 32 * kKiB, 32 * kKiB), TestOwner::contents(1).substr(32 * kKiB));
+  EXPECT_EQ(pool.total(&pb::PoolNodeStatus::damaged_segments), 2);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
+  pool.start(1);
+  pool.world.run_for(70s);
+  EXPECT_THAT(owner.holders(1), ElementsAre(0, 1));
+  EXPECT_EQ(pool.status(2).used_bytes(), 0);
+}
+
+TEST_F(Scrubbing, ADrainKeepsALastCopyThatCannotBeReadForAsLongAsItTakes) {
+  pool.add_node();
+  const uint64_t sector = find(0, 100);
+  pool.nodes[0].computer.disk.misread(sector, sim::Disk::Misread::fails);
+  pool.replace_disk(1);
+  pool.start(1);
+  pool.drain(0);
+  pool.world.run_for(600s);
+  EXPECT_EQ(pool.status(0).state(), pb::PoolMember::DRAINING);
+  EXPECT_THAT(pool.status(0).waiting_for(), testing::HasSubstr("pool rm 0 --force"));
+
+  pool.nodes[0].computer.disk.read_right_again(sector);
+  pool.world.run_for(30s);
+  EXPECT_EQ(pool.status(0).state(), pb::PoolMember::LEFT);
+  EXPECT_EQ(owner.holders(1).size(), 2);
+}
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,183 @@
+// For tests: a pool of simulated nodes, and hosts that speak to it message by message.
+#pragma once
+
+#include <deque>
+
+#include "format/checksum.h"
+#include "format/serial.h"
+#include "pool/manager/pool_node.h"
+#include "registry/registry.h"
+#include "rpc/peer.h"
+#include "sim/computer.h"
+
+namespace tierswap {
+
+inline constexpr Epoch kFirstEpoch = make_epoch(1, 0);
+
+class TestPool {
+ public:
+  struct Node {
+    Node(sim::World& world, uint32_t id, uint64_t bytes)
+        : id{id}, computer(world, node_name(this->id), bytes) {}
+    ~Node() { computer.kill(); }
+
+    PoolNodeId id;
+    sim::Computer computer;
+    std::unique_ptr<PoolNode> running;
+  };
+
+  explicit TestPool(uint32_t count, uint64_t bytes = 16 * kMiB, uint64_t seed = 1)
+      : world(seed), bytes_(bytes) {
+    while (nodes.size() < count) add_node();
+    world.run_for(2s);
+  }
+
+  void add_node() {
+    nodes.emplace_back(world, nodes.size(), bytes_);
+    start(nodes.size() - 1);
+  }
+  void start(uint32_t n) {
+    Node& node = nodes[n];
+    kill(n);
+    node.computer.boot();
+    const std::string address = node_name(node.id);
+    node.running = std::make_unique<PoolNode>(node.computer.machine(),
+                                              PoolNodeOptions{"test", node.id, address, address});
+    ensure(world.run(node.running->start()).has_value(), "the node starts");
+  }
+  void kill(uint32_t n) {
+    nodes[n].computer.kill();
+    nodes[n].running.reset();
+  }
+  // Stops the node, and leaves it with this disk.
+  void replace_disk(uint32_t n, sim::Image image = {}) {
+    kill(n);
+    nodes[n].computer.disk.restore(std::move(image));
+  }
+  void drain(uint32_t n) {
+    Registry registry(nodes[n].computer.etcd);
+    pb::PoolMember member = world.run(registry.pool_members())->at(n);
+    member.set_state(pb::PoolMember::DRAINING);
+    ensure(world.run(registry.put_pool_member(member)).has_value(), "the registry is up");
+  }
+
+  pb::PoolNodeStatus status(uint32_t n) const { return nodes[n].running->status(); }
+  uint64_t total(uint64_t (pb::PoolNodeStatus::*figure)() const) const {
+    uint64_t sum = 0;
+    for (const Node& node : nodes) sum += node.running ? (node.running->status().*figure)() : 0;
+    return sum;
+  }
+  uint64_t used_bytes() const { return total(&pb::PoolNodeStatus::used_bytes); }
+  uint64_t single_copy_bytes() const { return total(&pb::PoolNodeStatus::single_copy_bytes); }
+
+  sim::World world;
+  std::deque<Node> nodes;
+
+ private:
+  uint64_t bytes_;
+};
+
+class TestOwner {
+ public:
+  explicit TestOwner(TestPool& pool, uint32_t host = 0)
+      : id(owner_id(host, 0)), computer(pool.world, host_name(host)), pool_(pool) {}
+
+  static Serial name(uint64_t count) { return {kFirstEpoch, count}; }
+  static Bytes contents(uint64_t count, uint64_t bytes = 64 * kKiB) {
+    Bytes data;
+    while (data.size() < bytes) data += std::to_string(checksum({}, count << 32 | data.size()));
+    return data.substr(0, bytes);
+  }
+
+  pb::Reply call(uint32_t node, pb::Request request) {
+    request.set_owner(std::to_underlying(id));
+    request.set_epoch(std::to_underlying(epoch));
+    const std::string address = node_name(PoolNodeId{node});
+    Peer peer(computer.process, computer.port, address, address);
+    return pool_.world.run(peer.call(std::move(request), 20s));
+  }
+
+  Result<> put(uint32_t node, uint32_t partner, uint64_t count, uint64_t bytes = 64 * kKiB,
+               bool frees_space = false) {
+    pb::Request request;
+    pb::PutSegment& put = *request.mutable_put_segment();
+    *put.mutable_name() = encode(name(count));
+    put.set_data(contents(count, bytes));
+    put.set_checksum(checksum(put.data()));
+    put.set_partner(partner);
+    put.set_frees_space(frees_space);
+    put.set_last_resort(last_resort);
+    return outcome(call(node, request));
+  }
+
+  Result<Bytes> read(uint32_t node, uint64_t count, uint32_t offset = 0,
+                     uint32_t length = 64 * kKiB) {
+    pb::Request request;
+    *request.mutable_read_segment()->mutable_name() = encode(name(count));
+    request.mutable_read_segment()->set_offset(offset);
+    request.mutable_read_segment()->set_length(length);
+    const pb::Reply reply = call(node, request);
+    if (const auto read = outcome(reply); !read) return fail(read);
+    return reply.data();
+  }
+
+  // The running nodes that have a right copy.
+  std::vector<uint32_t> holders(uint64_t count) {
+    std::vector<uint32_t> found;
+    for (uint32_t n = 0; n < pool_.nodes.size(); ++n) {
+      if (pool_.nodes[n].running && read(n, count) == contents(count)) found.push_back(n);
+    }
+    return found;
+  }
+
+  void drop(uint32_t node, uint64_t count) {
+    pb::Request request;
+    *request.mutable_drop_segments()->add_names() = encode(name(count));
+    call(node, request);
+  }
+
+  pb::Credit grant(uint32_t node, uint64_t floor, uint64_t spare) {
+    pb::Request request;
+    request.mutable_grant()->set_floor_bytes(floor);
+    request.mutable_grant()->set_spare_bytes(spare);
+    request.mutable_grant()->set_overbooked(overbooks);
+    return call(node, request).credit();
+  }
+
+  // A catalog that lists `live`, and declares the other segments below `horizon` dead.
+  static pb::CatalogUpdate catalog(uint64_t number, const std::vector<uint64_t>& live = {},
+                                   uint64_t horizon = 0) {
+    pb::CatalogUpdate update;
+    *update.mutable_catalog()->mutable_number() = encode(name(number));
+    *update.mutable_catalog()->mutable_horizon() = encode(name(horizon));
+    for (const uint64_t count : live) {
+      *update.mutable_catalog()->add_segments()->mutable_name() = encode(name(count));
+    }
+    return update;
+  }
+
+  Result<> publish(uint32_t node, uint32_t partner, const pb::CatalogUpdate& update) {
+    pb::Request request;
+    *request.mutable_put_catalog()->mutable_update() = update;
+    request.mutable_put_catalog()->set_partner(partner);
+    return outcome(call(node, request));
+  }
+
+  pb::FenceReply fence(uint32_t node) {
+    pb::Request request;
+    request.mutable_fence();
+    return call(node, request).fence();
+  }
+
+  OwnerId id;
+  Epoch epoch = kFirstEpoch;
+  sim::Computer computer;
+
+  bool overbooks = false;
+  bool last_resort = false;
+
+ private:
+  TestPool& pool_;
+};
+
+}  // namespace tierswap

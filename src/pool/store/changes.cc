@@ -1,0 +1,71 @@
+#include "pool/store/changes.h"
+
+namespace tierswap::pool_change {
+namespace {
+
+Bytes encoded(const auto& fill) {
+  pb::PoolChange change;
+  fill(change);
+  return change.SerializeAsString();
+}
+
+}  // namespace
+
+Bytes add_segment(SegmentKey key, const StoredSegment& segment) {
+  return encoded([&](auto& change) { *change.mutable_add_segment() = encode(key, segment); });
+}
+
+Bytes drop_segment(SegmentKey key) {
+  return encoded([&](auto& change) { *change.mutable_drop_segment() = encode(key); });
+}
+
+Bytes catalog(OwnerId owner, const pb::CatalogUpdate& update) {
+  return encoded([&](auto& change) {
+    change.mutable_catalog()->set_owner(std::to_underlying(owner));
+    *change.mutable_catalog()->mutable_update() = update;
+  });
+}
+
+Bytes allowance(OwnerId owner, Allowance allowance) {
+  return encoded([&](auto& change) {
+    change.mutable_allowance()->set_owner(std::to_underlying(owner));
+    change.mutable_allowance()->set_floor_bytes(allowance.floor);
+    change.mutable_allowance()->set_overbooked(allowance.overbooked);
+  });
+}
+
+Bytes fence(OwnerId owner, Epoch epoch) {
+  return encoded([&](auto& change) {
+    change.mutable_fence()->set_owner(std::to_underlying(owner));
+    change.mutable_fence()->set_epoch(std::to_underlying(epoch));
+  });
+}
+
+Bytes progress(OwnerId owner, DiskMark mark) {
+  return encoded([&](auto& change) {
+    change.mutable_progress()->set_owner(std::to_underlying(owner));
+    *change.mutable_progress()->mutable_mark() = encode(mark);
+  });
+}
+
+Bytes pairings(const pb::Pairings& pairings) {
+  return encoded([&](auto& change) { *change.mutable_pairings() = pairings; });
+}
+
+Bytes member(const pb::PoolMember& member) {
+  return encoded([&](auto& change) { *change.mutable_member() = member; });
+}
+
+Bytes retired_host(uint32_t host) {
+  return encoded([&](auto& change) { change.set_retired_host(host); });
+}
+
+Bytes standing(pb::Standing standing) {
+  return encoded([&](auto& change) { change.set_standing(standing); });
+}
+
+Bytes complete_since(uint32_t incarnation) {
+  return encoded([&](auto& change) { change.set_complete_since(incarnation); });
+}
+
+}  // namespace tierswap::pool_change

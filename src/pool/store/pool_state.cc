@@ -1,0 +1,165 @@
+#include "pool/store/pool_state.h"
+
+#include "pool/store/changes.h"
+
+namespace tierswap {
+namespace {
+
+// Upper bounds on the encoded sizes.
+constexpr uint64_t kBytesPerEntry = 64;
+constexpr uint64_t kBytesPerBlock = 9;
+constexpr uint64_t kBytesPerMember = 320;
+
+// The entry after `cursor`, which moves on to it.
+template <class Key, class Value>
+const std::pair<const Key, Value>* step(const std::map<Key, Value>& map,
+                                        std::optional<Key>& cursor) {
+  const auto next = cursor ? map.upper_bound(*cursor) : map.begin();
+  if (next == map.end()) return nullptr;
+  cursor = next->first;
+  return &*next;
+}
+
+}  // namespace
+
+const HeldCatalog& PoolState::catalog_of(OwnerId owner) const {
+  static const HeldCatalog none;
+  const auto found = catalogs_.find(owner);
+  return found == catalogs_.end() ? none : found->second;
+}
+
+DiskMark PoolState::progress_of(OwnerId owner) const {
+  const auto found = progress_.find(owner);
+  return found == progress_.end() ? DiskMark{} : found->second;
+}
+
+void PoolState::apply(ByteView encoded) {
+  pb::PoolChange change;
+  ensure(change.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())),
+         "the journal returns the changes that it was given");
+  switch (change.body_case()) {
+    case pb::PoolChange::kAddSegment:
+      return add_segment(change.add_segment());
+    case pb::PoolChange::kDropSegment:
+      return drop_segment(decode(change.drop_segment()));
+    case pb::PoolChange::kCatalog:
+      return update_catalog(change.catalog());
+    case pb::PoolChange::kAllowance:
+      if (is_retired(OwnerId{change.allowance().owner()})) return;
+      allowances_[OwnerId{change.allowance().owner()}] = {change.allowance().floor_bytes(),
+                                                          change.allowance().overbooked()};
+      return;
+    case pb::PoolChange::kFence:
+      if (is_retired(OwnerId{change.fence().owner()})) return;
+      fences_[OwnerId{change.fence().owner()}] = Epoch{change.fence().epoch()};
+      return;
+    case pb::PoolChange::kProgress: {
+      if (is_retired(OwnerId{change.progress().owner()})) return;
+      DiskMark& mark = progress_[OwnerId{change.progress().owner()}];
+      mark = std::max(mark, decode(change.progress().mark()));
+      return;
+    }
+    case pb::PoolChange::kPairings:
+      pairings_ = change.pairings();
+      return;
+    case pb::PoolChange::kMember:
+      members_[PoolNodeId{change.member().id()}] = change.member();
+      return;
+    case pb::PoolChange::kStanding:
+      standing_ = change.standing();
+      return;
+    case pb::PoolChange::kCompleteSince:
+      complete_since_ = std::max(complete_since_, change.complete_since());
+      return;
+    case pb::PoolChange::kRetiredHost:
+      return retire_host(change.retired_host());
+    case pb::PoolChange::BODY_NOT_SET:
+      broken("the journal holds only changes that this format knows");
+  }
+}
+
+void PoolState::add_segment(const pb::StoredSegment& encoded) {
+  const auto [added, is_new] = segments_.emplace(decode(encoded.key()), decode(encoded));
+  if (is_new) blocks_ += added->second.blocks.size();
+}
+
+void PoolState::drop_segment(SegmentKey key) {
+  const auto gone = segments_.extract(key);
+  if (!gone) return;
+  blocks_ -= gone.mapped().blocks.size();
+  if (on_drop_) on_drop_(key, gone.mapped());
+}
+
+void PoolState::update_catalog(const pb::PoolChange::Catalog& change) {
+  const OwnerId owner{change.owner()};
+  if (is_retired(owner)) return;
+  if (has_base(change.update()) && !catalogs_.contains(owner)) return;  // The dump will bring it.
+  HeldCatalog& catalog = catalogs_[owner];
+  catalog_bytes_ -= catalog.encoded_bytes();
+  catalog.apply(change.update());
+  catalog_bytes_ += catalog.encoded_bytes();
+}
+
+// Its segments are dropped one by one afterwards, since the store has to release their blocks.
+void PoolState::retire_host(uint32_t host) {
+  retired_hosts_.insert(host);
+  const auto is_its = [host](const auto& entry) { return host_of(entry.first) == host; };
+  for (const auto& entry : catalogs_) {
+    if (is_its(entry)) catalog_bytes_ -= entry.second.encoded_bytes();
+  }
+  std::erase_if(catalogs_, is_its);
+  std::erase_if(allowances_, is_its);
+  std::erase_if(fences_, is_its);
+  std::erase_if(progress_, is_its);
+}
+
+void PoolState::begin_dump() { dumped_ = {}; }
+
+std::optional<Bytes> PoolState::next_dump_piece() {
+  if (!std::exchange(dumped_.standing, true)) return pool_change::standing(standing_);
+  if (!std::exchange(dumped_.complete, true)) return pool_change::complete_since(complete_since_);
+  if (!std::exchange(dumped_.pairings, true)) return pool_change::pairings(pairings_);
+  if (const auto* next = step(members_, dumped_.member)) return pool_change::member(next->second);
+  const auto host = dumped_.retired_host ? retired_hosts_.upper_bound(*dumped_.retired_host)
+                                         : retired_hosts_.begin();
+  if (host != retired_hosts_.end()) {
+    dumped_.retired_host = *host;
+    return pool_change::retired_host(*host);
+  }
+  if (const auto* next = step(fences_, dumped_.fence)) {
+    return pool_change::fence(next->first, next->second);
+  }
+  if (const auto* next = step(progress_, dumped_.progress)) {
+    return pool_change::progress(next->first, next->second);
+  }
+  if (const auto* next = step(allowances_, dumped_.allowance)) {
+    return pool_change::allowance(next->first, next->second);
+  }
+  if (const auto* next = step(catalogs_, dumped_.catalog)) {
+    return pool_change::catalog(next->first, next->second.as_update());
+  }
+  if (const auto* next = step(segments_, dumped_.segment)) {
+    return pool_change::add_segment(next->first, next->second);
+  }
+  return std::nullopt;
+}
+
+// What comes before the catalogs is little, and is simply dumped again.
+void PoolState::resume_dump(ByteView piece) {
+  pb::PoolChange change;
+  change.ParseFromArray(piece.data(), static_cast<int>(piece.size()));
+  if (change.has_catalog()) dumped_.catalog = OwnerId{change.catalog().owner()};
+  if (change.has_add_segment()) {
+    dumped_.catalog = OwnerId{UINT32_MAX};
+    dumped_.segment = decode(change.add_segment().key());
+  }
+}
+
+uint64_t PoolState::dump_bytes() const {
+  const uint64_t entries = 1 + segments_.size() + catalogs_.size() + allowances_.size() +
+                           fences_.size() + retired_hosts_.size() + progress_.size();
+  return entries * kBytesPerEntry + blocks_ * kBytesPerBlock + catalog_bytes_ +
+         members_.size() * kBytesPerMember;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,87 @@
+// All that a pool node keeps durable, as of the last commit. Only the journal changes it; everyone
+// else appends a change. Parts that must act before a change is durable keep their own, newer copy.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "pool/store/held_catalog.h"
+#include "pool/store/stored_segment.h"
+
+namespace tierswap {
+
+// What an owner has reserved on this node. See pool/manager/grants.h.
+struct Allowance {
+  uint64_t floor = 0;
+  bool overbooked = false;
+
+  bool operator==(const Allowance&) const = default;
+};
+
+class PoolState : public Journaled {
+ public:
+  using Segments = std::map<SegmentKey, StoredSegment>;
+  using DropHandler = std::function<void(SegmentKey, const StoredSegment&)>;
+
+  const Segments& segments() const { return segments_; }
+  const std::map<OwnerId, HeldCatalog>& catalogs() const { return catalogs_; }
+  const std::map<OwnerId, Allowance>& allowances() const { return allowances_; }
+  const std::map<OwnerId, Epoch>& fences() const { return fences_; }
+  const pb::Pairings& pairings() const { return pairings_; }
+  const std::map<PoolNodeId, pb::PoolMember>& members() const { return members_; }
+  const std::set<uint32_t>& retired_hosts() const { return retired_hosts_; }
+  pb::Standing standing() const { return standing_; }
+  bool catching_up() const { return standing_ == pb::CATCHING_UP; }
+  uint32_t complete_since() const { return complete_since_; }
+
+  const HeldCatalog& catalog_of(OwnerId owner) const;  // An empty one if there is none.
+  bool is_retired(OwnerId owner) const { return retired_hosts_.contains(host_of(owner)); }
+  DiskMark progress_of(OwnerId owner) const;
+  bool proves_dead(SegmentKey key) const { return catalog_of(key.owner).proves_dead(key.name); }
+
+  // Set after the replay.
+  void on_drop(DropHandler handler) { on_drop_ = std::move(handler); }
+
+  void apply(ByteView encoded) override;
+  void begin_dump() override;
+  std::optional<Bytes> next_dump_piece() override;
+  void resume_dump(ByteView piece) override;
+  uint64_t dump_bytes() const override;
+
+ private:
+  void add_segment(const pb::StoredSegment& encoded);
+  void drop_segment(SegmentKey key);
+  void update_catalog(const pb::PoolChange::Catalog& change);
+  void retire_host(uint32_t host);
+
+  Segments segments_;
+  std::map<OwnerId, HeldCatalog> catalogs_;
+  std::map<OwnerId, Allowance> allowances_;
+  std::map<OwnerId, Epoch> fences_;
+  std::map<OwnerId, DiskMark> progress_;
+  pb::Pairings pairings_;
+  std::map<PoolNodeId, pb::PoolMember> members_;
+  std::set<uint32_t> retired_hosts_;
+  pb::Standing standing_ = pb::WHOLE;
+  uint32_t complete_since_ = 0;
+
+  uint64_t blocks_ = 0;
+  uint64_t catalog_bytes_ = 0;
+  DropHandler on_drop_;
+
+  // How far the dump has come.
+  struct Dumped {
+    bool standing = false;
+    bool complete = false;
+    bool pairings = false;
+    std::optional<PoolNodeId> member;
+    std::optional<uint32_t> retired_host;
+    std::optional<OwnerId> fence;
+    std::optional<OwnerId> progress;
+    std::optional<OwnerId> allowance;
+    std::optional<OwnerId> catalog;
+    std::optional<SegmentKey> segment;
+  } dumped_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,167 @@
+#include "pool/store/segment_store.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "format/checksum.h"
+#include "pool/store/changes.h"
+
+namespace tierswap {
+namespace {
+
+uint32_t block_checksum(ByteView data) { return static_cast<uint32_t>(checksum(data)); }
+
+}  // namespace
+
+uint64_t pool_extent_bytes(uint64_t disk_bytes) {
+  if (disk_bytes < 32 * kMiB) return 4 * kKiB;  // Its reserve has no room for large segments.
+  return std::clamp(std::bit_floor(disk_bytes >> 22), 16 * kKiB, 128 * kKiB);
+}
+
+SegmentStore::SegmentStore(Nvm& nvm, Journal& journal, PoolState& state)
+    : nvm_(nvm), journal_(journal), state_(state) {
+  for (const auto& [key, segment] : state.segments()) {
+    for (const StoredSegment::Block& block : segment.blocks) journal.claim(block.extent);
+    present_.insert(present_.end(), key);
+    used_by_[key.owner] += space_for(segment.bytes);
+    used_ += space_for(segment.bytes);
+  }
+  state.on_drop([this](SegmentKey key, const StoredSegment& segment) { forget(key, segment); });
+}
+
+Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool original) {
+  const SegmentKey key{owner, decode(put.name())};
+  const ByteView data = put.data();
+  if (present_.contains(key) || dropping_.contains(key)) {
+    return fail(Code::conflict, "this node has a segment of that name already");
+  }
+  const uint64_t block_bytes = journal_.extent_bytes();
+  if (divide_up(data.size(), block_bytes) > journal_.free_extents()) {
+    return fail(Code::no_space, "the pool node's disk is full; add a pool node");
+  }
+  for (const pb::Hole& hole : put.holes()) {
+    if (!is_block(hole, data.size())) return fail(Code::invalid, "a hole is not one block here");
+  }
+  StoredSegment segment{.bytes = static_cast<uint32_t>(data.size()),
+                        .original = original,
+                        .had_holes = !put.holes().empty()};
+  for (uint64_t offset = 0; offset < data.size(); offset += block_bytes) {
+    const std::optional<ExtentId> extent = journal_.allocate();
+    if (!extent) broken("a free extent can be allocated");
+    const ByteView block = data.substr(offset, block_bytes);
+    journal_.write(journal_.offset_of(*extent), block);
+    segment.blocks.push_back({*extent, block_checksum(block)});
+  }
+  for (const pb::Hole& hole : put.holes()) {
+    segment.blocks[hole.offset() / block_bytes].checksum = hole.checksum();
+  }
+  journal_.append(pool_change::add_segment(key, segment));
+  present_.insert(key);
+  used_by_[key.owner] += space_for(data.size());
+  used_ += space_for(data.size());
+  on_use_changed_(owner);
+  return {};
+}
+
+bool SegmentStore::is_block(const pb::Hole& hole, uint64_t segment_bytes) const {
+  return hole.offset() < segment_bytes && hole.offset() % journal_.extent_bytes() == 0 &&
+         hole.length() == std::min(journal_.extent_bytes(), segment_bytes - hole.offset());
+}
+
+void SegmentStore::drop(SegmentKey key) {
+  if (present_.erase(key) == 0) return;
+  dropping_.insert(key);
+  journal_.append(pool_change::drop_segment(key));
+  if (on_drop_) on_drop_(key);
+}
+
+void SegmentStore::forget(SegmentKey key, const StoredSegment& segment) {
+  for (const StoredSegment::Block& block : segment.blocks) journal_.release(block.extent);
+  dropping_.erase(key);
+  used_by_[key.owner] -= space_for(segment.bytes);
+  used_ -= space_for(segment.bytes);
+  on_use_changed_(key.owner);
+}
+
+const StoredSegment* SegmentStore::find(SegmentKey key) const {
+  const auto found = state_.segments().find(key);
+  return found == state_.segments().end() || dropping_.contains(key) ? nullptr : &found->second;
+}
+
+bool SegmentStore::is_staged(SegmentKey key) const {
+  return present_.contains(key) && !state_.segments().contains(key);
+}
+
+std::vector<Serial> SegmentStore::names_of(OwnerId owner) const {
+  std::vector<Serial> names;
+  const auto& segments = state_.segments();
+  for (auto at = segments.lower_bound({.owner = owner});
+       at != segments.end() && at->first.owner == owner; ++at) {
+    if (!dropping_.contains(at->first)) names.push_back(at->first.name);
+  }
+  return names;
+}
+
+std::optional<SegmentKey> SegmentStore::first_after(std::optional<SegmentKey> key) const {
+  const auto next = key ? present_.upper_bound(*key) : present_.begin();
+  return next == present_.end() ? std::nullopt : std::optional(*next);
+}
+
+Task<Result<Bytes>> SegmentStore::read(SegmentKey key, ByteRange range) {
+  const StoredSegment* segment = find(key);
+  if (!segment) co_return fail(Code::not_found);
+  if (range.offset + range.length > segment->bytes) {
+    co_return fail(Code::invalid, "the read goes past the segment's end");
+  }
+  const std::vector<ByteRange> runs = on_disk(*segment, range);
+  std::vector<Future<Result<Bytes>>> reads;
+  for (const ByteRange run : runs) reads.push_back(nvm_.read(run.offset, run.length));
+  Bytes data;
+  for (auto& read : reads) {
+    Result<Bytes> part = co_await read;
+    if (!part) co_return fail(Code::corrupt, part.error().message);
+    data = data.empty() ? std::move(*part) : std::move(data) + *part;
+  }
+  // If it was dropped meanwhile, its extents may hold another owner's bytes by now.
+  segment = find(key);
+  if (!segment || on_disk(*segment, range) != runs) co_return fail(Code::not_found);
+  co_return data;
+}
+
+std::vector<ByteRange> SegmentStore::on_disk(const StoredSegment& segment, ByteRange range) const {
+  const uint64_t block_bytes = journal_.extent_bytes();
+  const uint64_t end = std::min<uint64_t>(range.offset + range.length, segment.bytes);
+  std::vector<ByteRange> runs;
+  for (uint64_t at = range.offset; at < end;) {
+    const uint64_t within = at % block_bytes;
+    const uint64_t offset = journal_.offset_of(segment.blocks[at / block_bytes].extent) + within;
+    const uint64_t length = std::min(block_bytes - within, end - at);
+    if (runs.empty() || runs.back().offset + runs.back().length != offset) {
+      runs.push_back({.offset = offset});
+    }
+    runs.back().length += length;
+    at += length;
+  }
+  return runs;
+}
+
+ByteRange SegmentStore::range_of(const StoredSegment& segment, size_t block) const {
+  const uint64_t offset = block * journal_.extent_bytes();
+  return {offset, std::min(journal_.extent_bytes(), segment.bytes - offset)};
+}
+
+bool SegmentStore::is_right(const StoredSegment& segment, size_t block, ByteView data) {
+  return segment.blocks[block].checksum == block_checksum(data);
+}
+
+// In place, so it needs no space. A torn write can only make more of the block right.
+void SegmentStore::rewrite(const StoredSegment& segment, size_t block, ByteView data) {
+  journal_.write(journal_.offset_of(segment.blocks[block].extent), data);
+}
+
+uint64_t SegmentStore::used_by(OwnerId owner) const {
+  const auto found = used_by_.find(owner);
+  return found == used_by_.end() ? 0 : found->second;
+}
+
+}  // namespace tierswap

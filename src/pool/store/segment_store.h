@@ -1,0 +1,73 @@
+// The segments on this node's disk. Adding and dropping are only staged here: they are durable, and
+// show in the PoolState, after the journal's next commit.
+//
+// Invariants: a segment's bytes never change. Its space counts as used from when it is staged until
+// its drop is durable. Dropping needs no space.
+#pragma once
+
+#include <set>
+
+#include "format/messages.pb.h"
+#include "pool/store/pool_state.h"
+
+namespace tierswap {
+
+// Small, so that rounding a segment up wastes little; larger on a large disk, to bound the index.
+uint64_t pool_extent_bytes(uint64_t disk_bytes);
+
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+
+  bool operator==(const ByteRange&) const = default;
+};
+
+class SegmentStore {
+ public:
+  // The journal has been opened, and not yet started.
+  SegmentStore(Nvm& nvm, Journal& journal, PoolState& state);
+
+  // `conflict`: it is here already, if only staged or being dropped.
+  Result<> add(OwnerId owner, const pb::PutSegment& put, bool original);
+  void drop(SegmentKey key);
+  void on_drop(std::function<void(SegmentKey)> callback) { on_drop_ = std::move(callback); }
+  // Called after every change to used_by().
+  void on_use_changed(std::function<void(OwnerId)> callback) {
+    on_use_changed_ = std::move(callback);
+  }
+
+  // Durable, and not being dropped. The pointer holds until the next wait.
+  const StoredSegment* find(SegmentKey key) const;
+  bool is_staged(SegmentKey key) const;
+  std::vector<Serial> names_of(OwnerId owner) const;
+  std::optional<SegmentKey> first_after(std::optional<SegmentKey> key) const;
+
+  // Unchecked, and never waits for a commit. `corrupt`: the disk cannot read it.
+  Task<Result<Bytes>> read(SegmentKey key, ByteRange range);
+
+  // For checking and mending, block by block. The segment must be one that find() finds.
+  ByteRange range_of(const StoredSegment& segment, size_t block) const;
+  static bool is_right(const StoredSegment& segment, size_t block, ByteView data);
+  void rewrite(const StoredSegment& segment, size_t block, ByteView data);
+
+  uint64_t space_for(uint64_t bytes) const { return round_up(bytes, journal_.extent_bytes()); }
+  uint64_t used_by(OwnerId owner) const;
+  uint64_t used() const { return used_; }
+
+ private:
+  std::vector<ByteRange> on_disk(const StoredSegment& segment, ByteRange range) const;
+  bool is_block(const pb::Hole& hole, uint64_t segment_bytes) const;
+  void forget(SegmentKey key, const StoredSegment& segment);
+
+  Nvm& nvm_;
+  Journal& journal_;
+  const PoolState& state_;
+  std::set<SegmentKey> present_;  // Staged or durable, and not being dropped.
+  std::set<SegmentKey> dropping_;
+  std::map<OwnerId, uint64_t> used_by_;
+  uint64_t used_ = 0;
+  std::function<void(SegmentKey)> on_drop_;
+  std::function<void(OwnerId)> on_use_changed_ = [](OwnerId) {};
+};
+
+}  // namespace tierswap

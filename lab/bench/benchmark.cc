@@ -76,7 +76,7 @@ Result<Report> run_benchmark(const Scenario& scenario, const BenchOptions& optio
   if (!contender) return fail(contender);
 
   GuestProcesses guests(scenario, workload->guests());
-  auto stall = Conductor(scenario, *contender->service, guests, console).run();
+  auto stall = RunController(scenario, *contender->service, guests, console).run();
   if (!stall) return fail(stall);
   guests.stop();
 

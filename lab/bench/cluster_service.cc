@@ -35,7 +35,7 @@ class ClusterService final : public Service {
     if (stage == RunClock::Stage::measuring) measured_ = totals;
     if (stage != RunClock::Stage::verifying) return {};
     measured_ = totals.since(measured_);
-    return saboteur_->end_all();
+    return injector_->end_all();
   }
 
   Result<> tend(const RunClock& clock) override {
@@ -45,12 +45,12 @@ class ClusterService final : public Service {
     }
     const Time now = real_now();
     if (now < clock.origin() || now >= clock.end()) return {};
-    return saboteur_->act(clock.scenario_time(now));
+    return injector_->act(clock.scenario_time(now));
   }
 
   ServiceRecord finish() override {
     ServiceRecord record = observer_->finish();
-    saboteur_->add_to(record);
+    injector_->add_to(record);
     record.measured = measured_;
     record.admission = admission_.took;
     record.overbook = plan_.overbook;
@@ -63,9 +63,9 @@ class ClusterService final : public Service {
 
   Result<> lay_network() {
     if (std::ranges::count(faults(), Fault::Kind::cut, &Fault::kind) == 0) return {};
-    auto board = Switchboard::create(node_names(plan_));
+    auto board = PartitionNetwork::create(node_names(plan_));
     if (!board) return fail(board);
-    switchboard_ = std::make_unique<Switchboard>(std::move(*board));
+    switchboard_ = std::make_unique<PartitionNetwork>(std::move(*board));
     plan_.ip_of = [this](const std::string& node) { return switchboard_->ip_of(node); };
     return {};
   }
@@ -94,20 +94,20 @@ class ClusterService final : public Service {
   Result<> post_watch() {
     observer_ = std::make_unique<Observer>(*admin_);
     for (const LocalNode& node : cluster_->nodes()) observer_->set_process(node.name, node.pid);
-    saboteur_ = std::make_unique<Saboteur>(faults(), *cluster_, *observer_, switchboard_.get(),
-                                           context_.directory);
-    return saboteur_->prepare();
+    injector_ = std::make_unique<FaultInjector>(faults(), *cluster_, *observer_, switchboard_.get(),
+                                                context_.directory);
+    return injector_->prepare();
   }
 
   const ServiceContext context_;
   const GuestKind kind_;
   ClusterPlan plan_;
 
-  std::unique_ptr<Switchboard> switchboard_;
+  std::unique_ptr<PartitionNetwork> switchboard_;
   std::unique_ptr<LocalCluster> cluster_;
   std::unique_ptr<Admin> admin_;
   std::unique_ptr<Observer> observer_;
-  std::unique_ptr<Saboteur> saboteur_;
+  std::unique_ptr<FaultInjector> injector_;
 
   Admission admission_;
   Counters measured_;  // While measuring, the totals at its start.

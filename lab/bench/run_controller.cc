@@ -17,8 +17,8 @@ using Stage = RunClock::Stage;
 
 }  // namespace
 
-Conductor::Conductor(const Scenario& scenario, Service& service, GuestProcesses& guests,
-                     Console& console)
+RunController::RunController(const Scenario& scenario, Service& service, GuestProcesses& guests,
+                             Console& console)
     : scenario_(scenario),
       service_(service),
       guests_(guests),
@@ -26,7 +26,7 @@ Conductor::Conductor(const Scenario& scenario, Service& service, GuestProcesses&
       clock_(guests.clock()),
       waited_(guests.specs().size()) {}
 
-Result<std::vector<StallSample>> Conductor::run() {
+Result<std::vector<StallSample>> RunController::run() {
   const auto unattached = [](const GuestSpec& /*guest*/, Phase phase) {
     return phase < Phase::ready;
   };
@@ -52,7 +52,7 @@ Result<std::vector<StallSample>> Conductor::run() {
   return std::move(stall_);
 }
 
-Result<> Conductor::start_guests() {
+Result<> RunController::start_guests() {
   for (const GuestSpec& guest : guests_.specs()) {
     if (!console_.progress("starting " + guest.name())) return interrupted();
     if (auto forked = guests_.fork(guest, service_); !forked) return forked;
@@ -60,7 +60,7 @@ Result<> Conductor::start_guests() {
   return {};
 }
 
-Result<> Conductor::hand_over_guests() {
+Result<> RunController::hand_over_guests() {
   Result<> adopted = guests_.check_health();
   for (const GuestSpec& guest : guests_.specs()) {
     if (adopted) adopted = service_.adopt(guest, guests_.process(guest));
@@ -68,13 +68,13 @@ Result<> Conductor::hand_over_guests() {
   return adopted;
 }
 
-Result<> Conductor::enter(Stage stage) {
+Result<> RunController::enter(Stage stage) {
   Result<> prepared = service_.prepare_for(stage);
   if (prepared) clock_.enter(stage);
   return prepared;
 }
 
-Result<> Conductor::run_until(Duration scenario_time) {
+Result<> RunController::run_until(Duration scenario_time) {
   Result<> ticked;
   for (Duration time; ticked && (time = clock_.scenario_time(real_now())) < scenario_time;) {
     const StallSample last = stall_.empty() ? StallSample{} : stall_.back();
@@ -87,7 +87,7 @@ Result<> Conductor::run_until(Duration scenario_time) {
 }
 
 // False if some have hung.
-Result<bool> Conductor::await_guests(const std::string& doing, const Holdout& holds_out) {
+Result<bool> RunController::await_guests(const std::string& doing, const Holdout& holds_out) {
   Duration patience = kPatience;
   for (const Fault& fault : scenario_.faults)
     patience = std::max(patience, kPatience + fault.lasts);
@@ -111,7 +111,7 @@ Result<bool> Conductor::await_guests(const std::string& doing, const Holdout& ho
   return false;
 }
 
-Result<> Conductor::require_guests(const std::string& doing, const Holdout& holds_out) {
+Result<> RunController::require_guests(const std::string& doing, const Holdout& holds_out) {
   const auto done = await_guests(doing, holds_out);
   if (!done) return fail(done);
   if (*done) return {};
@@ -119,7 +119,7 @@ Result<> Conductor::require_guests(const std::string& doing, const Holdout& hold
               fmt::format("guests have hung while {}; do the tiers have room for them?", doing));
 }
 
-Result<> Conductor::tick(const std::string& doing) {
+Result<> RunController::tick(const std::string& doing) {
   if (!console_.progress(doing)) return interrupted();
   if (auto tended = service_.tend(clock_); !tended) return tended;
   if (const Time now = real_now(); now >= sampled_at_ + kSampleInterval) {
@@ -130,7 +130,7 @@ Result<> Conductor::tick(const std::string& doing) {
   return {};
 }
 
-void Conductor::sample_stall(Time now) {
+void RunController::sample_stall(Time now) {
   const Duration interval = now - std::exchange(sampled_at_, now);
   if (now < clock_.origin() || now > clock_.end()) return;
   StallSample sample{.time = now};

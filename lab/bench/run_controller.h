@@ -14,9 +14,10 @@ struct StallSample {
   double worst = 0;
 };
 
-class Conductor {
+class RunController {
  public:
-  Conductor(const Scenario& scenario, Service& service, GuestProcesses& guests, Console& console);
+  RunController(const Scenario& scenario, Service& service, GuestProcesses& guests,
+                Console& console);
 
   // A guest that hangs while verifying does not fail this; it is left with pages unverified.
   Result<std::vector<StallSample>> run();

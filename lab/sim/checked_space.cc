@@ -41,7 +41,7 @@ Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
     judge_loss(page, answer.error());
     co_return answer;
   }
-  const Stamp stamp = stamp_of(unpacked(answer->contents));
+  const ContentId stamp = stamp_of(unpacked(answer->contents));
   spdlog::trace("{} page {} reads {:x}", model_.spec.name(), page, stamp);
   if (!touch(page).read(stamp)) {
     violation("stale data: {} reads {:x}, not {}", name_of(page), stamp, touch(page).describe());
@@ -66,7 +66,7 @@ bool CheckedSpace::blame_bad_sector(PageNo page) {
 }
 
 Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time deadline) {
-  const Stamp stamp = stamp_of(contents);
+  const ContentId stamp = stamp_of(contents);
   const Duration patience = deadline - loop_.now();
   model_.on_access(model_.in_vm(page), stamp == kZeros ? Access::free : Access::overwrite);
   VmModel::Page& model = model_.pages.at(page);
@@ -150,20 +150,20 @@ bool CheckedSpace::is_zero(PageNo page) const {
   return zero;
 }
 
-void CheckedSpace::lend(PageNo page, Need need) {
+void CheckedSpace::note_resident(PageNo page, Need need) {
   spdlog::trace("{} page {} is lent", model_.spec.name(), page);
   if (!lent_.contains(page)) lent_[page] = touch(page).begin(kZeros);
-  space_.lend(model_.in_vm(page), need);
+  space_.note_resident(model_.in_vm(page), need);
 }
 
-void CheckedSpace::reclaim(PageNo page) {
-  space_.reclaim(model_.in_vm(page));
+void CheckedSpace::note_evicting(PageNo page) {
+  space_.note_evicting(model_.in_vm(page));
   if (const auto loan = lent_.extract(page)) touch(page).abandon(loan.mapped());
 }
 
 bool CheckedSpace::swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) {
   if (!space_.swap_out_unchanged(model_.in_vm(page), version, contents)) return false;
-  const Stamp stamp = stamp_of(contents);
+  const ContentId stamp = stamp_of(contents);
   spdlog::trace("{} page {} still holds {:x}", model_.spec.name(), page, stamp);
   VmModel::Page& model = touch(page);
   if (!model.may_hold(stamp)) {

@@ -21,8 +21,8 @@ class CheckedSpace final : public SwapSpace {
   Task<Result<>> free(PageRange pages, Time deadline) override;
   void prefetch(PageNo page) override;
   bool is_zero(PageNo page) const override;
-  void lend(PageNo page, Need need) override;
-  void reclaim(PageNo page) override;
+  void note_resident(PageNo page, Need need) override;
+  void note_evicting(PageNo page) override;
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
 
   const pb::VmSpec& spec() const override { return space_.spec(); }

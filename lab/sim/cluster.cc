@@ -97,27 +97,28 @@ void Cluster::order_vm(Host& host, uint32_t pages, Duty duty, std::string name) 
   spec.set_name(name.empty() ? fmt::format("vm{}", vms_ordered_++) : std::move(name));
   spec.set_size_bytes(pages * kPageSize);
   spec.set_quota_bytes(pages * kPageSize);
-  Habits habits = plan.habits;
-  habits.duty = duty;
-  if (plan.first_host_needs_little && &host == &hosts.front()) habits.fullness = 0.03;
+  GuestBehavior behavior = plan.behavior;
+  behavior.duty = duty;
+  if (plan.first_host_needs_little && &host == &hosts.front()) behavior.fullness = 0.03;
   if (random.chance(plan.memory_guests)) {
-    habits.resident_pages = random.between(pages / 16, pages / 3);
-    while (habits.resident_pages <= pages && !Pager::admit(spec, pages, habits.resident_pages)) {
-      ++habits.resident_pages;
+    behavior.resident_pages = random.between(pages / 16, pages / 3);
+    while (behavior.resident_pages <= pages &&
+           !Pager::admit(spec, pages, behavior.resident_pages)) {
+      ++behavior.resident_pages;
     }
-    if (habits.resident_pages > pages) return;
+    if (behavior.resident_pages > pages) return;
     // Some get the least quota that a guest is admitted with.
     for (pb::VmSpec less = spec; random.chance(0.99); spec = less) {
       less.set_quota_bytes(spec.quota_bytes() - kPageSize);
-      if (less.quota_bytes() == 0 || !Pager::admit(less, pages, habits.resident_pages)) break;
+      if (less.quota_bytes() == 0 || !Pager::admit(less, pages, behavior.resident_pages)) break;
     }
   } else if (plan.thin_disks > 0 && random.chance(plan.thin_disks)) {
-    habits.stride = random.one_of({3, 40, 130, 520});
-    spec.set_size_bytes(random.between(pages, pages * 3 / 2) * habits.stride * kPageSize);
+    behavior.stride = random.one_of({3, 40, 130, 520});
+    spec.set_size_bytes(random.between(pages, pages * 3 / 2) * behavior.stride * kPageSize);
   } else if (random.chance(0.3)) {
     spec.set_size_bytes(random.between(pages, pages * 3 / 2) * kPageSize);
   }
-  host.order_vm(spec, habits);
+  host.order_vm(spec, behavior);
 }
 
 std::vector<PoolServer*> Cluster::pool() {

@@ -8,19 +8,19 @@
 
 namespace tierswap::sim {
 
-class Note final : public Witness {
+class Note final : public RollbackMarker {
  public:
   explicit Note(const Process& writer) : writer_(writer) {}
 
-  std::optional<DiskMark> read() const override { return mark; }
-  void write(DiskMark latest) override {
-    if (writer_.alive()) mark = latest;
+  std::optional<CommitCounter> read() const override { return counter; }
+  void write(CommitCounter latest) override {
+    if (writer_.alive()) counter = latest;
   }
   void erase() override {
-    if (writer_.alive()) mark.reset();
+    if (writer_.alive()) counter.reset();
   }
 
-  std::optional<DiskMark> mark;
+  std::optional<CommitCounter> counter;
 
  private:
   const Process& writer_;
@@ -35,7 +35,7 @@ struct Computer {
         etcd(world.etcd, process) {}
   ~Computer() { process.kill(); }
 
-  Machine machine() { return {process, disk, witness, port, etcd}; }
+  Machine machine() { return {process, disk, rollback_marker, port, etcd}; }
 
   // SIGKILL. The witness stays, and so do unsynced writes, for now.
   void kill() {
@@ -47,7 +47,7 @@ struct Computer {
     port.lose_power();
     process.kill();
     disk.lose_power();
-    witness.mark.reset();
+    rollback_marker.counter.reset();
   }
 
   void boot() {
@@ -58,7 +58,7 @@ struct Computer {
 
   Process process;
   Disk disk;
-  Note witness{process};
+  Note rollback_marker{process};
   Port port;
   EtcdClient etcd;
 };

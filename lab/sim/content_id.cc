@@ -9,27 +9,27 @@ namespace {
 
 // A page is these words, its stamp, as many words of noise as the stamp's low bits say, and zeros.
 constexpr ByteView kOpening = "FOR GUEST'S EYES";
-constexpr uint64_t kNoiseAt = kOpening.size() + sizeof(Stamp);
+constexpr uint64_t kNoiseAt = kOpening.size() + sizeof(ContentId);
 constexpr uint64_t kMostNoise = (kPageSize - kNoiseAt) / sizeof(uint64_t);
 constexpr uint64_t kNoiseMask = 0xfff;
 constexpr uint64_t kPackingBytes = 48;  // At most, for the zeros and the lengths.
 
-Stamp draw_with_noise(Random& random, uint64_t words) {
+ContentId draw_with_noise(Random& random, uint64_t words) {
   return (random.next() >> 16 & ~kNoiseMask) | words;
 }
 
 }  // namespace
 
-Stamp draw_stamp(Random& random, double dense) {
+ContentId draw_stamp(Random& random, double dense) {
   const uint64_t noise = random.chance(dense) ? kMostNoise : random.spread(1, kMostNoise);
   return draw_with_noise(random, noise);
 }
 
-Stamp draw_stamp_of_size(Random& random, uint64_t bytes) {
+ContentId draw_stamp_of_size(Random& random, uint64_t bytes) {
   return draw_with_noise(random, (bytes - kNoiseAt - kPackingBytes) / sizeof(uint64_t));
 }
 
-Bytes contents_of(Stamp stamp) {
+Bytes contents_of(ContentId stamp) {
   Bytes page(kPageSize, '\0');
   if (stamp == kZeros) return page;
   kOpening.copy(page.data(), kOpening.size());
@@ -42,21 +42,21 @@ Bytes contents_of(Stamp stamp) {
   return page;
 }
 
-uint64_t packed_bytes_of(Stamp stamp) {
+uint64_t packed_bytes_of(ContentId stamp) {
   if (stamp == kZeros) return 0;
   const uint64_t bytes = kNoiseAt + (stamp & kNoiseMask) * sizeof(uint64_t) + kPackingBytes;
   return bytes > kPageSize - kPageSize / 16 ? kPageSize : bytes;
 }
 
-Stamp stamp_of(ByteView contents) {
+ContentId stamp_of(ByteView contents) {
   if (contents.size() != kPageSize) violation("a page of {} bytes", contents.size());
-  Stamp stamp = 0;
+  ContentId stamp = 0;
   std::memcpy(&stamp, &contents[kOpening.size()], sizeof stamp);
   if (contents != contents_of(stamp)) violation("wrong data: a page that no guest wrote");
   return stamp;
 }
 
-Stamp stamp_of(const PackedPage& packed) {
+ContentId stamp_of(const PackedPage& packed) {
   std::array<char, kPageSize> page;
   if (!unpack(packed.bytes, page)) violation("wrong data: a page that does not unpack");
   return stamp_of(ByteView(page.data(), page.size()));

@@ -6,20 +6,20 @@
 
 namespace tierswap::sim {
 
-using Stamp = uint64_t;
-inline constexpr Stamp kZeros = 0;
+using ContentId = uint64_t;
+inline constexpr ContentId kZeros = 0;
 
 // A new stamp. With the chance `dense` its page does not compress; otherwise it has any size.
-Stamp draw_stamp(Random& random, double dense);
+ContentId draw_stamp(Random& random, double dense);
 // One whose page packs to just under `bytes`.
-Stamp draw_stamp_of_size(Random& random, uint64_t bytes);
+ContentId draw_stamp_of_size(Random& random, uint64_t bytes);
 
-Bytes contents_of(Stamp stamp);
-uint64_t packed_bytes_of(Stamp stamp);  // An upper bound.
+Bytes contents_of(ContentId stamp);
+uint64_t packed_bytes_of(ContentId stamp);  // An upper bound.
 
 // Both end the simulation on contents that no guest wrote.
-Stamp stamp_of(ByteView contents);
-Stamp stamp_of(const PackedPage& packed);
+ContentId stamp_of(ByteView contents);
+ContentId stamp_of(const PackedPage& packed);
 
 // Whether the words that open every page are in there. Compression leaves them as they are.
 bool shows_plaintext(ByteView bytes);

@@ -7,20 +7,20 @@ constexpr size_t kMostInFlight = 96;
 
 }  // namespace
 
-DiskGuest::DiskGuest(Loop& loop, Random& random, SwapSpace& space, Habits& habits)
+DiskGuest::DiskGuest(Loop& loop, Random& random, SwapSpace& space, GuestBehavior& behavior)
     : loop_(loop),
       random_(random),
       space_(space),
-      habits_(habits),
-      pages_(space.spec().size_bytes() / kPageSize / habits.stride) {
+      behavior_(behavior),
+      pages_(space.spec().size_bytes() / kPageSize / behavior.stride) {
   scope_.spawn(run());
 }
 
 Task<> DiskGuest::run() {
   for (;;) {
-    co_await loop_.sleep(loop_.jitter(habits_.pause));
-    if (habits_.duty == Duty::work) co_await burst();
-    if (habits_.duty == Duty::fill) co_await fill();
+    co_await loop_.sleep(loop_.jitter(behavior_.pause));
+    if (behavior_.duty == Duty::work) co_await burst();
+    if (behavior_.duty == Duty::fill) co_await fill();
   }
 }
 
@@ -36,7 +36,7 @@ Task<> DiskGuest::burst() {
 
 Task<> DiskGuest::request(PageNo page) {
   const Duration patience = random_.chance(0.3) ? random_.spread(1us, 500ms) : kFairWait;
-  if (!random_.chance(habits_.writes)) {
+  if (!random_.chance(behavior_.writes)) {
     if (random_.chance(0.1)) co_return space_.prefetch(page);
     std::ignore = co_await space_.swap_in(page, Need::read);
   } else if (random_.chance(0.9)) {
@@ -44,7 +44,7 @@ Task<> DiskGuest::request(PageNo page) {
   } else if (random_.chance(0.2)) {
     std::ignore = co_await space_.swap_out(page, {}, loop_.now() + patience);
   } else {
-    const uint32_t most = habits_.stride > 1 ? 4 * pages_ : 32;
+    const uint32_t most = behavior_.stride > 1 ? 4 * pages_ : 32;
     const uint32_t count = random_.chance(0.9) ? 1 : random_.spread(2, most);
     std::ignore =
         co_await space_.free({page, std::min(count, pages_ - page)}, loop_.now() + patience);
@@ -58,7 +58,7 @@ Task<> DiskGuest::give_up_on(Task<> request) {
 }
 
 Task<Result<>> DiskGuest::write(PageNo page, Duration patience) {
-  return space_.swap_out(page, pack(contents_of(draw_stamp(random_, habits_.dense))),
+  return space_.swap_out(page, pack(contents_of(draw_stamp(random_, behavior_.dense))),
                          loop_.now() + patience);
 }
 
@@ -67,13 +67,13 @@ Task<> DiskGuest::fill() {
   Scope writers;
   for (uint64_t i = random_.between(4, 32); i > 0; --i) writers.spawn(fill_from(next));
   while (writers.size() > 0) co_await loop_.sleep(20ms);
-  habits_.duty = Duty::rest;
+  behavior_.duty = Duty::rest;
 }
 
 Task<> DiskGuest::fill_from(PageNo& next) {
   while (next < pages_) {
     const PageNo page = next++;
-    if (space_.is_stored(page) || !random_.chance(habits_.fullness)) continue;
+    if (space_.is_stored(page) || !random_.chance(behavior_.fullness)) continue;
     if (failed_with(co_await write(page, kFairWait), Code::no_space)) co_return;
   }
 }

@@ -12,7 +12,7 @@ namespace tierswap::sim {
 
 class DiskGuest {
  public:
-  DiskGuest(Loop& loop, Random& random, SwapSpace& space, Habits& habits);
+  DiskGuest(Loop& loop, Random& random, SwapSpace& space, GuestBehavior& behavior);
 
  private:
   Task<> run();
@@ -26,7 +26,7 @@ class DiskGuest {
   Loop& loop_;
   Random& random_;
   SwapSpace& space_;
-  Habits& habits_;
+  GuestBehavior& behavior_;
   uint32_t pages_;
   Scope scope_;
 };

@@ -13,7 +13,7 @@ constexpr auto kMisreads = {Disk::Misread::fails, Disk::Misread::wrong_bytes};
 TEST(Doubt, AHostWithTheWrongSecretStopsWhetherItsDiskIsCurrentOrEmpty) {
   for (const bool disk_is_lost : {false, true}) {
     Scene scene;
-    const size_t in_pool = scene.pages_where(&Place::in_pool).size();
+    const size_t in_pool = scene.pages_where(&PageLocation::in_pool).size();
     scene.host.has_wrong_secret = true;
     scene.host.kill();
     const auto record = scene.world.etcd.keys.at("disks/host/0/0");
@@ -22,7 +22,7 @@ TEST(Doubt, AHostWithTheWrongSecretStopsWhetherItsDiskIsCurrentOrEmpty) {
     EXPECT_EQ(scene.world.etcd.keys.at("disks/host/0/0"), record);
     scene.host.has_wrong_secret = false;
     scene.heal_and_read();
-    EXPECT_EQ(scene.pages_where(&Place::in_pool).size(), in_pool);
+    EXPECT_EQ(scene.pages_where(&PageLocation::in_pool).size(), in_pool);
   }
 }
 
@@ -41,8 +41,8 @@ TEST(Doubt, DamagedLocalRecordsStayAndTheRoomAroundThemIsUsed) {
     const Extents extents(kMiB, host_extent_bytes(kMiB));
     std::map<PageNo, uint64_t> damaged;
     std::vector<PageNo> others;
-    for (const PageNo page : scene.pages_where(&Place::is_local)) {
-      const Place place = scene.host.shard().place_of(scene.vm().model.id(), page);
+    for (const PageNo page : scene.pages_where(&PageLocation::is_local)) {
+      const PageLocation place = scene.host.shard().location_of(scene.vm().model.id(), page);
       if (place.offset() == 0) {
         damaged[page] = extents.offset_of(place.extent());
         disk.misread(damaged[page], how);
@@ -69,19 +69,19 @@ TEST(Doubt, DamagedLocalRecordsStayAndTheRoomAroundThemIsUsed) {
 TEST(Doubt, ADamagedPoolRecordPinsItsSegmentOnlyUntilItIsFreed) {
   for (const Disk::Misread how : kMisreads) {
     Scene scene;
-    const auto place_of = [&](PageNo page) {
-      return scene.host.shard().place_of(scene.vm().model.id(), page);
+    const auto location_of = [&](PageNo page) {
+      return scene.host.shard().location_of(scene.vm().model.id(), page);
     };
-    const std::vector<PageNo> in_pool = scene.pages_where(&Place::in_pool);
+    const std::vector<PageNo> in_pool = scene.pages_where(&PageLocation::in_pool);
     std::map<SegmentHandle, std::map<uint32_t, PageNo>> by_offset;
     for (const PageNo page : in_pool)
-      by_offset[place_of(page).segment()][place_of(page).offset()] = page;
+      by_offset[location_of(page).segment()][location_of(page).offset()] = page;
     const auto fullest = std::ranges::max_element(by_offset, {}, [](const auto& it) {
                            return it.second.size();
                          })->second;
     const PageNo bad = fullest.begin()->second;
     const PageNo good = fullest.rbegin()->second;
-    const Place place = place_of(bad);
+    const PageLocation place = location_of(bad);
     const RecordHeader header{.page = bad, .vm = scene.vm().model.id()};
     const ByteView page_and_vm = view_of(header).substr(offsetof(RecordHeader, page), 12);
     std::vector<std::pair<Disk*, uint64_t>> copies;
@@ -96,10 +96,10 @@ TEST(Doubt, ADamagedPoolRecordPinsItsSegmentOnlyUntilItIsFreed) {
       if (page != bad && page != good) ASSERT_TRUE(scene.free(page));
     }
     scene.world.run_for(30s);
-    EXPECT_EQ(place_of(bad), place);
+    EXPECT_EQ(location_of(bad), place);
     ASSERT_TRUE(scene.free(bad));
     scene.world.run_for(30s);
-    EXPECT_NE(place_of(good).segment(), place.segment());
+    EXPECT_NE(location_of(good).segment(), place.segment());
     scene.heal_and_read();
   }
 }

@@ -15,7 +15,7 @@ TEST(ForgetfulRegistry, ARecoveryWaitsForPoolNodesThatOnlyThePoolRemembers) {
   for (PoolServer* node : newcomers) node->start();
   scene.world.run_for(10s);
   for (size_t i = 0; i < 3; ++i) scene.node(i).kill();
-  ASSERT_TRUE(scene.world.run(scene.write(scene.pages_where(&Place::in_pool).front(), 10s)));
+  ASSERT_TRUE(scene.world.run(scene.write(scene.pages_where(&PageLocation::in_pool).front(), 10s)));
 
   for (PoolServer* node : newcomers) node->kill();
   scene.world.etcd.keys = backup;
@@ -91,7 +91,7 @@ TEST(ForgetfulRegistry, ANameThatAnotherHostHasTakenKeepsNoOtherVmUnlisted) {
 TEST(ForgetfulRegistry, AHostThatStartsAfreshIsNotTakenForItsFormerSelf) {
   for (uint64_t seed = 0; seed < 4; ++seed) {
     Scene scene(seed);
-    ASSERT_GT(scene.write_all(scene.pages_where(&Place::in_pool)), 0);
+    ASSERT_GT(scene.write_all(scene.pages_where(&PageLocation::in_pool)), 0);
     scene.host.order_removal(scene.vm().model.spec.name());
     scene.host.lose_power();
     scene.world.etcd.keys.clear();

@@ -14,7 +14,7 @@ enum class Duty : uint8_t {
   rest,
 };
 
-struct Habits {
+struct GuestBehavior {
   Duty duty = Duty::rest;
   double dense = 1;             // The share of pages that do not compress.
   double fullness = 1;          // The share of pages that a fill writes.

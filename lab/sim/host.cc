@@ -87,17 +87,17 @@ uint64_t Host::most_bytes_stored() const {
   return stored;
 }
 
-void Host::order_vm(pb::VmSpec spec, Habits habits) {
-  orders_.emplace_back(std::move(spec), habits);
+void Host::order_vm(pb::VmSpec spec, GuestBehavior behavior) {
+  orders_.emplace_back(std::move(spec), behavior);
 }
 
 Task<> Host::carry_out_orders() {
   for (;; co_await daemon_->loop.sleep(100ms)) {
     for (const std::string& name : std::set(unwanted_)) co_await remove_vm(name);
     while (!orders_.empty()) {
-      auto [spec, habits] = std::move(orders_.front());
+      auto [spec, behavior] = std::move(orders_.front());
       orders_.pop_front();
-      co_await add_vm(std::move(spec), habits);
+      co_await add_vm(std::move(spec), behavior);
     }
     for (const auto& [name, pages] : std::map(quotas_)) {
       co_await set_quota(name, pages);
@@ -106,17 +106,17 @@ Task<> Host::carry_out_orders() {
   }
 }
 
-Task<> Host::add_vm(pb::VmSpec spec, Habits habits) {
+Task<> Host::add_vm(pb::VmSpec spec, GuestBehavior behavior) {
   const std::string name = spec.name();
   unwanted_.insert(name);
   const Result<> added = co_await daemon_->shard.add_vm(spec);
   spdlog::debug("adds {}, of {} pages, quota {}, resident {}: {}", name,
                 spec.size_bytes() / kPageSize, spec.quota_bytes() / kPageSize,
-                habits.resident_pages, added ? "done" : added.error().message);
+                behavior.resident_pages, added ? "done" : added.error().message);
   if (!added) co_return;
   unwanted_.erase(name);
   SwapSpace& space = *daemon_->spaces.at(name);
-  Tenant& tenant = tenants.try_emplace(name, world_, space.spec(), habits, excuses).first->second;
+  Tenant& tenant = tenants.try_emplace(name, world_, space.spec(), behavior, excuses).first->second;
   tenant.model.on_access = [this, vm = tenant.model.id()](PageNo page, Access access) {
     moves().on_access(vm, page, access);
   };

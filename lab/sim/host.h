@@ -26,7 +26,7 @@ class Host final : public Node {
 
   // These are carried out when the daemon can. None is tried again after a refusal. A VM whose
   // adding met a crash is removed.
-  void order_vm(pb::VmSpec spec, Habits habits);
+  void order_vm(pb::VmSpec spec, GuestBehavior behavior);
   void order_removal(const std::string& name) { unwanted_.insert(name); }
   bool is_removing(const std::string& name) const { return unwanted_.contains(name); }
   void order_quota(const std::string& name, uint64_t pages) { quotas_[name] = pages; }
@@ -59,13 +59,13 @@ class Host final : public Node {
   void on_close(Daemon& daemon, SwapSpace& space);
   void detach_tenants();
   Task<> carry_out_orders();
-  Task<> add_vm(pb::VmSpec spec, Habits habits);
+  Task<> add_vm(pb::VmSpec spec, GuestBehavior behavior);
   Task<> remove_vm(std::string name);
   Task<> set_quota(std::string name, uint64_t pages);
   Task<> vandalise(Loop& loop, SwapSpace& space);
 
   ShardOptions options_;
-  std::deque<std::pair<pb::VmSpec, Habits>> orders_;
+  std::deque<std::pair<pb::VmSpec, GuestBehavior>> orders_;
   std::map<std::string, uint64_t> quotas_;
   std::set<std::string> unwanted_;
   std::set<VmId> removed_;

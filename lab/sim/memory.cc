@@ -93,7 +93,7 @@ void Memory::set_resident_limit(uint32_t pages) {
   if (resident_ <= pages) binding_limit_ = pages;
 }
 
-Task<Stamp> Memory::access(PageNo page, std::optional<Stamp> replacement) {
+Task<ContentId> Memory::access(PageNo page, std::optional<ContentId> replacement) {
   Frame& frame = frames_.at(page);
   while (!frame.present || (replacement && frame.is_protected)) {
     const Fault hole = replacement ? Fault::write_hole : Fault::read_hole;

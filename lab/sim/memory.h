@@ -34,7 +34,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   void stop(Error reason) override;
 
   // Gives the page's stamp, after replacing it if there is a new one. The old one is returned.
-  Task<Stamp> access(PageNo page, std::optional<Stamp> replacement);
+  Task<ContentId> access(PageNo page, std::optional<ContentId> replacement);
   Task<> free(PageRange pages);
   // MADV_DONTNEED: it keeps the memory busy as a free does, and changes no page.
   Task<> unmap();
@@ -44,7 +44,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
 
  private:
   struct Frame {
-    Stamp stamp = kZeros;
+    ContentId stamp = kZeros;
     bool present = false;
     bool is_protected = false;
     bool saved = false;

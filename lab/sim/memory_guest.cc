@@ -6,10 +6,10 @@
 
 namespace tierswap::sim {
 
-MemoryGuest::MemoryGuest(World& world, Loop& daemon, uint32_t pages, Habits& habits)
+MemoryGuest::MemoryGuest(World& world, Loop& daemon, uint32_t pages, GuestBehavior& behavior)
     : world_(world),
-      habits_(habits),
-      memory_(std::make_shared<Memory>(world, daemon, pages, habits.resident_pages,
+      behavior_(behavior),
+      memory_(std::make_shared<Memory>(world, daemon, pages, behavior.resident_pages,
                                        world.random().chance(0.5))),
       pages_(pages) {
   for (uint64_t i = world.random().between(1, 3); i > 0; --i) processors_.spawn(run(i == 1));
@@ -17,9 +17,9 @@ MemoryGuest::MemoryGuest(World& world, Loop& daemon, uint32_t pages, Habits& hab
 
 Task<> MemoryGuest::run(bool leads) {
   for (;;) {
-    co_await world_.loop.sleep(world_.loop.jitter(2 * habits_.pause));
-    if (habits_.duty == Duty::work) co_await burst();
-    if (habits_.duty == Duty::fill && leads) co_await fill();
+    co_await world_.loop.sleep(world_.loop.jitter(2 * behavior_.pause));
+    if (behavior_.duty == Duty::work) co_await burst();
+    if (behavior_.duty == Duty::fill && leads) co_await fill();
   }
 }
 
@@ -33,7 +33,7 @@ Task<> MemoryGuest::burst() {
     } else if (random.chance(0.01)) {
       co_await memory_->unmap();
     } else {
-      co_await touch(*page, random.chance(habits_.writes));
+      co_await touch(*page, random.chance(behavior_.writes));
     }
     co_await world_.loop.sleep(gap);
   }
@@ -41,21 +41,22 @@ Task<> MemoryGuest::burst() {
 
 Task<> MemoryGuest::fill() {
   for (PageNo page = 0; page < pages_.size(); ++page) {
-    co_await touch(page, pages_[page].stamp == kZeros && world_.random().chance(habits_.fullness));
+    co_await touch(page,
+                   pages_[page].stamp == kZeros && world_.random().chance(behavior_.fullness));
   }
-  habits_.duty = Duty::rest;
+  behavior_.duty = Duty::rest;
 }
 
 Task<> MemoryGuest::touch(PageNo number, bool writes) {
   Page& page = pages_[number];
   if (page.being_freed) co_return;
-  std::optional<Stamp> replacement;
+  std::optional<ContentId> replacement;
   if (writes) {
     replacement =
-        world_.random().chance(0.02) ? kZeros : draw_stamp(world_.random(), habits_.dense);
+        world_.random().chance(0.02) ? kZeros : draw_stamp(world_.random(), behavior_.dense);
   }
   ++page.users;
-  const Stamp found = co_await memory_->access(number, replacement);
+  const ContentId found = co_await memory_->access(number, replacement);
   --page.users;
   if (found != page.stamp) {
     violation("stale data: a guest finds {:x} in page {}, not {:x}", found, number, page.stamp);

@@ -9,13 +9,13 @@ namespace tierswap::sim {
 
 class MemoryGuest {
  public:
-  MemoryGuest(World& world, Loop& daemon, uint32_t pages, Habits& habits);
+  MemoryGuest(World& world, Loop& daemon, uint32_t pages, GuestBehavior& behavior);
 
   const std::shared_ptr<Memory>& memory() const { return memory_; }
 
  private:
   struct Page {
-    Stamp stamp = kZeros;
+    ContentId stamp = kZeros;
     uint32_t users = 0;  // No guest frees a page while it uses it, or uses one while it frees it.
     bool being_freed = false;
   };
@@ -27,7 +27,7 @@ class MemoryGuest {
   Task<> free(PageRange pages);
 
   World& world_;
-  Habits& habits_;
+  GuestBehavior& behavior_;
   std::shared_ptr<Memory> memory_;
   std::vector<Page> pages_;
   Scope processors_;

@@ -67,7 +67,7 @@ void MoveWatch::on_reply_from(const std::string& node, ByteView message) {
 }
 
 std::optional<MoveWatch::Phase> MoveWatch::phase_of(VmId vm, PageNo page) const {
-  const Place place = shard_.place_of(vm, page);
+  const PageLocation place = shard_.location_of(vm, page);
   const auto read = place.is_local() ? read_until_.find(place.extent()) : read_until_.end();
   if (read != read_until_.end() && clock_.now() < read->second) return Phase::reading;
   const auto move = moves_.find({vm, page});

@@ -58,7 +58,7 @@ Task<> Node::run() {
   if (runs_with_wrong_secret_) violation("wrong secret: {} serves with it", name_);
   spdlog::debug("serves");
   serving_ = true;
-  needs_witness = false;
+  needs_rollback_marker = false;
 }
 
 void Node::on_daemon_stopped(const std::string& reason) {
@@ -95,7 +95,7 @@ void Node::kill() {
 }
 
 void Node::lose_power() {
-  if (needs_witness) return kill();
+  if (needs_rollback_marker) return kill();
   computer().lose_power();
   kill();
   on_machine_lost();
@@ -108,9 +108,10 @@ void Node::retire() {
 
 // One commit may be durable that the witness has not heard of.
 void Node::take_snapshot() {
-  const std::optional<DiskMark> mark = computer().witness.mark;
-  if (!serving_ || !mark) return;
-  snapshots.emplace_back(computer().disk.durable(), DiskMark{mark->incarnation, mark->commits + 1});
+  const std::optional<CommitCounter> counter = computer().rollback_marker.counter;
+  if (!serving_ || !counter) return;
+  snapshots.emplace_back(computer().disk.durable(),
+                         CommitCounter{counter->incarnation, counter->commits + 1});
 }
 
 void Node::note_write(const NvmWrite& write) {

@@ -16,7 +16,7 @@ class Node {
   // What the disk held, and a mark that it had not passed.
   struct Snapshot {
     Image image;
-    DiskMark bound;
+    CommitCounter bound;
   };
 
   // `disk_name` is the registry's name for its disk.
@@ -52,7 +52,7 @@ class Node {
   // Where the two copies of the latest journal writes began.
   std::deque<std::array<uint64_t, 2>> mirrored_offsets;
   // Only the witness can tell that the disk is old. Losing it now is the one case not promised.
-  bool needs_witness = false;
+  bool needs_rollback_marker = false;
   // It may have been started on another disk meanwhile, and may stop, once, on finding the traces
   // of that. It has had time to find them when the cluster has healed.
   bool disk_was_swapped = false;

@@ -6,7 +6,7 @@
 
 namespace tierswap::sim {
 
-PageModel::Ticket PageModel::begin(Stamp stamp) {
+PageModel::Ticket PageModel::begin(ContentId stamp) {
   changes_.push_back({.stamp = stamp, .begun = ++clock_, .ended = kOpen, .effective = false});
   return clock_;
 }
@@ -40,7 +40,7 @@ bool PageModel::refuse(Ticket ticket) {
   return true;
 }
 
-bool PageModel::read(Stamp stamp) {
+bool PageModel::read(ContentId stamp) {
   const auto matches = std::ranges::count(changes_, stamp, &Change::stamp);
   if (matches == 0) return false;
   // Whatever else has taken effect did so earlier, and is gone for good.
@@ -50,7 +50,7 @@ bool PageModel::read(Stamp stamp) {
   return true;
 }
 
-bool PageModel::may_hold(Stamp stamp) const {
+bool PageModel::may_hold(ContentId stamp) const {
   return std::ranges::count(changes_, stamp, &Change::stamp) > 0;
 }
 

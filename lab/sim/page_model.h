@@ -15,18 +15,18 @@ class PageModel {
  public:
   using Ticket = uint64_t;
 
-  Ticket begin(Stamp stamp);
+  Ticket begin(ContentId stamp);
   void acknowledge(Ticket ticket);
   void abandon(Ticket ticket);               // It ends with no answer.
   [[nodiscard]] bool refuse(Ticket ticket);  // False if it has been read.
-  [[nodiscard]] bool read(Stamp stamp);      // False if the page cannot hold this.
+  [[nodiscard]] bool read(ContentId stamp);  // False if the page cannot hold this.
 
   // Faults may have destroyed every copy. The next acknowledged change makes the page safe again.
   void doom() { doomed_at_ = ++clock_; }
   void pardon() { doomed_at_ = 0; }
   bool is_doomed() const { return doomed_at_ != 0; }
 
-  bool may_hold(Stamp stamp) const;
+  bool may_hold(ContentId stamp) const;
   bool is_changing() const;
   bool is_surely_stored() const { return !is_doomed() && !may_hold(kZeros); }
   uint64_t most_bytes() const;  // Of its packed contents.
@@ -36,7 +36,7 @@ class PageModel {
   static constexpr uint64_t kOpen = UINT64_MAX;
 
   struct Change {
-    Stamp stamp = kZeros;
+    ContentId stamp = kZeros;
     uint64_t begun = 0;  // Also its ticket.
     uint64_t ended = 0;
     bool effective = true;

@@ -28,10 +28,10 @@ Plan Plan::draw(Random& random) {
   // A memory guest cannot go on without room, so only disks are overbooked.
   plan.memory_guests = plan.overbook > 1 ? 0 : random.one_of({0.0, 0.5, 0.5, 1.0});
   plan.thin_disks = random.one_of({0.0, 0.0, 0.5});
-  plan.habits.dense = random.one_of({0.3, 0.8, 1.0});
-  plan.habits.fullness = random.one_of({0.7, 0.95, 1.0});
-  plan.habits.writes = random.one_of({0.2, 0.5, 0.8});
-  plan.habits.pause = random.spread(20ms, 80ms) * plan.vms_per_host * plan.hosts;
+  plan.behavior.dense = random.one_of({0.3, 0.8, 1.0});
+  plan.behavior.fullness = random.one_of({0.7, 0.95, 1.0});
+  plan.behavior.writes = random.one_of({0.2, 0.5, 0.8});
+  plan.behavior.pause = random.spread(20ms, 80ms) * plan.vms_per_host * plan.hosts;
   plan.first_host_needs_little = plan.hosts > 1 && random.chance(0.4);
 
   plan.storms = random.between(1, 3);

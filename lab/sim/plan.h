@@ -27,7 +27,7 @@ struct Plan {
   uint32_t vms_per_host = 1;
   double memory_guests = 0;  // Their share of the VMs.
   double thin_disks = 0;     // Their share of the others.
-  Habits habits;
+  GuestBehavior behavior;
   bool first_host_needs_little = false;  // Its guests leave most of their quotas unused.
 
   uint32_t storms = 1;

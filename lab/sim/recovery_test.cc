@@ -13,13 +13,13 @@ namespace {
 TEST(RecoveryTraps, ASecondLossDoesNotReturnWhatTheFirstRecoveryDidNotSee) {
   for (uint64_t seed = 0; seed < 9; ++seed) {
     Scene scene(seed);
-    scene.vm().habits.duty = Duty::work;
+    scene.vm().behavior.duty = Duty::work;
     for (uint64_t i = 0; i < 40 + seed; ++i) scene.world.run(scene.host.next_output(1s));
-    scene.vm().habits.duty = Duty::rest;
+    scene.vm().behavior.duty = Duty::rest;
     scene.node(seed).kill();
     scene.replace_disk(scene.host);
     ASSERT_TRUE(scene.host_comes_back());
-    const auto lost = scene.pages_where(&Place::is_lost);
+    const auto lost = scene.pages_where(&PageLocation::is_lost);
     EXPECT_GT(scene.write_all({lost.begin(), lost.begin() + 100}), 0);
 
     scene.node(seed).start();
@@ -32,21 +32,21 @@ TEST(RecoveryTraps, ASecondLossDoesNotReturnWhatTheFirstRecoveryDidNotSee) {
 
 TEST(RecoveryTraps, ARecoveryThatIsInterruptedAnywhereStartsOver) {
   Scene scene;
-  const size_t in_pool = scene.pages_where(&Place::in_pool).size();
+  const size_t in_pool = scene.pages_where(&PageLocation::in_pool).size();
   scene.replace_disk(scene.host);
   for (int outputs = 1; !scene.host.serving(); outputs += 1 + outputs / 16) {
     outputs % 2 == 0 ? scene.host.kill() : scene.host.lose_power();
     scene.host.start();
     for (int i = 0; i < outputs; ++i) scene.world.run(scene.host.next_output(100ms));
   }
-  EXPECT_EQ(scene.pages_where(&Place::in_pool).size(), in_pool);
+  EXPECT_EQ(scene.pages_where(&PageLocation::in_pool).size(), in_pool);
   scene.heal_and_read();
 }
 
 // The catalog without the page is stored, but the host never hears so.
 TEST(RecoveryTraps, ARefusedWriteNeverComesBackAndItsPageReturnsToTheCatalog) {
   Scene scene;
-  const PageNo page = scene.pages_where(&Place::in_pool).front();
+  const PageNo page = scene.pages_where(&PageLocation::in_pool).front();
   scene.cut_host_off();
   EXPECT_TRUE(failed_with(scene.world.run(scene.write(page)), Code::no_space));
   scene.host.kill();
@@ -63,7 +63,7 @@ TEST(RecoveryTraps, ARefusedWriteCostsNothingThoughTheDiskIsLostBeforeThePoolIsB
   uint32_t refused = 0;
   for (Duration delay = 0us; delay < 3ms; delay += 100us) {
     Scene scene;
-    const PageNo page = scene.pages_where(&Place::in_pool).front();
+    const PageNo page = scene.pages_where(&PageLocation::in_pool).front();
     scene.world.loop.at(scene.world.now() + delay, [&] { scene.cut_host_off(); });
     if (scene.world.run(scene.write(page))) continue;
     ++refused;
@@ -77,7 +77,7 @@ TEST(RecoveryTraps, ARefusedWriteCostsNothingThoughTheDiskIsLostBeforeThePoolIsB
 
 TEST(RecoveryTraps, AWriteThatComesAfterThePoolHasGoneIsRefusedWithoutTheRegistry) {
   Scene scene;
-  const PageNo page = scene.pages_where(&Place::in_pool).front();
+  const PageNo page = scene.pages_where(&PageLocation::in_pool).front();
   scene.world.etcd.down = true;
   scene.node(0).computer().process.pause();
   scene.node(1).computer().process.pause();
@@ -106,20 +106,20 @@ TEST(RecoveryTraps, PagesThatCannotBeProvedCurrentStayUntilAnOperatorDiscardsThe
   EXPECT_FALSE(scene.host.shard().override_start(pb::TRUST_DISK));
   EXPECT_TRUE(scene.host.shard().override_start(pb::DISCARD_PAGES));
   ASSERT_TRUE(scene.host_comes_back());
-  EXPECT_TRUE(scene.pages_where(&Place::in_pool).empty());
+  EXPECT_TRUE(scene.pages_where(&PageLocation::in_pool).empty());
   scene.heal_and_read();
 }
 
 TEST(RecoveryTraps, ARecoveryWaitsForSegmentsThatNoNodeCanReadJustNow) {
   Scene scene;
-  const size_t in_pool = scene.pages_where(&Place::in_pool).size();
+  const size_t in_pool = scene.pages_where(&PageLocation::in_pool).size();
   for (size_t i = 0; i < 3; ++i) scene.node(i).computer().disk.reads_fail = true;
   scene.replace_disk(scene.host);
   EXPECT_TRUE(
       scene.world.run_until([&] { return scene.host.remedy() == pb::DISCARD_PAGES; }, 120s));
   for (size_t i = 0; i < 3; ++i) scene.node(i).computer().disk.reads_fail = false;
   scene.heal_and_read();
-  EXPECT_EQ(scene.pages_where(&Place::in_pool).size(), in_pool);
+  EXPECT_EQ(scene.pages_where(&PageLocation::in_pool).size(), in_pool);
 }
 
 TEST(RecoveryTraps, ThePoolExposesADiskFromWithinAnOutageOfTheRegistry) {
@@ -127,12 +127,12 @@ TEST(RecoveryTraps, ThePoolExposesADiskFromWithinAnOutageOfTheRegistry) {
     Scene scene;
     scene.world.etcd.down = true;
     const Image old = scene.host.computer().disk.durable();
-    const auto witnessed = scene.host.computer().witness.mark;
-    ASSERT_GT(scene.write_all(scene.pages_where(&Place::is_local)), 0);
+    const auto last_acknowledged = scene.host.computer().rollback_marker.counter;
+    ASSERT_GT(scene.write_all(scene.pages_where(&PageLocation::is_local)), 0);
     scene.world.run_for(1s);
     scene.node(0).kill();
     scene.replace_disk(scene.host, old);
-    if (!reboots) scene.host.computer().witness.mark = witnessed;
+    if (!reboots) scene.host.computer().rollback_marker.counter = last_acknowledged;
     EXPECT_FALSE(scene.host_comes_back());
     EXPECT_EQ(scene.host.remedy(), pb::NO_REMEDY);
     scene.world.etcd.down = false;
@@ -144,7 +144,7 @@ TEST(RecoveryTraps, NodesThatJoinWhileAHostIsDownLearnHowFarItCame) {
   Scene scene;
   scene.world.etcd.down = true;
   const Image old = scene.host.computer().disk.durable();
-  ASSERT_GT(scene.write_all(scene.pages_where(&Place::is_local)), 0);
+  ASSERT_GT(scene.write_all(scene.pages_where(&PageLocation::is_local)), 0);
   scene.world.run_for(1s);
   scene.host.lose_power();
   scene.world.etcd.down = false;
@@ -205,7 +205,8 @@ TEST(RecoveryTraps, ADeletedSegmentOnAReturningDiskStaysDead) {
   for (size_t i = 0; i < 3; ++i) {
     Scene scene;
     const Image old = scene.node(i).computer().disk.durable();
-    for (const PageNo page : scene.pages_where(&Place::in_pool)) ASSERT_TRUE(scene.free(page));
+    for (const PageNo page : scene.pages_where(&PageLocation::in_pool))
+      ASSERT_TRUE(scene.free(page));
     scene.world.run_for(2s);
     scene.replace_disk(scene.node(i), old);
     scene.replace_disk(scene.host);
@@ -228,12 +229,12 @@ TEST(RecoveryTraps, ANodeThatIsCatchingUpCountsAsSilent) {
 TEST(RecoveryTraps, FreeingNeedsNoSpaceAndCleaningNoPool) {
   Scene scene(1, 4);
   ASSERT_TRUE(pool_is_full(scene.cluster));
-  ASSERT_FALSE(scene.pages_where(&Place::is_zero).empty());
-  EXPECT_TRUE(scene.free(scene.pages_where(&Place::in_pool).front()));
+  ASSERT_FALSE(scene.pages_where(&PageLocation::is_zero).empty());
+  EXPECT_TRUE(scene.free(scene.pages_where(&PageLocation::in_pool).front()));
 
   scene.cut_host_off();
   std::vector<PageNo> kept;
-  for (size_t i = 0; const PageNo page : scene.pages_where(&Place::is_local)) {
+  for (size_t i = 0; const PageNo page : scene.pages_where(&PageLocation::is_local)) {
     if (i++ % 3 == 0) {
       kept.push_back(page);
     } else {
@@ -253,7 +254,7 @@ TEST(RecoveryTraps, TheWitnessLetsACutOffHostRestartAndTellsOfOneMissingCommit) 
   ASSERT_TRUE(scene.host_comes_back());
 
   const Image old = scene.host.computer().disk.durable();
-  ASSERT_TRUE(scene.free(scene.pages_where(&Place::is_local).front()));
+  ASSERT_TRUE(scene.free(scene.pages_where(&PageLocation::is_local).front()));
   scene.host.kill();
   scene.host.computer().disk.restore(old);
   scene.cluster.note_lost_disk(scene.host);
@@ -266,7 +267,7 @@ TEST(RecoveryTraps, TheWitnessLetsACutOffHostRestartAndTellsOfOneMissingCommit) 
 TEST(RecoveryTraps, AfterARebootOnlyTheRegistryCanVouchForTheDisk) {
   Scene scene;
   const Image old = scene.host.computer().disk.durable();
-  EXPECT_GT(scene.write_all(scene.pages_where(&Place::is_stored)), 0);
+  EXPECT_GT(scene.write_all(scene.pages_where(&PageLocation::is_stored)), 0);
   scene.world.run_for(1500ms);
   scene.world.etcd.down = true;
   scene.replace_disk(scene.host, old);
@@ -294,7 +295,7 @@ TEST(RecoveryTraps, AStartOnTheWrongDiskCostsNothingWhileThePoolIsAway) {
 // The lower quota reaches the registry, though the operator is told that it did not.
 TEST(RecoveryTraps, ALowerQuotaThatWasRefusedLeavesNoVmBeyondIt) {
   Scene scene;
-  const size_t in_pool = scene.pages_where(&Place::in_pool).size();
+  const size_t in_pool = scene.pages_where(&PageLocation::in_pool).size();
   pb::VmSpec lowered = scene.vm().space()->spec();
   lowered.set_quota_bytes(in_pool / 2 * kPageSize);
   scene.vm().model.least_quota = in_pool / 2;
@@ -302,7 +303,7 @@ TEST(RecoveryTraps, ALowerQuotaThatWasRefusedLeavesNoVmBeyondIt) {
   ASSERT_TRUE(scene.world.run(scene.cluster.registry.put_vm(lowered)));
   scene.replace_disk(scene.host);
   scene.heal_and_read();
-  EXPECT_EQ(scene.pages_where(&Place::in_pool).size(), in_pool);
+  EXPECT_EQ(scene.pages_where(&PageLocation::in_pool).size(), in_pool);
   audit_bounds(scene.cluster);
 }
 
@@ -323,10 +324,10 @@ TEST(RecoveryTraps, ASuccessorOnACopiedDiskServesOnlyOnceItsDoubleIsFenced) {
 
 TEST(RecoveryTraps, ABadBitInAnIdleHostsLastWriteCostsOnlyThatPage) {
   Scene scene;
-  const PageNo page = scene.pages_where(&Place::is_local).front();
+  const PageNo page = scene.pages_where(&PageLocation::is_local).front();
   ASSERT_TRUE(scene.world.run(scene.write(page)));
   scene.world.run_for(3s);
-  const Place place = scene.host.shard().place_of(scene.vm().model.id(), page);
+  const PageLocation place = scene.host.shard().location_of(scene.vm().model.id(), page);
   const Extents extents(kMiB, host_extent_bytes(kMiB));
   scene.host.computer().disk.flip_bit(extents.offset_of(place.extent()) + place.offset());
   scene.cluster.note_bad_sector(scene.host, 1);
@@ -338,29 +339,29 @@ TEST(RecoveryTraps, ABadBitInAnIdleHostsLastWriteCostsOnlyThatPage) {
 // so.
 TEST(RecoveryTraps, ABadBitInACommitThatOthersKnowOfCostsOnlyThatPage) {
   Scene scene;
-  const PageNo page = scene.pages_where(&Place::is_local).front();
+  const PageNo page = scene.pages_where(&PageLocation::is_local).front();
   ASSERT_TRUE(scene.world.run(scene.write(page)));
-  const Place place = scene.host.shard().place_of(scene.vm().model.id(), page);
-  const DiskMark mark = *scene.host.computer().witness.mark;
+  const PageLocation place = scene.host.shard().location_of(scene.vm().model.id(), page);
+  const CommitCounter counter = *scene.host.computer().rollback_marker.counter;
   scene.host.lose_power();
   ASSERT_TRUE(scene.world.run(scene.cluster.registry.update_disk(
       scene.host.disk_name(),
-      [mark](pb::DiskRecord& record) { record.set_commits(mark.commits); })));
+      [counter](pb::DiskRecord& record) { record.set_commits(counter.commits); })));
   const Extents extents(kMiB, host_extent_bytes(kMiB));
   scene.host.computer().disk.flip_bit(extents.offset_of(place.extent()) + place.offset());
   ++scene.host.excuses.rotten_pages;
   scene.heal_and_read();
-  EXPECT_TRUE(scene.pages_where(&Place::is_lost).empty());
+  EXPECT_TRUE(scene.pages_where(&PageLocation::is_lost).empty());
 }
 
 TEST(RecoveryTraps, ACleanerThatCannotReadGivesNothingUp) {
   Scene scene;
   Disk& disk = scene.host.computer().disk;
-  const auto local = scene.pages_where(&Place::is_local);
+  const auto local = scene.pages_where(&PageLocation::is_local);
   disk.reads_fail = true;
   for (int round = 0; round < 3; ++round) scene.write_all({local.begin(), local.begin() + 20});
   disk.reads_fail = false;
-  EXPECT_TRUE(scene.pages_where(&Place::is_lost).empty());
+  EXPECT_TRUE(scene.pages_where(&PageLocation::is_lost).empty());
   scene.heal_and_read();
 }
 
@@ -403,8 +404,8 @@ TEST(RecoveryTraps, AnIncarnationThatWasNeverUsedFencesNobody) {
 TEST(RecoveryTraps, OverwritesThatWaitForRoomDoNotKeepCompactionFromMakingIt) {
   Scene scene(1, 4);
   std::map<SegmentHandle, std::vector<PageNo>> by_segment;
-  for (const PageNo page : scene.pages_where(&Place::in_pool)) {
-    const Place place = scene.host.shard().place_of(scene.vm().model.id(), page);
+  for (const PageNo page : scene.pages_where(&PageLocation::in_pool)) {
+    const PageLocation place = scene.host.shard().location_of(scene.vm().model.id(), page);
     by_segment[place.segment()].push_back(page);
   }
   std::vector<Task<Result<>>> writes;
@@ -447,8 +448,8 @@ TEST(RecoveryTraps, FullNodesSurviveAnyNumberOfCrashesJustAfterStarting) {
     for (int i = 0; i < 400; ++i) {
       node->kill();
       node->start();
-      const auto mark = node->computer().witness.mark;
-      scene.world.run_until([&] { return node->computer().witness.mark != mark; });
+      const auto counter = node->computer().rollback_marker.counter;
+      scene.world.run_until([&] { return node->computer().rollback_marker.counter != counter; });
     }
   }
   scene.heal_and_read();

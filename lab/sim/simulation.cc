@@ -54,7 +54,7 @@ void Simulation::run() {
     read_everything();
   }
   fill();
-  expect_fresh_marks();
+  expect_fresh_counters();
   read_without_one_pool_node();
   remove_vms();
 }
@@ -77,7 +77,7 @@ void Simulation::add_vms() {
 }
 
 void Simulation::order(Duty duty) {
-  for (Tenant* tenant : cluster.tenants()) tenant->habits.duty = duty;
+  for (Tenant* tenant : cluster.tenants()) tenant->behavior.duty = duty;
 }
 
 void Simulation::await(const char* goal, const std::function<std::string()>& obstacle) {
@@ -96,7 +96,7 @@ void Simulation::fill() {
   order(Duty::fill);
   await("serve its guests", [&]() -> std::string {
     for (const Tenant* tenant : cluster.tenants()) {
-      if (tenant->habits.duty != Duty::rest) return tenant->model.spec.name() + " hangs";
+      if (tenant->behavior.duty != Duty::rest) return tenant->model.spec.name() + " hangs";
     }
     return {};
   });
@@ -110,8 +110,8 @@ void Simulation::anchor() {
     for (Host& host : cluster.hosts) {
       for (auto& [name, tenant] : host.tenants) {
         for (PageNo number = 0; VmModel::Page & page : tenant.model.pages) {
-          const Place place =
-              host.shard().place_of(tenant.model.id(), tenant.model.in_vm(number++));
+          const PageLocation place =
+              host.shard().location_of(tenant.model.id(), tenant.model.in_vm(number++));
           const bool in_pool = place.in_pool() && !page.is_changing();
           page.anchored = in_pool && (first_look || page.anchored);
           if (page.anchored && !cluster.pool_may_have_lost_pages()) page.pardon();
@@ -191,16 +191,16 @@ void Simulation::read_everything() {
 }
 
 // This bounds the window in which an old disk passes for the present one.
-void Simulation::expect_fresh_marks() {
-  std::vector<std::pair<Node*, DiskMark>> marks;
+void Simulation::expect_fresh_counters() {
+  std::vector<std::pair<Node*, CommitCounter>> counters;
   for (Node* node : cluster.nodes()) {
-    marks.emplace_back(node, node->computer().witness.mark.value_or(DiskMark{}));
+    counters.emplace_back(node, node->computer().rollback_marker.counter.value_or(CommitCounter{}));
   }
   world.run_for(1500ms);
   const auto records = world.run(cluster.registry.disks());
-  for (const auto& [node, mark] : marks) {
+  for (const auto& [node, counter] : counters) {
     const pb::DiskRecord& record = records->at(node->disk_name());
-    if (DiskMark{record.incarnation(), record.commits()} < mark) {
+    if (CommitCounter{record.incarnation(), record.commits()} < counter) {
       violation("the registry's mark of {} is stale", node->name());
     }
   }

@@ -33,7 +33,7 @@ class Simulation {
   void make_room_if_exhausted();
   void discard_unprovable_pages();
   void free_what_blocks_a_drain();
-  void expect_fresh_marks();
+  void expect_fresh_counters();
   void read_without_one_pool_node();
   void work_without_one_pool_node();
   void remove_vms();

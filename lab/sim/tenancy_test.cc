@@ -10,18 +10,19 @@ Task<> read_once(SwapSpace& space, PageNo page) {
   EXPECT_TRUE(co_await space.swap_in(page, Need::read));
 }
 
-TEST(Tenancy, AFloodOfPoolReadsLeavesCallsForANeighbour) {
+TEST(VmMode, AFloodOfPoolReadsLeavesCallsForANeighbour) {
   Scene scene;
   scene.cluster.order_vm(scene.host, 64, Duty::rest);
   scene.heal();
   scene.fill();
-  scene.write_all(scene.pages_where(&Place::is_stored));  // Pushes the neighbour into the pool.
+  scene.write_all(
+      scene.pages_where(&PageLocation::is_stored));  // Pushes the neighbour into the pool.
   scene.anchor();
   ASSERT_EQ(scene.host.tenants.size(), 2U);
   Tenant& neighbour = scene.host.tenants.rbegin()->second;
   const auto pooled = std::ranges::find_if(neighbour.model.pages, &VmModel::Page::anchored);
   ASSERT_NE(pooled, neighbour.model.pages.end());
-  const std::vector<PageNo> pages = scene.pages_where(&Place::in_pool);
+  const std::vector<PageNo> pages = scene.pages_where(&PageLocation::in_pool);
 
   constexpr size_t kFlood = 20'000;
   Scope flood;
@@ -33,7 +34,7 @@ TEST(Tenancy, AFloodOfPoolReadsLeavesCallsForANeighbour) {
   EXPECT_TRUE(scene.world.run_until([&] { return flood.size() == 0; }));
 }
 
-TEST(Tenancy, AVmUnderAReusedNameInheritsNothingEvenAfterALostDisk) {
+TEST(VmMode, AVmUnderAReusedNameInheritsNothingEvenAfterALostDisk) {
   Scene scene;
   const pb::VmSpec former = scene.vm().model.spec;
   scene.host.order_removal(former.name());
@@ -49,13 +50,13 @@ TEST(Tenancy, AVmUnderAReusedNameInheritsNothingEvenAfterALostDisk) {
   EXPECT_EQ(scene.vm().space()->used_pages(), 0U);
 }
 
-TEST(Tenancy, PoolPagesShowThatAVmIsMemoryThoughEtcdNeverHeard) {
+TEST(VmMode, PoolPagesShowThatAVmIsMemoryThoughEtcdNeverHeard) {
   for (const bool is_memory : {false, true}) {
     Scene scene;
     scene.world.etcd.down = true;
     if (is_memory) scene.vm().space()->record_as_memory();
     scene.fill();
-    scene.write_all(scene.pages_where(&Place::is_stored));
+    scene.write_all(scene.pages_where(&PageLocation::is_stored));
     scene.anchor();
     scene.replace_disk(scene.host);
     scene.world.etcd.down = false;

@@ -5,13 +5,15 @@
 
 namespace tierswap::sim {
 
-Tenant::Tenant(World& world, pb::VmSpec spec, Habits guest_habits, Excuses& excuses)
-    : model(std::move(spec), guest_habits.stride, excuses), habits(guest_habits), world_(world) {}
+Tenant::Tenant(World& world, pb::VmSpec spec, GuestBehavior guest_behavior, Excuses& excuses)
+    : model(std::move(spec), guest_behavior.stride, excuses),
+      behavior(guest_behavior),
+      world_(world) {}
 
 void Tenant::attach(Loop& daemon, SwapSpace& space) {
   front_.reset(new Front{daemon, {daemon, space, model}});
-  if (habits.resident_pages == 0) {
-    front_->disk.emplace(daemon, world_.random(), front_->space, habits);
+  if (behavior.resident_pages == 0) {
+    front_->disk.emplace(daemon, world_.random(), front_->space, behavior);
   } else {
     front_->scope.spawn(page_guests(*front_));
   }
@@ -24,28 +26,28 @@ void Tenant::replace_guest() {
 bool Tenant::admits(uint64_t quota_pages, uint32_t resident_pages) const {
   pb::VmSpec spec = model.spec;
   spec.set_quota_bytes(quota_pages * kPageSize);
-  return habits.resident_pages == 0 || Pager::admit(spec, model.pages.size(), resident_pages);
+  return behavior.resident_pages == 0 || Pager::admit(spec, model.pages.size(), resident_pages);
 }
 
 void Tenant::set_resident_limit(uint32_t pages) {
   if (!front_ || !front_->pager || !admits(model.least_quota, pages)) return;
   spdlog::debug("fault: {} may keep {} pages", model.spec.name(), pages);
-  habits.resident_pages = pages;
+  behavior.resident_pages = pages;
   guest_->memory()->set_resident_limit(pages);
   restart_pager();
 }
 
 void Tenant::restart_pager() {
   if (!front_ || !front_->pager || guest_->memory()->stopped()) return;
-  front_->pager.emplace(front_->daemon, front_->space, guest_->memory(), habits.resident_pages);
+  front_->pager.emplace(front_->daemon, front_->space, guest_->memory(), behavior.resident_pages);
 }
 
 Task<> Tenant::page_guests(Front& front) {
   for (;;) {
-    if (!guest_) guest_.emplace(world_, front.daemon, model.pages.size(), habits);
+    if (!guest_) guest_.emplace(world_, front.daemon, model.pages.size(), behavior);
     const std::shared_ptr<Memory> memory = guest_->memory();
     if (!memory->stopped()) {
-      front.pager.emplace(front.daemon, front.space, memory, habits.resident_pages);
+      front.pager.emplace(front.daemon, front.space, memory, behavior.resident_pages);
     }
     while (!memory->stopped() && !std::exchange(front.guest_exits, false)) {
       co_await front.daemon.sleep(100ms);

@@ -11,7 +11,7 @@ namespace tierswap::sim {
 
 class Tenant {
  public:
-  Tenant(World& world, pb::VmSpec spec, Habits guest_habits, Excuses& excuses);
+  Tenant(World& world, pb::VmSpec spec, GuestBehavior guest_behavior, Excuses& excuses);
 
   void attach(Loop& daemon, SwapSpace& space);
   void detach() { front_.reset(); }
@@ -24,14 +24,14 @@ class Tenant {
   void replace_guest();
 
   // Whether a memory guest could go on under this quota. A disk always can.
-  bool admits_quota(uint64_t pages) const { return admits(pages, habits.resident_pages); }
+  bool admits_quota(uint64_t pages) const { return admits(pages, behavior.resident_pages); }
   // Does nothing unless a pager runs, and every quota that the VM may have allows the limit.
   void set_resident_limit(uint32_t pages);
   // A pager's limits are fixed, so this follows any change of them.
   void restart_pager();
 
   VmModel model;
-  Habits habits;
+  GuestBehavior behavior;
 
  private:
   struct Front {

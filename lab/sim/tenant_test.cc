@@ -9,7 +9,7 @@ namespace {
 // The guest's memory ends the simulation if it does.
 TEST(ResidentLimit, AGuestThatHasShrunkWithinItNeverPassesItAgain) {
   spdlog::set_level(spdlog::level::critical);
-  Simulation sim(1, {.memory_guests = 1, .habits = {.pause = 200us}});
+  Simulation sim(1, {.memory_guests = 1, .behavior = {.pause = 200us}});
   for (Node* node : sim.cluster.nodes()) node->start();
   sim.heal();
   sim.cluster.order_vm(sim.cluster.hosts.front(), 256, Duty::rest);
@@ -18,8 +18,8 @@ TEST(ResidentLimit, AGuestThatHasShrunkWithinItNeverPassesItAgain) {
 
   Tenant& tenant = *sim.cluster.tenants().front();
   Random& random = sim.world.random();
-  const uint32_t least = tenant.habits.resident_pages;
-  tenant.habits.duty = Duty::work;
+  const uint32_t least = tenant.behavior.resident_pages;
+  tenant.behavior.duty = Duty::work;
   // A slow daemon serves faults between a discard and its news.
   sim.cluster.hosts.front().computer().process.callback_cost = 50us;
   for (int round = 0; round < 2000; ++round) {

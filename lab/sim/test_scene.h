@@ -23,10 +23,10 @@ struct Scene : Simulation {
   Tenant& vm() { return host.tenants.begin()->second; }
   PoolServer& node(size_t i) { return *cluster.pool()[i % 3]; }
 
-  std::vector<PageNo> pages_where(bool (Place::*is)() const) {
+  std::vector<PageNo> pages_where(bool (PageLocation::*is)() const) {
     std::vector<PageNo> pages;
     for (PageNo page = 0; page < vm().model.pages.size(); ++page) {
-      if ((host.shard().place_of(vm().model.id(), page).*is)()) pages.push_back(page);
+      if ((host.shard().location_of(vm().model.id(), page).*is)()) pages.push_back(page);
     }
     return pages;
   }

@@ -15,7 +15,7 @@ namespace {
 uint64_t bytes_to_back(const ClusterView& view,
                        const std::map<std::string, pb::DiskRecord>& disks) {
   std::map<std::string, uint64_t> needs;
-  for (const auto& [name, record] : disks) needs[name] = record.floor_bytes();
+  for (const auto& [name, record] : disks) needs[name] = record.reservation_bytes();
   for (const auto& [host, status] : view.hosts) {
     for (int shard = 0; status && shard < status->shards_size(); ++shard) {
       uint64_t& need = needs[disk_name(owner_id(host, shard))];

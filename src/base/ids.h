@@ -51,11 +51,11 @@ struct Serial {
 };
 
 // How far a disk has come. A disk whose mark is below one seen earlier is old or empty.
-struct DiskMark {
+struct CommitCounter {
   uint32_t incarnation = 0;
   uint64_t commits = 0;
 
-  auto operator<=>(const DiskMark&) const = default;
+  auto operator<=>(const CommitCounter&) const = default;
 };
 
 enum class Tier : uint8_t { dram, local, pool };

@@ -73,14 +73,14 @@ const FileDescriptor& file_of() {
 }
 
 Bytes sample_record() {
-  return Sealer("a host's secret", VmId{0x0102030405060708})
+  return RecordCipher("a host's secret", VmId{0x0102030405060708})
       .seal(11, Version{0x1112131415161718}, 13, {"packed contents"});
 }
 
 Bytes sample_places() {
-  return fmt::format("{} {} {} {}", Place::zero().bits(), Place::lost().bits(),
-                     Place::local(ExtentId{3}, 80, 112).bits(),
-                     Place::pool(SegmentHandle{3}, 9, 80, 112).bits());
+  return fmt::format("{} {} {} {}", PageLocation::zero().bits(), PageLocation::lost().bits(),
+                     PageLocation::local(ExtentId{3}, 80, 112).bits(),
+                     PageLocation::pool(SegmentHandle{3}, 9, 80, 112).bits());
 }
 
 // What a compressor writes depends on its library's release, so these are fixed inputs to unpack().

@@ -36,13 +36,13 @@ Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& conf
   if (!etcd) return fail(etcd);
   auto nvm = open_nvm_file(loop, nvm_options(config, share, shares));
   if (!nvm) return fail(nvm);
-  auto witness = open_witness_file(config.runtime / fmt::format("witness{}", share));
-  if (!witness) return fail(witness);
+  auto rollback_marker = open_rollback_marker(config.runtime / fmt::format("witness{}", share));
+  if (!rollback_marker) return fail(rollback_marker);
 
   RealMachine real;
   real.loop_ = &loop;
   real.nvm_ = std::move(*nvm);
-  real.witness_ = std::move(*witness);
+  real.rollback_marker_ = std::move(*rollback_marker);
   real.network_ = std::move(*network);
   real.etcd_ = std::move(*etcd);
   return real;

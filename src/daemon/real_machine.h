@@ -15,12 +15,12 @@ class RealMachine {
   static Result<RealMachine> open(LinuxLoop& loop, const StorageConfig& config, uint32_t share = 0,
                                   uint32_t shares = 1);
 
-  Machine machine() const { return {*loop_, *nvm_, *witness_, *network_, *etcd_}; }
+  Machine machine() const { return {*loop_, *nvm_, *rollback_marker_, *network_, *etcd_}; }
 
  private:
   LinuxLoop* loop_ = nullptr;
   std::unique_ptr<Nvm> nvm_;
-  std::unique_ptr<Witness> witness_;
+  std::unique_ptr<RollbackMarker> rollback_marker_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<KeyValue> etcd_;
 };

@@ -16,7 +16,7 @@ namespace {
 constexpr unsigned kHttpForbidden = 403;
 
 template <class Kind>
-std::optional<Kind> parse_as(const GateRules::Request& request, const std::string& root) {
+std::optional<Kind> parse_as(const ProxyRules::Request& request, const std::string& root) {
   if (request.path != std::string("/v3/") + Kind::kMethod) return {};
   std::optional<Kind> parsed = Kind::parse(request.body);
   return parsed && parsed->key.starts_with(root) ? parsed : std::nullopt;
@@ -31,8 +31,8 @@ bool is_trusted(const std::string& caller) {
 // A request is written afresh, so etcd cannot read into it anything that was not judged here.
 // Whether the caller is retired is left to etcd, in the same transaction, so that not even a swap
 // which is already under way can take effect after the retirement.
-GateRules::Ruling screen_etcd_request(const std::string& cluster,
-                                      const GateRules::Request& request) {
+ProxyRules::Ruling screen_etcd_request(const std::string& cluster,
+                                       const ProxyRules::Request& request) {
   const std::string root = etcd_root(cluster);
   if (const auto read = parse_as<EtcdRead>(request, root)) return read->to_json().dump();
   const auto swap = parse_as<EtcdSwap>(request, root);
@@ -44,19 +44,19 @@ GateRules::Ruling screen_etcd_request(const std::string& cluster,
                             " and change its own records"};
 }
 
-Result<std::unique_ptr<EtcdGate>> EtcdGate::open(const EtcdMemberConfig& config) {
+Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& config) {
   auto screen = [cluster = config.cluster,
-                 reported = std::set<std::string>()](const GateRules::Request& request) mutable {
-    GateRules::Ruling ruling = screen_etcd_request(cluster, request);
+                 reported = std::set<std::string>()](const ProxyRules::Request& request) mutable {
+    ProxyRules::Ruling ruling = screen_etcd_request(cluster, request);
     if (std::holds_alternative<HttpAnswer>(ruling) && reported.insert(request.caller).second) {
       spdlog::warn("refused a request with {}'s certificate; its key may be in other hands",
                    request.caller);
     }
     return ruling;
   };
-  auto opened = std::make_unique<EtcdGate>();
-  auto gate = HttpsGate::open(opened->loop_, bindable(config.etcd[config.id]), config.tls,
-                              {.screen = screen, .socket = kEtcdSocket, .trusts = is_trusted});
+  auto opened = std::make_unique<AuthProxy>();
+  auto gate = HttpsProxy::open(opened->loop_, bindable(config.etcd[config.id]), config.tls,
+                               {.screen = screen, .socket = kEtcdSocket, .trusts = is_trusted});
   if (!gate) return fail(gate);
   opened->gate_ = std::move(*gate);
   opened->thread_ = std::jthread([&loop = opened->loop_] { loop.run(); });

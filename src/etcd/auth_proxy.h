@@ -10,18 +10,18 @@
 
 namespace tierswap {
 
-GateRules::Ruling screen_etcd_request(const std::string& cluster,
-                                      const GateRules::Request& request);
+ProxyRules::Ruling screen_etcd_request(const std::string& cluster,
+                                       const ProxyRules::Request& request);
 
 // It has a thread of its own, so that no caller waits for the minder's syncs.
-class EtcdGate {
+class AuthProxy {
  public:
-  static Result<std::unique_ptr<EtcdGate>> open(const EtcdMemberConfig& config);
-  ~EtcdGate() { loop_.stop(); }
+  static Result<std::unique_ptr<AuthProxy>> open(const EtcdMemberConfig& config);
+  ~AuthProxy() { loop_.stop(); }
 
  private:
   LinuxLoop loop_;
-  std::unique_ptr<HttpsGate> gate_;
+  std::unique_ptr<HttpsProxy> gate_;
   std::jthread thread_;
 };
 

@@ -36,7 +36,7 @@ constexpr size_t kMaxRequestBytes = 16 * kKiB;
 struct Door {
   tcp::acceptor acceptor;
   asio::ssl::context tls;
-  GateRules rules;
+  ProxyRules rules;
 };
 
 // gRPC clients want to be told that HTTP/2 is spoken. Only those that are relayed will find it so.
@@ -75,7 +75,7 @@ awaitable<Response> pass_on(Inside& inside, std::string path, std::string body) 
   co_return Response{parser.get().result(), 11, std::move(parser.get().body())};
 }
 
-awaitable<void> screen_requests(const GateRules& rules, std::string caller, Outside& outside,
+awaitable<void> screen_requests(const ProxyRules& rules, std::string caller, Outside& outside,
                                 Inside& inside) {
   for (beast::flat_buffer buffer(kMaxRequestBytes);;) {
     http::request_parser<http::string_body> parser;
@@ -83,8 +83,8 @@ awaitable<void> screen_requests(const GateRules& rules, std::string caller, Outs
     outside.next_layer().expires_after(kIdleTime);
     co_await http::async_read(outside, buffer, parser, use_awaitable);
 
-    const GateRules::Request request{caller, parser.get().target(), parser.get().body()};
-    GateRules::Ruling ruling = rules.screen(request);
+    const ProxyRules::Request request{caller, parser.get().target(), parser.get().body()};
+    ProxyRules::Ruling ruling = rules.screen(request);
     Response response;
     if (const auto* own = std::get_if<HttpAnswer>(&ruling)) {
       response = {static_cast<http::status>(own->status), 11, own->body};
@@ -109,7 +109,7 @@ awaitable<void> serve(std::shared_ptr<Door> door, tcp::socket socket) {
   const Result<std::string> caller = name_in(SSL_get0_peer_certificate(outside.native_handle()));
   if (!caller) co_return;
 
-  const GateRules& rules = door->rules;
+  const ProxyRules& rules = door->rules;
   if (!rules.socket.empty()) co_await inside.socket().async_connect({rules.socket}, use_awaitable);
   if (rules.trusts && rules.trusts(*caller)) {
     co_await (pour(outside, inside) && pour(inside, outside));
@@ -132,12 +132,12 @@ awaitable<void> keep_accepting(std::shared_ptr<Door> door) {
   }
 }
 
-class BeastGate final : public HttpsGate {
+class BeastProxy final : public HttpsProxy {
  public:
-  explicit BeastGate(std::shared_ptr<Door> door) : door_(std::move(door)) {
+  explicit BeastProxy(std::shared_ptr<Door> door) : door_(std::move(door)) {
     asio::co_spawn(door_->acceptor.get_executor(), keep_accepting(door_), asio::detached);
   }
-  ~BeastGate() override {
+  ~BeastProxy() override {
     boost::system::error_code ignored;
     std::ignore = door_->acceptor.close(ignored);
   }
@@ -148,8 +148,8 @@ class BeastGate final : public HttpsGate {
 
 }  // namespace
 
-Result<std::unique_ptr<HttpsGate>> HttpsGate::open(LinuxLoop& loop, const std::string& address,
-                                                   const TlsFiles& files, GateRules rules) {
+Result<std::unique_ptr<HttpsProxy>> HttpsProxy::open(LinuxLoop& loop, const std::string& address,
+                                                     const TlsFiles& files, ProxyRules rules) {
   const Result<Address> parsed = parse_address(address);
   if (!parsed) return fail(parsed);
   Result<asio::ssl::context> tls = make_tls_context(files);
@@ -157,7 +157,7 @@ Result<std::unique_ptr<HttpsGate>> HttpsGate::open(LinuxLoop& loop, const std::s
   SSL_CTX_set_alpn_select_cb(tls->native_handle(), agree_to_http2, nullptr);
   try {
     const tcp::endpoint endpoint(asio::ip::make_address(parsed->host), parsed->port);
-    return std::make_unique<BeastGate>(std::make_shared<Door>(
+    return std::make_unique<BeastProxy>(std::make_shared<Door>(
         tcp::acceptor(loop.context(), endpoint), std::move(*tls), std::move(rules)));
   } catch (const boost::system::system_error& error) {
     return fail(Code::io, "cannot listen on " + address + ": " + error.code().message());

@@ -8,7 +8,7 @@
 
 namespace tierswap {
 
-struct GateRules {
+struct ProxyRules {
   struct Request {
     std::string caller;  // The name in its certificate.
     std::string path;
@@ -23,12 +23,12 @@ struct GateRules {
   std::function<bool(const std::string& caller)> trusts{};
 };
 
-class HttpsGate {
+class HttpsProxy {
  public:
   // `address` is "IP:port". Connections, and so the rules, may last as long as the loop.
-  static Result<std::unique_ptr<HttpsGate>> open(LinuxLoop& loop, const std::string& address,
-                                                 const TlsFiles& files, GateRules rules);
-  virtual ~HttpsGate() = default;
+  static Result<std::unique_ptr<HttpsProxy>> open(LinuxLoop& loop, const std::string& address,
+                                                  const TlsFiles& files, ProxyRules rules);
+  virtual ~HttpsProxy() = default;
 };
 
 }  // namespace tierswap

@@ -20,7 +20,7 @@ Result<> run_etcd_member(const EtcdMemberConfig& config, EtcdOverride order) {
   if (Result<> made = make_private_folder(config.data); !made) return made;
   const Result<EtcdStart> start = choose_start(config, order);
   if (!start) return fail(start);
-  const Result<Fd> pipe = start_minder(config);
+  const Result<Fd> pipe = start_supervisor(config);
   if (!pipe) return fail(pipe);
   return become(etcd_command(config, *start));
 }

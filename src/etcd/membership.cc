@@ -15,17 +15,19 @@ constexpr Duration kBriefly = 1s;
 
 }  // namespace
 
-Result<EtcdSeat> EtcdSeat::find(LinuxLoop& loop, const EtcdMemberConfig& config) {
+Result<EtcdMembership> EtcdMembership::find(LinuxLoop& loop, const EtcdMemberConfig& config) {
   EtcdOptions options = config.etcd_options();
   options.members.erase(options.members.begin() + config.id);
   auto others = EtcdGateway::make(loop, options);
   if (!others) return fail(others);
-  return EtcdSeat(loop, config.peers[config.id], std::move(*others));
+  return EtcdMembership(loop, config.peers[config.id], std::move(*others));
 }
 
-Task<bool> EtcdSeat::others_decide() { co_return (co_await others_->get("quorum")).has_value(); }
+Task<bool> EtcdMembership::others_decide() {
+  co_return (co_await others_->get("quorum")).has_value();
+}
 
-Task<bool> EtcdSeat::is_gone(uint64_t id) {
+Task<bool> EtcdMembership::is_gone(uint64_t id) {
   bool gone = false;
   Signal answered(loop_);
   Scope asking;
@@ -34,7 +36,7 @@ Task<bool> EtcdSeat::is_gone(uint64_t id) {
   co_return gone;
 }
 
-Task<> EtcdSeat::look_for(uint64_t id, bool& gone, Signal& answered) {
+Task<> EtcdMembership::look_for(uint64_t id, bool& gone, Signal& answered) {
   if (co_await others_decide()) {
     const std::vector<Member> listed = co_await members();
     gone = std::ranges::count(listed, std::to_string(id), &Member::id) == 0;
@@ -43,7 +45,7 @@ Task<> EtcdSeat::look_for(uint64_t id, bool& gone, Signal& answered) {
 }
 
 // A member lists what it has applied, so the read before makes the list current.
-Task<std::vector<EtcdSeat::Member>> EtcdSeat::members() {
+Task<std::vector<EtcdMembership::Member>> EtcdMembership::members() {
   for (;; co_await loop_.sleep(kPause)) {
     if (!co_await others_decide()) continue;
     const auto reply =
@@ -60,7 +62,7 @@ Task<std::vector<EtcdSeat::Member>> EtcdSeat::members() {
   }
 }
 
-Task<std::optional<EtcdSeat::Member>> EtcdSeat::own_entry() {
+Task<std::optional<EtcdMembership::Member>> EtcdMembership::own_entry() {
   for (const Member& member : co_await members()) {
     if (member.peer == peer_) co_return member;
   }
@@ -69,21 +71,21 @@ Task<std::optional<EtcdSeat::Member>> EtcdSeat::own_entry() {
 
 // etcd refuses changes for a few seconds after any trouble. Callers look at the list to see what
 // came of one. The pause also lets the followers apply it, before this member's etcd asks them.
-Task<> EtcdSeat::request(std::string change, json details) {
+Task<> EtcdMembership::request(std::string change, json details) {
   const auto reply = co_await others_->call("cluster/member/" + change, std::move(details),
                                             EtcdGateway::Kind::change);
   if (!reply) spdlog::debug("member {}: {}", change, reply.error().message);
   co_await loop_.sleep(kPause);
 }
 
-Task<> EtcdSeat::give_up() {
+Task<> EtcdMembership::give_up() {
   while (const std::optional<Member> own = co_await own_entry()) {
     const json details = {{"ID", own->id}};
     co_await request("remove", details);
   }
 }
 
-Task<std::vector<std::string>> EtcdSeat::take_as_learner() {
+Task<std::vector<std::string>> EtcdMembership::take_as_learner() {
   const json details = {{"peerURLs", {std::string(kScheme) + peer_}}, {"isLearner", true}};
   while (!co_await own_entry()) co_await request("add", details);
   std::vector<std::string> peers;
@@ -92,7 +94,7 @@ Task<std::vector<std::string>> EtcdSeat::take_as_learner() {
 }
 
 // The leader itself refuses a learner that is behind.
-Task<> EtcdSeat::earn_vote() {
+Task<> EtcdMembership::earn_vote() {
   for (auto own = co_await own_entry(); own && own->learner; own = co_await own_entry()) {
     const json details = {{"ID", own->id}};
     co_await request("promote", details);

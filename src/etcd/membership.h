@@ -7,10 +7,10 @@
 
 namespace tierswap {
 
-class EtcdSeat {
+class EtcdMembership {
  public:
   // There must be other members.
-  static Result<EtcdSeat> find(LinuxLoop& loop, const EtcdMemberConfig& config);
+  static Result<EtcdMembership> find(LinuxLoop& loop, const EtcdMemberConfig& config);
 
   // Whether the others make a quorum without this member.
   Task<bool> others_decide();
@@ -29,7 +29,7 @@ class EtcdSeat {
     bool learner = false;
   };
 
-  EtcdSeat(Loop& loop, std::string peer, std::unique_ptr<EtcdGateway> others)
+  EtcdMembership(Loop& loop, std::string peer, std::unique_ptr<EtcdGateway> others)
       : loop_(loop), peer_(std::move(peer)), others_(std::move(others)) {}
 
   Task<> look_for(uint64_t id, bool& gone, Signal& answered);

@@ -20,7 +20,7 @@ constexpr Duration kAnswerTime = 1s;
 // member before it starts.
 constexpr Duration kSteadyFor = 1500ms;
 
-GateRules::Ruling tell(const std::optional<LogEnd>& own, const std::string& path) {
+ProxyRules::Ruling tell(const std::optional<LogEnd>& own, const std::string& path) {
   const LogEnd end = own.value_or(LogEnd{});
   const json standing = {{"has_log", own.has_value()}, {"term", end.term}, {"index", end.index}};
   return HttpAnswer{.status = kHttpUnavailable, .body = path == kQuestion ? standing.dump() : ""};
@@ -36,9 +36,9 @@ bool lists_as_voter(const json& members, const std::string& peer) {
 
 }  // namespace
 
-Result<EtcdRollCall> EtcdRollCall::join(LinuxLoop& loop, const EtcdMemberConfig& config,
-                                        std::optional<LogEnd> own) {
-  EtcdRollCall call(loop, config.id);
+Result<QuorumBootstrap> QuorumBootstrap::join(LinuxLoop& loop, const EtcdMemberConfig& config,
+                                              std::optional<LogEnd> own) {
+  QuorumBootstrap call(loop, config.id);
   call.own_ = std::make_shared<std::optional<LogEnd>>(own);
   for (uint32_t id = 0; id < config.peers.size(); ++id) {
     if (id == config.id) continue;
@@ -46,7 +46,7 @@ Result<EtcdRollCall> EtcdRollCall::join(LinuxLoop& loop, const EtcdMemberConfig&
     if (!client) return fail(client);
     call.others_.push_back({id, config.peers[id], std::move(*client)});
   }
-  auto gate = HttpsGate::open(
+  auto gate = HttpsProxy::open(
       loop, bindable(config.peers[config.id]), config.tls,
       {.screen = [own = call.own_](const auto& request) { return tell(*own, request.path); }});
   if (!gate) return fail(gate);
@@ -54,7 +54,7 @@ Result<EtcdRollCall> EtcdRollCall::join(LinuxLoop& loop, const EtcdMemberConfig&
   return call;
 }
 
-Task<bool> EtcdRollCall::may_start() {
+Task<bool> QuorumBootstrap::may_start() {
   using enum Standing;
   if (!*own_) co_return false;
   const Time asked_at = loop_.now();
@@ -76,7 +76,7 @@ Task<bool> EtcdRollCall::may_start() {
   co_return asked_at >= start_at_;
 }
 
-Task<EtcdRollCall::Standing> EtcdRollCall::ask(const Other& other) {
+Task<QuorumBootstrap::Standing> QuorumBootstrap::ask(const Other& other) {
   using enum Standing;
   const HttpAnswer answer = co_await other.client->get(kQuestion, kAnswerTime);
   const json said = json::parse(answer.body, nullptr, /*allow_exceptions=*/false);

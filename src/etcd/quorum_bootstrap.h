@@ -16,11 +16,11 @@
 
 namespace tierswap {
 
-class EtcdRollCall {
+class QuorumBootstrap {
  public:
   // `own` is empty if the disk is known to be of no use.
-  static Result<EtcdRollCall> join(LinuxLoop& loop, const EtcdMemberConfig& config,
-                                   std::optional<LogEnd> own);
+  static Result<QuorumBootstrap> join(LinuxLoop& loop, const EtcdMemberConfig& config,
+                                      std::optional<LogEnd> own);
 
   // Asks the others once. It agrees only when their answers have allowed it for some time.
   Task<bool> may_start();
@@ -37,14 +37,14 @@ class EtcdRollCall {
     bool missed = false;
   };
 
-  EtcdRollCall(Loop& loop, uint32_t id) : loop_(loop), id_(id) {}
+  QuorumBootstrap(Loop& loop, uint32_t id) : loop_(loop), id_(id) {}
 
   Task<Standing> ask(const Other& other);
 
   Loop& loop_;
   uint32_t id_;
   std::shared_ptr<std::optional<LogEnd>> own_;  // Shared with the gate.
-  std::unique_ptr<HttpsGate> gate_;
+  std::unique_ptr<HttpsProxy> gate_;
   std::vector<Other> others_;
   bool has_newest_log_ = false;
   Time start_at_ = kNever;

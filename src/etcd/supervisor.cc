@@ -27,22 +27,22 @@ Task<> wait_for_end(LinuxLoop& loop, const Fd& pipe) {
 
 // Returns when etcd has gone, which closes the pipe.
 Result<> mind(const EtcdMemberConfig& config, const Fd& pipe) {
-  const Result<LockedWitness> locked = lock_witness(config);
+  const Result<LockedMarker> locked = lock_marker(config);
   if (!locked) return fail(locked);
-  auto gate = EtcdGate::open(config);
+  auto gate = AuthProxy::open(config);
   if (!gate) return fail(gate);
-  EtcdLog log(config.data);
-  std::optional<DiskMark> noted;
+  WalFollower log(config.data);
+  std::optional<CommitCounter> noted;
   const auto note = [&] {
-    const std::optional<DiskMark> mark = log.mark();
-    if (!mark || mark == noted) return;
-    locked->witness->write(*mark);
+    const std::optional<CommitCounter> counter = log.counter();
+    if (!counter || counter == noted) return;
+    locked->rollback_marker->write(*counter);
     if (std::error_code ignored; !noted) std::filesystem::remove(config.first_start, ignored);
-    noted = mark;
+    noted = counter;
   };
 
   LinuxLoop loop;
-  Result<EtcdSeat> seat = EtcdSeat::find(loop, config);
+  Result<EtcdMembership> seat = EtcdMembership::find(loop, config);
   Scope tasks;
   if (seat) tasks.spawn(seat->earn_vote());
   tasks.spawn(repeat(loop, note));
@@ -54,15 +54,15 @@ Result<> mind(const EtcdMemberConfig& config, const Fd& pipe) {
 
 }  // namespace
 
-Result<LockedWitness> lock_witness(const EtcdMemberConfig& config) {
+Result<LockedMarker> lock_marker(const EtcdMemberConfig& config) {
   Result<Fd> lock = take_lock(config.runtime / "witness.lock");
   if (!lock) return fail(lock);
-  auto witness = open_witness_file(config.runtime / "witness");
-  if (!witness) return fail(witness);
-  return LockedWitness{std::move(*lock), std::move(*witness)};
+  auto rollback_marker = open_rollback_marker(config.runtime / "witness");
+  if (!rollback_marker) return fail(rollback_marker);
+  return LockedMarker{std::move(*lock), std::move(*rollback_marker)};
 }
 
-Result<Fd> start_minder(const EtcdMemberConfig& config) {
+Result<Fd> start_supervisor(const EtcdMemberConfig& config) {
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_NONBLOCK) != 0) return fail_errno("cannot make a pipe");
   const Fd minders_end(ends[0]);

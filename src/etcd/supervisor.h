@@ -9,15 +9,15 @@
 namespace tierswap {
 
 // The lock passes from a minder to the next start, which so sees the minder's last note.
-struct LockedWitness {
+struct LockedMarker {
   Fd lock;
-  std::unique_ptr<Witness> witness;
+  std::unique_ptr<RollbackMarker> rollback_marker;
 };
 
-Result<LockedWitness> lock_witness(const EtcdMemberConfig& config);
+Result<LockedMarker> lock_marker(const EtcdMemberConfig& config);
 
 // Returns the end of the pipe that etcd is to hold. The kernel kills etcd when the other end
 // closes, since without its minder it would vote unnoted, and no client could reach it.
-Result<Fd> start_minder(const EtcdMemberConfig& config);
+Result<Fd> start_supervisor(const EtcdMemberConfig& config);
 
 }  // namespace tierswap

@@ -45,21 +45,21 @@ LogEnd position_in(const pb::EtcdLogRecord& record) {
 
 }  // namespace
 
-std::optional<DiskMark> EtcdLog::mark() {
+std::optional<CommitCounter> WalFollower::counter() {
   open_newest_file();
   if (!file_) return {};
   skip_to_last_record();
   const uint32_t member = static_cast<uint32_t>(checksum(identity_)) | 1;
-  return DiskMark{member, file_number_ << 32 | last_record_};
+  return CommitCounter{member, file_number_ << 32 | last_record_};
 }
 
-uint64_t EtcdLog::member_id() const {
+uint64_t WalFollower::member_id() const {
   pb::EtcdLogOwner owner;
   return owner.ParseFromString(identity_) ? owner.member_id() : 0;
 }
 
 // A new file may have no entry yet, and a snapshot may be of an earlier entry than the last.
-LogEnd EtcdLog::end() const {
+LogEnd WalFollower::end() const {
   LogEnd entry;
   LogEnd snapshot;
   for (const std::string& name : file_names() | std::views::reverse) {
@@ -77,7 +77,7 @@ LogEnd EtcdLog::end() const {
   return std::max(entry, snapshot);
 }
 
-std::set<std::string> EtcdLog::file_names() const {
+std::set<std::string> WalFollower::file_names() const {
   std::set<std::string> names;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(folder_, error), end; entry != end;
@@ -88,7 +88,7 @@ std::set<std::string> EtcdLog::file_names() const {
 }
 
 // A folder that is swapped for an older one is not followed back.
-void EtcdLog::open_newest_file() {
+void WalFollower::open_newest_file() {
   std::set<std::string> names = file_names();
   names.insert(file_name_);
   const std::string& newest = *names.rbegin();
@@ -103,7 +103,7 @@ void EtcdLog::open_newest_file() {
 }
 
 // It stops at the start of the last record, not its end, because etcd may yet rewrite a torn one.
-void EtcdLog::skip_to_last_record() {
+void WalFollower::skip_to_last_record() {
   const uint64_t before = last_record_;
   for (uint64_t next = record_after(file_, last_record_); length_at(file_, next) > 0;
        next = record_after(file_, next)) {

@@ -19,12 +19,12 @@ struct LogEnd {
   auto operator<=>(const LogEnd&) const = default;
 };
 
-class EtcdLog {
+class WalFollower {
  public:
-  explicit EtcdLog(const std::filesystem::path& data) : folder_(data / "member" / "wal") {}
+  explicit WalFollower(const std::filesystem::path& data) : folder_(data / "member" / "wal") {}
 
   // Empty while there is no log. What the mark covers is durable.
-  std::optional<DiskMark> mark();
+  std::optional<CommitCounter> counter();
   // As etcd lists it. Zero unless mark() has found a log that says so.
   uint64_t member_id() const;
   // It reads a whole file or more, and is for a member that is stopped.

@@ -28,7 +28,7 @@ Bytes secret_check_value(ByteView host_secret) {
   return Bytes(view_of(derive(host_secret, "tierswap secret check")));
 }
 
-Sealer::Sealer(ByteView host_secret, VmId vm)
+RecordCipher::RecordCipher(ByteView host_secret, VmId vm)
     : vm_(vm), cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
   Key key = derive(host_secret, "tierswap page key " + Bytes(view_of(vm)));
   ensure(EVP_CipherInit_ex(cipher_.get(), EVP_aes_256_gcm(), nullptr, key.data(), nullptr, 1) == 1,
@@ -36,7 +36,7 @@ Sealer::Sealer(ByteView host_secret, VmId vm)
   OPENSSL_cleanse(key.data(), key.size());
 }
 
-Bytes Sealer::seal(PageNo page, Version version, uint32_t salt, const PackedPage& contents) {
+Bytes RecordCipher::seal(PageNo page, Version version, uint32_t salt, const PackedPage& contents) {
   RecordHeader header{.packed_bytes = static_cast<uint32_t>(contents.bytes.size()),
                       .page = page,
                       .vm = vm_,
@@ -48,7 +48,7 @@ Bytes Sealer::seal(PageNo page, Version version, uint32_t salt, const PackedPage
   return record;
 }
 
-std::optional<PackedPage> Sealer::open(PageNo page, Version version, ByteView record) {
+std::optional<PackedPage> RecordCipher::open(PageNo page, Version version, ByteView record) {
   if (record.size() < sizeof(RecordHeader)) return {};
   auto header = load<RecordHeader>(record);
   if (header.vm != vm_ || header.page != page || header.version != version) return {};
@@ -58,7 +58,7 @@ std::optional<PackedPage> Sealer::open(PageNo page, Version version, ByteView re
   return contents;
 }
 
-bool Sealer::crypt(RecordHeader& header, ByteView in, char* out, bool encrypt) {
+bool RecordCipher::crypt(RecordHeader& header, ByteView in, char* out, bool encrypt) {
   EVP_CIPHER_CTX* cipher = cipher_.get();
   const unsigned char* covered = raw(view_of(header));
   auto* output = reinterpret_cast<unsigned char*>(out);

@@ -33,9 +33,9 @@ inline constexpr uint32_t kMaxRecordBytes = record_bytes(kPageSize);
 Bytes secret_check_value(ByteView host_secret);
 
 // Seals and opens one VM's records, on one thread.
-class Sealer {
+class RecordCipher {
  public:
-  Sealer(ByteView host_secret, VmId vm);
+  RecordCipher(ByteView host_secret, VmId vm);
 
   // Each version must stand for one page's contents only. They may be packed in any form, so the
   // form

@@ -8,17 +8,17 @@
 using namespace tierswap;
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  static Sealer sealer("a host's secret", VmId{1});
+  static RecordCipher cipher("a host's secret", VmId{1});
   const ByteView whole(reinterpret_cast<const char*>(data), size);
   std::array<char, kPageSize> page{};
-  ensure(!sealer.open(1, Version{1}, whole), "a record cannot be forged");
+  ensure(!cipher.open(1, Version{1}, whole), "a record cannot be forged");
   std::ignore = unpack(whole, page);
   decode_summary({}, whole);
 
   FuzzedDataProvider input(data, size);
   Bytes contents = "x" + input.ConsumeRandomLengthString();
   contents.resize(kPageSize);
-  const Bytes record = sealer.seal(1, Version{1}, 0, pack(contents));
+  const Bytes record = cipher.seal(1, Version{1}, 0, pack(contents));
   Bytes segment = encode_segment({}, {record});
   while (input.remaining_bytes() > 0) {
     const auto at = input.ConsumeIntegralInRange<size_t>(0, segment.size() - 1);
@@ -27,7 +27,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (const auto slots = decode_summary({}, ByteView(segment).substr(record.size()))) {
     ensure(slots->at(0).page == 1 && slots->at(0).record_bytes == record.size(), "it is as made");
   }
-  if (const auto opened = sealer.open(1, Version{1}, ByteView(segment).substr(0, record.size()))) {
+  if (const auto opened = cipher.open(1, Version{1}, ByteView(segment).substr(0, record.size()))) {
     ensure(unpack(opened->bytes, page) && ByteView(page) == contents, "it is as sealed");
   }
   return 0;

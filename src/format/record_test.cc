@@ -11,23 +11,23 @@ namespace {
 const PackedPage kContents{"a tenant's secret, which no disk may see"};
 
 TEST(Record, OpensOnlyAsThePageVersionAndVmItWasSealedFor) {
-  Sealer sealer("secret", VmId{1});
-  const Bytes record = sealer.seal(7, Version{9}, 0, kContents);
+  RecordCipher cipher("secret", VmId{1});
+  const Bytes record = cipher.seal(7, Version{9}, 0, kContents);
   EXPECT_FALSE(record.contains("secret"));
-  EXPECT_EQ(sealer.open(7, Version{9}, record).value_or(PackedPage{}).bytes, kContents.bytes);
-  EXPECT_FALSE(sealer.open(8, Version{9}, record));
-  EXPECT_FALSE(sealer.open(7, Version{8}, record));
-  EXPECT_FALSE(Sealer("secret", VmId{2}).open(7, Version{9}, record));
-  EXPECT_FALSE(Sealer("another", VmId{1}).open(7, Version{9}, record));
+  EXPECT_EQ(cipher.open(7, Version{9}, record).value_or(PackedPage{}).bytes, kContents.bytes);
+  EXPECT_FALSE(cipher.open(8, Version{9}, record));
+  EXPECT_FALSE(cipher.open(7, Version{8}, record));
+  EXPECT_FALSE(RecordCipher("secret", VmId{2}).open(7, Version{9}, record));
+  EXPECT_FALSE(RecordCipher("another", VmId{1}).open(7, Version{9}, record));
 }
 
 TEST(Record, NoticesAnyChangedByte) {
-  Sealer sealer("secret", VmId{1});
-  const Bytes record = sealer.seal(7, Version{9}, 0, kContents);
+  RecordCipher cipher("secret", VmId{1});
+  const Bytes record = cipher.seal(7, Version{9}, 0, kContents);
   for (size_t i = 0; i < sizeof(RecordHeader) + kContents.bytes.size(); ++i) {
     Bytes damaged = record;
     damaged[i] ^= 1;
-    EXPECT_FALSE(sealer.open(7, Version{9}, damaged)) << i;
+    EXPECT_FALSE(cipher.open(7, Version{9}, damaged)) << i;
   }
 }
 
@@ -35,20 +35,20 @@ TEST(Record, OnePagePackedInTwoFormsIsSealedUnderTwoNonces) {
   Bytes page;
   while (page.size() < kPageSize) page += std::to_string(page.size() % 97);
   page.resize(kPageSize);
-  Sealer sealer("secret", VmId{1});
+  RecordCipher cipher("secret", VmId{1});
   std::set<uint32_t> salts;
   for (const Effort effort : {Effort::quick, Effort::thorough}) {
-    const Bytes record = sealer.seal(7, Version{9}, 0, pack(page, effort));
-    EXPECT_EQ(unpacked(sealer.open(7, Version{9}, record).value_or(PackedPage{})), page);
+    const Bytes record = cipher.seal(7, Version{9}, 0, pack(page, effort));
+    EXPECT_EQ(unpacked(cipher.open(7, Version{9}, record).value_or(PackedPage{})), page);
     salts.insert(load<RecordHeader>(record).salt);
   }
   EXPECT_EQ(salts.size(), 2U);
 }
 
 TEST(Segment, SummaryListsItsRecordsUnderItsOwnNameOnly) {
-  Sealer sealer("secret", VmId{1});
-  const Bytes first = sealer.seal(7, Version{9}, 0, kContents);
-  const Bytes second = sealer.seal(3, Version{10}, 0, kContents);
+  RecordCipher cipher("secret", VmId{1});
+  const Bytes first = cipher.seal(7, Version{9}, 0, kContents);
+  const Bytes second = cipher.seal(3, Version{10}, 0, kContents);
   const Serial name{Epoch{1}, 2};
   const Bytes summary = encode_segment(name, {first, second}).substr(first.size() + second.size());
   const auto slots = decode_summary(name, summary).value_or(std::vector<SlotSummary>());

@@ -15,12 +15,14 @@ inline pb::Serial encode(Serial serial) {
   return encoded;
 }
 
-inline DiskMark decode(const pb::DiskMark& mark) { return {mark.incarnation(), mark.commits()}; }
+inline CommitCounter decode(const pb::CommitCounter& counter) {
+  return {counter.incarnation(), counter.commits()};
+}
 
-inline pb::DiskMark encode(DiskMark mark) {
-  pb::DiskMark encoded;
-  encoded.set_incarnation(mark.incarnation);
-  encoded.set_commits(mark.commits);
+inline pb::CommitCounter encode(CommitCounter counter) {
+  pb::CommitCounter encoded;
+  encoded.set_incarnation(counter.incarnation);
+  encoded.set_commits(counter.commits);
   return encoded;
 }
 

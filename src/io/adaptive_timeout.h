@@ -9,9 +9,9 @@
 
 namespace tierswap {
 
-class Patience {
+class AdaptiveTimeout {
  public:
-  Patience(Duration least, Duration most) : least_(least), most_(most) {}
+  AdaptiveTimeout(Duration least, Duration most) : least_(least), most_(most) {}
 
   // One answer that was held up for long says little about the next.
   void note_answer(Duration took) {

@@ -5,8 +5,8 @@
 namespace tierswap {
 namespace {
 
-TEST(Patience, FollowsLastingSlownessButNotOneLateAnswer) {
-  Patience patience(3ms, 1s);
+TEST(AdaptiveTimeout, FollowsLastingSlownessButNotOneLateAnswer) {
+  AdaptiveTimeout patience(3ms, 1s);
   patience.note_answer(1s);
   EXPECT_LT(patience.get(), 10ms);
   for (int i = 0; i < 8; ++i) patience.note_answer(200ms);

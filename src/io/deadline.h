@@ -10,14 +10,14 @@
 
 namespace tierswap {
 
-struct Hold {
+struct Deadline {
   Time began;
   Time deadline;  // If it is blocked from the start.
 };
 
-class Blockage {
+class NoProgressTimer {
  public:
-  explicit Blockage(Loop& loop) : loop_(loop) {}
+  explicit NoProgressTimer(Loop& loop) : loop_(loop) {}
 
   void note_setback() {
     if (!watch_) watch_.emplace().spawn(watch_for_pauses());
@@ -25,7 +25,7 @@ class Blockage {
   void note_progress() { watch_.reset(); }
 
   // If that is still to come, ask again then: there may have been progress.
-  Time earliest_end(Hold hold) const {
+  Time earliest_end(Deadline hold) const {
     if (hold.deadline == kNever) return kNever;
     const Duration length = std::max(hold.deadline - hold.began, kShortestHold);
     return std::max(hold.began, watch_ && !was_paused() ? since_ : loop_.now()) + length;

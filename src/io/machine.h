@@ -12,7 +12,7 @@ namespace tierswap {
 struct Machine {
   Loop& loop;
   Nvm& nvm;
-  Witness& witness;
+  RollbackMarker& rollback_marker;
   Network& network;
   KeyValue& etcd;
 };

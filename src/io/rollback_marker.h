@@ -8,15 +8,15 @@
 
 namespace tierswap {
 
-class Witness {
+class RollbackMarker {
  public:
-  virtual ~Witness() = default;
+  virtual ~RollbackMarker() = default;
 
   // Empty on a first start and after a reboot.
-  virtual std::optional<DiskMark> read() const = 0;
+  virtual std::optional<CommitCounter> read() const = 0;
 
   // Called at every commit, so it must not block. A crash leaves the old mark or the new one.
-  virtual void write(DiskMark mark) = 0;
+  virtual void write(CommitCounter counter) = 0;
 
   virtual void erase() = 0;
 };

@@ -10,10 +10,10 @@
 
 namespace tierswap {
 
-class Growth {
+class WindowedCounter {
  public:
   // The counter starts at zero, and never falls.
-  Growth(Loop& loop, Duration window, std::function<uint64_t()> counter)
+  WindowedCounter(Loop& loop, Duration window, std::function<uint64_t()> counter)
       : counter_(std::move(counter)) {
     reader_.spawn(keep_reading(loop, window / kSteps));
   }

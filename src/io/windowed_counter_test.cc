@@ -7,10 +7,10 @@
 namespace tierswap {
 namespace {
 
-TEST(Growth, CountsAnEventForAWindowAndThenForgetsIt) {
+TEST(WindowedCounter, CountsAnEventForAWindowAndThenForgetsIt) {
   sim::World world;
   uint64_t events = 0;
-  const Growth growth(world.loop, 100s, [&] { return events; });
+  const WindowedCounter growth(world.loop, 100s, [&] { return events; });
   for (const Duration quiet : {0s, 7s, 1234s}) {
     world.run_for(quiet);
     events += 3;

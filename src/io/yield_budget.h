@@ -9,9 +9,9 @@
 
 namespace tierswap {
 
-class Breather {
+class YieldBudget {
  public:
-  explicit Breather(Loop& loop) : loop_(loop), busy_until_(loop.now() + kShortestSlice) {}
+  explicit YieldBudget(Loop& loop) : loop_(loop), busy_until_(loop.now() + kShortestSlice) {}
   Task<> step() {
     if (!loop_.is_past(busy_until_)) co_return;
     const Time paused = loop_.now();

@@ -27,7 +27,7 @@ class DamagedJournal : public testing::TestWithParam<uint64_t> {
     node.computer.lose_power();
     image = disk.durable();
     values = node.state.values;
-    mark = node.journal->mark();
+    counter = node.journal->counter();
   }
   void seal_and_cut_power() {
     node.world.run_for(200ms);
@@ -37,10 +37,10 @@ class DamagedJournal : public testing::TestWithParam<uint64_t> {
   testing::AssertionResult opens_whole() {
     const Result<> opened = node.open();
     if (!opened) return testing::AssertionFailure() << opened.error().message;
-    if (node.state.values == values && node.journal->mark() == mark) {
+    if (node.state.values == values && node.journal->counter() == counter) {
       return testing::AssertionSuccess();
     }
-    return testing::AssertionFailure() << "it opened at commit " << node.journal->mark().commits;
+    return testing::AssertionFailure() << "it opened at commit " << node.journal->counter().commits;
   }
 
   // Whether it refused. Otherwise it must have lost nothing.
@@ -50,7 +50,7 @@ class DamagedJournal : public testing::TestWithParam<uint64_t> {
     const Result<> opened = node.open();
     disk.on_write = nullptr;
     if (opened) {
-      EXPECT_TRUE(node.state.values == values && node.journal->mark() == mark);
+      EXPECT_TRUE(node.state.values == values && node.journal->counter() == counter);
       return false;
     }
     EXPECT_FALSE(wrote);
@@ -86,7 +86,7 @@ class DamagedJournal : public testing::TestWithParam<uint64_t> {
   sim::Disk& disk = node.computer.disk;
   sim::Image image;
   std::map<uint64_t, uint64_t> values;
-  DiskMark mark;
+  CommitCounter counter;
 };
 
 INSTANTIATE_TEST_SUITE_P(ExtentBytes, DamagedJournal, testing::Values(4 * kKiB, 16 * kKiB));
@@ -169,7 +169,7 @@ TEST_P(DamagedJournal, ABlankDiskWithABadBlockIsBlank) {
       disk.restore({});
       disk.spoil(offset, kBlockSize, damage);
       ASSERT_TRUE(node.open()) << offset;
-      ASSERT_EQ(node.journal->mark(), DiskMark{});
+      ASSERT_EQ(node.journal->counter(), CommitCounter{});
     }
   }
 }

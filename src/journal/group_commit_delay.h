@@ -7,7 +7,7 @@
 
 namespace tierswap {
 
-class Pacer {
+class GroupCommitDelay {
  public:
   static constexpr size_t kEnoughWaiters = 16;
 

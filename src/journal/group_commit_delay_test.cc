@@ -9,18 +9,18 @@ constexpr Time kBegan{1s};
 constexpr Time kEnded = kBegan + 200us;
 
 bool next_waits(size_t waiters, Time last_read) {
-  Pacer pacer;
+  GroupCommitDelay pacer;
   pacer.note_read(last_read);
   pacer.note_commit(kBegan, waiters);
   return pacer.next_start(kEnded) > kEnded;
 }
 
-TEST(Pacer, SmallCommitsWaitOnlyWhileThereAreReads) {
+TEST(GroupCommitDelay, SmallCommitsWaitOnlyWhileThereAreReads) {
   EXPECT_TRUE(next_waits(3, kBegan));
   EXPECT_FALSE(next_waits(3, kBegan - 500ms));
 }
 
-TEST(Pacer, NeitherALoneWriterNorACrowdWaits) {
+TEST(GroupCommitDelay, NeitherALoneWriterNorACrowdWaits) {
   EXPECT_FALSE(next_waits(1, kBegan));
   EXPECT_FALSE(next_waits(100, kBegan));
 }

@@ -50,7 +50,8 @@ void Journal::append_later(Callback append_them) {
 }
 
 Future<> Journal::durable() {
-  if (next_.waiters.empty() || next_.waiters.size() + 1 == Pacer::kEnoughWaiters) wake_.notify();
+  if (next_.waiters.empty() || next_.waiters.size() + 1 == GroupCommitDelay::kEnoughWaiters)
+    wake_.notify();
   has_work_ = true;
   return next_.waiters.emplace_back().future();
 }
@@ -77,14 +78,14 @@ Task<> Journal::keep_committing() {
     Batch batch = std::exchange(next_, {});
     batch.close_data();
     co_await make_room(batch.commit);
-    advance_dump(batch.commit);
+    advance_checkpoint(batch.commit);
     co_await commit(std::move(batch));
   }
 }
 
 Task<> Journal::await_company() {
-  const Time start = pacer_.next_start(machine_.loop.now());
-  while (next_.waiters.size() < Pacer::kEnoughWaiters && machine_.loop.now() < start &&
+  const Time start = commit_delay_.next_start(machine_.loop.now());
+  while (next_.waiters.size() < GroupCommitDelay::kEnoughWaiters && machine_.loop.now() < start &&
          !short_of_room()) {
     co_await wake_.wait(start);
   }
@@ -95,9 +96,9 @@ bool Journal::short_of_room() const {
 }
 
 Task<> Journal::commit(Batch batch) {
-  const DiskMark mark{incarnation_.value_or(0), mark_.commits + 1};
-  batch.commit.set_incarnation(mark.incarnation);
-  batch.commit.set_number(mark.commits);
+  const CommitCounter counter{incarnation_.value_or(0), counter_.commits + 1};
+  batch.commit.set_incarnation(counter.incarnation);
+  batch.commit.set_number(counter.commits);
   const uint32_t kept_back_before = kept_back();
   const ExtentPair extents_before = log_.end().extents;
   // The first commit after a pause ends in two equal sectors, as every small commit did in format
@@ -112,17 +113,18 @@ Task<> Journal::commit(Batch batch) {
   log_has_moved_ = log_.end().extents != extents_before;
   const Time began = machine_.loop.now();
   co_await persist(std::move(batch.writes));
-  pacer_.note_commit(began, batch.waiters.size() + next_.waiters.size());
+  commit_delay_.note_commit(began, batch.waiters.size() + next_.waiters.size());
 
-  mark_ = mark;
+  counter_ = counter;
   if (!unsealed_since_) unsealed_since_ = machine_.loop.now();
-  machine_.witness.write(mark);
+  machine_.rollback_marker.write(counter);
   apply_changes(batch.commit);
   for (const ExtentId extent : batch.released) extents_.give_back(extent);
   const bool freed = !batch.released.empty() || kept_back() < kept_back_before;
   if (freed && on_extents_freed_) on_extents_freed_();
   for (const Promise<>& waiter : batch.waiters) waiter.set();
-  if (batch.commit.ends_dump()) co_await restart_log_at(*std::exchange(dump_start_, std::nullopt));
+  if (batch.commit.ends_checkpoint())
+    co_await restart_log_at(*std::exchange(checkpoint_start_, std::nullopt));
 }
 
 Task<> Journal::persist(std::vector<NvmWrite> writes) {
@@ -134,18 +136,18 @@ Task<> Journal::persist(std::vector<NvmWrite> writes) {
 }
 
 // All earlier commits are applied and this one's changes are not, so the pieces go before them.
-void Journal::add_dump_pieces(pb::Commit& commit, uint64_t wanted) {
-  if (!dump_start_) {
-    dump_start_ = log_.end();
-    most_undumped_ = state_.dump_bytes();
-    state_.begin_dump();
-    commit.set_begins_dump(true);
+void Journal::add_checkpoint_pieces(pb::Commit& commit, uint64_t wanted) {
+  if (!checkpoint_start_) {
+    checkpoint_start_ = log_.end();
+    most_undumped_ = state_.checkpoint_bytes();
+    state_.begin_checkpoint();
+    commit.set_begins_checkpoint(true);
   }
   for (uint64_t taken = 0; taken < wanted;) {
-    auto piece = state_.next_dump_piece();
-    if (!piece) return commit.set_ends_dump(true);
+    auto piece = state_.next_checkpoint_piece();
+    if (!piece) return commit.set_ends_checkpoint(true);
     taken += piece->size();
-    commit.add_dump(std::move(*piece));
+    commit.add_checkpoint(std::move(*piece));
   }
   rare_path<"journal: a dump spans commits">();
   note_work();
@@ -157,7 +159,7 @@ std::vector<NvmWrite> Journal::seal() {
   unsealed_since_.reset();
   log_has_moved_ = false;
   superblock_.set_generation(superblock_.generation() + 1);
-  superblock_.set_durable_commits(mark_.commits);
+  superblock_.set_durable_commits(counter_.commits);
   return superblock_writes(superblock_, kSectorSize);
 }
 

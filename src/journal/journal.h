@@ -31,12 +31,12 @@ class Journaled {
   // A dump is a series of changes that rebuild the state from nothing. It is taken a piece at a
   // time while other changes go on, and a replay may start at its first piece: so apply() must
   // accept a change to something not yet dumped, and a piece that it already knows.
-  virtual void begin_dump() = 0;
-  virtual std::optional<Bytes> next_dump_piece() = 0;
+  virtual void begin_checkpoint() = 0;
+  virtual std::optional<Bytes> next_checkpoint_piece() = 0;
   // During a replay: the dump had come as far as this piece. Going on from earlier only costs room.
-  virtual void resume_dump(ByteView /*piece*/) {}
+  virtual void resume_checkpoint(ByteView /*piece*/) {}
   // An upper bound. Room for the log is kept back in proportion to it.
-  virtual uint64_t dump_bytes() const = 0;
+  virtual uint64_t checkpoint_bytes() const = 0;
 };
 
 class Journal {
@@ -57,14 +57,14 @@ class Journal {
   Task<Result<>> open();
   // Before start(): another node has heard that this commit was synced. If the replay dropped it
   // for bad data, that was damage and not a torn write, so the commit is applied after all.
-  Task<> note_synced(DiskMark mark);
+  Task<> note_synced(CommitCounter counter);
   void claim(ExtentId extent);
   void start();
 
   // Makes the incarnation part of the mark, in the same commit as the changes appended with it.
   // Nothing is committed before the first call, or an old disk's mark could catch up unnoticed.
   void set_incarnation(uint32_t incarnation);
-  DiskMark mark() const { return mark_; }
+  CommitCounter counter() const { return counter_; }
 
   // These join the next commit, which starts when someone waits for it, or else in a few
   // milliseconds.
@@ -78,7 +78,7 @@ class Journal {
   // any later commit is applied.
   Future<> durable();
   // Somebody waits for a read, so small commits should stand back for a moment.
-  void note_read() { pacer_.note_read(machine_.loop.now()); }
+  void note_read() { commit_delay_.note_read(machine_.loop.now()); }
   // Counts the commits begun. A write() may continue the last one only while this is unchanged.
   uint64_t commits_begun() const { return commits_begun_; }
 
@@ -88,7 +88,7 @@ class Journal {
   // The state has grown into the room that is kept back, and should grow no more for now.
   bool is_overdrawn() const { return extents_.free_count() < kept_back(); }
   // What a state of this size adds to the room that the log holds or keeps back.
-  static uint64_t room_for_state(uint64_t dump_bytes, uint64_t most_spare_bytes = UINT64_MAX);
+  static uint64_t room_for_state(uint64_t checkpoint_bytes, uint64_t most_spare_bytes = UINT64_MAX);
 
   // Fails when only the log's own reserve is left.
   std::optional<ExtentId> allocate();
@@ -110,7 +110,7 @@ class Journal {
   Task<> finish_replay();
   Task<Result<bool>> is_torn(const pb::Commit& commit, std::vector<NvmWrite>& writes);
   void accept(const FrameLog::Entry& entry);
-  void follow_dump(const pb::Commit& commit);
+  void follow_checkpoint(const pb::Commit& commit);
 
   Task<> keep_committing();
   Task<> await_company();
@@ -118,19 +118,19 @@ class Journal {
   Task<> commit(Batch batch);
   Task<> persist(std::vector<NvmWrite> writes);
   void note_work();
-  void add_dump_pieces(pb::Commit& commit, uint64_t wanted);
+  void add_checkpoint_pieces(pb::Commit& commit, uint64_t wanted);
   std::vector<NvmWrite> seal();
   void set_log_start(LogPosition start);
   Task<> restart_log_at(LogPosition start);
 
   // room.cc
-  void advance_dump(pb::Commit& commit);
+  void advance_checkpoint(pb::Commit& commit);
   Task<> make_room(const pb::Commit& waiting);
-  bool can_dump_after(const pb::Commit& commit) const;
+  bool can_checkpoint_after(const pb::Commit& commit) const;
   void apply_changes(const pb::Commit& commit);
   uint64_t undumped_bytes() const;  // At most; of the dump under way, or else of the next.
   uint64_t full_commit_bytes() const;
-  uint32_t extents_before_dump() const;
+  uint32_t extents_before_checkpoint() const;
   uint32_t log_budget() const;
   uint32_t kept_back() const { return log_budget() - log_.extent_count(); }
 
@@ -141,19 +141,20 @@ class Journal {
   FrameLog log_;
   pb::Superblock superblock_;
 
-  DiskMark mark_;
+  CommitCounter counter_;
   std::optional<uint32_t> incarnation_;
   Batch next_;
   Callback append_them_;
   bool has_work_ = false;
   uint64_t commits_begun_ = 0;
-  Pacer pacer_;
+  GroupCommitDelay commit_delay_;
   std::optional<Time> unsealed_since_;  // When the first commit ended that the superblock omits.
   bool log_has_moved_ = false;          // To other extents, since the last seal.
-  std::optional<LogPosition> dump_start_;
+  std::optional<LogPosition> checkpoint_start_;
   uint64_t most_undumped_ = 0;
-  std::optional<LogPosition> whole_dump_start_;  // Of the last that the replay saw to its end.
-  std::optional<FrameLog::Entry> torn_commit_;   // Until start().
+  std::optional<LogPosition>
+      whole_checkpoint_start_;                  // Of the last that the replay saw to its end.
+  std::optional<FrameLog::Entry> torn_commit_;  // Until start().
   std::vector<ExtentId> last_written_;
   uint64_t written_bytes_ = 0;
   std::function<void()> on_extents_freed_;

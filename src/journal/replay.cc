@@ -57,20 +57,21 @@ Task<Result<>> Journal::open() {
   co_return written;
 }
 
-Task<> Journal::note_synced(DiskMark mark) {
+Task<> Journal::note_synced(CommitCounter counter) {
   if (!torn_commit_ ||
-      mark != DiskMark{torn_commit_->commit.incarnation(), torn_commit_->commit.number()})
+      counter != CommitCounter{torn_commit_->commit.incarnation(), torn_commit_->commit.number()})
     co_return;
   accept(*std::exchange(torn_commit_, std::nullopt));
   co_await finish_replay();
 }
 
 Task<> Journal::finish_replay() {
-  if (superblock_.durable_commits() < mark_.commits) unsealed_since_ = machine_.loop.now();
-  if (dump_start_) rare_path<"journal: a dump is resumed">();
-  if (whole_dump_start_ && whole_dump_start_->commit != superblock_.log_start().commit()) {
+  if (superblock_.durable_commits() < counter_.commits) unsealed_since_ = machine_.loop.now();
+  if (checkpoint_start_) rare_path<"journal: a dump is resumed">();
+  if (whole_checkpoint_start_ &&
+      whole_checkpoint_start_->commit != superblock_.log_start().commit()) {
     rare_path<"journal: a whole dump is found after the log's start">();
-    co_await restart_log_at(*whole_dump_start_);
+    co_await restart_log_at(*whole_checkpoint_start_);
   }
 }
 
@@ -96,7 +97,8 @@ Task<Result<std::vector<NvmWrite>>> Journal::replay() {
 
   // Bad data in a commit that is known to have been synced is damage, and costs only its records.
   std::vector<NvmWrite> writes = last->frames;
-  if (found > durable && machine_.witness.read() < DiskMark{last->commit.incarnation(), found}) {
+  if (found > durable &&
+      machine_.rollback_marker.read() < CommitCounter{last->commit.incarnation(), found}) {
     const Result<bool> torn = co_await is_torn(last->commit, writes);
     if (!torn) co_return fail(torn);
     if (*torn) {
@@ -126,11 +128,11 @@ Task<Result<bool>> Journal::is_torn(const pb::Commit& commit, std::vector<NvmWri
 }
 
 void Journal::accept(const FrameLog::Entry& entry) {
-  follow_dump(entry.commit);
+  follow_checkpoint(entry.commit);
   log_.accept(entry);
-  for (const Bytes& piece : entry.commit.dump()) state_.apply(piece);
+  for (const Bytes& piece : entry.commit.checkpoint()) state_.apply(piece);
   apply_changes(entry.commit);
-  mark_ = {entry.commit.incarnation(), entry.commit.number()};
+  counter_ = {entry.commit.incarnation(), entry.commit.number()};
 
   last_written_.clear();
   for (const auto& data : entry.commit.data()) {
@@ -143,16 +145,16 @@ void Journal::accept(const FrameLog::Entry& entry) {
 
 // A dump goes on where a crash cut it short. The log has room for only one, so a node that began
 // anew at each restart could fill its disk and never start again.
-void Journal::follow_dump(const pb::Commit& commit) {
-  if (commit.begins_dump()) {
-    dump_start_ = log_.end();
-    most_undumped_ = state_.dump_bytes();
-    state_.begin_dump();
+void Journal::follow_checkpoint(const pb::Commit& commit) {
+  if (commit.begins_checkpoint()) {
+    checkpoint_start_ = log_.end();
+    most_undumped_ = state_.checkpoint_bytes();
+    state_.begin_checkpoint();
   }
-  if (commit.ends_dump()) {
-    whole_dump_start_ = std::exchange(dump_start_, std::nullopt);
-  } else if (!commit.dump().empty()) {
-    state_.resume_dump(*commit.dump().rbegin());
+  if (commit.ends_checkpoint()) {
+    whole_checkpoint_start_ = std::exchange(checkpoint_start_, std::nullopt);
+  } else if (!commit.checkpoint().empty()) {
+    state_.resume_checkpoint(*commit.checkpoint().rbegin());
   }
 }
 

@@ -20,14 +20,14 @@ class Counters final : public Journaled {
   void apply(ByteView change) override {
     values[load<Change>(change).counter] = load<Change>(change).value;
   }
-  void begin_dump() override { cursor_ = 0; }
-  std::optional<Bytes> next_dump_piece() override {
+  void begin_checkpoint() override { cursor_ = 0; }
+  std::optional<Bytes> next_checkpoint_piece() override {
     const auto next = values.lower_bound(cursor_);
     if (next == values.end()) return {};
     cursor_ = next->first + 1;
     return Bytes(view_of(Change{next->first, next->second}));
   }
-  uint64_t dump_bytes() const override { return values.size() * (sizeof(Change) + 2); }
+  uint64_t checkpoint_bytes() const override { return values.size() * (sizeof(Change) + 2); }
 
   std::map<uint64_t, uint64_t> values;
 

@@ -11,9 +11,9 @@ namespace {
 constexpr Duration kPublishEvery = 750ms;
 constexpr Duration kRetryAfter = 100ms;
 
-void set_mark(pb::DiskRecord& record, DiskMark mark) {
-  record.set_incarnation(mark.incarnation);
-  record.set_commits(mark.commits);
+void set_counter(pb::DiskRecord& record, CommitCounter counter) {
+  record.set_incarnation(counter.incarnation);
+  record.set_commits(counter.commits);
 }
 
 }  // namespace
@@ -23,9 +23,10 @@ DiskCheck::DiskCheck(Machine machine, Journal& journal, std::string disk_name)
 
 Task<DiskVerdict> DiskCheck::examine(uint32_t above) {
   publisher_.reset();  // It would take our own new incarnation for a successor's.
-  const DiskMark disk = journal_.mark();
-  const std::optional<DiskMark> witnessed = machine_.witness.read();
-  vouched_ = witnessed && disk >= *witnessed && disk >= evidence_ && disk.incarnation > above;
+  const CommitCounter disk = journal_.counter();
+  const std::optional<CommitCounter> last_acknowledged = machine_.rollback_marker.read();
+  vouched_ = last_acknowledged && disk >= *last_acknowledged && disk >= evidence_ &&
+             disk.incarnation > above;
   const DiskVerdict verdict =
       vouched_ ? DiskVerdict{.incarnation = disk.incarnation} : co_await take_incarnation(above);
   incarnation_ = verdict.incarnation;
@@ -34,13 +35,14 @@ Task<DiskVerdict> DiskCheck::examine(uint32_t above) {
 
 // A swap whose answer was lost may have issued an incarnation. It is skipped, never used.
 Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
-  const DiskMark disk = journal_.mark();
-  const DiskMark witnessed = machine_.witness.read().value_or(DiskMark{});
-  DiskMark precaution;  // Our own entry for a blank disk, which is no evidence against it.
+  const CommitCounter disk = journal_.counter();
+  const CommitCounter last_acknowledged = machine_.rollback_marker.read().value_or(CommitCounter{});
+  CommitCounter precaution;  // Our own entry for a blank disk, which is no evidence against it.
   for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryAfter))) {
     const auto record = co_await registry_.disk(name_);
     if (!record) continue;
-    const DiskMark furthest = std::max({disk, witnessed, evidence_, mark_in(*record)});
+    const CommitCounter furthest =
+        std::max({disk, last_acknowledged, evidence_, counter_in(*record)});
     const bool lost_data = disk < furthest && furthest != precaution;
     const uint32_t issued = std::max({record->issued(), furthest.incarnation, above}) + 1;
 
@@ -50,7 +52,7 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
     pb::DiskRecord desired = *record;
     desired.set_issued(issued);
     if (furthest.incarnation == 0) precaution = {.incarnation = issued};
-    set_mark(desired, furthest.incarnation == 0 ? precaution : furthest);
+    set_counter(desired, furthest.incarnation == 0 ? precaution : furthest);
     if (co_await registry_.swap_disk(name_, *record, desired)) {
       co_return DiskVerdict{.lost_data = lost_data, .incarnation = issued};
     }
@@ -58,8 +60,8 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
 }
 
 Task<> DiskCheck::confirm(bool insist) {
-  ensure(journal_.mark().incarnation == incarnation_, "the incarnation is committed first");
-  while ((insist || !vouched_) && !co_await publish_mark()) {
+  ensure(journal_.counter().incarnation == incarnation_, "the incarnation is committed first");
+  while ((insist || !vouched_) && !co_await publish_counter()) {
     co_await machine_.loop.sleep(machine_.loop.jitter(kRetryAfter));
   }
   publish_in_background();
@@ -67,18 +69,18 @@ Task<> DiskCheck::confirm(bool insist) {
 
 Task<> DiskCheck::keep_publishing() {
   for (;;) {
-    co_await publish_mark();
+    co_await publish_counter();
     co_await machine_.loop.sleep(kPublishEvery);
   }
 }
 
 // Starts from a fresh read each time, so it does not matter how an earlier swap ended.
-Task<bool> DiskCheck::publish_mark(int retries) {
+Task<bool> DiskCheck::publish_counter(int retries) {
   const auto record = co_await registry_.disk(name_);
   if (!record) co_return false;
-  const DiskMark disk = journal_.mark();
-  if (record->issued() > incarnation_ || mark_in(*record) > disk) {
-    machine_.witness.erase();  // It must not vouch for this disk at the next start.
+  const CommitCounter disk = journal_.counter();
+  if (record->issued() > incarnation_ || counter_in(*record) > disk) {
+    machine_.rollback_marker.erase();  // It must not vouch for this disk at the next start.
     co_await machine_.loop.halt(fmt::format(
         "another process has served as {} since this disk did, or has started on another disk; "
         "run only one of them",
@@ -89,12 +91,12 @@ Task<bool> DiskCheck::publish_mark(int retries) {
   pb::DiskRecord desired = *record;
   desired.set_issued(incarnation_);
   add_to_record(desired);
-  published_ = mark_in(*record);
-  set_mark(desired, disk);
+  published_ = counter_in(*record);
+  set_counter(desired, disk);
   if (desired.SerializeAsString() == record->SerializeAsString()) co_return true;
   const Result<> swapped = co_await registry_.swap_disk(name_, *record, desired);
   if (failed_with(swapped, Code::conflict) && retries > 0)
-    co_return co_await publish_mark(retries - 1);
+    co_return co_await publish_counter(retries - 1);
   if (swapped) published_ = disk;
   co_return swapped.has_value();
 }

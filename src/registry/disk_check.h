@@ -23,7 +23,7 @@ class DiskCheck {
   std::function<void(pb::DiskRecord&)> add_to_record = [](pb::DiskRecord&) {};
 
   // Tells it of a mark that the disk is known to have reached, from another source.
-  void add_evidence(DiskMark mark) { evidence_ = std::max(evidence_, mark); }
+  void add_evidence(CommitCounter counter) { evidence_ = std::max(evidence_, counter); }
 
   // If the witness vouches for the disk, keeps the incarnation and needs no registry. Otherwise
   // waits for the registry, and takes a new incarnation, which is also above `above`. It may be
@@ -38,11 +38,11 @@ class DiskCheck {
   void publish_in_background() { publisher_.emplace().spawn(keep_publishing()); }
 
   // The furthest mark that this process has seen the registry hold.
-  DiskMark published() const { return published_; }
+  CommitCounter published() const { return published_; }
 
  private:
   Task<DiskVerdict> take_incarnation(uint32_t above);
-  Task<bool> publish_mark(int retries = 2);
+  Task<bool> publish_counter(int retries = 2);
   Task<> keep_publishing();
 
   Machine machine_;
@@ -50,8 +50,8 @@ class DiskCheck {
   Registry registry_;
   std::string name_;
   uint32_t incarnation_ = 0;
-  DiskMark evidence_;
-  DiskMark published_;
+  CommitCounter evidence_;
+  CommitCounter published_;
   bool vouched_ = false;
   std::optional<Scope> publisher_;
 };

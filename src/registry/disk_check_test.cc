@@ -9,9 +9,9 @@ namespace {
 
 struct NoState final : Journaled {
   void apply(ByteView /*change*/) override {}
-  void begin_dump() override {}
-  std::optional<Bytes> next_dump_piece() override { return {}; }
-  uint64_t dump_bytes() const override { return 0; }
+  void begin_checkpoint() override {}
+  std::optional<Bytes> next_checkpoint_piece() override { return {}; }
+  uint64_t checkpoint_bytes() const override { return 0; }
 };
 
 struct DiskCheckTest : testing::Test {
@@ -121,7 +121,7 @@ TEST_F(DiskCheckTest, ASuccessorHaltsTheNode) {
   world.etcd.keys["disks/host/0/0"] = R"({"issued":2})";
   world.run_for(2s);
   EXPECT_TRUE(computer.process.halted());
-  EXPECT_FALSE(computer.witness.mark);
+  EXPECT_FALSE(computer.rollback_marker.counter);
 }
 
 }  // namespace

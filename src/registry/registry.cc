@@ -327,9 +327,9 @@ Task<Result<>> Registry::update_disk(std::string name,
   return update_record(etcd_, "disks/" + name, std::move(change));
 }
 
-Task<Result<>> Registry::put_floor(OwnerId owner, uint64_t bytes) {
+Task<Result<>> Registry::put_reservation(OwnerId owner, uint64_t bytes) {
   return update_disk(disk_name(owner),
-                     [bytes](pb::DiskRecord& record) { record.set_floor_bytes(bytes); });
+                     [bytes](pb::DiskRecord& record) { record.set_reservation_bytes(bytes); });
 }
 
 Task<Result<pb::RefusalRecord>> Registry::refusals(OwnerId owner) {

@@ -25,7 +25,7 @@ struct Roster {
   std::vector<pb::PoolMember> pool_members;  // By id. Every retired one is LEFT.
   std::set<std::string> retired;             // Hosts and pool nodes, by name.
 };
-inline DiskMark mark_in(const pb::DiskRecord& record) {
+inline CommitCounter counter_in(const pb::DiskRecord& record) {
   return {record.incarnation(), record.commits()};
 }
 
@@ -69,7 +69,7 @@ class Registry {
   // An absent record reads as all zeros.
   Task<Result<pb::DiskRecord>> disk(std::string name);
   Task<Result<std::map<std::string, pb::DiskRecord>>> disks();
-  Task<Result<>> put_floor(OwnerId owner, uint64_t bytes);  // Into its disk's record.
+  Task<Result<>> put_reservation(OwnerId owner, uint64_t bytes);  // Into its disk's record.
   Task<Result<>> swap_disk(std::string name, pb::DiskRecord expected, pb::DiskRecord desired);
   Task<Result<>> update_disk(std::string name, std::function<void(pb::DiskRecord&)> change);
   Task<Result<std::map<PoolNodeId, pb::DiskRecord>>> pool_disks();

@@ -13,7 +13,8 @@ constexpr Duration kCheckEvery = 1s;
 
 Future<> halt_as_retired(Machine machine, const std::string& node) {
   rare_path<"registry: a retired node stops">();
-  machine.witness.erase();  // Without it, the next start cannot serve before it has heard etcd.
+  machine.rollback_marker
+      .erase();  // Without it, the next start cannot serve before it has heard etcd.
   const std::string role = node.substr(0, node.find('/'));
   return machine.loop.halt(fmt::format(
       "{0} was retired with `tierswap {1} rm` and can never rejoin the cluster; its disk is left "

@@ -23,8 +23,9 @@ Result<> for_each_node(const Fault& fault, Action action) {
 
 }  // namespace
 
-Saboteur::Saboteur(const std::vector<Fault>& faults, LocalCluster& cluster, Observer& observer,
-                   const Switchboard* switchboard, std::filesystem::path images)
+FaultInjector::FaultInjector(const std::vector<Fault>& faults, LocalCluster& cluster,
+                             Observer& observer, const PartitionNetwork* switchboard,
+                             std::filesystem::path images)
     : cluster_(cluster),
       observer_(observer),
       switchboard_(switchboard),
@@ -32,12 +33,13 @@ Saboteur::Saboteur(const std::vector<Fault>& faults, LocalCluster& cluster, Obse
   for (const Fault& fault : faults) plan_.push_back({{.fault = fault, .began = kNever}});
 }
 
-std::filesystem::path Saboteur::image_of(const std::string& node, const Planned& planned) const {
+std::filesystem::path FaultInjector::image_of(const std::string& node,
+                                              const Planned& planned) const {
   const std::string folder = cluster_.find(node)->data.filename();
   return images_ / fmt::format("{}.before-fault-{}", folder, &planned - plan_.data());
 }
 
-Result<> Saboteur::prepare() {
+Result<> FaultInjector::prepare() {
   for (Planned& planned : plan_) {
     if (planned.fault.kind != Fault::Kind::rollback) continue;
     if (auto kept = keep_old_disks(planned); !kept) return kept;
@@ -50,7 +52,7 @@ Result<> Saboteur::prepare() {
 
 // The node stands still only for the second pass, which has little left to write. The first may
 // fail when a file goes away under it.
-Result<> Saboteur::keep_old_disks(Planned& planned) {
+Result<> FaultInjector::keep_old_disks(Planned& planned) {
   planned.has_old_disk = true;
   return for_each_node(planned.fault, [&](const std::string& node) {
     const std::filesystem::path disk = cluster_.find(node)->data;
@@ -61,7 +63,7 @@ Result<> Saboteur::keep_old_disks(Planned& planned) {
   });
 }
 
-Result<> Saboteur::act(Duration scenario_time) {
+Result<> FaultInjector::act(Duration scenario_time) {
   Result<> acted;
   for (Planned& planned : plan_) {
     const Fault& fault = planned.fault;
@@ -78,7 +80,7 @@ Result<> Saboteur::act(Duration scenario_time) {
   return acted;
 }
 
-Result<> Saboteur::end_all() {
+Result<> FaultInjector::end_all() {
   Result<> ended;
   for (Planned& planned : plan_) {
     if (ended && planned.is_active()) ended = end(planned);
@@ -86,7 +88,7 @@ Result<> Saboteur::end_all() {
   return ended;
 }
 
-Result<> Saboteur::begin(Planned& planned) {
+Result<> FaultInjector::begin(Planned& planned) {
   const Fault& fault = planned.fault;
   if (fault.kills()) observer_.sample(Observer::kBriefly);  // Its counters go with it.
   planned.began = real_now();
@@ -100,12 +102,12 @@ Result<> Saboteur::begin(Planned& planned) {
   });
 }
 
-Result<> Saboteur::end(Planned& planned) {
+Result<> FaultInjector::end(Planned& planned) {
   planned.ended = real_now();
   return for_each_node(planned.fault, [&](const std::string& node) { return enforce(node); });
 }
 
-Saboteur::Condition Saboteur::condition_of(const std::string& node) const {
+FaultInjector::Condition FaultInjector::condition_of(const std::string& node) const {
   Condition condition;
   for (const Planned& planned : plan_) {
     const Fault& fault = planned.fault;
@@ -117,7 +119,7 @@ Saboteur::Condition Saboteur::condition_of(const std::string& node) const {
   return condition;
 }
 
-Result<> Saboteur::enforce(const std::string& node) {
+Result<> FaultInjector::enforce(const std::string& node) {
   const Condition wanted = condition_of(node);
   const bool cut_changes = wanted.cut ? cut_.insert(node).second : cut_.erase(node) > 0;
   if (cut_changes) {
@@ -135,13 +137,13 @@ Result<> Saboteur::enforce(const std::string& node) {
   return {};
 }
 
-void Saboteur::signal(const std::string& node, int number) const {
+void FaultInjector::signal(const std::string& node, int number) const {
   if (const pid_t pid = cluster_.find(node)->pid; pid != 0) kill(pid, number);
 }
 
 // A host's disk holds the only copy of its local pages. A pool page has two, so it may go only with
 // a second pool disk, lost before the first had been made up for.
-void Saboteur::note_disk_loss(const std::string& node, const Planned& planned) {
+void FaultInjector::note_disk_loss(const std::string& node, const Planned& planned) {
   const Time now = real_now();
   if (node.starts_with("host/")) {
     for (const auto& [vm, pages] : observer_.placements(std::stoul(node.substr(5)))) {
@@ -159,7 +161,7 @@ void Saboteur::note_disk_loss(const std::string& node, const Planned& planned) {
   }
 }
 
-void Saboteur::add_to(ServiceRecord& record) const {
+void FaultInjector::add_to(ServiceRecord& record) const {
   for (const AppliedFault& applied : plan_) {
     if (applied.began != kNever) record.faults.push_back(applied);
   }

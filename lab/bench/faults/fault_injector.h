@@ -10,11 +10,11 @@
 
 namespace tierswap {
 
-class Saboteur {
+class FaultInjector {
  public:
   // `switchboard` may be null if no fault is a cut. Old disks are kept under `images`.
-  Saboteur(const std::vector<Fault>& faults, LocalCluster& cluster, Observer& observer,
-           const Switchboard* switchboard, std::filesystem::path images);
+  FaultInjector(const std::vector<Fault>& faults, LocalCluster& cluster, Observer& observer,
+                const PartitionNetwork* switchboard, std::filesystem::path images);
 
   // Does the bulk of the copying for rollbacks. Call it before the clock starts.
   Result<> prepare();
@@ -47,7 +47,7 @@ class Saboteur {
 
   LocalCluster& cluster_;
   Observer& observer_;
-  const Switchboard* switchboard_;
+  const PartitionNetwork* switchboard_;
   const std::filesystem::path images_;
 
   std::vector<Planned> plan_;

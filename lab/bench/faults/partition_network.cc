@@ -52,7 +52,7 @@ Result<> become_root_of_user_namespace() {
 
 }  // namespace
 
-Result<Switchboard> Switchboard::create(const std::vector<std::string>& nodes) {
+Result<PartitionNetwork> PartitionNetwork::create(const std::vector<std::string>& nodes) {
   if (geteuid() != 0) {
     if (const auto became = become_root_of_user_namespace(); !became) return fail(became);
   }
@@ -62,7 +62,7 @@ Result<Switchboard> Switchboard::create(const std::vector<std::string>& nodes) {
   // The setting is the namespace's own. The rule lets this process's packets pass a cut.
   Result<> built = write_setting("/proc/sys/net/ipv4/ip_forward", "1");
   if (built) built = run_ip({"rule add priority 1 iif lo lookup main"});
-  Switchboard board;
+  PartitionNetwork board;
   for (const std::string& node : nodes) {
     if (built) built = board.plug_in(node, *hub);
   }
@@ -70,7 +70,7 @@ Result<Switchboard> Switchboard::create(const std::vector<std::string>& nodes) {
   return board;
 }
 
-Result<> Switchboard::plug_in(const std::string& node, const Fd& hub) {
+Result<> PartitionNetwork::plug_in(const std::string& node, const Fd& hub) {
   auto network = enter_new_network();
   if (!network) return fail(network);
   const auto port = static_cast<uint32_t>(ports_.size());
@@ -90,15 +90,15 @@ Result<> Switchboard::plug_in(const std::string& node, const Fd& hub) {
                  fmt::format("link set port{} up", port)});
 }
 
-std::string Switchboard::ip_of(const std::string& node) const {
+std::string PartitionNetwork::ip_of(const std::string& node) const {
   return address(ports_.at(node).number, 2);
 }
 
-void Switchboard::enter(const std::string& node) const {
+void PartitionNetwork::enter(const std::string& node) const {
   ensure(setns(ports_.at(node).network.get(), CLONE_NEWNET) == 0, "a node can enter its namespace");
 }
 
-Result<> Switchboard::set_cut(const std::string& node, bool cut) const {
+Result<> PartitionNetwork::set_cut(const std::string& node, bool cut) const {
   const char* verb = cut ? "add" : "delete";
   return run_ip({fmt::format("rule {} priority 2 from {} blackhole", verb, ip_of(node)),
                  fmt::format("rule {} priority 2 to {} blackhole", verb, ip_of(node))});

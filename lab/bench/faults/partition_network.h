@@ -13,10 +13,10 @@
 
 namespace tierswap {
 
-class Switchboard {
+class PartitionNetwork {
  public:
   // Call it before starting any thread.
-  static Result<Switchboard> create(const std::vector<std::string>& nodes);
+  static Result<PartitionNetwork> create(const std::vector<std::string>& nodes);
 
   std::string ip_of(const std::string& node) const;
   // Moves the calling process into the node's namespace.

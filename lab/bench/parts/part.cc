@@ -64,7 +64,7 @@ Result<std::vector<StallSample>> play(const Scenario& scenario, PartService& ser
   if (!connected) return fail(connected);
   if (fresh) {
     if (const Result<> admitted = service.admit_guests(); !admitted) return fail(admitted);
-    return Conductor(scenario, service, guests, console).run();
+    return RunController(scenario, service, guests, console).run();
   }
   console.say("The guests died with their machine. Checking what they had been promised.");
   if (const Result<> held = hold_inquest(service, guests, kind); !held) return fail(held);

@@ -22,15 +22,15 @@ Task<> lose_disk(Cluster& cluster, Node& node) {
   Node::Snapshot snapshot;
   if (!node.snapshots.empty() && random.chance(0.6)) snapshot = random.pick(node.snapshots);
   const bool registry_can_tell =
-      snapshot.bound == DiskMark{} ||
-      (record && DiskMark{record->incarnation(), record->commits()} > snapshot.bound);
-  if (!registry_can_tell && !node.computer().witness.mark) co_return;
+      snapshot.bound == CommitCounter{} ||
+      (record && CommitCounter{record->incarnation(), record->commits()} > snapshot.bound);
+  if (!registry_can_tell && !node.computer().rollback_marker.counter) co_return;
   spdlog::debug("fault: the disk of {} goes back to before commit {}.{}", node.name(),
                 snapshot.bound.incarnation, snapshot.bound.commits);
 
   if (!node.serving()) rare_path<"sim: a disk is lost before its node has recovered">();
   node.disk_was_swapped |= !node.serving();
-  node.needs_witness |= !registry_can_tell;
+  node.needs_rollback_marker |= !registry_can_tell;
   random.chance(0.5) ? node.lose_power() : node.kill();
   node.computer().disk.restore(std::move(snapshot.image));
   cluster.note_lost_disk(node);
@@ -108,7 +108,8 @@ uint32_t pages_in(Node& node, uint64_t block) {
   uint32_t count = 0;
   for (const auto& [name, tenant] : host->tenants) {
     for (PageNo page = 0; page < tenant.model.pages.size(); ++page) {
-      const Place place = host->shard().place_of(tenant.model.id(), tenant.model.in_vm(page));
+      const PageLocation place =
+          host->shard().location_of(tenant.model.id(), tenant.model.in_vm(page));
       if (!place.is_local()) continue;
       const uint64_t start = extents.offset_of(place.extent()) + place.offset();
       count += start < block + kBlockSize && block < start + place.length() ? 1 : 0;

@@ -31,7 +31,7 @@ std::vector<Sector> sectors_of_local_records(Cluster& cluster, Host& host) {
   std::vector<Sector> sectors;
   for (const auto& [name, tenant] : host.tenants) {
     for (uint64_t tries = random.spread(2, 40); tries > 0; --tries) {
-      const Place place = host.shard().place_of(
+      const PageLocation place = host.shard().location_of(
           tenant.model.id(), tenant.model.in_vm(random.below(tenant.model.pages.size())));
       if (!place.is_local()) continue;
       const uint64_t at =

@@ -66,20 +66,20 @@ Task<> retire_host(Cluster& cluster) {
   spdlog::debug("fault: {} is retired", chosen.name());
 
   std::vector<Node*> shards;
-  std::vector<std::tuple<Host*, pb::VmSpec, Habits>> successors;
+  std::vector<std::tuple<Host*, pb::VmSpec, GuestBehavior>> successors;
   for (const auto& [old, successor] : cluster.replace_host(chosen.id())) {
     shards.push_back(old);
     for (const auto& [name, tenant] : old->tenants) {
-      successors.emplace_back(successor, tenant.model.spec, tenant.habits);
+      successors.emplace_back(successor, tenant.model.spec, tenant.behavior);
     }
     strike(cluster, *old);
     successor->start();
   }
   co_await order_host_removal(cluster, chosen.id());
-  for (auto& [host, spec, habits] : successors) {
-    habits.duty = Duty::fill;
+  for (auto& [host, spec, behavior] : successors) {
+    behavior.duty = Duty::fill;
     spec.clear_is_memory();
-    if (!cluster.drain_is_coming) host->order_vm(spec, habits);
+    if (!cluster.drain_is_coming) host->order_vm(spec, behavior);
   }
   co_await reappear(cluster, shards);
 }

@@ -64,7 +64,7 @@ Task<> PacedGuest::write_in_storm(PageNo page) {
 }
 
 Task<> PacedGuest::write(PageNo page) {
-  const Stamp stamp = draw_stamp_of_size(random_, kRecordBytes - sizeof(RecordHeader));
+  const ContentId stamp = draw_stamp_of_size(random_, kRecordBytes - sizeof(RecordHeader));
   const Time start = loop_.now();
   if (co_await space_.swap_out(page, pack(contents_of(stamp)), start + kPatience)) {
     stamps_[page] = stamp;
@@ -75,7 +75,7 @@ Task<> PacedGuest::write(PageNo page) {
 }
 
 Task<> PacedGuest::read(PageNo page) {
-  const bool in_pool = shard_.place_of(VmId{space_.spec().id()}, page).in_pool();
+  const bool in_pool = shard_.location_of(VmId{space_.spec().id()}, page).in_pool();
   const Time start = loop_.now();
   const Result<SwappedIn> in = co_await space_.swap_in(page, Need::read);
   if (!in) violation("lost data: page {} of {}", page, space_.spec().name());

@@ -45,7 +45,7 @@ class PacedGuest {
   SwapSpace& space_;
   const uint32_t old_pages_;
   Experience& seen_;
-  std::vector<Stamp> stamps_;
+  std::vector<ContentId> stamps_;
   uint32_t in_flight_ = 0;
   Duration lateness_{};
   Signal landed_;

@@ -49,15 +49,15 @@ void VmSockets::open(SwapSpace& space) {
 }
 
 Result<VmSockets::Pair> VmSockets::open_pair(SwapSpace& space, const pb::VmSockets& paths) {
-  auto tenancy = std::make_unique<Tenancy>(space);
-  auto disk = NbdExport::open(loop_, space, *tenancy, borrowed_, paths.nbd(),
+  auto mode = std::make_unique<VmMode>(space);
+  auto disk = NbdExport::open(loop_, space, *mode, borrowed_, paths.nbd(),
                               std::chrono::seconds(config_.hold_s));
   if (!disk) return fail(disk);
-  const Result<> remembered = tenancy->disk_clients().remember_in(clients_path(paths));
+  const Result<> remembered = mode->disk_clients().remember_in(clients_path(paths));
   if (!remembered) return fail(remembered);
-  auto memory = MemoryEndpoint::open(loop_, space, *tenancy, paths.memory());
+  auto memory = MemoryEndpoint::open(loop_, space, *mode, paths.memory());
   if (!memory) return fail(memory);
-  return Pair{std::move(tenancy), std::move(*disk), std::move(*memory)};
+  return Pair{std::move(mode), std::move(*disk), std::move(*memory)};
 }
 
 void VmSockets::close(const std::string& vm) {
@@ -96,7 +96,7 @@ std::optional<std::string> VmSockets::user_of(const std::string& vm) const {
   if (!outcome(vm)) return std::nullopt;
   const Pair& pair = *vms_.at(vm).pair;
   if (pair.memory->has_guest()) return "a guest runs with it as its memory";
-  return pair.tenancy->disk_clients().describe_one();
+  return pair.mode->disk_clients().describe_one();
 }
 
 }  // namespace tierswap

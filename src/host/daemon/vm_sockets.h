@@ -41,7 +41,7 @@ class VmSockets {
 
  private:
   struct Pair {
-    std::unique_ptr<Tenancy> tenancy;
+    std::unique_ptr<VmMode> mode;
     std::unique_ptr<NbdExport> disk;
     std::unique_ptr<MemoryEndpoint> memory;
   };

@@ -24,7 +24,7 @@ inline void add_segment(pb::HostChange& change, SegmentHandle handle, const Segm
   added.set_slots(segment.slots);
 }
 
-inline void add_vm(pb::HostChange& change, const pb::VmSpec& spec, Place untouched) {
+inline void add_vm(pb::HostChange& change, const pb::VmSpec& spec, PageLocation untouched) {
   auto& added = *change.add_vms_added();
   *added.mutable_spec() = spec;
   added.set_lost_by_default(untouched.is_lost());

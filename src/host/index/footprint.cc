@@ -24,13 +24,13 @@ Footprint Footprint::of_vm(uint64_t size_bytes, uint64_t quota_bytes) {
                              PageTable::most_memory_bytes(guest, guest) +
                              guest * kPagerBytesPerPage;
   return {.quota_bytes = quota_bytes,
-          .dump_bytes = Index::vm_dump_bytes(pages, stored, Place::lost()),
+          .checkpoint_bytes = Index::vm_checkpoint_bytes(pages, stored, PageLocation::lost()),
           .memory_bytes = kMemoryPerVm + std::max(as_disk, as_memory)};
 }
 
 Footprint& Footprint::operator+=(const Footprint& other) {
   quota_bytes += other.quota_bytes;
-  dump_bytes += other.dump_bytes;
+  checkpoint_bytes += other.checkpoint_bytes;
   memory_bytes += other.memory_bytes;
   return *this;
 }
@@ -42,7 +42,7 @@ uint64_t largest_memory_guest(uint64_t quota_bytes) {
 // The two dumps in the log may give them a sixth of the NVM. That is a segment for every seven
 // pages that can be admitted, and the compactor can always merge segments so small.
 uint64_t most_segments(uint64_t nvm_bytes) {
-  const uint64_t per_thousand = 2 * log_bytes_for(1000 * Index::kDumpBytesPerSegment);
+  const uint64_t per_thousand = 2 * log_bytes_for(1000 * Index::kCheckpointBytesPerSegment);
   return std::min(kMostSegments, nvm_bytes / 6 * 1000 / per_thousand);
 }
 

@@ -8,8 +8,8 @@ namespace tierswap {
 
 struct Footprint {
   uint64_t quota_bytes = 0;
-  uint64_t dump_bytes = 0;    // Of the index. Its room in the journal follows from this.
-  uint64_t memory_bytes = 0;  // Of the daemon: the page table, and a pager if it is given one.
+  uint64_t checkpoint_bytes = 0;  // Of the index. Its room in the journal follows from this.
+  uint64_t memory_bytes = 0;      // Of the daemon: the page table, and a pager if it is given one.
 
   static Footprint of_vm(uint64_t size_bytes, uint64_t quota_bytes);
   Footprint& operator+=(const Footprint& other);

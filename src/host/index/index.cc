@@ -20,12 +20,12 @@ void Index::apply(ByteView encoded) {
          "a journal entry with a good checksum parses");
   ensure(pb::HostChange::GetReflection()->GetUnknownFields(change).empty(),
          "the journal holds only changes that this format knows");
-  dump_bytes_.reset();
+  checkpoint_bytes_.reset();
   if (change.forget_pages()) {
     while (!vms_.empty()) remove_vm(vms_.begin()->first);
     segments_.clear();
   }
-  if (change.has_standing()) standing_ = change.standing();
+  if (change.has_start_state()) start_state_ = change.start_state();
   if (!change.secret_check().empty()) secret_check_ = change.secret_check();
   if (change.has_members()) members_ = change.members();
   for (const auto& [node, incarnation] : change.incarnations()) incarnations_[node] = incarnation;
@@ -50,7 +50,8 @@ void Index::apply(ByteView encoded) {
 }
 
 void Index::add_vm(const pb::HostChange::VmAdded& added) {
-  const Place untouched = added.lost_by_default() ? Place::lost() : Place::zero();
+  const PageLocation untouched =
+      added.lost_by_default() ? PageLocation::lost() : PageLocation::zero();
   vms_.try_emplace(VmId{added.spec().id()}, added.spec(), untouched, host_secret_, policy_);
 }
 
@@ -66,7 +67,7 @@ void Index::place_pages(const pb::HostChange::Placed& placed) {
   for (int i = 0; vm && i < placed.pages_size(); ++i) {
     if ((placed.versions(i) & kMemoryVersionBit) != 0) vm->spec.set_is_memory(true);
     set_page(*vm, placed.pages(i),
-             {Version{placed.versions(i)}, Place::from_bits(placed.places(i))});
+             {Version{placed.versions(i)}, PageLocation::from_bits(placed.places(i))});
   }
 }
 
@@ -92,10 +93,10 @@ void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
   count_out(vm, old.place);
   if (old.place.is_stored() && old.version != entry.version) on_version_gone(old.version);
   // A read may have warmed the page since its free was staged, and heat would keep its leaf alive.
-  if (entry.place.is_zero() && !vm.table.is_lent(page)) vm.forget_heat(page, loop_.now());
+  if (entry.place.is_zero() && !vm.table.is_in_guest(page)) vm.forget_heat(page, loop_.now());
 }
 
-void Index::count_in(VmState& vm, Place place) {
+void Index::count_in(VmState& vm, PageLocation place) {
   if (place.is_local()) {
     const uint32_t extent = std::to_underlying(place.extent());
     if (extent >= extent_live_bytes_.size()) extent_live_bytes_.resize(extent + 1);
@@ -108,7 +109,7 @@ void Index::count_in(VmState& vm, Place place) {
   }
 }
 
-void Index::count_out(VmState& vm, Place place) {
+void Index::count_out(VmState& vm, PageLocation place) {
   if (place.is_local()) {
     extent_live_bytes_[std::to_underlying(place.extent())] -= place.length();
     local_live_bytes_ -= place.length();

@@ -12,12 +12,12 @@ namespace tierswap {
 class Index final : public Journaled {
  public:
   using Vms = std::map<VmId, VmState>;
-  static constexpr uint64_t kDumpBytesPerSegment = 40;
+  static constexpr uint64_t kCheckpointBytesPerSegment = 40;
 
   Index(Loop& loop, Bytes host_secret, Policy& policy)
       : loop_(loop), host_secret_(std::move(host_secret)), policy_(policy), segments_(loop) {}
 
-  const pb::HostChange::Standing& standing() const { return standing_; }
+  const pb::HostChange::StartState& start_state() const { return start_state_; }
   const pb::HostChange::Members& members() const { return members_; }
   const std::map<uint32_t, uint32_t>& incarnations() const { return incarnations_; }
   const Bytes& secret_check() const { return secret_check_; }  // Empty on a new disk.
@@ -33,12 +33,12 @@ class Index final : public Journaled {
   std::function<void(Version)> on_version_gone = [](Version) {};
 
   void apply(ByteView encoded) override;
-  void begin_dump() override;
-  std::optional<Bytes> next_dump_piece() override;
-  void resume_dump(ByteView piece) override;
-  uint64_t dump_bytes() const override;
+  void begin_checkpoint() override;
+  std::optional<Bytes> next_checkpoint_piece() override;
+  void resume_checkpoint(ByteView piece) override;
+  uint64_t checkpoint_bytes() const override;
   // What a VM adds to it.
-  static uint64_t vm_dump_bytes(uint32_t pages, uint64_t entries, Place untouched);
+  static uint64_t vm_checkpoint_bytes(uint32_t pages, uint64_t entries, PageLocation untouched);
 
  private:
   // Where a dump goes on.
@@ -55,18 +55,18 @@ class Index final : public Journaled {
   void place_pages(const pb::HostChange::Placed& placed);
   void clear_pages(const pb::HostChange::Cleared& cleared);
   void set_page(VmState& vm, PageNo page, PageEntry entry);
-  void count_in(VmState& vm, Place place);
-  void count_out(VmState& vm, Place place);
+  void count_in(VmState& vm, PageLocation place);
+  void count_out(VmState& vm, PageLocation place);
 
-  pb::HostChange dump_all_but_pages();
-  static pb::HostChange dump_pages(const VmState& vm, Cursor from);
+  pb::HostChange checkpoint_all_but_pages();
+  static pb::HostChange checkpoint_pages(const VmState& vm, Cursor from);
 
   Loop& loop_;
   Bytes host_secret_;
   Bytes secret_check_;
   Policy& policy_;
 
-  pb::HostChange::Standing standing_;
+  pb::HostChange::StartState start_state_;
   pb::HostChange::Members members_;
   std::map<uint32_t, uint32_t> incarnations_;
   Vms vms_;
@@ -74,8 +74,8 @@ class Index final : public Journaled {
   std::vector<uint32_t> extent_live_bytes_;
   uint64_t local_live_bytes_ = 0;
 
-  mutable std::optional<uint64_t> dump_bytes_;  // Asked for at every look for room.
-  std::optional<Cursor> dump_cursor_;           // Empty until the first piece has been taken.
+  mutable std::optional<uint64_t> checkpoint_bytes_;  // Asked for at every look for room.
+  std::optional<Cursor> checkpoint_cursor_;           // Empty until the first piece has been taken.
 };
 
 }  // namespace tierswap

@@ -18,27 +18,28 @@ constexpr uint64_t kBytesPerPiece = 32;
 
 }  // namespace
 
-void Index::begin_dump() { dump_cursor_.reset(); }
+void Index::begin_checkpoint() { checkpoint_cursor_.reset(); }
 
-std::optional<Bytes> Index::next_dump_piece() {
-  if (!dump_cursor_) {
-    dump_cursor_ = Cursor{};
-    return dump_all_but_pages().SerializeAsString();
+std::optional<Bytes> Index::next_checkpoint_piece() {
+  if (!checkpoint_cursor_) {
+    checkpoint_cursor_ = Cursor{};
+    return checkpoint_all_but_pages().SerializeAsString();
   }
-  for (auto at = vms_.lower_bound(dump_cursor_->vm); at != vms_.end(); ++at) {
+  for (auto at = vms_.lower_bound(checkpoint_cursor_->vm); at != vms_.end(); ++at) {
     const auto& [id, vm] = *at;
-    const pb::HostChange piece = dump_pages(vm, id == dump_cursor_->vm ? *dump_cursor_ : Cursor{});
+    const pb::HostChange piece =
+        checkpoint_pages(vm, id == checkpoint_cursor_->vm ? *checkpoint_cursor_ : Cursor{});
     if (!piece.has_freed() && !piece.has_placed()) continue;
-    dump_cursor_ = Cursor::after(piece);
+    checkpoint_cursor_ = Cursor::after(piece);
     return piece.SerializeAsString();
   }
   return {};
 }
 
-void Index::resume_dump(ByteView piece) {
+void Index::resume_checkpoint(ByteView piece) {
   pb::HostChange change;
   change.ParseFromArray(piece.data(), static_cast<int>(piece.size()));
-  dump_cursor_ = Cursor::after(change);
+  checkpoint_cursor_ = Cursor::after(change);
 }
 
 Index::Cursor Index::Cursor::after(const pb::HostChange& piece) {
@@ -47,9 +48,9 @@ Index::Cursor Index::Cursor::after(const pb::HostChange& piece) {
   return {VmId{piece.placed().vm()}, UINT32_MAX, *piece.placed().pages().rbegin() + 1};
 }
 
-pb::HostChange Index::dump_all_but_pages() {
+pb::HostChange Index::checkpoint_all_but_pages() {
   pb::HostChange change;
-  *change.mutable_standing() = standing_;
+  *change.mutable_start_state() = start_state_;
   change.set_secret_check(secret_check_);
   *change.mutable_members() = members_;
   change.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
@@ -61,7 +62,7 @@ pb::HostChange Index::dump_all_but_pages() {
 }
 
 // Empty when nothing of the VM is left.
-pb::HostChange Index::dump_pages(const VmState& vm, Cursor from) {
+pb::HostChange Index::checkpoint_pages(const VmState& vm, Cursor from) {
   pb::HostChange change;
   const PageTable& table = vm.table;
   if (const auto mask = table.freed().lower_bound(from.mask); mask != table.freed().end()) {
@@ -78,7 +79,7 @@ pb::HostChange Index::dump_pages(const VmState& vm, Cursor from) {
   return change;
 }
 
-uint64_t Index::vm_dump_bytes(uint32_t pages, uint64_t entries, Place untouched) {
+uint64_t Index::vm_checkpoint_bytes(uint32_t pages, uint64_t entries, PageLocation untouched) {
   const uint64_t per_entry =
       sizeof(PageEntry) + google::protobuf::io::CodedOutputStream::VarintSize32(pages);
   const uint64_t masks = untouched.is_lost() ? divide_up(pages, PageTable::kMaskPages) : 0;
@@ -88,15 +89,16 @@ uint64_t Index::vm_dump_bytes(uint32_t pages, uint64_t entries, Place untouched)
 
 // Every mask that a VM could come to need is counted from its recovery on, when the disk is empty.
 // So the journal always holds the room for them, and a free never adds to this figure.
-uint64_t Index::dump_bytes() const {
-  if (!dump_bytes_) {
-    dump_bytes_ =
-        kBytesPerIndex + members_.ByteSizeLong() + segments_.count() * kDumpBytesPerSegment;
+uint64_t Index::checkpoint_bytes() const {
+  if (!checkpoint_bytes_) {
+    checkpoint_bytes_ =
+        kBytesPerIndex + members_.ByteSizeLong() + segments_.count() * kCheckpointBytesPerSegment;
     for (const auto& [id, vm] : vms_) {
-      *dump_bytes_ += vm_dump_bytes(vm.table.pages(), vm.used_pages(), vm.table.untouched());
+      *checkpoint_bytes_ +=
+          vm_checkpoint_bytes(vm.table.pages(), vm.used_pages(), vm.table.untouched());
     }
   }
-  return *dump_bytes_;
+  return *checkpoint_bytes_;
 }
 
 }  // namespace tierswap

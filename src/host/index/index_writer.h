@@ -9,9 +9,9 @@
 
 namespace tierswap {
 
-class Stage {
+class IndexWriter {
  public:
-  Stage(Journal& journal, Index& index) : journal_(journal), index_(index) {}
+  IndexWriter(Journal& journal, Index& index) : journal_(journal), index_(index) {}
 
   void place(VmState& vm, PageNo page, PageEntry entry);
   void clear(VmState& vm, PageRange pages);
@@ -25,7 +25,7 @@ class Stage {
   void note_read() { journal_.note_read(); }
 
  private:
-  void begin_change(VmState& vm, PageNo page, Place to);
+  void begin_change(VmState& vm, PageNo page, PageLocation to);
   void append_placed();
 
   Journal& journal_;

@@ -12,22 +12,22 @@ namespace tierswap {
 // This shard's short name for a pool segment. Handles are reused; segment names are not.
 enum class SegmentHandle : uint32_t {};
 
-class Place {
+class PageLocation {
  public:
   static constexpr uint32_t kMaxContainers = 1 << 23;
 
-  static Place zero() { return {}; }
-  static Place lost() { return {Kind::lost, 0, 0, 0, 0}; }
-  static Place local(ExtentId extent, uint32_t offset, uint32_t length) {
+  static PageLocation zero() { return {}; }
+  static PageLocation lost() { return {Kind::lost, 0, 0, 0, 0}; }
+  static PageLocation local(ExtentId extent, uint32_t offset, uint32_t length) {
     return {Kind::local, std::to_underlying(extent), offset, length, 0};
   }
-  static Place pool(SegmentHandle segment, uint32_t slot, uint32_t offset, uint32_t length) {
+  static PageLocation pool(SegmentHandle segment, uint32_t slot, uint32_t offset, uint32_t length) {
     return {Kind::pool, std::to_underlying(segment), offset, length, slot};
   }
-  static Place from_bits(uint64_t bits) { return std::bit_cast<Place>(bits); }
+  static PageLocation from_bits(uint64_t bits) { return std::bit_cast<PageLocation>(bits); }
 
-  Place() = default;
-  bool operator==(const Place& other) const { return bits() == other.bits(); }
+  PageLocation() = default;
+  bool operator==(const PageLocation& other) const { return bits() == other.bits(); }
   uint64_t bits() const { return std::bit_cast<uint64_t>(*this); }
 
   bool is_zero() const { return kind_ == Kind::zero; }
@@ -45,7 +45,7 @@ class Place {
  private:
   enum class Kind : uint64_t { zero, lost, local, pool };
 
-  Place(Kind kind, uint32_t container, uint32_t offset, uint32_t length, uint32_t slot)
+  PageLocation(Kind kind, uint32_t container, uint32_t offset, uint32_t length, uint32_t slot)
       : kind_(kind),
         container_(container),
         offset_(offset / kRecordAlignment),

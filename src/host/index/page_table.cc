@@ -11,7 +11,7 @@ constexpr uint64_t kBytesPerMask = 640;  // With its node in the map, as the all
 
 }  // namespace
 
-PageTable::PageTable(uint32_t pages, Place untouched)
+PageTable::PageTable(uint32_t pages, PageLocation untouched)
     : pages_(pages), untouched_(untouched), chunks_(divide_up(pages, kChunkPages)) {}
 
 uint64_t PageTable::bytes_of(uint64_t pages, uint64_t chunks, uint64_t leaves, uint64_t masks) {

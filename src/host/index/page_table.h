@@ -16,7 +16,7 @@ namespace tierswap {
 
 struct PageEntry {
   Version version = Version::none;
-  Place place;
+  PageLocation place;
 
   bool operator==(const PageEntry&) const = default;
 };
@@ -29,17 +29,18 @@ class PageTable {
   using Masks = std::map<PageNo, std::array<char, kMaskPages / 8>>;
 
   // `untouched` is where a page is until it is set: zero, or lost after the loss of a disk.
-  PageTable(uint32_t pages, Place untouched);
+  PageTable(uint32_t pages, PageLocation untouched);
 
   // The most that memory_bytes() can be while `in_use` pages have an entry, heat or a flag.
   static uint64_t most_memory_bytes(uint64_t pages, uint64_t in_use);
   uint64_t memory_bytes() const;
   uint32_t pages() const { return pages_; }
-  Place untouched() const { return untouched_; }
+  PageLocation untouched() const { return untouched_; }
 
   PageEntry get(PageNo page) const {
     if (has_entry(page)) return find_leaf(page)->entries[page % kLeafPages];
-    return {.place = untouched_.is_lost() && !was_freed(page) ? Place::lost() : Place::zero()};
+    return {.place = untouched_.is_lost() && !was_freed(page) ? PageLocation::lost()
+                                                              : PageLocation::zero()};
   }
   // Whether the page is stored, or was lost by itself and not with the whole disk.
   bool has_entry(PageNo page) const {
@@ -66,8 +67,8 @@ class PageTable {
   void set_busy(PageNo page, bool busy) { assign(&Chunk::busy, page, busy); }
 
   // A memory guest holds the page, so its stored copy is spare.
-  bool is_lent(PageNo page) const { return test(&Chunk::lent, page); }
-  void set_lent(PageNo page, bool lent) { assign(&Chunk::lent, page, lent); }
+  bool is_in_guest(PageNo page) const { return test(&Chunk::lent, page); }
+  void set_in_guest(PageNo page, bool lent) { assign(&Chunk::lent, page, lent); }
 
   // The first page of the range that has an entry, has heat or is busy; or the range's end.
   PageNo first_in_use(PageRange pages) const;
@@ -121,7 +122,7 @@ class PageTable {
   void drop_chunk_if_empty(PageNo page);
 
   uint32_t pages_;
-  Place untouched_;
+  PageLocation untouched_;
   std::vector<std::unique_ptr<Chunk>> chunks_;
   Masks freed_;
   uint32_t chunk_count_ = 0;

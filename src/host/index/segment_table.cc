@@ -6,7 +6,7 @@ namespace tierswap {
 
 SegmentHandle SegmentTable::reserve_handle() {
   do {
-    last_handle_ = (last_handle_ + 1) % Place::kMaxContainers;
+    last_handle_ = (last_handle_ + 1) % PageLocation::kMaxContainers;
   } while (segments_.contains(SegmentHandle{last_handle_}));
   return SegmentHandle{last_handle_};
 }
@@ -35,24 +35,24 @@ Segment* SegmentTable::find(Serial name) {
   return found == by_name_.end() ? nullptr : &at(found->second);
 }
 
-void SegmentTable::add_record(Place place) {
+void SegmentTable::add_record(PageLocation place) {
   Segment& segment = change(place.segment());
   set_bit(segment.current, place.slot());
   segment.live_bytes += place.length();
   live_bytes_ += place.length();
 }
 
-void SegmentTable::remove_record(Place place) {
+void SegmentTable::remove_record(PageLocation place) {
   strike(place);
   at(place.segment()).live_bytes -= place.length();
   live_bytes_ -= place.length();
 }
 
-void SegmentTable::strike(Place place) {
+void SegmentTable::strike(PageLocation place) {
   set_bit(change(place.segment()).current, place.slot(), false);
 }
 
-void SegmentTable::withhold(Place place) {
+void SegmentTable::withhold(PageLocation place) {
   ++withholdings_;
   ++change(place.segment()).withheld[place.slot()].changes;
 }

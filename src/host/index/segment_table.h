@@ -44,11 +44,11 @@ class SegmentTable {
   uint64_t bytes() const { return bytes_; }
   uint64_t live_bytes() const { return live_bytes_; }
 
-  void add_record(Place place);
-  void remove_record(Place place);
+  void add_record(PageLocation place);
+  void remove_record(PageLocation place);
   // For good: a change that takes the page out of the pool has gone to the journal.
-  void strike(Place place);
-  void withhold(Place place);
+  void strike(PageLocation place);
+  void withhold(PageLocation place);
   // The segment may have been erased meanwhile. Returns whether a catalog has left the slot out.
   bool stop_withholding(Serial name, uint32_t slot);
   bool withholds_any() const { return withholdings_ > 0; }

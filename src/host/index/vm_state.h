@@ -13,10 +13,10 @@ struct PageRef {
 };
 
 struct VmState {
-  VmState(pb::VmSpec vm, Place untouched, ByteView host_secret, Policy& policy)
+  VmState(pb::VmSpec vm, PageLocation untouched, ByteView host_secret, Policy& policy)
       : spec(std::move(vm)),
         table(spec.size_bytes() / kPageSize, untouched),
-        sealer(host_secret, id()),
+        cipher(host_secret, id()),
         ranking(policy.make_ranking()) {}
 
   VmId id() const { return VmId{spec.id()}; }
@@ -32,7 +32,7 @@ struct VmState {
 
   pb::VmSpec spec;
   PageTable table;
-  Sealer sealer;
+  RecordCipher cipher;
   std::unique_ptr<Ranking> ranking;
 
   uint64_t local_pages = 0;

@@ -12,9 +12,9 @@ constexpr Duration kRetryPause = 10ms;
 constexpr Duration kUnreadablePause = 2s;
 constexpr Duration kIdlePause = 250ms;
 
-Task<std::vector<Cargo>> live_by_headers(Tiers tiers, ExtentId extent, ByteView bytes) {
-  std::vector<Cargo> live;
-  Breather breather(tiers.loop);
+Task<std::vector<MovedRecord>> live_by_headers(Tiers tiers, ExtentId extent, ByteView bytes) {
+  std::vector<MovedRecord> live;
+  YieldBudget yield_budget(tiers.loop);
   for (size_t offset = 0; offset + sizeof(RecordHeader) <= bytes.size();) {
     const auto header = load<RecordHeader>(bytes.substr(offset));
     if (header.packed_bytes == 0 || header.packed_bytes > kPageSize) {
@@ -22,8 +22,8 @@ Task<std::vector<Cargo>> live_by_headers(Tiers tiers, ExtentId extent, ByteView 
       continue;
     }
     const uint32_t length = record_bytes(header.packed_bytes);
-    const PageEntry entry{header.version, Place::local(extent, offset, length)};
-    co_await breather.step();
+    const PageEntry entry{header.version, PageLocation::local(extent, offset, length)};
+    co_await yield_budget.step();
     const VmState* vm = tiers.index.find(header.vm);
     if (vm && header.page < vm->table.pages() && vm->table.get(header.page) == entry) {
       live.push_back({{header.vm, header.page}, entry, bytes.substr(offset, length)});
@@ -34,12 +34,12 @@ Task<std::vector<Cargo>> live_by_headers(Tiers tiers, ExtentId extent, ByteView 
 }
 
 // Slow, and needed only when a header is damaged.
-std::vector<Cargo> live_by_tables(Index& index, ExtentId extent, ByteView bytes) {
+std::vector<MovedRecord> live_by_tables(Index& index, ExtentId extent, ByteView bytes) {
   rare_path<"mover: an extent's headers are damaged">();
-  std::vector<Cargo> live;
+  std::vector<MovedRecord> live;
   for (const auto& [id, vm] : index.vms()) {
     vm.table.for_each([&](PageNo page, PageEntry entry) {
-      const Place place = entry.place;
+      const PageLocation place = entry.place;
       if (!place.is_local() || place.extent() != extent) return;
       live.push_back({{id, page}, entry, bytes.substr(place.offset(), place.length())});
     });
@@ -47,9 +47,9 @@ std::vector<Cargo> live_by_tables(Index& index, ExtentId extent, ByteView bytes)
   return live;
 }
 
-uint64_t bytes_of(const std::vector<Cargo>& cargo) {
+uint64_t bytes_of(const std::vector<MovedRecord>& cargo) {
   uint64_t bytes = 0;
-  for (const Cargo& item : cargo) bytes += item.record.size();
+  for (const MovedRecord& item : cargo) bytes += item.record.size();
   return bytes;
 }
 
@@ -65,7 +65,7 @@ Task<> Cleaner::keep_room() {
     Time next_look = kNever;
     if (under_way_ < std::min(local.shortfall(), kMostBytesAtOnce / local.extent_bytes())) {
       if (!tiers_.pool.room.takes_uploads() || !local.has_full_extents()) {
-        local.blockage().note_setback();
+        local.no_progress_timer().note_setback();
       }
       if (const auto victim = co_await chooser_.choose(taken_)) {
         scope_.spawn(clean(*victim));
@@ -80,26 +80,26 @@ Task<> Cleaner::keep_room() {
 Task<> Cleaner::clean(Victim victim) {
   ++under_way_;
   taken_.insert(victim.extent);
-  std::vector<Cargo> damaged;
+  std::vector<MovedRecord> damaged;
   {
-    const Haul haul = co_await read_sound_records(victim.extent);
+    const MoveBatch haul = co_await read_sound_records(victim.extent);
     co_await demote_cold(haul.cargo, victim.coldest_to_stay);
     co_await rewrite_rest(haul.cargo);
     damaged = haul.damaged;
   }
-  co_await tiers_.stage.durable();
+  co_await tiers_.index_writer.durable();
 
   // An empty extent is free one commit later. Any other is left alone for a moment.
   bool is_stuck = false;
   if (tiers_.index.live_bytes(victim.extent) == 0) {
-    co_await tiers_.stage.durable();
+    co_await tiers_.index_writer.durable();
   } else if (!co_await reuse_around(victim.extent, damaged)) {
     is_stuck = !damaged.empty();
     co_await tiers_.loop.sleep(kRetryPause);
   }
   --under_way_;
   if (is_stuck) {
-    tiers_.local.blockage().note_setback();
+    tiers_.local.no_progress_timer().note_setback();
     tiers_.local.filled().notify();
     co_await tiers_.loop.sleep(kUnreadablePause);
   }
@@ -107,16 +107,16 @@ Task<> Cleaner::clean(Victim victim) {
   tiers_.local.filled().notify();
 }
 
-Task<Haul> Cleaner::read_sound_records(ExtentId extent) {
-  Haul haul;
+Task<MoveBatch> Cleaner::read_sound_records(ExtentId extent) {
+  MoveBatch haul;
   const ByteView bytes = haul.keep(co_await tiers_.local.read(extent));
-  std::vector<Cargo> live = co_await live_by_headers(tiers_, extent, bytes);
+  std::vector<MovedRecord> live = co_await live_by_headers(tiers_, extent, bytes);
   if (bytes_of(live) < tiers_.index.live_bytes(extent)) {
     live = live_by_tables(tiers_.index, extent, bytes);
   }
-  Breather breather(tiers_.loop);
-  for (const Cargo& item : live) {
-    co_await breather.step();
+  YieldBudget yield_budget(tiers_.loop);
+  for (const MovedRecord& item : live) {
+    co_await yield_budget.step();
     if (is_sound(tiers_.index, item)) {
       haul.cargo.push_back(item);
     } else {
@@ -129,7 +129,7 @@ Task<Haul> Cleaner::read_sound_records(ExtentId extent) {
 // Reads the record again, since the extent may have been reused during the first read. If it is
 // still bad it stays where it is: the device may return the right bytes later, and a copy of the
 // wrong ones never would.
-Task<> Cleaner::rescue(Cargo cargo, Haul& haul) {
+Task<> Cleaner::rescue(MovedRecord cargo, MoveBatch& haul) {
   const Result<Bytes> again = co_await tiers_.local.read(cargo.from.place);
   VmState* vm = if_unchanged(tiers_.index, cargo);
   if (!vm) co_return;
@@ -137,15 +137,15 @@ Task<> Cleaner::rescue(Cargo cargo, Haul& haul) {
   if (const auto cached = tiers_.dram.find(version)) {
     rare_path<"mover: a bad record is sealed anew from DRAM">();
     cargo.record =
-        haul.keep(vm->sealer.seal(cargo.ref.page, version, tiers_.loop.random(), {Bytes(*cached)}));
+        haul.keep(vm->cipher.seal(cargo.ref.page, version, tiers_.loop.random(), {Bytes(*cached)}));
   } else {
     cargo.record = haul.keep(again.value_or(""));
   }
   if (is_sound(tiers_.index, cargo)) co_return haul.cargo.push_back(cargo);
 
   ++tiers_.stats.corrupt_reads;
-  if (vm->table.is_lent(cargo.ref.page)) {
-    tiers_.stage.clear(*vm, {cargo.ref.page, 1});  // The guest's memory has the page.
+  if (vm->table.is_in_guest(cargo.ref.page)) {
+    tiers_.index_writer.clear(*vm, {cargo.ref.page, 1});  // The guest's memory has the page.
   } else {
     rare_path<"mover: a damaged record stays behind">();
     haul.damaged.push_back({cargo.ref, cargo.from});
@@ -154,10 +154,10 @@ Task<> Cleaner::rescue(Cargo cargo, Haul& haul) {
 
 // If the records that are still in place account for all of the extent's live bytes, no other
 // record is live there, whatever has happened to the extent since it was read.
-Task<bool> Cleaner::reuse_around(ExtentId extent, std::vector<Cargo> damaged) {
-  std::vector<Place> places;
+Task<bool> Cleaner::reuse_around(ExtentId extent, std::vector<MovedRecord> damaged) {
+  std::vector<PageLocation> places;
   uint32_t bytes = 0;
-  for (const Cargo& item : damaged) {
+  for (const MovedRecord& item : damaged) {
     if (!if_unchanged(tiers_.index, item)) continue;
     places.push_back(item.from.place);
     bytes += item.from.place.length();
@@ -166,16 +166,16 @@ Task<bool> Cleaner::reuse_around(ExtentId extent, std::vector<Cargo> damaged) {
   co_return co_await tiers_.local.reuse_around(extent, std::move(places));
 }
 
-Task<> Cleaner::demote_cold(const std::vector<Cargo>& cargo, float coldest_to_stay) {
+Task<> Cleaner::demote_cold(const std::vector<MovedRecord>& cargo, float coldest_to_stay) {
   const Time now = tiers_.loop.now();
   const bool all_leave = coldest_to_stay == INFINITY;
-  std::vector<Cargo> cold;
+  std::vector<MovedRecord> cold;
   uint64_t returning_bytes = 0;
-  Breather breather(tiers_.loop);
-  for (const Cargo& item : cargo) {
-    co_await breather.step();
+  YieldBudget yield_budget(tiers_.loop);
+  for (const MovedRecord& item : cargo) {
+    co_await yield_budget.step();
     VmState* vm = if_unchanged(tiers_.index, item);
-    if (!vm || vm->table.is_lent(item.ref.page)) continue;
+    if (!vm || vm->table.is_in_guest(item.ref.page)) continue;
     if (vm->warmth(item.ref.page, now) >= coldest_to_stay) continue;
     // A promoted page has a minimum stay, which only the need for room cuts short.
     const bool returning = promoter_.promoted_lately(item.from.version);
@@ -189,28 +189,28 @@ Task<> Cleaner::demote_cold(const std::vector<Cargo>& cargo, float coldest_to_st
   uint64_t written = 0;
   if (co_await ship(tiers_, cold, now, false, written)) {
     tiers_.stats.pingpong_bytes += 2 * returning_bytes;
-    if (written > 0) tiers_.local.blockage().note_progress();
+    if (written > 0) tiers_.local.no_progress_timer().note_progress();
   } else {
-    tiers_.local.blockage().note_setback();
+    tiers_.local.no_progress_timer().note_setback();
   }
   tiers_.stats.demoted_bytes += 2 * written;
 }
 
 // The last free extents are filled in one go, so that cleanings cannot each take a part and none
 // finish.
-Task<> Cleaner::rewrite_rest(const std::vector<Cargo>& cargo) {
+Task<> Cleaner::rewrite_rest(const std::vector<MovedRecord>& cargo) {
   LocalLog& local = tiers_.local;
   bool has_room = local.can_clean();
-  Breather breather(tiers_.loop);
-  for (const Cargo& item : cargo) {
+  YieldBudget yield_budget(tiers_.loop);
+  for (const MovedRecord& item : cargo) {
     if (!local.is_down_to_reserve()) {
-      co_await breather.step();
+      co_await yield_budget.step();
       has_room = local.can_clean();
     }
     VmState* vm = if_unchanged(tiers_.index, item);
     if (!vm) continue;
-    if (vm->table.is_lent(item.ref.page)) {
-      tiers_.stage.clear(*vm, {item.ref.page, 1});
+    if (vm->table.is_in_guest(item.ref.page)) {
+      tiers_.index_writer.clear(*vm, {item.ref.page, 1});
     } else if (has_room && local.append(LocalLog::Stream::survivors, *vm, item.ref.page,
                                         item.from.version, item.record)) {
       tiers_.stats.cleaned_bytes += item.record.size();

@@ -16,11 +16,11 @@ class Cleaner {
  private:
   Task<> keep_room();
   Task<> clean(Victim victim);
-  Task<Haul> read_sound_records(ExtentId extent);
-  Task<> rescue(Cargo cargo, Haul& haul);
-  Task<bool> reuse_around(ExtentId extent, std::vector<Cargo> damaged);
-  Task<> demote_cold(const std::vector<Cargo>& cargo, float coldest_to_stay);
-  Task<> rewrite_rest(const std::vector<Cargo>& cargo);
+  Task<MoveBatch> read_sound_records(ExtentId extent);
+  Task<> rescue(MovedRecord cargo, MoveBatch& haul);
+  Task<bool> reuse_around(ExtentId extent, std::vector<MovedRecord> damaged);
+  Task<> demote_cold(const std::vector<MovedRecord>& cargo, float coldest_to_stay);
+  Task<> rewrite_rest(const std::vector<MovedRecord>& cargo);
 
   Tiers tiers_;
   Promoter& promoter_;

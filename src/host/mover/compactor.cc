@@ -33,14 +33,14 @@ Task<> Compactor::keep_compacting() {
 Task<> Compactor::keep_probing_damaged() {
   for (;; co_await tiers_.loop.sleep(kProbePause)) {
     for (const Serial name : std::set(chooser_.damaged())) {
-      Haul unused;
+      MoveBatch unused;
       if (co_await collect(name, unused)) chooser_.damaged().erase(name);
     }
   }
 }
 
 Task<bool> Compactor::compact(std::vector<Serial> names) {
-  Haul haul;
+  MoveBatch haul;
   std::vector<Task<Result<>>> collecting;
   for (const Serial name : names) collecting.push_back(collect(name, haul));
   const std::vector<Result<>> collected = co_await gather(std::move(collecting));
@@ -70,7 +70,7 @@ Task<bool> Compactor::publish() {
   return tiers_.pool.catalog.publish(tiers_.loop.now() + kReadPatience);
 }
 
-Task<Result<>> Compactor::collect(Serial name, Haul& haul) {
+Task<Result<>> Compactor::collect(Serial name, MoveBatch& haul) {
   SegmentTable& segments = tiers_.index.segments();
   if (!segments.find(name)) co_return {};
   const Segment segment = *segments.find(name);
@@ -85,11 +85,11 @@ Task<Result<>> Compactor::collect(Serial name, Haul& haul) {
 
   // All of the segment's live records move, or none. Moving some would spend the pool's reserve and
   // free nothing to repay it with.
-  std::vector<Cargo> live;
-  Breather breather(tiers_.loop);
+  std::vector<MovedRecord> live;
+  YieldBudget yield_budget(tiers_.loop);
   for (const auto& [ref, entry] : *owners) {
-    Cargo item{ref, entry, whole->substr(entry.place.offset(), entry.place.length())};
-    co_await breather.step();
+    MovedRecord item{ref, entry, whole->substr(entry.place.offset(), entry.place.length())};
+    co_await yield_budget.step();
     if (!if_unchanged(tiers_.index, item)) continue;
     if (!is_sound(tiers_.index, item)) {
       const auto mended =
@@ -105,7 +105,7 @@ Task<Result<>> Compactor::collect(Serial name, Haul& haul) {
 
 // With `expected`, takes only a copy that is sound.
 Task<Result<ByteView>> Compactor::read(Serial name, uint32_t offset, uint32_t length,
-                                       const Cargo* expected, Haul& haul) {
+                                       const MovedRecord* expected, MoveBatch& haul) {
   ByteView kept;
   const auto accept = [&](ByteView bytes) {
     if (expected && !is_sound(tiers_.index, {expected->ref, expected->from, bytes})) return false;

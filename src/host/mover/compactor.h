@@ -16,9 +16,9 @@ class Compactor {
   Task<> keep_probing_damaged();
   Task<bool> compact(std::vector<Serial> names);
   Task<bool> publish();
-  Task<Result<>> collect(Serial name, Haul& haul);
-  Task<Result<ByteView>> read(Serial name, uint32_t offset, uint32_t length, const Cargo* expected,
-                              Haul& haul);
+  Task<Result<>> collect(Serial name, MoveBatch& haul);
+  Task<Result<ByteView>> read(Serial name, uint32_t offset, uint32_t length,
+                              const MovedRecord* expected, MoveBatch& haul);
 
   Tiers tiers_;
   SourceChooser chooser_;

@@ -18,14 +18,15 @@ Task<> Promoter::promote(VmState& vm, PageNo page, PackedPage contents) {
   const PageEntry entry = vm.table.get(page);
   const Time demoted_at = tiers_.index.segments().at(entry.place.segment()).demoted_at;
   const auto wanted = [&] {
-    return vm.table.get(page) == entry && !vm.table.is_lent(page) && !tiers_.local.writers_wait();
+    return vm.table.get(page) == entry && !vm.table.is_in_guest(page) &&
+           !tiers_.local.writers_wait();
   };
   // Whoever asked for the page goes first, and may lend it to a guest.
   co_await tiers_.loop.yield();
   const uint32_t bytes = entry.place.length();
   if (!wanted() || !tiers_.pool.catalog.is_reachable() || !spend(bytes)) co_return;
 
-  Bytes record = vm.sealer.seal(page, entry.version, tiers_.loop.random(), contents);
+  Bytes record = vm.cipher.seal(page, entry.version, tiers_.loop.random(), contents);
   const Time start = tiers_.loop.now();
   if (!co_await store_page(tiers_, vm, page, entry.version, std::move(record), start + kPatience,
                            wanted)) {

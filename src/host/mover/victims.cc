@@ -63,11 +63,11 @@ Task<std::vector<VictimChooser::Candidate>> VictimChooser::sample(const std::set
   const size_t most = tiers_.local.writers_wait() ? 2 * kFewestCandidates : kMostCandidates;
   const size_t count = std::clamp<size_t>(tiers_.local.extent_bytes() / kBytesForACandidate,
                                           kFewestCandidates, most);
-  Breather breather(tiers_.loop);
+  YieldBudget yield_budget(tiers_.loop);
   for (size_t i = 0; i < std::min(count, closed.size()); ++i) {
     const auto& extent = closed[closed.size() <= count ? i : random_() % closed.size()];
     if (!taken.contains(extent.id)) candidates.push_back(inspect(extent));
-    if (!tiers_.local.writers_wait()) co_await breather.step();
+    if (!tiers_.local.writers_wait()) co_await yield_budget.step();
   }
   co_return candidates;
 }
@@ -78,9 +78,9 @@ VictimChooser::Candidate VictimChooser::inspect(const LocalLog::Extent& extent) 
   const Time now = tiers_.loop.now();
   for (const auto [id, page] : extent.sample) {
     VmState* vm = tiers_.index.find(id);
-    const Place place = vm ? vm->table.get(page).place : Place::zero();
+    const PageLocation place = vm ? vm->table.get(page).place : PageLocation::zero();
     if (!place.is_local() || place.extent() != extent.id) continue;
-    if (vm->table.is_lent(page)) {
+    if (vm->table.is_in_guest(page)) {
       ++candidate.spare;
     } else {
       candidate.warmths.push_back(vm->warmth(page, now));

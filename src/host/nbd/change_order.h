@@ -15,12 +15,12 @@ class ChangeOrder {
   explicit ChangeOrder(Loop& loop) : left_(loop) {}
 
   // A change's place in the order, from its making to its destruction.
-  class Place {
+  class PageLocation {
    public:
-    Place(ChangeOrder& order, PageRange pages)
+    PageLocation(ChangeOrder& order, PageRange pages)
         : order_(order), position_(order.changes_.insert(order.changes_.end(), pages)) {}
-    Place(const Place&) = delete;
-    ~Place() {
+    PageLocation(const PageLocation&) = delete;
+    ~PageLocation() {
       order_.changes_.erase(position_);
       order_.left_.notify();
     }

@@ -21,8 +21,8 @@ class NbdExport {
 
   // A write that finds no room is held for `hold` before it is refused. All of a host's exports
   // share `borrowed`.
-  static Result<std::unique_ptr<NbdExport>> open(LinuxLoop& loop, SwapSpace& space,
-                                                 Tenancy& tenancy, nbd::Borrowed& borrowed,
+  static Result<std::unique_ptr<NbdExport>> open(LinuxLoop& loop, SwapSpace& space, VmMode& mode,
+                                                 nbd::Borrowed& borrowed,
                                                  const std::filesystem::path& socket,
                                                  Duration hold = 10s);
   virtual ~NbdExport() = default;

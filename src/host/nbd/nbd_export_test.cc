@@ -54,8 +54,8 @@ struct MapSpace final : SwapSpace {
   Backlog& backlog() override { return unsaved; }
   bool is_short_of_room() const override { return false; }
   void record_as_memory() override {}
-  void lend(PageNo, Need) override {}
-  void reclaim(PageNo) override {}
+  void note_resident(PageNo, Need) override {}
+  void note_evicting(PageNo) override {}
   bool swap_out_unchanged(PageNo, Version, const PackedPage&) override { return false; }
   void count_swap_out(Duration) override {}
   void count_wait(Duration) override {}
@@ -127,10 +127,10 @@ struct NbdExportTest : testing::Test {
   std::string socket = folder / "nbd";
   LinuxLoop loop;
   MapSpace space{loop};
-  Tenancy tenancy{space};
+  VmMode mode{space};
   nbd::Borrowed borrowed = 0;
   std::unique_ptr<NbdExport> served =
-      NbdExport::open(loop, space, tenancy, borrowed, socket, 1h).value();
+      NbdExport::open(loop, space, mode, borrowed, socket, 1h).value();
   Client client{loop, socket};
 };
 
@@ -145,10 +145,10 @@ TEST_F(NbdExportTest, AnswersToItsNameOrNoneInEitherHandshake) {
 }
 
 TEST_F(NbdExportTest, AClientKeepsAGuestOutAndAGuestAllClients) {
-  EXPECT_FALSE(tenancy.check_not_a_disk());
+  EXPECT_FALSE(mode.check_not_a_disk());
   nbd_aio_disconnect(client.nbd(), 0);
-  while (!tenancy.check_not_a_disk()) client.step();
-  tenancy.take_as_memory();
+  while (!mode.check_not_a_disk()) client.step();
+  mode.take_as_memory();
   for (const uint32_t handshake : {0U, LIBNBD_HANDSHAKE_FLAG_MASK}) {
     EXPECT_EQ(nbd_aio_is_ready(Client(loop, socket, "vm0", handshake).nbd()), 0);
   }
@@ -179,7 +179,7 @@ TEST_F(NbdExportTest, ReadsOvertakeAHeldWrite) {
 
 TEST_F(NbdExportTest, RefusesAWriteAfterTheHold) {
   served.reset();
-  served = NbdExport::open(loop, space, tenancy, borrowed, socket, 5ms).value();
+  served = NbdExport::open(loop, space, mode, borrowed, socket, 5ms).value();
   space.held = {0};
   EXPECT_EQ(Client(loop, socket).write(0, "a"), ENOSPC);
 }

@@ -44,7 +44,7 @@ Session::Session(LinuxLoop& loop, Shared& shared, Fd socket)
       reads_(loop, shared.disk, socket_, shared.reads, read_accounts_) {}
 
 Session::~Session() {
-  if (!negotiating_) shared_.tenancy.disk_clients().remove(client_);
+  if (!negotiating_) shared_.mode.disk_clients().remove(client_);
 }
 
 Task<> Session::run() {
@@ -75,12 +75,12 @@ Task<bool> Session::negotiate() {
   socket_.send(Negotiation::greeting());
   while (true) {
     co_await socket_.all_sent();
-    if (shared_.tenancy.is_memory()) negotiation.withhold_export();
+    if (shared_.mode.is_memory()) negotiation.withhold_export();
     Bytes answer;
     const Step step = negotiation.advance(socket_.input(), answer);
     if (step == Step::agreed) {
       negotiating_ = false;
-      shared_.tenancy.disk_clients().add(client_);
+      shared_.mode.disk_clients().add(client_);
     }
     socket_.send(std::move(answer));
     if (step == Step::agreed || step == Step::ended) co_return step == Step::agreed;

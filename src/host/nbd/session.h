@@ -14,7 +14,7 @@ class Session {
   // What the sessions of one export have in common.
   struct Shared {
     SwapDisk disk;
-    Tenancy& tenancy;
+    VmMode& mode;
     Budget changes;
     ReadQueue::Shared reads;
     uint64_t sessions_begun = 0;

@@ -112,7 +112,7 @@ std::optional<PageNo> SwapDisk::first_unreadable(uint64_t offset, uint64_t lengt
 
 Task<Result<>> SwapDisk::write(uint64_t offset, ByteView data) {
   const Time arrived = loop_.now();
-  const ChangeOrder::Place place(order_, pages_touched(offset, data.size()));
+  const ChangeOrder::PageLocation place(order_, pages_touched(offset, data.size()));
   Task<Result<>> pages = for_each_page(offset, data.size(), [&](uint64_t at, uint64_t size) {
     return write_page(offset + at, Bytes(data.substr(at, size)), arrived);
   });
@@ -153,7 +153,7 @@ Time SwapDisk::end_of_hold(Time arrived) const {
 
 Task<Result<>> SwapDisk::zero(uint64_t offset, uint64_t length) {
   const Time arrived = loop_.now();
-  const ChangeOrder::Place place(order_, pages_touched(offset, length));
+  const ChangeOrder::PageLocation place(order_, pages_touched(offset, length));
   co_await place.turn();
   Result<> result;
   for (const uint64_t end = offset + length; result && offset < end;) {

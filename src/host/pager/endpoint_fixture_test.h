@@ -52,7 +52,7 @@ class EndpointFixture : public testing::Test {
   }
 
   void start_daemon() {
-    in_daemon([&] { endpoint_ = MemoryEndpoint::open(loop_, space_, tenancy_, socket_).value(); });
+    in_daemon([&] { endpoint_ = MemoryEndpoint::open(loop_, space_, mode_, socket_).value(); });
   }
   void stop_daemon() {
     in_daemon([&] { endpoint_.reset(); });
@@ -86,7 +86,7 @@ class EndpointFixture : public testing::Test {
   const std::string socket_ = testing::TempDir() + "tierswap-" + std::to_string(::getpid());
   LinuxLoop loop_;
   FakeSpace space_{loop_, kPages};
-  Tenancy tenancy_{space_};
+  VmMode mode_{space_};
   std::unique_ptr<MemoryEndpoint> endpoint_;
   std::promise<Error> stopped_;
   std::unique_ptr<PagedMemory> guest_;

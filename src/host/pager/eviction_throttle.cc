@@ -31,20 +31,22 @@ uint32_t most_away_within_quota(const Paging& paging) {
 
 }  // namespace
 
-uint64_t Pace::least_quota(uint32_t pages, uint32_t resident_limit) {
+uint64_t EvictionThrottle::least_quota(uint32_t pages, uint32_t resident_limit) {
   if (resident_limit >= pages) return 0;
   return pages - resident_limit + std::min(most_away(resident_limit), kLeastQuotaSlack);
 }
 
-Pace::Pace(const Paging& paging, const Frames& frames)
+EvictionThrottle::EvictionThrottle(const Paging& paging, const Frames& frames)
     : paging_(paging),
       frames_(frames),
       most_away_(most_away_within_quota(paging)),
       headroom_(most_away_ / 2) {}
 
-void Pace::on_frame_wanted() { headroom_.on_frame_wanted(paging_.loop.now(), typical_swap_out()); }
+void EvictionThrottle::on_frame_wanted() {
+  headroom_.on_frame_wanted(paging_.loop.now(), typical_swap_out());
+}
 
-uint32_t Pace::victims_wanted(uint32_t victims, bool stuck) const {
+uint32_t EvictionThrottle::victims_wanted(uint32_t victims, bool stuck) const {
   if (frames_.vacant() >= frames_.absent()) return 0;  // Everything fits.
   const int64_t away = frames_.vacant() + victims;
   const int64_t most_victims = std::min(most_away_, (stuck ? 2 : 1) * window_.pages());
@@ -53,12 +55,12 @@ uint32_t Pace::victims_wanted(uint32_t victims, bool stuck) const {
   return std::clamp<int64_t>(std::min(goal - away, most_victims - victims), 0, window_.batch());
 }
 
-uint32_t Pace::victims_admitted(double room_in_backlog) const {
+uint32_t EvictionThrottle::victims_admitted(double room_in_backlog) const {
   if (room_in_backlog > 0) return std::max(kUsualBatch, static_cast<uint32_t>(room_in_backlog));
   return frames_.vacant() < kFramesToWaitWith ? kUrgentBatch : 0;
 }
 
-Duration Pace::patience() const {
+Duration EvictionThrottle::patience() const {
   return paging_.space.is_short_of_room() ? kStuckForRoomTime : kStuckTime + 2 * typical_swap_out();
 }
 

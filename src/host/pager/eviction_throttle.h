@@ -8,12 +8,12 @@
 
 namespace tierswap {
 
-class Pace {
+class EvictionThrottle {
  public:
   // The least quota, in pages, with which such a guest can be evicted from.
   static uint64_t least_quota(uint32_t pages, uint32_t resident_limit);
 
-  Pace(const Paging& paging, const Frames& frames);
+  EvictionThrottle(const Paging& paging, const Frames& frames);
 
   void on_frame_wanted();
   void on_swap_out(Duration took) { window_.on_swap_out(took); }

@@ -14,13 +14,13 @@ constexpr Duration kCutOffPollTime = 100ms;
 
 }  // namespace
 
-Evictor::Evictor(const Paging& paging, Frames& frames, Sweeper& sweeper,
+Evictor::Evictor(const Paging& paging, Frames& frames, StaleCopyCollector& collector,
                  std::function<void()> on_frames_vacated)
     : paging_(paging),
       frames_(frames),
-      sweeper_(sweeper),
+      collector_(collector),
       on_frames_vacated_(std::move(on_frames_vacated)),
-      pace_(paging, frames),
+      throttle_(paging, frames),
       unsaved_(paging.space.backlog()),
       fingerprinter_(std::make_shared<Fingerprinter>(paging.key)),
       shortage_(paging.loop),
@@ -34,12 +34,12 @@ void Evictor::start() {
 }
 
 void Evictor::on_frame_wanted() {
-  pace_.on_frame_wanted();
+  throttle_.on_frame_wanted();
   check_headroom();
 }
 
 void Evictor::check_headroom() {
-  if (frames_.vacant() <= 0 || pace_.victims_wanted(victims_, false) > 0) shortage_.notify();
+  if (frames_.vacant() <= 0 || throttle_.victims_wanted(victims_, false) > 0) shortage_.notify();
 }
 
 void Evictor::wake_when_left(PageNo page) { to_wake_.insert(page); }
@@ -49,14 +49,15 @@ Task<> Evictor::choose() {
   for (;;) {
     if (loop.now() < resume_at_) co_await loop.sleep(resume_at_ - loop.now());
     const bool full = frames_.vacant() <= 0 && victims_ > 0;
-    const Duration patience = pace_.patience();
+    const Duration patience = throttle_.patience();
     const bool stuck = full && loop.now() - last_progress_ >= patience;
-    const uint32_t wanted = pace_.victims_wanted(victims_, stuck);
+    const uint32_t wanted = throttle_.victims_wanted(victims_, stuck);
     if (wanted == 0) {
       co_await shortage_.wait(full ? loop.now() + patience : kNever);
       continue;
     }
-    const uint32_t admitted = std::min(wanted, pace_.victims_admitted(unsaved_.room(loop.now())));
+    const uint32_t admitted =
+        std::min(wanted, throttle_.victims_admitted(unsaved_.room(loop.now())));
     if (admitted == 0) {
       rare_path<"pager: victims wait for the backlog">();
       co_await shortage_.wait_for(loop.jitter(kBacklogPollTime));
@@ -121,7 +122,7 @@ Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
   while (is_at_quota(page)) {
     rare_path<"pager: at the quota">();
     if (paging_.loop.now() >= deadline) co_return false;
-    sweeper_.shed_spare_copies();
+    collector_.shed_spare_copies();
     co_await paging_.loop.sleep(kRetryTime);
   }
   if (space.is_cut_off(page)) co_return false;
@@ -130,7 +131,7 @@ Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
   const Result<> stored = co_await space.swap_out(page, std::move(snapshot.contents), deadline);
   const Duration took = paging_.loop.now() - chosen;
   space.count_swap_out(took);
-  pace_.on_swap_out(took);
+  throttle_.on_swap_out(took);
   co_return stored.has_value();
 }
 
@@ -164,7 +165,7 @@ void Evictor::give_up(PageNo page) {
   }
   frames_.set_claimed(page, false);
   --victims_;
-  sweeper_.look_at({page, 1});
+  collector_.look_at({page, 1});
   shortage_.notify();
   saved_.notify();  // A batch may have been waiting for this page.
 }
@@ -173,8 +174,9 @@ Task<> Evictor::discard() {
   for (;;) {
     while (to_discard_.empty()) co_await saved_.wait();
     // Frames that came back one by one would each cost a starved guest a fault.
-    const Time latest = paging_.loop.now() + pace_.typical_swap_out();
-    while (to_discard_.size() < std::min(victims_, pace_.batch()) && paging_.loop.now() < latest) {
+    const Time latest = paging_.loop.now() + throttle_.typical_swap_out();
+    while (to_discard_.size() < std::min(victims_, throttle_.batch()) &&
+           paging_.loop.now() < latest) {
       co_await saved_.wait(latest);
     }
     std::vector<PageNo> pages = std::exchange(to_discard_, {});
@@ -186,7 +188,7 @@ Task<> Evictor::discard() {
     for (const PageNo page : pages) {
       frames_.vacate(page);
       frames_.set_claimed(page, false);
-      if (!paging_.memory->is_saved(page)) sweeper_.look_at({page, 1});
+      if (!paging_.memory->is_saved(page)) collector_.look_at({page, 1});
       if (to_wake_.erase(page) > 0) paging_.memory->wake({page, 1});
     }
     victims_ -= pages.size();

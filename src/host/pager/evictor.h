@@ -16,7 +16,7 @@ namespace tierswap {
 
 class Evictor {
  public:
-  Evictor(const Paging& paging, Frames& frames, Sweeper& sweeper,
+  Evictor(const Paging& paging, Frames& frames, StaleCopyCollector& collector,
           std::function<void()> on_frames_vacated);
 
   void start();
@@ -38,9 +38,9 @@ class Evictor {
 
   const Paging& paging_;
   Frames& frames_;
-  Sweeper& sweeper_;
+  StaleCopyCollector& collector_;
   std::function<void()> on_frames_vacated_;
-  Pace pace_;
+  EvictionThrottle throttle_;
   Backlog::Share unsaved_;
   std::shared_ptr<Fingerprinter> fingerprinter_;  // The offloaded work's own.
 

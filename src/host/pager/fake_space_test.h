@@ -79,11 +79,11 @@ class FakeSpace final : public SwapSpace {
   bool is_short_of_room() const override { return false; }
 
   void record_as_memory() override { vm.set_is_memory(true); }
-  void lend(PageNo page, Need) override {
+  void note_resident(PageNo page, Need) override {
     ensure(lent.insert(page).second, "a page is lent once");
     if (drops_lent_copies) stored.erase(page);
   }
-  void reclaim(PageNo page) override { ensure(lent.erase(page) == 1, "it was lent"); }
+  void note_evicting(PageNo page) override { ensure(lent.erase(page) == 1, "it was lent"); }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage&) override {
     return is_stored(page) && stored[page].version == version;
   }

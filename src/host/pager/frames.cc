@@ -36,7 +36,7 @@ void Frames::arrive(PageNo page, Need need, const Origin& origin) {
   origins_[page] = origin;
   paging_.memory->set_saved(page, false);
   resident_->insert(page, need, paging_.loop.now());
-  if (has_origin(page)) paging_.space.lend(page, need);
+  if (has_origin(page)) paging_.space.note_resident(page, need);
 }
 
 std::vector<PageNo> Frames::choose_victims(uint32_t count) {
@@ -67,7 +67,7 @@ std::vector<PageNo> Frames::choose_victims(uint32_t count) {
 void Frames::begin_outgoing(PageNo page) {
   ensure(state(page) == PageState::resident, "only a resident page is a victim");
   pages_[page] = {.state = PageState::outgoing, .claimed = true};
-  if (has_origin(page)) paging_.space.reclaim(page);
+  if (has_origin(page)) paging_.space.note_evicting(page);
 }
 
 void Frames::keep(PageNo page) {
@@ -92,7 +92,7 @@ void Frames::vacate(PageNo page) {
 }
 
 void Frames::forget_origin(PageNo page) {
-  if (has_origin(page) && state(page) == PageState::resident) paging_.space.reclaim(page);
+  if (has_origin(page) && state(page) == PageState::resident) paging_.space.note_evicting(page);
   origins_[page].version = Version::none;
 }
 

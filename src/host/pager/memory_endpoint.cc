@@ -24,18 +24,18 @@ constexpr Duration kAttachGapPerPage = 250ns;
 // says that the VM is memory, even if the spec's word for that went with the host's disk.
 class Endpoint final : public MemoryEndpoint {
  public:
-  Endpoint(LinuxLoop& loop, SwapSpace& space, Tenancy& tenancy,
-           std::unique_ptr<UnixListener> listener, std::string lock_path, Fd lock)
+  Endpoint(LinuxLoop& loop, SwapSpace& space, VmMode& mode, std::unique_ptr<UnixListener> listener,
+           std::string lock_path, Fd lock)
       : loop_(loop),
         space_(space),
-        tenancy_(tenancy),
+        mode_(mode),
         listener_(std::move(listener)),
         lock_path_(std::move(lock_path)),
         lock_(std::move(lock)),
         door_(loop) {
     const bool had_guest = ::lseek(lock_.get(), 0, SEEK_END) > 0;
-    if (had_guest) tenancy_.take_as_memory();
-    if (had_guest || (tenancy_.is_memory() && space_.used_pages() > 0)) {
+    if (had_guest) mode_.take_as_memory();
+    if (had_guest || (mode_.is_memory() && space_.used_pages() > 0)) {
       cleaning_.emplace().spawn(clean_up());
     }
     tasks_.spawn(accept());
@@ -127,7 +127,7 @@ class Endpoint final : public MemoryEndpoint {
     if (!request) co_return fail(request);
     co_await turn_to_attach();
     if (!co_await vacancy()) co_return fail(Code::conflict, name() + " has a guest already");
-    if (const Result<> free = tenancy_.check_not_a_disk(); !free) co_return free;
+    if (const Result<> free = mode_.check_not_a_disk(); !free) co_return free;
     const auto memory = LinuxGuestMemory::adopt(
         loop_, std::move(*request), VmId{space_.spec().id()}, [this, &socket](const Error& why) {
           spdlog::error("stopping the guest of {}: {}", name(), why.message);
@@ -138,7 +138,7 @@ class Endpoint final : public MemoryEndpoint {
         Pager::admit(space_.spec(), (*memory)->pages(), (*memory)->resident_limit());
     if (!admitted) co_return admitted;
 
-    tenancy_.take_as_memory();
+    mode_.take_as_memory();
     cleaning_.reset();
     std::ignore = ::ftruncate(lock_.get(), 1);
     attach::send_verdict(socket, {});
@@ -185,7 +185,7 @@ class Endpoint final : public MemoryEndpoint {
 
   LinuxLoop& loop_;
   SwapSpace& space_;
-  Tenancy& tenancy_;
+  VmMode& mode_;
   std::unique_ptr<UnixListener> listener_;
   std::string lock_path_;
   Fd lock_;
@@ -201,14 +201,14 @@ class Endpoint final : public MemoryEndpoint {
 }  // namespace
 
 Result<std::unique_ptr<MemoryEndpoint>> MemoryEndpoint::open(LinuxLoop& loop, SwapSpace& space,
-                                                             Tenancy& tenancy,
+                                                             VmMode& mode,
                                                              const std::string& path) {
   auto listener = UnixListener::open(loop, path);
   if (!listener) return fail(listener);
   const std::string lock_path = attach::lock_path(path);
   Fd lock(::open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!lock) return fail_errno("cannot open " + lock_path);
-  return std::make_unique<Endpoint>(loop, space, tenancy, std::move(*listener), lock_path,
+  return std::make_unique<Endpoint>(loop, space, mode, std::move(*listener), lock_path,
                                     std::move(lock));
 }
 

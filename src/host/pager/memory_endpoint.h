@@ -24,7 +24,7 @@ class MemoryEndpoint {
 
   // Replaces a socket left at `path`, and keeps a file `path`.lock beside it.
   static Result<std::unique_ptr<MemoryEndpoint>> open(LinuxLoop& loop, SwapSpace& space,
-                                                      Tenancy& tenancy, const std::string& path);
+                                                      VmMode& mode, const std::string& path);
 
   // Leaves no task behind. An attached guest keeps its pages, and waits for the next endpoint.
   virtual ~MemoryEndpoint() = default;

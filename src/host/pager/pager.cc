@@ -42,7 +42,7 @@ class Pager::Parts final : GuestMemory::Observer, AccessBits {
     co_await paging_.loop.offload([] {});
     const PageRange all{0, memory_.pages()};
     frames_.adopt_present_pages();
-    sweeper_.look_at(all);
+    collector_.look_at(all);
     evictor_.start();
     memory_.observe(this);
     memory_.wake(all);  // Faults that the last pager had heard of are raised again.
@@ -79,7 +79,7 @@ class Pager::Parts final : GuestMemory::Observer, AccessBits {
       if (state == PageState::outgoing) rare_path<"pager: free of an outgoing page">();
       if (state == PageState::resident || state == PageState::outgoing) frames_.vacate(page);
     }
-    sweeper_.look_at(pages);
+    collector_.look_at(pages);
     loader_.on_frames_vacated();
   }
 
@@ -88,8 +88,8 @@ class Pager::Parts final : GuestMemory::Observer, AccessBits {
   GuestMemory& memory_;
   const Paging paging_;
   Frames frames_{paging_};
-  Sweeper sweeper_{paging_, frames_};
-  Evictor evictor_{paging_, frames_, sweeper_, [this] { loader_.on_frames_vacated(); }};
+  StaleCopyCollector collector_{paging_, frames_};
+  Evictor evictor_{paging_, frames_, collector_, [this] { loader_.on_frames_vacated(); }};
   Loader loader_{paging_, frames_, evictor_};
   ReadAhead read_ahead_{paging_, frames_, loader_};
   Scope tasks_;
@@ -106,7 +106,7 @@ Result<> Pager::admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_li
     return fail(Code::invalid,
                 fmt::format("the resident limit must be at least {}", size(kLeastResidentPages)));
   }
-  const uint64_t least = Pace::least_quota(pages, resident_limit);
+  const uint64_t least = EvictionThrottle::least_quota(pages, resident_limit);
   if (least > vm.quota_bytes() / kPageSize) {
     return fail(Code::over_quota,
                 fmt::format("holding {} in {} needs a quota of {}KiB, and VM {} has {}; raise the "

@@ -14,19 +14,19 @@ constexpr Duration kRetryTime = 250ms;
 
 }  // namespace
 
-Sweeper::Sweeper(const Paging& paging, Frames& frames)
+StaleCopyCollector::StaleCopyCollector(const Paging& paging, Frames& frames)
     : paging_(paging), frames_(frames), work_(paging.loop) {
   tasks_.spawn(run());
 }
 
-void Sweeper::look_at(PageRange pages) {
+void StaleCopyCollector::look_at(PageRange pages) {
   for (uint32_t chunk = pages.first / kChunkPages; chunk * kChunkPages < pages.end(); ++chunk) {
     chunks_.insert(chunk);
   }
   work_.notify();
 }
 
-void Sweeper::shed_spare_copies() {
+void StaleCopyCollector::shed_spare_copies() {
   if (!chunks_.empty()) return;  // Room is on its way.
   const uint32_t pages = paging_.memory->pages();
   for (uint32_t seen = 0, shed = 0; seen < pages && shed < kShedPages; ++seen) {
@@ -41,12 +41,12 @@ void Sweeper::shed_spare_copies() {
 }
 
 // Whoever gives up a claim on a page that may be garbage calls look_at().
-bool Sweeper::is_garbage(PageNo page) const {
+bool StaleCopyCollector::is_garbage(PageNo page) const {
   return !paging_.memory->is_saved(page) && !frames_.has_origin(page) &&
          !frames_.is_claimed(page) && !paging_.space.is_zero(page);
 }
 
-Task<> Sweeper::run() {
+Task<> StaleCopyCollector::run() {
   for (;;) {
     if (chunks_.empty()) {
       co_await work_.wait(postponed_.empty() ? kNever : paging_.loop.now() + kRetryTime);
@@ -61,7 +61,7 @@ Task<> Sweeper::run() {
   }
 }
 
-void Sweeper::sweep(uint32_t chunk) {
+void StaleCopyCollector::sweep(uint32_t chunk) {
   const PageNo end = std::min((chunk + 1) * kChunkPages, paging_.memory->pages());
   std::vector<PageNo> garbage;
   for (PageNo page = chunk * kChunkPages; page < end; ++page) {
@@ -75,7 +75,7 @@ void Sweeper::sweep(uint32_t chunk) {
   for (const PageRange run : runs_of(garbage)) tasks_.spawn(free(run));
 }
 
-Task<> Sweeper::free(PageRange pages) {
+Task<> StaleCopyCollector::free(PageRange pages) {
   for (PageNo page = pages.first; page < pages.end(); ++page) frames_.set_claimed(page, true);
   const Result<> freed = co_await paging_.space.free(pages, paging_.loop.now() + kChangePatience);
   for (PageNo page = pages.first; page < pages.end(); ++page) frames_.set_claimed(page, false);

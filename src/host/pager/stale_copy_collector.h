@@ -10,9 +10,9 @@
 
 namespace tierswap {
 
-class Sweeper {
+class StaleCopyCollector {
  public:
-  Sweeper(const Paging& paging, Frames& frames);
+  StaleCopyCollector(const Paging& paging, Frames& frames);
 
   // These pages may have such copies.
   void look_at(PageRange pages);

@@ -26,38 +26,39 @@ void describe(Segment& segment, pb::Catalog::Segment& entry) {
 
 }  // namespace
 
-CatalogKeeper::CatalogKeeper(Loop& loop, PoolLinks& links, Uploader& uploader,
-                             SegmentTable& segments, Stage& stage, ProgressRecorder& progress)
+CatalogPublisher::CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploader,
+                                   SegmentTable& segments, IndexWriter& index_writer,
+                                   ProgressRecorder& progress)
     : loop_(loop),
       links_(links),
       uploader_(uploader),
       segments_(segments),
-      stage_(stage),
+      index_writer_(index_writer),
       progress_(progress),
       refusals_(loop, links.registry(), links.owner()),
-      blockage_(loop),
+      no_progress_timer_(loop),
       published_(loop) {
   scope_.spawn(watch_nodes());
   scope_.spawn(keep_publishing());
 }
 
-Task<bool> CatalogKeeper::publish(Hold hold) {
+Task<bool> CatalogPublisher::publish(Deadline hold) {
   const uint64_t wanted = made_ + 1;
   stale_ = true;
   segments_.changed().notify();
   while (acknowledged_ < wanted) {
-    const Time end = blockage_.earliest_end(hold);
+    const Time end = no_progress_timer_.earliest_end(hold);
     if (loop_.now() >= end) co_return false;
     co_await published_.wait(end);
   }
   co_return true;
 }
 
-Task<> CatalogKeeper::await_first() {
+Task<> CatalogPublisher::await_first() {
   while (!has_published()) co_await published_.wait();
 }
 
-Task<> CatalogKeeper::undo(Withholding& withholding) {
+Task<> CatalogPublisher::undo(Withholding& withholding) {
   std::vector<SlotName> omitted = withholding.release();
   if (!omitted.empty()) {
     stale_ = true;
@@ -67,7 +68,7 @@ Task<> CatalogKeeper::undo(Withholding& withholding) {
 }
 
 // A node with a new incarnation may have lost data. A new catalog ends any doubt about it.
-Task<> CatalogKeeper::watch_nodes() {
+Task<> CatalogPublisher::watch_nodes() {
   for (;;) {
     if (incarnations_ != links_.incarnations()) {
       incarnations_ = links_.incarnations();
@@ -78,11 +79,11 @@ Task<> CatalogKeeper::watch_nodes() {
   }
 }
 
-Task<> CatalogKeeper::keep_publishing() {
+Task<> CatalogPublisher::keep_publishing() {
   for (;;) {
     while (!stale_ && !segments_.has_changes()) co_await segments_.changed().wait();
     while (!choose_keepers()) {
-      blockage_.note_setback();
+      no_progress_timer_.note_setback();
       co_await links_.changed().wait();
     }
 
@@ -98,12 +99,12 @@ Task<> CatalogKeeper::keep_publishing() {
       acknowledged_ = made_;
       acknowledged_at_ = loop_.now();
       refusals_.note_acknowledged({links_.epoch(), made_});
-      blockage_.note_progress();
+      no_progress_timer_.note_progress();
       published_.notify();
       if (!emptied.empty()) scope_.spawn(retire(std::move(emptied)));
     } else {
       rare_path<"host: a catalog goes unacknowledged">();
-      blockage_.note_setback();
+      no_progress_timer_.note_setback();
       stale_ = true;
       co_await loop_.sleep(began + loop_.jitter(kRetryPause) - loop_.now());
     }
@@ -113,7 +114,7 @@ Task<> CatalogKeeper::keep_publishing() {
 // Once a catalog has left a slot out, the change cannot be refused until the pool or the registry
 // has heard of the refusal. So no such catalog is sent to nodes that may have been silent all
 // along.
-Task<bool> CatalogKeeper::keepers_answer() {
+Task<bool> CatalogPublisher::keepers_answer() {
   if (!segments_.withholds_any() || loop_.now() <= acknowledged_at_ + kAnswerHoldsFor)
     co_return true;
   pb::Request ping;
@@ -130,7 +131,7 @@ Task<bool> CatalogKeeper::keepers_answer() {
 
 // Overwrites wait for this, so it does not wait until a node is known to be silent. Each time that
 // the patience runs out, it grows.
-Task<Result<>> CatalogKeeper::send(pb::CatalogUpdate update) {
+Task<Result<>> CatalogPublisher::send(pb::CatalogUpdate update) {
   const Duration timeout =
       patience_.get() + time_to_move(update.ByteSizeLong(), kSlowestBytesPerSecond);
   pb::Request request;
@@ -145,7 +146,7 @@ Task<Result<>> CatalogKeeper::send(pb::CatalogUpdate update) {
 
 // Stays with a pair while it works, since a new pair needs the whole catalog. The new one avoids
 // the old, one of which may be dead.
-bool CatalogKeeper::choose_keepers() {
+bool CatalogPublisher::choose_keepers() {
   const auto is_fit = [this](const Link& it) {
     return it->takes_writes() && links_.find(it->id()) == it;
   };
@@ -160,7 +161,7 @@ bool CatalogKeeper::choose_keepers() {
   return true;
 }
 
-pb::CatalogUpdate CatalogKeeper::make_update(std::vector<Serial>& emptied) {
+pb::CatalogUpdate CatalogPublisher::make_update(std::vector<Serial>& emptied) {
   pb::CatalogUpdate update;
   std::set<Serial> names = segments_.take_changes();
   if (keepers_have_last_) {
@@ -189,7 +190,7 @@ pb::CatalogUpdate CatalogKeeper::make_update(std::vector<Serial>& emptied) {
 
 // No page can come to point into an empty segment, so it is still empty. An earlier copy of this
 // disk may point into it though, so first that copy must be barred from serving.
-Task<> CatalogKeeper::retire(std::vector<Serial> emptied) {
+Task<> CatalogPublisher::retire(std::vector<Serial> emptied) {
   std::erase_if(emptied, [&](Serial name) {
     return !segments_.find(name) || !retiring_.insert(name).second;
   });
@@ -199,8 +200,8 @@ Task<> CatalogKeeper::retire(std::vector<Serial> emptied) {
   for (const Serial name : emptied) {
     change.add_segments_retired(std::to_underlying(segments_.by_name().at(name)));
   }
-  stage_.append(change);
-  co_await stage_.durable();
+  index_writer_.append(change);
+  co_await index_writer_.durable();
   for (const Serial name : emptied) retiring_.erase(name);
   uploader_.drop(emptied);
 }

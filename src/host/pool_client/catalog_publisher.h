@@ -10,13 +10,13 @@
 
 namespace tierswap {
 
-class CatalogKeeper {
+class CatalogPublisher {
  public:
-  CatalogKeeper(Loop& loop, PoolLinks& links, Uploader& uploader, SegmentTable& segments,
-                Stage& stage, ProgressRecorder& progress);
+  CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploader, SegmentTable& segments,
+                   IndexWriter& index_writer, ProgressRecorder& progress);
 
   // Returns true once two nodes have a catalog made after this call, or false if the hold runs out.
-  Task<bool> publish(Hold hold);
+  Task<bool> publish(Deadline hold);
   Task<bool> publish(Time deadline) { return publish({loop_.now(), deadline}); }
   // Returns once two nodes have any catalog of this epoch.
   Task<> await_first();
@@ -41,7 +41,7 @@ class CatalogKeeper {
   PoolLinks& links_;
   Uploader& uploader_;
   SegmentTable& segments_;
-  Stage& stage_;
+  IndexWriter& index_writer_;
   ProgressRecorder& progress_;
   RefusalLog refusals_;
 
@@ -53,8 +53,8 @@ class CatalogKeeper {
   bool stale_ = true;
   std::map<uint32_t, uint32_t> incarnations_;
   std::set<Serial> retiring_;
-  Patience patience_{kLeastWritePatience, kWriteTimeout};
-  Blockage blockage_;
+  AdaptiveTimeout patience_{kLeastWritePatience, kWriteTimeout};
+  NoProgressTimer no_progress_timer_;
   Signal published_;
   Scope scope_;
 };

@@ -25,19 +25,19 @@ uint64_t level_that_covers(std::vector<uint64_t> offers, uint64_t needed) {
 
 }  // namespace
 
-CreditKeeper::CreditKeeper(Loop& loop, PoolLinks& links, ShardStats& stats, uint64_t segment_bytes,
-                           uint64_t floor_bytes, bool overbooks)
+CreditManager::CreditManager(Loop& loop, PoolLinks& links, ShardStats& stats,
+                             uint64_t segment_bytes, uint64_t reservation_bytes, bool overbooks)
     : loop_(loop),
       links_(links),
       stats_(stats),
       segment_bytes_(segment_bytes),
-      floor_bytes_(floor_bytes),
+      reservation_bytes_(reservation_bytes),
       overbooks_(overbooks) {
   scope_.spawn(keep_asking());
   scope_.spawn(review_rate());
 }
 
-Task<Result<>> CreditKeeper::raise_floor(uint64_t bytes) {
+Task<Result<>> CreditManager::raise_reservation(uint64_t bytes) {
   if (bytes == 0) co_return {};
   // Room on a node that has just been told to drain backs nothing.
   if (!co_await links_.refresh()) {
@@ -47,17 +47,17 @@ Task<Result<>> CreditKeeper::raise_floor(uint64_t bytes) {
   while (links_.writable().size() < 2 && loop_.now() < patience) {
     co_await links_.changed().wait(patience);
   }
-  const uint64_t former = std::exchange(floor_bytes_, bytes);
+  const uint64_t former = std::exchange(reservation_bytes_, bytes);
   // Each round shifts what full or silent nodes could not take onto the others.
-  for (size_t round = 0; round < links_.all().size() && floor_held() < 2 * bytes; ++round) {
+  for (size_t round = 0; round < links_.all().size() && reservation_held() < 2 * bytes; ++round) {
     std::vector<Task<Done>> requests;
-    const uint64_t share = floor_share();
+    const uint64_t share = reservation_share();
     for (const Link& link : links_.writable()) requests.push_back(ask(link, share));
     co_await gather(std::move(requests));
   }
-  const uint64_t held = floor_held();
+  const uint64_t held = reservation_held();
   if (held >= 2 * bytes && leaves_room_for_drains()) co_return {};
-  lower_floor(former);
+  lower_reservation(former);
   if (held >= 2 * bytes) {
     co_return fail(Code::no_space, "the pool's last room is kept for what a draining node holds");
   }
@@ -67,33 +67,33 @@ Task<Result<>> CreditKeeper::raise_floor(uint64_t bytes) {
                              format_size(2 * bytes), links_.writable().size(), format_size(held)));
 }
 
-void CreditKeeper::lower_floor(uint64_t bytes) {
-  floor_bytes_ = bytes;
+void CreditManager::lower_reservation(uint64_t bytes) {
+  reservation_bytes_ = bytes;
   links_.changed().notify();
 }
 
-void CreditKeeper::note_upload(uint64_t bytes) {
+void CreditManager::note_upload(uint64_t bytes) {
   recent_upload_bytes_ += bytes;
   links_.changed().notify();
 }
 
-void CreditKeeper::note_refusal(const PoolLink& link, uint64_t bytes) {
+void CreditManager::note_refusal(const PoolLink& link, uint64_t bytes) {
   if (link.credit.last_resort_room_bytes() < bytes) return;
   asked_[link.id()].connection = 0;
   links_.changed().notify();
 }
 
-Task<> CreditKeeper::keep_asking() {
+Task<> CreditManager::keep_asking() {
   const auto in_background = [](Task<Done> request) -> Task<> { co_await request; };
   for (;;) {
     for (const Link& link : links_.all()) {
-      if (should_ask(*link)) scope_.spawn(in_background(ask(link, floor_share())));
+      if (should_ask(*link)) scope_.spawn(in_background(ask(link, reservation_share())));
     }
     co_await links_.changed().wait();
   }
 }
 
-Task<> CreditKeeper::review_rate() {
+Task<> CreditManager::review_rate() {
   for (uint64_t review = 1;; ++review) {
     co_await loop_.sleep(loop_.jitter(kReviewPeriod));
     recent_upload_bytes_ /= 2;
@@ -101,7 +101,7 @@ Task<> CreditKeeper::review_rate() {
       const bool spent =
           link->credit.granted_bytes() < link->credit.used_bytes() + spare_share() / 2;
       if (spent || review % kRenewEvery == 0 ||
-          (falls_short(*link) && floor_held() < 2 * floor_bytes_)) {
+          (falls_short(*link) && reservation_held() < 2 * reservation_bytes_)) {
         asked_[link->id()].connection = 0;
       }
     }
@@ -109,73 +109,73 @@ Task<> CreditKeeper::review_rate() {
   }
 }
 
-bool CreditKeeper::should_ask(const PoolLink& link) const {
+bool CreditManager::should_ask(const PoolLink& link) const {
   if (!link.writes.responsive() || !link.reads.responsive()) return false;
   const auto found = asked_.find(link.id());
   if (found == asked_.end()) return true;
   const Asked& asked = found->second;
   const uint64_t spare = spare_share();
-  return !asked.in_flight &&
-         (asked.connection != link.writes.connections() || asked.floor_bytes != floor_share() ||
-          spare > 2 * asked.spare_bytes || 2 * spare < asked.spare_bytes);
+  return !asked.in_flight && (asked.connection != link.writes.connections() ||
+                              asked.reservation_bytes != reservation_share() ||
+                              spare > 2 * asked.spare_bytes || 2 * spare < asked.spare_bytes);
 }
 
 // The lowest level at which the nodes hold enough, if each gives that or as much as it can. A
 // silent node keeps what it has, and no node's counts for more than one copy.
-uint64_t CreditKeeper::floor_share() const {
-  uint64_t needed = 2 * floor_bytes_;
+uint64_t CreditManager::reservation_share() const {
+  uint64_t needed = 2 * reservation_bytes_;
   std::vector<uint64_t> offers;
   for (const Link& link : links_.all()) {
-    const uint64_t held = std::min(link->credit.floor_bytes(), floor_bytes_);
+    const uint64_t held = std::min(link->credit.reservation_bytes(), reservation_bytes_);
     if (link->takes_writes()) {
-      offers.push_back(falls_short(*link) ? held : floor_bytes_);
+      offers.push_back(falls_short(*link) ? held : reservation_bytes_);
     } else if (link->member.state() == pb::PoolMember::ACTIVE) {
       needed -= std::min(needed, held);
     }
   }
-  const uint64_t even = divide_up(2 * floor_bytes_, std::max<size_t>(2, links_.all().size()));
-  return std::max(even, std::min(level_that_covers(std::move(offers), needed), floor_bytes_));
+  const uint64_t even = divide_up(2 * reservation_bytes_, std::max<size_t>(2, links_.all().size()));
+  return std::max(even, std::min(level_that_covers(std::move(offers), needed), reservation_bytes_));
 }
 
-uint64_t CreditKeeper::spare_share() const {
+uint64_t CreditManager::spare_share() const {
   return 2 * segment_bytes_ + 4 * recent_upload_bytes_ / std::max<size_t>(2, links_.all().size());
 }
 
-uint64_t CreditKeeper::floor_held() const {
+uint64_t CreditManager::reservation_held() const {
   uint64_t held = 0;
   for (const Link& link : links_.all()) {
     if (link->member.state() != pb::PoolMember::ACTIVE) continue;
-    held += std::min(link->credit.floor_bytes(), floor_bytes_);
+    held += std::min(link->credit.reservation_bytes(), reservation_bytes_);
   }
   return held;
 }
 
 // Other hosts may have yet to move their floors off a draining node. That node may not answer, but
 // floors are spread evenly, so they have about as much there as on any other.
-bool CreditKeeper::leaves_room_for_drains() const {
+bool CreditManager::leaves_room_for_drains() const {
   uint64_t unpromised = 0;
   uint64_t to_move = 0;
   for (const Link& link : links_.writable()) {
     const pb::Credit& credit = link->credit;
-    const uint64_t unused_floor =
-        credit.floor_bytes() - std::min(credit.floor_bytes(), credit.used_bytes());
-    unpromised += credit.room_bytes() - std::min(credit.room_bytes(), unused_floor);
+    const uint64_t unused_reservation =
+        credit.reservation_bytes() - std::min(credit.reservation_bytes(), credit.used_bytes());
+    unpromised += credit.room_bytes() - std::min(credit.room_bytes(), unused_reservation);
     to_move = std::max(to_move, credit.others_bytes());
   }
   const auto drains = [](const Link& it) { return it->member.state() == pb::PoolMember::DRAINING; };
   return unpromised >= to_move * std::ranges::count_if(links_.all(), drains);
 }
 
-bool CreditKeeper::falls_short(const PoolLink& link) const {
+bool CreditManager::falls_short(const PoolLink& link) const {
   const auto asked = asked_.find(link.id());
-  return asked != asked_.end() && link.credit.floor_bytes() < asked->second.floor_bytes;
+  return asked != asked_.end() && link.credit.reservation_bytes() < asked->second.reservation_bytes;
 }
 
-Task<Done> CreditKeeper::ask(Link link, uint64_t floor_bytes) {
-  const Asked asking{link->writes.connections(), floor_bytes, spare_share()};
+Task<Done> CreditManager::ask(Link link, uint64_t reservation_bytes) {
+  const Asked asking{link->writes.connections(), reservation_bytes, spare_share()};
   asked_[link->id()].in_flight = true;
   pb::Request request;
-  request.mutable_grant()->set_floor_bytes(asking.floor_bytes);
+  request.mutable_grant()->set_reservation_bytes(asking.reservation_bytes);
   request.mutable_grant()->set_spare_bytes(asking.spare_bytes);
   request.mutable_grant()->set_overbooked(overbooks_);
 

@@ -13,8 +13,9 @@ constexpr Duration kRetryPause = 1s;
 
 }  // namespace
 
-Surveyor::Surveyor(Loop& loop, PoolLinks& links, const PoolRoom& room, Uploader& uploader,
-                   CatalogKeeper& catalog, SegmentTable& segments)
+InventoryReconciler::InventoryReconciler(Loop& loop, PoolLinks& links, const PoolRoom& room,
+                                         Uploader& uploader, CatalogPublisher& catalog,
+                                         SegmentTable& segments)
     : loop_(loop),
       links_(links),
       room_(room),
@@ -24,7 +25,7 @@ Surveyor::Surveyor(Loop& loop, PoolLinks& links, const PoolRoom& room, Uploader&
   scope_.spawn(keep_surveying());
 }
 
-Task<> Surveyor::keep_surveying() {
+Task<> InventoryReconciler::keep_surveying() {
   for (;;) {
     for (const Link& link : links_.all()) {
       const Visit& visit = visits_[link->id()];
@@ -38,7 +39,7 @@ Task<> Surveyor::keep_surveying() {
   }
 }
 
-Task<> Surveyor::survey(Link link) {
+Task<> InventoryReconciler::survey(Link link) {
   Visit& visit = visits_[link->id()];
   visit = {.connection = link->writes.connections(), .began = loop_.now(), .under_way = true};
   const Serial horizon = uploader_.horizon();
@@ -63,7 +64,8 @@ Task<> Surveyor::survey(Link link) {
   uploader_.drop(garbage);
 }
 
-void Surveyor::update_hints(PoolNodeId node, const std::set<Serial>& held, Serial horizon) {
+void InventoryReconciler::update_hints(PoolNodeId node, const std::set<Serial>& held,
+                                       Serial horizon) {
   for (const auto& [name, handle] : segments_.by_name()) {
     if (name >= horizon) break;  // Uploaded since the question was put.
     std::vector<PoolNodeId>& holders = segments_.at(handle).holders;

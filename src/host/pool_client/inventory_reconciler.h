@@ -7,10 +7,10 @@
 
 namespace tierswap {
 
-class Surveyor {
+class InventoryReconciler {
  public:
-  Surveyor(Loop& loop, PoolLinks& links, const PoolRoom& room, Uploader& uploader,
-           CatalogKeeper& catalog, SegmentTable& segments);
+  InventoryReconciler(Loop& loop, PoolLinks& links, const PoolRoom& room, Uploader& uploader,
+                      CatalogPublisher& catalog, SegmentTable& segments);
 
  private:
   struct Visit {
@@ -28,7 +28,7 @@ class Surveyor {
   PoolLinks& links_;
   const PoolRoom& room_;
   Uploader& uploader_;
-  CatalogKeeper& catalog_;
+  CatalogPublisher& catalog_;
   SegmentTable& segments_;
   std::map<PoolNodeId, Visit> visits_;
   Scope scope_;

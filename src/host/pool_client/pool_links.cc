@@ -26,11 +26,11 @@ PoolLink::PoolLink(Machine machine, const pb::PoolMember& node,
       reads(machine.loop, machine.network, node_name(id()), node.address(), on_change),
       writes(machine.loop, machine.network, node_name(id()), node.address(), on_change) {}
 
-PoolLinks::PoolLinks(Machine machine, Index& index, Stage& stage, OwnerId owner, Epoch epoch,
-                     std::function<void(Epoch)> on_fenced)
+PoolLinks::PoolLinks(Machine machine, Index& index, IndexWriter& index_writer, OwnerId owner,
+                     Epoch epoch, std::function<void(Epoch)> on_fenced)
     : machine_(machine),
       index_(index),
-      stage_(stage),
+      index_writer_(index_writer),
       registry_(machine.etcd),
       owner_(owner),
       epoch_(epoch),
@@ -80,8 +80,8 @@ Task<bool> PoolLinks::refresh() {
   pb::HostChange change;
   for (const auto& [id, member] : known) *change.mutable_members()->add_members() = member;
   if (change.members().SerializeAsString() != index_.members().SerializeAsString()) {
-    stage_.append(change);
-    co_await stage_.durable();
+    index_writer_.append(change);
+    co_await index_writer_.durable();
   }
   adopt(index_.members());
   co_return true;
@@ -125,7 +125,7 @@ void PoolLinks::note_incarnation(uint32_t node, uint32_t incarnation) {
   incarnations_[node] = incarnation;
   pb::HostChange change;
   (*change.mutable_incarnations())[node] = incarnation;
-  stage_.append(change);
+  index_writer_.append(change);
   changed_.notify();
 }
 

@@ -36,7 +36,7 @@ inline constexpr uint32_t kRetiredIncarnation = UINT32_MAX;
 class PoolLinks {
  public:
   // `on_fenced` is given the epoch that has outranked this one.
-  PoolLinks(Machine machine, Index& index, Stage& stage, OwnerId owner, Epoch epoch,
+  PoolLinks(Machine machine, Index& index, IndexWriter& index_writer, OwnerId owner, Epoch epoch,
             std::function<void(Epoch)> on_fenced);
 
   OwnerId owner() const { return owner_; }
@@ -67,7 +67,7 @@ class PoolLinks {
 
   Machine machine_;
   Index& index_;
-  Stage& stage_;
+  IndexWriter& index_writer_;
   Registry registry_;
   OwnerId owner_;
   Epoch epoch_;

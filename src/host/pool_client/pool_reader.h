@@ -40,7 +40,7 @@ class PoolReader {
   PoolLinks& links_;
   SegmentTable& segments_;
   ShardStats& stats_;
-  Patience patience_{3ms, 500ms};
+  AdaptiveTimeout patience_{3ms, 500ms};
   Scope scope_;
 };
 

@@ -20,27 +20,27 @@ ProgressRecorder::ProgressRecorder(Loop& loop, PoolLinks& links, Disk disk)
 
 Task<> ProgressRecorder::fence_majority() {
   while (!co_await links_.refresh()) co_await loop_.sleep(loop_.jitter(kRetryPause));
-  const DiskMark mark = request_recording();
-  while (!majority_has(mark, true)) co_await recorded_.wait_for(kRetryPause);
+  const CommitCounter counter = request_recording();
+  while (!majority_has(counter, true)) co_await recorded_.wait_for(kRetryPause);
 }
 
 Task<> ProgressRecorder::record() {
-  const DiskMark mark = request_recording();
-  while (!majority_has(mark, false) && disk_.mark_in_registry() < mark) {
+  const CommitCounter counter = request_recording();
+  while (!majority_has(counter, false) && disk_.counter_in_registry() < counter) {
     co_await recorded_.wait_for(kRetryPause);
   }
 }
 
-DiskMark ProgressRecorder::request_recording() {
-  wanted_ = disk_.mark();
+CommitCounter ProgressRecorder::request_recording() {
+  wanted_ = disk_.counter();
   for (const Link& link : links_.all()) scope_.spawn(tell(link));
   return wanted_;
 }
 
-bool ProgressRecorder::majority_has(DiskMark mark, bool only_caught_up) {
+bool ProgressRecorder::majority_has(CommitCounter counter, bool only_caught_up) {
   const size_t count = std::ranges::count_if(links_.all(), [&](const Link& link) {
     const Node& node = nodes_[link->id()];
-    return node.recorded >= mark && (node.is_caught_up || !only_caught_up);
+    return node.recorded >= counter && (node.is_caught_up || !only_caught_up);
   });
   return links_.all().empty() || 2 * count > links_.all().size();
 }
@@ -67,17 +67,17 @@ Task<> ProgressRecorder::tell(Link link) {
            node.connection != link->reads.connections();
   };
   while (link->reads.responsive() && is_behind()) {
-    const DiskMark mark = disk_.mark();
+    const CommitCounter counter = disk_.counter();
     const uint64_t connection = link->reads.connections();
     pb::Request request;
-    *request.mutable_record_progress() = encode(mark);
+    *request.mutable_record_progress() = encode(counter);
     const pb::Reply reply = co_await links_.call(link, &PoolLink::reads, request, kCallTimeout);
     if (!reply.has_progress()) break;
-    if (const DiskMark known = decode(reply.progress().mark()); known > disk_.mark()) {
+    if (const CommitCounter known = decode(reply.progress().counter()); known > disk_.counter()) {
       disk_.on_outrun(known);
       break;
     }
-    node = {mark, connection, !reply.progress().catching_up(), true};
+    node = {counter, connection, !reply.progress().catching_up(), true};
     recorded_.notify();
     if (!node.is_caught_up && node.recorded >= wanted_) break;  // The next tick asks again.
   }

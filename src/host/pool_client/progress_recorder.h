@@ -11,9 +11,9 @@ namespace tierswap {
 class ProgressRecorder {
  public:
   struct Disk {
-    std::function<DiskMark()> mark;
-    std::function<DiskMark()> mark_in_registry;
-    std::function<void(DiskMark)> on_outrun;  // A pool node knows of this later mark.
+    std::function<CommitCounter()> counter;
+    std::function<CommitCounter()> counter_in_registry;
+    std::function<void(CommitCounter)> on_outrun;  // A pool node knows of this later mark.
   };
 
   ProgressRecorder(Loop& loop, PoolLinks& links, Disk disk);
@@ -27,7 +27,7 @@ class ProgressRecorder {
 
  private:
   struct Node {
-    DiskMark recorded;
+    CommitCounter recorded;
     uint64_t connection = 0;  // On a later one, the node may have a new disk.
     bool is_caught_up = false;
     bool is_being_told = false;
@@ -36,13 +36,13 @@ class ProgressRecorder {
   Task<> keep_ticking();
   Task<> keep_telling();
   Task<> tell(Link link);
-  DiskMark request_recording();
-  bool majority_has(DiskMark mark, bool only_caught_up);
+  CommitCounter request_recording();
+  bool majority_has(CommitCounter counter, bool only_caught_up);
 
   Loop& loop_;
   PoolLinks& links_;
   Disk disk_;
-  DiskMark wanted_;
+  CommitCounter wanted_;
   std::map<PoolNodeId, Node> nodes_;
   Signal recorded_;
   Scope scope_;

@@ -12,7 +12,8 @@ Task<Result<std::vector<SlotOwner>>> read_summary(PoolReader& reader, SegmentHan
     if (!slots) return false;
     uint32_t offset = 0;
     for (const SlotSummary& slot : *slots) {
-      const Place place = Place::pool(handle, owners.size(), offset, slot.record_bytes);
+      const PageLocation place =
+          PageLocation::pool(handle, owners.size(), offset, slot.record_bytes);
       owners.push_back({{slot.vm, slot.page}, {slot.version, place}});
       offset += slot.record_bytes;
     }

@@ -13,7 +13,7 @@ namespace tierswap {
 
 class Uploader {
  public:
-  Uploader(Loop& loop, PoolLinks& links, CreditKeeper& credit, PoolRoom& room,
+  Uploader(Loop& loop, PoolLinks& links, CreditManager& credit, PoolRoom& room,
            const SegmentTable& segments)
       : loop_(loop), links_(links), credit_(credit), room_(room), segments_(segments) {}
 
@@ -38,12 +38,12 @@ class Uploader {
 
   Loop& loop_;
   PoolLinks& links_;
-  CreditKeeper& credit_;
+  CreditManager& credit_;
   PoolRoom& room_;
   const SegmentTable& segments_;
   uint64_t next_count_ = 0;
   std::set<Serial> unsettled_;
-  Patience patience_{kLeastWritePatience, kWriteTimeout};
+  AdaptiveTimeout patience_{kLeastWritePatience, kWriteTimeout};
   Scope scope_;
 };
 

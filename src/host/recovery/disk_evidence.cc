@@ -38,7 +38,7 @@ Task<> DiskEvidence::keep_asking_registry() {
   for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryPause))) {
     const auto record = co_await registry.disk(disk_name(owner_));
     if (!record) continue;
-    furthest_ = std::max(furthest_, mark_in(*record));
+    furthest_ = std::max(furthest_, counter_in(*record));
     const auto members = co_await registry.pool_members();
     if (!members) continue;
     for (const pb::PoolMember& member : *members) note_member(member);
@@ -65,7 +65,7 @@ Task<> DiskEvidence::ask(Node& node) {
   request.mutable_record_progress();
   for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryPause))) {
     const pb::Reply reply = co_await node.peer.call(request, kCallTimeout);
-    furthest_ = std::max(furthest_, decode(reply.progress().mark()));
+    furthest_ = std::max(furthest_, decode(reply.progress().counter()));
     node.has_answered = reply.has_progress() && !reply.progress().catching_up();
     changed_.notify();
     if (node.has_answered) co_return;

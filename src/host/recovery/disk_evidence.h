@@ -15,7 +15,7 @@ class DiskEvidence {
   // `remembered` are the pool's members according to the disk.
   DiskEvidence(Machine machine, OwnerId owner, const pb::HostChange::Members& remembered);
 
-  DiskMark furthest() const { return furthest_; }
+  CommitCounter furthest() const { return furthest_; }
   bool has_registry() const { return has_registry_; }
   // Whether a majority of the members has answered, not counting those that are catching up.
   bool has_pool_majority() const;
@@ -38,7 +38,7 @@ class DiskEvidence {
 
   Machine machine_;
   OwnerId owner_;
-  DiskMark furthest_;
+  CommitCounter furthest_;
   bool has_registry_ = false;
   Signal changed_;
   std::set<uint32_t> left_;

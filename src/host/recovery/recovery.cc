@@ -47,14 +47,14 @@ bool is_same_run(const std::pair<const PoolNodeId, pb::DiskRecord>& before,
 
 }  // namespace
 
-Recovery::Recovery(Machine machine, PoolLinks& links, Index& index, Stage& stage, ShardStats& stats,
-                   StartWait& wait)
+Recovery::Recovery(Machine machine, PoolLinks& links, Index& index, IndexWriter& index_writer,
+                   ShardStats& stats, StartWait& wait)
     : loop_(machine.loop),
       nvm_bytes_(machine.nvm.size()),
       registry_(machine.etcd),
       links_(links),
       index_(index),
-      stage_(stage),
+      index_writer_(index_writer),
       reader_(machine.loop, links, index.segments(), stats),
       wait_(wait) {}
 
@@ -63,7 +63,7 @@ Task<> Recovery::run() {
   pb::HostChange change;
   Footprint vms;
   for (const pb::VmSpec& spec : co_await read_vms()) {
-    add_vm(change, spec, Place::lost());
+    add_vm(change, spec, PageLocation::lost());
     vms += Footprint::of_vm(spec.size_bytes(), spec.quota_bytes());
   }
   if (const auto fits = check_recovery_fits(vms, nvm_bytes_); !fits) {
@@ -80,8 +80,8 @@ Task<> Recovery::run() {
     add_segment(change, index_.segments().reserve_handle(),
                 {decode(listed.name()), listed.bytes(), listed.slots()});
   }
-  stage_.append(change);
-  co_await stage_.durable();
+  index_writer_.append(change);
+  co_await index_writer_.durable();
 
   wait_.set("the pool, to list its pages after losing its disk");
   co_await adopt_all({catalog.segments().begin(), catalog.segments().end()});
@@ -121,8 +121,8 @@ Task<> Recovery::fit_quotas() {
     spdlog::warn("VM {} gets a quota of {}, to hold its pages", spec.name(),
                  format_size(spec.quota_bytes()));
   }
-  stage_.append(change);
-  co_await stage_.durable();
+  index_writer_.append(change);
+  co_await index_writer_.durable();
 }
 
 Task<std::vector<pb::VmSpec>> Recovery::read_vms() {
@@ -221,7 +221,7 @@ Task<> Recovery::adopt_all(Listed segments) {
       for (size_t i = 0; i < adopted.size(); ++i) {
         if (!adopted[i]) unread.push_back(segments[first + i]);
       }
-      co_await stage_.durable();
+      co_await index_writer_.durable();
     }
     segments = std::move(unread);
     if (!segments.empty()) co_await forget_absent(segments);
@@ -249,7 +249,7 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
     }
     // The refusal log may have added a second slot with the same contents.
     const bool is_placed = vm->table.is_busy(ref.page) || vm->table.get(ref.page).place.is_stored();
-    if (!is_placed) stage_.place(*vm, ref.page, entry);
+    if (!is_placed) index_writer_.place(*vm, ref.page, entry);
   }
   co_return true;
 }

@@ -13,8 +13,8 @@ namespace tierswap {
 
 class Recovery {
  public:
-  Recovery(Machine machine, PoolLinks& links, Index& index, Stage& stage, ShardStats& stats,
-           StartWait& wait);
+  Recovery(Machine machine, PoolLinks& links, Index& index, IndexWriter& index_writer,
+           ShardStats& stats, StartWait& wait);
 
   // The index must be empty. What is adopted may be served only after it has been published.
   Task<> run();
@@ -37,7 +37,7 @@ class Recovery {
   Registry registry_;
   PoolLinks& links_;
   Index& index_;
-  Stage& stage_;
+  IndexWriter& index_writer_;
   PoolReader reader_;
   StartWait& wait_;
   std::map<VmId, uint64_t> unknown_pages_;  // Current ones, of VMs that the registry does not list.

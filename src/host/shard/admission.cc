@@ -82,9 +82,9 @@ Task<Result<>> Admission::admit(pb::VmSpec spec) {
     co_return named;
   }
   pb::HostChange change;
-  add_vm(change, spec, Place::zero());
-  tiers_.stage.append(change);
-  co_await tiers_.stage.durable();
+  add_vm(change, spec, PageLocation::zero());
+  tiers_.index_writer.append(change);
+  co_await tiers_.index_writer.durable();
   open(*tiers_.index.find(VmId{spec.id()}));
   co_return {};
 }
@@ -97,8 +97,8 @@ Task<Result<>> Admission::dismiss(std::string name) {
   vms_.erase(found);
   pb::HostChange change;
   change.add_vms_removed(spec.id());
-  tiers_.stage.append(change);
-  co_await tiers_.stage.durable();
+  tiers_.index_writer.append(change);
+  co_await tiers_.index_writer.durable();
   release_unneeded_backing();
 
   // The name is given up last, so a crash cannot leave this VM alive while another host takes it.
@@ -131,8 +131,8 @@ Task<Result<>> Admission::change_quota(std::string name, uint64_t quota_bytes) {
     vm.spec.set_quota_bytes(std::min(quota_bytes, vm.spec.quota_bytes()));
     pb::HostChange change;
     *change.add_quotas_changed() = spec;
-    tiers_.stage.append(change);
-    co_await tiers_.stage.durable();
+    tiers_.index_writer.append(change);
+    co_await tiers_.index_writer.durable();
   }
   release_unneeded_backing();
   co_return result;
@@ -174,11 +174,12 @@ Task<Result<>> Admission::reserve(pb::VmSpec spec) {
   if (!present && !co_await await_journal_room()) {
     co_return refuse("local NVM is full, and no page can leave it now; see `tierswap status`");
   }
-  const uint64_t floor = pool_backing(total, nvm_bytes_, options_.overbook);
-  auto raised = co_await tiers_.pool.credit.raise_floor(floor);
+  const uint64_t reservation = pool_backing(total, nvm_bytes_, options_.overbook);
+  auto raised = co_await tiers_.pool.credit.raise_reservation(reservation);
   // Pool nodes that lose their disks while this host is away go by the registry.
   const uint64_t guaranteed = tiers_.pool.credit.guaranteed_bytes();
-  if (raised && guaranteed > 0) raised = co_await registry_.put_floor(options_.owner, guaranteed);
+  if (raised && guaranteed > 0)
+    raised = co_await registry_.put_reservation(options_.owner, guaranteed);
   if (failed_with(raised, Code::unreachable)) release_unneeded_backing();
   if (!failed_with(raised, Code::no_space)) co_return raised;
   co_return refuse(raised.error().message + "; lower the quota, add pool nodes or raise overbook");
@@ -187,10 +188,10 @@ Task<Result<>> Admission::reserve(pb::VmSpec spec) {
 // A new VM makes the index grow. The cleaner soon makes room for that, if it can at all.
 Task<bool> Admission::await_journal_room() {
   const Time deadline = tiers_.loop.now() + kRoomPatience;
-  while (tiers_.stage.is_overdrawn() && tiers_.loop.now() < deadline) {
+  while (tiers_.index_writer.is_overdrawn() && tiers_.loop.now() < deadline) {
     co_await tiers_.loop.sleep(kRoomPatience / 100);
   }
-  co_return !tiers_.stage.is_overdrawn();
+  co_return !tiers_.index_writer.is_overdrawn();
 }
 
 uint64_t Admission::backing() const {
@@ -198,7 +199,7 @@ uint64_t Admission::backing() const {
 }
 
 void Admission::release_unneeded_backing() {
-  tiers_.pool.credit.lower_floor(backing());
+  tiers_.pool.credit.lower_reservation(backing());
   mirror_in_doubt_ = true;
 }
 
@@ -255,7 +256,8 @@ Task<Result<>> Admission::mirror() {
     if (!put && !failed_with(put, Code::conflict)) co_return put;
     mirror_in_doubt_ |= !put;
   }
-  co_return co_await registry_.put_floor(options_.owner, tiers_.pool.credit.guaranteed_bytes());
+  co_return co_await registry_.put_reservation(options_.owner,
+                                               tiers_.pool.credit.guaranteed_bytes());
 }
 
 }  // namespace tierswap

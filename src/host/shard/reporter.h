@@ -20,11 +20,11 @@ class Reporter {
   uint64_t nvm_bytes_;
   const ShardStats& stats_;
   const Journal& journal_;
-  Growth refused_;
-  Growth lost_reads_;
-  Growth corruptions_;
-  Growth pingpong_;
-  Growth written_;
+  WindowedCounter refused_;
+  WindowedCounter lost_reads_;
+  WindowedCounter corruptions_;
+  WindowedCounter pingpong_;
+  WindowedCounter written_;
 };
 
 }  // namespace tierswap

@@ -13,11 +13,11 @@ constexpr Duration kInformEvery = 30s;
 }  // namespace
 
 SecretCheck::SecretCheck(Machine machine, const ShardOptions& options, const Index& index,
-                         Stage& stage)
+                         IndexWriter& index_writer)
     : loop_(machine.loop),
       registry_(machine.etcd),
       index_(index),
-      stage_(stage),
+      index_writer_(index_writer),
       owner_(options.owner),
       check_(secret_check_value(options.secret)) {}
 
@@ -41,7 +41,7 @@ Task<Result<>> SecretCheck::run(StartWait& wait) {
   if (!disk_knows) {
     pb::HostChange change;
     change.set_secret_check(check_);
-    stage_.append(change);
+    index_writer_.append(change);
   }
   scope_.spawn(keep_registry_informed());
   co_return {};

@@ -14,7 +14,8 @@ namespace tierswap {
 
 class SecretCheck {
  public:
-  SecretCheck(Machine machine, const ShardOptions& options, const Index& index, Stage& stage);
+  SecretCheck(Machine machine, const ShardOptions& options, const Index& index,
+              IndexWriter& index_writer);
 
   // Call it after the replay and before the first commit, which then records the check value on a
   // new disk. If the secret is wrong it fails, and has changed nothing.
@@ -27,7 +28,7 @@ class SecretCheck {
   Loop& loop_;
   Registry registry_;
   const Index& index_;
-  Stage& stage_;
+  IndexWriter& index_writer_;
   const OwnerId owner_;
   const Bytes check_;
   Scope scope_;

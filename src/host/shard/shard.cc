@@ -48,10 +48,10 @@ struct Shard::Parts {
   Journal journal{machine, index, journal_options(options, machine.nvm.size())};
   DiskCheck disk_check{machine, journal, disk_name(options.owner)};
   Reporter reporter{machine, stats, journal};
-  Stage stage{journal, index};
-  SecretCheck secret_check{machine, options, index, stage};
+  IndexWriter index_writer{journal, index};
+  SecretCheck secret_check{machine, options, index, index_writer};
   DramTier dram{machine.loop, options.dram_bytes};
-  LocalLog local{machine, journal, index, stage};
+  LocalLog local{machine, journal, index, index_writer};
   std::optional<PoolLinks> links;
   std::optional<ProgressRecorder> progress;
   std::optional<PoolClient> pool;
@@ -62,7 +62,7 @@ struct Shard::Parts {
   bool is_stepping_down = false;
   Scope scope;
 
-  Tiers tiers() { return {machine.loop, index, stage, dram, local, *pool, stats, backlog}; }
+  Tiers tiers() { return {machine.loop, index, index_writer, dram, local, *pool, stats, backlog}; }
   auto not_serving() const {
     return fail(Code::unreachable, "the host waits for " + wait.status().waiting_for());
   }
@@ -75,21 +75,21 @@ struct Shard::Parts {
   Task<bool> unless_trusted(std::string what, Task<> work);
   void serve();
   Task<> step_down(Epoch outranked_by);
-  Future<> record_standing(pb::HostChange::Standing standing);
+  Future<> record_start_state(pb::HostChange::StartState start_state);
 };
 
 // Returns once the disk is known to be current, or known to be old and a recovery is possible. A
 // new epoch makes every other copy of the disk an old one, so none begins before that.
 Task<> Shard::Parts::gather_evidence() {
   DiskEvidence evidence(machine, options.owner, index.members());
-  const std::optional<DiskMark> witnessed = machine.witness.read();
+  const std::optional<CommitCounter> last_acknowledged = machine.rollback_marker.read();
   const Time began = machine.loop.now();
   for (bool has_warned = false;; co_await evidence.changed().wait_for(kLookEvery)) {
     const bool is_late = machine.loop.now() >= began + kSecondOpinionTime;
     co_await journal.note_synced(evidence.furthest());
-    const DiskMark disk = journal.mark();
-    if (index.standing().recovering() ||
-        disk < std::max(evidence.furthest(), witnessed.value_or(disk))) {
+    const CommitCounter disk = journal.counter();
+    if (index.start_state().recovering() ||
+        disk < std::max(evidence.furthest(), last_acknowledged.value_or(disk))) {
       if (!std::exchange(has_warned, true)) {
         spdlog::warn("this disk is old or empty; if it is the wrong one, stop this daemon now");
       }
@@ -97,7 +97,7 @@ Task<> Shard::Parts::gather_evidence() {
       if (evidence.has_registry() && evidence.unreachable_nodes() <= 1) break;
     } else if (evidence.has_registry() && evidence.has_pool_majority()) {
       break;
-    } else if (witnessed) {
+    } else if (last_acknowledged) {
       wait.set("etcd and the pool, to confirm that its disk is current");
       if (is_late) break;
     } else {
@@ -116,69 +116,70 @@ Task<> Shard::Parts::gather_evidence() {
 // The operator's word takes the place of the witness's.
 Task<DiskVerdict> Shard::Parts::examine_disk() {
   wait.set("etcd, to confirm that its disk is current");
-  if (wait.is_applied(pb::TRUST_DISK)) machine.witness.write(journal.mark());
-  return disk_check.examine(index.standing().outranked_by());
+  if (wait.is_applied(pb::TRUST_DISK)) machine.rollback_marker.write(journal.counter());
+  return disk_check.examine(index.start_state().outranked_by());
 }
 
 Task<Epoch> Shard::Parts::begin_epoch() {
   const DiskVerdict verdict = co_await examine_disk();
-  const bool recovering = verdict.lost_data || index.standing().recovering();
+  const bool recovering = verdict.lost_data || index.start_state().recovering();
   if (recovering) spdlog::warn("this disk is old or empty; recovering what the pool holds");
 
   // A registry that has gone back in time issues an incarnation twice. The pool would take two runs
   // of one epoch for the same, so each incarnation counts its boots from a random point.
-  const DiskMark former = journal.mark();
+  const CommitCounter former = journal.counter();
   const bool is_new = former.incarnation != verdict.incarnation;
-  const uint32_t last_boot = is_new ? machine.loop.random() % INT32_MAX : index.standing().boot();
+  const uint32_t last_boot =
+      is_new ? machine.loop.random() % INT32_MAX : index.start_state().boot();
   pb::HostChange change;
   change.set_forget_pages(recovering);
-  pb::HostChange::Standing& standing = *change.mutable_standing();
-  standing.set_boot(last_boot + 1);
-  standing.set_recovering(recovering);
-  if (!recovering && index.standing().has_unfenced_since()) {
-    *standing.mutable_unfenced_since() = index.standing().unfenced_since();
+  pb::HostChange::StartState& start_state = *change.mutable_start_state();
+  start_state.set_boot(last_boot + 1);
+  start_state.set_recovering(recovering);
+  if (!recovering && index.start_state().has_unfenced_since()) {
+    *start_state.mutable_unfenced_since() = index.start_state().unfenced_since();
   } else if (!recovering && is_new && former.incarnation != 0) {
-    *standing.mutable_unfenced_since() = encode(former);
+    *start_state.mutable_unfenced_since() = encode(former);
   }
-  stage.append(change);
+  index_writer.append(change);
   journal.set_incarnation(verdict.incarnation);
-  co_await stage.durable();
+  co_await index_writer.durable();
 
   // A pool node that loses a fence takes it back from this mark.
-  if (!standing.has_unfenced_since()) {
+  if (!start_state.has_unfenced_since()) {
     co_await disk_check.confirm(recovering);
   } else if (!co_await unless_trusted("etcd, to record its reboot", disk_check.confirm(true))) {
     disk_check.publish_in_background();
   }
-  co_return make_epoch(verdict.incarnation, index.standing().boot());
+  co_return make_epoch(verdict.incarnation, index.start_state().boot());
 }
 
 void Shard::Parts::connect_to_pool(Epoch epoch) {
-  links.emplace(machine, index, stage, options.owner, epoch,
+  links.emplace(machine, index, index_writer, options.owner, epoch,
                 [this](Epoch higher) { scope.spawn(step_down(higher)); });
   // Until the pool is fenced, this run's own commits must not hide that another has got further.
-  const auto mark = [this] {
-    return index.standing().has_unfenced_since() ? decode(index.standing().unfenced_since())
-                                                 : journal.mark();
+  const auto counter = [this] {
+    return index.start_state().has_unfenced_since() ? decode(index.start_state().unfenced_since())
+                                                    : journal.counter();
   };
-  const auto on_outrun = [this](DiskMark later) {
+  const auto on_outrun = [this](CommitCounter later) {
     scope.spawn(step_down(make_epoch(later.incarnation, 0)));
   };
   progress.emplace(
       machine.loop, *links,
-      ProgressRecorder::Disk{mark, [this] { return disk_check.published(); }, on_outrun});
+      ProgressRecorder::Disk{counter, [this] { return disk_check.published(); }, on_outrun});
 }
 
 Task<> Shard::Parts::join_pool() {
-  const bool recovering = index.standing().recovering();
-  const bool rebooted = index.standing().has_unfenced_since();
+  const bool recovering = index.start_state().recovering();
+  const bool rebooted = index.start_state().has_unfenced_since();
   if (recovering) {
-    co_await Recovery(machine, *links, index, stage, stats, wait).run();
+    co_await Recovery(machine, *links, index, index_writer, stats, wait).run();
   } else if (rebooted) {
     co_await unless_trusted("etcd and a majority of the pool nodes, to fence its earlier runs",
                             progress->fence_majority());
   }
-  pool.emplace(machine.loop, *links, *progress, index, stage, stats, journal.extent_bytes(),
+  pool.emplace(machine.loop, *links, *progress, index, index_writer, stats, journal.extent_bytes(),
                pool_backing(total_footprint(index), machine.nvm.size(), options.overbook),
                options.overbook > 1);
   if (!recovering && !rebooted) co_return;
@@ -193,7 +194,7 @@ Task<> Shard::Parts::join_pool() {
     co_await unless_trusted(what, pool->catalog.await_first());
   }
   // An answer that came meanwhile may have shown the disk to be old, and that must stay on record.
-  if (!is_stepping_down) co_await record_standing({});
+  if (!is_stepping_down) co_await record_start_state({});
 }
 
 Task<bool> Shard::Parts::unless_trusted(std::string what, Task<> work) {
@@ -205,7 +206,7 @@ void Shard::Parts::serve() {
   promoter.emplace(tiers(), options.promotion_bytes_per_second);
   cleaner.emplace(tiers(), *promoter);
   compactor.emplace(tiers());
-  admission.emplace(machine, tiers(), options, journal.mark().incarnation, *policy, *promoter,
+  admission.emplace(machine, tiers(), options, journal.counter().incarnation, *policy, *promoter,
                     callbacks);
 }
 
@@ -213,21 +214,21 @@ void Shard::Parts::serve() {
 Task<> Shard::Parts::step_down(Epoch outranked_by) {
   rare_path<"host: fenced by the pool">();
   if (std::exchange(is_stepping_down, true)) co_return;
-  pb::HostChange::Standing standing;
-  standing.set_recovering(true);
-  standing.set_outranked_by(incarnation_of(outranked_by));
-  co_await record_standing(standing);
-  machine.witness.erase();
+  pb::HostChange::StartState start_state;
+  start_state.set_recovering(true);
+  start_state.set_outranked_by(incarnation_of(outranked_by));
+  co_await record_start_state(start_state);
+  machine.rollback_marker.erase();
   co_await machine.loop.halt("another daemon has taken over this host's VMs");
 }
 
 // Within the present boot.
-Future<> Shard::Parts::record_standing(pb::HostChange::Standing standing) {
+Future<> Shard::Parts::record_start_state(pb::HostChange::StartState start_state) {
   pb::HostChange change;
-  standing.set_boot(index.standing().boot());
-  *change.mutable_standing() = standing;
-  stage.append(change);
-  return stage.durable();
+  start_state.set_boot(index.start_state().boot());
+  *change.mutable_start_state() = start_state;
+  index_writer.append(change);
+  return index_writer.durable();
 }
 
 Shard::Shard(Machine machine, ShardOptions options, Callbacks callbacks) {
@@ -271,7 +272,7 @@ Task<Result<>> Shard::set_quota(std::string name, uint64_t quota_bytes) {
   co_return co_await parts_->admission->set_quota(std::move(name), quota_bytes);
 }
 
-Place Shard::place_of(VmId vm, PageNo page) const {
+PageLocation Shard::location_of(VmId vm, PageNo page) const {
   return parts_->index.vms().at(vm).table.get(page).place;
 }
 

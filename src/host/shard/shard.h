@@ -40,7 +40,7 @@ class Shard {
   pb::ShardStatus status() const;
   // Of an open VM. `in_guest` says which pages a memory guest holds.
   pb::PageMap map_of(const std::string& vm, const std::function<bool(PageNo)>& in_guest) const;
-  Place place_of(VmId vm, PageNo page) const;  // Of an open VM, for checks from outside.
+  PageLocation location_of(VmId vm, PageNo page) const;  // Of an open VM, for checks from outside.
 
  private:
   struct Parts;

@@ -33,13 +33,13 @@ Vm::Vm(Tiers tiers, VmState& state, Policy& policy, Promoter& promoter)
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
   auto fetched = co_await fetch(page, need);
   if (!fetched) co_return fail(fetched);
-  if (need == Need::read && place_of(page).is_stored()) note_read(page, *fetched);
+  if (need == Need::read && location_of(page).is_stored()) note_read(page, *fetched);
   co_return SwappedIn{fetched->version, std::move(fetched->contents)};
 }
 
 // Nothing has waited since the read, so its contents are still the page's.
 void Vm::note_read(PageNo page, const FetchedPage& read) {
-  if (place_of(page).in_pool()) consider_promoting(page, read.contents);
+  if (location_of(page).in_pool()) consider_promoting(page, read.contents);
   if (read.tier != Tier::dram && state_.ranking->caches_read(state_.table.heat(page))) {
     tiers_.dram.offer(state_, page, read.contents);
   }
@@ -47,7 +47,7 @@ void Vm::note_read(PageNo page, const FetchedPage& read) {
 
 Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
   const Time start = tiers_.loop.now();
-  if (need != Need::prefetch) tiers_.stage.note_read();
+  if (need != Need::prefetch) tiers_.index_writer.note_read();
   while (pool_reads_ >= kMostPoolReads && needs_pool(page)) {
     co_await pool_read_ended_.wait_for(kPoolReadRecheck);
   }
@@ -72,7 +72,7 @@ Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
 Task<Result<>> Vm::swap_out(PageNo page, PackedPage contents, Time deadline) {
   if (contents.is_zero()) co_return co_await free({page, 1}, deadline);
   const Version version{++last_version_};
-  Bytes record = state_.sealer.seal(page, version, tiers_.loop.random(), contents);
+  Bytes record = state_.cipher.seal(page, version, tiers_.loop.random(), contents);
   const auto stored =
       co_await store_page(tiers_, state_, page, version, std::move(record), deadline);
   if (stored && state_.table.get(page).version == version) note_swap_out(page, contents);
@@ -104,7 +104,7 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
     page = state_.table.first_to_free(ahead);
     if (page < ahead.end()) {
       const PageRange slice{page, std::min(kFreedAtOnce, pages.end() - page)};
-      const auto staged = co_await stage_clearing(tiers_, state_, slice, deadline);
+      const auto staged = co_await submit_clearing(tiers_, state_, slice, deadline);
       if (!staged) co_return count_if_refused(staged);
       state_.table.for_each(slice, [&, now = tiers_.loop.now()](PageNo freed, PageEntry) {
         state_.forget_heat(freed, now);
@@ -114,7 +114,7 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
     }
     if (slices % kSlicesInTurn == 0) co_await tiers_.loop.yield();
   }
-  co_await (staged_any ? tiers_.stage.durable() : tiers_.loop.yield());
+  co_await (staged_any ? tiers_.index_writer.durable() : tiers_.loop.yield());
   co_return {};
 }
 
@@ -135,11 +135,11 @@ Task<> Vm::fetch_into_dram(PageNo page) {
 }
 
 bool Vm::is_zero(PageNo page) const {
-  return place_of(page).is_zero() && !state_.table.is_busy(page);
+  return location_of(page).is_zero() && !state_.table.is_busy(page);
 }
 
 bool Vm::is_cut_off(PageNo page) const {
-  const Place place = place_of(page);
+  const PageLocation place = location_of(page);
   return place.in_pool() &&
          !(tiers_.pool.catalog.is_reachable() &&
            tiers_.pool.reader.is_reachable(tiers_.index.segments().at(place.segment())));
@@ -152,20 +152,20 @@ bool Vm::needs_pool(PageNo page) const {
 
 bool Vm::is_readable(PageNo page) const {
   return !needs_pool(page) ||
-         tiers_.pool.reader.is_reachable(tiers_.index.segments().at(place_of(page).segment()));
+         tiers_.pool.reader.is_reachable(tiers_.index.segments().at(location_of(page).segment()));
 }
 
 void Vm::record_as_memory() {
   last_version_ |= kMemoryVersionBit;
   pb::HostChange change;
   change.add_vms_made_memory(state_.spec.id());
-  tiers_.stage.append(change);
+  tiers_.index_writer.append(change);
 }
 
-void Vm::lend(PageNo page, Need need) {
+void Vm::note_resident(PageNo page, Need need) {
   const PageEntry entry = state_.table.get(page);
   if (!entry.place.is_stored()) return;
-  state_.table.set_lent(page, true);
+  state_.table.set_in_guest(page, true);
   tiers_.dram.erase(entry.version);
   const Tier tier = entry.place.in_pool() ? Tier::pool : Tier::local;
   if (!state_.ranking->keeps_copy(state_.table.heat(page), need, tier) &&
@@ -176,9 +176,9 @@ void Vm::lend(PageNo page, Need need) {
 
 // If the page's eviction starts first, the copy is no longer spare and stays.
 Task<> Vm::drop_spare_copy(PageNo page) {
-  const auto still_spare = [&] { return state_.table.is_lent(page); };
-  std::ignore = co_await stage_clearing(tiers_, state_, {page, 1},
-                                        tiers_.loop.now() + kDropPatience, still_spare);
+  const auto still_spare = [&] { return state_.table.is_in_guest(page); };
+  std::ignore = co_await submit_clearing(tiers_, state_, {page, 1},
+                                         tiers_.loop.now() + kDropPatience, still_spare);
 }
 
 void Vm::consider_promoting(PageNo page, const PackedPage& contents) {

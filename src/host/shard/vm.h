@@ -22,7 +22,7 @@ class Vm final : public SwapSpace {
   Task<Result<>> free(PageRange pages, Time deadline) override;
   void prefetch(PageNo page) override;
 
-  bool is_stored(PageNo page) const override { return place_of(page).is_stored(); }
+  bool is_stored(PageNo page) const override { return location_of(page).is_stored(); }
   bool is_zero(PageNo page) const override;
   bool is_cut_off(PageNo page) const override;
   bool is_readable(PageNo page) const override;
@@ -30,8 +30,8 @@ class Vm final : public SwapSpace {
   bool is_short_of_room() const override { return tiers_.local.writers_wait(); }
 
   void record_as_memory() override;
-  void lend(PageNo page, Need need) override;
-  void reclaim(PageNo page) override { state_.table.set_lent(page, false); }
+  void note_resident(PageNo page, Need need) override;
+  void note_evicting(PageNo page) override { state_.table.set_in_guest(page, false); }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
 
   void count_swap_out(Duration since_chosen) override {
@@ -43,7 +43,7 @@ class Vm final : public SwapSpace {
   pb::PageMap map(const std::function<bool(PageNo)>& in_guest) const;
 
  private:
-  Place place_of(PageNo page) const { return state_.table.get(page).place; }
+  PageLocation location_of(PageNo page) const { return state_.table.get(page).place; }
   bool needs_pool(PageNo page) const;
   Task<Result<FetchedPage>> fetch(PageNo page, Need need);
   void note_read(PageNo page, const FetchedPage& read);
@@ -63,7 +63,7 @@ class Vm final : public SwapSpace {
   uint64_t swap_ins_ = 0;
   uint64_t swap_outs_ = 0;
   Duration waited_{};
-  Growth recent_wait_ns_{tiers_.loop, kStallWindow, [this] { return waited_.count(); }};
+  WindowedCounter recent_wait_ns_{tiers_.loop, kStallWindow, [this] { return waited_.count(); }};
   Scope prefetches_;
   Scope drops_;
   Scope promotions_;

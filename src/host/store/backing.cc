@@ -41,7 +41,7 @@ Footprint total_footprint(Index& index) {
 }
 
 uint64_t journal_room(const Footprint& vms, uint64_t nvm_bytes) {
-  return Journal::room_for_state(vms.dump_bytes, host_spare_log_bytes(nvm_bytes));
+  return Journal::room_for_state(vms.checkpoint_bytes, host_spare_log_bytes(nvm_bytes));
 }
 
 // The journal is never overbooked: a page takes as much of it however well it compresses.

@@ -13,15 +13,15 @@ constexpr uint32_t kDeviceBlock = 4 * kKiB;
 
 }  // namespace
 
-LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, Stage& stage)
+LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, IndexWriter& index_writer)
     : loop_(machine.loop),
       nvm_(machine.nvm),
       journal_(journal),
       index_(index),
-      stage_(stage),
+      index_writer_(index_writer),
       random_(machine.loop.random()),
       writers_(machine.loop),
-      blockage_(machine.loop),
+      no_progress_timer_(machine.loop),
       filled_(machine.loop) {
   index_.on_extent_emptied = [this](ExtentId id) { free_if_closed(id); };
   journal_.on_extents_freed([this] { writers_.call_next(); });
@@ -41,7 +41,8 @@ bool LocalLog::append(Stream stream, VmState& vm, PageNo page, Version version, 
   if (!make_room(stream, record.size())) return false;
   Extent& extent = heads_[std::to_underlying(stream)]->extent;
   journal_.write(journal_.offset_of(extent.id) + extent.written_bytes, record);
-  stage_.place(vm, page, {version, Place::local(extent.id, extent.written_bytes, record.size())});
+  index_writer_.place(
+      vm, page, {version, PageLocation::local(extent.id, extent.written_bytes, record.size())});
   extent.written_bytes += record.size();
   note_record(extent, {vm.id(), page});
   return true;
@@ -61,7 +62,7 @@ bool LocalLog::make_room(Stream stream, uint32_t length) {
   head = open_extent();
   if (!head) return false;
   head->commit = journal_.commits_begun();
-  if (stream == Stream::fresh) blockage_.note_progress();
+  if (stream == Stream::fresh) no_progress_timer_.note_progress();
   return head->seek_room(length);
 }
 
@@ -95,14 +96,14 @@ uint32_t LocalLog::Head::room_bytes() const {
   return bytes;
 }
 
-Task<bool> LocalLog::reuse_around(ExtentId id, std::vector<Place> damaged) {
+Task<bool> LocalLog::reuse_around(ExtentId id, std::vector<PageLocation> damaged) {
   Head head{.extent = {.id = id}};
   uint32_t begin = 0;
   const auto end_gap = [&](uint32_t end) {
     if (end >= begin + kMaxRecordBytes) head.gaps.push_back({begin, end});
   };
-  std::ranges::sort(damaged, {}, &Place::offset);
-  for (const Place place : damaged) {
+  std::ranges::sort(damaged, {}, &PageLocation::offset);
+  for (const PageLocation place : damaged) {
     end_gap(place.offset() / kDeviceBlock * kDeviceBlock);
     begin = round_up(place.offset() + place.length(), kDeviceBlock);
   }
@@ -113,7 +114,7 @@ Task<bool> LocalLog::reuse_around(ExtentId id, std::vector<Place> damaged) {
   remove_closed(id);
   // A replay checks the last commit's data, which may lie in these gaps. So, as for an extent that
   // is released, another commit comes first.
-  stage_.append({});
+  index_writer_.append({});
   co_await journal_.durable();
   reusable_bytes_ += head.room_bytes();
   reusable_.push_back(std::move(head));
@@ -140,9 +141,9 @@ bool LocalLog::has_fresh_room() const {
 
 bool LocalLog::is_down_to_reserve() const { return spare_extents() <= kCleaningReserve; }
 
-Task<bool> LocalLog::wait_for_room(VmId vm, Hold hold) {
+Task<bool> LocalLog::wait_for_room(VmId vm, Deadline hold) {
   rare_path<"host: a swap-out waits for room">();
-  const Time end = blockage_.earliest_end(hold);
+  const Time end = no_progress_timer_.earliest_end(hold);
   if (loop_.now() >= end) co_return false;
   // Thousands may wait for room that holds dozens, so each wakes the next only while some is left.
   // So does one that is cancelled, as it may have been called.
@@ -181,7 +182,7 @@ void LocalLog::free_if_closed(ExtentId id) {
   --extents_taken_;
 }
 
-Future<Result<Bytes>> LocalLog::read(Place place) {
+Future<Result<Bytes>> LocalLog::read(PageLocation place) {
   return nvm_.read(journal_.offset_of(place.extent()) + place.offset(), place.length());
 }
 

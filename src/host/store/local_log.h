@@ -38,22 +38,22 @@ class LocalLog {
     std::vector<PageRef> sample;  // Of the pages written here, for judging it without a read.
   };
 
-  LocalLog(Machine machine, Journal& journal, Index& index, Stage& stage);
+  LocalLog(Machine machine, Journal& journal, Index& index, IndexWriter& index_writer);
   // After the replay, and before the journal starts.
   void claim_extents();
 
   // Stages the record as the page's new place. False, and nothing changed, if there is no room.
   bool append(Stream stream, VmState& vm, PageNo page, Version version, ByteView record);
   // False once the hold has run out. Otherwise there may be room now.
-  Task<bool> wait_for_room(VmId vm, Hold hold);
+  Task<bool> wait_for_room(VmId vm, Deadline hold);
   // Of new room. The cleaner reports to it.
-  Blockage& blockage() { return blockage_; }
+  NoProgressTimer& no_progress_timer() { return no_progress_timer_; }
 
   // For a closed extent in which only these records are live. False, and nothing changed, if they
   // leave too little room.
-  Task<bool> reuse_around(ExtentId id, std::vector<Place> damaged);
+  Task<bool> reuse_around(ExtentId id, std::vector<PageLocation> damaged);
 
-  Future<Result<Bytes>> read(Place place);
+  Future<Result<Bytes>> read(PageLocation place);
   Task<Bytes> read(ExtentId extent);
 
   const std::vector<Extent>& closed() const { return closed_; }
@@ -111,7 +111,7 @@ class LocalLog {
   Nvm& nvm_;
   Journal& journal_;
   Index& index_;
-  Stage& stage_;
+  IndexWriter& index_writer_;
   std::array<std::optional<Head>, 2> heads_;
   std::vector<Head> reusable_;  // Opened before any free extent.
   uint64_t reusable_bytes_ = 0;
@@ -120,8 +120,8 @@ class LocalLog {
   uint32_t extents_taken_ = 0;
   uint64_t closings_ = 0;
   std::minstd_rand random_;
-  WaitingRoom writers_;
-  Blockage blockage_;
+  WaitQueue writers_;
+  NoProgressTimer no_progress_timer_;
   Signal filled_;
   Scope scope_;
 };

@@ -18,7 +18,7 @@ constexpr int kAttemptsIfCorrupt = 3;
 Task<Result<PackedPage>> read_local(Tiers tiers, VmState& vm, PageNo page, PageEntry entry) {
   for (int attempt = 1;; ++attempt) {
     const auto record = co_await tiers.local.read(entry.place);
-    auto contents = record ? vm.sealer.open(page, entry.version, *record) : std::nullopt;
+    auto contents = record ? vm.cipher.open(page, entry.version, *record) : std::nullopt;
     if (contents) co_return std::move(*contents);
     if (vm.table.get(page) != entry) co_return fail(Code::not_found);  // The extent was reused.
     if (attempt == 1) ++tiers.stats.corrupt_reads;
@@ -32,7 +32,7 @@ Task<Result<PackedPage>> read_local(Tiers tiers, VmState& vm, PageNo page, PageE
 Task<Result<PackedPage>> read_pool(Tiers tiers, VmState& vm, PageNo page, PageEntry entry) {
   std::optional<PackedPage> contents;
   const auto accept = [&](ByteView record) {
-    contents = vm.sealer.open(page, entry.version, record);
+    contents = vm.cipher.open(page, entry.version, record);
     return contents.has_value();
   };
   const Serial segment = tiers.index.segments().at(entry.place.segment()).name;

@@ -8,9 +8,9 @@ namespace {
 // Returns when no page in the range is busy, the catalog has none of them, and the next commit has
 // room for more changes.
 Task<Result<>> clear_the_way(Tiers tiers, VmState& vm, PageRange pages, Withholding& withheld,
-                             Hold hold) {
+                             Deadline hold) {
   for (;;) {
-    bool busy = tiers.stage.is_backed_up();
+    bool busy = tiers.index_writer.is_backed_up();
     bool listed = false;
     vm.table.for_each(pages, [&](PageNo page, PageEntry entry) {
       busy |= vm.table.is_busy(page);
@@ -23,7 +23,7 @@ Task<Result<>> clear_the_way(Tiers tiers, VmState& vm, PageRange pages, Withhold
     }
     if (!busy) co_return {};
     rare_path<"host: a change waits for an earlier one">();
-    co_await tiers.stage.durable();
+    co_await tiers.index_writer.durable();
   }
 }
 
@@ -43,7 +43,7 @@ bool exceeds_quota(const VmState& vm, PageNo page) {
 
 Task<Result<>> store_page(Tiers tiers, VmState& vm, PageNo page, Version version, Bytes record,
                           Time deadline, StillWanted wanted) {
-  const Hold hold{tiers.loop.now(), deadline};
+  const Deadline hold{tiers.loop.now(), deadline};
   Withholding withheld(tiers.index.segments(), vm);
   for (bool has_queued = false;; has_queued = true) {
     const auto cleared = co_await clear_the_way(tiers, vm, {page, 1}, withheld, hold);
@@ -59,20 +59,20 @@ Task<Result<>> store_page(Tiers tiers, VmState& vm, PageNo page, Version version
     }
   }
   Bytes().swap(record);  // The journal has its own copy.
-  co_await tiers.stage.durable();
+  co_await tiers.index_writer.durable();
   co_await tiers.loop.yield();  // A commit answers many, and faults must get in between them.
   co_return {};
 }
 
-Task<Result<>> stage_clearing(Tiers tiers, VmState& vm, PageRange pages, Time deadline,
-                              StillWanted wanted) {
+Task<Result<>> submit_clearing(Tiers tiers, VmState& vm, PageRange pages, Time deadline,
+                               StillWanted wanted) {
   Withholding withheld(tiers.index.segments(), vm);
   const auto cleared =
       co_await clear_the_way(tiers, vm, pages, withheld, {tiers.loop.now(), deadline});
   if (!cleared) co_return co_await refuse(tiers, vm, withheld, bool(wanted), cleared);
   if (wanted && !wanted()) co_return fail(Code::cancelled);
 
-  tiers.stage.clear(vm, pages);
+  tiers.index_writer.clear(vm, pages);
   co_return {};
 }
 

@@ -15,7 +15,7 @@ Task<Result<>> store_page(Tiers tiers, VmState& vm, PageNo page, Version version
                           Time deadline, StillWanted wanted = {});
 
 // Returns once the pages' clearing is staged, which orders it but does not yet make it durable.
-Task<Result<>> stage_clearing(Tiers tiers, VmState& vm, PageRange pages, Time deadline,
-                              StillWanted wanted = {});
+Task<Result<>> submit_clearing(Tiers tiers, VmState& vm, PageRange pages, Time deadline,
+                               StillWanted wanted = {});
 
 }  // namespace tierswap

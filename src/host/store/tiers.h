@@ -11,7 +11,7 @@ namespace tierswap {
 struct Tiers {
   Loop& loop;
   Index& index;
-  Stage& stage;
+  IndexWriter& index_writer;
   DramTier& dram;
   LocalLog& local;
   PoolClient& pool;

@@ -10,9 +10,9 @@
 
 namespace tierswap {
 
-class WaitingRoom {
+class WaitQueue {
  public:
-  explicit WaitingRoom(Loop& loop) : loop_(loop) {}
+  explicit WaitQueue(Loop& loop) : loop_(loop) {}
 
   // Returns when called, or at the deadline. Coming back does not cost the place.
   Task<> wait(VmId vm, Time first_came, Time deadline) {

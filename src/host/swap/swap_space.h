@@ -59,8 +59,8 @@ class SwapSpace {
   // For memory guests alone. From lend() to reclaim() the guest's memory holds the page, so its
   // stored copy is spare and may be dropped, and then reads as zeros. Lend once the page is
   // installed; reclaim before its eviction starts, and for every page when the guest detaches.
-  virtual void lend(PageNo page, Need need) = 0;
-  virtual void reclaim(PageNo page) = 0;
+  virtual void note_resident(PageNo page, Need need) = 0;
+  virtual void note_evicting(PageNo page) = 0;
   // Swaps out a reclaimed page that still equals `version`, with no write. False if that copy has
   // gone, and a real swap-out is needed.
   virtual bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) = 0;

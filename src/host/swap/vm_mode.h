@@ -11,9 +11,9 @@
 
 namespace tierswap {
 
-class Tenancy {
+class VmMode {
  public:
-  explicit Tenancy(SwapSpace& space) : space_(space) {}
+  explicit VmMode(SwapSpace& space) : space_(space) {}
 
   bool is_memory() const { return taken_ || space_.spec().is_memory(); }
 

@@ -10,7 +10,7 @@ namespace tierswap {
 namespace {
 
 constexpr Duration kBoughtByRequest = 1ms;
-constexpr Duration kLongestVigil = 50ms;
+constexpr Duration kLongestPoll = 50ms;
 constexpr Duration kSampleInterval = 100ms;
 constexpr double kLeastCores = 4;
 constexpr double kLeastIdleShare = 0.2;
@@ -37,13 +37,13 @@ Duration idle_time() {
 
 }  // namespace
 
-Vigil::Cores Vigil::this_machine() { return {usable_cores(), idle_time}; }
+BusyPollPolicy::Cores BusyPollPolicy::this_machine() { return {usable_cores(), idle_time}; }
 
-void Vigil::on_request(Time now) {
-  until_ = std::min(std::max(until_, now) + kBoughtByRequest, now + kLongestVigil);
+void BusyPollPolicy::on_request(Time now) {
+  until_ = std::min(std::max(until_, now) + kBoughtByRequest, now + kLongestPoll);
 }
 
-bool Vigil::should_poll(Time now) {
+bool BusyPollPolicy::should_poll(Time now) {
   if (!expects_requests(now) || cores_.usable < kLeastCores) return false;
   if (now >= sampled_at_ + kSampleInterval) {
     const Duration idled = cores_.idled();

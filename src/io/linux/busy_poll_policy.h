@@ -10,7 +10,7 @@
 
 namespace tierswap {
 
-class Vigil {
+class BusyPollPolicy {
  public:
   struct Cores {
     double usable = 0;
@@ -18,7 +18,7 @@ class Vigil {
   };
 
   static Cores this_machine();
-  explicit Vigil(Cores cores = this_machine()) : cores_(std::move(cores)) {}
+  explicit BusyPollPolicy(Cores cores = this_machine()) : cores_(std::move(cores)) {}
 
   void on_request(Time now);
   bool expects_requests(Time now) const { return now < until_; }

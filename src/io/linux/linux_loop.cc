@@ -42,7 +42,7 @@ struct LinuxLoop::State {
   void turn() {
     const size_t ready = posted.size();
     for (int i = 0; i < kHandlersPerTurn && context.poll_one() > 0; ++i) fire_timers();
-    const bool watchful = ready > 1 && vigil.expects_requests(std::chrono::steady_clock::now());
+    const bool watchful = ready > 1 && busy_poll.expects_requests(std::chrono::steady_clock::now());
     for (size_t i = 0; i < ready; ++i) {
       if (watchful && i > 0) context.poll_one();
       Callback callback = std::move(posted.front());
@@ -74,7 +74,7 @@ struct LinuxLoop::State {
   uint64_t timers_set = 0;
   std::deque<Callback> posted;
   std::vector<uint64_t> random_numbers;
-  Vigil vigil;
+  BusyPollPolicy busy_poll;
   bool stopped = false;
   std::optional<Workers> worker;
 };
@@ -93,7 +93,7 @@ void LinuxLoop::run() {
   while (!std::exchange(state.stopped, false)) {
     const Time time = now();
     const bool idle = state.posted.empty() && state.next_due() > time + kSpinWithin;
-    if (idle && !state.vigil.should_poll(time)) {
+    if (idle && !state.busy_poll.should_poll(time)) {
       state.sleep();
       continue;
     }
@@ -110,9 +110,9 @@ void LinuxLoop::post_from_any_thread(Callback callback) {
   asio::post(state_->context, std::move(callback));
 }
 
-void LinuxLoop::expect_requests() { state_->vigil.on_request(now()); }
+void LinuxLoop::expect_requests() { state_->busy_poll.on_request(now()); }
 
-bool LinuxLoop::is_polling() { return state_->vigil.should_poll(now()); }
+bool LinuxLoop::is_polling() { return state_->busy_poll.should_poll(now()); }
 
 asio::io_context& LinuxLoop::context() { return state_->context; }
 

@@ -27,24 +27,24 @@ struct Note {
   enum Slot : uint32_t { none, first, second };
 
   std::atomic<Slot> current;
-  std::array<DiskMark, 2> marks;
+  std::array<CommitCounter, 2> counters;
   std::array<char, 4000> named_in;  // The path of the file, or nothing if that is too long.
 };
 
-class WitnessFile final : public Witness {
+class RollbackMarkerFile final : public RollbackMarker {
  public:
-  explicit WitnessFile(Note& note) : note_(note) {}
-  ~WitnessFile() override { ::munmap(&note_, sizeof note_); }
+  explicit RollbackMarkerFile(Note& note) : note_(note) {}
+  ~RollbackMarkerFile() override { ::munmap(&note_, sizeof note_); }
 
-  std::optional<DiskMark> read() const override {
+  std::optional<CommitCounter> read() const override {
     const Note::Slot slot = note_.current;
     if (slot != Note::first && slot != Note::second) return std::nullopt;
-    return note_.marks[slot - Note::first];
+    return note_.counters[slot - Note::first];
   }
 
-  void write(DiskMark mark) override {
+  void write(CommitCounter counter) override {
     const Note::Slot spare = note_.current == Note::first ? Note::second : Note::first;
-    note_.marks[spare - Note::first] = mark;
+    note_.counters[spare - Note::first] = counter;
     note_.current = spare;
   }
 
@@ -109,13 +109,13 @@ Result<Fd> create_note(const fs::path& file) {
 
 }  // namespace
 
-Result<std::unique_ptr<Witness>> open_witness_file(const fs::path& path) {
+Result<std::unique_ptr<RollbackMarker>> open_rollback_marker(const fs::path& path) {
   Fd existing = open_note(name_in(path));
   const Result<Fd> shared = existing ? Result<Fd>(std::move(existing)) : create_note(path);
   if (!shared) return fail(shared);
   void* note = ::mmap(nullptr, sizeof(Note), PROT_READ | PROT_WRITE, MAP_SHARED, shared->get(), 0);
   if (note == MAP_FAILED) return fail_errno("cannot map the note that " + path.native() + " names");
-  return std::make_unique<WitnessFile>(*static_cast<Note*>(note));
+  return std::make_unique<RollbackMarkerFile>(*static_cast<Note*>(note));
 }
 
 }  // namespace tierswap

@@ -12,6 +12,6 @@
 namespace tierswap {
 
 // Creates the file and its folder if need be. One process at a time may use it.
-Result<std::unique_ptr<Witness>> open_witness_file(const std::filesystem::path& path);
+Result<std::unique_ptr<RollbackMarker>> open_rollback_marker(const std::filesystem::path& path);
 
 }  // namespace tierswap

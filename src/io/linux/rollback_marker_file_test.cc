@@ -9,23 +9,25 @@
 namespace tierswap {
 namespace {
 
-struct WitnessFileTest : testing::Test {
-  std::unique_ptr<Witness> open() { return open_witness_file(folder / "run/witness").value(); }
+struct RollbackMarkerFileTest : testing::Test {
+  std::unique_ptr<RollbackMarker> open() {
+    return open_rollback_marker(folder / "run/witness").value();
+  }
 
   ScratchFolder folder;
 };
 
-TEST_F(WitnessFileTest, RemembersTheLastMarkUntilErased) {
+TEST_F(RollbackMarkerFileTest, RemembersTheLastMarkUntilErased) {
   EXPECT_FALSE(open()->read());
   for (uint64_t commits = 1; commits < 4; ++commits) {
     open()->write({7, commits});
-    EXPECT_EQ(open()->read(), (DiskMark{7, commits}));
+    EXPECT_EQ(open()->read(), (CommitCounter{7, commits}));
   }
   open()->erase();
   EXPECT_FALSE(open()->read());
 }
 
-TEST_F(WitnessFileTest, ForgetsAMarkOfAnotherBoot) {
+TEST_F(RollbackMarkerFileTest, ForgetsAMarkOfAnotherBoot) {
   open()->write({7, 1});
   std::string name;
   std::ifstream(folder / "run/witness") >> name;
@@ -33,13 +35,13 @@ TEST_F(WitnessFileTest, ForgetsAMarkOfAnotherBoot) {
   EXPECT_FALSE(open()->read());
 }
 
-TEST_F(WitnessFileTest, ARestoredFolderDoesNotTakeTheMarkBack) {
+TEST_F(RollbackMarkerFileTest, ARestoredFolderDoesNotTakeTheMarkBack) {
   open()->write({7, 1});
   std::filesystem::copy(folder / "run", folder / "backup");
   open()->write({7, 2});
   std::filesystem::remove_all(folder / "run");
   std::filesystem::copy(folder / "backup", folder / "run");
-  EXPECT_EQ(open()->read(), (DiskMark{7, 2}));
+  EXPECT_EQ(open()->read(), (CommitCounter{7, 2}));
 }
 
 }  // namespace

@@ -27,18 +27,18 @@ Task<Result<>> CatchUp::begin() {
     // have been used, and must not cost the run before it its disk.
     if (const auto owner = owner_named(name)) {
       node_.fences.raise(*owner, make_epoch(record.incarnation(), 0));
-      node_.grants.presume_floor(*owner, divide_up(2 * record.floor_bytes(), sharers));
+      node_.grants.presume_reservation(*owner, divide_up(2 * record.reservation_bytes(), sharers));
     } else if (name == node_name(node_.membership.self())) {
       node_.journal.append(pool_change::complete_since(record.complete_since()));
       node_.pairings.restore(record);
     }
   }
-  node_.journal.append(pool_change::standing(pb::CATCHING_UP));
+  node_.journal.append(pool_change::recovery_phase(pb::CATCHING_UP));
   co_return {};
 }
 
 void CatchUp::start() {
-  if (node_.state.standing() != pb::WHOLE) scope_.spawn(become_whole());
+  if (node_.state.recovery_phase() != pb::WHOLE) scope_.spawn(become_whole());
   scope_.spawn(keep_progress_shared());
 }
 
@@ -64,9 +64,9 @@ Task<> CatchUp::keep_progress_shared() {
 void CatchUp::copy_progress(const pb::CatalogList& list) {
   for (const auto& entry : list.entries()) {
     const OwnerId owner{entry.owner()};
-    const DiskMark mark = decode(entry.progress());
-    if (mark > node_.state.progress_of(owner))
-      node_.journal.append(pool_change::progress(owner, mark));
+    const CommitCounter counter = decode(entry.progress());
+    if (counter > node_.state.progress_of(owner))
+      node_.journal.append(pool_change::progress(owner, counter));
   }
 }
 
@@ -76,7 +76,7 @@ Task<> CatchUp::become_whole() {
          node_.peers.single_copy_bytes() > 0) {
     co_await node_.loop.sleep(kRetryEvery);
   }
-  node_.journal.append(pool_change::standing(pb::WHOLE));
+  node_.journal.append(pool_change::recovery_phase(pb::WHOLE));
 }
 
 Task<> CatchUp::hear_everyone() {
@@ -91,7 +91,7 @@ Task<> CatchUp::hear_everyone() {
     co_await node_.peers.changed().wait_for(kRetryEvery);
   }
   co_await drop_dead_segments();
-  node_.journal.append(pool_change::standing(pb::REFILLING));
+  node_.journal.append(pool_change::recovery_phase(pb::REFILLING));
   co_await node_.journal.durable();
   spdlog::info("{} has caught up", node_name(node_.membership.self()));
 }
@@ -126,7 +126,7 @@ Task<Result<>> CatchUp::learn_from(PoolNodeId peer) {
   }
   for (const auto& entry : reply.catalog_list().entries()) {
     if (unheard_.contains(peer))
-      node_.grants.presume_floor(OwnerId{entry.owner()}, entry.floor_bytes());
+      node_.grants.presume_reservation(OwnerId{entry.owner()}, entry.reservation_bytes());
   }
   copy_progress(reply.catalog_list());
   for (const auto& entry : reply.catalog_list().entries()) {
@@ -170,7 +170,7 @@ Task<pb::Reply> CatchUp::list_catalogs(PoolNodeId caller, pb::ListCatalogs reque
     auto& entry = *list.add_entries();
     entry.set_owner(std::to_underlying(owner));
     *entry.mutable_number() = encode(node_.state.catalog_of(owner).number());
-    entry.set_floor_bytes(node_.grants.floor_due(owner));
+    entry.set_reservation_bytes(node_.grants.reservation_due(owner));
     *entry.mutable_progress() = encode(node_.state.progress_of(owner));
   }
   co_return reply;
@@ -178,7 +178,7 @@ Task<pb::Reply> CatchUp::list_catalogs(PoolNodeId caller, pb::ListCatalogs reque
 
 // The registry hears first, so that another loss of the disk cannot undo the admission.
 Task<Result<>> CatchUp::admit_incomplete() {
-  const uint32_t incarnation = node_.journal.mark().incarnation;
+  const uint32_t incarnation = node_.journal.counter().incarnation;
   if (node_.state.complete_since() == incarnation) co_return {};
   const std::string name = node_name(node_.membership.self());
   const auto recorded = co_await registry_.update_disk(name, [incarnation](pb::DiskRecord& record) {

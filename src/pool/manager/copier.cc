@@ -29,12 +29,12 @@ uint64_t copy_bytes_per_second(uint64_t disk_bytes, const PoolNodeOptions& optio
   return std::max(options.least_copy_bytes_per_second, disk_bytes / kSecondsForFullDisk);
 }
 
-Task<std::vector<std::vector<Stamp>>> Copier::run(std::vector<CopyOrder> orders) {
+Task<std::vector<std::vector<InventoryVersion>>> Copier::run(std::vector<CopyOrder> orders) {
   const uint64_t rate = copy_bytes_per_second(node_.grants.capacity(), node_.options);
   const uint64_t window_bytes = std::min(kMostWindowBytes, rate / kLeastWindowsPerSecond);
-  std::vector<std::vector<Stamp>> takers;
+  std::vector<std::vector<InventoryVersion>> takers;
   for (auto next = orders.begin(); next != orders.end();) {
-    std::vector<Task<std::vector<Stamp>>> window;
+    std::vector<Task<std::vector<InventoryVersion>>> window;
     uint64_t bytes = 0;
     for (; next != orders.end() && bytes < window_bytes; ++next) {
       const StoredSegment* segment = node_.store.find(next->key);
@@ -48,8 +48,8 @@ Task<std::vector<std::vector<Stamp>>> Copier::run(std::vector<CopyOrder> orders)
   co_return takers;
 }
 
-Task<std::vector<Stamp>> Copier::copy(CopyOrder order) {
-  std::vector<Stamp> takers;
+Task<std::vector<InventoryVersion>> Copier::copy(CopyOrder order) {
+  std::vector<InventoryVersion> takers;
   auto verified = co_await scrub_.read_verified(order.key);
   if (!verified) co_return takers;
   pb::Request request;

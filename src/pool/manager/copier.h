@@ -21,12 +21,12 @@ class Copier {
   Copier(Holdings& node, Scrub& scrub) : node_(node), scrub_(scrub) {}
 
   // Returns, for each order, the stamps of the nodes that took a copy.
-  Task<std::vector<std::vector<Stamp>>> run(std::vector<CopyOrder> orders);
+  Task<std::vector<std::vector<InventoryVersion>>> run(std::vector<CopyOrder> orders);
 
   uint64_t copied_bytes() const { return copied_bytes_; }
 
  private:
-  Task<std::vector<Stamp>> copy(CopyOrder order);
+  Task<std::vector<InventoryVersion>> copy(CopyOrder order);
 
   Holdings& node_;
   Scrub& scrub_;

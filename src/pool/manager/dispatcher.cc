@@ -17,7 +17,7 @@ pb::Reply retired(const std::string& caller) {
 
 }  // namespace
 
-Task<pb::Reply> FrontDesk::answer(std::string caller, pb::Request request) {
+Task<pb::Reply> Dispatcher::answer(std::string caller, pb::Request request) {
   const OwnerId owner{request.owner()};
   if (caller == host_name(host_of(owner)) && shard_of(owner) < kMaxShards) {
     if (node_.state.is_retired(owner)) co_return retired(caller);
@@ -37,7 +37,7 @@ Task<pb::Reply> FrontDesk::answer(std::string caller, pb::Request request) {
   co_return invalid(caller + " may not act for " + disk_name(owner));
 }
 
-std::optional<pb::Reply> FrontDesk::check_fence(const pb::Request& request) {
+std::optional<pb::Reply> Dispatcher::check_fence(const pb::Request& request) {
   const Epoch highest = node_.fences.raise(OwnerId{request.owner()}, Epoch{request.epoch()});
   if (highest == Epoch{request.epoch()}) return {};
   rare_path<"manager: a fenced request">();
@@ -46,7 +46,7 @@ std::optional<pb::Reply> FrontDesk::check_fence(const pb::Request& request) {
   return reply;
 }
 
-Task<pb::Reply> FrontDesk::answer_owner(pb::Request request) {
+Task<pb::Reply> Dispatcher::answer_owner(pb::Request request) {
   const OwnerId owner{request.owner()};
   switch (request.body_case()) {
     case pb::Request::kReadSegment:
@@ -80,7 +80,7 @@ Task<pb::Reply> FrontDesk::answer_owner(pb::Request request) {
   }
 }
 
-Task<pb::Reply> FrontDesk::answer_manager(PoolNodeId caller, pb::Request request) {
+Task<pb::Reply> Dispatcher::answer_manager(PoolNodeId caller, pb::Request request) {
   const OwnerId owner{request.owner()};
   const bool is_relayed =
       request.has_put_segment() || request.has_put_catalog() || request.epoch() != 0;
@@ -117,7 +117,7 @@ Task<pb::Reply> FrontDesk::answer_manager(PoolNodeId caller, pb::Request request
   }
 }
 
-Task<pb::Reply> FrontDesk::read_segment(OwnerId owner, pb::ReadSegment read) {
+Task<pb::Reply> Dispatcher::read_segment(OwnerId owner, pb::ReadSegment read) {
   const SegmentKey key{owner, decode(read.name())};
   auto data = co_await node_.store.read(key, {read.offset(), read.length()});
   if (failed_with(data, Code::corrupt)) scrub_.suspect(key);
@@ -127,19 +127,19 @@ Task<pb::Reply> FrontDesk::read_segment(OwnerId owner, pb::ReadSegment read) {
   co_return reply;
 }
 
-Task<pb::Reply> FrontDesk::commit_with_credit(OwnerId owner) {
+Task<pb::Reply> Dispatcher::commit_with_credit(OwnerId owner) {
   co_await node_.journal.durable();
   co_return with_credit(owner, {});
 }
 
-Task<pb::Reply> FrontDesk::fence(OwnerId owner) {
+Task<pb::Reply> Dispatcher::fence(OwnerId owner) {
   co_await node_.journal.durable();
   pb::Reply reply;
   pb::FenceReply& fence = *reply.mutable_fence();
   if (node_.state.catalogs().contains(owner)) {
     *fence.mutable_catalog() = node_.state.catalog_of(owner).whole();
   }
-  fence.set_incarnation(node_.journal.mark().incarnation);
+  fence.set_incarnation(node_.journal.counter().incarnation);
   fence.set_complete_since(node_.state.complete_since());
   fence.set_catching_up(node_.state.catching_up());
   fence.set_has_segments(node_.store.used_by(owner) > 0);
@@ -150,24 +150,24 @@ Task<pb::Reply> FrontDesk::fence(OwnerId owner) {
 }
 
 // Waiting for the commit also makes the caller's fence durable, and any mark accepted before it.
-Task<pb::Reply> FrontDesk::record_progress(OwnerId owner, DiskMark mark) {
-  if (mark > node_.state.progress_of(owner))
-    node_.journal.append(pool_change::progress(owner, mark));
+Task<pb::Reply> Dispatcher::record_progress(OwnerId owner, CommitCounter counter) {
+  if (counter > node_.state.progress_of(owner))
+    node_.journal.append(pool_change::progress(owner, counter));
   co_await node_.journal.durable();
   pb::Reply reply;
-  *reply.mutable_progress()->mutable_mark() = encode(node_.state.progress_of(owner));
+  *reply.mutable_progress()->mutable_counter() = encode(node_.state.progress_of(owner));
   reply.mutable_progress()->set_catching_up(node_.state.catching_up());
   co_return reply;
 }
 
-pb::Reply FrontDesk::list_segments(OwnerId owner) const {
+pb::Reply Dispatcher::list_segments(OwnerId owner) const {
   pb::Reply reply;
   pb::Segments& segments = *reply.mutable_segments();
   for (const Serial name : node_.store.names_of(owner)) *segments.add_names() = encode(name);
   return reply;
 }
 
-pb::Reply FrontDesk::with_credit(OwnerId owner, pb::Reply reply) const {
+pb::Reply Dispatcher::with_credit(OwnerId owner, pb::Reply reply) const {
   *reply.mutable_credit() = node_.grants.credit(owner);
   reply.mutable_credit()->set_leaving(node_.membership.leaving());
   return reply;

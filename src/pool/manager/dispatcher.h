@@ -10,9 +10,9 @@
 
 namespace tierswap {
 
-class FrontDesk {
+class Dispatcher {
  public:
-  FrontDesk(Holdings& node, Scrub& scrub, CatchUp& catch_up)
+  Dispatcher(Holdings& node, Scrub& scrub, CatchUp& catch_up)
       : node_(node), scrub_(scrub), catch_up_(catch_up), forwarder_(node, scrub) {}
 
   // `caller` is the name in the caller's certificate.
@@ -26,7 +26,7 @@ class FrontDesk {
   Task<pb::Reply> read_segment(OwnerId owner, pb::ReadSegment read);
   Task<pb::Reply> commit_with_credit(OwnerId owner);
   Task<pb::Reply> fence(OwnerId owner);
-  Task<pb::Reply> record_progress(OwnerId owner, DiskMark mark);
+  Task<pb::Reply> record_progress(OwnerId owner, CommitCounter counter);
   pb::Reply list_segments(OwnerId owner) const;
   pb::Reply with_credit(OwnerId owner, pb::Reply reply) const;
 

@@ -20,7 +20,7 @@ Task<pb::Reply> Forwarder::put_segment(pb::Request request) {
   const pb::PutSegment& put = request.put_segment();
   const SegmentKey key{OwnerId{request.owner()}, decode(put.name())};
   const PoolNodeId partner{put.partner()};
-  const Result<Stamp> stamp = reach(partner);
+  const Result<InventoryVersion> stamp = reach(partner);
   if (!stamp) co_return error_reply(stamp.error());
   const auto staged = stage(key.owner, put, false, *stamp);
   if (!staged) co_return error_reply(staged.error());
@@ -76,7 +76,8 @@ Result<> Forwarder::check_term(PoolNodeId other, uint64_t term) const {
               node_name(other) + " was absent, and has yet to rejoin through etcd");
 }
 
-Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, bool is_copy, Stamp partner) {
+Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, bool is_copy,
+                          InventoryVersion partner) {
   if (put.data().empty() || put.data().size() > kMaxSegmentBytes) {
     return fail(Code::invalid, "a segment is empty or too large");
   }
@@ -104,13 +105,13 @@ Result<> Forwarder::check_not_leaving() const {
 
 // Second copies go before new data. Their part of the reserve is left as a margin for error.
 Result<> Forwarder::check_room_for_repairs(uint64_t bytes) const {
-  const uint64_t kept = node_.peers.share_of_repairs(node_.state.standing() != pb::WHOLE);
+  const uint64_t kept = node_.peers.share_of_repairs(node_.state.recovery_phase() != pb::WHOLE);
   if (kept == 0 || kept + bytes <= node_.grants.room()) return {};
   rare_path<"forwarder: new data gives way to repairs">();
   return fail(Code::no_space, "this pool node keeps its last room for missing second copies");
 }
 
-Result<Stamp> Forwarder::reach(PoolNodeId partner) const {
+Result<InventoryVersion> Forwarder::reach(PoolNodeId partner) const {
   if (const auto stamp = node_.peers.stamp_of(partner)) return *stamp;
   return fail(Code::unreachable,
               node_name(node_.membership.self()) + " cannot reach " + node_name(partner));

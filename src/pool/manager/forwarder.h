@@ -23,11 +23,11 @@ class Forwarder {
   Task<pb::Reply> accept_segment(PoolNodeId sender, pb::Request request);
 
  private:
-  Result<> stage(OwnerId owner, const pb::PutSegment& put, bool is_copy, Stamp partner);
+  Result<> stage(OwnerId owner, const pb::PutSegment& put, bool is_copy, InventoryVersion partner);
   Result<> check_not_leaving() const;
   Result<> check_term(PoolNodeId other, uint64_t term) const;
   Result<> check_room_for_repairs(uint64_t bytes) const;
-  Result<Stamp> reach(PoolNodeId partner) const;
+  Result<InventoryVersion> reach(PoolNodeId partner) const;
   Task<pb::Reply> relay_and_commit(PoolNodeId partner, pb::Request request);
 
   Holdings& node_;

@@ -28,7 +28,7 @@ TEST_F(Forwarding, ARestartNeedsNoRegistry) {
   pool.start(0);
   pool.world.run_for(1s);
   EXPECT_TRUE(owner.put(0, 1, 1));
-  EXPECT_EQ(owner.grant(0, kMiB, 0).floor_bytes(), kMiB);
+  EXPECT_EQ(owner.grant(0, kMiB, 0).reservation_bytes(), kMiB);
 }
 
 TEST_F(Forwarding, APausedPartnerFailsThePutWithinASecondAndLeavesNoCopy) {

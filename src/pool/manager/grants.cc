@@ -31,13 +31,16 @@ Task<> Grants::request(OwnerId owner, pb::GrantRequest wanted) {
   asked_.insert(owner);
   accounts_[owner].expected_use =
       store_.used_by(owner) + std::min(wanted.spare_bytes(), capacity());
-  set_floor(owner, {.floor = wanted.floor_bytes(), .overbooked = wanted.overbooked()});
-  if (journal_.commits_begun() < accounts_[owner].floor_durable_at) co_await journal_.durable();
+  set_reservation(owner,
+                  {.reservation = wanted.reservation_bytes(), .overbooked = wanted.overbooked()});
+  if (journal_.commits_begun() < accounts_[owner].reservation_durable_at)
+    co_await journal_.durable();
 }
 
-void Grants::presume_floor(OwnerId owner, uint64_t floor) {
+void Grants::presume_reservation(OwnerId owner, uint64_t reservation) {
   if (state_.is_retired(owner)) return;
-  if (!asked_.contains(owner) && floor > floor_due(owner)) set_floor(owner, {.floor = floor});
+  if (!asked_.contains(owner) && reservation > reservation_due(owner))
+    set_reservation(owner, {.reservation = reservation});
 }
 
 void Grants::forget(OwnerId retired) {
@@ -50,15 +53,16 @@ void Grants::forget(OwnerId retired) {
   asked_.erase(retired);
 }
 
-void Grants::set_floor(OwnerId owner, Allowance wanted) {
+void Grants::set_reservation(OwnerId owner, Grant wanted) {
   Account& account = accounts_[owner];
   const uint64_t unbooked = excess(grantable(), total_.booked - account.claims.booked);
-  wanted.floor = std::min(wanted.floor, std::max(unbooked, account.allowance.floor));
+  wanted.reservation =
+      std::min(wanted.reservation, std::max(unbooked, account.allowance.reservation));
   if (account.allowance != wanted) {
     account.allowance = wanted;
     journal_.append(pool_change::allowance(owner, wanted));
     // The change joins the next commit, which has ended when the one after begins.
-    account.floor_durable_at = journal_.commits_begun() + 2;
+    account.reservation_durable_at = journal_.commits_begun() + 2;
   }
   // If the owner has stopped overbooking, others may be using its floor.
   const uint64_t overdraft_before = overdraft();
@@ -99,8 +103,8 @@ uint64_t Grants::overdraft() const {
 void Grants::recount(OwnerId owner) {
   Account& account = accounts_[owner];
   const uint64_t used = store_.used_by(owner);
-  Claims now{.booked = std::max(account.allowance.floor, used),
-             .guaranteed = excess(floor_due(owner), used)};
+  Claims now{.booked = std::max(account.allowance.reservation, used),
+             .guaranteed = excess(reservation_due(owner), used)};
   now.wanted = std::max(now.booked, account.expected_use) - used - now.guaranteed;
   const Claims before = std::exchange(account.claims, now);
   total_.booked += now.booked - before.booked;
@@ -115,9 +119,9 @@ const Grants::Account& Grants::account_of(OwnerId owner) const {
   return found == accounts_.end() ? kNone : found->second;
 }
 
-uint64_t Grants::floor_due(OwnerId owner) const {
-  const Allowance& allowance = account_of(owner).allowance;
-  return allowance.overbooked ? 0 : allowance.floor;
+uint64_t Grants::reservation_due(OwnerId owner) const {
+  const Grant& allowance = account_of(owner).allowance;
+  return allowance.overbooked ? 0 : allowance.reservation;
 }
 
 uint64_t Grants::grant_of(OwnerId owner) const {
@@ -150,10 +154,10 @@ uint64_t Grants::ceiling(Purpose purpose) const {
 pb::Credit Grants::credit(OwnerId owner) const {
   const Account& account = account_of(owner);
   pb::Credit credit;
-  credit.set_floor_bytes(account.allowance.floor);
+  credit.set_reservation_bytes(account.allowance.reservation);
   credit.set_used_bytes(store_.used_by(owner));
   credit.set_granted_bytes(grant_of(owner));
-  credit.set_incarnation(journal_.mark().incarnation);
+  credit.set_incarnation(journal_.counter().incarnation);
   credit.set_block_bytes(journal_.extent_bytes());
   credit.set_others_bytes(total_.booked - account.claims.booked);
   credit.set_room_bytes(room_for(owner, Purpose::new_data));

@@ -37,7 +37,7 @@ class Grants {
   Task<> request(OwnerId owner, pb::GrantRequest wanted);
 
   // After this node lost its grants: keeps a floor for an owner that has yet to ask again.
-  void presume_floor(OwnerId owner, uint64_t floor);
+  void presume_reservation(OwnerId owner, uint64_t reservation);
 
   // Closes the account of a retired host's shard, which uses no space any more.
   void forget(OwnerId retired);
@@ -51,8 +51,8 @@ class Grants {
   }
 
   pb::Credit credit(OwnerId owner) const;
-  uint64_t floor_due(OwnerId owner) const;  // Zero if the owner overbooks.
-  uint64_t granted() const;                 // To all owners.
+  uint64_t reservation_due(OwnerId owner) const;  // Zero if the owner overbooks.
+  uint64_t granted() const;                       // To all owners.
   uint64_t grantable() const { return ceiling(Purpose::new_data); }
   uint64_t room() const;  // Unused, outside the reserve.
   uint64_t room_for_catalog(OwnerId owner) const;
@@ -66,10 +66,10 @@ class Grants {
     uint64_t wanted = 0;      // What else the owner expects to use.
   };
   struct Account {
-    Allowance allowance;
+    Grant allowance;
     uint64_t expected_use = 0;
     Claims claims;
-    uint64_t floor_durable_at = 0;  // By the time that so many commits have begun.
+    uint64_t reservation_durable_at = 0;  // By the time that so many commits have begun.
   };
 
   uint64_t space() const;
@@ -80,7 +80,7 @@ class Grants {
   uint64_t overdraft() const;
   uint64_t room_for(OwnerId owner, Purpose purpose) const;
   uint64_t grant_of(OwnerId owner) const;
-  void set_floor(OwnerId owner, Allowance wanted);
+  void set_reservation(OwnerId owner, Grant wanted);
   void recount(OwnerId owner);
   const Account& account_of(OwnerId owner) const;
 

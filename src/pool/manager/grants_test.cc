@@ -18,16 +18,16 @@ struct Granting : testing::Test {
   TestOwner second{pool, 1};
 };
 
-TEST_F(Granting, SpareCreditIsSharedFairlyAndYieldsToAFloor) {
+TEST_F(Granting, SpareCreditIsSharedFairlyAndYieldsToAReservation) {
   const uint64_t all = first.grant(0, 0, kGiB).granted_bytes();
   EXPECT_GT(all, pool.status(0).capacity_bytes() * 85 / 100);
   EXPECT_EQ(second.grant(0, 0, kGiB).granted_bytes(), all / 2);
   EXPECT_EQ(pool.status(0).granted_bytes(), all);
-  EXPECT_EQ(second.grant(0, kGiB, 0).floor_bytes(), all);
+  EXPECT_EQ(second.grant(0, kGiB, 0).reservation_bytes(), all);
   EXPECT_EQ(first.grant(0, kMiB, kMiB).granted_bytes(), 0);
 }
 
-TEST_F(Granting, OnlyANewFloorWaitsForTheDisk) {
+TEST_F(Granting, OnlyANewReservationWaitsForTheDisk) {
   first.grant(0, kMiB, 0);
   first.put(0, 1, 1).value();
   pool.nodes[0].computer.disk.write_latency = 1s;
@@ -35,13 +35,13 @@ TEST_F(Granting, OnlyANewFloorWaitsForTheDisk) {
   EXPECT_GT(first.grant(0, kMiB, 2 * kMiB).granted_bytes(), 2 * kMiB);
   EXPECT_LT(pool.world.now(), start + 1s);
 
-  EXPECT_EQ(first.grant(0, 4 * kMiB, 0).floor_bytes(), 4 * kMiB);
+  EXPECT_EQ(first.grant(0, 4 * kMiB, 0).reservation_bytes(), 4 * kMiB);
   pool.nodes[0].computer.lose_power();
   pool.start(0);
   EXPECT_EQ(pool.status(0).granted_bytes(), 4 * kMiB);
 }
 
-TEST_F(Granting, APutTakesOthersSpareCreditButNeverTheirFloor) {
+TEST_F(Granting, APutTakesOthersSpareCreditButNeverTheirReservation) {
   first.grant(0, 4 * kMiB, kGiB);
   const uint64_t refused = fill(second);
   EXPECT_GT(refused * 64 * kKiB, 10 * kMiB);
@@ -50,16 +50,16 @@ TEST_F(Granting, APutTakesOthersSpareCreditButNeverTheirFloor) {
   EXPECT_LE(pool.status(0).granted_bytes(), pool.status(0).capacity_bytes());
 }
 
-TEST_F(Granting, AnOverbookedFloorLimitsAdmissionButHoldsNothingBack) {
+TEST_F(Granting, AnOverbookedReservationLimitsAdmissionButHoldsNothingBack) {
   first.overbooks = true;
-  const uint64_t all = first.grant(0, kGiB, 0).floor_bytes();
-  EXPECT_EQ(second.grant(0, kMiB, 0).floor_bytes(), 0);
+  const uint64_t all = first.grant(0, kGiB, 0).reservation_bytes();
+  EXPECT_EQ(second.grant(0, kMiB, 0).reservation_bytes(), 0);
   EXPECT_GT(fill(second) * 64 * kKiB, all * 98 / 100);
   EXPECT_LE(pool.status(0).granted_bytes(), pool.status(0).capacity_bytes());
 }
 
-TEST_F(Granting, ALastResortUsesOthersFloorsButLeavesRoomToCompact) {
-  const uint64_t all = first.grant(0, kGiB, 0).floor_bytes();
+TEST_F(Granting, ALastResortUsesOthersReservationsButLeavesRoomToCompact) {
+  const uint64_t all = first.grant(0, kGiB, 0).reservation_bytes();
   second.last_resort = true;
   const uint64_t refused = fill(second);
   EXPECT_GT(refused * 64 * kKiB, all * 98 / 100);
@@ -74,8 +74,8 @@ TEST_F(Granting, ALastResortUsesOthersFloorsButLeavesRoomToCompact) {
   EXPECT_GE(fill(first), refused / 2 - 2);
 }
 
-TEST_F(Granting, CompactionsNeverReachIntoAnothersFloor) {
-  const uint64_t all = first.grant(0, kGiB, 0).floor_bytes();
+TEST_F(Granting, CompactionsNeverReachIntoAnothersReservation) {
+  const uint64_t all = first.grant(0, kGiB, 0).reservation_bytes();
   for (uint64_t count = 1; count < 100; ++count)
     std::ignore = second.put(0, 1, count, 64 * kKiB, true);
   EXPECT_GE(first.grant(0, all, 0).room_bytes(), all);
@@ -91,7 +91,7 @@ TEST_F(Granting, AFullNodeStillTakesCompactionsCatalogsAndDrops) {
   EXPECT_TRUE(first.put(0, 1, refused + 2));
 }
 
-TEST_F(Granting, ACatalogNeverGrowsIntoAnothersFloor) {
+TEST_F(Granting, ACatalogNeverGrowsIntoAnothersReservation) {
   for (const uint32_t n : {0, 1}) first.grant(n, 12 * kMiB, 0);
   uint64_t number = 1;
   ASSERT_TRUE(second.publish(0, 1, TestOwner::catalog(number)));
@@ -127,13 +127,13 @@ TEST_F(Granting, ANodeFullOfTinySegmentsTakesTheLargestCatalogWholeAgainAndResta
   }
 }
 
-TEST_F(Granting, AWipedNodeKeepsTheFloorOfAnOwnerThatIsDown) {
+TEST_F(Granting, AWipedNodeKeepsTheReservationOfAnOwnerThatIsDown) {
   for (const uint32_t n : {0, 1}) first.grant(n, 8 * kMiB, 0);
   pool.replace_disk(0);
   pool.start(0);
   ASSERT_TRUE(pool.world.run_until([&] { return pool.status(0).caught_up(); }));
-  EXPECT_LT(second.grant(0, kGiB, 0).floor_bytes(), 8 * kMiB);
-  EXPECT_EQ(first.grant(0, 8 * kMiB, 0).floor_bytes(), 8 * kMiB);
+  EXPECT_LT(second.grant(0, kGiB, 0).reservation_bytes(), 8 * kMiB);
+  EXPECT_EQ(first.grant(0, 8 * kMiB, 0).reservation_bytes(), 8 * kMiB);
 }
 
 TEST_F(Granting, AWipedNodeKeepsRoomForTheCopiesThatItLost) {
@@ -163,29 +163,29 @@ struct GrantingAfterALoss : Granting {
   const uint64_t segments = fill(first);
 };
 
-TEST_F(GrantingAfterALoss, ARepairBorrowsAnUnusedFloorWhichOnlyItsOwnerGetsBack) {
-  const uint64_t floor = second.grant(2, kGiB, 0).floor_bytes();
+TEST_F(GrantingAfterALoss, ARepairBorrowsAnUnusedReservationWhichOnlyItsOwnerGetsBack) {
+  const uint64_t reservation = second.grant(2, kGiB, 0).reservation_bytes();
   pool.kill(1);
   pool.world.run_for(20s);
   EXPECT_EQ(pool.single_copy_bytes(), 0);
   EXPECT_LE(pool.status(2).granted_bytes(), pool.status(2).capacity_bytes());
-  EXPECT_LT(second.grant(2, floor, 0).granted_bytes(), kMiB);
+  EXPECT_LT(second.grant(2, reservation, 0).granted_bytes(), kMiB);
 
   pool.start(1);
   pool.start(2);
   pool.world.run_for(20s);
   EXPECT_TRUE(failed_with(first.put(2, 1, segments + 1), Code::no_space));
-  EXPECT_EQ(TestOwner(pool, 2).grant(2, kMiB, 0).floor_bytes(), 0);
-  EXPECT_GT(second.grant(2, floor, 0).granted_bytes(), floor - kMiB);
+  EXPECT_EQ(TestOwner(pool, 2).grant(2, kMiB, 0).reservation_bytes(), 0);
+  EXPECT_GT(second.grant(2, reservation, 0).granted_bytes(), reservation - kMiB);
 }
 
-TEST_F(GrantingAfterALoss, NoFloorIsBorrowedWhileAnotherNodeHasRoom) {
-  const uint64_t floor = second.grant(2, kGiB, 0).floor_bytes();
+TEST_F(GrantingAfterALoss, NoReservationIsBorrowedWhileAnotherNodeHasRoom) {
+  const uint64_t reservation = second.grant(2, kGiB, 0).reservation_bytes();
   pool.add_node();
   pool.kill(1);
   pool.world.run_for(20s);
   EXPECT_EQ(pool.single_copy_bytes(), 0);
-  EXPECT_GE(pool.status(2).granted_bytes() - pool.status(2).used_bytes(), floor);
+  EXPECT_GE(pool.status(2).granted_bytes() - pool.status(2).used_bytes(), reservation);
 }
 
 TEST(GrantingDuringADrain, RoomIsKeptOnlyForWhatHasYetToBeCopied) {

@@ -36,9 +36,9 @@ struct Holdings {
   Grants grants;
   Catalogs catalogs;
   Peers peers;
-  Partners partners;
+  ReplicaTracker partners;
   Membership membership;
-  Outgoing outgoing;
+  Rebalancer outgoing;
 };
 
 }  // namespace tierswap

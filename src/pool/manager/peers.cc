@@ -74,7 +74,7 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
   if (found == links_.end() || !reply.has_stamp()) co_return reply;
 
   Link& link = found->second;
-  const Stamp stamp = decode(node, reply.stamp());
+  const InventoryVersion stamp = decode(node, reply.stamp());
   if (is_absent(link) || link.stamp.run == 0) last_return_ = machine_.loop.now();
   if (stamp_of(node) != stamp) changed_.notify();
   link.stamp = stamp;
@@ -95,7 +95,7 @@ bool Peers::is_absent(const Link& link) const {
   return machine_.loop.now() > link.heard_at + kGreetEvery + patience_;
 }
 
-std::optional<Stamp> Peers::stamp_of(PoolNodeId node) const {
+std::optional<InventoryVersion> Peers::stamp_of(PoolNodeId node) const {
   const auto found = links_.find(node);
   if (found == links_.end()) return {};
   const Link& link = found->second;

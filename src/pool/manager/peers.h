@@ -13,16 +13,16 @@
 namespace tierswap {
 
 // While a node's stamp stays the same, it holds every live segment that it said it held.
-struct Stamp {
+struct InventoryVersion {
   PoolNodeId node{};
   uint64_t run = 0;  // Drawn when its process starts; never 0.
   uint64_t revision =
       0;  // Rises when it gives up a copy that two others hold, or may have made a third.
 
-  auto operator<=>(const Stamp&) const = default;
+  auto operator<=>(const InventoryVersion&) const = default;
 };
 
-inline Stamp decode(PoolNodeId node, const pb::Stamp& stamp) {
+inline InventoryVersion decode(PoolNodeId node, const pb::InventoryVersion& stamp) {
   return {node, stamp.run(), stamp.revision()};
 }
 
@@ -46,7 +46,7 @@ class Peers {
   // said that it is retired; one alone could be in the wrong hands.
   Task<pb::Reply> call(PoolNodeId node, pb::Request request);
 
-  std::optional<Stamp> stamp_of(PoolNodeId node) const;  // Only while it is reachable.
+  std::optional<InventoryVersion> stamp_of(PoolNodeId node) const;  // Only while it is reachable.
   std::vector<PoolNodeId> reachable() const;
   std::set<PoolNodeId> present() const;                // Reachable or in doubt.
   Time last_return() const { return last_return_; }    // When a node last ceased to be absent.
@@ -55,7 +55,7 @@ class Peers {
   uint64_t share_of_repairs(bool is_refilling) const;  // What this node keeps room for.
   Signal& changed() { return changed_; }
 
-  const pb::Stamp& own_stamp() const { return own_stamp_; }
+  const pb::InventoryVersion& own_stamp() const { return own_stamp_; }
   void revise_own_stamp() { own_stamp_.set_revision(own_stamp_.revision() + 1); }
 
   // See pool/manager/pairings.h. Terms only rise, so one that was heard a while ago is a lower
@@ -68,7 +68,7 @@ class Peers {
   struct Link {
     Link(Machine machine, PoolNodeId node, const std::string& address);
 
-    Stamp stamp;
+    InventoryVersion stamp;
     uint64_t stamp_connection = 0;  // On a later connection, the node may have restarted.
     uint64_t term = 0;
     Time heard_at;
@@ -87,7 +87,7 @@ class Peers {
   const PoolNodeId self_;
   const Duration patience_;
   std::function<uint64_t()> own_room_;
-  pb::Stamp own_stamp_;
+  pb::InventoryVersion own_stamp_;
   uint64_t term_demanded_ = 0;
   Time last_return_{};
   std::set<PoolNodeId> refused_by_;

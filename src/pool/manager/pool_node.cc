@@ -28,7 +28,7 @@ struct Manager {
         repair(node, scrub),
         drain(node, catch_up, scrub),
         retired_hosts(node),
-        front_desk(node, scrub, catch_up),
+        dispatcher(node, scrub, catch_up),
         corruptions(machine.loop, kTroubleWindow, [this] { return scrub.ever_damaged(); }) {}
 
   void start() {
@@ -59,8 +59,8 @@ struct Manager {
   Repair repair;
   Drain drain;
   RetiredHosts retired_hosts;
-  FrontDesk front_desk;
-  Growth corruptions;
+  Dispatcher dispatcher;
+  WindowedCounter corruptions;
 };
 
 }  // namespace
@@ -96,7 +96,7 @@ Task<> PoolNode::Parts::check_disk() {
   Membership& membership = manager->node.membership;
   // A first start that was cut short looks like a loss. But a node joins only after it has
   // confirmed its disk, so one that never joined had nothing to lose.
-  if (verdict.lost_data && (machine.witness.read() || co_await membership.is_listed())) {
+  if (verdict.lost_data && (machine.rollback_marker.read() || co_await membership.is_listed())) {
     spdlog::warn("{} has an old or empty disk", node_name(options.id));
     while (!co_await membership.refresh() || !co_await manager->catch_up.begin()) {
       co_await machine.loop.sleep(kRetryRegistryAfter);
@@ -143,7 +143,7 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
   } else if (caller == "admin" && request.has_usage_of_host()) {
     *reply.mutable_host_usage() = usage_of(request.usage_of_host());
   } else {
-    reply = co_await parts_->manager->front_desk.answer(std::move(caller), std::move(request));
+    reply = co_await parts_->manager->dispatcher.answer(std::move(caller), std::move(request));
   }
   co_return reply;
 }

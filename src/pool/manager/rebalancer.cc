@@ -16,7 +16,7 @@ double fullness(const Load& load) { return static_cast<double>(load.used_bytes) 
 
 }  // namespace
 
-bool Outgoing::review(Time now) {
+bool Rebalancer::review(Time now) {
   const bool was_draining = std::exchange(all_, membership_.leaving());
   if (all_) return !was_draining;
 
@@ -31,22 +31,22 @@ bool Outgoing::review(Time now) {
   return !chosen_.empty();
 }
 
-std::optional<PoolNodeId> Outgoing::destination(SegmentKey key) const {
+std::optional<PoolNodeId> Rebalancer::destination(SegmentKey key) const {
   const auto found = chosen_.find(key);
   return found == chosen_.end() ? std::nullopt : std::optional(found->second);
 }
 
-uint64_t Outgoing::overdue_bytes() const {
+uint64_t Rebalancer::overdue_bytes() const {
   if (!membership_.leaving()) return partners_.overdue_bytes();
   return store_.used() - std::min(store_.used(), handed_over_bytes_);
 }
 
-uint64_t Outgoing::space_of(SegmentKey key) const {
+uint64_t Rebalancer::space_of(SegmentKey key) const {
   const StoredSegment* segment = store_.find(key);
   return segment ? store_.space_for(segment->bytes) : 0;
 }
 
-void Outgoing::make_room(uint64_t bytes) {
+void Rebalancer::make_room(uint64_t bytes) {
   Rooms rooms;
   for (const auto& [node, load] : peers_.loads()) rooms[node] = load.room_bytes;
   choose(bytes, std::move(rooms));
@@ -54,7 +54,7 @@ void Outgoing::make_room(uint64_t bytes) {
 }
 
 // The others' figures are up to half a second old, so a pool that fills fast only seems uneven.
-void Outgoing::even_out(Time now) {
+void Rebalancer::even_out(Time now) {
   const Rooms gifts = gifts_to_emptier_nodes();
   uneven_since_ = gifts.empty() ? kNever : std::min(uneven_since_, now);
   if (gifts.empty() || now < uneven_since_ + kTolerableFor) return;
@@ -67,7 +67,7 @@ void Outgoing::even_out(Time now) {
 
 // The nodes above the mean fill those below it, each in proportion to its surplus, so that together
 // they do not overshoot. Repairs and drains go first.
-Outgoing::Rooms Outgoing::gifts_to_emptier_nodes() const {
+Rebalancer::Rooms Rebalancer::gifts_to_emptier_nodes() const {
   const Load own{store_.used(), grants_.room(), partners_.single_copy_bytes()};
   auto loads = peers_.loads();
   loads[membership_.self()] = own;
@@ -93,7 +93,7 @@ Outgoing::Rooms Outgoing::gifts_to_emptier_nodes() const {
 }
 
 // Picks segments that fit on a node which does not hold them, going round the store over time.
-void Outgoing::choose(uint64_t bytes, Rooms rooms, uint64_t stride) {
+void Rebalancer::choose(uint64_t bytes, Rooms rooms, uint64_t stride) {
   for (size_t seen = 0; seen < kMostConsidered && bytes > 0; ++seen) {
     last_considered_ = store_.first_after(last_considered_);
     if (!last_considered_ || seen % stride != 0) continue;
@@ -111,8 +111,8 @@ void Outgoing::choose(uint64_t bytes, Rooms rooms, uint64_t stride) {
 }
 
 // If both holders gave a segment away at once, it would need room on two nodes.
-bool Outgoing::is_ours_to_move(SegmentKey key) const {
-  const Stamp partner = partners_.of(key);
+bool Rebalancer::is_ours_to_move(SegmentKey key) const {
+  const InventoryVersion partner = partners_.of(key);
   return partner.run != 0 && (key.name.count % 2 == 0) == (membership_.self() < partner.node);
 }
 

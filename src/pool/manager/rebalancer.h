@@ -11,10 +11,10 @@
 
 namespace tierswap {
 
-class Outgoing {
+class Rebalancer {
  public:
-  Outgoing(const Membership& membership, const SegmentStore& store, const Grants& grants,
-           const Peers& peers, const Partners& partners)
+  Rebalancer(const Membership& membership, const SegmentStore& store, const Grants& grants,
+             const Peers& peers, const ReplicaTracker& partners)
       : membership_(membership),
         store_(store),
         grants_(grants),
@@ -53,7 +53,7 @@ class Outgoing {
   const SegmentStore& store_;
   const Grants& grants_;
   const Peers& peers_;
-  const Partners& partners_;
+  const ReplicaTracker& partners_;
   bool all_ = false;
   bool makes_room_ = false;
   std::map<SegmentKey, PoolNodeId> chosen_;

@@ -25,7 +25,8 @@ size_t staying_holders(const Finding& finding) {
   return std::ranges::count(finding.holders, false, &Holder::outgoing);
 }
 
-std::optional<CopyOrder> order_copies(const Survey& survey, const Finding& finding, size_t copies) {
+std::optional<CopyOrder> order_copies(const ReplicaQuery& survey, const Finding& finding,
+                                      size_t copies) {
   CopyOrder order{finding.key, survey.staying, copies};
   for (const Holder& holder : finding.holders) std::erase(order.candidates, holder.stamp.node);
   if (order.candidates.empty()) return {};
@@ -44,7 +45,7 @@ Task<> Repair::keep_repairing() {
     // A node that has returned may make repaired copies surplus.
     const bool review = reviewed_at <= node_.peers.last_return() ||
                         node_.loop.now() > reviewed_at + kReviewCopiesEvery;
-    const auto out_of_date = [this](Stamp partner) { return is_out_of_date(partner); };
+    const auto out_of_date = [this](InventoryVersion partner) { return is_out_of_date(partner); };
     if (reviewed_at <= node_.peers.last_return()) have_own_copies_reviewed();
     if (review) reviewed_at = node_.loop.now();
     if (review || !node_.outgoing.empty() ||
@@ -77,14 +78,14 @@ Task<> Repair::pass(bool with_repaired_copies) {
   if (!keys.empty()) co_await settle(std::move(keys));
 }
 
-bool Repair::is_out_of_date(Stamp partner) const {
+bool Repair::is_out_of_date(InventoryVersion partner) const {
   if (partner.run == 0) return true;
   if (const auto stamp = node_.peers.stamp_of(partner.node)) return *stamp != partner;
   return !node_.peers.present().contains(partner.node);
 }
 
 Task<> Repair::settle(std::vector<SegmentKey> keys) {
-  const Survey found = co_await survey(node_, scrub_, std::move(keys));
+  const ReplicaQuery found = co_await survey(node_, scrub_, std::move(keys));
   std::vector<CopyOrder> orders;
   for (const Finding& finding : found.findings) {
     if (!node_.store.find(finding.key)) continue;
@@ -106,7 +107,7 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
   }
 }
 
-std::optional<CopyOrder> Repair::keep_paired(const Survey& survey, const Finding& finding) {
+std::optional<CopyOrder> Repair::keep_paired(const ReplicaQuery& survey, const Finding& finding) {
   if (is_surplus(survey, finding)) {
     rare_path<"repair: a third copy was trimmed">();
     give_up_copy(finding);
@@ -122,7 +123,7 @@ std::optional<CopyOrder> Repair::keep_paired(const Survey& survey, const Finding
 
 // The copy here goes in a later pass, once two nodes say that they hold theirs. Of two nodes that
 // give a segment away together, at least one sees that of the other: each said so before it asked.
-std::optional<CopyOrder> Repair::hand_over(const Survey& survey, const Finding& finding) {
+std::optional<CopyOrder> Repair::hand_over(const ReplicaQuery& survey, const Finding& finding) {
   if (staying_holders(finding) < 2) {
     if (may_yet_answer(node_.partners.of(finding.key), survey.in_doubt)) return {};
     return order_copies(survey, finding, 2 - staying_holders(finding));
@@ -133,14 +134,14 @@ std::optional<CopyOrder> Repair::hand_over(const Survey& survey, const Finding& 
 
 // A copy's rank never changes. Of all the copies that are ever trimmed, the highest saw two that
 // outrank it; those two are never trimmed. So this is safe however many nodes do it at once.
-bool Repair::is_surplus(const Survey& survey, const Finding& finding) const {
+bool Repair::is_surplus(const ReplicaQuery& survey, const Finding& finding) const {
   const auto own = rank(node_.store.find(finding.key)->original, node_.membership.self());
   const auto outranks = [&](const Holder& it) { return !it.outgoing && rank_of(it) > own; };
   return std::ranges::count_if(finding.holders, outranks) >= 2 &&
          node_.loop.now() <= survey.asked_at + kAnswersHoldFor;
 }
 
-bool Repair::may_yet_answer(Stamp partner, const std::set<PoolNodeId>& in_doubt) const {
+bool Repair::may_yet_answer(InventoryVersion partner, const std::set<PoolNodeId>& in_doubt) const {
   if (partner == kNoPartner) return false;
   if (partner == kPartnerUnknown ? !in_doubt.empty() : in_doubt.contains(partner.node)) {
     return true;

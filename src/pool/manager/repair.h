@@ -22,11 +22,11 @@ class Repair {
   void have_own_copies_reviewed();
   Task<> pass(bool with_repaired_copies);
   Task<> settle(std::vector<SegmentKey> keys);
-  std::optional<CopyOrder> keep_paired(const Survey& survey, const Finding& finding);
-  std::optional<CopyOrder> hand_over(const Survey& survey, const Finding& finding);
-  bool is_surplus(const Survey& survey, const Finding& finding) const;
-  bool is_out_of_date(Stamp partner) const;
-  bool may_yet_answer(Stamp partner, const std::set<PoolNodeId>& in_doubt) const;
+  std::optional<CopyOrder> keep_paired(const ReplicaQuery& survey, const Finding& finding);
+  std::optional<CopyOrder> hand_over(const ReplicaQuery& survey, const Finding& finding);
+  bool is_surplus(const ReplicaQuery& survey, const Finding& finding) const;
+  bool is_out_of_date(InventoryVersion partner) const;
+  bool may_yet_answer(InventoryVersion partner, const std::set<PoolNodeId>& in_doubt) const;
   void give_up_copy(const Finding& finding);
 
   Holdings& node_;

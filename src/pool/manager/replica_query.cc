@@ -9,7 +9,7 @@ namespace {
 
 using Answer = pb::InquiryReply::Answer;
 
-void take_in(Survey& survey, const Scrub& scrub, PoolNodeId peer, const pb::Reply& reply) {
+void take_in(ReplicaQuery& survey, const Scrub& scrub, PoolNodeId peer, const pb::Reply& reply) {
   const pb::InquiryReply& said = reply.inquiry();
   if (!reply.has_inquiry() || !std::cmp_equal(said.answers_size(), survey.findings.size())) return;
   survey.in_doubt.erase(peer);
@@ -39,8 +39,8 @@ Answer answer_for(const Holdings& node, const Scrub& scrub, SegmentKey key) {
 
 }  // namespace
 
-Task<Survey> survey(Holdings& node, const Scrub& scrub, std::vector<SegmentKey> keys) {
-  Survey result{.asked_at = node.loop.now(), .in_doubt = node.peers.present()};
+Task<ReplicaQuery> survey(Holdings& node, const Scrub& scrub, std::vector<SegmentKey> keys) {
+  ReplicaQuery result{.asked_at = node.loop.now(), .in_doubt = node.peers.present()};
   pb::Request request;
   for (const SegmentKey key : keys) {
     *request.mutable_inquiry()->add_keys() = encode(key);
@@ -64,7 +64,7 @@ Task<pb::Reply> answer_inquiry(Holdings& node, const Scrub& scrub, pb::Inquiry i
   said.set_leaving(node.membership.leaving());
   said.set_single_copy_bytes(node.partners.single_copy_bytes());
   said.set_overdue_bytes(node.outgoing.overdue_bytes());
-  said.set_refilling(node.state.standing() != pb::WHOLE);
+  said.set_refilling(node.state.recovery_phase() != pb::WHOLE);
   said.set_room_bytes(said.leaving() ? 0 : node.grants.room());
   said.set_used_bytes(said.leaving() ? 0 : node.store.used());
   for (const auto& key : inquiry.keys()) *said.add_answers() = answer_for(node, scrub, decode(key));

@@ -6,7 +6,7 @@
 namespace tierswap {
 
 struct Holder {
-  Stamp stamp;
+  InventoryVersion stamp;
   bool original = false;
   bool outgoing = false;
   bool whole = false;  // It knows of no bad block in its copy.
@@ -18,14 +18,14 @@ struct Finding {
   std::vector<Holder> holders;  // Of a copy that is whole, or has just the same bad blocks as ours.
 };
 
-struct Survey {
+struct ReplicaQuery {
   Time asked_at;
   std::vector<Finding> findings;
   std::vector<PoolNodeId> staying;  // Answered, and may take copies.
   std::set<PoolNodeId> in_doubt;    // Did not answer, but are not yet absent.
 };
 
-Task<Survey> survey(Holdings& node, const Scrub& scrub, std::vector<SegmentKey> keys);
+Task<ReplicaQuery> survey(Holdings& node, const Scrub& scrub, std::vector<SegmentKey> keys);
 
 Task<pb::Reply> answer_inquiry(Holdings& node, const Scrub& scrub, pb::Inquiry inquiry);
 

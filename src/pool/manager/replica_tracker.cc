@@ -2,7 +2,7 @@
 
 namespace tierswap {
 
-Partners::Partners(const PoolState& state, SegmentStore& store, const Peers& peers)
+ReplicaTracker::ReplicaTracker(const PoolState& state, SegmentStore& store, const Peers& peers)
     : peers_(peers) {
   for (const auto& [key, segment] : state.segments()) {
     add(key, store.space_for(segment.bytes), kPartnerUnknown);
@@ -10,12 +10,12 @@ Partners::Partners(const PoolState& state, SegmentStore& store, const Peers& pee
   store.on_drop([this](SegmentKey key) { erase(key); });
 }
 
-void Partners::add(SegmentKey key, uint64_t bytes, Stamp partner) {
+void ReplicaTracker::add(SegmentKey key, uint64_t bytes, InventoryVersion partner) {
   entries_[key] = {partner, bytes};
   bytes_by_stamp_[partner] += bytes;
 }
 
-void Partners::update(SegmentKey key, Stamp partner) {
+void ReplicaTracker::update(SegmentKey key, InventoryVersion partner) {
   const auto found = entries_.find(key);
   if (found == entries_.end() || found->second.partner == partner) return;
   const uint64_t bytes = found->second.bytes;
@@ -23,35 +23,35 @@ void Partners::update(SegmentKey key, Stamp partner) {
   add(key, bytes, partner);
 }
 
-void Partners::erase(SegmentKey key) {
+void ReplicaTracker::erase(SegmentKey key) {
   const auto gone = entries_.extract(key);
   if (!gone) return;
   const auto [partner, bytes] = gone.mapped();
   if ((bytes_by_stamp_[partner] -= bytes) == 0) bytes_by_stamp_.erase(partner);
 }
 
-Stamp Partners::of(SegmentKey key) const {
+InventoryVersion ReplicaTracker::of(SegmentKey key) const {
   const auto found = entries_.find(key);
   return found == entries_.end() ? kPartnerUnknown : found->second.partner;
 }
 
-std::vector<Stamp> Partners::stamps_in_use() const {
-  std::vector<Stamp> stamps;
+std::vector<InventoryVersion> ReplicaTracker::stamps_in_use() const {
+  std::vector<InventoryVersion> stamps;
   for (const auto& [stamp, bytes] : bytes_by_stamp_) stamps.push_back(stamp);
   return stamps;
 }
 
 // A later revision of the same run does not matter here: what it gave up is on two other nodes.
-uint64_t Partners::single_copy_bytes() const {
+uint64_t ReplicaTracker::single_copy_bytes() const {
   uint64_t single = 0;
   for (const auto& [stamp, bytes] : bytes_by_stamp_) {
-    const std::optional<Stamp> present = peers_.stamp_of(stamp.node);
+    const std::optional<InventoryVersion> present = peers_.stamp_of(stamp.node);
     if (!present || present->run != stamp.run) single += bytes;
   }
   return single;
 }
 
-uint64_t Partners::overdue_bytes() const {
+uint64_t ReplicaTracker::overdue_bytes() const {
   const std::set<PoolNodeId> present = peers_.present();
   uint64_t overdue = 0;
   for (const auto& [stamp, bytes] : bytes_by_stamp_) {

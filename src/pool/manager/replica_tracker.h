@@ -8,18 +8,18 @@
 namespace tierswap {
 
 // Stand-ins for a stamp, which match no node's.
-inline constexpr Stamp kPartnerUnknown{};
-inline constexpr Stamp kNoPartner{.revision = 1};
+inline constexpr InventoryVersion kPartnerUnknown{};
+inline constexpr InventoryVersion kNoPartner{.revision = 1};
 
-class Partners {
+class ReplicaTracker {
  public:
-  Partners(const PoolState& state, SegmentStore& store, const Peers& peers);
+  ReplicaTracker(const PoolState& state, SegmentStore& store, const Peers& peers);
 
-  void add(SegmentKey key, uint64_t bytes, Stamp partner);
-  void update(SegmentKey key, Stamp partner);  // Ignores a segment that has gone.
+  void add(SegmentKey key, uint64_t bytes, InventoryVersion partner);
+  void update(SegmentKey key, InventoryVersion partner);  // Ignores a segment that has gone.
 
-  Stamp of(SegmentKey key) const;
-  std::vector<Stamp> stamps_in_use() const;
+  InventoryVersion of(SegmentKey key) const;
+  std::vector<InventoryVersion> stamps_in_use() const;
 
   // Counts a segment unless a reachable node is known to hold it too.
   uint64_t single_copy_bytes() const;
@@ -28,7 +28,7 @@ class Partners {
 
  private:
   struct Entry {
-    Stamp partner;
+    InventoryVersion partner;
     uint64_t bytes = 0;
   };
 
@@ -36,7 +36,7 @@ class Partners {
 
   const Peers& peers_;
   std::map<SegmentKey, Entry> entries_;
-  std::map<Stamp, uint64_t> bytes_by_stamp_;
+  std::map<InventoryVersion, uint64_t> bytes_by_stamp_;
 };
 
 }  // namespace tierswap

@@ -136,9 +136,9 @@ class TestOwner {
     call(node, request);
   }
 
-  pb::Credit grant(uint32_t node, uint64_t floor, uint64_t spare) {
+  pb::Credit grant(uint32_t node, uint64_t reservation, uint64_t spare) {
     pb::Request request;
-    request.mutable_grant()->set_floor_bytes(floor);
+    request.mutable_grant()->set_reservation_bytes(reservation);
     request.mutable_grant()->set_spare_bytes(spare);
     request.mutable_grant()->set_overbooked(overbooks);
     return call(node, request).credit();

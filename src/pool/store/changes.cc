@@ -26,10 +26,10 @@ Bytes catalog(OwnerId owner, const pb::CatalogUpdate& update) {
   });
 }
 
-Bytes allowance(OwnerId owner, Allowance allowance) {
+Bytes allowance(OwnerId owner, Grant allowance) {
   return encoded([&](auto& change) {
     change.mutable_allowance()->set_owner(std::to_underlying(owner));
-    change.mutable_allowance()->set_floor_bytes(allowance.floor);
+    change.mutable_allowance()->set_reservation_bytes(allowance.reservation);
     change.mutable_allowance()->set_overbooked(allowance.overbooked);
   });
 }
@@ -41,10 +41,10 @@ Bytes fence(OwnerId owner, Epoch epoch) {
   });
 }
 
-Bytes progress(OwnerId owner, DiskMark mark) {
+Bytes progress(OwnerId owner, CommitCounter counter) {
   return encoded([&](auto& change) {
     change.mutable_progress()->set_owner(std::to_underlying(owner));
-    *change.mutable_progress()->mutable_mark() = encode(mark);
+    *change.mutable_progress()->mutable_counter() = encode(counter);
   });
 }
 
@@ -60,8 +60,8 @@ Bytes retired_host(uint32_t host) {
   return encoded([&](auto& change) { change.set_retired_host(host); });
 }
 
-Bytes standing(pb::Standing standing) {
-  return encoded([&](auto& change) { change.set_standing(standing); });
+Bytes recovery_phase(pb::RecoveryPhase recovery_phase) {
+  return encoded([&](auto& change) { change.set_recovery_phase(recovery_phase); });
 }
 
 Bytes complete_since(uint32_t incarnation) {

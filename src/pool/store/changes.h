@@ -8,13 +8,13 @@ namespace tierswap::pool_change {
 Bytes add_segment(SegmentKey key, const StoredSegment& segment);
 Bytes drop_segment(SegmentKey key);
 Bytes catalog(OwnerId owner, const pb::CatalogUpdate& update);
-Bytes allowance(OwnerId owner, Allowance allowance);
+Bytes allowance(OwnerId owner, Grant allowance);
 Bytes fence(OwnerId owner, Epoch epoch);
-Bytes progress(OwnerId owner, DiskMark mark);
+Bytes progress(OwnerId owner, CommitCounter counter);
 Bytes pairings(const pb::Pairings& pairings);
 Bytes member(const pb::PoolMember& member);
 Bytes retired_host(uint32_t host);
-Bytes standing(pb::Standing standing);
+Bytes recovery_phase(pb::RecoveryPhase recovery_phase);
 Bytes complete_since(uint32_t incarnation);
 
 }  // namespace tierswap::pool_change

@@ -28,9 +28,9 @@ const HeldCatalog& PoolState::catalog_of(OwnerId owner) const {
   return found == catalogs_.end() ? none : found->second;
 }
 
-DiskMark PoolState::progress_of(OwnerId owner) const {
+CommitCounter PoolState::progress_of(OwnerId owner) const {
   const auto found = progress_.find(owner);
-  return found == progress_.end() ? DiskMark{} : found->second;
+  return found == progress_.end() ? CommitCounter{} : found->second;
 }
 
 void PoolState::apply(ByteView encoded) {
@@ -46,7 +46,7 @@ void PoolState::apply(ByteView encoded) {
       return update_catalog(change.catalog());
     case pb::PoolChange::kAllowance:
       if (is_retired(OwnerId{change.allowance().owner()})) return;
-      allowances_[OwnerId{change.allowance().owner()}] = {change.allowance().floor_bytes(),
+      allowances_[OwnerId{change.allowance().owner()}] = {change.allowance().reservation_bytes(),
                                                           change.allowance().overbooked()};
       return;
     case pb::PoolChange::kFence:
@@ -55,8 +55,8 @@ void PoolState::apply(ByteView encoded) {
       return;
     case pb::PoolChange::kProgress: {
       if (is_retired(OwnerId{change.progress().owner()})) return;
-      DiskMark& mark = progress_[OwnerId{change.progress().owner()}];
-      mark = std::max(mark, decode(change.progress().mark()));
+      CommitCounter& counter = progress_[OwnerId{change.progress().owner()}];
+      counter = std::max(counter, decode(change.progress().counter()));
       return;
     }
     case pb::PoolChange::kPairings:
@@ -65,8 +65,8 @@ void PoolState::apply(ByteView encoded) {
     case pb::PoolChange::kMember:
       members_[PoolNodeId{change.member().id()}] = change.member();
       return;
-    case pb::PoolChange::kStanding:
-      standing_ = change.standing();
+    case pb::PoolChange::kRecoveryPhase:
+      recovery_phase_ = change.recovery_phase();
       return;
     case pb::PoolChange::kCompleteSince:
       complete_since_ = std::max(complete_since_, change.complete_since());
@@ -113,49 +113,53 @@ void PoolState::retire_host(uint32_t host) {
   std::erase_if(progress_, is_its);
 }
 
-void PoolState::begin_dump() { dumped_ = {}; }
+void PoolState::begin_checkpoint() { checkpointed_ = {}; }
 
-std::optional<Bytes> PoolState::next_dump_piece() {
-  if (!std::exchange(dumped_.standing, true)) return pool_change::standing(standing_);
-  if (!std::exchange(dumped_.complete, true)) return pool_change::complete_since(complete_since_);
-  if (!std::exchange(dumped_.pairings, true)) return pool_change::pairings(pairings_);
-  if (const auto* next = step(members_, dumped_.member)) return pool_change::member(next->second);
-  const auto host = dumped_.retired_host ? retired_hosts_.upper_bound(*dumped_.retired_host)
-                                         : retired_hosts_.begin();
+std::optional<Bytes> PoolState::next_checkpoint_piece() {
+  if (!std::exchange(checkpointed_.recovery_phase, true))
+    return pool_change::recovery_phase(recovery_phase_);
+  if (!std::exchange(checkpointed_.complete, true))
+    return pool_change::complete_since(complete_since_);
+  if (!std::exchange(checkpointed_.pairings, true)) return pool_change::pairings(pairings_);
+  if (const auto* next = step(members_, checkpointed_.member))
+    return pool_change::member(next->second);
+  const auto host = checkpointed_.retired_host
+                        ? retired_hosts_.upper_bound(*checkpointed_.retired_host)
+                        : retired_hosts_.begin();
   if (host != retired_hosts_.end()) {
-    dumped_.retired_host = *host;
+    checkpointed_.retired_host = *host;
     return pool_change::retired_host(*host);
   }
-  if (const auto* next = step(fences_, dumped_.fence)) {
+  if (const auto* next = step(fences_, checkpointed_.fence)) {
     return pool_change::fence(next->first, next->second);
   }
-  if (const auto* next = step(progress_, dumped_.progress)) {
+  if (const auto* next = step(progress_, checkpointed_.progress)) {
     return pool_change::progress(next->first, next->second);
   }
-  if (const auto* next = step(allowances_, dumped_.allowance)) {
+  if (const auto* next = step(allowances_, checkpointed_.allowance)) {
     return pool_change::allowance(next->first, next->second);
   }
-  if (const auto* next = step(catalogs_, dumped_.catalog)) {
+  if (const auto* next = step(catalogs_, checkpointed_.catalog)) {
     return pool_change::catalog(next->first, next->second.as_update());
   }
-  if (const auto* next = step(segments_, dumped_.segment)) {
+  if (const auto* next = step(segments_, checkpointed_.segment)) {
     return pool_change::add_segment(next->first, next->second);
   }
   return std::nullopt;
 }
 
 // What comes before the catalogs is little, and is simply dumped again.
-void PoolState::resume_dump(ByteView piece) {
+void PoolState::resume_checkpoint(ByteView piece) {
   pb::PoolChange change;
   change.ParseFromArray(piece.data(), static_cast<int>(piece.size()));
-  if (change.has_catalog()) dumped_.catalog = OwnerId{change.catalog().owner()};
+  if (change.has_catalog()) checkpointed_.catalog = OwnerId{change.catalog().owner()};
   if (change.has_add_segment()) {
-    dumped_.catalog = OwnerId{UINT32_MAX};
-    dumped_.segment = decode(change.add_segment().key());
+    checkpointed_.catalog = OwnerId{UINT32_MAX};
+    checkpointed_.segment = decode(change.add_segment().key());
   }
 }
 
-uint64_t PoolState::dump_bytes() const {
+uint64_t PoolState::checkpoint_bytes() const {
   const uint64_t entries = 1 + segments_.size() + catalogs_.size() + allowances_.size() +
                            fences_.size() + retired_hosts_.size() + progress_.size();
   return entries * kBytesPerEntry + blocks_ * kBytesPerBlock + catalog_bytes_ +

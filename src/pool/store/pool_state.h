@@ -11,11 +11,11 @@
 namespace tierswap {
 
 // What an owner has reserved on this node. See pool/manager/grants.h.
-struct Allowance {
-  uint64_t floor = 0;
+struct Grant {
+  uint64_t reservation = 0;
   bool overbooked = false;
 
-  bool operator==(const Allowance&) const = default;
+  bool operator==(const Grant&) const = default;
 };
 
 class PoolState : public Journaled {
@@ -25,28 +25,28 @@ class PoolState : public Journaled {
 
   const Segments& segments() const { return segments_; }
   const std::map<OwnerId, HeldCatalog>& catalogs() const { return catalogs_; }
-  const std::map<OwnerId, Allowance>& allowances() const { return allowances_; }
+  const std::map<OwnerId, Grant>& allowances() const { return allowances_; }
   const std::map<OwnerId, Epoch>& fences() const { return fences_; }
   const pb::Pairings& pairings() const { return pairings_; }
   const std::map<PoolNodeId, pb::PoolMember>& members() const { return members_; }
   const std::set<uint32_t>& retired_hosts() const { return retired_hosts_; }
-  pb::Standing standing() const { return standing_; }
-  bool catching_up() const { return standing_ == pb::CATCHING_UP; }
+  pb::RecoveryPhase recovery_phase() const { return recovery_phase_; }
+  bool catching_up() const { return recovery_phase_ == pb::CATCHING_UP; }
   uint32_t complete_since() const { return complete_since_; }
 
   const HeldCatalog& catalog_of(OwnerId owner) const;  // An empty one if there is none.
   bool is_retired(OwnerId owner) const { return retired_hosts_.contains(host_of(owner)); }
-  DiskMark progress_of(OwnerId owner) const;
+  CommitCounter progress_of(OwnerId owner) const;
   bool proves_dead(SegmentKey key) const { return catalog_of(key.owner).proves_dead(key.name); }
 
   // Set after the replay.
   void on_drop(DropHandler handler) { on_drop_ = std::move(handler); }
 
   void apply(ByteView encoded) override;
-  void begin_dump() override;
-  std::optional<Bytes> next_dump_piece() override;
-  void resume_dump(ByteView piece) override;
-  uint64_t dump_bytes() const override;
+  void begin_checkpoint() override;
+  std::optional<Bytes> next_checkpoint_piece() override;
+  void resume_checkpoint(ByteView piece) override;
+  uint64_t checkpoint_bytes() const override;
 
  private:
   void add_segment(const pb::StoredSegment& encoded);
@@ -56,13 +56,13 @@ class PoolState : public Journaled {
 
   Segments segments_;
   std::map<OwnerId, HeldCatalog> catalogs_;
-  std::map<OwnerId, Allowance> allowances_;
+  std::map<OwnerId, Grant> allowances_;
   std::map<OwnerId, Epoch> fences_;
-  std::map<OwnerId, DiskMark> progress_;
+  std::map<OwnerId, CommitCounter> progress_;
   pb::Pairings pairings_;
   std::map<PoolNodeId, pb::PoolMember> members_;
   std::set<uint32_t> retired_hosts_;
-  pb::Standing standing_ = pb::WHOLE;
+  pb::RecoveryPhase recovery_phase_ = pb::WHOLE;
   uint32_t complete_since_ = 0;
 
   uint64_t blocks_ = 0;
@@ -70,8 +70,8 @@ class PoolState : public Journaled {
   DropHandler on_drop_;
 
   // How far the dump has come.
-  struct Dumped {
-    bool standing = false;
+  struct Checkpointed {
+    bool recovery_phase = false;
     bool complete = false;
     bool pairings = false;
     std::optional<PoolNodeId> member;
@@ -81,7 +81,7 @@ class PoolState : public Journaled {
     std::optional<OwnerId> allowance;
     std::optional<OwnerId> catalog;
     std::optional<SegmentKey> segment;
-  } dumped_;
+  } checkpointed_;
 };
 
 }  // namespace tierswap

@@ -18,21 +18,24 @@ endif()
 find_package(GTest REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(LIBS REQUIRED IMPORTED_TARGET
-  fmt spdlog protobuf openssl liblz4 libzstd libxxhash liburing libnbd libsystemd prometheus-cpp-core)
+  fmt spdlog protobuf openssl liblz4 libzstd libxxhash liburing libsystemd prometheus-cpp-core)
 
-file(GLOB schemas CONFIGURE_DEPENDS src/format/*.proto)
-set(generated ${CMAKE_BINARY_DIR}/generated)
-file(MAKE_DIRECTORY ${generated})
-foreach(schema ${schemas})
-  cmake_path(GET schema STEM name)
-  list(APPEND schema_sources ${generated}/format/${name}.pb.cc ${generated}/format/${name}.pb.h)
-endforeach()
-add_custom_command(OUTPUT ${schema_sources} DEPENDS ${schemas}
-  COMMAND protoc -I${CMAKE_SOURCE_DIR}/src --cpp_out=${generated} ${schemas})
-add_library(schemas STATIC ${schema_sources})
-target_include_directories(schemas SYSTEM PUBLIC ${generated})
-target_compile_options(schemas PRIVATE -w)
-target_link_libraries(schemas PUBLIC PkgConfig::LIBS)
+# The Protocol Buffers schemas in one folder of the calling tree, as a library.
+function(schema_library target folder)
+  file(GLOB schemas CONFIGURE_DEPENDS ${folder}/*.proto)
+  set(generated ${CMAKE_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated})
+  foreach(schema ${schemas})
+    cmake_path(GET schema STEM name)
+    list(APPEND sources ${generated}/${folder}/${name}.pb.cc ${generated}/${folder}/${name}.pb.h)
+  endforeach()
+  add_custom_command(OUTPUT ${sources} DEPENDS ${schemas}
+    COMMAND protoc -I${CMAKE_CURRENT_SOURCE_DIR} -I${PROJECT_SOURCE_DIR}/src --cpp_out=${generated} ${schemas})
+  add_library(${target} STATIC ${sources})
+  target_include_directories(${target} SYSTEM PUBLIC ${generated})
+  target_compile_options(${target} PRIVATE -w)
+  target_link_libraries(${target} PUBLIC PkgConfig::LIBS)
+endfunction()
 
 # A layer is one folder's sources, less its tests and fuzzers, as a library: host/index becomes the
 # target host_index. It may include only the layers that it USES, and those that they use.

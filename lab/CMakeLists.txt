@@ -1,16 +1,30 @@
-# The laboratory: what checks and measures the product. No part of it is linked into a daemon.
+# The laboratory: what checks and measures the product. No part of it is linked into `tierswap`.
+
+# Guests that replay traces, the checks of what they saw, and the recording of new traces.
 layer(replay USES attach format)
 layer(check USES replay)
-layer(record USES replay)
+layer(record USES daemon replay)
+pkg_check_modules(NBD REQUIRED IMPORTED_TARGET libnbd)
+target_link_libraries(replay PUBLIC PkgConfig::NBD)
+
+# The simulator: the product's logic on simulated clocks, disks and networks.
 layer(sim USES admin host/pager host/shard pool/manager sim/faults)
 layer(sim/faults USES sim)
 layer(sim/scale USES sim)
-layer(bench USES admin bench/faults bench/peers bench/report check)
+
+# The benchmark: real processes, on one machine (local) or on many (parts).
+layer(bench USES admin check)
 layer(bench/faults USES bench)
 layer(bench/peers USES bench)
 layer(bench/report USES bench)
-layer(bench/parts USES bench)
-layer(model USES bench)
-layer(commands PROGRAM tierswap-lab USES bench/parts cli model record sim/scale)
+layer(bench/local USES bench/faults bench/peers bench/report)
+layer(bench/parts USES bench/report)
+schema_library(part_schemas bench/parts)
+target_link_libraries(part_schemas PUBLIC schemas)
+target_link_libraries(bench_parts PUBLIC part_schemas)
 
+# The model of a host on which placement policies are compared.
+layer(model USES bench)
+
+layer(commands PROGRAM tierswap-lab USES bench/local bench/parts cli model record sim/scale)
 add_subdirectory(record/tool)

@@ -7,6 +7,6 @@ _tierswap() {
   done
   [[ $typed == -* ]] && offered='--[a-z-]*'
   mapfile -t COMPREPLY < <(compgen -W "$("$1" "${words[@]}" --help 2>/dev/null |
-    sed -n "/^Example:/q; s/^  \(-.,\)\?\($offered\) .*/\2/p")" -- "$typed")
+    sed -n "/^Example:/q; /^Positionals:/,/^$/d; s/^  \(-.,\)\?\($offered\) .*/\2/p")" -- "$typed")
 }
-complete -o default -F _tierswap tierswap
+complete -o default -F _tierswap tierswap tierswap-lab

@@ -1,6 +1,7 @@
 # The product, from the bottom up.
 
 # What both daemons share.
+schema_library(schemas format)
 layer(base)
 layer(io USES base)
 layer(io/linux USES io)
@@ -36,8 +37,8 @@ layer(etcd USES daemon registry)
 
 # The operator's side.
 layer(admin USES daemon etcd host/store pool/manager)
-layer(cli USES base)
-layer(cli/commands PROGRAM tierswap USES admin attach bench cli etcd host/daemon pool/daemon)
+layer(cli USES admin)
+layer(cli/commands PROGRAM tierswap USES admin attach cli etcd host/daemon pool/daemon)
 
 # What `tierswap run` loads into QEMU. It shows only its hooks, and no sanitizer can run inside it, so
 # it compiles the few shared sources that it needs for itself.

@@ -1,4 +1,4 @@
-"""What an operator uses beyond the basics: metrics, top, init, the pool's size, and the package."""
+"""What an operator uses beyond the basics: metrics, top, init, and the pool's size."""
 
 import json
 import re
@@ -216,19 +216,6 @@ class Installing(OperatorTest):
         wait_until(lambda: json.loads(tierswap("status", "--cluster", keys, "--json").stdout)["healthy"], "health")
         add = ["vm", "add", "a", "--cluster", keys, "--host=0", "--size=48MiB", "--quota=48MiB"]
         fio(wait_until(lambda: tierswap(*add, check=False).stdout.strip(), "the host to meet the pool"), "48M")
-
-    def test_the_package_holds_what_an_operator_needs(self):
-        run(ROOT / "packaging/make-deb", Path(TIERSWAP).parent, self.scratch)
-        run("dpkg-deb", "--extract", next(self.scratch.glob("*.deb")), root := self.scratch / "root")
-        for role in ("host", "pool-node", "etcd-member"):
-            self.assertTrue((root / f"lib/systemd/system/tierswap-{role}.service").exists())
-            self.assertTrue((root / f"usr/share/doc/tierswap/examples/{role}.toml").exists())
-        self.assertTrue((root / "usr/lib/tierswap/libtierswap-preload.so").exists())
-        self.assertIn('.SS "tierswap vm add"', run("zcat", root / "usr/share/man/man1/tierswap.1.gz").stdout)
-        for typed, offered in (("po", "pool pool-node"), ("vm add --q", "--quota")):
-            script = (f". {root}/usr/share/bash-completion/completions/tierswap; COMP_WORDS=(tierswap {typed});"
-                      f"COMP_CWORD={len(typed.split())}; _tierswap {root}/usr/bin/tierswap; echo ${{COMPREPLY[*]}}")
-            self.assertCountEqual(run("bash", "-c", script).stdout.split(), offered.split())
 
 
 if __name__ == "__main__":

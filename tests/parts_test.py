@@ -36,7 +36,7 @@ class PartsTest(unittest.TestCase):
         self.machines = {kind: [free_machine() for _ in range(count)] for kind, (_, count) in NODES.items()}
         etcd, pool, hosts = map(",".join, self.machines.values())
         tierswap(
-            "init", "--dir", self.cluster, "--scenario", self.scenario, "--etcd", etcd, "--pool-nodes", pool,
+            "bench", "init", self.scenario, "--dir", self.cluster, "--etcd", etcd, "--pool-nodes", pool,
             "--hosts", hosts, "--data", self.scratch / "data", "--runtime", self.scratch / "run",
         )
         self.nodes = {f"{kind}/{n}": self.start_node(kind, n) for kind in NODES for n in range(NODES[kind][1])}

@@ -2,11 +2,11 @@
 
 #include <fstream>
 
-#include "bench/benchmark.h"
+#include "bench/local/benchmark.h"
 #include "bench/parts/merge.h"
 #include "bench/parts/part.h"
 #include "bench/primitives.h"
-#include "cli/command.h"
+#include "cli/init_options.h"
 #include "host/placement/policy.h"
 #include "io/linux/fd.h"
 
@@ -83,6 +83,33 @@ Result<> bench(Arguments arguments) {
   return report ? publish(*report, arguments) : fail(report);
 }
 
+Result<> init_for_scenario(const std::string& file, const InitOptions& options) {
+  const auto scenario = load_scenario(file);
+  if (!scenario) return fail(scenario);
+  const auto workload = Workload::load(*scenario);
+  if (!workload) return fail(workload);
+  const ClusterPlan plan = plan_that_admits(*scenario, workload->guests());
+  if (options.machines.hosts.size() != plan.hosts ||
+      options.machines.pool_nodes.size() != plan.pool_nodes) {
+    return fail(Code::invalid, fmt::format("{} needs {} hosts and {} pool nodes; name that many",
+                                           file, plan.hosts, plan.pool_nodes));
+  }
+  return init_cluster(options, plan);
+}
+
+const CLI::App& add_init_command(CLI::App& bench) {
+  CLI::App& command =
+      add_command(bench, "init", "Like `tierswap init`, with the nodes sized for a scenario",
+                  "tierswap bench init workloads/demo.toml --dir ./cluster --etcd 10.0.0.1 \\\n"
+                  "      --pool-nodes 10.0.0.1,10.0.0.2,10.0.0.3 --hosts 10.0.1.1,10.0.1.2");
+  const auto scenario = std::make_shared<std::string>();
+  const auto options = std::make_shared<InitOptions>();
+  command.add_option("scenario", *scenario, "A TOML file")->type_name("FILE")->required();
+  add_init_options(command, *options);
+  on_run(command, [scenario, options] { return init_for_scenario(*scenario, *options); });
+  return command;
+}
+
 void add_part_options(CLI::App& command, Arguments& arguments) {
   const auto add = [&](const char* name, auto& place, const char* type, const char* help) {
     return command.add_option(name, place, help)->type_name(type)->group("Across machines");
@@ -93,7 +120,7 @@ void add_part_options(CLI::App& command, Arguments& arguments) {
   PartOptions& options = arguments.part;
   auto* part = add("--part", options.name, "NAME", "Play this machine's part: host/N, or pool");
   for (auto* needed :
-       {add("--cluster", options.cluster, "DIR", "The folder that `init --scenario` made"),
+       {add("--cluster", options.cluster, "DIR", "The folder that `bench init` made"),
         add("--start-at", options.start_at, "SECONDS", "The Unix time at which every part starts"),
         add("--record", options.record, "FILE.zst", "Write what the part saw here")
             ->check(ends_in_zst)}) {
@@ -134,7 +161,8 @@ const Command kBench([](CLI::App& program) {
       ->type_name("DIR");
   command.add_flag("--keep", arguments->options.keep_data, "Leave the data and the nodes' logs");
   add_part_options(command, *arguments);
-  on_run(command, [arguments] { return bench(*arguments); });
+  const CLI::App& init = add_init_command(command);
+  on_run(command, [arguments, &init] { return init.parsed() ? Result<>() : bench(*arguments); });
 });
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include <fstream>
 
 #include "base/deferred.h"
+#include "daemon/process.h"
 #include "replay/input_file.h"
 
 namespace tierswap {
@@ -23,7 +24,7 @@ constexpr Duration kTimeStep = 10us;  // Finer would be false precision, and com
 constexpr int kCompressionLevel = 15;
 
 Result<fs::path> find_recorder() {
-  const fs::path here = fs::read_symlink("/proc/self/exe").parent_path();
+  const fs::path here = program_folder();
   for (const fs::path& folder : {here, here / "../libexec/tierswap"}) {
     if (fs::exists(folder / "tierswap-recorder")) return folder / "tierswap-recorder";
   }

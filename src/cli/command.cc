@@ -9,6 +9,11 @@
 
 #include "base/size.h"
 
+// jemalloc's settings. With an arena for each thread, each would keep its own peak of freed memory.
+// They are here so that both programs have them: the benchmark's guests are forks of tierswap-lab.
+extern "C" const char* malloc_conf;
+const char* malloc_conf = "narenas:1,dirty_decay_ms:2000";
+
 namespace tierswap {
 
 std::vector<Command::Definition>& Command::all() {

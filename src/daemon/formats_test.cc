@@ -191,7 +191,6 @@ TEST(Formats, EverySchemaIsCovered) {
   const std::set<std::string> known = {
       "host",     "journal", "messages", "pool", "registry",  // Each has a fingerprint.
       "catalog",  "common",  "status",                        // These are parts of those.
-      "bench",                                                // One build writes and reads it.
       "etcd_log",                                             // It is etcd's own.
   };
   for (const auto& entry : fs::directory_iterator(fs::path(SOURCE_FOLDER) / "src/format")) {

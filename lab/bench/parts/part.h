@@ -2,7 +2,7 @@
 // Parts never talk to each other: they share a scenario and a start time, and each leaves a record.
 #pragma once
 
-#include "bench/cluster_service.h"
+#include "bench/admission.h"
 
 namespace tierswap {
 

@@ -1,8 +1,8 @@
 // A part's findings on their way from its machine to the one that merges them.
 #pragma once
 
+#include "bench/parts/part_record.pb.h"
 #include "bench/run_controller.h"
-#include "format/bench.pb.h"
 
 namespace tierswap {
 

@@ -1,12 +1,10 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <cstring>
+
 #include "cli/command.h"
 #include "daemon/process.h"
-
-// For jemalloc. With an arena for each thread, each would keep its own peak of freed memory.
-extern "C" const char* malloc_conf;
-const char* malloc_conf = "narenas:1,dirty_decay_ms:2000";
 
 namespace {
 
@@ -22,8 +20,8 @@ constexpr std::array<std::pair<std::string_view, const char*>, 4> kLabCommands =
 int run_in_lab(char** argv) {
   const std::string lab = tierswap::program_folder() / "tierswap-lab";
   ::execv(lab.c_str(), argv);
-  fmt::print(stderr, "tierswap: `{}` needs {}; install the package tierswap-lab, or run `make`\n",
-             argv[1], lab);
+  fmt::print(stderr, "tierswap: `{}` needs {}: {}. Install the package tierswap-lab.\n", argv[1],
+             lab, std::strerror(errno));
   return 1;
 }
 

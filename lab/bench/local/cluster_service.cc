@@ -1,4 +1,4 @@
-#include "bench/cluster_service.h"
+#include "bench/local/cluster_service.h"
 
 #include <fmt/format.h>
 
@@ -6,8 +6,6 @@
 
 #include "admin/node_process.h"
 #include "bench/faults/fault_injector.h"
-#include "host/store/backing.h"
-#include "replay/mapped_ram.h"
 
 namespace tierswap {
 namespace {
@@ -120,51 +118,6 @@ Result<std::unique_ptr<Service>> start_cluster_service(const ServiceContext& con
   auto service = std::make_unique<ClusterService>(context, plan, kind);
   if (const auto started = service->start(); !started) return fail(started);
   return service;
-}
-
-Result<Admission> admit(Admin& admin, const std::vector<GuestSpec>& guests) {
-  const Time began = real_now();
-  std::vector<pb::VmSockets> sockets;
-  std::vector<NewVm> vms;
-  for (const GuestSpec& guest : guests) {
-    vms.push_back({guest.name(), guest.host, guest.group->memory, guest.group->quota});
-  }
-  for (const Result<pb::VmSockets>& added : admin.add_vms(vms)) {
-    if (!added) {
-      return fail(added.error().code, fmt::format("cannot admit {}: {}", vms[sockets.size()].name,
-                                                  added.error().message));
-    }
-    sockets.push_back(*added);
-  }
-  return Admission{std::move(sockets), real_now() - began};
-}
-
-Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& sockets,
-                                          const GuestSpec& guest, const Contents& contents,
-                                          Recorder& recorder) {
-  if (kind == GuestKind::nbd) {
-    return attach_disk(nbd_uri(guest.name(), sockets.nbd()), guest, contents, recorder);
-  }
-  return make_paged_ram({.socket = sockets.memory(),
-                         .bytes = guest.group->memory,
-                         .resident_bytes = guest.group->resident,
-                         .share_accessed_bits = guest.group->accessed_bits},
-                        recorder);
-}
-
-double overbooking_needed(const ClusterPlan& plan, const std::vector<GuestSpec>& guests) {
-  // The pool keeps room for repair, and its nodes do not fill evenly.
-  const uint64_t grantable = plan.pool_nodes * plan.pool_node_nvm / 2 * 3 / 4;
-  std::vector<Footprint> hosts(plan.hosts);
-  for (const GuestSpec& guest : guests) {
-    hosts[guest.host] += Footprint::of_vm(guest.group->memory, guest.group->quota);
-  }
-  for (int tenths = 10;; tenths += 1 + tenths / 50) {
-    const double overbook = tenths / 10.0;
-    uint64_t backing = 0;
-    for (const Footprint& vms : hosts) backing += pool_backing(vms, plan.host_nvm, overbook);
-    if (backing <= grantable) return overbook;
-  }
 }
 
 }  // namespace tierswap

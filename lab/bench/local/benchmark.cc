@@ -1,4 +1,4 @@
-#include "bench/benchmark.h"
+#include "bench/local/benchmark.h"
 
 #include <fmt/format.h>
 
@@ -27,8 +27,7 @@ Result<Contender> start_tierswap(const ServiceContext& context, const BenchOptio
                                  Console& console) {
   const auto kind = choose_guests(options.guests, console);
   if (!kind) return fail(kind);
-  ClusterPlan plan = context.scenario.cluster;
-  if (plan.overbook == 0) plan.overbook = overbooking_needed(plan, context.guests);
+  const ClusterPlan plan = plan_that_admits(context.scenario, context.guests);
   if (plan.overbook > 1) {
     console.say(fmt::format("Overbooking quotas up to {}x, to admit every guest.", plan.overbook));
   }

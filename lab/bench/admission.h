@@ -1,4 +1,4 @@
-// A local tierswap cluster with a VM for every guest, watched and put through a scenario's faults.
+// Gives each guest of a scenario a VM on a tierswap cluster, local or not, and attaches it there.
 #pragma once
 
 #include "admin/admin.h"
@@ -6,24 +6,24 @@
 
 namespace tierswap {
 
+// A memory guest loads and stores on memory that the host pages. An NBD guest swaps to a disk.
 enum class GuestKind : uint8_t { memory, nbd };
 
-// Call it before starting any thread.
-Result<std::unique_ptr<Service>> start_cluster_service(const ServiceContext& context,
-                                                       const ClusterPlan& plan, GuestKind kind);
-
 struct Admission {
-  std::vector<pb::VmSockets> sockets;  // By guest.
+  std::vector<pb::VmSockets> sockets;  // By GuestSpec::index.
   Duration took{};
 };
 
+// The scenario's cluster. Unless the scenario sets `overbook`, it is the lowest ratio under which
+// the hosts will admit every guest, with a margin.
+ClusterPlan plan_that_admits(const Scenario& scenario, const std::vector<GuestSpec>& guests);
+
 // Adds a VM for each guest.
 Result<Admission> admit(Admin& admin, const std::vector<GuestSpec>& guests);
+
+// Call it in the guest's own process.
 Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& sockets,
                                           const GuestSpec& guest, const Contents& contents,
                                           Recorder& recorder);
-
-// The least setting under which the hosts will admit every guest, with a margin.
-double overbooking_needed(const ClusterPlan& plan, const std::vector<GuestSpec>& guests);
 
 }  // namespace tierswap

@@ -1,7 +1,7 @@
 // Runs one scenario from start to clean-up, on a local cluster or on a peer.
 #pragma once
 
-#include "bench/cluster_service.h"
+#include "bench/local/cluster_service.h"
 #include "bench/report/report.h"
 
 namespace tierswap {

@@ -1,0 +1,64 @@
+#include "bench/admission.h"
+
+#include <fmt/format.h>
+
+#include "host/store/backing.h"
+#include "replay/mapped_ram.h"
+
+namespace tierswap {
+namespace {
+
+double overbooking_needed(const ClusterPlan& plan, const std::vector<GuestSpec>& guests) {
+  // The pool keeps room for repair, and its nodes do not fill evenly.
+  const uint64_t grantable = plan.pool_nodes * plan.pool_node_nvm / 2 * 3 / 4;
+  std::vector<Footprint> hosts(plan.hosts);
+  for (const GuestSpec& guest : guests) {
+    hosts[guest.host] += Footprint::of_vm(guest.group->memory, guest.group->quota);
+  }
+  for (int tenths = 10;; tenths += 1 + tenths / 50) {
+    const double overbook = tenths / 10.0;
+    uint64_t backing = 0;
+    for (const Footprint& vms : hosts) backing += pool_backing(vms, plan.host_nvm, overbook);
+    if (backing <= grantable) return overbook;
+  }
+}
+
+}  // namespace
+
+ClusterPlan plan_that_admits(const Scenario& scenario, const std::vector<GuestSpec>& guests) {
+  ClusterPlan plan = scenario.cluster;
+  if (plan.overbook == 0) plan.overbook = overbooking_needed(plan, guests);
+  return plan;
+}
+
+Result<Admission> admit(Admin& admin, const std::vector<GuestSpec>& guests) {
+  const Time began = real_now();
+  std::vector<pb::VmSockets> sockets;
+  std::vector<NewVm> vms;
+  for (const GuestSpec& guest : guests) {
+    vms.push_back({guest.name(), guest.host, guest.group->memory, guest.group->quota});
+  }
+  for (const Result<pb::VmSockets>& added : admin.add_vms(vms)) {
+    if (!added) {
+      return fail(added.error().code, fmt::format("cannot admit {}: {}", vms[sockets.size()].name,
+                                                  added.error().message));
+    }
+    sockets.push_back(*added);
+  }
+  return Admission{std::move(sockets), real_now() - began};
+}
+
+Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& sockets,
+                                          const GuestSpec& guest, const Contents& contents,
+                                          Recorder& recorder) {
+  if (kind == GuestKind::nbd) {
+    return attach_disk(nbd_uri(guest.name(), sockets.nbd()), guest, contents, recorder);
+  }
+  return make_paged_ram({.socket = sockets.memory(),
+                         .bytes = guest.group->memory,
+                         .resident_bytes = guest.group->resident,
+                         .share_accessed_bits = guest.group->accessed_bits},
+                        recorder);
+}
+
+}  // namespace tierswap

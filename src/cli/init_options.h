@@ -1,0 +1,21 @@
+// The options that say where a new cluster runs, and the step that writes its keys and configs.
+// `init` and the laboratory's `bench init` share them, and differ only in how they size the nodes.
+#pragma once
+
+#include "admin/production_layout.h"
+#include "cli/command.h"
+
+namespace tierswap {
+
+struct InitOptions {
+  std::string directory;
+  Machines machines;
+  Places places;
+};
+
+void add_init_options(CLI::App& command, InitOptions& options);
+
+// Creates the cluster's folder, and tells the operator what to do next.
+Result<> init_cluster(const InitOptions& options, const ClusterPlan& plan);
+
+}  // namespace tierswap

@@ -129,7 +129,29 @@ class DoctoredHistories(unittest.TestCase):
         self.assertEqual(self.verdict(write(2, 7, 8), gone, faults=[wipe]), "lost")
         self.assertEqual(self.verdict(gone, faults=[{**wipe, "spares": {"vm": 1}}]), "lost")
 
+    def test_a_refusal_needs_fewer_than_two_pool_nodes_in_reach(self):
+        refused, four = write(2, 5, 15, ENOSPC), [f"pool/{n}" for n in range(4)]
+        outages = [fault("kill", name, 5, 20, pool=four) for name in four]
+        self.assertEqual(self.verdict(refused, faults=outages[:3]), "")
+        self.assertEqual(self.verdict(refused, faults=outages[:2]), "refused")
+        self.assertEqual(self.verdict(refused, faults=[fault("cut", "host/0", 5, 20, others="etcd/*")]), "refused")
+        self.assertEqual(self.verdict(refused, faults=[fault("cut", "host/1", 5, 20)]), "refused")
+
+    def test_damage_that_was_undone_excuses_nothing_afterwards(self):
+        gone = read(None, 30, 31, EIO)
+        self.assertEqual(self.verdict(gone, faults=[fault("misread", "host/0", 5, 35)]), "")
+        self.assertEqual(self.verdict(gone, faults=[fault("misread", "host/0", 5, 25)]), "lost")
+
+    def test_pool_pages_outlive_the_disk_of_their_host(self):
+        gone, wipe, in_pool = read(None, 30, 31, EIO), fault("wipe", "host/0", 20, 21), status(10, used=8192)
+        in_pool[2]["vms"][0].update(local_bytes=0, pool_bytes=8192)
+        self.assertEqual(self.verdict(gone, faults=[wipe], samples=[in_pool]), "lost")
+        self.assertEqual(self.verdict(write(2, 15, 16), gone, faults=[wipe], samples=[in_pool]), "")
+        self.assertEqual(self.verdict(write(2, 25, 26), read(2, 27, 28), faults=[{**wipe, "spares": {"vm": 1}}]), "lost")
+
     def test_waits(self):
+        for elsewhere in "host/1", "pool/0":
+            self.assertEqual(self.verdict(read(1, 5, 50), faults=[fault("kill", elsewhere, 5, 45)]), "no progress")
         self.assertEqual(self.verdict(read(1, 5, 50), faults=[fault("pause", "host/0", 5, 45)]), "")
         self.assertEqual(self.verdict(read(1, 5, 50), faults=[fault("kill", "etcd/0", 5, 45)]), "no progress")
 

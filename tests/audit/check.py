@@ -18,9 +18,10 @@ from excuses import LONGEST_WAIT_S, Excuses
 from history import assemble, read_events
 from lives import check_lives
 from order import unexplained
-from stamps import GARBAGE, PER_PAGE
+from stamps import GARBAGE, PAGE, PER_PAGE
 
 HOLD_S = 10
+MOVE_S = 1  # Ample time for a catalog to list a page that has moved to the pool.
 
 
 def check_contents(by_page):
@@ -59,7 +60,7 @@ def check_error(request, by_page, excuses):
     pages = [(page, by_page[request.vm, page]) for page in request.pages]
     if request.error == EIO:
         needed = [(p, near) for p, near in pages if request.op == "read" or len(request.sectors_of(p)) < PER_PAGE]
-        if not any(may_be_lost(request, page, near, excuses) for page, near in needed):
+        if not excuses.unreadable(request) and not any(may_be_lost(request, page, near, excuses) for page, near in needed):
             yield "lost", str(request)
     elif request.error == ENOSPC and request.op != "read":
         vm = excuses.history.vms.get(request.vm)
@@ -81,13 +82,43 @@ def check_answers(history, by_page, excuses):
 
 
 def check_spared(history, faults):
-    """Of a VM that is only read, the pages that were in the pool outlive the host's disk."""
+    """Of a VM that is only read, the pages that were in the pool outlive the host's disk. Pages written afterwards do not count."""
     for fault in faults:
         for vm, pages in fault.get("spares", {}).items():
-            good = {request.first for request in history.requests
-                    if request.vm == vm and request.start > fault["end"] and request.op == "read" and request.error == 0}
+            good, rewritten = set(), set()
+            for request in (request for request in history.requests if request.vm == vm and request.start > fault["start"]):
+                if request.op != "read" and not request.error:
+                    rewritten.update(request.pages)
+                elif request.op == "read" and request.error == 0 and request.first // PER_PAGE not in rewritten:
+                    good.add(request.first // PER_PAGE)
             if len(good) < pages:
                 yield "lost", f"{vm} had {pages} pages in the pool, and {len(good)} after {fault}"
+
+
+def check_pool_pages_return(history, excuses):
+    """Of any VM, however busy, the loss of the host's disk takes no page that lay untouched in the pool.
+
+    The status only counts such pages. So the untouched pages that are errors afterwards must not outnumber the VM's other pages.
+    """
+    by_vm = defaultdict(list)
+    for request in history.requests:
+        by_vm[request.vm].append(request)
+    for vm, requests in by_vm.items():
+        harms = sorted(excuses.losses(vm))
+        for fault in (fault for fault in excuses.of_host(vm) if fault["do"] in ("wipe", "rollback")):
+            before = [(began, seen) for began, ended, status in history.samples if ended < fault["start"] - MOVE_S and status["healthy"]
+                      for seen in status["vms"] if seen["name"] == vm]
+            if not before:
+                continue
+            since, seen = before[-1]
+            if sum(start <= fault["end"] and since < end for start, end in harms) > 1:
+                continue
+            until = min((start for start, _ in harms if start > fault["start"]), default=math.inf)
+            touched = {page for r in requests if r.end > since - MOVE_S and r.start < fault["end"] for page in r.pages}
+            lost = {r.pages[0] for r in requests if r.error == EIO and len(r.pages) == 1 and fault["start"] < r.end < until}
+            others = (seen["size_bytes"] - seen["pool_bytes"]) // PAGE
+            if len(lost - touched) > others:
+                yield "lost", f"{vm} had {others} pages outside the pool, and lost {len(lost - touched)} untouched ones to {fault}"
 
 
 def check_status(history, faults):
@@ -115,7 +146,7 @@ def check(history, faults):
         for page in request.pages:
             by_page[request.vm, page].append(request)
     complaints = [*check_contents(by_page), *check_answers(history, by_page, excuses), *check_lives(history, excuses),
-                  *check_spared(history, faults), *check_status(history, faults)]
+                  *check_spared(history, faults), *check_pool_pages_return(history, excuses), *check_status(history, faults)]
     disks = history.requests or not history.lives
     if disks and not any(request.op == "read" and request.error == 0 for request in history.requests):
         complaints.append(("no progress", "nothing was ever read"))

@@ -4,6 +4,7 @@ import json
 import secrets
 import threading
 import time
+from urllib.parse import urlparse
 
 import stamps
 from stamps import PAGE, PER_PAGE, SECTOR
@@ -27,7 +28,8 @@ class Client:
     """One connection, made anew when needed. A request is (op, first sector, sectors)."""
 
     def __init__(self, uri, log):
-        self.uri, self.vm, self.log, self.wire = uri, export_name(uri), log, None
+        """A fragment in the URI names the VM in the history, which keeps two VMs of one name apart."""
+        self.uri, self.vm, self.log, self.wire = uri, urlparse(uri).fragment or export_name(uri), log, None
 
     def connect(self, give_up=lambda: False):
         """Returns the disk's size in pages, or 0 on giving up."""

@@ -1,15 +1,19 @@
 """What the faults excuse. A fault is {"do", "target", "start", "end"}, in seconds of the wall clock.
 
-`do` is kill, power, reboot, pause, cut, wipe, rollback, corrupt, twin or overbook. `end` is when the node was started
-again, the network healed, or (for a corrupt pool node) its scrub had passed.
+`do` is kill, power, reboot, pause, cut, wipe, rollback, corrupt, misread, twin or overbook. `end` is when the node was started
+again, the network healed, the damage of a misread was undone, or (for a corrupt pool node) its scrub had passed.
+"pool" lists the pool's nodes at the time. A cut names what lies beyond it in "others", as patterns.
 A fault of a host may add "spares": {VM: pages}, the pages known to be in the pool.
 """
 
 import itertools
 import math
+from fnmatch import fnmatch
 
 HARMS = ("wipe", "rollback", "corrupt")
 RECOVERY_S, LONGEST_WAIT_S = 5, 20
+SMALLEST_POOL = "pool/0", "pool/1", "pool/2"
+FULL = 0.75  # With this share in use, the rest may all be reserves and garbage.
 
 
 def kind_of(fault):
@@ -51,16 +55,45 @@ class Excuses:
     def _during(self, request):
         return [f for f in self.faults if f["start"] < request.end and request.start < f["end"] + RECOVERY_S]
 
+    def unreadable(self, request):
+        """Damage that is later undone excuses errors only while it lasts."""
+        return any(f["do"] == "misread" and f["start"] < request.end and request.start < f["end"] for f in self.faults)
+
+    def _out_of_reach(self, fault, vm):
+        """The pool nodes that a fault keeps this VM's host from using."""
+        host, pool = self.history.vms.get(vm, {}).get("host"), fault.get("pool", SMALLEST_POOL)
+        if fault["do"] != "cut":
+            return {fault["target"]} if kind_of(fault) == "pool" else set()
+
+        def beyond_cut(name):
+            return name is None or any(fnmatch(name, pattern) for pattern in fault.get("others", "*").split())
+
+        if kind_of(fault) == "pool":
+            alone = all(beyond_cut(name) for name in pool if name != fault["target"])
+            return {fault["target"]} if alone or beyond_cut(host) else set()
+        return set(filter(beyond_cut, pool)) if fault in self.of_host(vm) else set()
+
     def lacks_room(self, request):
-        """May the pool have been full, or out of reach, while this request was held?"""
+        """May the pool have been full, or fewer than two of its nodes in reach, while this request was held?"""
         faults = self._during(request)
-        pool_nodes = {f["target"] for f in faults if kind_of(f) == "pool"}
-        return len(pool_nodes) > 1 or any(f["do"] == "overbook" or (f["do"] == "cut" and kind_of(f) != "etcd") for f in faults)
+        if any(f["do"] == "overbook" for f in faults):
+            return True
+        absent = set().union(*(self._out_of_reach(f, request.vm) for f in faults))
+        if len(absent) < 2:
+            return False
+        pool = set().union(*(f.get("pool", SMALLEST_POOL) for f in faults))
+        before = [status["pool"] for _, ended, status in self.history.samples if ended < request.start and status["healthy"]]
+        share = len(pool - absent) / len(pool)
+        return len(pool - absent) < 2 or any(p["used_bytes"] > FULL * share * p["capacity_bytes"] for p in before[-1:])
 
     def unexplained_wait(self, request):
-        """How long it waited while nothing was amiss, or only etcd."""
+        """How long it waited while its own host was well, and at most one pool node was out of reach."""
+        faults = self._during(request)
+        absent = set().union(*(self._out_of_reach(f, request.vm) for f in faults))
+        causes = [f for f in faults if (f in self.of_host(request.vm) and f["do"] != "cut")
+                  or (len(absent) > 1 and self._out_of_reach(f, request.vm))]
         waited, reached = 0, request.start
-        for fault in sorted((f for f in self._during(request) if kind_of(f) != "etcd"), key=lambda f: f["start"]):
+        for fault in sorted(causes, key=lambda f: f["start"]):
             waited += max(0, fault["start"] - reached)
             reached = max(reached, fault["end"] + RECOVERY_S)
         return waited + max(0, request.end - reached)

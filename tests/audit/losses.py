@@ -4,10 +4,11 @@ import random
 import time
 from contextlib import ExitStack
 from errno import EIO
+from pathlib import Path
 
 import network
 from excuses import pool_is_whole
-from stages import during, lose_host_with, pool_pages, populate, retire, sweep
+from stages import discard_when_asked, during, lose_host_with, pool_pages, populate, retire, serves, sweep
 
 SCRUB_S = 95  # A pool node rests for a minute between passes, and a pass takes up to 16 s.
 
@@ -84,6 +85,7 @@ def many_disks(rig):
         for vm in "a", "b":
             rig.each_page(vm, "write")
         during(rig.down(patterns, do), 0.5)
+        discard_when_asked(rig, *(node.name for node in rig.find(patterns) if node.name.startswith("host")))
         rig.heal()
         sweep(rig)
 
@@ -132,6 +134,14 @@ def corrupt_host(rig):
         sweep(rig)
         with rig.down("host/0"), rig.fault("corrupt", [host]):
             host.corrupt(places, length)
+            damaged = [file.read_bytes() for file in host.files()]
+        rig.wait_for("the host to serve or stop", lambda: not host.alive() or serves(rig.uris["cold"], 1))
+        if not host.alive():  # The runbook's way out, for a journal beyond repair.
+            rig.expect("the NVM is damaged" in Path(host.log).read_text().splitlines()[-1], "the host stopped without saying why")
+            rig.expect([file.read_bytes() for file in host.files()] == damaged, "the host changed a disk that it refused")
+            with rig.fault("wipe", [host]):
+                host.wipe()
+                host.start()
         sweep(rig)
         rig.each_page("a", "write")
 

@@ -9,7 +9,7 @@ from contextlib import ExitStack, closing
 from http.client import HTTPSConnection
 from pathlib import Path
 
-from stages import during, pool_pages, populate, sweep
+from stages import discard_when_asked, during, pool_pages, populate, sweep
 
 
 def everything_goes_back(rig):
@@ -25,6 +25,7 @@ def everything_goes_back(rig):
         survivor.start("--alone")
         rig.wait_for("the survivor", lambda: not any(problem["node"] == "etcd/0" for problem in rig.status()["problems"]))
         survivor.kill()
+    discard_when_asked(rig, "host/0", "host/1")
     sweep(rig)
     rig.each_page("a", "write")
     during(rig.down("host/0", "wipe"), 0)

@@ -17,6 +17,7 @@ class Node:
         self.data, self.group = Path(entry["data"]), group
         self.ports = [int(address.rpartition(":")[2]) for address in entry["addresses"]]
         self.old_data = self.data.with_name("old-" + self.data.name)
+        self.old_runtime = {}
         self.handle, self.tenants = os.pidfd_open(self.pid), {}
 
     def alive(self, within_s=0):
@@ -45,12 +46,18 @@ class Node:
         time.sleep(0.1)
         shutil.rmtree(self.old_data, ignore_errors=True)
         self._copy(self.data, self.old_data)
+        self.old_runtime = {file: file.read_bytes() for file in self.configured_path("runtime").glob("witness*")}
         if resume:
             self.signal(signal.SIGCONT)
 
     def rollback(self):
         shutil.rmtree(self.data)
         self._copy(self.old_data, self.data)
+
+    def restore_runtime(self):
+        """Puts back the witness files that were kept with the disk, as the restore of a whole file system does."""
+        for file, contents in self.old_runtime.items():
+            file.write_bytes(contents)
 
     @staticmethod
     def _copy(source, target):
@@ -65,7 +72,10 @@ class Node:
         return config.parent / tomllib.loads(config.read_text())[setting]
 
     def reboot(self):
-        """As far as a daemon can tell: its runtime folder is empty, and its memory guests are gone."""
+        """As far as a daemon can tell: its runtime folder and shared memory are empty, and its memory guests are gone."""
+        for file in self.configured_path("runtime").glob("witness*"):
+            if name := file.read_text().strip():
+                Path("/dev/shm", name).unlink(missing_ok=True)
         for file in self.configured_path("runtime").iterdir():
             file.unlink()
         for tenant in self.tenants.values():

@@ -62,11 +62,15 @@ class Rig:
     def command(self, *words):
         return subprocess.run([TIERSWAP, *words, "--cluster", self.cluster], capture_output=True, text=True)
 
-    def admit(self, name, host, mib, quota_mib=None):
-        result = self.command("vm", "add", name, f"--host={host}", f"--size={mib}MiB", f"--quota={quota_mib or mib}MiB")
+    def order(self, *words):
+        """Runs a command that must succeed, and returns what it printed."""
+        result = self.command(*words)
         if result.returncode:
-            raise RuntimeError(result.stderr)
+            raise RuntimeError(f"{' '.join(words)}: {result.stdout}{result.stderr}")
         return result.stdout.strip()
+
+    def admit(self, name, host, mib, quota_mib=None):
+        return self.order("vm", "add", name, f"--host={host}", f"--size={mib}MiB", f"--quota={quota_mib or mib}MiB")
 
     def add_vm(self, name, *place_and_size):
         self.uris[name] = self.admit(name, *place_and_size)
@@ -141,7 +145,8 @@ class Rig:
 
     @contextmanager
     def fault(self, do, nodes, **more):
-        faults = [{"do": do, "target": node.name, "start": time.time(), "end": 1e12, **more} for node in nodes]
+        faults = [{"do": do, "target": node.name, "start": time.time(), "end": 1e12,
+                   "pool": [member.name for member in self.find("pool/*")], **more} for node in nodes]
         self.faults += faults
         yield nodes
         for fault in faults:

@@ -21,12 +21,17 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import changes
+import damage
 import limits
 import losses
 import members
+import neighbours
 import network
 import outages
 import paging
+import recoveries
+import retirements
+import rollbacks
 import starts
 from check import check, report
 from history import assemble, read_events
@@ -34,12 +39,13 @@ from memory import can_page
 from rig import Rig
 from stages import conclude
 
-SCENARIOS = {name: function for module in (losses, members, outages, limits, changes, paging, starts)
+SUBJECTS = losses, recoveries, rollbacks, damage, neighbours, retirements, members, outages, limits, changes, paging, starts
+SCENARIOS = {name: function for module in SUBJECTS
              for name, function in vars(module).items()
              if inspect.isfunction(function) and function.__module__ == module.__name__
              and list(inspect.signature(function).parameters) == ["rig"]}
-NEED_ROOT = ("partitions", "broken_link", "missing_mount")
-CUT_IF_ROOT = ("storm", "short")
+NEED_ROOT = ("partitions", "broken_link", "missing_mount", "refused_across_a_cut", "retired_while_cut_off")
+CUT_IF_ROOT = ("storm", "long_storm", "short")
 PASSED, FAILED, SKIPPED = 0, 1, 77
 
 

@@ -2,6 +2,8 @@
 
 import time
 
+from client import Client
+from excuses import pool_is_whole
 from memory import can_page
 from stamps import MARKER, PAGE, PER_PAGE, ZEROS
 
@@ -34,6 +36,41 @@ def pool_pages(rig, vm):
     pages = rig.vm(vm)["pool_bytes"] // PAGE
     time.sleep(1.5)
     return {vm: min(pages, rig.vm(vm)["pool_bytes"] // PAGE)}
+
+
+def rewrite_into_pool(rig, vm):
+    """Gives every page of an idle VM on host/0 new contents, and pushes them all into the pool. Returns what must be spared."""
+    rig.each_page(vm, "write")
+    rig.wait_for(f"all of {vm} to reach the pool", lambda: rig.each_page("a", "write") and not rig.vm(vm)["local_bytes"])
+    return pool_pages(rig, vm)
+
+
+def serves(uri, within_s):
+    """Whether a client can connect to that disk in the time given."""
+    client, deadline = Client(uri, None), time.time() + within_s
+    connected = client.connect(lambda: time.time() > deadline)
+    client.disconnect()
+    return bool(connected)
+
+
+def wait_for_whole_pool(rig):
+    """Like Rig.heal, for when a host is down."""
+    time.sleep(3)
+    rig.wait_for("the pool to be repaired", lambda: pool_is_whole(status := rig.status()) and "ETCD_DOWN" not in str(status))
+
+
+def discard_when_asked(rig, *hosts):
+    """After the loss of too many disks a host may wait for an operator. It must then go on waiting until it is given --force."""
+    def asks(host):
+        return any(problem["node"] == host and "waiting for an operator" in problem["detail"] for problem in rig.status()["problems"])
+
+    for host in hosts:
+        rig.wait_for(f"{host} to serve or to ask", lambda: asks(host) or any(vm["host"] == host and vm["uri"] for vm in rig.status()["vms"]))
+        if asks(host):
+            rig.command("host", "discard-pages", host[-1])
+            time.sleep(1)
+            rig.expect(asks(host), f"{host} gave up its pages without --force")
+            rig.order("host", "discard-pages", host[-1], "--force")
 
 
 def lose_host_with(rig, pool_node):

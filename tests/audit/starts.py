@@ -1,12 +1,11 @@
 """Scenarios about when a node may serve, and what it makes of the disk that it finds."""
 
 import random
-import struct
 import time
-from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
+from damage import frames
 from excuses import pool_is_whole
 from limits import saved
 from stages import during, pool_pages, populate, sweep
@@ -18,7 +17,7 @@ def shows(rig, code, name):
 
 
 def rebooted_host(rig):
-    """It serves only with etcd and all pool nodes but one, and needs no more than those."""
+    """It serves only with etcd and a majority of the pool, and needs no more than those."""
     populate(rig)
     rig.add_vm("unused", 0, 1)
     for absent in "etcd/[01]", "pool/[01]":
@@ -49,16 +48,6 @@ def old_pool_disk(rig):
             rig.expect(shows(rig, "POOL_NODE_CATCHING_UP", "pool/0"), "it caught up without one of the others")
         rig.wait_for("the pool to catch up", lambda: pool_is_whole(rig.status()))
         rig.wait_for("deleted segments to stay away", lambda: rig.status()["pool"]["used_bytes"] == 0, patience_s=20)
-
-
-def frames(disk):
-    """Where the copies of each journal frame lie. A frame is known by its header and by having a copy: see docs/formats.md."""
-    places = defaultdict(list)
-    for start in range(8192, len(disk), SECTOR):
-        commit, length, ends_commit, repeated = struct.unpack_from("<8xQ12xHBB", disk, start)
-        if 0 < commit < 2**32 and 0 < length <= SECTOR - 32 and ends_commit < 2 and repeated < 2:
-            places[disk[start:start + SECTOR]].append(start)
-    return [copies for copies in places.values() if len(copies) > 1]
 
 
 def bad_sectors(rig):

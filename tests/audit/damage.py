@@ -1,0 +1,185 @@
+"""Scenarios in which a node cannot read what it stored, and must give up no more than is really gone."""
+
+import random
+import struct
+import time
+from collections import defaultdict
+from contextlib import ExitStack
+from errno import EIO
+
+from stages import pool_pages, populate, rewrite_into_pool, serves, sweep
+from stamps import PAGE, SECTOR
+
+MOST_RECORDS_IN_A_BLOCK = 12  # The audit's pages compress to no less than a tenth.
+
+
+def frames(disk):
+    """Where the copies of each journal frame lie, oldest first. A frame is known by its header and by having a copy: see docs/formats.md."""
+    places = defaultdict(list)
+    for start in range(8192, len(disk), SECTOR):
+        commit, length, ends_commit, repeated = struct.unpack_from("<8xQ12xHBB", disk, start)
+        if 0 < commit < 2**32 and 0 < length <= SECTOR - 32 and ends_commit < 2 and repeated < 2:
+            places[commit, disk[start:start + SECTOR]].append(start)
+    return [copies for _, copies in sorted(places.items()) if len(copies) > 1]
+
+
+class Disk:
+    """The one NVM file of a node that is down or paused. Blocks are named by their offsets."""
+
+    def __init__(self, node):
+        self.path = node.data / "nvm0"
+        self.contents, self.garbage = self.path.read_bytes(), {}
+        self.journal = [{start - start % PAGE for start in copies} for copies in frames(self.contents)]
+        self.superblocks = [0, PAGE, len(self.contents) - PAGE]
+
+    def data_blocks(self):
+        other = set(self.superblocks).union(*self.journal)
+        return [start for start in range(0, len(self.contents), PAGE)
+                if start not in other and self.contents[start + PAGE - 64:start + PAGE] != bytes(64)]
+
+    def damage(self, blocks):
+        with open(self.path, "r+b", buffering=0) as file:
+            for start in (block + offset for block in blocks for offset in range(0, PAGE, SECTOR)):
+                self.garbage[start] = random.randbytes(SECTOR)
+                file.seek(start)
+                file.write(self.garbage[start])
+
+    def undo(self):
+        """Restores the damaged sectors that have not been written since."""
+        with open(self.path, "r+b", buffering=0) as file:
+            for start, garbage in self.garbage.items():
+                file.seek(start)
+                if file.read(SECTOR) == garbage:
+                    file.seek(start)
+                    file.write(self.contents[start:start + SECTOR])
+
+
+def bad_journal_blocks(rig):
+    """At each start, every node has one bad block in its journal or its superblocks. No fault is noted that would excuse a lost page."""
+    populate(rig)
+    for turn in range(12):
+        with rig.down("etcd/*" if turn % 3 == 0 else ""), rig.down("host/* pool/*", ("kill", "reboot")[turn % 2]) as nodes:
+            for disk in map(Disk, nodes):
+                copies = random.choice([disk.journal[-1], disk.journal[-1], random.choice(disk.journal[-40:]), disk.superblocks])
+                disk.damage([random.choice(list(copies))])
+        rig.heal()
+        rig.each_page("cold", "read")
+
+
+def bad_data_blocks(rig):
+    """One bad block of a host's data, found while it runs or at a start, costs only the pages that lie in it."""
+    populate(rig)
+    (host,) = rig.find("host/0")
+    for turn in range(8):
+        with rig.down("host/0") if turn % 2 else rig.paused("host/0"), rig.fault("corrupt", [host]):
+            time.sleep(0.2)
+            disk = Disk(host)
+            disk.damage([random.choice(disk.data_blocks())])
+        lost = {vm: [page for page, (error, _) in rig.each_page(vm, "read").items() if error == EIO] for vm in ("a", "cold")}
+        rig.expect(sum(map(len, lost.values())) <= MOST_RECORDS_IN_A_BLOCK, f"one block cost {lost}")
+        for vm, pages in lost.items():
+            rig.each_page(vm, "write", pages)
+
+
+def expect_no_start(rig, node, why):
+    """The node is down. Started now, it must stop by itself and leave its disk as it is."""
+    before = [file.read_bytes() for file in node.files()]
+    node.start()
+    rig.expect(not node.alive(within_s=15), f"{node.name} ran with {why}")
+    node.kill()
+    rig.expect([file.read_bytes() for file in node.files()] == before, f"{node.name} changed its disk, given {why}")
+
+
+def journal_beyond_repair(rig):
+    """With both copies of a frame or all superblocks bad, a node does not start. When the damage is undone, nothing is lost."""
+    populate(rig)
+    for name in "host/0", "pool/0":
+        for do, what in ("kill", "superblocks"), ("kill", "an earlier frame"), ("reboot", "an earlier frame"):
+            with ExitStack() as outage:
+                rig.each_page("a", "write", range(1024))
+                with rig.down("pool/[123]" if name == "host/0" else "host/*"):  # With nothing more to write, the node seals its journal.
+                    time.sleep(1)
+                    (node,) = outage.enter_context(rig.down(name, do))
+                disk = Disk(node)
+                disk.damage(disk.superblocks if what == "superblocks" else disk.journal[-3])
+                expect_no_start(rig, node, f"{what} damaged after a {do}")
+                disk.undo()
+            rig.heal()
+            sweep(rig)
+
+
+def newest_frames_beyond_repair(rig):
+    """A busy host is killed, and both copies of its newest frames are bad. That is damage, not an old disk, so it costs nothing once undone."""
+    populate(rig)
+    for _ in range(4):
+        with rig.down("host/0") as (host,):
+            disk = Disk(host)
+            disk.damage(disk.journal[-1] | disk.journal[-4])
+            expect_no_start(rig, host, "its newest frames damaged")
+            disk.undo()
+        rig.heal()
+        sweep(rig)
+
+
+def damage_that_passes(rig):
+    """For a while much of the data reads wrong, on the host or on every pool node, under load. Afterwards every page is back."""
+    populate(rig)
+    rig.end_guests()
+    for patterns, share in ("host/0", 0.05), ("pool/*", 0.3):
+        with rig.fault("misread", rig.find(patterns)) as nodes:
+            with rig.paused(patterns):
+                time.sleep(0.2)
+                disks = list(map(Disk, nodes))
+                for disk in disks:
+                    disk.damage(block for block in disk.data_blocks() if random.random() < share)
+            rig.each_page("cold", "read", range(64))
+            rig.each_page("a", "write", range(2048))
+            time.sleep(8)
+            with rig.paused(patterns):
+                time.sleep(0.2)
+                for disk in disks:
+                    disk.undo()
+            time.sleep(1)
+        rig.heal()
+        sweep(rig)
+
+
+def recovery_through_damage(rig):
+    """The host loses its disk while much of every pool disk reads wrong. Once that has passed, all its pool pages are back, with no operator."""
+    populate(rig)
+    rig.end_guests()
+    spares = rewrite_into_pool(rig, "cold")
+    with rig.fault("misread", rig.find("pool/* host/0")):
+        with rig.down("host/0", "wipe", spares=spares), rig.down("pool/*") as nodes:
+            disks = list(map(Disk, nodes))
+            for disk in disks:
+                disk.damage(block for block in disk.data_blocks() if random.random() < 0.5)
+        time.sleep(25)
+        with rig.paused("pool/*"):
+            time.sleep(0.2)
+            for disk in disks:
+                disk.undo()
+        time.sleep(1)
+    rig.each_page("cold", "read")
+
+
+def wrong_secret(rig):
+    """With one bit of its secret wrong a host serves nothing and harms nothing, whatever its disk holds and whoever else is down."""
+    populate(rig)
+    (host,) = rig.find("host/0")
+    path = host.configured_path("secret")
+    secret = path.read_bytes()
+    for do, absent in ("kill", ""), ("kill", "etcd/* pool/*"), ("reboot", ""), ("wipe", ""), ("wipe", "etcd/*"), ("rollback", "pool/0"):
+        host.keep_disk()
+        with rig.down("host/0", do, spares=pool_pages(rig, "cold")):
+            path.write_bytes(bytes([secret[0] ^ 1]) + secret[1:])
+            before = [file.read_bytes() for file in host.files()]
+            with rig.down(absent):
+                host.start()
+                rig.expect(not serves(rig.uris["cold"], 3), f"it served with a wrong secret after a {do}")
+            rig.expect(not host.alive(within_s=30), f"it ran on with a wrong secret after a {do}")
+            host.kill()
+            rig.expect(not before or [file.read_bytes() for file in host.files()] == before, f"it changed its disk after a {do}")
+            path.write_bytes(secret)
+        rig.heal()
+        sweep(rig)

@@ -23,6 +23,8 @@ An outside check of 80f2025 made a host serve stale pages in three ways, and mad
 A restored folder now names the same note, which still has the latest mark. A restart also asks etcd and the pool before it serves, but waits
 at most 300 ms for them, because the witness is exact.
 
+Our first version left a node's earlier note behind when its runtime folder was cleared. A review then restored the folder from before that, and the orphaned note confirmed an old disk. A new note now replaces every earlier one of the same file.
+
 ## After a reboot
 
 A host now records its mark on every pool node that it reaches, every 750 ms in which the mark has changed, as it does in etcd. After a reboot it needs the

@@ -60,33 +60,87 @@ TEST(RecoveryTraps, ARefusedWriteNeverComesBackAndItsPageReturnsToTheCatalog) {
 // Each case cuts the host off one message later, so that its catalog is in turn unsent, on one
 // node, and on both without the host having heard so.
 TEST(RecoveryTraps, ARefusedWriteCostsNothingThoughTheDiskIsLostBeforeThePoolIsBack) {
-  uint32_t refused = 0;
-  for (Duration delay = 0us; delay < 3ms; delay += 100us) {
-    Scene scene;
-    const PageNo page = scene.pages_where(&PageLocation::in_pool).front();
-    scene.world.loop.at(scene.world.now() + delay, [&] { scene.cut_host_off(); });
-    if (scene.world.run(scene.write(page))) continue;
-    ++refused;
-    scene.world.run_for(3ms);
-    ASSERT_TRUE(scene.vm().model.pages[page].anchored);
-    scene.replace_disk(scene.host);
-    scene.heal_and_read();
+  for (const auto cut : {&Scene::cut_host_off, &Scene::cut_host_off_both_ways}) {
+    uint32_t refused = 0;
+    for (Duration delay = 0us; delay < 6ms; delay += 100us) {
+      Scene scene;
+      const PageNo page = scene.pages_where(&PageLocation::in_pool).front();
+      scene.world.loop.at(scene.world.now() + delay, [&] { (scene.*cut)(); });
+      if (scene.world.run(scene.write(page))) break;
+      ++refused;
+      scene.world.run_for(3ms);
+      ASSERT_TRUE(scene.vm().model.pages[page].anchored);
+      scene.replace_disk(scene.host);
+      scene.heal_and_read();
+    }
+    EXPECT_TRUE(refused > 2 && refused < 60) << "the cuts must span the whole write";
   }
-  EXPECT_GT(refused, 2);
 }
 
-TEST(RecoveryTraps, AWriteThatComesAfterThePoolHasGoneIsRefusedWithoutTheRegistry) {
-  Scene scene;
-  const PageNo page = scene.pages_where(&PageLocation::in_pool).front();
-  scene.world.etcd.down = true;
-  scene.node(0).computer().process.pause();
-  scene.node(1).computer().process.pause();
-  EXPECT_TRUE(failed_with(scene.world.run(scene.write(page)), Code::no_space));
+TEST(RecoveryTraps, HundredsOfWritesThatThePoolsFailureCaughtInFlightAreRefusedAndCostNothing) {
+  Scene scene(1, 3);
+  const auto pages = scene.pages_where(&PageLocation::in_pool);
+  ASSERT_GT(pages.size(), 300);
+  ASSERT_TRUE(scene.free(pages.back()));
+  scene.world.run_for(10ms);
+  scene.cut_host_off();
+  std::vector<Task<Result<>>> writes;
+  for (size_t i = 0; i + 1 < pages.size(); ++i) writes.push_back(scene.write(pages[i]));
+  for (const Result<>& written : scene.world.run(gather(std::move(writes)))) EXPECT_FALSE(written);
+  const auto records = [&] {
+    return scene.world.run(scene.cluster.registry.refusals(owner_id(0, 0)))->size();
+  };
+  EXPECT_GT(records(), 2);
   scene.replace_disk(scene.host);
-  scene.node(0).computer().process.resume();
-  scene.node(1).computer().process.resume();
-  scene.world.etcd.down = false;
   scene.heal_and_read();
+  scene.world.run_for(20s);
+  EXPECT_EQ(records(), 0);
+}
+
+TEST(RecoveryTraps, AWriteThatComesAfterThePoolHasFailedIsRefusedWithoutTheRegistry) {
+  const std::vector<std::function<void(Scene&)>> failures = {
+      [](Scene& scene) {
+        scene.node(0).computer().process.pause();
+        scene.node(1).computer().process.pause();
+      },
+      [](Scene& scene) {  // The host reaches every node, but no node reaches another.
+        for (size_t i = 0; i < 3; ++i)
+          scene.world.fabric.cut(scene.node(i).computer().port, scene.node(i + 1).computer().port);
+      }};
+  for (const auto& fail_pool : failures) {
+    Scene scene;
+    const PageNo page = scene.pages_where(&PageLocation::in_pool).front();
+    scene.world.etcd.down = true;
+    fail_pool(scene);
+    EXPECT_TRUE(failed_with(scene.world.run(scene.write(page)), Code::no_space));
+    scene.replace_disk(scene.host);
+    for (size_t i = 0; i < 2; ++i) scene.node(i).computer().process.resume();
+    scene.world.etcd.down = false;
+    scene.heal_and_read();
+  }
+}
+
+TEST(RecoveryTraps, APromotionThatIsGivenUpCostsNothingThoughTheDiskIsLostNext) {
+  uint32_t given_up = 0;
+  for (Duration delay = 0us; delay < 6ms; delay += 100us) {
+    Scene scene(1, 1, "heat");
+    const PageNo page = scene.pages_where(&PageLocation::in_pool).front();
+    const auto location = [&] {
+      return scene.host.shard().location_of(scene.vm().model.id(), page);
+    };
+    for (const Duration pause : {Duration(3s), delay}) {
+      ASSERT_TRUE(scene.world.run(scene.vm().space()->swap_in(page, Need::read)));
+      scene.world.run_for(pause);
+    }
+    scene.cut_host_off_both_ways();
+    scene.world.run_for(2s);
+    if (!location().in_pool()) break;
+    ++given_up;
+    scene.replace_disk(scene.host);
+    scene.heal_and_read();
+    EXPECT_FALSE(location().is_lost()) << delay.count();
+  }
+  EXPECT_TRUE(given_up > 2 && given_up < 60) << "the cuts must span the whole promotion";
 }
 
 TEST(RecoveryTraps, PagesThatCannotBeProvedCurrentStayUntilAnOperatorDiscardsThem) {

@@ -9,8 +9,8 @@ namespace tierswap::sim {
 
 // One host, three pool nodes, and a VM that has filled local NVM and spilt into the pool.
 struct Scene : Simulation {
-  explicit Scene(uint64_t seed = 1, double overbook = 1)
-      : Simulation(seed, {.dram_bytes = 0, .overbook = overbook}) {
+  explicit Scene(uint64_t seed = 1, double overbook = 1, std::string policy = "naive")
+      : Simulation(seed, {.dram_bytes = 0, .policy = std::move(policy), .overbook = overbook}) {
     spdlog::set_level(spdlog::level::critical);
     for (Node* node : cluster.nodes()) node->start();
     heal();
@@ -56,6 +56,11 @@ struct Scene : Simulation {
     for (PoolServer* server : cluster.pool()) {
       world.fabric.cut(server->computer().port, host.computer().port);
     }
+  }
+  void cut_host_off_both_ways() {
+    cut_host_off();
+    for (PoolServer* server : cluster.pool())
+      world.fabric.cut(host.computer().port, server->computer().port);
   }
   void heal_and_read() {
     world.fabric.mend_all();

@@ -16,6 +16,9 @@ class KeyValue {
  public:
   using Value = std::optional<std::string>;  // Empty: the key is absent.
 
+  // The most that a swap's two values may hold together. A member's proxy drops a larger request.
+  static constexpr size_t kMaxSwapBytes = 10'000;
+
   virtual ~KeyValue() = default;
 
   virtual Task<Result<Value>> get(std::string key) = 0;

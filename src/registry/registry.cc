@@ -60,6 +60,7 @@ Task<Result<>> put(KeyValue& etcd, std::string key, std::string value) {
 
 std::string vm_key(const std::string& name) { return "vms/" + name; }
 std::string owned_prefix(OwnerId owner) { return "owned/" + disk_name(owner) + "/"; }
+std::string refusals_prefix(OwnerId owner) { return "refusals/" + disk_name(owner) + "/"; }
 std::string tombstone_prefix(OwnerId owner) { return "removed/" + disk_name(owner) + "/"; }
 std::string owned_key(const pb::VmSpec& vm) {
   return owned_prefix(OwnerId{vm.owner()}) + vm.name();
@@ -332,13 +333,17 @@ Task<Result<>> Registry::put_reservation(OwnerId owner, uint64_t bytes) {
                      [bytes](pb::DiskRecord& record) { record.set_reservation_bytes(bytes); });
 }
 
-Task<Result<pb::RefusalRecord>> Registry::refusals(OwnerId owner) {
-  return read_record<pb::RefusalRecord>(etcd_, "refusals/" + disk_name(owner));
+Task<Result<Registry::Refusals>> Registry::refusals(OwnerId owner) {
+  return records_under<pb::RefusalRecord>(etcd_, refusals_prefix(owner));
 }
 
-Task<Result<>> Registry::update_refusals(OwnerId owner,
-                                         std::function<void(pb::RefusalRecord&)> change) {
-  return update_record(etcd_, "refusals/" + disk_name(owner), std::move(change));
+Task<Result<>> Registry::add_refusals(OwnerId owner, std::string name, pb::RefusalRecord record) {
+  const std::string key = refusals_prefix(owner) + name;
+  return etcd_.swap(key, {}, *to_json(key, record, {}));
+}
+
+Task<Result<>> Registry::erase_refusals(OwnerId owner, std::string name) {
+  return erase(etcd_, refusals_prefix(owner) + name);
 }
 
 // etcd compares text. The first try supposes that this build wrote it, which saves a read. If

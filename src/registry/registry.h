@@ -2,7 +2,7 @@
 // page's path.
 //
 //   hosts/3  pool/0  disks/host/3/0  vms/NAME    the records of format/registry.proto, as JSON
-//   refusals/host/3/0                            see host/pool_client/refusal_log.h
+//   refusals/host/3/0/NAME                       see host/pool_client/refusal_log.h
 //   secrets/host/3/0                             see host/shard/secret_check.h
 //   owned/host/3/0/NAME                          says which of vms/ an owner need look at
 //   removed/host/3/0/ID                          a removed VM whose pages a catalog may still list
@@ -74,9 +74,11 @@ class Registry {
   Task<Result<>> update_disk(std::string name, std::function<void(pb::DiskRecord&)> change);
   Task<Result<std::map<PoolNodeId, pb::DiskRecord>>> pool_disks();
 
-  // An absent record has no entries.
-  Task<Result<pb::RefusalRecord>> refusals(OwnerId owner);
-  Task<Result<>> update_refusals(OwnerId owner, std::function<void(pb::RefusalRecord&)> change);
+  // Each record is created once, under a name of the caller's choice, and never changed.
+  using Refusals = std::map<std::string, pb::RefusalRecord>;
+  Task<Result<Refusals>> refusals(OwnerId owner);
+  Task<Result<>> add_refusals(OwnerId owner, std::string name, pb::RefusalRecord record);
+  Task<Result<>> erase_refusals(OwnerId owner, std::string name);
 
  private:
   Task<Result<>> write_vm(pb::VmSpec vm, bool is_new);

@@ -46,7 +46,7 @@ bool may_swap(std::string_view node, std::string_view key, const Value& before,
   }
   if (!node.starts_with("host/")) return false;
   if (folder == "refusals/") {
-    return owns_disk(node, rest) &&
+    return rest.starts_with(std::string(node) + "/") &&
            is_absent_or<pb::RefusalRecord>(key, after, [](auto&) { return true; });
   }
   if (folder == "owned/" || folder == "removed/") return rest.starts_with(std::string(node) + "/");

@@ -56,6 +56,7 @@ class SegmentTable {
   // The names of segments that were added, changed or erased since the last call.
   std::set<Serial> take_changes() { return std::exchange(changes_, {}); }
   bool has_changes() const { return !changes_.empty(); }
+  void mark_changed(Serial name) { changes_.insert(name); }
   Signal& changed() { return changed_; }
 
  private:

@@ -3,26 +3,14 @@
 #include "base/rare_path.h"
 #include "format/bitmap.h"
 #include "format/serial.h"
-#include "io/gather.h"
 
 namespace tierswap {
 namespace {
 
 constexpr Duration kRetryPause = 20ms;
-// For this long, an acknowledged catalog shows that its keepers can be reached.
-constexpr Duration kAnswerHoldsFor = 1ms;
+// For this long, an acknowledged catalog shows that the next one is likely to be stored too.
+constexpr Duration kAnswerHoldsFor = 20ms;
 constexpr uint64_t kSlowestBytesPerSecond = 16 * kMiB;
-
-void describe(Segment& segment, pb::Catalog::Segment& entry) {
-  *entry.mutable_name() = encode(segment.name);
-  entry.set_bytes(segment.bytes);
-  entry.set_slots(segment.slots);
-  entry.set_current(segment.current);
-  for (auto& [slot, withheld] : segment.withheld) {
-    set_bit(*entry.mutable_current(), slot, false);
-    withheld.was_omitted = true;
-  }
-}
 
 }  // namespace
 
@@ -46,7 +34,7 @@ Task<bool> CatalogPublisher::publish(Deadline hold) {
   const uint64_t wanted = made_ + 1;
   stale_ = true;
   segments_.changed().notify();
-  while (acknowledged_ < wanted) {
+  while (acknowledged_in_full_ < wanted) {
     const Time end = no_progress_timer_.earliest_end(hold);
     if (loop_.now() >= end) co_return false;
     co_await published_.wait(end);
@@ -56,15 +44,6 @@ Task<bool> CatalogPublisher::publish(Deadline hold) {
 
 Task<> CatalogPublisher::await_first() {
   while (!has_published()) co_await published_.wait();
-}
-
-Task<> CatalogPublisher::undo(Withholding& withholding) {
-  std::vector<SlotName> omitted = withholding.release();
-  if (!omitted.empty()) {
-    stale_ = true;
-    segments_.changed().notify();
-  }
-  return refusals_.restore(std::move(omitted), {links_.epoch(), made_});
 }
 
 // A node with a new incarnation may have lost data. A new catalog ends any doubt about it.
@@ -89,14 +68,17 @@ Task<> CatalogPublisher::keep_publishing() {
 
     std::vector<Serial> emptied;
     const Time began = loop_.now();
-    bool stored = co_await keepers_answer();
-    if (stored) {
-      stale_ = false;
-      stored = (co_await send(make_update(emptied))).has_value();
-    }
+    // Once a catalog has omitted a slot, the change cannot be refused until the pool or etcd has
+    // heard of the refusal. So unless these nodes have just stored a catalog, they first get one
+    // that omits nothing new.
+    const bool may_omit = !segments_.withholds_any() ||
+                          (keepers_have_last_ && began <= acknowledged_at_ + kAnswerHoldsFor);
+    stale_ = !may_omit;
+    const bool stored = (co_await send(make_update(may_omit, emptied))).has_value();
     keepers_have_last_ = stored;
     if (stored) {
       acknowledged_ = made_;
+      if (may_omit) acknowledged_in_full_ = made_;
       acknowledged_at_ = loop_.now();
       refusals_.note_acknowledged({links_.epoch(), made_});
       no_progress_timer_.note_progress();
@@ -109,24 +91,6 @@ Task<> CatalogPublisher::keep_publishing() {
       co_await loop_.sleep(began + loop_.jitter(kRetryPause) - loop_.now());
     }
   }
-}
-
-// Once a catalog has left a slot out, the change cannot be refused until the pool or the registry
-// has heard of the refusal. So no such catalog is sent to nodes that may have been silent all
-// along.
-Task<bool> CatalogPublisher::keepers_answer() {
-  if (!segments_.withholds_any() || loop_.now() <= acknowledged_at_ + kAnswerHoldsFor)
-    co_return true;
-  pb::Request ping;
-  ping.mutable_ping();
-  const Duration timeout = patience_.get();
-  std::vector<Task<pb::Reply>> calls;
-  for (const Link& keeper : keepers_)
-    calls.push_back(links_.call(keeper, &PoolLink::writes, ping, timeout));
-  const std::vector<pb::Reply> replies = co_await gather(std::move(calls));
-  const bool answered = outcome(replies[0]) && outcome(replies[1]);
-  if (!answered) patience_.note_answer(timeout);
-  co_return answered;
 }
 
 // Overwrites wait for this, so it does not wait until a node is known to be silent. Each time that
@@ -161,7 +125,7 @@ bool CatalogPublisher::choose_keepers() {
   return true;
 }
 
-pb::CatalogUpdate CatalogPublisher::make_update(std::vector<Serial>& emptied) {
+pb::CatalogUpdate CatalogPublisher::make_update(bool may_omit, std::vector<Serial>& emptied) {
   pb::CatalogUpdate update;
   std::set<Serial> names = segments_.take_changes();
   if (keepers_have_last_) {
@@ -173,19 +137,35 @@ pb::CatalogUpdate CatalogPublisher::make_update(std::vector<Serial>& emptied) {
 
   pb::Catalog& catalog = *update.mutable_catalog();
   *catalog.mutable_number() = encode(Serial{links_.epoch(), ++made_});
+  refusals_.note_made({links_.epoch(), made_});
   // Until a catalog of this epoch is safe, a recovery might still go by one of an earlier epoch, so
   // this one may call nothing dead.
   if (has_published()) *catalog.mutable_horizon() = encode(uploader_.horizon());
   catalog.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
   for (const Serial name : names) {
     if (Segment* segment = segments_.find(name)) {
-      describe(*segment, *catalog.add_segments());
+      describe(*segment, may_omit, *catalog.add_segments());
       if (segment->live_bytes == 0) emptied.push_back(name);
     } else {
       *update.add_removed() = encode(name);
     }
   }
   return update;
+}
+
+void CatalogPublisher::describe(Segment& segment, bool may_omit, pb::Catalog::Segment& entry) {
+  *entry.mutable_name() = encode(segment.name);
+  entry.set_bytes(segment.bytes);
+  entry.set_slots(segment.slots);
+  entry.set_current(segment.current);
+  for (auto& [slot, withheld] : segment.withheld) {
+    withheld.was_omitted |= may_omit;
+    if (withheld.was_omitted) {
+      set_bit(*entry.mutable_current(), slot, false);
+    } else {
+      segments_.mark_changed(segment.name);  // The next catalog must omit it.
+    }
+  }
 }
 
 // No page can come to point into an empty segment, so it is still empty. An earlier copy of this

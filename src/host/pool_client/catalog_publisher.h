@@ -4,8 +4,8 @@
 
 #include "format/catalog.pb.h"
 #include "host/pool_client/progress_recorder.h"
-#include "host/pool_client/refusal_log.h"
 #include "host/pool_client/uploader.h"
+#include "host/pool_client/withholding.h"
 #include "io/deadline.h"
 
 namespace tierswap {
@@ -15,15 +15,15 @@ class CatalogPublisher {
   CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploader, SegmentTable& segments,
                    IndexWriter& index_writer, ProgressRecorder& progress);
 
-  // Returns true once two nodes have a catalog made after this call, or false if the hold runs out.
+  // Returns true once two nodes have a catalog made after this call that omits every withheld slot,
+  // or false if the hold runs out.
   Task<bool> publish(Deadline hold);
   Task<bool> publish(Time deadline) { return publish({loop_.now(), deadline}); }
   // Returns once two nodes have any catalog of this epoch.
   Task<> await_first();
 
-  // For a change that is about to be refused. Ends its withholding, and returns once a recovery
-  // would find its pages again.
-  Task<> undo(Withholding& withholding);
+  // For a change to some of the VM's pages, which adds them and then calls publish().
+  Withholding withhold(const VmState& vm) { return {segments_, refusals_, vm}; }
 
   bool has_published() const { return acknowledged_ > 0; }
   bool is_reachable() const { return links_.writable().size() >= 2; }
@@ -32,9 +32,9 @@ class CatalogPublisher {
   Task<> keep_publishing();
   Task<> watch_nodes();
   bool choose_keepers();
-  Task<bool> keepers_answer();
   Task<Result<>> send(pb::CatalogUpdate update);
-  pb::CatalogUpdate make_update(std::vector<Serial>& emptied);
+  pb::CatalogUpdate make_update(bool may_omit, std::vector<Serial>& emptied);
+  void describe(Segment& segment, bool may_omit, pb::Catalog::Segment& entry);
   Task<> retire(std::vector<Serial> emptied);
 
   Loop& loop_;
@@ -47,6 +47,7 @@ class CatalogPublisher {
 
   uint64_t made_ = 0;
   uint64_t acknowledged_ = 0;
+  uint64_t acknowledged_in_full_ = 0;  // The last that omitted every withheld slot.
   Time acknowledged_at_;
   std::array<Link, 2> keepers_;
   bool keepers_have_last_ = false;

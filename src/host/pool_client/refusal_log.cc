@@ -1,78 +1,111 @@
 #include "host/pool_client/refusal_log.h"
 
+#include <fmt/core.h>
+
 #include "base/rare_path.h"
 #include "format/bitmap.h"
+#include "format/plain.h"
 #include "format/serial.h"
 
 namespace tierswap {
 namespace {
 
-// If the pool can be reached, the next catalog makes the entry needless within this time.
+// If the pool can be reached, the next catalog makes an entry needless within this time.
 constexpr Duration kCatalogTime = 50ms;
+constexpr Duration kEraseEvery = 5s;
+// Each record has a key of its own, and must stay within KeyValue::kMaxSwapBytes as JSON.
+constexpr size_t kMaxEntriesPerRecord = 128;
+
+// As RefusalRecord stores it.
+struct Entry {
+  SlotName name;
+  Serial through;  // The slot is current if no catalog is later than this.
+};
+
+std::vector<Entry> entries_of(const pb::RefusalRecord& record) {
+  std::vector<Entry> entries;
+  for (ByteView rest = record.entries(); rest.size() >= sizeof(Entry);
+       rest.remove_prefix(sizeof(Entry))) {
+    entries.push_back(load<Entry>(rest));
+  }
+  return entries;
+}
 
 }  // namespace
 
 RefusalLog::RefusalLog(Loop& loop, Registry registry, OwnerId owner)
-    : loop_(loop), registry_(registry), owner_(owner), wanted_(loop), restored_(loop) {
-  scope_.spawn(keep_writing());
-}
-
-Task<> RefusalLog::restore(std::vector<SlotName> slots, Serial last_made) {
-  if (slots.empty()) co_return;
-  for (const SlotName& name : slots) unwritten_[{last_made, name.segment}].insert(name.slot);
-  wanted_.notify();
-  const uint64_t ticket = ++added_;
-  while (acknowledged_ <= last_made && written_ < ticket) co_await restored_.wait();
+    : loop_(loop), registry_(registry), owner_(owner), changed_(loop) {
+  scope_.spawn(write_loop());
+  scope_.spawn(erase_loop());
 }
 
 void RefusalLog::note_acknowledged(Serial catalog) {
   acknowledged_ = catalog;
-  unwritten_.erase(unwritten_.begin(), unwritten_.lower_bound({catalog, {}}));
-  restored_.notify();
+  if (std::erase_if(unwritten_, [&](const auto& entry) { return entry.second < catalog; }) > 0)
+    changed_.notify();
 }
 
-Task<> RefusalLog::keep_writing() {
+void RefusalLog::add(SlotName slot) {
+  unwritten_[slot] = last_made_;
+  changed_.notify();
+}
+
+Task<> RefusalLog::await_restored(std::vector<SlotName> slots) {
+  for (const SlotName slot : slots) {
+    while (unwritten_.contains(slot)) co_await changed_.wait();
+  }
+}
+
+Task<> RefusalLog::write_loop() {
+  for (bool has_more = false;;) {
+    while (unwritten_.empty()) co_await changed_.wait();
+    if (!std::exchange(has_more, false)) co_await loop_.sleep(kCatalogTime);
+    pb::RefusalRecord record;
+    for (size_t count = 0; const auto& [name, through] : unwritten_) {
+      if (count++ == kMaxEntriesPerRecord) break;
+      *record.mutable_entries() += view_of(Entry{name, through});
+    }
+    if (record.entries().empty()) continue;
+
+    const std::string key =
+        fmt::format("{}-{}", std::to_underlying(last_made_.epoch), ++writes_begun_);
+    const Result<> written = co_await registry_.add_refusals(owner_, key, record);
+    etcd_may_have_entries_ = true;
+    if (!written) continue;
+    rare_path<"host: etcd records the slots of a change that was not made">();
+    for (const auto& [name, through] : entries_of(record)) {
+      const auto found = unwritten_.find(name);
+      if (found != unwritten_.end() && found->second == through) unwritten_.erase(found);
+    }
+    has_more = !unwritten_.empty();
+    changed_.notify();
+  }
+}
+
+Task<> RefusalLog::erase_loop() {
+  const auto is_overtaken = [this](const Entry& entry) { return entry.through < acknowledged_; };
   for (;;) {
-    while (unwritten_.empty()) co_await wanted_.wait();
-    co_await loop_.sleep(kCatalogTime);
-    if (unwritten_.empty()) continue;
-    const uint64_t covered = added_;
-    const Entries entries = unwritten_;
-    if (!co_await registry_.update_refusals(owner_, [&](auto& record) { merge(entries, record); }))
-      continue;
-    rare_path<"host: the registry keeps the slots of a refused change">();
-    if (covered == added_) unwritten_.clear();
-    written_ = covered;
-    restored_.notify();
-  }
-}
-
-// Entries that an acknowledged catalog has overtaken are dropped, which bounds the record.
-void RefusalLog::merge(const Entries& entries, pb::RefusalRecord& record) const {
-  Entries all = entries;
-  for (const auto& entry : record.entries()) {
-    if (decode(entry.through()) < acknowledged_) continue;
-    all[{decode(entry.through()), decode(entry.segment())}].insert(entry.slots().begin(),
-                                                                   entry.slots().end());
-  }
-  record.clear_entries();
-  for (const auto& [key, slots] : all) {
-    auto& entry = *record.add_entries();
-    *entry.mutable_through() = encode(key.first);
-    *entry.mutable_segment() = encode(key.second);
-    entry.mutable_slots()->Add(slots.begin(), slots.end());
+    co_await loop_.sleep(loop_.jitter(kEraseEvery));
+    if (!std::exchange(etcd_may_have_entries_, false)) continue;
+    const auto records = co_await registry_.refusals(owner_);
+    bool any_left = !records;
+    for (const auto& [key, record] : records.value_or(Registry::Refusals())) {
+      const bool erased = std::ranges::all_of(entries_of(record), is_overtaken) &&
+                          co_await registry_.erase_refusals(owner_, key);
+      any_left |= !erased;
+    }
+    etcd_may_have_entries_ |= any_left;
   }
 }
 
 void apply_refusals(const pb::RefusalRecord& record, pb::Catalog& catalog) {
   auto& segments = *catalog.mutable_segments();
   const auto name_of = [](const pb::Catalog::Segment& segment) { return decode(segment.name()); };
-  for (const auto& entry : record.entries()) {
-    if (decode(entry.through()) < decode(catalog.number())) continue;
-    const auto found = std::ranges::lower_bound(segments, decode(entry.segment()), {}, name_of);
-    if (found == segments.end() || name_of(*found) != decode(entry.segment())) continue;
-    for (const uint32_t slot : entry.slots()) {
-      if (slot < found->slots()) set_bit(*found->mutable_current(), slot);
+  for (const auto& [name, through] : entries_of(record)) {
+    if (through < decode(catalog.number())) continue;
+    const auto found = std::ranges::lower_bound(segments, name.segment, {}, name_of);
+    if (found != segments.end() && name_of(*found) == name.segment && name.slot < found->slots()) {
+      set_bit(*found->mutable_current(), name.slot);
     }
   }
 }

@@ -1,47 +1,52 @@
-// Records in the registry which pool slots a catalog has left out for a change that is being
-// refused.
+// Records in etcd which pool slots a catalog has omitted for a change that was then not made.
 //
-// Such a catalog may be in the pool whether or not the shard has heard so. A recovery that went by
-// it would take the pages for overwritten. While the pool is out of reach no later catalog can
-// correct that, so the registry stands in: a recovery that finds no later catalog adds these slots
+// Such a catalog may be in the pool whether or not the shard has heard so, and a recovery that used
+// it would take those pages for overwritten. While the pool is unreachable no later catalog can
+// correct that, so etcd holds the correction: a recovery that finds no later catalog adds the slots
 // back.
 //
-// An entry stays true for ever, because its pages change only after a higher catalog is on two
-// nodes.
+// An entry never becomes false, because its page changes only after a later catalog is on two
+// nodes. Entries are erased only to keep etcd small. The log belongs to the shard's loop.
 #pragma once
 
 #include "format/catalog.pb.h"
-#include "host/pool_client/withholding.h"
+#include "io/signal.h"
 #include "registry/registry.h"
 
 namespace tierswap {
+
+struct SlotName {
+  Serial segment;
+  uint64_t slot = 0;
+  auto operator<=>(const SlotName&) const = default;
+};
 
 class RefusalLog {
  public:
   RefusalLog(Loop& loop, Registry registry, OwnerId owner);
 
-  // Returns once the slots are in a catalog after `last_made`, or in the registry. That takes for
-  // as long as neither can be reached.
-  Task<> restore(std::vector<SlotName> slots, Serial last_made);
-
+  // The publisher reports each catalog when it makes it, and again when two nodes have it.
+  void note_made(Serial catalog) { last_made_ = catalog; }
   void note_acknowledged(Serial catalog);
 
- private:
-  using Entries =
-      std::map<std::pair<Serial, Serial>, std::set<uint32_t>>;  // By catalog and segment.
+  // The slot is current, although the catalogs made so far may omit it.
+  void add(SlotName slot);
+  // Returns once none of the slots waits for a later catalog or for etcd. There is no time limit.
+  Task<> await_restored(std::vector<SlotName> slots);
 
-  Task<> keep_writing();
-  void merge(const Entries& entries, pb::RefusalRecord& record) const;
+ private:
+  Task<> write_loop();
+  Task<> erase_loop();
 
   Loop& loop_;
   Registry registry_;
   OwnerId owner_;
-  Entries unwritten_;
+  Serial last_made_;
   Serial acknowledged_;
-  uint64_t added_ = 0;
-  uint64_t written_ = 0;
-  Signal wanted_;
-  Signal restored_;
+  std::map<SlotName, Serial> unwritten_;  // With the last catalog that may omit each.
+  uint64_t writes_begun_ = 0;
+  bool etcd_may_have_entries_ = true;  // At first, those of an earlier run.
+  Signal changed_;
   Scope scope_;
 };
 

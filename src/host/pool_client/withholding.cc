@@ -4,10 +4,6 @@
 
 namespace tierswap {
 
-Withholding::~Withholding() {
-  for (const auto& [name, held] : slots_) segments_.stop_withholding(name.segment, name.slot);
-}
-
 bool Withholding::add(PageNo page) {
   const auto [version, place] = vm_.table.get(page);
   const SlotName name{segments_.at(place.segment()).name, place.slot()};
@@ -16,19 +12,24 @@ bool Withholding::add(PageNo page) {
   return added;
 }
 
-// A compaction may have moved a page meanwhile. Its former slot counts too, because the last
-// catalog to reach the pool may not list the new one.
+// Returns the slots that were withheld. A compaction may have moved a page meanwhile. Its former
+// slot is logged too, because the last catalog to reach the pool may not list the new one.
 std::vector<SlotName> Withholding::release() {
+  std::vector<SlotName> all;
   std::vector<SlotName> omitted;
   for (const auto& [name, held] : slots_) {
+    all.push_back(name);
     if (segments_.stop_withholding(name.segment, name.slot)) omitted.push_back(name);
   }
-  std::erase_if(omitted, [this](SlotName name) { return !is_at_rest(slots_.at(name)); });
+  for (const SlotName name : omitted) {
+    if (is_at_rest(slots_.at(name))) refusals_.add(name);
+  }
   slots_.clear();
-  return omitted;
+  return all;
 }
 
-// If so, any change to the page must first wait for a catalog that is yet to be made.
+// Whether the page is unchanged and no other change to it is under way. Any later change must then
+// wait for a catalog that is yet to be made.
 bool Withholding::is_at_rest(Held held) const {
   const auto [version, place] = vm_.table.get(held.page);
   if (version != held.version || !place.in_pool()) return false;

@@ -1,33 +1,29 @@
-// Keeps the slots of one change's pages out of every catalog made while it lives. If the change is
-// not made, they return in the next one.
+// Keeps the pool slots of one change's pages out of the catalog while that change waits. If the
+// change is not made, for whatever reason, the slots go to the refusal log and return in the next
+// catalog.
 //
 // It does not keep an emptied segment from being retired, since the change may be waiting for that
-// very room. So it goes by segment names, which unlike handles are never used again.
+// very room. So it refers to segments by name: unlike handles, names are never used again.
 #pragma once
 
 #include "host/index/segment_table.h"
 #include "host/index/vm_state.h"
+#include "host/pool_client/refusal_log.h"
 
 namespace tierswap {
 
-struct SlotName {
-  Serial segment;
-  uint32_t slot = 0;
-  auto operator<=>(const SlotName&) const = default;
-};
-
 class Withholding {
  public:
-  Withholding(SegmentTable& segments, const VmState& vm) : segments_(segments), vm_(vm) {}
+  Withholding(SegmentTable& segments, RefusalLog& refusals, const VmState& vm)
+      : segments_(segments), refusals_(refusals), vm_(vm) {}
   Withholding(const Withholding&) = delete;
-  ~Withholding();
+  ~Withholding() { release(); }
 
-  // For a page that is in the pool. False if its present slot was withheld already.
+  // For a page that is in the pool. Returns false if its present slot was withheld already.
   bool add(PageNo page);
 
-  // Ends it early. Returns the slots that a catalog has left out although they hold their page's
-  // present contents, except where another change to that page is still under way.
-  std::vector<SlotName> release();
+  // For a change that is about to be refused. Returns once a recovery would find its pages again.
+  Task<> undo() { return refusals_.await_restored(release()); }
 
  private:
   struct Held {
@@ -35,9 +31,11 @@ class Withholding {
     Version version = Version::none;
   };
 
+  std::vector<SlotName> release();
   bool is_at_rest(Held held) const;
 
   SegmentTable& segments_;
+  RefusalLog& refusals_;
   const VmState& vm_;
   std::map<SlotName, Held> slots_;
 };

@@ -143,7 +143,7 @@ Task<pb::Catalog> Recovery::find_catalog() {
     } else if (proof.verdict == CatalogProof::Verdict::newest) {
       const auto refusals = co_await registry_.refusals(links_.owner());
       if (!refusals) continue;
-      apply_refusals(*refusals, proof.highest);
+      for (const auto& [name, record] : *refusals) apply_refusals(record, proof.highest);
       co_return std::move(proof.highest);
     } else {
       rare_path<"recovery: the newest catalog may be gone">();

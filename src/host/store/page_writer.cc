@@ -29,9 +29,9 @@ Task<Result<>> clear_the_way(Tiers tiers, VmState& vm, PageRange pages, Withhold
 
 // A client takes a refusal to mean that its page is as safe as before. A memory guest still has the
 // page itself, and background work has no client, so neither waits for that.
-Task<Result<>> refuse(Tiers tiers, const VmState& vm, Withholding& withheld, bool in_background,
+Task<Result<>> refuse(const VmState& vm, Withholding& withheld, bool in_background,
                       Result<> refusal) {
-  if (!in_background && !vm.spec.is_memory()) co_await tiers.pool.catalog.undo(withheld);
+  if (!in_background && !vm.spec.is_memory()) co_await withheld.undo();
   co_return refusal;
 }
 
@@ -44,17 +44,17 @@ bool exceeds_quota(const VmState& vm, PageNo page) {
 Task<Result<>> store_page(Tiers tiers, VmState& vm, PageNo page, Version version, Bytes record,
                           Time deadline, StillWanted wanted) {
   const Deadline hold{tiers.loop.now(), deadline};
-  Withholding withheld(tiers.index.segments(), vm);
+  Withholding withheld = tiers.pool.catalog.withhold(vm);
   for (bool has_queued = false;; has_queued = true) {
     const auto cleared = co_await clear_the_way(tiers, vm, {page, 1}, withheld, hold);
-    if (!cleared) co_return co_await refuse(tiers, vm, withheld, bool(wanted), cleared);
+    if (!cleared) co_return co_await refuse(vm, withheld, bool(wanted), cleared);
     if (wanted && !wanted()) co_return fail(Code::cancelled);
     if (exceeds_quota(vm, page)) co_return fail(Code::over_quota, "the VM is at its swap quota");
     // A newcomer that took room as it came free would starve those who wait for it.
     const bool its_turn = has_queued || !tiers.local.writers_wait();
     if (its_turn && tiers.local.append(LocalLog::Stream::fresh, vm, page, version, record)) break;
     if (!co_await tiers.local.wait_for_room(vm.id(), hold)) {
-      co_return co_await refuse(tiers, vm, withheld, bool(wanted),
+      co_return co_await refuse(vm, withheld, bool(wanted),
                                 fail(Code::no_space, "every reachable tier is full"));
     }
   }
@@ -66,10 +66,10 @@ Task<Result<>> store_page(Tiers tiers, VmState& vm, PageNo page, Version version
 
 Task<Result<>> submit_clearing(Tiers tiers, VmState& vm, PageRange pages, Time deadline,
                                StillWanted wanted) {
-  Withholding withheld(tiers.index.segments(), vm);
+  Withholding withheld = tiers.pool.catalog.withhold(vm);
   const auto cleared =
       co_await clear_the_way(tiers, vm, pages, withheld, {tiers.loop.now(), deadline});
-  if (!cleared) co_return co_await refuse(tiers, vm, withheld, bool(wanted), cleared);
+  if (!cleared) co_return co_await refuse(vm, withheld, bool(wanted), cleared);
   if (wanted && !wanted()) co_return fail(Code::cancelled);
 
   tiers.index_writer.clear(vm, pages);

@@ -28,7 +28,7 @@ struct Note {
 
   std::atomic<Slot> current;
   std::array<CommitCounter, 2> counters;
-  std::array<char, 4000> named_in;  // The path of the file, or nothing if that is too long.
+  std::array<char, 4000> named_in;  // The path of the file that names this note.
 };
 
 class RollbackMarkerFile final : public RollbackMarker {
@@ -69,24 +69,30 @@ Fd open_note(const std::string& name) {
   return is_own ? std::move(note) : Fd();
 }
 
-// Clusters that come and go would otherwise leave their notes behind until the next reboot.
-void remove_unused_notes() {
+// Removes every earlier note of this file, since a restored copy of the file would name one and so
+// confirm an old disk. It also removes the notes that deleted clusters have left behind.
+void remove_stale_notes(const std::string& own_file) {
   std::error_code ignored;
   for (const fs::directory_entry& entry : fs::directory_iterator(kSharedMemory, ignored)) {
     const std::string name = entry.path().filename();
     if (!name.starts_with(kPrefix)) continue;
-    if (entry.last_write_time(ignored) > fs::file_time_type::clock::now() - kLeastAgeToRemove)
-      continue;
     decltype(Note::named_in) file{};
     const Fd note = open_note(name);
     if (!note || ::pread(note.get(), file.data(), file.size() - 1, offsetof(Note, named_in)) <= 0)
       continue;
-    if (file[0] != '\0' && name_in(file.data()) != name) ::shm_unlink(name.c_str());
+    const bool is_old =
+        entry.last_write_time(ignored) < fs::file_time_type::clock::now() - kLeastAgeToRemove;
+    if (file.data() == own_file || (is_old && name_in(file.data()) != name))
+      ::shm_unlink(name.c_str());
   }
 }
 
 Result<Fd> create_note(const fs::path& file) {
-  remove_unused_notes();
+  std::error_code left_to_write;
+  const std::string path = fs::weakly_canonical(fs::absolute(file, left_to_write), left_to_write);
+  if (path.size() >= sizeof(Note::named_in))
+    return fail(Code::invalid, "the runtime folder's path is too long");
+  remove_stale_notes(path);
   std::random_device random;
   const std::string name =
       fmt::format("{}{:08x}{:08x}{:08x}", kPrefix, random(), random(), random());
@@ -96,14 +102,12 @@ Result<Fd> create_note(const fs::path& file) {
   if (const int error = ::posix_fallocate(note.get(), 0, sizeof(Note))) {
     return fail_errno(fmt::format("cannot write to {}", kSharedMemory), error);
   }
-  std::error_code left_to_write;
-  fs::create_directories(file.parent_path(), left_to_write);
-  if (!(std::ofstream(file) << name << std::endl))
-    return fail_errno("cannot write " + file.native());
-  const std::string path = fs::absolute(file, left_to_write);
-  if (path.size() < sizeof(Note::named_in)) {
-    std::ignore = ::pwrite(note.get(), path.data(), path.size(), offsetof(Note, named_in));
+  if (::pwrite(note.get(), path.data(), path.size(), offsetof(Note, named_in)) < 0) {
+    return fail_errno(fmt::format("cannot write to {}", kSharedMemory));
   }
+  fs::create_directories(file.parent_path(), left_to_write);
+  if (!(std::ofstream(file) << name << '\n' << std::flush))
+    return fail_errno("cannot write " + file.native());
   return note;
 }
 

@@ -35,6 +35,15 @@ TEST_F(RollbackMarkerFileTest, ForgetsAMarkOfAnotherBoot) {
   EXPECT_FALSE(open()->read());
 }
 
+TEST_F(RollbackMarkerFileTest, AFolderFromBeforeItWasClearedConfirmsNothing) {
+  open()->write({7, 1});
+  std::filesystem::rename(folder / "run", folder / "backup");
+  open()->write({8, 2});
+  std::filesystem::remove_all(folder / "run");
+  std::filesystem::rename(folder / "backup", folder / "run");
+  EXPECT_FALSE(open()->read());
+}
+
 TEST_F(RollbackMarkerFileTest, ARestoredFolderDoesNotTakeTheMarkBack) {
   open()->write({7, 1});
   std::filesystem::copy(folder / "run", folder / "backup");

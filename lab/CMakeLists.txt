@@ -13,8 +13,8 @@ layer(sim/faults USES sim)
 layer(sim/scale USES sim)
 
 # The benchmark: real processes, on one machine (local) or on many (parts).
-layer(bench USES admin check)
-layer(bench/faults USES bench)
+layer(bench USES admin/setup check host/store)
+layer(bench/faults USES bench cli/cluster)
 layer(bench/peers USES bench)
 layer(bench/report USES bench)
 layer(bench/local USES bench/faults bench/peers bench/report)

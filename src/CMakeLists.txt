@@ -9,7 +9,7 @@ layer(format USES base)
 layer(journal USES format io)
 layer(rpc USES format io)
 layer(registry USES journal)
-layer(daemon USES format host/placement io/linux)
+layer(daemon USES format io/linux)
 
 # The hypervisor's side of paged memory.
 layer(attach USES io/linux)
@@ -25,20 +25,30 @@ layer(host/recovery USES host/store)
 layer(host/shard USES host/mover host/recovery)
 layer(host/pager USES attach host/index host/swap)
 layer(host/nbd USES host/swap)
-layer(host/daemon USES daemon host/nbd host/pager host/shard)
+layer(host/config USES daemon host/placement)
+layer(host/daemon USES host/config host/nbd host/pager host/shard)
 
 # The pool node daemon.
 layer(pool/store USES journal)
 layer(pool/manager USES pool/store registry rpc)
-layer(pool/daemon USES daemon pool/manager)
+layer(pool/config USES daemon)
+layer(pool/daemon USES pool/config pool/manager)
 
-# The supervisor of an etcd member.
+# The operator's side: a client for a running cluster, its keys and configs, and its sizing.
+layer(admin USES daemon registry rpc)
+layer(admin/setup USES admin host/config pool/config)
+layer(admin/forecast USES host/store pool/manager)
+
+# The optional supervisor of an etcd member. Only the command line may use it.
 layer(etcd USES daemon registry)
+schema_library(etcd_schemas etcd)
+target_link_libraries(etcd PRIVATE etcd_schemas)
+layer(etcd/cli USES admin/setup cli etcd)
 
-# The operator's side.
-layer(admin USES daemon etcd host/store pool/manager)
-layer(cli USES admin)
-layer(cli/commands PROGRAM tierswap USES admin attach cli etcd host/daemon pool/daemon)
+# The command line. cli/cluster makes clusters: on many machines (`init`), or on this one (`up`).
+layer(cli USES daemon)
+layer(cli/cluster USES etcd/cli)
+layer(cli/commands PROGRAM tierswap USES admin/forecast attach cli/cluster host/daemon pool/daemon)
 
 # What `tierswap run` loads into QEMU. It shows only its hooks, and no sanitizer can run inside it, so
 # it compiles the few shared sources that it needs for itself.

@@ -25,7 +25,7 @@ Result<Child> Child::fork(const std::function<int()>& main) {
 
 Result<Child> Child::spawn(const std::vector<std::string>& argv) {
   return fork([&] {
-    fmt::print(stderr, "{}\n", become(argv).error().message);
+    fmt::print(stderr, "{}\n", exec_program(argv).error().message);
     return 127;
   });
 }

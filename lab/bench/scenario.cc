@@ -13,7 +13,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr auto kRequired = Setting::Need::required;
 constexpr std::array<std::string_view, 5> kFaultNames{"kill", "pause", "cut", "wipe", "rollback"};
 constexpr uint64_t kLeastResident = 64 * kKiB;
 constexpr uint32_t kMaxCount = 4096;  // Of nodes of a kind, or a group's guests on a host.

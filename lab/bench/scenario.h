@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "admin/plan.h"
+#include "admin/setup/plan.h"
 #include "base/result.h"
 
 namespace tierswap {

@@ -6,7 +6,7 @@
 #include "bench/parts/merge.h"
 #include "bench/parts/part.h"
 #include "bench/primitives.h"
-#include "cli/init_options.h"
+#include "cli/cluster/init_options.h"
 #include "host/placement/policy.h"
 #include "io/linux/fd.h"
 

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "admin/drain_check.h"
-#include "admin/folder.h"
 #include "admin/status_poll.h"
 #include "daemon/process.h"
 #include "io/gather.h"
@@ -181,7 +180,7 @@ std::string nbd_uri(const std::string& vm, const std::string& socket) {
 Result<std::unique_ptr<Admin>> Admin::open(const std::filesystem::path& directory,
                                            NodeFilter watched) {
   raise_file_limit();
-  const Result<AdminConfig> config = ClusterFolder(directory).read_admin();
+  const Result<AdminConfig> config = read_admin_config(directory);
   if (!config) return fail(config);
   auto parts = std::make_unique<Parts>(*config, std::move(watched));
   auto network = make_tls_network(parts->loop, config->tls);

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "admin/admin.h"
-#include "daemon/config.h"
+#include "admin/admin_config.h"
 #include "rpc/peer.h"
 
 namespace tierswap {

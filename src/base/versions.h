@@ -1,5 +1,5 @@
 // The versions of what nodes exchange. docs/formats.md says when each is raised, and
-// daemon/formats_test.cc fails if a format changes while its version does not. The version of the
+// format/formats_test.cc fails if a format changes while its version does not. The version of the
 // disk format is in journal/superblock.h, and that of a memory guest's hello in attach/protocol.h.
 #pragma once
 

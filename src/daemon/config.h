@@ -1,32 +1,34 @@
-// What each kind of process is told in its config file. The descriptions are in config.cc.
+// The settings that the config files of several kinds of process have in common. Each process adds
+// its own in a derived struct, and gives that struct a settings_of() and a check(), which
+// read_config() and render_config() call. The help text of each setting is in config.cc.
 #pragma once
 
 #include "daemon/settings.h"
-#include "host/placement/policy.h"
 #include "io/linux/etcd_gateway.h"
 
 namespace tierswap {
 
-inline constexpr size_t kSecretBytes = 32;
+inline constexpr uint64_t kMinNvmBytes = 4 * kMiB;  // For a pool node, or each shard of a host.
 
-// How a process proves who it is, and finds the registry.
-struct Membership {
+// How a process, be it a node or an operator's command, proves who it is and reaches etcd.
+struct ClusterAccess {
   std::string cluster;
   TlsFiles tls;
   std::vector<std::string> etcd;
-  TlsFiles etcd_tls;  // For an etcd with an authority of its own.
+  TlsFiles etcd_tls;  // Set only for an external etcd, which is one that the operator runs.
 
-  EtcdOptions etcd_options() const { return {etcd, etcd_tls.ca.empty() ? tls : etcd_tls, cluster}; }
+  bool has_external_etcd() const { return !etcd_tls.ca.empty(); }
+  EtcdOptions etcd_options() const { return {etcd, has_external_etcd() ? etcd_tls : tls, cluster}; }
 };
 
-struct NodeConfig : Membership {
+struct NodeConfig : ClusterAccess {
   uint32_t id = 0;
   std::filesystem::path data;
   std::filesystem::path runtime;
   std::string metrics;
 };
 
-// A node that keeps pages.
+// A node that stores pages: a host or a pool node.
 struct StorageConfig : NodeConfig {
   std::string listen;
   std::string advertise;
@@ -39,51 +41,23 @@ struct StorageConfig : NodeConfig {
   const std::string& address() const { return advertise.empty() ? listen : advertise; }
 };
 
-struct PoolNodeConfig : StorageConfig {};
+Settings access_settings(ClusterAccess& config);
+Settings external_etcd_settings(ClusterAccess& config);
+Settings node_settings(NodeConfig& config);        // Only the fields that NodeConfig adds.
+Settings storage_settings(StorageConfig& config);  // All but node_settings().
 
-struct HostConfig : StorageConfig {
-  uint64_t dram = 0;
-  std::filesystem::path secret;
-  std::filesystem::path sockets;
-  std::string policy = kDefaultPolicy;
-  double overbook = 1;
-  uint64_t index_memory = 0;
-  uint32_t threads = 1;
-  uint32_t hold_s = 10;
-  uint64_t request_memory = 4 * kGiB;
-  bool shield = true;
-  bool vm_metrics = false;
-
-  const std::filesystem::path& socket_folder() const { return sockets.empty() ? runtime : sockets; }
-};
-
-struct EtcdMemberConfig : NodeConfig {
-  std::vector<std::string> peers;
-  std::filesystem::path first_start;
-};
-
-struct AdminConfig : Membership {
-  std::vector<std::string> hosts;
-  std::vector<std::string> pool_nodes;
-};
-
-Settings settings_of(HostConfig& config);
-Settings settings_of(PoolNodeConfig& config);
-Settings settings_of(EtcdMemberConfig& config);
-Settings settings_of(AdminConfig& config);
-
-// Refuses values that are of the right kind and still cannot work.
-Result<> check(const HostConfig& config);
+// These refuse values that have the right type and still cannot work. Each covers its base structs.
+Result<> check(const ClusterAccess& config);
+Result<> check(const NodeConfig& config);
 Result<> check(const StorageConfig& config);
-Result<> check(const EtcdMemberConfig& config);
-Result<> check(const Membership& config);
+Result<> check_addresses(const char* key, const std::vector<std::string>& addresses);
 
 template <class Config>
 Result<Config> read_config(const std::filesystem::path& file) {
   Config config;
   if (const Result<> read = read_settings(file, settings_of(config)); !read) return fail(read);
-  if (const Result<> sound = check(config); !sound) {
-    return fail(Code::invalid, file.string() + ": " + sound.error().message);
+  if (const Result<> valid = check(config); !valid) {
+    return fail(Code::invalid, file.string() + ": " + valid.error().message);
   }
   return config;
 }

@@ -6,12 +6,9 @@
 
 #include <thread>
 
+#include "daemon/tuning.h"
+
 namespace tierswap {
-namespace {
-
-constexpr Duration kDyingTime = 3s;
-
-}  // namespace
 
 Result<> make_private_folder(const std::filesystem::path& folder) {
   std::error_code ignored;
@@ -42,13 +39,13 @@ Result<Fd> take_lock(const std::filesystem::path& file) {
   Fd fd(::open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!fd) return fail_errno("cannot open " + file.string());
   const struct flock whole{.l_type = F_WRLCK};
-  const Time deadline = std::chrono::steady_clock::now() + kDyingTime;
+  const Time deadline = std::chrono::steady_clock::now() + tuning::kLockWaitTimeout;
   while (::fcntl(fd.get(), F_SETLK, &whole) != 0) {
     if (std::chrono::steady_clock::now() > deadline) {
       return fail(Code::conflict, fmt::format("{} is in use by process {}; stop that first",
                                               file.parent_path().string(), lock_holder(file)));
     }
-    std::this_thread::sleep_for(2ms);
+    std::this_thread::sleep_for(tuning::kLockPollInterval);
   }
   return fd;
 }

@@ -1,12 +1,39 @@
-// A node's status, as Prometheus wants it. packaging/alerts.yml relies on these names.
+// Builds one scrape's metrics in Prometheus's text format. Every name gets the prefix "tierswap_".
+// Each daemon lists its own metrics.
 #pragma once
 
-#include "daemon/monitor.h"
+#include <prometheus/metric_family.h>
+
+#include <map>
+
+#include "daemon/metrics_server.h"
 #include "format/status.pb.h"
 
 namespace tierswap {
 
-Checkup checkup_of(const pb::HostStatus& host, bool each_vm);
-Checkup checkup_of(const pb::PoolNodeStatus& node);
+class MetricSet {
+ public:
+  using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+  // Adds a counter if the name ends in "_total", and otherwise a gauge.
+  void number(const std::string& name, const char* help, const Labels& labels, auto value) {
+    using enum prometheus::MetricType;
+    auto& metric = add(name, help, name.ends_with("_total") ? Counter : Gauge, labels);
+    metric.counter.value = metric.gauge.value = static_cast<double>(value);
+  }
+
+  // Adds a histogram of latencies, in seconds.
+  void histogram(const std::string& name, const char* help, const Labels& labels,
+                 const pb::Histogram& encoded);
+
+  // Adds the gauge "serving", which is 1 if `problem` is empty, and renders the set.
+  HealthReport report(std::string problem);
+
+ private:
+  prometheus::ClientMetric& add(const std::string& name, const char* help,
+                                prometheus::MetricType type, const Labels& labels);
+
+  std::map<std::string, prometheus::MetricFamily> families_;
+};
 
 }  // namespace tierswap

@@ -12,7 +12,7 @@
 
 namespace tierswap {
 
-Result<> become(std::vector<std::string> command) {
+Result<> exec_program(std::vector<std::string> command) {
   std::vector<char*> argv;
   argv.reserve(command.size() + 1);
   for (std::string& word : command) argv.push_back(word.data());

@@ -15,7 +15,7 @@
 namespace tierswap {
 
 // Replaces this process's program. Returns only on failure.
-Result<> become(std::vector<std::string> command);
+Result<> exec_program(std::vector<std::string> command);
 
 void raise_file_limit();
 

@@ -23,7 +23,14 @@ struct Setting {
   Need need = Need::optional;
 };
 
+inline constexpr auto kRequired = Setting::Need::required;
+
 using Settings = std::vector<Setting>;
+
+inline Settings operator+(Settings first, const Settings& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
 
 // Fails on the first setting that is missing, unknown or of the wrong kind, and says where.
 Result<> read_settings(const std::filesystem::path& file, const Settings& settings);

@@ -5,8 +5,8 @@
 
 #include <thread>
 
-#include "daemon/config.h"
 #include "etcd/https_proxy.h"
+#include "etcd/member_config.h"
 
 namespace tierswap {
 

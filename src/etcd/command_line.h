@@ -1,7 +1,7 @@
 // The command line that runs etcd as one of a cluster's members.
 #pragma once
 
-#include "daemon/config.h"
+#include "etcd/member_config.h"
 
 namespace tierswap {
 

@@ -15,7 +15,7 @@ constexpr Duration kBriefly = 1s;
 
 }  // namespace
 
-Result<EtcdMembership> EtcdMembership::find(LinuxLoop& loop, const EtcdMemberConfig& config) {
+Result<EtcdMembership> EtcdMembership::connect(LinuxLoop& loop, const EtcdMemberConfig& config) {
   EtcdOptions options = config.etcd_options();
   options.members.erase(options.members.begin() + config.id);
   auto others = EtcdGateway::make(loop, options);
@@ -23,23 +23,23 @@ Result<EtcdMembership> EtcdMembership::find(LinuxLoop& loop, const EtcdMemberCon
   return EtcdMembership(loop, config.peers[config.id], std::move(*others));
 }
 
-Task<bool> EtcdMembership::others_decide() {
+Task<bool> EtcdMembership::others_have_quorum() {
   co_return (co_await others_->get("quorum")).has_value();
 }
 
-Task<bool> EtcdMembership::is_gone(uint64_t id) {
-  bool gone = false;
+Task<bool> EtcdMembership::was_removed(uint64_t id) {
+  bool removed = false;
   Signal answered(loop_);
   Scope asking;
-  asking.spawn(look_for(id, gone, answered));
+  asking.spawn(check_removed(id, removed, answered));
   if (asking.size() > 0) co_await answered.wait(loop_.now() + kBriefly);
-  co_return gone;
+  co_return removed;
 }
 
-Task<> EtcdMembership::look_for(uint64_t id, bool& gone, Signal& answered) {
-  if (co_await others_decide()) {
+Task<> EtcdMembership::check_removed(uint64_t id, bool& removed, Signal& answered) {
+  if (co_await others_have_quorum()) {
     const std::vector<Member> listed = co_await members();
-    gone = std::ranges::count(listed, std::to_string(id), &Member::id) == 0;
+    removed = std::ranges::count(listed, std::to_string(id), &Member::id) == 0;
   }
   answered.notify();
 }
@@ -47,7 +47,7 @@ Task<> EtcdMembership::look_for(uint64_t id, bool& gone, Signal& answered) {
 // A member lists what it has applied, so the read before makes the list current.
 Task<std::vector<EtcdMembership::Member>> EtcdMembership::members() {
   for (;; co_await loop_.sleep(kPause)) {
-    if (!co_await others_decide()) continue;
+    if (!co_await others_have_quorum()) continue;
     const auto reply =
         co_await others_->call("cluster/member/list", json::object(), EtcdGateway::Kind::read);
     if (!reply) continue;
@@ -78,14 +78,14 @@ Task<> EtcdMembership::request(std::string change, json details) {
   co_await loop_.sleep(kPause);
 }
 
-Task<> EtcdMembership::give_up() {
+Task<> EtcdMembership::remove_self() {
   while (const std::optional<Member> own = co_await own_entry()) {
     const json details = {{"ID", own->id}};
     co_await request("remove", details);
   }
 }
 
-Task<std::vector<std::string>> EtcdMembership::take_as_learner() {
+Task<std::vector<std::string>> EtcdMembership::add_self_as_learner() {
   const json details = {{"peerURLs", {std::string(kScheme) + peer_}}, {"isLearner", true}};
   while (!co_await own_entry()) co_await request("add", details);
   std::vector<std::string> peers;
@@ -94,7 +94,7 @@ Task<std::vector<std::string>> EtcdMembership::take_as_learner() {
 }
 
 // The leader itself refuses a learner that is behind.
-Task<> EtcdMembership::earn_vote() {
+Task<> EtcdMembership::promote_self() {
   for (auto own = co_await own_entry(); own && own->learner; own = co_await own_entry()) {
     const json details = {{"ID", own->id}};
     co_await request("promote", details);

@@ -1,8 +1,8 @@
-// One member's seat in etcd, as the other members keep it. A member whose disk went back gives up
-// its seat, takes a new one as a learner, and gets its vote once it has caught up.
+// One member's membership in etcd, as the other members keep it. A member whose disk went back
+// gives up its membership, takes a new one as a learner, and gets its vote once it has caught up.
 #pragma once
 
-#include "daemon/config.h"
+#include "etcd/member_config.h"
 #include "io/signal.h"
 
 namespace tierswap {
@@ -10,17 +10,17 @@ namespace tierswap {
 class EtcdMembership {
  public:
   // There must be other members.
-  static Result<EtcdMembership> find(LinuxLoop& loop, const EtcdMemberConfig& config);
+  static Result<EtcdMembership> connect(LinuxLoop& loop, const EtcdMemberConfig& config);
 
   // Whether the others make a quorum without this member.
-  Task<bool> others_decide();
+  Task<bool> others_have_quorum();
   // Whether they say, within a second, that they have no member of this id.
-  Task<bool> is_gone(uint64_t id);
+  Task<bool> was_removed(uint64_t id);
 
   // These wait for as long as it takes.
-  Task<> give_up();
-  Task<std::vector<std::string>> take_as_learner();  // Returns every member's peer address.
-  Task<> earn_vote();
+  Task<> remove_self();
+  Task<std::vector<std::string>> add_self_as_learner();  // Returns every member's peer address.
+  Task<> promote_self();
 
  private:
   struct Member {
@@ -32,7 +32,7 @@ class EtcdMembership {
   EtcdMembership(Loop& loop, std::string peer, std::unique_ptr<EtcdGateway> others)
       : loop_(loop), peer_(std::move(peer)), others_(std::move(others)) {}
 
-  Task<> look_for(uint64_t id, bool& gone, Signal& answered);
+  Task<> check_removed(uint64_t id, bool& removed, Signal& answered);
   Task<std::vector<Member>> members();
   Task<std::optional<Member>> own_entry();
   Task<> request(std::string change, nlohmann::json details);

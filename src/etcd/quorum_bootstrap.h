@@ -10,8 +10,8 @@
 // One whose log is as new as every other has lost nothing, and may start besides.
 #pragma once
 
-#include "daemon/config.h"
 #include "etcd/https_proxy.h"
+#include "etcd/member_config.h"
 #include "etcd/wal_follower.h"
 
 namespace tierswap {

@@ -25,7 +25,7 @@ Task<> wait_for_end(LinuxLoop& loop, const Fd& pipe) {
   co_await watch.readable();
 }
 
-// Returns when etcd has gone, which closes the pipe.
+// Returns when etcd has removed, which closes the pipe.
 Result<> mind(const EtcdMemberConfig& config, const Fd& pipe) {
   const Result<LockedMarker> locked = lock_marker(config);
   if (!locked) return fail(locked);
@@ -42,9 +42,9 @@ Result<> mind(const EtcdMemberConfig& config, const Fd& pipe) {
   };
 
   LinuxLoop loop;
-  Result<EtcdMembership> seat = EtcdMembership::find(loop, config);
+  Result<EtcdMembership> membership = EtcdMembership::connect(loop, config);
   Scope tasks;
-  if (seat) tasks.spawn(seat->earn_vote());
+  if (membership) tasks.spawn(membership->promote_self());
   tasks.spawn(repeat(loop, note));
   loop.run(wait_for_end(loop, pipe));
   gate->reset();  // The port is freed before the last note, which may wait for the disk.

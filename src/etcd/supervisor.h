@@ -2,7 +2,7 @@
 // for a learner's promotion, and keeps the gate.
 #pragma once
 
-#include "daemon/config.h"
+#include "etcd/member_config.h"
 #include "io/linux/fd.h"
 #include "io/linux/rollback_marker_file.h"
 

@@ -5,8 +5,8 @@
 #include <ranges>
 
 #include "base/units.h"
+#include "etcd/etcd_log.pb.h"
 #include "format/checksum.h"
-#include "format/etcd_log.pb.h"
 
 namespace tierswap {
 namespace {

@@ -4,9 +4,9 @@
 // fault begins by the scenario's clock and lasts by the real one, so none can hold up the warm-up.
 #pragma once
 
-#include "admin/local_cluster.h"
 #include "bench/faults/partition_network.h"
 #include "bench/observer.h"
+#include "cli/cluster/local_cluster.h"
 
 namespace tierswap {
 

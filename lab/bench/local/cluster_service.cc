@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "admin/node_process.h"
 #include "bench/faults/fault_injector.h"
+#include "cli/cluster/node_process.h"
 
 namespace tierswap {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "admin/folder.h"
+#include "admin/setup/cluster_folder.h"
 #include "daemon/files.h"
 
 namespace tierswap {

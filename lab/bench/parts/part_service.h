@@ -5,7 +5,7 @@
 #include "admin/health.h"
 #include "bench/observer.h"
 #include "bench/parts/part.h"
-#include "daemon/config.h"
+#include "host/config/host_config.h"
 
 namespace tierswap {
 

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "admin/local_layout.h"
-#include "admin/production_layout.h"
+#include "admin/setup/machine_layout.h"
+#include "cli/cluster/local_layout.h"
 
 namespace tierswap {
 namespace {
@@ -46,7 +46,10 @@ Result<> add(const Role& role, auto next_node, const Options& options) {
   } else {
     place_on_machine(node, role, options.machine);
   }
-  if (Result<> added = folder.add(node); !added) return added;
+  Result<ClusterDraft> draft = ClusterDraft::open(folder);
+  if (!draft) return fail(draft);
+  draft->add(node);
+  if (Result<> written = draft->write(); !written) return written;
 
   const std::string file = folder.config_file(role, node.id);
   fmt::print("{}\n", file);

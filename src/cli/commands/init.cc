@@ -1,5 +1,5 @@
+#include "cli/cluster/init_options.h"
 #include "cli/commands/plan_options.h"
-#include "cli/init_options.h"
 
 namespace tierswap {
 namespace {

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "admin/forecast.h"
+#include "admin/forecast/forecast.h"
 #include "base/limits.h"
 #include "base/size.h"
 #include "cli/command.h"

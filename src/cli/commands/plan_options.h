@@ -1,7 +1,7 @@
 // The options that size a cluster's nodes, which `up` and `init` share.
 #pragma once
 
-#include "admin/plan.h"
+#include "admin/setup/plan.h"
 #include "cli/command.h"
 #include "host/placement/policy.h"
 

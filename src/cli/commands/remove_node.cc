@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "admin/admin.h"
-#include "admin/folder.h"
+#include "admin/setup/cluster_folder.h"
 
 namespace tierswap {
 namespace {

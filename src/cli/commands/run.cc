@@ -62,7 +62,7 @@ void give_orders(const fs::path& library, const pb::VmStatus& vm, uint64_t resid
   ::prctl(PR_SET_PDEATHSIG, SIGTERM);
   std::signal(SIGPIPE, SIG_DFL);
   ::sigprocmask(SIG_SETMASK, &mask, nullptr);
-  fmt::print(stderr, "tierswap: {}\n", become(command).error().message);
+  fmt::print(stderr, "tierswap: {}\n", exec_program(command).error().message);
   ::_exit(EXIT_FAILURE);
 }
 

@@ -3,8 +3,8 @@
 
 #include <csignal>
 
-#include "admin/folder.h"
-#include "admin/local_cluster.h"
+#include "admin/setup/cluster_folder.h"
+#include "cli/cluster/local_cluster.h"
 #include "cli/commands/plan_options.h"
 
 namespace tierswap {

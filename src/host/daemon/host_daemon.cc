@@ -1,13 +1,14 @@
+#include "host/daemon/host_daemon.h"
+
 #include <fmt/core.h>
 
 #include <fstream>
 
-#include "daemon/daemons.h"
 #include "daemon/files.h"
-#include "daemon/metrics.h"
 #include "daemon/mount_note.h"
 #include "daemon/process.h"
 #include "host/daemon/host_control.h"
+#include "host/daemon/host_metrics.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
 
@@ -44,8 +45,8 @@ Task<> stay_registered(Loop& loop, Registry registry, const HostConfig& config) 
   }
 }
 
-Task<Checkup> examine(HostControl& control, bool each_vm) {
-  co_return checkup_of(co_await control.status(), each_vm);
+Task<HealthReport> report_health(HostControl& control, bool each_vm) {
+  co_return health_report(co_await control.status(), each_vm);
 }
 
 Task<> announce_when_serving(std::list<ShardThread>& shards, std::string name) {
@@ -77,9 +78,9 @@ Result<> run_host(const HostConfig& config) {
   HostControl control(loop, config, shards);
   Server server(loop, **network, std::bind_front(&HostControl::handle, &control));
   if (Result<> listening = server.listen(config.listen); !listening) return listening;
-  const auto monitor =
-      Monitor::open(loop, config.metrics, [&] { return examine(control, config.vm_metrics); });
-  if (!monitor) return fail(monitor);
+  const auto metrics_server = MetricsServer::open(
+      loop, config.metrics, [&] { return report_health(control, config.vm_metrics); });
+  if (!metrics_server) return fail(metrics_server);
 
   for (uint32_t shard = 0; shard < config.threads; ++shard) {
     shards.emplace_back(loop, config, borrowed, shard_options(config, shard, *secret));

@@ -6,8 +6,8 @@
 
 #include <map>
 
-#include "daemon/config.h"
 #include "format/messages.pb.h"
+#include "host/config/host_config.h"
 #include "host/nbd/nbd_export.h"
 #include "host/pager/memory_endpoint.h"
 

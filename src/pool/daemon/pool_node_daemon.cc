@@ -1,4 +1,5 @@
-#include "daemon/daemons.h"
+#include "pool/daemon/pool_node_daemon.h"
+
 #include "daemon/files.h"
 #include "daemon/metrics.h"
 #include "daemon/mount_note.h"
@@ -10,7 +11,24 @@
 namespace tierswap {
 namespace {
 
-Task<Checkup> examine(const PoolNode& node) { co_return checkup_of(node.status()); }
+// packaging/alerts.yml relies on the metrics' names.
+HealthReport health_report(const pb::PoolNodeStatus& node) {
+  MetricSet metrics;
+  metrics.number("pool_capacity_bytes", "What the node can grant.", {}, node.capacity_bytes());
+  metrics.number("pool_granted_bytes", "What it has granted.", {}, node.granted_bytes());
+  metrics.number("pool_used_bytes", "What it holds.", {}, node.used_bytes());
+  metrics.number("pool_single_copy_bytes", "What no other node is known to hold.", {},
+                 node.single_copy_bytes());
+  metrics.number("pool_repaired_bytes_total", "Copied to restore two copies.", {},
+                 node.repaired_bytes());
+  metrics.number("corruptions_total", "Checks that stored bytes failed.", {},
+                 node.corrupt_segments());
+  metrics.number("nvm_written_bytes_total", "All that was written to NVM here.", {},
+                 node.nvm_written_bytes());
+  return metrics.report(node.caught_up() ? "" : "waiting for " + node.waiting_for());
+}
+
+Task<HealthReport> report_health(const PoolNode& node) { co_return health_report(node.status()); }
 
 }  // namespace
 
@@ -31,8 +49,9 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
                                   .id = id,
                                   .listen = config.listen,
                                   .advertise = config.address()});
-  const auto monitor = Monitor::open(loop, config.metrics, [&node] { return examine(node); });
-  if (!monitor) return fail(monitor);
+  const auto metrics_server =
+      MetricsServer::open(loop, config.metrics, [&node] { return report_health(node); });
+  if (!metrics_server) return fail(metrics_server);
   Scope background;
   background.spawn(feed_watchdog(loop));
   if (Result<> started = loop.run(node.start()); !started) return started;

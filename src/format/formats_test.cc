@@ -189,9 +189,8 @@ TEST(Formats, NoneChangesWithoutItsVersion) {
 
 TEST(Formats, EverySchemaIsCovered) {
   const std::set<std::string> known = {
-      "host",     "journal", "messages", "pool", "registry",  // Each has a fingerprint.
-      "catalog",  "common",  "status",                        // These are parts of those.
-      "etcd_log",                                             // It is etcd's own.
+      "host",    "journal", "messages", "pool", "registry",  // Each has a fingerprint.
+      "catalog", "common",  "status",                        // These are parts of those.
   };
   for (const auto& entry : fs::directory_iterator(fs::path(SOURCE_FOLDER) / "src/format")) {
     if (entry.path().extension() == ".proto")

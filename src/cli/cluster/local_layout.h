@@ -1,14 +1,15 @@
 // Where the nodes of a local cluster keep their files, and how each is started.
 #pragma once
 
-#include "admin/folder.h"
-#include "admin/local_cluster.h"
-#include "admin/ports.h"
+#include "admin/setup/cluster_folder.h"
+#include "cli/cluster/local_cluster.h"
+#include "cli/cluster/ports.h"
 
 namespace tierswap {
 
-Result<Blueprint> local_blueprint(const std::filesystem::path& directory, const ClusterPlan& plan,
-                                  Ports& ports);
+// Writes the keys and configs of a new local cluster.
+Result<> create_local_configs(const std::filesystem::path& directory, const ClusterPlan& plan,
+                              Ports& ports);
 
 void place_locally(StorageConfig& config, const Role& role, const std::string& ip, Ports& ports);
 

@@ -1,8 +1,11 @@
 // Any text may be taken for a config. One that is accepted can be written out and read again.
 #include <fstream>
 
-#include "daemon/config.h"
+#include "admin/admin_config.h"
+#include "etcd/member_config.h"
+#include "host/config/host_config.h"
 #include "io/linux/scratch_folder.h"
+#include "pool/config/pool_node_config.h"
 
 using namespace tierswap;
 

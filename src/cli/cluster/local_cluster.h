@@ -15,7 +15,7 @@
 #include <memory>
 #include <vector>
 
-#include "admin/plan.h"
+#include "admin/setup/plan.h"
 #include "base/result.h"
 
 namespace tierswap {

@@ -1,4 +1,4 @@
-#include "admin/ports.h"
+#include "cli/cluster/ports.h"
 
 #include <fmt/core.h>
 #include <netinet/in.h>

@@ -1,4 +1,4 @@
-#include "admin/local_cluster.h"
+#include "cli/cluster/local_cluster.h"
 
 #include <fmt/core.h>
 
@@ -7,8 +7,8 @@
 
 #include "admin/admin.h"
 #include "admin/health.h"
-#include "admin/local_layout.h"
-#include "admin/node_process.h"
+#include "cli/cluster/local_layout.h"
+#include "cli/cluster/node_process.h"
 #include "daemon/files.h"
 #include "daemon/process.h"
 
@@ -47,9 +47,7 @@ struct LocalCluster::Parts {
 Result<> LocalCluster::Parts::lay_out(const ClusterPlan& plan) {
   const ClusterFolder folder(directory);
   if (!folder.holds_cluster()) {
-    const Result<Blueprint> blueprint = local_blueprint(directory, plan, ports);
-    if (!blueprint) return fail(blueprint);
-    if (Result<> created = folder.create(*blueprint); !created) return created;
+    if (Result<> created = create_local_configs(directory, plan, ports); !created) return created;
   }
   const Result<AdminConfig> admin = folder.read_admin();
   if (!admin) return fail(admin);

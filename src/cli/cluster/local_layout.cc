@@ -1,8 +1,9 @@
-#include "admin/local_layout.h"
-
-#include "daemon/process.h"
+#include "cli/cluster/local_layout.h"
 
 #include <fmt/core.h>
+
+#include "daemon/process.h"
+#include "etcd/cli/member_setup.h"
 
 namespace tierswap {
 namespace {
@@ -22,16 +23,16 @@ std::string ip_in(const ClusterPlan& plan, const Role& role, uint32_t id) {
   return plan.ip_of(fmt::format("{}/{}", role.name, id));
 }
 
-void add_etcd(Blueprint& blueprint, const ClusterPlan& plan, Ports& ports) {
-  std::vector<std::string> peers;
+std::vector<EtcdMemberPlan> plan_local_etcd(const ClusterPlan& plan, Ports& ports) {
+  std::vector<EtcdMemberPlan> members(plan.etcd_nodes);
   for (uint32_t id = 0; id < plan.etcd_nodes; ++id) {
     const std::string ip = ip_in(plan, kEtcdRole, id);
-    blueprint.etcd_members.emplace_back().id = id;
-    place(blueprint.etcd_members.back(), kEtcdRole, ip, ports);
-    blueprint.etcd.push_back(ports.pick(ip));
-    peers.push_back(ports.pick(ip));
+    members[id].config.id = id;
+    place(members[id].config, kEtcdRole, ip, ports);
+    members[id].client_address = ports.pick(ip);
+    members[id].peer_address = ports.pick(ip);
   }
-  for (EtcdMemberConfig& member : blueprint.etcd_members) member.peers = peers;
+  return members;
 }
 
 std::vector<std::string> addresses_of(const StorageConfig& config) { return {config.listen}; }
@@ -68,30 +69,32 @@ void place_locally(StorageConfig& config, const Role& role, const std::string& i
   config.listen = ports.pick(ip);
 }
 
-Result<Blueprint> local_blueprint(const fs::path& directory, const ClusterPlan& plan,
-                                  Ports& ports) {
+Result<> create_local_configs(const fs::path& directory, const ClusterPlan& plan, Ports& ports) {
   if (plan.etcd_nodes == 0) return fail(Code::invalid, "a cluster needs at least one etcd member");
   if (plan.pool_nodes == 1) {
     return fail(Code::invalid,
                 "the pool keeps two copies of everything; give it two nodes or more, or none");
   }
-  Blueprint blueprint{.cluster = new_cluster_name("local")};
-  add_etcd(blueprint, plan, ports);
+  const std::string cluster = new_cluster_name("local");
+  ClusterDraft draft = ClusterDraft::create(ClusterFolder(directory), cluster);
+  add_etcd_members(draft, plan_local_etcd(plan, ports));
   for (uint32_t id = 0; id < plan.pool_nodes; ++id) {
-    PoolNodeConfig& node = blueprint.pool_nodes.emplace_back(pool_node_config(plan));
+    PoolNodeConfig node = pool_node_config(plan);
     node.id = id;
     place_locally(node, kPoolRole, ip_in(plan, kPoolRole, id), ports);
+    draft.add(std::move(node));
   }
   for (uint32_t id = 0; id < plan.hosts; ++id) {
-    HostConfig& host = blueprint.hosts.emplace_back(host_config(plan));
+    HostConfig host = host_config(plan);
     host.id = id;
     place_locally(host, kHostRole, ip_in(plan, kHostRole, id), ports);
     host.shield = false;  // This machine has other work, which matters no less.
     if ((directory / "run/host000").string().size() > kLongestSocketFolder) {
-      host.sockets = short_socket_folder(blueprint.cluster) / host.data.filename();
+      host.sockets = short_socket_folder(cluster) / host.data.filename();
     }
+    draft.add(std::move(host));
   }
-  return blueprint;
+  return draft.write();
 }
 
 Result<std::vector<LocalNode>> read_local_nodes(const fs::path& directory) {

@@ -1,6 +1,8 @@
-#include "cli/init_options.h"
+#include "cli/cluster/init_options.h"
 
 #include <fmt/core.h>
+
+#include "etcd/cli/member_setup.h"
 
 namespace tierswap {
 
@@ -15,11 +17,11 @@ void add_init_options(CLI::App& command, InitOptions& options) {
   add_machines("--etcd", options.machines.etcd, "Where etcd's members are to run")->required();
   add_machines("--pool-nodes", options.machines.pool_nodes, "The pool's machines");
   add_machines("--hosts", options.machines.hosts, "The machines that run VMs");
-  command.add_option("--data", options.places.data, "Where each machine keeps its nodes' disks")
+  command.add_option("--data", options.folders.data, "Where each machine keeps its nodes' disks")
       ->type_name("DIR")
       ->capture_default_str();
   command
-      .add_option("--runtime", options.places.runtime, "And their sockets, which a reboot clears")
+      .add_option("--runtime", options.folders.runtime, "And their sockets, which a reboot clears")
       ->type_name("DIR")
       ->capture_default_str();
 }
@@ -33,11 +35,17 @@ Result<> init_cluster(const InitOptions& options, const ClusterPlan& plan) {
   if (options.machines.pool_nodes.size() == 1) {
     return fail(Code::invalid, "the pool keeps two copies of everything; name two nodes or more");
   }
-  if (Result<> created =
-          folder.create(production_blueprint(options.machines, plan, options.places));
-      !created) {
-    return created;
-  }
+  ClusterDraft draft = ClusterDraft::create(folder, new_cluster_name("tierswap"));
+  add_etcd_members(draft, plan_etcd_members(options.machines.etcd, options.folders));
+  const auto add_on = [&](const std::string& machine, const Role& role, auto config) {
+    place_on_machine(config, role, machine, options.folders);
+    draft.add(std::move(config));
+  };
+  for (const std::string& machine : options.machines.pool_nodes)
+    add_on(machine, kPoolRole, pool_node_config(plan));
+  for (const std::string& machine : options.machines.hosts)
+    add_on(machine, kHostRole, host_config(plan));
+  if (Result<> written = draft.write(); !written) return written;
   fmt::print(
       stderr,
       "Copy the files of each folder in {0}/config to /etc/tierswap on its machine, and start\n"

@@ -2,15 +2,21 @@
 // `init` and the laboratory's `bench init` share them, and differ only in how they size the nodes.
 #pragma once
 
-#include "admin/production_layout.h"
+#include "admin/setup/machine_layout.h"
 #include "cli/command.h"
 
 namespace tierswap {
 
+struct Machines {
+  std::vector<std::string> etcd;
+  std::vector<std::string> pool_nodes;
+  std::vector<std::string> hosts;
+};
+
 struct InitOptions {
   std::string directory;
   Machines machines;
-  Places places;
+  MachineFolders folders;
 };
 
 void add_init_options(CLI::App& command, InitOptions& options);

@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "admin/local_cluster.h"
+#include "cli/cluster/local_cluster.h"
 
 namespace tierswap {
 

@@ -1,4 +1,4 @@
-#include "admin/node_process.h"
+#include "cli/cluster/node_process.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -53,7 +53,7 @@ Result<> start_process(LocalNode& node, const std::function<void(const LocalNode
   ::setpgid(0, 0);  // Or a paused node would bring SIGHUP on its parent, should their shell exit.
   if (before_exec) before_exec(node);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);  // After the hook: a change of credentials would clear it.
-  if (::getppid() == parent) fmt::print(stderr, "{}\n", become(node.argv).error().message);
+  if (::getppid() == parent) fmt::print(stderr, "{}\n", exec_program(node.argv).error().message);
   ::_exit(EXIT_FAILURE);
 }
 

@@ -1,4 +1,4 @@
-#include "admin/forecast.h"
+#include "admin/forecast/forecast.h"
 
 #include <cmath>
 

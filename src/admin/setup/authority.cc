@@ -1,4 +1,4 @@
-#include "admin/authority.h"
+#include "admin/setup/authority.h"
 
 #include <openssl/pem.h>
 #include <openssl/rand.h>

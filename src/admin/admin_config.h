@@ -1,0 +1,20 @@
+// admin.toml, which tells an operator's commands how to reach a cluster.
+#pragma once
+
+#include "daemon/config.h"
+
+namespace tierswap {
+
+struct AdminConfig : ClusterAccess {
+  // The nodes' addresses by number. A retired node's is empty.
+  std::vector<std::string> hosts;
+  std::vector<std::string> pool_nodes;
+};
+
+Settings settings_of(AdminConfig& config);
+
+// `directory` is the one that `tierswap init` or `tierswap up` made.
+std::filesystem::path admin_config_file(const std::filesystem::path& directory);
+Result<AdminConfig> read_admin_config(const std::filesystem::path& directory);
+
+}  // namespace tierswap

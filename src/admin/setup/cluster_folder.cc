@@ -1,0 +1,159 @@
+#include "admin/setup/cluster_folder.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "daemon/files.h"
+
+namespace tierswap {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string read_file(const fs::path& file) {
+  std::ifstream in(file);
+  return {std::istreambuf_iterator<char>(in), {}};
+}
+
+void apply_nvm_plan(const ClusterPlan& plan, StorageConfig& config) {
+  config.nvm_read_us = plan.nvm_read_latency / 1us;
+  config.nvm_write_us = plan.nvm_write_latency / 1us;
+  config.nvm_direct = plan.nvm_direct;
+}
+
+// Reading a config makes its paths absolute. Those within the folder are made relative again, so
+// that the folder can still be moved or copied.
+Result<> write_admin(const ClusterFolder& folder, AdminConfig admin) {
+  const fs::path home =
+      fs::absolute(admin_config_file(folder.path())).parent_path().lexically_normal();
+  for (TlsFiles* files : {&admin.tls, &admin.etcd_tls}) {
+    for (fs::path* path : {&files->ca, &files->certificate, &files->key}) {
+      const fs::path within = path->lexically_relative(home);
+      if (!within.empty() && *within.begin() != "..") *path = within;
+    }
+  }
+  return write_file(admin_config_file(folder.path()), render_config(admin));
+}
+
+}  // namespace
+
+HostConfig host_config(const ClusterPlan& plan) {
+  HostConfig config;
+  apply_nvm_plan(plan, config);
+  config.nvm = plan.host_nvm;
+  config.dram = plan.host_dram;
+  config.overbook = plan.overbook;
+  config.threads = plan.threads;
+  if (!plan.policy.empty()) config.policy = plan.policy;
+  return config;
+}
+
+PoolNodeConfig pool_node_config(const ClusterPlan& plan) {
+  PoolNodeConfig config;
+  apply_nvm_plan(plan, config);
+  config.nvm = plan.pool_node_nvm;
+  return config;
+}
+
+std::string new_cluster_name(const std::string& stem) {
+  const Bytes random = random_bytes(4);
+  return fmt::format("{}-{:02x}", stem,
+                     fmt::join(std::vector<uint8_t>(random.begin(), random.end()), ""));
+}
+
+fs::path ClusterFolder::config_file(const Role& role, uint32_t id) const {
+  return path_ / "config" / fmt::format("{}{}", role.name, id) / (role.command + ".toml");
+}
+
+bool ClusterFolder::holds_cluster() const {
+  std::error_code ignored;
+  return fs::exists(admin_config_file(path_), ignored);
+}
+
+Result<> ClusterFolder::remove(const Role& role, uint32_t id) const {
+  Result<AdminConfig> admin = read_admin();
+  if (!admin) return fail(admin);
+  auto& addresses = role.name == kHostRole.name ? admin->hosts : admin->pool_nodes;
+  // The node may have been added from another copy of this folder.
+  if (id >= addresses.size()) addresses.resize(id + 1);
+  addresses[id].clear();
+  return write_admin(*this, *admin);
+}
+
+ClusterDraft ClusterDraft::create(ClusterFolder folder, const std::string& cluster) {
+  ClusterDraft draft(std::move(folder), Authority::create(cluster), {});
+  const fs::path& home = draft.folder_.path();
+  draft.files_[home / "keys/ca.key"] = draft.authority_.own().key;
+  draft.admin_.cluster = cluster;
+  draft.admin_.tls = draft.add_keys(home, "keys/admin", draft.authority_.certify("admin"));
+  return draft;
+}
+
+Result<ClusterDraft> ClusterDraft::open(ClusterFolder folder) {
+  const Result<AdminConfig> admin = folder.read_admin();
+  if (!admin) return fail(admin);
+  const fs::path keys = folder.path() / "keys";
+  const auto authority = Authority::load({read_file(keys / "ca.crt"), read_file(keys / "ca.key")});
+  if (!authority) return fail(authority);
+  return ClusterDraft(std::move(folder), *authority, *admin);
+}
+
+void ClusterDraft::add(HostConfig host) {
+  host.id = admin_.hosts.size();
+  admin_.hosts.push_back(host.address());
+  host.secret = add_file(kHostRole, host.id, "host.secret", random_bytes(kSecretBytes));
+  host.mount_note = "host.mount";
+  add_node(kHostRole, std::move(host));
+}
+
+void ClusterDraft::add(PoolNodeConfig node) {
+  node.id = admin_.pool_nodes.size();
+  admin_.pool_nodes.push_back(node.address());
+  node.mount_note = "pool-node.mount";
+  add_node(kPoolRole, std::move(node));
+}
+
+fs::path ClusterDraft::add_file(const Role& role, uint32_t id, fs::path name, Bytes contents) {
+  files_[folder_.config_file(role, id).replace_filename(name)] = std::move(contents);
+  return name;
+}
+
+// admin.toml is written last, because its presence says that the rest is there. Every file is
+// synced, since a host's secret must be durable before any page is encrypted with it.
+Result<> ClusterDraft::write() const {
+  if (!first_error_) return first_error_;
+  for (const auto& [file, contents] : files_) {
+    if (Result<> written = write_file(file, contents); !written) return written;
+  }
+  return write_admin(folder_, admin_);
+}
+
+// Returns the files' paths relative to `home`.
+TlsFiles ClusterDraft::add_keys(const fs::path& home, const fs::path& stem,
+                                const Credentials& credentials) {
+  TlsFiles names{stem.parent_path() / "ca.crt", stem.string() + ".crt", stem.string() + ".key"};
+  files_[home / names.ca] = authority_.own().certificate;
+  files_[home / names.certificate] = credentials.certificate;
+  files_[home / names.key] = credentials.key;
+  return names;
+}
+
+void ClusterDraft::add_access(const Role& role, NodeConfig& config,
+                              const std::vector<std::string>& hosts) {
+  const fs::path home = folder_.config_file(role, config.id).parent_path();
+  const std::string name = fmt::format("{}/{}", role.name, config.id);
+  config.cluster = admin_.cluster;
+  config.etcd = admin_.etcd;
+  config.tls = add_keys(home, role.command, authority_.certify(name, hosts));
+}
+
+void ClusterDraft::add_config(const Role& role, uint32_t id, std::string text,
+                              const Result<>& valid) {
+  files_[folder_.config_file(role, id)] = std::move(text);
+  if (valid || !first_error_) return;
+  first_error_ =
+      fail(Code::invalid, fmt::format("{}/{}: {}", role.name, id, valid.error().message));
+}
+
+}  // namespace tierswap

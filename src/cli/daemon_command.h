@@ -1,0 +1,31 @@
+// Defines a command that runs a daemon from a config file.
+#pragma once
+
+#include "cli/command.h"
+#include "daemon/config.h"
+#include "daemon/fatal_signals.h"
+
+namespace tierswap {
+
+template <class Config>
+CLI::App& add_daemon(CLI::App& program, const std::string& name, const std::string& summary,
+                     std::function<Result<>(const Config&)> run) {
+  CLI::App& command = add_command(program, name, summary,
+                                  "tierswap " + name + " --config /etc/tierswap/" + name + ".toml");
+  const auto file = std::make_shared<std::string>();
+  command.add_option("--config", *file, "The node's config file")->type_name("FILE")->required();
+  on_run(command, [&command, file, run = std::move(run)]() -> Result<> {
+    if (!command.get_subcommands().empty()) return {};  // A subcommand ran instead.
+    if (file->empty()) {
+      return fail(Code::invalid,
+                  "--config is required to run the daemon; --help lists the subcommands");
+    }
+    explain_fatal_signals();
+    const Result<Config> config = read_config<Config>(*file);
+    if (!config) return fail(config);
+    return run(*config);
+  });
+  return *command.group("Daemons");
+}
+
+}  // namespace tierswap

@@ -1,0 +1,113 @@
+#include "daemon/metrics_server.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+
+#include "base/address.h"
+#include "daemon/tuning.h"
+
+namespace tierswap {
+namespace {
+
+namespace http = boost::beast::http;
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+// Shared with the operation in flight, which may outlive the task that began it.
+struct Exchange {
+  boost::beast::tcp_stream stream;
+  boost::beast::flat_buffer buffer{};
+  http::request<http::empty_body> request{};
+  http::response<http::string_body> response{};
+};
+
+// Whether the operation that `begin` starts with the given handler succeeded.
+Future<bool> succeeds(std::shared_ptr<Exchange> exchange, auto begin) {
+  const Promise<bool> ended;
+  begin([ended, exchange = std::move(exchange)](error_code error, auto... /*size*/) {
+    ended.set(!error);
+  });
+  return ended.future();
+}
+
+http::response<http::string_body> respond(const std::string& path, HealthReport report) {
+  http::response<http::string_body> response{http::status::ok, 11};
+  if (path == "/metrics") {
+    response.body() = std::move(report.metrics);
+  } else if (path != "/health") {
+    response = {http::status::not_found, 11, "try /metrics or /health\n"};
+  } else if (report.problem.empty()) {
+    response.body() = "serving\n";
+  } else {
+    response = {http::status::service_unavailable, 11, report.problem + "\n"};
+  }
+  response.set(http::field::content_type, "text/plain; version=0.0.4");
+  response.keep_alive(false);
+  response.prepare_payload();
+  return response;
+}
+
+class BeastMetricsServer final : public MetricsServer {
+ public:
+  BeastMetricsServer(LinuxLoop& loop, const tcp::endpoint& endpoint, Reporter reporter)
+      : loop_(loop), acceptor_(loop.context(), endpoint), reporter_(std::move(reporter)) {
+    tasks_.spawn(accept_loop());
+  }
+
+ private:
+  Task<> accept_loop() {
+    for (;;) {
+      const auto exchange = std::make_shared<Exchange>(boost::beast::tcp_stream(loop_.context()));
+      if (tasks_.size() <= tuning::kMaxMetricsConnections &&
+          co_await succeeds(exchange, [&](auto then) {
+            acceptor_.async_accept(exchange->stream.socket(), then);
+          })) {
+        tasks_.spawn(serve(exchange));
+      } else {
+        co_await loop_.sleep(tuning::kMetricsAcceptRetryDelay);
+      }
+    }
+  }
+
+  Task<> serve(std::shared_ptr<Exchange> exchange) {
+    exchange->stream.expires_after(tuning::kMetricsRequestTimeout);
+    if (!co_await succeeds(exchange, [&](auto then) {
+          http::async_read(exchange->stream, exchange->buffer, exchange->request, then);
+        })) {
+      co_return;
+    }
+    HealthReport report = co_await reporter_();
+    exchange->response = respond(exchange->request.target(), std::move(report));
+    co_await succeeds(exchange, [&](auto then) {
+      http::async_write(exchange->stream, exchange->response, then);
+    });
+  }
+
+  LinuxLoop& loop_;
+  tcp::acceptor acceptor_;
+  Reporter reporter_;
+  Scope tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<MetricsServer>> MetricsServer::open(LinuxLoop& loop,
+                                                           const std::string& address,
+                                                           Reporter reporter) {
+  if (address.empty()) return nullptr;
+  const Result<Address> parsed = parse_address(address);
+  if (!parsed) return fail(parsed);
+  try {
+    const auto found =
+        tcp::resolver(loop.context()).resolve(parsed->host, std::to_string(parsed->port));
+    return std::make_unique<BeastMetricsServer>(loop, found.begin()->endpoint(),
+                                                std::move(reporter));
+  } catch (const boost::system::system_error& error) {
+    return fail(Code::io, "cannot serve metrics on " + address + ": " + error.code().message());
+  }
+}
+
+}  // namespace tierswap

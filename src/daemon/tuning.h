@@ -1,0 +1,25 @@
+// The tuning constants of what both daemons share.
+#pragma once
+
+#include <array>
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// How long a start waits for the node's lock. A killed predecessor keeps it until the kernel has
+// torn the process down. A longer wait delays the error when a second daemon is started by mistake.
+constexpr Duration kLockWaitTimeout = 3s;
+constexpr Duration kLockPollInterval = 2ms;  // It adds to the time that a restart takes.
+
+// The metrics port asks for no certificate, so these bound what a stranger can hold open on it.
+constexpr size_t kMaxMetricsConnections = 16;
+constexpr Duration kMetricsRequestTimeout = 5s;
+constexpr Duration kMetricsAcceptRetryDelay = 100ms;  // At that limit, or after a failed accept.
+
+// The buckets of every latency histogram, from a DRAM hit to the default write timeout. Each costs
+// one series for each histogram and shard.
+constexpr std::array<Duration, 11> kLatencyBucketBounds = {25us,   50us, 100us, 250us, 500us, 1ms,
+                                                           2500us, 10ms, 50ms,  1s,    10s};
+
+}  // namespace tierswap::tuning

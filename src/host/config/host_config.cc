@@ -1,0 +1,58 @@
+#include "host/config/host_config.h"
+
+#include <fmt/core.h>
+
+#include "base/limits.h"
+
+namespace tierswap {
+namespace {
+
+constexpr uint32_t kMaxHosts = 1 << 24;  // An OwnerId has 24 bits for the host's number.
+
+}  // namespace
+
+Settings settings_of(HostConfig& config) {
+  return node_settings(config) +
+         Settings{
+             {"dram", &config.dram, "The size of the DRAM tier.", kRequired},
+             {"secret", &config.secret, "32 random bytes that encrypt every page. Back them up.",
+              kRequired},
+             {"sockets", &config.sockets,
+              "The folder for the VMs' sockets. Empty: the runtime folder."},
+             {"policy", &config.policy, "What places pages: " + policy_names() + "."},
+             {"overbook", &config.overbook,
+              "Quotas may add up to this many times the space behind them."},
+             {"index_memory", &config.index_memory,
+              "The most memory that VMs' page tables and pagers may be promised. 0: a quarter of "
+              "`nvm`, and 256MiB for each thread."},
+             {"threads", &config.threads,
+              "Each takes an equal share of DRAM and NVM. Fixed once started."},
+             {"hold_s", &config.hold_s,
+              "How long making room may fail before a swap disk's write is refused."},
+             {"request_memory", &config.request_memory,
+              "The most that all VMs' requests may hold. Each VM is charged 16 MiB of it."},
+             {"shield", &config.shield,
+              "Whether to lock the daemon's memory and keep the OOM killer off it."},
+             {"vm_metrics", &config.vm_metrics, "Whether the metrics include series for each VM."},
+         } +
+         storage_settings(config);
+}
+
+Result<> check(const HostConfig& config) {
+  if (config.id >= kMaxHosts)
+    return fail(Code::invalid, fmt::format("`id` must be below {}", kMaxHosts));
+  if (config.threads == 0 || config.threads > kMaxShards) {
+    return fail(Code::invalid, fmt::format("`threads` must be from 1 to {}", kMaxShards));
+  }
+  if (config.nvm / config.threads < kMinNvmBytes) {
+    return fail(Code::invalid, "`nvm` must be at least 4MiB for each thread");
+  }
+  if (!(config.overbook >= 1)) return fail(Code::invalid, "`overbook` must be 1 or more");
+  if (!make_policy(config.policy)) {
+    return fail(Code::invalid,
+                fmt::format("there is no policy '{}'; use {}", config.policy, policy_names()));
+  }
+  return check(static_cast<const StorageConfig&>(config));
+}
+
+}  // namespace tierswap

@@ -1,0 +1,95 @@
+#include "host/daemon/host_metrics.h"
+
+#include "base/limits.h"
+
+namespace tierswap {
+namespace {
+
+using Labels = MetricSet::Labels;
+
+Labels with(Labels labels, Labels::value_type extra) {
+  labels.push_back(std::move(extra));
+  return labels;
+}
+
+void add_tier(MetricSet& metrics, const Labels& labels, const pb::TierStatus& tier) {
+  metrics.number("tier_capacity_bytes", "The tier's size.", labels, tier.capacity_bytes());
+  metrics.number("tier_used_bytes", "What the tier holds.", labels, tier.used_bytes());
+  metrics.number("swap_ins_total", "Pages read from the tier, prefetches included.", labels,
+                 tier.swap_ins());
+  metrics.histogram("swap_in_seconds", "Swap-ins that a guest waited for.", labels,
+                    tier.demand_swap_in());
+}
+
+void add_vm(MetricSet& metrics, const pb::VmStatus& vm) {
+  const Labels labels = {{"vm", vm.spec().name()}};
+  metrics.number("vm_quota_bytes", "The most that the VM may have swapped out.", labels,
+                 vm.spec().quota_bytes());
+  metrics.number("vm_swap_ins_total", "The VM's swap-ins.", labels, vm.swap_ins());
+  metrics.number("vm_swap_outs_total", "The VM's swap-outs.", labels, vm.swap_outs());
+  metrics.number("vm_wait_seconds_total", "Time that the guest was seen waiting.", labels,
+                 seconds(Duration(vm.wait_ns())));
+  for (const auto& [tier, pages] : {std::pair{"dram", vm.dram_pages()},
+                                    {"local", vm.local_pages()},
+                                    {"pool", vm.pool_pages()}}) {
+    metrics.number("vm_stored_bytes", "The VM's pages in the tier, uncompressed.",
+                   with(labels, {"tier", tier}), pages * kPageSize);
+  }
+}
+
+void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& shard) {
+  add_tier(metrics, with(labels, {"tier", "dram"}), shard.dram());
+  add_tier(metrics, with(labels, {"tier", "local"}), shard.local());
+  add_tier(metrics, with(labels, {"tier", "pool"}), shard.pool());
+  metrics.number("local_record_bytes", "What pages take of local NVM.", labels,
+                 shard.local_record_bytes());
+  metrics.number("local_room_bytes", "What the journal and the reserves leave to pages.", labels,
+                 shard.local_room_bytes());
+  metrics.histogram("swap_out_seconds", "From choosing a page to its acknowledgement.", labels,
+                    shard.swap_out());
+  metrics.histogram("grant_seconds", "Requests for pool space.", labels, shard.grant());
+  metrics.number("refused_total", "Swap-outs that were refused.", labels, shard.refused());
+  metrics.number("lost_reads_total", "Reads of pages with no copy left.", labels,
+                 shard.lost_reads());
+  metrics.number("corruptions_total", "Checks that stored bytes failed.", labels,
+                 shard.corrupt_reads());
+  metrics.number("nvm_written_bytes_total", "All that was written to NVM here.", labels,
+                 shard.nvm_written_bytes());
+  metrics.number("pingpong_bytes_total", "Moves back to a tier that was just left.", labels,
+                 shard.pingpong_bytes());
+  metrics.number("index_bytes", "Memory for page tables and heat.", labels, shard.index_bytes());
+  metrics.number("reachable_pool_nodes", "Pool nodes that answer.", labels,
+                 shard.reachable_pool_nodes_size());
+  for (const auto& [cause, bytes] : {std::pair{"cleaning", shard.cleaned_bytes()},
+                                     {"demotion", shard.demoted_bytes()},
+                                     {"promotion", shard.promoted_bytes()},
+                                     {"compaction", shard.compacted_bytes()}}) {
+    metrics.number("moved_bytes_total", "Written to move stored pages.",
+                   with(labels, {"cause", cause}), bytes);
+  }
+  Duration waited{};
+  for (const pb::VmStatus& vm : shard.vms()) waited += Duration(vm.wait_ns());
+  metrics.number("vms", "VMs served.", labels, shard.vms_size());
+  metrics.number("wait_seconds_total", "Time that the present guests were seen waiting.", labels,
+                 seconds(waited));
+}
+
+}  // namespace
+
+HealthReport health_report(const pb::HostStatus& host, bool each_vm) {
+  MetricSet metrics;
+  std::string problem;
+  for (int id = 0; id < host.shards_size(); ++id) {
+    const pb::ShardStatus& shard = host.shards(id);
+    if (!shard.serving()) {
+      problem = "waiting for " + shard.waiting_for();
+      continue;
+    }
+    add_shard(metrics, {{"shard", std::to_string(id)}}, shard);
+    if (!each_vm) continue;
+    for (const pb::VmStatus& vm : shard.vms()) add_vm(metrics, vm);
+  }
+  return metrics.report(problem);
+}
+
+}  // namespace tierswap

@@ -1,0 +1,13 @@
+// A pool node's config file. It is a layer of its own, so that `tierswap init` can write one
+// without depending on the daemon.
+#pragma once
+
+#include "daemon/config.h"
+
+namespace tierswap {
+
+struct PoolNodeConfig : StorageConfig {};
+
+Settings settings_of(PoolNodeConfig& config);
+
+}  // namespace tierswap

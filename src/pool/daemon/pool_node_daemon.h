@@ -1,0 +1,11 @@
+// The entry point of `tierswap pool-node`.
+#pragma once
+
+#include "pool/config/pool_node_config.h"
+
+namespace tierswap {
+
+// Serves as a pool node for the life of the process. Returns only if it cannot start.
+Result<> run_pool_node(const PoolNodeConfig& config);
+
+}  // namespace tierswap

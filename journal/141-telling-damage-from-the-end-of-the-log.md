@@ -30,6 +30,27 @@ The superblock has a third copy in the last block, out of reach of whatever wipe
 
 A start now writes nothing until the replay has accepted the disk. It used to rewrite the superblock first.
 
+## Damage to the newest frames
+
+That left the commits of the last 0.1 s. An audit killed a busy host and overwrote both copies of the block with its newest frames. In one round of four no later frame
+was left. The rollback marker was ahead of the log, so the host took its disk for an old one and gave up every local page, and 4,262 requests got errors.
+We had written this down as impossible to tell. But that the disk is behind does not prove that it is old, and a doubt must not cost pages.
+
+| Option (only the last two were built) | Proves a rollback | Trouble |
+|---|---|---|
+| The rollback marker also holds the superblock's generation | Of more than 0.1 s | An image from one commit ago would need an operator. No help after a reboot |
+| Each frame, or the rollback marker, holds a checksum of what the next sector held before | Of any age | A read before each new extent. On a new disk that sector is zeros, which is also what damage often leaves |
+| **An end marker after each commit** | Of any age, unless the image was taken during a write | One more sector in each copy |
+| **The superblock says how far the log may go without a new one** | Of more than 256 commits, or across a new incarnation | A seal at least every 256 commits |
+
+The first table rejects the end marker because its absence proves nothing. We had missed that its *presence* proves something: the next commit overwrites it, and no damage
+brings back a sector with a right keyed checksum. So a disk that lacks a commit which is known to have been synced is old if its log ends in a marker, or if its superblock
+would have been replaced by then. Otherwise the node refuses to start. Neither proof needs more from outside than the commit counter, so both work with the counters
+in etcd and the pool after a reboot. For that, a start now writes nothing until it has heard them. A pool node, which has only etcd's, now also keeps a last commit with bad data if etcd knows of it.
+
+The marker adds 1 KiB to each commit. By arithmetic, a host that commits one page at a time writes 1.65 bytes for each byte instead of 1.40, and at 16 pages a commit it adds 0.016.
+It lies next to the commit's frames and is part of the same two writes.
+
 ## What we got wrong
 
 - At first we meant to keep format 1's empty commit as the seal. But it is a commit, and raises the disk's mark: had both its copies been lost,
@@ -47,5 +68,7 @@ that takes its disk for an old one is caught, as a planted bug shows.
 
 ## What remains
 
-If a node stops within 0.1 s of a commit, and both copies are then overwritten from that commit to the end, the disk is byte for byte one that never
-had those commits. Nothing on it can show otherwise.
+If a machine loses power within 0.1 s of a commit that neither etcd nor the pool has heard of, and both copies are then overwritten from that commit to the end, nothing shows
+that the commit was synced. A power loss during the commit can leave a log without an end marker too, and must need no operator, so the commit is dropped.
+
+An image that was taken in the middle of a commit, and is restored within 256 commits, is refused although it is merely old. The operator then empties the disk.

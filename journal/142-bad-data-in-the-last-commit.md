@@ -25,9 +25,11 @@ one commit before the node starts again. We did not take them.
 The commit is now kept, and only the bad records are errors, if any of these holds:
 
 - It is sealed, which takes 0.1 s.
-- The witness has its mark, which covers every restart without a reboot.
+- The rollback marker has its counter, which covers every restart without a reboot.
+- etcd or, for a host, a pool node has its counter. They hear of a commit within a second.
 - Any frame of the next commit reached the disk. Before, the next commit had to be whole.
 - The bad data cannot be read. A power loss leaves sectors old or new, but readable, and devices report most failures as read errors. The node first
   checks that the device answers at all, and reads again, so that a passing outage does not make it keep a torn commit.
 
-Otherwise it is dropped, and [the promises](../docs/promises.md#not-promised) say so. If a mark outside the disk has reached that commit, the disk then counts as old.
+Otherwise it is dropped, and [the promises](../docs/promises.md#not-promised) say so. If a counter outside the disk has gone beyond that commit, the disk is either proved old or refused:
+see [141](141-telling-damage-from-the-end-of-the-log.md#damage-to-the-newest-frames).

@@ -151,6 +151,63 @@ TEST_P(DamagedJournal, ALaterCommitShowsThatALostOneWasNotTheLast) {
   }
 }
 
+// The process is killed, so the rollback marker knows of the last commit, which is not sealed.
+TEST_P(DamagedJournal, LosingTheNewestFramesIsNotTakenForARollback) {
+  for (int i = 0; i < 40; ++i) {
+    for (int earlier = 0; earlier < i % 3; ++earlier) commit_one_change();
+    const auto copies = commit_one_change();
+    node.computer.kill();
+    image = disk.durable();
+    values = node.state.values;
+    counter = node.journal->counter();
+    for (const Damage damage : kDamages) {
+      for (const uint64_t length : {kSectorSize, kBlockSize}) {
+        for (const uint64_t copy : copies) disk.spoil(copy - copy % length, length, damage);
+        ASSERT_TRUE(refuses_untouched()) << i;
+        disk.restore(image);
+      }
+    }
+    ASSERT_TRUE(opens_whole());
+    node.restart();
+    node.commit();
+  }
+}
+
+TEST_P(DamagedJournal, AnImageFromOneCommitAgoIsProvedOld) {
+  for (int i = 0; i < 40; ++i) {
+    const sim::Image old = disk.durable();
+    counter = node.journal->counter();
+    values = node.state.values;
+    const auto copies = commit_one_change();
+    node.computer.kill();
+    disk.restore(old);
+    disk.spoil(copies.at(i % 2), kSectorSize, Damage::garbage);  // One end marker is enough.
+    ASSERT_TRUE(opens_whole()) << i;
+    node.restart();
+    node.world.run_for(50ms);  // Finishes any checkpoint, which Counters cannot resume.
+    node.commit();
+  }
+}
+
+// A copy that is taken while the node writes may have no end marker.
+TEST_P(DamagedJournal, AnImageWithoutAnEndMarkerIsProvedOldByItsSuperblock) {
+  const sim::Image old = disk.durable();
+  const auto copies = commit_one_change();
+  const auto roll_back = [&] {
+    node.computer.kill();
+    disk.restore(old);
+    for (const uint64_t copy : copies) disk.spoil(copy, kSectorSize, Damage::garbage);
+  };
+  for (int i = 0; i < 256; ++i) commit_one_change();
+  roll_back();
+  EXPECT_TRUE(node.open());
+
+  node.journal->set_incarnation(2);
+  node.commit();
+  roll_back();
+  EXPECT_TRUE(node.open());
+}
+
 TEST_P(DamagedJournal, AUsedDiskWithoutSuperblocksIsNotBlank) {
   cut_power();
   for (const Damage damage : kDamages) {

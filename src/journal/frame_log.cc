@@ -11,6 +11,11 @@ namespace {
 uint64_t length_of(const Frame& frame) { return frame.repeated ? 2 * kSectorSize : kSectorSize; }
 uint64_t block_of(uint64_t offset) { return offset - offset % kBlockSize; }
 
+// It carries the number of the commit before `end`, so no replay takes it for part of the next one.
+Frame end_marker_at(LogPosition end) {
+  return {.commit = end.commit - 1, .previous = end.previous};
+}
+
 }  // namespace
 
 uint64_t FrameLog::region_offset(ExtentPair extents, size_t copy) const {
@@ -50,6 +55,7 @@ Task<std::optional<FrameLog::Entry>> FrameLog::read(LogPosition position) {
   Bytes payload;
   while (entry.end.commit == position.commit) {
     if (loaded_ != entry.end.extents) co_await load(entry.end.extents);
+    if (payload.empty()) end_is_marked_ = has_end_marker(position);
     const auto frame = read_frame(entry);
     if (!frame) co_return std::nullopt;
     payload += frame->payload;
@@ -84,6 +90,14 @@ bool FrameLog::belongs_at(const Frame& frame, LogPosition position) const {
   return frame.commit == position.commit && frame.previous == position.previous &&
          position.offset + length_of(frame) <= region_bytes() &&
          std::ranges::max(frame.next_extents) < extents_.count();
+}
+
+// One copy is enough: had the next commit been synced, it would have overwritten both.
+bool FrameLog::has_end_marker(LogPosition position) const {
+  return std::ranges::any_of(regions_, [&](const Region& region) {
+    const ByteView sector = ByteView(region.read.bytes).substr(position.offset, kSectorSize);
+    return decode_frame(sector, key_) == end_marker_at(position);
+  });
 }
 
 Task<> FrameLog::load(ExtentPair extents) {
@@ -167,6 +181,9 @@ Result<> FrameLog::append(const pb::Commit& commit, bool repeat_last_frame,
     }
     place(frame, encode_frame(frame, key_), end_, frames);
   }
+  const Frame marker = end_marker_at(end_);
+  LogPosition after_commit = end_;
+  place(marker, encode_frame(marker, key_), after_commit, frames);
   std::ranges::move(frames, std::back_inserter(writes));
   return {};
 }

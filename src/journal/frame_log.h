@@ -4,6 +4,9 @@
 // Every frame is stored twice, at the same offset in two regions that share no block, and either
 // copy is enough. The regions are the two halves of an extent, or two extents where an extent is
 // a single block.
+//
+// Each commit is followed by an end marker: an empty frame, which the next commit overwrites.
+// Damage cannot bring a marker back, so a log that ends in one has never been longer on this disk.
 #pragma once
 
 #include <set>
@@ -60,12 +63,13 @@ class FrameLog {
   // of any commit proves that all earlier ones were durable.
   uint64_t commits_proved_durable() const;
   bool end_is_unreadable() const;
+  bool end_is_marked() const { return end_is_marked_; }
 
   // Returns the blocks in which a copy was bad, as they should be. They are whole, because a device
   // cannot rewrite part of a block that it cannot read.
   std::vector<NvmWrite> end_reading();
 
-  // Adds the commit's frames to `writes`. Fails if the disk has no extent left.
+  // Adds the commit's frames and an end marker to `writes`. Fails if the disk has no extent left.
   Result<> append(const pb::Commit& commit, bool repeat_last_frame, std::vector<NvmWrite>& writes);
   // Forgets what lies before `start`, and returns the extents that held it.
   std::vector<ExtentId> trim(LogPosition start);
@@ -86,6 +90,7 @@ class FrameLog {
   void place(const Frame& frame, ByteView encoded, LogPosition& position,
              std::vector<NvmWrite>& writes) const;
   bool belongs_at(const Frame& frame, LogPosition position) const;
+  bool has_end_marker(LogPosition position) const;
   void extend_to(ExtentPair extents);
   std::optional<ExtentPair> take_extents();
   Task<> load(ExtentPair extents);
@@ -103,6 +108,7 @@ class FrameLog {
   std::array<Region, 2> regions_;
   uint64_t last_sought_ = 0;
   uint64_t last_commit_seen_ = 0;
+  bool end_is_marked_ = false;
   std::vector<NvmWrite> repairs_;
 };
 

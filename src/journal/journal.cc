@@ -12,6 +12,9 @@ constexpr Duration kLazyCommitDelay = 10ms;
 // one comes in time, and is otherwise written alone.
 constexpr Duration kSealWithCommitAfter = 50ms;
 constexpr Duration kSealAloneAfter = 100ms;
+// How far the log may run ahead of its seal. An image that is further behind is proved old by its
+// superblock, however its log ends. A lone writer makes about this many commits in 50 ms anyway.
+constexpr uint64_t kMaxUnsealedCommits = 256;
 
 }  // namespace
 
@@ -106,7 +109,7 @@ Task<> Journal::commit(Batch batch) {
   const auto framed = log_.append(batch.commit, !unsealed_since_, batch.writes);
   if (!framed) co_await machine_.loop.halt(framed.error().message);
   // A replay looks past damage only to the end of the extents that it is in, so a move is sealed.
-  if (log_has_moved_ ||
+  if (log_has_moved_ || !superblock_allows(counter) ||
       (unsealed_since_ && machine_.loop.now() >= *unsealed_since_ + kSealWithCommitAfter)) {
     std::ranges::move(seal(), std::back_inserter(batch.writes));
   }
@@ -153,6 +156,11 @@ void Journal::add_checkpoint_pieces(pb::Commit& commit, uint64_t wanted) {
   note_work();
 }
 
+bool Journal::superblock_allows(CommitCounter counter) const {
+  return counter.incarnation == superblock_.incarnation() &&
+         counter.commits <= superblock_.commit_limit();
+}
+
 // Without this, damage to the end of the log would pass for commits that were never made, and bad
 // data in the last commit for a torn write.
 std::vector<NvmWrite> Journal::seal() {
@@ -160,6 +168,8 @@ std::vector<NvmWrite> Journal::seal() {
   log_has_moved_ = false;
   superblock_.set_generation(superblock_.generation() + 1);
   superblock_.set_durable_commits(counter_.commits);
+  superblock_.set_incarnation(incarnation_.value_or(counter_.incarnation));
+  superblock_.set_commit_limit(counter_.commits + kMaxUnsealedCommits);
   return superblock_writes(superblock_, kSectorSize);
 }
 

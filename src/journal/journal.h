@@ -51,15 +51,20 @@ class Journal {
 
   Journal(Machine machine, Journaled& state, Options options);
 
-  // Replays the log into the state and repairs it; a blank disk gives the mark {0, 0}. Fails, and
-  // writes nothing, on a disk of another node, size or format, or whose log is beyond repair. Then
-  // the owner claims its extents, and calls start().
+  // A node starts with these four calls, in this order. Only the last one writes to the disk.
+  //
+  // Replays the log into the state; a blank disk gives the counter {0, 0}. Fails on a disk of
+  // another node, size or format, or whose log is beyond repair.
   Task<Result<>> open();
-  // Before start(): another node has heard that this commit was synced. If the replay dropped it
-  // for bad data, that was damage and not a torn write, so the commit is applied after all.
-  Task<> note_synced(CommitCounter counter);
+  // Tells the journal that another node has heard of this commit, so it was once synced. If the
+  // replay dropped it for bad data, that was damage and not a torn write, and it is applied after
+  // all. Fails if the log lacks the commit and damage could be the reason. So if this succeeds and
+  // counter() is still behind, the disk is proved old or empty.
+  Result<> note_synced(CommitCounter counter);
+  // The owner claims each extent that its state uses.
   void claim(ExtentId extent);
-  void start();
+  // Repairs the log, makes what was replayed durable, and frees the extents that nobody claimed.
+  Task<Result<>> start();
 
   // Makes the incarnation part of the mark, in the same commit as the changes appended with it.
   // Nothing is committed before the first call, or an old disk's mark could catch up unnoticed.
@@ -106,8 +111,9 @@ class Journal {
 
  private:
   // replay.cc
-  Task<Result<std::vector<NvmWrite>>> replay();
-  Task<> finish_replay();
+  Task<Result<>> replay();
+  bool may_be_lost_to_damage(CommitCounter counter) const;
+  Task<Result<>> rewrite_what_was_read();
   Task<Result<bool>> is_torn(const pb::Commit& commit, std::vector<NvmWrite>& writes);
   void accept(const FrameLog::Entry& entry);
   void follow_checkpoint(const pb::Commit& commit);
@@ -119,6 +125,7 @@ class Journal {
   Task<> persist(std::vector<NvmWrite> writes);
   void note_work();
   void add_checkpoint_pieces(pb::Commit& commit, uint64_t wanted);
+  bool superblock_allows(CommitCounter counter) const;
   std::vector<NvmWrite> seal();
   void set_log_start(LogPosition start);
   Task<> restart_log_at(LogPosition start);
@@ -155,6 +162,7 @@ class Journal {
   std::optional<LogPosition>
       whole_checkpoint_start_;                  // Of the last that the replay saw to its end.
   std::optional<FrameLog::Entry> torn_commit_;  // Until start().
+  std::vector<NvmWrite> rewrites_;              // For start(): the repairs and the last commit.
   std::vector<ExtentId> last_written_;
   uint64_t written_bytes_ = 0;
   std::function<void()> on_extents_freed_;

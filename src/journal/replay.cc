@@ -18,6 +18,10 @@ LogPosition decode(const pb::Superblock::LogStart& start) {
           .previous = start.previous()};
 }
 
+CommitCounter counter_of(const pb::Commit& commit) {
+  return {commit.incarnation(), commit.number()};
+}
+
 // Adds the sectors that could be read to `writes`. The others may yet hold what they should.
 void add_readable(std::vector<NvmWrite>& writes, uint64_t offset, const Salvaged& read) {
   uint64_t from = offset;
@@ -43,40 +47,29 @@ Task<Result<>> Journal::open() {
   const auto found = co_await read_superblock(machine_.nvm, superblock_);
   if (!found) co_return fail(found);
   superblock_ = found->value_or(superblock_);
-  auto last_commit = co_await replay();
-  if (!last_commit) co_return fail(last_commit);
-
-  // The disk is accepted, and may now be written. What a crashed process wrote can be read without
-  // being durable, so the superblock and the last commit are written again. The superblock goes
-  // first, because a repair does not keep what lies before the start that it names.
-  std::vector<NvmWrite> writes = log_.end_reading();
-  std::ranges::move(*last_commit, std::back_inserter(writes));
-  auto written = co_await machine_.nvm.persist(superblock_writes(superblock_, kBlockSize));
-  if (written && !writes.empty()) written = co_await machine_.nvm.persist(std::move(writes));
-  if (written) co_await finish_replay();
-  co_return written;
+  if (const auto replayed = co_await replay(); !replayed) co_return replayed;
+  co_return note_synced(machine_.rollback_marker.read().value_or(CommitCounter{}));
 }
 
-Task<> Journal::note_synced(CommitCounter counter) {
-  if (!torn_commit_ ||
-      counter != CommitCounter{torn_commit_->commit.incarnation(), torn_commit_->commit.number()})
-    co_return;
-  accept(*std::exchange(torn_commit_, std::nullopt));
-  co_await finish_replay();
-}
-
-Task<> Journal::finish_replay() {
-  if (superblock_.durable_commits() < counter_.commits) unsealed_since_ = machine_.loop.now();
-  if (checkpoint_start_) rare_path<"journal: a dump is resumed">();
-  if (whole_checkpoint_start_ &&
-      whole_checkpoint_start_->commit != superblock_.log_start().commit()) {
-    rare_path<"journal: a whole dump is found after the log's start">();
-    co_await restart_log_at(*whole_checkpoint_start_);
+Result<> Journal::note_synced(CommitCounter counter) {
+  if (torn_commit_ && counter == counter_of(torn_commit_->commit)) {
+    accept(*std::exchange(torn_commit_, std::nullopt));
   }
+  if (!may_be_lost_to_damage(counter)) return {};
+  rare_path<"journal: damage is told from a rollback">();
+  return refuse_damaged_disk(
+      fmt::format("its journal breaks off after commit {}, but went on to commit {} at least",
+                  counter_.commits, counter.commits));
 }
 
-// Only reads. Returns the writes that make the last commit durable.
-Task<Result<std::vector<NvmWrite>>> Journal::replay() {
+// Two things prove that a disk which lacks a synced commit has gone back in time: an end marker
+// that a later commit would have overwritten, or a superblock that would have been replaced by
+// then.
+bool Journal::may_be_lost_to_damage(CommitCounter counter) const {
+  return counter.commits > counter_.commits && superblock_allows(counter) && !log_.end_is_marked();
+}
+
+Task<Result<>> Journal::replay() {
   log_.start_at(decode(superblock_.log_start()), superblock_.frame_key());
   std::optional<FrameLog::Entry> last;
   while (auto next = co_await log_.read(last ? last->end : log_.end())) {
@@ -93,12 +86,12 @@ Task<Result<std::vector<NvmWrite>>> Journal::replay() {
         fmt::format("its journal breaks off in commit {}, but went on to commit {} at least",
                     (last ? last->end : log_.end()).commit, durable));
   }
+  rewrites_ = log_.end_reading();
   if (!last) co_return {};
 
   // Bad data in a commit that is known to have been synced is damage, and costs only its records.
   std::vector<NvmWrite> writes = last->frames;
-  if (found > durable &&
-      machine_.rollback_marker.read() < CommitCounter{last->commit.incarnation(), found}) {
+  if (found > durable && machine_.rollback_marker.read() < counter_of(last->commit)) {
     const Result<bool> torn = co_await is_torn(last->commit, writes);
     if (!torn) co_return fail(torn);
     if (*torn) {
@@ -108,7 +101,8 @@ Task<Result<std::vector<NvmWrite>>> Journal::replay() {
     }
   }
   accept(*last);
-  co_return writes;
+  std::ranges::move(writes, std::back_inserter(rewrites_));
+  co_return {};
 }
 
 // Checks the commit's data, and adds it to `writes`. A power loss leaves each sector old or new,
@@ -132,7 +126,7 @@ void Journal::accept(const FrameLog::Entry& entry) {
   log_.accept(entry);
   for (const Bytes& piece : entry.commit.checkpoint()) state_.apply(piece);
   apply_changes(entry.commit);
-  counter_ = {entry.commit.incarnation(), entry.commit.number()};
+  counter_ = counter_of(entry.commit);
 
   last_written_.clear();
   for (const auto& data : entry.commit.data()) {
@@ -160,12 +154,34 @@ void Journal::follow_checkpoint(const pb::Commit& commit) {
 
 void Journal::claim(ExtentId extent) { extents_.claim(extent); }
 
-void Journal::start() {
+// What a crashed process wrote can be read without being durable, so the superblock and the last
+// commit are written again. The superblock goes first, because a repair does not keep what lies
+// before the start that it names.
+Task<Result<>> Journal::rewrite_what_was_read() {
+  const auto written = co_await machine_.nvm.persist(superblock_writes(superblock_, kBlockSize));
+  if (!written || rewrites_.empty()) co_return written;
+  co_return co_await machine_.nvm.persist(std::exchange(rewrites_, {}));
+}
+
+Task<Result<>> Journal::start() {
   torn_commit_.reset();
+  if (const auto written = co_await rewrite_what_was_read(); !written) co_return written;
+  if (superblock_.durable_commits() < counter_.commits) {
+    unsealed_since_ = machine_.loop.now();
+    // The last commit survived a crash, and the seal that went with it did not.
+    if (!superblock_allows(counter_)) co_await persist(seal());
+  }
+  if (checkpoint_start_) rare_path<"journal: a dump is resumed">();
+  if (whole_checkpoint_start_ &&
+      whole_checkpoint_start_->commit != superblock_.log_start().commit()) {
+    rare_path<"journal: a whole dump is found after the log's start">();
+    co_await restart_log_at(*whole_checkpoint_start_);
+  }
   for (const ExtentId extent : std::exchange(last_written_, {})) {
     if (extents_.claim(extent)) release(extent);
   }
   extents_.free_unclaimed();
+  co_return {};
 }
 
 }  // namespace tierswap

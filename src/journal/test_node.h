@@ -46,11 +46,11 @@ struct JournalNode {
     journal.reset();
     state = {};
     journal.emplace(computer.machine(), state, Journal::Options{label, extent_bytes});
-    return world.run(journal->open());
+    const Result<> opened = world.run(journal->open());
+    return opened ? world.run(journal->start()) : opened;
   }
   void restart() {
     ASSERT_TRUE(open());
-    journal->start();
     journal->set_incarnation(1);
   }
   void set(uint64_t counter, uint64_t value) {

@@ -21,6 +21,16 @@ void set_counter(pb::DiskRecord& record, CommitCounter counter) {
 DiskCheck::DiskCheck(Machine machine, Journal& journal, std::string disk_name)
     : machine_(machine), journal_(journal), registry_(machine.etcd), name_(std::move(disk_name)) {}
 
+Task<Result<>> DiskCheck::consult_registry() {
+  if (machine_.rollback_marker.read()) co_return {};
+  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryAfter))) {
+    const auto record = co_await registry_.disk(name_);
+    if (!record) continue;
+    add_evidence(counter_in(*record));
+    co_return journal_.note_synced(evidence_);
+  }
+}
+
 Task<DiskVerdict> DiskCheck::examine(uint32_t above) {
   publisher_.reset();  // It would take our own new incarnation for a successor's.
   const CommitCounter disk = journal_.counter();

@@ -25,6 +25,10 @@ class DiskCheck {
   // Tells it of a mark that the disk is known to have reached, from another source.
   void add_evidence(CommitCounter counter) { evidence_ = std::max(evidence_, counter); }
 
+  // Before the journal starts. After a reboot, waits for the registry and passes its counter to
+  // Journal::note_synced(), which fails if the disk may be damaged. Otherwise returns at once.
+  Task<Result<>> consult_registry();
+
   // If the witness vouches for the disk, keeps the incarnation and needs no registry. Otherwise
   // waits for the registry, and takes a new incarnation, which is also above `above`. It may be
   // called again, to get past an incarnation that turned out to be taken.

@@ -14,17 +14,39 @@ struct NoState final : Journaled {
   uint64_t checkpoint_bytes() const override { return 0; }
 };
 
+// Passes calls on, but can make every swap fail as if another client had just changed the key.
+struct ContestedEtcd final : KeyValue {
+  explicit ContestedEtcd(KeyValue& etcd) : etcd(etcd) {}
+
+  Task<Result<Value>> get(std::string key) override { return etcd.get(std::move(key)); }
+  Task<Result<std::map<std::string, std::string>>> list(std::string prefix) override {
+    return etcd.list(std::move(prefix));
+  }
+  Task<Result<>> swap(std::string key, Value expected, Value desired) override {
+    if (swaps_conflict) expected = "what the key never holds";
+    return etcd.swap(std::move(key), std::move(expected), std::move(desired));
+  }
+
+  KeyValue& etcd;
+  bool swaps_conflict = false;
+};
+
 struct DiskCheckTest : testing::Test {
-  // Starts the node again, up to where it would confirm.
-  DiskVerdict start_unconfirmed(uint32_t above = 0) {
+  void open() {
     computer.kill();
     check.reset();
     journal.reset();
     computer.boot();
-    journal.emplace(computer.machine(), state, Journal::Options{"host/0/0", 16 * kKiB});
+    journal.emplace(machine, state, Journal::Options{"host/0/0", 16 * kKiB});
+    check.emplace(machine, *journal, "host/0/0");
     EXPECT_TRUE(world.run(journal->open()));
-    journal->start();
-    check.emplace(computer.machine(), *journal, "host/0/0");
+  }
+
+  // Starts the node again, up to where it would confirm.
+  DiskVerdict start_unconfirmed(uint32_t above = 0) {
+    open();
+    EXPECT_TRUE(world.run(check->consult_registry()));
+    EXPECT_TRUE(world.run(journal->start()));
     const DiskVerdict verdict = world.run(check->examine(above));
     journal->set_incarnation(verdict.incarnation);
     commit();
@@ -44,6 +66,8 @@ struct DiskCheckTest : testing::Test {
 
   sim::World world;
   sim::Computer computer{world, "host/0", kMiB};
+  ContestedEtcd etcd{computer.etcd};
+  Machine machine{computer.process, computer.disk, computer.rollback_marker, computer.port, etcd};
   const sim::Image blank = computer.disk.durable();
   NoState state;
   std::optional<Journal> journal;
@@ -64,10 +88,19 @@ TEST_F(DiskCheckTest, ARestartNeedsNoRegistryAndARebootTakesANewIncarnation) {
 
 TEST_F(DiskCheckTest, ARecordThatNoSwapMatchesDoesNotFloodTheRegistry) {
   start();
-  world.etcd.keys.at("disks/host/0/0") += "\n";
+  world.run_for(1s);
+  const CommitCounter published = check->published();
+  etcd.swaps_conflict = true;
   commit();
+  const uint64_t calls_before = world.etcd.calls;
   world.run_for(10s);
-  EXPECT_LT(world.etcd.calls, 100);
+  EXPECT_EQ(check->published(), published);
+  // At most 14 rounds of 3 attempts, each of which reads and swaps twice.
+  EXPECT_LE(world.etcd.calls - calls_before, 14 * 3 * 4);
+
+  etcd.swaps_conflict = false;
+  world.run_for(1s);
+  EXPECT_EQ(check->published(), journal->counter());
 }
 
 TEST_F(DiskCheckTest, TheWitnessNoticesOneMissingCommit) {
@@ -77,6 +110,21 @@ TEST_F(DiskCheckTest, TheWitnessNoticesOneMissingCommit) {
   computer.disk.restore(old);
   EXPECT_TRUE(start().lost_data);
   EXPECT_FALSE(start().lost_data);
+}
+
+TEST_F(DiskCheckTest, TheRegistryTellsDamageFromARollbackAfterAReboot) {
+  start();
+  std::vector<uint64_t> copies;
+  computer.disk.on_write = [&](const NvmWrite& write) { copies.push_back(write.offset); };
+  commit();
+  computer.disk.on_write = nullptr;
+  world.run(check->confirm(/*insist=*/true));
+  computer.lose_power();
+  for (const uint64_t copy : copies) computer.disk.spoil(copy, 2 * kSectorSize, sim::Damage::zeros);
+
+  computer.disk.on_write = [](const NvmWrite&) { ADD_FAILURE() << "it wrote to the disk"; };
+  open();
+  EXPECT_TRUE(failed_with(world.run(check->consult_registry()), Code::corrupt));
 }
 
 TEST_F(DiskCheckTest, TheRegistryNoticesAfterARebootEvenIfItOnceForgot) {

@@ -247,7 +247,17 @@ Task<> spoil_many_blocks(Cluster& cluster) {
       blocks.insert(block_of(copy));
     blocks.insert(block_of(pick_recent(random, node.written_offsets)));
   }
-  blocks = co_await await_settled(cluster, node, std::move(blocks));
+  const bool hits_newest_frames = random.chance(0.3);
+  if (hits_newest_frames) {
+    // They are not sealed. Only the rollback marker knows of them, so there is no reboot.
+    co_await awkward_moment(cluster, node);
+    if (!node.serving()) co_return;
+    node.needs_rollback_marker = true;
+    const auto [first, second] = node.mirrored_offsets.back();
+    blocks = {block_of(first), block_of(second)};
+  } else {
+    blocks = co_await await_settled(cluster, node, std::move(blocks));
+  }
   if (blocks.empty()) co_return;
   if (random.chance(0.3)) blocks.insert({0, kBlockSize});
   if (random.chance(0.5)) blocks.insert(node.computer().disk.size() - kBlockSize);

@@ -67,7 +67,7 @@ struct Shard::Parts {
     return fail(Code::unreachable, "the host waits for " + wait.status().waiting_for());
   }
 
-  Task<> gather_evidence();
+  Task<Result<>> gather_evidence();
   Task<Epoch> begin_epoch();
   Task<DiskVerdict> examine_disk();
   void connect_to_pool(Epoch epoch);
@@ -80,13 +80,13 @@ struct Shard::Parts {
 
 // Returns once the disk is known to be current, or known to be old and a recovery is possible. A
 // new epoch makes every other copy of the disk an old one, so none begins before that.
-Task<> Shard::Parts::gather_evidence() {
+Task<Result<>> Shard::Parts::gather_evidence() {
   DiskEvidence evidence(machine, options.owner, index.members());
   const std::optional<CommitCounter> last_acknowledged = machine.rollback_marker.read();
   const Time began = machine.loop.now();
   for (bool has_warned = false;; co_await evidence.changed().wait_for(kLookEvery)) {
     const bool is_late = machine.loop.now() >= began + kSecondOpinionTime;
-    co_await journal.note_synced(evidence.furthest());
+    if (const auto intact = journal.note_synced(evidence.furthest()); !intact) co_return intact;
     const CommitCounter disk = journal.counter();
     if (index.start_state().recovering() ||
         disk < std::max(evidence.furthest(), last_acknowledged.value_or(disk))) {
@@ -111,6 +111,7 @@ Task<> Shard::Parts::gather_evidence() {
     }
   }
   disk_check.add_evidence(evidence.furthest());
+  co_return {};
 }
 
 // The operator's word takes the place of the witness's.
@@ -247,9 +248,9 @@ Task<Result<>> Shard::start() {
   if (const auto right = co_await parts_->secret_check.run(parts_->wait); !right) {
     co_return right;
   }
-  co_await parts_->gather_evidence();
+  if (const auto intact = co_await parts_->gather_evidence(); !intact) co_return intact;
   parts_->local.claim_extents();
-  parts_->journal.start();
+  if (const auto started = co_await parts_->journal.start(); !started) co_return started;
   parts_->connect_to_pool(co_await parts_->begin_epoch());
   co_await parts_->join_pool();
   if (parts_->is_stepping_down) co_await Promise().future();  // The process is about to halt.

@@ -86,6 +86,7 @@ struct PoolNode::Parts {
   DiskCheck disk_check;
   std::unique_ptr<Manager> manager;
   std::unique_ptr<Server> server;
+  bool has_read_disk = false;
 
   Task<> check_disk();
   Task<> join_pool();
@@ -121,12 +122,14 @@ PoolNode::PoolNode(Machine machine, PoolNodeOptions options)
 PoolNode::~PoolNode() = default;
 
 Task<Result<>> PoolNode::start() {
-  auto& [machine, options, state, journal, disk_check, manager, server] = *parts_;
+  auto& [machine, options, state, journal, disk_check, manager, server, has_read_disk] = *parts_;
   RetirementWatch retirement(machine, node_name(options.id));
   co_await retirement.first_check();
   if (const auto opened = co_await journal.open(); !opened) co_return opened;
+  has_read_disk = true;
+  if (const auto intact = co_await disk_check.consult_registry(); !intact) co_return intact;
   manager = std::make_unique<Manager>(machine, journal, state, options);
-  journal.start();
+  if (const auto started = co_await journal.start(); !started) co_return started;
   co_await parts_->check_disk();
   co_await parts_->join_pool();
 
@@ -155,7 +158,8 @@ pb::HostUsage PoolNode::usage_of(uint32_t host) const {
 pb::PoolNodeStatus PoolNode::status() const {
   pb::PoolNodeStatus status;
   if (!parts_->manager) {
-    status.set_waiting_for("its disk to be read");
+    status.set_waiting_for(parts_->has_read_disk ? "etcd, to check its disk"
+                                                 : "its disk to be read");
     return status;
   }
   const Manager& manager = *parts_->manager;

@@ -69,7 +69,7 @@ get_property(layers GLOBAL PROPERTY layers)
 file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS src/*_test.cc lab/*_test.cc)
 add_executable(unit_tests EXCLUDE_FROM_ALL ${test_sources})
 target_link_libraries(unit_tests PRIVATE ${layers} GTest::gmock GTest::gtest_main)
-set_source_files_properties(src/daemon/formats_test.cc PROPERTIES
+set_source_files_properties(src/format/formats_test.cc PROPERTIES
   COMPILE_DEFINITIONS SOURCE_FOLDER="${CMAKE_SOURCE_DIR}")
 
 file(GLOB_RECURSE fuzz_sources CONFIGURE_DEPENDS src/*_fuzz.cc lab/*_fuzz.cc)

@@ -149,3 +149,4 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [140 A journal that survives a bad block](140-a-journal-that-survives-a-bad-block.md) | Frames of one sector, stored twice; 1 to 2% more bytes written under load, and twice the room |
 | [141 Telling damage from the end of the log](141-telling-damage-from-the-end-of-the-log.md) | The superblock says how far the log is durable, frames identify themselves, and a blank disk must look blank |
 | [142 Bad data in the last commit](142-bad-data-in-the-last-commit.md) | What can be told from a torn write, and why the rest would take a second sync |
+| [180 An external etcd](180-an-external-etcd.md) | A node makes its own writes conditional on not being retired; etcd's roles cannot replace the proxy |

@@ -9,7 +9,7 @@ layer(format USES base)
 layer(journal USES format io)
 layer(rpc USES format io)
 layer(registry USES journal)
-layer(daemon USES format io/linux)
+layer(daemon USES io/linux registry)
 
 # The hypervisor's side of paged memory.
 layer(attach USES io/linux)
@@ -35,12 +35,12 @@ layer(pool/config USES daemon)
 layer(pool/daemon USES pool/config pool/manager)
 
 # The operator's side: a client for a running cluster, its keys and configs, and its sizing.
-layer(admin USES daemon registry rpc)
+layer(admin USES daemon rpc)
 layer(admin/setup USES admin host/config pool/config)
 layer(admin/forecast USES host/store pool/manager)
 
 # The optional supervisor of an etcd member. Only the command line may use it.
-layer(etcd USES daemon registry)
+layer(etcd USES daemon)
 schema_library(etcd_schemas etcd)
 target_link_libraries(etcd PRIVATE etcd_schemas)
 layer(etcd/cli USES admin/setup cli etcd)

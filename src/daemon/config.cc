@@ -3,8 +3,15 @@
 #include <fmt/core.h>
 
 #include "base/address.h"
+#include "registry/names.h"
 
 namespace tierswap {
+
+EtcdOptions StorageConfig::node_etcd_options(const std::string& node_name) const {
+  EtcdOptions options = etcd_options();
+  if (has_external_etcd()) options.veto_key = retirement_key(node_name);
+  return options;
+}
 
 Settings access_settings(ClusterAccess& config) {
   return {
@@ -65,6 +72,10 @@ Result<> check_addresses(const char* key, const std::vector<std::string>& addres
 Result<> check(const ClusterAccess& config) {
   if (config.cluster.empty() || config.cluster.contains('/')) {
     return fail(Code::invalid, "`cluster` must be a name without a slash");
+  }
+  if (config.etcd_tls.certificate.empty() == config.has_external_etcd() ||
+      config.etcd_tls.key.empty() == config.has_external_etcd()) {
+    return fail(Code::invalid, "set all of `etcd_ca`, `etcd_certificate` and `etcd_key`, or none");
   }
   return check_addresses("etcd", config.etcd);
 }

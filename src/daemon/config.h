@@ -39,6 +39,10 @@ struct StorageConfig : NodeConfig {
   bool nvm_direct = false;
 
   const std::string& address() const { return advertise.empty() ? listen : advertise; }
+
+  // The supervisor's proxy makes etcd refuse a retired node's changes. An external etcd has no such
+  // proxy, so with these options the node adds the same condition to each of its own changes.
+  EtcdOptions node_etcd_options(const std::string& node_name) const;
 };
 
 Settings access_settings(ClusterAccess& config);

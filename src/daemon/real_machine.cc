@@ -23,7 +23,8 @@ std::filesystem::path nvm_path(const StorageConfig& config, uint32_t share) {
   return config.data / fmt::format("nvm{}", share);
 }
 
-Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& config, uint32_t share,
+Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& config,
+                                      const std::string& node_name, uint32_t share,
                                       uint32_t shares) {
   if (std::error_code ignored; std::filesystem::exists(nvm_path(config, shares), ignored)) {
     return fail(Code::invalid, fmt::format("{} was made by a host with more than {} threads; put "
@@ -32,7 +33,7 @@ Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& conf
   }
   auto network = make_tls_network(loop, config.tls);
   if (!network) return fail(network);
-  auto etcd = EtcdGateway::make(loop, config.etcd_options());
+  auto etcd = EtcdGateway::make(loop, config.node_etcd_options(node_name));
   if (!etcd) return fail(etcd);
   auto nvm = open_nvm_file(loop, nvm_options(config, share, shares));
   if (!nvm) return fail(nvm);

@@ -12,7 +12,8 @@ std::filesystem::path nvm_path(const StorageConfig& config, uint32_t share);
 class RealMachine {
  public:
   // Takes share number `share` of `shares` of the node's NVM. Blocks while it writes a new file.
-  static Result<RealMachine> open(LinuxLoop& loop, const StorageConfig& config, uint32_t share = 0,
+  static Result<RealMachine> open(LinuxLoop& loop, const StorageConfig& config,
+                                  const std::string& node_name, uint32_t share = 0,
                                   uint32_t shares = 1);
 
   Machine machine() const { return {*loop_, *nvm_, *rollback_marker_, *network_, *etcd_}; }

@@ -96,7 +96,19 @@ Result<ClusterDraft> ClusterDraft::open(ClusterFolder folder) {
   const fs::path keys = folder.path() / "keys";
   const auto authority = Authority::load({read_file(keys / "ca.crt"), read_file(keys / "ca.key")});
   if (!authority) return fail(authority);
-  return ClusterDraft(std::move(folder), *authority, *admin);
+  ClusterDraft draft(std::move(folder), *authority, *admin);
+  if (admin->has_external_etcd()) {
+    if (const Result<> read = draft.read_etcd_keys(admin->etcd_tls); !read) return fail(read);
+  }
+  return draft;
+}
+
+Result<> ClusterDraft::use_external_etcd(std::vector<std::string> addresses,
+                                         const TlsFiles& files) {
+  admin_.etcd = std::move(addresses);
+  if (Result<> read = read_etcd_keys(files); !read) return read;
+  admin_.etcd_tls = add_etcd_keys(folder_.path(), "keys");
+  return {};
 }
 
 void ClusterDraft::add(HostConfig host) {
@@ -139,6 +151,25 @@ TlsFiles ClusterDraft::add_keys(const fs::path& home, const fs::path& stem,
   return names;
 }
 
+Result<> ClusterDraft::read_etcd_keys(const TlsFiles& files) {
+  // Making a client checks the addresses and the files, and does not connect.
+  LinuxLoop loop;
+  if (const auto client = EtcdGateway::make(loop, {admin_.etcd, files, admin_.cluster}); !client)
+    return fail(client);
+  etcd_ca_ = read_file(files.ca);
+  etcd_client_ = {read_file(files.certificate), read_file(files.key)};
+  return {};
+}
+
+// Returns the files' paths relative to `home`.
+TlsFiles ClusterDraft::add_etcd_keys(const fs::path& home, const fs::path& folder) {
+  TlsFiles names{folder / "etcd-ca.crt", folder / "etcd-client.crt", folder / "etcd-client.key"};
+  files_[home / names.ca] = etcd_ca_;
+  files_[home / names.certificate] = etcd_client_.certificate;
+  files_[home / names.key] = etcd_client_.key;
+  return names;
+}
+
 void ClusterDraft::add_access(const Role& role, NodeConfig& config,
                               const std::vector<std::string>& hosts) {
   const fs::path home = folder_.config_file(role, config.id).parent_path();
@@ -146,6 +177,7 @@ void ClusterDraft::add_access(const Role& role, NodeConfig& config,
   config.cluster = admin_.cluster;
   config.etcd = admin_.etcd;
   config.tls = add_keys(home, role.command, authority_.certify(name, hosts));
+  config.etcd_tls = admin_.has_external_etcd() ? add_etcd_keys(home, {}) : TlsFiles{};
 }
 
 void ClusterDraft::add_config(const Role& role, uint32_t id, std::string text,

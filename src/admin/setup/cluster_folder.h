@@ -61,6 +61,9 @@ class ClusterDraft {
 
   // An etcd that accepts the cluster's own certificates.
   void use_etcd(std::vector<std::string> addresses) { admin_.etcd = std::move(addresses); }
+  // An etcd with a certificate authority of its own. The operator and every node, including those
+  // that are added later, get a copy of the files. Fails if they cannot be used.
+  Result<> use_external_etcd(std::vector<std::string> addresses, const TlsFiles& files);
 
   // The node gets the next free number.
   void add(HostConfig host);
@@ -85,12 +88,16 @@ class ClusterDraft {
 
   TlsFiles add_keys(const std::filesystem::path& home, const std::filesystem::path& stem,
                     const Credentials& credentials);
+  Result<> read_etcd_keys(const TlsFiles& files);
+  TlsFiles add_etcd_keys(const std::filesystem::path& home, const std::filesystem::path& folder);
   void add_access(const Role& role, NodeConfig& config, const std::vector<std::string>& hosts);
   void add_config(const Role& role, uint32_t id, std::string text, const Result<>& valid);
 
   ClusterFolder folder_;
   Authority authority_;
   AdminConfig admin_;
+  std::string etcd_ca_;  // These two are for an external etcd.
+  Credentials etcd_client_;
   std::map<std::filesystem::path, Bytes> files_;
   Result<> first_error_;
 };

@@ -22,6 +22,6 @@ void place_folders_and_metrics(NodeConfig& config, const Role& role, const std::
 
 // The same, and the address to listen on.
 void place_on_machine(StorageConfig& config, const Role& role, const std::string& machine,
-                      const MachineFolders& folders = {});
+                      const MachineFolders& folders);
 
 }  // namespace tierswap

@@ -5,6 +5,68 @@
 #include "etcd/cli/member_setup.h"
 
 namespace tierswap {
+namespace {
+
+constexpr uint16_t kEtcdDefaultClientPort = 2379;
+
+void add_external_etcd_options(CLI::App& command, InitOptions& options, CLI::Option* supervised) {
+  const char* group = "To use an etcd that you already run";
+  CLI::Option* endpoints =
+      command.add_option("--external-etcd", options.external_etcd, "Its members' client endpoints")
+          ->delimiter(',')
+          ->type_name("MACHINE[:PORT],...")
+          ->group(group)
+          ->excludes(supervised);
+  const auto add_file = [&](const char* name, std::filesystem::path& file, const char* help) {
+    endpoints->needs(
+        command.add_option(name, file, help)->type_name("FILE")->group(group)->needs(endpoints));
+  };
+  add_file("--etcd-ca", options.etcd_tls.ca, "Its certificate authority");
+  add_file("--etcd-certificate", options.etcd_tls.certificate, "A client certificate for it");
+  add_file("--etcd-key", options.etcd_tls.key, "That certificate's private key");
+}
+
+// Also accepts an endpoint as etcdctl writes it, such as "https://10.0.0.1:2379".
+Result<std::string> etcd_address(std::string endpoint) {
+  constexpr std::string_view kScheme = "https://";
+  if (endpoint.starts_with(kScheme)) endpoint.erase(0, kScheme.size());
+  if (endpoint.contains('/')) {
+    return fail(Code::invalid,
+                fmt::format("cannot use {}: etcd must be reached over TLS, as MACHINE:PORT or "
+                            "https://MACHINE:PORT",
+                            endpoint));
+  }
+  return address_on(endpoint, Role{.default_port = kEtcdDefaultClientPort}, 0);
+}
+
+Result<> add_etcd(ClusterDraft& draft, const InitOptions& options) {
+  if (!options.machines.etcd.empty()) {
+    add_etcd_members(draft, plan_etcd_members(options.machines.etcd, options.folders));
+    return {};
+  }
+  if (options.external_etcd.empty())
+    return fail(Code::invalid, "--etcd or --external-etcd is required");
+  std::vector<std::string> addresses;
+  for (const std::string& endpoint : options.external_etcd) {
+    const Result<std::string> address = etcd_address(endpoint);
+    if (!address) return fail(address);
+    addresses.push_back(*address);
+  }
+  return draft.use_external_etcd(std::move(addresses), options.etcd_tls);
+}
+
+}  // namespace
+
+void add_folder_options(CLI::App& command, MachineFolders& folders) {
+  command.add_option("--data", folders.data, "Where a machine keeps its nodes' disks")
+      ->type_name("DIR")
+      ->capture_default_str();
+  command
+      .add_option("--runtime", folders.runtime,
+                  "Where it keeps their sockets and locks, which a reboot clears")
+      ->type_name("DIR")
+      ->capture_default_str();
+}
 
 void add_init_options(CLI::App& command, InitOptions& options) {
   command.add_option("--dir", options.directory, "Where to write them")
@@ -14,16 +76,12 @@ void add_init_options(CLI::App& command, InitOptions& options) {
                                 const char* help) {
     return command.add_option(name, list, help)->delimiter(',')->type_name("MACHINE[:PORT],...");
   };
-  add_machines("--etcd", options.machines.etcd, "Where etcd's members are to run")->required();
+  CLI::Option* supervised =
+      add_machines("--etcd", options.machines.etcd, "Where tierswap is to run etcd's members");
+  add_external_etcd_options(command, options, supervised);
   add_machines("--pool-nodes", options.machines.pool_nodes, "The pool's machines");
   add_machines("--hosts", options.machines.hosts, "The machines that run VMs");
-  command.add_option("--data", options.folders.data, "Where each machine keeps its nodes' disks")
-      ->type_name("DIR")
-      ->capture_default_str();
-  command
-      .add_option("--runtime", options.folders.runtime, "And their sockets, which a reboot clears")
-      ->type_name("DIR")
-      ->capture_default_str();
+  add_folder_options(command, options.folders);
 }
 
 Result<> init_cluster(const InitOptions& options, const ClusterPlan& plan) {
@@ -35,8 +93,9 @@ Result<> init_cluster(const InitOptions& options, const ClusterPlan& plan) {
   if (options.machines.pool_nodes.size() == 1) {
     return fail(Code::invalid, "the pool keeps two copies of everything; name two nodes or more");
   }
-  ClusterDraft draft = ClusterDraft::create(folder, new_cluster_name("tierswap"));
-  add_etcd_members(draft, plan_etcd_members(options.machines.etcd, options.folders));
+  const std::string cluster = new_cluster_name("tierswap");
+  ClusterDraft draft = ClusterDraft::create(folder, cluster);
+  if (Result<> added = add_etcd(draft, options); !added) return added;
   const auto add_on = [&](const std::string& machine, const Role& role, auto config) {
     place_on_machine(config, role, machine, options.folders);
     draft.add(std::move(config));
@@ -49,10 +108,12 @@ Result<> init_cluster(const InitOptions& options, const ClusterPlan& plan) {
   fmt::print(
       stderr,
       "Copy the files of each folder in {0}/config to /etc/tierswap on its machine, and start\n"
-      "tierswap-etcd-member, tierswap-pool-node or tierswap-host there. Then:\n"
+      "{1}tierswap-pool-node or tierswap-host there. Then:\n"
       "  tierswap status --cluster {0}\n"
       "Keep {0} private and backed up: it can admit nodes and decrypt pages.\n",
-      options.directory);
+      options.directory, options.external_etcd.empty() ? "tierswap-etcd-member, " : "");
+  if (!options.external_etcd.empty())
+    fmt::print(stderr, "In etcd, the cluster uses only the keys under {}\n", etcd_root(cluster));
   return {};
 }
 

@@ -16,8 +16,13 @@ struct Machines {
 struct InitOptions {
   std::string directory;
   Machines machines;
+  std::vector<std::string> external_etcd;  // Its endpoints, in place of `machines.etcd`.
+  TlsFiles etcd_tls;
   MachineFolders folders;
 };
+
+// --data and --runtime.
+void add_folder_options(CLI::App& command, MachineFolders& folders);
 
 void add_init_options(CLI::App& command, InitOptions& options);
 

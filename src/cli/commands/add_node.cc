@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "admin/setup/machine_layout.h"
+#include "cli/cluster/init_options.h"
 #include "cli/cluster/local_layout.h"
 
 namespace tierswap {
@@ -11,6 +11,7 @@ namespace {
 struct Options {
   std::string cluster;
   std::string machine;
+  MachineFolders folders;
   uint64_t nvm = 0;
   uint64_t dram = 0;
 };
@@ -44,7 +45,7 @@ Result<> add(const Role& role, auto next_node, const Options& options) {
   if (options.machine.empty()) {
     place_locally(node, role, "127.0.0.1", ports);
   } else {
-    place_on_machine(node, role, options.machine);
+    place_on_machine(node, role, options.machine, options.folders);
   }
   Result<ClusterDraft> draft = ClusterDraft::open(folder);
   if (!draft) return fail(draft);
@@ -72,6 +73,7 @@ CLI::App& define_add(CLI::App& parent, const Role& role, auto next_node,
       .add_option("--machine", options->machine,
                   "Where it is to run; leave out for a cluster of `up`")
       ->type_name("MACHINE[:PORT]");
+  add_folder_options(command, options->folders);
   add_size_option(command, "--nvm", options->nvm,
                   fmt::format("Its NVM; by default as much as {}/0 has", role.name));
   on_run(command, [&role, next_node, options] { return add(role, next_node, *options); });

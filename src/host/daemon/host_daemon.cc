@@ -71,7 +71,7 @@ Result<> run_host(const HostConfig& config) {
   LinuxLoop loop;
   const auto network = make_tls_network(loop, config.tls);
   if (!network) return fail(network);
-  const auto etcd = EtcdGateway::make(loop, config.etcd_options());
+  const auto etcd = EtcdGateway::make(loop, config.node_etcd_options(host_name(config.id)));
   if (!etcd) return fail(etcd);
   nbd::Borrowed borrowed = 0;
   std::list<ShardThread> shards;

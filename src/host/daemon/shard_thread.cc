@@ -4,6 +4,7 @@
 
 #include "base/size.h"
 #include "daemon/real_machine.h"
+#include "registry/names.h"
 
 namespace tierswap {
 namespace {
@@ -31,7 +32,8 @@ ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, nbd::Borr
 
 // Nothing posted to the loop runs before the shard exists.
 void ShardThread::run(ShardOptions options) {
-  const auto real = RealMachine::open(loop_, config_, shard_of(options.owner), config_.threads);
+  const auto real = RealMachine::open(loop_, config_, host_name(config_.id),
+                                      shard_of(options.owner), config_.threads);
   if (!real) {
     std::ignore = loop_.halt(real.error().message);
     return;

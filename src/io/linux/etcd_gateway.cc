@@ -18,6 +18,7 @@ Result<std::unique_ptr<EtcdGateway>> EtcdGateway::make(LinuxLoop& loop,
   if (options.members.empty()) return fail(Code::invalid, "list at least one etcd member");
   auto gateway = std::make_unique<EtcdGateway>();
   gateway->root_ = etcd_root(options.cluster);
+  gateway->veto_key_ = options.veto_key;
   gateway->favourite_ = loop.random() % options.members.size();
   for (const std::string& address : options.members) {
     auto client = HttpsClient::make(loop, address, options.tls);
@@ -71,7 +72,8 @@ Task<Result<std::map<std::string, std::string>>> EtcdGateway::list(std::string p
 
 Task<Result<>> EtcdGateway::swap(std::string key, Value expected, Value desired) {
   const EtcdSwap request{root_ + key, std::move(expected), std::move(desired)};
-  const Result<json> reply = co_await call(EtcdSwap::kMethod, request.to_json(), Kind::change);
+  json body = veto_key_.empty() ? request.to_json() : request.to_json_unless(root_ + veto_key_);
+  const Result<json> reply = co_await call(EtcdSwap::kMethod, std::move(body), Kind::change);
   if (!reply) co_return fail(reply);
   if (!reply->value("succeeded", false)) co_return fail(Code::conflict, key + " changed meanwhile");
   co_return {};

@@ -13,6 +13,8 @@ struct EtcdOptions {
   std::vector<std::string> members;  // Their client addresses.
   TlsFiles tls;
   std::string cluster;  // Clusters can share an etcd: each keeps to /tierswap/NAME/.
+  // If set, every swap also fails with `conflict` while this key exists.
+  std::string veto_key{};
 };
 
 class EtcdGateway final : public KeyValue {
@@ -36,6 +38,7 @@ class EtcdGateway final : public KeyValue {
   Task<Result<std::map<std::string, std::string>>> range(EtcdRead read);
 
   std::string root_;
+  std::string veto_key_;
   std::vector<Member> members_;
   size_t favourite_ = 0;
 };

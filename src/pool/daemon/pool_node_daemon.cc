@@ -42,7 +42,7 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
   raise_priority(kPoolNodeNice);
 
   LinuxLoop loop;
-  const Result<RealMachine> real = RealMachine::open(loop, config);
+  const Result<RealMachine> real = RealMachine::open(loop, config, node_name(id));
   if (!real) return fail(real);
 
   PoolNode node(real->machine(), {.cluster = config.cluster,

@@ -138,7 +138,7 @@ void CheckedSpace::judge_refusal(PageNo page, const Error& error, Duration patie
 
 void CheckedSpace::prefetch(PageNo page) {
   touch(page);
-  space_.prefetch(model_.in_vm(page));
+  vm_.disk.hints.prefetch(model_.in_vm(page));
 }
 
 bool CheckedSpace::is_zero(PageNo page) const {
@@ -153,16 +153,16 @@ bool CheckedSpace::is_zero(PageNo page) const {
 void CheckedSpace::note_resident(PageNo page, Need need) {
   spdlog::trace("{} page {} is lent", model_.spec.name(), page);
   if (!lent_.contains(page)) lent_[page] = touch(page).begin(kZeros);
-  space_.note_resident(model_.in_vm(page), need);
+  vm_.memory.cache.note_resident(model_.in_vm(page), need);
 }
 
 void CheckedSpace::note_evicting(PageNo page) {
-  space_.note_evicting(model_.in_vm(page));
+  vm_.memory.cache.note_evicting(model_.in_vm(page));
   if (const auto loan = lent_.extract(page)) touch(page).abandon(loan.mapped());
 }
 
 bool CheckedSpace::swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) {
-  if (!space_.swap_out_unchanged(model_.in_vm(page), version, contents)) return false;
+  if (!vm_.memory.cache.swap_out_unchanged(model_.in_vm(page), version, contents)) return false;
   const ContentId stamp = stamp_of(contents);
   spdlog::trace("{} page {} still holds {:x}", model_.spec.name(), page, stamp);
   VmModel::Page& model = touch(page);

@@ -4,37 +4,40 @@
 
 #include <map>
 
-#include "host/swap/swap_space.h"
+#include "host/swap/backend.h"
 #include "io/loop.h"
 #include "sim/vm_model.h"
 
 namespace tierswap::sim {
 
-class CheckedSpace final : public SwapSpace {
+class CheckedSpace final : public SwapSpace, SwapCache, Backpressure {
  public:
-  CheckedSpace(Loop& loop, SwapSpace& space, VmModel& model)
-      : loop_(loop), space_(space), model_(model) {}
+  CheckedSpace(Loop& loop, const VmBackends& vm, VmModel& model)
+      : loop_(loop), vm_(vm), space_(vm.space()), model_(model) {}
   ~CheckedSpace() override;
+
+  // The shard's, with this object in front of each part that takes a page number.
+  MemoryBackend memory_backend() {
+    return {*this, *this, *this, vm_.memory.backlog, vm_.memory.policy, vm_.memory.metrics};
+  }
 
   Task<Result<SwappedIn>> swap_in(PageNo page, Need need) override;
   Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override;
   Task<Result<>> free(PageRange pages, Time deadline) override;
-  void prefetch(PageNo page) override;
+  void prefetch(PageNo page);
   bool is_zero(PageNo page) const override;
   void note_resident(PageNo page, Need need) override;
   void note_evicting(PageNo page) override;
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
 
   const pb::VmSpec& spec() const override { return space_.spec(); }
-  Policy& policy() override { return space_.policy(); }
   uint64_t used_pages() const override { return space_.used_pages(); }
   bool is_stored(PageNo page) const override { return space_.is_stored(model_.in_vm(page)); }
-  bool is_cut_off(PageNo page) const override { return space_.is_cut_off(model_.in_vm(page)); }
-  Backlog& backlog() override { return space_.backlog(); }
-  bool is_short_of_room() const override { return space_.is_short_of_room(); }
+  bool is_cut_off(PageNo page) const override {
+    return vm_.memory.backpressure.is_cut_off(model_.in_vm(page));
+  }
+  bool is_short_of_room() const override { return vm_.memory.backpressure.is_short_of_room(); }
   void record_as_memory() override { space_.record_as_memory(); }
-  void count_swap_out(Duration since_chosen) override { space_.count_swap_out(since_chosen); }
-  void count_wait(Duration guest_waited) override { space_.count_wait(guest_waited); }
 
  private:
   VmModel::Page& touch(PageNo page);
@@ -45,6 +48,7 @@ class CheckedSpace final : public SwapSpace {
   bool blame_bad_sector(PageNo page);  // False once more pages have been blamed than it can hold.
 
   Loop& loop_;
+  VmBackends vm_;
   SwapSpace& space_;
   VmModel& model_;
   // Lending begins a change to zeros that is never acknowledged: the copy may be dropped, or not.

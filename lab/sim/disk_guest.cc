@@ -7,7 +7,7 @@ constexpr size_t kMostInFlight = 96;
 
 }  // namespace
 
-DiskGuest::DiskGuest(Loop& loop, Random& random, SwapSpace& space, GuestBehavior& behavior)
+DiskGuest::DiskGuest(Loop& loop, Random& random, CheckedSpace& space, GuestBehavior& behavior)
     : loop_(loop),
       random_(random),
       space_(space),

@@ -3,8 +3,8 @@
 // daemon.
 #pragma once
 
-#include "host/swap/swap_space.h"
 #include "io/loop.h"
+#include "sim/checked_space.h"
 #include "sim/guest_behavior.h"
 #include "sim/vm_model.h"
 
@@ -12,7 +12,7 @@ namespace tierswap::sim {
 
 class DiskGuest {
  public:
-  DiskGuest(Loop& loop, Random& random, SwapSpace& space, GuestBehavior& behavior);
+  DiskGuest(Loop& loop, Random& random, CheckedSpace& space, GuestBehavior& behavior);
 
  private:
   Task<> run();
@@ -25,7 +25,7 @@ class DiskGuest {
 
   Loop& loop_;
   Random& random_;
-  SwapSpace& space_;
+  CheckedSpace& space_;
   GuestBehavior& behavior_;
   uint32_t pages_;
   Scope scope_;

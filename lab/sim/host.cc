@@ -16,7 +16,7 @@ Host::~Host() { kill(); }
 Host::Daemon::Daemon(Host& host, Machine machine)
     : loop(machine.loop),
       shard(machine, host.options_for_this_start(),
-            {.on_open = [this, &host](SwapSpace& space) { host.on_open(*this, space); },
+            {.on_open = [this, &host](const VmBackends& vm) { host.on_open(*this, vm); },
              .on_close = [this, &host](SwapSpace& space) { host.on_close(*this, space); }}) {}
 
 ShardOptions Host::options_for_this_start() const {
@@ -30,8 +30,7 @@ Task<Result<>> Host::run_daemon() {
   const Result<> started = co_await daemon_->shard.start();
   if (!started) co_return started;
   for (const auto& [name, tenant] : tenants) {
-    if (!daemon_->spaces.contains(name) && !retired())
-      violation("lost data: {} has vanished", name);
+    if (!daemon_->vms.contains(name) && !retired()) violation("lost data: {} has vanished", name);
   }
   computer().disk.on_read = [this, &disk = computer().disk](uint64_t offset, uint64_t length) {
     if (serving() && &disk == &computer().disk)
@@ -55,15 +54,16 @@ void Host::on_machine_lost() {
   for (auto& [name, tenant] : tenants) tenant.forget_guest();
 }
 
-void Host::on_open(Daemon& daemon, SwapSpace& space) {
+void Host::on_open(Daemon& daemon, const VmBackends& vm) {
   if (&daemon != daemon_.get()) return;
+  const SwapSpace& space = vm.space();
   const std::string& name = space.spec().name();
   const VmId id{space.spec().id()};
   if (removed_.contains(id)) violation("{} is back after its removal", name);
-  daemon.spaces[name] = &space;
+  daemon.vms.emplace(name, vm);
   if (const auto tenant = tenants.find(name); tenant != tenants.end()) {
     if (tenant->second.model.id() != id) violation("wrong data: {} is another VM now", name);
-    tenant->second.attach(daemon.loop, space);
+    tenant->second.attach(daemon.loop, vm);
   } else {
     unwanted_.insert(name);
   }
@@ -73,7 +73,7 @@ void Host::on_close(Daemon& daemon, SwapSpace& space) {
   if (&daemon != daemon_.get()) return daemon.scope.reset();
   const std::string& name = space.spec().name();
   if (!unwanted_.contains(name)) violation("lost data: {} is closed unasked", name);
-  daemon.spaces.erase(name);
+  daemon.vms.erase(name);
   tenants.erase(name);
 }
 
@@ -115,21 +115,22 @@ Task<> Host::add_vm(pb::VmSpec spec, GuestBehavior behavior) {
                 behavior.resident_pages, added ? "done" : added.error().message);
   if (!added) co_return;
   unwanted_.erase(name);
-  SwapSpace& space = *daemon_->spaces.at(name);
-  Tenant& tenant = tenants.try_emplace(name, world_, space.spec(), behavior, excuses).first->second;
+  const VmBackends& opened = daemon_->vms.at(name);
+  Tenant& tenant =
+      tenants.try_emplace(name, world_, opened.space().spec(), behavior, excuses).first->second;
   tenant.model.on_access = [this, vm = tenant.model.id()](PageNo page, Access access) {
     moves().on_access(vm, page, access);
   };
-  tenant.attach(daemon_->loop, space);
+  tenant.attach(daemon_->loop, opened);
 }
 
 Task<> Host::remove_vm(std::string name) {
-  const auto open = daemon_->spaces.find(name);
-  const VmId id{open == daemon_->spaces.end() ? 0 : open->second->spec().id()};
+  const auto open = daemon_->vms.find(name);
+  const VmId id{open == daemon_->vms.end() ? 0 : open->second.space().spec().id()};
   const Result<> removed = co_await daemon_->shard.remove_vm(name);
   spdlog::debug("removes {}: {}", name, removed ? "done" : removed.error().message);
   if (!removed && !failed_with(removed, Code::not_found)) co_return;
-  if (daemon_->spaces.contains(name)) violation("{} is still open after its removal", name);
+  if (daemon_->vms.contains(name)) violation("{} is still open after its removal", name);
   unwanted_.erase(name);
   quotas_.erase(name);
   if (removed) removed_.insert(id);
@@ -162,8 +163,8 @@ Computer& Host::leave_double() {
   detach_tenants();
   Daemon& left = *doubles_.emplace_back(std::move(daemon_));
   left.scope.emplace();
-  for (const auto& [name, space] : left.spaces) {
-    for (int i = 0; i < 8; ++i) left.scope->spawn(vandalise(left.loop, *space));
+  for (const auto& [name, vm] : left.vms) {
+    for (int i = 0; i < 8; ++i) left.scope->spawn(vandalise(left.loop, vm.space()));
   }
   move_to_new_computer();
   computer().disk.restore(old.disk.durable());

@@ -45,7 +45,7 @@ class Host final : public Node {
     Daemon(Host& host, Machine machine);
 
     Loop& loop;
-    std::map<std::string, SwapSpace*> spaces;
+    std::map<std::string, VmBackends> vms;
     Shard shard;
     MoveWatch moves{loop, shard};
     std::optional<Scope> scope{std::in_place};
@@ -55,7 +55,7 @@ class Host final : public Node {
   Task<Result<>> run_daemon() override;
   void destroy_daemon() override;
   void on_machine_lost() override;
-  void on_open(Daemon& daemon, SwapSpace& space);
+  void on_open(Daemon& daemon, const VmBackends& vm);
   void on_close(Daemon& daemon, SwapSpace& space);
   void detach_tenants();
   Task<> carry_out_orders();

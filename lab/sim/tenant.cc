@@ -10,8 +10,8 @@ Tenant::Tenant(World& world, pb::VmSpec spec, GuestBehavior guest_behavior, Excu
       behavior(guest_behavior),
       world_(world) {}
 
-void Tenant::attach(Loop& daemon, SwapSpace& space) {
-  front_.reset(new Front{daemon, {daemon, space, model}});
+void Tenant::attach(Loop& daemon, const VmBackends& vm) {
+  front_.reset(new Front{daemon, {daemon, vm, model}});
   if (behavior.resident_pages == 0) {
     front_->disk.emplace(daemon, world_.random(), front_->space, behavior);
   } else {
@@ -39,7 +39,8 @@ void Tenant::set_resident_limit(uint32_t pages) {
 
 void Tenant::restart_pager() {
   if (!front_ || !front_->pager || guest_->memory()->stopped()) return;
-  front_->pager.emplace(front_->daemon, front_->space, guest_->memory(), behavior.resident_pages);
+  front_->pager.emplace(front_->daemon, front_->space.memory_backend(), guest_->memory(),
+                        behavior.resident_pages);
 }
 
 Task<> Tenant::page_guests(Front& front) {
@@ -47,7 +48,8 @@ Task<> Tenant::page_guests(Front& front) {
     if (!guest_) guest_.emplace(world_, front.daemon, model.pages.size(), behavior);
     const std::shared_ptr<Memory> memory = guest_->memory();
     if (!memory->stopped()) {
-      front.pager.emplace(front.daemon, front.space, memory, behavior.resident_pages);
+      front.pager.emplace(front.daemon, front.space.memory_backend(), memory,
+                          behavior.resident_pages);
     }
     while (!memory->stopped() && !std::exchange(front.guest_exits, false)) {
       co_await front.daemon.sleep(100ms);

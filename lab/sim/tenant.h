@@ -13,7 +13,7 @@ class Tenant {
  public:
   Tenant(World& world, pb::VmSpec spec, GuestBehavior guest_behavior, Excuses& excuses);
 
-  void attach(Loop& daemon, SwapSpace& space);
+  void attach(Loop& daemon, const VmBackends& vm);
   void detach() { front_.reset(); }
   // Null while no daemon serves the VM.
   SwapSpace* space() { return front_ ? &front_->space : nullptr; }

@@ -1,6 +1,8 @@
 // The bounds that formats and more than one layer depend on.
 #pragma once
 
+#include <algorithm>
+
 #include "base/units.h"
 
 namespace tierswap {
@@ -8,6 +10,12 @@ namespace tierswap {
 inline constexpr uint64_t kPageSize = 4 * kKiB;
 inline constexpr uint64_t kMaxVmBytes = 8192 * kGiB;  // Page numbers fit 31 bits.
 inline constexpr uint32_t kMaxShards = 64;
+
+// A pager takes memory for every page of its guest. A VM is charged for a guest of up to this size,
+// so that a large swap disk with a small quota does not pay for a pager that it cannot have.
+constexpr uint64_t largest_memory_guest(uint64_t quota_bytes) {
+  return std::max(256 * kMiB, 32 * quota_bytes);
+}
 
 // A write that loses power may keep any subset of its sectors, each whole.
 inline constexpr uint64_t kSectorSize = 512;

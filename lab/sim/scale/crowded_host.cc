@@ -24,8 +24,10 @@ Task<> CrowdedHost::admit(uint32_t old_pages, uint32_t new_pages, Experience& se
 Task<Result<>> CrowdedHost::run_daemon() {
   shard_ = std::make_unique<Shard>(
       computer().machine(), options_,
-      Shard::Callbacks{.on_open = [this](SwapSpace& it) { spaces_[it.spec().name()] = &it; },
-                       .on_close = [this](SwapSpace& it) { spaces_.erase(it.spec().name()); }});
+      Shard::Callbacks{
+          .on_open =
+              [this](const VmBackends& it) { spaces_[it.space().spec().name()] = &it.space(); },
+          .on_close = [this](SwapSpace& it) { spaces_.erase(it.spec().name()); }});
   return shard_->start();
 }
 

@@ -42,7 +42,7 @@ void ShardThread::run(ShardOptions options) {
   shard_.emplace(
       real->machine(), std::move(options),
       Shard::Callbacks{
-          .on_open = [this](SwapSpace& space) { sockets_.open(space); },
+          .on_open = [this](const VmBackends& vm) { sockets_.open(vm); },
           .on_close = [this](SwapSpace& space) { sockets_.close(space.spec().name()); }});
   jobs_.spawn(start(owner));
   loop_.run();

@@ -40,22 +40,23 @@ pb::VmSockets socket_paths(const fs::path& folder, const pb::VmSpec& vm) {
   return paths;
 }
 
-void VmSockets::open(SwapSpace& space) {
+void VmSockets::open(const VmBackends& vm) {
+  const SwapSpace& space = vm.space();
   pb::VmSockets paths = socket_paths(config_.socket_folder(), space.spec());
-  Result<Pair> pair = open_pair(space, paths);
+  Result<Pair> pair = open_pair(vm, paths);
   if (!pair)
     spdlog::error("VM {} cannot be reached: {}", space.spec().name(), pair.error().message);
   vms_.emplace(space.spec().name(), Entry{std::move(paths), std::move(pair)});
 }
 
-Result<VmSockets::Pair> VmSockets::open_pair(SwapSpace& space, const pb::VmSockets& paths) {
-  auto mode = std::make_unique<VmMode>(space);
-  auto disk = NbdExport::open(loop_, space, *mode, borrowed_, paths.nbd(),
+Result<VmSockets::Pair> VmSockets::open_pair(const VmBackends& vm, const pb::VmSockets& paths) {
+  auto mode = std::make_unique<VmMode>(vm.space());
+  auto disk = NbdExport::open(loop_, vm.disk, *mode, borrowed_, paths.nbd(),
                               std::chrono::seconds(config_.hold_s));
   if (!disk) return fail(disk);
   const Result<> remembered = mode->disk_clients().remember_in(clients_path(paths));
   if (!remembered) return fail(remembered);
-  auto memory = MemoryEndpoint::open(loop_, space, *mode, paths.memory());
+  auto memory = MemoryEndpoint::open(loop_, vm.memory, *mode, paths.memory());
   if (!memory) return fail(memory);
   return Pair{std::move(mode), std::move(*disk), std::move(*memory)};
 }

@@ -25,7 +25,7 @@ class VmSockets {
   VmSockets(LinuxLoop& loop, const HostConfig& config, nbd::Borrowed& borrowed)
       : loop_(loop), config_(config), borrowed_(borrowed) {}
 
-  void open(SwapSpace& space);
+  void open(const VmBackends& vm);
   // Hangs up on the VM's clients, stops its memory guest and removes its files. May be repeated.
   void close(const std::string& vm);
   // Removes what VMs that are no longer open have left behind. Call it once all are open.
@@ -50,7 +50,7 @@ class VmSockets {
     Result<Pair> pair;
   };
 
-  Result<Pair> open_pair(SwapSpace& space, const pb::VmSockets& paths);
+  Result<Pair> open_pair(const VmBackends& vm, const pb::VmSockets& paths);
 
   LinuxLoop& loop_;
   const HostConfig& config_;

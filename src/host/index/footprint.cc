@@ -8,8 +8,6 @@ namespace {
 constexpr uint64_t kMemoryPerVm = 64 * kKiB;  // Its ranking, its cipher and its front ends.
 // A page's state, its origin and its use take 28 bytes, and the lists of victims up to 12.
 constexpr uint64_t kPagerBytesPerPage = 40;
-constexpr uint64_t kMostGuestPerQuota = 32;
-constexpr uint64_t kAlwaysAllowedGuest = 256 * kMiB;
 constexpr uint64_t kMostSegments = 1 << 19;  // Their catalog must fit one message.
 
 }  // namespace
@@ -33,10 +31,6 @@ Footprint& Footprint::operator+=(const Footprint& other) {
   checkpoint_bytes += other.checkpoint_bytes;
   memory_bytes += other.memory_bytes;
   return *this;
-}
-
-uint64_t largest_memory_guest(uint64_t quota_bytes) {
-  return std::max(kAlwaysAllowedGuest, kMostGuestPerQuota * quota_bytes);
 }
 
 // The two dumps in the log may give them a sixth of the NVM. That is a segment for every seven

@@ -15,10 +15,6 @@ struct Footprint {
   Footprint& operator+=(const Footprint& other);
 };
 
-// A pager takes memory for every page of its guest. A VM is charged for a guest of up to this size,
-// so that a large swap disk with a small quota does not pay for a pager that it cannot have.
-uint64_t largest_memory_guest(uint64_t quota_bytes);
-
 // Segments hold the pages of many VMs, so they are bounded for the whole shard and charged to none.
 uint64_t most_segments(uint64_t nvm_bytes);
 

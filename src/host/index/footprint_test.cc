@@ -20,8 +20,9 @@ class WorstCase : public testing::Test {
     shard.reset();
     computer.boot();
     shard.emplace(computer.machine(), ShardOptions{.cluster = "test", .secret = "secret"},
-                  Shard::Callbacks{[this](SwapSpace& vm) { vms[vm.spec().name()] = &vm; },
-                                   [](SwapSpace&) {}});
+                  Shard::Callbacks{
+                      [this](const VmBackends& vm) { vms[vm.space().spec().name()] = &vm.space(); },
+                      [](SwapSpace&) {}});
     ASSERT_TRUE(world.run(shard->start()));
   }
   void lose_disk() {

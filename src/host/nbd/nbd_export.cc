@@ -19,10 +19,10 @@ static_assert(NbdExport::kMostSessions * kSessionBytes + kOwnChangeBytes + kOwnR
 
 class Export final : public NbdExport {
  public:
-  Export(LinuxLoop& loop, SwapSpace& space, VmMode& mode, nbd::Borrowed& borrowed, Duration hold,
+  Export(LinuxLoop& loop, DiskBackend backend, VmMode& mode, nbd::Borrowed& borrowed, Duration hold,
          std::unique_ptr<UnixListener> listener)
       : loop_(loop),
-        shared_{.disk{loop, space, hold},
+        shared_{.disk{loop, backend, hold},
                 .mode = mode,
                 .changes{loop, borrowed, kOwnChangeBytes, kMostBytesWithLoan},
                 .reads{.ready{loop, borrowed, kOwnReadBytes, kMostBytesWithLoan},
@@ -65,13 +65,13 @@ class Export final : public NbdExport {
 
 }  // namespace
 
-Result<std::unique_ptr<NbdExport>> NbdExport::open(LinuxLoop& loop, SwapSpace& space, VmMode& mode,
-                                                   nbd::Borrowed& borrowed,
+Result<std::unique_ptr<NbdExport>> NbdExport::open(LinuxLoop& loop, DiskBackend backend,
+                                                   VmMode& mode, nbd::Borrowed& borrowed,
                                                    const std::filesystem::path& socket,
                                                    Duration hold) {
   Result<std::unique_ptr<UnixListener>> listener = UnixListener::open(loop, socket);
   if (!listener) return fail(listener);
-  return std::make_unique<Export>(loop, space, mode, borrowed, hold, std::move(*listener));
+  return std::make_unique<Export>(loop, backend, mode, borrowed, hold, std::move(*listener));
 }
 
 }  // namespace tierswap

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "host/nbd/budget.h"
+#include "host/swap/backend.h"
 #include "host/swap/vm_mode.h"
 #include "io/linux/linux_loop.h"
 
@@ -21,7 +22,7 @@ class NbdExport {
 
   // A write that finds no room is held for `hold` before it is refused. All of a host's exports
   // share `borrowed`.
-  static Result<std::unique_ptr<NbdExport>> open(LinuxLoop& loop, SwapSpace& space, VmMode& mode,
+  static Result<std::unique_ptr<NbdExport>> open(LinuxLoop& loop, DiskBackend backend, VmMode& mode,
                                                  nbd::Borrowed& borrowed,
                                                  const std::filesystem::path& socket,
                                                  Duration hold = 10s);

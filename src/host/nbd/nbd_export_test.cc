@@ -15,7 +15,7 @@ namespace {
 
 // Pages in a map. A test can hold swap-outs, and cut off or lose pages, and overlapping changes
 // fail it.
-struct MapSpace final : SwapSpace {
+struct MapSpace final : SwapSpace, ReadHints {
   explicit MapSpace(Loop& loop) : loop(loop), released(loop) {
     vm.set_name("vm0");
     vm.set_size_bytes(64 * kMiB);
@@ -45,20 +45,14 @@ struct MapSpace final : SwapSpace {
   }
 
   const pb::VmSpec& spec() const override { return vm; }
-  Policy& policy() override { return *naive; }
   uint64_t used_pages() const override { return pages.size(); }
   void prefetch(PageNo) override {}
   bool is_stored(PageNo page) const override { return pages.contains(page); }
   bool is_zero(PageNo page) const override { return !is_stored(page); }
-  bool is_cut_off(PageNo page) const override { return knows_of_cuts && cut_off.contains(page); }
-  Backlog& backlog() override { return unsaved; }
-  bool is_short_of_room() const override { return false; }
+  bool is_readable(PageNo page) const override { return !knows_of_cuts || !cut_off.contains(page); }
   void record_as_memory() override {}
-  void note_resident(PageNo, Need) override {}
-  void note_evicting(PageNo) override {}
-  bool swap_out_unchanged(PageNo, Version, const PackedPage&) override { return false; }
-  void count_swap_out(Duration) override {}
-  void count_wait(Duration) override {}
+
+  DiskBackend backend() { return {*this, *this, *naive, {swap_out_latency, guest_wait}}; }
 
   Loop& loop;
   pb::VmSpec vm;
@@ -67,7 +61,8 @@ struct MapSpace final : SwapSpace {
   std::set<PageNo> changing, held, lost, cut_off;
   bool knows_of_cuts = true;
   Signal released;
-  Backlog unsaved;
+  Histogram swap_out_latency;
+  Duration guest_wait{};
 };
 
 // libnbd, driven from the server's own thread, so that a test decides when each client moves.
@@ -130,7 +125,7 @@ struct NbdExportTest : testing::Test {
   VmMode mode{space};
   nbd::Borrowed borrowed = 0;
   std::unique_ptr<NbdExport> served =
-      NbdExport::open(loop, space, mode, borrowed, socket, 1h).value();
+      NbdExport::open(loop, space.backend(), mode, borrowed, socket, 1h).value();
   Client client{loop, socket};
 };
 
@@ -179,7 +174,7 @@ TEST_F(NbdExportTest, ReadsOvertakeAHeldWrite) {
 
 TEST_F(NbdExportTest, RefusesAWriteAfterTheHold) {
   served.reset();
-  served = NbdExport::open(loop, space, mode, borrowed, socket, 5ms).value();
+  served = NbdExport::open(loop, space.backend(), mode, borrowed, socket, 5ms).value();
   space.held = {0};
   EXPECT_EQ(Client(loop, socket).write(0, "a"), ENOSPC);
 }

@@ -45,12 +45,14 @@ Task<Result<>> for_each_page(uint64_t offset, uint64_t length, auto part) {
 
 }  // namespace
 
-SwapDisk::SwapDisk(Loop& loop, SwapSpace& space, Duration hold)
+SwapDisk::SwapDisk(Loop& loop, DiskBackend backend, Duration hold)
     : loop_(loop),
-      space_(space),
+      space_(backend.space),
+      hints_(backend.hints),
+      metrics_(backend.metrics),
       hold_(hold),
       order_(loop),
-      prefetcher_(space.policy().make_prefetcher(pages_touched(0, size()).count, nullptr)) {}
+      prefetcher_(backend.policy.make_prefetcher(pages_touched(0, size()).count, nullptr)) {}
 
 Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
   const Time arrived = loop_.now();
@@ -65,7 +67,7 @@ Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
     into = into.subspan(length);
     if (!into.empty()) co_await loop_.yield();
   }
-  space_.count_wait(loop_.now() - arrived);
+  metrics_.guest_wait += loop_.now() - arrived;
   co_return Result<>();
 }
 
@@ -133,7 +135,7 @@ Task<Result<>> SwapDisk::write_page(uint64_t offset, Bytes data, Time arrived) {
   PackedPage packed = pack_in_time(std::move(data));  // One copy is enough for the wait.
   Result<> saved = co_await space_.swap_out(page, std::move(packed), end_of_hold(arrived));
   if (failed_with(saved, Code::no_space)) last_refusal_ = loop_.now();
-  if (saved) space_.count_swap_out(loop_.now() - arrived);
+  if (saved) metrics_.swap_out_latency.record(loop_.now() - arrived);
   co_return saved;
 }
 
@@ -189,7 +191,7 @@ void SwapDisk::read_ahead(uint64_t offset, uint64_t length) {
 Task<> SwapDisk::keep_prefetching() {
   for (; !to_prefetch_.empty(); to_prefetch_.pop_front()) {
     co_await loop_.yield();
-    space_.prefetch(to_prefetch_.front());
+    hints_.prefetch(to_prefetch_.front());
   }
 }
 

@@ -8,13 +8,13 @@
 #include <span>
 
 #include "host/nbd/change_order.h"
-#include "host/swap/swap_space.h"
+#include "host/swap/backend.h"
 
 namespace tierswap::nbd {
 
 class SwapDisk {
  public:
-  SwapDisk(Loop& loop, SwapSpace& space, Duration hold);
+  SwapDisk(Loop& loop, DiskBackend backend, Duration hold);
 
   const std::string& name() const { return space_.spec().name(); }
   uint64_t size() const { return space_.spec().size_bytes(); }
@@ -24,7 +24,7 @@ class SwapDisk {
   Task<Result<>> verify(uint64_t offset, uint64_t length);
   // The first page of a range that a read would have to wait for an unreachable pool for.
   std::optional<PageNo> first_unreadable(uint64_t offset, uint64_t length) const;
-  bool is_readable(PageNo page) const { return space_.is_readable(page); }
+  bool is_readable(PageNo page) const { return hints_.is_readable(page); }
 
   // A piece at most. It is copied as the task starts.
   Task<Result<>> write(uint64_t offset, ByteView data);
@@ -43,6 +43,8 @@ class SwapDisk {
 
   Loop& loop_;
   SwapSpace& space_;
+  ReadHints& hints_;
+  FrontEndMetrics metrics_;
   Duration hold_;
   Time last_refusal_ = Time::min();
   Time hurried_until_;

@@ -51,8 +51,15 @@ class EndpointFixture : public testing::Test {
     return false;
   }
 
+  void use_policy(std::string_view name) {
+    stop_daemon();
+    space_.placement = make_policy(name);
+    start_daemon();
+  }
+
   void start_daemon() {
-    in_daemon([&] { endpoint_ = MemoryEndpoint::open(loop_, space_, mode_, socket_).value(); });
+    in_daemon(
+        [&] { endpoint_ = MemoryEndpoint::open(loop_, space_.backend(), mode_, socket_).value(); });
   }
   void stop_daemon() {
     in_daemon([&] { endpoint_.reset(); });

@@ -23,7 +23,7 @@ uint32_t most_away(uint32_t resident_limit) {
 // A vacant frame is one more page stored, so a tight quota limits them.
 uint32_t most_away_within_quota(const Paging& paging) {
   const uint64_t pages = paging.memory->pages();
-  const uint64_t quota = paging.space.spec().quota_bytes() / kPageSize;
+  const uint64_t quota = paging.backend.space.spec().quota_bytes() / kPageSize;
   const uint64_t most = most_away(paging.resident_limit);
   if (quota >= pages) return most;
   return std::min(most, quota + paging.resident_limit - pages);
@@ -61,7 +61,8 @@ uint32_t EvictionThrottle::victims_admitted(double room_in_backlog) const {
 }
 
 Duration EvictionThrottle::patience() const {
-  return paging_.space.is_short_of_room() ? kStuckForRoomTime : kStuckTime + 2 * typical_swap_out();
+  return paging_.backend.backpressure.is_short_of_room() ? kStuckForRoomTime
+                                                         : kStuckTime + 2 * typical_swap_out();
 }
 
 }  // namespace tierswap

@@ -21,7 +21,7 @@ Evictor::Evictor(const Paging& paging, Frames& frames, StaleCopyCollector& colle
       collector_(collector),
       on_frames_vacated_(std::move(on_frames_vacated)),
       throttle_(paging, frames),
-      unsaved_(paging.space.backlog()),
+      unsaved_(paging.backend.backlog),
       fingerprinter_(std::make_shared<Fingerprinter>(paging.key)),
       shortage_(paging.loop),
       saved_(paging.loop),
@@ -110,12 +110,11 @@ Task<> Evictor::save(Snapshot snapshot, Time chosen) {
 }
 
 Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
-  SwapSpace& space = paging_.space;
   const PageNo page = snapshot.page;
   if (frames_.state(page) != PageState::outgoing) co_return false;
   const Origin& origin = frames_.origin(page);
   if (frames_.has_origin(page) && origin.fingerprint == snapshot.fingerprint &&
-      space.swap_out_unchanged(page, origin.version, snapshot.contents)) {
+      paging_.backend.cache.swap_out_unchanged(page, origin.version, snapshot.contents)) {
     co_return true;
   }
   const Time deadline = paging_.loop.now() + kChangePatience;
@@ -125,12 +124,13 @@ Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
     collector_.shed_spare_copies();
     co_await paging_.loop.sleep(kRetryTime);
   }
-  if (space.is_cut_off(page)) co_return false;
+  if (paging_.backend.backpressure.is_cut_off(page)) co_return false;
   ++writes_;
   const Deferred ended([this] { --writes_; });
-  const Result<> stored = co_await space.swap_out(page, std::move(snapshot.contents), deadline);
+  const Result<> stored =
+      co_await paging_.backend.space.swap_out(page, std::move(snapshot.contents), deadline);
   const Duration took = paging_.loop.now() - chosen;
-  space.count_swap_out(took);
+  paging_.backend.metrics.swap_out_latency.record(took);
   throttle_.on_swap_out(took);
   co_return stored.has_value();
 }
@@ -143,7 +143,7 @@ Task<> Evictor::cancel_blocked() {
     for (auto next = saving_.begin(); next != saving_.end();) {
       const PageNo page = next->first;
       const bool ended = next->second.size() == 0;
-      const bool blocked = !ended && paging_.space.is_cut_off(page);
+      const bool blocked = !ended && paging_.backend.backpressure.is_cut_off(page);
       next = ended || blocked ? saving_.erase(next) : std::next(next);
       if (blocked) give_up(page);
     }
@@ -151,9 +151,10 @@ Task<> Evictor::cancel_blocked() {
 }
 
 bool Evictor::is_at_quota(PageNo page) const {
-  const uint64_t quota = paging_.space.spec().quota_bytes() / kPageSize;
-  return quota * kPageSize < paging_.space.spec().size_bytes() && !paging_.space.is_stored(page) &&
-         paging_.space.used_pages() + writes_ >= quota;
+  const uint64_t quota = paging_.backend.space.spec().quota_bytes() / kPageSize;
+  return quota * kPageSize < paging_.backend.space.spec().size_bytes() &&
+         !paging_.backend.space.is_stored(page) &&
+         paging_.backend.space.used_pages() + writes_ >= quota;
 }
 
 void Evictor::give_up(PageNo page) {

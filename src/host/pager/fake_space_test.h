@@ -4,12 +4,12 @@
 #include <map>
 #include <set>
 
-#include "host/swap/swap_space.h"
+#include "host/swap/backend.h"
 #include "io/signal.h"
 
 namespace tierswap {
 
-class FakeSpace final : public SwapSpace {
+class FakeSpace final : public SwapSpace, SwapCache, Backpressure {
  public:
   // While shut, it holds back whoever passes.
   struct Gate {
@@ -42,7 +42,6 @@ class FakeSpace final : public SwapSpace {
   }
 
   const pb::VmSpec& spec() const override { return vm; }
-  Policy& policy() override { return *placement; }
   uint64_t used_pages() const override { return stored.size(); }
 
   // What it returns is as old as can be, as if the read had been slow to come back.
@@ -71,11 +70,9 @@ class FakeSpace final : public SwapSpace {
     co_return {};
   }
 
-  void prefetch(PageNo) override {}
   bool is_stored(PageNo page) const override { return stored.contains(page); }
   bool is_zero(PageNo page) const override { return !is_stored(page); }
   bool is_cut_off(PageNo page) const override { return cut_off_.contains(page); }
-  Backlog& backlog() override { return backlog_; }
   bool is_short_of_room() const override { return false; }
 
   void record_as_memory() override { vm.set_is_memory(true); }
@@ -88,8 +85,9 @@ class FakeSpace final : public SwapSpace {
     return is_stored(page) && stored[page].version == version;
   }
 
-  void count_swap_out(Duration) override {}
-  void count_wait(Duration) override {}
+  MemoryBackend backend() {
+    return {*this, *this, *this, backlog_, *placement, {swap_out_latency_, guest_wait_}};
+  }
 
   pb::VmSpec vm;
   std::unique_ptr<Policy> placement = make_policy("naive");
@@ -106,6 +104,8 @@ class FakeSpace final : public SwapSpace {
  private:
   Loop& loop_;
   Backlog backlog_;
+  Histogram swap_out_latency_;
+  Duration guest_wait_{};
   std::set<PageNo> cut_off_;
 };
 

@@ -16,7 +16,7 @@ Frames::Frames(const Paging& paging)
     : paging_(paging),
       pages_(paging.memory->pages()),
       origins_(pages_.size()),
-      resident_(paging.space.policy().make_resident_set(pages_.size(), paging.accessed)) {}
+      resident_(paging.backend.policy.make_resident_set(pages_.size(), paging.accessed)) {}
 
 Frames::~Frames() {
   for (PageNo page = 0; page < pages_.size(); ++page) forget_origin(page);
@@ -36,7 +36,7 @@ void Frames::arrive(PageNo page, Need need, const Origin& origin) {
   origins_[page] = origin;
   paging_.memory->set_saved(page, false);
   resident_->insert(page, need, paging_.loop.now());
-  if (has_origin(page)) paging_.space.note_resident(page, need);
+  if (has_origin(page)) paging_.backend.cache.note_resident(page, need);
 }
 
 std::vector<PageNo> Frames::choose_victims(uint32_t count) {
@@ -46,7 +46,7 @@ std::vector<PageNo> Frames::choose_victims(uint32_t count) {
   while (victims.size() < count && passed_over.size() < kMaxPassedOver) {
     const std::optional<PageNo> page = resident_->evict(now);
     if (!page) break;
-    const bool cut_off = paging_.space.is_cut_off(*page);
+    const bool cut_off = paging_.backend.backpressure.is_cut_off(*page);
     if (cut_off) rare_path<"pager: victim is cut off">();
     (cut_off || is_claimed(*page) ? passed_over : victims).push_back(*page);
   }
@@ -67,7 +67,7 @@ std::vector<PageNo> Frames::choose_victims(uint32_t count) {
 void Frames::begin_outgoing(PageNo page) {
   ensure(state(page) == PageState::resident, "only a resident page is a victim");
   pages_[page] = {.state = PageState::outgoing, .claimed = true};
-  if (has_origin(page)) paging_.space.note_evicting(page);
+  if (has_origin(page)) paging_.backend.cache.note_evicting(page);
 }
 
 void Frames::keep(PageNo page) {
@@ -92,7 +92,8 @@ void Frames::vacate(PageNo page) {
 }
 
 void Frames::forget_origin(PageNo page) {
-  if (has_origin(page) && state(page) == PageState::resident) paging_.space.note_evicting(page);
+  if (has_origin(page) && state(page) == PageState::resident)
+    paging_.backend.cache.note_evicting(page);
   origins_[page].version = Version::none;
 }
 

@@ -54,7 +54,7 @@ bool Loader::start_if_queued(PageNo page) {
   if (!is_queued_[page]) return false;
   is_queued_[page] = false;
   if (frames_.state(page) != PageState::absent || loads_.contains(page)) return false;
-  if (paging_.space.is_cut_off(page)) return false;
+  if (paging_.backend.backpressure.is_cut_off(page)) return false;
   start(page, Need::prefetch);
   return true;
 }
@@ -69,7 +69,7 @@ void Loader::start(PageNo page, Need need) {
 }
 
 Task<> Loader::read(PageNo page, Need need) {
-  on_read(page, (co_await paging_.space.swap_in(page, need)).value_or(SwappedIn()));
+  on_read(page, (co_await paging_.backend.space.swap_in(page, need)).value_or(SwappedIn()));
 }
 
 void Loader::on_read(PageNo page, const SwappedIn& read) {
@@ -164,7 +164,7 @@ void Loader::install(PageRange run) {
     if (in == nullptr) {
       rare_path<"pager: guest needs a lost page">();
       return memory.stop({Code::lost, fmt::format("page {} of VM {} is lost: no copy of it is left",
-                                                  page, paging_.space.spec().name())});
+                                                  page, paging_.backend.space.spec().name())});
     }
     joined += in->bytes;
   }
@@ -183,7 +183,7 @@ void Loader::install(PageRange run) {
       rare_path<"pager: install during a free">();
       memory.wake({page, 1});  // If the guest waits for it, it asks again.
     }
-    if (load.need != Need::prefetch) paging_.space.count_wait(now - load.wanted_since);
+    if (load.need != Need::prefetch) paging_.backend.metrics.guest_wait += now - load.wanted_since;
     loads_.erase(page);
   }
   evictor_.check_headroom();

@@ -24,10 +24,10 @@ constexpr Duration kAttachGapPerPage = 250ns;
 // says that the VM is memory, even if the spec's word for that went with the host's disk.
 class Endpoint final : public MemoryEndpoint {
  public:
-  Endpoint(LinuxLoop& loop, SwapSpace& space, VmMode& mode, std::unique_ptr<UnixListener> listener,
-           std::string lock_path, Fd lock)
+  Endpoint(LinuxLoop& loop, MemoryBackend backend, VmMode& mode,
+           std::unique_ptr<UnixListener> listener, std::string lock_path, Fd lock)
       : loop_(loop),
-        space_(space),
+        backend_(backend),
         mode_(mode),
         listener_(std::move(listener)),
         lock_path_(std::move(lock_path)),
@@ -35,7 +35,7 @@ class Endpoint final : public MemoryEndpoint {
         door_(loop) {
     const bool had_guest = ::lseek(lock_.get(), 0, SEEK_END) > 0;
     if (had_guest) mode_.take_as_memory();
-    if (had_guest || (mode_.is_memory() && space_.used_pages() > 0)) {
+    if (had_guest || (mode_.is_memory() && backend_.space.used_pages() > 0)) {
       cleaning_.emplace().spawn(clean_up());
     }
     tasks_.spawn(accept());
@@ -94,7 +94,7 @@ class Endpoint final : public MemoryEndpoint {
     const uint32_t limit = resident_bytes == 0
                                ? guest_->memory->resident_limit()
                                : std::min<uint64_t>(resident_bytes / kPageSize, pages);
-    pb::VmSpec changed = space_.spec();
+    pb::VmSpec changed = backend_.space.spec();
     changed.set_quota_bytes(quota_bytes);
     if (const Result<> fits = Pager::admit(changed, pages, limit); !fits) return fail(fits);
     return limit;
@@ -102,7 +102,7 @@ class Endpoint final : public MemoryEndpoint {
 
   // A pager's limits are fixed. One with other limits takes over, as it would after a crash.
   void start_pager() {
-    guest_->pager.emplace(loop_, space_, guest_->memory, guest_->memory->resident_limit());
+    guest_->pager.emplace(loop_, backend_, guest_->memory, guest_->memory->resident_limit());
   }
 
   Task<> accept() {
@@ -129,13 +129,14 @@ class Endpoint final : public MemoryEndpoint {
     if (!co_await vacancy()) co_return fail(Code::conflict, name() + " has a guest already");
     if (const Result<> free = mode_.check_not_a_disk(); !free) co_return free;
     const auto memory = LinuxGuestMemory::adopt(
-        loop_, std::move(*request), VmId{space_.spec().id()}, [this, &socket](const Error& why) {
+        loop_, std::move(*request), VmId{backend_.space.spec().id()},
+        [this, &socket](const Error& why) {
           spdlog::error("stopping the guest of {}: {}", name(), why.message);
           attach::send_verdict(socket, std::unexpected(why));
         });
     if (!memory) co_return fail(memory);
     const Result<> admitted =
-        Pager::admit(space_.spec(), (*memory)->pages(), (*memory)->resident_limit());
+        Pager::admit(backend_.space.spec(), (*memory)->pages(), (*memory)->resident_limit());
     if (!admitted) co_return admitted;
 
     mode_.take_as_memory();
@@ -163,7 +164,7 @@ class Endpoint final : public MemoryEndpoint {
 
   Task<> turn_to_attach() {
     while (loop_.now() < next_attach_) co_await loop_.sleep(next_attach_ - loop_.now());
-    const auto pages = static_cast<int64_t>(space_.spec().size_bytes() / kPageSize);
+    const auto pages = static_cast<int64_t>(backend_.space.spec().size_bytes() / kPageSize);
     next_attach_ = loop_.now() + kAttachGapPerPage * pages;
   }
 
@@ -177,14 +178,14 @@ class Endpoint final : public MemoryEndpoint {
   // While the lock is held, the guest may yet attach again.
   Task<> clean_up() {
     while (attach::is_locked(lock_)) co_await loop_.sleep(kLockPollTime);
-    co_await release_guest_pages(loop_, space_);
+    co_await release_guest_pages(loop_, backend_.space);
     std::ignore = ::ftruncate(lock_.get(), 0);
   }
 
-  std::string name() const { return "VM " + space_.spec().name(); }
+  std::string name() const { return "VM " + backend_.space.spec().name(); }
 
   LinuxLoop& loop_;
-  SwapSpace& space_;
+  MemoryBackend backend_;
   VmMode& mode_;
   std::unique_ptr<UnixListener> listener_;
   std::string lock_path_;
@@ -200,7 +201,7 @@ class Endpoint final : public MemoryEndpoint {
 
 }  // namespace
 
-Result<std::unique_ptr<MemoryEndpoint>> MemoryEndpoint::open(LinuxLoop& loop, SwapSpace& space,
+Result<std::unique_ptr<MemoryEndpoint>> MemoryEndpoint::open(LinuxLoop& loop, MemoryBackend backend,
                                                              VmMode& mode,
                                                              const std::string& path) {
   auto listener = UnixListener::open(loop, path);
@@ -208,7 +209,7 @@ Result<std::unique_ptr<MemoryEndpoint>> MemoryEndpoint::open(LinuxLoop& loop, Sw
   const std::string lock_path = attach::lock_path(path);
   Fd lock(::open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!lock) return fail_errno("cannot open " + lock_path);
-  return std::make_unique<Endpoint>(loop, space, mode, std::move(*listener), lock_path,
+  return std::make_unique<Endpoint>(loop, backend, mode, std::move(*listener), lock_path,
                                     std::move(lock));
 }
 

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "attach/protocol.h"
+#include "host/swap/backend.h"
 #include "host/swap/vm_mode.h"
 
 namespace tierswap {
@@ -23,7 +24,7 @@ class MemoryEndpoint {
   static constexpr size_t kMostDescriptors = kMostCallers * (1 + attach::kMostDescriptors) + 2;
 
   // Replaces a socket left at `path`, and keeps a file `path`.lock beside it.
-  static Result<std::unique_ptr<MemoryEndpoint>> open(LinuxLoop& loop, SwapSpace& space,
+  static Result<std::unique_ptr<MemoryEndpoint>> open(LinuxLoop& loop, MemoryBackend backend,
                                                       VmMode& mode, const std::string& path);
 
   // Leaves no task behind. An attached guest keeps its pages, and waits for the next endpoint.

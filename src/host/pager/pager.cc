@@ -4,7 +4,6 @@
 
 #include "base/rare_path.h"
 #include "base/size.h"
-#include "host/index/footprint.h"
 #include "host/pager/evictor.h"
 #include "host/pager/read_ahead.h"
 
@@ -19,10 +18,11 @@ constexpr uint32_t kLeastResidentPages = 4;
 // Sends each event of the guest's to the part that it concerns.
 class Pager::Parts final : GuestMemory::Observer, AccessBits {
  public:
-  Parts(Loop& loop, SwapSpace& space, const std::shared_ptr<GuestMemory>& memory, uint32_t limit)
+  Parts(Loop& loop, MemoryBackend backend, const std::shared_ptr<GuestMemory>& memory,
+        uint32_t limit)
       : memory_(*memory),
         paging_{.loop = loop,
-                .space = space,
+                .backend = backend,
                 .memory = memory,
                 .accessed = memory->has_accessed_bits() ? static_cast<AccessBits*>(this) : nullptr,
                 .resident_limit = limit,
@@ -124,9 +124,9 @@ Result<> Pager::admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_li
   return {};
 }
 
-Pager::Pager(Loop& loop, SwapSpace& space, const std::shared_ptr<GuestMemory>& memory,
+Pager::Pager(Loop& loop, MemoryBackend backend, const std::shared_ptr<GuestMemory>& memory,
              uint32_t resident_limit)
-    : parts_(std::make_unique<Parts>(loop, space, memory, resident_limit)) {}
+    : parts_(std::make_unique<Parts>(loop, backend, memory, resident_limit)) {}
 
 Pager::~Pager() = default;
 

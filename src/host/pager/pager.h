@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "host/swap/swap_space.h"
+#include "host/swap/backend.h"
 #include "io/guest_memory.h"
 #include "io/loop.h"
 
@@ -17,7 +17,7 @@ class Pager {
   static Result<> admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_limit);
 
   // For an admitted guest, new or not. Stored pages that are not its own are freed.
-  Pager(Loop& loop, SwapSpace& space, const std::shared_ptr<GuestMemory>& memory,
+  Pager(Loop& loop, MemoryBackend backend, const std::shared_ptr<GuestMemory>& memory,
         uint32_t resident_limit);
   ~Pager();
 

@@ -84,7 +84,7 @@ TEST_F(PagerTest, ALateReadDoesNotUndoAFree) {
 }
 
 TEST_F(PagerTest, ALatePrefetchDoesNotUndoAFree) {
-  space_.placement = make_policy("heat");
+  use_policy("heat");
   attach();
   fill({0, kPages}, 100);
   in_daemon([&] { space_.reads.shut = true; });
@@ -180,7 +180,7 @@ TEST_F(PagerTest, AForkedChildCannotFillHoles) {
 }
 
 TEST_F(PagerTest, ThreadsThatLoadStoreAndFreeSurviveRestarts) {
-  space_.placement = make_policy("heat");
+  use_policy("heat");
   attach();
   constexpr uint32_t kThreads = 4;
   std::atomic<bool> done = false;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "host/pager/fingerprint.h"
-#include "host/swap/swap_space.h"
+#include "host/swap/backend.h"
 #include "io/guest_memory.h"
 #include "io/loop.h"
 
@@ -17,7 +17,7 @@ inline constexpr Duration kChangePatience = 10s;
 
 struct Paging {
   Loop& loop;
-  SwapSpace& space;
+  MemoryBackend backend;
   std::shared_ptr<GuestMemory> memory;  // Shared with offloaded work.
   AccessBits* accessed;                 // May be null.
   uint32_t resident_limit;

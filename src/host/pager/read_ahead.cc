@@ -6,7 +6,7 @@ ReadAhead::ReadAhead(const Paging& paging, Frames& frames, Loader& loader)
     : loop_(paging.loop),
       loader_(loader),
       prefetcher_(
-          paging.space.policy().make_prefetcher(paging.memory->pages(), &frames.resident_set())),
+          paging.backend.policy.make_prefetcher(paging.memory->pages(), &frames.resident_set())),
       sooner_(paging.loop) {
   tasks_.spawn(tick());
 }

@@ -33,7 +33,8 @@ void StaleCopyCollector::shed_spare_copies() {
     const PageNo page = shed_cursor_;
     shed_cursor_ = (page + 1) % pages;
     if (frames_.state(page) != PageState::resident || !frames_.has_origin(page)) continue;
-    if (!paging_.space.is_stored(page) || paging_.space.is_cut_off(page)) continue;
+    if (!paging_.backend.space.is_stored(page) || paging_.backend.backpressure.is_cut_off(page))
+      continue;
     frames_.forget_origin(page);
     look_at({page, 1});
     ++shed;
@@ -43,7 +44,7 @@ void StaleCopyCollector::shed_spare_copies() {
 // Whoever gives up a claim on a page that may be garbage calls look_at().
 bool StaleCopyCollector::is_garbage(PageNo page) const {
   return !paging_.memory->is_saved(page) && !frames_.has_origin(page) &&
-         !frames_.is_claimed(page) && !paging_.space.is_zero(page);
+         !frames_.is_claimed(page) && !paging_.backend.space.is_zero(page);
 }
 
 Task<> StaleCopyCollector::run() {
@@ -66,7 +67,7 @@ void StaleCopyCollector::sweep(uint32_t chunk) {
   std::vector<PageNo> garbage;
   for (PageNo page = chunk * kChunkPages; page < end; ++page) {
     if (!is_garbage(page)) continue;
-    if (paging_.space.is_cut_off(page)) {
+    if (paging_.backend.backpressure.is_cut_off(page)) {
       postponed_.insert(chunk);
     } else {
       garbage.push_back(page);
@@ -77,7 +78,8 @@ void StaleCopyCollector::sweep(uint32_t chunk) {
 
 Task<> StaleCopyCollector::free(PageRange pages) {
   for (PageNo page = pages.first; page < pages.end(); ++page) frames_.set_claimed(page, true);
-  const Result<> freed = co_await paging_.space.free(pages, paging_.loop.now() + kChangePatience);
+  const Result<> freed =
+      co_await paging_.backend.space.free(pages, paging_.loop.now() + kChangePatience);
   for (PageNo page = pages.first; page < pages.end(); ++page) frames_.set_claimed(page, false);
   if (!freed) {
     rare_path<"pager: sweep put off">();

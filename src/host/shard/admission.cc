@@ -204,8 +204,8 @@ void Admission::release_unneeded_backing() {
 }
 
 void Admission::open(VmState& state) {
-  callbacks_.on_open(
-      vms_.try_emplace(state.spec.name(), tiers_, state, policy_, promoter_).first->second);
+  callbacks_.on_open(vms_.try_emplace(state.spec.name(), tiers_, state, policy_, promoter_)
+                         .first->second.backends());
 }
 
 // Also without cause now and then, since a change that timed out may take effect much later.

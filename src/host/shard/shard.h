@@ -7,7 +7,7 @@
 #include "format/status.pb.h"
 #include "host/index/page_location.h"
 #include "host/shard/shard_options.h"
-#include "host/swap/swap_space.h"
+#include "host/swap/backend.h"
 #include "io/machine.h"
 
 namespace tierswap {
@@ -17,7 +17,7 @@ class Shard {
   // How front ends learn of VMs. After `on_close` returns, nothing may use the space, and no task
   // of it may be left.
   struct Callbacks {
-    std::function<void(SwapSpace&)> on_open;
+    std::function<void(const VmBackends&)> on_open;
     std::function<void(SwapSpace&)> on_close;
   };
 

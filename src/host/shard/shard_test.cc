@@ -29,7 +29,11 @@ class ShardTest : public testing::Test {
     computer.boot();
     const ShardOptions options{.cluster = "test", .secret = "secret", .dram_bytes = 256 * kKiB};
     shard.emplace(computer.machine(), options,
-                  Shard::Callbacks{[this](SwapSpace& opened) { vm = &opened; }, [](SwapSpace&) {}});
+                  Shard::Callbacks{[this](const VmBackends& opened) {
+                                     vm = &opened.space();
+                                     backpressure = &opened.memory.backpressure;
+                                   },
+                                   [](SwapSpace&) {}});
     EXPECT_TRUE(world.run(shard->start()));
   }
 
@@ -66,6 +70,7 @@ class ShardTest : public testing::Test {
   sim::Computer computer{world, "host/0", 4 * kMiB};
   std::optional<Shard> shard;
   SwapSpace* vm = nullptr;
+  Backpressure* backpressure = nullptr;
 };
 
 TEST_F(ShardTest, KeepsPagesOfAllTiersThroughAPowerLoss) {
@@ -127,7 +132,7 @@ TEST_F(ShardTest, ARefusedOverwriteLeavesAPoolPageAsItWas) {
   pool.kill(1);
   world.run_for(2s);
   PageNo page = 0;  // Which pages are in the pool is the mover's choice.
-  while (page < kPages && !vm->is_cut_off(page)) ++page;
+  while (page < kPages && !backpressure->is_cut_off(page)) ++page;
   ASSERT_LT(page, kPages);
   EXPECT_TRUE(failed_with(world.run(write(page, 1)), Code::no_space));
   pool.start(0);

@@ -30,6 +30,12 @@ Vm::Vm(Tiers tiers, VmState& state, Policy& policy, Promoter& promoter)
   if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
 }
 
+VmBackends Vm::backends() {
+  const FrontEndMetrics metrics{tiers_.stats.swap_out, waited_};
+  return {.disk = {*this, *this, policy_, metrics},
+          .memory = {*this, *this, *this, tiers_.backlog, policy_, metrics}};
+}
+
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
   auto fetched = co_await fetch(page, need);
   if (!fetched) co_return fail(fetched);

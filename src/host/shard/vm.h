@@ -4,17 +4,16 @@
 
 #include "host/mover/promoter.h"
 #include "host/store/page_reader.h"
-#include "host/swap/swap_space.h"
+#include "host/swap/backend.h"
 #include "io/windowed_counter.h"
 
 namespace tierswap {
 
-class Vm final : public SwapSpace {
+class Vm final : public SwapSpace, ReadHints, SwapCache, Backpressure {
  public:
   Vm(Tiers tiers, VmState& state, Policy& policy, Promoter& promoter);
 
   const pb::VmSpec& spec() const override { return state_.spec; }
-  Policy& policy() override { return policy_; }
   uint64_t used_pages() const override { return state_.used_pages(); }
 
   Task<Result<SwappedIn>> swap_in(PageNo page, Need need) override;
@@ -26,7 +25,6 @@ class Vm final : public SwapSpace {
   bool is_zero(PageNo page) const override;
   bool is_cut_off(PageNo page) const override;
   bool is_readable(PageNo page) const override;
-  Backlog& backlog() override { return tiers_.backlog; }
   bool is_short_of_room() const override { return tiers_.local.writers_wait(); }
 
   void record_as_memory() override;
@@ -34,11 +32,7 @@ class Vm final : public SwapSpace {
   void note_evicting(PageNo page) override { state_.table.set_in_guest(page, false); }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
 
-  void count_swap_out(Duration since_chosen) override {
-    tiers_.stats.swap_out.record(since_chosen);
-  }
-  void count_wait(Duration guest_waited) override { waited_ += guest_waited; }
-
+  VmBackends backends();
   pb::VmStatus status() const;
   pb::PageMap map(const std::function<bool(PageNo)>& in_guest) const;
 

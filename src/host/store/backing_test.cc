@@ -22,7 +22,7 @@ TEST(Admitting, LocalNvmAloneBearsAllThatALargeHostCountsOn) {
   sim::Computer computer(world, "host/0", kSmall);
   SwapSpace* vm = nullptr;
   Shard shard(computer.machine(), {.cluster = "test", .secret = "secret", .overbook = 2},
-              {[&](SwapSpace& opened) { vm = &opened; }, [](SwapSpace&) {}});
+              {[&](const VmBackends& opened) { vm = &opened.space(); }, [](SwapSpace&) {}});
   ASSERT_TRUE(world.run(shard.start()));
   pb::VmSpec spec;
   spec.set_name("vm");

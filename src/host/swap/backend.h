@@ -1,0 +1,83 @@
+// What a shard gives each of a VM's two front ends, besides the SwapSpace that they have in common.
+// The shard owns all of it, and only the shard's loop may use it. The backends are handles: they
+// may be copied, and are valid until the shard closes the VM.
+#pragma once
+
+#include "base/histogram.h"
+#include "host/swap/backlog.h"
+#include "host/swap/swap_space.h"
+
+namespace tierswap {
+
+// Lets the NBD export act before a read: fetch its page early, or see that it would block.
+class ReadHints {
+ public:
+  virtual ~ReadHints() = default;
+
+  // Brings a stored page into the DRAM tier, in the background.
+  virtual void prefetch(PageNo page) = 0;
+  // False if reading the page would now wait for an unreachable pool. This is an estimate.
+  virtual bool is_readable(PageNo page) const = 0;
+};
+
+// The stored copies of the pages that are resident in a memory guest. As in the kernel's swap
+// cache, keeping such a copy saves a write if the page is evicted unchanged. Between
+// note_resident() and note_evicting() the shard may drop the copy, which then reads as zeros.
+class SwapCache {
+ public:
+  virtual ~SwapCache() = default;
+
+  // Call it once the page is installed in the guest.
+  virtual void note_resident(PageNo page, Need need) = 0;
+  // Call it before the page's eviction starts, and for every resident page when the guest detaches.
+  virtual void note_evicting(PageNo page) = 0;
+  // Swaps out a page that still equals `version`, without a write. Returns false if that copy has
+  // been dropped, and a real swap-out is needed.
+  virtual bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) = 0;
+};
+
+// Tells a pager which requests would block, so that it can pick other pages or slow down.
+class Backpressure {
+ public:
+  virtual ~Backpressure() = default;
+
+  // Whether reading or changing the page would now wait for an unreachable pool. An estimate.
+  virtual bool is_cut_off(PageNo page) const = 0;
+  // Whether swap-outs, of any VM of the shard, are waiting for free space.
+  virtual bool is_short_of_room() const = 0;
+};
+
+// The measurements that only a front end can take.
+struct FrontEndMetrics {
+  Histogram&
+      swap_out_latency;  // From a write's arrival, or a victim's choice, until it is durable.
+  Duration& guest_wait;  // The total time that the guest has waited for swap-ins.
+};
+
+// For the NBD export.
+struct DiskBackend {
+  SwapSpace& space;
+  ReadHints& hints;
+  Policy& policy;
+  FrontEndMetrics metrics;
+};
+
+// For the pager.
+struct MemoryBackend {
+  SwapSpace& space;
+  SwapCache& cache;
+  Backpressure& backpressure;
+  Backlog& backlog;
+  Policy& policy;
+  FrontEndMetrics metrics;
+};
+
+// What a shard hands out when it opens a VM. Both backends have the same space.
+struct VmBackends {
+  DiskBackend disk;
+  MemoryBackend memory;
+
+  SwapSpace& space() const { return disk.space; }
+};
+
+}  // namespace tierswap

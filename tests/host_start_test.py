@@ -148,7 +148,7 @@ class RefusedWriteTest(HostStart):
     def test_a_refused_overwrite_costs_nothing_though_the_disk_is_lost_next(self):
         self.start(4096, pool_nodes=3, host_nvm="8MiB")
         config = self.cluster.config(HOST)
-        config.write_text(re.sub(r"(?m)^hold_s = .*", "hold_s = 2", config.read_text()))
+        config.write_text(re.sub(r"(?m)^write_timeout_s = .*", "write_timeout_s = 2", config.read_text()))
         self.cluster.kill(HOST)
         self.cluster.restart(HOST)
         self.connect().socket.close()

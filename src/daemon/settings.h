@@ -21,6 +21,7 @@ struct Setting {
   Place place;
   std::string help;
   Need need = Need::optional;
+  std::string former_key{};  // Still accepted, so that existing files load. Never written.
 };
 
 inline constexpr auto kRequired = Setting::Need::required;

@@ -27,8 +27,11 @@ Settings settings_of(HostConfig& config) {
               "`nvm`, and 256MiB for each thread."},
              {"threads", &config.threads,
               "Each takes an equal share of DRAM and NVM. Fixed once started."},
-             {"hold_s", &config.hold_s,
-              "How long making room may fail before a swap disk's write is refused."},
+             {.key = "write_timeout_s",
+              .place = &config.write_timeout_s,
+              .help =
+                  "How long attempts to free space may fail before a swap disk's write is refused.",
+              .former_key = "hold_s"},
              {"request_memory", &config.request_memory,
               "The most that all VMs' requests may hold. Each VM is charged 16 MiB of it."},
              {"shield", &config.shield,

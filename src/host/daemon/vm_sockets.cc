@@ -52,7 +52,7 @@ void VmSockets::open(const VmBackends& vm) {
 Result<VmSockets::Pair> VmSockets::open_pair(const VmBackends& vm, const pb::VmSockets& paths) {
   auto mode = std::make_unique<VmMode>(vm.space());
   auto disk = NbdExport::open(loop_, vm.disk, *mode, borrowed_, paths.nbd(),
-                              std::chrono::seconds(config_.hold_s));
+                              std::chrono::seconds(config_.write_timeout_s));
   if (!disk) return fail(disk);
   const Result<> remembered = mode->disk_clients().remember_in(clients_path(paths));
   if (!remembered) return fail(remembered);

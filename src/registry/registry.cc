@@ -201,7 +201,8 @@ Task<Result<>> Registry::erase_host(uint32_t host) {
   if (!all) co_return fail(all);
   for (const pb::VmSpec& vm : *all) {
     if (host_of(OwnerId{vm.owner()}) != host) continue;
-    const Result<> erased = co_await erase_vm(vm);
+    // No tombstone is needed, and one whose write timed out could appear after the sweep below.
+    const Result<> erased = co_await erase_vm_record(vm);
     if (!erased && !failed_with(erased, Code::conflict)) co_return erased;
   }
   for (const char* folder : {"owned/", "disks/", "refusals/", "removed/", "secrets/"}) {
@@ -277,6 +278,10 @@ Task<Result<>> Registry::erase_vm(pb::VmSpec vm) {
   const Result<> noted = co_await put(
       etcd_, tombstone_prefix(OwnerId{vm.owner()}) + std::to_string(vm.id()), vm.name());
   if (!noted) co_return noted;
+  co_return co_await erase_vm_record(std::move(vm));
+}
+
+Task<Result<>> Registry::erase_vm_record(pb::VmSpec vm) {
   bool name_is_free = true;
   const Result<> erased =
       co_await update(etcd_, vm_key(vm.name()), [&](const Value& present) -> Result<Value> {

@@ -81,6 +81,8 @@ class Registry {
   Task<Result<>> erase_refusals(OwnerId owner, std::string name);
 
  private:
+  Task<Result<>> erase_vm_record(pb::VmSpec vm);  // Leaves no tombstone.
+
   Task<Result<>> write_vm(pb::VmSpec vm, bool is_new);
 
   KeyValue& etcd_;

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kReviewPeriod = 1s;
 // Segments that leave a node unseen, in a repair or a move, leave their space behind as credit.
 constexpr uint64_t kRenewEvery = 10;
+// Other hosts could fill this much of a node between two renewals. A shard compacts its garbage
+// only once it knows that room is short, so it asks a node that has less at every review.
+constexpr uint64_t kRoomThatCanFillUnseen = 8 * kGiB;
 constexpr Duration kGrantTimeout = 3s;
 
 // The least that must be asked of all, for their offers to add up to `needed`.
@@ -100,7 +103,9 @@ Task<> CreditManager::review_rate() {
     for (const Link& link : links_.all()) {
       const bool spent =
           link->credit.granted_bytes() < link->credit.used_bytes() + spare_share() / 2;
-      if (spent || review % kRenewEvery == 0 ||
+      const bool may_fill =
+          link->credit.used_bytes() > 0 && link->credit.room_bytes() < kRoomThatCanFillUnseen;
+      if (spent || may_fill || review % kRenewEvery == 0 ||
           (falls_short(*link) && reservation_held() < 2 * reservation_bytes_)) {
         asked_[link->id()].connection = 0;
       }

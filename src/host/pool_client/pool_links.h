@@ -22,6 +22,7 @@ struct PoolLink {
   Peer writes;
   pb::Credit credit;
   uint32_t uploads = 0;
+  uint64_t upload_bytes = 0;  // The space that those will take, which `credit` may not show yet.
   Time awaited_since;  // While there are uploads: the last end of one, or the start of the first.
 };
 using Link = std::shared_ptr<PoolLink>;

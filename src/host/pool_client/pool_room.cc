@@ -19,11 +19,13 @@ void PoolRoom::note_refusal() { full_until_ = loop_.now() + loop_.jitter(kFullPo
 bool PoolRoom::reserves_are_owed() const {
   uint64_t room = 0;
   uint64_t reserves = 0;
+  uint64_t in_flight = 0;
   for (const Link& link : links_.writable()) {
     room += link->credit.compaction_room_bytes();
     reserves += link->credit.reserve_bytes();
+    in_flight += link->upload_bytes;
   }
-  return room < reserves * 3 / 4;
+  return room < in_flight + reserves * 3 / 4;
 }
 
 bool PoolRoom::is_tight() const { return slack() < kTightSlack; }

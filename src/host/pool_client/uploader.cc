@@ -60,7 +60,8 @@ Task<> Uploader::attempt(std::shared_ptr<Race> race, Segment segment, Bytes data
   unsettled_.insert(segment.name);
   Claim claim = frees_space ? Claim::compaction : Claim::own_room;
   if (!frees_space && needs_last_resort(data.size())) claim = Claim::last_resort;
-  std::vector<Link> nodes = best_first(data.size(), claim);
+  std::vector<Link> nodes =
+      best_first(data.size(), claim, failed_with(race->result, Code::no_space));
   // Compactions that fill one node's reserve while they free space on others would end for good.
   if (race->attempts++ == 0 && frees_space && room_.is_tight()) {
     std::ranges::sort(nodes, std::greater(), [](const Link& link) {
@@ -101,13 +102,16 @@ bool Uploader::needs_last_resort(uint64_t bytes) const {
 // room beyond what all the others have could never be used. A node that comes near that is part of
 // every pair. Next come nodes with credit, then idle ones, and then a draw weighted by their unused
 // credit.
-std::vector<Link> Uploader::best_first(uint64_t bytes, Claim claim) {
+//
+// After a refusal, nodes without room come last of all. A late node may be healthy, and only be
+// waiting for a partner that hangs.
+std::vector<Link> Uploader::best_first(uint64_t bytes, Claim claim, bool was_refused) {
   const auto room_on = [claim](const Link& link) {
     const pb::Credit& credit = link->credit;
     return claim == Claim::last_resort ? credit.last_resort_room_bytes() : credit.room_bytes();
   };
   const uint64_t space = round_up(bytes, room_.block_bytes());
-  std::multimap<std::tuple<Duration, bool, bool, bool, uint32_t, double>, Link> ranked;
+  std::multimap<std::tuple<bool, Duration, bool, bool, bool, uint32_t, double>, Link> ranked;
   uint64_t all_room = 0;
   for (const Link& link : links_.writable()) all_room += room_on(link);
   for (const Link& link : links_.writable()) {
@@ -118,9 +122,10 @@ std::vector<Link> Uploader::best_first(uint64_t bytes, Claim claim) {
     const bool roomiest = 5 * room_on(link) > 2 * all_room;
     const Duration awaited = link->uploads > 0 ? loop_.now() - link->awaited_since : 0s;
     const Duration late = std::max<Duration>(awaited - patience_.get(), 0s);
-    ranked.emplace(
-        std::tuple(late, room_on(link) < space, !roomiest, unused < bytes, link->uploads, draw),
-        link);
+    const bool is_full = room_on(link) < space;
+    ranked.emplace(std::tuple(was_refused && is_full, late, is_full, !roomiest, unused < bytes,
+                              link->uploads, draw),
+                   link);
   }
   std::vector<Link> nodes;
   for (const auto& [rank, link] : ranked) nodes.push_back(link);
@@ -141,24 +146,27 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
   put.set_last_resort(claim == Claim::last_resort);
 
   credit_.note_upload(segment.bytes);
+  const uint64_t space = round_up(segment.bytes, room_.block_bytes());
   const Time start = loop_.now();
   for (const Link& link : {primary, partner}) {
     if (link->uploads++ == 0) link->awaited_since = start;
+    link->upload_bytes += space;
   }
   const Result<> stored =
       outcome(co_await links_.call_pair(primary, partner, std::move(request), kWriteTimeout));
   if (stored) patience_.note_answer(loop_.now() - start);
   for (const Link& link : {primary, partner}) {
     --link->uploads;
+    link->upload_bytes -= space;
     if (stored) link->awaited_since = loop_.now();
   }
   // Only the primary answers, so the partner's figure is an estimate until it next does.
   if (pb::Credit& credit = partner->credit; stored) {
-    const uint64_t space = round_up(segment.bytes, room_.block_bytes());
     credit.set_used_bytes(credit.used_bytes() + space);
     const auto less_space = [space](uint64_t room) { return room - std::min(space, room); };
     credit.set_room_bytes(less_space(credit.room_bytes()));
     credit.set_last_resort_room_bytes(less_space(credit.last_resort_room_bytes()));
+    credit.set_compaction_room_bytes(less_space(credit.compaction_room_bytes()));
   }
   co_return stored;
 }

@@ -32,7 +32,7 @@ class Uploader {
 
   Task<> attempt(std::shared_ptr<Race> race, Segment segment, Bytes data, bool frees_space);
   bool needs_last_resort(uint64_t bytes) const;
-  std::vector<Link> best_first(uint64_t bytes, Claim claim);
+  std::vector<Link> best_first(uint64_t bytes, Claim claim, bool was_refused);
   Task<Result<>> put(Link primary, Link partner, Segment& segment, Bytes data, Claim claim);
   Task<> drop_on(Link link, pb::Request request);
 

@@ -162,7 +162,11 @@ pb::Credit Grants::credit(OwnerId owner) const {
   credit.set_others_bytes(total_.booked - account.claims.booked);
   credit.set_room_bytes(room_for(owner, Purpose::new_data));
   credit.set_last_resort_room_bytes(room_for(owner, Purpose::reserved));
-  credit.set_compaction_room_bytes(room_for(owner, Purpose::compaction));
+  // The journal grows as the node fills, so an unused reservation can exceed the space that is
+  // left. Owners pause their uploads by this figure, to keep room for compaction, so it must be
+  // real.
+  credit.set_compaction_room_bytes(std::min(room_for(owner, Purpose::compaction),
+                                            excess(ceiling(Purpose::compaction), store_.used())));
   credit.set_reserve_bytes(ceiling(Purpose::compaction) - grantable());
   return credit;
 }

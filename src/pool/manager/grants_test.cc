@@ -91,6 +91,16 @@ TEST_F(Granting, AFullNodeStillTakesCompactionsCatalogsAndDrops) {
   EXPECT_TRUE(first.put(0, 1, refused + 2));
 }
 
+TEST_F(Granting, AReservationThatTheJournalHasGrownIntoIsNotReportedAsRoomToCompact) {
+  const uint64_t all = first.grant(0, kGiB, 0).reservation_bytes();
+  first.grant(1, all, 0);
+  uint64_t count = 1;
+  while (first.grant(0, all, 0).compaction_room_bytes() > 256 * kKiB) {
+    ASSERT_TRUE(first.put(0, 1, count++, 4 * kKiB));
+  }
+  EXPECT_TRUE(first.put(0, 1, count, 128 * kKiB, true));
+}
+
 TEST_F(Granting, ACatalogNeverGrowsIntoAnothersReservation) {
   for (const uint32_t n : {0, 1}) first.grant(n, 12 * kMiB, 0);
   uint64_t number = 1;

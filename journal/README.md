@@ -81,6 +81,7 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [23 Grants and extents](23-grants-and-extents.md) | Spare credit can be cut at any time, and a segment lies in any free extents |
 | [94 Who gets the last room](94-who-gets-the-last-room.md) | A second copy, which may borrow unused floors; then their owners; then new data |
 | [170 Reserved, but unused](170-reserved-but-unused.md) | A floor is held back only for a host that does not overbook, and yields once the pool has shrunk; grants are computed, not journalled |
+| [171 Refusals beside free room](171-refusals-beside-free-room.md) | Why 7 of 20,000 seeds failed: stale or false figures of room, a healthy node taken for late, and a check that ignored a forced removal |
 | [56 An overloaded pool](56-an-overloaded-pool.md) | A second holder is asked only after the time that answers now take, and fewer victims queue |
 | [103 A rival for a late write](103-a-rival-for-a-late-write.md) | A late upload is tried elsewhere too, and the first to end wins; nobody waits for a verdict on the node |
 

@@ -12,15 +12,14 @@ constexpr auto kClusterName = "simulated";
 constexpr double kFullest = 0.85;  // Tiers this full must still work.
 constexpr uint64_t kPoolJournalBytes = 128 * kKiB;
 
-// The pool space that the host is guaranteed, counting one copy. Each fifteen bytes that a node
-// promises keep a sixteenth in its reserve.
+// The pool space that the host is guaranteed, counting one copy.
 uint64_t guarantee_of(const Host& host, const Plan& plan) {
   if (host.options().overbook > 1) return 0;
   Footprint vms;
   for (const auto& [name, tenant] : host.tenants) {
     vms += Footprint::of_vm(tenant.model.spec.size_bytes(), tenant.model.most_quota * kPageSize);
   }
-  return pool_backing(vms, plan.host_nvm_bytes, 1) * 16 / 15;
+  return pool_backing(vms, plan.host_nvm_bytes, 1);
 }
 
 }  // namespace
@@ -203,20 +202,39 @@ void Cluster::begin_calm() {
   for (Node* node : nodes()) node->disk_was_swapped = false;
 }
 
-// While every pool node serves, quotas that are not overbooked are backed in full. Otherwise the
-// tiers must be full.
+// A host whose quotas are backed may refuse nothing. Any other may once its tiers are full.
 bool Cluster::may_refuse(Host& host) {
   if (calm_since_ > world.now() - kFairWait) return true;
   const uint64_t stored = host.most_bytes_stored();
-  const bool is_backed =
-      host.options().overbook == 1 && std::ranges::all_of(pool(), &Node::serving);
-  if (!is_backed && stored > kFullest * room_for(host)) {
+  if (!is_backed(host) && stored > kFullest * room_for(host)) {
     rare_path<"sim: the pool is exhausted">();
     return true;
   }
   spdlog::info("{} stores at most {} bytes in {}", host.name(), stored, room_for(host));
   log_statuses();
   return false;
+}
+
+// Quotas that are not overbooked are backed in full while every pool node serves. But a node that
+// leaves takes its share of each reservation with it, and by then a host that overbooks may have
+// filled the rest of a pool that was larger. Those pages cannot be evicted.
+bool Cluster::is_backed(const Host& host) {
+  if (host.options().overbook > 1 || !std::ranges::all_of(pool(), &Node::serving)) return false;
+  if (std::ranges::none_of(pool_servers, &Node::retired)) return true;
+
+  std::set<uint32_t> overbookers;
+  uint64_t guaranteed = 0;
+  for (const Host& other : hosts) {
+    if (other.options().overbook > 1) overbookers.insert(other.id());
+    guaranteed += 2 * guarantee_of(other, plan);
+  }
+  uint64_t grantable = 0;
+  uint64_t overbooked = 0;
+  for (const PoolServer* server : pool()) {
+    grantable += server->status().grantable_bytes();
+    for (const uint32_t id : overbookers) overbooked += server->usage_of(id).used_bytes();
+  }
+  return overbooked == 0 || overbooked + guaranteed <= grantable;
 }
 
 // Tiers this small lose much to whole pages not filling an extent, and to the journals. On tiers of
@@ -229,7 +247,8 @@ uint64_t Cluster::room_for(Host& host) {
   uint64_t pool_bytes = nodes * (plan.pool_nvm_bytes - kPoolJournalBytes) / 2;
   for (const Host& other : hosts) {
     if (&other == &host) continue;
-    const uint64_t kept = host.options().overbook > 1 ? guarantee_of(other, plan) : 0;
+    // Each fifteen bytes that a node promises keep a sixteenth in its reserve.
+    const uint64_t kept = host.options().overbook > 1 ? guarantee_of(other, plan) * 16 / 15 : 0;
     pool_bytes -= std::min(pool_bytes, std::max(other.most_bytes_stored(), kept));
   }
   return (extents - 2) * (extent - kMaxRecordBytes) + pool_bytes;

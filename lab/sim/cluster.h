@@ -56,6 +56,7 @@ class Cluster {
   void add_host();
   void doom_if_two_pool_disks_are_harmed();
   bool may_refuse(Host& host);
+  bool is_backed(const Host& host);
   uint64_t room_for(Host& host);
 
   Time calm_since_ = kNever;

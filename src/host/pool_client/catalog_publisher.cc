@@ -3,16 +3,9 @@
 #include "base/rare_path.h"
 #include "format/bitmap.h"
 #include "format/serial.h"
+#include "host/pool_client/tuning.h"
 
 namespace tierswap {
-namespace {
-
-constexpr Duration kRetryPause = 20ms;
-// For this long, an acknowledged catalog shows that the next one is likely to be stored too.
-constexpr Duration kAnswerHoldsFor = 20ms;
-constexpr uint64_t kSlowestBytesPerSecond = 16 * kMiB;
-
-}  // namespace
 
 CatalogPublisher::CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploader,
                                    SegmentTable& segments, IndexWriter& index_writer,
@@ -26,16 +19,16 @@ CatalogPublisher::CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploa
       refusals_(loop, links.registry(), links.owner()),
       no_progress_timer_(loop),
       published_(loop) {
-  scope_.spawn(watch_nodes());
-  scope_.spawn(keep_publishing());
+  scope_.spawn(watch_incarnations());
+  scope_.spawn(publish_loop());
 }
 
-Task<bool> CatalogPublisher::publish(Deadline hold) {
+Task<bool> CatalogPublisher::publish(Deadline deadline) {
   const uint64_t wanted = made_ + 1;
-  stale_ = true;
+  is_publish_due_ = true;
   segments_.changed().notify();
   while (acknowledged_in_full_ < wanted) {
-    const Time end = no_progress_timer_.earliest_end(hold);
+    const Time end = no_progress_timer_.earliest_end(deadline);
     if (loop_.now() >= end) co_return false;
     co_await published_.wait(end);
   }
@@ -46,22 +39,23 @@ Task<> CatalogPublisher::await_first() {
   while (!has_published()) co_await published_.wait();
 }
 
-// A node with a new incarnation may have lost data. A new catalog ends any doubt about it.
-Task<> CatalogPublisher::watch_nodes() {
+// A node with a new incarnation may have lost data. A catalog that names the new incarnation tells
+// a recovery that it was written after that loss.
+Task<> CatalogPublisher::watch_incarnations() {
   for (;;) {
     if (incarnations_ != links_.incarnations()) {
       incarnations_ = links_.incarnations();
-      stale_ = true;
+      is_publish_due_ = true;
       segments_.changed().notify();
     }
     co_await links_.changed().wait();
   }
 }
 
-Task<> CatalogPublisher::keep_publishing() {
+Task<> CatalogPublisher::publish_loop() {
   for (;;) {
-    while (!stale_ && !segments_.has_changes()) co_await segments_.changed().wait();
-    while (!choose_keepers()) {
+    while (!is_publish_due_ && !segments_.has_changes()) co_await segments_.changed().wait();
+    while (!choose_replicas()) {
       no_progress_timer_.note_setback();
       co_await links_.changed().wait();
     }
@@ -71,11 +65,12 @@ Task<> CatalogPublisher::keep_publishing() {
     // Once a catalog has omitted a slot, the change cannot be refused until the pool or etcd has
     // heard of the refusal. So unless these nodes have just stored a catalog, they first get one
     // that omits nothing new.
-    const bool may_omit = !segments_.withholds_any() ||
-                          (keepers_have_last_ && began <= acknowledged_at_ + kAnswerHoldsFor);
-    stale_ = !may_omit;
+    const bool may_omit =
+        !segments_.withholds_any() ||
+        (replicas_have_last_ && began <= acknowledged_at_ + tuning::kCatalogTrustTime);
+    is_publish_due_ = !may_omit;
     const bool stored = (co_await send(make_update(may_omit, emptied))).has_value();
-    keepers_have_last_ = stored;
+    replicas_have_last_ = stored;
     if (stored) {
       acknowledged_ = made_;
       if (may_omit) acknowledged_in_full_ = made_;
@@ -87,48 +82,48 @@ Task<> CatalogPublisher::keep_publishing() {
     } else {
       rare_path<"host: a catalog goes unacknowledged">();
       no_progress_timer_.note_setback();
-      stale_ = true;
-      co_await loop_.sleep(began + loop_.jitter(kRetryPause) - loop_.now());
+      is_publish_due_ = true;
+      co_await loop_.sleep(began + loop_.jitter(tuning::kCatalogRetryDelay) - loop_.now());
     }
   }
 }
 
-// Overwrites wait for this, so it does not wait until a node is known to be silent. Each time that
-// the patience runs out, it grows.
+// Overwrites wait for the catalog, so the call times out as soon as it is later than usual, well
+// before a node is known to be down. Each such timeout makes the next one longer.
 Task<Result<>> CatalogPublisher::send(pb::CatalogUpdate update) {
   const Duration timeout =
-      patience_.get() + time_to_move(update.ByteSizeLong(), kSlowestBytesPerSecond);
+      timeout_.get() + time_to_move(update.ByteSizeLong(), tuning::kMinCatalogBytesPerSecond);
   pb::Request request;
   *request.mutable_put_catalog()->mutable_update() = std::move(update);
-  request.mutable_put_catalog()->set_partner(keepers_[1]->member.id());
+  request.mutable_put_catalog()->set_partner(replicas_[1]->member.id());
   const Time began = loop_.now();
   const pb::Reply reply =
-      co_await links_.call_pair(keepers_[0], keepers_[1], std::move(request), timeout);
-  patience_.note_answer(std::min(loop_.now() - began, timeout));
+      co_await links_.call_pair(replicas_[0], replicas_[1], std::move(request), timeout);
+  timeout_.note_answer(std::min(loop_.now() - began, timeout));
   co_return outcome(reply);
 }
 
-// Stays with a pair while it works, since a new pair needs the whole catalog. The new one avoids
-// the old, one of which may be dead.
-bool CatalogPublisher::choose_keepers() {
+// Keeps the same pair of nodes while it works, because a new pair needs the whole catalog. A new
+// pair avoids both nodes of the old one if it can, since either may be the one that failed.
+bool CatalogPublisher::choose_replicas() {
   const auto is_fit = [this](const Link& it) {
     return it->takes_writes() && links_.find(it->id()) == it;
   };
-  if (keepers_have_last_ && std::ranges::all_of(keepers_, is_fit)) return true;
-  keepers_have_last_ = false;
+  if (replicas_have_last_ && std::ranges::all_of(replicas_, is_fit)) return true;
+  replicas_have_last_ = false;
   std::multimap<std::pair<bool, uint64_t>, Link> ranked;
   for (const Link& link : links_.writable()) {
-    ranked.emplace(std::pair(link == keepers_[0] || link == keepers_[1], loop_.random()), link);
+    ranked.emplace(std::pair(link == replicas_[0] || link == replicas_[1], loop_.random()), link);
   }
   if (ranked.size() < 2) return false;
-  keepers_ = {ranked.begin()->second, std::next(ranked.begin())->second};
+  replicas_ = {ranked.begin()->second, std::next(ranked.begin())->second};
   return true;
 }
 
 pb::CatalogUpdate CatalogPublisher::make_update(bool may_omit, std::vector<Serial>& emptied) {
   pb::CatalogUpdate update;
   std::set<Serial> names = segments_.take_changes();
-  if (keepers_have_last_) {
+  if (replicas_have_last_) {
     *update.mutable_base() = encode(Serial{links_.epoch(), made_});
   } else {
     names.clear();
@@ -138,8 +133,8 @@ pb::CatalogUpdate CatalogPublisher::make_update(bool may_omit, std::vector<Seria
   pb::Catalog& catalog = *update.mutable_catalog();
   *catalog.mutable_number() = encode(Serial{links_.epoch(), ++made_});
   refusals_.note_made({links_.epoch(), made_});
-  // Until a catalog of this epoch is safe, a recovery might still go by one of an earlier epoch, so
-  // this one may call nothing dead.
+  // Until two nodes have a catalog of this epoch, a recovery might still use one of an earlier
+  // epoch. So the first catalog has no horizon, and declares no segment dead.
   if (has_published()) *catalog.mutable_horizon() = encode(uploader_.horizon());
   catalog.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
   for (const Serial name : names) {

@@ -1,9 +1,12 @@
 // Keeps the pool's catalog of this shard in step with the segment table, one catalog at a time, and
-// retires segments that it has shown to be empty. The rules are in journal/02-the-catalog.md.
+// retires each segment once a catalog has shown it to be empty. A catalog is stored on two pool
+// nodes, its replicas. The rules are in journal/02-the-catalog.md. The publisher belongs to the
+// shard's loop.
 #pragma once
 
 #include "format/catalog.pb.h"
 #include "host/pool_client/progress_recorder.h"
+#include "host/pool_client/tuning.h"
 #include "host/pool_client/uploader.h"
 #include "host/pool_client/withholding.h"
 #include "io/deadline.h"
@@ -16,9 +19,9 @@ class CatalogPublisher {
                    IndexWriter& index_writer, ProgressRecorder& progress);
 
   // Returns true once two nodes have a catalog made after this call that omits every withheld slot,
-  // or false if the hold runs out.
-  Task<bool> publish(Deadline hold);
-  Task<bool> publish(Time deadline) { return publish({loop_.now(), deadline}); }
+  // or false if no catalog could be stored by the deadline.
+  Task<bool> publish(Deadline deadline);
+  Task<bool> publish(Time give_up_at) { return publish({loop_.now(), give_up_at}); }
   // Returns once two nodes have any catalog of this epoch.
   Task<> await_first();
 
@@ -29,9 +32,9 @@ class CatalogPublisher {
   bool is_reachable() const { return links_.writable().size() >= 2; }
 
  private:
-  Task<> keep_publishing();
-  Task<> watch_nodes();
-  bool choose_keepers();
+  Task<> publish_loop();
+  Task<> watch_incarnations();
+  bool choose_replicas();
   Task<Result<>> send(pb::CatalogUpdate update);
   pb::CatalogUpdate make_update(bool may_omit, std::vector<Serial>& emptied);
   void describe(Segment& segment, bool may_omit, pb::Catalog::Segment& entry);
@@ -49,12 +52,12 @@ class CatalogPublisher {
   uint64_t acknowledged_ = 0;
   uint64_t acknowledged_in_full_ = 0;  // The last that omitted every withheld slot.
   Time acknowledged_at_;
-  std::array<Link, 2> keepers_;
-  bool keepers_have_last_ = false;
-  bool stale_ = true;
+  std::array<Link, 2> replicas_;
+  bool replicas_have_last_ = false;
+  bool is_publish_due_ = true;
   std::map<uint32_t, uint32_t> incarnations_;
   std::set<Serial> retiring_;
-  AdaptiveTimeout patience_{kLeastWritePatience, kWriteTimeout};
+  AdaptiveTimeout timeout_{tuning::kMinPoolWriteHedgeDelay, tuning::kPoolWriteTimeout};
   NoProgressTimer no_progress_timer_;
   Signal published_;
   Scope scope_;

@@ -3,20 +3,13 @@
 #include <fmt/format.h>
 
 #include "base/size.h"
+#include "host/pool_client/tuning.h"
 #include "io/gather.h"
 
 namespace tierswap {
 namespace {
 
-constexpr Duration kReviewPeriod = 1s;
-// Segments that leave a node unseen, in a repair or a move, leave their space behind as credit.
-constexpr uint64_t kRenewEvery = 10;
-// Other hosts could fill this much of a node between two renewals. A shard compacts its garbage
-// only once it knows that room is short, so it asks a node that has less at every review.
-constexpr uint64_t kRoomThatCanFillUnseen = 8 * kGiB;
-constexpr Duration kGrantTimeout = 3s;
-
-// The least that must be asked of all, for their offers to add up to `needed`.
+// The smallest equal share that covers `needed`, if each node gives that share or its whole offer.
 uint64_t level_that_covers(std::vector<uint64_t> offers, uint64_t needed) {
   std::ranges::sort(offers);
   for (size_t i = 0; i < offers.size(); needed -= offers[i++]) {
@@ -36,8 +29,8 @@ CreditManager::CreditManager(Loop& loop, PoolLinks& links, ShardStats& stats,
       segment_bytes_(segment_bytes),
       reservation_bytes_(reservation_bytes),
       overbooks_(overbooks) {
-  scope_.spawn(keep_asking());
-  scope_.spawn(review_rate());
+  scope_.spawn(request_loop());
+  scope_.spawn(review_loop());
 }
 
 Task<Result<>> CreditManager::raise_reservation(uint64_t bytes) {
@@ -46,9 +39,9 @@ Task<Result<>> CreditManager::raise_reservation(uint64_t bytes) {
   if (!co_await links_.refresh()) {
     co_return fail(Code::unreachable, "etcd does not answer; try again once it has a quorum");
   }
-  const Time patience = loop_.now() + kGrantTimeout;
-  while (links_.writable().size() < 2 && loop_.now() < patience) {
-    co_await links_.changed().wait(patience);
+  const Time give_up_at = loop_.now() + tuning::kGrantTimeout;
+  while (links_.writable().size() < 2 && loop_.now() < give_up_at) {
+    co_await links_.changed().wait(give_up_at);
   }
   const uint64_t former = std::exchange(reservation_bytes_, bytes);
   // Each round shifts what full or silent nodes could not take onto the others.
@@ -82,11 +75,11 @@ void CreditManager::note_upload(uint64_t bytes) {
 
 void CreditManager::note_refusal(const PoolLink& link, uint64_t bytes) {
   if (link.credit.last_resort_room_bytes() < bytes) return;
-  asked_[link.id()].connection = 0;
+  requested_[link.id()].connection = 0;
   links_.changed().notify();
 }
 
-Task<> CreditManager::keep_asking() {
+Task<> CreditManager::request_loop() {
   const auto in_background = [](Task<Done> request) -> Task<> { co_await request; };
   for (;;) {
     for (const Link& link : links_.all()) {
@@ -96,18 +89,18 @@ Task<> CreditManager::keep_asking() {
   }
 }
 
-Task<> CreditManager::review_rate() {
+Task<> CreditManager::review_loop() {
   for (uint64_t review = 1;; ++review) {
-    co_await loop_.sleep(loop_.jitter(kReviewPeriod));
+    co_await loop_.sleep(loop_.jitter(tuning::kCreditReviewInterval));
     recent_upload_bytes_ /= 2;
     for (const Link& link : links_.all()) {
       const bool spent =
-          link->credit.granted_bytes() < link->credit.used_bytes() + spare_share() / 2;
-      const bool may_fill =
-          link->credit.used_bytes() > 0 && link->credit.room_bytes() < kRoomThatCanFillUnseen;
-      if (spent || may_fill || review % kRenewEvery == 0 ||
+          link->credit.granted_bytes() < link->credit.used_bytes() + advance_share() / 2;
+      const bool may_fill = link->credit.used_bytes() > 0 &&
+                            link->credit.room_bytes() < tuning::kPoolBytesThatCanFillUnseen;
+      if (spent || may_fill || review % tuning::kCreditReviewsPerRenewal == 0 ||
           (falls_short(*link) && reservation_held() < 2 * reservation_bytes_)) {
-        asked_[link->id()].connection = 0;
+        requested_[link->id()].connection = 0;
       }
     }
     links_.changed().notify();
@@ -116,17 +109,19 @@ Task<> CreditManager::review_rate() {
 
 bool CreditManager::should_ask(const PoolLink& link) const {
   if (!link.writes.responsive() || !link.reads.responsive()) return false;
-  const auto found = asked_.find(link.id());
-  if (found == asked_.end()) return true;
-  const Asked& asked = found->second;
-  const uint64_t spare = spare_share();
-  return !asked.in_flight && (asked.connection != link.writes.connections() ||
-                              asked.reservation_bytes != reservation_share() ||
-                              spare > 2 * asked.spare_bytes || 2 * spare < asked.spare_bytes);
+  const auto found = requested_.find(link.id());
+  if (found == requested_.end()) return true;
+  const Requested& requested = found->second;
+  const uint64_t advance = advance_share();
+  return !requested.in_flight &&
+         (requested.connection != link.writes.connections() ||
+          requested.reservation_bytes != reservation_share() ||
+          advance > 2 * requested.spare_bytes || 2 * advance < requested.spare_bytes);
 }
 
-// The lowest level at which the nodes hold enough, if each gives that or as much as it can. A
-// silent node keeps what it has, and no node's counts for more than one copy.
+// How much of the reservation to request from each node. Nodes that are full give less and the
+// others more. A node that does not respond keeps what it has, and no node counts for more than one
+// copy.
 uint64_t CreditManager::reservation_share() const {
   uint64_t needed = 2 * reservation_bytes_;
   std::vector<uint64_t> offers;
@@ -142,7 +137,7 @@ uint64_t CreditManager::reservation_share() const {
   return std::max(even, std::min(level_that_covers(std::move(offers), needed), reservation_bytes_));
 }
 
-uint64_t CreditManager::spare_share() const {
+uint64_t CreditManager::advance_share() const {
   return 2 * segment_bytes_ + 4 * recent_upload_bytes_ / std::max<size_t>(2, links_.all().size());
 }
 
@@ -155,8 +150,8 @@ uint64_t CreditManager::reservation_held() const {
   return held;
 }
 
-// Other hosts may have yet to move their floors off a draining node. That node may not answer, but
-// floors are spread evenly, so they have about as much there as on any other.
+// Other hosts may have yet to move their reservations off a draining node. That node may not
+// answer, but reservations are spread evenly, so they have about as much there as on any other.
 bool CreditManager::leaves_room_for_drains() const {
   uint64_t unpromised = 0;
   uint64_t to_move = 0;
@@ -172,26 +167,28 @@ bool CreditManager::leaves_room_for_drains() const {
 }
 
 bool CreditManager::falls_short(const PoolLink& link) const {
-  const auto asked = asked_.find(link.id());
-  return asked != asked_.end() && link.credit.reservation_bytes() < asked->second.reservation_bytes;
+  const auto requested = requested_.find(link.id());
+  return requested != requested_.end() &&
+         link.credit.reservation_bytes() < requested->second.reservation_bytes;
 }
 
 Task<Done> CreditManager::ask(Link link, uint64_t reservation_bytes) {
-  const Asked asking{link->writes.connections(), reservation_bytes, spare_share()};
-  asked_[link->id()].in_flight = true;
+  const Requested asking{link->writes.connections(), reservation_bytes, advance_share()};
+  requested_[link->id()].in_flight = true;
   pb::Request request;
   request.mutable_grant()->set_reservation_bytes(asking.reservation_bytes);
   request.mutable_grant()->set_spare_bytes(asking.spare_bytes);
   request.mutable_grant()->set_overbooked(overbooks_);
 
   const Time start = loop_.now();
-  const pb::Reply reply = co_await links_.call(link, &PoolLink::reads, request, kGrantTimeout);
+  const pb::Reply reply =
+      co_await links_.call(link, &PoolLink::reads, request, tuning::kGrantTimeout);
   if (reply.has_credit()) {
     stats_.grant.record(loop_.now() - start);
-    asked_[link->id()] = asking;
+    requested_[link->id()] = asking;
   } else {
-    co_await loop_.sleep(loop_.jitter(200ms));
-    asked_[link->id()].in_flight = false;
+    co_await loop_.sleep(loop_.jitter(tuning::kGrantRetryDelay));
+    requested_[link->id()].in_flight = false;
   }
   links_.changed().notify();
   co_return {};

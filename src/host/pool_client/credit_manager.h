@@ -1,6 +1,6 @@
-// Holds pool space for this shard on every node: a floor that backs its VMs' quotas, and spare
-// credit that is asked for ahead of need, follows the rate of uploads, and goes back when they
-// stop.
+// Keeps this shard's grant up to date on every pool node. A grant has two parts: a reservation,
+// which backs the quotas of the shard's VMs, and advance credit, which follows the rate of uploads
+// and is returned when they stop. The manager belongs to the shard's loop.
 #pragma once
 
 #include "host/index/stats.h"
@@ -10,33 +10,33 @@ namespace tierswap {
 
 class CreditManager {
  public:
-  // `floor_bytes` counts one copy, as in raise_floor().
+  // `reservation_bytes` counts one copy, as in raise_reservation().
   CreditManager(Loop& loop, PoolLinks& links, ShardStats& stats, uint64_t segment_bytes,
                 uint64_t reservation_bytes, bool overbooks);
 
-  // Reserves room for two copies of this much. If the pool cannot, the floor stays as it was.
+  // Reserves room for two copies of this much. If the pool cannot, the reservation stays as it was.
   Task<Result<>> raise_reservation(uint64_t bytes);
   void lower_reservation(uint64_t bytes);
-  // The floor, counting one copy, or zero if the quotas are overbooked.
+  // The reservation, counting one copy, or zero if the quotas are overbooked.
   uint64_t guaranteed_bytes() const { return overbooks_ ? 0 : reservation_bytes_; }
 
   void note_upload(uint64_t bytes);
-  // A put of `bytes` to this node and another was refused. If this one seemed to have room, that
-  // may be out of date.
+  // A put of `bytes` to this node and another was refused. If the shard believed that this node had
+  // room, it asks for new figures.
   void note_refusal(const PoolLink& link, uint64_t bytes);
 
  private:
-  struct Asked {
+  struct Requested {
     uint64_t connection = 0;
     uint64_t reservation_bytes = 0;
     uint64_t spare_bytes = 0;
     bool in_flight = false;
   };
 
-  Task<> keep_asking();
-  Task<> review_rate();
+  Task<> request_loop();
+  Task<> review_loop();
   uint64_t reservation_share() const;
-  uint64_t spare_share() const;
+  uint64_t advance_share() const;
   uint64_t reservation_held() const;
   bool leaves_room_for_drains() const;
   bool falls_short(const PoolLink& link) const;
@@ -50,7 +50,7 @@ class CreditManager {
   uint64_t reservation_bytes_;
   bool overbooks_;
   uint64_t recent_upload_bytes_ = 0;  // Halves every second.
-  std::map<PoolNodeId, Asked> asked_;
+  std::map<PoolNodeId, Requested> requested_;
   Scope scope_;
 };
 

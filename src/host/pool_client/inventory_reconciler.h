@@ -1,6 +1,7 @@
-// Asks each pool node what it holds of this shard's, whenever it reconnects and now and then. That
-// refreshes the hints of who holds what, and finds garbage that an outage or an old disk left
-// behind.
+// Compares each pool node's list of this shard's segments with the segment table, after every
+// reconnection and at intervals. That corrects the hints of which nodes hold each segment, and
+// deletes segments that an outage or an old disk has left behind. The reconciler belongs to the
+// shard's loop.
 #pragma once
 
 #include "host/pool_client/catalog_publisher.h"
@@ -13,15 +14,15 @@ class InventoryReconciler {
                       CatalogPublisher& catalog, SegmentTable& segments);
 
  private:
-  struct Visit {
+  struct Round {
     uint64_t connection = 0;
     Time began;
     Time next;
     bool under_way = false;
   };
 
-  Task<> keep_surveying();
-  Task<> survey(Link link);
+  Task<> reconcile_loop();
+  Task<> reconcile(Link link);
   void update_hints(PoolNodeId node, const std::set<Serial>& held, Serial horizon);
 
   Loop& loop_;
@@ -30,7 +31,7 @@ class InventoryReconciler {
   Uploader& uploader_;
   CatalogPublisher& catalog_;
   SegmentTable& segments_;
-  std::map<PoolNodeId, Visit> visits_;
+  std::map<PoolNodeId, Round> rounds_;
   Scope scope_;
 };
 

@@ -6,8 +6,8 @@
 
 namespace tierswap {
 
-// The parts that change the pool. They go by the segment table, so they start only once it is
-// whole.
+// These parts start work as soon as they are constructed, and delete what the segment table does
+// not list. So a recovery must have finished filling the table first.
 struct PoolClient {
   PoolClient(Loop& loop, PoolLinks& links, ProgressRecorder& progress, Index& index,
              IndexWriter& index_writer, ShardStats& stats, uint64_t segment_bytes,

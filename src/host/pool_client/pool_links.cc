@@ -3,18 +3,14 @@
 #include <algorithm>
 
 #include "base/rare_path.h"
+#include "host/pool_client/tuning.h"
 #include "registry/retirement_watch.h"
 #include "rpc/server.h"
 
 namespace tierswap {
 namespace {
 
-constexpr Duration kRefreshPeriod = 5s;
-constexpr Duration kCrowdedRefreshPeriod = 1s;
-constexpr Duration kEagerRefreshPeriod = 300ms;
-constexpr Duration kPartnerCheckPeriod = 100ms;
-
-bool is_crowded(const Link& link) {
+bool is_nearly_full(const Link& link) {
   return link->credit.room_bytes() < link->credit.used_bytes() / 8;
 }
 
@@ -37,7 +33,7 @@ PoolLinks::PoolLinks(Machine machine, Index& index, IndexWriter& index_writer, O
       on_fenced_(std::move(on_fenced)),
       changed_(machine.loop) {
   adopt(index_.members());
-  scope_.spawn(follow_registry());
+  scope_.spawn(refresh_loop());
 }
 
 std::vector<Link> PoolLinks::writable() const {
@@ -51,17 +47,18 @@ Link PoolLinks::find(PoolNodeId id) const {
   return found == links_.end() ? nullptr : *found;
 }
 
-Task<> PoolLinks::follow_registry() {
+Task<> PoolLinks::refresh_loop() {
   for (const Time start = machine_.loop.now();;) {
     co_await refresh();
-    // Nodes that start together find each other quickly.
-    const bool eager = links_.size() < 2 || machine_.loop.now() < start + 3s;
+    // Nodes that start together should find each other quickly.
+    const bool eager = links_.size() < 2 || machine_.loop.now() < start + tuning::kPoolStartupTime;
     Loop& loop = machine_.loop;
-    const Time due = loop.now() + (eager ? 0s : loop.jitter(kRefreshPeriod));
-    // Beside full nodes, a new one is awaited. They may fill at any time.
+    const Time due = loop.now() + (eager ? 0s : loop.jitter(tuning::kMemberRefreshInterval));
+    // The wait ends early if a node becomes nearly full, since an operator may be adding another.
     do {
-      co_await loop.sleep(loop.jitter(eager ? kEagerRefreshPeriod : kCrowdedRefreshPeriod));
-    } while (loop.now() < due && std::ranges::none_of(links_, is_crowded));
+      co_await loop.sleep(loop.jitter(eager ? tuning::kMemberRefreshIntervalAtStart
+                                            : tuning::kMemberRefreshIntervalWhenFull));
+    } while (loop.now() < due && std::ranges::none_of(links_, is_nearly_full));
   }
 }
 
@@ -70,7 +67,8 @@ Task<bool> PoolLinks::refresh() {
   if (!roster) co_return false;
   const std::string host = host_name(host_of(owner_));
   if (roster->retired.contains(host)) co_await halt_as_retired(machine_, host);
-  // A node leaves by saying so. One that the registry has forgotten may still hold pages.
+  // A member is dropped only when it is marked as having left. One that is merely missing from a
+  // restored etcd may still hold pages.
   std::map<uint32_t, pb::PoolMember> known;
   for (const auto& member : index_.members().members()) known[member.id()] = member;
   for (const auto& member : roster->pool_members) {
@@ -103,17 +101,17 @@ void PoolLinks::adopt(const pb::HostChange::Members& members) {
   changed_.notify();
 }
 
-Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* lane, pb::Request request,
+Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* connection, pb::Request request,
                                 Duration timeout) {
   request.set_owner(std::to_underlying(owner_));
   request.set_epoch(std::to_underlying(epoch_));
-  pb::Reply reply = co_await ((*link).*lane).call(std::move(request), timeout);
+  pb::Reply reply = co_await ((*link).*connection).call(std::move(request), timeout);
   if (Code(reply.error_code()) == Code::retired) {
     co_await halt_as_retired(machine_, host_name(host_of(owner_)));
   }
   if (Code(reply.error_code()) == Code::fenced) on_fenced_(Epoch{reply.highest_epoch()});
   if (reply.has_credit()) link->credit = reply.credit();
-  // The registry has the last word, but is asked only every few seconds.
+  // etcd decides a member's state, but the node's own answer brings the news seconds sooner.
   if (reply.credit().leaving()) link->member.set_state(pb::PoolMember::DRAINING);
   note_incarnation(link->member.id(),
                    std::max(reply.credit().incarnation(), reply.fence().incarnation()));
@@ -132,16 +130,16 @@ void PoolLinks::note_incarnation(uint32_t node, uint32_t incarnation) {
 Task<pb::Reply> PoolLinks::call_pair(Link primary, Link partner, pb::Request request,
                                      Duration timeout) {
   Scope watch;
-  watch.spawn(keep_pinging(std::move(partner)));
+  watch.spawn(ping_loop(std::move(partner)));
   co_return co_await call(std::move(primary), &PoolLink::writes, std::move(request), timeout);
 }
 
-Task<> PoolLinks::keep_pinging(Link link) {
+Task<> PoolLinks::ping_loop(Link link) {
   pb::Request ping;
   ping.mutable_ping();
   for (;;) {
-    co_await machine_.loop.sleep(kPartnerCheckPeriod);
-    co_await link->writes.call(ping, kWriteTimeout);
+    co_await machine_.loop.sleep(tuning::kPartnerPingInterval);
+    co_await link->writes.call(ping, tuning::kPoolWriteTimeout);
   }
 }
 

@@ -1,5 +1,6 @@
-// A shard's connections to the pool's members, whom it learns from the registry and remembers in
-// its journal. Every request goes out under the shard's epoch.
+// A shard's connections to the pool's members, which it learns from etcd and remembers in its
+// journal, so that a restart needs no etcd. Every request carries the shard's epoch. The links
+// belong to the shard's loop.
 #pragma once
 
 #include "host/index/index_writer.h"
@@ -18,7 +19,7 @@ struct PoolLink {
   }
 
   pb::PoolMember member;
-  Peer reads;  // Apart, so that a fault never queues behind a segment.
+  Peer reads;  // A connection of its own, so that a fault never queues behind a segment.
   Peer writes;
   pb::Credit credit;
   uint32_t uploads = 0;
@@ -26,10 +27,6 @@ struct PoolLink {
   Time awaited_since;  // While there are uploads: the last end of one, or the start of the first.
 };
 using Link = std::shared_ptr<PoolLink>;
-
-// A durable write to two nodes is tried on others once it is later than usual, within these bounds.
-inline constexpr Duration kLeastWritePatience = 20ms;
-inline constexpr Duration kWriteTimeout = 10s;
 
 // In place of a retired node's incarnation, this tells a recovery that no later catalog went there.
 inline constexpr uint32_t kRetiredIncarnation = UINT32_MAX;
@@ -49,22 +46,24 @@ class PoolLinks {
   // Notified when members, their responsiveness or their incarnations change.
   Signal& changed() { return changed_; }
 
-  // The highest heard of each node, by this run or an earlier one. A catalog that knew less than
-  // its predecessor would bring back a doubt that had been settled.
+  // The highest incarnation of each node that this run or an earlier one has heard of. It must
+  // never go down, or a recovery would take a catalog for older than a node's loss of data.
   const std::map<uint32_t, uint32_t>& incarnations() const { return incarnations_; }
   void note_incarnation(uint32_t node, uint32_t incarnation);
 
   // Asks the registry now. False if it did not answer.
   Task<bool> refresh();
 
-  Task<pb::Reply> call(Link link, Peer PoolLink::* lane, pb::Request request, Duration timeout);
-  // For a request that `primary` forwards. Meanwhile the silence of either node is noticed.
+  Task<pb::Reply> call(Link link, Peer PoolLink::* connection, pb::Request request,
+                       Duration timeout);
+  // For a request that `primary` forwards. It pings `partner` meanwhile, so that a failure of
+  // either node shows in responsive().
   Task<pb::Reply> call_pair(Link primary, Link partner, pb::Request request, Duration timeout);
 
  private:
   void adopt(const pb::HostChange::Members& members);
-  Task<> follow_registry();
-  Task<> keep_pinging(Link link);
+  Task<> refresh_loop();
+  Task<> ping_loop(Link link);
 
   Machine machine_;
   Index& index_;

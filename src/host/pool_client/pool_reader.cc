@@ -4,31 +4,27 @@
 
 #include "base/rare_path.h"
 #include "format/serial.h"
+#include "host/pool_client/tuning.h"
 
 namespace tierswap {
 namespace {
 
-constexpr Duration kRetryPause = 100ms;
-constexpr Duration kCallTimeout = 5s;
-// A copy that repair is moving can be missed at both ends, but not time after time.
-constexpr int kDenialsToBelieve = 3;
-// A disk that fails to read may only be in passing trouble, so it is asked for about 2 s.
-constexpr int kFailedReadsInDenial = 7;
-constexpr int kDoubtToBelieve = kDenialsToBelieve * kFailedReadsInDenial;
+constexpr int kFailuresBeforeLost = tuning::kMissesBeforePageIsLost * tuning::kReadErrorsPerMiss;
 
 Task<> report_suspect(PoolLinks& links, Link link, Serial name) {
   pb::Request request;
   *request.mutable_suspect_segments()->add_names() = encode(name);
-  co_await links.call(link, &PoolLink::writes, std::move(request), kCallTimeout);
+  co_await links.call(link, &PoolLink::writes, std::move(request), tuning::kPoolReadTimeout);
 }
 
 }  // namespace
 
 struct PoolReader::Search {
   Wanted wanted;
-  Signal news;
+  Signal changed;
   bool found = false;
-  std::map<PoolNodeId, int> doubts;  // For each node being asked, in failed reads in a row.
+  std::map<PoolNodeId, int>
+      failures;  // By node: read errors in a row, with a miss counting as several.
   Scope askers;
 };
 
@@ -37,7 +33,7 @@ Task<Result<>> PoolReader::read(Wanted wanted, Time deadline) {
   Search search{std::move(wanted), Signal(loop_)};
   for (const Link& holder : likely_holders(name)) {
     ask(search, holder);
-    co_await search.news.wait(std::min(deadline, loop_.now() + patience_.get()));
+    co_await search.changed.wait(std::min(deadline, loop_.now() + hedge_delay_.get()));
     if (search.found) co_return {};
     rare_path<"host: a pool read tries another copy">();
   }
@@ -45,7 +41,7 @@ Task<Result<>> PoolReader::read(Wanted wanted, Time deadline) {
     if (!segments_.find(name)) co_return fail(Code::not_found);
     if (loop_.now() >= deadline) co_return fail(Code::unreachable, "the pool does not answer");
     for (const Link& link : links_.all()) ask(search, link);
-    co_await search.news.wait_for(kRetryPause);
+    co_await search.changed.wait_for(tuning::kPoolReadRetryDelay);
     if (co_await is_gone(search)) co_return fail(Code::lost, "no pool node has the page");
   }
   co_return {};
@@ -75,34 +71,36 @@ std::vector<Link> PoolReader::likely_holders(Serial name) {
 }
 
 void PoolReader::ask(Search& search, const Link& link) {
-  if (search.doubts.emplace(link->id(), 0).second) search.askers.spawn(keep_asking(search, link));
+  if (search.failures.emplace(link->id(), 0).second) search.askers.spawn(ask_loop(search, link));
 }
 
-Task<> PoolReader::keep_asking(Search& search, Link link) {
+Task<> PoolReader::ask_loop(Search& search, Link link) {
   pb::Request request;
   auto& read = *request.mutable_read_segment();
   *read.mutable_name() = encode(search.wanted.segment);
   read.set_offset(search.wanted.offset);
   read.set_length(search.wanted.length);
-  const auto lane = read.length() <= kMaxRecordBytes ? &PoolLink::reads : &PoolLink::writes;
+  const auto connection = read.length() <= kMaxRecordBytes ? &PoolLink::reads : &PoolLink::writes;
 
   for (const PoolNodeId id = link->id(); link && !search.found; link = links_.find(id)) {
     const Time asked = loop_.now();
-    const pb::Reply reply = co_await links_.call(link, lane, request, kCallTimeout);
-    if (lane == &PoolLink::reads && outcome(reply)) patience_.note_answer(loop_.now() - asked);
+    const pb::Reply reply =
+        co_await links_.call(link, connection, request, tuning::kPoolReadTimeout);
+    if (connection == &PoolLink::reads && outcome(reply))
+      hedge_delay_.note_answer(loop_.now() - asked);
     search.found = search.found || verify(search, link, reply);
-    search.news.notify();
-    if (!search.found) co_await loop_.sleep(loop_.jitter(kRetryPause));
+    search.changed.notify();
+    if (!search.found) co_await loop_.sleep(loop_.jitter(tuning::kPoolReadRetryDelay));
   }
 }
 
 bool PoolReader::verify(Search& search, const Link& link, const pb::Reply& reply) {
   const Result<> answered = outcome(reply);
-  int& doubt = search.doubts[link->id()];
+  int& failed = search.failures[link->id()];
   if (answered || failed_with(answered, Code::not_found)) {
-    doubt += kFailedReadsInDenial;
+    failed += tuning::kReadErrorsPerMiss;
   } else {
-    doubt = failed_with(answered, Code::corrupt) ? doubt + 1 : 0;
+    failed = failed_with(answered, Code::corrupt) ? failed + 1 : 0;
   }
   if (!answered) return false;
   if (reply.data().size() == search.wanted.length && search.wanted.accept(reply.data()))
@@ -110,20 +108,21 @@ bool PoolReader::verify(Search& search, const Link& link, const pb::Reply& reply
 
   rare_path<"host: a pool node returns wrong bytes">();
   ++stats_.corrupt_reads;
-  if (doubt < 2 * kFailedReadsInDenial)
+  if (failed < 2 * tuning::kReadErrorsPerMiss)
     scope_.spawn(report_suspect(links_, link, search.wanted.segment));
   return false;
 }
 
-// A member that this shard has not heard of may hold the last copy, so the registry has a say too.
+// A member that this shard has not heard of may hold the last copy, so the list of members is read
+// again before the page is reported lost.
 Task<bool> PoolReader::is_gone(Search& search) {
-  const auto all_deny = [&] {
+  const auto all_lack_it = [&] {
     return !search.found && std::ranges::all_of(links_.all(), [&](const Link& link) {
-      const auto asked = search.doubts.find(link->id());
-      return asked != search.doubts.end() && asked->second >= kDoubtToBelieve;
+      const auto asked = search.failures.find(link->id());
+      return asked != search.failures.end() && asked->second >= kFailuresBeforeLost;
     });
   };
-  co_return all_deny() && co_await links_.refresh() && all_deny();
+  co_return all_lack_it() && co_await links_.refresh() && all_lack_it();
 }
 
 }  // namespace tierswap

@@ -1,9 +1,11 @@
-// Reads bytes of a segment from whichever node has them. It asks one likely holder, soon the other,
-// and then everyone, and takes the first answer that the caller can verify.
+// Reads bytes of a segment from whichever node has them. It asks one likely holder, then the other
+// after a hedge delay, and then every node. It takes the first answer that the caller can verify.
+// The reader belongs to the shard's loop.
 #pragma once
 
 #include "host/index/stats.h"
 #include "host/pool_client/pool_links.h"
+#include "host/pool_client/tuning.h"
 #include "io/adaptive_timeout.h"
 
 namespace tierswap {
@@ -32,7 +34,7 @@ class PoolReader {
 
   std::vector<Link> likely_holders(Serial name);
   void ask(Search& search, const Link& link);
-  Task<> keep_asking(Search& search, Link link);
+  Task<> ask_loop(Search& search, Link link);
   bool verify(Search& search, const Link& link, const pb::Reply& reply);
   Task<bool> is_gone(Search& search);
 
@@ -40,7 +42,7 @@ class PoolReader {
   PoolLinks& links_;
   SegmentTable& segments_;
   ShardStats& stats_;
-  AdaptiveTimeout patience_{3ms, 500ms};
+  AdaptiveTimeout hedge_delay_{tuning::kMinPoolReadHedgeDelay, tuning::kMaxPoolReadHedgeDelay};
   Scope scope_;
 };
 

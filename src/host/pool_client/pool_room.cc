@@ -1,21 +1,17 @@
 #include "host/pool_client/pool_room.h"
 
+#include "host/pool_client/tuning.h"
+
 #include <algorithm>
 
 namespace tierswap {
-namespace {
 
-constexpr double kTightSlack = 0.2;
-constexpr uint64_t kNegligibleBlocks = 16;
-constexpr Duration kFullPoolPause = 200ms;
-constexpr Duration kTightAfterRefusal = 5s;
+void PoolRoom::note_refusal() {
+  full_until_ = loop_.now() + loop_.jitter(tuning::kPoolFullAfterRefusal);
+}
 
-}  // namespace
-
-void PoolRoom::note_refusal() { full_until_ = loop_.now() + loop_.jitter(kFullPoolPause); }
-
-// A compaction may borrow on one node and free on another. If new data then took what it freed, the
-// reserves would dwindle until no haul fitted, however much garbage there was.
+// A compaction may use one node's reserve and free space on another. If new data then took that
+// space, the reserves would shrink until no compaction fitted, however much garbage there was.
 bool PoolRoom::reserves_are_owed() const {
   uint64_t room = 0;
   uint64_t reserves = 0;
@@ -28,10 +24,10 @@ bool PoolRoom::reserves_are_owed() const {
   return room < in_flight + reserves * 3 / 4;
 }
 
-bool PoolRoom::is_tight() const { return slack() < kTightSlack; }
+bool PoolRoom::is_tight() const { return slack() < tuning::kTightPoolFreeShare; }
 
 double PoolRoom::slack() const {
-  if (loop_.now() - kTightAfterRefusal < full_until_) return 0;
+  if (loop_.now() - tuning::kPoolTightAfterRefusal < full_until_) return 0;
   uint64_t used = 0;
   uint64_t room = 0;
   for (const Link& link : links_.writable()) {
@@ -48,7 +44,8 @@ std::optional<PoolNodeId> PoolRoom::underused_node() const {
   for (const Link& link : nodes) all_room += link->credit.room_bytes();
   for (const Link& link : nodes) {
     const uint64_t room = link->credit.room_bytes();
-    if (room > 2 * (all_room - room) + kNegligibleBlocks * block_bytes()) return link->id();
+    if (room > 2 * (all_room - room) + tuning::kNegligiblePoolBlocks * block_bytes())
+      return link->id();
   }
   return {};
 }

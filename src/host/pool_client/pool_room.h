@@ -1,5 +1,5 @@
-// How much room a shard believes the pool to have, and where. It goes by the nodes' latest answers,
-// and asks nothing itself.
+// How much room a shard believes the pool to have, and where. It uses the figures in the nodes'
+// latest answers, and sends no requests itself.
 #pragma once
 
 #include "host/pool_client/pool_links.h"
@@ -20,7 +20,7 @@ class PoolRoom {
   bool is_tight() const;
   // The share of the pool that is free; none if it has lately refused an upload.
   double slack() const;
-  // While they are, no new data may be sent.
+  // Whether compactions have used up a quarter of the nodes' reserves. New data must then wait.
   bool reserves_are_owed() const;
   // The most that two nodes would take from a compaction.
   uint64_t for_compaction() const;

@@ -1,39 +1,33 @@
 #include "host/pool_client/progress_recorder.h"
 
 #include "format/serial.h"
+#include "host/pool_client/tuning.h"
 
 namespace tierswap {
-namespace {
-
-// With the time that a write takes, the recorded mark is then at most a second old.
-constexpr Duration kRecordEvery = 750ms;
-constexpr Duration kRetryPause = 200ms;
-constexpr Duration kCallTimeout = 3s;
-
-}  // namespace
 
 ProgressRecorder::ProgressRecorder(Loop& loop, PoolLinks& links, Disk disk)
     : loop_(loop), links_(links), disk_(std::move(disk)), recorded_(loop) {
-  scope_.spawn(keep_ticking());
-  scope_.spawn(keep_telling());
+  scope_.spawn(tick_loop());
+  scope_.spawn(reconnect_loop());
 }
 
 Task<> ProgressRecorder::fence_majority() {
-  while (!co_await links_.refresh()) co_await loop_.sleep(loop_.jitter(kRetryPause));
+  while (!co_await links_.refresh())
+    co_await loop_.sleep(loop_.jitter(tuning::kProgressCheckInterval));
   const CommitCounter counter = request_recording();
-  while (!majority_has(counter, true)) co_await recorded_.wait_for(kRetryPause);
+  while (!majority_has(counter, true)) co_await recorded_.wait_for(tuning::kProgressCheckInterval);
 }
 
 Task<> ProgressRecorder::record() {
   const CommitCounter counter = request_recording();
   while (!majority_has(counter, false) && disk_.counter_in_registry() < counter) {
-    co_await recorded_.wait_for(kRetryPause);
+    co_await recorded_.wait_for(tuning::kProgressCheckInterval);
   }
 }
 
 CommitCounter ProgressRecorder::request_recording() {
   wanted_ = disk_.counter();
-  for (const Link& link : links_.all()) scope_.spawn(tell(link));
+  for (const Link& link : links_.all()) scope_.spawn(send(link));
   return wanted_;
 }
 
@@ -45,23 +39,23 @@ bool ProgressRecorder::majority_has(CommitCounter counter, bool only_caught_up) 
   return links_.all().empty() || 2 * count > links_.all().size();
 }
 
-Task<> ProgressRecorder::keep_ticking() {
-  for (;; co_await loop_.sleep(kRecordEvery)) request_recording();
+Task<> ProgressRecorder::tick_loop() {
+  for (;; co_await loop_.sleep(tuning::kProgressRecordInterval)) request_recording();
 }
 
-Task<> ProgressRecorder::keep_telling() {
+Task<> ProgressRecorder::reconnect_loop() {
   for (;;) {
     co_await links_.changed().wait();
     for (const Link& link : links_.all()) {
-      if (nodes_[link->id()].connection != link->reads.connections()) scope_.spawn(tell(link));
+      if (nodes_[link->id()].connection != link->reads.connections()) scope_.spawn(send(link));
     }
   }
 }
 
 // One request to a node at a time, so a slow node gets fewer of them.
-Task<> ProgressRecorder::tell(Link link) {
+Task<> ProgressRecorder::send(Link link) {
   Node& node = nodes_[link->id()];
-  if (std::exchange(node.is_being_told, true)) co_return;
+  if (std::exchange(node.is_sending, true)) co_return;
   const auto is_behind = [&] {
     return node.recorded < wanted_ || !node.is_caught_up ||
            node.connection != link->reads.connections();
@@ -71,7 +65,8 @@ Task<> ProgressRecorder::tell(Link link) {
     const uint64_t connection = link->reads.connections();
     pb::Request request;
     *request.mutable_record_progress() = encode(counter);
-    const pb::Reply reply = co_await links_.call(link, &PoolLink::reads, request, kCallTimeout);
+    const pb::Reply reply =
+        co_await links_.call(link, &PoolLink::reads, request, tuning::kProgressRecordTimeout);
     if (!reply.has_progress()) break;
     if (const CommitCounter known = decode(reply.progress().counter()); known > disk_.counter()) {
       disk_.on_outrun(known);
@@ -81,7 +76,7 @@ Task<> ProgressRecorder::tell(Link link) {
     recorded_.notify();
     if (!node.is_caught_up && node.recorded >= wanted_) break;  // The next tick asks again.
   }
-  node.is_being_told = false;
+  node.is_sending = false;
 }
 
 }  // namespace tierswap

@@ -1,5 +1,5 @@
-// Keeps the mark of a shard's disk recorded on the pool nodes, as DiskCheck does in the registry. A
-// shard that has rebooted asks both, so either is enough to expose an old disk.
+// Keeps the commit counter of a shard's disk recorded on the pool nodes, as DiskCheck does in the
+// registry. A shard that has rebooted asks both, so either is enough to expose an old disk.
 //
 // The same request carries the shard's epoch, so it also fences every earlier run of the shard.
 #pragma once
@@ -13,16 +13,17 @@ class ProgressRecorder {
   struct Disk {
     std::function<CommitCounter()> counter;
     std::function<CommitCounter()> counter_in_registry;
-    std::function<void(CommitCounter)> on_outrun;  // A pool node knows of this later mark.
+    std::function<void(CommitCounter)> on_outrun;  // A pool node knows of this later counter.
   };
 
   ProgressRecorder(Loop& loop, PoolLinks& links, Disk disk);
 
-  // Returns once a majority of the members is fenced, and knows of no later mark than the disk's.
+  // Returns once a majority of the members is fenced, and knows of no later counter than the
+  // disk's.
   Task<> fence_majority();
 
-  // Returns once the present mark is in the registry or on a majority of the members. From then on
-  // no daemon can start from an earlier copy of this disk, and none has done so before.
+  // Returns once the present counter is in the registry or on a majority of the members. From then
+  // on no daemon can start from an earlier copy of this disk, and none has done so before.
   Task<> record();
 
  private:
@@ -30,12 +31,12 @@ class ProgressRecorder {
     CommitCounter recorded;
     uint64_t connection = 0;  // On a later one, the node may have a new disk.
     bool is_caught_up = false;
-    bool is_being_told = false;
+    bool is_sending = false;
   };
 
-  Task<> keep_ticking();
-  Task<> keep_telling();
-  Task<> tell(Link link);
+  Task<> tick_loop();
+  Task<> reconnect_loop();
+  Task<> send(Link link);
   CommitCounter request_recording();
   bool majority_has(CommitCounter counter, bool only_caught_up);
 

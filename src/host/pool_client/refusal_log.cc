@@ -6,13 +6,11 @@
 #include "format/bitmap.h"
 #include "format/plain.h"
 #include "format/serial.h"
+#include "host/pool_client/tuning.h"
 
 namespace tierswap {
 namespace {
 
-// If the pool can be reached, the next catalog makes an entry needless within this time.
-constexpr Duration kCatalogTime = 50ms;
-constexpr Duration kEraseEvery = 5s;
 // Each record has a key of its own, and must stay within KeyValue::kMaxSwapBytes as JSON.
 constexpr size_t kMaxEntriesPerRecord = 128;
 
@@ -59,7 +57,7 @@ Task<> RefusalLog::await_restored(std::vector<SlotName> slots) {
 Task<> RefusalLog::write_loop() {
   for (bool has_more = false;;) {
     while (unwritten_.empty()) co_await changed_.wait();
-    if (!std::exchange(has_more, false)) co_await loop_.sleep(kCatalogTime);
+    if (!std::exchange(has_more, false)) co_await loop_.sleep(tuning::kRefusalWriteDelay);
     pb::RefusalRecord record;
     for (size_t count = 0; const auto& [name, through] : unwritten_) {
       if (count++ == kMaxEntriesPerRecord) break;
@@ -85,7 +83,7 @@ Task<> RefusalLog::write_loop() {
 Task<> RefusalLog::erase_loop() {
   const auto is_overtaken = [this](const Entry& entry) { return entry.through < acknowledged_; };
   for (;;) {
-    co_await loop_.sleep(loop_.jitter(kEraseEvery));
+    co_await loop_.sleep(loop_.jitter(tuning::kRefusalEraseInterval));
     if (!std::exchange(etcd_may_have_entries_, false)) continue;
     const auto records = co_await registry_.refusals(owner_);
     bool any_left = !records;

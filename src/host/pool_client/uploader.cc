@@ -6,26 +6,21 @@
 #include "format/checksum.h"
 #include "format/segment.h"
 #include "format/serial.h"
+#include "host/pool_client/tuning.h"
 
 namespace tierswap {
-namespace {
 
-constexpr uint32_t kAttempts = 4;
-constexpr Duration kLookEvery = 50ms;
+// Shared with the attempts, because one that loses may end after upload() has returned.
+struct Uploader::Upload {
+  explicit Upload(Loop& loop) : changed(loop) {}
 
-}  // namespace
-
-// Shared with the attempts, as the losers outlast the upload.
-struct Uploader::Race {
-  explicit Race(Loop& loop) : news(loop) {}
-
-  size_t hopeful() const {
+  size_t responsive_attempts() const {
     return std::ranges::count_if(under_way, [](const auto& nodes) {
       return nodes.first->writes.responsive() && nodes.second->writes.responsive();
     });
   }
 
-  Signal news;
+  Signal changed;
   uint32_t attempts = 0;
   std::list<std::pair<Link, Link>> under_way;
   Result<Segment> result = fail(Code::unreachable, "fewer than two pool nodes respond");
@@ -33,61 +28,63 @@ struct Uploader::Race {
 };
 
 Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, bool frees_space) {
-  const auto race = std::make_shared<Race>(loop_);
-  for (Time began; !race->result && links_.writable().size() >= 2;) {
-    const bool late = loop_.now() >= began + patience_.get() && links_.writable().size() > 2;
-    const bool may_try = race->attempts < kAttempts && (frees_space || !room_.reserves_are_owed());
-    if (may_try && race->hopeful() < (late ? 2 : 1)) {
+  const auto upload = std::make_shared<Upload>(loop_);
+  for (Time began; !upload->result && links_.writable().size() >= 2;) {
+    const bool late = loop_.now() >= began + hedge_delay_.get() && links_.writable().size() > 2;
+    const bool may_try = upload->attempts < tuning::kMaxUploadAttempts &&
+                         (frees_space || !room_.reserves_are_owed());
+    if (may_try && upload->responsive_attempts() < (late ? 2 : 1)) {
       // A name is never tried twice, so a late copy of a failed attempt is plain garbage.
       const Segment segment{.name = {links_.epoch(), next_count_++},
                             .slots = static_cast<uint32_t>(records.size())};
-      scope_.spawn(attempt(race, segment, encode_segment(segment.name, records), frees_space));
+      scope_.spawn(attempt(upload, segment, encode_segment(segment.name, records), frees_space));
       began = loop_.now();
-    } else if (race->hopeful() == 0) {
-      if (race->attempts < kAttempts)
-        race->result = fail(Code::no_space, "the pool's last room is kept for compaction");
+    } else if (upload->responsive_attempts() == 0) {
+      if (upload->attempts < tuning::kMaxUploadAttempts)
+        upload->result = fail(Code::no_space, "the pool's last room is kept for compaction");
       break;
     }
-    co_await race->news.wait_for(std::min(patience_.get(), kLookEvery));
+    co_await upload->changed.wait_for(std::min(hedge_delay_.get(), tuning::kUploadCheckInterval));
   }
-  race->is_over = true;
-  if (failed_with(race->result, Code::no_space)) room_.note_refusal();
-  co_return race->result;
+  upload->is_over = true;
+  if (failed_with(upload->result, Code::no_space)) room_.note_refusal();
+  co_return upload->result;
 }
 
-Task<> Uploader::attempt(std::shared_ptr<Race> race, Segment segment, Bytes data,
+Task<> Uploader::attempt(std::shared_ptr<Upload> upload, Segment segment, Bytes data,
                          bool frees_space) {
   unsettled_.insert(segment.name);
   Claim claim = frees_space ? Claim::compaction : Claim::own_room;
   if (!frees_space && needs_last_resort(data.size())) claim = Claim::last_resort;
   std::vector<Link> nodes =
-      best_first(data.size(), claim, failed_with(race->result, Code::no_space));
-  // Compactions that fill one node's reserve while they free space on others would end for good.
-  if (race->attempts++ == 0 && frees_space && room_.is_tight()) {
+      best_first(data.size(), claim, failed_with(upload->result, Code::no_space));
+  // In a tight pool a compaction goes to the nodes with most reserve left. Otherwise one node's
+  // reserve could run out while the space came free on others.
+  if (upload->attempts++ == 0 && frees_space && room_.is_tight()) {
     std::ranges::sort(nodes, std::greater(), [](const Link& link) {
       return std::pair(link->credit.compaction_room_bytes(), link->id());
     });
   }
-  if (!race->under_way.empty()) rare_path<"host: a late upload gets a rival">();
-  const auto pair = race->under_way.emplace(race->under_way.end(), nodes[0], nodes[1]);
+  if (!upload->under_way.empty()) rare_path<"host: a late upload is hedged">();
+  const auto pair = upload->under_way.emplace(upload->under_way.end(), nodes[0], nodes[1]);
   const Result<> stored = co_await put(nodes[0], nodes[1], segment, std::move(data), claim);
-  race->under_way.erase(pair);
-  race->news.notify();
-  if (!race->is_over) {
-    race->result = stored ? Result<Segment>(segment) : fail(stored);
-    race->is_over = stored.has_value();
+  upload->under_way.erase(pair);
+  upload->changed.notify();
+  if (!upload->is_over) {
+    upload->result = stored ? Result<Segment>(segment) : fail(stored);
+    upload->is_over = stored.has_value();
     if (stored) co_return;
   }
   rare_path<"host: an upload is abandoned">();
   settle(segment.name);
   drop({segment.name});
-  // The first node's refusal came with its figures.
+  // The reply brought the first node's figures, but the second may be the one without room.
   if (failed_with(stored, Code::no_space)) credit_.note_refusal(*nodes[1], segment.bytes);
 }
 
 // A shard that is within its reservation finds no room if the pool has lost a node, or if another
-// shard has had to use its floor. It may then use the others' floors in turn. Garbage counts, so
-// that it is compacted first.
+// shard has had to use its reservation. It may then use the others' reservations in turn. Garbage
+// counts, so that it is compacted first.
 bool Uploader::needs_last_resort(uint64_t bytes) const {
   const uint64_t block = room_.block_bytes();
   const uint64_t stored = segments_.bytes() + segments_.count() * block / 2;
@@ -121,7 +118,7 @@ std::vector<Link> Uploader::best_first(uint64_t bytes, Claim claim, bool was_ref
         static_cast<double>(loop_.random() % 1024) / static_cast<double>(unused + 1);
     const bool roomiest = 5 * room_on(link) > 2 * all_room;
     const Duration awaited = link->uploads > 0 ? loop_.now() - link->awaited_since : 0s;
-    const Duration late = std::max<Duration>(awaited - patience_.get(), 0s);
+    const Duration late = std::max<Duration>(awaited - hedge_delay_.get(), 0s);
     const bool is_full = room_on(link) < space;
     ranked.emplace(std::tuple(was_refused && is_full, late, is_full, !roomiest, unused < bytes,
                               link->uploads, draw),
@@ -152,9 +149,9 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
     if (link->uploads++ == 0) link->awaited_since = start;
     link->upload_bytes += space;
   }
-  const Result<> stored =
-      outcome(co_await links_.call_pair(primary, partner, std::move(request), kWriteTimeout));
-  if (stored) patience_.note_answer(loop_.now() - start);
+  const Result<> stored = outcome(
+      co_await links_.call_pair(primary, partner, std::move(request), tuning::kPoolWriteTimeout));
+  if (stored) hedge_delay_.note_answer(loop_.now() - start);
   for (const Link& link : {primary, partner}) {
     --link->uploads;
     link->upload_bytes -= space;
@@ -175,7 +172,7 @@ Serial Uploader::horizon() const {
   return unsettled_.empty() ? Serial{links_.epoch(), next_count_} : *unsettled_.begin();
 }
 
-// Repair may have put a copy anywhere. A node that misses this is swept when it returns.
+// Repair may have put a copy anywhere. A node that misses this is reconciled when it returns.
 void Uploader::drop(const std::vector<Serial>& names) {
   if (names.empty()) return;
   pb::Request request;
@@ -186,7 +183,7 @@ void Uploader::drop(const std::vector<Serial>& names) {
 }
 
 Task<> Uploader::drop_on(Link link, pb::Request request) {
-  co_await links_.call(link, &PoolLink::writes, std::move(request), 5s);
+  co_await links_.call(link, &PoolLink::writes, std::move(request), tuning::kDropTimeout);
 }
 
 }  // namespace tierswap

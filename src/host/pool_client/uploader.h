@@ -1,12 +1,14 @@
 // Puts new segments on two pool nodes, and has the nodes drop those that are no longer wanted.
 //
-// An attempt that is late gets a rival on other nodes, but is not given up, and the first to end
-// well wins. So a dead node costs a moment, and the work of a slow one is not wasted.
+// Uploads are hedged: when an attempt is late, a second one starts on other nodes, and the first to
+// succeed counts. So a dead node costs only the hedge delay, and a slow node's work is not wasted.
+// The uploader belongs to the shard's loop.
 #pragma once
 
 #include "host/index/segment_table.h"
 #include "host/pool_client/credit_manager.h"
 #include "host/pool_client/pool_room.h"
+#include "host/pool_client/tuning.h"
 #include "io/adaptive_timeout.h"
 
 namespace tierswap {
@@ -17,7 +19,7 @@ class Uploader {
            const SegmentTable& segments)
       : loop_(loop), links_(links), credit_(credit), room_(room), segments_(segments) {}
 
-  // The segment is safe from collection until settle() is called with its name.
+  // No catalog declares the segment dead until settle() is called with its name.
   Task<Result<Segment>> upload(const std::vector<ByteView>& records, bool frees_space);
   // The segment is in the index now, or never will be.
   void settle(Serial name) { unsettled_.erase(name); }
@@ -27,10 +29,10 @@ class Uploader {
   void drop(const std::vector<Serial>& names);
 
  private:
-  struct Race;
+  struct Upload;
   enum class Claim : uint8_t { own_room, compaction, last_resort };
 
-  Task<> attempt(std::shared_ptr<Race> race, Segment segment, Bytes data, bool frees_space);
+  Task<> attempt(std::shared_ptr<Upload> upload, Segment segment, Bytes data, bool frees_space);
   bool needs_last_resort(uint64_t bytes) const;
   std::vector<Link> best_first(uint64_t bytes, Claim claim, bool was_refused);
   Task<Result<>> put(Link primary, Link partner, Segment& segment, Bytes data, Claim claim);
@@ -43,7 +45,7 @@ class Uploader {
   const SegmentTable& segments_;
   uint64_t next_count_ = 0;
   std::set<Serial> unsettled_;
-  AdaptiveTimeout patience_{kLeastWritePatience, kWriteTimeout};
+  AdaptiveTimeout hedge_delay_{tuning::kMinPoolWriteHedgeDelay, tuning::kPoolWriteTimeout};
   Scope scope_;
 };
 

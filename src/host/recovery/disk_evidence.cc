@@ -1,14 +1,9 @@
 #include "host/recovery/disk_evidence.h"
 
 #include "format/serial.h"
+#include "host/recovery/tuning.h"
 
 namespace tierswap {
-namespace {
-
-constexpr Duration kRetryPause = 200ms;
-constexpr Duration kCallTimeout = 2s;
-
-}  // namespace
 
 DiskEvidence::Node::Node(Machine machine, const pb::PoolMember& member)
     : peer(machine.loop, machine.network, node_name(PoolNodeId{member.id()}), member.address()) {}
@@ -17,7 +12,7 @@ DiskEvidence::DiskEvidence(Machine machine, OwnerId owner,
                            const pb::HostChange::Members& remembered)
     : machine_(machine), owner_(owner), changed_(machine.loop) {
   for (const pb::PoolMember& member : remembered.members()) note_member(member);
-  scope_.spawn(keep_asking_registry());
+  scope_.spawn(registry_loop());
 }
 
 bool DiskEvidence::has_pool_majority() const {
@@ -33,9 +28,9 @@ size_t DiskEvidence::unreachable_nodes() const {
 
 // The list of members is read again and again, since an operator may retire the nodes that are
 // down.
-Task<> DiskEvidence::keep_asking_registry() {
+Task<> DiskEvidence::registry_loop() {
   Registry registry(machine_.etcd);
-  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryPause))) {
+  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(tuning::kRecoveryRetryDelay))) {
     const auto record = co_await registry.disk(disk_name(owner_));
     if (!record) continue;
     furthest_ = std::max(furthest_, counter_in(*record));
@@ -63,8 +58,8 @@ Task<> DiskEvidence::ask(Node& node) {
   pb::Request request;
   request.set_owner(std::to_underlying(owner_));
   request.mutable_record_progress();
-  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryPause))) {
-    const pb::Reply reply = co_await node.peer.call(request, kCallTimeout);
+  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(tuning::kRecoveryRetryDelay))) {
+    const pb::Reply reply = co_await node.peer.call(request, tuning::kRecoveryCallTimeout);
     furthest_ = std::max(furthest_, decode(reply.progress().counter()));
     node.has_answered = reply.has_progress() && !reply.progress().catching_up();
     changed_.notify();

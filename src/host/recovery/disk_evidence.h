@@ -1,6 +1,6 @@
-// Asks the registry and the pool nodes how far a shard's disk is known to have come, and keeps
-// asking those that have not answered. It changes nothing anywhere, so a start on the wrong disk
-// does no harm for as long as it gets no further than this.
+// Asks the registry and the pool nodes for the highest commit counter that a shard's disk is known
+// to have reached, and keeps asking those that have not answered. It changes nothing anywhere, so a
+// start on the wrong disk does no harm for as long as it gets no further than this.
 #pragma once
 
 #include "format/host.pb.h"
@@ -32,7 +32,7 @@ class DiskEvidence {
     Scope scope;
   };
 
-  Task<> keep_asking_registry();
+  Task<> registry_loop();
   void note_member(const pb::PoolMember& member);
   Task<> ask(Node& node);
 

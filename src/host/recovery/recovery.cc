@@ -9,15 +9,12 @@
 #include "host/index/changes.h"
 #include "host/pool_client/refusal_log.h"
 #include "host/pool_client/summary.h"
+#include "host/recovery/tuning.h"
 #include "host/store/backing.h"
 #include "io/gather.h"
 
 namespace tierswap {
 namespace {
-
-constexpr Duration kRetryPause = 200ms;
-constexpr Duration kCallTimeout = 2s;
-constexpr size_t kSummariesAtOnce = 16;
 
 uint64_t current_pages(const pb::Catalog::Segment& segment) {
   uint64_t pages = 0;
@@ -92,7 +89,7 @@ Task<> Recovery::run() {
 // Without a VM's record its pages cannot be served. If the VM was not removed, then etcd has been
 // restored from before it was added, and a later backup could still bring it back.
 Task<> Recovery::account_for_unknown_vms() {
-  for (; !unknown_pages_.empty(); co_await loop_.sleep(loop_.jitter(kRetryPause))) {
+  for (; !unknown_pages_.empty(); co_await loop_.sleep(loop_.jitter(tuning::kRecoveryRetryDelay))) {
     const auto removed = co_await registry_.tombstones(links_.owner());
     if (!removed) continue;
     std::erase_if(unknown_pages_,
@@ -128,12 +125,12 @@ Task<> Recovery::fit_quotas() {
 Task<std::vector<pb::VmSpec>> Recovery::read_vms() {
   for (;;) {
     if (auto vms = co_await registry_.vms_of(links_.owner())) co_return std::move(*vms);
-    co_await loop_.sleep(loop_.jitter(kRetryPause));
+    co_await loop_.sleep(loop_.jitter(tuning::kRecoveryRetryDelay));
   }
 }
 
 Task<pb::Catalog> Recovery::find_catalog() {
-  for (;; co_await loop_.sleep(loop_.jitter(kRetryPause))) {
+  for (;; co_await loop_.sleep(loop_.jitter(tuning::kRecoveryRetryDelay))) {
     const auto nodes = co_await poll_nodes();
     if (!nodes) continue;
     CatalogProof proof = prove_catalog(*nodes);
@@ -203,18 +200,19 @@ Task<std::optional<std::vector<NodeEvidence>>> Recovery::poll_nodes() {
 Task<std::vector<pb::Reply>> Recovery::ask_all(pb::Request request) {
   std::vector<Task<pb::Reply>> calls;
   for (const Link& link : links_.all()) {
-    calls.push_back(links_.call(link, &PoolLink::writes, request, kCallTimeout));
+    calls.push_back(links_.call(link, &PoolLink::writes, request, tuning::kRecoveryCallTimeout));
   }
   return gather(std::move(calls));
 }
 
 Task<> Recovery::adopt_all(Listed segments) {
   std::erase_if(segments, [](const auto& listed) { return current_pages(listed) == 0; });
-  for (;; co_await loop_.sleep(loop_.jitter(kRetryPause))) {
+  for (;; co_await loop_.sleep(loop_.jitter(tuning::kRecoveryRetryDelay))) {
     Listed unread;
-    for (size_t first = 0; first < segments.size(); first += kSummariesAtOnce) {
+    for (size_t first = 0; first < segments.size(); first += tuning::kSummariesPerBatch) {
       std::vector<Task<bool>> batch;
-      for (size_t i = first; i < std::min(first + kSummariesAtOnce, segments.size()); ++i) {
+      for (size_t i = first; i < std::min(first + tuning::kSummariesPerBatch, segments.size());
+           ++i) {
         batch.push_back(adopt(segments[i]));
       }
       const std::vector<bool> adopted = co_await gather(std::move(batch));

@@ -1,0 +1,99 @@
+// The tuning constants of a shard's side of the pool.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// ---- Membership ----
+
+// How often a shard reads the pool's members from etcd. Four hundred hosts do so, hence the long
+// interval.
+constexpr Duration kMemberRefreshInterval = 5s;
+// While a node is nearly full, a new one must be found well within a write's timeout.
+constexpr Duration kMemberRefreshIntervalWhenFull = 1s;
+// Nodes that start together should find each other at once. This applies for kPoolStartupTime, and
+// for as long as the shard knows fewer than two nodes.
+constexpr Duration kMemberRefreshIntervalAtStart = 300ms;
+constexpr Duration kPoolStartupTime = 3s;
+
+// ---- Uploads and catalogs ----
+
+// A durable write to two nodes is tried on others once it is later than usual. The lower bound
+// keeps ordinary jitter from doubling the traffic. The upper bound is also the timeout of a single
+// attempt.
+constexpr Duration kMinPoolWriteHedgeDelay = 20ms;
+constexpr Duration kPoolWriteTimeout = 10s;
+// Enough to get past one dead node and one full node.
+constexpr uint32_t kMaxUploadAttempts = 4;
+// How soon an upload notices that one of its nodes has stopped responding.
+constexpr Duration kUploadCheckInterval = 50ms;
+// Only the first node of a pair answers a write, so the shard pings the second to notice its
+// failure.
+constexpr Duration kPartnerPingInterval = 100ms;
+// Overwrites of pool pages wait for the catalog, so a failed one is tried again almost at once.
+constexpr Duration kCatalogRetryDelay = 20ms;
+// A catalog's timeout allows for sending it this slowly, since a whole one can be megabytes long.
+constexpr uint64_t kMinCatalogBytesPerSecond = 16 * kMiB;
+// For this long after one catalog was stored, the next may omit slots without a trial catalog
+// first. A longer time saves round trips, but puts more writes in doubt when the pool fails
+// (journal/132).
+constexpr Duration kCatalogTrustTime = 20ms;
+// A lost request to drop segments costs little: the next reconciliation finds them.
+constexpr Duration kDropTimeout = 5s;
+
+// ---- The refusal log ----
+
+// If the pool can be reached, the next catalog makes an entry needless within this time.
+constexpr Duration kRefusalWriteDelay = 50ms;
+// Overtaken entries only take up room in etcd, so there is no hurry to erase them.
+constexpr Duration kRefusalEraseInterval = 5s;
+
+// ---- Reads ----
+
+// A read asks the second copy once the first is later than usual, within these bounds. The lower is
+// some ten times a healthy read, and the upper keeps a fault under a second when a node fails.
+constexpr Duration kMinPoolReadHedgeDelay = 3ms;
+constexpr Duration kMaxPoolReadHedgeDelay = 500ms;
+constexpr Duration kPoolReadTimeout = 5s;  // Of one request to a node that still answers pings.
+constexpr Duration kPoolReadRetryDelay = 100ms;
+// A copy that repair is moving can be missed at both ends, but not this many times in a row.
+constexpr int kMissesBeforePageIsLost = 3;
+// A device error may pass, so this many count as one miss. The node is then asked for about 2 s.
+constexpr int kReadErrorsPerMiss = 7;
+
+// ---- Credit and room ----
+
+// The upload rate that credit follows is halved at this interval, so credit returns within seconds.
+constexpr Duration kCreditReviewInterval = 1s;
+// Repair and rebalancing change what a shard uses on a node without telling it, so it asks every
+// node again after this many reviews.
+constexpr uint64_t kCreditReviewsPerRenewal = 10;
+// Other hosts could fill this much of a node between two renewals. A shard compacts its garbage
+// only once it knows that room is short, so it asks a node that has less at every review.
+constexpr uint64_t kPoolBytesThatCanFillUnseen = 8 * kGiB;
+// Also how long `vm add` waits for two nodes to respond.
+constexpr Duration kGrantTimeout = 3s;
+constexpr Duration kGrantRetryDelay = 200ms;
+// With less than this share of the pool free, compaction accepts segments with little garbage.
+constexpr double kTightPoolFreeShare = 0.2;
+// A difference in free room of fewer blocks than this is not worth moving segments for.
+constexpr uint64_t kNegligiblePoolBlocks = 16;
+// After a refused upload, the pool counts as full for the first time and as tight for the second.
+// This keeps a shard from sending segments that will be refused too.
+constexpr Duration kPoolFullAfterRefusal = 200ms;
+constexpr Duration kPoolTightAfterRefusal = 5s;
+
+// ---- Reconciliation and progress ----
+
+// Each reconciliation lists all of a shard's segments on a node, so it is rare unless one has
+// failed or the pool is full.
+constexpr Duration kReconcileInterval = 10s;
+constexpr Duration kReconcileRetryDelay = 1s;
+// With the time that the write takes, the recorded commit counter is then at most a second old.
+constexpr Duration kProgressRecordInterval = 750ms;
+constexpr Duration kProgressRecordTimeout = 3s;  // Allows for a node whose disk is slow.
+// How soon a wait for a majority notices that etcd has answered, or that the members have changed.
+constexpr Duration kProgressCheckInterval = 200ms;
+
+}  // namespace tierswap::tuning

@@ -1,0 +1,16 @@
+// The tuning constants of a shard's start and of its recovery from a lost disk.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// Guests wait meanwhile, so a node that comes back should be noticed within a fraction of a second.
+constexpr Duration kRecoveryRetryDelay = 200ms;
+// A pool node answers these calls after one sync. One that takes longer counts as silent for this
+// round.
+constexpr Duration kRecoveryCallTimeout = 2s;
+// Enough reads in flight to keep the pool's nodes busy, and few enough to bound each commit.
+constexpr size_t kSummariesPerBatch = 16;
+
+}  // namespace tierswap::tuning

@@ -82,8 +82,36 @@ Result<> Grants::admit(OwnerId owner, uint64_t bytes, Purpose purpose) {
 }
 
 uint64_t Grants::room_for(OwnerId owner, Purpose purpose) const {
-  const bool is_last_resort = purpose == Purpose::reserved || purpose == Purpose::repair;
-  return not_held_back(ceiling(purpose)) + (is_last_resort ? held_back() : held_for(owner));
+  if (purpose == Purpose::reserved || purpose == Purpose::repair)
+    return not_held_back(ceiling(purpose)) + held_back();
+  const uint64_t for_new_data = not_held_back(grantable()) + held_for(owner);
+  if (purpose == Purpose::new_data) return for_new_data;
+  return std::max(for_new_data, room_beside_others(owner, ceiling(purpose)));
+}
+
+// What the owner can take below `ceiling` and still leave the others room to fill and to index
+// their reservations.
+uint64_t Grants::room_beside_others(OwnerId owner, uint64_t ceiling) const {
+  const uint64_t for_others = held_back() - held_for(owner);
+  return excess(ceiling, store_.used() + for_others + index_room(for_others));
+}
+
+// The most that the journal grows by when this many bytes are stored, which is when every segment
+// is one block. That is about half of the reserve with blocks of 16 KiB. Smaller blocks are given
+// no more, which is enough for segments of 7 blocks.
+uint64_t Grants::index_room(uint64_t bytes) const {
+  const uint64_t blocks = divide_up(bytes, journal_.extent_bytes());
+  return std::min(Journal::room_for_state(PoolState::checkpoint_bytes_for(blocks, blocks)),
+                  bytes / 32);
+}
+
+// The part of the owner's index that index_room() does not cover. It counts against the owner's
+// own reservation, or else it would come out of the others'.
+uint64_t Grants::excess_index(OwnerId owner) const {
+  const uint64_t used = store_.used_by(owner);
+  const uint64_t checkpoint =
+      PoolState::checkpoint_bytes_for(store_.segments_of(owner), used / journal_.extent_bytes());
+  return excess(Journal::room_for_state(checkpoint), index_room(used));
 }
 
 uint64_t Grants::not_held_back(uint64_t ceiling) const {
@@ -104,7 +132,7 @@ void Grants::recount(OwnerId owner) {
   Account& account = accounts_[owner];
   const uint64_t used = store_.used_by(owner);
   Claims now{.booked = std::max(account.allowance.reservation, used),
-             .guaranteed = excess(reservation_due(owner), used)};
+             .guaranteed = excess(reservation_due(owner), used + excess_index(owner))};
   now.wanted = std::max(now.booked, account.expected_use) - used - now.guaranteed;
   const Claims before = std::exchange(account.claims, now);
   total_.booked += now.booked - before.booked;
@@ -167,14 +195,15 @@ pb::Credit Grants::credit(OwnerId owner) const {
   // real.
   credit.set_compaction_room_bytes(std::min(room_for(owner, Purpose::compaction),
                                             excess(ceiling(Purpose::compaction), store_.used())));
-  credit.set_reserve_bytes(ceiling(Purpose::compaction) - grantable());
+  credit.set_reserve_bytes(excess(ceiling(Purpose::compaction) - grantable(),
+                                  index_room(held_back() - held_for(owner))));
   return credit;
 }
 
 uint64_t Grants::room() const { return excess(grantable(), store_.used()); }
 
 uint64_t Grants::room_for_catalog(OwnerId owner) const {
-  return not_held_back(space()) + held_for(owner);
+  return room_beside_others(owner, space());
 }
 
 uint64_t Grants::space() const { return journal_.data_extents() * journal_.extent_bytes(); }

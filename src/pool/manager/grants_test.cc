@@ -94,6 +94,9 @@ TEST_F(Granting, AFullNodeStillTakesCompactionsCatalogsAndDrops) {
 TEST_F(Granting, AReservationThatTheJournalHasGrownIntoIsNotReportedAsRoomToCompact) {
   const uint64_t all = first.grant(0, kGiB, 0).reservation_bytes();
   first.grant(1, all, 0);
+  pb::CatalogUpdate update = TestOwner::catalog(1, {1});
+  update.mutable_catalog()->mutable_segments(0)->set_current(Bytes(96 * kKiB, 'x'));
+  ASSERT_TRUE(first.publish(0, 1, update));
   uint64_t count = 1;
   while (first.grant(0, all, 0).compaction_room_bytes() > 256 * kKiB) {
     ASSERT_TRUE(first.put(0, 1, count++, 4 * kKiB));
@@ -114,9 +117,18 @@ TEST_F(Granting, ACatalogNeverGrowsIntoAnothersReservation) {
       if (!second.publish(0, 1, update)) break;
     }
   }
-  EXPECT_GE(fill(first) * 64 * kKiB, 12 * kMiB * 96 / 100);  // Less their own index, twice.
+  EXPECT_GE(fill(first) * 64 * kKiB, 12 * kMiB);
   EXPECT_TRUE(first.publish(0, 1, TestOwner::catalog(1, {1, 2, 3})));
   EXPECT_TRUE(second.publish(0, 1, TestOwner::catalog(number + 2)));
+}
+
+TEST_F(Granting, TheIndexOfTinySegmentsNeverGrowsIntoAnothersReservation) {
+  for (const uint32_t n : {0, 1}) {
+    first.grant(n, 3 * kMiB, 0);
+    second.grant(n, kGiB, 0);
+  }
+  for (uint64_t count = 1; second.put(0, 1, count, 100);) ++count;
+  EXPECT_GE(fill(first) * 64 * kKiB, 3 * kMiB);
 }
 
 TEST_F(Granting, ANodeFullOfTinySegmentsTakesTheLargestCatalogWholeAgainAndRestarts) {

@@ -159,11 +159,15 @@ void PoolState::resume_checkpoint(ByteView piece) {
   }
 }
 
+uint64_t PoolState::checkpoint_bytes_for(uint64_t segments, uint64_t blocks) {
+  return segments * kBytesPerEntry + blocks * kBytesPerBlock;
+}
+
 uint64_t PoolState::checkpoint_bytes() const {
-  const uint64_t entries = 1 + segments_.size() + catalogs_.size() + allowances_.size() +
-                           fences_.size() + retired_hosts_.size() + progress_.size();
-  return entries * kBytesPerEntry + blocks_ * kBytesPerBlock + catalog_bytes_ +
-         members_.size() * kBytesPerMember;
+  const uint64_t entries = 1 + catalogs_.size() + allowances_.size() + fences_.size() +
+                           retired_hosts_.size() + progress_.size();
+  return entries * kBytesPerEntry + checkpoint_bytes_for(segments_.size(), blocks_) +
+         catalog_bytes_ + members_.size() * kBytesPerMember;
 }
 
 }  // namespace tierswap

@@ -47,6 +47,8 @@ class PoolState : public Journaled {
   std::optional<Bytes> next_checkpoint_piece() override;
   void resume_checkpoint(ByteView piece) override;
   uint64_t checkpoint_bytes() const override;
+  // What so many segments, with so many blocks in all, add to checkpoint_bytes().
+  static uint64_t checkpoint_bytes_for(uint64_t segments, uint64_t blocks);
 
  private:
   void add_segment(const pb::StoredSegment& encoded);

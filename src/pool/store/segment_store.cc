@@ -23,8 +23,7 @@ SegmentStore::SegmentStore(Nvm& nvm, Journal& journal, PoolState& state)
   for (const auto& [key, segment] : state.segments()) {
     for (const StoredSegment::Block& block : segment.blocks) journal.claim(block.extent);
     present_.insert(present_.end(), key);
-    used_by_[key.owner] += space_for(segment.bytes);
-    used_ += space_for(segment.bytes);
+    count_in(key.owner, segment.bytes);
   }
   state.on_drop([this](SegmentKey key, const StoredSegment& segment) { forget(key, segment); });
 }
@@ -57,10 +56,15 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool origin
   }
   journal_.append(pool_change::add_segment(key, segment));
   present_.insert(key);
-  used_by_[key.owner] += space_for(data.size());
-  used_ += space_for(data.size());
+  count_in(owner, data.size());
   on_use_changed_(owner);
   return {};
+}
+
+void SegmentStore::count_in(OwnerId owner, uint64_t segment_bytes) {
+  usage_[owner].bytes += space_for(segment_bytes);
+  ++usage_[owner].segments;
+  used_ += space_for(segment_bytes);
 }
 
 bool SegmentStore::is_block(const pb::Hole& hole, uint64_t segment_bytes) const {
@@ -78,7 +82,8 @@ void SegmentStore::drop(SegmentKey key) {
 void SegmentStore::forget(SegmentKey key, const StoredSegment& segment) {
   for (const StoredSegment::Block& block : segment.blocks) journal_.release(block.extent);
   dropping_.erase(key);
-  used_by_[key.owner] -= space_for(segment.bytes);
+  usage_[key.owner].bytes -= space_for(segment.bytes);
+  --usage_[key.owner].segments;
   used_ -= space_for(segment.bytes);
   on_use_changed_(key.owner);
 }
@@ -160,8 +165,13 @@ void SegmentStore::rewrite(const StoredSegment& segment, size_t block, ByteView 
 }
 
 uint64_t SegmentStore::used_by(OwnerId owner) const {
-  const auto found = used_by_.find(owner);
-  return found == used_by_.end() ? 0 : found->second;
+  const auto found = usage_.find(owner);
+  return found == usage_.end() ? 0 : found->second.bytes;
+}
+
+uint64_t SegmentStore::segments_of(OwnerId owner) const {
+  const auto found = usage_.find(owner);
+  return found == usage_.end() ? 0 : found->second.segments;
 }
 
 }  // namespace tierswap

@@ -52,9 +52,16 @@ class SegmentStore {
 
   uint64_t space_for(uint64_t bytes) const { return round_up(bytes, journal_.extent_bytes()); }
   uint64_t used_by(OwnerId owner) const;
+  uint64_t segments_of(OwnerId owner) const;  // How many make up used_by().
   uint64_t used() const { return used_; }
 
  private:
+  struct Usage {
+    uint64_t bytes = 0;
+    uint64_t segments = 0;
+  };
+
+  void count_in(OwnerId owner, uint64_t segment_bytes);
   std::vector<ByteRange> on_disk(const StoredSegment& segment, ByteRange range) const;
   bool is_block(const pb::Hole& hole, uint64_t segment_bytes) const;
   void forget(SegmentKey key, const StoredSegment& segment);
@@ -64,7 +71,7 @@ class SegmentStore {
   const PoolState& state_;
   std::set<SegmentKey> present_;  // Staged or durable, and not being dropped.
   std::set<SegmentKey> dropping_;
-  std::map<OwnerId, uint64_t> used_by_;
+  std::map<OwnerId, Usage> usage_;
   uint64_t used_ = 0;
   std::function<void(SegmentKey)> on_drop_;
   std::function<void(OwnerId)> on_use_changed_ = [](OwnerId) {};

@@ -33,10 +33,10 @@ class CheckedSpace final : public SwapSpace, SwapCache, Backpressure {
   const pb::VmSpec& spec() const override { return space_.spec(); }
   uint64_t used_pages() const override { return space_.used_pages(); }
   bool is_stored(PageNo page) const override { return space_.is_stored(model_.in_vm(page)); }
-  bool is_cut_off(PageNo page) const override {
-    return vm_.memory.backpressure.is_cut_off(model_.in_vm(page));
+  bool is_unreachable(PageNo page) const override {
+    return vm_.memory.backpressure.is_unreachable(model_.in_vm(page));
   }
-  bool is_short_of_room() const override { return vm_.memory.backpressure.is_short_of_room(); }
+  bool is_out_of_space() const override { return vm_.memory.backpressure.is_out_of_space(); }
   void record_as_memory() override { space_.record_as_memory(); }
 
  private:

@@ -124,7 +124,7 @@ Future<Result<>> ShardThread::set_vm(pb::VmLimits limits) {
 Task<Result<pb::PageMap>> ShardThread::map_vm_here(std::string name) {
   if (const Result<> open = sockets_.outcome(name); !open) co_return fail(open);
   co_return shard_->map_of(name,
-                           std::bind_front(&MemoryEndpoint::guest_holds, &sockets_.memory(name)));
+                           std::bind_front(&MemoryEndpoint::is_resident, &sockets_.memory(name)));
 }
 
 Task<Result<>> ShardThread::set_vm_here(pb::VmLimits limits) {

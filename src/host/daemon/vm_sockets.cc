@@ -65,7 +65,7 @@ void VmSockets::close(const std::string& vm) {
   const auto closed = vms_.extract(vm);
   if (!closed) return;
   const Entry& entry = closed.mapped();
-  if (entry.pair) entry.pair->memory->dismiss("its VM was removed");
+  if (entry.pair) entry.pair->memory->stop_guest("its VM was removed");
   ::unlink(clients_path(entry.paths).c_str());
 }
 

@@ -1,39 +1,77 @@
-// How many victims one guest's evictor should choose now. The headroom says how many frames should
-// be vacant, the window how many may be on their way, and the shard's backlog whose turn it is.
+// Decides how many victims one guest's evictor should choose now. It belongs to that evictor, and
+// does no I/O. It combines three limits: the Headroom says how many frames should be vacant, the
+// EvictionWindow how many evictions may be in flight, and the shard's EvictionBacklog how many the
+// other guests leave room for.
 #pragma once
 
 #include "host/pager/frames.h"
-#include "host/pager/headroom.h"
-#include "host/pager/window.h"
+#include "host/pager/tuning.h"
 
 namespace tierswap {
 
+// How many frames a guest should have vacant. With too few, a fault waits for a commit; each one
+// more is a page that the guest could have kept. So it follows the largest recent burst of demand.
+class Headroom {
+ public:
+  explicit Headroom(uint32_t max_frames) : max_frames_(max_frames) {}
+
+  // A burst is all the demand during one swap-out, which under overload is a long time.
+  void on_frame_wanted(Time now, Duration swap_out);
+
+  // Watermarks: eviction starts below `low` and goes on to `high`, so that it works in batches.
+  uint32_t low() const;
+  uint32_t high() const;
+
+ private:
+  uint32_t max_frames_;
+  double burst_ = 0;
+  double peak_ = 0;
+  Time last_;
+};
+
+// How many of one guest's evictions may be in flight. Under overload more of them would only queue,
+// so the window narrows while swap-outs are slow. Guests are then slowed evenly, and no swap-out
+// waits long.
+class EvictionWindow {
+ public:
+  void on_swap_out(Duration took);
+
+  uint32_t pages() const { return static_cast<uint32_t>(pages_); }
+  // Two batches take turns, so that one is saved while the other is prepared.
+  uint32_t batch() const { return pages() / 2; }
+  Duration typical_swap_out() const { return typical_; }
+
+ private:
+  double pages_ = tuning::kMaxEvictionWindowPages / 2;
+  Duration typical_{};  // A moving average.
+};
+
 class EvictionThrottle {
  public:
-  // The least quota, in pages, with which such a guest can be evicted from.
-  static uint64_t least_quota(uint32_t pages, uint32_t resident_limit);
+  // The smallest quota, in pages, that lets a guest of this size be held to this limit.
+  static uint64_t min_quota(uint32_t pages, uint32_t resident_limit);
 
-  EvictionThrottle(const Paging& paging, const Frames& frames);
+  EvictionThrottle(const Frames& frames, const Backpressure& backpressure, uint64_t quota_pages);
 
-  void on_frame_wanted();
+  void on_frame_wanted(Time now) { headroom_.on_frame_wanted(now, typical_swap_out()); }
   void on_swap_out(Duration took) { window_.on_swap_out(took); }
 
-  // Beside `victims` that are on their way, and perhaps stuck.
-  uint32_t victims_wanted(uint32_t victims, bool stuck) const;
-  // The most that the shard would take on.
+  // How many to choose in addition to the `victims` that are in flight, and perhaps stalled.
+  uint32_t victims_wanted(uint32_t victims, bool stalled) const;
+  // The most that the shard's backlog admits.
   uint32_t victims_admitted(double room_in_backlog) const;
-  // Victims are stuck once no frame has come of them for this long.
-  Duration patience() const;
+  // Evictions count as stalled once none has vacated a frame for this long.
+  Duration stall_timeout() const;
 
   uint32_t batch() const { return window_.batch(); }
   Duration typical_swap_out() const { return window_.typical_swap_out(); }
 
  private:
-  const Paging& paging_;
   const Frames& frames_;
-  uint32_t most_away_;  // Vacant frames and victims together.
+  const Backpressure& backpressure_;
+  uint32_t max_spare_;  // Vacant frames and victims together.
   Headroom headroom_;
-  Window window_;
+  EvictionWindow window_;
 };
 
 }  // namespace tierswap

@@ -11,12 +11,12 @@ namespace tierswap {
 
 class FakeSpace final : public SwapSpace, SwapCache, Backpressure {
  public:
-  // While shut, it holds back whoever passes.
+  // While it is closed, the operations that pass through it wait.
   struct Gate {
     explicit Gate(Loop& loop) : opened(loop) {}
     Task<> pass(PageNo page) {
       held.insert(page);
-      while (shut && page != exception) co_await opened.wait();
+      while (closed && page != exception) co_await opened.wait();
       held.erase(page);
     }
     void let_through(PageNo page) {
@@ -24,11 +24,11 @@ class FakeSpace final : public SwapSpace, SwapCache, Backpressure {
       opened.notify();
     }
     void open() {
-      shut = false;
+      closed = false;
       opened.notify();
     }
 
-    bool shut = false;
+    bool closed = false;
     std::optional<PageNo> exception;
     std::set<PageNo> held;
     Signal opened;
@@ -44,7 +44,7 @@ class FakeSpace final : public SwapSpace, SwapCache, Backpressure {
   const pb::VmSpec& spec() const override { return vm; }
   uint64_t used_pages() const override { return stored.size(); }
 
-  // What it returns is as old as can be, as if the read had been slow to come back.
+  // Reads the page before it waits, so that a held read returns old contents, as a slow one may.
   Task<Result<SwappedIn>> swap_in(PageNo page, Need) override {
     SwappedIn in = is_stored(page) ? stored[page] : SwappedIn();
     co_await reads.pass(page);
@@ -54,7 +54,7 @@ class FakeSpace final : public SwapSpace, SwapCache, Backpressure {
 
   Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override {
     if (slow.contains(page)) {
-      cut_off_.insert(page);
+      unreachable_.insert(page);
       co_await loop_.sleep(deadline - loop_.now());
       co_return fail(Code::no_space);
     }
@@ -72,15 +72,15 @@ class FakeSpace final : public SwapSpace, SwapCache, Backpressure {
 
   bool is_stored(PageNo page) const override { return stored.contains(page); }
   bool is_zero(PageNo page) const override { return !is_stored(page); }
-  bool is_cut_off(PageNo page) const override { return cut_off_.contains(page); }
-  bool is_short_of_room() const override { return false; }
+  bool is_unreachable(PageNo page) const override { return unreachable_.contains(page); }
+  bool is_out_of_space() const override { return false; }
 
   void record_as_memory() override { vm.set_is_memory(true); }
   void note_resident(PageNo page, Need) override {
-    ensure(lent.insert(page).second, "a page is lent once");
-    if (drops_lent_copies) stored.erase(page);
+    ensure(resident.insert(page).second, "a page becomes resident once");
+    if (drops_swap_cache_copies) stored.erase(page);
   }
-  void note_evicting(PageNo page) override { ensure(lent.erase(page) == 1, "it was lent"); }
+  void note_evicting(PageNo page) override { ensure(resident.erase(page) == 1, "it was resident"); }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage&) override {
     return is_stored(page) && stored[page].version == version;
   }
@@ -92,10 +92,10 @@ class FakeSpace final : public SwapSpace, SwapCache, Backpressure {
   pb::VmSpec vm;
   std::unique_ptr<Policy> placement = make_policy("naive");
   std::map<PageNo, SwappedIn> stored;
-  std::set<PageNo> lent;
+  std::set<PageNo> resident;
   std::set<PageNo> lost;
-  std::set<PageNo> slow;  // Cut off, which shows only once a swap-out is waiting.
-  bool drops_lent_copies = false;
+  std::set<PageNo> slow;  // Unreachable, which shows only once a swap-out is waiting.
+  bool drops_swap_cache_copies = false;
   uint64_t written = 0;
   Gate reads;
   Gate writes;
@@ -103,10 +103,10 @@ class FakeSpace final : public SwapSpace, SwapCache, Backpressure {
 
  private:
   Loop& loop_;
-  Backlog backlog_;
+  EvictionBacklog backlog_;
   Histogram swap_out_latency_;
   Duration guest_wait_{};
-  std::set<PageNo> cut_off_;
+  std::set<PageNo> unreachable_;
 };
 
 }  // namespace tierswap

@@ -1,6 +1,9 @@
-// Tells whether a page still holds what was installed, so that no store has to fault to say so.
-// It is GMAC under a key that never leaves the daemon, and no fingerprint leaves it either: two
-// different pages match with a chance of 2^-120, whoever chose them. One thread at a time.
+// Tells whether a page still holds what was installed, so that a clean page need not be
+// write-protected to detect its first store.
+//
+// A fingerprint is a GMAC tag under a key that never leaves the daemon, and no fingerprint leaves
+// it either: two different pages match with a chance of 2^-120, whoever chose them. One thread at a
+// time may use a Fingerprinter.
 #pragma once
 
 #include <array>

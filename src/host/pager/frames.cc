@@ -3,27 +3,36 @@
 #include <algorithm>
 
 #include "base/rare_path.h"
+#include "host/pager/tuning.h"
 
 namespace tierswap {
-namespace {
 
-constexpr size_t kMaxPassedOver = 256;
-constexpr uint32_t kMaxGivenUp = 128;
+std::vector<PageRange> runs_of(std::span<const PageNo> sorted) {
+  std::vector<PageRange> runs;
+  for (const PageNo page : sorted) {
+    if (runs.empty() || runs.back().end() != page) runs.push_back({page, 0});
+    ++runs.back().count;
+  }
+  return runs;
+}
 
-}  // namespace
-
-Frames::Frames(const Paging& paging)
-    : paging_(paging),
-      pages_(paging.memory->pages()),
+Frames::Frames(Loop& loop, GuestMemory& memory, SwapCache& cache, const Backpressure& backpressure,
+               std::unique_ptr<ResidentSet> resident, uint32_t limit)
+    : loop_(loop),
+      memory_(memory),
+      cache_(cache),
+      backpressure_(backpressure),
+      limit_(limit),
+      pages_(memory.pages()),
       origins_(pages_.size()),
-      resident_(paging.backend.policy.make_resident_set(pages_.size(), paging.accessed)) {}
+      resident_(std::move(resident)) {}
 
 Frames::~Frames() {
   for (PageNo page = 0; page < pages_.size(); ++page) forget_origin(page);
 }
 
 void Frames::adopt_present_pages() {
-  for (const PageRange run : paging_.memory->present()) {
+  for (const PageRange run : memory_.present()) {
     for (PageNo page = run.first; page < run.end(); ++page) arrive(page, Need::write, {});
   }
 }
@@ -32,27 +41,27 @@ void Frames::arrive(PageNo page, Need need, const Origin& origin) {
   ensure(state(page) == PageState::absent, "only an absent page arrives");
   pages_[page].state = PageState::resident;
   ++taken_;
-  given_up_ -= std::min(given_up_, 2U);
+  shrink_credits_ -= std::min(shrink_credits_, 2U);
   origins_[page] = origin;
-  paging_.memory->set_saved(page, false);
-  resident_->insert(page, need, paging_.loop.now());
-  if (has_origin(page)) paging_.backend.cache.note_resident(page, need);
+  memory_.set_saved(page, false);
+  resident_->insert(page, need, loop_.now());
+  if (has_origin(page)) cache_.note_resident(page, need);
 }
 
 std::vector<PageNo> Frames::choose_victims(uint32_t count) {
-  const Time now = paging_.loop.now();
+  const Time now = loop_.now();
   std::vector<PageNo> victims;
-  std::vector<PageNo> passed_over;
-  while (victims.size() < count && passed_over.size() < kMaxPassedOver) {
+  std::vector<PageNo> skipped;
+  while (victims.size() < count && skipped.size() < tuning::kMaxSkippedVictims) {
     const std::optional<PageNo> page = resident_->evict(now);
     if (!page) break;
-    const bool cut_off = paging_.backend.backpressure.is_cut_off(*page);
-    if (cut_off) rare_path<"pager: victim is cut off">();
-    (cut_off || is_claimed(*page) ? passed_over : victims).push_back(*page);
+    const bool unreachable = backpressure_.is_unreachable(*page);
+    if (unreachable) rare_path<"pager: victim is unreachable">();
+    (unreachable || is_claimed(*page) ? skipped : victims).push_back(*page);
   }
-  // With nothing better, a page that is cut off may yet prove unchanged and need no write.
-  const bool last_resort = victims.empty() && passed_over.size() < kMaxPassedOver;
-  for (const PageNo page : passed_over) {
+  // As a last resort, take pages whose copies are unreachable: an unchanged one needs no write.
+  const bool last_resort = victims.empty() && skipped.size() < tuning::kMaxSkippedVictims;
+  for (const PageNo page : skipped) {
     if (last_resort && victims.size() < count && has_origin(page) && !is_claimed(page)) {
       victims.push_back(page);
     } else {
@@ -67,19 +76,19 @@ std::vector<PageNo> Frames::choose_victims(uint32_t count) {
 void Frames::begin_outgoing(PageNo page) {
   ensure(state(page) == PageState::resident, "only a resident page is a victim");
   pages_[page] = {.state = PageState::outgoing, .claimed = true};
-  if (has_origin(page)) paging_.backend.cache.note_evicting(page);
+  if (has_origin(page)) cache_.note_evicting(page);
 }
 
 void Frames::keep(PageNo page) {
   forget_origin(page);
   pages_[page].state = PageState::resident;
-  resident_->insert(page, Need::write, paging_.loop.now());
+  resident_->insert(page, Need::write, loop_.now());
 }
 
 void Frames::begin_leaving(PageNo page, bool saved) {
   pages_[page].state = PageState::leaving;
   ++leaving_;
-  paging_.memory->set_saved(page, saved);
+  memory_.set_saved(page, saved);
 }
 
 void Frames::vacate(PageNo page) {
@@ -88,12 +97,11 @@ void Frames::vacate(PageNo page) {
   forget_origin(page);
   pages_[page].state = PageState::absent;
   --taken_;
-  if (vacant() < 0) given_up_ = std::min(given_up_ + 1, kMaxGivenUp);
+  if (vacant() < 0) shrink_credits_ = std::min(shrink_credits_ + 1, tuning::kMaxShrinkCredits);
 }
 
 void Frames::forget_origin(PageNo page) {
-  if (has_origin(page) && state(page) == PageState::resident)
-    paging_.backend.cache.note_evicting(page);
+  if (has_origin(page) && state(page) == PageState::resident) cache_.note_evicting(page);
   origins_[page].version = Version::none;
 }
 

@@ -7,13 +7,10 @@
 #include <thread>
 
 #include "base/deferred.h"
+#include "host/pager/tuning.h"
 
 namespace tierswap {
 namespace {
-
-constexpr uint32_t kLargeFreePages = 128;
-// Other guests of the loop get a turn after this many pages of a free.
-constexpr uint32_t kFreeSlicePages = 4096;
 
 off_t offset_of(PageNo page) { return static_cast<off_t>(page * kPageSize); }
 uint64_t bit_of(PageNo page) { return uint64_t{1} << page % 64; }
@@ -31,26 +28,27 @@ Result<std::shared_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(LinuxLoop& loo
   const uint32_t pages = request.hello.pages;
   std::vector<Fd>& fds = request.descriptors;
   if (!is_sealed_memfd(fds[attach::kMemory], pages * kPageSize)) {
-    return fail(Code::invalid, "the guest's memory is no sealed memfd of the size that it claims");
+    return fail(Code::invalid,
+                "the guest's memory is not a sealed memfd of the size that it claims");
   }
   auto faults = Userfaultfd::adopt(std::move(fds[attach::kUserfaultfd]),
                                    {request.hello.address, request.hello.free_window, pages});
   if (!faults) return fail(faults);
-  auto notes = map_checked(fds[attach::kNotes], attach::notes_bytes(pages));
-  if (!notes) return fail(notes);
+  auto state = map_checked(fds[attach::kNotes], attach::notes_bytes(pages));
+  if (!state) return fail(state);
   auto accessed = fds.size() > attach::kAccessedBits
                       ? map_checked(fds[attach::kAccessedBits], attach::bitmap_bytes(pages))
                       : Mapping();
   if (!accessed) return fail(accessed);
 
-  VmId& owner = notes->as<Notes>()->vm;
+  VmId& owner = state->as<PagerState>()->vm;
   if (owner != VmId{} && owner != vm) return fail(Code::not_found, "the guest's VM was removed");
   owner = vm;
   std::shared_ptr<LinuxGuestMemory> memory(new LinuxGuestMemory(
       loop, std::move(fds[attach::kMemory]), std::move(*faults), std::move(on_stop)));
-  memory->notes_ = std::move(*notes);
+  memory->state_ = std::move(*state);
   memory->accessed_ = std::move(*accessed);
-  const uint32_t changed_limit = memory->notes().resident_limit;
+  const uint32_t changed_limit = memory->state().resident_limit;
   memory->set_resident_limit(changed_limit != 0 ? changed_limit : request.hello.resident_limit);
   memory->replay_inbox();
   return memory;
@@ -69,24 +67,24 @@ LinuxGuestMemory::~LinuxGuestMemory() {
 
 void LinuxGuestMemory::observe(Observer* observer) {
   observer_ = observer;
-  listening_.reset();
+  reader_.reset();
   replay_inbox();
   if (observer == nullptr) return;
-  listening_.reset(new Listening{.watch = Watch(loop_, faults_.fd())});
-  listening_->task.spawn(listen(listening_->watch));
+  reader_.reset(new EventReader{.watch = Watch(loop_, faults_.fd())});
+  reader_->task.spawn(event_loop(reader_->watch));
 }
 
-Task<> LinuxGuestMemory::listen(Watch& watch) {
+Task<> LinuxGuestMemory::event_loop(Watch& watch) {
   while (observer_ != nullptr) {
     co_await watch.readable();
-    if (observer_ != nullptr) co_await take_events();
+    if (observer_ != nullptr) co_await read_events();
   }
 }
 
-Task<> LinuxGuestMemory::take_events() {
-  const Result<std::span<uffd_msg>> read = faults_.read(notes().inbox);
+Task<> LinuxGuestMemory::read_events() {
+  const Result<std::span<uffd_msg>> read = faults_.read(state().inbox);
   if (!read) co_return stop(read.error());
-  // One that blocks always polls as ready.
+  // A userfaultfd in blocking mode always polls as readable, which would make this loop spin.
   if (read->empty() && (::fcntl(faults_.fd(), F_GETFL) & O_NONBLOCK) == 0) {
     co_return stop({Code::invalid, "the guest's userfaultfd must not block"});
   }
@@ -101,7 +99,7 @@ Task<> LinuxGuestMemory::take_events() {
   for (const uffd_msg& event : events) {
     if (const auto freed = faults_.freed_pages(event)) frees.push_back(*freed);
   }
-  if (!frees.empty()) co_await carry_out(frees);
+  if (!frees.empty()) co_await apply_frees(frees);
   clear_inbox();
   for (const uffd_msg& event : events) {
     if (observer_ != nullptr && event.event != UFFD_EVENT_REMOVE) report_fault(event);
@@ -109,23 +107,23 @@ Task<> LinuxGuestMemory::take_events() {
   loop_.expect_requests();
 }
 
-// Reading the events let the freeing threads go on. A page that was installed on hearing of one
-// free would be punched for the next, or by a daemon that replays the inbox, so the memory is busy
-// until the last has been carried out and the inbox cleared.
-Task<> LinuxGuestMemory::carry_out(std::span<const PageRange> frees) {
+// Reading the events has let the guest's freeing threads continue. If a page were installed after
+// one of these frees, a later one could punch it out again, and so could a new daemon that replays
+// the inbox. So the memory stays busy until the last free is applied and the inbox is cleared.
+Task<> LinuxGuestMemory::apply_frees(std::span<const PageRange> frees) {
   freeing_ = true;
   const Deferred ended([this] { freeing_ = false; });
   for (const PageRange& freed : frees) {
-    if (freed.count < kLargeFreePages) {
+    if (freed.count < tuning::kLargeGuestFreePages) {
       discard(freed);
     } else {
-      co_await discard_aside(freed);
+      co_await discard_on_thread(freed);
     }
-    // An eviction may set a mark at any yield, until the observer has heard that its page is free.
+    // An eviction may set a saved bit at any yield, until the observer is told of the free.
     for (PageRange slice{freed.first, 0}; slice.end() < freed.end();) {
       if (slice.count > 0) co_await loop_.yield();
-      slice = {slice.end(), std::min(freed.end() - slice.end(), kFreeSlicePages)};
-      clear_marks(slice);
+      slice = {slice.end(), std::min(freed.end() - slice.end(), tuning::kGuestFreeSlicePages)};
+      clear_saved_bits(slice);
       if (&freed == &frees.back() && slice.end() == freed.end()) {
         clear_inbox();
         freeing_ = false;
@@ -135,9 +133,9 @@ Task<> LinuxGuestMemory::carry_out(std::span<const PageRange> frees) {
   }
 }
 
-// A large hole takes milliseconds to punch, or to wait for while the guest punches it, so neither
-// the loop nor other guests' evictions do that.
-Task<> LinuxGuestMemory::discard_aside(PageRange pages) {
+// A large hole takes milliseconds to punch, or to wait for while the guest punches it. So this
+// uses neither the loop nor its offload thread, which other guests' evictions need.
+Task<> LinuxGuestMemory::discard_on_thread(PageRange pages) {
   const Promise<> done;
   const std::jthread discarder([this, pages, done] {
     discard(pages);
@@ -147,11 +145,11 @@ Task<> LinuxGuestMemory::discard_aside(PageRange pages) {
 }
 
 void LinuxGuestMemory::replay_inbox() {
-  const Events unfinished = notes().inbox;
+  const Events unfinished = state().inbox;
   std::atomic_signal_fence(std::memory_order_seq_cst);
   for (const uffd_msg& event : unfinished) {
     if (const auto freed = faults_.freed_pages(event)) {
-      clear_marks(*freed);
+      clear_saved_bits(*freed);
       discard(*freed);
     }
   }
@@ -159,11 +157,11 @@ void LinuxGuestMemory::replay_inbox() {
 }
 
 void LinuxGuestMemory::clear_inbox() {
-  std::atomic_signal_fence(std::memory_order_seq_cst);  // A crash must find the marks cleared.
-  for (uffd_msg& event : notes().inbox) event.event = 0;
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // A crash must find the bits cleared.
+  for (uffd_msg& event : state().inbox) event.event = 0;
 }
 
-void LinuxGuestMemory::clear_marks(PageRange pages) {
+void LinuxGuestMemory::clear_saved_bits(PageRange pages) {
   for (PageNo page = pages.first; page < pages.end(); ++page) set_saved(page, false);
 }
 
@@ -216,11 +214,11 @@ void LinuxGuestMemory::discard(PageRange pages) {
 }
 
 bool LinuxGuestMemory::is_saved(PageNo page) const {
-  return (notes_.as<uint64_t>(kPageSize)[page / 64] & bit_of(page)) != 0;
+  return (state_.as<uint64_t>(kPageSize)[page / 64] & bit_of(page)) != 0;
 }
 
 void LinuxGuestMemory::set_saved(PageNo page, bool saved) {
-  uint64_t& word = notes_.as<uint64_t>(kPageSize)[page / 64];
+  uint64_t& word = state_.as<uint64_t>(kPageSize)[page / 64];
   word = saved ? word | bit_of(page) : word & ~bit_of(page);
 }
 

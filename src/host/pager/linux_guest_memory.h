@@ -1,8 +1,9 @@
-// A guest's RAM as a memfd under userfaultfd. The daemon never maps the memfd, since touching a
-// hole that way would fill it.
+// A guest's RAM as a memfd under userfaultfd. The VM's endpoint and its pager share it; see
+// GuestMemory for which threads may call it. The daemon never maps the memfd, since touching a hole
+// that way would fill it.
 //
-// What must outlive the daemon is in the notes, a small memfd that the guest keeps open. The guest
-// could scribble on them, so they are read as its input; it would harm only itself.
+// State that must outlive the daemon is in a second, small memfd, which the guest keeps open. The
+// guest could overwrite it, so it is treated as untrusted input; the guest would harm only itself.
 #pragma once
 
 #include <functional>
@@ -20,7 +21,7 @@ class LinuxGuestMemory final : public GuestMemory {
  public:
   using OnStop = std::function<void(const Error&)>;
 
-  // Checks all that the guest sent, and that its notes are new or this VM's.
+  // Checks all that the guest sent, and that its pager state is blank or belongs to this VM.
   static Result<std::shared_ptr<LinuxGuestMemory>> adopt(LinuxLoop& loop, attach::Request request,
                                                          VmId vm, OnStop on_stop);
 
@@ -42,48 +43,48 @@ class LinuxGuestMemory final : public GuestMemory {
   bool take_accessed(PageNo page) override;
   void stop(Error reason) override;
 
-  // The hello's, until it is changed. A change lasts as long as the guest does.
+  // The limit in the guest's hello, unless it has been changed. A change outlives the daemon.
   uint32_t resident_limit() const { return resident_limit_; }
-  void set_resident_limit(uint32_t pages) { notes().resident_limit = resident_limit_ = pages; }
+  void set_resident_limit(uint32_t pages) { state().resident_limit = resident_limit_ = pages; }
 
  private:
   using Events = std::array<uffd_msg, 16>;
 
-  // The notes' first page. The saved marks follow it.
-  struct Notes {
+  // The first page of the state memfd. The saved bits follow it.
+  struct PagerState {
     VmId vm;
-    // Reading a free lets the guest go on, so events are read straight into here. They are wiped
-    // once their frees are carried out, and before anything is installed.
+    // Reading a free's event lets the guest continue, so events are read straight into here, where
+    // they survive a crash. They are erased once the frees are applied, before any install.
     Events inbox;
     uint32_t resident_limit;
   };
 
-  struct Listening {
+  struct EventReader {
     Watch watch;
     Scope task;
   };
 
   LinuxGuestMemory(LinuxLoop& loop, Fd memory, Userfaultfd faults, OnStop on_stop);
-  Notes& notes() const { return *notes_.as<Notes>(); }
-  Task<> listen(Watch& watch);
-  Task<> take_events();
-  Task<> carry_out(std::span<const PageRange> frees);
-  Task<> discard_aside(PageRange pages);
+  PagerState& state() const { return *state_.as<PagerState>(); }
+  Task<> event_loop(Watch& watch);
+  Task<> read_events();
+  Task<> apply_frees(std::span<const PageRange> frees);
+  Task<> discard_on_thread(PageRange pages);
   void replay_inbox();
   void clear_inbox();
-  void clear_marks(PageRange pages);
+  void clear_saved_bits(PageRange pages);
   void report_fault(const uffd_msg& event);
 
   LinuxLoop& loop_;
   Fd memory_;
   Userfaultfd faults_;
-  Mapping notes_;
+  Mapping state_;
   Mapping accessed_;
   uint32_t resident_limit_ = 0;  // A copy that the guest cannot change once it is admitted.
   OnStop on_stop_;
   Observer* observer_ = nullptr;
   bool freeing_ = false;
-  std::unique_ptr<Listening> listening_;
+  std::unique_ptr<EventReader> reader_;
 };
 
 }  // namespace tierswap

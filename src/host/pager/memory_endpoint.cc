@@ -7,21 +7,15 @@
 #include "base/deferred.h"
 #include "host/pager/linux_guest_memory.h"
 #include "host/pager/pager.h"
+#include "host/pager/tuning.h"
 #include "io/linux/unix_listener.h"
 #include "io/signal.h"
 
 namespace tierswap {
 namespace {
 
-constexpr Duration kHelloTime = 5s;
-constexpr Duration kHandOverTime = 500ms;  // The last guest's exit may not have been noticed yet.
-constexpr Duration kLockPollTime = 200ms;
-// Attaching holds up the loop in proportion to the VM's size, so a process that does it over and
-// over is made to wait in between: about a second for 16 GiB.
-constexpr Duration kAttachGapPerPage = 250ns;
-
-// The lock file is empty unless the swap space may hold a guest's pages. So while a guest lives it
-// says that the VM is memory, even if the spec's word for that went with the host's disk.
+// The lock file is empty unless the swap space may hold a guest's pages. So while a guest lives, a
+// non-empty file shows that the VM is memory, even if `is_memory` was lost with the host's disk.
 class Endpoint final : public MemoryEndpoint {
  public:
   Endpoint(LinuxLoop& loop, MemoryBackend backend, VmMode& mode,
@@ -32,16 +26,16 @@ class Endpoint final : public MemoryEndpoint {
         listener_(std::move(listener)),
         lock_path_(std::move(lock_path)),
         lock_(std::move(lock)),
-        door_(loop) {
+        changed_(loop) {
     const bool had_guest = ::lseek(lock_.get(), 0, SEEK_END) > 0;
     if (had_guest) mode_.take_as_memory();
     if (had_guest || (mode_.is_memory() && backend_.space.used_pages() > 0)) {
-      cleaning_.emplace().spawn(clean_up());
+      releasing_.emplace().spawn(release_pages());
     }
-    tasks_.spawn(accept());
+    tasks_.spawn(accept_loop());
   }
 
-  void dismiss(std::string reason) override {
+  void stop_guest(std::string reason) override {
     if (guest_ != nullptr)
       attach::send_verdict(guest_->socket, fail(Code::not_found, std::move(reason)));
     ::unlink(lock_path_.c_str());
@@ -51,13 +45,13 @@ class Endpoint final : public MemoryEndpoint {
                             Task<Result<>> set_quota) override {
     const Result<uint32_t> limit = check_limits(quota_bytes, resident_bytes);
     if (!limit) co_return fail(limit);
-    // A crash leaves either quota, and the higher resident limit suits both.
+    // A crash may leave the old quota or the new one. The higher resident limit works with both.
     const uint32_t before = resident_limit();
     if (guest_ != nullptr) guest_->memory->set_resident_limit(std::max(before, *limit));
     changing_limits_ = true;
     const Result<> result = co_await set_quota;
     changing_limits_ = false;
-    door_.notify();
+    changed_.notify();
     if (guest_ == nullptr) co_return result;
     guest_->memory->set_resident_limit(result ? *limit : before);
     if (result) start_pager();
@@ -66,8 +60,8 @@ class Endpoint final : public MemoryEndpoint {
 
   bool has_guest() const override { return guest_ != nullptr || attach::is_locked(lock_); }
   uint64_t resident_limit_bytes() const override { return resident_limit() * kPageSize; }
-  bool guest_holds(PageNo page) const override {
-    return guest_ != nullptr && guest_->pager && guest_->pager->holds(page);
+  bool is_resident(PageNo page) const override {
+    return guest_ != nullptr && guest_->pager && guest_->pager->is_resident(page);
   }
 
  private:
@@ -81,7 +75,7 @@ class Endpoint final : public MemoryEndpoint {
     return guest_ != nullptr ? guest_->memory->resident_limit() : 0;
   }
 
-  // The guest's resident limit to be.
+  // Returns the guest's new resident limit, if it can work within the new limits.
   Result<uint32_t> check_limits(uint64_t quota_bytes, uint64_t resident_bytes) const {
     if (guest_ == nullptr) {
       if (attach::is_locked(lock_)) {
@@ -100,33 +94,34 @@ class Endpoint final : public MemoryEndpoint {
     return limit;
   }
 
-  // A pager's limits are fixed. One with other limits takes over, as it would after a crash.
+  // A pager's limits are fixed. To change them a new pager takes over, as after a crash.
   void start_pager() {
     guest_->pager.emplace(loop_, backend_, guest_->memory, guest_->memory->resident_limit());
   }
 
-  Task<> accept() {
+  Task<> accept_loop() {
     for (;;) {
-      while (callers_ >= kMostCallers) co_await door_.wait();
+      while (connections_ >= kMaxConnections) co_await changed_.wait();
       Fd socket = co_await listener_->accept();
       tasks_.spawn(serve(std::move(socket)));
     }
   }
 
   Task<> serve(Fd socket) {
-    ++callers_;
+    ++connections_;
     const Result<> served = co_await attach_and_page(socket);
     if (!served) attach::send_verdict(socket, served);
-    --callers_;
-    door_.notify();
+    --connections_;
+    changed_.notify();
   }
 
   Task<Result<>> attach_and_page(const Fd& socket) {
     Watch watch(loop_, socket.get());
-    auto request = co_await hear_hello(socket, watch);
+    auto request = co_await receive_hello(socket, watch);
     if (!request) co_return fail(request);
-    co_await turn_to_attach();
-    if (!co_await vacancy()) co_return fail(Code::conflict, name() + " has a guest already");
+    co_await rate_limit_attach();
+    if (!co_await wait_until_unattached())
+      co_return fail(Code::conflict, name() + " has a guest already");
     if (const Result<> free = mode_.check_not_a_disk(); !free) co_return free;
     const auto memory = LinuxGuestMemory::adopt(
         loop_, std::move(*request), VmId{backend_.space.spec().id()},
@@ -140,44 +135,44 @@ class Endpoint final : public MemoryEndpoint {
     if (!admitted) co_return admitted;
 
     mode_.take_as_memory();
-    cleaning_.reset();
+    releasing_.reset();
     std::ignore = ::ftruncate(lock_.get(), 1);
     attach::send_verdict(socket, {});
     {
       Guest guest{socket, *memory};
       guest_ = &guest;
       start_pager();
-      co_await watch.readable();  // A guest says nothing more, so this is its end.
+      co_await watch.readable();  // A guest sends nothing more, so this means that it has gone.
     }
     guest_ = nullptr;
-    cleaning_.emplace().spawn(clean_up());
+    releasing_.emplace().spawn(release_pages());
     co_return {};
   }
 
-  Task<Result<attach::Request>> hear_hello(const Fd& socket, Watch& watch) {
-    const TimerId impatience =
-        loop_.at(loop_.now() + kHelloTime, [&socket] { ::shutdown(socket.get(), SHUT_RDWR); });
-    const Deferred calm([&] { loop_.cancel(impatience); });
+  Task<Result<attach::Request>> receive_hello(const Fd& socket, Watch& watch) {
+    const TimerId timeout = loop_.at(loop_.now() + tuning::kAttachHelloTimeout,
+                                     [&socket] { ::shutdown(socket.get(), SHUT_RDWR); });
+    const Deferred cancel_timeout([&] { loop_.cancel(timeout); });
     co_await watch.readable();
     co_return attach::receive_hello(socket);
   }
 
-  Task<> turn_to_attach() {
+  Task<> rate_limit_attach() {
     while (loop_.now() < next_attach_) co_await loop_.sleep(next_attach_ - loop_.now());
     const auto pages = static_cast<int64_t>(backend_.space.spec().size_bytes() / kPageSize);
-    next_attach_ = loop_.now() + kAttachGapPerPage * pages;
+    next_attach_ = loop_.now() + tuning::kAttachIntervalPerPage * pages;
   }
 
-  Task<bool> vacancy() {
-    const Time deadline = loop_.now() + kHandOverTime;
-    while (guest_ != nullptr && loop_.now() < deadline) co_await door_.wait(deadline);
-    while (changing_limits_) co_await door_.wait();
+  Task<bool> wait_until_unattached() {
+    const Time deadline = loop_.now() + tuning::kGuestHandOverTimeout;
+    while (guest_ != nullptr && loop_.now() < deadline) co_await changed_.wait(deadline);
+    while (changing_limits_) co_await changed_.wait();
     co_return guest_ == nullptr;
   }
 
-  // While the lock is held, the guest may yet attach again.
-  Task<> clean_up() {
-    while (attach::is_locked(lock_)) co_await loop_.sleep(kLockPollTime);
+  // Frees a departed guest's pages, but not while it holds the lock, since it may attach again.
+  Task<> release_pages() {
+    while (attach::is_locked(lock_)) co_await loop_.sleep(tuning::kGuestLockPollInterval);
     co_await release_guest_pages(loop_, backend_.space);
     std::ignore = ::ftruncate(lock_.get(), 0);
   }
@@ -192,10 +187,10 @@ class Endpoint final : public MemoryEndpoint {
   Fd lock_;
   Guest* guest_ = nullptr;
   bool changing_limits_ = false;
-  size_t callers_ = 0;
+  size_t connections_ = 0;
   Time next_attach_{};
-  Signal door_;  // A caller has left, or a change of limits has ended.
-  std::optional<Scope> cleaning_;
+  Signal changed_;  // A connection has closed, or a change of limits has ended.
+  std::optional<Scope> releasing_;
   Scope tasks_;
 };
 

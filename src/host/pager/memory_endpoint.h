@@ -19,9 +19,9 @@ class LinuxLoop;
 class MemoryEndpoint {
  public:
   // Connections at a time, the guest's included. Further ones wait in the kernel's queue.
-  static constexpr size_t kMostCallers = 8;
-  // Each caller's socket and what it hands over, the listener, and the lock file.
-  static constexpr size_t kMostDescriptors = kMostCallers * (1 + attach::kMostDescriptors) + 2;
+  static constexpr size_t kMaxConnections = 8;
+  // Each connection's socket and the descriptors that it passes, the listener, and the lock file.
+  static constexpr size_t kMostDescriptors = kMaxConnections * (1 + attach::kMostDescriptors) + 2;
 
   // Replaces a socket left at `path`, and keeps a file `path`.lock beside it.
   static Result<std::unique_ptr<MemoryEndpoint>> open(LinuxLoop& loop, MemoryBackend backend,
@@ -30,12 +30,12 @@ class MemoryEndpoint {
   // Leaves no task behind. An attached guest keeps its pages, and waits for the next endpoint.
   virtual ~MemoryEndpoint() = default;
 
-  // Stops the guest for good instead, as when its VM is removed.
-  virtual void dismiss(std::string reason) = 0;
+  // Tells the guest to stop rather than wait for another endpoint, as when its VM is removed.
+  virtual void stop_guest(std::string reason) = 0;
 
   // Runs `set_quota`, and then holds the guest to the new limits, unless it could not work within
-  // them. Zero keeps its resident limit. No guest gets in meanwhile; the endpoint must outlive
-  // this.
+  // them. A `resident_bytes` of zero keeps the present limit. No guest can attach meanwhile. The
+  // endpoint must outlive the task.
   virtual Task<Result<>> set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
                                     Task<Result<>> set_quota) = 0;
 
@@ -44,7 +44,7 @@ class MemoryEndpoint {
 
   // Zero and false while no guest is attached.
   virtual uint64_t resident_limit_bytes() const = 0;
-  virtual bool guest_holds(PageNo page) const = 0;
+  virtual bool is_resident(PageNo page) const = 0;
 };
 
 }  // namespace tierswap

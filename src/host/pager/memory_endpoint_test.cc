@@ -88,7 +88,7 @@ TEST_F(MemoryEndpointTest, OneGuestAtATimeEvenBetweenDaemons) {
 TEST_F(MemoryEndpointTest, ANewGuestNeverSeesItsPredecessorsPages) {
   attach();
   fill({0, kPages}, 100);
-  in_daemon([&] { space_.frees.shut = true; });
+  in_daemon([&] { space_.frees.closed = true; });
   guest_.reset();
   attach();
   stop_daemon();
@@ -135,7 +135,7 @@ TEST_F(MemoryEndpointTest, AHoleFilledBehindThePagersBackStopsTheGuest) {
   RawGuest guest(kPages);
   ASSERT_TRUE(guest.attach(socket_));
   for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
-  in_daemon([&] { space_.reads.shut = true; });
+  in_daemon([&] { space_.reads.closed = true; });
   std::jthread intruder([&] {
     eventually([&] { return space_.reads.held.contains(3); });
     std::ignore = ::pwrite(guest.memory.get(), "", 1, 3 * kPageSize);
@@ -154,7 +154,7 @@ TEST_F(MemoryEndpointTest, AFreeThatADyingDaemonHadOnlyReadStillHolds) {
   const Mapping notes = Mapping::of(guest.notes, kPageSize).value();
   while (guest.faults.read({notes.as<uffd_msg>(sizeof(VmId)), 1})->empty()) ::sched_yield();
   freeing.join();
-  in_daemon([&] { space_.frees.shut = true; });
+  in_daemon([&] { space_.frees.closed = true; });
   start_daemon();
   ASSERT_TRUE(guest.attach(socket_));
   EXPECT_EQ(char{guest.byte(0)}, 0);
@@ -171,7 +171,8 @@ TEST_F(MemoryEndpointTest, AnUnmappingThatADyingDaemonHadOnlyReadFreesNothing) {
   const Mapping notes = Mapping::of(guest.notes, kPageSize).value();
   while (guest.faults.read({notes.as<uffd_msg>(sizeof(VmId)), 1})->empty()) ::sched_yield();
   unmapping.join();
-  in_daemon([&] { space_.frees.shut = true; });  // A raw guest holds no lock that would keep them.
+  in_daemon(
+      [&] { space_.frees.closed = true; });  // A raw guest holds no lock that would keep them.
   start_daemon();
   ASSERT_TRUE(guest.attach(socket_));
   for (PageNo page = 0; page < kPages; ++page) ASSERT_EQ(char{guest.byte(page)}, 1) << page;
@@ -200,13 +201,13 @@ TEST_F(MemoryEndpointTest, RefusesWrongDescriptors) {
   }
 }
 
-TEST_F(MemoryEndpointTest, SilentAndBabblingCallersHoldUpNobody) {
+TEST_F(MemoryEndpointTest, SilentAndMalformedConnectionsHoldUpNobody) {
   RawGuest silent(kPages);
   silent.connect(socket_);
-  RawGuest babbling(kPages);
-  babbling.connect(socket_);
-  ASSERT_EQ(::write(babbling.socket.get(), "hello", 5), 5);
-  EXPECT_TRUE(failed_with(attach::receive_verdict(babbling.socket), Code::invalid));
+  RawGuest malformed(kPages);
+  malformed.connect(socket_);
+  ASSERT_EQ(::write(malformed.socket.get(), "hello", 5), 5);
+  EXPECT_TRUE(failed_with(attach::receive_verdict(malformed.socket), Code::invalid));
   attach();
   fill({0, kPages}, 100);
 }

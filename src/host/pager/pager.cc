@@ -5,47 +5,47 @@
 #include "base/rare_path.h"
 #include "base/size.h"
 #include "host/pager/evictor.h"
-#include "host/pager/read_ahead.h"
+#include "host/pager/loader.h"
+#include "host/pager/tuning.h"
 
 namespace tierswap {
-namespace {
 
-// One instruction can need this many pages at once.
-constexpr uint32_t kLeastResidentPages = 4;
-
-}  // namespace
-
-// Sends each event of the guest's to the part that it concerns.
+// Owns the pager's parts, and passes each of the guest's events to the part that handles it.
 class Pager::Parts final : GuestMemory::Observer, AccessBits {
  public:
   Parts(Loop& loop, MemoryBackend backend, const std::shared_ptr<GuestMemory>& memory,
         uint32_t limit)
-      : memory_(*memory),
-        paging_{.loop = loop,
-                .backend = backend,
-                .memory = memory,
-                .accessed = memory->has_accessed_bits() ? static_cast<AccessBits*>(this) : nullptr,
-                .resident_limit = limit,
-                .key = {loop.random(), loop.random()}} {
+      : loop_(loop),
+        memory_(*memory),
+        key_{loop.random(), loop.random()},
+        frames_(loop, memory_, backend.cache, backend.backpressure,
+                backend.policy.make_resident_set(memory_.pages(), accessed_bits()), limit),
+        collector_(loop, memory_, backend.space, backend.backpressure, frames_),
+        evictor_(loop, backend, memory, key_, frames_, collector_,
+                 [this] { loader_.on_frames_vacated(); }),
+        loader_(loop, memory_, backend.space, backend.backpressure, backend.metrics.guest_wait,
+                key_, frames_, evictor_),
+        read_ahead_(loop, backend.policy.make_prefetcher(memory_.pages(), &frames_.resident_set()),
+                    loader_) {
     tasks_.spawn(take_over());
   }
 
   ~Parts() override { memory_.observe(nullptr); }
 
-  bool holds(PageNo page) const {
+  bool is_resident(PageNo page) const {
     return page < memory_.pages() && frames_.state(page) != PageState::absent;
   }
 
  private:
   Task<> take_over() {
-    // An earlier pager of this loop may have left a discard behind. It has to end first.
-    co_await paging_.loop.offload([] {});
+    // A discard by an earlier pager may still be on the offload thread. Wait for it to end.
+    co_await loop_.offload([] {});
     const PageRange all{0, memory_.pages()};
     frames_.adopt_present_pages();
-    collector_.look_at(all);
+    collector_.check(all);
     evictor_.start();
     memory_.observe(this);
-    memory_.wake(all);  // Faults that the last pager had heard of are raised again.
+    memory_.wake(all);  // The guest repeats the faults that the last pager left unserved.
   }
 
   void on_fault(PageNo page, Fault fault) override {
@@ -63,7 +63,7 @@ class Pager::Parts final : GuestMemory::Observer, AccessBits {
     read_ahead_.on_miss(page);
   }
 
-  // The eviction is called off before the guest can store.
+  // A store to a protected page. Its eviction is cancelled before the store can go ahead.
   void on_store(PageNo page) {
     if (frames_.state(page) == PageState::outgoing) {
       rare_path<"pager: store to an outgoing page">();
@@ -79,19 +79,21 @@ class Pager::Parts final : GuestMemory::Observer, AccessBits {
       if (state == PageState::outgoing) rare_path<"pager: free of an outgoing page">();
       if (state == PageState::resident || state == PageState::outgoing) frames_.vacate(page);
     }
-    collector_.look_at(pages);
+    collector_.check(pages);
     loader_.on_frames_vacated();
   }
 
+  AccessBits* accessed_bits() { return memory_.has_accessed_bits() ? this : nullptr; }
   bool take(PageNo page) override { return memory_.take_accessed(page); }
 
+  Loop& loop_;
   GuestMemory& memory_;
-  const Paging paging_;
-  Frames frames_{paging_};
-  StaleCopyCollector collector_{paging_, frames_};
-  Evictor evictor_{paging_, frames_, collector_, [this] { loader_.on_frames_vacated(); }};
-  Loader loader_{paging_, frames_, evictor_};
-  ReadAhead read_ahead_{paging_, frames_, loader_};
+  const Fingerprinter::Key key_;
+  Frames frames_;
+  StaleCopyCollector collector_;
+  Evictor evictor_;
+  Loader loader_;
+  ReadAhead read_ahead_;
   Scope tasks_;
 };
 
@@ -102,24 +104,25 @@ Result<> Pager::admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_li
                 fmt::format("a guest of {} does not fit VM {} of {}; add the VM with that --size",
                             size(pages), vm.name(), format_size(vm.size_bytes())));
   }
-  if (resident_limit < kLeastResidentPages) {
-    return fail(Code::invalid,
-                fmt::format("the resident limit must be at least {}", size(kLeastResidentPages)));
+  if (resident_limit < tuning::kMinResidentPages) {
+    return fail(Code::invalid, fmt::format("the resident limit must be at least {}",
+                                           size(tuning::kMinResidentPages)));
   }
-  const uint64_t least = EvictionThrottle::least_quota(pages, resident_limit);
-  if (least > vm.quota_bytes() / kPageSize) {
+  const uint64_t needed = EvictionThrottle::min_quota(pages, resident_limit);
+  if (needed > vm.quota_bytes() / kPageSize) {
     return fail(Code::over_quota,
                 fmt::format("holding {} in {} needs a quota of {}KiB, and VM {} has {}; raise the "
                             "quota or the resident limit",
-                            size(pages), size(resident_limit), least * kPageSize / kKiB, vm.name(),
+                            size(pages), size(resident_limit), needed * kPageSize / kKiB, vm.name(),
                             format_size(vm.quota_bytes())));
   }
-  if (const uint64_t most = largest_memory_guest(vm.quota_bytes()); pages * kPageSize > most) {
+  if (const uint64_t largest = largest_memory_guest(vm.quota_bytes());
+      pages * kPageSize > largest) {
     return fail(
         Code::over_quota,
         fmt::format("with a quota of {}, VM {} may page a guest of up to {}, not {}; raise "
                     "the quota",
-                    format_size(vm.quota_bytes()), vm.name(), format_size(most), size(pages)));
+                    format_size(vm.quota_bytes()), vm.name(), format_size(largest), size(pages)));
   }
   return {};
 }
@@ -130,11 +133,12 @@ Pager::Pager(Loop& loop, MemoryBackend backend, const std::shared_ptr<GuestMemor
 
 Pager::~Pager() = default;
 
-bool Pager::holds(PageNo page) const { return parts_->holds(page); }
+bool Pager::is_resident(PageNo page) const { return parts_->is_resident(page); }
 
 Task<> release_guest_pages(Loop& loop, SwapSpace& space) {
   const auto pages = static_cast<uint32_t>(space.spec().size_bytes() / kPageSize);
-  while (!co_await space.free({0, pages}, loop.now() + kChangePatience)) co_await loop.sleep(100ms);
+  while (!co_await space.free({0, pages}, loop.now() + tuning::kPagerWriteTimeout))
+    co_await loop.sleep(tuning::kGuestReleaseRetryDelay);
 }
 
 }  // namespace tierswap

@@ -1,6 +1,8 @@
 // Keeps one guest's memory within its resident limit: serves its faults from the swap space, and
-// evicts ahead of need. It may be destroyed at any time, as in a crash; the next pager of the same
-// memory carries on. A swap space has one pager at a time.
+// evicts ahead of need. The VM's MemoryEndpoint owns it, and only the shard's loop may call it.
+//
+// A swap space has one pager at a time. A pager may be destroyed at any instant, as in a crash, and
+// the next pager of the same memory carries on.
 #pragma once
 
 #include <memory>
@@ -16,20 +18,21 @@ class Pager {
   // Whether a guest of this size can be held to this limit within the VM's size and quota.
   static Result<> admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_limit);
 
-  // For an admitted guest, new or not. Stored pages that are not its own are freed.
+  // For an admitted guest, whether new or attaching again. Stored pages that are not this guest's
+  // are freed.
   Pager(Loop& loop, MemoryBackend backend, const std::shared_ptr<GuestMemory>& memory,
         uint32_t resident_limit);
   ~Pager();
 
   // Whether the page takes up host memory now.
-  bool holds(PageNo page) const;
+  bool is_resident(PageNo page) const;
 
  private:
   class Parts;
   std::unique_ptr<Parts> parts_;
 };
 
-// Frees all that a guest left when it exited. Destroy the task before making the next pager.
+// Frees the pages of a guest that has exited. Destroy the task before making the next pager.
 Task<> release_guest_pages(Loop& loop, SwapSpace& space);
 
 }  // namespace tierswap

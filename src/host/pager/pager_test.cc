@@ -12,7 +12,7 @@ class PagerTest : public EndpointFixture {
  protected:
   // Fills the memory to its limit while no swap-out can end, and returns an outgoing page.
   PageNo hold_an_eviction() {
-    in_daemon([&] { space_.writes.shut = true; });
+    in_daemon([&] { space_.writes.closed = true; });
     fill({0, kLimit}, 100);
     EXPECT_TRUE(eventually([&] { return !space_.writes.held.empty(); }));
     return in_daemon([&] { return *space_.writes.held.begin(); });
@@ -22,7 +22,7 @@ class PagerTest : public EndpointFixture {
   std::future<uint64_t> hold_a_fault() {
     word(0) = 1;
     push_out_all_below(1);
-    in_daemon([&] { space_.reads.shut = true; });
+    in_daemon([&] { space_.reads.closed = true; });
     auto load = std::async(std::launch::async, [&] { return uint64_t{word(0)}; });
     EXPECT_TRUE(eventually([&] { return space_.reads.held.contains(0); }));
     return load;
@@ -50,7 +50,7 @@ TEST_F(PagerTest, AStoreAfterALoadIsNoticed) {
 }
 
 TEST_F(PagerTest, AnUnchangedPageWhoseCopyWasDroppedIsWritten) {
-  space_.drops_lent_copies = true;
+  space_.drops_swap_cache_copies = true;
   attach();
   fill({0, kPages}, 100);
   for (int lap = 0; lap < 3; ++lap) expect_filled({0, kPages}, 100);
@@ -87,7 +87,7 @@ TEST_F(PagerTest, ALatePrefetchDoesNotUndoAFree) {
   use_policy("heat");
   attach();
   fill({0, kPages}, 100);
-  in_daemon([&] { space_.reads.shut = true; });
+  in_daemon([&] { space_.reads.closed = true; });
   // Lets through only what the scan waits for, until a read that it does not wait for is held.
   std::optional<PageNo> prefetched;
   for (PageNo page = 0; !prefetched && page < kPages; ++page) {
@@ -110,7 +110,7 @@ TEST_F(PagerTest, AFreeThatNeverReachedTheStoreOutlivesTheDaemon) {
   attach();
   word(0) = 1;
   push_out_all_below(1);
-  in_daemon([&] { space_.frees.shut = true; });
+  in_daemon([&] { space_.frees.closed = true; });
   EXPECT_TRUE(guest_->free({0, 1}));
   stop_daemon();
   start_daemon();
@@ -135,7 +135,7 @@ TEST_F(PagerTest, ARestartTakesNoResidentPageForUnchanged) {
   fill({0, kPages}, 100);
   word(0) = word(0) + 1;
   stop_daemon();
-  EXPECT_TRUE(in_daemon([&] { return space_.lent.empty(); }));
+  EXPECT_TRUE(in_daemon([&] { return space_.resident.empty(); }));
   start_daemon();
   push_out_all_below(1);
   EXPECT_EQ(uint64_t{word(0)}, 101);
@@ -157,7 +157,7 @@ TEST_F(PagerTest, BlockedVictimsDoNotHangTheGuest) {
   expect_filled({0, kLimit / 2}, 100);
 }
 
-TEST_F(PagerTest, SpareCopiesMakeWayWithinATightQuota) {
+TEST_F(PagerTest, SwapCacheCopiesAreDroppedWithinATightQuota) {
   space_.vm.set_quota_bytes((kPages - kLimit + 16) * kPageSize);
   attach();
   fill({0, kPages}, 100);

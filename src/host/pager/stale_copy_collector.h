@@ -1,6 +1,9 @@
-// Frees stored copies that nobody will read: those of freed pages, of an earlier guest, and those
-// that a resident page has left behind. This only returns space. What a page reads as was settled
-// by its saved mark, so no guest waits for it and a crash may cut it short anywhere.
+// Frees the stored copies that nobody will read: those of pages that the guest has freed, those of
+// an earlier guest, and those of resident pages that may have changed. It belongs to one pager, on
+// that pager's loop.
+//
+// It only returns space. A page's saved bit has already settled what the page reads as, so no guest
+// waits for this work, and a crash may interrupt it anywhere.
 #pragma once
 
 #include <set>
@@ -12,25 +15,29 @@ namespace tierswap {
 
 class StaleCopyCollector {
  public:
-  StaleCopyCollector(const Paging& paging, Frames& frames);
+  StaleCopyCollector(Loop& loop, const GuestMemory& memory, SwapSpace& space,
+                     const Backpressure& backpressure, Frames& frames);
 
-  // These pages may have such copies.
-  void look_at(PageRange pages);
+  // Queues these pages to be checked for stale copies.
+  void check(PageRange pages);
 
-  // Gives up the copies of some resident pages, to make room within the quota.
-  void shed_spare_copies();
+  // Drops the swap-cache copies of some resident pages, to free space within the quota.
+  void drop_swap_cache_copies();
 
  private:
-  bool is_garbage(PageNo page) const;
+  bool has_stale_copy(PageNo page) const;
   Task<> run();
-  void sweep(uint32_t chunk);
+  void scan(uint32_t chunk);
   Task<> free(PageRange pages);
 
-  const Paging& paging_;
+  Loop& loop_;
+  const GuestMemory& memory_;
+  SwapSpace& space_;
+  const Backpressure& backpressure_;
   Frames& frames_;
-  std::set<uint32_t> chunks_;  // To look at.
-  std::set<uint32_t> postponed_;
-  PageNo shed_cursor_ = 0;
+  std::set<uint32_t> chunks_;     // Waiting to be scanned.
+  std::set<uint32_t> postponed_;  // Have stale copies that need an unreachable pool.
+  PageNo drop_cursor_ = 0;
   Signal work_;
   Scope tasks_;
 };

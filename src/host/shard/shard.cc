@@ -42,7 +42,7 @@ struct Shard::Parts {
   Callbacks callbacks;
   StartWait wait{machine.loop};
   ShardStats stats;
-  Backlog backlog{options.least_backlog};
+  EvictionBacklog backlog{options.least_backlog};
   std::unique_ptr<Policy> policy = make_policy(options.policy);
   Index index{machine.loop, options.secret, *policy};
   Journal journal{machine, index, journal_options(options, machine.nvm.size())};

@@ -5,7 +5,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "host/placement/policy.h"
-#include "host/swap/backlog.h"
+#include "host/swap/eviction_backlog.h"
 
 namespace tierswap {
 
@@ -18,7 +18,7 @@ struct ShardOptions {
   std::string policy = kDefaultPolicy;
   double overbook = 1;  // Quotas may add up to this many times the space that backs them.
   uint64_t promotion_bytes_per_second = 4 * kMiB;
-  uint32_t least_backlog = Backlog::kLeastLimit;
+  uint32_t least_backlog = tuning::kMinEvictionBacklogPages;
 };
 
 }  // namespace tierswap

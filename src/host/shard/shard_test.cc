@@ -132,7 +132,7 @@ TEST_F(ShardTest, ARefusedOverwriteLeavesAPoolPageAsItWas) {
   pool.kill(1);
   world.run_for(2s);
   PageNo page = 0;  // Which pages are in the pool is the mover's choice.
-  while (page < kPages && !backpressure->is_cut_off(page)) ++page;
+  while (page < kPages && !backpressure->is_unreachable(page)) ++page;
   ASSERT_LT(page, kPages);
   EXPECT_TRUE(failed_with(world.run(write(page, 1)), Code::no_space));
   pool.start(0);

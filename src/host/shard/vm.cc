@@ -144,7 +144,7 @@ bool Vm::is_zero(PageNo page) const {
   return location_of(page).is_zero() && !state_.table.is_busy(page);
 }
 
-bool Vm::is_cut_off(PageNo page) const {
+bool Vm::is_unreachable(PageNo page) const {
   const PageLocation place = location_of(page);
   return place.in_pool() &&
          !(tiers_.pool.catalog.is_reachable() &&

@@ -23,9 +23,9 @@ class Vm final : public SwapSpace, ReadHints, SwapCache, Backpressure {
 
   bool is_stored(PageNo page) const override { return location_of(page).is_stored(); }
   bool is_zero(PageNo page) const override;
-  bool is_cut_off(PageNo page) const override;
+  bool is_unreachable(PageNo page) const override;
   bool is_readable(PageNo page) const override;
-  bool is_short_of_room() const override { return tiers_.local.writers_wait(); }
+  bool is_out_of_space() const override { return tiers_.local.writers_wait(); }
 
   void record_as_memory() override;
   void note_resident(PageNo page, Need need) override;

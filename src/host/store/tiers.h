@@ -4,7 +4,7 @@
 #include "host/pool_client/pool_client.h"
 #include "host/store/dram_tier.h"
 #include "host/store/local_log.h"
-#include "host/swap/backlog.h"
+#include "host/swap/eviction_backlog.h"
 
 namespace tierswap {
 
@@ -16,7 +16,7 @@ struct Tiers {
   LocalLog& local;
   PoolClient& pool;
   ShardStats& stats;
-  Backlog& backlog;
+  EvictionBacklog& backlog;
 };
 
 }  // namespace tierswap

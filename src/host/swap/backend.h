@@ -4,7 +4,7 @@
 #pragma once
 
 #include "base/histogram.h"
-#include "host/swap/backlog.h"
+#include "host/swap/eviction_backlog.h"
 #include "host/swap/swap_space.h"
 
 namespace tierswap {
@@ -41,10 +41,10 @@ class Backpressure {
  public:
   virtual ~Backpressure() = default;
 
-  // Whether reading or changing the page would now wait for an unreachable pool. An estimate.
-  virtual bool is_cut_off(PageNo page) const = 0;
+  // Whether reading or changing the page would now wait for the pool. This is an estimate.
+  virtual bool is_unreachable(PageNo page) const = 0;
   // Whether swap-outs, of any VM of the shard, are waiting for free space.
-  virtual bool is_short_of_room() const = 0;
+  virtual bool is_out_of_space() const = 0;
 };
 
 // The measurements that only a front end can take.
@@ -67,7 +67,7 @@ struct MemoryBackend {
   SwapSpace& space;
   SwapCache& cache;
   Backpressure& backpressure;
-  Backlog& backlog;
+  EvictionBacklog& backlog;
   Policy& policy;
   FrontEndMetrics metrics;
 };

@@ -10,7 +10,7 @@
 namespace tierswap {
 namespace {
 
-// An id that was reused errs on the safe side: the VM only seems to be in use.
+// If a process id has been reused, the VM merely seems to be in use, which is the safe mistake.
 bool may_be_alive(pid_t process) {
   return process <= 0 || ::kill(process, 0) == 0 || errno != ESRCH;
 }
@@ -50,8 +50,8 @@ std::optional<std::string> DiskClients::describe_one() const {
   return process_name(*absent) + " was connected to its disk when the host daemon last stopped";
 }
 
-// No sync is needed, because a reboot ends the clients too. Lines have one length, so a crash
-// before the truncation leaves whole ones.
+// No sync is needed, because a reboot ends the clients too. All lines have the same length, so a
+// crash before the truncation leaves only whole lines.
 void DiskClients::save() const {
   if (!file_) return;
   std::set<pid_t> all = expected_;

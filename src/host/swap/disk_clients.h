@@ -18,14 +18,14 @@ namespace tierswap {
 
 class DiskClients {
  public:
-  // Takes over the clients that `file` lists, and keeps it up to date from now on.
+  // Loads the clients that `file` lists, and keeps it up to date from now on.
   Result<> remember_in(const std::filesystem::path& file);
 
   // A process that the daemon's PID namespace does not show has the id 0.
   void add(pid_t process);
   void remove(pid_t process);
 
-  // One of the clients, in words for an operator. Empty if there is none.
+  // Describes one of the clients, for an error message. Empty if there is none.
   std::optional<std::string> describe_one() const;
 
  private:

@@ -2,8 +2,9 @@
 // other's pages. The VM's two front ends share it, on its shard's loop.
 //
 // A VM starts as a disk. A memory guest may take it while it has no client and no page, and from
-// then on it is memory for good, which its spec records. That record is staged before any of the
-// guest's pages, so none is durable without it. The pages' versions carry it into the pool.
+// then on it is memory permanently, which its spec records. That record is appended to the journal
+// before any of the guest's pages, so none is durable without it. One bit of each page's version
+// carries it into the pool.
 #pragma once
 
 #include "host/swap/disk_clients.h"
@@ -36,7 +37,7 @@ class VmMode {
  private:
   SwapSpace& space_;
   DiskClients disk_clients_;
-  bool taken_ = false;  // The spec follows a commit later.
+  bool taken_ = false;  // The spec changes only once the record is committed.
 };
 
 }  // namespace tierswap

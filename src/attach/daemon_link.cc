@@ -8,11 +8,10 @@
 #include <sys/un.h>
 
 #include <csignal>
+#include "attach/tuning.h"
 
 namespace tierswap {
 namespace {
-
-constexpr int kRedialMilliseconds = 10;
 
 std::unexpected<Error> no_daemon(const std::string& socket) {
   const std::string what =
@@ -32,23 +31,24 @@ Result<std::unique_ptr<DaemonLink>> DaemonLink::open(Options options) {
   link->closing_ = Fd(::eventfd(0, EFD_CLOEXEC));
   if (!link->closing_) return fail_errno("cannot make an eventfd");
   if (const Result<> locked = link->lock(); !locked) return fail(locked);
-  if (const Result<> admitted = link->dial(); !admitted) return fail(admitted);
+  if (const Result<> admitted = link->connect(); !admitted) return fail(admitted);
 
-  // The process's signals are meant for its own threads, which may touch the memory; this may not.
+  // Block all signals in the new thread. A handler might touch the paged memory, and a fault there
+  // would deadlock the one thread that can reconnect.
   sigset_t all;
   sigset_t before;
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  link->keeper_ = std::thread(&DaemonLink::stay_attached, link.get());
+  link->thread_ = std::thread(&DaemonLink::reconnect_loop, link.get());
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
   return link;
 }
 
 DaemonLink::~DaemonLink() {
-  if (!keeper_.joinable()) return;
+  if (!thread_.joinable()) return;
   ::eventfd_write(closing_.get(), 1);
-  keeper_.join();
-  lock_ = Fd();  // Before the hang-up, at which the daemon looks at it.
+  thread_.join();
+  lock_ = Fd();  // Before the socket closes, which is when the daemon checks the lock.
 }
 
 Result<> DaemonLink::lock() {
@@ -58,7 +58,7 @@ Result<> DaemonLink::lock() {
   return fail(Code::conflict, "the VM at " + options_.socket + " has a guest already");
 }
 
-Result<> DaemonLink::dial() {
+Result<> DaemonLink::connect() {
   sockaddr_un address{.sun_family = AF_UNIX};
   options_.socket.copy(address.sun_path, sizeof address.sun_path - 1);
   socket_ = Fd(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
@@ -66,28 +66,28 @@ Result<> DaemonLink::dial() {
     return no_daemon(options_.socket);
   }
   const Result<> sent = attach::send_hello(socket_, options_.hello, options_.descriptors);
-  return sent ? next_verdict() : sent;
+  return sent ? next_reply() : sent;
 }
 
-Result<> DaemonLink::next_verdict() {
+Result<> DaemonLink::next_reply() {
   std::array<pollfd, 2> waits{{{closing_.get(), POLLIN, 0}, {socket_.get(), POLLIN, 0}}};
   TEMP_FAILURE_RETRY(::poll(waits.data(), waits.size(), -1));
   if (waits[0].revents != 0) return fail(Code::cancelled);
-  return attach::receive_verdict(socket_);
+  return attach::receive_reply(socket_);
 }
 
-void DaemonLink::stay_attached() {
-  Result<> verdict;
-  while (verdict || failed_with(verdict, Code::unreachable)) {
-    if (verdict) {
-      verdict = next_verdict();
-    } else if (closes_within(kRedialMilliseconds)) {
+void DaemonLink::reconnect_loop() {
+  Result<> reply;
+  while (reply || failed_with(reply, Code::unreachable)) {
+    if (reply) {
+      reply = next_reply();
+    } else if (closes_within(tuning::kGuestReconnectDelayMs)) {
       return;
     } else {
-      verdict = was_removed(lock_) ? fail(Code::not_found, "the guest's VM was removed") : dial();
+      reply = was_removed(lock_) ? fail(Code::not_found, "the guest's VM was removed") : connect();
     }
   }
-  if (!failed_with(verdict, Code::cancelled)) options_.on_stop(verdict.error());
+  if (!failed_with(reply, Code::cancelled)) options_.on_stop(reply.error());
 }
 
 bool DaemonLink::closes_within(int milliseconds) const {

@@ -1,4 +1,5 @@
-// A guest's connection to whichever daemon serves its VM, kept up by a thread of its own.
+// A guest's connection to whichever daemon serves its VM, which a background thread
+// reconnects whenever it breaks. PagedMemory owns it. `on_stop` is called on that thread.
 #pragma once
 
 #include <functional>
@@ -18,23 +19,23 @@ class DaemonLink {
     std::function<void(const Error&)> on_stop;
   };
 
-  // Returns once admitted.
+  // Returns once the daemon has admitted the guest.
   static Result<std::unique_ptr<DaemonLink>> open(Options options);
   ~DaemonLink();
 
  private:
   explicit DaemonLink(Options options) : options_(std::move(options)) {}
   Result<> lock();
-  Result<> dial();
-  Result<> next_verdict();
-  void stay_attached();
+  Result<> connect();
+  Result<> next_reply();
+  void reconnect_loop();
   bool closes_within(int milliseconds) const;
 
   Options options_;
   Fd lock_;
   Fd socket_;
-  Fd closing_;  // An eventfd.
-  std::thread keeper_;
+  Fd closing_;  // An eventfd that tells the thread to end.
+  std::thread thread_;
 };
 
 }  // namespace tierswap

@@ -24,16 +24,16 @@ Result<SharedFile> share(const char* name, uint64_t bytes, void* address = nullp
   return SharedFile{std::move(*fd), std::move(*mapping)};
 }
 
-// Anything that touches a hole without asking the daemon fills it with zeros: a forked child, a
-// huge page, a core dump.
-Result<Userfaultfd> hand_over(const Mapping& memory, const Mapping& free_window,
-                              bool kernel_faults) {
+// Registers the memory with a new userfaultfd. Forks, huge pages and core dumps are turned off for
+// it, because each would fill holes with zeros without asking the daemon.
+Result<Userfaultfd> register_faults(const Mapping& memory, const Mapping& free_window,
+                                    bool kernel_faults) {
   for (const std::span<char> bytes : {memory.bytes(), free_window.bytes()}) {
     if (::madvise(bytes.data(), bytes.size(), MADV_DONTFORK) != 0 ||
         ::madvise(bytes.data(), bytes.size(), MADV_DONTDUMP) != 0) {
       return fail_errno("cannot keep guest memory from forks and dumps");
     }
-    ::madvise(bytes.data(), bytes.size(), MADV_NOHUGEPAGE);  // Fails where there are none.
+    ::madvise(bytes.data(), bytes.size(), MADV_NOHUGEPAGE);  // Fails if the kernel has none.
   }
   const auto pages = static_cast<uint32_t>(memory.bytes().size() / kPageSize);
   return Userfaultfd::create({memory.address(), free_window.address(), pages}, kernel_faults);
@@ -46,14 +46,14 @@ void print_and_exit(const Error& reason) {
 
 }  // namespace
 
-// Members go in reverse: the mapping before the userfaultfd, without which holes would read as
-// zeros.
+// The order of the members matters. The mapping must be destroyed before the userfaultfd, without
+// which its holes would read as zeros.
 struct PagedMemory::Parts {
   std::optional<Userfaultfd> faults;
   SharedFile memory;
   Mapping free_window;
   SharedFile accessed;
-  Fd notes;
+  Fd pager_state;
   std::unique_ptr<DaemonLink> link;
 
   Result<> make(const Options& options, uint32_t pages) {
@@ -63,12 +63,12 @@ struct PagedMemory::Parts {
     auto window = Mapping::of(memory.fd, options.bytes);
     if (!window) return fail(window);
     free_window = std::move(*window);
-    auto registered = hand_over(memory.mapping, free_window, options.kernel_faults);
+    auto registered = register_faults(memory.mapping, free_window, options.kernel_faults);
     if (!registered) return fail(registered);
     faults = std::move(*registered);
-    auto blank = create_memfd("tierswap-notes", attach::notes_bytes(pages));
+    auto blank = create_memfd("tierswap-pager-state", attach::pager_state_bytes(pages));
     if (!blank) return fail(blank);
-    notes = std::move(*blank);
+    pager_state = std::move(*blank);
     if (!options.share_accessed_bits) return {};
     auto bits = share("tierswap-accessed", attach::bitmap_bytes(pages));
     if (!bits) return fail(bits);
@@ -77,7 +77,8 @@ struct PagedMemory::Parts {
   }
 
   std::vector<int> descriptors() const {
-    std::vector<int> fds{memory.fd.get(), faults->fd(), notes.get()};  // NOLINT(*-optional-access)
+    // NOLINTNEXTLINE(*-optional-access)
+    std::vector<int> fds{memory.fd.get(), faults->fd(), pager_state.get()};
     if (accessed.fd) fds.push_back(accessed.fd.get());
     return fds;
   }

@@ -1,5 +1,5 @@
 // Memory of this process that a host daemon pages. The owner only loads, stores and frees, from any
-// thread. A thread of this object's own attaches again whenever the daemon has gone; meanwhile
+// thread. A background thread attaches again whenever the daemon restarts; meanwhile
 // faults and frees wait. A forked child does not inherit the memory.
 #pragma once
 
@@ -25,7 +25,7 @@ class PagedMemory {
     bool kernel_faults = false;
     void* address = nullptr;  // If given, the memory replaces whatever is mapped there.
     // Called once, on another thread, when the guest cannot go on (`lost` for a lost page). Faults
-    // are never served again, so it should end the process. The default prints why, and does.
+    // are never served again, so it should end the process. The default prints why and exits.
     std::function<void(const Error&)> on_stop;
   };
 
@@ -41,7 +41,7 @@ class PagedMemory {
 
   std::span<char> bytes() const { return bytes_; }
 
-  // Does what a processor does at each access: call it just before one.
+  // Sets the page's accessed bit, as an MMU would. Call it just before each access.
   void mark_accessed(PageNo page) {
     if (accessed_ == nullptr) return;
     const std::atomic_ref word(accessed_[page / 64]);

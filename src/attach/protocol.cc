@@ -9,17 +9,17 @@
 namespace tierswap::attach {
 namespace {
 
-struct Verdict {
-  uint8_t code = 0;  // Zero admits.
+struct Reply {
+  uint8_t code = 0;  // Zero for success, or else a Code.
   std::array<char, 511> text{};
 };
 
 // A hello and its descriptors, as sendmsg() and recvmsg() want them.
-struct Envelope {
-  explicit Envelope(Hello& hello) : body{&hello, sizeof hello} {}
+struct HelloMessage {
+  explicit HelloMessage(Hello& hello) : body{&hello, sizeof hello} {}
 
   iovec body;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(kMostDescriptors * sizeof(int))> control{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(kMaxDescriptors * sizeof(int))> control{};
   msghdr header{.msg_iov = &body,
                 .msg_iovlen = 1,
                 .msg_control = control.data(),
@@ -41,39 +41,40 @@ std::vector<Fd> descriptors_in(msghdr& header) {
 }  // namespace
 
 Result<> send_hello(const Fd& socket, const Hello& hello, const std::vector<int>& descriptors) {
-  ensure(descriptors.size() <= kMostDescriptors, "the descriptors fit");
+  ensure(descriptors.size() <= kMaxDescriptors, "the descriptors fit");
   Hello body = hello;
-  Envelope envelope(body);
+  HelloMessage message(body);
   const size_t length = descriptors.size() * sizeof(int);
-  cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
+  cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
   rights->cmsg_len = CMSG_LEN(length);
   rights->cmsg_level = SOL_SOCKET;
   rights->cmsg_type = SCM_RIGHTS;
   std::ranges::copy(descriptors, reinterpret_cast<int*>(CMSG_DATA(rights)));
-  envelope.header.msg_controllen = CMSG_SPACE(length);
-  if (::sendmsg(socket.get(), &envelope.header, MSG_NOSIGNAL) != sizeof hello) {
-    return fail(Code::unreachable, fail_errno("cannot greet the host daemon").error().message);
+  message.header.msg_controllen = CMSG_SPACE(length);
+  if (::sendmsg(socket.get(), &message.header, MSG_NOSIGNAL) != sizeof hello) {
+    return fail(Code::unreachable,
+                fail_errno("cannot send the hello to the host daemon").error().message);
   }
   return {};
 }
 
 Result<Request> receive_hello(const Fd& socket) {
   Request request;
-  Envelope envelope(request.hello);
-  const ssize_t length = ::recvmsg(socket.get(), &envelope.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  HelloMessage message(request.hello);
+  const ssize_t length = ::recvmsg(socket.get(), &message.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (length < 0) return fail(Code::unreachable, "the guest's hello did not arrive");
-  request.descriptors = descriptors_in(envelope.header);
+  request.descriptors = descriptors_in(message.header);
   const Hello& hello = request.hello;
   if (length != sizeof hello || hello.magic != Hello::kMagic) {
     return fail(Code::invalid,
                 "unknown hello: this daemon speaks only version 2 of the attach protocol; use the "
                 "same tierswap for guest and daemon");
   }
-  if ((envelope.header.msg_flags & MSG_CTRUNC) != 0) {
+  if ((message.header.msg_flags & MSG_CTRUNC) != 0) {
     return fail(Code::unreachable, "the host daemon could not take the guest's descriptors");
   }
   if (request.descriptors.size() < kAccessedBits || hello.address % kPageSize != 0) {
-    return fail(Code::invalid, "the hello lacks descriptors, or its address is not a page's");
+    return fail(Code::invalid, "the hello lacks descriptors, or its address is not page-aligned");
   }
   const auto [lower, higher] = std::minmax(hello.address, hello.free_window);
   if (hello.free_window % kPageSize != 0 || higher - lower < hello.pages * kPageSize) {
@@ -82,17 +83,17 @@ Result<Request> receive_hello(const Fd& socket) {
   return request;
 }
 
-void send_verdict(const Fd& socket, const Result<>& verdict) {
-  Verdict message;
-  if (!verdict) {
-    message.code = std::to_underlying(verdict.error().code);
-    verdict.error().message.copy(message.text.data(), message.text.size());
+void send_reply(const Fd& socket, const Result<>& reply) {
+  Reply message;
+  if (!reply) {
+    message.code = std::to_underlying(reply.error().code);
+    reply.error().message.copy(message.text.data(), message.text.size());
   }
   ::send(socket.get(), &message, sizeof message, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
-Result<> receive_verdict(const Fd& socket) {
-  Verdict message;
+Result<> receive_reply(const Fd& socket) {
+  Reply message;
   if (TEMP_FAILURE_RETRY(::recv(socket.get(), &message, sizeof message, MSG_WAITALL)) !=
       sizeof message) {
     return fail(Code::unreachable, "the host daemon hung up");

@@ -1,4 +1,4 @@
-// A guest may send any hello, with any descriptors, and with anything in the notes that it keeps.
+// A guest may send any hello, with any descriptors, and with anything in its pager state.
 #include <fuzzer/FuzzedDataProvider.h>
 #include <sys/socket.h>
 
@@ -22,7 +22,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static LinuxLoop loop;
   FuzzedDataProvider input(data, size);
   const Fd memory = create_memfd("memory", kPages * kPageSize).value();
-  const Fd notes = create_memfd("notes", attach::notes_bytes(kPages)).value();
+  const Fd pager_state = create_memfd("pager_state", attach::pager_state_bytes(kPages)).value();
   const Fd bits = create_memfd("bits", attach::bitmap_bytes(kPages)).value();
   const Mapping mapping = Mapping::of(memory, kPages * kPageSize).value();
   const Mapping window = Mapping::of(memory, kPages * kPageSize).value();
@@ -35,7 +35,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const Fd guest(ends[0]);
   const Fd daemon(ends[1]);
 
-  const std::array held{memory.get(), faults ? faults->fd() : bits.get(), notes.get(), bits.get()};
+  const std::array held{memory.get(), faults ? faults->fd() : bits.get(), pager_state.get(),
+                        bits.get()};
   std::vector<int> sent(held.begin(), held.end() - input.ConsumeIntegralInRange(0, 3));
   for (int& fd : sent) fd = input.ConsumeBool() ? input.PickValueInArray(held) : fd;
   maybe_garble(hello.magic, input);
@@ -43,7 +44,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   maybe_garble(hello.free_window, input);
   maybe_garble(hello.pages, input);
   const Bytes junk = input.ConsumeRandomLengthString(1024);
-  std::ignore = ::write(input.ConsumeBool() ? guest.get() : notes.get(), junk.data(), junk.size());
+  std::ignore =
+      ::write(input.ConsumeBool() ? guest.get() : pager_state.get(), junk.data(), junk.size());
   ensure(attach::send_hello(guest, hello, sent).has_value(), "the hello is sent");
 
   if (Result<attach::Request> request = attach::receive_hello(daemon)) {
@@ -53,6 +55,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     }
   }
   ::shutdown(guest.get(), SHUT_WR);
-  std::ignore = attach::receive_verdict(daemon);  // Of whatever is left.
+  std::ignore = attach::receive_reply(daemon);  // Parses whatever is left.
   return 0;
 }

@@ -27,7 +27,7 @@ Result<Fd> open_userfaultfd(bool kernel_faults) {
                     : "userfaultfd is not allowed; a container's seccomp profile must permit it");
 }
 
-// What the kernel says of a descriptor: for a userfaultfd, a line "API: version:features:ioctls".
+// A userfaultfd's fdinfo has a line "API: version:features:ioctls".
 std::optional<uint64_t> features_of(const Fd& fd) {
   std::ifstream info(fmt::format("/proc/self/fdinfo/{}", fd.get()));
   for (std::string line; std::getline(info, line);) {

@@ -1,4 +1,4 @@
-// The kernel's userfaultfd, wrapped once, for one region of the address space of the process that
+// Wraps the kernel's userfaultfd, for one region of the address space of the process that
 // made it. Any thread of any process that holds the descriptor may use it.
 #pragma once
 
@@ -24,7 +24,7 @@ class Userfaultfd {
     uint32_t pages = 0;
   };
 
-  // Registers this process's mappings for holes, protected pages and frees.
+  // Registers this process's mappings for missing-page faults, write-protect faults and frees.
   static Result<Userfaultfd> create(Region region, bool kernel_faults);
   // Takes a descriptor from another process, if it is a userfaultfd.
   static Result<Userfaultfd> adopt(Fd fd, Region region);

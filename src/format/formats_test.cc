@@ -118,8 +118,8 @@ Bytes sample_superblocks() {
 
 Bytes sample_hello() {
   const attach::Hello hello{.address = 1, .pages = 2, .resident_limit = 3};
-  return fmt::format("{} {} {}", view_of(hello), +attach::kMostDescriptors,
-                     attach::notes_bytes(1 << 20));
+  return fmt::format("{} {} {}", view_of(hello), +attach::kMaxDescriptors,
+                     attach::pager_state_bytes(1 << 20));
 }
 
 Fingerprints of_this_build() {

@@ -10,13 +10,11 @@
 #include <memory>
 
 #include "attach/preload/syscall_filter.h"
+#include "attach/tuning.h"
 #include "base/limits.h"
 
 namespace tierswap::preload {
 namespace {
-
-// A longer read is made in pieces, so that a guest cannot make its hypervisor allocate much.
-constexpr size_t kMaxBounceBytes = kMiB;
 
 bool overlaps(std::span<const char> paged, const iovec& part) {
   const auto start = reinterpret_cast<uintptr_t>(paged.data());
@@ -48,7 +46,7 @@ ssize_t read_unpinned(std::span<const char> paged, int fd, std::span<const iovec
   }
   size_t wanted = 0;
   for (const iovec& part : parts) wanted += part.iov_len;
-  const size_t capacity = std::min(round_up(wanted, kPageSize), kMaxBounceBytes);
+  const size_t capacity = std::min(round_up(wanted, kPageSize), tuning::kMaxBounceBufferBytes);
   const std::unique_ptr<char, decltype(&std::free)> buffer(
       static_cast<char*>(std::aligned_alloc(kPageSize, capacity)), std::free);
   if (buffer == nullptr) return -1;

@@ -1,7 +1,7 @@
-// Stands between QEMU and the C library, and makes the guest's RAM a PagedMemory.
+// Interposes on QEMU's calls to the C library, and makes the guest's RAM a PagedMemory.
 //
 // QEMU reserves addresses for each block of guest memory and then maps it there with MAP_FIXED,
-// which it does for nothing else. The first large block is the RAM. It is never given back: other
+// which it does for nothing else. The first large block is the RAM. It is never unmapped: other
 // threads may touch it until the process's last instant.
 //
 // The other hooks keep devices from writing to the RAM unseen; see bounce.h and syscall_filter.h.
@@ -21,7 +21,7 @@
 #include "attach/paged_memory.h"
 #include "attach/preload/bounce.h"
 #include "attach/preload/syscall_filter.h"
-#include "attach/preload_orders.h"
+#include "attach/preload_env.h"
 #include "base/limits.h"
 #include "base/size.h"
 
@@ -30,7 +30,7 @@ namespace {
 
 constexpr uint32_t kVhostSetOwner = _IO(0xaf, 0x01);
 
-std::atomic<bool> caught;
+std::atomic<bool> ram_found;
 std::atomic<PagedMemory*> ram;
 
 uint64_t number_in(const char* variable) {
@@ -38,39 +38,40 @@ uint64_t number_in(const char* variable) {
   return text == nullptr ? 0 : std::strtoull(text, nullptr, 10);
 }
 
-[[noreturn]] void give_up(std::string_view reason) {
+[[noreturn]] void exit_with_error(std::string_view reason) {
   fmt::print(stderr, "tierswap: cannot page the guest's RAM: {}\n", reason);
   ::_exit(EXIT_FAILURE);
 }
 
 bool is_large_block(size_t bytes, int protection, int flags) {
   if ((flags & MAP_FIXED) == 0 || protection != (PROT_READ | PROT_WRITE)) return false;
-  const uint64_t least = number_in(kLeastRamBytes);
-  return least > 0 && bytes >= least;
+  const uint64_t min_bytes = number_in(kMinRamBytes);
+  return min_bytes > 0 && bytes >= min_bytes;
 }
 
 bool is_private(int flags) { return (flags & MAP_ANONYMOUS) != 0 && (flags & MAP_SHARED) == 0; }
 
-void page(void* address, size_t bytes, int flags) {
-  if (const auto runner = static_cast<pid_t>(number_in(kRunner))) ::kill(runner, kCaughtSignal);
-  if (!is_private(flags)) give_up("it is shared or in a file; use plain -m, or memory-backend-ram");
+void attach_ram(void* address, size_t bytes, int flags) {
+  if (const auto runner = static_cast<pid_t>(number_in(kRunner))) ::kill(runner, kRamFoundSignal);
+  if (!is_private(flags))
+    exit_with_error("it is shared or in a file; use plain -m, or memory-backend-ram");
   const char* socket = std::getenv(kSocket);
   auto memory = PagedMemory::attach({.socket = socket == nullptr ? "" : socket,
                                      .bytes = bytes,
                                      .resident_bytes = number_in(kResidentBytes),
                                      .kernel_faults = true,
                                      .address = address});
-  if (!memory) give_up(memory.error().message);
+  if (!memory) exit_with_error(memory.error().message);
   ram = memory->release();
   if (const Result<> guarded = guard_ram(ram.load()->bytes()); !guarded) {
-    give_up(guarded.error().message);
+    exit_with_error(guarded.error().message);
   }
 }
 
 void* map(void* address, size_t bytes, int protection, int flags, int fd, off_t offset) {
   if (is_large_block(bytes, protection, flags)) {
-    if (!caught.exchange(true)) {  // Attaching comes through here again.
-      page(address, bytes, flags);
+    if (!ram_found.exchange(true)) {  // Attaching calls mmap() again.
+      attach_ram(address, bytes, flags);
       return address;
     }
     if (ram != nullptr) {
@@ -109,7 +110,7 @@ int free_ram(const void* address, size_t bytes) {
 // QEMU advises as if the RAM were still private.
 int advise(void* address, size_t bytes, int advice) {
   switch (is_ram(address) ? advice : MADV_NORMAL) {
-    case MADV_DONTNEED:  // A balloon's page.
+    case MADV_DONTNEED:  // The balloon device frees pages this way.
     case MADV_FREE:
     case MADV_REMOVE:
       return free_ram(address, bytes);
@@ -133,7 +134,8 @@ ssize_t read_buffer(long call, int fd, void* buffer, size_t bytes, off_t offset)
   return read_parts(fd, &part, 1, offset, 0);
 }
 
-// These two copy what they write to a guest. vhost-scsi and vDPA pin, and use the same ioctls.
+// vhost-net and vhost-vsock copy what they write to a guest. vhost-scsi and vDPA pin, and use the
+// same ioctls.
 bool is_copying_vhost_device(int fd) {
   const dev_t net = makedev(10, 238);
   const dev_t vsock = makedev(10, 241);
@@ -161,7 +163,8 @@ int control(int fd, uint32_t request, void* argument) {
 }
 
 [[gnu::constructor]] void on_load() {
-  if (const Result<> done = refuse_pinning_interfaces(); !done) give_up(done.error().message);
+  if (const Result<> done = refuse_pinning_interfaces(); !done)
+    exit_with_error(done.error().message);
 }
 
 }  // namespace

@@ -55,11 +55,11 @@ constexpr std::array kHarmlessIoctls{
     all_of_type(UFFDIO),     // Until guard_ram().
 };
 
-// Holds if the masked 32-bit word at this offset of a seccomp_data is within [least, most].
+// Holds if the masked 32-bit word at this offset of a seccomp_data is within [min, max].
 struct Condition {
   uint32_t offset;
-  uint32_t least;
-  uint32_t most = least;
+  uint32_t min;
+  uint32_t max = min;
   uint32_t mask = UINT32_MAX;
 };
 
@@ -132,8 +132,8 @@ class Filter {
     for (const Condition& condition : conditions) {
       code_.push_back({BPF_LD | BPF_W | BPF_ABS, 0, 0, condition.offset});
       code_.push_back({BPF_ALU | BPF_AND | BPF_K, 0, 0, condition.mask});
-      code_.push_back({BPF_JMP | BPF_JGE | BPF_K, 0, to_next_rule(), condition.least});
-      code_.push_back({BPF_JMP | BPF_JGT | BPF_K, to_next_rule(), 0, condition.most});
+      code_.push_back({BPF_JMP | BPF_JGE | BPF_K, 0, to_next_rule(), condition.min});
+      code_.push_back({BPF_JMP | BPF_JGT | BPF_K, to_next_rule(), 0, condition.max});
     }
     code_.push_back({BPF_RET | BPF_K, 0, 0, action});
   }

@@ -3,7 +3,7 @@
 #include <sys/wait.h>
 
 #include "attach/paged_memory.h"
-#include "attach/preload_orders.h"
+#include "attach/preload_env.h"
 #include "base/limits.h"
 #include "base/size.h"
 #include "cli/command.h"
@@ -54,7 +54,7 @@ void give_orders(const fs::path& library, const pb::VmStatus& vm, uint64_t resid
   set("LD_PRELOAD", others == nullptr ? library.string() : library.string() + ":" + others);
   set(preload::kSocket, vm.sockets().memory());
   set(preload::kResidentBytes, resident);
-  set(preload::kLeastRamBytes, least);
+  set(preload::kMinRamBytes, least);
   set(preload::kRunner, ::getpid());
 }
 
@@ -76,7 +76,7 @@ Outcome supervise(const std::vector<std::string>& command) {
   sigset_t awaited;
   sigset_t before;
   ::sigemptyset(&awaited);
-  for (const int number : {preload::kCaughtSignal, SIGALRM, SIGCHLD, SIGTERM, SIGINT, SIGHUP}) {
+  for (const int number : {preload::kRamFoundSignal, SIGALRM, SIGCHLD, SIGTERM, SIGINT, SIGHUP}) {
     ::sigaddset(&awaited, number);
   }
   ::sigprocmask(SIG_BLOCK, &awaited, &before);
@@ -89,7 +89,7 @@ Outcome supervise(const std::vector<std::string>& command) {
   int status = 0;
   for (int number = 0; number != SIGCHLD || ::waitpid(child, &status, WNOHANG) != child;) {
     ::sigwait(&awaited, &number);  // The lowest comes first, so a catch is heard before the exit.
-    caught |= number == preload::kCaughtSignal;
+    caught |= number == preload::kRamFoundSignal;
     if (number == SIGALRM && !caught) ::kill(child, SIGKILL);
     if (number == SIGTERM || number == SIGINT || number == SIGHUP) ::kill(child, number);
   }

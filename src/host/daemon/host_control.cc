@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/size.h"
+#include "host/daemon/tuning.h"
 #include "io/gather.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
@@ -14,8 +15,6 @@ namespace tierswap {
 namespace {
 
 constexpr size_t kMaxNameLength = 64;
-// For files, timers and connections to other nodes.
-constexpr uint64_t kDescriptorsPerShard = 128;
 
 uint64_t quota_sum(const pb::ShardStatus& shard) {
   uint64_t sum = 0;
@@ -23,7 +22,7 @@ uint64_t quota_sum(const pb::ShardStatus& shard) {
   return sum;
 }
 
-// A name is part of a URI and of QEMU's options.
+// A name appears in a URI and in QEMU's options, so it may hold nothing that needs quoting.
 Result<> check_name(const std::string& name) {
   const auto plain = [](unsigned char c) {
     return std::isalnum(c) || c == '-' || c == '_' || c == '.';
@@ -144,11 +143,11 @@ Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus 
   co_return pb::Reply();
 }
 
-// Each VM is charged the most that its clients can hold, so all can do their worst at once.
+// Each VM is charged the most that its clients can hold, so that all VMs can reach that at once.
 Result<> HostControl::check_room_for_clients(const pb::HostStatus& now) const {
   uint64_t vms = 1;
   for (const pb::ShardStatus& shard : now.shards()) vms += shard.vms_size();
-  if (const uint64_t bytes = vms * VmSockets::kMostRequestBytes; bytes > config_.request_memory) {
+  if (const uint64_t bytes = vms * VmSockets::kMaxRequestBytes; bytes > config_.request_memory) {
     return fail(Code::no_space,
                 fmt::format("the requests of {} VMs may take {} of memory; raise `request_memory` "
                             "of {} from {}, or use another host",
@@ -156,7 +155,7 @@ Result<> HostControl::check_room_for_clients(const pb::HostStatus& now) const {
                             format_size(config_.request_memory)));
   }
   const uint64_t descriptors =
-      vms * VmSockets::kMostDescriptors + (1 + shards_.size()) * kDescriptorsPerShard;
+      vms * VmSockets::kMaxDescriptors + (1 + shards_.size()) * tuning::kDescriptorsPerHostThread;
   rlimit files{};
   if (::getrlimit(RLIMIT_NOFILE, &files) == 0 && descriptors > files.rlim_cur) {
     return fail(Code::no_space,

@@ -34,7 +34,7 @@ class HostControl {
 
   const HostConfig& config_;
   std::list<ShardThread>& shards_;
-  bool changing_ = false;  // One change at a time, so that each sees the quotas of the last.
+  bool changing_ = false;  // One change at a time, so that each sees the result of the last.
   Signal change_ended_;
 };
 

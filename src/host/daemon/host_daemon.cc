@@ -9,6 +9,7 @@
 #include "daemon/process.h"
 #include "host/daemon/host_control.h"
 #include "host/daemon/host_metrics.h"
+#include "host/daemon/tuning.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
 
@@ -34,14 +35,15 @@ ShardOptions shard_options(const HostConfig& config, uint32_t shard, const Bytes
           .overbook = config.overbook};
 }
 
-// Again and again, since the registry may be down now, or forget later.
-Task<> stay_registered(Loop& loop, Registry registry, const HostConfig& config) {
+// Registers the host repeatedly, since etcd may be down now, or lose its data later.
+Task<> registration_loop(Loop& loop, Registry registry, const HostConfig& config) {
   pb::HostRecord record;
   record.set_id(config.id);
   record.set_address(config.address());
   for (;;) {
     const Result<> registered = co_await registry.put_host(record);
-    co_await loop.sleep(loop.jitter(registered ? 30s : 1s));
+    co_await loop.sleep(loop.jitter(registered ? tuning::kHostRegistrationInterval
+                                               : tuning::kHostRegistrationRetryDelay));
   }
 }
 
@@ -73,7 +75,7 @@ Result<> run_host(const HostConfig& config) {
   if (!network) return fail(network);
   const auto etcd = EtcdGateway::make(loop, config.node_etcd_options(host_name(config.id)));
   if (!etcd) return fail(etcd);
-  nbd::Borrowed borrowed = 0;
+  nbd::BorrowedBytes borrowed = 0;
   std::list<ShardThread> shards;
   HostControl control(loop, config, shards);
   Server server(loop, **network, std::bind_front(&HostControl::handle, &control));
@@ -86,7 +88,7 @@ Result<> run_host(const HostConfig& config) {
     shards.emplace_back(loop, config, borrowed, shard_options(config, shard, *secret));
   }
   Scope background;
-  background.spawn(stay_registered(loop, Registry(**etcd), config));
+  background.spawn(registration_loop(loop, Registry(**etcd), config));
   background.spawn(announce_when_serving(shards, host_name(config.id)));
   background.spawn(feed_watchdog(loop));
   loop.run();

@@ -4,16 +4,11 @@
 
 #include "base/size.h"
 #include "daemon/real_machine.h"
+#include "host/daemon/tuning.h"
 #include "registry/names.h"
 
 namespace tierswap {
 namespace {
-
-constexpr Duration kStatusPatience = 1s;
-constexpr uint32_t kMaxUnanswered = 64;
-// A client that has just exited may not have been noticed yet.
-constexpr Duration kLeavingTime = 500ms;
-constexpr Duration kLeavingPollTime = 10ms;
 
 pb::ShardStatus busy_status() {
   pb::ShardStatus status;
@@ -23,7 +18,7 @@ pb::ShardStatus busy_status() {
 
 }  // namespace
 
-ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, nbd::Borrowed& borrowed,
+ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, nbd::BorrowedBytes& borrowed,
                          ShardOptions options)
     : control_(control),
       config_(config),
@@ -57,23 +52,24 @@ Task<> ShardThread::start(OwnerId owner) {
 }
 
 Task<pb::ShardStatus> ShardThread::status() {
-  if (unanswered_ >= kMaxUnanswered) co_return busy_status();
+  if (unanswered_ >= tuning::kMaxPendingShardStatusRequests) co_return busy_status();
   ++unanswered_;
   const Promise<pb::ShardStatus> answered;
   loop_.post_from_any_thread([this, answered] {
-    control_.post_from_any_thread([this, answered, status = status_here()] {
+    control_.post_from_any_thread([this, answered, status = status_on_shard()] {
       --unanswered_;
       answered.set(status);
     });
   });
-  control_.at(control_.now() + kStatusPatience, [answered] { answered.set(busy_status()); });
+  control_.at(control_.now() + tuning::kShardStatusTimeout,
+              [answered] { answered.set(busy_status()); });
   co_return co_await answered.future();
 }
 
-// A task does nothing until it is awaited, so it can be made here and run there. A promise may
-// travel to the shard's thread, but only the control loop ever sets or awaits it.
+// A task does nothing until it is awaited, so the control loop can make it for the shard's to run.
+// A promise may travel to the shard's thread, but only the control loop ever sets or awaits it.
 template <class T>
-Future<T> ShardThread::run_there(Task<T> job) {
+Future<T> ShardThread::post_to_shard(Task<T> job) {
   const Promise<T> done;
   loop_.post_from_any_thread(
       [this, job = std::move(job), done]() mutable { jobs_.spawn(relay(std::move(job), done)); });
@@ -86,11 +82,11 @@ Task<> ShardThread::relay(Task<T> job, Promise<T> done) {
   control_.post_from_any_thread([done, result] { done.set(result); });
 }
 
-pb::ShardStatus ShardThread::status_here() {
+pb::ShardStatus ShardThread::status_on_shard() {
   pb::ShardStatus status = shard_->status();
   for (pb::VmStatus& vm : *status.mutable_vms()) {
     const std::string& name = vm.spec().name();
-    if (!sockets_.outcome(name)) continue;
+    if (!sockets_.check_open(name)) continue;
     vm.set_resident_limit_bytes(sockets_.memory(name).resident_limit_bytes());
     vm.set_in_use(sockets_.user_of(name).has_value());
   }
@@ -98,57 +94,58 @@ pb::ShardStatus ShardThread::status_here() {
 }
 
 Future<Result<>> ShardThread::override_start(pb::Remedy remedy) {
-  return run_there(override_start_here(remedy));
+  return post_to_shard(override_start_on_shard(remedy));
 }
 
-Task<Result<>> ShardThread::override_start_here(pb::Remedy remedy) {
+Task<Result<>> ShardThread::override_start_on_shard(pb::Remedy remedy) {
   co_return shard_->override_start(remedy);
 }
 
 Future<Result<pb::PageMap>> ShardThread::map_vm(std::string name) {
-  return run_there(map_vm_here(std::move(name)));
+  return post_to_shard(map_vm_on_shard(std::move(name)));
 }
 
 Future<Result<pb::VmSockets>> ShardThread::add_vm(pb::VmSpec spec) {
-  return run_there(add_vm_here(std::move(spec)));
+  return post_to_shard(add_vm_on_shard(std::move(spec)));
 }
 
 Future<Result<pb::VmRemoved>> ShardThread::remove_vm(pb::RemoveVm request, uint64_t stored_bytes) {
-  return run_there(remove_vm_here(std::move(request), stored_bytes));
+  return post_to_shard(remove_vm_on_shard(std::move(request), stored_bytes));
 }
 
 Future<Result<>> ShardThread::set_vm(pb::VmLimits limits) {
-  return run_there(set_vm_here(std::move(limits)));
+  return post_to_shard(set_vm_on_shard(std::move(limits)));
 }
 
-Task<Result<pb::PageMap>> ShardThread::map_vm_here(std::string name) {
-  if (const Result<> open = sockets_.outcome(name); !open) co_return fail(open);
+Task<Result<pb::PageMap>> ShardThread::map_vm_on_shard(std::string name) {
+  if (const Result<> open = sockets_.check_open(name); !open) co_return fail(open);
   co_return shard_->map_of(name,
                            std::bind_front(&MemoryEndpoint::is_resident, &sockets_.memory(name)));
 }
 
-Task<Result<>> ShardThread::set_vm_here(pb::VmLimits limits) {
-  if (const Result<> open = sockets_.outcome(limits.name()); !open) co_return open;
+Task<Result<>> ShardThread::set_vm_on_shard(pb::VmLimits limits) {
+  if (const Result<> open = sockets_.check_open(limits.name()); !open) co_return open;
   co_return co_await sockets_.memory(limits.name())
       .set_limits(limits.quota_bytes(), limits.resident_bytes(),
                   shard_->set_quota(limits.name(), limits.quota_bytes()));
 }
 
-Task<Result<pb::VmSockets>> ShardThread::add_vm_here(pb::VmSpec spec) {
+Task<Result<pb::VmSockets>> ShardThread::add_vm_on_shard(pb::VmSpec spec) {
   if (const Result<> added = co_await shard_->add_vm(spec); !added) co_return fail(added);
-  const Result<> reachable = sockets_.outcome(spec.name());
+  const Result<> reachable = sockets_.check_open(spec.name());
   if (reachable) co_return sockets_.paths(spec.name());
   std::ignore = co_await shard_->remove_vm(spec.name());
   co_return fail(reachable);
 }
 
-// Nothing waits between the last look for a user and the closing of the sockets, so a client is
+// There is no wait between the last check for a user and the closing of the sockets, so a client is
 // either seen or never served.
-Task<Result<pb::VmRemoved>> ShardThread::remove_vm_here(pb::RemoveVm request,
-                                                        uint64_t stored_bytes) {
+Task<Result<pb::VmRemoved>> ShardThread::remove_vm_on_shard(pb::RemoveVm request,
+                                                            uint64_t stored_bytes) {
   const std::string& name = request.name();
-  const Time deadline = loop_.now() + (request.force() ? 0s : kLeavingTime);
-  while (sockets_.user_of(name) && loop_.now() < deadline) co_await loop_.sleep(kLeavingPollTime);
+  const Time deadline = loop_.now() + (request.force() ? 0s : tuning::kVmClientExitTimeout);
+  while (sockets_.user_of(name) && loop_.now() < deadline)
+    co_await loop_.sleep(tuning::kVmClientExitPollInterval);
   const std::optional<std::string> user = sockets_.user_of(name);
   if (user && !request.force()) {
     co_return fail(Code::conflict,

@@ -1,5 +1,5 @@
 // Runs one shard on a thread of its own, for the rest of the process's life: it is never destroyed.
-// Its methods are for the control loop, and are carried out on the shard's.
+// Only the control loop may call its public methods, which post their work to the shard's loop.
 #pragma once
 
 #include <thread>
@@ -11,7 +11,7 @@ namespace tierswap {
 
 class ShardThread {
  public:
-  ShardThread(LinuxLoop& control, const HostConfig& config, nbd::Borrowed& borrowed,
+  ShardThread(LinuxLoop& control, const HostConfig& config, nbd::BorrowedBytes& borrowed,
               ShardOptions options);
 
   // Ends when the shard serves. A shard that cannot start halts the process.
@@ -31,24 +31,24 @@ class ShardThread {
  private:
   void run(ShardOptions options);
   Task<> start(OwnerId owner);
-  pb::ShardStatus status_here();
-  Task<Result<>> override_start_here(pb::Remedy remedy);
-  Task<Result<pb::PageMap>> map_vm_here(std::string name);
-  Task<Result<pb::VmSockets>> add_vm_here(pb::VmSpec spec);
-  Task<Result<pb::VmRemoved>> remove_vm_here(pb::RemoveVm request, uint64_t stored_bytes);
-  Task<Result<>> set_vm_here(pb::VmLimits limits);
+  pb::ShardStatus status_on_shard();
+  Task<Result<>> override_start_on_shard(pb::Remedy remedy);
+  Task<Result<pb::PageMap>> map_vm_on_shard(std::string name);
+  Task<Result<pb::VmSockets>> add_vm_on_shard(pb::VmSpec spec);
+  Task<Result<pb::VmRemoved>> remove_vm_on_shard(pb::RemoveVm request, uint64_t stored_bytes);
+  Task<Result<>> set_vm_on_shard(pb::VmLimits limits);
   template <class T>
-  Future<T> run_there(Task<T> job);
+  Future<T> post_to_shard(Task<T> job);
   template <class T>
   Task<> relay(Task<T> job, Promise<T> done);
 
-  // The control loop's.
+  // Used only by the control loop.
   LinuxLoop& control_;
   const HostConfig& config_;
   Promise<> serving_;
   uint32_t unanswered_ = 0;
 
-  // The thread's.
+  // Used only by the shard's thread.
   LinuxLoop loop_;
   VmSockets sockets_;
   std::optional<Shard> shard_;

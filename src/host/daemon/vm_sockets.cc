@@ -43,13 +43,14 @@ pb::VmSockets socket_paths(const fs::path& folder, const pb::VmSpec& vm) {
 void VmSockets::open(const VmBackends& vm) {
   const SwapSpace& space = vm.space();
   pb::VmSockets paths = socket_paths(config_.socket_folder(), space.spec());
-  Result<Pair> pair = open_pair(vm, paths);
-  if (!pair)
-    spdlog::error("VM {} cannot be reached: {}", space.spec().name(), pair.error().message);
-  vms_.emplace(space.spec().name(), Entry{std::move(paths), std::move(pair)});
+  Result<FrontEnds> front_ends = open_front_ends(vm, paths);
+  if (!front_ends)
+    spdlog::error("VM {} cannot be reached: {}", space.spec().name(), front_ends.error().message);
+  vms_.emplace(space.spec().name(), Entry{std::move(paths), std::move(front_ends)});
 }
 
-Result<VmSockets::Pair> VmSockets::open_pair(const VmBackends& vm, const pb::VmSockets& paths) {
+Result<VmSockets::FrontEnds> VmSockets::open_front_ends(const VmBackends& vm,
+                                                        const pb::VmSockets& paths) {
   auto mode = std::make_unique<VmMode>(vm.space());
   auto disk = NbdExport::open(loop_, vm.disk, *mode, borrowed_, paths.nbd(),
                               std::chrono::seconds(config_.write_timeout_s));
@@ -58,14 +59,14 @@ Result<VmSockets::Pair> VmSockets::open_pair(const VmBackends& vm, const pb::VmS
   if (!remembered) return fail(remembered);
   auto memory = MemoryEndpoint::open(loop_, vm.memory, *mode, paths.memory());
   if (!memory) return fail(memory);
-  return Pair{std::move(mode), std::move(*disk), std::move(*memory)};
+  return FrontEnds{std::move(mode), std::move(*disk), std::move(*memory)};
 }
 
 void VmSockets::close(const std::string& vm) {
   const auto closed = vms_.extract(vm);
   if (!closed) return;
   const Entry& entry = closed.mapped();
-  if (entry.pair) entry.pair->memory->stop_guest("its VM was removed");
+  if (entry.front_ends) entry.front_ends->memory->stop_guest("its VM was removed");
   ::unlink(clients_path(entry.paths).c_str());
 }
 
@@ -86,18 +87,18 @@ void VmSockets::remove_stale_files(OwnerId owner) const {
   }
 }
 
-Result<> VmSockets::outcome(const std::string& vm) const {
+Result<> VmSockets::check_open(const std::string& vm) const {
   const auto found = vms_.find(vm);
   if (found == vms_.end()) return fail(Code::not_found, "the VM was removed meanwhile");
-  if (!found->second.pair) return fail(found->second.pair);
+  if (!found->second.front_ends) return fail(found->second.front_ends);
   return {};
 }
 
 std::optional<std::string> VmSockets::user_of(const std::string& vm) const {
-  if (!outcome(vm)) return std::nullopt;
-  const Pair& pair = *vms_.at(vm).pair;
-  if (pair.memory->has_guest()) return "a guest runs with it as its memory";
-  return pair.mode->disk_clients().describe_one();
+  if (!check_open(vm)) return std::nullopt;
+  const FrontEnds& front_ends = *vms_.at(vm).front_ends;
+  if (front_ends.memory->has_guest()) return "a guest runs with it as its memory";
+  return front_ends.mode->disk_clients().describe_one();
 }
 
 }  // namespace tierswap

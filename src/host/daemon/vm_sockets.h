@@ -1,4 +1,5 @@
-// The two ways in to each VM of one shard. It belongs to the shard's loop.
+// The front ends of one shard's VMs: each VM's NBD export and its memory endpoint.
+// It belongs to the shard's loop.
 //
 // Clients reconnect by path for as long as they live. So a VM's files are named after its random
 // id, never after its name, and a client of a removed VM cannot reach a later one.
@@ -18,11 +19,11 @@ pb::VmSockets socket_paths(const std::filesystem::path& folder, const pb::VmSpec
 class VmSockets {
  public:
   // The most that one VM's clients can make the daemon hold.
-  static constexpr uint64_t kMostRequestBytes = NbdExport::kMostBytes;
-  static constexpr uint64_t kMostDescriptors =
-      NbdExport::kMostDescriptors + MemoryEndpoint::kMostDescriptors;
+  static constexpr uint64_t kMaxRequestBytes = NbdExport::kMaxRequestBytes;
+  static constexpr uint64_t kMaxDescriptors =
+      NbdExport::kMaxDescriptors + MemoryEndpoint::kMaxDescriptors;
 
-  VmSockets(LinuxLoop& loop, const HostConfig& config, nbd::Borrowed& borrowed)
+  VmSockets(LinuxLoop& loop, const HostConfig& config, nbd::BorrowedBytes& borrowed)
       : loop_(loop), config_(config), borrowed_(borrowed) {}
 
   void open(const VmBackends& vm);
@@ -31,30 +32,32 @@ class VmSockets {
   // Removes what VMs that are no longer open have left behind. Call it once all are open.
   void remove_stale_files(OwnerId owner) const;
 
-  // Whether opening the VM's sockets went well.
-  Result<> outcome(const std::string& vm) const;
-  // What uses the VM, in words for an operator. Empty if nothing does.
+  // Fails if the VM is not open, or with the reason why its sockets could not be made.
+  Result<> check_open(const std::string& vm) const;
+  // Describes what uses the VM, for an error message. Empty if nothing does.
   std::optional<std::string> user_of(const std::string& vm) const;
 
   const pb::VmSockets& paths(const std::string& opened_vm) { return vms_.at(opened_vm).paths; }
-  MemoryEndpoint& memory(const std::string& opened_vm) { return *vms_.at(opened_vm).pair->memory; }
+  MemoryEndpoint& memory(const std::string& opened_vm) {
+    return *vms_.at(opened_vm).front_ends->memory;
+  }
 
  private:
-  struct Pair {
+  struct FrontEnds {
     std::unique_ptr<VmMode> mode;
     std::unique_ptr<NbdExport> disk;
     std::unique_ptr<MemoryEndpoint> memory;
   };
   struct Entry {
     pb::VmSockets paths;
-    Result<Pair> pair;
+    Result<FrontEnds> front_ends;
   };
 
-  Result<Pair> open_pair(const VmBackends& vm, const pb::VmSockets& paths);
+  Result<FrontEnds> open_front_ends(const VmBackends& vm, const pb::VmSockets& paths);
 
   LinuxLoop& loop_;
   const HostConfig& config_;
-  nbd::Borrowed& borrowed_;
+  nbd::BorrowedBytes& borrowed_;
   std::map<std::string, Entry> vms_;
 };
 

@@ -1,25 +1,27 @@
-// Bounds the memory that one VM holds for one kind of request. Whatever other VMs do, it may use
-// its own part, and each of its connections may have one piece. Beyond that it borrows, if the host
-// has some to lend, which only makes it faster. Nothing ever depends on a loan.
+// Bounds the memory that one VM holds for one kind of request. The VM's export owns its budgets,
+// and only the shard's loop may use them.
+//
+// Whatever other VMs do, a budget may use its reserved bytes, and each connection may have one
+// chunk. Beyond that it borrows from an amount that the whole host shares. Borrowing only makes a
+// VM faster: every request can finish without it.
 #pragma once
 
 #include <algorithm>
 #include <atomic>
 
-#include "host/nbd/request_parser.h"
+#include "host/nbd/tuning.h"
 #include "io/signal.h"
 
 namespace tierswap::nbd {
 
 // What all of a host's budgets have borrowed, on every thread.
-using Borrowed = std::atomic<uint64_t>;
-inline constexpr uint64_t kMostBorrowed = 4 * kMiB;
+using BorrowedBytes = std::atomic<uint64_t>;
 
 class Budget {
  public:
-  // Borrows until it holds `most_bytes`.
-  Budget(Loop& loop, Borrowed& borrowed, uint64_t own_bytes, uint64_t most_bytes)
-      : borrowed_(borrowed), own_(own_bytes), most_(most_bytes), fell_(loop) {}
+  // It borrows until it holds `max_bytes`.
+  Budget(Loop& loop, BorrowedBytes& borrowed, uint64_t reserved_bytes, uint64_t max_bytes)
+      : borrowed_(borrowed), reserved_(reserved_bytes), max_(max_bytes), released_(loop) {}
 
   // One connection's use of a budget.
   class Account {
@@ -28,13 +30,13 @@ class Budget {
 
     uint64_t held() const { return held_; }
     bool has_room(uint64_t bytes) const {
-      return (held_ == 0 && bytes <= kPieceBytes) || budget_.has_room(bytes);
+      return (held_ == 0 && bytes <= tuning::kNbdChunkBytes) || budget_.has_room(bytes);
     }
-    // Whether there is room for it, or at least for a piece of it at a time.
+    // Whether there is room for it, or at least for a chunk of it at a time.
     bool can_start(uint64_t bytes) const { return held_ == 0 || budget_.has_room(bytes); }
 
-    // Nobody tells of what other VMs give back, so this also returns now and then.
-    Task<> wait_for_change() { return budget_.fell_.wait_for(50ms); }
+    // Returns when this budget has released memory, and periodically in case another VM has.
+    Task<> wait_for_change() { return budget_.released_.wait_for(tuning::kNbdBudgetPollInterval); }
 
    private:
     friend class Charge;
@@ -48,26 +50,28 @@ class Budget {
 
   // Threads that ask at the same instant may each overshoot the host's limit by one request.
   bool has_room(uint64_t bytes) const {
-    if (held_ + bytes <= own_) return true;
-    return held_ + bytes <= most_ &&
-           borrowed_.load(std::memory_order_relaxed) + loan(held_ + bytes) - loan(held_) <=
-               kMostBorrowed;
+    if (held_ + bytes <= reserved_) return true;
+    return held_ + bytes <= max_ && borrowed_.load(std::memory_order_relaxed) +
+                                            borrowed_part(held_ + bytes) - borrowed_part(held_) <=
+                                        tuning::kNbdMaxBorrowedBytes;
   }
 
-  uint64_t loan(uint64_t held) const { return std::clamp(held, own_, most_) - own_; }
+  uint64_t borrowed_part(uint64_t held) const {
+    return std::clamp(held, reserved_, max_) - reserved_;
+  }
 
   void set_held(uint64_t bytes) {
-    const uint64_t more = loan(bytes) - loan(held_);  // Modulo 2^64.
+    const uint64_t more = borrowed_part(bytes) - borrowed_part(held_);  // Modulo 2^64.
     if (more != 0) borrowed_.fetch_add(more, std::memory_order_relaxed);
-    if (bytes < held_) fell_.notify();
+    if (bytes < held_) released_.notify();
     held_ = bytes;
   }
 
-  Borrowed& borrowed_;
-  uint64_t own_;
-  uint64_t most_;
+  BorrowedBytes& borrowed_;
+  uint64_t reserved_;
+  uint64_t max_;
   uint64_t held_ = 0;
-  Signal fell_;
+  Signal released_;
 };
 
 // A request's memory, from its start until its reply has been sent. The account must outlive it.
@@ -92,8 +96,5 @@ class Charge {
   Budget::Account* account_ = nullptr;
   uint64_t bytes_ = 0;
 };
-
-// What the smallest request is charged, which bounds the number of requests as well.
-inline constexpr uint64_t kLeastCharge = 8 * kKiB;
 
 }  // namespace tierswap::nbd

@@ -6,16 +6,11 @@
 #include <array>
 #include <cstring>
 
-#include "host/nbd/negotiation.h"
+#include "host/nbd/protocol.h"
 
 namespace tierswap::nbd {
-namespace {
 
 static_assert(ClientSocket::kInputBytes > Negotiation::kMaxInputBytes);
-
-constexpr size_t kRepliesAtOnce = 64;
-
-}  // namespace
 
 ClientSocket::ClientSocket(LinuxLoop& loop, Fd socket)
     : loop_(loop),
@@ -79,10 +74,10 @@ void ClientSocket::end_long_reply() {
 }
 
 void ClientSocket::start_sending() {
-  if (sender_.size() == 0 && !output_.empty()) sender_.spawn(keep_sending());
+  if (sender_.size() == 0 && !output_.empty()) sender_.spawn(send_loop());
 }
 
-Task<> ClientSocket::keep_sending() {
+Task<> ClientSocket::send_loop() {
   co_await loop_.yield();
   while (!output_.empty()) {
     is_full_ = !send_some();
@@ -92,7 +87,7 @@ Task<> ClientSocket::keep_sending() {
 
 // False if the socket is full. If it is broken, the output is thrown away.
 bool ClientSocket::send_some() {
-  std::array<iovec, kRepliesAtOnce> parts;
+  std::array<iovec, tuning::kNbdRepliesPerSend> parts;
   msghdr message{.msg_iov = parts.data(), .msg_iovlen = std::min(output_.size(), parts.size())};
   for (size_t i = 0; i < message.msg_iovlen; ++i) {
     const uint64_t skipped = i == 0 ? sent_of_first_ : 0;

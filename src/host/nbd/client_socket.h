@@ -1,5 +1,5 @@
 // A client's socket, buffered both ways: one system call brings many requests, and one takes all
-// the replies of a turn of the loop.
+// the replies of a turn of the loop. It belongs to its Session, on the shard's loop.
 #pragma once
 
 #include <deque>
@@ -12,11 +12,11 @@ namespace tierswap::nbd {
 
 class ClientSocket {
  public:
-  static constexpr uint64_t kInputBytes = 2 * kPieceBytes;
+  static constexpr uint64_t kInputBytes = 2 * tuning::kNbdChunkBytes;
 
   ClientSocket(LinuxLoop& loop, Fd socket);
 
-  pid_t client_process() const;  // 0 if it cannot be told.
+  pid_t client_process() const;  // 0 if it is unknown.
 
   // What has arrived. The caller cuts off what it has used, and receive() adds more, moving the
   // rest. False at the end of the stream.
@@ -34,7 +34,8 @@ class ClientSocket {
   void send_part(Bytes bytes);
   void end_long_reply();
 
-  // Both ways: a client that has only stopped sending still waits for its replies.
+  // These mean that both directions are closed. A client that has only stopped sending still waits
+  // for its replies.
   Future<> hung_up() { return watch_.hung_up(); }
   bool has_hung_up() const;
   void hang_up();
@@ -46,7 +47,7 @@ class ClientSocket {
   };
 
   void start_sending();
-  Task<> keep_sending();
+  Task<> send_loop();
   bool send_some();
 
   LinuxLoop& loop_;

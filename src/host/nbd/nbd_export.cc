@@ -6,47 +6,46 @@
 namespace tierswap {
 namespace {
 
-constexpr uint64_t kOwnChangeBytes = 256 * kKiB;
-constexpr uint64_t kOwnReadBytes = 512 * kKiB;
-constexpr uint64_t kRetriedReadBytes = 128 * kKiB;
-constexpr uint64_t kMostBytesWithLoan = 4 * kMiB;
-
-// Each session has its input, and a piece in each of the three budgets.
-constexpr uint64_t kSessionBytes = nbd::ClientSocket::kInputBytes + 3 * nbd::kPieceBytes;
-static_assert(NbdExport::kMostSessions * kSessionBytes + kOwnChangeBytes + kOwnReadBytes +
-                  kRetriedReadBytes + nbd::ReadQueue::kMostParked * sizeof(nbd::ReadQueue::Read) <=
-              NbdExport::kMostBytes);
+// Each session has its input, and a chunk in each of the three budgets.
+constexpr uint64_t kSessionBytes = nbd::ClientSocket::kInputBytes + 3 * tuning::kNbdChunkBytes;
+static_assert(NbdExport::kMaxSessions * kSessionBytes + tuning::kNbdReservedChangeBytes +
+                  tuning::kNbdReservedReadBytes + tuning::kNbdReservedRetryBytes +
+                  tuning::kNbdMaxParkedReads * sizeof(nbd::ReadQueue::Read) <=
+              NbdExport::kMaxRequestBytes);
 
 class Export final : public NbdExport {
  public:
-  Export(LinuxLoop& loop, DiskBackend backend, VmMode& mode, nbd::Borrowed& borrowed, Duration hold,
-         std::unique_ptr<UnixListener> listener)
+  Export(LinuxLoop& loop, DiskBackend backend, VmMode& mode, nbd::BorrowedBytes& borrowed,
+         Duration write_timeout, std::unique_ptr<UnixListener> listener)
       : loop_(loop),
-        shared_{.disk{loop, backend, hold},
-                .mode = mode,
-                .changes{loop, borrowed, kOwnChangeBytes, kMostBytesWithLoan},
-                .reads{.ready{loop, borrowed, kOwnReadBytes, kMostBytesWithLoan},
-                       .retried{loop, borrowed, kRetriedReadBytes, kRetriedReadBytes}}},
+        shared_{
+            .disk{loop, backend, write_timeout},
+            .mode = mode,
+            .changes{loop, borrowed, tuning::kNbdReservedChangeBytes, tuning::kNbdMaxBudgetBytes},
+            .reads{
+                .ready{loop, borrowed, tuning::kNbdReservedReadBytes, tuning::kNbdMaxBudgetBytes},
+                .retried{loop, borrowed, tuning::kNbdReservedRetryBytes,
+                         tuning::kNbdReservedRetryBytes}}},
         listener_(std::move(listener)) {
-    scope_.spawn(accept_all());
+    scope_.spawn(accept_loop());
   }
 
  private:
-  Task<> accept_all() {
+  Task<> accept_loop() {
     while (true) {
       Fd client = co_await listener_->accept();
-      if (sessions_.size() < kMostSessions || co_await make_room()) {
+      if (sessions_.size() < kMaxSessions || co_await make_room()) {
         scope_.spawn(serve(std::move(client)));
       }
     }
   }
 
-  // Callers that never finish their handshake cannot keep others out.
+  // Closes a connection that is still in its handshake, so that idle ones cannot keep clients out.
   Task<bool> make_room() {
-    const auto idler = std::ranges::find_if(sessions_, &nbd::Session::is_negotiating);
-    if (idler == sessions_.end()) co_return false;
-    idler->hang_up();
-    while (sessions_.size() >= kMostSessions) co_await loop_.yield();
+    const auto negotiating = std::ranges::find_if(sessions_, &nbd::Session::is_negotiating);
+    if (negotiating == sessions_.end()) co_return false;
+    negotiating->hang_up();
+    while (sessions_.size() >= kMaxSessions) co_await loop_.yield();
     co_return true;
   }
 
@@ -66,12 +65,13 @@ class Export final : public NbdExport {
 }  // namespace
 
 Result<std::unique_ptr<NbdExport>> NbdExport::open(LinuxLoop& loop, DiskBackend backend,
-                                                   VmMode& mode, nbd::Borrowed& borrowed,
+                                                   VmMode& mode, nbd::BorrowedBytes& borrowed,
                                                    const std::filesystem::path& socket,
-                                                   Duration hold) {
+                                                   Duration write_timeout) {
   Result<std::unique_ptr<UnixListener>> listener = UnixListener::open(loop, socket);
   if (!listener) return fail(listener);
-  return std::make_unique<Export>(loop, backend, mode, borrowed, hold, std::move(*listener));
+  return std::make_unique<Export>(loop, backend, mode, borrowed, write_timeout,
+                                  std::move(*listener));
 }
 
 }  // namespace tierswap

@@ -14,18 +14,18 @@ namespace tierswap {
 class NbdExport {
  public:
   // Connections at a time, including those that are still negotiating.
-  static constexpr size_t kMostSessions = 32;
-  // Those, one that waits for a place, the listener, and the list of clients.
-  static constexpr size_t kMostDescriptors = kMostSessions + 3;
+  static constexpr size_t kMaxSessions = 32;
+  // Those, one more that waits for a slot, the listener, and the list of clients.
+  static constexpr size_t kMaxDescriptors = kMaxSessions + 3;
   // The most that requests and replies hold, apart from what is borrowed.
-  static constexpr uint64_t kMostBytes = 16 * kMiB;
+  static constexpr uint64_t kMaxRequestBytes = 16 * kMiB;
 
-  // A write that finds no room is held for `hold` before it is refused. All of a host's exports
-  // share `borrowed`.
+  // A write is refused once attempts to free space have failed for `write_timeout`. All of a host's
+  // exports share `borrowed`.
   static Result<std::unique_ptr<NbdExport>> open(LinuxLoop& loop, DiskBackend backend, VmMode& mode,
-                                                 nbd::Borrowed& borrowed,
+                                                 nbd::BorrowedBytes& borrowed,
                                                  const std::filesystem::path& socket,
-                                                 Duration hold = 10s);
+                                                 Duration write_timeout);
   virtual ~NbdExport() = default;
 };
 

@@ -13,8 +13,8 @@
 namespace tierswap {
 namespace {
 
-// Pages in a map. A test can hold swap-outs, and cut off or lose pages, and overlapping changes
-// fail it.
+// Pages in a map. A test can block swap-outs, and make pages unreachable or lost. Overlapping
+// changes to one page fail the test.
 struct MapSpace final : SwapSpace, ReadHints {
   explicit MapSpace(Loop& loop) : loop(loop), released(loop) {
     vm.set_name("vm0");
@@ -23,7 +23,7 @@ struct MapSpace final : SwapSpace, ReadHints {
 
   Task<Result<SwappedIn>> swap_in(PageNo page, Need /*need*/) override {
     co_await loop.yield();
-    while (cut_off.contains(page)) co_await released.wait();
+    while (unreachable.contains(page)) co_await released.wait();
     if (lost.contains(page)) co_return fail(Code::lost);
     co_return SwappedIn{.contents = pages.contains(page) ? pages[page] : PackedPage()};
   }
@@ -49,7 +49,9 @@ struct MapSpace final : SwapSpace, ReadHints {
   void prefetch(PageNo) override {}
   bool is_stored(PageNo page) const override { return pages.contains(page); }
   bool is_zero(PageNo page) const override { return !is_stored(page); }
-  bool is_readable(PageNo page) const override { return !knows_of_cuts || !cut_off.contains(page); }
+  bool is_readable(PageNo page) const override {
+    return !reports_unreachable || !unreachable.contains(page);
+  }
   void record_as_memory() override {}
 
   DiskBackend backend() { return {*this, *this, *naive, {swap_out_latency, guest_wait}}; }
@@ -58,8 +60,8 @@ struct MapSpace final : SwapSpace, ReadHints {
   pb::VmSpec vm;
   std::unique_ptr<Policy> naive = make_policy("naive");
   std::map<PageNo, PackedPage> pages;
-  std::set<PageNo> changing, held, lost, cut_off;
-  bool knows_of_cuts = true;
+  std::set<PageNo> changing, held, lost, unreachable;
+  bool reports_unreachable = true;
   Signal released;
   Histogram swap_out_latency;
   Duration guest_wait{};
@@ -114,7 +116,7 @@ class Client {
 struct NbdExportTest : testing::Test {
   void release() {
     space.held.clear();
-    space.cut_off.clear();
+    space.unreachable.clear();
     space.released.notify();
   }
 
@@ -123,7 +125,7 @@ struct NbdExportTest : testing::Test {
   LinuxLoop loop;
   MapSpace space{loop};
   VmMode mode{space};
-  nbd::Borrowed borrowed = 0;
+  nbd::BorrowedBytes borrowed = 0;
   std::unique_ptr<NbdExport> served =
       NbdExport::open(loop, space.backend(), mode, borrowed, socket, 1h).value();
   Client client{loop, socket};
@@ -172,7 +174,7 @@ TEST_F(NbdExportTest, ReadsOvertakeAHeldWrite) {
   EXPECT_EQ(client.finish(held), 0);
 }
 
-TEST_F(NbdExportTest, RefusesAWriteAfterTheHold) {
+TEST_F(NbdExportTest, RefusesAWriteAfterTheTimeout) {
   served.reset();
   served = NbdExport::open(loop, space.backend(), mode, borrowed, socket, 5ms).value();
   space.held = {0};
@@ -225,16 +227,16 @@ TEST_F(NbdExportTest, HeldWritesShareOneBoundAndLeaveOthersTheirOwn) {
     for (int i = 0; i < 64; ++i) flood.send_write(0, Bytes(64 * kKiB, 'f'));
     for (int i = 0; i < 500; ++i) flood.step();
   }
-  EXPECT_GT(borrowed, nbd::kMostBorrowed - kMiB);
-  EXPECT_LE(borrowed, nbd::kMostBorrowed);
+  EXPECT_GT(borrowed, tuning::kNbdMaxBorrowedBytes - kMiB);
+  EXPECT_LE(borrowed, tuning::kNbdMaxBorrowedBytes);
   EXPECT_EQ(client.write(kMiB, Bytes(kMiB, 'a')), 0);
   EXPECT_TRUE(client.read(kMiB, kMiB) == Bytes(kMiB, 'a'));
   served.reset();
   EXPECT_EQ(borrowed, 0);
 }
 
-TEST_F(NbdExportTest, ServesLongRequestsWithoutALoan) {
-  borrowed = nbd::kMostBorrowed;
+TEST_F(NbdExportTest, ServesLongRequestsWithoutBorrowing) {
+  borrowed = tuning::kNbdMaxBorrowedBytes;
   Bytes data(3 * kMiB, '\0');
   for (size_t i = 0; i < data.size(); ++i) data[i] = static_cast<char>(i % 251);
   EXPECT_EQ(client.write(5, data), 0);
@@ -249,12 +251,12 @@ TEST_F(NbdExportTest, ServesLongRequestsWithoutALoan) {
 TEST_F(NbdExportTest, ReadsGiveUpTheirBuffersWhenThePoolFailsUnderThem) {
   for (const bool is_noticed : {true, false}) {
     EXPECT_EQ(client.write(0, "pool"), 0);
-    space.cut_off = {0};
-    space.knows_of_cuts = false;
+    space.unreachable = {0};
+    space.reports_unreachable = false;
     std::vector<int64_t> waiting;
     while (waiting.size() < 6) waiting.push_back(client.send_read(0, kMiB));
     for (int i = 0; i < 100; ++i) client.step();
-    space.knows_of_cuts = is_noticed;
+    space.reports_unreachable = is_noticed;
     EXPECT_EQ(client.write(8 * kMiB, "local"), 0);
     EXPECT_EQ(client.read(8 * kMiB, 5), "local");
     release();

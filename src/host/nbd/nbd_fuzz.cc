@@ -1,6 +1,5 @@
 // Whatever a client sends, parsing stays in bounds, and no accepted request leaves the disk.
-#include "host/nbd/negotiation.h"
-#include "host/nbd/request_parser.h"
+#include "host/nbd/protocol.h"
 
 using namespace tierswap;
 using namespace tierswap::nbd;
@@ -15,9 +14,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   input = whole;
   RequestParser parser(kMiB);
-  while (const std::optional<Piece> piece = parser.next(input).value_or(std::nullopt)) {
-    if (piece->verdict != Status::ok || piece->data.empty()) continue;
-    ensure(piece->offset < kMiB && piece->offset + piece->data.size() <= kMiB, "it is on the disk");
+  while (const std::optional<Chunk> chunk = parser.next(input).value_or(std::nullopt)) {
+    if (chunk->validity != Status::ok || chunk->data.empty()) continue;
+    ensure(chunk->offset < kMiB && chunk->offset + chunk->data.size() <= kMiB, "it is on the disk");
   }
   return 0;
 }

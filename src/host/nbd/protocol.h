@@ -1,8 +1,11 @@
-// The numbers of the NBD protocol's transmission phase, and its big-endian integers.
+// The server's side of the NBD wire protocol: its numbers, the handshake, and the parsing of
+// requests. Everything here turns bytes into bytes or values, and does no I/O.
 #pragma once
 
 #include <concepts>
+#include <optional>
 
+#include "base/result.h"
 #include "base/units.h"
 
 namespace tierswap::nbd {
@@ -12,7 +15,8 @@ inline constexpr uint32_t kReplyMagic = 0x67446698;
 inline constexpr uint64_t kRequestBytes = 28;
 inline constexpr uint64_t kReplyBytes = 16;
 
-// Clients are told the first, and a read is served up to the second. Other requests have no limit.
+// The request size that clients are advised to keep to, and the longest read that is served. Other
+// requests may have any length.
 inline constexpr uint32_t kAdvisedMaxBytes = 32 * kMiB;
 inline constexpr uint32_t kMaxReadBytes = 64 * kMiB;
 
@@ -35,6 +39,7 @@ struct Request {
   uint32_t length = 0;
 };
 
+// Appends numbers in big-endian order.
 template <std::unsigned_integral... Numbers>
 void put(Bytes& out, Numbers... numbers) {
   const auto put_one = [&](auto number) {
@@ -45,7 +50,7 @@ void put(Bytes& out, Numbers... numbers) {
   (put_one(numbers), ...);
 }
 
-// `in` must be long enough.
+// Takes a big-endian number from the front of `in`, which must be long enough.
 template <std::unsigned_integral Number>
 Number take(ByteView& in) {
   Number number = 0;
@@ -59,5 +64,64 @@ inline Bytes reply_header(uint64_t cookie, Status status) {
   put(header, kReplyMagic, static_cast<uint32_t>(status), cookie);
   return header;
 }
+
+// The server's side of the fixed newstyle handshake. There is one export, which answers to its own
+// name and to the empty one.
+class Negotiation {
+ public:
+  enum class Step : uint8_t { needs_input, answered, agreed, ended };
+
+  // The longest message that is ever waited for.
+  static constexpr uint64_t kMaxInputBytes = 16 * kKiB;
+
+  Negotiation(std::string name, uint64_t size) : name_(std::move(name)), size_(size) {}
+
+  static Bytes greeting();
+
+  // For a VM that is a guest's memory. No client is let in from here on.
+  void withhold_export() { withheld_ = true; }
+
+  // Takes at most one whole message from `input`, and appends the answer to `output`.
+  Step advance(ByteView& input, Bytes& output);
+
+ private:
+  Step take_flags(ByteView& input);
+  Step answer(uint32_t option, ByteView data, Bytes& output) const;
+  Step open_by_name(ByteView name, Bytes& output) const;
+  bool describe(uint32_t option, ByteView data, Bytes& output) const;
+  bool is_ours(ByteView name) const { return name.empty() || name == name_; }
+
+  std::string name_;
+  uint64_t size_;
+  bool has_flags_ = false;
+  bool pads_ = true;
+  bool withheld_ = false;
+};
+
+// A request, or one part of a write.
+struct Chunk {
+  Request request;
+  Status validity = Status::ok;  // Whether the whole request is valid.
+  uint64_t offset = 0;           // Of `data`, on the disk.
+  ByteView data;
+  bool last = true;
+};
+
+// Cuts a client's bytes into requests, and validates them. A write comes out in chunks that meet at
+// page boundaries, so that one of any length needs little memory and tears no page.
+class RequestParser {
+ public:
+  explicit RequestParser(uint64_t disk_bytes) : disk_bytes_(disk_bytes) {}
+
+  // Takes the next chunk from `input`, if it is all there. Fails if the input is not NBD.
+  Result<std::optional<Chunk>> next(ByteView& input);
+
+ private:
+  Status validate(const Request& request) const;
+
+  uint64_t disk_bytes_;
+  Request request_;
+  uint32_t unread_ = 0;  // Bytes of its data that are still to come.
+};
 
 }  // namespace tierswap::nbd

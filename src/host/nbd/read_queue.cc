@@ -3,13 +3,8 @@
 namespace tierswap::nbd {
 namespace {
 
-constexpr Duration kRecheckTime = 100ms;
-constexpr int kRechecksUntilSlow = 20;
-constexpr Duration kRetryPatience = 10s;  // Then another parked read gets its turn.
-constexpr size_t kRecheckedPerTurn = 256;
-
 uint64_t cost_of(const ReadQueue::Read& read) {
-  return std::max<uint64_t>(kLeastCharge, read.length);
+  return std::max<uint64_t>(tuning::kNbdMinChargeBytes, read.length);
 }
 
 }  // namespace
@@ -17,7 +12,7 @@ uint64_t cost_of(const ReadQueue::Read& read) {
 Task<> ReadQueue::add(Read read) {
   Budget::Account& account = accounts_.ready;
   const std::optional<PageNo> unreadable = disk_.first_unreadable(read.offset, read.length);
-  const uint64_t cost = unreadable ? kLeastCharge : cost_of(read);
+  const uint64_t cost = unreadable ? tuning::kNbdMinChargeBytes : cost_of(read);
   while (!account.can_start(cost)) co_await account.wait_for_change();
   if (!unreadable) co_return start(read, false);
   read.awaited = unreadable;
@@ -26,7 +21,7 @@ Task<> ReadQueue::add(Read read) {
 
 void ReadQueue::start(Read read, bool is_retry) {
   Budget::Account& account = is_retry ? accounts_.retried : accounts_.ready;
-  const uint64_t cost = account.has_room(cost_of(read)) ? cost_of(read) : kPieceBytes;
+  const uint64_t cost = account.has_room(cost_of(read)) ? cost_of(read) : tuning::kNbdChunkBytes;
   running_.spawn(serve(read, Charge(account, cost), is_retry));
 }
 
@@ -38,13 +33,14 @@ Task<> ReadQueue::serve(Read read, Charge charge, bool is_retry) {
   Scope attempting;
   attempting.spawn(attempt(read, charge, status, ended));
   for (int rechecks = 1; !status; ++rechecks) {
-    co_await ended.wait_for(is_retry ? kRetryPatience : kRecheckTime);
+    co_await ended.wait_for(is_retry ? tuning::kNbdParkedRetryTimeout
+                                     : tuning::kNbdReadRecheckInterval);
     if (status) break;
     read.awaited = disk_.first_unreadable(read.offset, read.length);
-    const bool is_slow = !is_retry && rechecks >= kRechecksUntilSlow;
+    const bool is_slow = !is_retry && rechecks >= tuning::kNbdRechecksBeforeParking;
     if (read.awaited || is_slow) co_return park(read, std::move(charge));
   }
-  if (is_long && status == Status::ok) co_await send_in_pieces(read);
+  if (is_long && status == Status::ok) co_await send_in_chunks(read);
 }
 
 // Sends the reply, unless the read is long and will succeed.
@@ -63,39 +59,41 @@ Task<> ReadQueue::attempt(Read read, Charge& charge, std::optional<Status>& stat
   } else if (running_.size() == 1 && socket_.input().empty()) {
     socket_.send_at_once(std::move(reply), std::move(charge));
   } else {
-    // A client with many reads under way gains more from their sharing a system call.
+    // With many reads in flight, it is faster to send their replies in one system call.
     socket_.send(std::move(reply), std::move(charge));
   }
 }
 
 // A page that was lost since it was verified can only be reported by hanging up.
-Task<> ReadQueue::send_in_pieces(Read read) {
+Task<> ReadQueue::send_in_chunks(Read read) {
   co_await socket_.begin_long_reply();
   socket_.send_part(reply_header(read.cookie, Status::ok));
   for (uint64_t offset = read.offset, end = offset + read.length; offset < end;) {
-    Bytes piece(std::min(end - offset, kPieceBytes - offset % kPieceBytes), '\0');
-    if (!co_await disk_.read(offset, piece)) co_return socket_.hang_up();
-    offset += piece.size();
-    socket_.send_part(std::move(piece));
+    Bytes chunk(std::min(end - offset, tuning::kNbdChunkBytes - offset % tuning::kNbdChunkBytes),
+                '\0');
+    if (!co_await disk_.read(offset, chunk)) co_return socket_.hang_up();
+    offset += chunk.size();
+    socket_.send_part(std::move(chunk));
     co_await socket_.all_sent();
   }
   socket_.end_long_reply();
 }
 
-// Past the bound, the only other choice is to stop reading the socket, writes included.
+// Beyond the bound a read fails with ENOMEM. The alternative, to stop reading the socket, would
+// block writes too.
 void ReadQueue::park(Read read, Charge charge) {
-  if (shared_.parked >= kMostParked) {
+  if (shared_.parked >= tuning::kNbdMaxParkedReads) {
     return socket_.send(reply_header(read.cookie, Status::no_memory), std::move(charge));
   }
   ++shared_.parked;
   parked_.push_back(read);
-  if (retrying_.size() == 0) retrying_.spawn(retry_parked());
+  if (retrying_.size() == 0) retrying_.spawn(retry_parked_loop());
 }
 
 // The read that is being looked at stays at the front, and so stays counted, through every wait.
-Task<> ReadQueue::retry_parked() {
+Task<> ReadQueue::retry_parked_loop() {
   while (!parked_.empty()) {
-    co_await loop_.sleep(kRecheckTime);
+    co_await loop_.sleep(tuning::kNbdReadRecheckInterval);
     for (size_t left = parked_.size(); left > 0; --left) {
       const Read read = parked_.front();
       const bool is_readable = read.awaited && disk_.is_readable(*read.awaited);
@@ -108,7 +106,7 @@ Task<> ReadQueue::retry_parked() {
       } else {
         parked_.push_back(read);
       }
-      if (is_readable || left % kRecheckedPerTurn == 0) co_await loop_.yield();
+      if (is_readable || left % tuning::kNbdParkedChecksPerTurn == 0) co_await loop_.yield();
     }
   }
 }

@@ -1,15 +1,18 @@
-// Serves one connection's reads, so that those which wait for the pool hold up nothing else.
+// Serves one connection's reads, so that those which wait for the pool hold up nothing else. It
+// belongs to the connection's Session, on the shard's loop.
 //
 // A read that has to wait for an unreachable pool is *parked*: it keeps its header and no buffer.
 // It starts again when its page seems readable. That is only an estimate, so a few parked reads at
-// a time are also tried for real, under a small budget of their own. So is a read that took
-// long for no known reason.
+// a time are also retried, under a small budget of their own. A read that takes long for no known
+// reason is parked and retried in the same way.
 //
-// A reply's header says whether the read worked. So a read that is too long for its budget reads
-// its pages twice: once to learn that, and then a piece at a time as the client takes them.
+// A reply's header, which is sent first, says whether the read worked. So a read that is too long
+// for its budget reads its pages twice: once to verify them, and then a chunk at a time as the
+// client receives them.
 #pragma once
 
 #include "host/nbd/client_socket.h"
+#include "host/nbd/protocol.h"
 #include "host/nbd/swap_disk.h"
 
 namespace tierswap::nbd {
@@ -22,7 +25,7 @@ class ReadQueue {
     Budget retried;
     uint32_t parked = 0;
   };
-  // A connection's. They outlive its socket, whose unsent replies are charged to them.
+  // One connection's accounts. They outlive its socket, whose unsent replies are charged to them.
   struct Accounts {
     Budget::Account ready;
     Budget::Account retried;
@@ -33,9 +36,6 @@ class ReadQueue {
     uint32_t length;
     std::optional<PageNo> awaited{};  // While it is parked: the page, if that is known.
   };
-
-  // For each VM. Linux has at most 128 requests in flight on a connection, and QEMU 16.
-  static constexpr uint32_t kMostParked = 65536;
 
   ReadQueue(Loop& loop, SwapDisk& disk, ClientSocket& socket, Shared& shared, Accounts& accounts)
       : loop_(loop), disk_(disk), socket_(socket), shared_(shared), accounts_(accounts) {}
@@ -50,9 +50,9 @@ class ReadQueue {
   void start(Read read, bool is_retry);
   Task<> serve(Read read, Charge charge, bool is_retry);
   Task<> attempt(Read read, Charge& charge, std::optional<Status>& status, Signal& ended);
-  Task<> send_in_pieces(Read read);
+  Task<> send_in_chunks(Read read);
   void park(Read read, Charge charge);
-  Task<> retry_parked();
+  Task<> retry_parked_loop();
 
   Loop& loop_;
   SwapDisk& disk_;

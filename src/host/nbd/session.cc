@@ -1,28 +1,21 @@
 #include "host/nbd/session.h"
 
-#include "host/nbd/negotiation.h"
-
 namespace tierswap::nbd {
 namespace {
 
-// A session gives the loop to others after this much work.
-constexpr uint64_t kBytesPerTurn = 512 * kKiB;
-// Freeing a range takes about as long as writing this fraction of it.
-constexpr uint64_t kFreeingIsFasterBy = 256;
-
-bool reads(const Piece& piece) {
-  return piece.request.command == Command::read && piece.verdict == Status::ok;
+bool is_valid_read(const Chunk& chunk) {
+  return chunk.request.command == Command::read && chunk.validity == Status::ok;
 }
 
 // A long trim holds no memory, but is charged for its time so that few run at once.
-uint64_t cost_of(const Piece& piece) {
-  const uint64_t bytes = piece.request.command == Command::write
-                             ? piece.data.size()
-                             : piece.request.length / kFreeingIsFasterBy;
-  return std::clamp(bytes, kLeastCharge, kPieceBytes);
+uint64_t cost_of(const Chunk& chunk) {
+  const uint64_t bytes = chunk.request.command == Command::write
+                             ? chunk.data.size()
+                             : chunk.request.length / tuning::kNbdTrimCostDivisor;
+  return std::clamp(bytes, tuning::kNbdMinChargeBytes, tuning::kNbdChunkBytes);
 }
 
-bool changes(Command command) {
+bool is_change(Command command) {
   return command == Command::write || command == Command::trim || command == Command::write_zeroes;
 }
 
@@ -48,12 +41,12 @@ Session::~Session() {
 }
 
 Task<> Session::run() {
-  scope_.spawn(converse());
+  scope_.spawn(serve_connection());
   co_await socket_.hung_up();
 }
 
-Task<> Session::converse() {
-  if (co_await negotiate()) co_await take_requests();
+Task<> Session::serve_connection() {
+  if (co_await negotiate()) co_await request_loop();
   co_await finish_requests();
   hang_up();
 }
@@ -68,7 +61,8 @@ Task<> Session::finish_requests() {
   co_await socket_.all_sent();
 }
 
-// Nothing waits between the last look at the tenancy and this client's being counted in it.
+// There is no wait between the last check of the VM's mode and adding this client to it, so a
+// memory guest cannot attach in between.
 Task<bool> Session::negotiate() {
   using Step = Negotiation::Step;
   Negotiation negotiation(shared_.disk.name(), shared_.disk.size());
@@ -88,74 +82,75 @@ Task<bool> Session::negotiate() {
   }
 }
 
-Task<> Session::take_requests() {
+Task<> Session::request_loop() {
   RequestParser parser(shared_.disk.size());
   uint64_t bytes_this_turn = 0;
-  while (const Result<std::optional<Piece>> next = parser.next(socket_.input())) {
+  while (const Result<std::optional<Chunk>> next = parser.next(socket_.input())) {
     if (!*next) {
       if (!co_await socket_.receive()) break;
       bytes_this_turn = 0;
       continue;
     }
-    const Piece& piece = **next;
-    const Request& request = piece.request;
+    const Chunk& chunk = **next;
+    const Request& request = chunk.request;
     if (request.command == Command::disconnect) break;
-    if (bytes_this_turn >= kBytesPerTurn) {
+    if (bytes_this_turn >= tuning::kNbdBytesPerTurn) {
       co_await loop_.yield();
       bytes_this_turn = 0;
     }
-    if (reads(piece)) {
+    if (is_valid_read(chunk)) {
       co_await reads_.add({request.cookie, request.offset, request.length});
       loop_.expect_requests();
       shared_.disk.read_ahead(request.offset, request.length);
-      bytes_this_turn += std::max<uint64_t>(kLeastCharge, request.length);
+      bytes_this_turn += std::max<uint64_t>(tuning::kNbdMinChargeBytes, request.length);
     } else {
-      while (!changes_.has_room(cost_of(piece))) co_await changes_.wait_for_change();
-      if (changes(request.command) && !may_change()) break;
-      scope_.spawn(serve(piece, Charge(changes_, cost_of(piece))));
-      bytes_this_turn += cost_of(piece);
+      while (!changes_.has_room(cost_of(chunk))) co_await changes_.wait_for_change();
+      if (is_change(request.command) && !may_change()) break;
+      scope_.spawn(serve(chunk, Charge(changes_, cost_of(chunk))));
+      bytes_this_turn += cost_of(chunk);
     }
   }
 }
 
-// A client that gave up on a connection may since have rewritten a page through another. If ours
-// is open now, that later write has not been sent yet, and will take its place behind this one,
-// which serve() gives without waiting. If the last change was ours too, nothing can have overtaken
-// this one, and the system call is saved.
+// Refuses changes that were left in the socket of a closed connection, because the client may since
+// have rewritten the same page through a new one. If this connection is still open, no such write
+// has been sent yet, and it will queue behind this change, which serve() queues without waiting.
+// If the export's last change also came from this session, nothing can have overtaken this one, and
+// the system call is skipped.
 bool Session::may_change() {
-  if (shared_.last_changer != number_ && socket_.has_hung_up()) return false;
-  shared_.last_changer = number_;
+  if (shared_.last_changed_by != number_ && socket_.has_hung_up()) return false;
+  shared_.last_changed_by = number_;
   return true;
 }
 
-Task<> Session::serve(Piece piece, Charge charge) {
-  const Request& request = piece.request;
+Task<> Session::serve(Chunk chunk, Charge charge) {
+  const Request& request = chunk.request;
   if (request.command == Command::write) {
-    co_await write(piece, std::move(charge));
-  } else if (piece.verdict != Status::ok || request.command == Command::flush) {
+    co_await write(chunk, std::move(charge));
+  } else if (chunk.validity != Status::ok || request.command == Command::flush) {
     // Whatever has been answered is durable already.
-    socket_.send(reply_header(request.cookie, piece.verdict), std::move(charge));
+    socket_.send(reply_header(request.cookie, chunk.validity), std::move(charge));
   } else {
     const Result<> result = co_await shared_.disk.zero(request.offset, request.length);
     socket_.send(reply_header(request.cookie, status_of(result)), std::move(charge));
   }
 }
 
-Task<> Session::write(const Piece& piece, Charge charge) {
-  if (!arriving_) arriving_ = std::make_shared<Write>(piece.verdict);
-  const std::shared_ptr<Write> whole = piece.last ? std::exchange(arriving_, nullptr) : arriving_;
-  whole->all_arrived = piece.last;
+Task<> Session::write(const Chunk& chunk, Charge charge) {
+  if (!arriving_) arriving_ = std::make_shared<Write>(chunk.validity);
+  const std::shared_ptr<Write> whole = chunk.last ? std::exchange(arriving_, nullptr) : arriving_;
+  whole->all_arrived = chunk.last;
   const uint64_t number = ++writes_begun_;
   const bool came_alone = changes_.held() == charge.bytes();
-  if (whole->status == Status::ok && !piece.data.empty()) {
+  if (whole->status == Status::ok && !chunk.data.empty()) {
     ++whole->running;
-    const Result<> result = co_await shared_.disk.write(piece.offset, piece.data);
+    const Result<> result = co_await shared_.disk.write(chunk.offset, chunk.data);
     if (!result) whole->status = status_of(result);
     --whole->running;
   }
   if (whole->all_arrived && whole->running == 0) {
-    socket_.send(reply_header(piece.request.cookie, whole->status), std::move(charge));
-    // A client that sends one write at a time is waiting for each, as a reader does.
+    socket_.send(reply_header(chunk.request.cookie, whole->status), std::move(charge));
+    // A client that sends one write at a time waits for each, so poll for its next request.
     if (came_alone && number == writes_begun_) loop_.expect_requests();
   }
 }

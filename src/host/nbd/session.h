@@ -1,7 +1,8 @@
-// One client's connection, from the handshake on. Requests run side by side and are answered as
-// they end. Reads and changes are charged to separate budgets of the VM, and a session stops
-// reading while the next request finds no room in its own. Destroying a session drops all its
-// unfinished work.
+// One client's connection, from the handshake on. The VM's export owns it, on the shard's loop.
+//
+// Requests run concurrently and are answered as they finish. Reads and changes (writes and trims)
+// are charged to separate budgets of the VM, and a session stops reading its socket while the next
+// request does not fit its budget. Destroying a session drops all its unfinished work.
 #pragma once
 
 #include "host/nbd/read_queue.h"
@@ -18,7 +19,7 @@ class Session {
     Budget changes;
     ReadQueue::Shared reads;
     uint64_t sessions_begun = 0;
-    uint64_t last_changer = 0;  // The number of the session that made the last change.
+    uint64_t last_changed_by = 0;  // The number of the session that made the last change.
   };
 
   Session(LinuxLoop& loop, Shared& shared, Fd socket);
@@ -31,21 +32,21 @@ class Session {
   void hang_up() { socket_.hang_up(); }
 
  private:
-  // A write's pieces share one, and the last of them to end sends the reply.
+  // A write's chunks share one, and the last of them to end sends the reply.
   struct Write {
     Status status = Status::ok;
     uint32_t running = 0;
     bool all_arrived = false;
   };
 
-  Task<> converse();
+  Task<> serve_connection();
   Task<bool> negotiate();
-  Task<> take_requests();
+  Task<> request_loop();
   Task<> finish_requests();
   bool may_change();
 
-  Task<> serve(Piece piece, Charge charge);  // Copies the piece's data before it first waits.
-  Task<> write(const Piece& piece, Charge charge);
+  Task<> serve(Chunk chunk, Charge charge);  // Copies the chunk's data before it first waits.
+  Task<> write(const Chunk& chunk, Charge charge);
 
   LinuxLoop& loop_;
   Shared& shared_;
@@ -54,7 +55,7 @@ class Session {
   uint64_t writes_begun_ = 0;
 
   std::shared_ptr<Write> arriving_;
-  Budget::Account changes_;  // Also of the requests that are answered at once.
+  Budget::Account changes_;  // Flushes and invalid requests are charged here too.
   ReadQueue::Accounts read_accounts_;
   ClientSocket socket_;
   pid_t client_ = socket_.client_process();

@@ -1,18 +1,10 @@
 #include "host/nbd/swap_disk.h"
 
-#include "host/nbd/request_parser.h"
+#include "host/nbd/tuning.h"
 #include "io/gather.h"
 
 namespace tierswap::nbd {
 namespace {
-
-constexpr uint64_t kFreedAtOnce = 4096;  // Pages.
-// A longer read is a copy of the disk, not a guest's fault.
-constexpr uint64_t kMaxFaultBytes = 256 * kKiB;
-constexpr size_t kMostToPrefetch = 256;
-// A write that waits this long for the loop shows that there is no time for packing pages well.
-constexpr Duration kLongTurn = 10ms;
-constexpr Duration kHurryLasts = 100ms;
 
 PageRange pages_touched(uint64_t offset, uint64_t length) {
   const auto first = static_cast<PageNo>(offset / kPageSize);
@@ -45,24 +37,25 @@ Task<Result<>> for_each_page(uint64_t offset, uint64_t length, auto part) {
 
 }  // namespace
 
-SwapDisk::SwapDisk(Loop& loop, DiskBackend backend, Duration hold)
+SwapDisk::SwapDisk(Loop& loop, DiskBackend backend, Duration write_timeout)
     : loop_(loop),
       space_(backend.space),
       hints_(backend.hints),
       metrics_(backend.metrics),
-      hold_(hold),
-      order_(loop),
+      write_timeout_(write_timeout),
+      changes_(loop),
       prefetcher_(backend.policy.make_prefetcher(pages_touched(0, size()).count, nullptr)) {}
 
 Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
   const Time arrived = loop_.now();
   while (!into.empty()) {
-    const uint64_t length =
-        into.size() <= kPieceBytes ? into.size() : head_of(offset, into.size(), kPieceBytes);
-    const Result<> piece = co_await for_each_page(offset, length, [&](uint64_t at, uint64_t size) {
+    const uint64_t length = into.size() <= tuning::kNbdChunkBytes
+                                ? into.size()
+                                : head_of(offset, into.size(), tuning::kNbdChunkBytes);
+    const Result<> chunk = co_await for_each_page(offset, length, [&](uint64_t at, uint64_t size) {
       return read_page(offset + at, into.subspan(at, size));
     });
-    if (!piece) co_return piece;
+    if (!chunk) co_return chunk;
     offset += length;
     into = into.subspan(length);
     if (!into.empty()) co_await loop_.yield();
@@ -84,18 +77,19 @@ Task<Result<>> SwapDisk::read_page(uint64_t offset, std::span<char> into) {
 
 Task<Result<>> SwapDisk::verify(uint64_t offset, uint64_t length) {
   for (const uint64_t end = offset + length; offset < end;) {
-    const uint64_t share = head_of(offset, end - offset, kPieceBytes);
-    const Result<> piece = co_await for_each_page(offset, share, [&](uint64_t at, uint64_t) {
+    const uint64_t share = head_of(offset, end - offset, tuning::kNbdChunkBytes);
+    const Result<> chunk = co_await for_each_page(offset, share, [&](uint64_t at, uint64_t) {
       return verify_page((offset + at) / kPageSize);
     });
-    if (!piece) co_return piece;
+    if (!chunk) co_return chunk;
     offset += share;
     co_await loop_.yield();
   }
   co_return Result<>();
 }
 
-// As a prefetch, so that the page is not heated twice. Only a real read counts a loss.
+// Reads as a prefetch, so that the policy does not count two uses. A failure is repeated as a real
+// read, because only those count a lost page in the metrics.
 Task<Result<>> SwapDisk::verify_page(PageNo page) {
   Result<SwappedIn> read = co_await space_.swap_in(page, Need::prefetch);
   if (!read) read = co_await space_.swap_in(page, Need::read);
@@ -114,17 +108,18 @@ std::optional<PageNo> SwapDisk::first_unreadable(uint64_t offset, uint64_t lengt
 
 Task<Result<>> SwapDisk::write(uint64_t offset, ByteView data) {
   const Time arrived = loop_.now();
-  const ChangeOrder::PageLocation place(order_, pages_touched(offset, data.size()));
+  const RangeLock::Guard lock(changes_, pages_touched(offset, data.size()));
   Task<Result<>> pages = for_each_page(offset, data.size(), [&](uint64_t at, uint64_t size) {
     return write_page(offset + at, Bytes(data.substr(at, size)), arrived);
   });
   co_await loop_.yield();  // Reads that came with this write go before its compression.
-  if (loop_.now() > arrived + kLongTurn) hurried_until_ = loop_.now() + kHurryLasts;
-  co_await place.turn();
+  if (loop_.now() > arrived + tuning::kNbdOverloadedTurnTime)
+    overloaded_until_ = loop_.now() + tuning::kNbdFastCompressionTime;
+  co_await lock.acquired();
   co_return co_await pages;
 }
 
-// The caller's place keeps every other change off the page between the read and the write.
+// The caller's lock keeps every other change off the page between the read and the write.
 Task<Result<>> SwapDisk::write_page(uint64_t offset, Bytes data, Time arrived) {
   const auto page = static_cast<PageNo>(offset / kPageSize);
   if (data.size() < kPageSize) {
@@ -132,39 +127,42 @@ Task<Result<>> SwapDisk::write_page(uint64_t offset, Bytes data, Time arrived) {
     if (!old) co_return fail(old);
     data = unpacked(old->contents).replace(offset % kPageSize, data.size(), data);
   }
-  PackedPage packed = pack_in_time(std::move(data));  // One copy is enough for the wait.
-  Result<> saved = co_await space_.swap_out(page, std::move(packed), end_of_hold(arrived));
+  PackedPage packed = compress(std::move(data));  // Frees `data` before the wait.
+  Result<> saved = co_await space_.swap_out(page, std::move(packed), deadline_for(arrived));
   if (failed_with(saved, Code::no_space)) last_refusal_ = loop_.now();
   if (saved) metrics_.swap_out_latency.record(loop_.now() - arrived);
   co_return saved;
 }
 
-// Finding that a page will not shrink is cheap only the quick way, and such pages come in runs.
-PackedPage SwapDisk::pack_in_time(Bytes page) {  // NOLINT(*-value-param): it is freed here.
-  const bool thorough = last_page_shrank_ && loop_.now() >= hurried_until_;
+// Incompressible pages come in runs, and only the quick compression gives up on them cheaply. So
+// the thorough one is used only after a page that shrank, and only while the loop has time.
+PackedPage SwapDisk::compress(Bytes page) {  // NOLINT(*-value-param): it is freed here.
+  const bool thorough = last_page_shrank_ && loop_.now() >= overloaded_until_;
   PackedPage packed = pack(page, thorough ? Effort::thorough : Effort::quick);
   last_page_shrank_ = packed.bytes.size() < kPageSize;
   return packed;
 }
 
-// A hold starts with the change's turn, which a swap-in may have put off for any length of time.
-// But time spent behind a refused change counts, or the holds of a queue would add up.
-Time SwapDisk::end_of_hold(Time arrived) const {
-  return (last_refusal_ >= arrived ? arrived : loop_.now()) + hold_;
+// The write timeout normally starts now, since an earlier change's swap-in may have delayed this
+// one for any length of time. If a change has been refused since this one arrived, it starts at the
+// arrival instead, or the timeouts of queued changes would add up.
+Time SwapDisk::deadline_for(Time arrived) const {
+  return (last_refusal_ >= arrived ? arrived : loop_.now()) + write_timeout_;
 }
 
 Task<Result<>> SwapDisk::zero(uint64_t offset, uint64_t length) {
   const Time arrived = loop_.now();
-  const ChangeOrder::PageLocation place(order_, pages_touched(offset, length));
-  co_await place.turn();
+  const RangeLock::Guard lock(changes_, pages_touched(offset, length));
+  co_await lock.acquired();
   Result<> result;
   for (const uint64_t end = offset + length; result && offset < end;) {
     if (const uint64_t part = head_of(offset, end - offset, kPageSize); part < kPageSize) {
       result = co_await write_page(offset, Bytes(part, '\0'), arrived);
       offset += part;
     } else {
-      const uint64_t whole = std::min((end - offset) / kPageSize, kFreedAtOnce) * kPageSize;
-      result = co_await space_.free(pages_touched(offset, whole), end_of_hold(arrived));
+      const uint64_t whole =
+          std::min((end - offset) / kPageSize, tuning::kNbdTrimSlicePages) * kPageSize;
+      result = co_await space_.free(pages_touched(offset, whole), deadline_for(arrived));
       if (failed_with(result, Code::no_space)) last_refusal_ = loop_.now();
       offset += whole;
       if (offset < end) co_await loop_.yield();
@@ -174,7 +172,7 @@ Task<Result<>> SwapDisk::zero(uint64_t offset, uint64_t length) {
 }
 
 void SwapDisk::read_ahead(uint64_t offset, uint64_t length) {
-  if (length > kMaxFaultBytes) return;
+  if (length > tuning::kNbdMaxFaultBytes) return;
   const PageRange read = pages_touched(offset, length);
   std::vector<PageNo> wanted;
   for (PageNo page = read.first; page < read.end(); ++page) {
@@ -182,13 +180,13 @@ void SwapDisk::read_ahead(uint64_t offset, uint64_t length) {
   }
   for (const PageNo page : wanted) {
     if (read.contains(page) || !space_.is_stored(page)) continue;
-    if (to_prefetch_.size() < kMostToPrefetch) to_prefetch_.push_back(page);
+    if (to_prefetch_.size() < tuning::kNbdMaxQueuedPrefetchPages) to_prefetch_.push_back(page);
   }
-  if (prefetching_.size() == 0 && !to_prefetch_.empty()) prefetching_.spawn(keep_prefetching());
+  if (prefetching_.size() == 0 && !to_prefetch_.empty()) prefetching_.spawn(prefetch_loop());
 }
 
-// A page a turn, so that no guest's read waits behind a whole window.
-Task<> SwapDisk::keep_prefetching() {
+// One page in each turn of the loop, so that no read waits behind a whole prefetch window.
+Task<> SwapDisk::prefetch_loop() {
   for (; !to_prefetch_.empty(); to_prefetch_.pop_front()) {
     co_await loop_.yield();
     hints_.prefetch(to_prefetch_.front());

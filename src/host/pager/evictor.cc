@@ -96,7 +96,7 @@ Task<> Evictor::evict(std::vector<PageNo> victims) {
   }
 }
 
-// The slow half of an eviction, which runs off the loop_. Each page is protected before it is read,
+// The slow half of an eviction, which runs off the loop. Each page is protected before it is read,
 // so its snapshot stays current until it is unprotected.
 Evictor::Snapshots Evictor::take_snapshots(GuestMemory& memory, Fingerprinter& fingerprinter,
                                            std::span<const PageNo> sorted, Effort effort) {

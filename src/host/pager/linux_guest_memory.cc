@@ -34,7 +34,7 @@ Result<std::shared_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(LinuxLoop& loo
   auto faults = Userfaultfd::adopt(std::move(fds[attach::kUserfaultfd]),
                                    {request.hello.address, request.hello.free_window, pages});
   if (!faults) return fail(faults);
-  auto state = map_checked(fds[attach::kNotes], attach::notes_bytes(pages));
+  auto state = map_checked(fds[attach::kPagerState], attach::pager_state_bytes(pages));
   if (!state) return fail(state);
   auto accessed = fds.size() > attach::kAccessedBits
                       ? map_checked(fds[attach::kAccessedBits], attach::bitmap_bytes(pages))

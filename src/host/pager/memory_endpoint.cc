@@ -37,7 +37,7 @@ class Endpoint final : public MemoryEndpoint {
 
   void stop_guest(std::string reason) override {
     if (guest_ != nullptr)
-      attach::send_verdict(guest_->socket, fail(Code::not_found, std::move(reason)));
+      attach::send_reply(guest_->socket, fail(Code::not_found, std::move(reason)));
     ::unlink(lock_path_.c_str());
   }
 
@@ -110,7 +110,7 @@ class Endpoint final : public MemoryEndpoint {
   Task<> serve(Fd socket) {
     ++connections_;
     const Result<> served = co_await attach_and_page(socket);
-    if (!served) attach::send_verdict(socket, served);
+    if (!served) attach::send_reply(socket, served);
     --connections_;
     changed_.notify();
   }
@@ -127,7 +127,7 @@ class Endpoint final : public MemoryEndpoint {
         loop_, std::move(*request), VmId{backend_.space.spec().id()},
         [this, &socket](const Error& why) {
           spdlog::error("stopping the guest of {}: {}", name(), why.message);
-          attach::send_verdict(socket, std::unexpected(why));
+          attach::send_reply(socket, std::unexpected(why));
         });
     if (!memory) co_return fail(memory);
     const Result<> admitted =
@@ -137,7 +137,7 @@ class Endpoint final : public MemoryEndpoint {
     mode_.take_as_memory();
     releasing_.reset();
     std::ignore = ::ftruncate(lock_.get(), 1);
-    attach::send_verdict(socket, {});
+    attach::send_reply(socket, {});
     {
       Guest guest{socket, *memory};
       guest_ = &guest;

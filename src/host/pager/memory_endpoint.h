@@ -21,7 +21,7 @@ class MemoryEndpoint {
   // Connections at a time, the guest's included. Further ones wait in the kernel's queue.
   static constexpr size_t kMaxConnections = 8;
   // Each connection's socket and the descriptors that it passes, the listener, and the lock file.
-  static constexpr size_t kMostDescriptors = kMaxConnections * (1 + attach::kMostDescriptors) + 2;
+  static constexpr size_t kMaxDescriptors = kMaxConnections * (1 + attach::kMaxDescriptors) + 2;
 
   // Replaces a socket left at `path`, and keeps a file `path`.lock beside it.
   static Result<std::unique_ptr<MemoryEndpoint>> open(LinuxLoop& loop, MemoryBackend backend,

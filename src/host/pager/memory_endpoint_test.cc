@@ -19,7 +19,7 @@ using testing::HasSubstr;
 struct RawGuest {
   explicit RawGuest(uint32_t pages)
       : memory(create_memfd("test", pages * kPageSize).value()),
-        notes(create_memfd("test", attach::notes_bytes(pages)).value()),
+        pager_state(create_memfd("test", attach::pager_state_bytes(pages)).value()),
         mapping(Mapping::of(memory, pages * kPageSize).value()),
         free_window(Mapping::of(memory, pages * kPageSize).value()),
         hello{.address = mapping.address(),
@@ -27,7 +27,7 @@ struct RawGuest {
               .pages = pages,
               .resident_limit = pages / 4},
         faults(Userfaultfd::create({hello.address, hello.free_window, pages}, false).value()),
-        descriptors{memory.get(), faults.fd(), notes.get()} {}
+        descriptors{memory.get(), faults.fd(), pager_state.get()} {}
 
   void connect(const std::string& path) {
     sockaddr_un address{.sun_family = AF_UNIX};
@@ -39,13 +39,13 @@ struct RawGuest {
   Result<> attach(const std::string& path) {
     connect(path);
     EXPECT_TRUE(attach::send_hello(socket, hello, descriptors));
-    return attach::receive_verdict(socket);
+    return attach::receive_reply(socket);
   }
 
   volatile char& byte(PageNo page) const { return *mapping.as<char>(page * kPageSize); }
 
   Fd memory;
-  Fd notes;
+  Fd pager_state;
   Mapping mapping;
   Mapping free_window;
   attach::Hello hello;
@@ -59,10 +59,10 @@ class MemoryEndpointTest : public EndpointFixture {
   // The stopped guest is left waiting, so the test lets it go by filling the page itself.
   Error expect_stop(RawGuest& guest, PageNo page) {
     std::jthread load([&] { std::ignore = char{guest.byte(page)}; });
-    const Result<> verdict = attach::receive_verdict(guest.socket);
+    const Result<> reply = attach::receive_reply(guest.socket);
     std::ignore = guest.faults.copy(page, Bytes(kPageSize, 'x'));
     guest.faults.wake({page, 1});
-    return verdict.error();
+    return reply.error();
   }
 };
 
@@ -151,8 +151,8 @@ TEST_F(MemoryEndpointTest, AFreeThatADyingDaemonHadOnlyReadStillHolds) {
   for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
   stop_daemon();
   std::jthread freeing([&] { ::madvise(guest.free_window.as<char>(), kPageSize, MADV_REMOVE); });
-  const Mapping notes = Mapping::of(guest.notes, kPageSize).value();
-  while (guest.faults.read({notes.as<uffd_msg>(sizeof(VmId)), 1})->empty()) ::sched_yield();
+  const Mapping pager_state = Mapping::of(guest.pager_state, kPageSize).value();
+  while (guest.faults.read({pager_state.as<uffd_msg>(sizeof(VmId)), 1})->empty()) ::sched_yield();
   freeing.join();
   in_daemon([&] { space_.frees.closed = true; });
   start_daemon();
@@ -168,8 +168,8 @@ TEST_F(MemoryEndpointTest, AnUnmappingThatADyingDaemonHadOnlyReadFreesNothing) {
   stop_daemon();
   std::jthread unmapping(
       [&] { ::madvise(guest.mapping.as<char>(), kPages * kPageSize, MADV_DONTNEED); });
-  const Mapping notes = Mapping::of(guest.notes, kPageSize).value();
-  while (guest.faults.read({notes.as<uffd_msg>(sizeof(VmId)), 1})->empty()) ::sched_yield();
+  const Mapping pager_state = Mapping::of(guest.pager_state, kPageSize).value();
+  while (guest.faults.read({pager_state.as<uffd_msg>(sizeof(VmId)), 1})->empty()) ::sched_yield();
   unmapping.join();
   in_daemon(
       [&] { space_.frees.closed = true; });  // A raw guest holds no lock that would keep them.
@@ -191,7 +191,7 @@ TEST_F(MemoryEndpointTest, RefusesWrongDescriptors) {
   const Fd shrinkable(::memfd_create("test", 0));
   ASSERT_EQ(::ftruncate(shrinkable.get(), kPages * kPageSize), 0);
   const Fd too_small = create_memfd("test", 1).value();
-  for (size_t place = 0; place < attach::kMostDescriptors; ++place) {
+  for (size_t place = 0; place < attach::kMaxDescriptors; ++place) {
     for (const int wrong : {shrinkable.get(), too_small.get(), STDERR_FILENO}) {
       RawGuest guest(kPages);
       guest.descriptors.resize(std::max(guest.descriptors.size(), place + 1));
@@ -207,7 +207,7 @@ TEST_F(MemoryEndpointTest, SilentAndMalformedConnectionsHoldUpNobody) {
   RawGuest malformed(kPages);
   malformed.connect(socket_);
   ASSERT_EQ(::write(malformed.socket.get(), "hello", 5), 5);
-  EXPECT_TRUE(failed_with(attach::receive_verdict(malformed.socket), Code::invalid));
+  EXPECT_TRUE(failed_with(attach::receive_reply(malformed.socket), Code::invalid));
   attach();
   fill({0, kPages}, 100);
 }

@@ -1,13 +1,14 @@
-// The heat policy's choice of victim. A sweep passes over the guest's pages, a fixed number for
-// each page that comes in, notes which were used, teaches a ReuseModel, and lists the resident
-// pages that the model values least. Absent pages are watched too, since their use is a fault: the
-// model learns from its own mistakes, and has something to learn from where there are no accessed
-// bits.
+// The heat policy's choice of victim. A clock hand sweeps the guest's pages, a fixed number for
+// each page that comes in; one pass over all of them is a lap. It notes which pages were used,
+// trains a ReuseModel, and lists the resident pages that the model values least.
+//
+// Absent pages are watched too, since their use is a fault. So the model learns from its own
+// mistakes, and has something to learn from where there are no accessed bits.
 #pragma once
 
 #include "host/placement/policy.h"
 #include "host/placement/reuse_model.h"
-#include "host/placement/shortlist.h"
+#include "host/placement/victim_list.h"
 
 namespace tierswap {
 
@@ -24,12 +25,14 @@ class LearningSet final : public ResidentSet {
   float price() const override;
 
  private:
-  // Since the sweep last passed. A prefetched page is awaited until its first use.
+  // How a page was used since the hand last passed. A prefetched page is `awaited` until its first
+  // use.
   enum class Use : uint8_t { none, awaited, prefetched, direct };
 
   struct Page {
-    uint8_t age = 0;    // Laps since it was last used.
-    uint8_t often = 0;  // The logarithm of a decayed count of uses, as of the last; zero for none.
+    uint8_t age = 0;  // Laps since it was last used.
+    // The logarithm of a decayed count of uses, as of the last use. Zero if it was never used.
+    uint8_t frequency = 0;
     bool resident : 1 = false;
     bool streamed : 1 = false;
     Use use : 2 = Use::none;
@@ -41,7 +44,7 @@ class LearningSet final : public ResidentSet {
     void end_lap();
   };
 
-  void look(PageNo page);
+  void poll_accessed_bit(PageNo page);
   void sweep(uint64_t steps);
   void visit(PageNo page);
   int rank(const Page& page) const;
@@ -55,8 +58,8 @@ class LearningSet final : public ResidentSet {
   uint64_t steps_owed_ = 0;
   PageNo hand_ = 0;
   // Of this lap and the last. Entries are hints, checked when they are taken.
-  Shortlist listed_;
-  Shortlist listed_before_;
+  VictimList listed_;
+  VictimList listed_before_;
 
   float victim_laps_ = 0;
   float victims_missed_ = 0;

@@ -34,7 +34,7 @@ class Ranking {
   // `bytes` is the room that the page takes.
   virtual float warmth(Heat heat, uint32_t bytes, Time now) = 0;
 
-  // Whether the stored copy of a page that has just entered a memory guest is worth its space.
+  // Whether to keep the swap-cache copy of a page that has just become resident in a memory guest.
   virtual bool keeps_copy(Heat heat, Need need, Tier from) const = 0;
   // Whether a page just swapped in may be read again with no swap-out between, so deserves DRAM.
   virtual bool caches_read(Heat heat) const = 0;
@@ -66,7 +66,7 @@ class ResidentSet {
   virtual Presence presence(PageNo page) = 0;
   // Whether `unused` pages turn `used` when the guest touches them.
   virtual bool sees_use() const { return false; }
-  // What a frame costs: the chance that a recent victim is the next page to be missed.
+  // The marginal value of a frame: the chance that a recent victim is the next page to be missed.
   virtual float price() const { return 0; }
 };
 

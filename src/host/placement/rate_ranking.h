@@ -1,10 +1,10 @@
-// The heat policy's ranking. For one VM it learns how often stored pages are swapped in, by what
-// last happened to them and how long ago. Warmth is that rate for each byte, so it is the stall
-// that a byte of a near tier would save, whoever owns the page: a scan's pages, which prefetching
-// serves from anywhere, and an idle VM's are cold however recently they were written.
+// The heat policy's ranking. For one VM it learns how often stored pages are swapped in, by
+// what last happened to them and how long ago. Warmth is that rate for each byte, so it is the
+// stall that a byte of a near tier would save, whoever owns the page: a scan's pages, which
+// prefetching serves from anywhere, and an idle VM's are cold however recently they were written.
 #pragma once
 
-#include "host/placement/census.h"
+#include "host/placement/age_histogram.h"
 #include "host/placement/policy.h"
 
 namespace tierswap {
@@ -23,7 +23,7 @@ class RateRanking final : public Ranking {
  private:
   enum class Kind : uint8_t {
     unknown,
-    written,  // Swapped out; and before that never in, or as the next three say.
+    written,  // Swapped out, with no earlier swap-in. The next three follow a swap-in.
     written_after_prefetch,
     written_after_miss,
     written_after_streak,
@@ -34,7 +34,7 @@ class RateRanking final : public Ranking {
   static constexpr int kKinds = 8;
 
   struct History {
-    uint32_t tick : Census::kTickBits = 0;  // Of the last event.
+    uint32_t tick : AgeHistogram::kTickBits = 0;  // Of the last event.
     uint32_t kind : 4 = 0;
     uint32_t streak : 4 = 0;  // Swap-ins in a row that each came soon after the last.
   };
@@ -49,8 +49,8 @@ class RateRanking final : public Ranking {
     float estimate(float expected_rate) const;
   };
   struct Row {
-    Census census;
-    std::array<Cell, Census::kClasses> cells;
+    AgeHistogram ages;
+    std::array<Cell, AgeHistogram::kClasses> cells;
 
     float pooled_rate(float expected) const;
     void look_ahead();
@@ -59,7 +59,7 @@ class RateRanking final : public Ranking {
   void advance(Time now);
   uint32_t ticks_since(History history) const;
   float demotion_risk(float age) const;
-  void restamp(Heat& heat, Kind kind, uint32_t streak);
+  void record_event(Heat& heat, Kind kind, uint32_t streak);
 
   uint32_t tick_ = 0;
   Cell whole_vm_;

@@ -40,7 +40,7 @@ class RateRankingTest : public testing::Test {
     for (const Time end = now + time; now < end; now += step) action();
   }
 
-  Time now{(1U << Census::kTickBits) * 250ms - 10s};  // The clock wraps during each test.
+  Time now{(1U << AgeHistogram::kTickBits) * 250ms - 10s};  // The clock wraps during each test.
   StoredPages first{now};
   StoredPages second{now};
 };

@@ -7,13 +7,13 @@ namespace tierswap {
 namespace {
 
 constexpr uint32_t kRegionPages = 128;
-constexpr float kLeastMisses = 3;
-constexpr float kLeastShareMissed = 0.03F;
-constexpr float kLeastGain = 2;  // Times the price of a frame.
+constexpr float kMinMisses = 3;
+constexpr float kMinShareMissed = 0.03F;
+constexpr float kMinGain = 2;  // Times the price of a frame.
 
-constexpr size_t kMostTrials = 64;
+constexpr size_t kMaxTrials = 64;
 constexpr float kTrialWindows = 4;
-constexpr float kLeastAccuracy = 0.4F;
+constexpr float kMinAccuracy = 0.4F;
 
 }  // namespace
 
@@ -25,20 +25,20 @@ Regions::Regions(uint32_t pages, ResidentSet& resident)
 
 void Regions::on_miss(PageNo page, std::vector<PageNo>& wanted) {
   ++now_;
-  judge_a_trial();
+  evaluate_trial();
   Region& region = regions_[page / kRegionPages];
   region = {1 + region.misses * std::exp(-static_cast<float>(now_ - region.time) / window_), now_};
-  if (region.misses < kLeastMisses) return;
+  if (region.misses < kMinMisses) return;
   const std::vector<PageNo> absent = absent_beside(page);
-  if (absent.empty() || !pays(region.misses, absent.size())) return;
+  if (absent.empty() || !is_worthwhile(region.misses, absent.size())) return;
 
   region.misses = 0;
   const PageNo sample = absent[now_ % absent.size()];
-  if (resident_.sees_use() && trials_.size() < kMostTrials) trials_.push_back({sample, now_});
-  if (accuracy_ >= kLeastAccuracy) {
+  if (resident_.sees_use() && trials_.size() < kMaxTrials) trials_.push_back({sample, now_});
+  if (accuracy_ >= kMinAccuracy) {
     wanted.insert(wanted.end(), absent.begin(), absent.end());
   } else {
-    wanted.push_back(sample);  // To find out when it would pay again.
+    wanted.push_back(sample);  // Keep sampling, to notice when accuracy recovers.
   }
 }
 
@@ -51,13 +51,13 @@ std::vector<PageNo> Regions::absent_beside(PageNo page) const {
   return absent;
 }
 
-// Of many regions some are unlucky, so only the misses beyond chance count.
-bool Regions::pays(float misses, size_t absent) const {
+// Among many regions some get misses by chance, so 1.5 standard deviations are subtracted.
+bool Regions::is_worthwhile(float misses, size_t absent) const {
   const float share = (misses - 1.5F * std::sqrt(misses)) / (static_cast<float>(absent) + misses);
-  return share > kLeastShareMissed && share / window_ > kLeastGain * resident_.price();
+  return share > kMinShareMissed && share / window_ > kMinGain * resident_.price();
 }
 
-void Regions::judge_a_trial() {
+void Regions::evaluate_trial() {
   if (trials_.empty()) return;
   const Trial trial = trials_.front();
   trials_.pop_front();

@@ -1,7 +1,7 @@
-// Notices a part of a memory guest that has come back into use in no order, as when a hash table is
-// searched again, and fetches the rest of it. It does so only where absent pages are being missed
-// much faster than the pages that they would displace, and only while what it fetches gets used.
-// Time is counted in misses.
+// A region prefetcher. It notices a part of a memory guest that is being used again in random
+// order, as when a hash table is searched again, and fetches the rest of it. It does so only where
+// absent pages are being missed much faster than the pages that they would displace, and only while
+// what it fetches gets used. Time is counted in misses.
 #pragma once
 
 #include <deque>
@@ -22,15 +22,15 @@ class Regions {
     float misses = 0;  // Decayed, as of `time`.
     uint32_t time = 0;
   };
-  // One page of a fetch, watched to judge them all.
+  // One page of a prefetched region, watched to estimate the prefetcher's accuracy.
   struct Trial {
     PageNo page;
     uint32_t time;
   };
 
   std::vector<PageNo> absent_beside(PageNo page) const;
-  bool pays(float misses, size_t absent) const;
-  void judge_a_trial();
+  bool is_worthwhile(float misses, size_t absent) const;
+  void evaluate_trial();
 
   uint32_t pages_;
   ResidentSet& resident_;

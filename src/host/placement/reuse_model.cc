@@ -18,14 +18,12 @@ constexpr auto kColumnOfAge = [] {
 
 constexpr float kRanksPerDoubling = 4;
 constexpr float kKeptEachLap = 31.F / 32;
-// Each cell starts from a few imagined pages that idled twice as long again. That is LRU, with
-// streamed pages going sooner.
-constexpr float kImaginedUses = 4;
-constexpr float kImaginedStreamedCost = 0.3F;
+// The prior: each cell starts as if it had seen a few pages that were reused after twice the cell's
+// greatest age. So an untrained model ranks as LRU does, with streamed pages going sooner.
+constexpr float kPriorUses = 4;
+constexpr float kPriorStreamedCost = 0.3F;
 
-float imagined_laps(int column) {
-  return kImaginedUses * 2 * static_cast<float>(kFirstAge[column + 1]);
-}
+float prior_laps(int column) { return kPriorUses * 2 * static_cast<float>(kFirstAge[column + 1]); }
 
 uint8_t rank_of(float cost_per_lap) {
   constexpr float kTop = ReuseModel::kRanks - 1;
@@ -36,26 +34,26 @@ uint8_t rank_of(float cost_per_lap) {
 }  // namespace
 
 void ReuseModel::observe(Kind kind, uint8_t age, float cost) {
-  Cell& cell = rows_[kind.often][kind.streamed ? 1 : 0][kColumnOfAge[age]];
+  Cell& cell = rows_[kind.frequency][kind.streamed ? 1 : 0][kColumnOfAge[age]];
   cell.laps += 1;
   cell.cost += cost;
 }
 
 int ReuseModel::rank(Kind kind, uint8_t age) const {
-  return rows_[kind.often][kind.streamed ? 1 : 0][kColumnOfAge[age]].rank;
+  return rows_[kind.frequency][kind.streamed ? 1 : 0][kColumnOfAge[age]].rank;
 }
 
 void ReuseModel::learn() {
   for (auto& [missed, streamed] : rows_) {
     learn(missed, 1);
-    learn(streamed, kImaginedStreamedCost);
+    learn(streamed, kPriorStreamedCost);
   }
 }
 
 void ReuseModel::learn(Row& row, float expected_cost) {
   for (int column = 0; Cell & cell : row) {
-    cell.rank = rank_of((cell.cost + kImaginedUses * expected_cost) /
-                        (cell.laps + imagined_laps(column++)));
+    cell.rank =
+        rank_of((cell.cost + kPriorUses * expected_cost) / (cell.laps + prior_laps(column++)));
     cell.laps *= kKeptEachLap;
     cell.cost *= kKeptEachLap;
   }

@@ -1,5 +1,5 @@
-// Learns, for one guest, what keeping a page resident is worth, from how often pages of the same
-// kind and age were used again. Time is counted in laps of the resident set's sweep.
+// Learns, for one guest, what keeping a page resident is worth, from how often pages of the
+// same kind and age were used again. Time is counted in laps of the resident set's sweep.
 #pragma once
 
 #include <array>
@@ -11,10 +11,10 @@ class ReuseModel {
  public:
   // What a page's history was at its last use. It stays the same while the page idles.
   struct Kind {
-    int often = 0;          // Below kOftens.
-    bool streamed = false;  // That use was one that prefetching hid.
+    int frequency = 0;      // The class of its use count, below kFrequencyClasses.
+    bool streamed = false;  // Prefetching served that use, so it cost no fault.
   };
-  static constexpr int kOftens = 12;
+  static constexpr int kFrequencyClasses = 12;
   static constexpr int kRanks = 63;
 
   ReuseModel() { learn(); }
@@ -23,7 +23,7 @@ class ReuseModel {
   // have cost with the page absent: zero if it was not used, one for a whole fault.
   void observe(Kind kind, uint8_t age, float cost);
 
-  // Ends a lap: ranks afresh, and forgets a little.
+  // Ends a lap: recomputes the ranks, and decays the counts.
   void learn();
 
   // Pages of lower rank are expected to save less in the next lap.
@@ -41,7 +41,7 @@ class ReuseModel {
 
   static void learn(Row& row, float expected_cost);
 
-  std::array<std::array<Row, 2>, kOftens> rows_;
+  std::array<std::array<Row, 2>, kFrequencyClasses> rows_;
 };
 
 }  // namespace tierswap

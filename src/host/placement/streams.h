@@ -1,6 +1,6 @@
-// Follows one guest's sequential and strided runs, several at once and in either direction, and
-// keeps a window of pages ahead of each. The window doubles whenever the guest gains on it, and
-// narrows for each page that the guest passes by.
+// A stream prefetcher. It follows one guest's sequential and strided runs, several at once and in
+// either direction, and keeps a window of prefetched pages ahead of each. The window doubles
+// whenever the guest catches up with it, and narrows for each page that the guest skips.
 #pragma once
 
 #include "host/placement/policy.h"
@@ -20,7 +20,7 @@ class Streams {
 
  private:
   // How the use of a prefetched page becomes known.
-  enum class Sight : uint8_t { as_a_miss, by_accessed_bit, never };
+  enum class UseSignal : uint8_t { as_a_miss, by_accessed_bit, never };
 
   struct Stream {
     int64_t stride = 0;
@@ -30,9 +30,10 @@ class Streams {
     uint32_t depth = 0;
     std::vector<PageNo> ahead;  // Fetched, and not yet seen to be used.
     uint32_t last_miss = 0;
-    Time moved{};
-    Time hurried{};  // Its last miss. A look that finds much of the window used brings it nearer.
-    Time next_look = kNever;
+    Time last_advance{};
+    // Its last miss, moved later by each poll that finds much of the window used.
+    Time last_pressure{};
+    Time next_poll = kNever;
 
     int64_t steps(int64_t from, int64_t to) const { return (to - from) / stride; }
   };
@@ -48,12 +49,12 @@ class Streams {
 
   uint32_t pages_;
   ResidentSet* resident_;
-  Sight sight_;
+  UseSignal use_signal_;
   uint32_t max_depth_;
   uint32_t misses_ = 0;
   RunLengths lengths_;
   std::vector<Stream> streams_;
-  std::vector<PageNo> strays_;  // The last few misses that belonged to no stream, oldest first.
+  std::vector<PageNo> unmatched_;  // The last few misses that belonged to no stream, oldest first.
 };
 
 }  // namespace tierswap

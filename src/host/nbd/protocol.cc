@@ -1,16 +1,16 @@
-#include "host/nbd/negotiation.h"
+#include "host/nbd/protocol.h"
 
-#include <optional>
+#include <algorithm>
 
 #include "base/limits.h"
-#include "host/nbd/protocol.h"
+#include "host/nbd/tuning.h"
 
 namespace tierswap::nbd {
 namespace {
 
 constexpr uint64_t kGreetingMagic = 0x4e42444d41474943;
 constexpr uint64_t kOptionMagic = 0x49484156454f5054;
-constexpr uint64_t kAnswerMagic = 0x3e889045565a9;
+constexpr uint64_t kOptionReplyMagic = 0x3e889045565a9;
 constexpr uint64_t kOptionHeaderBytes = 16;
 
 constexpr uint16_t kFixedNewstyle = 1;
@@ -26,27 +26,32 @@ constexpr uint32_t kForbidden = 0x80000002;
 constexpr uint32_t kInvalid = 0x80000003;
 constexpr uint32_t kUnknownExport = 0x80000006;
 
-constexpr uint16_t kAboutExport = 0;
-constexpr uint16_t kAboutBlockSizes = 3;
+constexpr uint16_t kInfoExport = 0;
+constexpr uint16_t kInfoBlockSize = 3;
 
 // Has flags; flush; FUA; trim; write-zeroes; several connections. Not rotational, or Linux would
 // never trim its swap.
-constexpr uint16_t kAbilities = 1 << 0 | 1 << 2 | 1 << 3 | 1 << 5 | 1 << 6 | 1 << 8;
+constexpr uint16_t kTransmissionFlags = 1 << 0 | 1 << 2 | 1 << 3 | 1 << 5 | 1 << 6 | 1 << 8;
+
+// Request flags. Neither changes anything: every write is durable, and zeros never take space.
+constexpr uint16_t kForceUnitAccess = 1;
+constexpr uint16_t kNoHole = 2;
 
 void reply(Bytes& output, uint32_t option, uint32_t type, ByteView data = {}) {
-  put(output, kAnswerMagic, option, type, static_cast<uint32_t>(data.size()));
+  put(output, kOptionReplyMagic, option, type, static_cast<uint32_t>(data.size()));
   output += data;
 }
 
-// The name in an INFO or GO option, which a list of wishes follows. We always tell the same.
-std::optional<ByteView> asked_name(ByteView data) {
+// The name in an INFO or GO option, which a list of information requests follows. The answer is
+// the same whatever they ask for.
+std::optional<ByteView> requested_name(ByteView data) {
   if (data.size() < 6) return std::nullopt;
   const auto length = take<uint32_t>(data);
   if (length > data.size() - 2) return std::nullopt;
   const ByteView name = data.substr(0, length);
   data.remove_prefix(length);
-  const size_t wishes = take<uint16_t>(data);
-  if (data.size() != 2 * wishes) return std::nullopt;
+  const size_t info_requests = take<uint16_t>(data);
+  if (data.size() != 2 * info_requests) return std::nullopt;
   return name;
 }
 
@@ -105,13 +110,13 @@ Negotiation::Step Negotiation::answer(uint32_t option, ByteView data, Bytes& out
 
 Negotiation::Step Negotiation::open_by_name(ByteView name, Bytes& output) const {
   if (!is_ours(name) || withheld_) return Step::ended;
-  put(output, size_, kAbilities);
+  put(output, size_, kTransmissionFlags);
   if (pads_) output.append(124, '\0');
   return Step::agreed;
 }
 
 bool Negotiation::describe(uint32_t option, ByteView data, Bytes& output) const {
-  const std::optional<ByteView> name = asked_name(data);
+  const std::optional<ByteView> name = requested_name(data);
   if (!name || !is_ours(*name)) {
     reply(output, option, name ? kUnknownExport : kInvalid, "this socket serves only " + name_);
     return false;
@@ -121,14 +126,52 @@ bool Negotiation::describe(uint32_t option, ByteView data, Bytes& output) const 
           "VM " + name_ + " is a guest's memory, not a swap disk; add another VM for the disk");
     return false;
   }
-  Bytes about_export;
-  put(about_export, kAboutExport, size_, kAbilities);
-  reply(output, option, kInformation, about_export);
+  Bytes export_info;
+  put(export_info, kInfoExport, size_, kTransmissionFlags);
+  reply(output, option, kInformation, export_info);
   Bytes block_sizes;
-  put(block_sizes, kAboutBlockSizes, uint32_t{1}, uint32_t{kPageSize}, kAdvisedMaxBytes);
+  put(block_sizes, kInfoBlockSize, uint32_t{1}, uint32_t{kPageSize}, kAdvisedMaxBytes);
   reply(output, option, kInformation, block_sizes);
   reply(output, option, kAck);
   return true;
+}
+
+Result<std::optional<Chunk>> RequestParser::next(ByteView& input) {
+  if (unread_ == 0) {
+    if (input.size() < kRequestBytes) return std::nullopt;
+    if (take<uint32_t>(input) != kRequestMagic) return fail(Code::invalid, "not an NBD request");
+    request_ = {take<uint16_t>(input), Command{take<uint16_t>(input)}, take<uint64_t>(input),
+                take<uint64_t>(input), take<uint32_t>(input)};
+    if (request_.command != Command::write)
+      return Chunk{.request = request_, .validity = validate(request_)};
+    unread_ = request_.length;
+  }
+  const uint64_t offset = request_.offset + (request_.length - unread_);
+  const uint64_t length =
+      std::min<uint64_t>(unread_, tuning::kNbdChunkBytes - offset % tuning::kNbdChunkBytes);
+  if (input.size() < length) return std::nullopt;
+  const ByteView data = input.substr(0, length);
+  input.remove_prefix(length);
+  unread_ -= length;
+  return Chunk{request_, validate(request_), offset, data, unread_ == 0};
+}
+
+Status RequestParser::validate(const Request& request) const {
+  if (request.flags > (kForceUnitAccess | kNoHole)) return Status::invalid;
+  const bool fits = request.offset <= disk_bytes_ && request.length <= disk_bytes_ - request.offset;
+  switch (request.command) {
+    case Command::read:
+      return fits && request.length <= kMaxReadBytes ? Status::ok : Status::invalid;
+    case Command::trim:
+      return fits ? Status::ok : Status::invalid;
+    case Command::write:
+    case Command::write_zeroes:
+      return fits ? Status::ok : Status::no_space;
+    case Command::flush:
+    case Command::disconnect:
+      return Status::ok;
+  }
+  return Status::invalid;
 }
 
 }  // namespace tierswap::nbd

@@ -1,4 +1,5 @@
-// The lowest-ranked of the pages that it was offered, up to a fixed number.
+// Candidates for eviction: keeps the lowest-ranked of the pages that it is offered, up to a fixed
+// number, in one bucket for each rank.
 #pragma once
 
 #include <array>
@@ -9,11 +10,11 @@
 
 namespace tierswap {
 
-class Shortlist {
+class VictimList {
  public:
   static constexpr int kRanks = 64;
 
-  explicit Shortlist(uint32_t capacity) : room_(capacity) {}
+  explicit VictimList(uint32_t capacity) : room_(capacity) {}
 
   // kRanks if it is empty.
   int lowest_rank() const { return std::countr_zero(occupied_); }
@@ -29,7 +30,7 @@ class Shortlist {
     --room_;
   }
 
-  // The last one offered. There must be one.
+  // Removes the page of this rank that was offered last. There must be one.
   PageNo take(int rank) {
     const PageNo page = pages_[rank].back();
     pages_[rank].pop_back();

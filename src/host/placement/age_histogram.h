@@ -1,9 +1,9 @@
-// Counts things by age, in classes that double in width, exactly and at a fixed cost. Time is in
+// Counts items by age, in classes that double in width, exactly and at a fixed cost. Time is in
 // ticks, and may wrap.
 //
-// A thing is within level L while its tick and the present one, both shifted right by L, differ by
-// at most one. Each level so holds two cohorts, and includes the levels below it. A thing's class
-// is the lowest level that it is within.
+// An item is within level L while its tick and the present one, both shifted right by L, differ by
+// at most one. So each level holds two cohorts (groups born in the same shifted tick), and includes
+// the levels below it. An item's class is the lowest level that it is within.
 #pragma once
 
 #include <algorithm>
@@ -12,7 +12,7 @@
 
 namespace tierswap {
 
-class Census {
+class AgeHistogram {
  public:
   static constexpr int kTickBits = 24;
   static constexpr int kClasses = 16;  // The last has no upper end.
@@ -23,7 +23,7 @@ class Census {
     return level;
   }
 
-  // The ticks that a thing spends in a class, on average.
+  // The ticks that an item spends in a class, on average.
   static float width(int age_class) {
     return 0.75F * static_cast<float>(1 << std::max(age_class, 1));
   }
@@ -45,7 +45,7 @@ class Census {
   }
 
   int64_t total() const { return total_; }
-  // A thing as old as the clock's period is taken for young, which can make a class seem negative.
+  // An item as old as the clock's period is taken for young, which can make a class seem negative.
   int64_t population(int age_class) const {
     return std::max<int64_t>(within(age_class) - within(age_class - 1), 0);
   }

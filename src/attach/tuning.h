@@ -1,0 +1,17 @@
+// The tuning constants of the code that runs inside a guest's process.
+#pragma once
+
+#include <cstddef>
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// Between attempts to reach a restarting daemon. It is short because the guest's faults wait.
+constexpr int kGuestReconnectDelayMs = 10;
+
+// A longer read into paged RAM is made in parts, so that a guest cannot make its hypervisor
+// allocate much.
+constexpr size_t kMaxBounceBufferBytes = kMiB;
+
+}  // namespace tierswap::tuning

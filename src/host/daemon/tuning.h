@@ -1,0 +1,28 @@
+// The tuning constants of the host daemon's control path.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// A shard that does not report its status within this time is shown as busy, so that one stuck
+// thread does not hide the rest of the host.
+constexpr Duration kShardStatusTimeout = 1s;
+// Bounds the status requests that pile up in a stuck shard's queue.
+constexpr uint32_t kMaxPendingShardStatusRequests = 64;
+
+// Removing a VM waits this long for its clients to go, since one that has just exited may not have
+// been noticed yet. It looks again at the second interval.
+constexpr Duration kVmClientExitTimeout = 500ms;
+constexpr Duration kVmClientExitPollInterval = 10ms;
+
+// The file descriptors that are set aside for each thread's files, timers and connections to other
+// nodes. Too few would let the VMs' clients use up the process's limit.
+constexpr uint64_t kDescriptorsPerHostThread = 128;
+
+// How often a host writes its address to etcd, and how soon it tries again after a failure. The
+// first bounds how long an etcd that has lost its data stays unaware of the host.
+constexpr Duration kHostRegistrationInterval = 30s;
+constexpr Duration kHostRegistrationRetryDelay = 1s;
+
+}  // namespace tierswap::tuning

@@ -1,0 +1,64 @@
+// The NBD export's tuning constants. The protocol's own numbers are in protocol.h.
+#pragma once
+
+#include <cstddef>
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// Memory for requests. nbd_export.cc checks that a VM's share adds up to its charge at admission.
+
+// Requests are handled in chunks of this size. The loop is never held for longer than it takes to
+// compress or decompress one, and each connection may always have one in each budget.
+constexpr uint64_t kNbdChunkBytes = 64 * kKiB;
+// What the smallest request is charged, which bounds the number of requests as well.
+constexpr uint64_t kNbdMinChargeBytes = 8 * kKiB;
+// What each VM may use for changes, for reads, and for retries of parked reads, whatever other VMs
+// do. Larger values raise the memory that every VM is charged.
+constexpr uint64_t kNbdReservedChangeBytes = 256 * kKiB;
+constexpr uint64_t kNbdReservedReadBytes = 512 * kKiB;
+constexpr uint64_t kNbdReservedRetryBytes = 128 * kKiB;
+// The most that one budget holds with borrowing, and the most that a host lends in all. They let
+// one busy VM keep 4 MiB of writes in a commit.
+constexpr uint64_t kNbdMaxBudgetBytes = 4 * kMiB;
+constexpr uint64_t kNbdMaxBorrowedBytes = 4 * kMiB;
+// Other VMs do not signal when they return borrowed memory, so a waiting request looks this often.
+constexpr Duration kNbdBudgetPollInterval = 50ms;
+
+// Sharing the loop.
+
+// A session yields to others after this much work.
+constexpr uint64_t kNbdBytesPerTurn = 512 * kKiB;
+// Trimming a range takes about as long as writing one part in this many of it.
+constexpr uint64_t kNbdTrimCostDivisor = 256;
+// A long trim yields after this many pages, which is 16 MiB.
+constexpr uint64_t kNbdTrimSlicePages = 4096;
+// The replies that go into one sendmsg(). Fewer would mean more system calls.
+constexpr size_t kNbdRepliesPerSend = 64;
+// A write that waits this long for its turn shows that the loop is overloaded. Pages then get the
+// faster compression for the second duration.
+constexpr Duration kNbdOverloadedTurnTime = 10ms;
+constexpr Duration kNbdFastCompressionTime = 100ms;
+
+// Reading ahead.
+
+// A longer read is a copy of the disk, not a guest's fault, and triggers no prefetching.
+constexpr uint64_t kNbdMaxFaultBytes = 256 * kKiB;
+// Further prefetches are dropped. A longer queue would hold guesses that are out of date.
+constexpr size_t kNbdMaxQueuedPrefetchPages = 256;
+
+// Reads that wait for the pool.
+
+// For each VM. Linux has at most 128 requests in flight on a connection, and QEMU 16.
+constexpr uint32_t kNbdMaxParkedReads = 65536;
+// How often running and parked reads are checked against the pool's reachability.
+constexpr Duration kNbdReadRecheckInterval = 100ms;
+// That estimate can be wrong, so a read is parked anyway after this many checks, which is 2 s.
+constexpr int kNbdRechecksBeforeParking = 20;
+// A parked read that is tried again gets this long, and then another one gets its turn.
+constexpr Duration kNbdParkedRetryTimeout = 10s;
+// Bounds the time that checking parked reads holds the loop.
+constexpr size_t kNbdParkedChecksPerTurn = 256;
+
+}  // namespace tierswap::tuning

@@ -100,14 +100,15 @@ def check_pool_pages_return(history, excuses):
 
     The status only counts such pages. So the untouched pages that are errors afterwards must not outnumber the VM's other pages.
     """
+    settled = [(began, ended, status) for began, ended, status in history.samples if status["healthy"] and not any(
+        fault["start"] < ended + MOVE_S and began < fault["end"] for fault in excuses.faults)]  # An outage can hold up a catalog.
     by_vm = defaultdict(list)
     for request in history.requests:
         by_vm[request.vm].append(request)
     for vm, requests in by_vm.items():
         harms = sorted(excuses.losses(vm))
         for fault in (fault for fault in excuses.of_host(vm) if fault["do"] in ("wipe", "rollback")):
-            before = [(began, seen) for began, ended, status in history.samples if ended < fault["start"] - MOVE_S and status["healthy"]
-                      for seen in status["vms"] if seen["name"] == vm]
+            before = [(began, seen) for began, ended, status in settled if ended < fault["start"] for seen in status["vms"] if seen["name"] == vm]
             if not before:
                 continue
             since, seen = before[-1]

@@ -89,7 +89,7 @@ class Limit:
 class History:
     requests: list = field(default_factory=list)
     samples: list = field(default_factory=list)  # (began, ended, status)
-    vms: dict = field(default_factory=dict)  # What the status last said of each.
+    vms: dict = field(default_factory=dict)  # What the status last said of the first VM of each name.
     lives: dict = field(default_factory=dict)
     limits: list = field(default_factory=list)
     deaths: list = field(default_factory=list)  # (when, VM, exit status) of guests that ended unasked and untold.
@@ -128,7 +128,9 @@ def assemble(events):
             requests[at] = Request(0, event["vm"], "trim", 0, count, at, at, 0)
         elif event["status"]:
             history.samples.append((event["began"], at, event["status"]))
-            history.vms.update((vm["name"], vm) for vm in event["status"].get("vms", []))
+            for vm in event["status"].get("vms", []):
+                if history.vms.get(vm["name"], vm).get("id") == vm.get("id"):
+                    history.vms[vm["name"]] = vm
     history.requests = sorted(requests.values(), key=lambda request: request.start)
     history.samples.sort(key=lambda sample: sample[0])
     return history

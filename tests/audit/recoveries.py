@@ -112,16 +112,16 @@ def outage_with_etcd(rig, pool_nodes):
 
 
 @contextmanager
-def outage_with_restart(rig):
+def outage_with_restart(rig, pool_nodes):
     """The host restarts after it has refused, and before the pool is back."""
-    with rig.paused("pool/*"):
+    with rig.paused(pool_nodes):
         yield
         during(rig.down("host/0"), 0)
 
 
 def refused_amid_other_faults(rig):
     populate(rig)
-    for outage, recover_s in (outage_with_etcd(rig, "pool/*"), 0), (outage_with_etcd(rig, "pool/[012]"), 1), (outage_with_restart(rig), 0):
+    for outage, recover_s in (outage_with_etcd(rig, "pool/*"), 0), (outage_with_etcd(rig, "pool/[012]"), 1), (outage_with_restart(rig, "pool/*"), 0):
         refuse_and_lose_disk(rig, outage, recover_s)
 
 

@@ -17,6 +17,7 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [130 An old disk never answers](130-an-old-disk-never-answers.md) | A host's progress is kept in shared memory, in etcd and on the pool, and a majority of the pool is enough after a reboot |
 | [131 Catalogs are repaired too](131-catalogs-are-repaired-too.md) | A node hands its catalogs over when a partner is absent, and a recovery in doubt waits for an operator |
 | [132 Undoing a refused write](132-undoing-a-refused-write.md) | A write is refused only once the pool or etcd knows that its page is still current |
+| [133 A pool node that reboots](133-a-pool-node-that-reboots.md) | Its peers confirm its disk before any host relies on its word |
 
 ## Paging a guest
 

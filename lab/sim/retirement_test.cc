@@ -68,6 +68,19 @@ TEST_F(Retirement, OfAHostReachesANodeThatWasDown) {
   EXPECT_EQ(node(0).status().used_bytes(), 0);
 }
 
+TEST_F(Retirement, OfAHostWhoseVmsEtcdHasForgottenNeedsForce) {
+  host.kill();
+  ASSERT_GT(std::erase_if(world.etcd.keys,
+                          [](const auto& entry) { return entry.first.starts_with("vms/"); }),
+            0);
+  const auto refused = world.run(removal.remove_host({.id = 0, .is_listed = true}));
+  ASSERT_TRUE(failed_with(refused, Code::conflict));
+  EXPECT_TRUE(refused.error().message.contains("iB in the pool"));
+  for (PoolServer* server : cluster.pool()) server->kill();
+  EXPECT_FALSE(world.run(removal.remove_host({.id = 0, .is_listed = true})));
+  EXPECT_TRUE(roster().retired.empty());
+}
+
 TEST_F(Retirement, EndsTheHostsWritesToEtcd) {
   const pb::VmSpec spec = vm().model.spec;
   retire_host();

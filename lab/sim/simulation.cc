@@ -53,6 +53,13 @@ void Simulation::run() {
     heal();
     read_everything();
   }
+  if (world.random().chance(0.15)) {
+    fill();
+    anchor();
+    storm.roll_back_into_etcd_outage();
+    heal();
+    read_everything();
+  }
   fill();
   expect_fresh_counters();
   read_without_one_pool_node();

@@ -151,16 +151,29 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
   for (const pb::VmSpec& vm : *registered) {
     if (host_of(OwnerId{vm.owner()}) == order.id) vms.insert(vm.name());
   }
-  if (vms.empty()) co_return Report();
+  // For the same reason, only a serving host or the whole pool can show that it has no pages.
+  const Replies usage = co_await ask_all(pool, usage_request(order.id));
+  const auto is_serving = [](const auto& entry) {
+    const auto& shards = entry.second.host_status().shards();
+    return !shards.empty() && std::ranges::all_of(shards, &pb::ShardStatus::serving);
+  };
+  const auto is_unused = [](const auto& entry) {
+    return entry.second.host_usage().used_bytes() == 0;
+  };
+  const bool pool_has_nothing =
+      usage.size() == pool.size() && std::ranges::all_of(usage, is_unused);
+  if (vms.empty() && (pool_has_nothing || std::ranges::any_of(own, is_serving))) co_return Report();
 
+  const std::string size = describe_pool_usage(pool, usage);
   const std::string loss =
-      fmt::format("its VMs ({}) and their {}", fmt::join(vms, ", "),
-                  describe_pool_usage(pool, co_await ask_all(pool, usage_request(order.id))));
+      vms.empty() ? fmt::format("any pages of VMs that etcd does not list ({})", size)
+                  : fmt::format("its VMs ({}) and their {}", fmt::join(vms, ", "), size);
   if (order.force) co_return Report{fmt::format("Deleted {}.", loss)};
   co_return fail(Code::conflict,
                  fmt::format("removing {} would delete {}. {}", host, loss,
-                             own.empty() ? "If the host is dead for good, add --force."
-                                         : "Remove them with `tierswap vm rm`, or add --force."));
+                             own.empty() || vms.empty()
+                                 ? "If the host is dead for good, add --force."
+                                 : "Remove them with `tierswap vm rm`, or add --force."));
 }
 
 Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {

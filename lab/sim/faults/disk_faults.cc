@@ -183,6 +183,60 @@ Task<> lose_disks_in_turn(Cluster& cluster) {
   }
 }
 
+// While etcd and one pool node are away, the others go on. Then a host and a pool node reboot, each
+// on a disk from within that time or an empty one, while another node that could tell may be down.
+Task<> roll_back_into_etcd_outage(Cluster& cluster) {
+  World& world = cluster.world;
+  Random& random = world.random();
+  std::vector<PoolServer*> pool = cluster.pool();
+  const auto take_one = [&] {
+    PoolServer* server = random.pick(pool);
+    std::erase(pool, server);
+    return server;
+  };
+  PoolServer& victim = *take_one();
+  PoolServer& informed = *take_one();
+  Host& host = random.pick(cluster.hosts);
+  std::vector<Node*> down = {&host, &victim};
+
+  if (random.chance(0.3)) {  // The others then replace it as a partner.
+    informed.kill();
+    co_await world.loop.sleep(cluster.plan.repair_after + 2s);
+  }
+  spdlog::debug("fault: etcd is down, and {} and {} will go back", host.name(), victim.name());
+  world.etcd.down = true;
+  informed.start();
+  if (!pool.empty()) {
+    down.push_back(take_one());
+    down.back()->kill();
+  }
+  co_await world.loop.sleep(1500ms);
+  const std::array<std::pair<Node*, Image>, 2> old_disks = {
+      {{&host, host.computer().disk.durable()}, {&victim, victim.computer().disk.durable()}}};
+  for (const Duty duty : {Duty::work, Duty::rest}) {
+    for (Tenant* tenant : cluster.tenants()) tenant->behavior.duty = duty;
+    co_await world.loop.sleep(1500ms);
+  }
+
+  for (const auto& [node, old] : old_disks) {
+    node->lose_power();
+    if (random.chance(0.1)) continue;
+    rare_path<"sim: a disk is lost or goes back while etcd is down">();
+    node->computer().disk.restore(random.chance(0.6) ? old : Image());
+    cluster.note_lost_disk(*node);
+  }
+  if (random.chance(0.8)) informed.kill();
+  world.etcd.down = false;
+  while (!down.empty()) {
+    Node* node = random.pick(down);
+    node->start();
+    std::erase(down, node);
+    co_await a_while(cluster);
+  }
+  co_await world.loop.sleep(3s);
+  informed.start();
+}
+
 Task<> lose_host_disk(Cluster& cluster) {
   return lose_disk_maybe_twice(cluster, cluster.world.random().pick(cluster.hosts));
 }

@@ -27,7 +27,8 @@ Task<> fail_syncs(Cluster& cluster);
 Task<> fail_reads(Cluster& cluster);
 Task<> lose_host_disk(Cluster& cluster);
 Task<> lose_pool_disk(Cluster& cluster);
-Task<> lose_disks_in_turn(Cluster& cluster);  // With no other fault beside it.
+Task<> lose_disks_in_turn(Cluster& cluster);          // With no other fault beside it.
+Task<> roll_back_into_etcd_outage(Cluster& cluster);  // Likewise.
 Task<> spoil_sector(Cluster& cluster);
 Task<> spoil_block(Cluster& cluster);
 Task<> spoil_end_of_journal(Cluster& cluster);

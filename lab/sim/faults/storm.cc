@@ -58,9 +58,13 @@ void Storm::rage_and_restore_etcd() {
   rage(faults);
 }
 
-void Storm::lose_disks_in_turn() {
+void Storm::lose_disks_in_turn() { run_alone(sim::lose_disks_in_turn); }
+
+void Storm::roll_back_into_etcd_outage() { run_alone(sim::roll_back_into_etcd_outage); }
+
+void Storm::run_alone(Fault fault) {
   Scope under_way;
-  under_way.spawn(tierswap::sim::lose_disks_in_turn(cluster_));
+  under_way.spawn(fault(cluster_));
   ensure(cluster_.world.run_until([&] { return under_way.size() == 0; }, 1h), "every fault ends");
 }
 

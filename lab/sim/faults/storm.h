@@ -16,10 +16,13 @@ class Storm {
   // A host and two pool nodes lose their disks, but the pool has time to repair the first of its
   // two.
   void lose_disks_in_turn();
+  // A host and a pool node reboot on old disks, which only other pool nodes can expose.
+  void roll_back_into_etcd_outage();
 
  private:
   using Fault = Task<> (*)(Cluster&);
 
+  void run_alone(Fault fault);
   void rage(const std::vector<Fault>& faults);
 
   Cluster& cluster_;

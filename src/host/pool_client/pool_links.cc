@@ -10,6 +10,13 @@
 namespace tierswap {
 namespace {
 
+// If not, the host's commit counter may soon need a member that the host has not heard of yet.
+bool has_majority_to_spare(const std::vector<Link>& links) {
+  const size_t responsive =
+      std::ranges::count_if(links, [](const Link& link) { return link->reads.responsive(); });
+  return responsive == links.size() || 2 * responsive > links.size() + 2;
+}
+
 bool is_nearly_full(const Link& link) {
   return link->credit.room_bytes() < link->credit.used_bytes() / 8;
 }
@@ -54,11 +61,13 @@ Task<> PoolLinks::refresh_loop() {
     const bool eager = links_.size() < 2 || machine_.loop.now() < start + tuning::kPoolStartupTime;
     Loop& loop = machine_.loop;
     const Time due = loop.now() + (eager ? 0s : loop.jitter(tuning::kMemberRefreshInterval));
-    // The wait ends early if a node becomes nearly full, since an operator may be adding another.
+    // The wait ends early if a node becomes nearly full or too many are down, since an operator may
+    // be adding another.
     do {
       co_await loop.sleep(loop.jitter(eager ? tuning::kMemberRefreshIntervalAtStart
                                             : tuning::kMemberRefreshIntervalWhenFull));
-    } while (loop.now() < due && std::ranges::none_of(links_, is_nearly_full));
+    } while (loop.now() < due && std::ranges::none_of(links_, is_nearly_full) &&
+             has_majority_to_spare(links_));
   }
 }
 

@@ -18,7 +18,9 @@ DiskEvidence::DiskEvidence(Machine machine, OwnerId owner,
 bool DiskEvidence::has_pool_majority() const {
   const size_t answered =
       std::ranges::count_if(nodes_, [](const auto& entry) { return entry.second.has_answered; });
-  return nodes_.empty() || 2 * answered > nodes_.size();
+  size_t quorum_base = nodes_.size();
+  for (const auto& [id, node] : nodes_) quorum_base = std::max(quorum_base, node.quorum_base);
+  return answered == nodes_.size() || 2 * answered > quorum_base;
 }
 
 size_t DiskEvidence::unreachable_nodes() const {
@@ -61,9 +63,11 @@ Task<> DiskEvidence::ask(Node& node) {
   for (;; co_await machine_.loop.sleep(machine_.loop.jitter(tuning::kRecoveryRetryDelay))) {
     const pb::Reply reply = co_await node.peer.call(request, tuning::kRecoveryCallTimeout);
     furthest_ = std::max(furthest_, decode(reply.progress().counter()));
-    node.has_answered = reply.has_progress() && !reply.progress().catching_up();
+    if (reply.has_progress() && !reply.progress().may_lack_counters()) {
+      node.has_answered = true;
+      node.quorum_base = reply.progress().quorum_base();
+    }
     changed_.notify();
-    if (node.has_answered) co_return;
   }
 }
 

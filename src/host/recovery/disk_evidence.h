@@ -17,7 +17,9 @@ class DiskEvidence {
 
   CommitCounter furthest() const { return furthest_; }
   bool has_registry() const { return has_registry_; }
-  // Whether a majority of the members has answered, not counting those that are catching up.
+  // Whether a majority of the members has answered, not counting those that may have lost a
+  // counter. A member that has left counts as silent until the others have copied the counters
+  // again.
   bool has_pool_majority() const;
   size_t unreachable_nodes() const;
 
@@ -29,6 +31,7 @@ class DiskEvidence {
 
     Peer peer;
     bool has_answered = false;
+    size_t quorum_base = 0;  // The size of the pool for which its answer holds.
     Scope scope;
   };
 

@@ -48,13 +48,15 @@ Task<> CatalogRepair::keep_repairing() {
 }
 
 // Without the registry the partner could not take a new term when it returns, so it is not barred.
-// The catalogs are copied all the same.
+// Nor is it while this node's disk may be old, and so may lack a catalog that the two shared. The
+// catalogs are copied all the same.
 Task<> CatalogRepair::replace(PoolNodeId partner, bool is_retired) {
+  if (is_retired && node_.state.is_unconfirmed()) co_return;
   uint64_t least_term = Pairings::kEveryTerm;
   if (!is_retired) {
     const auto record = co_await registry_.disk(node_name(partner));
-    if (node_.peers.present().contains(partner)) co_return;
-    if (!record) {
+    if (node_.peers.present().contains(partner) || catch_up_.unheard().contains(partner)) co_return;
+    if (!record || node_.state.is_unconfirmed()) {
       if (!replaced_.contains(partner) && co_await copy_catalogs()) replaced_[partner] = false;
       co_return;
     }

@@ -16,6 +16,7 @@ constexpr size_t kSegmentsPerTurn = 1024;
 }  // namespace
 
 Task<Result<>> CatchUp::begin() {
+  worker_.reset();  // What it has heard so far may have been lost since.
   const auto disks = co_await registry_.disks();
   if (!disks) co_return fail(disks);
   const auto members = co_await registry_.pool_members();
@@ -33,41 +34,13 @@ Task<Result<>> CatchUp::begin() {
       node_.pairings.restore(record);
     }
   }
+  node_.host_counters.note_data_loss();
   node_.journal.append(pool_change::recovery_phase(pb::CATCHING_UP));
   co_return {};
 }
 
 void CatchUp::start() {
-  if (node_.state.recovery_phase() != pb::WHOLE) scope_.spawn(become_whole());
-  scope_.spawn(keep_progress_shared());
-}
-
-// A host records its progress on a majority of the members, and may be down while the members
-// change. So a node copies the marks of each peer when they first meet, and again when that one
-// starts to drain.
-Task<> CatchUp::keep_progress_shared() {
-  pb::Request request;
-  request.mutable_list_catalogs();
-  for (std::map<PoolNodeId, pb::PoolMember::State> copied;;
-       co_await node_.loop.sleep(kRetryEvery)) {
-    for (const PoolNodeId peer : node_.peers.reachable()) {
-      const auto state = node_.state.members().at(peer).state();
-      if (copied.contains(peer) && copied[peer] == state) continue;
-      const pb::Reply reply = co_await node_.peers.call(peer, request);
-      if (!reply.has_catalog_list()) continue;
-      copy_progress(reply.catalog_list());
-      copied[peer] = state;
-    }
-  }
-}
-
-void CatchUp::copy_progress(const pb::CatalogList& list) {
-  for (const auto& entry : list.entries()) {
-    const OwnerId owner{entry.owner()};
-    const CommitCounter counter = decode(entry.progress());
-    if (counter > node_.state.progress_of(owner))
-      node_.journal.append(pool_change::progress(owner, counter));
-  }
+  if (node_.state.recovery_phase() != pb::WHOLE) worker_.emplace().spawn(become_whole());
 }
 
 Task<> CatchUp::become_whole() {
@@ -128,7 +101,7 @@ Task<Result<>> CatchUp::learn_from(PoolNodeId peer) {
     if (unheard_.contains(peer))
       node_.grants.presume_reservation(OwnerId{entry.owner()}, entry.reservation_bytes());
   }
-  copy_progress(reply.catalog_list());
+
   for (const auto& entry : reply.catalog_list().entries()) {
     const OwnerId owner{entry.owner()};
     if (decode(entry.number()) <= node_.catalogs.highest(owner)) continue;
@@ -156,6 +129,10 @@ Task<Result<>> CatchUp::fetch(PoolNodeId peer, OwnerId owner) {
 // Of two nodes that have both lost data, the first to finish would look whole to the other. So the
 // one that is asked admits the loss for itself too, durably, before it answers.
 Task<pb::Reply> CatchUp::list_catalogs(PoolNodeId caller, pb::ListCatalogs request) {
+  if (node_.state.is_unconfirmed()) {
+    co_return error_reply({Code::conflict, node_name(node_.membership.self()) +
+                                               " does not know yet whether it has lost data"});
+  }
   pb::Reply reply;
   pb::CatalogList& list = *reply.mutable_catalog_list();
   const bool handed_over = node_.pairings.handed_over_below(caller) > request.lost_term() ||
@@ -171,7 +148,6 @@ Task<pb::Reply> CatchUp::list_catalogs(PoolNodeId caller, pb::ListCatalogs reque
     entry.set_owner(std::to_underlying(owner));
     *entry.mutable_number() = encode(node_.state.catalog_of(owner).number());
     entry.set_reservation_bytes(node_.grants.reservation_due(owner));
-    *entry.mutable_progress() = encode(node_.state.progress_of(owner));
   }
   co_return reply;
 }

@@ -31,8 +31,7 @@ class CatchUp {
  private:
   Task<> become_whole();
   Task<> hear_everyone();
-  Task<> keep_progress_shared();
-  void copy_progress(const pb::CatalogList& list);
+
   Task<bool> account_for(PoolNodeId peer);
   Task<Result<>> fetch(PoolNodeId peer, OwnerId owner);
   Task<Result<>> admit_incomplete();
@@ -41,7 +40,7 @@ class CatchUp {
   Holdings& node_;
   Registry registry_;
   std::set<PoolNodeId> unheard_;
-  Scope scope_;
+  std::optional<Scope> worker_;
 };
 
 }  // namespace tierswap

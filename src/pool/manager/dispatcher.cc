@@ -22,7 +22,7 @@ Task<pb::Reply> Dispatcher::answer(std::string caller, pb::Request request) {
   if (caller == host_name(host_of(owner)) && shard_of(owner) < kMaxShards) {
     if (node_.state.is_retired(owner)) co_return retired(caller);
     if (request.has_record_progress() && request.epoch() == 0)
-      co_return co_await record_progress(owner, {});
+      co_return co_await node_.host_counters.record(owner, {});
     if (auto refusal = check_fence(request)) co_return std::move(*refusal);
     pb::Reply reply = co_await answer_owner(std::move(request));
     reply.clear_stamp();
@@ -74,7 +74,7 @@ Task<pb::Reply> Dispatcher::answer_owner(pb::Request request) {
     case pb::Request::kFence:
       co_return co_await fence(owner);
     case pb::Request::kRecordProgress:
-      co_return co_await record_progress(owner, decode(request.record_progress()));
+      co_return co_await node_.host_counters.record(owner, decode(request.record_progress()));
     default:
       co_return invalid("a pool node takes no such request from a host");
   }
@@ -107,6 +107,10 @@ Task<pb::Reply> Dispatcher::answer_manager(PoolNodeId caller, pb::Request reques
     }
     case pb::Request::kListCatalogs:
       co_return co_await catch_up_.list_catalogs(caller, request.list_catalogs());
+    case pb::Request::kListCounters:
+      co_return co_await node_.host_counters.list();
+    case pb::Request::kRecordCounter:
+      co_return co_await node_.rollback_check.record(caller, request.record_counter());
     case pb::Request::kGetCatalog: {
       pb::Reply reply;
       *reply.mutable_catalog() = node_.state.catalog_of(owner).whole();
@@ -141,22 +145,11 @@ Task<pb::Reply> Dispatcher::fence(OwnerId owner) {
   }
   fence.set_incarnation(node_.journal.counter().incarnation);
   fence.set_complete_since(node_.state.complete_since());
-  fence.set_catching_up(node_.state.catching_up());
+  fence.set_catching_up(node_.state.catching_up() || node_.state.is_unconfirmed());
   fence.set_has_segments(node_.store.used_by(owner) > 0);
   for (const auto& [id, address] : node_.membership.others()) {
     fence.add_peers(std::to_underlying(id));
   }
-  co_return reply;
-}
-
-// Waiting for the commit also makes the caller's fence durable, and any mark accepted before it.
-Task<pb::Reply> Dispatcher::record_progress(OwnerId owner, CommitCounter counter) {
-  if (counter > node_.state.progress_of(owner))
-    node_.journal.append(pool_change::progress(owner, counter));
-  co_await node_.journal.durable();
-  pb::Reply reply;
-  *reply.mutable_progress()->mutable_counter() = encode(node_.state.progress_of(owner));
-  reply.mutable_progress()->set_catching_up(node_.state.catching_up());
   co_return reply;
 }
 

@@ -26,7 +26,7 @@ class Dispatcher {
   Task<pb::Reply> read_segment(OwnerId owner, pb::ReadSegment read);
   Task<pb::Reply> commit_with_credit(OwnerId owner);
   Task<pb::Reply> fence(OwnerId owner);
-  Task<pb::Reply> record_progress(OwnerId owner, CommitCounter counter);
+
   pb::Reply list_segments(OwnerId owner) const;
   pb::Reply with_credit(OwnerId owner, pb::Reply reply) const;
 

@@ -31,7 +31,9 @@ Task<> Drain::keep_watching() {
 }
 
 Task<Result<>> Drain::try_to_leave() {
-  if (node_.state.catching_up()) co_return fail(Code::conflict, "catching up before it leaves");
+  if (node_.state.catching_up() || node_.state.is_unconfirmed()) {
+    co_return fail(Code::conflict, "catching up before it leaves");
+  }
   if (const auto checked = co_await check_nothing_was_lost(); !checked) co_return checked;
   co_await node_.journal.durable();  // No catalog is accepted any more, but one may be staged.
   std::vector<OwnerId> owners;       // A copy, since a host may be retired during a hand-over.

@@ -3,9 +3,11 @@
 #pragma once
 
 #include "pool/manager/catalogs.h"
+#include "pool/manager/host_counters.h"
 #include "pool/manager/pairings.h"
 #include "pool/manager/pool_node.h"
 #include "pool/manager/rebalancer.h"
+#include "pool/manager/rollback_check.h"
 
 namespace tierswap {
 
@@ -22,6 +24,8 @@ struct Holdings {
         grants(journal, state, store),
         catalogs(journal, state, fences, grants),
         peers(machine, options.id, options.repair_after, [this] { return grants.room(); }),
+        host_counters(journal, state, peers),
+        rollback_check(machine.loop, journal, state, peers),
         partners(state, store, peers),
         membership(machine, journal, state, options.id, options.advertise),
         outgoing(membership, store, grants, peers, partners) {}
@@ -36,6 +40,8 @@ struct Holdings {
   Grants grants;
   Catalogs catalogs;
   Peers peers;
+  HostCounters host_counters;
+  RollbackCheck rollback_check;
   ReplicaTracker partners;
   Membership membership;
   Rebalancer outgoing;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/gather.h"
 #include "registry/retirement_watch.h"
 #include "rpc/server.h"
 
@@ -57,6 +58,13 @@ Task<pb::Reply> Peers::call(PoolNodeId node, pb::Request request) {
   return exchange(node, std::move(request), kCallTimeout);
 }
 
+Task<std::vector<pb::Reply>> Peers::call_all(const std::vector<PoolNodeId>& nodes,
+                                             const pb::Request& request) {
+  std::vector<Task<pb::Reply>> calls;
+  for (const PoolNodeId node : nodes) calls.push_back(call(node, request));
+  return gather(std::move(calls));
+}
+
 Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration timeout) {
   auto found = links_.find(node);
   if (found == links_.end()) {
@@ -106,6 +114,12 @@ std::optional<InventoryVersion> Peers::stamp_of(PoolNodeId node) const {
 uint64_t Peers::term_of(PoolNodeId node) const {
   const auto found = links_.find(node);
   return found == links_.end() ? 0 : found->second.term;
+}
+
+std::vector<PoolNodeId> Peers::all() const {
+  std::vector<PoolNodeId> nodes;
+  for (const auto& [node, link] : links_) nodes.push_back(node);
+  return nodes;
 }
 
 std::vector<PoolNodeId> Peers::reachable() const {

@@ -46,6 +46,10 @@ class Peers {
   // said that it is retired; one alone could be in the wrong hands.
   Task<pb::Reply> call(PoolNodeId node, pb::Request request);
 
+  Task<std::vector<pb::Reply>> call_all(const std::vector<PoolNodeId>& nodes,
+                                        const pb::Request& request);
+
+  std::vector<PoolNodeId> all() const;
   std::optional<InventoryVersion> stamp_of(PoolNodeId node) const;  // Only while it is reachable.
   std::vector<PoolNodeId> reachable() const;
   std::set<PoolNodeId> present() const;                // Reachable or in doubt.

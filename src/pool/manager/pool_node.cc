@@ -18,6 +18,12 @@ namespace {
 
 constexpr Duration kRetryRegistryAfter = 200ms;
 
+std::string names_of(const auto& nodes) {
+  std::vector<std::string> names;
+  for (const PoolNodeId node : nodes) names.push_back(node_name(node));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
 // The parts that exist once the journal has been replayed.
 struct Manager {
   Manager(Machine machine, Journal& journal, PoolState& state, const PoolNodeOptions& options)
@@ -39,17 +45,34 @@ struct Manager {
     adopt_membership();
     node.membership.follow(adopt_membership);
     catch_up.start();
+    node.host_counters.start();
+    node.rollback_check.start([this] { return catch_up_while_serving(); });
     catalog_repair.start();
     scrub.start();
     repair.start();
     drain.start();
   }
 
+  Task<> begin_catch_up() {
+    spdlog::warn("{} has an old or empty disk", node_name(node.options.id));
+    while (!co_await node.membership.refresh() || !co_await catch_up.begin()) {
+      co_await node.loop.sleep(kRetryRegistryAfter);
+    }
+  }
+
+  Task<> catch_up_while_serving() {
+    co_await begin_catch_up();
+    co_await node.journal.durable();
+    node.peers.set_own_term(node.pairings.term());
+    catch_up.start();
+  }
+
   std::string waiting_for() const {
+    if (node.state.is_unconfirmed()) {
+      return names_of(node.rollback_check.awaited()) + " to confirm its disk, after a reboot";
+    }
     if (!node.state.catching_up()) return drain.obstacle();
-    std::vector<std::string> names;
-    for (const PoolNodeId peer : catch_up.unheard()) names.push_back(node_name(peer));
-    return fmt::format("catalogs from {}, after losing data", fmt::join(names, ", "));
+    return fmt::format("catalogs from {}, after losing data", names_of(catch_up.unheard()));
   }
 
   Holdings node;
@@ -93,15 +116,16 @@ struct PoolNode::Parts {
 };
 
 Task<> PoolNode::Parts::check_disk() {
+  const CommitCounter disk = journal.counter();
   const DiskVerdict verdict = co_await disk_check.examine();
   Membership& membership = manager->node.membership;
   // A first start that was cut short looks like a loss. But a node joins only after it has
   // confirmed its disk, so one that never joined had nothing to lose.
   if (verdict.lost_data && (machine.rollback_marker.read() || co_await membership.is_listed())) {
-    spdlog::warn("{} has an old or empty disk", node_name(options.id));
-    while (!co_await membership.refresh() || !co_await manager->catch_up.begin()) {
-      co_await machine.loop.sleep(kRetryRegistryAfter);
-    }
+    co_await manager->begin_catch_up();
+    manager->node.rollback_check.note_data_loss();
+  } else if (verdict.incarnation != disk.incarnation && state.members().contains(options.id)) {
+    manager->node.rollback_check.note_reboot(disk, verdict.incarnation);
   }
   journal.set_incarnation(verdict.incarnation);
   co_await journal.durable();
@@ -164,7 +188,7 @@ pb::PoolNodeStatus PoolNode::status() const {
   }
   const Manager& manager = *parts_->manager;
   const Holdings& node = manager.node;
-  status.set_caught_up(parts_->server && !node.state.catching_up());
+  status.set_caught_up(parts_->server && !node.state.catching_up() && !node.state.is_unconfirmed());
   status.set_waiting_for(parts_->server ? manager.waiting_for() : "etcd, to check its disk");
   status.set_capacity_bytes(node.grants.capacity());
   status.set_grantable_bytes(node.grants.grantable());

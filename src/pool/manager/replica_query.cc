@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "io/gather.h"
-
 namespace tierswap {
 namespace {
 
@@ -47,9 +45,7 @@ Task<ReplicaQuery> survey(Holdings& node, const Scrub& scrub, std::vector<Segmen
     result.findings.push_back({.key = key, .dead = node.state.proves_dead(key)});
   }
   const std::vector<PoolNodeId> asked = node.peers.reachable();
-  std::vector<Task<pb::Reply>> calls;
-  for (const PoolNodeId peer : asked) calls.push_back(node.peers.call(peer, request));
-  const std::vector<pb::Reply> replies = co_await gather(std::move(calls));
+  const std::vector<pb::Reply> replies = co_await node.peers.call_all(asked, request);
   for (size_t i = 0; i < asked.size(); ++i) take_in(result, scrub, asked[i], replies[i]);
   co_return result;
 }

@@ -52,6 +52,18 @@ Bytes pairings(const pb::Pairings& pairings) {
   return encoded([&](auto& change) { *change.mutable_pairings() = pairings; });
 }
 
+Bytes reboot_gaps(const pb::RebootGaps& gaps) {
+  return encoded([&](auto& change) { *change.mutable_reboot_gaps() = gaps; });
+}
+
+Bytes peer_counter(const pb::PeerCounter& record) {
+  return encoded([&](auto& change) { *change.mutable_peer_counter() = record; });
+}
+
+Bytes counter_sync(const pb::CounterSync& sync) {
+  return encoded([&](auto& change) { *change.mutable_counter_sync() = sync; });
+}
+
 Bytes member(const pb::PoolMember& member) {
   return encoded([&](auto& change) { *change.mutable_member() = member; });
 }

@@ -1,5 +1,7 @@
 #include "pool/store/pool_state.h"
 
+#include <algorithm>
+
 #include "pool/store/changes.h"
 
 namespace tierswap {
@@ -33,10 +35,16 @@ CommitCounter PoolState::progress_of(OwnerId owner) const {
   return found == progress_.end() ? CommitCounter{} : found->second;
 }
 
+uint32_t PoolState::leavers() const {
+  return std::ranges::count_if(
+      members_, [](const auto& entry) { return entry.second.state() == pb::PoolMember::LEFT; });
+}
+
 void PoolState::apply(ByteView encoded) {
   pb::PoolChange change;
   ensure(change.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())),
          "the journal returns the changes that it was given");
+  if (!change.has_peer_counter()) ++own_changes_;
   switch (change.body_case()) {
     case pb::PoolChange::kAddSegment:
       return add_segment(change.add_segment());
@@ -59,6 +67,15 @@ void PoolState::apply(ByteView encoded) {
       counter = std::max(counter, decode(change.progress().counter()));
       return;
     }
+    case pb::PoolChange::kPeerCounter:
+      peer_counters_[PoolNodeId{change.peer_counter().node()}] = change.peer_counter();
+      return;
+    case pb::PoolChange::kCounterSync:
+      counter_sync_ = change.counter_sync();
+      return;
+    case pb::PoolChange::kRebootGaps:
+      reboot_gaps_ = change.reboot_gaps();
+      return;
     case pb::PoolChange::kPairings:
       pairings_ = change.pairings();
       return;
@@ -121,6 +138,12 @@ std::optional<Bytes> PoolState::next_checkpoint_piece() {
   if (!std::exchange(checkpointed_.complete, true))
     return pool_change::complete_since(complete_since_);
   if (!std::exchange(checkpointed_.pairings, true)) return pool_change::pairings(pairings_);
+  if (!std::exchange(checkpointed_.counter_sync, true))
+    return pool_change::counter_sync(counter_sync_);
+  if (!std::exchange(checkpointed_.reboot_gaps, true))
+    return pool_change::reboot_gaps(reboot_gaps_);
+  if (const auto* next = step(peer_counters_, checkpointed_.peer_counter))
+    return pool_change::peer_counter(next->second);
   if (const auto* next = step(members_, checkpointed_.member))
     return pool_change::member(next->second);
   const auto host = checkpointed_.retired_host
@@ -164,8 +187,9 @@ uint64_t PoolState::checkpoint_bytes_for(uint64_t segments, uint64_t blocks) {
 }
 
 uint64_t PoolState::checkpoint_bytes() const {
-  const uint64_t entries = 1 + catalogs_.size() + allowances_.size() + fences_.size() +
-                           retired_hosts_.size() + progress_.size();
+  const uint64_t entries = 2 + catalogs_.size() + allowances_.size() + fences_.size() +
+                           retired_hosts_.size() + progress_.size() + peer_counters_.size() +
+                           reboot_gaps_.gaps_size();
   return entries * kBytesPerEntry + checkpoint_bytes_for(segments_.size(), blocks_) +
          catalog_bytes_ + members_.size() * kBytesPerMember;
 }

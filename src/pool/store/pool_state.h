@@ -27,12 +27,25 @@ class PoolState : public Journaled {
   const std::map<OwnerId, HeldCatalog>& catalogs() const { return catalogs_; }
   const std::map<OwnerId, Grant>& allowances() const { return allowances_; }
   const std::map<OwnerId, Epoch>& fences() const { return fences_; }
+  const std::map<OwnerId, CommitCounter>& progress() const { return progress_; }
+  const std::map<PoolNodeId, pb::PeerCounter>& peer_counters() const { return peer_counters_; }
+  const pb::CounterSync& counter_sync() const { return counter_sync_; }
+  const pb::RebootGaps& reboot_gaps() const { return reboot_gaps_; }
   const pb::Pairings& pairings() const { return pairings_; }
   const std::map<PoolNodeId, pb::PoolMember>& members() const { return members_; }
   const std::set<uint32_t>& retired_hosts() const { return retired_hosts_; }
   pb::RecoveryPhase recovery_phase() const { return recovery_phase_; }
   bool catching_up() const { return recovery_phase_ == pb::CATCHING_UP; }
   uint32_t complete_since() const { return complete_since_; }
+
+  // The node has rebooted, and its peers have yet to confirm that its disk is not an old one.
+  bool is_unconfirmed() const { return !reboot_gaps_.gaps().empty(); }
+  uint32_t leavers() const;  // How many members have left.
+  // How many members there are, with those that have left since the hosts' counters were copied.
+  uint32_t quorum_base() const { return members_.size() - counter_sync_.leavers_covered(); }
+  // Rises with every change but that of a peer's counter. If those counted, two idle nodes would
+  // record each other's counters for ever.
+  uint64_t own_changes() const { return own_changes_; }
 
   const HeldCatalog& catalog_of(OwnerId owner) const;  // An empty one if there is none.
   bool is_retired(OwnerId owner) const { return retired_hosts_.contains(host_of(owner)); }
@@ -61,12 +74,16 @@ class PoolState : public Journaled {
   std::map<OwnerId, Grant> allowances_;
   std::map<OwnerId, Epoch> fences_;
   std::map<OwnerId, CommitCounter> progress_;
+  std::map<PoolNodeId, pb::PeerCounter> peer_counters_;
+  pb::CounterSync counter_sync_;
+  pb::RebootGaps reboot_gaps_;
   pb::Pairings pairings_;
   std::map<PoolNodeId, pb::PoolMember> members_;
   std::set<uint32_t> retired_hosts_;
   pb::RecoveryPhase recovery_phase_ = pb::WHOLE;
   uint32_t complete_since_ = 0;
 
+  uint64_t own_changes_ = 0;
   uint64_t blocks_ = 0;
   uint64_t catalog_bytes_ = 0;
   DropHandler on_drop_;
@@ -76,6 +93,9 @@ class PoolState : public Journaled {
     bool recovery_phase = false;
     bool complete = false;
     bool pairings = false;
+    bool counter_sync = false;
+    bool reboot_gaps = false;
+    std::optional<PoolNodeId> peer_counter;
     std::optional<PoolNodeId> member;
     std::optional<uint32_t> retired_host;
     std::optional<OwnerId> fence;

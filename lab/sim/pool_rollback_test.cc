@@ -1,0 +1,197 @@
+// Old disks that only the pool can expose, because they go back into an outage of etcd.
+#include <gtest/gtest.h>
+
+#include "admin/removal.h"
+#include "sim/test_scene.h"
+
+namespace tierswap::sim {
+namespace {
+
+struct PoolRollback : testing::Test, Scene {
+  static Image disk_of(Node& node) { return node.computer().disk.durable(); }
+
+  void grow_pool_to(size_t size) {
+    while (cluster.pool().size() < size) cluster.add_pool_node().start();
+    world.run_for(10s);
+  }
+  // Returns the host's disk from before the write.
+  Image write_local_page() {
+    Image old = disk_of(host);
+    EXPECT_TRUE(world.run(write(pages_where(&PageLocation::is_local).front())));
+    world.run_for(2s);
+    return old;
+  }
+  // Leaves the newest catalog on the first two nodes, and returns node 0's disk from before it.
+  Image overwrite_pool_page_without_node_2() {
+    world.etcd.down = true;
+    node(2).kill();
+    const auto pages = pages_where(&PageLocation::in_pool);
+    EXPECT_TRUE(world.run(write(pages[1], 5s)));
+    Image old = disk_of(node(0));
+    EXPECT_TRUE(world.run(write(pages[0], 5s)));
+    world.run_for(2s);
+    return old;
+  }
+  void swap_node_1_for_node_2_and_etcd() {
+    host.lose_power();
+    node(1).kill();
+    world.etcd.down = false;
+    node(2).start();
+  }
+  void cut_power() {
+    for (Node* each : cluster.nodes()) each->lose_power();
+  }
+};
+
+TEST_F(PoolRollback, ARecoveryDoesNotTrustANodeThatRebootedOnAnOldDisk) {
+  const Image old = overwrite_pool_page_without_node_2();
+  swap_node_1_for_node_2_and_etcd();
+  replace_disk(node(0), old);
+  replace_disk(host);
+  EXPECT_FALSE(host_comes_back());
+  heal_and_read();
+}
+
+TEST_F(PoolRollback, NorOneThatHasRebootedAgainAndOutlastedItsPartnersAbsence) {
+  const Image old = overwrite_pool_page_without_node_2();
+  swap_node_1_for_node_2_and_etcd();
+  replace_disk(node(0), old);
+  world.run_for(20s);
+  node(0).lose_power();
+  node(0).start();
+  world.run_for(20s);
+  replace_disk(host);
+  EXPECT_FALSE(host_comes_back());
+  heal_and_read();
+}
+
+TEST_F(PoolRollback, ANodeThatIsExposedTakesItsCatalogsBack) {
+  const Image old = overwrite_pool_page_without_node_2();
+  host.lose_power();
+  world.etcd.down = false;
+  replace_disk(node(0), old);
+  node(2).start();
+  world.run_for(3s);
+  node(1).kill();
+  replace_disk(host);
+  EXPECT_TRUE(host_comes_back());
+  heal_and_read();
+}
+
+TEST_F(PoolRollback, ANodeThatRebootedOnAnOldDiskDoesNotConfirmAHostsOldDisk) {
+  world.etcd.down = true;
+  node(2).kill();
+  const Image old_node = disk_of(node(0));
+  const Image old_host = write_local_page();
+  swap_node_1_for_node_2_and_etcd();
+  replace_disk(node(0), old_node);
+  replace_disk(host, old_host);
+  EXPECT_FALSE(host_comes_back());
+  heal_and_read();
+}
+
+TEST_F(PoolRollback, NorDoesOneThatLostItsDiskAndHasNotHeardAnAbsentPeer) {
+  node(1).kill();
+  world.run_for(30s);
+  world.etcd.down = true;
+  node(1).start();
+  node(2).kill();
+  world.run_for(5s);
+  const Image old = write_local_page();
+  swap_node_1_for_node_2_and_etcd();
+  replace_disk(node(0));
+  world.run_for(10s);
+  replace_disk(host, old);
+  EXPECT_FALSE(host_comes_back());
+  heal_and_read();
+}
+
+TEST_F(PoolRollback, AHostsCounterOutlastsTwoGenerationsOfMembers) {
+  world.etcd.down = true;
+  const Image old = write_local_page();
+  host.lose_power();
+  world.etcd.down = false;
+  grow_pool_to(5);
+  for (size_t i = 0; i < 3; ++i) node(i).kill();
+  grow_pool_to(11);
+  for (size_t i = 3; i < 5; ++i) cluster.pool()[i]->kill();
+  replace_disk(host, old);
+  EXPECT_FALSE(host_comes_back());
+}
+
+TEST_F(PoolRollback, RetiringNodesDoesNotMakeAMajorityOfThoseThatHeardNothing) {
+  grow_pool_to(5);
+  const std::vector<PoolServer*> pool = cluster.pool();
+  world.etcd.down = true;
+  for (const size_t i : {3, 4}) pool[i]->kill();
+  const Image old = write_local_page();
+  host.lose_power();
+  for (const size_t i : {0, 1, 2}) pool[i]->kill();
+  world.etcd.down = false;
+  for (const size_t i : {3, 4}) pool[i]->start();
+  replace_disk(host, old);
+  Removal removal(cluster.admin.process, cluster.admin.port, cluster.admin.etcd);
+  for (const uint32_t id : {0, 1}) {
+    pool[id]->expect_retirement();
+    cluster.note_lost_disk(*pool[id]);
+    ASSERT_TRUE(world.run(removal.remove_pool_node({.id = id, .force = true})));
+  }
+  EXPECT_FALSE(host_comes_back());
+  heal_and_read();
+}
+
+// The host must learn of the new node while etcd is up, or it reaches no majority afterwards.
+TEST(PoolRollbackAfterAReplacement, AHostWithABareMajorityFindsANewNodeSoon) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    Scene scene(seed);
+    scene.world.run_for(5s);
+    scene.node(0).kill();
+    scene.cluster.add_pool_node().start();
+    scene.world.run_for(2500ms);
+    EXPECT_EQ(scene.host.shard().status().reachable_pool_nodes_size(), 3) << seed;
+  }
+}
+
+TEST_F(PoolRollback, APowerCutCostsNoPoolPageThoughAHostsAndANodesDiskAreLostWithIt) {
+  const size_t in_pool = pages_where(&PageLocation::in_pool).size();
+  cut_power();
+  replace_disk(node(0));
+  replace_disk(host);
+  heal_and_read();
+  EXPECT_EQ(pages_where(&PageLocation::in_pool).size(), in_pool);
+}
+
+TEST_F(PoolRollback, AfterAPowerCutAHostStartsWithoutAMinorityOfThePool) {
+  for (const size_t size : {4, 5}) {
+    grow_pool_to(size);
+    cut_power();
+    for (Node* each : cluster.nodes()) {
+      if (each != &node(0)) each->start();
+    }
+    EXPECT_TRUE(host_comes_back());
+    heal_and_read();
+  }
+}
+
+TEST_F(PoolRollback, ANodeServesReadsAndPutsBeforeItsDiskIsConfirmed) {
+  node(1).kill();
+  node(0).lose_power();
+  node(0).start();
+  world.run_for(3s);
+  ASSERT_TRUE(node(0).serving());
+  EXPECT_FALSE(node(0).status().caught_up());
+  read_everything();
+  EXPECT_TRUE(world.run(write(pages_where(&PageLocation::in_pool).front())));
+  heal_and_read();
+}
+
+TEST_F(PoolRollback, AnIdlePoolWritesNothing) {
+  const auto written = [this] { return node(0).status().nvm_written_bytes(); };
+  world.run_for(5s);
+  const uint64_t before = written();
+  world.run_for(30s);
+  EXPECT_EQ(written(), before);
+}
+
+}  // namespace
+}  // namespace tierswap::sim

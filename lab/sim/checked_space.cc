@@ -31,9 +31,9 @@ uint64_t CheckedSpace::quota_pages() const {
 Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
   touch(page);
   model_.on_access(model_.in_vm(page), Access::swap_in);
-  const uint32_t misreads_over = model_.excuses.misreads->ended;
+  const Misreads misreads_before = model_.excuses.misreads();
   Result<SwappedIn> answer = co_await space_.swap_in(model_.in_vm(page), need);
-  if (failed_with(answer, Code::lost) && model_.excuses.misreads->begun > misreads_over) {
+  if (failed_with(answer, Code::lost) && was_misread(page, misreads_before)) {
     rare_path<"sim: a swap-in fails while sectors are misread">();
     co_return answer;
   }
@@ -47,6 +47,14 @@ Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
     violation("stale data: {} reads {:x}, not {}", name_of(page), stamp, touch(page).describe());
   }
   co_return answer;
+}
+
+bool CheckedSpace::was_misread(PageNo page, Misreads before) const {
+  const Misreads now = model_.excuses.misreads();
+  if (now.local == before.local && now.pool == before.pool) return false;
+  const PageLocation location = model_.excuses.location_of(model_.id(), model_.in_vm(page));
+  return (location.is_local() && now.local > before.local) ||
+         (location.in_pool() && now.pool > before.pool);
 }
 
 void CheckedSpace::judge_loss(PageNo page, const Error& error) {

@@ -43,6 +43,7 @@ class CheckedSpace final : public SwapSpace, SwapCache, Backpressure {
   VmModel::Page& touch(PageNo page);
   std::string name_of(PageNo page) const;
   uint64_t quota_pages() const;  // The one in force, which must be one that the model allows.
+  bool was_misread(PageNo page, Misreads before) const;
   void judge_loss(PageNo page, const Error& error);
   void judge_refusal(PageNo page, const Error& error, Duration patience);
   bool blame_bad_sector(PageNo page);  // False once more pages have been blamed than it can hold.

@@ -68,7 +68,14 @@ void Cluster::add_host() {
                              .promotion_bytes_per_second = plan.promotion_bytes_per_second,
                              .least_backlog = plan.least_backlog};
   Host& added = hosts.emplace_back(world, options, plan.host_nvm_bytes);
-  added.excuses.misreads = misreads;
+  added.excuses.misreads = [this, &added] {
+    Misreads count{.local = added.computer().disk.misreads};
+    for (PoolServer& server : pool_servers) count.pool += server.computer().disk.misreads;
+    return count;
+  };
+  added.excuses.location_of = [&added](VmId vm, PageNo page) {
+    return added.shard().location_of(vm, page);
+  };
   added.excuses.may_refuse = [this, &added] { return may_refuse(added); };
 }
 

@@ -45,7 +45,6 @@ class Cluster {
   std::list<PoolServer> pool_servers;
   std::list<Host> hosts;
   std::list<Host> retired_hosts;
-  const std::shared_ptr<Misreads> misreads = std::make_shared<Misreads>();
   bool pool_has_changed = false;
   // A node has joined in place of one that does not drain yet. Admission cannot know that, so the
   // operator asks for no more room meanwhile.

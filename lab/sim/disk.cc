@@ -55,6 +55,7 @@ Result<Bytes> Disk::read_now(uint64_t offset, uint64_t length) {
   }
   for (auto it = misread_.lower_bound(sector_of(offset)); it != misread_.end() && it->first < end;
        ++it) {
+    ++misreads;
     if (it->second == Misread::fails) return fail(Code::io, "unreadable sector");
     overlay(data, offset, Bytes(kSectorSize, '?'), it->first);
   }

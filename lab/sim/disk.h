@@ -54,6 +54,7 @@ class Disk final : public Nvm {
   bool syncs_fail = false;
   bool reads_fail = false;
   uint64_t reads_missed = 0;  // For that reason.
+  uint64_t misreads = 0;      // Reads that have met a misread sector.
   std::function<void(uint64_t offset, uint64_t length)> on_read;
   std::function<void(const NvmWrite&)> on_write;
 

@@ -139,8 +139,7 @@ void Simulation::heal() {
     if (!found.empty()) well_since = world.now();
     if (!found.empty() && world.now() > help_at) {
       help_at += kHelpAfter;
-      make_room_if_exhausted();
-      free_what_blocks_a_drain();
+      remove_vms_if_stuck();
     }
     return found.empty() && world.now() < well_since + 1500ms ? "it keeps relapsing" : found;
   });
@@ -150,14 +149,26 @@ void Simulation::heal() {
   cluster.begin_calm();
 }
 
-// Second copies need room, which an overbooked pool that has filled up does not have.
-void Simulation::make_room_if_exhausted() {
-  if (cluster.plan.overbook == 1 || !lacks_only_room(cluster)) return;
-  rare_path<"sim: VMs are removed so that an exhausted pool can heal">();
+// Two troubles end only when an operator removes VMs. An overbooked pool that has filled up has no
+// room for second copies. And a node cannot drain while it keeps a last copy with bad blocks. Every
+// page is read first, since a removed VM escapes the checks that follow.
+void Simulation::remove_vms_if_stuck() {
+  const auto keeps_damage = [](const PoolServer* server) {
+    return server->draining && server->serving() && server->status().damaged_segments() > 0;
+  };
+  const auto is_idle = [](const Host& host) { return host.serving() && !host.has_orders(); };
+  const bool is_exhausted = cluster.plan.overbook > 1 && lacks_only_room(cluster);
+  const bool drain_is_blocked =
+      cluster.pool_may_have_lost_pages() && std::ranges::any_of(cluster.pool(), keeps_damage);
+  if (!(is_exhausted || drain_is_blocked) || !std::ranges::all_of(cluster.hosts, is_idle)) return;
+
+  read_everything();
+  if (is_exhausted) rare_path<"sim: VMs are removed so that an exhausted pool can heal">();
+  spdlog::debug("VMs are removed, so that {}",
+                drain_is_blocked ? "a drain can end" : "repairs fit");
   for (Host& host : cluster.hosts) {
-    if (!host.serving()) continue;
     for (size_t i = 0; const auto& [name, tenant] : host.tenants) {
-      if (i++ % 4 != 3) host.order_removal(name);
+      if (drain_is_blocked || i++ % 4 != 3) host.order_removal(name);
     }
   }
 }
@@ -170,19 +181,6 @@ void Simulation::discard_unprovable_pages() {
     if (host.remedy() != pb::DISCARD_PAGES) continue;
     rare_path<"sim: an operator discards pages that cannot be proved current">();
     std::ignore = host.shard().override_start(pb::DISCARD_PAGES);
-  }
-}
-
-// A node keeps a last copy with bad blocks, and so cannot drain, until its owner lets go of it.
-void Simulation::free_what_blocks_a_drain() {
-  const auto is_blocked = [](const PoolServer* server) {
-    return server->draining && server->serving() && server->status().damaged_segments() > 0;
-  };
-  if (!cluster.pool_may_have_lost_pages() || std::ranges::none_of(cluster.pool(), is_blocked))
-    return;
-  spdlog::debug("every VM is removed, so that a drain can end");
-  for (Host& host : cluster.hosts) {
-    for (const auto& [name, tenant] : host.tenants) host.order_removal(name);
   }
 }
 

@@ -30,9 +30,8 @@ class Simulation {
   void add_vms();
   void order(Duty duty);
   void await(const char* goal, const std::function<std::string()>& obstacle);
-  void make_room_if_exhausted();
+  void remove_vms_if_stuck();
   void discard_unprovable_pages();
-  void free_what_blocks_a_drain();
   void expect_fresh_counters();
   void read_without_one_pool_node();
   void work_without_one_pool_node();

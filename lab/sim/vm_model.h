@@ -2,25 +2,26 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 
 #include "base/ids.h"
 #include "format/common.pb.h"
+#include "host/index/page_location.h"
 #include "sim/page_model.h"
 
 namespace tierswap::sim {
 
-// Counts the times when sectors were misread. A swap-in that overlaps one may fail, but its page is
-// not lost by that.
+// How many reads have met a misread sector so far, on one host's disk and on all pool disks.
 struct Misreads {
-  uint32_t begun = 0;
-  uint32_t ended = 0;
+  uint64_t local = 0;
+  uint64_t pool = 0;
 };
 
 // What a host may plead when it gives no data, or takes none.
 struct Excuses {
   uint32_t rotten_pages = 0;  // So many pages may yet turn out to have been under bad sectors.
-  std::shared_ptr<const Misreads> misreads = std::make_shared<Misreads>();
+  // A swap-in may fail, without its page being lost, if the page's tier misread meanwhile.
+  std::function<Misreads()> misreads = [] { return Misreads{}; };
+  std::function<PageLocation(VmId, PageNo)> location_of;
   // Whether a change that has waited until now, for at least kFairWait, may be refused.
   std::function<bool()> may_refuse;
 };

@@ -79,11 +79,9 @@ Task<> misread(Cluster& cluster, std::vector<Node*> nodes, std::vector<Sector> s
   for (size_t i = 0; i < sectors.size(); ++i) {
     if (sectors[i].contents() == before[i]) sectors[i].disk->misread(sectors[i].offset, how);
   }
-  ++cluster.misreads->begun;
   co_await cluster.world.loop.sleep(random.spread(500ms, 30s));
   spdlog::debug("those sectors read right again");
   for (const Sector& sector : sectors) sector.disk->read_right_again(sector.offset);
-  ++cluster.misreads->ended;
 }
 
 }  // namespace

@@ -179,7 +179,8 @@ Task<> Host::vandalise(Loop& loop, SwapSpace& space) {
     co_await loop.sleep(random.spread(10us, 10ms));
     const PageNo page = random.below(pages);
     if (random.chance(0.2)) {
-      std::ignore = co_await space.free({page, std::min(64U, pages - page)}, loop.now() + 100ms);
+      const uint32_t most = random.one_of({64U, pages});  // The larger empties whole segments.
+      std::ignore = co_await space.free({page, std::min(most, pages - page)}, loop.now() + 100ms);
     } else {
       std::ignore = co_await space.swap_out(page, pack(contents_of(draw_stamp(random, 1))),
                                             loop.now() + 100ms);

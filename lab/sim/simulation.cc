@@ -60,6 +60,13 @@ void Simulation::run() {
     heal();
     read_everything();
   }
+  if (world.random().chance(0.15)) {
+    fill();
+    anchor();
+    storm.strike_host_at_rest();
+    heal();
+    read_everything();
+  }
   fill();
   expect_fresh_counters();
   read_without_one_pool_node();

@@ -16,11 +16,14 @@ constexpr uint32_t kMostRecordsInSector = 12;
 Task<> lose_disk(Cluster& cluster, Node& node) {
   Random& random = cluster.world.random();
   const auto record = co_await cluster.registry.disk(node.disk_name());
+  const bool is_recent = random.chance(0.4);  // Then often only the rollback marker can tell.
+  if (is_recent) node.take_snapshot();
   co_await awkward_moment(cluster, node);
   if (node.retired()) co_return;
 
   Node::Snapshot snapshot;
-  if (!node.snapshots.empty() && random.chance(0.6)) snapshot = random.pick(node.snapshots);
+  if (!node.snapshots.empty() && random.chance(0.6))
+    snapshot = is_recent ? node.snapshots.back() : random.pick(node.snapshots);
   const bool registry_can_tell =
       snapshot.bound == CommitCounter{} ||
       (record && CommitCounter{record->incarnation(), record->commits()} > snapshot.bound);

@@ -34,6 +34,10 @@ Task<> spoil_block(Cluster& cluster);
 Task<> spoil_end_of_journal(Cluster& cluster);
 Task<> spoil_many_blocks(Cluster& cluster);
 
+// To a host's disk, in a healed cluster at rest, with no other fault beside them.
+Task<> lose_host_disk_after_refusal(Cluster& cluster);
+Task<> roll_back_host_with_its_marker(Cluster& cluster);
+
 // That only make data look lost.
 Task<> misread_local_records(Cluster& cluster);
 Task<> misread_pool_copies(Cluster& cluster);
@@ -58,6 +62,7 @@ Node& any_node(Cluster& cluster);
 Task<> awkward_moment(Cluster& cluster, Node& node);
 Future<> a_while(Cluster& cluster);
 Task<> lose_disk(Cluster& cluster, Node& node);
+void wipe(Cluster& cluster, Node& node);  // And leaves it stopped.
 Task<bool> stays_well(Cluster& cluster, Node& node);
 Task<> order_drain(Cluster& cluster, PoolServer& leaver);
 Task<> order_host_removal(Cluster& cluster, uint32_t host);

@@ -103,13 +103,20 @@ Task<> duplicate_host(Cluster& cluster) {
   spdlog::debug("fault: {} is paused, and started anew on a copy of its disk", host.name());
   Computer& old = host.leave_double();
   old.etcd.cut_off = world.random().chance(0.7);
-  const auto pool = cluster.pool();
-  std::vector<const Port*> unfenced;  // At most a minority.
-  for (uint64_t i = world.random().below((pool.size() + 1) / 2); i > 0; --i) {
-    unfenced.push_back(&world.random().pick(pool)->computer().port);
+  std::vector<PoolServer*> fenced = cluster.pool();
+  const uint64_t minority = (fenced.size() - 1) / 2;
+  const bool reaches_only_minority = world.random().chance(0.5);
+  std::vector<std::pair<const Port*, const Port*>> cuts;
+  for (uint64_t i = reaches_only_minority ? minority : world.random().below(minority + 1); i > 0;
+       --i) {
+    PoolServer* unfenced = world.random().pick(fenced);
+    std::erase(fenced, unfenced);
+    cuts.emplace_back(&host.computer().port, &unfenced->computer().port);
   }
-  const Port& successor = host.computer().port;
-  for (const Port* node : unfenced) world.fabric.cut(successor, *node);
+  if (reaches_only_minority) {
+    for (PoolServer* server : fenced) cuts.emplace_back(&old.port, &server->computer().port);
+  }
+  for (const auto& [from, to] : cuts) world.fabric.cut(*from, *to);
   host.start();
 
   for (int i = 0; i < 300 && !host.serving(); ++i) co_await world.loop.sleep(10ms);
@@ -120,7 +127,7 @@ Task<> duplicate_host(Cluster& cluster) {
     co_await a_while(cluster);
   }
   old.kill();
-  for (const Port* node : unfenced) world.fabric.mend(successor, *node);
+  for (const auto& [from, to] : cuts) world.fabric.mend(*from, *to);
 }
 
 }  // namespace tierswap::sim

@@ -62,6 +62,11 @@ void Storm::lose_disks_in_turn() { run_alone(sim::lose_disks_in_turn); }
 
 void Storm::roll_back_into_etcd_outage() { run_alone(sim::roll_back_into_etcd_outage); }
 
+void Storm::strike_host_at_rest() {
+  run_alone(cluster_.world.random().chance(0.7) ? lose_host_disk_after_refusal
+                                                : roll_back_host_with_its_marker);
+}
+
 void Storm::run_alone(Fault fault) {
   Scope under_way;
   under_way.spawn(fault(cluster_));

@@ -19,6 +19,9 @@ class Storm {
   // A host and a pool node reboot on old disks, which only other pool nodes can expose.
   void roll_back_into_etcd_outage();
 
+  // One of the faults that take a host's disk at a chosen moment.
+  void strike_host_at_rest();
+
  private:
   using Fault = Task<> (*)(Cluster&);
 

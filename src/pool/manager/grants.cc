@@ -82,18 +82,8 @@ Result<> Grants::admit(OwnerId owner, uint64_t bytes, Purpose purpose) {
 }
 
 uint64_t Grants::room_for(OwnerId owner, Purpose purpose) const {
-  if (purpose == Purpose::reserved || purpose == Purpose::repair)
-    return not_held_back(ceiling(purpose)) + held_back();
-  const uint64_t for_new_data = not_held_back(grantable()) + held_for(owner);
-  if (purpose == Purpose::new_data) return for_new_data;
-  return std::max(for_new_data, room_beside_others(owner, ceiling(purpose)));
-}
-
-// What the owner can take below `ceiling` and still leave the others room to fill and to index
-// their reservations.
-uint64_t Grants::room_beside_others(OwnerId owner, uint64_t ceiling) const {
-  const uint64_t for_others = held_back() - held_for(owner);
-  return excess(ceiling, store_.used() + for_others + index_room(for_others));
+  const bool is_last_resort = purpose == Purpose::reserved || purpose == Purpose::repair;
+  return not_held_back(ceiling(purpose)) + (is_last_resort ? held_back() : held_for(owner));
 }
 
 // The most that the journal grows by when this many bytes are stored, which is when every segment
@@ -195,15 +185,15 @@ pb::Credit Grants::credit(OwnerId owner) const {
   // real.
   credit.set_compaction_room_bytes(std::min(room_for(owner, Purpose::compaction),
                                             excess(ceiling(Purpose::compaction), store_.used())));
-  credit.set_reserve_bytes(excess(ceiling(Purpose::compaction) - grantable(),
-                                  index_room(held_back() - held_for(owner))));
+  credit.set_reserve_bytes(ceiling(Purpose::compaction) - grantable());
   return credit;
 }
 
 uint64_t Grants::room() const { return excess(grantable(), store_.used()); }
 
 uint64_t Grants::room_for_catalog(OwnerId owner) const {
-  return room_beside_others(owner, space());
+  const uint64_t for_others = held_back() - held_for(owner);
+  return excess(space(), store_.used() + for_others + index_room(for_others));
 }
 
 uint64_t Grants::space() const { return journal_.data_extents() * journal_.extent_bytes(); }

@@ -7,7 +7,8 @@
 // only towards admission. Space that is not held back goes to whoever asks first.
 //
 // The node's index of a reservation is not part of that reservation. It comes out of the reserve,
-// and no other owner's catalog, compaction or index may take the room that it will need.
+// and no other owner's catalog or index may take the room that it will need. A compaction may
+// borrow that room, since it frees more than it takes.
 //
 // Once the pool has lost a node, the rest may be unable to honour every floor. So as a last resort,
 // a second copy, and a host that is still within its reservation, may also use what is held back.
@@ -82,7 +83,6 @@ class Grants {
   uint64_t held_for(OwnerId owner) const;
   uint64_t overdraft() const;
   uint64_t room_for(OwnerId owner, Purpose purpose) const;
-  uint64_t room_beside_others(OwnerId owner, uint64_t ceiling) const;
   uint64_t index_room(uint64_t bytes) const;
   uint64_t excess_index(OwnerId owner) const;
   uint64_t grant_of(OwnerId owner) const;

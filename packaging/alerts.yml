@@ -81,4 +81,4 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} moves pages to and fro. See WEAR."
+          summary: "{{ $labels.instance }} moves pages back and forth. See WEAR."

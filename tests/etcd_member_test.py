@@ -190,10 +190,10 @@ class CurrentDisks(EtcdTest):
             self.cluster.restart(*MEMBERS)
             self.assert_everywhere(f"rebooted {rebooted}")
 
-    def test_a_member_ends_with_its_minder(self):
+    def test_a_member_ends_with_its_supervisor(self):
         etcd = self.cluster.nodes["etcd/0"]["pid"]
-        minder = "".join(file.read_text() for file in Path(f"/proc/{etcd}/task").glob("*/children"))
-        os.kill(int(minder), signal.SIGKILL)
+        supervisor = "".join(file.read_text() for file in Path(f"/proc/{etcd}/task").glob("*/children"))
+        os.kill(int(supervisor), signal.SIGKILL)
         wait_until(lambda: not is_running(etcd), "etcd to end")
         self.cluster.restart("etcd/0")
         self.cluster.wait_healthy()

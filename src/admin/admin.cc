@@ -7,19 +7,13 @@
 
 #include "admin/drain_check.h"
 #include "admin/status_poll.h"
+#include "admin/tuning.h"
 #include "daemon/process.h"
 #include "io/gather.h"
 #include "registry/registry.h"
 #include "rpc/peer.h"
 
 namespace tierswap {
-namespace {
-
-constexpr Duration kChangePatience = 30s;
-constexpr Duration kConnectPatience = 3s;
-constexpr int kLookups = 3;  // A busy etcd may miss the deadline of one.
-
-}  // namespace
 
 struct Admin::Parts {
   AdminConfig config;
@@ -27,22 +21,23 @@ struct Admin::Parts {
   LinuxLoop loop{};
   std::unique_ptr<Network> network{};
   std::unique_ptr<EtcdGateway> etcd{};
-  KeptLines lines{};
+  ConnectionCache connections{};
 
-  Task<Result<std::unique_ptr<Peer>>> reach(uint32_t host);
+  Task<Result<std::unique_ptr<Peer>>> connect_to(uint32_t host);
   Task<Done> add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
                         std::vector<Result<pb::VmSockets>>& results);
   Task<Result<pb::VmSpec>> find_vm(std::string name, uint64_t id);
-  Task<Result<pb::Reply>> tell(uint32_t host, pb::Request request);
-  Task<Result<pb::Reply>> tell_host_of(pb::VmSpec vm, pb::Request request);
+  Task<Result<pb::Reply>> call_host(uint32_t host, pb::Request request);
+  Task<Result<pb::Reply>> call_host_of(pb::VmSpec vm, pb::Request request);
   Task<Result<pb::PageMap>> map_of(pb::VmSpec vm);
   Task<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm removal);
   Task<Result<>> set_vm(pb::VmLimits limits);
   Task<Result<>> drain(PoolNodeId node);
 };
 
-// A ping may be repeated until a busy host has shaken hands. A change may not.
-Task<Result<std::unique_ptr<Peer>>> Admin::Parts::reach(uint32_t host) {
+// Pings the host until the connection is up. A ping is safe to repeat while a busy host completes
+// the TLS handshake, whereas a change is not.
+Task<Result<std::unique_ptr<Peer>>> Admin::Parts::connect_to(uint32_t host) {
   std::string address = host < config.hosts.size() ? config.hosts[host] : "";
   if (address.empty()) {
     const auto hosts = co_await Registry(*etcd).hosts();
@@ -58,8 +53,9 @@ Task<Result<std::unique_ptr<Peer>>> Admin::Parts::reach(uint32_t host) {
   auto peer = std::make_unique<Peer>(loop, *network, host_name(host), address);
   pb::Request ping;
   ping.mutable_ping();
-  for (const Time deadline = loop.now() + kConnectPatience;; co_await loop.sleep(100ms)) {
-    const Result<> answered = outcome(co_await peer->call(ping, kConnectPatience));
+  for (const Time deadline = loop.now() + tuning::kAdminConnectTimeout;;
+       co_await loop.sleep(tuning::kAdminRetryDelay)) {
+    const Result<> answered = outcome(co_await peer->call(ping, tuning::kAdminConnectTimeout));
     if (answered) co_return peer;
     if (loop.now() >= deadline) co_return fail(answered);
   }
@@ -67,7 +63,7 @@ Task<Result<std::unique_ptr<Peer>>> Admin::Parts::reach(uint32_t host) {
 
 Task<Done> Admin::Parts::add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
                                     std::vector<Result<pb::VmSockets>>& results) {
-  const auto peer = co_await reach(host);
+  const auto peer = co_await connect_to(host);
   for (size_t i = 0; i < vms.size(); ++i) {
     if (vms[i].host != host) continue;
     if (!peer) {
@@ -78,7 +74,7 @@ Task<Done> Admin::Parts::add_vms_of(uint32_t host, const std::vector<NewVm>& vms
     request.mutable_add_vm()->set_name(vms[i].name);
     request.mutable_add_vm()->set_size_bytes(vms[i].size_bytes);
     request.mutable_add_vm()->set_quota_bytes(vms[i].quota_bytes);
-    const pb::Reply reply = co_await (*peer)->call(request, kChangePatience);
+    const pb::Reply reply = co_await (*peer)->call(request, tuning::kAdminChangeTimeout);
     const Result<> added = outcome(reply);
     results[i] = added ? Result<pb::VmSockets>(reply.vm_sockets()) : fail(added);
   }
@@ -87,7 +83,8 @@ Task<Done> Admin::Parts::add_vms_of(uint32_t host, const std::vector<NewVm>& vms
 
 Task<Result<pb::VmSpec>> Admin::Parts::find_vm(std::string name, uint64_t id) {
   Result<pb::VmSpec> vm = fail(Code::unreachable);
-  for (int tried = 0; tried < kLookups && failed_with(vm, Code::unreachable); ++tried) {
+  for (int tried = 0; tried < tuning::kAdminLookupAttempts && failed_with(vm, Code::unreachable);
+       ++tried) {
     vm = co_await Registry(*etcd).find_vm(name);
   }
   if (!vm || id == 0 || vm->id() == id) co_return vm;
@@ -96,25 +93,25 @@ Task<Result<pb::VmSpec>> Admin::Parts::find_vm(std::string name, uint64_t id) {
                              name, vm->id(), id));
 }
 
-Task<Result<pb::Reply>> Admin::Parts::tell_host_of(pb::VmSpec vm, pb::Request request) {
-  return tell(host_of(OwnerId{vm.owner()}), std::move(request));
+Task<Result<pb::Reply>> Admin::Parts::call_host_of(pb::VmSpec vm, pb::Request request) {
+  return call_host(host_of(OwnerId{vm.owner()}), std::move(request));
 }
 
-Task<Result<pb::Reply>> Admin::Parts::tell(uint32_t host, pb::Request request) {
-  const auto peer = co_await reach(host);
+Task<Result<pb::Reply>> Admin::Parts::call_host(uint32_t host, pb::Request request) {
+  const auto peer = co_await connect_to(host);
   if (!peer) co_return fail(peer);
-  const pb::Reply reply = co_await (*peer)->call(request, kChangePatience);
+  const pb::Reply reply = co_await (*peer)->call(request, tuning::kAdminChangeTimeout);
   if (const Result<> done = outcome(reply); !done) co_return fail(done);
   co_return reply;
 }
 
 Task<Result<pb::PageMap>> Admin::Parts::map_of(pb::VmSpec vm) {
-  const auto peer = co_await reach(host_of(OwnerId{vm.owner()}));
+  const auto peer = co_await connect_to(host_of(OwnerId{vm.owner()}));
   if (!peer) co_return fail(peer);
   pb::Request request;
   request.mutable_map_vm()->set_name(vm.name());
-  const pb::Reply reply = co_await (*peer)->call(request, kConnectPatience);
-  if (const Result<> drawn = outcome(reply); !drawn) co_return fail(drawn);
+  const pb::Reply reply = co_await (*peer)->call(request, tuning::kAdminConnectTimeout);
+  if (const Result<> mapped = outcome(reply); !mapped) co_return fail(mapped);
   co_return reply.page_map();
 }
 
@@ -124,9 +121,9 @@ Task<Result<>> Admin::Parts::set_vm(pb::VmLimits limits) {
   limits.set_id(vm->id());
   pb::Request request;
   *request.mutable_set_vm() = std::move(limits);
-  const auto peer = co_await reach(host_of(OwnerId{vm->owner()}));
+  const auto peer = co_await connect_to(host_of(OwnerId{vm->owner()}));
   if (!peer) co_return fail(peer);
-  const Result<> set = outcome(co_await (*peer)->call(request, kChangePatience));
+  const Result<> set = outcome(co_await (*peer)->call(request, tuning::kAdminChangeTimeout));
   if (!failed_with(set, Code::unreachable)) co_return set;
   co_return fail(Code::unreachable,
                  set.error().message +
@@ -140,10 +137,10 @@ Task<Result<pb::VmRemoved>> Admin::Parts::remove_vm(pb::RemoveVm removal) {
   removal.set_id(vm->id());
   pb::Request request;
   *request.mutable_remove_vm() = std::move(removal);
-  const Result<pb::Reply> reply = co_await tell_host_of(*vm, std::move(request));
+  const Result<pb::Reply> reply = co_await call_host_of(*vm, std::move(request));
   if (reply) co_return reply->vm_removed();
   if (!failed_with(reply, Code::not_found)) co_return fail(reply);
-  // Then the record is what an interrupted change left behind.
+  // The host has no such VM, so etcd's record was left behind by an interrupted change.
   const Result<> erased = co_await Registry(*etcd).erase_vm(*vm);
   if (!erased) co_return fail(erased);
   co_return pb::VmRemoved();
@@ -217,7 +214,7 @@ Result<> Admin::set_vm(const pb::VmLimits& limits) {
 Result<pb::HostStatus> Admin::status_of(uint32_t host) {
   pb::Request request;
   request.mutable_status();
-  const Result<pb::Reply> reply = parts_->loop.run(parts_->tell(host, request));
+  const Result<pb::Reply> reply = parts_->loop.run(parts_->call_host(host, request));
   if (!reply) return fail(reply);
   return reply->host_status();
 }
@@ -225,7 +222,7 @@ Result<pb::HostStatus> Admin::status_of(uint32_t host) {
 Result<> Admin::override_start(uint32_t host, pb::Remedy remedy) {
   pb::Request request;
   request.mutable_override_start()->set_remedy(remedy);
-  const Result<pb::Reply> reply = parts_->loop.run(parts_->tell(host, request));
+  const Result<pb::Reply> reply = parts_->loop.run(parts_->call_host(host, request));
   return reply ? Result<>() : fail(reply);
 }
 
@@ -235,7 +232,7 @@ Result<pb::PageMap> Admin::map_of(const pb::VmSpec& vm) {
 
 Result<> Admin::drain(PoolNodeId node) { return parts_->loop.run(parts_->drain(node)); }
 
-Result<> Admin::can_do_without(PoolNodeId node) {
+Result<> Admin::check_drain_fits(PoolNodeId node) {
   Registry registry(*parts_->etcd);
   const auto disks = parts_->loop.run(registry.disks());
   return disks ? check_drain(node, view(), *disks) : fail(disks);
@@ -252,12 +249,14 @@ Result<Removal::Report> Admin::remove_pool_node(uint32_t id, bool force) {
       removal.remove_pool_node({id, force, id < parts_->config.pool_nodes.size()}));
 }
 
-// All the handshakes share one thread, so none ends much before the last.
-Duration Admin::usual_patience() const { return 1500ms + std::ssize(parts_->config.hosts) * 20ms; }
+Duration Admin::default_timeout() const {
+  return tuning::kStatusPollBaseTimeout +
+         std::ssize(parts_->config.hosts) * tuning::kStatusPollTimeoutPerHost;
+}
 
-ClusterView Admin::view(Duration patience, SilentVms silent) {
-  return parts_->loop.run(survey(parts_->loop, *parts_->network, parts_->lines, parts_->config,
-                                 patience, parts_->watched, silent));
+ClusterView Admin::view(Duration timeout, UnservedVms unserved) {
+  return parts_->loop.run(poll_status(parts_->loop, *parts_->network, parts_->connections,
+                                      parts_->config, timeout, parts_->watched, unserved));
 }
 
 }  // namespace tierswap

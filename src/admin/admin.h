@@ -1,5 +1,5 @@
-// An operator's client for one cluster, local or not. Its calls block, and talk to many nodes at
-// once. One thread at a time may use it.
+// An operator's client for one running cluster. It owns an event loop, which each call runs until
+// it has its answer, so the calls block. Only one thread at a time may use it.
 #pragma once
 
 #include <filesystem>
@@ -23,19 +23,19 @@ struct NewVm {
   uint64_t quota_bytes = 0;
 };
 
-// What each node said of itself, by number, or why it said nothing.
+// Each node's status by its number, or the reason why it did not answer.
 struct ClusterView {
   std::map<uint32_t, Result<pb::HostStatus>> hosts;
   std::map<uint32_t, Result<pb::PoolNodeStatus>> pool_nodes;
   std::map<uint32_t, Result<>> etcd_members;
-  std::vector<pb::VmSpec>
-      silent_vms;  // The registry's word on the VMs of shards that do not serve.
+  // etcd's records of the VMs whose shards are down or recovering.
+  std::vector<pb::VmSpec> unserved_vms;
 };
 
-// Finding them means reading every VM's record.
-enum class SilentVms : uint8_t { skipped, listed };
+// Whether a view lists those VMs. It costs a read of every VM's record in etcd.
+enum class UnservedVms : uint8_t { skipped, listed };
 
-// Says of a name, such as "pool/1", whether that node is of interest. If it is empty, all are.
+// Selects nodes by name, such as "pool/1". An empty filter selects all.
 using NodeFilter = std::function<bool(const std::string& node)>;
 
 // "nbd+unix:///NAME?socket=PATH"
@@ -61,21 +61,21 @@ class Admin {
   // Tells the pool node to take nothing new, and to hand over what it holds.
   Result<> drain(PoolNodeId node);
   // Fails if the other nodes could not back what the hosts have reserved or stored.
-  Result<> can_do_without(PoolNodeId node);
+  Result<> check_drain_fits(PoolNodeId node);
 
   // Retires the node for good; see admin/removal.h.
   Result<Removal::Report> remove_host(uint32_t id, bool force);
   Result<Removal::Report> remove_pool_node(uint32_t id, bool force);
 
-  // Returns within `patience`, whatever hangs.
-  ClusterView view(Duration patience, SilentVms silent = SilentVms::skipped);
-  ClusterView view() { return view(usual_patience()); }
-  ClusterView whole_view() { return view(usual_patience(), SilentVms::listed); }
+  // Polls every node's status. Returns within `timeout`, even if nodes hang.
+  ClusterView view(Duration timeout, UnservedVms unserved = UnservedVms::skipped);
+  ClusterView view() { return view(default_timeout()); }
+  ClusterView view_with_all_vms() { return view(default_timeout(), UnservedVms::listed); }
 
  private:
   struct Parts;
   explicit Admin(std::unique_ptr<Parts> parts);
-  Duration usual_patience() const;
+  Duration default_timeout() const;
 
   std::unique_ptr<Parts> parts_;
 };

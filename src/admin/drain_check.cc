@@ -11,7 +11,7 @@
 namespace tierswap {
 namespace {
 
-// Counts one copy.
+// The bytes that the pool must have room for, counting one copy.
 uint64_t bytes_to_back(const ClusterView& view,
                        const std::map<std::string, pb::DiskRecord>& disks) {
   std::map<std::string, uint64_t> needs;
@@ -31,17 +31,18 @@ uint64_t bytes_to_back(const ClusterView& view,
 
 }  // namespace
 
-Result<> check_drain(PoolNodeId leaver, const ClusterView& view,
+Result<> check_drain(PoolNodeId draining, const ClusterView& view,
                      const std::map<std::string, pb::DiskRecord>& disks) {
-  // An order to a node that is unknown, or is draining already, takes no room away.
-  const auto own = view.pool_nodes.find(std::to_underlying(leaver));
+  // Draining a node that is unknown, or is draining already, takes no room away.
+  const auto own = view.pool_nodes.find(std::to_underlying(draining));
   if (own == view.pool_nodes.end()) return {};
   if (own->second && own->second->state() != pb::PoolMember::ACTIVE) return {};
 
   const uint64_t one_copy = bytes_to_back(view, disks);
   uint64_t room = 0;
   for (const auto& [id, status] : view.pool_nodes) {
-    if (PoolNodeId{id} == leaver || !status || status->state() != pb::PoolMember::ACTIVE) continue;
+    if (PoolNodeId{id} == draining || !status || status->state() != pb::PoolMember::ACTIVE)
+      continue;
     room += std::min(status->grantable_bytes(), one_copy);  // No node holds both copies.
   }
   if (room >= 2 * one_copy) return {};
@@ -50,7 +51,7 @@ Result<> check_drain(PoolNodeId leaver, const ClusterView& view,
                           "that answer can back only {}. Add a node with `tierswap pool add`, or "
                           "remove VMs. With --force it drains anyway, and swap-outs within a quota "
                           "are refused once the pool is full",
-                          format_size(2 * one_copy), node_name(leaver), format_size(room)));
+                          format_size(2 * one_copy), node_name(draining), format_size(room)));
 }
 
 }  // namespace tierswap

@@ -1,4 +1,5 @@
-// What a view of the cluster means to an operator. docs/runbook.md has a section for each code.
+// Turns a view of the cluster into the problems and totals that an operator is shown. These are
+// pure functions. docs/runbook.md has a section for each problem's code.
 #pragma once
 
 #include "admin/admin.h"
@@ -10,10 +11,10 @@ struct Problem {
   std::string node;
   std::string detail;
   std::string advice;
-  bool grave = false;  // The node is down or catching up.
+  bool critical = false;  // The node is down or catching up.
 };
 
-// The grave ones come first.
+// The critical ones come first.
 std::vector<Problem> find_problems(const ClusterView& view);
 
 bool is_healthy(const std::vector<Problem>& problems);
@@ -24,7 +25,7 @@ std::vector<std::string> not_ready(const ClusterView& view);
 struct PlacedVm {
   uint32_t host = 0;
   pb::VmStatus status;
-  bool silent = false;  // Its host does not serve, so only its spec is known.
+  bool unserved = false;  // Its host does not serve, so only its spec is known.
 
   const std::string& name() const { return status.spec().name(); }
 };
@@ -32,13 +33,13 @@ struct PlacedVm {
 // The share of the last minute that the guest was seen waiting.
 double recent_stall(const pb::VmStatus& vm);
 
-// By name.
+// Sorted by name.
 std::vector<PlacedVm> vms_in(const ClusterView& view);
 
 // The figures of the pool nodes that answered, added up.
 pb::PoolNodeStatus pool_total(const ClusterView& view);
 
-// The verb of `tierswap host` that applies a remedy.
+// The subcommand of `tierswap host` that applies a remedy.
 std::string verb_for(pb::Remedy remedy);
 
 }  // namespace tierswap

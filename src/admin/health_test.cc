@@ -30,7 +30,7 @@ class HealthTest : public testing::Test {
   pb::PoolNodeStatus& node = *view.pool_nodes[0];
 };
 
-TEST_F(HealthTest, OldTroubleIsNoProblem) {
+TEST_F(HealthTest, OldErrorsAreNoProblem) {
   shard.set_refused(5);
   shard.set_lost_reads(5);
   shard.set_corrupt_reads(5);
@@ -41,17 +41,17 @@ TEST_F(HealthTest, OldTroubleIsNoProblem) {
 }
 
 TEST_F(HealthTest, ADrainingNodeNeitherMakesThePoolUnreachableNorHidesThatItIs) {
-  pb::PoolNodeStatus& leaver = *view.pool_nodes[1] = node;
+  pb::PoolNodeStatus& draining = *view.pool_nodes[1] = node;
   shard.add_reachable_pool_nodes(1);
   EXPECT_THAT(codes(), IsEmpty());
-  leaver.set_state(pb::PoolMember::DRAINING);
+  draining.set_state(pb::PoolMember::DRAINING);
   EXPECT_THAT(codes(), ElementsAre("DRAINING"));
   shard.clear_reachable_pool_nodes();
   shard.add_reachable_pool_nodes(1);
   EXPECT_THAT(codes(), ElementsAre("DRAINING", "POOL_UNREACHABLE"));
 }
 
-TEST_F(HealthTest, RecentTroubleIsOnlyAWarning) {
+TEST_F(HealthTest, RecentErrorsAreOnlyWarnings) {
   shard.mutable_recent()->set_refused(1);
   shard.mutable_recent()->set_lost_reads(1);
   shard.mutable_recent()->set_pingpong_bytes(kGiB);
@@ -70,7 +70,7 @@ TEST_F(HealthTest, AHostIsFullWhenItsPagesHaveNoRoomThoughItsNvmHasSome) {
   EXPECT_THAT(codes(), ElementsAre("HOST_FILLING"));
 }
 
-TEST_F(HealthTest, DamageShowsUntilItIsMended) {
+TEST_F(HealthTest, DamageShowsUntilItIsRepaired) {
   node.set_damaged_segments(1);
   EXPECT_THAT(codes(), ElementsAre("CORRUPTION"));
 }

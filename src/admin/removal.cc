@@ -4,16 +4,13 @@
 
 #include <algorithm>
 
+#include "admin/tuning.h"
 #include "base/size.h"
 #include "io/gather.h"
 #include "rpc/peer.h"
 
 namespace tierswap {
 namespace {
-
-constexpr Duration kAnswerTimeout = 2s;  // A node that is silent for this long counts as down.
-constexpr Duration kAskEvery = 100ms;
-constexpr Duration kPoolTimeout = 30s;  // For nodes that answer, but may be cut off from etcd.
 
 using Addresses = std::map<std::string, std::string>;
 using Replies = std::map<std::string, pb::Reply>;
@@ -129,7 +126,8 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
   if (nodes->empty() && !order.is_listed) co_return no_such_node(host);
   const Replies own = co_await ask_all(*nodes, status_request());
 
-  // The host has the last word on its VMs, since etcd may have been restored from a backup.
+  // Count the VMs that the host reports as well as those in etcd, since etcd may have been restored
+  // from a backup.
   std::set<std::string> vms;
   std::set<std::string> in_use;
   for (const auto& [name, reply] : own) {
@@ -256,7 +254,8 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
 Task<Addresses> Removal::await_pool(Addresses pool, pb::Request request,
                                     std::function<bool(const pb::Reply&)> is_done) {
   Addresses waiting = pool;
-  for (const Time end = loop_.now() + kPoolTimeout; !waiting.empty() && loop_.now() < end;) {
+  for (const Time end = loop_.now() + tuning::kRemovalPropagationTimeout;
+       !waiting.empty() && loop_.now() < end;) {
     for (const auto& [node, reply] : co_await ask_all(std::exchange(waiting, {}), request)) {
       if (is_done(reply)) {
         pool.erase(node);
@@ -264,7 +263,7 @@ Task<Addresses> Removal::await_pool(Addresses pool, pb::Request request,
         waiting[node] = pool.at(node);
       }
     }
-    if (!waiting.empty()) co_await loop_.sleep(kAskEvery);
+    if (!waiting.empty()) co_await loop_.sleep(tuning::kAdminRetryDelay);
   }
   co_return pool;
 }
@@ -295,8 +294,9 @@ Task<Replies> Removal::ask_all(Addresses nodes, pb::Request request) {
 // A node that is only restarting must not be taken for dead, so a failed call is repeated.
 Task<pb::Reply> Removal::ask(std::string node, std::string address, pb::Request request) {
   Peer peer(loop_, network_, std::move(node), std::move(address));
-  for (const Time end = loop_.now() + kAnswerTimeout;; co_await loop_.sleep(kAskEvery)) {
-    pb::Reply reply = co_await peer.call(request, kAnswerTimeout);
+  for (const Time end = loop_.now() + tuning::kRemovalAnswerTimeout;;
+       co_await loop_.sleep(tuning::kAdminRetryDelay)) {
+    pb::Reply reply = co_await peer.call(request, tuning::kRemovalAnswerTimeout);
     if (outcome(reply) || loop_.now() >= end) co_return reply;
   }
 }

@@ -1,5 +1,5 @@
-// What `tierswap host rm` and `tierswap pool rm` do. It reaches the cluster only through the seams,
-// so the simulator runs it too.
+// What `tierswap host rm` and `tierswap pool rm` do. It uses only the interfaces in io/, so the
+// simulator runs it too. Only the thread of the loop that it was given may use it.
 //
 // Each removal has one point of no return: the write of the node's key under retired/ in etcd.
 // Before it nothing has changed. Everything after it may be repeated, and the nodes act on the key
@@ -18,8 +18,8 @@ namespace tierswap {
 struct RemovalOrder {
   uint32_t id = 0;
   bool force = false;
-  // The operator's own list has the node, which etcd lacks if it has never run. An unknown number
-  // is refused, or the node that is given it later would be retired from the start.
+  // Whether admin.toml lists the node; etcd does not if it has never run. A number that neither
+  // knows is refused, or the node that is given it later would be retired from the start.
   bool is_listed = false;
 };
 

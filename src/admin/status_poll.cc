@@ -8,20 +8,20 @@
 namespace tierswap {
 namespace {
 
-auto silence() { return fail(Code::unreachable, "no answer in time"); }
+auto timed_out() { return fail(Code::unreachable, "no answer in time"); }
 
-class Survey {
+class StatusPoll {
  public:
-  Survey(LinuxLoop& loop, Network& network, KeptLines& lines, const AdminConfig& config,
-         Duration patience, NodeFilter watched, SilentVms silent)
+  StatusPoll(LinuxLoop& loop, Network& network, ConnectionCache& connections,
+             const AdminConfig& config, Duration timeout, NodeFilter watched, UnservedVms unserved)
       : loop_(loop),
         network_(network),
-        lines_(lines),
+        connections_(connections),
         config_(config),
         watched_(std::move(watched)),
-        silent_(silent),
-        half_time_(loop.now() + patience / 2),
-        deadline_(loop.now() + patience),
+        unserved_(unserved),
+        half_time_(loop.now() + timeout / 2),
+        deadline_(loop.now() + timeout),
         progress_(loop) {}
 
   Task<ClusterView> run() {
@@ -37,7 +37,7 @@ class Survey {
       if (node && node->state() == pb::PoolMember::ACTIVE && draining_.contains(id))
         node->set_state(pb::PoolMember::DRAINING);
     }
-    std::erase_if(view_.silent_vms, [this](const pb::VmSpec& vm) {
+    std::erase_if(view_.unserved_vms, [this](const pb::VmSpec& vm) {
       return serves(OwnerId{vm.owner()}) || is_retired(host_of(OwnerId{vm.owner()}));
     });
     co_return std::move(view_);
@@ -53,31 +53,31 @@ class Survey {
     progress_.notify();
   }
 
-  // A kept line that fails may only be stale, so a new one has the last word.
+  // A cached connection may merely be stale, so only the failure of a new one counts.
   Task<Result<pb::Reply>> ask_status(std::string name, std::string address) {
     pb::Request request;
     request.mutable_status();
     for (;;) {
-      std::unique_ptr<Peer> peer = std::move(lines_[{name, address}]);
+      std::unique_ptr<Peer> peer = std::move(connections_[{name, address}]);
       const bool is_new = !peer;
       if (is_new) peer = std::make_unique<Peer>(loop_, network_, name, address);
       pb::Reply reply = co_await peer->call(request, deadline_ - loop_.now());
       const Result<> answered = outcome(reply);
       if (answered) {
-        lines_[{name, address}] = std::move(peer);
+        connections_[{name, address}] = std::move(peer);
         co_return reply;
       }
       if (is_new || loop_.now() >= deadline_) co_return fail(answered);
     }
   }
 
-  // A node that the config has at a former address is asked at both.
+  // If admin.toml and etcd have different addresses for a node, it is asked at both.
   template <class Status>
   Task<> ask(std::map<uint32_t, Result<Status>>& answers, uint32_t id, std::string name,
              std::string address, const Status& (pb::Reply::*status)() const) {
     if (address.empty()) co_return;  // It has been retired.
     if (!watches(name) || !asked_.insert(name + " " + address).second) co_return;
-    Result<Status>& answer = answers.try_emplace(id, silence()).first->second;
+    Result<Status>& answer = answers.try_emplace(id, timed_out()).first->second;
     const Result<pb::Reply> reply = co_await ask_status(name, address);
     if (reply) answer = ((*reply).*status)();
     if (!reply && !answer) answer = fail(reply);
@@ -97,7 +97,7 @@ class Survey {
   // Only a member that votes, and is in touch with a quorum, answers a read.
   Task<> ask_etcd(uint32_t id) {
     if (!watches("etcd/" + std::to_string(id))) co_return;
-    Result<>& answer = view_.etcd_members.try_emplace(id, silence()).first->second;
+    Result<>& answer = view_.etcd_members.try_emplace(id, timed_out()).first->second;
     EtcdOptions options = config_.etcd_options();
     options.members = {config_.etcd[id]};
     const auto member = EtcdGateway::make(loop_, options);
@@ -121,17 +121,18 @@ class Survey {
     const auto hosts = co_await registry.hosts();
     if (!hosts) co_return;
     for (const pb::HostRecord& host : *hosts) start(ask_host(host.id(), host.address()));
-    if (silent_ == SilentVms::listed) co_await list_vms_if_needed(registry);
+    if (unserved_ == UnservedVms::listed) co_await list_vms_if_needed(registry);
   }
 
-  // A hung host is known for sure only at the deadline, which would be too late to ask.
+  // Only the deadline shows for sure that a host hangs, and by then it is too late to ask etcd. So
+  // the VMs are listed if any host has not answered in half the time.
   Task<> list_vms_if_needed(Registry& registry) {
     while (open_host_calls_ > 0 && loop_.now() < half_time_) co_await progress_.wait(half_time_);
     const auto serves_all = [](const auto& host) {
       return host.second && std::ranges::all_of(host.second->shards(), &pb::ShardStatus::serving);
     };
     if (std::ranges::all_of(view_.hosts, serves_all)) co_return;
-    if (auto vms = co_await registry.vms()) view_.silent_vms = std::move(*vms);
+    if (auto vms = co_await registry.vms()) view_.unserved_vms = std::move(*vms);
   }
 
   bool serves(OwnerId owner) const {
@@ -143,10 +144,10 @@ class Survey {
 
   LinuxLoop& loop_;
   Network& network_;
-  KeptLines& lines_;
+  ConnectionCache& connections_;
   const AdminConfig& config_;
   const NodeFilter watched_;
-  const SilentVms silent_;
+  const UnservedVms unserved_;
   const Time half_time_;
   const Time deadline_;
   ClusterView view_;
@@ -162,10 +163,11 @@ class Survey {
 
 }  // namespace
 
-Task<ClusterView> survey(LinuxLoop& loop, Network& network, KeptLines& lines,
-                         const AdminConfig& config, Duration patience, NodeFilter watched,
-                         SilentVms silent) {
-  co_return co_await Survey(loop, network, lines, config, patience, std::move(watched), silent)
+Task<ClusterView> poll_status(LinuxLoop& loop, Network& network, ConnectionCache& connections,
+                              const AdminConfig& config, Duration timeout, NodeFilter watched,
+                              UnservedVms unserved) {
+  co_return co_await StatusPoll(loop, network, connections, config, timeout, std::move(watched),
+                                unserved)
       .run();
 }
 

@@ -1,5 +1,5 @@
-// Asks every node of a cluster how it is, all at once. The nodes in the admin's config are asked
-// straight away, and any others as soon as the registry names them.
+// Asks every node of a cluster for its status, all at once. The nodes in admin.toml are asked
+// straight away, and any others as soon as etcd names them.
 #pragma once
 
 #include "admin/admin.h"
@@ -8,12 +8,12 @@
 
 namespace tierswap {
 
-// Connections that answered the last survey, by name and address. They save a frequent watcher, and
-// each node, a handshake every time.
-using KeptLines = std::map<std::pair<std::string, std::string>, std::unique_ptr<Peer>>;
+// The connections that answered the last poll, by name and address. Reusing them saves a command
+// that polls often, such as `top`, a TLS handshake with each node every time.
+using ConnectionCache = std::map<std::pair<std::string, std::string>, std::unique_ptr<Peer>>;
 
-Task<ClusterView> survey(LinuxLoop& loop, Network& network, KeptLines& lines,
-                         const AdminConfig& config, Duration patience, NodeFilter watched,
-                         SilentVms silent);
+Task<ClusterView> poll_status(LinuxLoop& loop, Network& network, ConnectionCache& connections,
+                              const AdminConfig& config, Duration timeout, NodeFilter watched,
+                              UnservedVms unserved);
 
 }  // namespace tierswap

@@ -1,4 +1,5 @@
-// How a command joins the program. Each lives in a file of its own, which defines one `Command`:
+// How a command is registered with the program. Each lives in a file of its own, which defines one
+// `Command`:
 //
 //   const Command kGreet([](CLI::App& program) {
 //     CLI::App& command = add_command(program, "greet", "Says hello", "tierswap greet --name Ada");

@@ -17,7 +17,7 @@ void print_stack() {
   ::backtrace_symbols_fd(frames.data(), ::backtrace(frames.data(), frames.size()), STDERR_FILENO);
 }
 
-// The process may have been stopped anywhere, so this takes no lock and allocates nothing.
+// The signal may have interrupted any code, so this takes no lock and allocates nothing.
 void explain_and_die(int number, siginfo_t* about, void* /*context*/) {
   const bool sent = about->si_code <= 0;
   const bool gave_reason = number == SIGABRT && sent && about->si_pid == ::getpid();
@@ -36,13 +36,13 @@ void explain_and_die(int number, siginfo_t* about, void* /*context*/) {
 
 void explain_fatal_signals() {
   void* frame = nullptr;
-  ::backtrace(&frame, 1);  // The first call loads a library.
+  ::backtrace(&frame, 1);  // The first call loads a library, which a signal handler must not do.
   std::signal(SIGHUP, SIG_IGN);
   for (const int number : {SIGINT, SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGUSR1,
                            SIGSEGV, SIGUSR2, SIGALRM, SIGTERM, SIGXCPU, SIGXFSZ, SIGSYS}) {
     struct sigaction action{};
     ::sigaction(number, nullptr, &action);
-    if (action.sa_handler != SIG_DFL) continue;  // Ignored on purpose, or a sanitizer's.
+    if (action.sa_handler != SIG_DFL) continue;  // Ignored, or handled by a sanitizer.
     action.sa_sigaction = explain_and_die;
     action.sa_flags = SA_SIGINFO | SA_RESETHAND;
     ::sigaction(number, &action, nullptr);

@@ -1,4 +1,5 @@
-// A node's small files: its private folders, its locks, and whatever is replaced whole.
+// A node's small files: private folders, lock files, and files that are replaced whole. All of
+// these calls block.
 #pragma once
 
 #include <filesystem>
@@ -8,20 +9,22 @@
 
 namespace tierswap {
 
+// Creates it with mode 0700 if need be. Fails if it belongs to another user.
 Result<> make_private_folder(const std::filesystem::path& folder);
 
-// Replaces the file at a stroke. Only its owner may read it.
+// Replaces the file atomically, after syncing the new contents. Only its owner may read it.
 Result<> write_file(const std::filesystem::path& file, ByteView contents);
 
-// Locks the file, in a private folder that it makes if need be. The kernel lets go when the
-// process has exited, and not before, so a paused holder is never taken over from. A holder that is
-// dying is given a few seconds.
+// Locks the file, in a private folder that it makes if need be. The kernel releases the lock
+// only when the process has exited, so nothing ever takes over from a paused process. Waits a few
+// seconds for a holder that is exiting.
 Result<Fd> take_lock(const std::filesystem::path& file);
 
-// The process that holds the lock, or 0. The holder itself may not ask.
+// The process that holds the lock, or 0. The holder must not call this: closing any descriptor of
+// the file would release its POSIX lock.
 pid_t lock_holder(const std::filesystem::path& file);
 
-// The lock that a node holds for life.
+// The lock that a node holds for as long as it runs.
 inline std::filesystem::path node_lock(const std::filesystem::path& runtime) {
   return runtime / "lock";
 }

@@ -45,7 +45,7 @@ std::optional<Mount> read_note(const fs::path& file) {
 }
 
 // Some file systems get a new id at each boot, so the id counts only where no NVM file is found.
-// Whether a file that is found is the right one is for the disk's own marks to say.
+// If one is found, its superblock and commit counter show whether it is the right one.
 Result<> compare(const Mount& noted, const Mount& found, const StorageConfig& config) {
   std::error_code ignored;
   const bool same_place = found.point == noted.point;
@@ -72,7 +72,8 @@ Result<> check_mount(const StorageConfig& config) {
   std::ostringstream note;
   note << found.file_system << ' ' << found.point << '\n';
   if (const Result<> written = write_file(config.mount_note, note.str()); !written) {
-    spdlog::warn("a missing mount will pass for an empty disk: {}", written.error().message);
+    spdlog::warn("a missing mount would be mistaken for an empty disk: {}",
+                 written.error().message);
   }
   return {};
 }

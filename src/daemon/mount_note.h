@@ -1,8 +1,9 @@
 // Tells a disk that is not mounted from one that was emptied. Both leave an empty data folder, and
-// a start on that gives up the real disk for good.
+// a node that starts on an empty folder gives up its real disk for good.
 //
-// The note names the mount that the data was last on. It lies on another one, or it is not needed,
-// and must outlive a reboot, which is when mounts go missing.
+// A small file, the mount note, records the mount that the data folder was last on. It must survive
+// a reboot, which is when mounts go missing, and so lies beside the config. If that is on the same
+// mount as the data, no note is needed and none is written.
 #pragma once
 
 #include "daemon/config.h"

@@ -1,7 +1,7 @@
 // What a daemon asks of the operating system.
 //
 // Daemons are crash-only: no acknowledged page depends on an orderly exit, so SIGTERM ends them as
-// SIGKILL does, and every start takes the one, well-worn path of recovery.
+// SIGKILL does, and every start takes the same path, which is recovery.
 #pragma once
 
 #include <filesystem>
@@ -17,6 +17,7 @@ namespace tierswap {
 // Replaces this process's program. Returns only on failure.
 Result<> exec_program(std::vector<std::string> command);
 
+// Raises the soft limit on open files to the hard limit.
 void raise_file_limit();
 
 // Many guests wait for one daemon, so it runs ahead of them where that is permitted.
@@ -24,11 +25,12 @@ void raise_priority(int nice);
 inline constexpr int kHostNice = -10;
 inline constexpr int kPoolNodeNice = -20;  // Where it shares a machine with hosts, all wait for it.
 
-// Keeps a process that others need for freeing memory from waiting for memory itself, as far as it
-// is permitted.
+// Guests need the host daemon in order to free memory, so it must not wait for memory itself. Where
+// permitted, this locks its memory, exempts it from the OOM killer, and sets PR_SET_IO_FLUSHER.
 void shield_from_memory_pressure();
 
-// For systemd, if it is listening.
+// These notify systemd, and do no harm without it. The watchdog is fed from the event loop, so a
+// loop that hangs is restarted.
 void announce_ready(const std::string& name);
 Task<> feed_watchdog(Loop& loop);
 

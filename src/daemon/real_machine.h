@@ -1,4 +1,6 @@
-// The real side of every seam, for one host shard or one pool node.
+// Owns the real NVM file, rollback marker, TLS network and etcd client of one host shard or pool
+// node, and presents them as a Machine (io/machine.h). The simulator supplies its own in their
+// place. Only the thread of the loop that it was opened on may use it.
 #pragma once
 
 #include "daemon/config.h"
@@ -11,7 +13,8 @@ std::filesystem::path nvm_path(const StorageConfig& config, uint32_t share);
 
 class RealMachine {
  public:
-  // Takes share number `share` of `shares` of the node's NVM. Blocks while it writes a new file.
+  // The node's NVM is divided into `shares` equal files, and this opens number `share`. It blocks
+  // while it creates a new one.
   static Result<RealMachine> open(LinuxLoop& loop, const StorageConfig& config,
                                   const std::string& node_name, uint32_t share = 0,
                                   uint32_t shares = 1);

@@ -14,49 +14,49 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Each reader fails with what the value should have been.
+// Stores a TOML value in a setting's target. An error's message describes the expected type.
 struct Reader {
   const toml::node& node;
   fs::path folder;
 
   template <class T>
-  Result<> plain(T* place, const char* kind) const {
+  Result<> plain(T* target, const char* kind) const {
     const std::optional<T> value = node.value<T>();
     if (!value || node.is_boolean() != std::is_same_v<T, bool>) return fail(Code::invalid, kind);
-    *place = *value;
+    *target = *value;
     return {};
   }
 
-  Result<> operator()(bool* place) const { return plain(place, "true or false"); }
-  Result<> operator()(uint32_t* place) const { return plain(place, "a whole number, 0 or more"); }
-  Result<> operator()(double* place) const { return plain(place, "a number"); }
-  Result<> operator()(std::string* place) const { return plain(place, "text in quotes"); }
+  Result<> operator()(bool* target) const { return plain(target, "true or false"); }
+  Result<> operator()(uint32_t* target) const { return plain(target, "a whole number, 0 or more"); }
+  Result<> operator()(double* target) const { return plain(target, "a number"); }
+  Result<> operator()(std::string* target) const { return plain(target, "text in quotes"); }
 
-  Result<> operator()(uint64_t* place) const {
+  Result<> operator()(uint64_t* target) const {
     const Result<uint64_t> size = parse_size(node.value_or(""));
-    if (!size) return plain(place, R"(a size, such as "64MiB")");
-    *place = *size;
+    if (!size) return plain(target, R"(a size, such as "64MiB")");
+    *target = *size;
     return {};
   }
 
-  Result<> operator()(fs::path* place) const {
+  Result<> operator()(fs::path* target) const {
     std::string text;
     const Result<> read = plain(&text, "a path in quotes");
-    *place = text.empty() ? fs::path() : (folder / text).lexically_normal();
+    *target = text.empty() ? fs::path() : (folder / text).lexically_normal();
     return read;
   }
 
-  Result<> operator()(std::vector<std::string>* place) const {
+  Result<> operator()(std::vector<std::string>* target) const {
     const toml::array* array = node.as_array();
     if (array == nullptr || !std::ranges::all_of(*array, &toml::node::is_string)) {
       return fail(Code::invalid, R"(a list, such as ["10.0.0.1:2379"])");
     }
-    place->clear();
-    for (const toml::node& item : *array) place->emplace_back(item.value_or(""));
+    target->clear();
+    for (const toml::node& item : *array) target->emplace_back(item.value_or(""));
     return {};
   }
 
-  Result<> operator()(std::vector<uint32_t>* place) const {
+  Result<> operator()(std::vector<uint32_t>* target) const {
     const toml::array* array = node.as_array();
     const auto fits = [](const toml::node& item) {
       return item.is_integer() && item.value<uint32_t>();
@@ -64,8 +64,8 @@ struct Reader {
     if (array == nullptr || !std::ranges::all_of(*array, fits)) {
       return fail(Code::invalid, "a list of whole numbers, such as [0, 1]");
     }
-    place->clear();
-    for (const toml::node& item : *array) place->push_back(item.value_or(0U));
+    target->clear();
+    for (const toml::node& item : *array) target->push_back(item.value_or(0U));
     return {};
   }
 };
@@ -135,7 +135,7 @@ Result<> read_table(const toml::table& table, const fs::path& file, const Settin
                   fmt::format("{} is the old name of `{}`; remove it", where, setting->key));
     }
     const Result<> read =
-        std::visit(Reader{node, fs::absolute(file).parent_path()}, setting->place);
+        std::visit(Reader{node, fs::absolute(file).parent_path()}, setting->target);
     if (!read) return fail(Code::invalid, where + " must be " + read.error().message);
   }
   for (const Setting& setting : settings) {
@@ -151,7 +151,7 @@ std::string render_settings(const Settings& settings) {
   std::string text;
   for (const Setting& setting : settings) {
     const std::string value =
-        std::visit([](auto* place) { return Writer{}(&std::as_const(*place)); }, setting.place);
+        std::visit([](auto* target) { return Writer{}(&std::as_const(*target)); }, setting.target);
     text += fmt::format("{}# {}\n{} = {}\n", text.empty() ? "" : "\n", setting.help, setting.key,
                         value);
   }

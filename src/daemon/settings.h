@@ -12,13 +12,13 @@ namespace tierswap {
 
 struct Setting {
   // A uint64_t is a size, such as "64MiB". A path that is read is relative to its file.
-  using Place =
+  using Target =
       std::variant<bool*, uint32_t*, uint64_t*, double*, std::string*, std::filesystem::path*,
                    std::vector<std::string>*, std::vector<uint32_t>*>;
   enum class Need : uint8_t { optional, required };
 
   std::string key;
-  Place place;
+  Target target;
   std::string help;
   Need need = Need::optional;
   std::string former_key{};  // Still accepted, so that existing files load. Never written.

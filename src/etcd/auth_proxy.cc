@@ -28,11 +28,11 @@ bool is_trusted(const std::string& caller) {
 
 }  // namespace
 
-// A request is written afresh, so etcd cannot read into it anything that was not judged here.
-// Whether the caller is retired is left to etcd, in the same transaction, so that not even a swap
-// which is already under way can take effect after the retirement.
-ProxyRules::Ruling screen_etcd_request(const std::string& cluster,
-                                       const ProxyRules::Request& request) {
+// The request is parsed and serialized again, so etcd cannot find anything in it that was not
+// checked here. etcd itself tests whether the caller is retired, in the same transaction, so that
+// not even a swap which is already in flight can take effect after the retirement.
+ProxyRules::Decision authorize_etcd_request(const std::string& cluster,
+                                            const ProxyRules::Request& request) {
   const std::string root = etcd_root(cluster);
   if (const auto read = parse_as<EtcdRead>(request, root)) return read->to_json().dump();
   const auto swap = parse_as<EtcdSwap>(request, root);
@@ -45,20 +45,21 @@ ProxyRules::Ruling screen_etcd_request(const std::string& cluster,
 }
 
 Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& config) {
-  auto screen = [cluster = config.cluster,
-                 reported = std::set<std::string>()](const ProxyRules::Request& request) mutable {
-    ProxyRules::Ruling ruling = screen_etcd_request(cluster, request);
-    if (std::holds_alternative<HttpAnswer>(ruling) && reported.insert(request.caller).second) {
-      spdlog::warn("refused a request with {}'s certificate; its key may be in other hands",
+  auto authorize = [cluster = config.cluster, reported = std::set<std::string>()](
+                       const ProxyRules::Request& request) mutable {
+    ProxyRules::Decision decision = authorize_etcd_request(cluster, request);
+    if (std::holds_alternative<HttpAnswer>(decision) && reported.insert(request.caller).second) {
+      spdlog::warn("refused a request with {}'s certificate; its key may have been stolen",
                    request.caller);
     }
-    return ruling;
+    return decision;
   };
   auto opened = std::make_unique<AuthProxy>();
-  auto gate = HttpsProxy::open(opened->loop_, bindable(config.etcd[config.id]), config.tls,
-                               {.screen = screen, .socket = kEtcdSocket, .trusts = is_trusted});
-  if (!gate) return fail(gate);
-  opened->gate_ = std::move(*gate);
+  auto proxy =
+      HttpsProxy::open(opened->loop_, listen_address(config.etcd[config.id]), config.tls,
+                       {.authorize = authorize, .socket = kEtcdSocket, .trusts = is_trusted});
+  if (!proxy) return fail(proxy);
+  opened->proxy_ = std::move(*proxy);
   opened->thread_ = std::jthread([&loop = opened->loop_] { loop.run(); });
   return opened;
 }

@@ -1,6 +1,7 @@
-// What stands on a member's client port, since etcd itself listens only on a socket in its private
-// runtime folder. Operators and members reach all of etcd. A host or a pool node may read the
-// registry, and make the changes that registry/rights.h allows it.
+// The authorizing proxy on a member's client port. etcd itself listens only on a Unix socket in the
+// member's private runtime folder, so every client passes through here. Operators and other members
+// reach all of etcd. A host or a pool node may read its cluster's keys, and make the changes that
+// registry/rights.h allows it. The supervisor process owns the proxy.
 #pragma once
 
 #include <thread>
@@ -10,10 +11,11 @@
 
 namespace tierswap {
 
-ProxyRules::Ruling screen_etcd_request(const std::string& cluster,
-                                       const ProxyRules::Request& request);
+// Decides what becomes of a host's or a pool node's request.
+ProxyRules::Decision authorize_etcd_request(const std::string& cluster,
+                                            const ProxyRules::Request& request);
 
-// It has a thread of its own, so that no caller waits for the minder's syncs.
+// It runs on a thread of its own, so that no client waits while the supervisor syncs the log.
 class AuthProxy {
  public:
   static Result<std::unique_ptr<AuthProxy>> open(const EtcdMemberConfig& config);
@@ -21,7 +23,7 @@ class AuthProxy {
 
  private:
   LinuxLoop loop_;
-  std::unique_ptr<HttpsProxy> gate_;
+  std::unique_ptr<HttpsProxy> proxy_;
   std::jthread thread_;
 };
 

@@ -1,4 +1,4 @@
-// Whatever a host sends, what is passed on to etcd is a read, or a swap of a key that it may have.
+// Whatever a host sends, the proxy forwards only a read, or a swap of a key that the host may own.
 #include <nlohmann/json.hpp>
 
 #include "etcd/auth_proxy.h"
@@ -8,11 +8,11 @@ using namespace tierswap;
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string body(data, data + size);
-  const auto read = screen_etcd_request("c", {"host/1", "/v3/kv/range", body});
+  const auto read = authorize_etcd_request("c", {"host/1", "/v3/kv/range", body});
   if (const auto* passed = std::get_if<std::string>(&read))
     ensure(EtcdRead::parse(*passed).has_value(), "what is passed on is a read");
 
-  const auto change = screen_etcd_request("c", {"host/1", "/v3/kv/txn", body});
+  const auto change = authorize_etcd_request("c", {"host/1", "/v3/kv/txn", body});
   if (const auto* passed = std::get_if<std::string>(&change)) {
     const EtcdSwap swap = EtcdSwap::parse(body).value_or(EtcdSwap{});
     ensure(*passed == swap.to_json_unless(etcd_root("c") + "retired/host/1").dump(),

@@ -20,7 +20,7 @@ std::string member_list(const EtcdMemberConfig& config, const EtcdStart& start) 
 
 }  // namespace
 
-std::string bindable(const std::string& address) {
+std::string listen_address(const std::string& address) {
   const Address parsed = parse_address(address).value_or(Address{});
   return is_ip(parsed.host) ? address : fmt::format("0.0.0.0:{}", parsed.port);
 }
@@ -34,7 +34,7 @@ std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const Etcd
       "--data-dir=" + config.data.string(),
       fmt::format("--listen-client-urls=unix://{}", kEtcdSocket),
       "--advertise-client-urls=https://" + client,
-      "--listen-peer-urls=https://" + bindable(peer),
+      "--listen-peer-urls=https://" + listen_address(peer),
       "--initial-advertise-peer-urls=https://" + peer,
       "--initial-cluster=" + member_list(config, start),
       "--initial-cluster-token=" + config.cluster,
@@ -45,15 +45,15 @@ std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const Etcd
       "--peer-cert-file=" + config.tls.certificate.string(),
       "--peer-key-file=" + config.tls.key.string(),
       fmt::format("--peer-cert-allowed-hostname={}", kEtcdPeerName),
-      "--experimental-peer-skip-client-san-verification",  // The name above does that job.
+      "--experimental-peer-skip-client-san-verification",  // The name above suffices.
       "--pre-vote",
-      "--auto-compaction-retention=5m",  // Every node writes its mark each second.
+      "--auto-compaction-retention=5m",  // Every node writes about once a second.
       "--snapshot-count=10000",
       "--logger=zap",
       "--log-level=warn",
   };
   if (!config.metrics.empty())
-    command.push_back("--listen-metrics-urls=http://" + bindable(config.metrics));
+    command.push_back("--listen-metrics-urls=http://" + listen_address(config.metrics));
   return command;
 }
 

@@ -5,21 +5,21 @@
 
 namespace tierswap {
 
-// Only members' certificates carry this name, and only it is admitted as a peer.
+// Only members' certificates carry this DNS name, and etcd admits no peer without it.
 inline constexpr const char* kEtcdPeerName = "etcd.tierswap";
 
-// In the runtime folder, which is the working one: a full path could be too long. etcd insists on
-// a port.
+// etcd's client socket. The path is relative to the runtime folder, which is etcd's working
+// directory, because a full path could be too long for a socket. etcd requires the ":0".
 inline constexpr const char* kEtcdSocket = "etcd.sock:0";
 
 struct EtcdStart {
   std::vector<std::string> peers;  // The members, for an etcd whose disk is empty.
-  bool joins = false;              // They are running already.
+  bool joins = false;              // Join a running cluster, instead of founding one.
   bool alone = false;              // Forget the members that the disk knows of.
 };
 
-// Only an IP address can be listened on. For a name, that is all of them.
-std::string bindable(const std::string& address);
+// etcd can listen only on an IP address, so for a DNS name this returns the wildcard address.
+std::string listen_address(const std::string& address);
 
 std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const EtcdStart& start);
 

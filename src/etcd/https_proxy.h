@@ -1,5 +1,6 @@
-// Takes HTTP over mutual TLS on behalf of a server that listens only on a Unix socket, and passes
-// on what each caller's name entitles it to. It belongs to its loop.
+// Accepts HTTP over mutual TLS on behalf of a server that listens only on a Unix socket. Its rules
+// decide, by the name in the client's certificate, what is forwarded. Only the thread of the loop
+// that it was opened on may use it, and the rules are called on that thread.
 #pragma once
 
 #include <variant>
@@ -14,18 +15,19 @@ struct ProxyRules {
     std::string path;
     std::string body;
   };
-  // The body to post to the same path, or the gate's own answer. No header is passed on.
-  using Ruling = std::variant<std::string, HttpAnswer>;
+  // The body to post to the same path, or the proxy's own answer. No header is forwarded.
+  using Decision = std::variant<std::string, HttpAnswer>;
 
-  std::function<Ruling(const Request&)> screen;
-  std::string socket{};
-  // Such a caller's bytes are relayed unread, whatever their protocol.
+  std::function<Decision(const Request&)> authorize;
+  std::string socket{};  // The server's. Empty if `authorize` answers every request itself.
+  // A trusted caller's bytes are relayed unread, whatever their protocol.
   std::function<bool(const std::string& caller)> trusts{};
 };
 
 class HttpsProxy {
  public:
-  // `address` is "IP:port". Connections, and so the rules, may last as long as the loop.
+  // `address` is "IP:port". Open connections outlive the proxy and keep a copy of the rules, so
+  // whatever the rules refer to must live as long as the loop.
   static Result<std::unique_ptr<HttpsProxy>> open(LinuxLoop& loop, const std::string& address,
                                                   const TlsFiles& files, ProxyRules rules);
   virtual ~HttpsProxy() = default;

@@ -4,14 +4,14 @@
 
 #include <nlohmann/json.hpp>
 
+#include "etcd/tuning.h"
+
 namespace tierswap {
 namespace {
 
 using nlohmann::json;
 
 constexpr std::string_view kScheme = "https://";
-constexpr Duration kPause = 250ms;
-constexpr Duration kBriefly = 1s;
 
 }  // namespace
 
@@ -32,7 +32,7 @@ Task<bool> EtcdMembership::was_removed(uint64_t id) {
   Signal answered(loop_);
   Scope asking;
   asking.spawn(check_removed(id, removed, answered));
-  if (asking.size() > 0) co_await answered.wait(loop_.now() + kBriefly);
+  if (asking.size() > 0) co_await answered.wait(loop_.now() + tuning::kEtcdRemovalCheckTimeout);
   co_return removed;
 }
 
@@ -44,9 +44,10 @@ Task<> EtcdMembership::check_removed(uint64_t id, bool& removed, Signal& answere
   answered.notify();
 }
 
-// A member lists what it has applied, so the read before makes the list current.
+// A member lists only the changes that it has applied. The linearizable read in
+// others_have_quorum() makes it apply them all first.
 Task<std::vector<EtcdMembership::Member>> EtcdMembership::members() {
-  for (;; co_await loop_.sleep(kPause)) {
+  for (;; co_await loop_.sleep(tuning::kEtcdMembershipPollInterval)) {
     if (!co_await others_have_quorum()) continue;
     const auto reply =
         co_await others_->call("cluster/member/list", json::object(), EtcdGateway::Kind::read);
@@ -69,13 +70,13 @@ Task<std::optional<EtcdMembership::Member>> EtcdMembership::own_entry() {
   co_return std::nullopt;
 }
 
-// etcd refuses changes for a few seconds after any trouble. Callers look at the list to see what
-// came of one. The pause also lets the followers apply it, before this member's etcd asks them.
+// etcd refuses membership changes for a few seconds after any member has been unreachable. So a
+// failure is only logged, and callers read the member list to see whether the change was made.
 Task<> EtcdMembership::request(std::string change, json details) {
   const auto reply = co_await others_->call("cluster/member/" + change, std::move(details),
                                             EtcdGateway::Kind::change);
   if (!reply) spdlog::debug("member {}: {}", change, reply.error().message);
-  co_await loop_.sleep(kPause);
+  co_await loop_.sleep(tuning::kEtcdMembershipPollInterval);
 }
 
 Task<> EtcdMembership::remove_self() {
@@ -93,7 +94,7 @@ Task<std::vector<std::string>> EtcdMembership::add_self_as_learner() {
   co_return peers;
 }
 
-// The leader itself refuses a learner that is behind.
+// The leader refuses to promote a learner that is behind, so it is safe to ask at any time.
 Task<> EtcdMembership::promote_self() {
   for (auto own = co_await own_entry(); own && own->learner; own = co_await own_entry()) {
     const json details = {{"ID", own->id}};

@@ -1,5 +1,6 @@
-// One member's membership in etcd, as the other members keep it. A member whose disk went back
-// gives up its membership, takes a new one as a learner, and gets its vote once it has caught up.
+// Changes one member's entry in etcd's membership, by asking the other members. A member whose disk
+// is old or empty removes itself, adds itself again as a learner, and is promoted to a voter once
+// it has caught up. Only the thread of the loop that it was given may use it.
 #pragma once
 
 #include "etcd/member_config.h"
@@ -9,7 +10,7 @@ namespace tierswap {
 
 class EtcdMembership {
  public:
-  // There must be other members.
+  // Fails if there are no other members.
   static Result<EtcdMembership> connect(LinuxLoop& loop, const EtcdMemberConfig& config);
 
   // Whether the others make a quorum without this member.
@@ -17,7 +18,7 @@ class EtcdMembership {
   // Whether they say, within a second, that they have no member of this id.
   Task<bool> was_removed(uint64_t id);
 
-  // These wait for as long as it takes.
+  // These retry until they succeed.
   Task<> remove_self();
   Task<std::vector<std::string>> add_self_as_learner();  // Returns every member's peer address.
   Task<> promote_self();

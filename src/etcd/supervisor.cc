@@ -8,16 +8,15 @@
 #include "daemon/files.h"
 #include "etcd/auth_proxy.h"
 #include "etcd/membership.h"
+#include "etcd/tuning.h"
 #include "etcd/wal_follower.h"
 #include "io/linux/watch.h"
 
 namespace tierswap {
 namespace {
 
-constexpr Duration kNoteEvery = 50ms;
-
-Task<> repeat(Loop& loop, std::function<void()> action) {
-  for (;; co_await loop.sleep(kNoteEvery)) action();
+Task<> repeat_loop(Loop& loop, std::function<void()> action) {
+  for (;; co_await loop.sleep(tuning::kEtcdMarkerInterval)) action();
 }
 
 Task<> wait_for_end(LinuxLoop& loop, const Fd& pipe) {
@@ -25,30 +24,30 @@ Task<> wait_for_end(LinuxLoop& loop, const Fd& pipe) {
   co_await watch.readable();
 }
 
-// Returns when etcd has removed, which closes the pipe.
-Result<> mind(const EtcdMemberConfig& config, const Fd& pipe) {
+// Returns when etcd has exited, which closes the pipe.
+Result<> supervise(const EtcdMemberConfig& config, const Fd& pipe) {
   const Result<LockedMarker> locked = lock_marker(config);
   if (!locked) return fail(locked);
-  auto gate = AuthProxy::open(config);
-  if (!gate) return fail(gate);
+  auto proxy = AuthProxy::open(config);
+  if (!proxy) return fail(proxy);
   WalFollower log(config.data);
-  std::optional<CommitCounter> noted;
-  const auto note = [&] {
+  std::optional<CommitCounter> recorded;
+  const auto update_marker = [&] {
     const std::optional<CommitCounter> counter = log.counter();
-    if (!counter || counter == noted) return;
+    if (!counter || counter == recorded) return;
     locked->rollback_marker->write(*counter);
-    if (std::error_code ignored; !noted) std::filesystem::remove(config.first_start, ignored);
-    noted = counter;
+    if (std::error_code ignored; !recorded) std::filesystem::remove(config.first_start, ignored);
+    recorded = counter;
   };
 
   LinuxLoop loop;
   Result<EtcdMembership> membership = EtcdMembership::connect(loop, config);
   Scope tasks;
   if (membership) tasks.spawn(membership->promote_self());
-  tasks.spawn(repeat(loop, note));
+  tasks.spawn(repeat_loop(loop, update_marker));
   loop.run(wait_for_end(loop, pipe));
-  gate->reset();  // The port is freed before the last note, which may wait for the disk.
-  note();
+  proxy->reset();  // Frees the port before the last update, which may wait for the disk.
+  update_marker();
   return {};
 }
 
@@ -65,12 +64,12 @@ Result<LockedMarker> lock_marker(const EtcdMemberConfig& config) {
 Result<Fd> start_supervisor(const EtcdMemberConfig& config) {
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_NONBLOCK) != 0) return fail_errno("cannot make a pipe");
-  const Fd minders_end(ends[0]);
+  const Fd supervisors_end(ends[0]);
   Fd etcds_end(ends[1]);
   if (::fcntl(etcds_end.get(), F_SETOWN, ::getpid()) != 0 ||
       ::fcntl(etcds_end.get(), F_SETSIG, SIGKILL) != 0 ||
       ::fcntl(etcds_end.get(), F_SETFL, O_ASYNC) != 0) {
-    return fail_errno("cannot tie etcd to its minder");
+    return fail_errno("cannot tie etcd to its supervisor");
   }
   const pid_t child = ::fork();
   if (child < 0) return fail_errno("cannot fork");
@@ -79,8 +78,8 @@ Result<Fd> start_supervisor(const EtcdMemberConfig& config) {
   etcds_end = Fd();
   std::signal(SIGINT, SIG_IGN);
   std::signal(SIGTERM, SIG_IGN);
-  if (const Result<> minded = mind(config, minders_end); !minded) {
-    spdlog::error("stopping etcd: {}", minded.error().message);
+  if (const Result<> supervised = supervise(config, supervisors_end); !supervised) {
+    spdlog::error("stopping etcd: {}", supervised.error().message);
   }
   ::_exit(0);
 }

@@ -1,5 +1,6 @@
-// A small child that stays beside etcd. It notes in the witness how far etcd's log has come, asks
-// for a learner's promotion, and keeps the gate.
+// The supervisor: a small child process that lives as long as etcd does. It records the position of
+// etcd's log in the rollback marker, asks for the member's promotion if it is a learner, and runs
+// the authorizing proxy.
 #pragma once
 
 #include "etcd/member_config.h"
@@ -8,7 +9,8 @@
 
 namespace tierswap {
 
-// The lock passes from a minder to the next start, which so sees the minder's last note.
+// The rollback marker, and a lock on it. A supervisor holds the lock until it exits, so the next
+// start always reads that supervisor's last write.
 struct LockedMarker {
   Fd lock;
   std::unique_ptr<RollbackMarker> rollback_marker;
@@ -16,8 +18,9 @@ struct LockedMarker {
 
 Result<LockedMarker> lock_marker(const EtcdMemberConfig& config);
 
-// Returns the end of the pipe that etcd is to hold. The kernel kills etcd when the other end
-// closes, since without its minder it would vote unnoted, and no client could reach it.
+// Forks the supervisor, and returns the end of a pipe that etcd must inherit. The kernel kills etcd
+// when the supervisor's end closes, because etcd would otherwise go on voting with no record of its
+// progress, and no client could reach it.
 Result<Fd> start_supervisor(const EtcdMemberConfig& config);
 
 }  // namespace tierswap

@@ -11,8 +11,8 @@
 namespace tierswap {
 namespace {
 
-// Each record follows a word whose low 56 bits are its length, and is padded to a whole word. A
-// file is made full of zeros, and its second record names the member.
+// Each record follows a word whose low 56 bits are its length, and is padded to a whole word. etcd
+// preallocates each file with zeros. Its second record names the member.
 constexpr uint64_t kWord = sizeof(uint64_t);
 constexpr uint64_t kLengthMask = (uint64_t{1} << 56) - 1;
 constexpr uint64_t kMaxRecordBytes = 4 * kMiB;
@@ -35,7 +35,8 @@ pb::EtcdLogRecord record_at(const Fd& file, uint64_t offset) {
   return record;
 }
 
-// A torn record counts for nothing, or else for an entry that this member never acknowledged.
+// A torn record either fails to parse, or is an entry that this member never acknowledged. Both are
+// harmless.
 template <class Message>
 LogEnd position_in(const pb::EtcdLogRecord& record) {
   Message message;
@@ -87,7 +88,7 @@ std::set<std::string> WalFollower::file_names() const {
   return names;
 }
 
-// A folder that is swapped for an older one is not followed back.
+// It never moves to an older file, even if the folder is replaced with an older copy.
 void WalFollower::open_newest_file() {
   std::set<std::string> names = file_names();
   names.insert(file_name_);

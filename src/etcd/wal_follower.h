@@ -1,5 +1,7 @@
-// Follows an etcd member's write-ahead log, to give its disk a mark like any other node's. The
-// incarnation stands for the member's id, and the commits for the place of its last record.
+// Reads an etcd member's write-ahead log, to give its disk a commit counter like any other node's.
+// The counter's incarnation is a hash of the member's id, and its commits are the file number and
+// offset of the last record. It only reads and syncs the log, so etcd may be running. It is not
+// thread-safe. The format is private to etcd; etcd_log.proto has the part that is read.
 #pragma once
 
 #include <filesystem>
@@ -11,7 +13,7 @@
 
 namespace tierswap {
 
-// A log's last entry. Raft takes the greater for the newer log.
+// A log's last entry. Of two logs, Raft regards the one with the greater end as newer.
 struct LogEnd {
   uint64_t term = 0;
   uint64_t index = 0;
@@ -23,11 +25,11 @@ class WalFollower {
  public:
   explicit WalFollower(const std::filesystem::path& data) : folder_(data / "member" / "wal") {}
 
-  // Empty while there is no log. What the mark covers is durable.
+  // Empty while there is no log. It syncs the log, so all that the counter covers is durable.
   std::optional<CommitCounter> counter();
-  // As etcd lists it. Zero unless mark() has found a log that says so.
+  // The id in etcd's member list. Zero until counter() has found a log that names it.
   uint64_t member_id() const;
-  // It reads a whole file or more, and is for a member that is stopped.
+  // Reads at least one whole file. Call it only while etcd is stopped.
   LogEnd end() const;
 
  private:

@@ -39,7 +39,7 @@ class ClusterService final : public Service {
   Result<> tend(const RunClock& clock) override {
     if (const auto dead = cluster_->reap(); !dead.empty()) {
       return fail(Code::io, fmt::format("{} has stopped by itself (--keep keeps its log): {}",
-                                        dead[0], last_words(*cluster_->find(dead[0]))));
+                                        dead[0], last_log_line(*cluster_->find(dead[0]))));
     }
     const Time now = real_now();
     if (now < clock.origin() || now >= clock.end()) return {};

@@ -1,13 +1,14 @@
-// What a cluster of a given size should expect, worked out on paper. Sizes come from the code that
-// lays data out and admits VMs; the guesses are all in forecast.cc.
+// Estimates the space, traffic and wear of a cluster of a given size, for `tierswap plan`. Sizes
+// come from the code that lays data out and admits VMs. The assumptions are all at the top of
+// forecast.cc.
 #pragma once
 
 #include "base/units.h"
 
 namespace tierswap {
 
-// The defaults are Kestrel's.
-struct Estate {
+// The defaults describe the cloud that tierswap was designed for.
+struct Deployment {
   uint32_t hosts = 400;
   uint32_t vms = 12000;
   uint64_t vm_memory = 16 * kGiB;
@@ -22,16 +23,17 @@ struct Estate {
   double compression = 1.3;
   double swaps_per_second = 5000;  // In, and as many out, on each host.
   uint32_t storm_vms = 3000;
-  uint64_t storm_bytes_per_minute = kGiB;  // Of each of those.
+  uint64_t storm_bytes_per_minute = kGiB;  // For each VM in the storm.
 };
 
-// In bytes, or bytes a second. A host is one with the most VMs, and the pool counts both copies.
+// Sizes are in bytes, and rates in bytes a second. A host's figures are for the host with the most
+// VMs. The pool's count both copies.
 struct Forecast {
   bool fits = false;          // Whether every VM would be admitted.
   bool overflows = false;     // Whether the pages, compressed, are more than all tiers hold.
   bool rebuilds = false;      // Whether the other nodes have room for a lost one's copies.
-  double least_overbook = 0;  // With which it fits. Zero if a host cannot index its VMs.
-  std::string host_refusal;   // Then, what admission would say.
+  double least_overbook = 0;  // The least that fits. Zero if a host cannot index its VMs.
+  std::string host_refusal;   // In that case, the host's reason for refusing.
 
   double vm_quota = 0;
   double swapped = 0;
@@ -54,7 +56,7 @@ struct Forecast {
   double pool_node_memory = 0;
 };
 
-// There are at least two pool nodes, one host and one VM.
-Forecast forecast(const Estate& estate);
+// Requires at least two pool nodes, one host and one VM.
+Forecast forecast(const Deployment& deployment);
 
 }  // namespace tierswap

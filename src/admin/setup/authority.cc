@@ -13,21 +13,21 @@ using Key = std::shared_ptr<EVP_PKEY>;
 using Certificate = std::shared_ptr<X509>;
 using Buffer = std::shared_ptr<BIO>;
 
-constexpr long kYear = 365L * 24 * 3600;
+constexpr long kSecondsPerYear = 365L * 24 * 3600;
 
 void must(bool worked) { ensure(worked, "OpenSSL can make a certificate"); }
 
 Key new_key() { return {EVP_EC_gen("P-256"), EVP_PKEY_free}; }
 
-// Dated back, so that a node with a wrong clock still accepts it.
+// It is valid from a year ago, so that a node with a wrong clock still accepts it.
 Certificate new_certificate(const std::string& name, const Key& key) {
   Certificate made(X509_new(), X509_free);
   uint64_t serial = 0;
   random_bytes(sizeof serial).copy(reinterpret_cast<char*>(&serial), sizeof serial);
   must(X509_set_version(made.get(), X509_VERSION_3) &&
        ASN1_INTEGER_set_uint64(X509_get_serialNumber(made.get()), serial) &&
-       X509_gmtime_adj(X509_getm_notBefore(made.get()), -kYear) &&
-       X509_gmtime_adj(X509_getm_notAfter(made.get()), 10 * kYear) &&
+       X509_gmtime_adj(X509_getm_notBefore(made.get()), -kSecondsPerYear) &&
+       X509_gmtime_adj(X509_getm_notAfter(made.get()), 10 * kSecondsPerYear) &&
        X509_NAME_add_entry_by_txt(X509_get_subject_name(made.get()), "CN", MBSTRING_UTF8,
                                   reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1,
                                   0) &&
@@ -50,7 +50,7 @@ void sign(const Certificate& subject, const Certificate& issuer, const Key& issu
        X509_sign(subject.get(), issuers_key.get(), EVP_sha256()));
 }
 
-std::string drain(const Buffer& buffer) {
+std::string take_text(const Buffer& buffer) {
   std::string text(BIO_ctrl_pending(buffer.get()), 0);
   BIO_read(buffer.get(), text.data(), static_cast<int>(text.size()));
   return text;
@@ -60,9 +60,9 @@ Credentials to_pem(const Certificate& certificate, const Key& key) {
   const Buffer buffer(BIO_new(BIO_s_mem()), BIO_free);
   Credentials pem;
   must(PEM_write_bio_X509(buffer.get(), certificate.get()));
-  pem.certificate = drain(buffer);
+  pem.certificate = take_text(buffer);
   must(PEM_write_bio_PrivateKey(buffer.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr));
-  pem.key = drain(buffer);
+  pem.key = take_text(buffer);
   return pem;
 }
 
@@ -97,9 +97,9 @@ Credentials Authority::certify(const std::string& name,
                                const std::vector<std::string>& hosts) const {
   std::vector<std::pair<int, std::string>> extensions = {
       {NID_basic_constraints, "critical,CA:FALSE"}, {NID_ext_key_usage, "serverAuth,clientAuth"}};
-  std::string aliases;
-  for (const std::string& host : hosts) aliases += (is_ip(host) ? ",IP:" : ",DNS:") + host;
-  if (!hosts.empty()) extensions.emplace_back(NID_subject_alt_name, aliases.substr(1));
+  std::string alt_names;
+  for (const std::string& host : hosts) alt_names += (is_ip(host) ? ",IP:" : ",DNS:") + host;
+  if (!hosts.empty()) extensions.emplace_back(NID_subject_alt_name, alt_names.substr(1));
 
   const Key key = new_key();
   const Certificate certificate = new_certificate(name, key);

@@ -1,4 +1,4 @@
-// What a new cluster is to look like.
+// The number, sizes and settings of the nodes of a new cluster.
 #pragma once
 
 #include <functional>

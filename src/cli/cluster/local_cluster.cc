@@ -33,7 +33,7 @@ struct LocalCluster::Parts {
   fs::path directory;
   Hooks hooks;
   Fd lock;
-  Ports ports{};
+  PortAllocator ports{};
   std::string cluster{};
   std::vector<LocalNode> nodes{};
 
@@ -81,7 +81,7 @@ Result<> LocalCluster::Parts::wait_until_ready() {
     for (LocalNode& node : nodes) {
       if (!reap_process(node)) continue;
       return fail(Code::io, fmt::format("{} could not start: {} (from {})", node.name,
-                                        last_words(node), node.log.string()));
+                                        last_log_line(node), node.log.string()));
     }
     const std::vector<std::string> awaited = not_ready((*admin)->view());
     if (awaited.empty()) return {};

@@ -2,11 +2,11 @@
 //
 //   admin.toml, config/, keys/    written once, when the folder is new
 //   host0/, pool0/, etcd0/        a node's disk, and nothing else
-//   run/host0/                    its lock, witness and sockets
+//   run/host0/                    its lock, rollback marker and sockets
 //   logs/host0.log                its stderr
 //   cluster.json                  there while the cluster runs
 //
-// Only the thread that started it may use it; the nodes die with that thread at the latest.
+// Only the thread that started it may use it. The kernel kills the nodes if that thread exits.
 #pragma once
 
 #include <sys/types.h>
@@ -34,7 +34,7 @@ struct LocalNode {
 class LocalCluster {
  public:
   struct Hooks {
-    // Called many times a second during the start. Returning false gives the start up.
+    // Called many times a second during the start. Returning false abandons the start.
     std::function<bool(const std::string& progress)> on_progress;
     // Called in each node's process just before its program starts. This is the place to enter a
     // network namespace, or to take a group id by which a firewall rule can tell the node's

@@ -10,10 +10,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kLongestSocketFolder = 50;
+// A Unix socket's path has at most 107 bytes, and must leave room for the socket's own name.
+constexpr size_t kMaxSocketFolderLength = 50;
 
 // Paths are relative to config/NODE/, so the cluster's folder may be moved.
-void place(NodeConfig& config, const Role& role, const std::string& ip, Ports& ports) {
+void place(NodeConfig& config, const Role& role, const std::string& ip, PortAllocator& ports) {
   config.data = fmt::format("../../{}{}", role.name, config.id);
   config.runtime = fmt::format("../../run/{}{}", role.name, config.id);
   config.metrics = ports.pick(ip);
@@ -23,7 +24,7 @@ std::string ip_in(const ClusterPlan& plan, const Role& role, uint32_t id) {
   return plan.ip_of(fmt::format("{}/{}", role.name, id));
 }
 
-std::vector<EtcdMemberPlan> plan_local_etcd(const ClusterPlan& plan, Ports& ports) {
+std::vector<EtcdMemberPlan> plan_local_etcd(const ClusterPlan& plan, PortAllocator& ports) {
   std::vector<EtcdMemberPlan> members(plan.etcd_nodes);
   for (uint32_t id = 0; id < plan.etcd_nodes; ++id) {
     const std::string ip = ip_in(plan, kEtcdRole, id);
@@ -64,12 +65,14 @@ Result<> read_nodes(const fs::path& directory, const Role& role, std::vector<Loc
 
 }  // namespace
 
-void place_locally(StorageConfig& config, const Role& role, const std::string& ip, Ports& ports) {
+void place_locally(StorageConfig& config, const Role& role, const std::string& ip,
+                   PortAllocator& ports) {
   place(config, role, ip, ports);
   config.listen = ports.pick(ip);
 }
 
-Result<> create_local_configs(const fs::path& directory, const ClusterPlan& plan, Ports& ports) {
+Result<> create_local_configs(const fs::path& directory, const ClusterPlan& plan,
+                              PortAllocator& ports) {
   if (plan.etcd_nodes == 0) return fail(Code::invalid, "a cluster needs at least one etcd member");
   if (plan.pool_nodes == 1) {
     return fail(Code::invalid,
@@ -88,8 +91,8 @@ Result<> create_local_configs(const fs::path& directory, const ClusterPlan& plan
     HostConfig host = host_config(plan);
     host.id = id;
     place_locally(host, kHostRole, ip_in(plan, kHostRole, id), ports);
-    host.shield = false;  // This machine has other work, which matters no less.
-    if ((directory / "run/host000").string().size() > kLongestSocketFolder) {
+    host.shield = false;  // A trial must not outrank this machine's other work.
+    if ((directory / "run/host000").string().size() > kMaxSocketFolderLength) {
       host.sockets = short_socket_folder(cluster) / host.data.filename();
     }
     draft.add(std::move(host));

@@ -9,9 +9,10 @@ namespace tierswap {
 
 // Writes the keys and configs of a new local cluster.
 Result<> create_local_configs(const std::filesystem::path& directory, const ClusterPlan& plan,
-                              Ports& ports);
+                              PortAllocator& ports);
 
-void place_locally(StorageConfig& config, const Role& role, const std::string& ip, Ports& ports);
+void place_locally(StorageConfig& config, const Role& role, const std::string& ip,
+                   PortAllocator& ports);
 
 // As their configs have them now: hosts, then pool nodes, then etcd members.
 Result<std::vector<LocalNode>> read_local_nodes(const std::filesystem::path& directory);

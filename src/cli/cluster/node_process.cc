@@ -23,7 +23,7 @@ void take_default_signals() {
   std::signal(SIGTERM, SIG_DFL);
 }
 
-// Nothing can log its own SIGKILL.
+// A process cannot log its own SIGKILL, so its parent does.
 void log_end(const LocalNode& node, pid_t pid, const std::string& how) {
   std::ofstream(node.log, std::ios::app) << fmt::format("process {} was {}\n", pid, how);
 }
@@ -50,7 +50,9 @@ Result<> start_process(LocalNode& node, const std::function<void(const LocalNode
   ::dup2(log.get(), STDERR_FILENO);
   ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   take_default_signals();
-  ::setpgid(0, 0);  // Or a paused node would bring SIGHUP on its parent, should their shell exit.
+  // When a shell exits, the kernel sends SIGHUP to every process of a job that has a stopped one.
+  // So a node that may be paused needs a process group of its own.
+  ::setpgid(0, 0);
   if (before_exec) before_exec(node);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);  // After the hook: a change of credentials would clear it.
   if (::getppid() == parent) fmt::print(stderr, "{}\n", exec_program(node.argv).error().message);
@@ -79,7 +81,7 @@ void kill_processes(std::span<LocalNode> nodes) {
   }
 }
 
-std::string last_words(const LocalNode& node) {
+std::string last_log_line(const LocalNode& node) {
   std::ifstream log(node.log);
   std::string last;
   for (std::string line; std::getline(log, line);) last = line;

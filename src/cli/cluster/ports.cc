@@ -15,7 +15,7 @@ namespace {
 constexpr int kTries = 1000;
 
 // Below the ports that the kernel gives to outgoing connections, if that leaves enough.
-std::uniform_int_distribution<uint16_t> quiet_ports() {
+std::uniform_int_distribution<uint16_t> non_ephemeral_ports() {
   constexpr uint16_t kLowest = 10000;
   constexpr uint16_t kUsualEnd = 32768;
   uint16_t end = kUsualEnd;
@@ -42,8 +42,8 @@ Fd claim(uint16_t port) {
 
 }  // namespace
 
-std::string Ports::pick(const std::string& ip) {
-  auto candidates = quiet_ports();
+std::string PortAllocator::pick(const std::string& ip) {
+  auto candidates = non_ephemeral_ports();
   for (int tried = 0; tried < kTries; ++tried) {
     const uint16_t port = candidates(random_);
     if (Fd claimed = claim(port); claimed && is_free(port)) {
@@ -54,7 +54,7 @@ std::string Ports::pick(const std::string& ip) {
   return {};
 }
 
-Result<> Ports::reclaim(const std::string& address) {
+Result<> PortAllocator::reclaim(const std::string& address) {
   const Result<Address> parsed = parse_address(address);
   if (!parsed) return fail(parsed);
   if (claims_.contains(parsed->port)) return {};

@@ -1,5 +1,6 @@
-// Keeps ports for one local cluster for as long as it lives, also while a node is down. Other
-// clusters on the machine honour the claims, and the kernel never hands these ports out by itself.
+// Reserves ports for one local cluster for as long as it runs, including those of nodes that are
+// down. Other clusters on the machine respect the reservations, and the ports lie outside the range
+// that the kernel gives to outgoing connections.
 #pragma once
 
 #include <map>
@@ -9,7 +10,7 @@
 
 namespace tierswap {
 
-class Ports {
+class PortAllocator {
  public:
   // A free address at this IP; empty if there is none.
   std::string pick(const std::string& ip);

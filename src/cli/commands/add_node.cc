@@ -41,7 +41,7 @@ Result<> add(const Role& role, auto next_node, const Options& options) {
   if (!admin) return fail(admin);
   auto node = next_node(folder, *admin, options);
   if (options.nvm > 0) node.nvm = options.nvm;
-  Ports ports;
+  PortAllocator ports;
   if (options.machine.empty()) {
     place_locally(node, role, "127.0.0.1", ports);
   } else {

@@ -1,4 +1,4 @@
-// The verb `add` of `host` and of `pool`, which makes the keys and config for one more node.
+// The subcommand `add` of `host` and of `pool`, which makes the keys and config for one more node.
 #pragma once
 
 #include "cli/command.h"

@@ -16,10 +16,11 @@ const Command kDaemons([](CLI::App& program) {
   define_host_rm(host).group("Subcommands");
   define_start_overrides(host);
   host.require_subcommand(0, 1);
-  // Only the daemon needs the option. CLI11 would demand it of a verb too, or of a misspelt one.
+  // Only the daemon needs the option. CLI11 would demand it of a subcommand too, or of a misspelt
+  // one.
   host.get_option("--config")->required(false);
 
-  add_daemon<PoolNodeConfig>(program, "pool-node", "Lend this machine's NVM to the pool",
+  add_daemon<PoolNodeConfig>(program, "pool-node", "Serve this machine's NVM as part of the pool",
                              run_pool_node);
 
   define_etcd_member(program);

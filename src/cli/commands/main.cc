@@ -8,7 +8,7 @@
 
 namespace {
 
-// These are in a program of their own, so that no daemon carries a simulator or a benchmark.
+// These are in a program of their own, so that no daemon links a simulator or a benchmark.
 constexpr std::array<std::pair<std::string_view, const char*>, 4> kLabCommands = {{
     {"bench", "Run a scenario's guests and faults, and check every page"},
     {"sim", "Check the promises in simulated clusters, under faults"},

@@ -1,4 +1,5 @@
-// The verbs of `host` with which an operator ends the wait of a host that cannot start by itself.
+// The subcommands of `host` with which an operator ends the wait of a host that cannot start by
+// itself.
 #pragma once
 
 #include "cli/command.h"

@@ -11,11 +11,11 @@
 namespace tierswap {
 namespace {
 
-constexpr uint64_t kLeastSize = 4 * kMiB;
-constexpr uint64_t kMostSize = 65536 * kGiB;
+constexpr uint64_t kMinSize = 4 * kMiB;
+constexpr uint64_t kMaxSize = 65536 * kGiB;
 
 struct Options {
-  Estate estate;
+  Deployment deployment;
   bool json = false;
 };
 
@@ -47,9 +47,9 @@ nlohmann::ordered_json as_json(const Forecast& it) {
             {"disk_writes_per_day", it.pool_disk_writes_per_day}}}};
 }
 
-void print_verdict(const Estate& estate, const Forecast& it) {
+void print_verdict(const Deployment& deployment, const Forecast& it) {
   if (it.fits) {
-    fmt::print("FITS: all {} VMs would be admitted.\n", estate.vms);
+    fmt::print("FITS: all {} VMs would be admitted.\n", deployment.vms);
   } else if (it.least_overbook == 0) {
     fmt::print("DOES NOT FIT: on a host, {}.\n", it.host_refusal);
   } else {
@@ -63,17 +63,17 @@ void print_verdict(const Estate& estate, const Forecast& it) {
   }
 }
 
-void print_figures(const Estate& estate, const Forecast& it) {
+void print_figures(const Deployment& deployment, const Forecast& it) {
   const auto row = [](const char* name, const std::string& text) {
     fmt::print("{:14}{}\n", name, text);
   };
   const auto rate = [&](double total) {
-    return fmt::format("{}/s ({}/s a node)", size(total), size(total / estate.pool_nodes));
+    return fmt::format("{}/s ({}/s a node)", size(total), size(total / deployment.pool_nodes));
   };
   row("Swapped out", fmt::format("{}: {} a VM, {} a host", size(it.swapped), size(it.vm_quota),
                                  size(it.host_swapped)));
   row("Each host", fmt::format("{} in its {} of NVM, {} of that cached", size(it.host_in_nvm),
-                               format_size(estate.host_nvm), size(it.host_in_dram)));
+                               format_size(deployment.host_nvm), size(it.host_in_dram)));
   row("Pool", fmt::format("{} used and {} reserved, of {} that it can grant", size(it.pool_used),
                           size(it.pool_reserved), size(it.pool_grantable)));
   row("Pool reads", "up to " + rate(it.pool_reads));
@@ -89,22 +89,23 @@ void print_figures(const Estate& estate, const Forecast& it) {
 }
 
 Result<> plan(const Options& options) {
-  const Estate& estate = options.estate;
-  for (const uint64_t bytes : {estate.vm_memory, estate.host_nvm, estate.pool_node_nvm}) {
-    if (bytes >= kLeastSize && bytes <= kMostSize) continue;
+  const Deployment& deployment = options.deployment;
+  for (const uint64_t bytes :
+       {deployment.vm_memory, deployment.host_nvm, deployment.pool_node_nvm}) {
+    if (bytes >= kMinSize && bytes <= kMaxSize) continue;
     return fail(Code::invalid, fmt::format("memory and NVM must each be from {} to {}",
-                                           format_size(kLeastSize), format_size(kMostSize)));
+                                           format_size(kMinSize), format_size(kMaxSize)));
   }
-  if (estate.vm_memory > kMaxVmBytes) {
+  if (deployment.vm_memory > kMaxVmBytes) {
     return fail(Code::invalid, fmt::format("a VM has at most {}", format_size(kMaxVmBytes)));
   }
-  const Forecast it = forecast(estate);
+  const Forecast it = forecast(deployment);
   if (options.json) {
     fmt::print("{}\n", as_json(it).dump(2));
   } else {
-    print_verdict(estate, it);
+    print_verdict(deployment, it);
     fmt::print("\n");
-    print_figures(estate, it);
+    print_figures(deployment, it);
   }
   return {};
 }
@@ -114,25 +115,26 @@ const Command kPlan([](CLI::App& program) {
       add_command(program, "plan", "Work out whether a cluster fits, and its traffic and wear",
                   "tierswap plan --hosts 1000 --vms 30000 --pool-nodes 20");
   auto options = std::make_shared<Options>();
-  Estate& estate = options->estate;
-  add_number_option(command, "--hosts", estate.hosts, {1, 1e5}, "Hosts");
-  add_number_option(command, "--vms", estate.vms, {1, 1e6}, "VMs on all of them");
-  add_size_option(command, "--vm-memory", estate.vm_memory, "Each guest's memory");
-  add_number_option(command, "--overcommit", estate.overcommit, {1, 100},
+  Deployment& deployment = options->deployment;
+  add_number_option(command, "--hosts", deployment.hosts, {1, 1e5}, "Hosts");
+  add_number_option(command, "--vms", deployment.vms, {1, 1e6}, "VMs on all of them");
+  add_size_option(command, "--vm-memory", deployment.vm_memory, "Each guest's memory");
+  add_number_option(command, "--overcommit", deployment.overcommit, {1, 100},
                     "Guest memory over the RAM that holds it");
-  add_size_option(command, "--host-dram", estate.host_dram, "Each host's DRAM tier");
-  add_size_option(command, "--host-nvm", estate.host_nvm, "Each host's NVM");
-  add_size_option(command, "--index-memory", estate.index_memory, "Each host's `index_memory`");
-  add_number_option(command, "--pool-nodes", estate.pool_nodes, {2, 1000}, "Pool nodes");
-  add_size_option(command, "--pool-node-nvm", estate.pool_node_nvm, "Each pool node's NVM");
-  add_number_option(command, "--overbook", estate.overbook, {1, 1000},
+  add_size_option(command, "--host-dram", deployment.host_dram, "Each host's DRAM tier");
+  add_size_option(command, "--host-nvm", deployment.host_nvm, "Each host's NVM");
+  add_size_option(command, "--index-memory", deployment.index_memory, "Each host's `index_memory`");
+  add_number_option(command, "--pool-nodes", deployment.pool_nodes, {2, 1000}, "Pool nodes");
+  add_size_option(command, "--pool-node-nvm", deployment.pool_node_nvm, "Each pool node's NVM");
+  add_number_option(command, "--overbook", deployment.overbook, {1, 1000},
                     "Quotas may add up to this many times the space");
-  add_number_option(command, "--compression", estate.compression, {1, 100},
+  add_number_option(command, "--compression", deployment.compression, {1, 100},
                     "How many times smaller a page becomes");
-  add_number_option(command, "--swaps", estate.swaps_per_second, {0, 1e7},
+  add_number_option(command, "--swaps", deployment.swaps_per_second, {0, 1e7},
                     "A host's swap-ins a second, and its swap-outs");
-  add_number_option(command, "--storm-vms", estate.storm_vms, {0, 1e6}, "VMs that spike at once");
-  add_size_option(command, "--storm-rate", estate.storm_bytes_per_minute,
+  add_number_option(command, "--storm-vms", deployment.storm_vms, {0, 1e6},
+                    "VMs that spike at once");
+  add_size_option(command, "--storm-rate", deployment.storm_bytes_per_minute,
                   "What each of them swaps out in a minute");
   command.add_flag("--json", options->json, "Print JSON");
   on_run(command, [options] { return plan(*options); });

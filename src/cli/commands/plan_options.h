@@ -11,7 +11,7 @@ inline void add_plan_options(CLI::App& command, ClusterPlan& plan) {
   add_size_option(command, "--host-dram", plan.host_dram, "Each host's DRAM tier");
   add_size_option(command, "--host-nvm", plan.host_nvm, "Each host's NVM");
   add_size_option(command, "--pool-node-nvm", plan.pool_node_nvm, "Each pool node's NVM");
-  command.add_option("--policy", plan.policy, "What places pages: " + policy_names());
+  command.add_option("--policy", plan.policy, "The placement policy: " + policy_names());
   command.add_option("--overbook", plan.overbook, "Quotas may add up to this many times the space")
       ->capture_default_str();
   command.add_option("--threads", plan.threads, "Each host's threads")->capture_default_str();

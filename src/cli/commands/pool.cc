@@ -18,7 +18,7 @@ Result<> drain(const Options& options) {
   const auto admin = Admin::open(options.cluster);
   if (!admin) return fail(admin);
   if (!options.force) {
-    if (Result<> safe = (*admin)->can_do_without(PoolNodeId{options.node}); !safe) return safe;
+    if (Result<> safe = (*admin)->check_drain_fits(PoolNodeId{options.node}); !safe) return safe;
   }
   if (Result<> draining = (*admin)->drain(PoolNodeId{options.node}); !draining) return draining;
   fmt::print(stderr,

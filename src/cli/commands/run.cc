@@ -45,8 +45,8 @@ Result<pb::VmStatus> find_vm(const Options& options) {
                                    "; add it with `tierswap vm add`, with its RAM as --size");
 }
 
-void give_orders(const fs::path& library, const pb::VmStatus& vm, uint64_t resident,
-                 uint64_t least) {
+void set_preload_environment(const fs::path& library, const pb::VmStatus& vm, uint64_t resident,
+                             uint64_t min_ram) {
   const auto set = [](const char* name, const auto& value) {
     ::setenv(name, fmt::format("{}", value).c_str(), 1);
   };
@@ -54,7 +54,7 @@ void give_orders(const fs::path& library, const pb::VmStatus& vm, uint64_t resid
   set("LD_PRELOAD", others == nullptr ? library.string() : library.string() + ":" + others);
   set(preload::kSocket, vm.sockets().memory());
   set(preload::kResidentBytes, resident);
-  set(preload::kMinRamBytes, least);
+  set(preload::kMinRamBytes, min_ram);
   set(preload::kRunner, ::getpid());
 }
 
@@ -85,15 +85,15 @@ Outcome supervise(const std::vector<std::string>& command) {
   if (child == 0) run_as_child(command, before);
 
   ::alarm(kSecondsToMapRam);
-  bool caught = false;
+  bool mapped_ram = false;
   int status = 0;
   for (int number = 0; number != SIGCHLD || ::waitpid(child, &status, WNOHANG) != child;) {
-    ::sigwait(&awaited, &number);  // The lowest comes first, so a catch is heard before the exit.
-    caught |= number == preload::kRamFoundSignal;
-    if (number == SIGALRM && !caught) ::kill(child, SIGKILL);
+    ::sigwait(&awaited, &number);  // The lowest comes first, so the report precedes SIGCHLD.
+    mapped_ram |= number == preload::kRamFoundSignal;
+    if (number == SIGALRM && !mapped_ram) ::kill(child, SIGKILL);
     if (number == SIGTERM || number == SIGINT || number == SIGHUP) ::kill(child, number);
   }
-  return {caught, status};
+  return {mapped_ram, status};
 }
 
 Result<> run(const Options& options) {
@@ -102,8 +102,8 @@ Result<> run(const Options& options) {
   if (!library) return fail(library);
   const Result<pb::VmStatus> vm = find_vm(options);
   if (!vm) return fail(vm);
-  const uint64_t least = std::clamp(options.resident_bytes, kPageSize, vm->spec().size_bytes());
-  give_orders(*library, *vm, options.resident_bytes, least);
+  const uint64_t min_ram = std::clamp(options.resident_bytes, kPageSize, vm->spec().size_bytes());
+  set_preload_environment(*library, *vm, options.resident_bytes, min_ram);
 
   const auto [mapped_ram, status] = supervise(options.command);
   if (mapped_ram) {
@@ -115,10 +115,11 @@ Result<> run(const Options& options) {
                     " failed before it mapped its guest's RAM. If a disk was "
                     "refused: paged RAM needs aio=threads, not aio=native or aio=io_uring");
   }
-  return fail(Code::invalid,
-              fmt::format("{} mapped no guest RAM of {} or more, so nothing was paged; run a "
-                          "dynamically linked QEMU with -m {}M",
-                          options.command[0], format_size(least), vm->spec().size_bytes() / kMiB));
+  return fail(
+      Code::invalid,
+      fmt::format("{} mapped no guest RAM of {} or more, so nothing was paged; run a "
+                  "dynamically linked QEMU with -m {}M",
+                  options.command[0], format_size(min_ram), vm->spec().size_bytes() / kMiB));
 }
 
 const Command kRun([](CLI::App& program) {

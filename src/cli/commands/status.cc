@@ -7,7 +7,7 @@
 namespace tierswap {
 namespace {
 
-// So that it stays one screen, however large the cluster.
+// The output fits one screen, however large the cluster.
 constexpr size_t kScreenLines = 23;
 constexpr size_t kSummaryLines = 6;
 constexpr size_t kVmTableFrame = 3;
@@ -36,28 +36,28 @@ void print_json(const ClusterView& view, const std::vector<Problem>& problems) {
   fmt::print("{}\n", status.dump(2));
 }
 
-// Names up to `most_nodes` nodes for each kind of problem.
-std::vector<std::string> problem_lines(std::span<const Problem> problems, size_t most_nodes) {
+// Names up to `max_nodes` nodes for each kind of problem.
+std::vector<std::string> problem_lines(std::span<const Problem> problems, size_t max_nodes) {
   std::vector<std::string> lines;
   while (!problems.empty()) {
     const Problem& first = problems.front();
     const size_t alike = std::ranges::count(problems, first.code, &Problem::code);
-    if (most_nodes > 1) lines.emplace_back();
+    if (max_nodes > 1) lines.emplace_back();
     lines.push_back(fmt::format("{}: {}", first.code, first.advice));
-    for (const Problem& problem : problems.first(std::min(alike, most_nodes))) {
+    for (const Problem& problem : problems.first(std::min(alike, max_nodes))) {
       lines.push_back(fmt::format("  {}: {}", problem.node, problem.detail));
     }
-    if (alike > most_nodes) lines.back() += fmt::format(" (and {} more)", alike - most_nodes);
+    if (alike > max_nodes) lines.back() += fmt::format(" (and {} more)", alike - max_nodes);
     problems = problems.subspan(alike);
   }
   return lines;
 }
 
-// Those that suffer most, as many as fit.
+// Prints as many as fit: first those whose host does not serve, then those that stall most.
 void print_vms(std::vector<PlacedVm> vms, size_t free_lines) {
   if (vms.empty() || free_lines <= kVmTableFrame) return;
   std::ranges::sort(vms, {}, [](const PlacedVm& vm) {
-    return std::tuple(!vm.silent, -recent_stall(vm.status), std::string_view(vm.name()));
+    return std::tuple(!vm.unserved, -recent_stall(vm.status), std::string_view(vm.name()));
   });
   const size_t shown = std::min(vms.size(), free_lines - kVmTableFrame);
   fmt::print("\n");
@@ -85,7 +85,7 @@ void print_tier(const char* name, const ClusterView& view,
   fmt::print("{:<7}{} used of {}\n", name, format_size(used), format_size(capacity));
 }
 
-void print_screen(const ClusterView& view, const std::vector<Problem>& problems) {
+void print_summary(const ClusterView& view, const std::vector<Problem>& problems) {
   fmt::print("{}\n", !is_healthy(problems) ? "UNHEALTHY"
                      : problems.empty()    ? "HEALTHY"
                                            : "HEALTHY, with warnings");
@@ -106,14 +106,14 @@ void print_screen(const ClusterView& view, const std::vector<Problem>& problems)
 Result<> status(const Options& options) {
   const auto admin = Admin::open(options.cluster);
   if (!admin) return fail(admin);
-  const ClusterView view = (*admin)->whole_view();
-  (options.json ? print_json : print_screen)(view, find_problems(view));
+  const ClusterView view = (*admin)->view_with_all_vms();
+  (options.json ? print_json : print_summary)(view, find_problems(view));
   return {};
 }
 
 const Command kStatus([](CLI::App& program) {
   CLI::App& command =
-      add_command(program, "status", "Say whether the cluster is well, and what to do if not",
+      add_command(program, "status", "Say whether the cluster is healthy, and what to do if not",
                   "tierswap status --cluster /var/tmp/cluster");
   const auto options = std::make_shared<Options>();
   add_cluster_option(command, options->cluster);

@@ -23,7 +23,7 @@ struct Options {
 
 struct Sample {
   explicit Sample(Admin& admin) {
-    const ClusterView view = admin.whole_view();
+    const ClusterView view = admin.view_with_all_vms();
     healthy = is_healthy(find_problems(view));
     for (PlacedVm& vm : vms_in(view)) vms.emplace(vm.status.spec().id(), std::move(vm));
   }
@@ -40,11 +40,11 @@ struct Row {
   double swap_outs = 0;
 };
 
-// Those that suffer most come first.
+// VMs whose host does not serve come first, then those that stall most.
 std::vector<Row> rows_between(const Sample& before, const Sample& now) {
   std::vector<Row> rows;
   for (const auto& [id, vm] : now.vms) {
-    const bool known = before.vms.contains(id) && !before.vms.at(id).silent;
+    const bool known = before.vms.contains(id) && !before.vms.at(id).unserved;
     const pb::VmStatus& earlier = known ? before.vms.at(id).status : vm.status;
     const auto rate = [&](uint64_t (pb::VmStatus::*counter)() const) {
       const uint64_t from = (earlier.*counter)();
@@ -55,7 +55,7 @@ std::vector<Row> rows_between(const Sample& before, const Sample& now) {
                     rate(&pb::VmStatus::swap_ins), rate(&pb::VmStatus::swap_outs)});
   }
   std::ranges::sort(rows, {}, [](const Row& row) {
-    return std::tuple(!row.vm->silent, -row.stall, row.vm->name());
+    return std::tuple(!row.vm->unserved, -row.stall, row.vm->name());
   });
   return rows;
 }
@@ -73,7 +73,7 @@ void draw(const Sample& before, const Sample& now) {
   fmt::print(kRow, "VM", "HOST", "STALL", "IN/s", "OUT/s", "DRAM", "LOCAL", "POOL");
   for (const Row& row : rows) {
     const pb::VmStatus& vm = row.vm->status;
-    if (row.vm->silent) {
+    if (row.vm->unserved) {
       fmt::print(kRow, vm.spec().name(), host_name(row.vm->host), "silent", "?", "?", "?", "?",
                  "?");
       continue;

@@ -15,7 +15,7 @@ struct Options {
   ClusterPlan plan;
 };
 
-// From its making on, the signals that matter wait to be asked for.
+// Blocks the signals that stop the cluster, and SIGCHLD, so that they can be waited for.
 class Signals {
  public:
   Signals() {
@@ -29,8 +29,8 @@ class Signals {
 
   // Returns early when a child exits.
   bool asked_to_stop(time_t within_s) const {
-    const timespec patience{.tv_sec = within_s};
-    const int signal = ::sigtimedwait(&watched_, nullptr, &patience);
+    const timespec timeout{.tv_sec = within_s};
+    const int signal = ::sigtimedwait(&watched_, nullptr, &timeout);
     return signal > 0 && signal != SIGCHLD;
   }
 

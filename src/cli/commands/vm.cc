@@ -54,7 +54,7 @@ Result<> set(Admin& admin, const Options& options) {
 }
 
 std::vector<PlacedVm> find_vms(Admin& admin) {
-  const ClusterView view = admin.whole_view();
+  const ClusterView view = admin.view_with_all_vms();
   const auto answers = [](const auto& node) { return node.second.has_value(); };
   if (!std::ranges::all_of(view.hosts, answers) && std::ranges::none_of(view.etcd_members, answers))
     fmt::print(stderr, "etcd does not answer, so the VMs of hosts that are down are left out\n");
@@ -128,7 +128,7 @@ Result<> show(Admin& admin, const Options& options) {
   const auto vm = std::ranges::find(vms, name, &PlacedVm::name);
   if (vm == vms.end())
     return fail(Code::not_found, "there is no VM named " + name + "; `tierswap vm ls` lists them");
-  if (vm->silent) {
+  if (vm->unserved) {
     return fail(Code::unreachable,
                 fmt::format("{} is on {}, which does not serve; see `tierswap status`", name,
                             host_name(vm->host)));

@@ -10,11 +10,11 @@ namespace tierswap {
 
 nlohmann::ordered_json vms_as_json(std::span<const PlacedVm> vms) {
   auto list = nlohmann::ordered_json::array();
-  for (const auto& [host, vm, silent] : vms) {
+  for (const auto& [host, vm, unserved] : vms) {
     list.push_back({{"name", vm.spec().name()},
                     {"id", fmt::format("{:016x}", vm.spec().id())},
                     {"host", host_name(host)},
-                    {"answers", !silent},
+                    {"answers", !unserved},
                     {"stall", recent_stall(vm)},
                     {"size_bytes", vm.spec().size_bytes()},
                     {"quota_bytes", vm.spec().quota_bytes()},
@@ -23,7 +23,7 @@ nlohmann::ordered_json vms_as_json(std::span<const PlacedVm> vms) {
                     {"dram_bytes", vm.dram_pages() * kPageSize},
                     {"local_bytes", vm.local_pages() * kPageSize},
                     {"pool_bytes", vm.pool_pages() * kPageSize},
-                    {"uri", silent ? "" : nbd_uri(vm.spec().name(), vm.sockets().nbd())},
+                    {"uri", unserved ? "" : nbd_uri(vm.spec().name(), vm.sockets().nbd())},
                     {"memory_socket", vm.sockets().memory()}});
   }
   return list;
@@ -33,9 +33,9 @@ void print_vm_table(std::span<const PlacedVm> vms) {
   static constexpr auto kRow = "{:<12} {:<8} {:>6} {:>9} {:>9} {:>9} {:>9} {:>9}\n";
   const auto size = [](uint64_t pages) { return format_size(pages * kPageSize); };
   fmt::print(kRow, "VM", "HOST", "STALL", "QUOTA", "USED", "DRAM", "LOCAL", "POOL");
-  for (const auto& [host, vm, silent] : vms) {
+  for (const auto& [host, vm, unserved] : vms) {
     const std::string quota = format_size(vm.spec().quota_bytes());
-    if (silent) {
+    if (unserved) {
       fmt::print(kRow, vm.spec().name(), host_name(host), "silent", quota, "?", "?", "?", "?");
     } else {
       fmt::print(kRow, vm.spec().name(), host_name(host),

@@ -8,7 +8,7 @@ namespace tierswap {
 void define_etcd_member(CLI::App& program) {
   const auto order = std::make_shared<EtcdOverride>(EtcdOverride::none);
   CLI::App& member = add_daemon<EtcdMemberConfig>(
-      program, "etcd-member", "Run etcd, never voting from an old or empty disk",
+      program, "etcd-member", "Run an etcd member that never votes from an old or empty disk",
       [order](const EtcdMemberConfig& config) { return run_etcd_member(config, *order); });
   CLI::Option* trust_disk = member.add_flag_callback(
       "--trust-disk", [order] { *order = EtcdOverride::trust_disk; },

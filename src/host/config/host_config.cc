@@ -19,7 +19,7 @@ Settings settings_of(HostConfig& config) {
               kRequired},
              {"sockets", &config.sockets,
               "The folder for the VMs' sockets. Empty: the runtime folder."},
-             {"policy", &config.policy, "What places pages: " + policy_names() + "."},
+             {"policy", &config.policy, "The placement policy: " + policy_names() + "."},
              {"overbook", &config.overbook,
               "Quotas may add up to this many times the space behind them."},
              {"index_memory", &config.index_memory,
@@ -28,7 +28,7 @@ Settings settings_of(HostConfig& config) {
              {"threads", &config.threads,
               "Each takes an equal share of DRAM and NVM. Fixed once started."},
              {.key = "write_timeout_s",
-              .place = &config.write_timeout_s,
+              .target = &config.write_timeout_s,
               .help =
                   "How long attempts to free space may fail before a swap disk's write is refused.",
               .former_key = "hold_s"},

@@ -17,7 +17,7 @@ void add_tier(MetricSet& metrics, const Labels& labels, const pb::TierStatus& ti
   metrics.number("tier_used_bytes", "What the tier holds.", labels, tier.used_bytes());
   metrics.number("swap_ins_total", "Pages read from the tier, prefetches included.", labels,
                  tier.swap_ins());
-  metrics.histogram("swap_in_seconds", "Swap-ins that a guest waited for.", labels,
+  metrics.histogram("swap_in_seconds", "Latency of the swap-ins that a guest waited for.", labels,
                     tier.demand_swap_in());
 }
 
@@ -41,22 +41,22 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
   add_tier(metrics, with(labels, {"tier", "dram"}), shard.dram());
   add_tier(metrics, with(labels, {"tier", "local"}), shard.local());
   add_tier(metrics, with(labels, {"tier", "pool"}), shard.pool());
-  metrics.number("local_record_bytes", "What pages take of local NVM.", labels,
+  metrics.number("local_record_bytes", "Local NVM that live pages occupy.", labels,
                  shard.local_record_bytes());
-  metrics.number("local_room_bytes", "What the journal and the reserves leave to pages.", labels,
-                 shard.local_room_bytes());
-  metrics.histogram("swap_out_seconds", "From choosing a page to its acknowledgement.", labels,
-                    shard.swap_out());
-  metrics.histogram("grant_seconds", "Requests for pool space.", labels, shard.grant());
+  metrics.number("local_room_bytes", "Local NVM for pages, after the journal and the reserves.",
+                 labels, shard.local_room_bytes());
+  metrics.histogram("swap_out_seconds", "Latency from choosing a page to its acknowledgement.",
+                    labels, shard.swap_out());
+  metrics.histogram("grant_seconds", "Latency of requests for pool space.", labels, shard.grant());
   metrics.number("refused_total", "Swap-outs that were refused.", labels, shard.refused());
   metrics.number("lost_reads_total", "Reads of pages with no copy left.", labels,
                  shard.lost_reads());
-  metrics.number("corruptions_total", "Checks that stored bytes failed.", labels,
+  metrics.number("corruptions_total", "Checksum failures in stored data.", labels,
                  shard.corrupt_reads());
-  metrics.number("nvm_written_bytes_total", "All that was written to NVM here.", labels,
+  metrics.number("nvm_written_bytes_total", "Bytes written to this node's NVM.", labels,
                  shard.nvm_written_bytes());
-  metrics.number("pingpong_bytes_total", "Moves back to a tier that was just left.", labels,
-                 shard.pingpong_bytes());
+  metrics.number("pingpong_bytes_total", "Bytes moved back to a tier that they had just left.",
+                 labels, shard.pingpong_bytes());
   metrics.number("index_bytes", "Memory for page tables and heat.", labels, shard.index_bytes());
   metrics.number("reachable_pool_nodes", "Pool nodes that answer.", labels,
                  shard.reachable_pool_nodes_size());
@@ -64,7 +64,7 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
                                      {"demotion", shard.demoted_bytes()},
                                      {"promotion", shard.promoted_bytes()},
                                      {"compaction", shard.compacted_bytes()}}) {
-    metrics.number("moved_bytes_total", "Written to move stored pages.",
+    metrics.number("moved_bytes_total", "Bytes written to move stored pages.",
                    with(labels, {"cause", cause}), bytes);
   }
   Duration waited{};

@@ -14,16 +14,18 @@ namespace {
 // packaging/alerts.yml relies on the metrics' names.
 HealthReport health_report(const pb::PoolNodeStatus& node) {
   MetricSet metrics;
-  metrics.number("pool_capacity_bytes", "What the node can grant.", {}, node.capacity_bytes());
-  metrics.number("pool_granted_bytes", "What it has granted.", {}, node.granted_bytes());
-  metrics.number("pool_used_bytes", "What it holds.", {}, node.used_bytes());
-  metrics.number("pool_single_copy_bytes", "What no other node is known to hold.", {},
+  metrics.number("pool_capacity_bytes", "Bytes that the node can grant.", {},
+                 node.capacity_bytes());
+  metrics.number("pool_granted_bytes", "Bytes that it has granted to hosts.", {},
+                 node.granted_bytes());
+  metrics.number("pool_used_bytes", "Bytes that it stores.", {}, node.used_bytes());
+  metrics.number("pool_single_copy_bytes", "Bytes with no known second replica.", {},
                  node.single_copy_bytes());
-  metrics.number("pool_repaired_bytes_total", "Copied to restore two copies.", {},
+  metrics.number("pool_repaired_bytes_total", "Bytes copied to restore the second replica.", {},
                  node.repaired_bytes());
-  metrics.number("corruptions_total", "Checks that stored bytes failed.", {},
+  metrics.number("corruptions_total", "Checksum failures in stored data.", {},
                  node.corrupt_segments());
-  metrics.number("nvm_written_bytes_total", "All that was written to NVM here.", {},
+  metrics.number("nvm_written_bytes_total", "Bytes written to this node's NVM.", {},
                  node.nvm_written_bytes());
   return metrics.report(node.caught_up() ? "" : "waiting for " + node.waiting_for());
 }

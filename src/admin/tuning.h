@@ -1,0 +1,50 @@
+// The tuning constants of an operator's commands.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// How long a command waits for a host to make a change. The host may itself have to wait for etcd
+// and the pool. After a timeout the operator cannot tell whether the change was made, so it is
+// long.
+constexpr Duration kAdminChangeTimeout = 30s;
+
+// How long a command tries to connect to a host, or waits for a page map. A shorter time would
+// report a busy host as down.
+constexpr Duration kAdminConnectTimeout = 3s;
+
+// The pause before a command repeats a request to a node.
+constexpr Duration kAdminRetryDelay = 100ms;
+
+// How often a VM is looked up in etcd before giving up, since a busy etcd may miss one deadline.
+constexpr int kAdminLookupAttempts = 3;
+
+// A status poll ends after this time, plus so much for each host. All the TLS handshakes share one
+// thread, so with many hosts none of them finishes much before the last.
+constexpr Duration kStatusPollBaseTimeout = 1500ms;
+constexpr Duration kStatusPollTimeoutPerHost = 20ms;
+
+// To `host rm` and `pool rm`, a node that does not answer for this long counts as down. A shorter
+// time would mistake a restart for death.
+constexpr Duration kRemovalAnswerTimeout = 2s;
+
+// How long they wait for a pool node that answers to learn of the retirement. It normally does
+// within a second, but may be cut off from etcd.
+constexpr Duration kRemovalPropagationTimeout = 30s;
+
+// The thresholds of `tierswap status`. packaging/alerts.yml has the same shares.
+//
+// POOL_FILLING: the share of a pool node's capacity that is used. It leaves time to add a node.
+constexpr double kPoolFillingShare = 0.85;
+// HOST_FILLING: the share of a shard's room for pages that is used. Local NVM is meant to run
+// nearly full, so this is high.
+constexpr double kHostFillingShare = 0.97;
+// WEAR: the share of NVM writes that moved pages back to a tier that they had just left, and the
+// fewest such bytes. Without the minimum, any at all would be a large share on an idle host.
+constexpr double kWearPingPongShare = 0.05;
+constexpr uint64_t kWearMinPingPongBytes = 1 * kMiB;
+// STALLING: the share of the last minute that a guest spent waiting for swap.
+constexpr double kStallingShare = 0.05;
+
+}  // namespace tierswap::tuning

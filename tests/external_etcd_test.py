@@ -8,15 +8,9 @@ import tomllib
 import unittest
 from pathlib import Path
 
-from cluster import TIERSWAP, Cluster, is_running, run, tierswap, wait_until
+from cluster import TIERSWAP, Cluster, run, tierswap, wait_until
 from nbd_client import PAGE, NbdClient
-
-RUN = 16 * PAGE
-FILLED = 24 << 20  # Three times a host's NVM, so most of it goes to the pool.
-
-
-def contents(offset):
-    return random.Random(offset).randbytes(RUN)
+from retirement_test import FILLED, RUN, RetirementTest, contents
 
 
 def free_address():
@@ -113,32 +107,10 @@ class ClusterOnPlainEtcd(Cluster):
         shutil.rmtree(self.nodes[name]["runtime"])
 
 
-class ExternalEtcdTest(unittest.TestCase):
+class ExternalEtcdTest(RetirementTest):
     def start(self, hosts=1):
         self.cluster = self.enterContext(ClusterOnPlainEtcd(hosts))
         return self.cluster
-
-    def fill(self, uri):
-        with NbdClient(uri) as disk:
-            for offset in range(0, FILLED, RUN):
-                self.assertEqual(disk.write(offset, contents(offset)), 0)
-
-    def assert_intact(self, uri):
-        with NbdClient(uri) as disk:
-            for offset in range(0, FILLED, RUN):
-                self.assertTrue(disk.read(offset, RUN) == contents(offset), f"wrong bytes at {offset}")
-
-    def wait_for_second_copies(self):
-        def done():
-            status = self.cluster.status()
-            return status["healthy"] and status["pool"]["single_copy_bytes"] == 0
-
-        wait_until(done, lambda: self.cluster.command("status").stdout)
-
-    def assert_stops_as_retired(self, name):
-        node = self.cluster.nodes[name]
-        wait_until(lambda: not is_running(node["pid"]), f"{name} to stop")
-        self.assertIn(f"{name} was retired", node["log"].read_text().splitlines()[-1])
 
 
 class LifeOfAVm(ExternalEtcdTest):
@@ -146,9 +118,9 @@ class LifeOfAVm(ExternalEtcdTest):
         cluster = self.start()
         self.assertEqual(sorted(folder.name for folder in cluster.dir.glob("config/*")), ["host0", "pool0", "pool1", "pool2"])
         cluster.etcd.ctl("put", "/neighbour/key", "value")
-        uri = cluster.add_vm("vm", "32MiB", quota="28MiB")
+        uri = cluster.add_vm("vm", "36MiB", quota="32MiB")
         self.fill(uri)
-        cluster.command("vm", "set", "vm", "--quota", "32MiB")
+        cluster.command("vm", "set", "vm", "--quota", "36MiB")
         cluster.crash("host/0")
         cluster.crash("host/0", cluster.forget_uptime)
         cluster.crash("pool/0", cluster.forget_uptime)

@@ -22,8 +22,6 @@ void raise_file_limit();
 
 // Many guests wait for one daemon, so it runs ahead of them where that is permitted.
 void raise_priority(int nice);
-inline constexpr int kHostNice = -10;
-inline constexpr int kPoolNodeNice = -20;  // Where it shares a machine with hosts, all wait for it.
 
 // Guests need the host daemon in order to free memory, so it must not wait for memory itself. Where
 // permitted, this locks its memory, exempts it from the OOM killer, and sets PR_SET_IO_FLUSHER.

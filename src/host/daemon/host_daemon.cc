@@ -67,7 +67,7 @@ Result<> run_host(const HostConfig& config) {
   const Result<Bytes> secret = read_secret(config.secret);
   if (!secret) return fail(secret);
   raise_file_limit();
-  raise_priority(kHostNice);
+  raise_priority(tuning::kHostNice);
   if (config.shield) shield_from_memory_pressure();
 
   LinuxLoop loop;

@@ -25,4 +25,8 @@ constexpr uint64_t kDescriptorsPerHostThread = 128;
 constexpr Duration kHostRegistrationInterval = 30s;
 constexpr Duration kHostRegistrationRetryDelay = 1s;
 
+// The daemon's nice value. Many guests wait for it, so it runs ahead of them, but behind a pool
+// node on the same machine.
+constexpr int kHostNice = -10;
+
 }  // namespace tierswap::tuning

@@ -5,6 +5,7 @@
 #include "daemon/mount_note.h"
 #include "daemon/process.h"
 #include "daemon/real_machine.h"
+#include "pool/daemon/tuning.h"
 #include "pool/manager/pool_node.h"
 #include "registry/registry.h"
 
@@ -41,7 +42,7 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
   if (!lock) return fail(lock);
   if (Result<> mounted = check_mount(config); !mounted) return mounted;
   raise_file_limit();
-  raise_priority(kPoolNodeNice);
+  raise_priority(tuning::kPoolNodeNice);
 
   LinuxLoop loop;
   const Result<RealMachine> real = RealMachine::open(loop, config, node_name(id));

@@ -68,6 +68,7 @@ def thin_neighbour(rig):
         sweep(rig)
     free_everything(rig, thin)
     during(rig.down("host/0"), 0, 0)
+    free_everything(rig, thin)  # If the daemon died before it saw us hang up, the VM is in use until we have connected again.
     rig.wait_for("the thin VM's removal", lambda: not rig.command("vm", "rm", "thin").returncode)
 
 

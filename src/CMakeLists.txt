@@ -30,14 +30,18 @@ layer(host/daemon USES host/config host/nbd host/pager host/shard)
 
 # The pool node daemon.
 layer(pool/store USES journal)
-layer(pool/manager USES pool/store registry rpc)
+layer(pool/owners USES pool/store)
+layer(pool/membership USES pool/store registry rpc)
+layer(pool/recovery USES pool/membership pool/owners)
+layer(pool/repair USES pool/membership pool/owners)
+layer(pool/manager USES pool/recovery pool/repair)
 layer(pool/config USES daemon)
 layer(pool/daemon USES pool/config pool/manager)
 
 # The operator's side: a client for a running cluster, its keys and configs, and its sizing.
 layer(admin USES daemon rpc)
 layer(admin/setup USES admin host/config pool/config)
-layer(admin/forecast USES host/store pool/manager)
+layer(admin/forecast USES host/store pool/repair)
 
 # The optional supervisor of an etcd member. Only the command line may use it.
 layer(etcd USES daemon)

@@ -46,14 +46,15 @@ void Cluster::overhear(const Port& from, const Port& to, ByteView message) {
 PoolServer& Cluster::add_pool_node() {
   const auto id = PoolNodeId(pool_servers.size());
   const std::string address = node_name(id) + ":1";
-  PoolServer& added = pool_servers.emplace_back(world,
-                                                PoolNodeOptions{.cluster = kClusterName,
-                                                                .id = id,
-                                                                .listen = address,
-                                                                .advertise = address,
-                                                                .repair_after = plan.repair_after,
-                                                                .scrub_rest = plan.scrub_rest},
-                                                plan.pool_nvm_bytes);
+  PoolServer& added =
+      pool_servers.emplace_back(world,
+                                PoolNodeOptions{.cluster = kClusterName,
+                                                .id = id,
+                                                .listen = address,
+                                                .advertise = address,
+                                                .repair_after = plan.repair_after,
+                                                .scrub_interval = plan.scrub_interval},
+                                plan.pool_nvm_bytes);
   return added;
 }
 

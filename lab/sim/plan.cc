@@ -22,7 +22,7 @@ Plan Plan::draw(Random& random) {
   plan.promotion_bytes_per_second = random.spread(64 * kKiB, 64 * kMiB);
   plan.least_backlog = random.one_of({2, 8, 48});  // These guests are small, and few.
   plan.repair_after = random.spread(200ms, 10s);
-  plan.scrub_rest = random.one_of({2s, 60s, 60s});
+  plan.scrub_interval = random.one_of({2s, 60s, 60s});
 
   plan.vms_per_host = random.between(1, 3);
   // A memory guest cannot go on without room, so only disks are overbooked.

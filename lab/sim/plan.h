@@ -22,7 +22,7 @@ struct Plan {
   uint64_t promotion_bytes_per_second = 4 * kMiB;
   uint32_t least_backlog = 48;
   Duration repair_after = 10s;
-  Duration scrub_rest = 60s;
+  Duration scrub_interval = 60s;
 
   uint32_t vms_per_host = 1;
   double memory_guests = 0;  // Their share of the VMs.

@@ -29,7 +29,7 @@ inline CommitCounter counter_in(const pb::DiskRecord& record) {
   return {record.incarnation(), record.commits()};
 }
 
-// Of a pool node's record; see pool/manager/pairings.h.
+// Of a pool node's record; see pool/recovery/pairings.h.
 uint64_t handed_over_below(const pb::DiskRecord& record, PoolNodeId partner);
 
 class Registry {

@@ -1,6 +1,6 @@
 #include "sim/scale/fleet.h"
 
-#include "pool/manager/copier.h"
+#include "pool/repair/copier.h"
 #include "sim/violation.h"
 
 namespace tierswap::sim {
@@ -39,7 +39,7 @@ void Fleet::add_pool_node() {
       .id = id,
       .listen = address,
       .advertise = address,
-      .least_copy_bytes_per_second = copy_bytes_per_second(kRealPoolNodeBytes) / kShrink};
+      .min_copy_bytes_per_second = copy_bytes_per_second(kRealPoolNodeBytes) / kShrink};
   equip(pool.emplace_back(world, options, pool_node_bytes_), kPoolHardware);
   pool.back().start();
 }

@@ -5,7 +5,8 @@
 #include "format/segment.h"
 #include "host/store/backing.h"
 #include "host/store/local_log.h"
-#include "pool/manager/copier.h"
+#include "pool/owners/grants.h"
+#include "pool/repair/copier.h"
 
 namespace tierswap {
 namespace {
@@ -85,9 +86,9 @@ void add_rebuild(const Deployment& deployment, Forecast& it) {
   const double survivors = deployment.pool_nodes - 1;
   it.rebuilds =
       survivors >= 2 && it.pool_used <= it.pool_grantable * survivors / deployment.pool_nodes;
-  it.rebuild_seconds = seconds(PoolNodeOptions().repair_after) +
-                       it.pool_used / deployment.pool_nodes / survivors /
-                           real(copy_bytes_per_second(deployment.pool_node_nvm));
+  it.rebuild_seconds =
+      seconds(tuning::kRepairAfter) + it.pool_used / deployment.pool_nodes / survivors /
+                                          real(copy_bytes_per_second(deployment.pool_node_nvm));
 }
 
 // A segment is about half of the extent that it came from.

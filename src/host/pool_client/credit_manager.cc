@@ -116,7 +116,7 @@ bool CreditManager::should_ask(const PoolLink& link) const {
   return !requested.in_flight &&
          (requested.connection != link.writes.connections() ||
           requested.reservation_bytes != reservation_share() ||
-          advance > 2 * requested.spare_bytes || 2 * advance < requested.spare_bytes);
+          advance > 2 * requested.advance_bytes || 2 * advance < requested.advance_bytes);
 }
 
 // How much of the reservation to request from each node. Nodes that are full give less and the
@@ -177,7 +177,7 @@ Task<Done> CreditManager::ask(Link link, uint64_t reservation_bytes) {
   requested_[link->id()].in_flight = true;
   pb::Request request;
   request.mutable_grant()->set_reservation_bytes(asking.reservation_bytes);
-  request.mutable_grant()->set_spare_bytes(asking.spare_bytes);
+  request.mutable_grant()->set_advance_bytes(asking.advance_bytes);
   request.mutable_grant()->set_overbooked(overbooks_);
 
   const Time start = loop_.now();

@@ -29,7 +29,7 @@ class CreditManager {
   struct Requested {
     uint64_t connection = 0;
     uint64_t reservation_bytes = 0;
-    uint64_t spare_bytes = 0;
+    uint64_t advance_bytes = 0;
     bool in_flight = false;
   };
 

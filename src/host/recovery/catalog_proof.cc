@@ -28,7 +28,7 @@ bool is_in_doubt(const NodeEvidence& node, const pb::Catalog& catalog) {
 }
 
 // Whether all that `node` ever shared with `partner` is on a third node too; see
-// pool/manager/pairings.h.
+// pool/recovery/pairings.h.
 bool has_handed_over(const NodeEvidence& node, const NodeEvidence& partner,
                      const pb::Catalog& catalog) {
   return handed_over_below(node.record, partner.id) > partner.record.term() &&

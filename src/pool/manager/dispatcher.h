@@ -1,39 +1,104 @@
-// Decides who may ask what of a manager, and passes each request to the part that answers it.
+// Checks that a caller may make its request, and passes the request to the part that answers it.
+// There is one dispatcher for owners, and one for other pool nodes.
 //
-// A request is checked against the owner's fence and takes effect with no wait in between, so
-// nothing from a fenced epoch is staged after the fence.
+// Invariant: a request is checked against its owner's fence and takes effect with no wait in
+// between. So no change from a fenced epoch enters the journal after the fence.
 #pragma once
 
-#include "pool/manager/catch_up.h"
 #include "pool/manager/forwarder.h"
-#include "pool/manager/scrub.h"
+#include "pool/membership/membership.h"
+#include "pool/membership/peers.h"
+#include "pool/owners/fences.h"
+#include "pool/owners/grants.h"
+#include "pool/recovery/catch_up.h"
+#include "pool/recovery/host_counters.h"
+#include "pool/recovery/pairings.h"
+#include "pool/recovery/rollback_check.h"
+#include "pool/repair/replica_query.h"
+#include "pool/repair/scrub.h"
+#include "pool/store/pool_state.h"
+#include "pool/store/segment_store.h"
 
 namespace tierswap {
 
-class Dispatcher {
+class OwnerDispatcher {
  public:
-  Dispatcher(Holdings& node, Scrub& scrub, CatchUp& catch_up)
-      : node_(node), scrub_(scrub), catch_up_(catch_up), forwarder_(node, scrub) {}
+  OwnerDispatcher(Journal& journal, const PoolState& state, SegmentStore& store, Fences& fences,
+                  Grants& grants, const Membership& membership, HostCounters& host_counters,
+                  Scrub& scrub, SegmentForwarder& segment_forwarder,
+                  CatalogForwarder& catalog_forwarder)
+      : journal_(journal),
+        state_(state),
+        store_(store),
+        fences_(fences),
+        grants_(grants),
+        membership_(membership),
+        host_counters_(host_counters),
+        scrub_(scrub),
+        segment_forwarder_(segment_forwarder),
+        catalog_forwarder_(catalog_forwarder) {}
 
-  // `caller` is the name in the caller's certificate.
+  // `caller` is the name in the caller's certificate. It must be the host of the request's owner.
   Task<pb::Reply> answer(std::string caller, pb::Request request);
 
  private:
-  Task<pb::Reply> answer_owner(pb::Request request);
-  Task<pb::Reply> answer_manager(PoolNodeId caller, pb::Request request);
-  std::optional<pb::Reply> check_fence(const pb::Request& request);
-
-  Task<pb::Reply> read_segment(OwnerId owner, pb::ReadSegment read);
+  Task<pb::Reply> dispatch(pb::Request request);
   Task<pb::Reply> commit_with_credit(OwnerId owner);
   Task<pb::Reply> fence(OwnerId owner);
-
   pb::Reply list_segments(OwnerId owner) const;
   pb::Reply with_credit(OwnerId owner, pb::Reply reply) const;
 
-  Holdings& node_;
+  Journal& journal_;
+  const PoolState& state_;
+  SegmentStore& store_;
+  Fences& fences_;
+  Grants& grants_;
+  const Membership& membership_;
+  HostCounters& host_counters_;
   Scrub& scrub_;
+  SegmentForwarder& segment_forwarder_;
+  CatalogForwarder& catalog_forwarder_;
+};
+
+class PeerDispatcher {
+ public:
+  PeerDispatcher(const PoolState& state, SegmentStore& store, Fences& fences,
+                 const Membership& membership, const Peers& peers, const Pairings& pairings,
+                 HostCounters& host_counters, RollbackCheck& rollback_check, CatchUp& catch_up,
+                 Scrub& scrub, ReplicaReporter& reporter, SegmentForwarder& segment_forwarder,
+                 CatalogForwarder& catalog_forwarder)
+      : state_(state),
+        store_(store),
+        fences_(fences),
+        membership_(membership),
+        peers_(peers),
+        pairings_(pairings),
+        host_counters_(host_counters),
+        rollback_check_(rollback_check),
+        catch_up_(catch_up),
+        scrub_(scrub),
+        reporter_(reporter),
+        segment_forwarder_(segment_forwarder),
+        catalog_forwarder_(catalog_forwarder) {}
+
+  Task<pb::Reply> answer(PoolNodeId caller, pb::Request request);
+
+ private:
+  Task<pb::Reply> dispatch(PoolNodeId caller, pb::Request request);
+
+  const PoolState& state_;
+  SegmentStore& store_;
+  Fences& fences_;
+  const Membership& membership_;
+  const Peers& peers_;
+  const Pairings& pairings_;
+  HostCounters& host_counters_;
+  RollbackCheck& rollback_check_;
   CatchUp& catch_up_;
-  Forwarder forwarder_;
+  Scrub& scrub_;
+  ReplicaReporter& reporter_;
+  SegmentForwarder& segment_forwarder_;
+  CatalogForwarder& catalog_forwarder_;
 };
 
 }  // namespace tierswap

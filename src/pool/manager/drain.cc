@@ -4,25 +4,22 @@
 
 #include <algorithm>
 
+#include "pool/manager/tuning.h"
+
 namespace tierswap {
-namespace {
 
-constexpr Duration kLookEvery = 1s;
-
-}  // namespace
-
-Task<> Drain::keep_watching() {
-  for (bool was_empty = false;; was_empty = node_.store.used() == 0) {
-    co_await node_.loop.sleep(kLookEvery);
-    if (node_.membership.own_state() != pb::PoolMember::DRAINING) {
+Task<> Drain::drain_loop() {
+  for (bool was_empty = false;; was_empty = store_.used() == 0) {
+    co_await loop_.sleep(tuning::kDrainCheckInterval);
+    if (membership_.own_state() != pb::PoolMember::DRAINING) {
       obstacle_.clear();
     } else if (const uint64_t damaged = scrub_.damaged_segments()) {
       obstacle_ = fmt::format(
           "{} segments to become readable or be freed, since no other node has their bad blocks; "
           "`tierswap pool rm {} --force` gives them up",
-          damaged, std::to_underlying(node_.membership.self()));
-    } else if (!was_empty || node_.store.used() > 0) {
-      // The extra round lets the former partners find the new copies before this node goes.
+          damaged, std::to_underlying(membership_.self()));
+    } else if (!was_empty || store_.used() > 0) {
+      // The extra check gives the former partners time to find the new copies.
       obstacle_ = "handing its segments over, which needs room on two other nodes";
     } else if (const auto left = co_await try_to_leave(); !left) {
       obstacle_ = left.error().message;
@@ -31,31 +28,31 @@ Task<> Drain::keep_watching() {
 }
 
 Task<Result<>> Drain::try_to_leave() {
-  if (node_.state.catching_up() || node_.state.is_unconfirmed()) {
+  if (state_.catching_up() || state_.is_unconfirmed()) {
     co_return fail(Code::conflict, "catching up before it leaves");
   }
   if (const auto checked = co_await check_nothing_was_lost(); !checked) co_return checked;
-  co_await node_.journal.durable();  // No catalog is accepted any more, but one may be staged.
-  std::vector<OwnerId> owners;       // A copy, since a host may be retired during a hand-over.
-  for (const auto& [owner, catalog] : node_.state.catalogs()) owners.push_back(owner);
+  co_await journal_.durable();  // No catalog is accepted any more, but one may be pending.
+  std::vector<OwnerId> owners;  // A copy, since a host may be retired during a hand-over.
+  for (const auto& [owner, catalog] : state_.catalogs()) owners.push_back(owner);
   for (const OwnerId owner : owners) {
-    if (node_.state.is_retired(owner)) continue;
+    if (state_.is_retired(owner)) continue;
     if (const auto handed = co_await hand_over(owner); !handed) co_return handed;
   }
-  co_return co_await node_.membership.leave();
+  co_return co_await membership_.leave();
 }
 
 // If this node and another lost a catalog together, a recovering owner must go on seeing two nodes
-// that cannot vouch for it. So this one stays until every owner has written a newer catalog.
+// that may have lost one. So this one stays until every owner has written a newer catalog.
 Task<Result<>> Drain::check_nothing_was_lost() {
-  if (node_.state.complete_since() == 0) co_return {};
-  for (const PoolNodeId peer : node_.peers.reachable()) {
+  if (state_.complete_since() == 0) co_return {};
+  for (const PoolNodeId peer : peers_.reachable()) {
     if (const auto learnt = co_await catch_up_.learn_from(peer); !learnt) co_return learnt;
   }
-  for (const auto& [owner, catalog] : node_.state.catalogs()) {
+  for (const auto& [owner, catalog] : state_.catalogs()) {
     const auto& known = catalog.head().incarnations();
-    const auto own = known.find(std::to_underlying(node_.membership.self()));
-    if (own == known.end() || own->second < node_.state.complete_since()) {
+    const auto own = known.find(std::to_underlying(membership_.self()));
+    if (own == known.end() || own->second < state_.complete_since()) {
       co_return fail(Code::conflict, "a new catalog from " + disk_name(owner) +
                                          "; start that host, or retire it with `tierswap host rm`");
     }
@@ -64,19 +61,19 @@ Task<Result<>> Drain::check_nothing_was_lost() {
 }
 
 Task<Result<>> Drain::hand_over(OwnerId owner) {
-  std::vector<PoolNodeId> staying = node_.peers.reachable();
+  std::vector<PoolNodeId> staying = peers_.reachable();
   std::erase_if(staying, [this](PoolNodeId peer) {
-    return node_.state.members().at(peer).state() != pb::PoolMember::ACTIVE;
+    return state_.members().at(peer).state() != pb::PoolMember::ACTIVE;
   });
   if (staying.size() < 2) co_return fail(Code::unreachable, "two other pool nodes to take over");
-  const size_t first = node_.loop.random() % staying.size();
+  const size_t first = loop_.random() % staying.size();
 
   pb::Request request;
   request.set_owner(std::to_underlying(owner));
   pb::PutCatalog& put = *request.mutable_hand_over_catalog();
-  *put.mutable_update() = node_.state.catalog_of(owner).as_update();
+  *put.mutable_update() = state_.catalog_of(owner).as_update();
   put.set_partner(std::to_underlying(staying[(first + 1) % staying.size()]));
-  co_return outcome(co_await node_.peers.call(staying[first], std::move(request)));
+  co_return outcome(co_await peers_.call(staying[first], std::move(request)));
 }
 
 }  // namespace tierswap

@@ -1,29 +1,46 @@
-// Takes a draining node out of the pool. Repair hands its segments over; when none is left, this
-// puts every catalog on two nodes that stay, and only then tells the registry that the node has
-// left.
+// Takes a node that an operator has marked DRAINING out of the pool. Repair hands its segments
+// over. When none is left, this class puts every catalog on two nodes that stay, and only then
+// records in the registry that the node has left.
 #pragma once
 
-#include "pool/manager/catch_up.h"
-#include "pool/manager/scrub.h"
+#include "pool/membership/membership.h"
+#include "pool/membership/peers.h"
+#include "pool/recovery/catch_up.h"
+#include "pool/repair/scrub.h"
+#include "pool/store/pool_state.h"
+#include "pool/store/segment_store.h"
 
 namespace tierswap {
 
 class Drain {
  public:
-  Drain(Holdings& node, CatchUp& catch_up, const Scrub& scrub)
-      : node_(node), catch_up_(catch_up), scrub_(scrub) {}
-  void start() { scope_.spawn(keep_watching()); }
+  Drain(Loop& loop, Journal& journal, const PoolState& state, const SegmentStore& store,
+        Membership& membership, Peers& peers, CatchUp& catch_up, const Scrub& scrub)
+      : loop_(loop),
+        journal_(journal),
+        state_(state),
+        store_(store),
+        membership_(membership),
+        peers_(peers),
+        catch_up_(catch_up),
+        scrub_(scrub) {}
+  void start() { scope_.spawn(drain_loop()); }
 
-  // What stands in the way, in an operator's words. Empty unless the node is draining.
+  // What the drain is waiting for, for `tierswap status`. Empty unless the node is draining.
   const std::string& obstacle() const { return obstacle_; }
 
  private:
-  Task<> keep_watching();
+  Task<> drain_loop();
   Task<Result<>> try_to_leave();
   Task<Result<>> check_nothing_was_lost();
   Task<Result<>> hand_over(OwnerId owner);
 
-  Holdings& node_;
+  Loop& loop_;
+  Journal& journal_;
+  const PoolState& state_;
+  const SegmentStore& store_;
+  Membership& membership_;
+  Peers& peers_;
   CatchUp& catch_up_;
   const Scrub& scrub_;
   std::string obstacle_;

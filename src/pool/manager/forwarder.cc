@@ -14,70 +14,62 @@ Purpose purpose_of(const pb::PutSegment& put, bool is_copy) {
   return put.last_resort() ? Purpose::reserved : Purpose::new_data;
 }
 
+Result<> check_not_leaving(const Membership& membership) {
+  if (!membership.leaving()) return {};
+  return fail(Code::no_space, node_name(membership.self()) + " is leaving the pool");
+}
+
+Result<InventoryVersion> reach(const Peers& peers, PoolNodeId self, PoolNodeId partner) {
+  if (const auto version = peers.version_of(partner)) return *version;
+  return fail(Code::unreachable, node_name(self) + " cannot reach " + node_name(partner));
+}
+
+Task<pb::Reply> relay_and_commit(Journal& journal, Peers& peers, PoolNodeId partner,
+                                 pb::Request request) {
+  Future<> committed = journal.durable();
+  pb::Reply reply = co_await peers.call(partner, std::move(request));
+  co_await committed;
+  co_return reply;
+}
+
 }  // namespace
 
-Task<pb::Reply> Forwarder::put_segment(pb::Request request) {
+Task<pb::Reply> SegmentForwarder::put(pb::Request request) {
   const pb::PutSegment& put = request.put_segment();
   const SegmentKey key{OwnerId{request.owner()}, decode(put.name())};
   const PoolNodeId partner{put.partner()};
-  const Result<InventoryVersion> stamp = reach(partner);
-  if (!stamp) co_return error_reply(stamp.error());
-  const auto staged = stage(key.owner, put, false, *stamp);
-  if (!staged) co_return error_reply(staged.error());
+  const Result<InventoryVersion> version = reach(peers_, membership_.self(), partner);
+  if (!version) co_return error_reply(version.error());
+  const auto added = add(key.owner, put, false, *version);
+  if (!added) co_return error_reply(added.error());
 
-  pb::Reply reply = co_await relay_and_commit(partner, std::move(request));
+  pb::Reply reply = co_await relay_and_commit(journal_, peers_, partner, std::move(request));
   if (outcome(reply)) {
-    node_.partners.update(key, decode(partner, reply.stamp()));
+    replicas_.update(key, decode(partner, reply.inventory_version()));
   } else {
     // The owner abandons a name whose put has failed, so this copy is garbage for certain.
     rare_path<"forwarder: the partner did not take a segment">();
-    node_.store.drop(key);
+    store_.drop(key);
   }
   co_return reply;
 }
 
-Task<pb::Reply> Forwarder::accept_segment(PoolNodeId sender, pb::Request request) {
+Task<pb::Reply> SegmentForwarder::accept(PoolNodeId sender, pb::Request request) {
   const bool is_repair = request.has_copy_segment();
   const pb::PutSegment& put = is_repair ? request.copy_segment() : request.put_segment();
-  const auto staged =
-      stage(OwnerId{request.owner()}, put, is_repair, decode(sender, request.stamp()));
-  if (!staged) co_return error_reply(staged.error());
+  const auto added =
+      add(OwnerId{request.owner()}, put, is_repair, decode(sender, request.inventory_version()));
+  if (!added) co_return error_reply(added.error());
   const SegmentKey key{OwnerId{request.owner()}, decode(put.name())};
   const bool has_holes = !put.holes().empty();
   request = {};  // The journal has its own copy of the data.
-  co_await node_.journal.durable();
+  co_await journal_.durable();
   if (has_holes) scrub_.suspect(key);
   co_return {};
 }
 
-Task<pb::Reply> Forwarder::put_catalog(PoolNodeId sender, pb::Request request) {
-  const pb::PutCatalog& put =
-      request.has_put_catalog() ? request.put_catalog() : request.hand_over_catalog();
-  const PoolNodeId partner{put.partner()};
-  const bool is_second = partner == node_.membership.self();
-  if (const auto reached = reach(partner); !is_second && !reached) {
-    co_return error_reply(reached.error());
-  }
-  const auto paired = is_second ? check_term(sender, request.stamp().term())
-                                : check_term(partner, node_.peers.term_of(partner));
-  if (!paired) co_return error_reply(paired.error());
-  if (const auto open = check_not_leaving(); !open) co_return error_reply(open.error());
-  const auto staged = node_.catalogs.stage(OwnerId{request.owner()}, put.update());
-  if (!staged) co_return error_reply(staged.error());
-  if (!is_second) co_return co_await relay_and_commit(partner, std::move(request));
-  co_await node_.journal.durable();
-  co_return {};
-}
-
-Result<> Forwarder::check_term(PoolNodeId other, uint64_t term) const {
-  if (term >= node_.pairings.least_term(other)) return {};
-  rare_path<"catalogs: a node that was absent is refused as a partner">();
-  return fail(Code::unreachable,
-              node_name(other) + " was absent, and has yet to rejoin through etcd");
-}
-
-Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, bool is_copy,
-                          InventoryVersion partner) {
+Result<> SegmentForwarder::add(OwnerId owner, const pb::PutSegment& put, bool is_copy,
+                               InventoryVersion partner) {
   if (put.data().empty() || put.data().size() > kMaxSegmentBytes) {
     return fail(Code::invalid, "a segment is empty or too large");
   }
@@ -85,43 +77,53 @@ Result<> Forwarder::stage(OwnerId owner, const pb::PutSegment& put, bool is_copy
     return fail(Code::corrupt, "the segment was damaged on its way");
   }
   const SegmentKey key{owner, decode(put.name())};
-  const uint64_t space = node_.store.space_for(put.data().size());
+  const uint64_t space = store_.space_for(put.data().size());
   const Purpose purpose = purpose_of(put, is_copy);
-  Result<> staged = check_not_leaving();
-  if (staged && !is_copy && purpose != Purpose::compaction) staged = check_room_for_repairs(space);
-  if (staged) staged = node_.grants.admit(owner, space, purpose);
-  if (staged) staged = node_.store.add(owner, put, !is_copy);
-  if (staged) node_.partners.add(key, space, partner);
-  if (purpose == Purpose::repair && failed_with(staged, Code::no_space)) {
-    node_.outgoing.note_refused_repair(space);
+  Result<> added = check_not_leaving(membership_);
+  if (added && !is_copy && purpose != Purpose::compaction) added = check_room_for_repairs(space);
+  if (added) added = grants_.admit(owner, space, purpose);
+  if (added) added = store_.add(owner, put, !is_copy);
+  if (added) replicas_.add(key, space, partner);
+  if (purpose == Purpose::repair && failed_with(added, Code::no_space)) {
+    rebalancer_.note_refused_repair(space);
   }
-  return staged;
+  return added;
 }
 
-Result<> Forwarder::check_not_leaving() const {
-  if (!node_.membership.leaving()) return {};
-  return fail(Code::no_space, node_name(node_.membership.self()) + " is leaving the pool");
-}
-
-// Second copies go before new data. Their part of the reserve is left as a margin for error.
-Result<> Forwarder::check_room_for_repairs(uint64_t bytes) const {
-  const uint64_t kept = node_.peers.share_of_repairs(node_.state.recovery_phase() != pb::WHOLE);
-  if (kept == 0 || kept + bytes <= node_.grants.room()) return {};
+// Missing second copies have priority over new data. The part of the reserve that repairs may use
+// is not counted here, which leaves a margin for stale figures.
+Result<> SegmentForwarder::check_room_for_repairs(uint64_t bytes) const {
+  const uint64_t kept = peers_.share_of_repairs(state_.recovery_phase() != pb::WHOLE);
+  if (kept == 0 || kept + bytes <= grants_.room()) return {};
   rare_path<"forwarder: new data gives way to repairs">();
   return fail(Code::no_space, "this pool node keeps its last room for missing second copies");
 }
 
-Result<InventoryVersion> Forwarder::reach(PoolNodeId partner) const {
-  if (const auto stamp = node_.peers.stamp_of(partner)) return *stamp;
-  return fail(Code::unreachable,
-              node_name(node_.membership.self()) + " cannot reach " + node_name(partner));
+Task<pb::Reply> CatalogForwarder::put(PoolNodeId sender, pb::Request request) {
+  const pb::PutCatalog& put =
+      request.has_put_catalog() ? request.put_catalog() : request.hand_over_catalog();
+  const PoolNodeId partner{put.partner()};
+  const bool is_second = partner == membership_.self();
+  if (const auto reached = reach(peers_, membership_.self(), partner); !is_second && !reached) {
+    co_return error_reply(reached.error());
+  }
+  const auto paired = is_second ? check_term(sender, request.inventory_version().term())
+                                : check_term(partner, peers_.term_of(partner));
+  if (!paired) co_return error_reply(paired.error());
+  if (const auto open = check_not_leaving(membership_); !open) co_return error_reply(open.error());
+  const auto added = catalogs_.add(OwnerId{request.owner()}, put.update());
+  if (!added) co_return error_reply(added.error());
+  if (!is_second)
+    co_return co_await relay_and_commit(journal_, peers_, partner, std::move(request));
+  co_await journal_.durable();
+  co_return {};
 }
 
-Task<pb::Reply> Forwarder::relay_and_commit(PoolNodeId partner, pb::Request request) {
-  Future<> committed = node_.journal.durable();
-  pb::Reply reply = co_await node_.peers.call(partner, std::move(request));
-  co_await committed;
-  co_return reply;
+Result<> CatalogForwarder::check_term(PoolNodeId other, uint64_t term) const {
+  if (term >= pairings_.min_term(other)) return {};
+  rare_path<"catalogs: a node that was absent is refused as a partner">();
+  return fail(Code::unreachable,
+              node_name(other) + " was absent, and has yet to rejoin through etcd");
 }
 
 }  // namespace tierswap

@@ -1,37 +1,81 @@
-// Puts segments and catalogs on two nodes. The first stages its copy, relays the same request to
-// the partner while that is being written, and answers when both are durable. A node knows itself
-// to be the second because the request names it as the partner.
+// Stores a segment or a catalog on two nodes. The first node appends its copy to the journal,
+// relays the same request to the partner while that is being written, and answers when both copies
+// are durable. A node knows that it is the second because the request names it as the partner.
 //
-// Staging comes before relaying: whatever the partner acknowledges, a later fence or catch-up finds
-// here.
+// Invariant: the first node appends before it relays. So whatever the partner has acknowledged, a
+// later fence or catch-up also finds on the first node.
 #pragma once
 
-#include "pool/manager/scrub.h"
+#include "pool/membership/membership.h"
+#include "pool/membership/peers.h"
+#include "pool/owners/catalogs.h"
+#include "pool/owners/grants.h"
+#include "pool/recovery/pairings.h"
+#include "pool/repair/rebalancer.h"
+#include "pool/repair/replica_tracker.h"
+#include "pool/repair/scrub.h"
+#include "pool/store/pool_state.h"
+#include "pool/store/segment_store.h"
 
 namespace tierswap {
 
-class Forwarder {
+class SegmentForwarder {
  public:
-  Forwarder(Holdings& node, Scrub& scrub) : node_(node), scrub_(scrub) {}
+  SegmentForwarder(Journal& journal, const PoolState& state, SegmentStore& store, Grants& grants,
+                   const Membership& membership, Peers& peers, ReplicaTracker& replicas,
+                   Rebalancer& rebalancer, Scrub& scrub)
+      : journal_(journal),
+        state_(state),
+        store_(store),
+        grants_(grants),
+        membership_(membership),
+        peers_(peers),
+        replicas_(replicas),
+        rebalancer_(rebalancer),
+        scrub_(scrub) {}
 
-  Task<pb::Reply> put_segment(pb::Request request);
-  // Also for hand_over_catalog. `sender` matters only if the request names this node as the
-  // partner.
-  Task<pb::Reply> put_catalog(PoolNodeId sender, pb::Request request);
-
+  // The first node's side of an owner's put.
+  Task<pb::Reply> put(pb::Request request);
   // The second node's side of a put, or a repair's copy.
-  Task<pb::Reply> accept_segment(PoolNodeId sender, pb::Request request);
+  Task<pb::Reply> accept(PoolNodeId sender, pb::Request request);
 
  private:
-  Result<> stage(OwnerId owner, const pb::PutSegment& put, bool is_copy, InventoryVersion partner);
-  Result<> check_not_leaving() const;
-  Result<> check_term(PoolNodeId other, uint64_t term) const;
+  Result<> add(OwnerId owner, const pb::PutSegment& put, bool is_copy, InventoryVersion partner);
   Result<> check_room_for_repairs(uint64_t bytes) const;
-  Result<InventoryVersion> reach(PoolNodeId partner) const;
-  Task<pb::Reply> relay_and_commit(PoolNodeId partner, pb::Request request);
 
-  Holdings& node_;
+  Journal& journal_;
+  const PoolState& state_;
+  SegmentStore& store_;
+  Grants& grants_;
+  const Membership& membership_;
+  Peers& peers_;
+  ReplicaTracker& replicas_;
+  Rebalancer& rebalancer_;
   Scrub& scrub_;
+};
+
+class CatalogForwarder {
+ public:
+  CatalogForwarder(Journal& journal, Catalogs& catalogs, const Membership& membership, Peers& peers,
+                   const Pairings& pairings)
+      : journal_(journal),
+        catalogs_(catalogs),
+        membership_(membership),
+        peers_(peers),
+        pairings_(pairings) {}
+
+  // Either node's side of `put_catalog` or `hand_over_catalog`. `sender` matters only if the
+  // request names this node as the partner.
+  Task<pb::Reply> put(PoolNodeId sender, pb::Request request);
+
+ private:
+  Result<> check_term(PoolNodeId other, uint64_t term) const;
+
+  Journal& journal_;
+  Catalogs& catalogs_;
+  const Membership& membership_;
+  Peers& peers_;
+  const Pairings& pairings_;
 };
 
 }  // namespace tierswap

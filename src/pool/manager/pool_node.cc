@@ -4,11 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include "io/windowed_counter.h"
-#include "pool/manager/catalog_repair.h"
 #include "pool/manager/dispatcher.h"
 #include "pool/manager/drain.h"
-#include "pool/manager/repair.h"
-#include "pool/manager/retired_hosts.h"
+#include "pool/manager/tuning.h"
+#include "pool/owners/retired_hosts.h"
+#include "pool/recovery/catalog_repair.h"
+#include "pool/repair/repair.h"
 #include "registry/disk_check.h"
 #include "registry/retirement_watch.h"
 #include "rpc/server.h"
@@ -16,37 +17,61 @@
 namespace tierswap {
 namespace {
 
-constexpr Duration kRetryRegistryAfter = 200ms;
-
 std::string names_of(const auto& nodes) {
   std::vector<std::string> names;
   for (const PoolNodeId node : nodes) names.push_back(node_name(node));
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-// The parts that exist once the journal has been replayed.
+// The parts that exist once the journal has been replayed, each after those that it uses. The
+// journal has been opened, and not yet started.
 struct Manager {
   Manager(Machine machine, Journal& journal, PoolState& state, const PoolNodeOptions& options)
-      : node(machine, journal, state, options),
-        scrub(node, options.scrub_rest),
-        catch_up(node, machine.etcd),
-        catalog_repair(node, catch_up, machine.etcd),
-        repair(node, scrub),
-        drain(node, catch_up, scrub),
-        retired_hosts(node),
-        dispatcher(node, scrub, catch_up),
-        corruptions(machine.loop, kTroubleWindow, [this] { return scrub.ever_damaged(); }) {}
+      : loop(machine.loop),
+        journal(journal),
+        state(state),
+        store(machine.nvm, journal, state),
+        fences(journal, state),
+        grants(journal, state, store),
+        catalogs(journal, state, fences, grants),
+        retired_hosts(journal, state, store, fences, grants, catalogs),
+        peers(machine, options.id, options.repair_after, [this] { return grants.room(); }),
+        membership(machine, journal, state, options.id, options.advertise),
+        pairings(journal, state),
+        host_counters(journal, state, peers),
+        catch_up(loop, journal, state, store, fences, grants, catalogs, membership, peers, pairings,
+                 host_counters, machine.etcd),
+        catalog_repair(loop, journal, state, membership, peers, pairings, catch_up, machine.etcd),
+        rollback_check(loop, journal, state, peers),
+        replicas(state, store, peers),
+        rebalancer(membership, store, grants, peers, replicas),
+        scrub(loop, journal, state, store, peers, options.scrub_interval),
+        query(loop, state, peers, scrub),
+        reporter(journal, state, store, grants, membership, replicas, rebalancer, scrub),
+        copier(loop, store, peers, scrub,
+               copy_bytes_per_second(grants.capacity(), options.min_copy_bytes_per_second)),
+        repair(loop, store, membership, peers, replicas, rebalancer, query, copier),
+        drain(loop, journal, state, store, membership, peers, catch_up, scrub),
+        segment_forwarder(journal, state, store, grants, membership, peers, replicas, rebalancer,
+                          scrub),
+        catalog_forwarder(journal, catalogs, membership, peers, pairings),
+        owner_dispatcher(journal, state, store, fences, grants, membership, host_counters, scrub,
+                         segment_forwarder, catalog_forwarder),
+        peer_dispatcher(state, store, fences, membership, peers, pairings, host_counters,
+                        rollback_check, catch_up, scrub, reporter, segment_forwarder,
+                        catalog_forwarder),
+        corruptions(loop, kTroubleWindow, [this] { return scrub.ever_damaged(); }) {}
 
   void start() {
     const auto adopt_membership = [this] {
-      node.peers.set_members(node.membership.others());
+      peers.set_members(membership.others());
       retired_hosts.reclaim();
     };
     adopt_membership();
-    node.membership.follow(adopt_membership);
+    membership.follow(adopt_membership);
     catch_up.start();
-    node.host_counters.start();
-    node.rollback_check.start([this] { return catch_up_while_serving(); });
+    host_counters.start();
+    rollback_check.start([this] { return catch_up_while_serving(); });
     catalog_repair.start();
     scrub.start();
     repair.start();
@@ -54,35 +79,59 @@ struct Manager {
   }
 
   Task<> begin_catch_up() {
-    spdlog::warn("{} has an old or empty disk", node_name(node.options.id));
-    while (!co_await node.membership.refresh() || !co_await catch_up.begin()) {
-      co_await node.loop.sleep(kRetryRegistryAfter);
+    spdlog::warn("{} has an old or empty disk", node_name(membership.self()));
+    while (!co_await membership.refresh() || !co_await catch_up.begin()) {
+      co_await loop.sleep(tuning::kPoolNodeRegistryRetryDelay);
     }
   }
 
   Task<> catch_up_while_serving() {
     co_await begin_catch_up();
-    co_await node.journal.durable();
-    node.peers.set_own_term(node.pairings.term());
+    co_await journal.durable();
+    peers.set_own_term(pairings.term());
     catch_up.start();
   }
 
   std::string waiting_for() const {
-    if (node.state.is_unconfirmed()) {
-      return names_of(node.rollback_check.awaited()) + " to confirm its disk, after a reboot";
+    if (state.is_unconfirmed()) {
+      return names_of(rollback_check.awaited()) + " to confirm its disk, after a reboot";
     }
-    if (!node.state.catching_up()) return drain.obstacle();
+    if (!state.catching_up()) return drain.obstacle();
     return fmt::format("catalogs from {}, after losing data", names_of(catch_up.unheard()));
   }
 
-  Holdings node;
-  Scrub scrub;
+  Loop& loop;
+  Journal& journal;
+  const PoolState& state;
+  SegmentStore store;
+
+  Fences fences;
+  Grants grants;
+  Catalogs catalogs;
+  RetiredHosts retired_hosts;
+
+  Peers peers;
+  Membership membership;
+
+  Pairings pairings;
+  HostCounters host_counters;
   CatchUp catch_up;
   CatalogRepair catalog_repair;
+  RollbackCheck rollback_check;
+
+  ReplicaTracker replicas;
+  Rebalancer rebalancer;
+  Scrub scrub;
+  ReplicaQuery query;
+  ReplicaReporter reporter;
+  Copier copier;
   Repair repair;
+
   Drain drain;
-  RetiredHosts retired_hosts;
-  Dispatcher dispatcher;
+  SegmentForwarder segment_forwarder;
+  CatalogForwarder catalog_forwarder;
+  OwnerDispatcher owner_dispatcher;
+  PeerDispatcher peer_dispatcher;
   WindowedCounter corruptions;
 };
 
@@ -98,7 +147,7 @@ struct PoolNode::Parts {
         disk_check(machine, journal, node_name(options.id)) {
     disk_check.add_to_record = [this](pb::DiskRecord& record) {
       record.set_complete_since(std::max(record.complete_since(), state.complete_since()));
-      manager->node.pairings.copy_to(record);
+      manager->pairings.copy_to(record);
     };
   }
 
@@ -118,14 +167,14 @@ struct PoolNode::Parts {
 Task<> PoolNode::Parts::check_disk() {
   const CommitCounter disk = journal.counter();
   const DiskVerdict verdict = co_await disk_check.examine();
-  Membership& membership = manager->node.membership;
+  Membership& membership = manager->membership;
   // A first start that was cut short looks like a loss. But a node joins only after it has
   // confirmed its disk, so one that never joined had nothing to lose.
   if (verdict.lost_data && (machine.rollback_marker.read() || co_await membership.is_listed())) {
     co_await manager->begin_catch_up();
-    manager->node.rollback_check.note_data_loss();
+    manager->rollback_check.note_data_loss();
   } else if (verdict.incarnation != disk.incarnation && state.members().contains(options.id)) {
-    manager->node.rollback_check.note_reboot(disk, verdict.incarnation);
+    manager->rollback_check.note_reboot(disk, verdict.incarnation);
   }
   journal.set_incarnation(verdict.incarnation);
   co_await journal.durable();
@@ -133,10 +182,11 @@ Task<> PoolNode::Parts::check_disk() {
 }
 
 Task<> PoolNode::Parts::join_pool() {
-  Membership& membership = manager->node.membership;
+  Membership& membership = manager->membership;
   while (!membership.has_joined()) {
     const bool refreshed = (co_await membership.refresh()).has_value();
-    co_await (refreshed ? journal.durable() : machine.loop.sleep(kRetryRegistryAfter));
+    co_await (refreshed ? journal.durable()
+                        : machine.loop.sleep(tuning::kPoolNodeRegistryRetryDelay));
   }
 }
 
@@ -169,8 +219,11 @@ Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
     *reply.mutable_pool_node_status() = status();
   } else if (caller == "admin" && request.has_usage_of_host()) {
     *reply.mutable_host_usage() = usage_of(request.usage_of_host());
+  } else if (const auto peer = node_named(caller)) {
+    reply = co_await parts_->manager->peer_dispatcher.answer(*peer, std::move(request));
   } else {
-    reply = co_await parts_->manager->dispatcher.answer(std::move(caller), std::move(request));
+    reply =
+        co_await parts_->manager->owner_dispatcher.answer(std::move(caller), std::move(request));
   }
   co_return reply;
 }
@@ -187,22 +240,23 @@ pb::PoolNodeStatus PoolNode::status() const {
     return status;
   }
   const Manager& manager = *parts_->manager;
-  const Holdings& node = manager.node;
-  status.set_caught_up(parts_->server && !node.state.catching_up() && !node.state.is_unconfirmed());
+
+  status.set_caught_up(parts_->server && !manager.state.catching_up() &&
+                       !manager.state.is_unconfirmed());
   status.set_waiting_for(parts_->server ? manager.waiting_for() : "etcd, to check its disk");
-  status.set_capacity_bytes(node.grants.capacity());
-  status.set_grantable_bytes(node.grants.grantable());
-  status.set_granted_bytes(node.grants.granted());
-  status.set_used_bytes(node.store.used());
-  status.set_single_copy_bytes(node.partners.single_copy_bytes());
-  status.set_nvm_written_bytes(node.journal.written_bytes());
+  status.set_capacity_bytes(manager.grants.capacity());
+  status.set_grantable_bytes(manager.grants.grantable());
+  status.set_granted_bytes(manager.grants.granted());
+  status.set_used_bytes(manager.store.used());
+  status.set_single_copy_bytes(manager.replicas.single_copy_bytes());
+  status.set_nvm_written_bytes(manager.journal.written_bytes());
   status.set_repaired_bytes(manager.repair.repaired_bytes());
   status.set_corrupt_segments(manager.scrub.ever_damaged());
   status.set_damaged_segments(manager.scrub.damaged_segments());
   status.mutable_recent()->set_corruptions(manager.corruptions.lately());
-  for (const auto& [id, address] : node.membership.others())
+  for (const auto& [id, address] : manager.membership.others())
     status.add_peers(std::to_underlying(id));
-  status.set_state(node.membership.own_state());
+  status.set_state(manager.membership.own_state());
   return status;
 }
 

@@ -1,10 +1,14 @@
-// A pool node: its segment store and the capacity manager in front of it. This class only puts the
-// parts together and starts them in order.
+// A pool node: a store of segments, and the capacity manager in front of it. This class owns all
+// the parts in src/pool, starts them in order, and passes requests to them.
+//
+// Everything in a pool node runs on the one thread of its event loop. There are no locks: a part's
+// state can change under a coroutine only while that coroutine waits.
 #pragma once
 
 #include "base/task.h"
 #include "format/messages.pb.h"
 #include "io/machine.h"
+#include "pool/repair/tuning.h"
 
 namespace tierswap {
 
@@ -13,11 +17,9 @@ struct PoolNodeOptions {
   PoolNodeId id{};
   std::string listen;
   std::string advertise;  // The address that others dial.
-  // How long a node may be unreachable before its segments are copied elsewhere. Longer than a
-  // restart.
-  Duration repair_after = 10s;
-  Duration scrub_rest = 60s;                         // Before each pass over the disk.
-  uint64_t least_copy_bytes_per_second = 64 * kMiB;  // A large disk is repaired faster.
+  Duration repair_after = tuning::kRepairAfter;
+  Duration scrub_interval = tuning::kScrubInterval;
+  uint64_t min_copy_bytes_per_second = tuning::kMinCopyBytesPerSecond;
 };
 
 class PoolNode {
@@ -28,7 +30,7 @@ class PoolNode {
   // Recovers, joins the pool, and returns when answering. Fails only on what an operator must mend.
   Task<Result<>> start();
 
-  // May be called at any time.
+  // status() may be called at any time.
   pb::PoolNodeStatus status() const;
   pb::HostUsage usage_of(uint32_t host) const;  // Only once it has started.
 

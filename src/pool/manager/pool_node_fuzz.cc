@@ -11,7 +11,7 @@ using google::protobuf::Message;
 
 namespace {
 
-constexpr int kMostMessages = 24;
+constexpr int kMaxMessages = 24;
 
 // Mostly small, so that one message names what another made.
 uint64_t number(FuzzedDataProvider& input) {
@@ -85,13 +85,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   TestPool pool(3);
   sim::Computer host(pool.world, "host/0");
-  std::vector<std::unique_ptr<Connection>> lines;
-  for (int sent = 0; sent < kMostMessages && input.remaining_bytes() > 0; ++sent) {
+  std::vector<std::unique_ptr<Connection>> connections;
+  for (int sent = 0; sent < kMaxMessages && input.remaining_bytes() > 0; ++sent) {
     sim::Computer& caller = input.ConsumeBool() ? pool.nodes[2].computer : host;
-    auto line = pool.world.run(caller.port.connect(input.ConsumeBool() ? "pool/1" : "pool/0"));
-    lines.push_back(std::move(line).value());
-    lines.back()->start({.on_message = [](const Bytes&) {}, .on_close = [] {}});
-    lines.back()->send(next_message(input));
+    auto connection =
+        pool.world.run(caller.port.connect(input.ConsumeBool() ? "pool/1" : "pool/0"));
+    connections.push_back(std::move(connection).value());
+    connections.back()->start({.on_message = [](const Bytes&) {}, .on_close = [] {}});
+    connections.back()->send(next_message(input));
     pool.world.run_for(input.PickValueInArray<Duration>({5ms, 0ms, 500ms}));
     expect_sound(pool);
   }

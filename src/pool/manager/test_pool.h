@@ -136,10 +136,10 @@ class TestOwner {
     call(node, request);
   }
 
-  pb::Credit grant(uint32_t node, uint64_t reservation, uint64_t spare) {
+  pb::Credit grant(uint32_t node, uint64_t reservation, uint64_t advance) {
     pb::Request request;
     request.mutable_grant()->set_reservation_bytes(reservation);
-    request.mutable_grant()->set_spare_bytes(spare);
+    request.mutable_grant()->set_advance_bytes(advance);
     request.mutable_grant()->set_overbooked(overbooks);
     return call(node, request).credit();
   }

@@ -26,11 +26,11 @@ Bytes catalog(OwnerId owner, const pb::CatalogUpdate& update) {
   });
 }
 
-Bytes allowance(OwnerId owner, Grant allowance) {
+Bytes reservation(OwnerId owner, Reservation reservation) {
   return encoded([&](auto& change) {
-    change.mutable_allowance()->set_owner(std::to_underlying(owner));
-    change.mutable_allowance()->set_reservation_bytes(allowance.reservation);
-    change.mutable_allowance()->set_overbooked(allowance.overbooked);
+    change.mutable_reservation()->set_owner(std::to_underlying(owner));
+    change.mutable_reservation()->set_reservation_bytes(reservation.bytes);
+    change.mutable_reservation()->set_overbooked(reservation.overbooked);
   });
 }
 

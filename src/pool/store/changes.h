@@ -8,7 +8,7 @@ namespace tierswap::pool_change {
 Bytes add_segment(SegmentKey key, const StoredSegment& segment);
 Bytes drop_segment(SegmentKey key);
 Bytes catalog(OwnerId owner, const pb::CatalogUpdate& update);
-Bytes allowance(OwnerId owner, Grant allowance);
+Bytes reservation(OwnerId owner, Reservation reservation);
 Bytes fence(OwnerId owner, Epoch epoch);
 Bytes progress(OwnerId owner, CommitCounter counter);
 Bytes pairings(const pb::Pairings& pairings);

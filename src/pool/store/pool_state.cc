@@ -52,10 +52,10 @@ void PoolState::apply(ByteView encoded) {
       return drop_segment(decode(change.drop_segment()));
     case pb::PoolChange::kCatalog:
       return update_catalog(change.catalog());
-    case pb::PoolChange::kAllowance:
-      if (is_retired(OwnerId{change.allowance().owner()})) return;
-      allowances_[OwnerId{change.allowance().owner()}] = {change.allowance().reservation_bytes(),
-                                                          change.allowance().overbooked()};
+    case pb::PoolChange::kReservation:
+      if (is_retired(OwnerId{change.reservation().owner()})) return;
+      reservations_[OwnerId{change.reservation().owner()}] = {
+          change.reservation().reservation_bytes(), change.reservation().overbooked()};
       return;
     case pb::PoolChange::kFence:
       if (is_retired(OwnerId{change.fence().owner()})) return;
@@ -110,7 +110,8 @@ void PoolState::drop_segment(SegmentKey key) {
 void PoolState::update_catalog(const pb::PoolChange::Catalog& change) {
   const OwnerId owner{change.owner()};
   if (is_retired(owner)) return;
-  if (has_base(change.update()) && !catalogs_.contains(owner)) return;  // The dump will bring it.
+  if (has_base(change.update()) && !catalogs_.contains(owner))
+    return;  // The checkpoint will bring it.
   HeldCatalog& catalog = catalogs_[owner];
   catalog_bytes_ -= catalog.encoded_bytes();
   catalog.apply(change.update());
@@ -125,7 +126,7 @@ void PoolState::retire_host(uint32_t host) {
     if (is_its(entry)) catalog_bytes_ -= entry.second.encoded_bytes();
   }
   std::erase_if(catalogs_, is_its);
-  std::erase_if(allowances_, is_its);
+  std::erase_if(reservations_, is_its);
   std::erase_if(fences_, is_its);
   std::erase_if(progress_, is_its);
 }
@@ -159,8 +160,8 @@ std::optional<Bytes> PoolState::next_checkpoint_piece() {
   if (const auto* next = step(progress_, checkpointed_.progress)) {
     return pool_change::progress(next->first, next->second);
   }
-  if (const auto* next = step(allowances_, checkpointed_.allowance)) {
-    return pool_change::allowance(next->first, next->second);
+  if (const auto* next = step(reservations_, checkpointed_.reservation)) {
+    return pool_change::reservation(next->first, next->second);
   }
   if (const auto* next = step(catalogs_, checkpointed_.catalog)) {
     return pool_change::catalog(next->first, next->second.as_update());
@@ -171,7 +172,7 @@ std::optional<Bytes> PoolState::next_checkpoint_piece() {
   return std::nullopt;
 }
 
-// What comes before the catalogs is little, and is simply dumped again.
+// What comes before the catalogs is little, and is simply written again.
 void PoolState::resume_checkpoint(ByteView piece) {
   pb::PoolChange change;
   change.ParseFromArray(piece.data(), static_cast<int>(piece.size()));
@@ -187,7 +188,7 @@ uint64_t PoolState::checkpoint_bytes_for(uint64_t segments, uint64_t blocks) {
 }
 
 uint64_t PoolState::checkpoint_bytes() const {
-  const uint64_t entries = 2 + catalogs_.size() + allowances_.size() + fences_.size() +
+  const uint64_t entries = 2 + catalogs_.size() + reservations_.size() + fences_.size() +
                            retired_hosts_.size() + progress_.size() + peer_counters_.size() +
                            reboot_gaps_.gaps_size();
   return entries * kBytesPerEntry + checkpoint_bytes_for(segments_.size(), blocks_) +

@@ -1,5 +1,6 @@
-// All that a pool node keeps durable, as of the last commit. Only the journal changes it; everyone
-// else appends a change. Parts that must act before a change is durable keep their own, newer copy.
+// Everything that a pool node keeps durable, as of the last commit. Only the journal changes it:
+// other parts append a change (changes.h), which is applied here once it is durable. A part that
+// must act on a pending change keeps its own, newer copy.
 #pragma once
 
 #include <map>
@@ -10,12 +11,12 @@
 
 namespace tierswap {
 
-// What an owner has reserved on this node. See pool/manager/grants.h.
-struct Grant {
-  uint64_t reservation = 0;
+// What an owner has reserved on this node. See pool/owners/grants.h.
+struct Reservation {
+  uint64_t bytes = 0;
   bool overbooked = false;
 
-  bool operator==(const Grant&) const = default;
+  bool operator==(const Reservation&) const = default;
 };
 
 class PoolState : public Journaled {
@@ -25,7 +26,7 @@ class PoolState : public Journaled {
 
   const Segments& segments() const { return segments_; }
   const std::map<OwnerId, HeldCatalog>& catalogs() const { return catalogs_; }
-  const std::map<OwnerId, Grant>& allowances() const { return allowances_; }
+  const std::map<OwnerId, Reservation>& reservations() const { return reservations_; }
   const std::map<OwnerId, Epoch>& fences() const { return fences_; }
   const std::map<OwnerId, CommitCounter>& progress() const { return progress_; }
   const std::map<PoolNodeId, pb::PeerCounter>& peer_counters() const { return peer_counters_; }
@@ -71,7 +72,7 @@ class PoolState : public Journaled {
 
   Segments segments_;
   std::map<OwnerId, HeldCatalog> catalogs_;
-  std::map<OwnerId, Grant> allowances_;
+  std::map<OwnerId, Reservation> reservations_;
   std::map<OwnerId, Epoch> fences_;
   std::map<OwnerId, CommitCounter> progress_;
   std::map<PoolNodeId, pb::PeerCounter> peer_counters_;
@@ -88,7 +89,7 @@ class PoolState : public Journaled {
   uint64_t catalog_bytes_ = 0;
   DropHandler on_drop_;
 
-  // How far the dump has come.
+  // How far the checkpoint has come.
   struct Checkpointed {
     bool recovery_phase = false;
     bool complete = false;
@@ -100,7 +101,7 @@ class PoolState : public Journaled {
     std::optional<uint32_t> retired_host;
     std::optional<OwnerId> fence;
     std::optional<OwnerId> progress;
-    std::optional<OwnerId> allowance;
+    std::optional<OwnerId> reservation;
     std::optional<OwnerId> catalog;
     std::optional<SegmentKey> segment;
   } checkpointed_;

@@ -93,7 +93,7 @@ const StoredSegment* SegmentStore::find(SegmentKey key) const {
   return found == state_.segments().end() || dropping_.contains(key) ? nullptr : &found->second;
 }
 
-bool SegmentStore::is_staged(SegmentKey key) const {
+bool SegmentStore::is_pending(SegmentKey key) const {
   return present_.contains(key) && !state_.segments().contains(key);
 }
 

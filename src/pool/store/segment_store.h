@@ -1,7 +1,7 @@
-// The segments on this node's disk. Adding and dropping are only staged here: they are durable, and
-// show in the PoolState, after the journal's next commit.
+// The segments on this node's disk. An addition or a drop is *pending* at first. It is durable, and
+// shows in the PoolState, after the journal's next commit.
 //
-// Invariants: a segment's bytes never change. Its space counts as used from when it is staged until
+// Invariants: a segment's bytes never change. Its space counts as used from when it is added until
 // its drop is durable. Dropping needs no space.
 #pragma once
 
@@ -27,7 +27,7 @@ class SegmentStore {
   // The journal has been opened, and not yet started.
   SegmentStore(Nvm& nvm, Journal& journal, PoolState& state);
 
-  // `conflict`: it is here already, if only staged or being dropped.
+  // `conflict`: it is here already, if only pending or being dropped.
   Result<> add(OwnerId owner, const pb::PutSegment& put, bool original);
   void drop(SegmentKey key);
   void on_drop(std::function<void(SegmentKey)> callback) { on_drop_ = std::move(callback); }
@@ -36,13 +36,13 @@ class SegmentStore {
     on_use_changed_ = std::move(callback);
   }
 
-  // Durable, and not being dropped. The pointer holds until the next wait.
+  // Durable, and not being dropped. The pointer is valid until the caller next waits.
   const StoredSegment* find(SegmentKey key) const;
-  bool is_staged(SegmentKey key) const;
+  bool is_pending(SegmentKey key) const;
   std::vector<Serial> names_of(OwnerId owner) const;
   std::optional<SegmentKey> first_after(std::optional<SegmentKey> key) const;
 
-  // Unchecked, and never waits for a commit. `corrupt`: the disk cannot read it.
+  // Does not verify the bytes, and never waits for a commit. `corrupt`: the disk cannot read it.
   Task<Result<Bytes>> read(SegmentKey key, ByteRange range);
 
   // For checking and mending, block by block. The segment must be one that find() finds.
@@ -69,7 +69,7 @@ class SegmentStore {
   Nvm& nvm_;
   Journal& journal_;
   const PoolState& state_;
-  std::set<SegmentKey> present_;  // Staged or durable, and not being dropped.
+  std::set<SegmentKey> present_;  // Pending or durable, and not being dropped.
   std::set<SegmentKey> dropping_;
   std::map<OwnerId, Usage> usage_;
   uint64_t used_ = 0;

@@ -1,14 +1,34 @@
-// Where one segment lies on this node's disk. It is cut into blocks of one extent each.
+// A segment's name, and where it lies on this node's disk.
 #pragma once
 
 #include <vector>
 
 #include "format/pool.pb.h"
+#include "format/serial.h"
 #include "journal/journal.h"
-#include "pool/store/segment_key.h"
 
 namespace tierswap {
 
+// A segment's name across the pool. Keys sort by owner, then by age.
+struct SegmentKey {
+  OwnerId owner{};
+  Serial name;
+
+  auto operator<=>(const SegmentKey&) const = default;
+};
+
+inline SegmentKey decode(const pb::SegmentKey& key) {
+  return {OwnerId{key.owner()}, decode(key.name())};
+}
+
+inline pb::SegmentKey encode(SegmentKey key) {
+  pb::SegmentKey encoded;
+  encoded.set_owner(std::to_underlying(key.owner));
+  *encoded.mutable_name() = encode(key.name);
+  return encoded;
+}
+
+// A segment is cut into blocks of one extent each, which need not be adjacent.
 struct StoredSegment {
   struct Block {
     ExtentId extent{};

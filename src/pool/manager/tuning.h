@@ -1,0 +1,14 @@
+// The tuning constants of a pool node's start and drain.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// Between attempts to reach etcd, for a node that cannot go on without it.
+constexpr Duration kPoolNodeRegistryRetryDelay = 200ms;
+// How often a draining node checks whether it can leave. It must be empty at two checks in a row,
+// which gives its former partners time to find the new copies.
+constexpr Duration kDrainCheckInterval = 1s;
+
+}  // namespace tierswap::tuning

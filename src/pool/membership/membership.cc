@@ -1,0 +1,132 @@
+#include "pool/membership/membership.h"
+
+#include <algorithm>
+
+#include "pool/membership/tuning.h"
+#include "pool/store/changes.h"
+#include "registry/retirement_watch.h"
+
+namespace tierswap {
+
+Membership::Membership(Machine machine, Journal& journal, const PoolState& state, PoolNodeId self,
+                       std::string address)
+    : machine_(machine),
+      loop_(machine.loop),
+      journal_(journal),
+      state_(state),
+      registry_(machine.etcd),
+      self_(self),
+      address_(std::move(address)) {}
+
+bool Membership::has_joined() const {
+  const auto own = state_.members().find(self_);
+  return own != state_.members().end() && own->second.address() == address_;
+}
+
+Task<bool> Membership::is_listed() {
+  for (;; co_await loop_.sleep(tuning::kFirstRosterRefreshDelay)) {
+    if (const auto members = co_await registry_.pool_members()) {
+      co_return std::ranges::count(*members, std::to_underlying(self_), &pb::PoolMember::id) > 0;
+    }
+  }
+}
+
+Task<Result<>> Membership::refresh() {
+  Result<Roster> roster = co_await registry_.roster();
+  if (!roster) co_return fail(roster);
+  auto& [members, retired] = *roster;
+  if (retired.contains(node_name(self_))) co_await halt_as_retired(machine_, node_name(self_));
+  const auto own = std::ranges::find(members, std::to_underlying(self_), &pb::PoolMember::id);
+  const bool is_missing = own == members.end() || own->address() != address_;
+  if (is_missing || has_forgotten_a_drain(members) ||
+      !std::ranges::includes(retired, known_retirements())) {
+    if (const auto announced = co_await announce(own_state()); !announced) co_return announced;
+    if (is_missing) co_return co_await refresh();
+  }
+  // Nothing that was learnt is forgotten, so a registry that went backwards can neither hide a node
+  // that holds data nor bring back one that has left, for which every catch-up would wait for ever.
+  for (pb::PoolMember& member : members) {
+    if (const auto known = state_.members().find(PoolNodeId{member.id()});
+        known != state_.members().end()) {
+      member.set_state(std::max(member.state(), known->second.state()));
+      member.set_retired(member.retired() || known->second.retired());
+      if (known->second.SerializeAsString() == member.SerializeAsString()) continue;
+    }
+    journal_.append(pool_change::member(member));
+    has_changed_ = true;
+  }
+  for (const std::string& node : retired) {
+    const std::optional<uint32_t> host = host_named(node);
+    if (!host || state_.retired_hosts().contains(*host)) continue;
+    journal_.append(pool_change::retired_host(*host));
+    has_changed_ = true;
+  }
+  co_return {};
+}
+
+bool Membership::has_forgotten_a_drain(const std::vector<pb::PoolMember>& listed) const {
+  return std::ranges::any_of(state_.members(), [&](const auto& entry) {
+    const auto& [id, known] = entry;
+    const auto found = std::ranges::find(listed, known.id(), &pb::PoolMember::id);
+    const auto state = found == listed.end() ? pb::PoolMember::ACTIVE : found->state();
+    return known.state() > state && (id == self_ || known.state() == pb::PoolMember::LEFT);
+  });
+}
+
+// A node that drained before it was retired is covered by has_seen_leave instead.
+std::set<std::string> Membership::known_retirements() const {
+  std::set<std::string> nodes;
+  for (const uint32_t host : state_.retired_hosts()) nodes.insert(host_name(host));
+  for (const auto& [id, member] : state_.members()) {
+    if (member.retired()) nodes.insert(node_name(id));
+  }
+  return nodes;
+}
+
+bool Membership::was_removed_by_force(PoolNodeId node) const {
+  const auto member = state_.members().find(node);
+  return member != state_.members().end() && member->second.retired();
+}
+
+void Membership::follow(std::function<void()> on_change) {
+  scope_.spawn(refresh_loop(std::move(on_change)));
+}
+
+Task<> Membership::refresh_loop(std::function<void()> on_change) {
+  for (Duration pause = tuning::kFirstRosterRefreshDelay;;
+       pause = std::min(pause * 3 / 2, tuning::kRosterRefreshInterval)) {
+    co_await loop_.sleep(pause);
+    if (!co_await refresh() || !std::exchange(has_changed_, false)) continue;
+    co_await journal_.durable();
+    on_change();
+  }
+}
+
+Task<Result<>> Membership::leave() { return announce(pb::PoolMember::LEFT); }
+
+Task<Result<>> Membership::announce(pb::PoolMember::State state) {
+  pb::PoolMember member;
+  member.set_id(std::to_underlying(self_));
+  member.set_address(address_);
+  member.set_state(state);
+  for (const auto& [id, known] : state_.members()) {
+    if (known.state() == pb::PoolMember::LEFT) member.add_has_seen_leave(known.id());
+  }
+  for (const std::string& node : known_retirements()) member.add_has_seen_retired(node);
+  return registry_.put_pool_member(std::move(member));
+}
+
+pb::PoolMember::State Membership::own_state() const {
+  const auto own = state_.members().find(self_);
+  return own == state_.members().end() ? pb::PoolMember::ACTIVE : own->second.state();
+}
+
+std::map<PoolNodeId, std::string> Membership::others() const {
+  std::map<PoolNodeId, std::string> addresses;
+  for (const auto& [id, member] : state_.members()) {
+    if (id != self_ && member.state() != pb::PoolMember::LEFT) addresses[id] = member.address();
+  }
+  return addresses;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,169 @@
+#include "pool/membership/peers.h"
+
+#include <algorithm>
+
+#include "io/gather.h"
+#include "pool/membership/tuning.h"
+#include "registry/retirement_watch.h"
+#include "rpc/server.h"
+
+namespace tierswap {
+
+Peers::Link::Link(Machine machine, PoolNodeId node, const std::string& address)
+    : heard_at(machine.loop.now()),
+      wake(machine.loop),
+      peer(machine.loop, machine.network, node_name(node), address, [this] { wake.notify(); }) {}
+
+Peers::Peers(Machine machine, PoolNodeId self, Duration absent_after,
+             std::function<uint64_t()> own_room)
+    : machine_(machine),
+      self_(self),
+      absent_after_(absent_after),
+      own_room_(std::move(own_room)),
+      changed_(machine.loop) {
+  own_version_.set_run(machine.loop.random() | 1);
+}
+
+void Peers::set_members(const std::map<PoolNodeId, std::string>& addresses) {
+  std::erase_if(links_, [&](const auto& entry) {
+    const auto wanted = addresses.find(entry.first);
+    return wanted == addresses.end() || wanted->second != entry.second.peer.address();
+  });
+  for (const auto& [node, address] : addresses) {
+    const auto [link, is_new] = links_.try_emplace(node, machine_, node, address);
+    if (is_new) link->second.scope.spawn(heartbeat_loop(node, link->second));
+  }
+  changed_.notify();
+}
+
+// A heartbeat is a replica query about no segment. Its answer has the peer's version and load.
+Task<> Peers::heartbeat_loop(PoolNodeId node, Link& link) {
+  pb::Request heartbeat;
+  heartbeat.mutable_replica_query();
+  for (;;) {
+    const auto reply = co_await exchange(node, heartbeat, tuning::kPeerHeartbeatTimeout);
+    if (!reply.has_inventory_version() && !link.peer.responsive()) link.peer.abandon_calls();
+    co_await link.wake.wait_for(tuning::kPeerHeartbeatInterval);
+  }
+}
+
+Task<pb::Reply> Peers::call(PoolNodeId node, pb::Request request) {
+  return exchange(node, std::move(request), tuning::kPeerCallTimeout);
+}
+
+Task<std::vector<pb::Reply>> Peers::call_all(const std::vector<PoolNodeId>& nodes,
+                                             const pb::Request& request) {
+  std::vector<Task<pb::Reply>> calls;
+  for (const PoolNodeId node : nodes) calls.push_back(call(node, request));
+  return gather(std::move(calls));
+}
+
+Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration timeout) {
+  auto found = links_.find(node);
+  if (found == links_.end()) {
+    co_return error_reply({Code::unreachable, node_name(node) + " is not a member of the pool"});
+  }
+  *request.mutable_inventory_version() = own_version_;
+  pb::Reply reply = co_await found->second.peer.call(std::move(request), timeout);
+  if (Code(reply.error_code()) == Code::retired) {
+    refused_by_.insert(node);
+    if (refused_by_.size() >= 2) co_await halt_as_retired(machine_, node_name(self_));
+    // The reply may be passed on to a host, which must not take it to mean itself.
+    co_return error_reply({Code::unreachable, reply.error_message()});
+  }
+  found = links_.find(node);
+  if (found == links_.end() || !reply.has_inventory_version()) co_return reply;
+
+  Link& link = found->second;
+  const InventoryVersion version = decode(node, reply.inventory_version());
+  if (is_absent(link) || link.version.run == 0) last_return_ = machine_.loop.now();
+  if (version_of(node) != version) changed_.notify();
+  link.version = version;
+  link.term = reply.inventory_version().term();
+  link.version_connection = link.peer.connections();
+  link.heard_at = machine_.loop.now();
+  if (reply.has_replica_query()) {
+    const pb::ReplicaQueryReply& said = reply.replica_query();
+    link.load = {said.used_bytes(), said.room_bytes(), said.single_copy_bytes(),
+                 said.overdue_bytes(), said.refilling()};
+    link.room_ratio = static_cast<double>(said.room_bytes()) / static_cast<double>(own_room_() + 1);
+    term_demanded_ = std::max(term_demanded_, said.min_term());
+  }
+  co_return reply;
+}
+
+bool Peers::is_absent(const Link& link) const {
+  return machine_.loop.now() > link.heard_at + tuning::kPeerHeartbeatInterval + absent_after_;
+}
+
+std::optional<InventoryVersion> Peers::version_of(PoolNodeId node) const {
+  const auto found = links_.find(node);
+  if (found == links_.end()) return {};
+  const Link& link = found->second;
+  if (!link.peer.responsive() || link.peer.connections() != link.version_connection) return {};
+  return is_absent(link) ? std::nullopt : std::optional(link.version);
+}
+
+uint64_t Peers::term_of(PoolNodeId node) const {
+  const auto found = links_.find(node);
+  return found == links_.end() ? 0 : found->second.term;
+}
+
+std::vector<PoolNodeId> Peers::all() const {
+  std::vector<PoolNodeId> nodes;
+  for (const auto& [node, link] : links_) nodes.push_back(node);
+  return nodes;
+}
+
+std::vector<PoolNodeId> Peers::reachable() const {
+  std::vector<PoolNodeId> nodes;
+  for (const auto& [node, link] : links_) {
+    if (version_of(node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+std::set<PoolNodeId> Peers::present() const {
+  std::set<PoolNodeId> nodes;
+  for (const auto& [node, link] : links_) {
+    if (!is_absent(link)) nodes.insert(node);
+  }
+  return nodes;
+}
+
+uint64_t Peers::single_copy_bytes() const {
+  uint64_t sum = 0;
+  for (const auto& [node, link] : links_) sum += link.load.single_copy_bytes;
+  return sum;
+}
+
+// A node's missing copies may go to any node but itself. Each keeps room for them in proportion to
+// what it has, so none refuses new data until the pool as a whole would be short. The proportions
+// are those of the last heartbeats: beside this node's present room, the others' old figures would
+// let each node of a pool that fills fast count on the rest.
+//
+// After a node has lost its disk, single copies are due before their holders have found that out.
+uint64_t Peers::share_of_repairs(bool is_refilling) const {
+  const std::vector<PoolNodeId> nodes = reachable();
+  double all_ratios = 0;
+  for (const PoolNodeId node : nodes) {
+    all_ratios += links_.at(node).room_ratio;
+    is_refilling |= links_.at(node).load.refilling;
+  }
+  double share = 0;
+  for (const PoolNodeId node : nodes) {
+    const Link& link = links_.at(node);
+    const uint64_t due =
+        std::max(link.load.overdue_bytes, is_refilling ? link.load.single_copy_bytes : 0);
+    share += static_cast<double>(due) / (1 + all_ratios - link.room_ratio);
+  }
+  return static_cast<uint64_t>(share);
+}
+
+std::map<PoolNodeId, Load> Peers::loads() const {
+  std::map<PoolNodeId, Load> loads;
+  for (const PoolNodeId node : reachable()) loads[node] = links_.at(node).load;
+  return loads;
+}
+
+}  // namespace tierswap

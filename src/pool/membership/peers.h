@@ -1,0 +1,107 @@
+// This node's connections to the other pool nodes, and what their heartbeats say: each one's
+// inventory version and load.
+//
+// A peer is *reachable* while it answers. One that has stopped answering is *in doubt*, and after
+// `absent_after` it is *absent*. Only then are its segments copied elsewhere.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "base/ids.h"
+#include "io/machine.h"
+#include "rpc/peer.h"
+
+namespace tierswap {
+
+// While a node's inventory version stays the same, it holds every live segment that it said it
+// held.
+struct InventoryVersion {
+  PoolNodeId node{};
+  uint64_t run = 0;  // Drawn when its process starts; never 0.
+  // Rises when it gives up a copy that two others hold, or may have made a third.
+  uint64_t revision = 0;
+
+  auto operator<=>(const InventoryVersion&) const = default;
+};
+
+inline InventoryVersion decode(PoolNodeId node, const pb::InventoryVersion& version) {
+  return {node, version.run(), version.revision()};
+}
+
+// How full a node is, from its last heartbeat. See ReplicaQueryReply for the fields.
+struct Load {
+  uint64_t used_bytes = 0;
+  uint64_t room_bytes = 0;
+  uint64_t single_copy_bytes = 0;
+  uint64_t overdue_bytes = 0;
+  bool refilling = false;
+};
+
+class Peers {
+ public:
+  // `own_room` returns this node's free space outside the reserve.
+  Peers(Machine machine, PoolNodeId self, Duration absent_after,
+        std::function<uint64_t()> own_room);
+
+  void set_members(const std::map<PoolNodeId, std::string>& addresses);
+
+  // Gives up within a second of the node falling silent. Stops this node once two others have
+  // said that it is retired; one alone could have been broken into.
+  Task<pb::Reply> call(PoolNodeId node, pb::Request request);
+
+  Task<std::vector<pb::Reply>> call_all(const std::vector<PoolNodeId>& nodes,
+                                        const pb::Request& request);
+
+  std::vector<PoolNodeId> all() const;
+  std::optional<InventoryVersion> version_of(PoolNodeId node) const;  // Only while it is reachable.
+  std::vector<PoolNodeId> reachable() const;
+  std::set<PoolNodeId> present() const;                // Reachable or in doubt.
+  Time last_return() const { return last_return_; }    // When a node last ceased to be absent.
+  uint64_t single_copy_bytes() const;                  // Summed over all peers.
+  std::map<PoolNodeId, Load> loads() const;            // Of those reachable, as each last said.
+  uint64_t share_of_repairs(bool is_refilling) const;  // In bytes, to be kept free here.
+  Signal& changed() { return changed_; }
+
+  const pb::InventoryVersion& own_version() const { return own_version_; }
+  void raise_own_version() { own_version_.set_revision(own_version_.revision() + 1); }
+
+  // See pool/recovery/pairings.h. Terms only rise, so one that was heard a while ago is a lower
+  // bound.
+  void set_own_term(uint64_t term) { own_version_.set_term(term); }
+  uint64_t term_of(PoolNodeId node) const;
+  uint64_t term_demanded() const { return term_demanded_; }  // Of this node, by any other.
+
+ private:
+  struct Link {
+    Link(Machine machine, PoolNodeId node, const std::string& address);
+
+    InventoryVersion version;
+    uint64_t version_connection = 0;  // On a later connection, the node may have restarted.
+    uint64_t term = 0;
+    Time heard_at;
+    Load load;
+    double room_ratio = 0;  // Its free space over this node's, at its last heartbeat.
+    Signal wake;
+    Peer peer;
+    Scope scope;
+  };
+
+  Task<> heartbeat_loop(PoolNodeId node, Link& link);
+  Task<pb::Reply> exchange(PoolNodeId node, pb::Request request, Duration timeout);
+  bool is_absent(const Link& link) const;
+
+  Machine machine_;
+  const PoolNodeId self_;
+  const Duration absent_after_;
+  std::function<uint64_t()> own_room_;
+  pb::InventoryVersion own_version_;
+  uint64_t term_demanded_ = 0;
+  Time last_return_{};
+  std::set<PoolNodeId> refused_by_;
+  Signal changed_;
+  std::map<PoolNodeId, Link> links_;
+};
+
+}  // namespace tierswap

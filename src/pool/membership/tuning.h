@@ -1,0 +1,21 @@
+// The tuning constants of a pool node's contact with etcd and with its peers.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// How often a pool node reads the members and retirements from etcd. `host rm` and `pool rm` wait
+// for this.
+constexpr Duration kRosterRefreshInterval = 1s;
+// The interval starts at this and grows. The nodes of a new cluster start together, and cannot
+// store anything until they know each other.
+constexpr Duration kFirstRosterRefreshDelay = 50ms;
+// A heartbeat brings a peer's inventory version and load, so this bounds how stale those are.
+constexpr Duration kPeerHeartbeatInterval = 500ms;
+// The two together let calls to a silent peer fail within a second.
+constexpr Duration kPeerHeartbeatTimeout = 400ms;
+// For a peer that answers heartbeats, and so only has a slow disk or much to do.
+constexpr Duration kPeerCallTimeout = 10s;
+
+}  // namespace tierswap::tuning

@@ -1,0 +1,43 @@
+// Accepts the owners' catalogs, which list their current pool pages. Only each owner's highest
+// catalog is kept, until its host is retired.
+//
+// A catalog is stored in the journal, outside any grant. Invariant: it grows only into space that
+// nobody uses and no other owner has reserved, except for kCatalogOverdraftBytes.
+#pragma once
+
+#include "pool/owners/fences.h"
+#include "pool/owners/grants.h"
+
+namespace tierswap {
+
+class Catalogs {
+ public:
+  Catalogs(Journal& journal, const PoolState& state, Fences& fences, const Grants& grants);
+
+  // On success, this catalog or a higher one is durable with the next commit. `conflict`: the
+  // update's base is not what this node has.
+  Result<> add(OwnerId owner, const pb::CatalogUpdate& update);
+
+  // Pending or durable. For a retired host it is above every number, so none of its catalogs is
+  // taken in or looked for.
+  Serial highest(OwnerId owner) const;
+
+  void forget(OwnerId retired);
+
+ private:
+  struct Pending {
+    Serial number;
+    uint64_t bytes = 0;  // Of all the owner's updates that the state does not show yet.
+  };
+
+  Result<> find_room(OwnerId owner, const pb::CatalogUpdate& update);
+
+  Journal& journal_;
+  const PoolState& state_;
+  Fences& fences_;
+  const Grants& grants_;
+  std::map<OwnerId, Pending> pending_;
+  std::map<OwnerId, uint64_t> fitted_bytes_;  // The size of each catalog when it last had room.
+};
+
+}  // namespace tierswap

@@ -1,0 +1,23 @@
+// The tuning constants of a pool node's accounts of its owners.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// A sixteenth of a node's space is its reserve, which is never promised. With 1/32, a nearly full
+// pool had no room left for repairs (journal/21).
+constexpr uint64_t kPoolReserveDivisor = 16;
+// Repairs may fill a node up to its last 1/32, which is half of the reserve.
+constexpr uint64_t kHeadroomAfterRepairDivisor = 32;
+// Compactions may fill it up to its last 1/256, since they are how a full pool gets room again. The
+// rest lets catalogs grow.
+constexpr uint64_t kHeadroomAfterCompactionDivisor = 256;
+// A catalog may grow by this much beyond the room that there is, so that an owner can still free
+// pages on a full node.
+constexpr uint64_t kCatalogOverdraftBytes = 1 * kKiB;
+// A retired host's segments are dropped in commits of this many. More would delay other owners'
+// puts.
+constexpr size_t kRetiredSegmentsPerCommit = 1024;
+
+}  // namespace tierswap::tuning

@@ -1,0 +1,99 @@
+#include "pool/recovery/catalog_repair.h"
+
+#include "base/rare_path.h"
+#include "pool/recovery/tuning.h"
+
+namespace tierswap {
+
+void CatalogRepair::start() {
+  peers_.set_own_term(pairings_.term());
+  scope_.spawn(term_loop());
+  scope_.spawn(repair_loop());
+}
+
+// The registry hears first. Otherwise a loss of this disk could hide that the term had been used.
+Task<> CatalogRepair::term_loop() {
+  for (;; co_await peers_.changed().wait_for(tuning::kCatalogRepairInterval)) {
+    const uint64_t term = peers_.term_demanded();
+    if (term <= pairings_.term() || term == Pairings::kEveryTerm) continue;
+    const auto recorded = co_await registry_.update_disk(
+        node_name(membership_.self()),
+        [term](pb::DiskRecord& record) { record.set_term(std::max(record.term(), term)); });
+    if (!recorded) continue;
+    rare_path<"catalogs: a node takes a new term after its absence">();
+    pairings_.set_term(term);
+    peers_.set_own_term(term);
+  }
+}
+
+Task<> CatalogRepair::repair_loop() {
+  for (;; co_await loop_.sleep(tuning::kCatalogRepairInterval)) {
+    for (const auto& [id, member] : std::map(state_.members())) {
+      const bool is_absent = membership_.others().contains(id) && !peers_.present().contains(id);
+      if (!is_absent) replaced_.erase(id);
+      const bool is_due = member.retired()
+                              ? pairings_.handed_over_below(id) != Pairings::kEveryTerm
+                              : is_absent && !(replaced_.contains(id) && replaced_[id]);
+      // Until it has heard the partner, a node that lost data may lack what the two shared.
+      if (is_due && !catch_up_.unheard().contains(id) && !substitutes().empty()) {
+        co_await replace(id, member.retired());
+      }
+    }
+  }
+}
+
+// Without the registry the partner could not take a new term when it returns, so it is not barred.
+// Nor is it while this node's disk may be old, and so may lack a catalog that the two shared. The
+// catalogs are copied all the same.
+Task<> CatalogRepair::replace(PoolNodeId partner, bool is_retired) {
+  if (is_retired && state_.is_unconfirmed()) co_return;
+  uint64_t min_term = Pairings::kEveryTerm;
+  if (!is_retired) {
+    const auto record = co_await registry_.disk(node_name(partner));
+    if (peers_.present().contains(partner) || catch_up_.unheard().contains(partner)) co_return;
+    if (!record || state_.is_unconfirmed()) {
+      if (!replaced_.contains(partner) && co_await copy_catalogs()) replaced_[partner] = false;
+      co_return;
+    }
+    min_term = record->term() + 1;
+  }
+  pairings_.bar(partner, min_term);
+  if (!co_await copy_catalogs()) co_return;
+  rare_path<"catalogs: handed to a third node">();
+  pairings_.note_handed_over(partner);
+  replaced_[partner] = true;
+  // The periodic update of the record makes up for a failure here.
+  std::ignore = co_await registry_.update_disk(node_name(membership_.self()),
+                                               std::bind_front(&Pairings::copy_to, &pairings_));
+}
+
+std::vector<PoolNodeId> CatalogRepair::substitutes() const {
+  std::vector<PoolNodeId> nodes = peers_.reachable();
+  std::erase_if(nodes, [this](PoolNodeId peer) {
+    return state_.members().at(peer).state() != pb::PoolMember::ACTIVE ||
+           peers_.term_of(peer) < pairings_.min_term(peer);
+  });
+  return nodes;
+}
+
+// Nobody records which node a catalog was shared with, so all are copied. They take a bit for each
+// page, where the segments that repair copies meanwhile take kilobytes.
+Task<bool> CatalogRepair::copy_catalogs() {
+  co_await journal_.durable();  // The bar, and every catalog that was accepted before it.
+  std::vector<OwnerId> owners;
+  for (const auto& [owner, catalog] : state_.catalogs()) owners.push_back(owner);
+  for (const OwnerId owner : owners) {
+    const std::vector<PoolNodeId> nodes = substitutes();
+    if (nodes.empty()) co_return false;
+    const PoolNodeId target = nodes[loop_.random() % nodes.size()];
+    pb::Request request;
+    request.set_owner(std::to_underlying(owner));
+    pb::PutCatalog& put = *request.mutable_hand_over_catalog();
+    *put.mutable_update() = state_.catalog_of(owner).as_update();
+    put.set_partner(std::to_underlying(target));
+    if (!outcome(co_await peers_.call(target, std::move(request)))) co_return false;
+  }
+  co_return true;
+}
+
+}  // namespace tierswap

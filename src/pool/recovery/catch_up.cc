@@ -1,0 +1,175 @@
+#include "pool/recovery/catch_up.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "pool/recovery/tuning.h"
+#include "rpc/server.h"
+
+namespace tierswap {
+
+Task<Result<>> CatchUp::begin() {
+  worker_.reset();  // What it has heard so far may have been lost since.
+  const auto disks = co_await registry_.disks();
+  if (!disks) co_return fail(disks);
+  const auto members = co_await registry_.pool_members();
+  if (!members) co_return fail(members);
+  const uint64_t sharers = std::max<uint64_t>(
+      2, std::ranges::count(*members, pb::PoolMember::ACTIVE, &pb::PoolMember::state));
+  for (const auto& [name, record] : *disks) {
+    // This uses the incarnation of the owner's recorded commit counter. One that was merely issued
+    // may never
+    // have been used, and fencing the one before it would stop a healthy host.
+    if (const auto owner = owner_named(name)) {
+      fences_.raise(*owner, make_epoch(record.incarnation(), 0));
+      grants_.presume_reservation(*owner, divide_up(2 * record.reservation_bytes(), sharers));
+    } else if (name == node_name(membership_.self())) {
+      journal_.append(pool_change::complete_since(record.complete_since()));
+      pairings_.restore(record);
+    }
+  }
+  host_counters_.note_data_loss();
+  journal_.append(pool_change::recovery_phase(pb::CATCHING_UP));
+  co_return {};
+}
+
+void CatchUp::start() {
+  if (state_.recovery_phase() != pb::WHOLE) worker_.emplace().spawn(recover());
+}
+
+Task<> CatchUp::recover() {
+  if (state_.catching_up()) co_await copy_from_all_peers();
+  while (peers_.reachable().size() < membership_.others().size() ||
+         peers_.single_copy_bytes() > 0) {
+    co_await loop_.sleep(tuning::kCatchUpRetryDelay);
+  }
+  journal_.append(pool_change::recovery_phase(pb::WHOLE));
+}
+
+Task<> CatchUp::copy_from_all_peers() {
+  for (const auto& [peer, member] : state_.members()) {
+    if (peer != membership_.self()) unheard_.insert(peer);
+  }
+  for (;;) {
+    for (const PoolNodeId peer : std::set(unheard_)) {
+      if (co_await account_for(peer)) unheard_.erase(peer);
+    }
+    if (unheard_.empty()) break;
+    co_await peers_.changed().wait_for(tuning::kCatchUpRetryDelay);
+  }
+  co_await drop_dead_segments();
+  journal_.append(pool_change::recovery_phase(pb::REFILLING));
+  co_await journal_.durable();
+  spdlog::info("{} has caught up", node_name(membership_.self()));
+}
+
+// Returns whether this node is done with the catalogs that it may have shared with the peer.
+Task<bool> CatchUp::account_for(PoolNodeId peer) {
+  const pb::PoolMember member = state_.members().at(peer);
+  // A node that drained put all its catalogs on two other nodes first.
+  if (member.state() == pb::PoolMember::LEFT && !member.retired()) co_return true;
+  if (peers_.version_of(peer)) co_return (co_await learn_from(peer)).has_value();
+  if (const uint64_t below = pairings_.handed_over_below(peer); below > 0) {
+    const auto record = co_await registry_.disk(node_name(peer));
+    if (!record) co_return false;
+    if (record->term() < below) {
+      rare_path<"catch-up: an absent node shared nothing that a third lacks">();
+      co_return true;
+    }
+  }
+  co_return member.retired() && co_await admit_incomplete();
+}
+
+Task<Result<>> CatchUp::learn_from(PoolNodeId peer) {
+  pb::Request request;
+  pb::ListCatalogs& list = *request.mutable_list_catalogs();
+  list.set_catching_up(unheard_.contains(peer));
+  list.set_lost_term(pairings_.lost_term());
+  list.set_handed_over_below(pairings_.handed_over_below(peer));
+  const pb::Reply reply = co_await peers_.call(peer, request);
+  if (const auto listed = outcome(reply); !listed) co_return listed;
+  if (reply.catalog_list().lost_too()) {
+    if (const auto admitted = co_await admit_incomplete(); !admitted) co_return admitted;
+  }
+  for (const auto& entry : reply.catalog_list().entries()) {
+    if (unheard_.contains(peer))
+      grants_.presume_reservation(OwnerId{entry.owner()}, entry.reservation_bytes());
+  }
+
+  for (const auto& entry : reply.catalog_list().entries()) {
+    const OwnerId owner{entry.owner()};
+    if (decode(entry.number()) <= catalogs_.highest(owner)) continue;
+    if (const auto fetched = co_await fetch(peer, owner); !fetched) co_return fetched;
+    if (decode(entry.number()) > catalogs_.highest(owner)) {
+      co_return fail(Code::conflict, node_name(peer) + " lost data meanwhile");
+    }
+  }
+  co_await journal_.durable();
+  co_return {};
+}
+
+Task<Result<>> CatchUp::fetch(PoolNodeId peer, OwnerId owner) {
+  pb::Request request;
+  request.set_owner(std::to_underlying(owner));
+  request.mutable_get_catalog();
+  pb::Reply reply = co_await peers_.call(peer, request);
+  if (const auto got = outcome(reply); !got) co_return got;
+  rare_path<"catch-up: a catalog was taken back">();
+  pb::CatalogUpdate update;
+  update.mutable_catalog()->Swap(reply.mutable_catalog());
+  co_return catalogs_.add(owner, update);
+}
+
+// Of two nodes that have both lost data, the first to finish would look whole to the other. So the
+// one that is asked admits the loss for itself too, durably, before it answers.
+Task<pb::Reply> CatchUp::list_catalogs(PoolNodeId caller, pb::ListCatalogs request) {
+  if (state_.is_unconfirmed()) {
+    co_return error_reply({Code::conflict, node_name(membership_.self()) +
+                                               " does not know yet whether it has lost data"});
+  }
+  pb::Reply reply;
+  pb::CatalogList& list = *reply.mutable_catalog_list();
+  const bool handed_over = pairings_.handed_over_below(caller) > request.lost_term() ||
+                           request.handed_over_below() > pairings_.lost_term();
+  list.set_lost_too(request.catching_up() && unheard_.contains(caller) && !handed_over);
+  if (list.lost_too()) {
+    const auto admitted = co_await admit_incomplete();
+    if (!admitted) co_return error_reply(admitted.error());
+  }
+  co_await journal_.durable();
+  for (const auto& [owner, epoch] : state_.fences()) {
+    auto& entry = *list.add_entries();
+    entry.set_owner(std::to_underlying(owner));
+    *entry.mutable_number() = encode(state_.catalog_of(owner).number());
+    entry.set_reservation_bytes(grants_.reservation_due(owner));
+  }
+  co_return reply;
+}
+
+// The registry hears first, so that another loss of the disk cannot undo the admission.
+Task<Result<>> CatchUp::admit_incomplete() {
+  const uint32_t incarnation = journal_.counter().incarnation;
+  if (state_.complete_since() == incarnation) co_return {};
+  const std::string name = node_name(membership_.self());
+  const auto recorded = co_await registry_.update_disk(name, [incarnation](pb::DiskRecord& record) {
+    record.set_complete_since(std::max(incarnation, record.complete_since()));
+  });
+  if (!recorded) co_return recorded;
+  rare_path<"catch-up: two nodes lost data together">();
+  spdlog::warn("{} and another pool node lost data at the same time", name);
+  journal_.append(pool_change::complete_since(incarnation));
+  co_await journal_.durable();
+  co_return {};
+}
+
+Task<> CatchUp::drop_dead_segments() {
+  size_t seen = 0;
+  for (auto key = store_.first_after({}); key; key = store_.first_after(key)) {
+    if (state_.proves_dead(*key)) store_.drop(*key);
+    if (++seen % tuning::kCatchUpSegmentsPerYield == 0) co_await loop_.yield();
+  }
+}
+
+}  // namespace tierswap

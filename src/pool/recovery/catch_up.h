@@ -1,0 +1,83 @@
+// Restores this node's catalogs after it has lost data, and answers peers that do the same. The
+// node copies from every other member each catalog that is higher than its own; it has then *heard*
+// that member. Segments need no such step, because their other holders notice and repair them.
+//
+// Invariant: take an acknowledged catalog and either of the two nodes that it was put on. Then one
+// of these holds (journal/22):
+//
+//  - That node has the catalog, or a higher one.
+//  - It has yet to hear the other node, or its disk is unconfirmed (rollback_check.h).
+//  - Both nodes have admitted a joint loss, by raising `complete_since` past the catalog.
+//  - One of them has since put the catalog on a third node (pairings.h), which makes a new pair.
+#pragma once
+
+#include "pool/membership/membership.h"
+#include "pool/membership/peers.h"
+#include "pool/owners/catalogs.h"
+#include "pool/owners/fences.h"
+#include "pool/owners/grants.h"
+#include "pool/recovery/host_counters.h"
+#include "pool/recovery/pairings.h"
+#include "pool/store/pool_state.h"
+#include "pool/store/segment_store.h"
+
+namespace tierswap {
+
+class CatchUp {
+ public:
+  CatchUp(Loop& loop, Journal& journal, const PoolState& state, SegmentStore& store, Fences& fences,
+          Grants& grants, Catalogs& catalogs, const Membership& membership, Peers& peers,
+          Pairings& pairings, HostCounters& host_counters, KeyValue& etcd)
+      : loop_(loop),
+        journal_(journal),
+        state_(state),
+        store_(store),
+        fences_(fences),
+        grants_(grants),
+        catalogs_(catalogs),
+        membership_(membership),
+        peers_(peers),
+        pairings_(pairings),
+        host_counters_(host_counters),
+        registry_(etcd) {}
+
+  // Journals the fences and reservations that the registry knows of, and that this node is catching
+  // up.
+  Task<Result<>> begin();
+  // Starts or resumes the work, unless the recovery phase is WHOLE.
+  void start();
+
+  // Answers a peer's `list_catalogs`.
+  Task<pb::Reply> list_catalogs(PoolNodeId caller, pb::ListCatalogs request);
+
+  // Returns once every catalog that the peer had is durable here, or a higher one.
+  Task<Result<>> learn_from(PoolNodeId peer);
+
+  const std::set<PoolNodeId>& unheard() const { return unheard_; }
+
+ private:
+  Task<> recover();
+  Task<> copy_from_all_peers();
+
+  Task<bool> account_for(PoolNodeId peer);
+  Task<Result<>> fetch(PoolNodeId peer, OwnerId owner);
+  Task<Result<>> admit_incomplete();
+  Task<> drop_dead_segments();
+
+  Loop& loop_;
+  Journal& journal_;
+  const PoolState& state_;
+  SegmentStore& store_;
+  Fences& fences_;
+  Grants& grants_;
+  Catalogs& catalogs_;
+  const Membership& membership_;
+  Peers& peers_;
+  Pairings& pairings_;
+  HostCounters& host_counters_;
+  Registry registry_;
+  std::set<PoolNodeId> unheard_;
+  std::optional<Scope> worker_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,103 @@
+#include "pool/recovery/host_counters.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "io/gather.h"
+#include "pool/recovery/tuning.h"
+#include "pool/store/changes.h"
+
+namespace tierswap {
+
+void HostCounters::note_data_loss() {
+  ++losses_;
+  members_seen_.clear();
+  sync_.set_lost(true);
+  journal_.append(pool_change::counter_sync(sync_));
+}
+
+// Waiting for the commit also makes the caller's fence durable, and any counter accepted before it.
+Task<pb::Reply> HostCounters::record(OwnerId owner, CommitCounter counter) {
+  raise(owner, counter);
+  co_await journal_.durable();
+  pb::Reply reply;
+  pb::Progress& progress = *reply.mutable_progress();
+  *progress.mutable_counter() = encode(state_.progress_of(owner));
+  progress.set_catching_up(state_.catching_up());
+  progress.set_may_lack_counters(may_lack_counters());
+  progress.set_quorum_base(state_.quorum_base());
+  co_return reply;
+}
+
+Task<pb::Reply> HostCounters::list() {
+  co_await journal_.durable();
+  pb::Reply reply;
+  pb::CounterList& list = *reply.mutable_counter_list();
+  for (const auto& [owner, counter] : state_.progress()) {
+    auto& entry = *list.add_entries();
+    entry.set_owner(std::to_underlying(owner));
+    *entry.mutable_counter() = encode(counter);
+  }
+  list.set_is_partial(may_lack_counters());
+  list.set_leavers_covered(state_.counter_sync().leavers_covered());
+  co_return reply;
+}
+
+Task<> HostCounters::copy_loop() {
+  for (;; co_await peers_.changed().wait_for(tuning::kHostCounterCopyInterval)) {
+    std::vector<pb::PoolMember::State> members;
+    for (const auto& [id, member] : state_.members()) members.push_back(member.state());
+    if (std::exchange(members_seen_, members) != members) copied_.clear();
+    co_await copy_round();
+  }
+}
+
+// A peer whose list may be partial is asked again in every round.
+Task<> HostCounters::copy_round() {
+  const uint64_t losses = losses_;
+  const uint32_t leavers = state_.leavers();
+  const uint32_t quorum_base = state_.quorum_base();
+  const size_t peer_count = state_.members().size() - leavers - 1;
+  std::vector<PoolNodeId> asked = peers_.reachable();
+  std::erase_if(asked, [this](PoolNodeId peer) {
+    return copied_.contains(peer) || state_.members().at(peer).state() == pb::PoolMember::LEFT;
+  });
+  pb::Request request;
+  request.mutable_list_counters();
+  const std::vector<pb::Reply> replies = co_await peers_.call_all(asked, request);
+  if (losses != losses_) co_return;
+
+  pb::CounterSync sync = sync_;
+  size_t partial_lists = 0;
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (!replies[i].has_counter_list()) continue;
+    const pb::CounterList& list = replies[i].counter_list();
+    for (const auto& entry : list.entries()) raise(OwnerId{entry.owner()}, decode(entry.counter()));
+    if (list.is_partial()) {
+      ++partial_lists;
+      continue;
+    }
+    copied_.insert(asked[i]);
+    sync.set_leavers_covered(
+        std::max(sync.leavers_covered(), std::min(list.leavers_covered(), leavers)));
+  }
+  const size_t whole_lists = copied_.size() + (may_lack_counters() ? 0 : 1);
+  if (2 * whole_lists >= quorum_base || copied_.size() + partial_lists >= peer_count) {
+    if (sync.lost()) rare_path<"host counters: copied back after a loss">();
+    sync.set_lost(false);
+    sync.set_leavers_covered(leavers);
+  }
+  if (sync.SerializeAsString() == sync_.SerializeAsString()) co_return;
+  sync_ = sync;
+  journal_.append(pool_change::counter_sync(sync_));
+}
+
+void HostCounters::raise(OwnerId owner, CommitCounter counter) {
+  if (counter > state_.progress_of(owner)) journal_.append(pool_change::progress(owner, counter));
+}
+
+bool HostCounters::may_lack_counters() const {
+  return sync_.lost() || state_.counter_sync().lost() || state_.is_unconfirmed();
+}
+
+}  // namespace tierswap

@@ -1,0 +1,48 @@
+// Keeps the hosts' commit counters, by which a host that has rebooted finds out whether its disk is
+// old. A host records its counter on a majority of the members, and may then be down while they
+// change. So the nodes copy the counters from each other, to keep each one on a majority: when two
+// first meet, after every change of the membership, and after a loss of data.
+//
+// A node that has heard half of the members, or all of them, has met every majority. Until then:
+//  - After a loss of data it says that it may lack counters, and a host does not count its answer.
+//  - After a member has left it reports the former size of the pool, and a host needs a majority of
+//    that. The leaver may have been one of a bare majority.
+#pragma once
+
+#include "pool/membership/peers.h"
+#include "pool/store/pool_state.h"
+
+namespace tierswap {
+
+class HostCounters {
+ public:
+  HostCounters(Journal& journal, const PoolState& state, Peers& peers)
+      : journal_(journal), state_(state), peers_(peers), sync_(state.counter_sync()) {}
+
+  void note_data_loss();
+  void start() { scope_.spawn(copy_loop()); }
+
+  // Answers a host's `record_progress`. A zero counter only asks.
+  Task<pb::Reply> record(OwnerId owner, CommitCounter counter);
+  // Answers a peer's `list_counters`.
+  Task<pb::Reply> list();
+
+ private:
+  Task<> copy_loop();
+  Task<> copy_round();
+  void raise(OwnerId owner, CommitCounter counter);
+  bool may_lack_counters() const;
+
+  Journal& journal_;
+  const PoolState& state_;
+  Peers& peers_;
+  pb::CounterSync sync_;  // Like the state's, with the pending changes.
+  // Changes with every loss of data, and so tells a round that what it has heard is out of date.
+  uint64_t losses_ = 0;
+  // The peers that have given all their counters since the members were as in `members_seen_`.
+  std::set<PoolNodeId> copied_;
+  std::vector<pb::PoolMember::State> members_seen_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,58 @@
+#include "pool/recovery/pairings.h"
+
+#include "pool/store/changes.h"
+#include "registry/registry.h"
+
+namespace tierswap {
+
+pb::Pairings::Partner Pairings::of(PoolNodeId partner) const {
+  const auto found = now_.partners().find(std::to_underlying(partner));
+  return found == now_.partners().end() ? pb::Pairings::Partner() : found->second;
+}
+
+void Pairings::set_term(uint64_t term) {
+  now_.set_term(term);
+  save();
+}
+
+void Pairings::bar(PoolNodeId partner, uint64_t min_term) {
+  auto& entry = (*now_.mutable_partners())[std::to_underlying(partner)];
+  entry.set_min_term(std::max(entry.min_term(), min_term));
+  save();
+}
+
+void Pairings::note_handed_over(PoolNodeId partner) {
+  auto& entry = (*now_.mutable_partners())[std::to_underlying(partner)];
+  entry.set_handed_over_below(entry.min_term());
+  save();
+}
+
+void Pairings::restore(const pb::DiskRecord& record) {
+  now_.set_term(std::max(now_.term(), record.term()));
+  now_.set_lost_term(now_.term());
+  for (const auto& recorded : record.handed_over()) {
+    auto& entry = (*now_.mutable_partners())[recorded.partner()];
+    entry.set_min_term(std::max(entry.min_term(), recorded.below_term()));
+    entry.set_handed_over_below(std::max(entry.handed_over_below(), recorded.below_term()));
+  }
+  save();
+}
+
+void Pairings::copy_to(pb::DiskRecord& record) const {
+  record.set_term(std::max(record.term(), term()));
+  auto& recorded = *record.mutable_handed_over();
+  for (const auto& [partner, entry] : now_.partners()) {
+    if (entry.handed_over_below() <= tierswap::handed_over_below(record, PoolNodeId{partner}))
+      continue;
+    const auto found = std::ranges::find(recorded, partner, &pb::DiskRecord::HandOver::partner);
+    auto& copy = found == recorded.end() ? *recorded.Add() : *found;
+    copy.set_partner(partner);
+    copy.set_below_term(entry.handed_over_below());
+  }
+  // A protobuf map has no fixed order, and the simulator's runs must repeat.
+  std::ranges::sort(recorded, {}, &pb::DiskRecord::HandOver::partner);
+}
+
+void Pairings::save() { journal_.append(pool_change::pairings(now_)); }
+
+}  // namespace tierswap

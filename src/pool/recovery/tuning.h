@@ -1,0 +1,22 @@
+// The tuning constants of a pool node's defences against lost and old disks.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// With the time that a call takes, a peer's record of this node's commit counter is then at most a
+// second old, as promised.
+constexpr Duration kPeerCounterInterval = 750ms;
+// How often peers whose counters are still needed are asked again. A rebooted host may be waiting
+// for this.
+constexpr Duration kHostCounterCopyInterval = 300ms;
+// The same for the peers whose catalogs are still needed.
+constexpr Duration kCatchUpRetryDelay = 300ms;
+// How many segments are checked against the catalogs before waiting reads get their turn.
+constexpr size_t kCatchUpSegmentsPerYield = 1024;
+// How often a node looks for absent partners, and for a bar against itself. A returning node shares
+// no catalog until it has noticed its bar.
+constexpr Duration kCatalogRepairInterval = 250ms;
+
+}  // namespace tierswap::tuning

@@ -1,0 +1,77 @@
+#include "pool/repair/copier.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/rare_path.h"
+#include "format/checksum.h"
+#include "format/plain.h"
+#include "io/gather.h"
+
+namespace tierswap {
+namespace {
+
+// Spreads copies evenly, and makes two nodes that copy the same segment choose the same target.
+uint64_t affinity(SegmentKey key, PoolNodeId node) {
+  return checksum(view_of(std::array<uint64_t, 4>{std::to_underlying(key.owner),
+                                                  std::to_underlying(key.name.epoch),
+                                                  key.name.count, std::to_underlying(node)}));
+}
+
+}  // namespace
+
+uint64_t copy_bytes_per_second(uint64_t disk_bytes, uint64_t min_rate) {
+  return std::max(min_rate, disk_bytes / tuning::kMaxSecondsToCopyDisk);
+}
+
+Task<std::vector<std::vector<InventoryVersion>>> Copier::run(std::vector<CopyOrder> orders) {
+  const uint64_t window_bytes =
+      std::min(tuning::kMaxCopyWindowBytes, bytes_per_second_ / tuning::kMinCopyWindowsPerSecond);
+  std::vector<std::vector<InventoryVersion>> targets;
+  for (auto next = orders.begin(); next != orders.end();) {
+    std::vector<Task<std::vector<InventoryVersion>>> window;
+    uint64_t bytes = 0;
+    for (; next != orders.end() && bytes < window_bytes; ++next) {
+      const StoredSegment* segment = store_.find(next->key);
+      bytes += segment ? store_.space_for(segment->bytes) * next->copies : 0;
+      window.push_back(copy(std::move(*next)));
+    }
+    Future<> paced = loop_.sleep(time_to_move(bytes, bytes_per_second_));
+    for (auto& versions : co_await gather(std::move(window)))
+      targets.push_back(std::move(versions));
+    co_await paced;
+  }
+  co_return targets;
+}
+
+Task<std::vector<InventoryVersion>> Copier::copy(CopyOrder order) {
+  std::vector<InventoryVersion> targets;
+  auto verified = co_await scrub_.read_verified(order.key);
+  if (!verified) co_return targets;
+  pb::Request request;
+  request.set_owner(std::to_underlying(order.key.owner));
+  pb::PutSegment& put = *request.mutable_copy_segment() = std::move(*verified);
+  *put.mutable_name() = encode(order.key.name);
+  put.set_checksum(checksum(put.data()));
+
+  std::ranges::sort(order.candidates, {}, [&](PoolNodeId node) {
+    return std::pair(node != order.preferred, affinity(order.key, node));
+  });
+  for (const bool last_resort : {false, true}) {
+    if (last_resort && !order.is_needed) break;
+    put.set_last_resort(last_resort);
+    for (const PoolNodeId target : std::exchange(order.candidates, {})) {
+      if (targets.size() == order.copies || !store_.find(order.key)) break;
+      if (!peers_.version_of(target)) continue;
+      const pb::Reply reply = co_await peers_.call(target, request);
+      if (failed_with(outcome(reply), Code::no_space)) order.candidates.push_back(target);
+      if (!outcome(reply)) continue;
+      rare_path<"repair: a segment was copied">();
+      targets.push_back(decode(target, reply.inventory_version()));
+      copied_bytes_ += put.data().size();
+    }
+  }
+  co_return targets;
+}
+
+}  // namespace tierswap

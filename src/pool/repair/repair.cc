@@ -1,0 +1,158 @@
+#include "pool/repair/repair.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "pool/repair/tuning.h"
+
+namespace tierswap {
+namespace {
+
+// Originals outrank repaired copies, because the owner knows where those are.
+auto rank(bool original, PoolNodeId node) { return std::pair(original, node); }
+auto rank_of(const Holder& holder) { return rank(holder.original, holder.version.node); }
+
+size_t staying_holders(const Finding& finding) {
+  return std::ranges::count(finding.holders, false, &Holder::outgoing);
+}
+
+std::optional<CopyOrder> order_copies(const QueryResult& result, const Finding& finding,
+                                      size_t copies) {
+  CopyOrder order{finding.key, result.staying, copies};
+  for (const Holder& holder : finding.holders) std::erase(order.candidates, holder.version.node);
+  if (order.candidates.empty()) return {};
+  return order;
+}
+
+}  // namespace
+
+Task<> Repair::repair_loop() {
+  for (Time reviewed_at{};; co_await peers_.changed().wait_for(tuning::kRepairCheckInterval)) {
+    if (peers_.reachable().empty()) continue;
+    // A peer may be about to delete its third copy, counting on one here that is now outgoing. Its
+    // answers expire during this wait.
+    if (rebalancer_.review(loop_.now())) co_await loop_.sleep(2 * tuning::kReplicaAnswerLifetime);
+
+    // A node that has returned may make repaired copies surplus.
+    const bool review = reviewed_at <= peers_.last_return() ||
+                        loop_.now() > reviewed_at + tuning::kSurplusCheckInterval;
+    const auto out_of_date = [this](InventoryVersion partner) { return is_out_of_date(partner); };
+    if (reviewed_at <= peers_.last_return()) have_own_copies_reviewed();
+    if (review) reviewed_at = loop_.now();
+    if (review || !rebalancer_.empty() ||
+        std::ranges::any_of(replicas_.versions_in_use(), out_of_date)) {
+      co_await pass(review);
+      co_await loop_.sleep(tuning::kRepairPassDelay);
+    }
+  }
+}
+
+// The holders of the copies that this node made may have seen an absent node return before this one
+// did, and so before those copies became surplus. A new inventory version makes them check again.
+void Repair::have_own_copies_reviewed() {
+  if (std::exchange(reviewed_bytes_, repaired_bytes()) < repaired_bytes())
+    peers_.raise_own_version();
+}
+
+Task<> Repair::pass(bool with_repaired_copies) {
+  std::vector<SegmentKey> keys;
+  size_t seen = 0;
+  for (auto key = store_.first_after({}); key; key = store_.first_after(key)) {
+    const StoredSegment* segment = store_.find(*key);
+    if (segment && (rebalancer_.contains(*key) || (with_repaired_copies && !segment->original) ||
+                    is_out_of_date(replicas_.of(*key)))) {
+      keys.push_back(*key);
+    }
+    if (keys.size() == tuning::kSegmentsPerReplicaQuery) co_await settle(std::exchange(keys, {}));
+    if (++seen % tuning::kRepairSegmentsPerYield == 0) co_await loop_.yield();
+  }
+  if (!keys.empty()) co_await settle(std::move(keys));
+}
+
+bool Repair::is_out_of_date(InventoryVersion partner) const {
+  if (partner.run == 0) return true;
+  if (const auto version = peers_.version_of(partner.node)) return *version != partner;
+  return !peers_.present().contains(partner.node);
+}
+
+Task<> Repair::settle(std::vector<SegmentKey> keys) {
+  const QueryResult found = co_await query_.ask(std::move(keys));
+  std::vector<CopyOrder> orders;
+  for (const Finding& finding : found.findings) {
+    if (!store_.find(finding.key)) continue;
+    if (finding.dead) {
+      rare_path<"repair: a dead segment was dropped">();
+      store_.drop(finding.key);
+    } else if (auto order = rebalancer_.contains(finding.key) ? hand_over(found, finding)
+                                                              : keep_paired(found, finding)) {
+      order->preferred = rebalancer_.destination(finding.key);
+      order->is_needed = finding.holders.empty() || rebalancer_.must_go(finding.key);
+      orders.push_back(std::move(*order));
+    }
+  }
+  const auto targets = co_await copier_.run(orders);
+  for (size_t i = 0; i < orders.size(); ++i) {
+    if (targets[i].empty()) continue;
+    replicas_.update(orders[i].key, targets[i].front());
+    rebalancer_.note_handed_over(orders[i].key);
+  }
+}
+
+std::optional<CopyOrder> Repair::keep_paired(const QueryResult& result, const Finding& finding) {
+  if (is_surplus(result, finding)) {
+    rare_path<"repair: a third copy was trimmed">();
+    give_up_copy(finding);
+  } else if (!finding.holders.empty()) {
+    const auto lasting = [](const Holder& it) { return std::pair(!it.outgoing, rank_of(it)); };
+    replicas_.update(finding.key, std::ranges::max(finding.holders, {}, lasting).version);
+  } else if (!may_yet_answer(replicas_.of(finding.key), result.in_doubt)) {
+    replicas_.update(finding.key, kNoPartner);
+    return order_copies(result, finding, 1);
+  }
+  return {};
+}
+
+// The copy here goes in a later pass, once two nodes say that they hold theirs. Of two nodes that
+// give a segment away together, at least one sees that of the other: each said so before it asked.
+std::optional<CopyOrder> Repair::hand_over(const QueryResult& result, const Finding& finding) {
+  if (staying_holders(finding) < 2) {
+    if (may_yet_answer(replicas_.of(finding.key), result.in_doubt)) return {};
+    return order_copies(result, finding, 2 - staying_holders(finding));
+  }
+  give_up_copy(finding);
+  return {};
+}
+
+// A copy's rank never changes. Of all the copies that are ever deleted as surplus, the highest saw
+// two that outrank it, and those two are never deleted. So this is safe however many nodes do it at
+// once.
+bool Repair::is_surplus(const QueryResult& result, const Finding& finding) const {
+  const auto own = rank(store_.find(finding.key)->original, membership_.self());
+  const auto outranks = [&](const Holder& it) { return !it.outgoing && rank_of(it) > own; };
+  return std::ranges::count_if(finding.holders, outranks) >= 2 &&
+         loop_.now() <= result.asked_at + tuning::kReplicaAnswerLifetime;
+}
+
+bool Repair::may_yet_answer(InventoryVersion partner, const std::set<PoolNodeId>& in_doubt) const {
+  if (partner == kNoPartner) return false;
+  if (partner == kPartnerUnknown ? !in_doubt.empty() : in_doubt.contains(partner.node)) {
+    return true;
+  }
+  const bool partner_answered = partner != kPartnerUnknown && peers_.version_of(partner.node);
+  return !partner_answered && loop_.now() < peers_.last_return() + tuning::kPeerReconnectTime;
+}
+
+// Copies with the same bad blocks count as holders, so that no more of them are made. They cannot
+// replace this one, whose blocks may read right again at any time.
+void Repair::give_up_copy(const Finding& finding) {
+  const auto replaces_ours = [](const Holder& it) { return it.whole && !it.outgoing; };
+  if (std::ranges::count_if(finding.holders, replaces_ours) < 2) {
+    rare_path<"repair: a damaged copy is kept">();
+    return;
+  }
+  rebalancer_.note_given_up(finding.key);
+  store_.drop(finding.key);
+  peers_.raise_own_version();
+}
+
+}  // namespace tierswap

@@ -1,0 +1,62 @@
+// Keeps each segment on exactly two nodes, with no help from its owner. Whenever the
+// ReplicaTracker's belief about a partner may be out of date, it queries the peers. Then it drops
+// the segment if it is dead, copies it if this is the only copy, or deletes this copy if it is a
+// third.
+//
+// Invariant: a copy is deleted only if a catalog proves it dead, or two other nodes have just said
+// that they hold all of it. repair.cc explains why concurrent deletions cannot leave fewer than two
+// copies.
+#pragma once
+
+#include "pool/membership/membership.h"
+#include "pool/membership/peers.h"
+#include "pool/repair/copier.h"
+#include "pool/repair/rebalancer.h"
+#include "pool/repair/replica_query.h"
+#include "pool/repair/replica_tracker.h"
+#include "pool/store/segment_store.h"
+
+namespace tierswap {
+
+class Repair {
+ public:
+  Repair(Loop& loop, SegmentStore& store, const Membership& membership, Peers& peers,
+         ReplicaTracker& replicas, Rebalancer& rebalancer, ReplicaQuery& query, Copier& copier)
+      : loop_(loop),
+        store_(store),
+        membership_(membership),
+        peers_(peers),
+        replicas_(replicas),
+        rebalancer_(rebalancer),
+        query_(query),
+        copier_(copier) {}
+  void start() { scope_.spawn(repair_loop()); }
+
+  uint64_t repaired_bytes() const { return copier_.copied_bytes(); }
+
+ private:
+  Task<> repair_loop();
+  void have_own_copies_reviewed();
+  Task<> pass(bool with_repaired_copies);
+  Task<> settle(std::vector<SegmentKey> keys);
+  std::optional<CopyOrder> keep_paired(const QueryResult& result, const Finding& finding);
+  std::optional<CopyOrder> hand_over(const QueryResult& result, const Finding& finding);
+  bool is_surplus(const QueryResult& result, const Finding& finding) const;
+  bool is_out_of_date(InventoryVersion partner) const;
+  bool may_yet_answer(InventoryVersion partner, const std::set<PoolNodeId>& in_doubt) const;
+  void give_up_copy(const Finding& finding);
+
+  Loop& loop_;
+  SegmentStore& store_;
+  const Membership& membership_;
+  Peers& peers_;
+  ReplicaTracker& replicas_;
+  Rebalancer& rebalancer_;
+  ReplicaQuery& query_;
+  Copier& copier_;
+
+  uint64_t reviewed_bytes_ = 0;
+  Scope scope_;
+};
+
+}  // namespace tierswap

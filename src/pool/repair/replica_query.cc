@@ -1,0 +1,71 @@
+#include "pool/repair/replica_query.h"
+
+#include <algorithm>
+
+namespace tierswap {
+namespace {
+
+using Answer = pb::ReplicaQueryReply::Answer;
+
+void add_reply(QueryResult& result, const Scrub& scrub, PoolNodeId peer, const pb::Reply& reply) {
+  const pb::ReplicaQueryReply& said = reply.replica_query();
+  if (!reply.has_replica_query() || !std::cmp_equal(said.answers_size(), result.findings.size()))
+    return;
+  result.in_doubt.erase(peer);
+  if (!said.leaving()) result.staying.push_back(peer);
+  for (int i = 0; i < said.answers_size(); ++i) {
+    Finding& finding = result.findings[i];
+    const Answer& answer = said.answers(i);
+    finding.dead = finding.dead || answer.dead();
+    if (answer.held() && (answer.damage() == 0 || answer.damage() == scrub.damage(finding.key))) {
+      finding.holders.push_back({decode(peer, reply.inventory_version()), answer.original(),
+                                 answer.outgoing(), answer.damage() == 0});
+    }
+  }
+}
+
+}  // namespace
+
+Task<QueryResult> ReplicaQuery::ask(std::vector<SegmentKey> keys) {
+  QueryResult result{.asked_at = loop_.now(), .in_doubt = peers_.present()};
+  pb::Request request;
+  for (const SegmentKey key : keys) {
+    *request.mutable_replica_query()->add_keys() = encode(key);
+    result.findings.push_back({.key = key, .dead = state_.proves_dead(key)});
+  }
+  const std::vector<PoolNodeId> asked = peers_.reachable();
+  const std::vector<pb::Reply> replies = co_await peers_.call_all(asked, request);
+  for (size_t i = 0; i < asked.size(); ++i) add_reply(result, scrub_, asked[i], replies[i]);
+  co_return result;
+}
+
+Task<pb::Reply> ReplicaReporter::answer(pb::ReplicaQuery query) {
+  // A copy that is about to be durable would otherwise be made a third time.
+  const auto is_pending = [&](const auto& key) { return store_.is_pending(decode(key)); };
+  if (std::ranges::any_of(query.keys(), is_pending)) co_await journal_.durable();
+
+  pb::Reply reply;
+  pb::ReplicaQueryReply& said = *reply.mutable_replica_query();
+  said.set_leaving(membership_.leaving());
+  said.set_single_copy_bytes(replicas_.single_copy_bytes());
+  said.set_overdue_bytes(rebalancer_.overdue_bytes());
+  said.set_refilling(state_.recovery_phase() != pb::WHOLE);
+  said.set_room_bytes(said.leaving() ? 0 : grants_.room());
+  said.set_used_bytes(said.leaving() ? 0 : store_.used());
+  for (const auto& key : query.keys()) *said.add_answers() = answer_for(decode(key));
+  co_return reply;
+}
+
+Answer ReplicaReporter::answer_for(SegmentKey key) const {
+  Answer answer;
+  answer.set_dead(state_.proves_dead(key));
+  const StoredSegment* segment = store_.find(key);
+  if (!segment || scrub_.awaits_check(key)) return answer;
+  answer.set_held(true);
+  answer.set_original(segment->original);
+  answer.set_outgoing(rebalancer_.contains(key));
+  answer.set_damage(scrub_.damage(key));
+  return answer;
+}
+
+}  // namespace tierswap

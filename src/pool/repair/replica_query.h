@@ -1,0 +1,81 @@
+// A replica query asks the other nodes which of some segments they hold, and which their catalogs
+// prove dead. Repair decides everything from the answers.
+#pragma once
+
+#include "pool/membership/membership.h"
+#include "pool/membership/peers.h"
+#include "pool/owners/grants.h"
+#include "pool/repair/rebalancer.h"
+#include "pool/repair/replica_tracker.h"
+#include "pool/repair/scrub.h"
+#include "pool/store/pool_state.h"
+#include "pool/store/segment_store.h"
+
+namespace tierswap {
+
+struct Holder {
+  InventoryVersion version;
+  bool original = false;
+  bool outgoing = false;
+  bool whole = false;  // It knows of no bad block in its copy.
+};
+
+struct Finding {
+  SegmentKey key;
+  bool dead = false;            // Some catalog, here or elsewhere, proves it.
+  std::vector<Holder> holders;  // Of a copy that is whole, or has just the same bad blocks as ours.
+};
+
+struct QueryResult {
+  Time asked_at;
+  std::vector<Finding> findings;
+  std::vector<PoolNodeId> staying;  // Answered, and may take copies.
+  std::set<PoolNodeId> in_doubt;    // Did not answer, but are not yet absent.
+};
+
+class ReplicaQuery {
+ public:
+  ReplicaQuery(Loop& loop, const PoolState& state, Peers& peers, const Scrub& scrub)
+      : loop_(loop), state_(state), peers_(peers), scrub_(scrub) {}
+
+  // Asks every reachable peer about the segments.
+  Task<QueryResult> ask(std::vector<SegmentKey> keys);
+
+ private:
+  Loop& loop_;
+  const PoolState& state_;
+  Peers& peers_;
+  const Scrub& scrub_;
+};
+
+// The answering side. Every answer also says how full this node is.
+class ReplicaReporter {
+ public:
+  ReplicaReporter(Journal& journal, const PoolState& state, const SegmentStore& store,
+                  const Grants& grants, const Membership& membership,
+                  const ReplicaTracker& replicas, const Rebalancer& rebalancer, const Scrub& scrub)
+      : journal_(journal),
+        state_(state),
+        store_(store),
+        grants_(grants),
+        membership_(membership),
+        replicas_(replicas),
+        rebalancer_(rebalancer),
+        scrub_(scrub) {}
+
+  Task<pb::Reply> answer(pb::ReplicaQuery query);
+
+ private:
+  pb::ReplicaQueryReply::Answer answer_for(SegmentKey key) const;
+
+  Journal& journal_;
+  const PoolState& state_;
+  const SegmentStore& store_;
+  const Grants& grants_;
+  const Membership& membership_;
+  const ReplicaTracker& replicas_;
+  const Rebalancer& rebalancer_;
+  const Scrub& scrub_;
+};
+
+}  // namespace tierswap

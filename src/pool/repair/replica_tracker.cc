@@ -1,0 +1,64 @@
+#include "pool/repair/replica_tracker.h"
+
+namespace tierswap {
+
+ReplicaTracker::ReplicaTracker(const PoolState& state, SegmentStore& store, const Peers& peers)
+    : peers_(peers) {
+  for (const auto& [key, segment] : state.segments()) {
+    add(key, store.space_for(segment.bytes), kPartnerUnknown);
+  }
+  store.on_drop([this](SegmentKey key) { erase(key); });
+}
+
+void ReplicaTracker::add(SegmentKey key, uint64_t bytes, InventoryVersion partner) {
+  entries_[key] = {partner, bytes};
+  bytes_by_version_[partner] += bytes;
+}
+
+void ReplicaTracker::update(SegmentKey key, InventoryVersion partner) {
+  const auto found = entries_.find(key);
+  if (found == entries_.end() || found->second.partner == partner) return;
+  const uint64_t bytes = found->second.bytes;
+  erase(key);
+  add(key, bytes, partner);
+}
+
+void ReplicaTracker::erase(SegmentKey key) {
+  const auto gone = entries_.extract(key);
+  if (!gone) return;
+  const auto [partner, bytes] = gone.mapped();
+  if ((bytes_by_version_[partner] -= bytes) == 0) bytes_by_version_.erase(partner);
+}
+
+InventoryVersion ReplicaTracker::of(SegmentKey key) const {
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? kPartnerUnknown : found->second.partner;
+}
+
+std::vector<InventoryVersion> ReplicaTracker::versions_in_use() const {
+  std::vector<InventoryVersion> versions;
+  for (const auto& [version, bytes] : bytes_by_version_) versions.push_back(version);
+  return versions;
+}
+
+// A later revision of the same run does not matter here: what it gave up is on two other nodes.
+uint64_t ReplicaTracker::single_copy_bytes() const {
+  uint64_t single = 0;
+  for (const auto& [version, bytes] : bytes_by_version_) {
+    const std::optional<InventoryVersion> present = peers_.version_of(version.node);
+    if (!present || present->run != version.run) single += bytes;
+  }
+  return single;
+}
+
+uint64_t ReplicaTracker::overdue_bytes() const {
+  const std::set<PoolNodeId> present = peers_.present();
+  uint64_t overdue = 0;
+  for (const auto& [version, bytes] : bytes_by_version_) {
+    if (version == kNoPartner || (version.run != 0 && !present.contains(version.node)))
+      overdue += bytes;
+  }
+  return overdue;
+}
+
+}  // namespace tierswap

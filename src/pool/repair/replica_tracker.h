@@ -1,0 +1,46 @@
+// Remembers, for each segment on this node, the partner that is believed to hold the other copy,
+// and that partner's inventory version at the time. While the version stays the same, the belief is
+// right.
+//
+// It is kept in memory only: after a restart nothing is believed until the peers have been asked.
+#pragma once
+
+#include "pool/membership/peers.h"
+#include "pool/store/segment_store.h"
+
+namespace tierswap {
+
+// Special values that match no node's version: the peers have not been asked yet, or none has a
+// copy.
+inline constexpr InventoryVersion kPartnerUnknown{};
+inline constexpr InventoryVersion kNoPartner{.revision = 1};
+
+class ReplicaTracker {
+ public:
+  ReplicaTracker(const PoolState& state, SegmentStore& store, const Peers& peers);
+
+  void add(SegmentKey key, uint64_t bytes, InventoryVersion partner);
+  void update(SegmentKey key, InventoryVersion partner);  // Ignores a segment that has gone.
+
+  InventoryVersion of(SegmentKey key) const;
+  std::vector<InventoryVersion> versions_in_use() const;
+
+  // Counts a segment unless a reachable node is known to hold it too.
+  uint64_t single_copy_bytes() const;
+  // Of those, the ones whose partner is no longer waited for.
+  uint64_t overdue_bytes() const;
+
+ private:
+  struct Entry {
+    InventoryVersion partner;
+    uint64_t bytes = 0;
+  };
+
+  void erase(SegmentKey key);
+
+  const Peers& peers_;
+  std::map<SegmentKey, Entry> entries_;
+  std::map<InventoryVersion, uint64_t> bytes_by_version_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,68 @@
+// The tuning constants of the repair of segments.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// ---- Repair ----
+
+// How long a node may be unreachable before its segments are copied elsewhere. A restart or a short
+// partition then copies nothing.
+constexpr Duration kRepairAfter = 10s;
+// How often a node looks for work, unless a change of a peer wakes it sooner.
+constexpr Duration kRepairCheckInterval = 1s;
+// Between two passes over the store, so that a repair which cannot succeed does not spin.
+constexpr Duration kRepairPassDelay = 200ms;
+// How often repaired copies are checked for being third copies, if no node's return prompts it.
+constexpr Duration kSurplusCheckInterval = 60s;
+// More would save round trips, but each peer answers a query without yielding.
+constexpr size_t kSegmentsPerReplicaQuery = 256;
+// How many segments are looked at before waiting reads get their turn.
+constexpr size_t kRepairSegmentsPerYield = 256;
+// After a partition, the connections to all peers come back within this. Repair waits that long
+// before it takes a partner for absent.
+constexpr Duration kPeerReconnectTime = 2s;
+// For how long after a query a node may delete a third copy because of the answers. A node that
+// starts to give copies away first waits twice this long (journal/21).
+constexpr Duration kReplicaAnswerLifetime = 1s;
+
+// ---- Copying ----
+
+// A node sends copies at this rate, or faster if its whole disk would otherwise take longer than
+// kMaxSecondsToCopyDisk. With seven nodes sharing the work, a full node's copies are then back in
+// 40 minutes.
+constexpr uint64_t kMinCopyBytesPerSecond = 64 * kMiB;
+constexpr uint64_t kMaxSecondsToCopyDisk = 16384;
+// The copies that are in flight together. Larger or rarer windows would make reads queue behind
+// them for longer.
+constexpr uint64_t kMaxCopyWindowBytes = 2 * kMiB;
+constexpr uint64_t kMinCopyWindowsPerSecond = 32;
+
+// ---- Scrub ----
+
+// The pause before each pass over the disk. Without it, a small disk would be read all the time.
+constexpr Duration kScrubInterval = 60s;
+// A pass reads at this rate, or faster if it would otherwise take more than a week. A higher rate
+// finds damage sooner, and takes more of the disk's time from swap-ins.
+constexpr uint64_t kMinScrubBytesPerSecond = 4 * kMiB;
+constexpr uint64_t kMaxSecondsPerScrubPass = 7 * 24 * 3600;
+// How often a segment with a bad block is tried again. The block may read right again, or a peer
+// that has it may return.
+constexpr Duration kDamagedSegmentRetryDelay = 2s;
+
+// ---- Rebalancing ----
+
+// Segments are moved once one node has been fuller than another by this fraction of its capacity
+// for this long. The peers' figures are up to half a second old, so a pool that fills fast only
+// seems uneven.
+constexpr double kMaxFullnessGap = 0.05;
+constexpr Duration kRebalanceAfter = 3s;
+// Segments that were chosen to move stay chosen for this long, and for this many repair passes. One
+// pass copies a segment and the next drops it, however long each takes.
+constexpr Duration kMinRebalanceAttemptTime = 6s;
+constexpr uint32_t kMinRebalancePasses = 3;
+// How many segments one choice looks at. It does not yield, so more would delay reads.
+constexpr size_t kMaxRebalanceCandidates = 4096;
+
+}  // namespace tierswap::tuning

@@ -1,32 +1,45 @@
-// Keeps room on local NVM by emptying extents. Cleaning and demotion are one pass: spare copies are
-// dropped, cold pages leave for the pool, and warm ones are appended again. Without the pool, all
-// stay. A damaged record is never moved or given up: the rest of its extent is reused around it.
+// Keeps free space on local NVM by emptying extents. The shard owns one, which works in the
+// background on the shard's loop.
+//
+// Cleaning and demotion are one pass over an extent: swap-cache copies are dropped, cold pages are
+// uploaded to the pool, and warm ones are appended to the local log again. While the pool takes no
+// uploads, all pages count as warm. A damaged record is never moved or given up: the rest of its
+// extent is reused around it.
 #pragma once
 
-#include "host/mover/move_batch.h"
 #include "host/mover/promoter.h"
-#include "host/mover/victims.h"
+#include "host/mover/victim_chooser.h"
+#include "host/store/dram_tier.h"
 
 namespace tierswap {
 
 class Cleaner {
  public:
-  Cleaner(Tiers tiers, Promoter& promoter);
+  Cleaner(Loop& loop, Index& index, IndexWriter& index_writer, const DramTier& dram,
+          LocalLog& local, const PoolRoom& pool_room, BatchUploader& uploader,
+          const Promoter& promoter, MoverStats& stats);
 
  private:
-  Task<> keep_room();
+  Task<> cleaning_loop();
   Task<> clean(Victim victim);
-  Task<MoveBatch> read_sound_records(ExtentId extent);
-  Task<> rescue(MovedRecord cargo, MoveBatch& haul);
+  Task<MoveBatch> read_live_records(ExtentId extent);
+  Task<> reread(MovedRecord record, MoveBatch& batch);
   Task<bool> reuse_around(ExtentId extent, std::vector<MovedRecord> damaged);
-  Task<> demote_cold(const std::vector<MovedRecord>& cargo, float coldest_to_stay);
-  Task<> rewrite_rest(const std::vector<MovedRecord>& cargo);
+  Task<> demote_cold(const std::vector<MovedRecord>& records, float min_warmth_to_stay);
+  Task<> rewrite_rest(const std::vector<MovedRecord>& records);
 
-  Tiers tiers_;
-  Promoter& promoter_;
+  Loop& loop_;
+  Index& index_;
+  IndexWriter& index_writer_;
+  const DramTier& dram_;
+  LocalLog& local_;
+  const PoolRoom& pool_room_;
+  BatchUploader& uploader_;
+  const Promoter& promoter_;
+  MoverStats& stats_;
   VictimChooser chooser_;
-  uint32_t under_way_ = 0;
-  std::set<ExtentId> taken_;  // Those under way, and those that are left alone for a while.
+  uint32_t in_progress_ = 0;
+  std::set<ExtentId> excluded_;  // Those being cleaned, and those that are skipped for a while.
   Scope scope_;
 };
 

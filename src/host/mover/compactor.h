@@ -1,28 +1,40 @@
-// Reclaims pool space: gathers the live records of the segments that a SourceChooser names into a
-// new one. A segment stays as it is while no node has a good copy of one of its live records.
+// Reclaims pool space, by copying the live records of several segments into a new one. The shard
+// owns one, which works in the background on the shard's loop.
+//
+// The emptied segments are freed by the next catalog. A segment is left as it is for as long as no
+// node has a good copy of one of its live records.
 #pragma once
 
 #include "host/mover/move_batch.h"
-#include "host/mover/sources.h"
+#include "host/mover/source_chooser.h"
+#include "host/pool_client/catalog_publisher.h"
 
 namespace tierswap {
 
 class Compactor {
  public:
-  explicit Compactor(Tiers tiers);
+  Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolReader& reader,
+            CatalogPublisher& catalog, BatchUploader& uploader, SourceChooser::Limits limits,
+            MoverStats& stats);
 
  private:
-  Task<> keep_compacting();
-  Task<> keep_probing_damaged();
+  Task<> compaction_loop();
+  Task<> probing_loop();
   Task<bool> compact(std::vector<Serial> names);
   Task<bool> publish();
-  Task<Result<>> collect(Serial name, MoveBatch& haul);
+  Task<Result<>> collect(Serial name, MoveBatch& batch);
   Task<Result<ByteView>> read(Serial name, uint32_t offset, uint32_t length,
-                              const MovedRecord* expected, MoveBatch& haul);
+                              const MovedRecord* expected, MoveBatch& batch);
 
-  Tiers tiers_;
+  Loop& loop_;
+  Index& index_;
+  const PoolRoom& pool_room_;
+  PoolReader& reader_;
+  CatalogPublisher& catalog_;
+  BatchUploader& uploader_;
+  MoverStats& stats_;
   SourceChooser chooser_;
-  uint32_t refusals_ = 0;  // In a row.
+  uint32_t consecutive_refusals_ = 0;
   Scope scope_;
 };
 

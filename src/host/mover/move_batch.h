@@ -1,39 +1,75 @@
-// Records on their way from one place to another. A move takes no lock: it copies, makes the copy
-// durable, and then switches only those pages that nobody has changed or begun to change meanwhile.
+// What cleaning, demotion and compaction have in common: a batch of records on its way from one
+// location to another. Only the shard's loop may use any of this.
+//
+// A move takes no lock. It copies the records, makes the copies durable, and then switches only
+// those pages that nobody has changed, or begun to change, in the meantime.
 #pragma once
 
 #include <deque>
 
-#include "host/store/tiers.h"
+#include "host/index/index_writer.h"
+#include "host/pool_client/uploader.h"
 
 namespace tierswap {
+
+// Totals since the shard started. The bytes are those written, so both pool copies count.
+struct MoverStats {
+  uint64_t cleaned_bytes = 0;
+  uint64_t demoted_bytes = 0;
+  uint64_t promoted_bytes = 0;
+  uint64_t compacted_bytes = 0;
+  uint64_t pingpong_bytes = 0;
+  uint64_t corrupt_records = 0;  // Local ones, counted each time that the cleaner finds them.
+};
 
 struct MovedRecord {
   PageRef ref;
   PageEntry from;
-  ByteView record;
+  ByteView bytes;
 };
 
-// What one move has read: its cargo, and the bytes that the cargo points into.
+// The records that one move has read, and the buffers that they point into.
 struct MoveBatch {
   ByteView keep(Bytes bytes) { return buffers.emplace_back(std::move(bytes)); }
 
-  std::vector<MovedRecord> cargo;
+  std::vector<MovedRecord> records;
   std::deque<Bytes> buffers;
-  std::vector<MovedRecord>
-      damaged;                    // These could not be read or failed their check, and stay behind.
-  Time demoted_at = Time::min();  // Of a haul from the pool: when its youngest record got there.
+  // These could not be read or failed authentication, and stay where they are.
+  std::vector<MovedRecord> damaged;
+  // For a batch that was read from the pool: when its youngest record was demoted.
+  Time demoted_at = Time::min();
 };
 
-// The page's VM, if the page is still where the move found it and may be switched now.
-VmState* if_unchanged(Index& index, const MovedRecord& cargo);
+// The page's VM, if the page is still where the move found it and may be switched now. Else null.
+VmState* if_unchanged(Index& index, const MovedRecord& record);
 
-// Whether the record is the version that it should be. Moving a bad one could replace a good copy.
-bool is_sound(Index& index, const MovedRecord& cargo);
+// Whether the bytes authenticate as the expected version. Moving bad bytes could replace the only
+// good copy.
+bool is_authentic(Index& index, const MovedRecord& record);
 
-// Moves the records into new pool segments, and adds the bytes of one copy to `written`.
-// `demoted_at` is when the youngest of them left local NVM.
-Task<Result<>> ship(Tiers tiers, std::span<const MovedRecord> cargo, Time demoted_at,
-                    bool frees_space, uint64_t& written);
+// Moves records into new pool segments. The shard owns one.
+class BatchUploader {
+ public:
+  // No demotion takes the shard beyond `max_segments`.
+  BatchUploader(Index& index, IndexWriter& index_writer, Uploader& uploader, uint64_t max_segments)
+      : index_(index),
+        index_writer_(index_writer),
+        uploader_(uploader),
+        max_segments_(max_segments) {}
+
+  // `demoted_at` is when the youngest record left local NVM. A compaction sets `frees_space`, and
+  // may use the pool's reserve. The bytes of one copy are added to `written`, also on a failure,
+  // since the first of several segments may have succeeded.
+  Task<Result<>> upload(std::span<const MovedRecord> records, Time demoted_at, bool frees_space,
+                        uint64_t& written);
+
+ private:
+  void switch_pages(std::span<const MovedRecord> records, const Segment& segment);
+
+  Index& index_;
+  IndexWriter& index_writer_;
+  Uploader& uploader_;
+  uint64_t max_segments_;
+};
 
 }  // namespace tierswap

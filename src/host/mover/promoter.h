@@ -1,32 +1,37 @@
-// Brings pool pages back to local NVM, within a write budget, and never while room is short.
+// Brings pool pages back to local NVM, within a write budget, and never while swap-outs wait for
+// room. The shard owns one, and only the shard's loop may use it.
 #pragma once
 
 #include <unordered_map>
 
-#include "host/store/tiers.h"
+#include "host/mover/move_batch.h"
+#include "host/store/page_writer.h"
 
 namespace tierswap {
 
-// Unchanged contents that return to a tier within this long count as ping-pong.
-inline constexpr Duration kPingPongWindow = 60s;
-
 class Promoter {
  public:
-  Promoter(Tiers tiers, uint64_t bytes_per_second);
+  // A budget of zero turns promotion off.
+  Promoter(Loop& loop, SegmentTable& segments, PageWriter& writer, uint64_t bytes_per_second,
+           MoverStats& stats);
 
-  // `contents` are the page's present ones. Gives up quietly if anything is in the way.
+  // `contents` are the page's present ones. If anything is in the way, the page stays in the pool.
   Task<> promote(VmState& vm, PageNo page, PackedPage contents);
-  bool promoted_lately(Version version) const;
+  // Within the ping-pong window.
+  bool promoted_recently(Version version) const;
 
  private:
-  bool spend(uint64_t bytes);
+  bool take_from_budget(uint64_t bytes);
   void remember(Version version);
 
-  Tiers tiers_;
+  Loop& loop_;
+  SegmentTable& segments_;
+  PageWriter& writer_;
   uint64_t bytes_per_second_;
-  Time paid_until_;
+  MoverStats& stats_;
+  Time budget_spent_until_;  // The budget that accrued before this time has been used.
   std::unordered_map<Version, Time> promoted_at_;
-  std::deque<std::pair<Version, Time>> history_;
+  std::deque<std::pair<Version, Time>> history_;  // Oldest first, for expiring `promoted_at_`.
 };
 
 }  // namespace tierswap

@@ -21,11 +21,11 @@ uint64_t level_that_covers(std::vector<uint64_t> offers, uint64_t needed) {
 
 }  // namespace
 
-CreditManager::CreditManager(Loop& loop, PoolLinks& links, ShardStats& stats,
+CreditManager::CreditManager(Loop& loop, PoolLinks& links, Histogram& grant_latency,
                              uint64_t segment_bytes, uint64_t reservation_bytes, bool overbooks)
     : loop_(loop),
       links_(links),
-      stats_(stats),
+      grant_latency_(grant_latency),
       segment_bytes_(segment_bytes),
       reservation_bytes_(reservation_bytes),
       overbooks_(overbooks) {
@@ -184,7 +184,7 @@ Task<Done> CreditManager::ask(Link link, uint64_t reservation_bytes) {
   const pb::Reply reply =
       co_await links_.call(link, &PoolLink::reads, request, tuning::kGrantTimeout);
   if (reply.has_credit()) {
-    stats_.grant.record(loop_.now() - start);
+    grant_latency_.record(loop_.now() - start);
     requested_[link->id()] = asking;
   } else {
     co_await loop_.sleep(loop_.jitter(tuning::kGrantRetryDelay));

@@ -3,7 +3,7 @@
 // and is returned when they stop. The manager belongs to the shard's loop.
 #pragma once
 
-#include "host/index/stats.h"
+#include "base/histogram.h"
 #include "host/pool_client/pool_links.h"
 
 namespace tierswap {
@@ -11,7 +11,7 @@ namespace tierswap {
 class CreditManager {
  public:
   // `reservation_bytes` counts one copy, as in raise_reservation().
-  CreditManager(Loop& loop, PoolLinks& links, ShardStats& stats, uint64_t segment_bytes,
+  CreditManager(Loop& loop, PoolLinks& links, Histogram& grant_latency, uint64_t segment_bytes,
                 uint64_t reservation_bytes, bool overbooks);
 
   // Reserves room for two copies of this much. If the pool cannot, the reservation stays as it was.
@@ -45,7 +45,7 @@ class CreditManager {
 
   Loop& loop_;
   PoolLinks& links_;
-  ShardStats& stats_;
+  Histogram& grant_latency_;
   uint64_t segment_bytes_;
   uint64_t reservation_bytes_;
   bool overbooks_;

@@ -10,14 +10,14 @@ namespace tierswap {
 // not list. So a recovery must have finished filling the table first.
 struct PoolClient {
   PoolClient(Loop& loop, PoolLinks& links, ProgressRecorder& progress, Index& index,
-             IndexWriter& index_writer, ShardStats& stats, uint64_t segment_bytes,
-             uint64_t reservation_bytes, bool overbooks)
-      : credit(loop, links, stats, segment_bytes, reservation_bytes, overbooks),
+             IndexWriter& index_writer, Histogram& grant_latency, uint64_t& corrupt_reads,
+             uint64_t segment_bytes, uint64_t reservation_bytes, bool overbooks)
+      : credit(loop, links, grant_latency, segment_bytes, reservation_bytes, overbooks),
         room(loop, links),
         uploader(loop, links, credit, room, index.segments()),
         catalog(loop, links, uploader, index.segments(), index_writer, progress),
         reconciler(loop, links, room, uploader, catalog, index.segments()),
-        reader(loop, links, index.segments(), stats) {}
+        reader(loop, links, index.segments(), corrupt_reads) {}
 
   CreditManager credit;
   PoolRoom room;

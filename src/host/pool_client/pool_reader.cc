@@ -107,7 +107,7 @@ bool PoolReader::verify(Search& search, const Link& link, const pb::Reply& reply
     return true;
 
   rare_path<"host: a pool node returns wrong bytes">();
-  ++stats_.corrupt_reads;
+  ++corrupt_reads_;
   if (failed < 2 * tuning::kReadErrorsPerMiss)
     scope_.spawn(report_suspect(links_, link, search.wanted.segment));
   return false;

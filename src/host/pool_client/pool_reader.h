@@ -3,7 +3,6 @@
 // The reader belongs to the shard's loop.
 #pragma once
 
-#include "host/index/stats.h"
 #include "host/pool_client/pool_links.h"
 #include "host/pool_client/tuning.h"
 #include "io/adaptive_timeout.h"
@@ -20,8 +19,8 @@ class PoolReader {
     std::function<bool(ByteView)> accept;
   };
 
-  PoolReader(Loop& loop, PoolLinks& links, SegmentTable& segments, ShardStats& stats)
-      : loop_(loop), links_(links), segments_(segments), stats_(stats) {}
+  PoolReader(Loop& loop, PoolLinks& links, SegmentTable& segments, uint64_t& corrupt_reads)
+      : loop_(loop), links_(links), segments_(segments), corrupt_reads_(corrupt_reads) {}
 
   // Fails with `lost` only when every member has denied having the bytes, more than once; with
   // `unreachable` at the deadline; and with `not_found` if the segment is retired meanwhile.
@@ -41,7 +40,7 @@ class PoolReader {
   Loop& loop_;
   PoolLinks& links_;
   SegmentTable& segments_;
-  ShardStats& stats_;
+  uint64_t& corrupt_reads_;
   AdaptiveTimeout hedge_delay_{tuning::kMinPoolReadHedgeDelay, tuning::kMaxPoolReadHedgeDelay};
   Scope scope_;
 };

@@ -45,14 +45,14 @@ bool is_same_run(const std::pair<const PoolNodeId, pb::DiskRecord>& before,
 }  // namespace
 
 Recovery::Recovery(Machine machine, PoolLinks& links, Index& index, IndexWriter& index_writer,
-                   ShardStats& stats, StartWait& wait)
+                   uint64_t& corrupt_reads, StartWait& wait)
     : loop_(machine.loop),
       nvm_bytes_(machine.nvm.size()),
       registry_(machine.etcd),
       links_(links),
       index_(index),
       index_writer_(index_writer),
-      reader_(machine.loop, links, index.segments(), stats),
+      reader_(machine.loop, links, index.segments(), corrupt_reads),
       wait_(wait) {}
 
 Task<> Recovery::run() {

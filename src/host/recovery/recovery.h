@@ -14,7 +14,7 @@ namespace tierswap {
 class Recovery {
  public:
   Recovery(Machine machine, PoolLinks& links, Index& index, IndexWriter& index_writer,
-           ShardStats& stats, StartWait& wait);
+           uint64_t& corrupt_reads, StartWait& wait);
 
   // The index must be empty. What is adopted may be served only after it has been published.
   Task<> run();

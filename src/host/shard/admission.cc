@@ -5,14 +5,11 @@
 #include "base/deferred.h"
 #include "base/size.h"
 #include "host/index/changes.h"
+#include "host/shard/tuning.h"
 #include "host/store/backing.h"
 
 namespace tierswap {
 namespace {
-
-constexpr Duration kMirrorRetry = 1s;
-constexpr int kMirrorEvery = 30;
-constexpr Duration kRoomPatience = 3s;
 
 Result<> fits(const VmState& vm, uint64_t quota_bytes) {
   const uint64_t used_bytes = (vm.used_pages() + vm.incoming_pages) * kPageSize;
@@ -28,52 +25,54 @@ std::unexpected<Error> no_such_vm(const std::string& name) {
 
 }  // namespace
 
-Admission::Admission(Machine machine, Tiers tiers, const ShardOptions& options,
-                     uint32_t incarnation, Policy& policy, Promoter& promoter,
-                     Shard::Callbacks callbacks)
-    : tiers_(tiers),
+Admission::Admission(Machine machine, const ShardOptions& options, uint32_t incarnation,
+                     Index& index, IndexWriter& index_writer, CreditManager& credit,
+                     CatalogPublisher& catalog, Callbacks callbacks)
+    : loop_(machine.loop),
       nvm_bytes_(machine.nvm.size()),
       registry_(machine.etcd),
       options_(options),
       incarnation_(incarnation),
-      policy_(policy),
-      promoter_(promoter),
+      index_(index),
+      index_writer_(index_writer),
+      credit_(credit),
+      catalog_(catalog),
       callbacks_(std::move(callbacks)),
-      turn_(machine.loop) {
-  for (auto& [id, state] : tiers_.index.vms()) open(state);
-  scope_.spawn(keep_mirroring());
-  scope_.spawn(keep_erasing_tombstones());
+      idle_(machine.loop) {
+  for (auto& [id, state] : index_.vms()) open(state);
+  scope_.spawn(registry_sync_loop());
+  scope_.spawn(tombstone_sweep_loop());
 }
 
 Admission::~Admission() {
-  for (auto& [name, vm] : vms_) callbacks_.on_close(vm);
+  for (auto& [name, vm] : vms_) callbacks_.on_close(*vm);
 }
 
-Task<Result<>> Admission::add(pb::VmSpec spec) { return one_at_a_time(admit(std::move(spec))); }
+Task<Result<>> Admission::add(pb::VmSpec spec) { return one_at_a_time(add_now(std::move(spec))); }
 
 Task<Result<>> Admission::remove(std::string name) {
-  return one_at_a_time(dismiss(std::move(name)));
+  return one_at_a_time(remove_now(std::move(name)));
 }
 
 Task<Result<>> Admission::set_quota(std::string name, uint64_t quota_bytes) {
-  return one_at_a_time(change_quota(std::move(name), quota_bytes));
+  return one_at_a_time(set_quota_now(std::move(name), quota_bytes));
 }
 
 Task<Result<>> Admission::one_at_a_time(Task<Result<>> work) {
-  while (busy_) co_await turn_.wait();
+  while (busy_) co_await idle_.wait();
   busy_ = true;
   const Deferred next([this] {
     busy_ = false;
-    turn_.notify();
+    idle_.notify();
   });
   const Result<> result = co_await work;
-  mirror_in_doubt_ |= failed_with(result, Code::unreachable);
+  registry_may_differ_ |= failed_with(result, Code::unreachable);
   co_return result;
 }
 
-Task<Result<>> Admission::admit(pb::VmSpec spec) {
+Task<Result<>> Admission::add_now(pb::VmSpec spec) {
   if (const auto valid = validate(spec); !valid) co_return valid;
-  spec.set_id(tiers_.loop.random());
+  spec.set_id(loop_.random());
   spec.set_owner(std::to_underlying(options_.owner));
 
   if (const auto reserved = co_await reserve(spec); !reserved) co_return reserved;
@@ -83,22 +82,22 @@ Task<Result<>> Admission::admit(pb::VmSpec spec) {
   }
   pb::HostChange change;
   add_vm(change, spec, PageLocation::zero());
-  tiers_.index_writer.append(change);
-  co_await tiers_.index_writer.durable();
-  open(*tiers_.index.find(VmId{spec.id()}));
+  index_writer_.append(change);
+  co_await index_writer_.durable();
+  open(*index_.find(VmId{spec.id()}));
   co_return {};
 }
 
-Task<Result<>> Admission::dismiss(std::string name) {
+Task<Result<>> Admission::remove_now(std::string name) {
   const auto found = vms_.find(name);
   if (found == vms_.end()) co_return no_such_vm(name);
-  const pb::VmSpec spec = found->second.spec();
-  callbacks_.on_close(found->second);
+  const pb::VmSpec spec = found->second->spec();
+  callbacks_.on_close(*found->second);
   vms_.erase(found);
   pb::HostChange change;
   change.add_vms_removed(spec.id());
-  tiers_.index_writer.append(change);
-  co_await tiers_.index_writer.durable();
+  index_writer_.append(change);
+  co_await index_writer_.durable();
   release_unneeded_backing();
 
   // The name is given up last, so a crash cannot leave this VM alive while another host takes it.
@@ -111,11 +110,11 @@ Task<Result<>> Admission::dismiss(std::string name) {
 
 // Only `unreachable` leaves in doubt which quota the registry has. An unchanged quota is written
 // there too, so that an operator can end the doubt either way.
-Task<Result<>> Admission::change_quota(std::string name, uint64_t quota_bytes) {
+Task<Result<>> Admission::set_quota_now(std::string name, uint64_t quota_bytes) {
   const auto found = vms_.find(name);
   if (found == vms_.end()) co_return no_such_vm(name);
-  pb::VmSpec spec = found->second.spec();
-  VmState& vm = *tiers_.index.find(VmId{spec.id()});
+  pb::VmSpec spec = found->second->spec();
+  VmState& vm = *index_.find(VmId{spec.id()});
   spec.set_quota_bytes(quota_bytes);
 
   Result<> result = fits(vm, quota_bytes);
@@ -131,8 +130,8 @@ Task<Result<>> Admission::change_quota(std::string name, uint64_t quota_bytes) {
     vm.spec.set_quota_bytes(std::min(quota_bytes, vm.spec.quota_bytes()));
     pb::HostChange change;
     *change.add_quotas_changed() = spec;
-    tiers_.index_writer.append(change);
-    co_await tiers_.index_writer.durable();
+    index_writer_.append(change);
+    co_await index_writer_.durable();
   }
   release_unneeded_backing();
   co_return result;
@@ -151,13 +150,13 @@ Result<> Admission::validate(const pb::VmSpec& spec) const {
   return {};
 }
 
-// For a new VM, or in place of what the VM has now.
+// Reserves memory, journal room and pool space for a new VM, or for a VM's new quota.
 Task<Result<>> Admission::reserve(pb::VmSpec spec) {
   if (spec.quota_bytes() < kPageSize || spec.quota_bytes() > kMaxVmBytes) {
     co_return fail(Code::invalid,
                    fmt::format("the quota must be from 4 KiB to {}", format_size(kMaxVmBytes)));
   }
-  const VmState* present = tiers_.index.find(VmId{spec.id()});
+  const VmState* present = index_.find(VmId{spec.id()});
   if (present && spec.quota_bytes() <= present->spec.quota_bytes()) co_return {};
   const auto refuse = [&](const std::string& why) {
     return fail(Code::no_space,
@@ -165,7 +164,7 @@ Task<Result<>> Admission::reserve(pb::VmSpec spec) {
                             format_size(spec.quota_bytes()), format_size(spec.size_bytes()), why));
   };
   Footprint total = Footprint::of_vm(spec.size_bytes(), spec.quota_bytes());
-  for (const auto& [id, vm] : tiers_.index.vms()) {
+  for (const auto& [id, vm] : index_.vms()) {
     if (&vm != present) total += Footprint::of_vm(vm.spec.size_bytes(), vm.spec.quota_bytes());
   }
   if (const auto indexed = check_index_fits(total, nvm_bytes_, options_.index_memory); !indexed) {
@@ -175,9 +174,9 @@ Task<Result<>> Admission::reserve(pb::VmSpec spec) {
     co_return refuse("local NVM is full, and no page can leave it now; see `tierswap status`");
   }
   const uint64_t reservation = pool_backing(total, nvm_bytes_, options_.overbook);
-  auto raised = co_await tiers_.pool.credit.raise_reservation(reservation);
-  // Pool nodes that lose their disks while this host is away go by the registry.
-  const uint64_t guaranteed = tiers_.pool.credit.guaranteed_bytes();
+  auto raised = co_await credit_.raise_reservation(reservation);
+  // A pool node that loses its disk while this host is down restores the reservation from etcd.
+  const uint64_t guaranteed = credit_.guaranteed_bytes();
   if (raised && guaranteed > 0)
     raised = co_await registry_.put_reservation(options_.owner, guaranteed);
   if (failed_with(raised, Code::unreachable)) release_unneeded_backing();
@@ -187,54 +186,51 @@ Task<Result<>> Admission::reserve(pb::VmSpec spec) {
 
 // A new VM makes the index grow. The cleaner soon makes room for that, if it can at all.
 Task<bool> Admission::await_journal_room() {
-  const Time deadline = tiers_.loop.now() + kRoomPatience;
-  while (tiers_.index_writer.is_overdrawn() && tiers_.loop.now() < deadline) {
-    co_await tiers_.loop.sleep(kRoomPatience / 100);
+  const Time deadline = loop_.now() + tuning::kJournalRoomTimeout;
+  while (index_writer_.is_overdrawn() && loop_.now() < deadline) {
+    co_await loop_.sleep(tuning::kJournalRoomPollInterval);
   }
-  co_return !tiers_.index_writer.is_overdrawn();
+  co_return !index_writer_.is_overdrawn();
 }
 
 uint64_t Admission::backing() const {
-  return pool_backing(total_footprint(tiers_.index), nvm_bytes_, options_.overbook);
+  return pool_backing(total_footprint(index_), nvm_bytes_, options_.overbook);
 }
 
 void Admission::release_unneeded_backing() {
-  tiers_.pool.credit.lower_reservation(backing());
-  mirror_in_doubt_ = true;
+  credit_.lower_reservation(backing());
+  registry_may_differ_ = true;
 }
 
-void Admission::open(VmState& state) {
-  callbacks_.on_open(vms_.try_emplace(state.spec.name(), tiers_, state, policy_, promoter_)
-                         .first->second.backends());
-}
+void Admission::open(VmState& state) { vms_.emplace(state.spec.name(), callbacks_.open(state)); }
 
-// Also without cause now and then, since a change that timed out may take effect much later.
-Task<> Admission::keep_mirroring() {
-  const auto is_memory = [](const auto& named) { return named.second.spec().is_memory(); };
-  for (int64_t round = 1, memories = 0;; ++round) {
-    const int64_t before = std::exchange(memories, std::ranges::count_if(vms_, is_memory));
-    mirror_in_doubt_ |= memories != before;
-    if (std::exchange(mirror_in_doubt_, false) || round % kMirrorEvery == 0) {
-      std::ignore = co_await one_at_a_time(mirror());
+// Copies the list of VMs to the registry whenever the two may differ, and now and then regardless.
+Task<> Admission::registry_sync_loop() {
+  const auto is_memory = [](const auto& named) { return named.second->spec().is_memory(); };
+  for (int64_t round = 1, memory_vms = 0;; ++round) {
+    const int64_t before = std::exchange(memory_vms, std::ranges::count_if(vms_, is_memory));
+    registry_may_differ_ |= memory_vms != before;
+    if (std::exchange(registry_may_differ_, false) || round % tuning::kRegistrySyncRounds == 0) {
+      std::ignore = co_await one_at_a_time(sync_registry());
     }
-    co_await tiers_.loop.sleep(tiers_.loop.jitter(kMirrorRetry));
+    co_await loop_.sleep(loop_.jitter(tuning::kRegistrySyncRetryDelay));
   }
 }
 
 // A tombstone is needed until the pool has a catalog that was made after the VM's removal.
-Task<> Admission::keep_erasing_tombstones() {
+Task<> Admission::tombstone_sweep_loop() {
   for (;;) {
-    co_await tiers_.loop.sleep(tiers_.loop.jitter(kMirrorEvery * kMirrorRetry));
+    co_await loop_.sleep(loop_.jitter(tuning::kTombstoneSweepInterval));
     std::set<VmId> removed =
         (co_await registry_.tombstones(options_.owner)).value_or(std::set<VmId>());
-    std::erase_if(removed, [this](VmId vm) { return tiers_.index.find(vm) != nullptr; });
-    if (removed.empty() || !co_await tiers_.pool.catalog.publish(kNever)) continue;
+    std::erase_if(removed, [this](VmId vm) { return index_.find(vm) != nullptr; });
+    if (removed.empty() || !co_await catalog_.publish(kNever)) continue;
     for (const VmId vm : removed)
       std::ignore = co_await registry_.erase_tombstone(options_.owner, vm);
   }
 }
 
-Task<Result<>> Admission::mirror() {
+Task<Result<>> Admission::sync_registry() {
   const auto listed = co_await registry_.vms_of(options_.owner);
   if (!listed) co_return fail(listed);
   // A successor takes its incarnation before it changes a VM. If there is none yet, none of the
@@ -242,22 +238,21 @@ Task<Result<>> Admission::mirror() {
   const auto disk = co_await registry_.disk(disk_name(options_.owner));
   if (!disk) co_return fail(disk);
   if (disk->issued() > incarnation_) co_return fail(Code::fenced);
-  std::set<uint64_t> mirrored;
+  std::set<uint64_t> in_sync;
   for (const pb::VmSpec& spec : *listed) {
-    const VmState* vm = tiers_.index.find(VmId{spec.id()});
-    if (vm && vm->spec.SerializeAsString() == spec.SerializeAsString()) mirrored.insert(spec.id());
+    const VmState* vm = index_.find(VmId{spec.id()});
+    if (vm && vm->spec.SerializeAsString() == spec.SerializeAsString()) in_sync.insert(spec.id());
     if (vm) continue;
     if (const auto erased = co_await registry_.erase_vm(spec); !erased) co_return erased;
   }
   for (const auto& [name, vm] : vms_) {
-    if (mirrored.contains(vm.spec().id())) continue;
+    if (in_sync.contains(vm->spec().id())) continue;
     // A name that another host has must not keep the other VMs out of the registry.
-    const auto put = co_await registry_.put_vm(vm.spec());
+    const auto put = co_await registry_.put_vm(vm->spec());
     if (!put && !failed_with(put, Code::conflict)) co_return put;
-    mirror_in_doubt_ |= !put;
+    registry_may_differ_ |= !put;
   }
-  co_return co_await registry_.put_reservation(options_.owner,
-                                               tiers_.pool.credit.guaranteed_bytes());
+  co_return co_await registry_.put_reservation(options_.owner, credit_.guaranteed_bytes());
 }
 
 }  // namespace tierswap

@@ -1,51 +1,65 @@
-// Adds, changes and removes a shard's VMs, one at a time. The journal has the last word; the
-// registry mirrors it, so that names are unique and a lost disk does not take the list with it.
+// Adds, changes and removes a shard's VMs, one operation at a time, and owns the open ones. The
+// shard owns it, and only the shard's loop may use it.
+//
+// The journal is the authority on which VMs exist. The registry in etcd has a copy of the list, so
+// that names are unique in the cluster and the list survives the loss of the disk.
 #pragma once
 
-#include "host/shard/shard.h"
+#include "host/shard/shard_options.h"
 #include "host/shard/vm.h"
 
 namespace tierswap {
 
 class Admission {
  public:
-  Admission(Machine machine, Tiers tiers, const ShardOptions& options, uint32_t incarnation,
-            Policy& policy, Promoter& promoter, Shard::Callbacks callbacks);
+  // The shard's part in opening a VM, which includes telling the front ends, and in closing it.
+  struct Callbacks {
+    std::function<std::unique_ptr<Vm>(VmState&)> open;
+    std::function<void(SwapSpace&)> on_close;
+  };
+  using Vms = std::map<std::string, std::unique_ptr<Vm>>;
+
+  // Opens the VMs that are in the index.
+  Admission(Machine machine, const ShardOptions& options, uint32_t incarnation, Index& index,
+            IndexWriter& index_writer, CreditManager& credit, CatalogPublisher& catalog,
+            Callbacks callbacks);
   ~Admission();
 
   Task<Result<>> add(pb::VmSpec spec);
   Task<Result<>> remove(std::string name);
   Task<Result<>> set_quota(std::string name, uint64_t quota_bytes);
 
-  const std::map<std::string, Vm>& vms() const { return vms_; }
+  const Vms& vms() const { return vms_; }
 
  private:
   Task<Result<>> one_at_a_time(Task<Result<>> work);
-  Task<Result<>> admit(pb::VmSpec spec);
-  Task<Result<>> dismiss(std::string name);
-  Task<Result<>> change_quota(std::string name, uint64_t quota_bytes);
+  Task<Result<>> add_now(pb::VmSpec spec);
+  Task<Result<>> remove_now(std::string name);
+  Task<Result<>> set_quota_now(std::string name, uint64_t quota_bytes);
   Result<> validate(const pb::VmSpec& spec) const;
   Task<Result<>> reserve(pb::VmSpec spec);
   Task<bool> await_journal_room();
   uint64_t backing() const;
   void release_unneeded_backing();
   void open(VmState& state);
-  Task<> keep_mirroring();
-  Task<Result<>> mirror();
-  Task<> keep_erasing_tombstones();
+  Task<> registry_sync_loop();
+  Task<Result<>> sync_registry();
+  Task<> tombstone_sweep_loop();
 
-  Tiers tiers_;
+  Loop& loop_;
   uint64_t nvm_bytes_;
   Registry registry_;
   const ShardOptions& options_;
   uint32_t incarnation_;
-  Policy& policy_;
-  Promoter& promoter_;
-  Shard::Callbacks callbacks_;
-  std::map<std::string, Vm> vms_;
+  Index& index_;
+  IndexWriter& index_writer_;
+  CreditManager& credit_;
+  CatalogPublisher& catalog_;
+  Callbacks callbacks_;
+  Vms vms_;
   bool busy_ = false;
-  bool mirror_in_doubt_ = true;
-  Signal turn_;
+  bool registry_may_differ_ = true;
+  Signal idle_;
   Scope scope_;
 };
 

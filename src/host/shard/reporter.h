@@ -1,4 +1,5 @@
-// Puts a shard's figures together for its operator, and keeps track of which troubles are recent.
+// Assembles a shard's status for its operator, and keeps the counts of recent troubles. The shard
+// owns one, and only the shard's loop may use it.
 #pragma once
 
 #include "host/shard/admission.h"
@@ -7,19 +8,23 @@ namespace tierswap {
 
 class Reporter {
  public:
-  Reporter(Machine machine, const ShardStats& stats, const Journal& journal);
+  Reporter(Machine machine, const ShardStats& stats, const Journal& journal, Index& index,
+           const DramTier& dram, const LocalLog& local);
 
-  // Of a shard that serves.
-  pb::ShardStatus status(Tiers tiers, const PoolLinks& links, const Admission& admission) const;
+  // Of a shard that serves. These two parts exist only once it has started.
+  pb::ShardStatus status(const PoolLinks& links, const Admission& admission) const;
 
  private:
-  void add_tiers(Tiers tiers, const PoolLinks& links, pb::ShardStatus& status) const;
+  void add_tiers(const PoolLinks& links, pb::ShardStatus& status) const;
   void add_counts(pb::ShardStatus& status) const;
   pb::Troubles recent() const;
 
   uint64_t nvm_bytes_;
   const ShardStats& stats_;
   const Journal& journal_;
+  Index& index_;
+  const DramTier& dram_;
+  const LocalLog& local_;
   WindowedCounter refused_;
   WindowedCounter lost_reads_;
   WindowedCounter corruptions_;

@@ -3,14 +3,9 @@
 #include <fmt/core.h>
 
 #include "base/rare_path.h"
+#include "host/shard/tuning.h"
 
 namespace tierswap {
-namespace {
-
-constexpr Duration kRetryAfter = 100ms;
-constexpr Duration kInformEvery = 30s;
-
-}  // namespace
 
 SecretCheck::SecretCheck(Machine machine, const ShardOptions& options, const Index& index,
                          IndexWriter& index_writer)
@@ -43,23 +38,22 @@ Task<Result<>> SecretCheck::run(StartWait& wait) {
     change.set_secret_check(check_);
     index_writer_.append(change);
   }
-  scope_.spawn(keep_registry_informed());
+  scope_.spawn(refresh_loop());
   co_return {};
 }
 
 // Waits out an outage of etcd. A record that this build cannot read is an error.
 Task<Result<Bytes>> SecretCheck::ask_registry() {
-  for (;; co_await loop_.sleep(loop_.jitter(kRetryAfter))) {
+  for (;; co_await loop_.sleep(loop_.jitter(tuning::kSecretCheckRetryDelay))) {
     Result<Bytes> recorded = co_await registry_.claim_secret(owner_, check_);
     if (!failed_with(recorded, Code::unreachable)) co_return recorded;
   }
 }
 
-// etcd may be restored from a backup that is older than this host.
-Task<> SecretCheck::keep_registry_informed() {
+Task<> SecretCheck::refresh_loop() {
   for (;;) {
     std::ignore = co_await registry_.claim_secret(owner_, check_);
-    co_await loop_.sleep(kInformEvery);
+    co_await loop_.sleep(tuning::kSecretCheckRefreshInterval);
   }
 }
 

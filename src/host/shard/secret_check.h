@@ -23,7 +23,7 @@ class SecretCheck {
 
  private:
   Task<Result<Bytes>> ask_registry();
-  Task<> keep_registry_informed();
+  Task<> refresh_loop();
 
   Loop& loop_;
   Registry registry_;

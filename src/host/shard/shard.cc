@@ -7,21 +7,19 @@
 #include "format/serial.h"
 #include "host/mover/cleaner.h"
 #include "host/mover/compactor.h"
+#include "host/pool_client/pool_client.h"
 #include "host/recovery/disk_evidence.h"
 #include "host/recovery/recovery.h"
 #include "host/shard/admission.h"
 #include "host/shard/reporter.h"
 #include "host/shard/secret_check.h"
+#include "host/shard/tuning.h"
 #include "host/store/backing.h"
 #include "registry/disk_check.h"
 #include "registry/retirement_watch.h"
 
 namespace tierswap {
 namespace {
-
-// How long a restart waits for etcd and the pool, when the witness has vouched for the disk.
-constexpr Duration kSecondOpinionTime = 300ms;
-constexpr Duration kLookEvery = 50ms;
 
 constexpr auto kCostOfTrust =
     "If this disk was restored from a copy, or a daemon still runs on another copy of it, guests "
@@ -35,7 +33,8 @@ Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes
 
 }  // namespace
 
-// In order of construction. The optional parts start work of their own, so each waits its turn.
+// In order of construction. The optional parts need the pool or start background work, so each is
+// made only when the start has got that far.
 struct Shard::Parts {
   Machine machine;
   ShardOptions options;
@@ -47,14 +46,17 @@ struct Shard::Parts {
   Index index{machine.loop, options.secret, *policy};
   Journal journal{machine, index, journal_options(options, machine.nvm.size())};
   DiskCheck disk_check{machine, journal, disk_name(options.owner)};
-  Reporter reporter{machine, stats, journal};
   IndexWriter index_writer{journal, index};
   SecretCheck secret_check{machine, options, index, index_writer};
   DramTier dram{machine.loop, options.dram_bytes};
   LocalLog local{machine, journal, index, index_writer};
+  Reporter reporter{machine, stats, journal, index, dram, local};
   std::optional<PoolLinks> links;
   std::optional<ProgressRecorder> progress;
   std::optional<PoolClient> pool;
+  std::optional<PageReader> reader;
+  std::optional<PageWriter> writer;
+  std::optional<BatchUploader> batch_uploader;
   std::optional<Promoter> promoter;
   std::optional<Cleaner> cleaner;
   std::optional<Compactor> compactor;
@@ -62,7 +64,6 @@ struct Shard::Parts {
   bool is_stepping_down = false;
   Scope scope;
 
-  Tiers tiers() { return {machine.loop, index, index_writer, dram, local, *pool, stats, backlog}; }
   auto not_serving() const {
     return fail(Code::unreachable, "the host waits for " + wait.status().waiting_for());
   }
@@ -74,6 +75,7 @@ struct Shard::Parts {
   Task<> join_pool();
   Task<bool> unless_trusted(std::string what, Task<> work);
   void serve();
+  std::unique_ptr<Vm> open_vm(VmState& state);
   Task<> step_down(Epoch outranked_by);
   Future<> record_start_state(pb::HostChange::StartState start_state);
 };
@@ -84,8 +86,9 @@ Task<Result<>> Shard::Parts::gather_evidence() {
   DiskEvidence evidence(machine, options.owner, index.members());
   const std::optional<CommitCounter> last_acknowledged = machine.rollback_marker.read();
   const Time began = machine.loop.now();
-  for (bool has_warned = false;; co_await evidence.changed().wait_for(kLookEvery)) {
-    const bool is_late = machine.loop.now() >= began + kSecondOpinionTime;
+  for (bool has_warned = false;;
+       co_await evidence.changed().wait_for(tuning::kDiskEvidencePollInterval)) {
+    const bool is_late = machine.loop.now() >= began + tuning::kDiskEvidenceTimeout;
     if (const auto intact = journal.note_synced(evidence.furthest()); !intact) co_return intact;
     const CommitCounter disk = journal.counter();
     if (index.start_state().recovering() ||
@@ -114,7 +117,7 @@ Task<Result<>> Shard::Parts::gather_evidence() {
   co_return {};
 }
 
-// The operator's word takes the place of the witness's.
+// An operator's override takes the place of the rollback marker.
 Task<DiskVerdict> Shard::Parts::examine_disk() {
   wait.set("etcd, to confirm that its disk is current");
   if (wait.is_applied(pb::TRUST_DISK)) machine.rollback_marker.write(journal.counter());
@@ -146,7 +149,7 @@ Task<Epoch> Shard::Parts::begin_epoch() {
   journal.set_incarnation(verdict.incarnation);
   co_await index_writer.durable();
 
-  // A pool node that loses a fence takes it back from this mark.
+  // A pool node that loses a fence takes it back from this commit counter.
   if (!start_state.has_unfenced_since()) {
     co_await disk_check.confirm(recovering);
   } else if (!co_await unless_trusted("etcd, to record its reboot", disk_check.confirm(true))) {
@@ -175,12 +178,13 @@ Task<> Shard::Parts::join_pool() {
   const bool recovering = index.start_state().recovering();
   const bool rebooted = index.start_state().has_unfenced_since();
   if (recovering) {
-    co_await Recovery(machine, *links, index, index_writer, stats, wait).run();
+    co_await Recovery(machine, *links, index, index_writer, stats.corrupt_reads, wait).run();
   } else if (rebooted) {
     co_await unless_trusted("etcd and a majority of the pool nodes, to fence its earlier runs",
                             progress->fence_majority());
   }
-  pool.emplace(machine.loop, *links, *progress, index, index_writer, stats, journal.extent_bytes(),
+  pool.emplace(machine.loop, *links, *progress, index, index_writer, stats.grant_latency,
+               stats.corrupt_reads, journal.extent_bytes(),
                pool_backing(total_footprint(index), machine.nvm.size(), options.overbook),
                options.overbook > 1);
   if (!recovering && !rebooted) co_return;
@@ -204,11 +208,29 @@ Task<bool> Shard::Parts::unless_trusted(std::string what, Task<> work) {
 }
 
 void Shard::Parts::serve() {
-  promoter.emplace(tiers(), options.promotion_bytes_per_second);
-  cleaner.emplace(tiers(), *promoter);
-  compactor.emplace(tiers());
-  admission.emplace(machine, tiers(), options, journal.counter().incarnation, *policy, *promoter,
-                    callbacks);
+  Loop& loop = machine.loop;
+  const SourceChooser::Limits limits{.extent_bytes = local.extent_bytes(),
+                                     .max_segments = most_segments(machine.nvm.size())};
+  reader.emplace(loop, index.segments(), dram, local, pool->reader, stats.corrupt_reads);
+  writer.emplace(loop, index_writer, local, pool->catalog);
+  batch_uploader.emplace(index, index_writer, pool->uploader, limits.max_segments);
+  promoter.emplace(loop, index.segments(), *writer, options.promotion_bytes_per_second,
+                   stats.mover);
+  cleaner.emplace(loop, index, index_writer, dram, local, pool->room, *batch_uploader, *promoter,
+                  stats.mover);
+  compactor.emplace(loop, index, pool->room, pool->reader, pool->catalog, *batch_uploader, limits,
+                    stats.mover);
+  admission.emplace(
+      machine, options, journal.counter().incarnation, index, index_writer, pool->credit,
+      pool->catalog,
+      Admission::Callbacks{std::bind_front(&Parts::open_vm, this), callbacks.on_close});
+}
+
+std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
+  auto vm = std::make_unique<Vm>(machine.loop, state, index_writer, dram, *reader, *writer,
+                                 *promoter, stats.swaps);
+  callbacks.on_open(vm->backends(*policy, backlog));
+  return vm;
 }
 
 // The pool has seen a later run of this shard, so this disk is not the current one.
@@ -279,12 +301,12 @@ PageLocation Shard::location_of(VmId vm, PageNo page) const {
 
 pb::PageMap Shard::map_of(const std::string& vm,
                           const std::function<bool(PageNo)>& in_guest) const {
-  return parts_->admission->vms().at(vm).map(in_guest);
+  return parts_->admission->vms().at(vm)->map(in_guest);
 }
 
 pb::ShardStatus Shard::status() const {
   Parts& parts = *parts_;
-  if (parts.admission) return parts.reporter.status(parts.tiers(), *parts.links, *parts.admission);
+  if (parts.admission) return parts.reporter.status(*parts.links, *parts.admission);
   return parts.wait.status();
 }
 

@@ -1,39 +1,30 @@
 #include "host/shard/vm.h"
 
 #include "base/deferred.h"
-#include "host/store/page_map.h"
-#include "host/store/page_writer.h"
+#include "host/shard/page_map.h"
+#include "host/shard/tuning.h"
 
 namespace tierswap {
-namespace {
-
-constexpr size_t kMostPrefetches = 128;
-constexpr size_t kMostDrops = 4096;
-// A sixteenth of the calls that a pool node takes from one host at a time, so that no VM can use
-// them up. It exceeds what prefetching and a disk's waiting reads can hold together.
-constexpr uint32_t kMostPoolReads = 256;
-constexpr Duration kPoolReadRecheck = 100ms;
-constexpr Duration kDropPatience = 1s;
-constexpr uint32_t kFreedAtOnce = 512;  // Pages.
-constexpr uint32_t kPassedOverAtOnce = 1 << 20;
-constexpr uint32_t kSlicesInTurn = 32;
-
-}  // namespace
 
 // Versions count on from a random point, so none is reused even if the disk has gone back in time.
-Vm::Vm(Tiers tiers, VmState& state, Policy& policy, Promoter& promoter)
-    : tiers_(tiers),
+Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
+       PageWriter& writer, Promoter& promoter, SwapStats& stats)
+    : loop_(loop),
       state_(state),
-      policy_(policy),
+      index_writer_(index_writer),
+      dram_(dram),
+      reader_(reader),
+      writer_(writer),
       promoter_(promoter),
-      last_version_(tiers.loop.random() % (kMemoryVersionBit - (uint64_t{1} << 56))) {
+      stats_(stats),
+      last_version_(loop.random() % (kMemoryVersionBit - (uint64_t{1} << 56))) {
   if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
 }
 
-VmBackends Vm::backends() {
-  const FrontEndMetrics metrics{tiers_.stats.swap_out, waited_};
-  return {.disk = {*this, *this, policy_, metrics},
-          .memory = {*this, *this, *this, tiers_.backlog, policy_, metrics}};
+VmBackends Vm::backends(Policy& policy, EvictionBacklog& backlog) {
+  const FrontEndMetrics metrics{stats_.swap_out_latency, waited_};
+  return {.disk = {*this, *this, policy, metrics},
+          .memory = {*this, *this, *this, backlog, policy, metrics}};
 }
 
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
@@ -47,40 +38,39 @@ Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
 void Vm::note_read(PageNo page, const FetchedPage& read) {
   if (location_of(page).in_pool()) consider_promoting(page, read.contents);
   if (read.tier != Tier::dram && state_.ranking->caches_read(state_.table.heat(page))) {
-    tiers_.dram.offer(state_, page, read.contents);
+    dram_.offer(state_, page, read.contents);
   }
 }
 
 Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
-  const Time start = tiers_.loop.now();
-  if (need != Need::prefetch) tiers_.index_writer.note_read();
-  while (pool_reads_ >= kMostPoolReads && needs_pool(page)) {
-    co_await pool_read_ended_.wait_for(kPoolReadRecheck);
+  const Time start = loop_.now();
+  if (need != Need::prefetch) index_writer_.note_read();
+  while (pool_reads_ >= tuning::kMaxPoolReadsPerVm && needs_pool(page)) {
+    co_await pool_read_ended_.wait_for(tuning::kPoolReadLimitPollInterval);
   }
   const bool counted = needs_pool(page);
   if (counted) ++pool_reads_;
   const Deferred uncount([&] {
-    if (counted && pool_reads_-- >= kMostPoolReads) pool_read_ended_.notify();
+    if (counted && pool_reads_-- >= tuning::kMaxPoolReadsPerVm) pool_read_ended_.notify();
   });
-  auto fetched = co_await fetch_page(tiers_, state_, page);
-  if (!fetched && need != Need::prefetch) ++tiers_.stats.lost_reads;
+  auto fetched = co_await reader_.fetch(state_, page);
+  if (!fetched && need != Need::prefetch) ++stats_.lost_reads;
   if (!fetched || fetched->version == Version::none) co_return fetched;
 
-  const Time now = tiers_.loop.now();
+  const Time now = loop_.now();
   state_.ranking->on_swap_in(state_.table.heat(page), need, now);
-  ShardStats::Reads& reads = tiers_.stats.reads(fetched->tier);
+  SwapStats::Reads& reads = stats_.reads(fetched->tier);
   ++swap_ins_;
   ++reads.swap_ins;
-  if (need != Need::prefetch) reads.demand.record(now - start);
+  if (need != Need::prefetch) reads.demand_latency.record(now - start);
   co_return fetched;
 }
 
 Task<Result<>> Vm::swap_out(PageNo page, PackedPage contents, Time deadline) {
   if (contents.is_zero()) co_return co_await free({page, 1}, deadline);
   const Version version{++last_version_};
-  Bytes record = state_.cipher.seal(page, version, tiers_.loop.random(), contents);
-  const auto stored =
-      co_await store_page(tiers_, state_, page, version, std::move(record), deadline);
+  Bytes record = state_.cipher.seal(page, version, loop_.random(), contents);
+  const auto stored = co_await writer_.store(state_, page, version, std::move(record), deadline);
   if (stored && state_.table.get(page).version == version) note_swap_out(page, contents);
   co_return count_if_refused(stored);
 }
@@ -96,48 +86,49 @@ bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& cont
 
 void Vm::note_swap_out(PageNo page, const PackedPage& contents) {
   ++swap_outs_;
-  state_.ranking->on_swap_out(state_.table.heat(page), tiers_.loop.now());
-  // While others wait, no time goes to caching for a VM that has never read a page back.
-  if (swap_ins_ > 0 || !tiers_.local.writers_wait()) tiers_.dram.offer(state_, page, contents);
+  state_.ranking->on_swap_out(state_.table.heat(page), loop_.now());
+  // While swap-outs wait for room, spend no time caching for a VM that has never read a page back.
+  if (swap_ins_ > 0 || !writer_.has_waiting_writers()) dram_.offer(state_, page, contents);
 }
 
-// In slices, so that other VMs get their turn. What has never been used is passed over.
+// Works in slices, so that other VMs get their turn, and skips pages that are already free.
 Task<Result<>> Vm::free(PageRange pages, Time deadline) {
-  bool staged_any = false;
+  bool submitted_any = false;
   for (PageNo page = pages.first, slices = 1; page < pages.end(); ++slices) {
-    const uint32_t reach = state_.table.untouched().is_lost() ? kFreedAtOnce : kPassedOverAtOnce;
+    const uint32_t reach =
+        state_.table.untouched().is_lost() ? tuning::kFreeSlicePages : tuning::kFreeSkipPages;
     const PageRange ahead{page, std::min(reach, pages.end() - page)};
     page = state_.table.first_to_free(ahead);
     if (page < ahead.end()) {
-      const PageRange slice{page, std::min(kFreedAtOnce, pages.end() - page)};
-      const auto staged = co_await submit_clearing(tiers_, state_, slice, deadline);
-      if (!staged) co_return count_if_refused(staged);
-      state_.table.for_each(slice, [&, now = tiers_.loop.now()](PageNo freed, PageEntry) {
+      const PageRange slice{page, std::min(tuning::kFreeSlicePages, pages.end() - page)};
+      const auto submitted = co_await writer_.submit_free(state_, slice, deadline);
+      if (!submitted) co_return count_if_refused(submitted);
+      state_.table.for_each(slice, [&, now = loop_.now()](PageNo freed, PageEntry) {
         state_.forget_heat(freed, now);
       });
       page = slice.end();
-      staged_any = true;
+      submitted_any = true;
     }
-    if (slices % kSlicesInTurn == 0) co_await tiers_.loop.yield();
+    if (slices % tuning::kFreeSlicesPerTurn == 0) co_await loop_.yield();
   }
-  co_await (staged_any ? tiers_.index_writer.durable() : tiers_.loop.yield());
+  co_await (submitted_any ? index_writer_.durable() : loop_.yield());
   co_return {};
 }
 
 Result<> Vm::count_if_refused(Result<> result) {
-  if (!result) ++tiers_.stats.refused;
+  if (!result) ++stats_.refused;
   return result;
 }
 
 void Vm::prefetch(PageNo page) {
   const PageEntry entry = state_.table.get(page);
-  if (!entry.place.is_stored() || tiers_.dram.find(entry.version)) return;
-  if (prefetches_.size() < kMostPrefetches) prefetches_.spawn(fetch_into_dram(page));
+  if (!entry.place.is_stored() || dram_.find(entry.version)) return;
+  if (prefetches_.size() < tuning::kMaxPrefetchesPerVm) prefetches_.spawn(fetch_into_dram(page));
 }
 
 Task<> Vm::fetch_into_dram(PageNo page) {
   auto fetched = co_await fetch(page, Need::prefetch);
-  if (fetched) tiers_.dram.offer(state_, page, fetched->contents);
+  if (fetched) dram_.offer(state_, page, fetched->contents);
 }
 
 bool Vm::is_zero(PageNo page) const {
@@ -145,50 +136,42 @@ bool Vm::is_zero(PageNo page) const {
 }
 
 bool Vm::is_unreachable(PageNo page) const {
-  const PageLocation place = location_of(page);
-  return place.in_pool() &&
-         !(tiers_.pool.catalog.is_reachable() &&
-           tiers_.pool.reader.is_reachable(tiers_.index.segments().at(place.segment())));
-}
-
-bool Vm::needs_pool(PageNo page) const {
-  const PageEntry entry = state_.table.get(page);
-  return entry.place.in_pool() && !tiers_.dram.find(entry.version);
+  const PageLocation location = location_of(page);
+  return location.in_pool() && !(writer_.can_change_pool_pages() && reader_.is_reachable(location));
 }
 
 bool Vm::is_readable(PageNo page) const {
-  return !needs_pool(page) ||
-         tiers_.pool.reader.is_reachable(tiers_.index.segments().at(location_of(page).segment()));
+  return !needs_pool(page) || reader_.is_reachable(location_of(page));
 }
 
 void Vm::record_as_memory() {
   last_version_ |= kMemoryVersionBit;
   pb::HostChange change;
   change.add_vms_made_memory(state_.spec.id());
-  tiers_.index_writer.append(change);
+  index_writer_.append(change);
 }
 
 void Vm::note_resident(PageNo page, Need need) {
   const PageEntry entry = state_.table.get(page);
   if (!entry.place.is_stored()) return;
   state_.table.set_in_guest(page, true);
-  tiers_.dram.erase(entry.version);
+  dram_.erase(entry.version);
   const Tier tier = entry.place.in_pool() ? Tier::pool : Tier::local;
   if (!state_.ranking->keeps_copy(state_.table.heat(page), need, tier) &&
-      drops_.size() < kMostDrops) {
-    drops_.spawn(drop_spare_copy(page));
+      drops_.size() < tuning::kMaxSwapCacheDropsPerVm) {
+    drops_.spawn(drop_swap_cache_copy(page));
   }
 }
 
-// If the page's eviction starts first, the copy is no longer spare and stays.
-Task<> Vm::drop_spare_copy(PageNo page) {
-  const auto still_spare = [&] { return state_.table.is_in_guest(page); };
-  std::ignore = co_await submit_clearing(tiers_, state_, {page, 1},
-                                         tiers_.loop.now() + kDropPatience, still_spare);
+// If the page's eviction starts first, the copy may be needed, and stays.
+Task<> Vm::drop_swap_cache_copy(PageNo page) {
+  const auto still_resident = [&] { return state_.table.is_in_guest(page); };
+  std::ignore = co_await writer_.submit_free(
+      state_, {page, 1}, loop_.now() + tuning::kSwapCacheDropTimeout, still_resident);
 }
 
 void Vm::consider_promoting(PageNo page, const PackedPage& contents) {
-  if (!state_.ranking->promotes(state_.table.heat(page), tiers_.loop.now())) return;
+  if (!state_.ranking->promotes(state_.table.heat(page), loop_.now())) return;
   promotions_.spawn(promoter_.promote(state_, page, contents));
 }
 
@@ -206,7 +189,7 @@ pb::VmStatus Vm::status() const {
 }
 
 pb::PageMap Vm::map(const std::function<bool(PageNo)>& in_guest) const {
-  return map_pages(state_, tiers_.dram, in_guest, tiers_.loop.now());
+  return map_pages(state_, dram_, in_guest, loop_.now());
 }
 
 }  // namespace tierswap

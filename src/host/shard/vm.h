@@ -1,8 +1,12 @@
-// A VM's swap space: reads and writes, with the heat, the DRAM fills and the counting that go with
-// them. It must be destroyed before its state leaves the index.
+// One VM's swap space, as its front ends see it. It turns their requests into reads and writes of
+// the tiers, and does what goes with those: it tracks heat, fills the DRAM tier, starts promotions
+// and counts. Admission owns it, and only the shard's loop may use it.
+//
+// It must be destroyed before its VmState leaves the index.
 #pragma once
 
 #include "host/mover/promoter.h"
+#include "host/shard/shard_stats.h"
 #include "host/store/page_reader.h"
 #include "host/swap/backend.h"
 #include "io/windowed_counter.h"
@@ -11,7 +15,8 @@ namespace tierswap {
 
 class Vm final : public SwapSpace, ReadHints, SwapCache, Backpressure {
  public:
-  Vm(Tiers tiers, VmState& state, Policy& policy, Promoter& promoter);
+  Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
+     PageWriter& writer, Promoter& promoter, SwapStats& stats);
 
   const pb::VmSpec& spec() const override { return state_.spec; }
   uint64_t used_pages() const override { return state_.used_pages(); }
@@ -25,39 +30,44 @@ class Vm final : public SwapSpace, ReadHints, SwapCache, Backpressure {
   bool is_zero(PageNo page) const override;
   bool is_unreachable(PageNo page) const override;
   bool is_readable(PageNo page) const override;
-  bool is_out_of_space() const override { return tiers_.local.writers_wait(); }
+  bool is_out_of_space() const override { return writer_.has_waiting_writers(); }
 
   void record_as_memory() override;
   void note_resident(PageNo page, Need need) override;
   void note_evicting(PageNo page) override { state_.table.set_in_guest(page, false); }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
 
-  VmBackends backends();
+  // The shard's policy and backlog are only passed on to the front ends.
+  VmBackends backends(Policy& policy, EvictionBacklog& backlog);
   pb::VmStatus status() const;
   pb::PageMap map(const std::function<bool(PageNo)>& in_guest) const;
 
  private:
   PageLocation location_of(PageNo page) const { return state_.table.get(page).place; }
-  bool needs_pool(PageNo page) const;
+  bool needs_pool(PageNo page) const { return reader_.needs_pool(state_, page); }
   Task<Result<FetchedPage>> fetch(PageNo page, Need need);
   void note_read(PageNo page, const FetchedPage& read);
   void note_swap_out(PageNo page, const PackedPage& contents);
   void consider_promoting(PageNo page, const PackedPage& contents);
   Task<> fetch_into_dram(PageNo page);
-  Task<> drop_spare_copy(PageNo page);
+  Task<> drop_swap_cache_copy(PageNo page);
   Result<> count_if_refused(Result<> result);
 
-  Tiers tiers_;
+  Loop& loop_;
   VmState& state_;
-  Policy& policy_;
+  IndexWriter& index_writer_;
+  DramTier& dram_;
+  PageReader& reader_;
+  PageWriter& writer_;
   Promoter& promoter_;
+  SwapStats& stats_;
   uint64_t last_version_;
   uint32_t pool_reads_ = 0;
-  Signal pool_read_ended_{tiers_.loop};
+  Signal pool_read_ended_{loop_};
   uint64_t swap_ins_ = 0;
   uint64_t swap_outs_ = 0;
   Duration waited_{};
-  WindowedCounter recent_wait_ns_{tiers_.loop, kStallWindow, [this] { return waited_.count(); }};
+  WindowedCounter recent_wait_ns_{loop_, kStallWindow, [this] { return waited_.count(); }};
   Scope prefetches_;
   Scope drops_;
   Scope promotions_;

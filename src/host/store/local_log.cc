@@ -162,7 +162,7 @@ Task<> LocalLog::close(Extent extent) {
 }
 
 void LocalLog::add_closed(Extent extent) {
-  extent.closings_before = closings_++;
+  extent.close_sequence = closings_++;
   positions_[extent.id] = closed_.size();
   closed_.push_back(std::move(extent));
 }

@@ -34,7 +34,7 @@ class LocalLog {
     uint32_t written_bytes = 0;
     uint32_t skipped_bytes = 0;  // Of those, the ones that were left alone around damaged records.
     uint32_t records = 0;
-    uint64_t closings_before = 0;
+    uint64_t close_sequence = 0;
     std::vector<PageRef> sample;  // Of the pages written here, for judging it without a read.
   };
 
@@ -64,7 +64,7 @@ class LocalLog {
            std::ssize(reusable_) + std::ranges::count_if(heads_, &std::optional<Head>::has_value);
   }
   // Counts the extents closed since, from one.
-  uint64_t age(uint64_t closings_before) const { return closings_ - closings_before; }
+  uint64_t age(uint64_t close_sequence) const { return closings_ - close_sequence; }
   uint64_t nvm_bytes() const { return nvm_.size(); }
   uint32_t extent_bytes() const { return journal_.extent_bytes(); }
   // What new records may fill. It shrinks as the index grows, at times to below what is there.
@@ -75,7 +75,7 @@ class LocalLog {
   double occupancy() const;
   // How many extents must be freed to have the usual headroom again.
   uint32_t shortfall() const;
-  bool writers_wait() const { return !writers_.empty(); }
+  bool has_waiting_writers() const { return !writers_.empty(); }
   // Whether the survivors of one more extent are sure to fit.
   bool can_clean() const { return journal_.free_extents() > 0 || !reusable_.empty(); }
   bool is_down_to_reserve() const;

@@ -1,7 +1,10 @@
-// Finds a page's current contents in the nearest tier that has them.
+// Reads a page's current contents from the nearest tier that has them: DRAM, local NVM or the pool.
+// The shard owns one, and only the shard's loop may use it.
 #pragma once
 
-#include "host/store/tiers.h"
+#include "host/pool_client/pool_reader.h"
+#include "host/store/dram_tier.h"
+#include "host/store/local_log.h"
 
 namespace tierswap {
 
@@ -11,7 +14,39 @@ struct FetchedPage {
   PackedPage contents;
 };
 
-// What it returns is current at the instant that it returns. Fails only with `lost`.
-Task<Result<FetchedPage>> fetch_page(Tiers tiers, VmState& vm, PageNo page);
+class PageReader {
+ public:
+  // It adds to `corrupt_reads` for each local record that fails its first read.
+  PageReader(Loop& loop, SegmentTable& segments, const DramTier& dram, LocalLog& local,
+             PoolReader& pool, uint64_t& corrupt_reads)
+      : loop_(loop),
+        segments_(segments),
+        dram_(dram),
+        local_(local),
+        pool_(pool),
+        corrupt_reads_(corrupt_reads) {}
+
+  // The contents are current at the instant that it returns. It waits out an unreachable pool, and
+  // fails only with `lost`.
+  Task<Result<FetchedPage>> fetch(VmState& vm, PageNo page);
+
+  // Whether a fetch would go to the pool.
+  bool needs_pool(const VmState& vm, PageNo page) const;
+  // For a location in the pool: whether a node that holds it seems to respond.
+  bool is_reachable(PageLocation location) const {
+    return pool_.is_reachable(segments_.at(location.segment()));
+  }
+
+ private:
+  Task<Result<PackedPage>> read_local(VmState& vm, PageNo page, PageEntry entry);
+  Task<Result<PackedPage>> read_pool(VmState& vm, PageNo page, PageEntry entry);
+
+  Loop& loop_;
+  SegmentTable& segments_;
+  const DramTier& dram_;
+  LocalLog& local_;
+  PoolReader& pool_;
+  uint64_t& corrupt_reads_;
+};
 
 }  // namespace tierswap

@@ -1,21 +1,44 @@
-// Every change to a page that may have to wait: for an earlier change, for the catalog to let go of
-// the page, or for room. Nothing is held while waiting, so the mover is never kept from making
-// room; instead everything is checked again after each wait, and staged in the same breath.
+// Stores and frees pages. The shard owns one, and only the shard's loop may use it.
+//
+// A change may have to wait: for an earlier change to the page, for a catalog that no longer lists
+// the page's pool copy, or for free space. It holds no lock while it waits, so the cleaner is never
+// kept from making room. Instead it checks every condition again after each wait, and then appends
+// to the journal without waiting in between.
 #pragma once
 
-#include "host/store/tiers.h"
+#include "host/pool_client/catalog_publisher.h"
+#include "host/store/local_log.h"
 
 namespace tierswap {
 
-// Asked just before staging. If it says no, the change is dropped with `cancelled`.
+// For background work. It is asked just before the change is appended, and if it says no, the
+// change fails with `cancelled`.
 using StillWanted = std::function<bool()>;
 
-// Returns once the record is durably the page's, on local NVM.
-Task<Result<>> store_page(Tiers tiers, VmState& vm, PageNo page, Version version, Bytes record,
-                          Time deadline, StillWanted wanted = {});
+class PageWriter {
+ public:
+  PageWriter(Loop& loop, IndexWriter& index_writer, LocalLog& local, CatalogPublisher& catalog)
+      : loop_(loop), index_writer_(index_writer), local_(local), catalog_(catalog) {}
 
-// Returns once the pages' clearing is staged, which orders it but does not yet make it durable.
-Task<Result<>> submit_clearing(Tiers tiers, VmState& vm, PageRange pages, Time deadline,
-                               StillWanted wanted = {});
+  // Returns once the record is durable on local NVM, and the page points to it.
+  Task<Result<>> store(VmState& vm, PageNo page, Version version, Bytes record, Time deadline,
+                       StillWanted wanted = {});
+
+  // Returns once the free is in the journal's next commit, which orders it. It is not durable yet.
+  Task<Result<>> submit_free(VmState& vm, PageRange pages, Time deadline, StillWanted wanted = {});
+
+  bool has_waiting_writers() const { return local_.has_waiting_writers(); }
+  // Otherwise a change to a page that is in the pool would have to wait.
+  bool can_change_pool_pages() const { return catalog_.is_reachable(); }
+
+ private:
+  Task<Result<>> await_changeable(VmState& vm, PageRange pages, Withholding& withheld,
+                                  Deadline timeout);
+
+  Loop& loop_;
+  IndexWriter& index_writer_;
+  LocalLog& local_;
+  CatalogPublisher& catalog_;
+};
 
 }  // namespace tierswap

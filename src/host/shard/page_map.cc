@@ -1,12 +1,11 @@
-#include "host/store/page_map.h"
+#include "host/shard/page_map.h"
 
 #include <random>
 
+#include "host/shard/tuning.h"
+
 namespace tierswap {
 namespace {
-
-constexpr uint64_t kStretches = 64;
-constexpr uint64_t kSamplesInStretch = 128;
 
 // Where the `index`th of `parts` equal parts of `whole` begins.
 PageNo start_of(uint64_t index, uint64_t parts, uint64_t whole) { return index * whole / parts; }
@@ -33,8 +32,9 @@ void count_stored(VmState& vm, const DramTier& dram, PageNo page, Time now,
 pb::PageMap map_pages(VmState& vm, const DramTier& dram,
                       const std::function<bool(PageNo)>& in_guest, Time now) {
   const uint64_t pages = vm.table.pages();
-  const uint64_t samples = std::min(pages, kStretches * kSamplesInStretch);
-  const uint64_t stretches = std::min(pages, kStretches);
+  const uint64_t samples =
+      std::min(pages, tuning::kPageMapStretches * tuning::kPageMapSamplesPerStretch);
+  const uint64_t stretches = std::min(pages, tuning::kPageMapStretches);
   std::minstd_rand random(pages);
   pb::PageMap map;
   for (uint64_t sample = 0; sample < samples; ++sample) {

@@ -1,0 +1,59 @@
+// The tuning constants of a shard's start, its admission of VMs, and the limits on each VM.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// ---- Starting ----
+
+// How long a restart waits for etcd and the pool to object, once the rollback marker has confirmed
+// that the disk is current. It adds to a restart while they are unreachable.
+constexpr Duration kDiskEvidenceTimeout = 300ms;
+// How soon a waiting start notices that timeout, or an operator's override.
+constexpr Duration kDiskEvidencePollInterval = 50ms;
+// Between attempts to read the secret's check value while etcd is down.
+constexpr Duration kSecretCheckRetryDelay = 100ms;
+// The check value is written again this often, since etcd may be restored from an older backup.
+constexpr Duration kSecretCheckRefreshInterval = 30s;
+
+// ---- Admission ----
+
+// How soon the list of VMs is copied to etcd again when the copy may differ.
+constexpr Duration kRegistrySyncRetryDelay = 1s;
+// It is also copied after this many such delays, since a change that timed out may take effect
+// much later, and etcd may be restored from a backup.
+constexpr int kRegistrySyncRounds = 30;
+// Between sweeps of the tombstones of removed VMs. Each sweep is one request to etcd.
+constexpr Duration kTombstoneSweepInterval = 30s;
+// How long adding a VM waits for the cleaner to make room for the journal, and how often it looks.
+constexpr Duration kJournalRoomTimeout = 3s;
+constexpr Duration kJournalRoomPollInterval = 30ms;
+
+// ---- Each VM ----
+
+// Further prefetches are dropped. Each holds a page of memory, and perhaps one of the pool reads.
+constexpr size_t kMaxPrefetchesPerVm = 128;
+// A sixteenth of the calls that a pool node takes from one host at a time, so that no VM can use
+// them up. It exceeds what prefetching and a swap disk's waiting reads can hold together.
+constexpr uint32_t kMaxPoolReadsPerVm = 256;
+// A read that waits for that limit checks this often whether its page has left the pool.
+constexpr Duration kPoolReadLimitPollInterval = 100ms;
+// Dropping a swap-cache copy is optional. So the drops under way are bounded, and each soon gives
+// up waiting for the catalog.
+constexpr size_t kMaxSwapCacheDropsPerVm = 4096;
+constexpr Duration kSwapCacheDropTimeout = 1s;
+// A large free works in slices: it clears so many pages or skips so many unused ones, and yields
+// after so many slices. Larger values make it faster, and other VMs' faults wait longer.
+constexpr uint32_t kFreeSlicePages = 512;
+constexpr uint32_t kFreeSkipPages = 1 << 20;
+constexpr uint32_t kFreeSlicesPerTurn = 32;
+
+// ---- The page map ----
+
+// The resolution of the map, and the pages sampled for each part. Their product bounds how long the
+// map holds up the shard's loop.
+constexpr uint64_t kPageMapStretches = 64;
+constexpr uint64_t kPageMapSamplesPerStretch = 128;
+
+}  // namespace tierswap::tuning

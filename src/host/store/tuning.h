@@ -1,0 +1,59 @@
+// The tuning constants of a shard's tiers, and of the capacity that admission counts on.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// ---- The local log ----
+
+// Free extents that swap-outs may not take, so that the cleaner can always rewrite what survives.
+constexpr uint32_t kCleanerReserveExtents = 2;
+// Beyond that reserve, the cleaner keeps one extent in this many free, and at least the minimum.
+// More headroom absorbs a longer burst of swap-outs, and leaves less room for pages.
+constexpr uint32_t kExtentsPerHeadroomExtent = 32;
+constexpr uint32_t kMinHeadroomExtents = 2;
+// The pages remembered for each extent, from which the cleaner estimates how cold it is. A larger
+// sample gives a better estimate, and costs 16 bytes of memory a page.
+constexpr size_t kExtentSamplePages = 24;
+
+// ---- The DRAM tier ----
+
+// An eviction takes the coldest of this many random pages. Each costs a CPU cache miss.
+constexpr int kDramEvictionSamplePages = 8;
+
+// ---- Swap-ins ----
+
+// A pool read starts again after this long, in case the page has moved to a reachable place.
+constexpr Duration kPoolPageReadTimeout = 6s;
+// A device error may be transient, and giving up stops a guest. So an unreadable record is tried
+// this often, with a delay that grows by one step each time, for about 2 s in all. Attempts are
+// counted instead of timed, so that a pause of the process or a jump of its clock uses up few.
+constexpr int kUnreadableRecordAttempts = 66;
+constexpr Duration kUnreadableRecordDelayStep = 1ms;
+// A record that reads but fails authentication is tried this often, without a delay.
+constexpr int kCorruptRecordAttempts = 3;
+
+// ---- Admission ----
+
+// The share of local NVM that backs quotas. The rest is the garbage that keeps cleaning cheap.
+constexpr double kUsableShareOfNvm = 0.75;
+// On a large disk the fixed reserves are negligible, so this share less those reserves is usable.
+constexpr double kUsableShareOfLargeNvm = 0.86;
+constexpr double kLargeNvmReserveBytes = 256 * kMiB;
+// Extents that hold no pages: the journal's log, the cleaner's reserve and the open extents.
+constexpr uint64_t kExtentsWithoutPages = 16;
+// The share of a pool reservation that backs quotas. The rest is lost to rounding segments up to
+// whole blocks, and to garbage that is not worth compacting.
+constexpr double kUsableShareOfPool = 0.92;
+// The stored size of an incompressible page over its own size, rounded up.
+constexpr double kRecordOverheadFactor = 1.02;
+// The most that one shard may need of the pool. Its catalog must fit one message of 31 MiB, which
+// lists about 700 GiB of whole segments, and half of those may be garbage.
+constexpr uint64_t kMaxShardPoolBytes = 320 * kGiB;
+// The most segments of one shard, for the same reason.
+constexpr uint64_t kMaxShardSegments = 1 << 19;
+// Unless `index_memory` is set, VMs may be charged this much memory plus a quarter of the NVM.
+constexpr uint64_t kBaseIndexMemoryBytes = 256 * kMiB;
+
+}  // namespace tierswap::tuning

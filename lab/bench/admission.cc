@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "host/store/backing.h"
+#include "host/store/capacity.h"
 #include "replay/mapped_ram.h"
 
 namespace tierswap {

@@ -20,7 +20,7 @@ void audit_index(Host& host, const pb::ShardStatus& status, const Plan& plan) {
     if (tenant == host.tenants.end()) return;  // It is being added or removed.
     const uint64_t pages = vm.spec().size_bytes() / kPageSize;
     const bool is_disk = tenant->second.behavior.resident_pages == 0;
-    tables += PageTable::most_memory_bytes(
+    tables += PageTable::max_memory_bytes(
         pages, is_disk ? vm.local_pages() + vm.pool_pages() + kPagesInFlight : pages);
   }
   if (!host.has_orders())

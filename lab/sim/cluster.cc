@@ -1,7 +1,7 @@
 #include "sim/cluster.h"
 
 #include "base/rare_path.h"
-#include "host/store/backing.h"
+#include "host/store/capacity.h"
 #include "host/store/local_log.h"
 #include "sim/violation.h"
 
@@ -67,7 +67,7 @@ void Cluster::add_host() {
                              .policy = plan.policy,
                              .overbook = id > 0 || plan.first_host_overbooks ? plan.overbook : 1,
                              .promotion_bytes_per_second = plan.promotion_bytes_per_second,
-                             .least_backlog = plan.least_backlog};
+                             .min_backlog = plan.min_backlog};
   Host& added = hosts.emplace_back(world, options, plan.host_nvm_bytes);
   added.excuses.misreads = [this, &added] {
     Misreads count{.local = added.computer().disk.misreads};

@@ -20,7 +20,7 @@ struct Plan {
   double overbook = 1;               // Above 1 the pool can run out.
   bool first_host_overbooks = true;  // Otherwise only the others do.
   uint64_t promotion_bytes_per_second = 4 * kMiB;
-  uint32_t least_backlog = 48;
+  uint32_t min_backlog = 48;
   Duration repair_after = 10s;
   Duration scrub_interval = 60s;
 

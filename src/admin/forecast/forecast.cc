@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "format/segment.h"
-#include "host/store/backing.h"
+#include "host/store/capacity.h"
 #include "host/store/local_log.h"
 #include "pool/owners/grants.h"
 #include "pool/repair/copier.h"

@@ -1,4 +1,4 @@
-// Builders for the journal entries that more than one part writes.
+// Builders for the parts of a host's journal entries that are written from more than one place.
 #pragma once
 
 #include "format/host.pb.h"
@@ -13,7 +13,7 @@ inline void add_placed(pb::HostChange& change, VmId vm, PageNo page, PageEntry e
   placed.set_vm(std::to_underlying(vm));
   placed.add_pages(page);
   placed.add_versions(std::to_underlying(entry.version));
-  placed.add_places(entry.place.bits());
+  placed.add_places(entry.location.bits());
 }
 
 inline void add_segment(pb::HostChange& change, SegmentHandle handle, const Segment& segment) {

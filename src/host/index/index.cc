@@ -1,8 +1,20 @@
 #include "host/index/index.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include "format/serial.h"
+#include "host/index/changes.h"
+#include "host/index/tuning.h"
 
 namespace tierswap {
+namespace {
+
+// Upper bounds on the encoded sizes in a checkpoint, without pages and segments.
+constexpr uint64_t kBytesPerIndex = 1 * kKiB;
+constexpr uint64_t kBytesPerVm = 128;
+constexpr uint64_t kBytesPerPiece = 32;
+
+}  // namespace
 
 VmState* Index::find(VmId id) {
   const auto found = vms_.find(id);
@@ -34,8 +46,8 @@ void Index::apply(ByteView encoded) {
     segments_.add(SegmentHandle{added.handle()},
                   {decode(added.name()), added.bytes(), added.slots()});
   }
-  if (change.has_placed()) place_pages(change.placed());
-  if (change.has_cleared()) clear_pages(change.cleared());
+  if (change.has_placed()) apply_placed(change.placed());
+  if (change.has_cleared()) apply_cleared(change.cleared());
   if (VmState* vm = change.has_freed() ? find(VmId{change.freed().vm()}) : nullptr) {
     vm->table.mark_freed(change.freed().first(), change.freed().mask());
   }
@@ -62,7 +74,7 @@ void Index::remove_vm(VmId id) {
   vms_.erase(id);
 }
 
-void Index::place_pages(const pb::HostChange::Placed& placed) {
+void Index::apply_placed(const pb::HostChange::Placed& placed) {
   VmState* vm = find(VmId{placed.vm()});
   for (int i = 0; vm && i < placed.pages_size(); ++i) {
     if ((placed.versions(i) & kMemoryVersionBit) != 0) vm->spec.set_is_memory(true);
@@ -71,7 +83,7 @@ void Index::place_pages(const pb::HostChange::Placed& placed) {
   }
 }
 
-void Index::clear_pages(const pb::HostChange::Cleared& cleared) {
+void Index::apply_cleared(const pb::HostChange::Cleared& cleared) {
   VmState* vm = find(VmId{cleared.vm()});
   if (!vm) return;
   const PageRange pages{cleared.first(), cleared.count()};
@@ -83,42 +95,132 @@ void Index::clear_pages(const pb::HostChange::Cleared& cleared) {
 
 void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
   const PageEntry old = vm.table.has_entry(page) ? vm.table.get(page) : PageEntry{};
-  if (vm.table.is_busy(page) && entry.place.is_stored() && !old.place.is_stored()) {
+  if (vm.table.is_busy(page) && entry.location.is_stored() && !old.location.is_stored()) {
     --vm.incoming_pages;
   }
   vm.table.set(page, entry);
   vm.table.set_busy(page, false);
   if (entry == old) return;
-  count_in(vm, entry.place);
-  count_out(vm, old.place);
-  if (old.place.is_stored() && old.version != entry.version) on_version_gone(old.version);
-  // A read may have warmed the page since its free was staged, and heat would keep its leaf alive.
-  if (entry.place.is_zero() && !vm.table.is_in_guest(page)) vm.forget_heat(page, loop_.now());
+  add_to_counts(vm, entry.location);
+  remove_from_counts(vm, old.location);
+  if (old.location.is_stored() && old.version != entry.version) on_version_gone(old.version);
+  // A read may have warmed the page since its free was submitted, and heat would keep its leaf
+  // allocated.
+  if (entry.location.is_zero() && !vm.table.is_in_guest(page)) vm.forget_heat(page, loop_.now());
 }
 
-void Index::count_in(VmState& vm, PageLocation place) {
-  if (place.is_local()) {
-    const uint32_t extent = std::to_underlying(place.extent());
+void Index::add_to_counts(VmState& vm, PageLocation location) {
+  if (location.is_local()) {
+    const uint32_t extent = std::to_underlying(location.extent());
     if (extent >= extent_live_bytes_.size()) extent_live_bytes_.resize(extent + 1);
-    extent_live_bytes_[extent] += place.length();
-    local_live_bytes_ += place.length();
+    extent_live_bytes_[extent] += location.length();
+    local_live_bytes_ += location.length();
     ++vm.local_pages;
-  } else if (place.in_pool()) {
-    segments_.add_record(place);
+  } else if (location.in_pool()) {
+    segments_.add_record(location);
     ++vm.pool_pages;
   }
 }
 
-void Index::count_out(VmState& vm, PageLocation place) {
-  if (place.is_local()) {
-    extent_live_bytes_[std::to_underlying(place.extent())] -= place.length();
-    local_live_bytes_ -= place.length();
+void Index::remove_from_counts(VmState& vm, PageLocation location) {
+  if (location.is_local()) {
+    extent_live_bytes_[std::to_underlying(location.extent())] -= location.length();
+    local_live_bytes_ -= location.length();
     --vm.local_pages;
-    if (live_bytes(place.extent()) == 0) on_extent_emptied(place.extent());
-  } else if (place.in_pool()) {
-    segments_.remove_record(place);
+    if (live_bytes(location.extent()) == 0) on_extent_emptied(location.extent());
+  } else if (location.in_pool()) {
+    segments_.remove_record(location);
     --vm.pool_pages;
   }
+}
+
+// A checkpoint is the index as a series of changes, called pieces. The first piece has every VM and
+// segment, so that whatever follows it in the journal refers only to what a replay already knows.
+// Then come, VM by VM, the bitmaps of its freed pages and its page entries.
+void Index::begin_checkpoint() { checkpoint_cursor_.reset(); }
+
+std::optional<Bytes> Index::next_checkpoint_piece() {
+  if (!checkpoint_cursor_) {
+    checkpoint_cursor_ = Cursor{};
+    return checkpoint_all_but_pages().SerializeAsString();
+  }
+  for (auto at = vms_.lower_bound(checkpoint_cursor_->vm); at != vms_.end(); ++at) {
+    const auto& [id, vm] = *at;
+    const pb::HostChange piece =
+        checkpoint_pages(vm, id == checkpoint_cursor_->vm ? *checkpoint_cursor_ : Cursor{});
+    if (!piece.has_freed() && !piece.has_placed()) continue;
+    checkpoint_cursor_ = Cursor::after(piece);
+    return piece.SerializeAsString();
+  }
+  return {};
+}
+
+void Index::resume_checkpoint(ByteView piece) {
+  pb::HostChange change;
+  change.ParseFromArray(piece.data(), static_cast<int>(piece.size()));
+  checkpoint_cursor_ = Cursor::after(change);
+}
+
+Index::Cursor Index::Cursor::after(const pb::HostChange& piece) {
+  if (piece.has_freed()) return {VmId{piece.freed().vm()}, piece.freed().first() + 1, 0};
+  if (!piece.has_placed()) return {};
+  return {VmId{piece.placed().vm()}, UINT32_MAX, *piece.placed().pages().rbegin() + 1};
+}
+
+pb::HostChange Index::checkpoint_all_but_pages() {
+  pb::HostChange change;
+  *change.mutable_start_state() = start_state_;
+  change.set_secret_check(secret_check_);
+  *change.mutable_members() = members_;
+  change.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
+  for (const auto& [id, vm] : vms_) tierswap::add_vm(change, vm.spec, vm.table.untouched());
+  for (const auto& [name, handle] : segments_.by_name()) {
+    add_segment(change, handle, segments_.at(handle));
+  }
+  return change;
+}
+
+// The VM's next piece. It is empty once all of the VM has been written.
+pb::HostChange Index::checkpoint_pages(const VmState& vm, Cursor from) {
+  pb::HostChange change;
+  const PageTable& table = vm.table;
+  if (const auto mask = table.freed().lower_bound(from.mask); mask != table.freed().end()) {
+    change.mutable_freed()->set_vm(vm.spec.id());
+    change.mutable_freed()->set_first(mask->first);
+    change.mutable_freed()->set_mask(mask->second.data(), mask->second.size());
+    return change;
+  }
+  for (PageNo page = from.page; change.placed().pages_size() < tuning::kCheckpointPieceEntries;
+       ++page) {
+    page = table.first_in_use({page, table.pages() - page});
+    if (page == table.pages()) break;
+    if (table.has_entry(page)) add_placed(change, vm.id(), page, table.get(page));
+  }
+  return change;
+}
+
+uint64_t Index::vm_checkpoint_bytes(uint32_t pages, uint64_t entries, PageLocation untouched) {
+  const uint64_t per_entry =
+      sizeof(PageEntry) + google::protobuf::io::CodedOutputStream::VarintSize32(pages);
+  const uint64_t masks = untouched.is_lost() ? divide_up(pages, PageTable::kMaskPages) : 0;
+  return kBytesPerVm + entries * per_entry +
+         divide_up(entries, tuning::kCheckpointPieceEntries) * kBytesPerPiece +
+         masks * (PageTable::kMaskPages / 8 + kBytesPerPiece);
+}
+
+// Every bitmap of freed pages that a recovered VM could come to need is counted from its recovery
+// on, when the disk is still empty. So the journal always has room for them, and a free never adds
+// to this figure.
+uint64_t Index::checkpoint_bytes() const {
+  if (!checkpoint_bytes_) {
+    checkpoint_bytes_ =
+        kBytesPerIndex + members_.ByteSizeLong() + segments_.count() * kCheckpointBytesPerSegment;
+    for (const auto& [id, vm] : vms_) {
+      *checkpoint_bytes_ +=
+          vm_checkpoint_bytes(vm.table.pages(), vm.used_pages(), vm.table.untouched());
+    }
+  }
+  return *checkpoint_bytes_;
 }
 
 }  // namespace tierswap

@@ -1,5 +1,8 @@
-// A shard's durable state: its VMs, where each page is, and its pool segments. Only the journal
-// changes it, so it always says what has been, or may at once be, acknowledged.
+// A shard's durable state: its VMs, the location of each of their pages, and its pool segments. The
+// shard owns it, and only the shard's loop may use it.
+//
+// Only the journal changes that state, by applying changes that are durable. So the index shows
+// nothing that a crash could undo. Everyone else changes it through the IndexWriter.
 #pragma once
 
 #include "format/host.pb.h"
@@ -18,6 +21,7 @@ class Index final : public Journaled {
       : loop_(loop), host_secret_(std::move(host_secret)), policy_(policy), segments_(loop) {}
 
   const pb::HostChange::StartState& start_state() const { return start_state_; }
+  // The pool's members and their incarnations, as last seen, for a start without etcd.
   const pb::HostChange::Members& members() const { return members_; }
   const std::map<uint32_t, uint32_t>& incarnations() const { return incarnations_; }
   const Bytes& secret_check() const { return secret_check_; }  // Empty on a new disk.
@@ -37,11 +41,11 @@ class Index final : public Journaled {
   std::optional<Bytes> next_checkpoint_piece() override;
   void resume_checkpoint(ByteView piece) override;
   uint64_t checkpoint_bytes() const override;
-  // What a VM adds to it.
+  // An upper bound on what a VM with this many page entries adds to a checkpoint.
   static uint64_t vm_checkpoint_bytes(uint32_t pages, uint64_t entries, PageLocation untouched);
 
  private:
-  // Where a dump goes on.
+  // Where a checkpoint continues.
   struct Cursor {
     VmId vm{};
     PageNo mask = 0;
@@ -52,11 +56,11 @@ class Index final : public Journaled {
 
   void add_vm(const pb::HostChange::VmAdded& added);
   void remove_vm(VmId id);
-  void place_pages(const pb::HostChange::Placed& placed);
-  void clear_pages(const pb::HostChange::Cleared& cleared);
+  void apply_placed(const pb::HostChange::Placed& placed);
+  void apply_cleared(const pb::HostChange::Cleared& cleared);
   void set_page(VmState& vm, PageNo page, PageEntry entry);
-  void count_in(VmState& vm, PageLocation place);
-  void count_out(VmState& vm, PageLocation place);
+  void add_to_counts(VmState& vm, PageLocation location);
+  void remove_from_counts(VmState& vm, PageLocation location);
 
   pb::HostChange checkpoint_all_but_pages();
   static pb::HostChange checkpoint_pages(const VmState& vm, Cursor from);
@@ -74,7 +78,7 @@ class Index final : public Journaled {
   std::vector<uint32_t> extent_live_bytes_;
   uint64_t local_live_bytes_ = 0;
 
-  mutable std::optional<uint64_t> checkpoint_bytes_;  // Asked for at every look for room.
+  mutable std::optional<uint64_t> checkpoint_bytes_;  // A cache: every allocation asks for it.
   std::optional<Cursor> checkpoint_cursor_;           // Empty until the first piece has been taken.
 };
 

@@ -1,42 +1,37 @@
 #include "host/index/index_writer.h"
 
 #include "host/index/changes.h"
+#include "host/index/tuning.h"
 
 namespace tierswap {
-namespace {
 
-// The journal does not see what is gathered here, so it must be little.
-constexpr uint32_t kMostGathered = 256;
-
-}  // namespace
-
-void IndexWriter::place(VmState& vm, PageNo page, PageEntry entry) {
-  begin_change(vm, page, entry.place);
-  add_placed(placed_[vm.id()], vm.id(), page, entry);
-  if (++gathered_ == kMostGathered) append_placed();
-  journal_.append_later([this] { append_placed(); });
+void IndexWriter::set_entry(VmState& vm, PageNo page, PageEntry entry) {
+  begin_change(vm, page, entry.location);
+  add_placed(batches_[vm.id()], vm.id(), page, entry);
+  if (++batched_updates_ == tuning::kMaxBatchedPageUpdates) append_batches();
+  journal_.append_later([this] { append_batches(); });
 }
 
 void IndexWriter::append(const pb::HostChange& change) {
-  append_placed();
+  append_batches();
   journal_.append(change.SerializeAsString());
 }
 
-void IndexWriter::append_placed() {
-  for (const auto& [vm, change] : placed_) journal_.append(change.SerializeAsString());
-  placed_.clear();
-  gathered_ = 0;
+void IndexWriter::append_batches() {
+  for (const auto& [vm, change] : batches_) journal_.append(change.SerializeAsString());
+  batches_.clear();
+  batched_updates_ = 0;
 }
 
-// A page without an entry does not become busy, which would take memory. A write that is staged
-// meanwhile is applied later, and so is not undone.
+// A page without an entry is not marked busy, since that would take memory. A write to it that is
+// appended meanwhile is also applied later, so this change does not undo it.
 void IndexWriter::clear(VmState& vm, PageRange pages) {
   if (pages.count == 1 && vm.table.has_entry(pages.first)) {
-    return place(vm, pages.first, {});  // So it joins others.
+    return set_entry(vm, pages.first, {});  // This joins the batch.
   }
   bool all_zero = true;
   for (PageNo page = pages.first; page < pages.end(); ++page) {
-    all_zero &= vm.table.get(page).place.is_zero();
+    all_zero &= vm.table.get(page).location.is_zero();
     if (vm.table.has_entry(page)) begin_change(vm, page, PageLocation::zero());
   }
   if (all_zero) return;
@@ -50,10 +45,10 @@ void IndexWriter::clear(VmState& vm, PageRange pages) {
 void IndexWriter::begin_change(VmState& vm, PageNo page, PageLocation to) {
   ensure(!vm.table.is_busy(page), "a page has one change under way at most");
   vm.table.set_busy(page, true);
-  const PageLocation from = vm.table.get(page).place;
+  const PageLocation from = vm.table.get(page).location;
   if (to.is_stored() && !from.is_stored()) ++vm.incoming_pages;
   // The change may be durable before it is applied, and no catalog may list the page by then.
-  if (from.in_pool() && !to.in_pool()) index_.segments().strike(from);
+  if (from.in_pool() && !to.in_pool()) index_.segments().mark_dead(from);
 }
 
 }  // namespace tierswap

@@ -1,8 +1,12 @@
-// The only way to change a page: hand the change to the journal. That cannot be taken back, and it
-// orders the change before all later ones. The page is busy until the change has been applied.
+// Changes the index, by appending to the journal. The shard owns one, and only the shard's loop may
+// use it.
 //
-// The caller has checked, without waiting since, that the page is not busy; and, if the change
-// takes it out of the pool, that the catalog no longer has it.
+// An appended change cannot be taken back, and is ordered before all later ones. It is pending
+// until it is durable and applied, and its page is busy for that long.
+//
+// Before it changes a page, the caller must have checked that the page is not busy, and must not
+// have waited since. If the change takes the page out of the pool, the catalog must no longer list
+// it.
 #pragma once
 
 #include "host/index/index.h"
@@ -13,12 +17,13 @@ class IndexWriter {
  public:
   IndexWriter(Journal& journal, Index& index) : journal_(journal), index_(index) {}
 
-  void place(VmState& vm, PageNo page, PageEntry entry);
+  void set_entry(VmState& vm, PageNo page, PageEntry entry);
   void clear(VmState& vm, PageRange pages);
 
   // For changes that are not to pages.
   void append(const pb::HostChange& change);
 
+  // See Journal.
   Future<> durable() { return journal_.durable(); }
   bool is_backed_up() const { return journal_.is_backed_up(); }
   bool is_overdrawn() const { return journal_.is_overdrawn(); }
@@ -26,13 +31,15 @@ class IndexWriter {
 
  private:
   void begin_change(VmState& vm, PageNo page, PageLocation to);
-  void append_placed();
+  void append_batches();
 
   Journal& journal_;
   Index& index_;
-  // The latest changes that place pages. As one change for each VM, they cost a fraction.
-  std::map<VmId, pb::HostChange> placed_;
-  uint32_t gathered_ = 0;
+  // Page updates that are not appended yet. One change for each VM is much smaller than one for
+  // each
+  // page.
+  std::map<VmId, pb::HostChange> batches_;
+  uint32_t batched_updates_ = 0;
 };
 
 }  // namespace tierswap

@@ -1,4 +1,7 @@
-// Where a page's one durable record lies, in 64 bits. The journal stores these bits as they are.
+// Where a page's current record lies, packed into 64 bits: in an extent of local NVM, or in a slot
+// of a pool segment. A page that has no record either reads as zeros or is lost.
+//
+// The journal stores these bits as they are, so their layout is part of the disk format.
 #pragma once
 
 #include <bit>

@@ -19,7 +19,7 @@ uint64_t PageTable::bytes_of(uint64_t pages, uint64_t chunks, uint64_t leaves, u
          leaves * sizeof(Leaf) + masks * kBytesPerMask;
 }
 
-uint64_t PageTable::most_memory_bytes(uint64_t pages, uint64_t in_use) {
+uint64_t PageTable::max_memory_bytes(uint64_t pages, uint64_t in_use) {
   return bytes_of(pages, std::min(in_use, divide_up(pages, kChunkPages)),
                   std::min(in_use, divide_up(pages, kLeafPages)), divide_up(pages, kMaskPages));
 }
@@ -29,7 +29,7 @@ uint64_t PageTable::memory_bytes() const {
 }
 
 void PageTable::set(PageNo page, PageEntry entry) {
-  if (!entry.place.is_zero()) {
+  if (!entry.location.is_zero()) {
     make_leaf(page).entries[page % kLeafPages] = entry;
     return;
   }
@@ -132,7 +132,8 @@ void PageTable::drop_leaf_if_empty(PageNo page) {
 void PageTable::drop_chunk_if_empty(PageNo page) {
   std::unique_ptr<Chunk>& chunk = chunks_[page / kChunkPages];
   const auto exists = [](const std::unique_ptr<Leaf>& leaf) { return leaf != nullptr; };
-  if (std::ranges::any_of(chunk->leaves, exists) || chunk->busy.any() || chunk->lent.any()) return;
+  if (std::ranges::any_of(chunk->leaves, exists) || chunk->busy.any() || chunk->in_guest.any())
+    return;
   chunk.reset();
   --chunk_count_;
 }

@@ -1,6 +1,9 @@
-// One VM's pages, in a radix tree whose memory follows the pages in use and not the VM's size. A
-// node exists only while it holds something: an entry, some heat or a flag. A page takes 20.5 bytes
-// among its neighbours, and 896 bytes alone.
+// The version, location and heat of each of one VM's pages. The VM's VmState owns it, and only the
+// shard's loop may use it.
+//
+// It is a radix tree whose memory follows the pages in use and not the VM's size. A node exists
+// only while it holds an entry, some heat or a flag. A page costs 20.5 bytes if its neighbours are
+// in use too, and 896 bytes if it is alone.
 //
 // A page without an entry reads as zeros, except in a VM that was recovered after the loss of a
 // disk. There it is lost until it is freed, and one bit a page records which have been.
@@ -16,7 +19,7 @@ namespace tierswap {
 
 struct PageEntry {
   Version version = Version::none;
-  PageLocation place;
+  PageLocation location;
 
   bool operator==(const PageEntry&) const = default;
 };
@@ -32,43 +35,43 @@ class PageTable {
   PageTable(uint32_t pages, PageLocation untouched);
 
   // The most that memory_bytes() can be while `in_use` pages have an entry, heat or a flag.
-  static uint64_t most_memory_bytes(uint64_t pages, uint64_t in_use);
+  static uint64_t max_memory_bytes(uint64_t pages, uint64_t in_use);
   uint64_t memory_bytes() const;
   uint32_t pages() const { return pages_; }
   PageLocation untouched() const { return untouched_; }
 
   PageEntry get(PageNo page) const {
     if (has_entry(page)) return find_leaf(page)->entries[page % kLeafPages];
-    return {.place = untouched_.is_lost() && !was_freed(page) ? PageLocation::lost()
-                                                              : PageLocation::zero()};
+    return {.location = untouched_.is_lost() && !was_freed(page) ? PageLocation::lost()
+                                                                 : PageLocation::zero()};
   }
   // Whether the page is stored, or was lost by itself and not with the whole disk.
   bool has_entry(PageNo page) const {
     const Leaf* leaf = find_leaf(page);
-    return leaf && !leaf->entries[page % kLeafPages].place.is_zero();
+    return leaf && !leaf->entries[page % kLeafPages].location.is_zero();
   }
   void set(PageNo page, PageEntry entry);
 
   // From now on these pages read as zeros while they have no entry.
   void mark_freed(PageRange pages);
-  void mark_freed(PageNo first, ByteView mask);  // One of another table's freed().
+  void mark_freed(PageNo first, ByteView mask);  // An element of freed(), on replay.
   const Masks& freed() const { return freed_; }
   // The first page of the range that is busy, has heat or does not read as zeros; or its end.
   PageNo first_to_free(PageRange pages) const;
 
-  // Of a stored page. The reference is valid for as long as the page stays stored.
+  // The page must be stored. The reference is valid for as long as the page stays stored.
   Heat& heat(PageNo page);
   Heat heat_or_none(PageNo page) const;
   // Returns the heat that the page had.
   Heat take_heat(PageNo page);
 
-  // A change to the page is in the journal's hands. There is never more than one.
+  // Whether a change to the page is pending in the journal. There is never more than one.
   bool is_busy(PageNo page) const { return test(&Chunk::busy, page); }
   void set_busy(PageNo page, bool busy) { assign(&Chunk::busy, page, busy); }
 
-  // A memory guest holds the page, so its stored copy is spare.
-  bool is_in_guest(PageNo page) const { return test(&Chunk::lent, page); }
-  void set_in_guest(PageNo page, bool lent) { assign(&Chunk::lent, page, lent); }
+  // Whether the page is resident in a memory guest, which makes its record a swap-cache copy.
+  bool is_in_guest(PageNo page) const { return test(&Chunk::in_guest, page); }
+  void set_in_guest(PageNo page, bool in_guest) { assign(&Chunk::in_guest, page, in_guest); }
 
   // The first page of the range that has an entry, has heat or is busy; or the range's end.
   PageNo first_in_use(PageRange pages) const;
@@ -90,14 +93,14 @@ class PageTable {
     std::array<Heat, kLeafPages> heat;
 
     bool uses(uint32_t slot) const {
-      return !entries[slot].place.is_zero() || heat[slot].bits != 0;
+      return !entries[slot].location.is_zero() || heat[slot].bits != 0;
     }
   };
   using Flags = std::bitset<kChunkPages>;
   struct Chunk {
     std::array<std::unique_ptr<Leaf>, kChunkPages / kLeafPages> leaves;
     Flags busy;
-    Flags lent;
+    Flags in_guest;
   };
 
   static uint64_t bytes_of(uint64_t pages, uint64_t chunks, uint64_t leaves, uint64_t masks);

@@ -26,7 +26,7 @@ TEST(PageTable, GivesBackTheMemoryOfScatteredPages) {
     table.heat(page).bits = 1;
     table.set_in_guest(page, true);
   }
-  EXPECT_LE(table.memory_bytes(), PageTable::most_memory_bytes(kPages, kPages / kStride + 1));
+  EXPECT_LE(table.memory_bytes(), PageTable::max_memory_bytes(kPages, kPages / kStride + 1));
   table.for_each([&](PageNo page, PageEntry) {
     table.set(page, {});
     table.set_busy(page, false);
@@ -45,11 +45,11 @@ TEST(PageTable, RemembersInABitEachWhichLostPagesWereFreed) {
   table.set(4, {});
   EXPECT_LT(table.memory_bytes(), kPages / 5);
   EXPECT_EQ(table.get(1), kStored);
-  EXPECT_TRUE(table.get(4).place.is_zero());
+  EXPECT_TRUE(table.get(4).location.is_zero());
   EXPECT_EQ(table.first_to_free({0, kPages}), 1U);
   EXPECT_EQ(table.first_to_free({6, 100}), 9U);
   for (PageNo page = 6; page < kPages; ++page) {
-    ASSERT_EQ(table.get(page).place, page % 6 < 3 ? PageLocation::zero() : PageLocation::lost())
+    ASSERT_EQ(table.get(page).location, page % 6 < 3 ? PageLocation::zero() : PageLocation::lost())
         << page;
   }
 }

@@ -35,26 +35,26 @@ Segment* SegmentTable::find(Serial name) {
   return found == by_name_.end() ? nullptr : &at(found->second);
 }
 
-void SegmentTable::add_record(PageLocation place) {
-  Segment& segment = change(place.segment());
-  set_bit(segment.current, place.slot());
-  segment.live_bytes += place.length();
-  live_bytes_ += place.length();
+void SegmentTable::add_record(PageLocation location) {
+  Segment& segment = change(location.segment());
+  set_bit(segment.current, location.slot());
+  segment.live_bytes += location.length();
+  live_bytes_ += location.length();
 }
 
-void SegmentTable::remove_record(PageLocation place) {
-  strike(place);
-  at(place.segment()).live_bytes -= place.length();
-  live_bytes_ -= place.length();
+void SegmentTable::remove_record(PageLocation location) {
+  mark_dead(location);
+  at(location.segment()).live_bytes -= location.length();
+  live_bytes_ -= location.length();
 }
 
-void SegmentTable::strike(PageLocation place) {
-  set_bit(change(place.segment()).current, place.slot(), false);
+void SegmentTable::mark_dead(PageLocation location) {
+  set_bit(change(location.segment()).current, location.slot(), false);
 }
 
-void SegmentTable::withhold(PageLocation place) {
+void SegmentTable::withhold(PageLocation location) {
   ++withholdings_;
-  ++change(place.segment()).withheld[place.slot()].changes;
+  ++change(location.segment()).withheld[location.slot()].changes;
 }
 
 bool SegmentTable::stop_withholding(Serial name, uint32_t slot) {

@@ -1,4 +1,5 @@
-// This shard's segments in the pool, and which of their slots the next catalog may call current.
+// A shard's segments in the pool, and which of their slots the next catalog may list as current.
+// The index owns it, and only the shard's loop may use it.
 #pragma once
 
 #include <map>
@@ -11,7 +12,7 @@ namespace tierswap {
 
 struct Segment {
   struct Withheld {
-    uint32_t changes = 0;      // That are waiting to change the slot's page.
+    uint32_t changes = 0;      // How many are waiting to change the slot's page.
     bool was_omitted = false;  // A catalog has been made without the slot.
   };
 
@@ -19,11 +20,11 @@ struct Segment {
   uint32_t bytes = 0;
   uint32_t slots = 0;
 
-  // The rest is worked out again after a restart.
+  // The rest is not journalled, and is rebuilt after a restart.
   uint32_t live_bytes = 0;
-  Bytes current;  // Slots that the table points to, and is not about to leave.
+  Bytes current;  // A bitmap of the slots that pages point to, and are not about to leave.
   std::map<uint32_t, Withheld> withheld;  // Slots that a waiting change wants out of the catalog.
-  std::vector<PoolNodeId> holders;        // A hint.
+  std::vector<PoolNodeId> holders;        // A hint: repairs move copies unseen.
   Time demoted_at = Time::min();
 };
 
@@ -44,11 +45,13 @@ class SegmentTable {
   uint64_t bytes() const { return bytes_; }
   uint64_t live_bytes() const { return live_bytes_; }
 
-  void add_record(PageLocation place);
-  void remove_record(PageLocation place);
-  // For good: a change that takes the page out of the pool has gone to the journal.
-  void strike(PageLocation place);
-  void withhold(PageLocation place);
+  void add_record(PageLocation location);
+  void remove_record(PageLocation location);
+  // Takes the slot out of all later catalogs, once a change that takes its page out of the pool has
+  // been appended to the journal.
+  void mark_dead(PageLocation location);
+  // Takes the slot out of the catalog for as long as a change to its page waits.
+  void withhold(PageLocation location);
   // The segment may have been erased meanwhile. Returns whether a catalog has left the slot out.
   bool stop_withholding(Serial name, uint32_t slot);
   bool withholds_any() const { return withholdings_ > 0; }

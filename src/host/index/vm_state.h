@@ -1,5 +1,6 @@
-// What a shard knows of one VM. The index owns it, and may drop it at any commit: background work
-// keeps a PageRef across a wait, never a pointer.
+// What a shard knows of one VM. The index owns it, and only the shard's loop may use it.
+//
+// Any commit may remove the VM. So across a wait, background work keeps a PageRef, never a pointer.
 #pragma once
 
 #include "format/common.pb.h"
@@ -23,7 +24,7 @@ struct VmState {
   uint64_t used_pages() const { return local_pages + pool_pages; }
   bool at_quota() const { return used_pages() + incoming_pages >= spec.quota_bytes() / kPageSize; }
   float warmth(PageNo page, Time now) {
-    return ranking->warmth(table.heat_or_none(page), table.get(page).place.length(), now);
+    return ranking->warmth(table.heat_or_none(page), table.get(page).location.length(), now);
   }
   void forget_heat(PageNo page, Time now) {
     Heat heat = table.take_heat(page);
@@ -37,7 +38,7 @@ struct VmState {
 
   uint64_t local_pages = 0;
   uint64_t pool_pages = 0;
-  uint64_t incoming_pages = 0;  // Not stored yet, but about to be by a change under way.
+  uint64_t incoming_pages = 0;  // Not stored yet, but about to be by a pending change.
   uint64_t dram_pages = 0;
 };
 

@@ -37,9 +37,9 @@ std::vector<MovedRecord> live_by_tables(Index& index, ExtentId extent, ByteView 
   std::vector<MovedRecord> live;
   for (const auto& [id, vm] : index.vms()) {
     vm.table.for_each([&](PageNo page, PageEntry entry) {
-      const PageLocation place = entry.place;
-      if (!place.is_local() || place.extent() != extent) return;
-      live.push_back({{id, page}, entry, bytes.substr(place.offset(), place.length())});
+      const PageLocation location = entry.location;
+      if (!location.is_local() || location.extent() != extent) return;
+      live.push_back({{id, page}, entry, bytes.substr(location.offset(), location.length())});
     });
   }
   return live;
@@ -73,7 +73,7 @@ Task<> Cleaner::cleaning_loop() {
   for (;;) {
     Time next_attempt = kNever;
     if (in_progress_ <
-        std::min(local_.shortfall(), tuning::kMaxCleaningBytes / local_.extent_bytes())) {
+        std::min(local_.free_extent_deficit(), tuning::kMaxCleaningBytes / local_.extent_bytes())) {
       if (!pool_room_.takes_uploads() || !local_.has_full_extents()) {
         local_.no_progress_timer().note_setback();
       }
@@ -141,7 +141,7 @@ Task<MoveBatch> Cleaner::read_live_records(ExtentId extent) {
 // still bad it stays where it is: the device may return the right bytes later, and a copy of the
 // wrong ones never would.
 Task<> Cleaner::reread(MovedRecord record, MoveBatch& batch) {
-  const Result<Bytes> again = co_await local_.read(record.from.place);
+  const Result<Bytes> again = co_await local_.read(record.from.location);
   VmState* vm = if_unchanged(index_, record);
   if (!vm) co_return;
   const Version version = record.from.version;
@@ -170,8 +170,8 @@ Task<bool> Cleaner::reuse_around(ExtentId extent, std::vector<MovedRecord> damag
   uint32_t bytes = 0;
   for (const MovedRecord& record : damaged) {
     if (!if_unchanged(index_, record)) continue;
-    locations.push_back(record.from.place);
-    bytes += record.from.place.length();
+    locations.push_back(record.from.location);
+    bytes += record.from.location.length();
   }
   if (bytes != index_.live_bytes(extent) || !local_.is_closed(extent)) co_return false;
   co_return co_await local_.reuse_around(extent, std::move(locations));

@@ -94,12 +94,12 @@ Task<Result<>> Compactor::collect(Serial name, MoveBatch& batch) {
   std::vector<MovedRecord> live;
   YieldBudget yield_budget(loop_);
   for (const auto& [ref, entry] : *owners) {
-    MovedRecord record{ref, entry, whole->substr(entry.place.offset(), entry.place.length())};
+    MovedRecord record{ref, entry, whole->substr(entry.location.offset(), entry.location.length())};
     co_await yield_budget.step();
     if (!if_unchanged(index_, record)) continue;
     if (!is_authentic(index_, record)) {
       const auto good_copy =
-          co_await read(name, entry.place.offset(), entry.place.length(), &record, batch);
+          co_await read(name, entry.location.offset(), entry.location.length(), &record, batch);
       if (!good_copy) co_return fail(good_copy);
       record.bytes = *good_copy;
     }

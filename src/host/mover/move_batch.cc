@@ -51,8 +51,8 @@ void BatchUploader::switch_pages(std::span<const MovedRecord> records, const Seg
   for (uint32_t slot = 0; slot < records.size(); offset += records[slot++].bytes.size()) {
     const MovedRecord& record = records[slot];
     if (VmState* vm = if_unchanged(index_, record)) {
-      const PageLocation place = PageLocation::pool(handle, slot, offset, record.bytes.size());
-      index_writer_.place(*vm, record.ref.page, {record.from.version, place});
+      const PageLocation location = PageLocation::pool(handle, slot, offset, record.bytes.size());
+      index_writer_.set_entry(*vm, record.ref.page, {record.from.version, location});
     } else {
       rare_path<"mover: a page changes during its upload">();
     }

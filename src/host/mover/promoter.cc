@@ -16,7 +16,7 @@ Promoter::Promoter(Loop& loop, SegmentTable& segments, PageWriter& writer,
 
 Task<> Promoter::promote(VmState& vm, PageNo page, PackedPage contents) {
   const PageEntry entry = vm.table.get(page);
-  const Time demoted_at = segments_.at(entry.place.segment()).demoted_at;
+  const Time demoted_at = segments_.at(entry.location.segment()).demoted_at;
   const auto wanted = [&] {
     return vm.table.get(page) == entry && !vm.table.is_in_guest(page) &&
            !writer_.has_waiting_writers();
@@ -24,7 +24,7 @@ Task<> Promoter::promote(VmState& vm, PageNo page, PackedPage contents) {
   // Let the swap-in finish first. It may make the page resident in a guest, which needs no
   // promotion.
   co_await loop_.yield();
-  const uint32_t bytes = entry.place.length();
+  const uint32_t bytes = entry.location.length();
   if (!wanted() || !writer_.can_change_pool_pages() || !take_from_budget(bytes)) co_return;
 
   Bytes record = vm.cipher.seal(page, entry.version, loop_.random(), contents);

@@ -67,8 +67,8 @@ VictimChooser::Candidate VictimChooser::inspect(const LocalLog::Extent& extent) 
   const Time now = loop_.now();
   for (const auto [id, page] : extent.sample) {
     VmState* vm = index_.find(id);
-    const PageLocation place = vm ? vm->table.get(page).place : PageLocation::zero();
-    if (!place.is_local() || place.extent() != extent.id) continue;
+    const PageLocation location = vm ? vm->table.get(page).location : PageLocation::zero();
+    if (!location.is_local() || location.extent() != extent.id) continue;
     if (vm->table.is_in_guest(page)) {
       ++candidate.swap_cache_copies;
     } else {

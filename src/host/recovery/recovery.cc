@@ -10,7 +10,7 @@
 #include "host/pool_client/refusal_log.h"
 #include "host/pool_client/summary.h"
 #include "host/recovery/tuning.h"
-#include "host/store/backing.h"
+#include "host/store/capacity.h"
 #include "io/gather.h"
 
 namespace tierswap {
@@ -240,14 +240,15 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
   if (!owners) co_return false;
   for (const auto& [ref, entry] : *owners) {
     VmState* vm = index_.find(ref.vm);
-    if (!test_bit(listed.current(), entry.place.slot())) continue;
+    if (!test_bit(listed.current(), entry.location.slot())) continue;
     if (!vm) {
       ++unknown_pages_[ref.vm];
       continue;
     }
     // The refusal log may have added a second slot with the same contents.
-    const bool is_placed = vm->table.is_busy(ref.page) || vm->table.get(ref.page).place.is_stored();
-    if (!is_placed) index_writer_.place(*vm, ref.page, entry);
+    const bool is_placed =
+        vm->table.is_busy(ref.page) || vm->table.get(ref.page).location.is_stored();
+    if (!is_placed) index_writer_.set_entry(*vm, ref.page, entry);
   }
   co_return true;
 }

@@ -6,7 +6,7 @@
 #include "base/size.h"
 #include "host/index/changes.h"
 #include "host/shard/tuning.h"
-#include "host/store/backing.h"
+#include "host/store/capacity.h"
 
 namespace tierswap {
 namespace {

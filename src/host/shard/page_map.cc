@@ -13,11 +13,11 @@ PageNo start_of(uint64_t index, uint64_t parts, uint64_t whole) { return index *
 void count_stored(VmState& vm, const DramTier& dram, PageNo page, Time now,
                   pb::PageMap::Stretch& stretch) {
   const PageEntry entry = vm.table.get(page);
-  if (entry.place.is_lost()) stretch.set_lost(stretch.lost() + 1);
-  if (!entry.place.is_stored()) return;
+  if (entry.location.is_lost()) stretch.set_lost(stretch.lost() + 1);
+  if (!entry.location.is_stored()) return;
   if (dram.find(entry.version)) {
     stretch.set_dram(stretch.dram() + 1);
-  } else if (entry.place.is_local()) {
+  } else if (entry.location.is_local()) {
     stretch.set_local(stretch.local() + 1);
   } else {
     stretch.set_pool(stretch.pool() + 1);

@@ -1,5 +1,6 @@
-// A picture of where one VM's pages are, and how warm. It is drawn from a sample of fixed size, so
-// it holds up the shard's loop no longer for a large VM than for a small one.
+// A summary of where one VM's pages are and how warm, for `tierswap` to draw. It is made from a
+// sample of fixed size, so it holds up the shard's loop no longer for a large VM than for a small
+// one.
 #pragma once
 
 #include <functional>

@@ -4,7 +4,7 @@
 
 #include "base/limits.h"
 #include "format/histogram.h"
-#include "host/store/backing.h"
+#include "host/store/capacity.h"
 
 namespace tierswap {
 namespace {

@@ -14,7 +14,7 @@
 #include "host/shard/reporter.h"
 #include "host/shard/secret_check.h"
 #include "host/shard/tuning.h"
-#include "host/store/backing.h"
+#include "host/store/capacity.h"
 #include "registry/disk_check.h"
 #include "registry/retirement_watch.h"
 
@@ -41,7 +41,7 @@ struct Shard::Parts {
   Callbacks callbacks;
   StartWait wait{machine.loop};
   ShardStats stats;
-  EvictionBacklog backlog{options.least_backlog};
+  EvictionBacklog backlog{options.min_backlog};
   std::unique_ptr<Policy> policy = make_policy(options.policy);
   Index index{machine.loop, options.secret, *policy};
   Journal journal{machine, index, journal_options(options, machine.nvm.size())};
@@ -210,7 +210,7 @@ Task<bool> Shard::Parts::unless_trusted(std::string what, Task<> work) {
 void Shard::Parts::serve() {
   Loop& loop = machine.loop;
   const SourceChooser::Limits limits{.extent_bytes = local.extent_bytes(),
-                                     .max_segments = most_segments(machine.nvm.size())};
+                                     .max_segments = max_segments(machine.nvm.size())};
   reader.emplace(loop, index.segments(), dram, local, pool->reader, stats.corrupt_reads);
   writer.emplace(loop, index_writer, local, pool->catalog);
   batch_uploader.emplace(index, index_writer, pool->uploader, limits.max_segments);
@@ -296,7 +296,7 @@ Task<Result<>> Shard::set_quota(std::string name, uint64_t quota_bytes) {
 }
 
 PageLocation Shard::location_of(VmId vm, PageNo page) const {
-  return parts_->index.vms().at(vm).table.get(page).place;
+  return parts_->index.vms().at(vm).table.get(page).location;
 }
 
 pb::PageMap Shard::map_of(const std::string& vm,

@@ -1,5 +1,6 @@
-// One thread's share of a host: some of its VMs, with their own DRAM, NVM file and place in the
-// pool. Shards share nothing. This class only puts the parts together and starts them in order.
+// One thread's share of a host: some of its VMs, with their own DRAM, NVM file and account in the
+// pool. The host daemon owns one for each thread, and only that thread's loop may use it. Shards
+// share nothing. This class only assembles the parts and starts them in order.
 #pragma once
 
 #include <functional>
@@ -40,7 +41,7 @@ class Shard {
   pb::ShardStatus status() const;
   // Of an open VM. `in_guest` says which pages a memory guest holds.
   pb::PageMap map_of(const std::string& vm, const std::function<bool(PageNo)>& in_guest) const;
-  PageLocation location_of(VmId vm, PageNo page) const;  // Of an open VM, for checks from outside.
+  PageLocation location_of(VmId vm, PageNo page) const;  // Of an open VM. For the simulator.
 
  private:
   struct Parts;

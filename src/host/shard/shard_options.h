@@ -1,3 +1,4 @@
+// A shard's part of its host's configuration.
 #pragma once
 
 #include <string>
@@ -14,11 +15,11 @@ struct ShardOptions {
   OwnerId owner{};
   Bytes secret;  // The host's; each VM's key is derived from it. It must outlive the disk.
   uint64_t dram_bytes = 0;
-  uint64_t index_memory = 0;  // The most that VMs may be charged. Zero: a default; see backing.h.
+  uint64_t index_memory = 0;  // The most that VMs may be charged. Zero: a default; see capacity.h.
   std::string policy = kDefaultPolicy;
   double overbook = 1;  // Quotas may add up to this many times the space that backs them.
   uint64_t promotion_bytes_per_second = 4 * kMiB;
-  uint32_t least_backlog = tuning::kMinEvictionBacklogPages;
+  uint32_t min_backlog = tuning::kMinEvictionBacklogPages;
 };
 
 }  // namespace tierswap

@@ -153,7 +153,7 @@ TEST_F(ShardTest, SlowMovesDelayWritesButRefuseNone) {
   EXPECT_EQ(pages_that_read_as(0), kPages);
 }
 
-TEST_F(ShardTest, APauseLongerThanTheHoldRefusesNoWrite) {
+TEST_F(ShardTest, APauseLongerThanTheWriteTimeoutRefusesNoWrite) {
   for (uint64_t round = 0; round < 2; ++round) {  // They wait for room, then for the catalog.
     world.loop.at(world.now() + (round == 0 ? 5ms : 10us), [this] { computer.process.pause(); });
     world.loop.at(world.now() + 15s, [this] { computer.process.resume(); });
@@ -162,7 +162,7 @@ TEST_F(ShardTest, APauseLongerThanTheHoldRefusesNoWrite) {
   }
 }
 
-TEST_F(ShardTest, APauseJustAfterASetbackRefusesNoWrite) {
+TEST_F(ShardTest, APauseJustAfterAFailedUploadRefusesNoWrite) {
   fill(0);
   world.loop.at(world.now() + 10us, [this] {
     for (auto& node : pool.nodes) node.computer.process.pause();
@@ -182,7 +182,7 @@ TEST_F(ShardTest, AWriteThatWaitsForAnUnreadableLogIsRefused) {
   EXPECT_TRUE(failed_with(written, Code::no_space));
 }
 
-TEST_F(ShardTest, WithoutRoomAWriteIsRefusedWhenItsHoldEnds) {
+TEST_F(ShardTest, WithoutRoomAWriteIsRefusedAtItsTimeout) {
   pool.kill(0);
   pool.kill(1);
   Time sent;

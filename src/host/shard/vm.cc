@@ -77,10 +77,11 @@ Task<Result<>> Vm::swap_out(PageNo page, PackedPage contents, Time deadline) {
 
 bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) {
   const PageEntry entry = state_.table.get(page);
-  if (entry.version != version || entry.place.is_lost() || state_.table.is_busy(page)) return false;
-  if (entry.place.is_zero()) return contents.is_zero();
+  if (entry.version != version || entry.location.is_lost() || state_.table.is_busy(page))
+    return false;
+  if (entry.location.is_zero()) return contents.is_zero();
   note_swap_out(page, contents);
-  if (entry.place.in_pool()) consider_promoting(page, contents);
+  if (entry.location.in_pool()) consider_promoting(page, contents);
   return true;
 }
 
@@ -122,7 +123,7 @@ Result<> Vm::count_if_refused(Result<> result) {
 
 void Vm::prefetch(PageNo page) {
   const PageEntry entry = state_.table.get(page);
-  if (!entry.place.is_stored() || dram_.find(entry.version)) return;
+  if (!entry.location.is_stored() || dram_.find(entry.version)) return;
   if (prefetches_.size() < tuning::kMaxPrefetchesPerVm) prefetches_.spawn(fetch_into_dram(page));
 }
 
@@ -153,10 +154,10 @@ void Vm::record_as_memory() {
 
 void Vm::note_resident(PageNo page, Need need) {
   const PageEntry entry = state_.table.get(page);
-  if (!entry.place.is_stored()) return;
+  if (!entry.location.is_stored()) return;
   state_.table.set_in_guest(page, true);
   dram_.erase(entry.version);
-  const Tier tier = entry.place.in_pool() ? Tier::pool : Tier::local;
+  const Tier tier = entry.location.in_pool() ? Tier::pool : Tier::local;
   if (!state_.ranking->keeps_copy(state_.table.heat(page), need, tier) &&
       drops_.size() < tuning::kMaxSwapCacheDropsPerVm) {
     drops_.spawn(drop_swap_cache_copy(page));

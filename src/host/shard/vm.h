@@ -43,7 +43,7 @@ class Vm final : public SwapSpace, ReadHints, SwapCache, Backpressure {
   pb::PageMap map(const std::function<bool(PageNo)>& in_guest) const;
 
  private:
-  PageLocation location_of(PageNo page) const { return state_.table.get(page).place; }
+  PageLocation location_of(PageNo page) const { return state_.table.get(page).location; }
   bool needs_pool(PageNo page) const { return reader_.needs_pool(state_, page); }
   Task<Result<FetchedPage>> fetch(PageNo page, Need need);
   void note_read(PageNo page, const FetchedPage& read);

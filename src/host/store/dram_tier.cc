@@ -1,10 +1,11 @@
 #include "host/store/dram_tier.h"
 
+#include "host/store/tuning.h"
+
 namespace tierswap {
 namespace {
 
-constexpr int kSampleSize = 8;
-constexpr uint64_t kMapBytes = 48;
+constexpr uint64_t kMapBytes = 48;  // An estimate of what an item costs in the hash table.
 
 }  // namespace
 
@@ -50,8 +51,8 @@ uint64_t DramTier::cost(uint64_t packed_bytes) {
 }
 
 std::pair<Version, float> DramTier::coldest_of_a_sample(Time now) {
-  // In passes, so that the misses in the processor's cache overlap.
-  std::array<const Item*, kSampleSize> sample;
+  // Three separate passes let the CPU's cache misses overlap.
+  std::array<const Item*, tuning::kDramEvictionSamplePages> sample;
   for (const Item*& item : sample) item = &items_[random_() % items_.size()];
   for (const Item* item : sample) __builtin_prefetch(item->heat);
   std::pair<Version, float> coldest{Version::none, 0};

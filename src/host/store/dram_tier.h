@@ -1,5 +1,8 @@
-// A cache of packed pages. It is keyed by version, so it cannot answer with other contents than
-// were asked for, and the index tells it when a version has gone.
+// The DRAM tier: a cache of compressed pages, each of which is also stored in another tier. The
+// shard owns it, and only the shard's loop may use it.
+//
+// It is keyed by version, so it cannot return other contents than were asked for. The index tells
+// it when a version is gone.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -27,9 +30,9 @@ class DramTier {
  private:
   struct Item {
     Version version;
-    VmState* vm;               // Its versions all go before it does.
+    VmState* vm;               // All of a VM's versions are erased before the VM is.
     const Heat* heat;          // In its page table.
-    std::vector<char> packed;  // A string's terminator would tip a whole page into the next size.
+    std::vector<char> packed;  // As a string, a whole page would need the next size class.
   };
 
   static uint64_t cost(uint64_t packed_bytes);

@@ -1,13 +1,12 @@
 #include "host/store/local_log.h"
 
 #include "base/rare_path.h"
+#include "host/store/tuning.h"
 #include "io/salvage.h"
 
 namespace tierswap {
 namespace {
 
-constexpr uint32_t kCleaningReserve = 2;  // Extents that fresh records may not take.
-constexpr size_t kSampleSize = 24;
 // A device may rewrite a whole block of this size to change one sector of it.
 constexpr uint32_t kDeviceBlock = 4 * kKiB;
 
@@ -24,7 +23,7 @@ LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, IndexWriter&
       no_progress_timer_(machine.loop),
       filled_(machine.loop) {
   index_.on_extent_emptied = [this](ExtentId id) { free_if_closed(id); };
-  journal_.on_extents_freed([this] { writers_.call_next(); });
+  journal_.on_extents_freed([this] { writers_.wake_next(); });
 }
 
 void LocalLog::claim_extents() {
@@ -41,7 +40,7 @@ bool LocalLog::append(Stream stream, VmState& vm, PageNo page, Version version, 
   if (!make_room(stream, record.size())) return false;
   Extent& extent = heads_[std::to_underlying(stream)]->extent;
   journal_.write(journal_.offset_of(extent.id) + extent.written_bytes, record);
-  index_writer_.place(
+  index_writer_.set_entry(
       vm, page, {version, PageLocation::local(extent.id, extent.written_bytes, record.size())});
   extent.written_bytes += record.size();
   note_record(extent, {vm.id(), page});
@@ -103,9 +102,9 @@ Task<bool> LocalLog::reuse_around(ExtentId id, std::vector<PageLocation> damaged
     if (end >= begin + kMaxRecordBytes) head.gaps.push_back({begin, end});
   };
   std::ranges::sort(damaged, {}, &PageLocation::offset);
-  for (const PageLocation place : damaged) {
-    end_gap(place.offset() / kDeviceBlock * kDeviceBlock);
-    begin = round_up(place.offset() + place.length(), kDeviceBlock);
+  for (const PageLocation location : damaged) {
+    end_gap(location.offset() / kDeviceBlock * kDeviceBlock);
+    begin = round_up(location.offset() + location.length(), kDeviceBlock);
   }
   end_gap(extent_bytes());
   if (head.gaps.empty()) co_return false;
@@ -118,19 +117,19 @@ Task<bool> LocalLog::reuse_around(ExtentId id, std::vector<PageLocation> damaged
   co_await journal_.durable();
   reusable_bytes_ += head.room_bytes();
   reusable_.push_back(std::move(head));
-  writers_.call_next();
+  writers_.wake_next();
   co_return true;
 }
 
-uint32_t LocalLog::spare_extents() const {
+uint32_t LocalLog::available_extents() const {
   return journal_.free_extents() + reusable_bytes_ / extent_bytes();
 }
 
 void LocalLog::note_record(Extent& extent, PageRef page) {
   const uint32_t position = random_() % ++extent.records;
-  if (extent.sample.size() < kSampleSize) {
+  if (extent.sample.size() < tuning::kExtentSamplePages) {
     extent.sample.push_back(page);
-  } else if (position < kSampleSize) {
+  } else if (position < tuning::kExtentSamplePages) {
     extent.sample[position] = page;
   }
 }
@@ -139,18 +138,21 @@ bool LocalLog::has_fresh_room() const {
   return heads_[std::to_underlying(Stream::fresh)] || !is_down_to_reserve();
 }
 
-bool LocalLog::is_down_to_reserve() const { return spare_extents() <= kCleaningReserve; }
+bool LocalLog::is_down_to_reserve() const {
+  return available_extents() <= tuning::kCleanerReserveExtents;
+}
 
-Task<bool> LocalLog::wait_for_room(VmId vm, Deadline hold) {
+Task<bool> LocalLog::wait_for_room(VmId vm, Deadline timeout) {
   rare_path<"host: a swap-out waits for room">();
-  const Time end = no_progress_timer_.earliest_end(hold);
+  const Time end = no_progress_timer_.earliest_end(timeout);
   if (loop_.now() >= end) co_return false;
-  // Thousands may wait for room that holds dozens, so each wakes the next only while some is left.
-  // So does one that is cancelled, as it may have been called.
+  // Thousands may wait for room that fits only dozens, so each wakes the next only while room is
+  // left.
+  // A waiter that is cancelled does so too, since it may have just been woken.
   const Deferred pass_on([this] {
-    if (has_fresh_room()) writers_.call_next();
+    if (has_fresh_room()) writers_.wake_next();
   });
-  co_await writers_.wait(vm, hold.began, end);
+  co_await writers_.wait(vm, timeout.began, end);
   co_return true;
 }
 
@@ -162,7 +164,7 @@ Task<> LocalLog::close(Extent extent) {
 }
 
 void LocalLog::add_closed(Extent extent) {
-  extent.close_sequence = closings_++;
+  extent.close_sequence = next_close_sequence_++;
   positions_[extent.id] = closed_.size();
   closed_.push_back(std::move(extent));
 }
@@ -182,8 +184,8 @@ void LocalLog::free_if_closed(ExtentId id) {
   --extents_taken_;
 }
 
-Future<Result<Bytes>> LocalLog::read(PageLocation place) {
-  return nvm_.read(journal_.offset_of(place.extent()) + place.offset(), place.length());
+Future<Result<Bytes>> LocalLog::read(PageLocation location) {
+  return nvm_.read(journal_.offset_of(location.extent()) + location.offset(), location.length());
 }
 
 Task<Bytes> LocalLog::read(ExtentId extent) {
@@ -191,8 +193,8 @@ Task<Bytes> LocalLog::read(ExtentId extent) {
 }
 
 uint64_t LocalLog::capacity_bytes() const {
-  const uint32_t extents = std::max(journal_.data_extents(), kCleaningReserve + 1);
-  return uint64_t{extents - kCleaningReserve} * extent_bytes();
+  const uint32_t extents = std::max(journal_.data_extents(), tuning::kCleanerReserveExtents + 1);
+  return uint64_t{extents - tuning::kCleanerReserveExtents} * extent_bytes();
 }
 
 uint64_t LocalLog::room_bytes() const {
@@ -203,9 +205,11 @@ double LocalLog::occupancy() const {
   return static_cast<double>(index_.local_live_bytes()) / static_cast<double>(capacity_bytes());
 }
 
-uint32_t LocalLog::shortfall() const {
-  const uint32_t wanted = kCleaningReserve + std::max(2U, journal_.data_extents() / 32);
-  return wanted - std::min(wanted, spare_extents());
+uint32_t LocalLog::free_extent_deficit() const {
+  const uint32_t wanted = tuning::kCleanerReserveExtents +
+                          std::max(tuning::kMinHeadroomExtents,
+                                   journal_.data_extents() / tuning::kExtentsPerHeadroomExtent);
+  return wanted - std::min(wanted, available_extents());
 }
 
 }  // namespace tierswap

@@ -7,7 +7,7 @@ namespace tierswap {
 
 Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEntry entry) {
   for (int attempt = 1;; ++attempt) {
-    const auto record = co_await local_.read(entry.place);
+    const auto record = co_await local_.read(entry.location);
     auto contents = record ? vm.cipher.open(page, entry.version, *record) : std::nullopt;
     if (contents) co_return std::move(*contents);
     if (vm.table.get(page) != entry) co_return fail(Code::not_found);  // The extent was reused.
@@ -26,9 +26,9 @@ Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEnt
     contents = vm.cipher.open(page, entry.version, record);
     return contents.has_value();
   };
-  const Serial segment = segments_.at(entry.place.segment()).name;
+  const Serial segment = segments_.at(entry.location.segment()).name;
   const auto read =
-      co_await pool_.read({segment, entry.place.offset(), entry.place.length(), accept},
+      co_await pool_.read({segment, entry.location.offset(), entry.location.length(), accept},
                           loop_.now() + tuning::kPoolPageReadTimeout);
   if (!read || !contents) co_return fail(read);
   co_return std::move(*contents);
@@ -40,13 +40,14 @@ Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEnt
 Task<Result<FetchedPage>> PageReader::fetch(VmState& vm, PageNo page) {
   for (;;) {
     const PageEntry entry = vm.table.get(page);
-    if (entry.place.is_zero()) co_return FetchedPage{};
-    if (entry.place.is_lost()) co_return fail(Code::lost, "the page was lost with the host's disk");
+    if (entry.location.is_zero()) co_return FetchedPage{};
+    if (entry.location.is_lost())
+      co_return fail(Code::lost, "the page was lost with the host's disk");
     if (const auto cached = dram_.find(entry.version)) {
       co_return FetchedPage{entry.version, Tier::dram, {Bytes(*cached)}};
     }
 
-    const Tier tier = entry.place.is_local() ? Tier::local : Tier::pool;
+    const Tier tier = entry.location.is_local() ? Tier::local : Tier::pool;
     Task<Result<PackedPage>> reading =
         tier == Tier::local ? read_local(vm, page, entry) : read_pool(vm, page, entry);
     auto contents = co_await reading;
@@ -55,7 +56,7 @@ Task<Result<FetchedPage>> PageReader::fetch(VmState& vm, PageNo page) {
       rare_path<"host: a page changes during its swap-in">();
       continue;
     }
-    if (latest.place != entry.place) rare_path<"host: a page moves during its swap-in">();
+    if (latest.location != entry.location) rare_path<"host: a page moves during its swap-in">();
     if (contents) co_return FetchedPage{entry.version, tier, std::move(*contents)};
     if (latest == entry && failed_with(contents, Code::lost)) co_return fail(contents);
   }
@@ -63,7 +64,7 @@ Task<Result<FetchedPage>> PageReader::fetch(VmState& vm, PageNo page) {
 
 bool PageReader::needs_pool(const VmState& vm, PageNo page) const {
   const PageEntry entry = vm.table.get(page);
-  return entry.place.in_pool() && !dram_.find(entry.version);
+  return entry.location.in_pool() && !dram_.find(entry.version);
 }
 
 }  // namespace tierswap

@@ -15,7 +15,7 @@ Task<Result<>> refuse(const VmState& vm, Withholding& withheld, bool in_backgrou
 }
 
 bool exceeds_quota(const VmState& vm, PageNo page) {
-  return !vm.table.get(page).place.is_stored() && !vm.table.is_busy(page) && vm.at_quota();
+  return !vm.table.get(page).location.is_stored() && !vm.table.is_busy(page) && vm.at_quota();
 }
 
 }  // namespace
@@ -29,7 +29,7 @@ Task<Result<>> PageWriter::await_changeable(VmState& vm, PageRange pages, Withho
     bool listed = false;
     vm.table.for_each(pages, [&](PageNo page, PageEntry entry) {
       busy |= vm.table.is_busy(page);
-      listed |= entry.place.in_pool() && withheld.add(page);
+      listed |= entry.location.in_pool() && withheld.add(page);
     });
     if (listed) {
       if (co_await catalog_.publish(timeout)) continue;

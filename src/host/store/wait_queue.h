@@ -1,5 +1,7 @@
-// Where swap-outs wait for room. They are called VM by VM in turn, so a VM that sends thousands at
-// once delays a neighbour's single one by only one of them. Of one VM's, the oldest goes first.
+// The swap-outs that wait for free space. The local log owns it.
+//
+// They are woken round-robin by VM, so a VM that sends thousands at once delays a neighbour's
+// single one by only one of them. Within a VM, the oldest is woken first.
 #pragma once
 
 #include <map>
@@ -14,28 +16,29 @@ class WaitQueue {
  public:
   explicit WaitQueue(Loop& loop) : loop_(loop) {}
 
-  // Returns when called, or at the deadline. Coming back does not cost the place.
-  Task<> wait(VmId vm, Time first_came, Time deadline) {
-    Signal turn(loop_);
-    const auto seat = seats_.emplace(std::pair(vm, first_came), &turn);
-    const Deferred leave([&] { seats_.erase(seat); });
-    co_await turn.wait(deadline);
+  // Returns when woken, or at the deadline. A write that waits again keeps its position, by passing
+  // the same `arrived`.
+  Task<> wait(VmId vm, Time arrived, Time deadline) {
+    Signal woken(loop_);
+    const auto entry = waiters_.emplace(std::pair(vm, arrived), &woken);
+    const Deferred leave([&] { waiters_.erase(entry); });
+    co_await woken.wait(deadline);
   }
 
-  void call_next() {
-    if (seats_.empty()) return;
-    auto next = seats_.upper_bound({last_called_, kNever});
-    if (next == seats_.end()) next = seats_.begin();
-    last_called_ = next->first.first;
+  void wake_next() {
+    if (waiters_.empty()) return;
+    auto next = waiters_.upper_bound({last_woken_, kNever});
+    if (next == waiters_.end()) next = waiters_.begin();
+    last_woken_ = next->first.first;
     next->second->notify();
   }
 
-  bool empty() const { return seats_.empty(); }
+  bool empty() const { return waiters_.empty(); }
 
  private:
   Loop& loop_;
-  std::multimap<std::pair<VmId, Time>, Signal*> seats_;
-  VmId last_called_{};
+  std::multimap<std::pair<VmId, Time>, Signal*> waiters_;
+  VmId last_woken_{};
 };
 
 }  // namespace tierswap

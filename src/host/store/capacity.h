@@ -1,12 +1,26 @@
-// The sums by which a shard admits VMs. `tierswap plan` goes by the same.
+// The arithmetic by which a shard admits VMs: what each VM is charged, and what local NVM, memory
+// and the pool can bear. These are pure functions, and `tierswap plan` uses the same ones.
 #pragma once
 
 #include "base/result.h"
-#include "host/index/footprint.h"
 
 namespace tierswap {
 
 class Index;
+
+// What VMs are charged at admission: the most that they can take of their shard, whatever their
+// guests write and free, before or after the loss of a disk.
+struct Footprint {
+  uint64_t quota_bytes = 0;
+  uint64_t checkpoint_bytes = 0;  // In the index. The room in the journal follows from this.
+  uint64_t memory_bytes = 0;      // In the daemon: the page table, and a pager for a memory guest.
+
+  static Footprint of_vm(uint64_t size_bytes, uint64_t quota_bytes);
+  Footprint& operator+=(const Footprint& other);
+};
+
+// Segments hold the pages of many VMs, so they are bounded for the whole shard and charged to none.
+uint64_t max_segments(uint64_t nvm_bytes);
 
 // Of all the VMs in the index.
 Footprint total_footprint(Index& index);

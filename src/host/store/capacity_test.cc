@@ -1,4 +1,4 @@
-#include "host/store/backing.h"
+#include "host/store/capacity.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,16 @@
+// The tuning constants of a shard's index.
+#pragma once
+
+#include <cstdint>
+
+namespace tierswap::tuning {
+
+// The index writer batches at most this many page updates before it appends them. The journal
+// cannot count them against its commit's size until then, so the batch must be small.
+constexpr uint32_t kMaxBatchedPageUpdates = 256;
+
+// The page entries in one piece of a checkpoint. A larger piece wastes less on its header, and
+// makes the commit that carries it longer.
+constexpr int kCheckpointPieceEntries = 512;
+
+}  // namespace tierswap::tuning

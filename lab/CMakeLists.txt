@@ -8,8 +8,9 @@ pkg_check_modules(NBD REQUIRED IMPORTED_TARGET libnbd)
 target_link_libraries(replay PUBLIC PkgConfig::NBD)
 
 # The simulator: the product's logic on simulated clocks, disks and networks.
-layer(sim USES admin host/pager host/shard pool/manager sim/faults)
+layer(sim USES admin host/pager host/shard pool/manager)
 layer(sim/faults USES sim)
+layer(sim/run USES sim/faults)
 layer(sim/scale USES sim)
 
 # The benchmark: real processes, on one machine (local) or on many (parts).
@@ -26,5 +27,5 @@ target_link_libraries(bench_parts PUBLIC part_schemas)
 # The model of a host on which placement policies are compared.
 layer(model USES bench)
 
-layer(commands PROGRAM tierswap-lab USES bench/local bench/parts cli model record sim/scale)
+layer(commands PROGRAM tierswap-lab USES bench/local bench/parts cli model record sim/run sim/scale)
 add_subdirectory(record/tool)

@@ -67,7 +67,7 @@ class PartsTest(unittest.TestCase):
     def start_part(self, name, scenario):
         return self.start(
             f"part-{name}", "bench", scenario, "--guests", "nbd", "--part", name, "--cluster", self.cluster,
-            "--start-at", self.start_at, "--record", self.record_of(name), "--ledger", self.scratch / "ledger",
+            "--start-at", self.start_at, "--record", self.record_of(name), "--history-dir", self.scratch / "ledger",
         )
 
     def is_healthy(self):

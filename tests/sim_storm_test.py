@@ -27,7 +27,7 @@ class SimStorm(unittest.TestCase):
 
     def test_credit_returns_after_the_storm(self):
         found = storm("--event", "none", "--pool-size", 4)
-        self.assertLess(found["spare_credit_at_rest_mib"], found["spare_credit_after_storm_mib"] / 2)
+        self.assertLess(found["advance_credit_at_rest_mib"], found["advance_credit_after_storm_mib"] / 2)
 
     def test_overload_slows_the_storm_and_spares_its_calm_neighbours(self):
         found = storm("--event", "none", "--intensity", 8)

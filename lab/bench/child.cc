@@ -35,7 +35,8 @@ Result<> Child::run(const std::vector<std::string>& argv) {
   if (!child) return fail(child);
   child->reap(0);
   if (child->status_ == 0) return {};
-  return fail(Code::io, fmt::format("`{}` {}", fmt::join(argv, " "), child->fate().value_or("")));
+  return fail(Code::io,
+              fmt::format("`{}` {}", fmt::join(argv, " "), child->exit_description().value_or("")));
 }
 
 Child::Child(Child&& other) noexcept : pid_(std::exchange(other.pid_, 0)), status_(other.status_) {}
@@ -53,7 +54,7 @@ void Child::reap(int options) {
   if (pid_ != 0 && TEMP_FAILURE_RETRY(waitpid(pid_, &status_, options)) != 0) pid_ = 0;
 }
 
-std::optional<std::string> Child::fate() {
+std::optional<std::string> Child::exit_description() {
   reap(WNOHANG);
   if (pid_ != 0) return std::nullopt;
   return WIFSIGNALED(status_) ? fmt::format("was killed by signal {}", WTERMSIG(status_))

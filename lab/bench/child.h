@@ -28,7 +28,7 @@ class Child {
   void kill() const;  // Does not wait.
 
   // How it ended, as in "exited with status 1", or nothing while it runs.
-  std::optional<std::string> fate();
+  std::optional<std::string> exit_description();
 
  private:
   explicit Child(pid_t pid) : pid_(pid) {}

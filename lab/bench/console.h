@@ -1,5 +1,5 @@
-// A long run's line to its user, on stderr: what it is doing now, and whether to go on.
-// While one exists, SIGINT, SIGTERM and SIGHUP ask the run to stop instead of ending the process.
+// Prints a run's progress on stderr, and tells the run when the user has interrupted it. While a
+// Console exists, SIGINT, SIGTERM and SIGHUP ask the run to stop instead of ending the process.
 #pragma once
 
 #include <string>

@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kMaxEventsEach = 16 << 20;
 constexpr auto kShared = AnonymousMemory::Sharing::with_children;
 
-int live(const GuestSpec& guest, const Service& service, Recorder recorder) {
+int run_guest(const GuestSpec& guest, const Service& service, Recorder recorder) {
   prctl(PR_SET_NAME, ("guest " + guest.name()).c_str());
   const Contents contents(*guest.sample, guest.number);
   const auto ram = service.attach(guest, contents, recorder);
@@ -34,7 +34,7 @@ GuestProcesses::GuestProcesses(const Scenario& scenario, const std::vector<Guest
   start_afresh();
 }
 
-Result<> GuestProcesses::keep_in(const std::filesystem::path& folder) {
+Result<> GuestProcesses::store_in(const std::filesystem::path& folder) {
   std::error_code ignored;
   const bool fresh = std::filesystem::create_directories(folder, ignored);
   Result<> kept = clock_.become_file(folder / "clock");
@@ -62,7 +62,7 @@ Recorder GuestProcesses::recorder_of(const GuestSpec& guest) const {
 }
 
 Result<> GuestProcesses::fork(const GuestSpec& guest, const Service& service) {
-  auto child = Child::fork([&] { return live(guest, service, recorder_of(guest)); });
+  auto child = Child::fork([&] { return run_guest(guest, service, recorder_of(guest)); });
   if (!child) return fail(child);
   children_.push_back(std::move(*child));
   return {};
@@ -70,17 +70,18 @@ Result<> GuestProcesses::fork(const GuestSpec& guest, const Service& service) {
 
 Result<> GuestProcesses::check_health() {
   for (size_t index = 0; index < children_.size(); ++index) {
-    const auto fate = children_[index].fate();
-    const Tally& last_words = tally(guests_[index]);
-    const Tally::Phase phase = last_words.phase;
-    if (!fate || phase == Tally::Phase::verified || phase == Tally::Phase::stopped_at_lost_page) {
+    const auto exit_description = children_[index].exit_description();
+    const Tally& guest_tally = tally(guests_[index]);
+    const Tally::Phase phase = guest_tally.phase;
+    if (!exit_description || phase == Tally::Phase::verified ||
+        phase == Tally::Phase::stopped_at_lost_page) {
       continue;
     }
     return fail(Code::io,
                 fmt::format("guest {} on host/{} {}", guests_[index].name(), guests_[index].host,
                             phase == Tally::Phase::failed
-                                ? fmt::format("failed: {}", last_words.why_stopped.data())
-                                : *fate));
+                                ? fmt::format("failed: {}", guest_tally.why_stopped.data())
+                                : *exit_description));
   }
   return {};
 }

@@ -14,7 +14,7 @@ class GuestProcesses {
   ~GuestProcesses() { stop(); }
 
   // Keeps the clock, the tallies and the events in files, taking up any that are there already.
-  Result<> keep_in(const std::filesystem::path& folder);
+  Result<> store_in(const std::filesystem::path& folder);
 
   // Each attaches, and then waits for the clock.
   Result<> fork(const GuestSpec& guest, const Service& service);

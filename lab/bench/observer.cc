@@ -12,21 +12,21 @@ namespace tierswap {
 // A sample costs each node a handshake, so they are frequent only where faults must be timed.
 void Observer::sample_for(const Scenario& scenario) {
   const Duration interval = scenario.faults.empty() ? 1s : 200ms;
-  const Duration patience = scenario.faults.empty() ? kPatiently : kBriefly;
+  const Duration timeout = scenario.faults.empty() ? kLongTimeout : kShortTimeout;
   thread_ = std::jthread([=, this](const std::stop_token& stop) {
     std::mutex alone;
     std::unique_lock lock(alone);
     std::condition_variable_any stopped;
     while (!stopped.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); })) {
-      sample(patience);
+      sample(timeout);
     }
   });
 }
 
-Counters Observer::sample(Duration patience) {
+Counters Observer::sample(Duration timeout) {
   const std::scoped_lock lock(mutex_);
   StatusSample sample{.time = real_now()};
-  const ClusterView view = admin_.view(patience);
+  const ClusterView view = admin_.view(timeout);
   take_all("host", view.hosts, sample);
   take_all("pool", view.pool_nodes, sample);
   take_cpu();
@@ -138,7 +138,7 @@ bool Observer::saw_two_copies_since(Time time) {
 
 ServiceRecord Observer::finish() {
   thread_ = {};
-  ServiceRecord record{.all_refusals = sample(kPatiently).counts[Counters::refused]};
+  ServiceRecord record{.all_refusals = sample(kLongTimeout).counts[Counters::refused]};
   record.samples = std::move(samples_);
   for (const auto& [what, overrun] : overruns_) record.overruns.push_back(overrun);
   return record;

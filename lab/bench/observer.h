@@ -1,5 +1,5 @@
-// Watches a cluster through its status, from a thread of its own. It keeps totals that outlast a
-// daemon's restart, and checks every answer against the limits. Any thread may call it.
+// Polls a cluster's status from a thread of its own. It keeps totals that survive a daemon's
+// restart, and checks every answer against the limits. Any thread may call it.
 #pragma once
 
 #include <mutex>
@@ -13,7 +13,7 @@ namespace tierswap {
 
 class Observer {
  public:
-  // Where one VM's pages were lately: the most that the last two answers showed.
+  // How many of a VM's pages were in each tier: the larger counts of the last two answers.
   struct Placement {
     Time since;
     uint64_t local_pages = 0;
@@ -21,13 +21,13 @@ class Observer {
   };
 
   // Waiting longer for a node that a fault has silenced would make the next fault late.
-  static constexpr Duration kBriefly = 400ms;
-  static constexpr Duration kPatiently = 5s;
+  static constexpr Duration kShortTimeout = 400ms;
+  static constexpr Duration kLongTimeout = 5s;
 
   explicit Observer(Admin& admin) : admin_(admin) {}
 
   // Takes a sample now, and returns the totals. A node that does not answer in time is left out.
-  Counters sample(Duration patience);
+  Counters sample(Duration timeout);
   // Goes on sampling, as often as the scenario needs.
   void sample_for(const Scenario& scenario);
 

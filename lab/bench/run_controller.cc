@@ -9,8 +9,8 @@ namespace {
 
 constexpr Duration kTick = 5ms;
 constexpr Duration kSampleInterval = 250ms;
-// Guests that get nowhere for this long, beyond any fault, have hung.
-constexpr Duration kPatience = 60s;
+// Guests that make no access for this long, plus the length of the longest fault, have hung.
+constexpr Duration kHangTimeout = 60s;
 
 using Phase = Tally::Phase;
 using Stage = RunClock::Stage;
@@ -31,7 +31,7 @@ Result<std::vector<StallSample>> RunController::run() {
     return phase < Phase::ready;
   };
   const auto cold = [&](const GuestSpec& guest, Phase phase) {
-    return phase < Phase::warmed && guest.replay.holds_up(scenario_.warmup);
+    return phase < Phase::warmed && guest.replay.delays_warmup(scenario_.warmup);
   };
   const auto unverified = [](const GuestSpec& /*guest*/, Phase phase) {
     return phase < Phase::verified;
@@ -87,32 +87,32 @@ Result<> RunController::run_until(Duration scenario_time) {
 }
 
 // False if some have hung.
-Result<bool> RunController::await_guests(const std::string& doing, const Holdout& holds_out) {
-  Duration patience = kPatience;
+Result<bool> RunController::await_guests(const std::string& doing, const IsPending& is_pending) {
+  Duration timeout = kHangTimeout;
   for (const Fault& fault : scenario_.faults)
-    patience = std::max(patience, kPatience + fault.lasts);
+    timeout = std::max(timeout, kHangTimeout + fault.lasts);
 
   uint64_t last_accesses = 0;
-  for (Time moved_at = real_now(); real_now() < moved_at + patience;) {
-    uint64_t holdouts = 0;
+  for (Time moved_at = real_now(); real_now() < moved_at + timeout;) {
+    uint64_t pending = 0;
     uint64_t accesses = 0;
     for (const GuestSpec& guest : guests_.specs()) {
       const Tally& tally = guests_.tally(guest);
-      if (!holds_out(guest, tally.phase)) continue;
-      ++holdouts;
+      if (!is_pending(guest, tally.phase)) continue;
+      ++pending;
       accesses += 1 + tally.accesses;
     }
-    if (holdouts == 0) return true;
+    if (pending == 0) return true;
     if (std::exchange(last_accesses, accesses) != accesses) moved_at = real_now();
-    if (const auto ticked = tick(fmt::format("{}: {} guests to go", doing, holdouts)); !ticked) {
+    if (const auto ticked = tick(fmt::format("{}: {} guests to go", doing, pending)); !ticked) {
       return fail(ticked);
     }
   }
   return false;
 }
 
-Result<> RunController::require_guests(const std::string& doing, const Holdout& holds_out) {
-  const auto done = await_guests(doing, holds_out);
+Result<> RunController::require_guests(const std::string& doing, const IsPending& is_pending) {
+  const auto done = await_guests(doing, is_pending);
   if (!done) return fail(done);
   if (*done) return {};
   return fail(Code::unreachable,
@@ -121,7 +121,7 @@ Result<> RunController::require_guests(const std::string& doing, const Holdout& 
 
 Result<> RunController::tick(const std::string& doing) {
   if (!console_.progress(doing)) return interrupted();
-  if (auto tended = service_.tend(clock_); !tended) return tended;
+  if (auto polled = service_.poll(clock_); !polled) return polled;
   if (const Time now = real_now(); now >= sampled_at_ + kSampleInterval) {
     sample_stall(now);
     if (auto healthy = guests_.check_health(); !healthy) return healthy;

@@ -23,13 +23,13 @@ class RunController {
   Result<std::vector<StallSample>> run();
 
  private:
-  using Holdout = std::function<bool(const GuestSpec& guest, Tally::Phase phase)>;
+  using IsPending = std::function<bool(const GuestSpec& guest, Tally::Phase phase)>;
 
   Result<> start_guests();
   Result<> hand_over_guests();
   Result<> run_until(Duration scenario_time);
-  Result<bool> await_guests(const std::string& doing, const Holdout& holds_out);
-  Result<> require_guests(const std::string& doing, const Holdout& holds_out);
+  Result<bool> await_guests(const std::string& doing, const IsPending& is_pending);
+  Result<> require_guests(const std::string& doing, const IsPending& is_pending);
   Result<> enter(RunClock::Stage stage);
   Result<> tick(const std::string& doing);
   void sample_stall(Time now);

@@ -14,7 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::array<std::string_view, 5> kFaultNames{"kill", "pause", "cut", "wipe", "rollback"};
-constexpr uint64_t kLeastResident = 64 * kKiB;
+constexpr uint64_t kMinResident = 64 * kKiB;
 constexpr uint32_t kMaxCount = 4096;  // Of nodes of a kind, or a group's guests on a host.
 
 struct Rule {
@@ -148,7 +148,7 @@ class Reader {
                          {group.memory % kPageSize == 0 && group.resident % kPageSize == 0 &&
                               group.memory <= kMaxVmBytes,
                           "memory and resident must be multiples of 4 KiB, up to 8 TiB"},
-                         {group.resident >= kLeastResident && group.resident <= group.memory,
+                         {group.resident >= kMinResident && group.resident <= group.memory,
                           "resident must be at least 64KiB, and no more than memory"},
                          {group.quota > group.memory - group.resident,
                           "quota must be more than memory less resident"},

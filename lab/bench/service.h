@@ -53,7 +53,7 @@ class Service {
   // Called just before the clock enters each stage. The guests have been forked by then.
   virtual Result<> prepare_for(RunClock::Stage stage) = 0;
   // Called every few milliseconds while the clock runs. A failure ends the run.
-  virtual Result<> tend(const RunClock& /*clock*/) { return {}; }
+  virtual Result<> poll(const RunClock& /*clock*/) { return {}; }
 
   // Called once, when the guests are done.
   virtual ServiceRecord finish() = 0;

@@ -11,9 +11,9 @@ namespace {
 
 constexpr size_t kMaxExamples = 3;
 
-std::string describe(WriteNo stamp) {
-  if (stamp == kGarbage) return "bytes that were never written to it";
-  return stamp == kZeros ? "zeros" : fmt::format("write {}", stamp);
+std::string describe(WriteNo write_no) {
+  if (write_no == kGarbage) return "bytes that were never written to it";
+  return write_no == kZeros ? "zeros" : fmt::format("write {}", write_no);
 }
 
 // Whatever the guest sent or read between the count and the loss may have changed tiers.
@@ -23,11 +23,11 @@ uint64_t pages_at_risk(const DiskLoss& loss, std::span<const Event> events) {
          });
 }
 
-class Judge {
+class HistoryChecker {
  public:
-  Judge(std::span<const Event> events, std::span<const DiskLoss> losses) {
+  HistoryChecker(std::span<const Event> events, std::span<const DiskLoss> losses) {
     for (const DiskLoss& loss : losses) {
-      excuses_.push_back({loss.happened_at, pages_at_risk(loss, events)});
+      allowed_losses_.push_back({loss.happened_at, pages_at_risk(loss, events)});
     }
     for (const Event& event : events) {
       if (event.kind == Event::Kind::stopped) judge_failure("a page", Time{}, event.time);
@@ -44,7 +44,7 @@ class Judge {
     std::optional<Event> unanswered;
   };
 
-  struct Excuse {
+  struct AllowedLoss {
     Time time;
     uint64_t pages_left = 0;
   };
@@ -56,14 +56,14 @@ class Judge {
         page.unanswered = event;
         break;
       case Event::Kind::acknowledged:
-        page = {event.stamp, page.unanswered.value_or(event).time};
+        page = {event.write_no, page.unanswered.value_or(event).time};
         break;
       case Event::Kind::refused:
         // A refused page has not changed, but a refused range may have in part.
         if (event.pages.count == 1) page.unanswered.reset();
         break;
       case Event::Kind::returned:
-        judge_answer(page, number, event.stamp);
+        judge_answer(page, number, event.write_no);
         break;
       case Event::Kind::failed:
         judge_failure(fmt::format("page {}", number), page.sent_at, event.time);
@@ -74,39 +74,40 @@ class Judge {
     }
   }
 
-  void judge_answer(const Page& page, PageNo number, WriteNo stamp) {
+  void judge_answer(const Page& page, PageNo number, WriteNo write_no) {
     ++verdict.swap_ins;
-    if (stamp == page.acknowledged || (page.unanswered && stamp == page.unanswered->stamp)) return;
+    if (write_no == page.acknowledged || (page.unanswered && write_no == page.unanswered->write_no))
+      return;
     ++verdict.wrong;
-    cite(fmt::format("page {} came back as {}, but {} was acknowledged last", number,
-                     describe(stamp), describe(page.acknowledged)));
+    add_example(fmt::format("page {} came back as {}, but {} was acknowledged last", number,
+                            describe(write_no), describe(page.acknowledged)));
   }
 
   void judge_failure(const std::string& page, Time saved_at, Time failed_at) {
     ++verdict.swap_ins;
-    const auto excuse = std::ranges::find_if(excuses_, [&](const Excuse& loss) {
+    const auto allowed = std::ranges::find_if(allowed_losses_, [&](const AllowedLoss& loss) {
       return saved_at <= loss.time && loss.time <= failed_at && loss.pages_left > 0;
     });
-    if (excuse == excuses_.end()) {
+    if (allowed == allowed_losses_.end()) {
       ++verdict.lost;
-      return cite(page + " could not be read, although a copy should have survived");
+      return add_example(page + " could not be read, although a copy should have survived");
     }
-    --excuse->pages_left;
+    --allowed->pages_left;
     ++verdict.lost_with_disk;
   }
 
-  void cite(std::string example) {
+  void add_example(std::string example) {
     if (verdict.examples.size() < kMaxExamples) verdict.examples.push_back(std::move(example));
   }
 
   std::unordered_map<PageNo, Page> pages_;
-  std::vector<Excuse> excuses_;
+  std::vector<AllowedLoss> allowed_losses_;
 };
 
 }  // namespace
 
 HistoryVerdict check_history(std::span<const Event> events, std::span<const DiskLoss> losses) {
-  return Judge(events, losses).verdict;
+  return HistoryChecker(events, losses).verdict;
 }
 
 }  // namespace tierswap

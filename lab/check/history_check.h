@@ -1,4 +1,4 @@
-// Judges one guest's record of what it sent and got. It takes nothing from the guest's own checks.
+// Checks one guest's history of requests and answers, independently of the guest's own checks.
 //
 // A swap-in may return the last acknowledged contents, or those of a change still unanswered. It
 // may fail only if every disk that held the page was lost since the page was acknowledged.

@@ -1,5 +1,5 @@
-// Judges what a node says of itself: no grant beyond capacity, no VM beyond its quota, and no tier
-// beyond its size. Each function returns the limits that are broken.
+// Checks a node's status against its limits: grants within capacity, VMs within their quotas, and
+// tiers within their sizes. Each function returns the limits that are exceeded.
 #pragma once
 
 #include <string>

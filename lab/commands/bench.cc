@@ -2,10 +2,10 @@
 
 #include <fstream>
 
+#include "bench/baseline.h"
 #include "bench/local/benchmark.h"
 #include "bench/parts/merge.h"
 #include "bench/parts/part.h"
-#include "bench/primitives.h"
 #include "cli/cluster/init_options.h"
 #include "host/placement/policy.h"
 #include "io/linux/fd.h"
@@ -19,7 +19,7 @@ struct Arguments {
   std::string html;
   std::string guests;
   std::string policy;
-  bool floor = false;
+  bool baseline = false;
   BenchOptions options;
   PartOptions part;
   std::vector<std::string> records;
@@ -48,17 +48,17 @@ Result<> publish(const Report& report, const Arguments& arguments) {
   return fail(Code::corrupt, "a promise was broken: " + report.broken_promises[0]);
 }
 
-Result<> bench_floor(const Arguments& arguments) {
+Result<> bench_baseline(const Arguments& arguments) {
   const std::filesystem::path folder = arguments.options.directory;
-  const std::vector<FloorRow> rows = measure_floor(folder.empty() ? "/var/tmp" : folder);
-  fmt::print("{}", floor_table(rows));
-  return save(arguments.json, floor_json, rows);
+  const std::vector<BaselineRow> rows = measure_baseline(folder.empty() ? "/var/tmp" : folder);
+  fmt::print("{}", baseline_table(rows));
+  return save(arguments.json, baseline_json, rows);
 }
 
 Result<> bench(Arguments arguments) {
-  if (arguments.floor) return bench_floor(arguments);
+  if (arguments.baseline) return bench_baseline(arguments);
   if (arguments.scenario.empty()) {
-    return fail(Code::invalid, "name a scenario, such as workloads/smoke.toml, or give --floor");
+    return fail(Code::invalid, "name a scenario, such as workloads/smoke.toml, or give --baseline");
   }
   if (!arguments.policy.empty() && make_policy(arguments.policy) == nullptr) {
     return fail(Code::invalid,
@@ -126,7 +126,8 @@ void add_part_options(CLI::App& command, Arguments& arguments) {
             ->check(ends_in_zst)}) {
     part->needs(needed->needs(part));
   }
-  add("--ledger", options.ledger, "DIR", "Keep histories here, to check them after a crash")
+  add("--history-dir", options.history_folder, "DIR",
+      "Keep histories here, to check them after a crash")
       ->needs(part);
   add("--merge", arguments.records, "FILE.zst", "Report on the records of all the parts")
       ->excludes(part);
@@ -141,7 +142,7 @@ const Command kBench([](CLI::App& program) {
       command.add_option("scenario", arguments->scenario, "A TOML file; see workloads/README.md")
           ->type_name("FILE");
   command
-      .add_flag("--floor", arguments->floor,
+      .add_flag("--baseline", arguments->baseline,
                 "Time this machine's bare fault, sync and round trip instead")
       ->excludes(scenario);
   command.add_option("--json", arguments->json, "Write the figures here")->type_name("FILE");

@@ -6,7 +6,7 @@
 
 #include "cli/command.h"
 #include "commands/sim_storm.h"
-#include "sim/seeds.h"
+#include "sim/run/seeds.h"
 
 namespace tierswap {
 namespace {

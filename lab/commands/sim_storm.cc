@@ -5,7 +5,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "sim/scale/rehearsal.h"
+#include "sim/scale/storm_run.h"
 
 namespace tierswap {
 namespace {
@@ -22,7 +22,7 @@ const std::map<std::string, sim::Event> kEvents = {{"none", sim::Event::none},
                                                    {"add", sim::Event::add},
                                                    {"drain", sim::Event::drain}};
 
-Result<> rehearse(Options options) {
+Result<> time_storm(Options options) {
   sim::Shape& shape = options.shape;
   shape.event = kEvents.at(options.event);
   if (shape.storm_hosts >= shape.hosts) {
@@ -34,7 +34,7 @@ Result<> rehearse(Options options) {
                                            shape.vms_per_host));
   }
   nlohmann::ordered_json json;
-  for (const auto& [name, value] : sim::rehearse(shape).all) {
+  for (const auto& [name, value] : sim::run_storm(shape).all) {
     json[name] = value;
     if (!options.json) fmt::print("{:36} {:>10}\n", name, std::round(100 * value) / 100);
   }
@@ -66,7 +66,7 @@ CLI::App& add_storm_command(CLI::App& sim) {
       ->capture_default_str();
   command.add_option("--seed", shape.seed, "Decides all chance")->capture_default_str();
   command.add_flag("--json", options->json, "Print JSON");
-  on_run(command, [options] { return rehearse(*options); });
+  on_run(command, [options] { return time_storm(*options); });
   return command;
 }
 

@@ -25,11 +25,11 @@ void in_parallel(size_t count, auto work) {
 
 // Each guest has a policy of its own, as a policy belongs to one thread.
 PagedGuest run_guest(const GuestSpec& guest, const std::string& policy_name, Duration end) {
-  const Script script = script_of(guest.replay, guest.group->resident / kPageSize, end);
+  const AccessSchedule schedule = schedule_of(guest.replay, guest.group->resident / kPageSize, end);
   const std::unique_ptr<Policy> policy = make_policy(policy_name);
-  PagedGuest paged{policy ? page_guest(script, *policy, guest.group->accessed_bits)
-                          : page_guest_optimally(script),
-                   script.pages};
+  PagedGuest paged{policy ? page_guest(schedule, *policy, guest.group->accessed_bits)
+                          : page_guest_optimally(schedule),
+                   schedule.pages};
   for (size_t page = 0; page < std::min<size_t>(guest.sample->size(), 512); ++page) {
     paged.packed_bytes.push_back(
         std::max<uint32_t>(pack(guest.sample->page(page)).bytes.size(), 1));

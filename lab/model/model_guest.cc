@@ -61,22 +61,22 @@ class Memory {
 
 class ModelGuest final : AccessBits {
  public:
-  ModelGuest(const Script& script, Policy& policy, bool accessed_bits)
-      : limit_(script.resident_limit),
-        memory_(script.pages),
-        accessed_(script.pages),
-        loading_(script.pages),
-        resident_(policy.make_resident_set(script.pages, accessed_bits ? this : nullptr)),
-        prefetcher_(policy.make_prefetcher(script.pages, resident_.get())) {}
+  ModelGuest(const AccessSchedule& schedule, Policy& policy, bool accessed_bits)
+      : limit_(schedule.resident_limit),
+        memory_(schedule.pages),
+        accessed_(schedule.pages),
+        loading_(schedule.pages),
+        resident_(policy.make_resident_set(schedule.pages, accessed_bits ? this : nullptr)),
+        prefetcher_(policy.make_prefetcher(schedule.pages, resident_.get())) {}
 
   void perform(const Access& access) {
-    script_time_ = access.time;
+    schedule_time_ = access.time;
     const Time due = Time{access.time} + stalled_;
     while (next_event() <= due) run_event();
     now_ = due;
     if (access.op == Op::free) {
       if (memory_.holds(access.page)) resident_->erase(access.page);
-      return memory_.free(access.page, script_time_);
+      return memory_.free(access.page, schedule_time_);
     }
     accessed_[access.page] = true;
     if (!memory_.holds(access.page)) fault(access);
@@ -129,9 +129,9 @@ class ModelGuest final : AccessBits {
     if (memory_.held() == limit_) {
       const std::optional<PageNo> victim = resident_->evict(now_);
       if (!victim || !memory_.holds(*victim)) broken("a full guest has a resident victim");
-      memory_.evict(*victim, script_time_);
+      memory_.evict(*victim, schedule_time_);
     }
-    memory_.bring_in(page, need != Need::prefetch, script_time_);
+    memory_.bring_in(page, need != Need::prefetch, schedule_time_);
     resident_->insert(page, need, now_);
   }
 
@@ -144,7 +144,7 @@ class ModelGuest final : AccessBits {
 
   // The policy's clock includes stalls, which give prefetches time. The log's does not.
   Time now_;
-  Duration script_time_{};
+  Duration schedule_time_{};
   Duration stalled_{};
   Time next_tick_ = kNever;
   Time last_load_;
@@ -153,12 +153,12 @@ class ModelGuest final : AccessBits {
 };
 
 // For each access, the index of the next that needs the same contents.
-std::vector<uint32_t> next_uses(const Script& script) {
+std::vector<uint32_t> next_uses(const AccessSchedule& schedule) {
   constexpr uint32_t kNone = UINT32_MAX;
-  std::vector<uint32_t> next(script.accesses.size());
-  std::vector<uint32_t> upcoming(script.pages, kNone);
+  std::vector<uint32_t> next(schedule.accesses.size());
+  std::vector<uint32_t> upcoming(schedule.pages, kNone);
   for (uint32_t index = next.size(); index-- > 0;) {
-    const Access& access = script.accesses[index];
+    const Access& access = schedule.accesses[index];
     next[index] = std::exchange(upcoming[access.page], access.op == Op::free ? kNone : index);
   }
   return next;
@@ -166,25 +166,25 @@ std::vector<uint32_t> next_uses(const Script& script) {
 
 }  // namespace
 
-SwapLog page_guest(const Script& script, Policy& policy, bool accessed_bits) {
-  ModelGuest guest(script, policy, accessed_bits);
-  for (const Access& access : script.accesses) guest.perform(access);
+SwapLog page_guest(const AccessSchedule& schedule, Policy& policy, bool accessed_bits) {
+  ModelGuest guest(schedule, policy, accessed_bits);
+  for (const Access& access : schedule.accesses) guest.perform(access);
   return guest.take_log();
 }
 
-SwapLog page_guest_optimally(const Script& script) {
-  const std::vector<uint32_t> next = next_uses(script);
-  Memory memory(script.pages);
+SwapLog page_guest_optimally(const AccessSchedule& schedule) {
+  const std::vector<uint32_t> next = next_uses(schedule);
+  Memory memory(schedule.pages);
   // An entry whose use has come sinks below all that are still to come.
   std::priority_queue<std::pair<uint32_t, PageNo>> by_next_use;
-  std::vector<uint32_t> next_use(script.pages);
+  std::vector<uint32_t> next_use(schedule.pages);
   for (size_t index = 0; index < next.size(); ++index) {
-    const auto [time, page, op] = script.accesses[index];
+    const auto [time, page, op] = schedule.accesses[index];
     if (op == Op::free) {
       memory.free(page, time);
       continue;
     }
-    while (!memory.holds(page) && memory.held() == script.resident_limit) {
+    while (!memory.holds(page) && memory.held() == schedule.resident_limit) {
       const auto [use, victim] = by_next_use.top();
       by_next_use.pop();
       if (memory.holds(victim) && use == next_use[victim]) memory.evict(victim, time);

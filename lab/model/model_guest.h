@@ -1,16 +1,16 @@
-// Pages a scripted guest with a policy's own resident set and prefetcher, and no I/O.
+// Models the paging of one guest, with a policy's real resident set and prefetcher but no I/O.
 #pragma once
 
 #include "host/placement/policy.h"
-#include "model/script.h"
+#include "model/access_schedule.h"
 #include "model/swap_log.h"
 
 namespace tierswap {
 
 // A prefetch takes time, so a guest that overtakes one still faults.
-SwapLog page_guest(const Script& script, Policy& policy, bool accessed_bits);
+SwapLog page_guest(const AccessSchedule& schedule, Policy& policy, bool accessed_bits);
 
 // With the fewest faults that are possible without prefetching (Belady's rule).
-SwapLog page_guest_optimally(const Script& script);
+SwapLog page_guest_optimally(const AccessSchedule& schedule);
 
 }  // namespace tierswap

@@ -12,21 +12,23 @@ constexpr uint32_t kPages = 8192;
 constexpr uint32_t kAccesses = 60'000;
 
 // Every page is written, and then page_at(0), page_at(1)... are read.
-Script reading(auto page_at) {
-  Script script{.pages = kPages, .resident_limit = kPages * 5 / 8};
+AccessSchedule reading(auto page_at) {
+  AccessSchedule schedule{.pages = kPages, .resident_limit = kPages * 5 / 8};
   for (uint32_t step = 0; step < kPages + kAccesses; ++step) {
     const bool filling = step < kPages;
     const PageNo page = filling ? step : page_at(step - kPages) % kPages;
-    script.accesses.push_back({step * 100us, page, filling ? Op::write : Op::read});
+    schedule.accesses.push_back({step * 100us, page, filling ? Op::write : Op::read});
   }
-  return script;
+  return schedule;
 }
 
 class HeatPatterns : public testing::TestWithParam<bool> {
  protected:
-  static double faults_over_naive(const Script& script) {
-    return static_cast<double>(count_faults(page_guest(script, *make_policy("heat"), GetParam()))) /
-           static_cast<double>(count_faults(page_guest(script, *make_policy("naive"), GetParam())));
+  static double faults_over_naive(const AccessSchedule& schedule) {
+    return static_cast<double>(
+               count_faults(page_guest(schedule, *make_policy("heat"), GetParam()))) /
+           static_cast<double>(
+               count_faults(page_guest(schedule, *make_policy("naive"), GetParam())));
   }
 
   std::minstd_rand random;
@@ -57,19 +59,19 @@ TEST_P(HeatPatterns, KeepsAPartOfALoopThatItCannotPredict) {
 }
 
 TEST_P(HeatPatterns, StopsPrefetchingWhereAccessesAreRandom) {
-  const Script script = reading([&](uint32_t) { return random(); });
-  const SwapLog log = page_guest(script, *make_policy("heat"), GetParam());
+  const AccessSchedule schedule = reading([&](uint32_t) { return random(); });
+  const SwapLog log = page_guest(schedule, *make_policy("heat"), GetParam());
   EXPECT_LT(std::ranges::count(log, Swap::Kind::prefetch, &Swap::kind), count_faults(log) / 10);
-  EXPECT_LT(faults_over_naive(script), 1);
+  EXPECT_LT(faults_over_naive(schedule), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(AccessedBits, HeatPatterns, testing::Bool());
 
 TEST(Optimum, MissesOnlyWhatCannotFitOfALoop) {
-  Script script{.pages = 4, .resident_limit = 3};
-  for (PageNo step = 0; step < 16; ++step) script.accesses.push_back({{}, step % 4, Op::write});
-  EXPECT_EQ(count_faults(page_guest_optimally(script)), 4 + 12 / 3);
-  EXPECT_EQ(count_faults(page_guest(script, *make_policy("naive"), false)), 16);
+  AccessSchedule schedule{.pages = 4, .resident_limit = 3};
+  for (PageNo step = 0; step < 16; ++step) schedule.accesses.push_back({{}, step % 4, Op::write});
+  EXPECT_EQ(count_faults(page_guest_optimally(schedule)), 4 + 12 / 3);
+  EXPECT_EQ(count_faults(page_guest(schedule, *make_policy("naive"), false)), 16);
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ struct Page {
   uint32_t bytes = 0;
   Heat heat;
   bool in_pool = false;
-  bool lent = false;
+  bool resident_in_guest = false;
   Duration next_demand{};
   std::array<uint32_t, 2> positions{kNowhere, kNowhere};  // In DRAM and on local NVM.
 };
@@ -114,7 +114,7 @@ class ModelHost {
   }
 
   float warmth(const Page& page) {
-    if (page.lent) return -INFINITY;
+    if (page.resident_in_guest) return -INFINITY;
     if (Ranking* ranking = ranking_of(page)) return ranking->warmth(page.heat, page.bytes, now_);
     return static_cast<float>(-seconds(page.next_demand));
   }
@@ -124,7 +124,7 @@ class ModelHost {
     const Tier from = dram_.holds(page) ? Tier::dram : stored;
     Score& score = scores_[page.guest];
     ++(need == Need::prefetch ? score.prefetched : score.demanded[std::to_underlying(from)]);
-    page.lent = true;
+    page.resident_in_guest = true;
     dram_.remove(page);
     if (Ranking* ranking = ranking_of(page)) {
       ranking->on_swap_in(page.heat, need, now_);
@@ -133,7 +133,7 @@ class ModelHost {
   }
 
   void swap_out(Page& page) {
-    page.lent = false;
+    page.resident_in_guest = false;
     Ranking* ranking = ranking_of(page);
     if (ranking != nullptr) ranking->on_swap_out(page.heat, now_);
     if (page.in_pool && (ranking == nullptr || ranking->promotes(page.heat, now_))) drop_copy(page);
@@ -146,7 +146,7 @@ class ModelHost {
     while (dram_.overflows()) dram_.remove_coldest(by_warmth);
     while (local_.overflows()) {
       Page& coldest = local_.remove_coldest(by_warmth);
-      coldest.in_pool = !coldest.lent;
+      coldest.in_pool = !coldest.resident_in_guest;
       if (coldest.in_pool) scores_[coldest.guest].written_bytes += 2ULL * coldest.bytes;
     }
   }

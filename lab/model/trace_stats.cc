@@ -34,17 +34,17 @@ std::string describe_footprint(const Trace& trace) {
 }
 
 std::string describe_faults(const Trace& trace, double overcommit) {
-  const Script script{trace.accesses, trace.pages,
-                      std::max(static_cast<uint32_t>(trace.pages / overcommit), 1U)};
+  const AccessSchedule schedule{trace.accesses, trace.pages,
+                                std::max(static_cast<uint32_t>(trace.pages / overcommit), 1U)};
   const auto rate = [&](const SwapLog& log) {
     return static_cast<double>(count_faults(log)) /
            seconds(std::max<Duration>(trace.length(), 1us));
   };
   return fmt::format("{:>9.2f}x {:>12} {:>10.0f} {:>10.0f} {:>10.0f}\n", overcommit,
-                     format_size(script.resident_limit * kPageSize),
-                     rate(page_guest(script, *make_policy("naive"), true)),
-                     rate(page_guest_optimally(script)),
-                     rate(page_guest(script, *make_policy("heat"), true)));
+                     format_size(schedule.resident_limit * kPageSize),
+                     rate(page_guest(schedule, *make_policy("naive"), true)),
+                     rate(page_guest_optimally(schedule)),
+                     rate(page_guest(schedule, *make_policy("heat"), true)));
 }
 
 }  // namespace

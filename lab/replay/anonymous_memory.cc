@@ -31,10 +31,10 @@ Result<> AnonymousMemory::become_file(const std::filesystem::path& file) {
   return mapped ? Result<>() : fail_errno("cannot map " + file.string());
 }
 
-PageCensus::PageCensus(std::span<char> memory)
+PresentPages::PresentPages(std::span<char> memory)
     : memory_(memory), flags_(memory.size() / kPageSize) {}
 
-uint64_t PageCensus::survey() {
+uint64_t PresentPages::refresh() {
   ensure(mincore(memory_.data(), memory_.size(), flags_.data()) == 0, "the memory is mapped");
   return kPageSize * std::ranges::count_if(flags_, [](unsigned char flags) { return flags & 1; });
 }

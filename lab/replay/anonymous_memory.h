@@ -19,8 +19,7 @@ class AnonymousMemory {
   AnonymousMemory(const AnonymousMemory&) = delete;
   ~AnonymousMemory();
 
-  // From now on it is the contents of this file, which is made if need be, and outlives the
-  // process.
+  // Replaces the memory with a shared mapping of this file, which is created if it is missing.
   Result<> become_file(const std::filesystem::path& file);
 
   std::span<char> bytes() const { return bytes_; }
@@ -35,12 +34,12 @@ class AnonymousMemory {
 };
 
 // Asks the kernel which pages of some memory are present, without touching them.
-class PageCensus {
+class PresentPages {
  public:
-  explicit PageCensus(std::span<char> memory);
+  explicit PresentPages(std::span<char> memory);
 
   // Looks again, and returns the bytes present.
-  uint64_t survey();
+  uint64_t refresh();
   bool has(size_t page) const { return (flags_[page] & 1) != 0; }
 
  private:

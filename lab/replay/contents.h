@@ -1,5 +1,6 @@
-// What a guest's pages hold: a stamp of guest, page and version, then a page of the sample that the
-// stamp picks. So a page's bytes say which write they came from, and nothing need be kept to check.
+// What a guest's pages hold: a header with the guest, the page and the write's number, followed by
+// a sample page that the header selects. A page's bytes thus say which write they came from, and
+// can be checked without keeping a copy.
 #pragma once
 
 #include "base/ids.h"
@@ -16,12 +17,12 @@ class Contents {
  public:
   Contents(const PageSample& sample, uint32_t guest) : sample_(sample), guest_(guest) {}
 
-  void fill(PageNo page, WriteNo stamp, char* bytes) const;
+  void fill(PageNo page, WriteNo write_no, char* bytes) const;
   // Looks at every byte.
   WriteNo identify(PageNo page, const char* bytes) const;
 
  private:
-  ByteView body(PageNo page, WriteNo stamp) const;
+  ByteView body(PageNo page, WriteNo write_no) const;
 
   const PageSample& sample_;
   const uint32_t guest_;

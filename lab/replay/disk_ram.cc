@@ -18,7 +18,7 @@ DiskRam::DiskRam(const Options& options, const Contents& contents, Recorder& rec
     : recorder_(recorder),
       keeps_clean_slots_(options.quota_bytes >= options.bytes),
       memory_(options.resident_bytes, AnonymousMemory::Sharing::none),
-      census_(memory_.bytes()),
+      present_(memory_.bytes()),
       frames_(options.resident_bytes / kPageSize),
       pages_(options.bytes / kPageSize),
       disk_(options.uri, contents, recorder) {
@@ -135,13 +135,13 @@ bool DiskRam::waited() {
 }
 
 void DiskRam::idle_until(Time now, Time until) {
-  if (now >= next_survey_) {
-    recorder_.count_resident(census_.survey());
-    next_survey_ = now + kSurveyInterval;
+  if (now >= next_scan_) {
+    recorder_.count_resident(present_.refresh());
+    next_scan_ = now + kResidencyScanInterval;
   }
   reclaim();
   if (until > now || (disk_.outstanding() > 0 && now >= next_poll_)) {
-    disk_.poll(std::min(until, next_survey_));
+    disk_.poll(std::min(until, next_scan_));
     next_poll_ = now + kBusyPollInterval;
   }
 }

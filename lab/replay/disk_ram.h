@@ -57,17 +57,17 @@ class DiskRam final : public Ram {
   Recorder& recorder_;
   const bool keeps_clean_slots_;  // Not if the quota has no room for them.
   AnonymousMemory memory_;
-  PageCensus census_;
+  PresentPages present_;
   std::vector<Frame> frames_;
   boost::intrusive::list<Frame> free_;
   boost::intrusive::list<Frame> by_age_;  // Oldest first.
   std::vector<PageState> pages_;
   NbdClient disk_;
 
-  FaultWatch faults_;
+  FaultCounter faults_;
   bool waited_ = false;
   Time next_poll_{};
-  Time next_survey_{};
+  Time next_scan_{};
 };
 
 }  // namespace tierswap

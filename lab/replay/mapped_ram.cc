@@ -10,12 +10,12 @@
 namespace tierswap {
 namespace {
 
-// Counts dirty swap-outs without the pager's word for it: a page that was stored to has left if a
-// survey misses it, or if the guest has to wait for it.
+// Counts dirty swap-outs independently of the pager: a page that was stored to has been swapped out
+// if a mincore() scan misses it, or if the guest has to wait for it.
 class MappedRam : public Ram {
  public:
   MappedRam(std::span<char> memory, Recorder& recorder)
-      : memory_(memory), recorder_(recorder), census_(memory), dirty_(memory.size() / kPageSize) {}
+      : memory_(memory), recorder_(recorder), present_(memory), dirty_(memory.size() / kPageSize) {}
 
   Page open(PageNo page, Op op) override {
     opened_ = {.page = page, .written = op == Op::write, .was_dirty = dirty_[page] != 0};
@@ -42,11 +42,11 @@ class MappedRam : public Ram {
   }
 
   void idle_until(Time now, Time until) final {
-    if (now >= next_survey_) {
-      survey();
-      next_survey_ = now + kSurveyInterval;
+    if (now >= next_scan_) {
+      refresh();
+      next_scan_ = now + kResidencyScanInterval;
     }
-    if (until > now) std::this_thread::sleep_until(std::min(until, next_survey_));
+    if (until > now) std::this_thread::sleep_until(std::min(until, next_scan_));
   }
 
   bool records_traffic() const final { return false; }
@@ -54,7 +54,7 @@ class MappedRam : public Ram {
  protected:
   virtual void discard(PageRange pages) = 0;
   virtual void after_wait() {}
-  virtual uint64_t resident_bytes(uint64_t surveyed) { return surveyed; }
+  virtual uint64_t resident_bytes(uint64_t scanned) { return scanned; }
 
   std::span<char> memory_;
   Recorder& recorder_;
@@ -66,21 +66,21 @@ class MappedRam : public Ram {
     bool was_dirty = false;
   };
 
-  void survey() {
-    recorder_.count_resident(resident_bytes(census_.survey()));
+  void refresh() {
+    recorder_.count_resident(resident_bytes(present_.refresh()));
     uint64_t gone = 0;
     for (size_t page = 0; page < dirty_.size(); ++page) {
-      if (!census_.has(page)) gone += std::exchange(dirty_[page], false);
+      if (!present_.has(page)) gone += std::exchange(dirty_[page], false);
     }
     recorder_.count_dirty_pages(gone);
   }
 
-  PageCensus census_;
+  PresentPages present_;
   std::vector<uint8_t> dirty_;
   Opened opened_;
-  FaultWatch faults_;
+  FaultCounter faults_;
   bool freed_ = false;
-  Time next_survey_{};
+  Time next_scan_{};
 };
 
 class PagedRam final : public MappedRam {
@@ -98,8 +98,8 @@ class PagedRam final : public MappedRam {
     ensure(paged_->free(pages).has_value(), "guest memory can be freed");
   }
   void after_wait() override { recorder_.count_resident(paged_->resident_bytes()); }
-  // A survey takes time, and may count both a page and the one that the pager replaced it with.
-  uint64_t resident_bytes(uint64_t /*surveyed*/) override { return paged_->resident_bytes(); }
+  // A scan takes time, and may count both a page and the one that the pager replaced it with.
+  uint64_t resident_bytes(uint64_t /*scanned*/) override { return paged_->resident_bytes(); }
 
   std::unique_ptr<PagedMemory> paged_;
 };

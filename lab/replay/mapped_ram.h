@@ -1,4 +1,4 @@
-// Memory that a guest simply loads from and stores to, paged behind its back.
+// Memory that a guest simply loads from and stores to, while something else pages it.
 #pragma once
 
 #include <memory>

@@ -9,7 +9,7 @@
 namespace tierswap {
 namespace {
 
-constexpr Duration kRetryPause = 10ms;
+constexpr Duration kNbdRetryDelay = 10ms;
 
 using Kind = NbdClient::Request::Kind;
 
@@ -36,7 +36,7 @@ void NbdClient::reconnect() {
 
 void NbdClient::hang_up() {
   handle_.reset();
-  reconnect_at_ = real_now() + kRetryPause;
+  reconnect_at_ = real_now() + kNbdRetryDelay;
   for (Outstanding& request : requests_) request.cookie = 0;
 }
 
@@ -88,8 +88,8 @@ void NbdClient::await_socket(Time until) {
     if ((direction & LIBNBD_AIO_DIRECTION_READ) != 0) socket.events |= POLLIN;
     if ((direction & LIBNBD_AIO_DIRECTION_WRITE) != 0) socket.events |= POLLOUT;
   }
-  const Duration patience = std::clamp<Duration>(until - real_now(), 0s, 999ms);
-  const timespec timeout{.tv_nsec = patience.count()};
+  const Duration longest = std::clamp<Duration>(until - real_now(), 0s, 999ms);
+  const timespec timeout{.tv_nsec = longest.count()};
   if (ppoll(&socket, 1, &timeout, nullptr) <= 0) return;
 
   const bool reads = (socket.events & POLLIN) != 0 && (socket.revents & ~POLLOUT) != 0;
@@ -116,7 +116,7 @@ void NbdClient::finish(std::list<Outstanding>::iterator request, bool ok) {
     note(Event::Kind::refused, *request);
     recorder_.count_refusal();
     request->cookie = 0;
-    request->not_before = real_now() + kRetryPause;
+    request->not_before = real_now() + kNbdRetryDelay;
     return;
   }
   const auto done = std::move(request->done);

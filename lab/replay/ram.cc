@@ -4,7 +4,7 @@
 
 namespace tierswap {
 
-bool FaultWatch::faulted_since_last_call() {
+bool FaultCounter::faulted_since_last_call() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
   const int64_t faults = usage.ru_minflt + usage.ru_majflt;

@@ -32,7 +32,7 @@ class Ram {
 };
 
 // Notices this thread's page faults, whether the kernel or a pager serves them.
-class FaultWatch {
+class FaultCounter {
  public:
   bool faulted_since_last_call();
 
@@ -41,6 +41,6 @@ class FaultWatch {
 };
 
 // How often a guest asks the kernel which of its pages are present.
-inline constexpr Duration kSurveyInterval = 250ms;
+inline constexpr Duration kResidencyScanInterval = 250ms;
 
 }  // namespace tierswap

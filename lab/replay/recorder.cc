@@ -8,8 +8,8 @@ void Recorder::append(const Event& event) {
   ++tally_.events;
 }
 
-void Recorder::note(Event::Kind kind, PageRange pages, WriteNo stamp) {
-  append({.kind = kind, .stamp = stamp, .pages = pages, .time = real_now()});
+void Recorder::note(Event::Kind kind, PageRange pages, WriteNo write_no) {
+  append({.kind = kind, .write_no = write_no, .pages = pages, .time = real_now()});
 }
 
 void Recorder::count_wait(Time from, Time until) {

@@ -1,4 +1,6 @@
-// A guest's pen: it keeps the tally, leaving out what is not measured, and the record of events.
+// Writes one guest's Tally and its history of events, and leaves out of the figures whatever falls
+// outside the measured period. It owns neither. Only the guest's thread calls it, except for
+// stop().
 #pragma once
 
 #include <span>
@@ -24,7 +26,7 @@ class Recorder {
 
   bool keeps_events() const { return !events_.empty(); }
   void append(const Event& event);
-  void note(Event::Kind kind, PageRange pages, WriteNo stamp = kZeros);
+  void note(Event::Kind kind, PageRange pages, WriteNo write_no = kZeros);
 
   void count_wait(Time from, Time until);
   // For a guest that has died in mid-wait.

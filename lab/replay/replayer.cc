@@ -60,7 +60,7 @@ void Replayer::run() {
 }
 
 void Replayer::await_start() {
-  const bool early = replay_.start < clock_.warmup() || replay_.holds_up(clock_.warmup());
+  const bool early = replay_.start < clock_.warmup() || replay_.delays_warmup(clock_.warmup());
   clock_.await(early ? RunClock::Stage::warming_up : RunClock::Stage::measuring);
   const Time origin = early ? clock_.origin() : clock_.measured_from() - clock_.warmup();
   std::this_thread::sleep_until(std::min(origin + replay_.start, clock_.end()));
@@ -153,11 +153,11 @@ void Replayer::access(PageNo page, Op op) {
   });
 
   const bool writes = op == Op::write || opened.lost;
-  if (writes) last_stamp_ = last_stamp_ % (kGarbage - 1) + 1;
+  if (writes) last_write_no_ = last_write_no_ % (kGarbage - 1) + 1;
   WriteNo found = kGarbage;
   timed([&] {
     found = contents_.identify(page, opened.bytes);
-    if (writes) contents_.fill(page, last_stamp_, opened.bytes);
+    if (writes) contents_.fill(page, last_write_no_, opened.bytes);
   });
 
   if (opened.lost) {
@@ -166,7 +166,7 @@ void Replayer::access(PageNo page, Op op) {
     check(page, found, waited);
   }
   // Going on from what was found counts a wrong page once.
-  expected_[page] = writes ? last_stamp_ : found;
+  expected_[page] = writes ? last_write_no_ : found;
   tally_.accesses.store(tally_.accesses + 1, std::memory_order_relaxed);
 }
 

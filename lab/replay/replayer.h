@@ -1,4 +1,5 @@
-// A guest's life: start, warm, replay a trace at its pace, and check everything at the end.
+// Runs one guest, on one thread: waits for its start, warms its memory, replays a trace at the
+// trace's pace, and verifies every page at the end.
 //
 // Each access checks the whole page against what was last written, since a page can leave and be
 // prefetched back with no sign. A wait moves the rest of the trace later by as much.
@@ -18,7 +19,7 @@ struct Replay {
   Duration enter_at{};  // In trace time.
 
   // Whether the warm-up's end waits for this guest.
-  bool holds_up(Duration warmup) const { return warm && start <= warmup; }
+  bool delays_warmup(Duration warmup) const { return warm && start <= warmup; }
 };
 
 class Replayer {
@@ -53,7 +54,7 @@ class Replayer {
   Tally& tally_;
 
   std::vector<WriteNo> expected_;
-  WriteNo last_stamp_ = kZeros;
+  WriteNo last_write_no_ = kZeros;
   Time due_{};  // When the present access should run.
 };
 

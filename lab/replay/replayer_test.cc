@@ -53,7 +53,7 @@ struct Replaying : testing::Test {
   Tally tally;
 };
 
-TEST_F(Replaying, HonestMemoryPasses) {
+TEST_F(Replaying, CorrectMemoryPasses) {
   replay("0,R,1\n0,W,1\n1,W,1\n2,R,1\n3,F,1\n4,R,1\n5,W,2\n");
   EXPECT_EQ(tally.wrong, 0);
   EXPECT_EQ(tally.unverified_pages, 0);
@@ -93,7 +93,7 @@ TEST_F(Replaying, AWaitIsStallAndMovesTheTraceButMereSlownessIsNot) {
   };
   const Time began = real_now();
   replay("0,W,1\n0,W,2\n30000,R,1\n");
-  EXPECT_EQ(tally.faults.unfold().count(), 1);
+  EXPECT_EQ(tally.faults.to_histogram().count(), 1);
   EXPECT_GE(tally.stalled, 2ms);
   EXPECT_GE(tally.trace_ended - began, 30ms + tally.stalled);
 }

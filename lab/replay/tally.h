@@ -9,7 +9,7 @@
 
 namespace tierswap {
 
-// A histogram with no pointers in it.
+// A histogram with no pointers in it, so that it can live in shared memory.
 class FlatHistogram {
  public:
   void record(Duration time) {
@@ -18,7 +18,7 @@ class FlatHistogram {
     sum_ += time;
   }
 
-  Histogram unfold() const {
+  Histogram to_histogram() const {
     Histogram histogram{.max = max_, .sum = sum_};
     for (uint32_t bucket = 0; bucket < counts_.size(); ++bucket) {
       if (counts_[bucket] > 0) histogram.buckets[bucket] = counts_[bucket];

@@ -7,11 +7,11 @@
 namespace tierswap::sim {
 
 CheckedSpace::~CheckedSpace() {
-  for (const auto& [page, ticket] : lent_) model_.pages[page].abandon(ticket);
+  for (const auto& [page, ticket] : resident_) model_.pages[page].abandon(ticket);
 }
 
 VmModel::Page& CheckedSpace::touch(PageNo page) {
-  model_.pages.at(page).anchored = false;  // Even a read may start a move.
+  model_.pages.at(page).settled_in_pool = false;  // Even a read may start a move.
   ++model_.pages[page].requests;
   return model_.pages[page];
 }
@@ -22,8 +22,8 @@ std::string CheckedSpace::name_of(PageNo page) const {
 
 uint64_t CheckedSpace::quota_pages() const {
   const uint64_t quota = spec().quota_bytes() / kPageSize;
-  if (quota < model_.least_quota || quota > model_.most_quota) {
-    violation("{} has a quota of {} pages, not {}", spec().name(), quota, model_.most_quota);
+  if (quota < model_.min_quota || quota > model_.max_quota) {
+    violation("{} has a quota of {} pages, not {}", spec().name(), quota, model_.max_quota);
   }
   return quota;
 }
@@ -31,7 +31,7 @@ uint64_t CheckedSpace::quota_pages() const {
 Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
   touch(page);
   model_.on_access(model_.in_vm(page), Access::swap_in);
-  const Misreads misreads_before = model_.excuses.misreads();
+  const Misreads misreads_before = model_.allowed_failures.misreads();
   Result<SwappedIn> answer = co_await space_.swap_in(model_.in_vm(page), need);
   if (failed_with(answer, Code::lost) && was_misread(page, misreads_before)) {
     rare_path<"sim: a swap-in fails while sectors are misread">();
@@ -41,18 +41,19 @@ Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
     judge_loss(page, answer.error());
     co_return answer;
   }
-  const ContentId stamp = stamp_of(unpacked(answer->contents));
-  spdlog::trace("{} page {} reads {:x}", model_.spec.name(), page, stamp);
-  if (!touch(page).read(stamp)) {
-    violation("stale data: {} reads {:x}, not {}", name_of(page), stamp, touch(page).describe());
+  const ContentId content = content_id_of(unpacked(answer->contents));
+  spdlog::trace("{} page {} reads {:x}", model_.spec.name(), page, content);
+  if (!touch(page).read(content)) {
+    violation("stale data: {} reads {:x}, not {}", name_of(page), content, touch(page).describe());
   }
   co_return answer;
 }
 
 bool CheckedSpace::was_misread(PageNo page, Misreads before) const {
-  const Misreads now = model_.excuses.misreads();
+  const Misreads now = model_.allowed_failures.misreads();
   if (now.local == before.local && now.pool == before.pool) return false;
-  const PageLocation location = model_.excuses.location_of(model_.id(), model_.in_vm(page));
+  const PageLocation location =
+      model_.allowed_failures.location_of(model_.id(), model_.in_vm(page));
   return (location.is_local() && now.local > before.local) ||
          (location.in_pool() && now.pool > before.pool);
 }
@@ -60,50 +61,51 @@ bool CheckedSpace::was_misread(PageNo page, Misreads before) const {
 void CheckedSpace::judge_loss(PageNo page, const Error& error) {
   if (error.code != Code::lost) violation("{} cannot be read: {}", name_of(page), error.message);
   rare_path<"sim: a page is lost">();
-  if (!touch(page).is_doomed() && !blame_bad_sector(page)) {
+  if (!touch(page).may_be_lost() && !blame_bad_sector(page)) {
     violation("lost data: {} had a surviving copy: {}", name_of(page), error.message);
   }
 }
 
 bool CheckedSpace::blame_bad_sector(PageNo page) {
-  if (model_.excuses.rotten_pages == 0) return false;
+  if (model_.allowed_failures.pages_in_bad_sectors == 0) return false;
   rare_path<"sim: a page is lost to a bad sector">();
-  --model_.excuses.rotten_pages;
-  touch(page).doom();
+  --model_.allowed_failures.pages_in_bad_sectors;
+  touch(page).mark_may_be_lost();
   return true;
 }
 
 Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time deadline) {
-  const ContentId stamp = stamp_of(contents);
-  const Duration patience = deadline - loop_.now();
-  model_.on_access(model_.in_vm(page), stamp == kZeros ? Access::free : Access::overwrite);
+  const ContentId content = content_id_of(contents);
+  const Duration timeout = deadline - loop_.now();
+  model_.on_access(model_.in_vm(page), content == kZeros ? Access::free : Access::overwrite);
   VmModel::Page& model = model_.pages.at(page);
-  const bool was_anchored = model.anchored;
-  const PageModel::Ticket ticket = touch(page).begin(stamp);
+  const bool was_settled = model.settled_in_pool;
+  const PageModel::Ticket ticket = touch(page).begin(content);
   const uint64_t requests = model.requests;
-  bool stays_anchored = false;
+  bool stays_settled = false;
   const Deferred end([&] {
     touch(page).abandon(ticket);
-    model.anchored = stays_anchored;
+    model.settled_in_pool = stays_settled;
   });
-  spdlog::trace("{} page {} is sent {:x}", model_.spec.name(), page, stamp);
+  spdlog::trace("{} page {} is sent {:x}", model_.spec.name(), page, content);
 
   const Result<> answer =
       co_await space_.swap_out(model_.in_vm(page), std::move(contents), deadline);
-  spdlog::trace("{} page {} {} {:x}", model_.spec.name(), page, answer ? "took" : "refused", stamp);
-  stays_anchored = !answer && was_anchored && model.requests == requests && !spec().is_memory();
+  spdlog::trace("{} page {} {} {:x}", model_.spec.name(), page, answer ? "took" : "refused",
+                content);
+  stays_settled = !answer && was_settled && model.requests == requests && !spec().is_memory();
   if (answer) {
     touch(page).acknowledge(ticket);
-  } else if (stamp != kZeros) {
+  } else if (content != kZeros) {
     if (!touch(page).refuse(ticket)) violation("{}: a refused write was read", name_of(page));
-    judge_refusal(page, answer.error(), patience);
+    judge_refusal(page, answer.error(), timeout);
   }
   if (used_pages() > quota_pages()) violation("over quota: {}", model_.spec.name());
   co_return answer;
 }
 
 Task<Result<>> CheckedSpace::free(PageRange pages, Time deadline) {
-  const Duration patience = deadline - loop_.now();
+  const Duration timeout = deadline - loop_.now();
   std::map<PageNo, PageModel::Ticket> tickets;
   for (PageNo page = pages.first; page < pages.end(); ++page) {
     model_.on_access(model_.in_vm(page), Access::free);
@@ -121,25 +123,25 @@ Task<Result<>> CheckedSpace::free(PageRange pages, Time deadline) {
   if (answer) {
     for (const auto& [page, ticket] : tickets) touch(page).acknowledge(ticket);
   } else {
-    judge_refusal(pages.first, answer.error(), patience);
+    judge_refusal(pages.first, answer.error(), timeout);
   }
   co_return answer;
 }
 
-void CheckedSpace::judge_refusal(PageNo page, const Error& error, Duration patience) {
+void CheckedSpace::judge_refusal(PageNo page, const Error& error, Duration timeout) {
   if (error.code == Code::over_quota) {
     rare_path<"sim: a write is refused at the quota">();
-    const uint64_t most_used = std::ranges::count_if(model_.pages, [](const PageModel& other) {
-      return other.most_bytes() > 0 || other.is_doomed();
+    const uint64_t max_used = std::ranges::count_if(model_.pages, [](const PageModel& other) {
+      return other.max_bytes() > 0 || other.may_be_lost();
     });
     // A lost page is new to the quota.
-    if (most_used >= quota_pages() &&
+    if (max_used >= quota_pages() &&
         (!model_.pages[page].is_surely_stored() || blame_bad_sector(page))) {
       return;
     }
   } else if (error.code == Code::no_space) {
     rare_path<"sim: a change is refused at its deadline">();
-    if (patience < kFairWait || model_.excuses.may_refuse()) return;
+    if (timeout < kJudgedWait || model_.allowed_failures.may_refuse()) return;
   }
   violation("refused without cause: {}: {}", name_of(page), error.message);
 }
@@ -159,28 +161,29 @@ bool CheckedSpace::is_zero(PageNo page) const {
 }
 
 void CheckedSpace::note_resident(PageNo page, Need need) {
-  spdlog::trace("{} page {} is lent", model_.spec.name(), page);
-  if (!lent_.contains(page)) lent_[page] = touch(page).begin(kZeros);
+  spdlog::trace("{} page {} is resident", model_.spec.name(), page);
+  if (!resident_.contains(page)) resident_[page] = touch(page).begin(kZeros);
   vm_.memory.cache.note_resident(model_.in_vm(page), need);
 }
 
 void CheckedSpace::note_evicting(PageNo page) {
   vm_.memory.cache.note_evicting(model_.in_vm(page));
-  if (const auto loan = lent_.extract(page)) touch(page).abandon(loan.mapped());
+  if (const auto pending = resident_.extract(page)) touch(page).abandon(pending.mapped());
 }
 
 bool CheckedSpace::swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) {
   if (!vm_.memory.cache.swap_out_unchanged(model_.in_vm(page), version, contents)) return false;
-  const ContentId stamp = stamp_of(contents);
-  spdlog::trace("{} page {} still holds {:x}", model_.spec.name(), page, stamp);
+  const ContentId content = content_id_of(contents);
+  spdlog::trace("{} page {} still holds {:x}", model_.spec.name(), page, content);
   VmModel::Page& model = touch(page);
-  if (!model.may_hold(stamp)) {
-    violation("stale data: {} passes for {:x}, but is {}", name_of(page), stamp, model.describe());
+  if (!model.may_hold(content)) {
+    violation("stale data: {} passes for {:x}, but is {}", name_of(page), content,
+              model.describe());
   }
   // This is as good as a write, except that it makes no new copy.
-  const bool doomed = model.is_doomed();
-  model.acknowledge(model.begin(stamp));
-  if (doomed) model.doom();
+  const bool was_at_risk = model.may_be_lost();
+  model.acknowledge(model.begin(content));
+  if (was_at_risk) model.mark_may_be_lost();
   return true;
 }
 

@@ -1,5 +1,6 @@
-// Stands between a front end and a VM's swap space, and holds every answer against the model. It
-// adds no wait, so the front end sees the very races that it would see without it.
+// Sits between a front end and a VM's swap space, checks every answer against the VM's model, and
+// ends the simulation on a wrong one. It adds no wait, so the front end meets the same races as
+// without it. A Tenant owns it for as long as one daemon serves the VM.
 #pragma once
 
 #include <map>
@@ -45,15 +46,16 @@ class CheckedSpace final : public SwapSpace, SwapCache, Backpressure {
   uint64_t quota_pages() const;  // The one in force, which must be one that the model allows.
   bool was_misread(PageNo page, Misreads before) const;
   void judge_loss(PageNo page, const Error& error);
-  void judge_refusal(PageNo page, const Error& error, Duration patience);
+  void judge_refusal(PageNo page, const Error& error, Duration timeout);
   bool blame_bad_sector(PageNo page);  // False once more pages have been blamed than it can hold.
 
   Loop& loop_;
   VmBackends vm_;
   SwapSpace& space_;
   VmModel& model_;
-  // Lending begins a change to zeros that is never acknowledged: the copy may be dropped, or not.
-  std::map<PageNo, PageModel::Ticket> lent_;
+  // While a page is resident in the guest, the host may or may not drop its swap-cache copy. The
+  // model records that as a change to zeros that is never acknowledged.
+  std::map<PageNo, PageModel::Ticket> resident_;
 };
 
 }  // namespace tierswap::sim

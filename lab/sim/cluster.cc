@@ -9,7 +9,7 @@ namespace tierswap::sim {
 namespace {
 
 constexpr auto kClusterName = "simulated";
-constexpr double kFullest = 0.85;  // Tiers this full must still work.
+constexpr double kMaxWorkingFullness = 0.85;  // Tiers this full must still work.
 constexpr uint64_t kPoolJournalBytes = 128 * kKiB;
 
 // The pool space that the host is guaranteed, counting one copy.
@@ -17,7 +17,7 @@ uint64_t guarantee_of(const Host& host, const Plan& plan) {
   if (host.options().overbook > 1) return 0;
   Footprint vms;
   for (const auto& [name, tenant] : host.tenants) {
-    vms += Footprint::of_vm(tenant.model.spec.size_bytes(), tenant.model.most_quota * kPageSize);
+    vms += Footprint::of_vm(tenant.model.spec.size_bytes(), tenant.model.max_quota * kPageSize);
   }
   return pool_backing(vms, plan.host_nvm_bytes, 1);
 }
@@ -25,12 +25,12 @@ uint64_t guarantee_of(const Host& host, const Plan& plan) {
 }  // namespace
 
 Cluster::Cluster(World& world, Plan cluster_plan) : world(world), plan(std::move(cluster_plan)) {
-  world.fabric.on_send = std::bind_front(&Cluster::overhear, this);
+  world.fabric.on_send = std::bind_front(&Cluster::inspect_message, this);
   while (pool_servers.size() < plan.pool_nodes) add_pool_node();
   while (hosts.size() < plan.hosts) add_host();
 }
 
-void Cluster::overhear(const Port& from, const Port& to, ByteView message) {
+void Cluster::inspect_message(const Port& from, const Port& to, ByteView message) {
   if (shows_plaintext(message)) violation("plaintext on the wire, from {}", from.name());
   for (Host& host : hosts) {
     const Port* own = &host.computer().port;
@@ -69,15 +69,15 @@ void Cluster::add_host() {
                              .promotion_bytes_per_second = plan.promotion_bytes_per_second,
                              .min_backlog = plan.min_backlog};
   Host& added = hosts.emplace_back(world, options, plan.host_nvm_bytes);
-  added.excuses.misreads = [this, &added] {
+  added.allowed_failures.misreads = [this, &added] {
     Misreads count{.local = added.computer().disk.misreads};
     for (PoolServer& server : pool_servers) count.pool += server.computer().disk.misreads;
     return count;
   };
-  added.excuses.location_of = [&added](VmId vm, PageNo page) {
+  added.allowed_failures.location_of = [&added](VmId vm, PageNo page) {
     return added.shard().location_of(vm, page);
   };
-  added.excuses.may_refuse = [this, &added] { return may_refuse(added); };
+  added.allowed_failures.may_refuse = [this, &added] { return may_refuse(added); };
 }
 
 std::vector<std::pair<Host*, Host*>> Cluster::replace_host(uint32_t id) {
@@ -87,8 +87,8 @@ std::vector<std::pair<Host*, Host*>> Cluster::replace_host(uint32_t id) {
     Host& old = retired_hosts.back();
     old.expect_retirement();
     // Until it stops, it may refuse writes and lose pages, but it may still give no wrong one.
-    old.excuses.may_refuse = [] { return true; };
-    old.excuses.rotten_pages = INT32_MAX;
+    old.allowed_failures.may_refuse = [] { return true; };
+    old.allowed_failures.pages_in_bad_sectors = INT32_MAX;
     pairs.emplace_back(&old, nullptr);
   }
   for (auto& [old, successor] : pairs) {
@@ -98,14 +98,14 @@ std::vector<std::pair<Host*, Host*>> Cluster::replace_host(uint32_t id) {
   return pairs;
 }
 
-void Cluster::order_vm(Host& host, uint32_t pages, Duty duty, std::string name) {
+void Cluster::order_vm(Host& host, uint32_t pages, Activity activity, std::string name) {
   Random& random = world.random();
   pb::VmSpec spec;
   spec.set_name(name.empty() ? fmt::format("vm{}", vms_ordered_++) : std::move(name));
   spec.set_size_bytes(pages * kPageSize);
   spec.set_quota_bytes(pages * kPageSize);
   GuestBehavior behavior = plan.behavior;
-  behavior.duty = duty;
+  behavior.activity = activity;
   if (plan.first_host_needs_little && &host == &hosts.front()) behavior.fullness = 0.03;
   if (random.chance(plan.memory_guests)) {
     behavior.resident_pages = random.between(pages / 16, pages / 3);
@@ -163,30 +163,33 @@ std::vector<Tenant*> Cluster::tenants() {
 void Cluster::note_lost_disk(Node& node) {
   if (auto* server = dynamic_cast<PoolServer*>(&node)) {
     server->lost_data = true;
-    return doom_if_two_pool_disks_are_harmed();
+    return allow_loss_if_two_pool_disks_are_damaged();
   }
   for (auto& [name, tenant] : dynamic_cast<Host&>(node).tenants) {
     for (VmModel::Page& page : tenant.model.pages) {
-      page.anchored ? rare_path<"sim: a pool page must outlast its host's disk">() : page.doom();
+      page.settled_in_pool ? rare_path<"sim: a pool page must outlast its host's disk">()
+                           : page.mark_may_be_lost();
     }
   }
 }
 
-void Cluster::note_bad_sector(Node& node, uint32_t most_pages) {
+void Cluster::note_bad_sector(Node& node, uint32_t max_pages) {
   if (auto* server = dynamic_cast<PoolServer*>(&node)) {
-    server->rotten = true;
-    return doom_if_two_pool_disks_are_harmed();
+    server->has_unrepaired_damage = true;
+    return allow_loss_if_two_pool_disks_are_damaged();
   }
-  dynamic_cast<Host&>(node).excuses.rotten_pages += most_pages;
+  dynamic_cast<Host&>(node).allowed_failures.pages_in_bad_sectors += max_pages;
 }
 
-void Cluster::doom_if_two_pool_disks_are_harmed() {
-  const auto harmed = [](const PoolServer& server) { return server.lost_data || server.rotten; };
-  if (std::ranges::count_if(pool_servers, harmed) < 2) return;
+void Cluster::allow_loss_if_two_pool_disks_are_damaged() {
+  const auto damaged = [](const PoolServer& server) {
+    return server.lost_data || server.has_unrepaired_damage;
+  };
+  if (std::ranges::count_if(pool_servers, damaged) < 2) return;
   rare_path<"sim: two pool disks are harmed at once">();
-  pool_doomed_ = true;
+  pool_may_have_lost_pages_ = true;
   for (Tenant* tenant : tenants()) {
-    for (VmModel::Page& page : tenant->model.pages) page.doom();
+    for (VmModel::Page& page : tenant->model.pages) page.mark_may_be_lost();
   }
 }
 
@@ -204,17 +207,17 @@ void Cluster::log_statuses() {
   }
 }
 
-void Cluster::begin_calm() {
-  calm_since_ = world.now();
+void Cluster::begin_fault_free_period() {
+  fault_free_since_ = world.now();
   for (PoolServer& server : pool_servers) server.lost_data = false;
   for (Node* node : nodes()) node->disk_was_swapped = false;
 }
 
 // A host whose quotas are backed may refuse nothing. Any other may once its tiers are full.
 bool Cluster::may_refuse(Host& host) {
-  if (calm_since_ > world.now() - kFairWait) return true;
-  const uint64_t stored = host.most_bytes_stored();
-  if (!is_backed(host) && stored > kFullest * room_for(host)) {
+  if (fault_free_since_ > world.now() - kJudgedWait) return true;
+  const uint64_t stored = host.max_bytes_stored();
+  if (!is_backed(host) && stored > kMaxWorkingFullness * room_for(host)) {
     rare_path<"sim: the pool is exhausted">();
     return true;
   }
@@ -257,7 +260,7 @@ uint64_t Cluster::room_for(Host& host) {
     if (&other == &host) continue;
     // Each fifteen bytes that a node promises keep a sixteenth in its reserve.
     const uint64_t kept = host.options().overbook > 1 ? guarantee_of(other, plan) * 16 / 15 : 0;
-    pool_bytes -= std::min(pool_bytes, std::max(other.most_bytes_stored(), kept));
+    pool_bytes -= std::min(pool_bytes, std::max(other.max_bytes_stored(), kept));
   }
   return (extents - 2) * (extent - kMaxRecordBytes) + pool_bytes;
 }

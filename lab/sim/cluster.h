@@ -1,4 +1,5 @@
-// The nodes of one simulation, and the account of which pages the faults may have destroyed.
+// The nodes of one simulation. It also tracks which pages the faults may have destroyed and when a
+// host may refuse a write, so that the checker can tell an allowed failure from a bug.
 #pragma once
 
 #include "sim/host.h"
@@ -17,26 +18,27 @@ class Cluster {
   // of a new host, and is not started yet.
   std::vector<std::pair<Host*, Host*>> replace_host(uint32_t id);
   // Size, quota and kind of guest are left to chance.
-  void order_vm(Host& host, uint32_t pages, Duty duty, std::string name = {});
+  void order_vm(Host& host, uint32_t pages, Activity activity, std::string name = {});
 
   std::vector<Node*> nodes();  // Those not retired.
   std::vector<Node*> retired_by_force();
   std::vector<PoolServer*> pool();
   std::vector<Tenant*> tenants();
 
-  // Every fault that harms a disk reports here. A host's disk takes with it all but the anchored
-  // pages; two pool disks may take any.
+  // Every fault that damages a disk reports it here. Losing a host's disk may lose any of its pages
+  // that had not settled in the pool. Damage to two pool disks may lose any page.
   void note_lost_disk(Node& node);
-  void note_bad_sector(Node& node, uint32_t most_pages);
-  bool pool_may_have_lost_pages() const { return pool_doomed_; }
+  void note_bad_sector(Node& node, uint32_t max_pages);
+  bool pool_may_have_lost_pages() const { return pool_may_have_lost_pages_; }
 
   void log_statuses();
 
-  // Calm lasts from when the cluster is seen healed until the next fault.
-  void begin_calm();
+  // A fault-free period lasts from when the cluster is seen healthy until the next fault. During
+  // one, a host may refuse a write only if the tiers are full.
+  void begin_fault_free_period();
   // The same, while one pool node stays lost.
-  void begin_calm_without_a_node() { calm_since_ = world.now(); }
-  void end_calm() { calm_since_ = kNever; }
+  void begin_degraded_period() { fault_free_since_ = world.now(); }
+  void end_fault_free_period() { fault_free_since_ = kNever; }
 
   World& world;
   const Plan plan;
@@ -51,15 +53,15 @@ class Cluster {
   bool drain_is_coming = false;
 
  private:
-  void overhear(const Port& from, const Port& to, ByteView message);
+  void inspect_message(const Port& from, const Port& to, ByteView message);
   void add_host();
-  void doom_if_two_pool_disks_are_harmed();
+  void allow_loss_if_two_pool_disks_are_damaged();
   bool may_refuse(Host& host);
   bool is_backed(const Host& host);
   uint64_t room_for(Host& host);
 
-  Time calm_since_ = kNever;
-  bool pool_doomed_ = false;
+  Time fault_free_since_ = kNever;
+  bool pool_may_have_lost_pages_ = false;
   uint32_t vms_ordered_ = 0;
 };
 

@@ -8,9 +8,9 @@
 
 namespace tierswap::sim {
 
-class Note final : public RollbackMarker {
+class MemoryMarker final : public RollbackMarker {
  public:
-  explicit Note(const Process& writer) : writer_(writer) {}
+  explicit MemoryMarker(const Process& writer) : writer_(writer) {}
 
   std::optional<CommitCounter> read() const override { return counter; }
   void write(CommitCounter latest) override {
@@ -37,7 +37,7 @@ struct Computer {
 
   Machine machine() { return {process, disk, rollback_marker, port, etcd}; }
 
-  // SIGKILL. The witness stays, and so do unsynced writes, for now.
+  // As SIGKILL does. The rollback marker survives, and so do unsynced writes until the power fails.
   void kill() {
     process.kill();
     disk.abandon_writes();
@@ -58,7 +58,7 @@ struct Computer {
 
   Process process;
   Disk disk;
-  Note rollback_marker{process};
+  MemoryMarker rollback_marker{process};
   Port port;
   EtcdClient etcd;
 };

@@ -49,7 +49,7 @@ struct SimulatedNetwork : testing::Test {
       accepted->start({[&](const Bytes& message) { heard.push_back(message); },
                        [&] { heard.emplace_back("closed"); }});
     });
-    dialled = *world.run(client.port.connect("there"));
+    connected = *world.run(client.port.connect("there"));
   }
 
   World world;
@@ -57,17 +57,17 @@ struct SimulatedNetwork : testing::Test {
   Computer server{world, "pool/0"};
   std::unique_ptr<Listener> listener;
   std::unique_ptr<Connection> accepted;
-  std::unique_ptr<Connection> dialled;
+  std::unique_ptr<Connection> connected;
   std::vector<Bytes> heard;
 };
 
 TEST_F(SimulatedNetwork, ACutDelaysEvenTheLastWordsOfTheDead) {
-  EXPECT_EQ(dialled->peer(), "pool/0");
+  EXPECT_EQ(connected->peer(), "pool/0");
   world.fabric.cut(client.port, server.port);
-  dialled->send("one");
-  dialled->send("two");
+  connected->send("one");
+  connected->send("two");
   client.kill();
-  dialled.reset();
+  connected.reset();
   world.run_for(1s);
   EXPECT_THAT(heard, ElementsAre());
   world.fabric.mend_all();
@@ -77,7 +77,7 @@ TEST_F(SimulatedNetwork, ACutDelaysEvenTheLastWordsOfTheDead) {
 
 TEST_F(SimulatedNetwork, APowerLossIsNoticedOnlyBySending) {
   client.lose_power();
-  dialled.reset();
+  connected.reset();
   client.boot();
   world.run_for(5s);
   EXPECT_THAT(heard, ElementsAre());

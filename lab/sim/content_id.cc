@@ -7,10 +7,10 @@
 namespace tierswap::sim {
 namespace {
 
-// A page is these words, its stamp, as many words of noise as the stamp's low bits say, and zeros.
+// A page is this marker, its ContentId, as many words of noise as the id's low bits say, and zeros.
 constexpr ByteView kOpening = "FOR GUEST'S EYES";
 constexpr uint64_t kNoiseAt = kOpening.size() + sizeof(ContentId);
-constexpr uint64_t kMostNoise = (kPageSize - kNoiseAt) / sizeof(uint64_t);
+constexpr uint64_t kMaxNoise = (kPageSize - kNoiseAt) / sizeof(uint64_t);
 constexpr uint64_t kNoiseMask = 0xfff;
 constexpr uint64_t kPackingBytes = 48;  // At most, for the zeros and the lengths.
 
@@ -20,46 +20,46 @@ ContentId draw_with_noise(Random& random, uint64_t words) {
 
 }  // namespace
 
-ContentId draw_stamp(Random& random, double dense) {
-  const uint64_t noise = random.chance(dense) ? kMostNoise : random.spread(1, kMostNoise);
+ContentId draw_content(Random& random, double dense) {
+  const uint64_t noise = random.chance(dense) ? kMaxNoise : random.spread(1, kMaxNoise);
   return draw_with_noise(random, noise);
 }
 
-ContentId draw_stamp_of_size(Random& random, uint64_t bytes) {
+ContentId draw_content_of_size(Random& random, uint64_t bytes) {
   return draw_with_noise(random, (bytes - kNoiseAt - kPackingBytes) / sizeof(uint64_t));
 }
 
-Bytes contents_of(ContentId stamp) {
+Bytes contents_of(ContentId content) {
   Bytes page(kPageSize, '\0');
-  if (stamp == kZeros) return page;
+  if (content == kZeros) return page;
   kOpening.copy(page.data(), kOpening.size());
-  std::memcpy(&page[kOpening.size()], &stamp, sizeof stamp);
-  for (uint64_t i = 0; i < std::min(stamp & kNoiseMask, kMostNoise); ++i) {
-    uint64_t word = (stamp + i) * 0x9e3779b97f4a7c15;
+  std::memcpy(&page[kOpening.size()], &content, sizeof content);
+  for (uint64_t i = 0; i < std::min(content & kNoiseMask, kMaxNoise); ++i) {
+    uint64_t word = (content + i) * 0x9e3779b97f4a7c15;
     word = (word ^ word >> 29) * 0xbf58476d1ce4e5b9;
     std::memcpy(&page[kNoiseAt + i * sizeof word], &word, sizeof word);
   }
   return page;
 }
 
-uint64_t packed_bytes_of(ContentId stamp) {
-  if (stamp == kZeros) return 0;
-  const uint64_t bytes = kNoiseAt + (stamp & kNoiseMask) * sizeof(uint64_t) + kPackingBytes;
+uint64_t packed_bytes_of(ContentId content) {
+  if (content == kZeros) return 0;
+  const uint64_t bytes = kNoiseAt + (content & kNoiseMask) * sizeof(uint64_t) + kPackingBytes;
   return bytes > kPageSize - kPageSize / 16 ? kPageSize : bytes;
 }
 
-ContentId stamp_of(ByteView contents) {
+ContentId content_id_of(ByteView contents) {
   if (contents.size() != kPageSize) violation("a page of {} bytes", contents.size());
-  ContentId stamp = 0;
-  std::memcpy(&stamp, &contents[kOpening.size()], sizeof stamp);
-  if (contents != contents_of(stamp)) violation("wrong data: a page that no guest wrote");
-  return stamp;
+  ContentId content = 0;
+  std::memcpy(&content, &contents[kOpening.size()], sizeof content);
+  if (contents != contents_of(content)) violation("wrong data: a page that no guest wrote");
+  return content;
 }
 
-ContentId stamp_of(const PackedPage& packed) {
+ContentId content_id_of(const PackedPage& packed) {
   std::array<char, kPageSize> page;
   if (!unpack(packed.bytes, page)) violation("wrong data: a page that does not unpack");
-  return stamp_of(ByteView(page.data(), page.size()));
+  return content_id_of(ByteView(page.data(), page.size()));
 }
 
 bool shows_plaintext(ByteView bytes) {

@@ -1,6 +1,6 @@
-// Simulated NVM, as unkind as the seam allows. A sector is durable only once a persist() of that
-// very sector has succeeded: what a killed process or a failed sync left behind reads as written,
-// and may still vanish at any later power loss.
+// Simulated NVM, with the worst behaviour that the Nvm interface allows. A sector is durable only
+// once a persist() of that sector has succeeded. What a killed process or a failed sync left behind
+// reads as written, but may still vanish at any later power loss.
 #pragma once
 
 #include <list>
@@ -53,7 +53,7 @@ class Disk final : public Nvm {
   Bandwidth writing;
   bool syncs_fail = false;
   bool reads_fail = false;
-  uint64_t reads_missed = 0;  // For that reason.
+  uint64_t reads_missed = 0;  // Reads that failed because `reads_fail` was set.
   uint64_t misreads = 0;      // Reads that have met a misread sector.
   std::function<void(uint64_t offset, uint64_t length)> on_read;
   std::function<void(const NvmWrite&)> on_write;

@@ -3,7 +3,7 @@
 namespace tierswap::sim {
 namespace {
 
-constexpr size_t kMostInFlight = 96;
+constexpr size_t kMaxInFlight = 96;
 
 }  // namespace
 
@@ -19,8 +19,8 @@ DiskGuest::DiskGuest(Loop& loop, Random& random, CheckedSpace& space, GuestBehav
 Task<> DiskGuest::run() {
   for (;;) {
     co_await loop_.sleep(loop_.jitter(behavior_.pause));
-    if (behavior_.duty == Duty::work) co_await burst();
-    if (behavior_.duty == Duty::fill) co_await fill();
+    if (behavior_.activity == Activity::work) co_await burst();
+    if (behavior_.activity == Activity::fill) co_await fill();
   }
 }
 
@@ -28,38 +28,38 @@ Task<> DiskGuest::burst() {
   Burst burst(random_, pages_);
   const Duration gap = random_.spread(1us, 1ms);
   while (const auto page = burst.next()) {
-    if (scope_.size() > kMostInFlight) break;
+    if (scope_.size() > kMaxInFlight) break;
     scope_.spawn(random_.chance(0.05) ? give_up_on(request(*page)) : request(*page));
     co_await loop_.sleep(loop_.jitter(gap));
   }
 }
 
 Task<> DiskGuest::request(PageNo page) {
-  const Duration patience = random_.chance(0.3) ? random_.spread(1us, 500ms) : kFairWait;
+  const Duration timeout = random_.chance(0.3) ? random_.spread(1us, 500ms) : kJudgedWait;
   if (!random_.chance(behavior_.writes)) {
     if (random_.chance(0.1)) co_return space_.prefetch(page);
     std::ignore = co_await space_.swap_in(page, Need::read);
   } else if (random_.chance(0.9)) {
-    std::ignore = co_await write(page, patience);
+    std::ignore = co_await write(page, timeout);
   } else if (random_.chance(0.2)) {
-    std::ignore = co_await space_.swap_out(page, {}, loop_.now() + patience);
+    std::ignore = co_await space_.swap_out(page, {}, loop_.now() + timeout);
   } else {
     const uint32_t most = behavior_.stride > 1 ? 4 * pages_ : 32;
     const uint32_t count = random_.chance(0.9) ? 1 : random_.spread(2, most);
     std::ignore =
-        co_await space_.free({page, std::min(count, pages_ - page)}, loop_.now() + patience);
+        co_await space_.free({page, std::min(count, pages_ - page)}, loop_.now() + timeout);
   }
 }
 
 Task<> DiskGuest::give_up_on(Task<> request) {
-  Scope doomed;
-  doomed.spawn(std::move(request));
+  Scope cancelled;
+  cancelled.spawn(std::move(request));
   co_await loop_.sleep(random_.spread(1us, 20ms));
 }
 
-Task<Result<>> DiskGuest::write(PageNo page, Duration patience) {
-  return space_.swap_out(page, pack(contents_of(draw_stamp(random_, behavior_.dense))),
-                         loop_.now() + patience);
+Task<Result<>> DiskGuest::write(PageNo page, Duration timeout) {
+  return space_.swap_out(page, pack(contents_of(draw_content(random_, behavior_.dense))),
+                         loop_.now() + timeout);
 }
 
 Task<> DiskGuest::fill() {
@@ -67,14 +67,14 @@ Task<> DiskGuest::fill() {
   Scope writers;
   for (uint64_t i = random_.between(4, 32); i > 0; --i) writers.spawn(fill_from(next));
   while (writers.size() > 0) co_await loop_.sleep(20ms);
-  behavior_.duty = Duty::rest;
+  behavior_.activity = Activity::rest;
 }
 
 Task<> DiskGuest::fill_from(PageNo& next) {
   while (next < pages_) {
     const PageNo page = next++;
     if (space_.is_stored(page) || !random_.chance(behavior_.fullness)) continue;
-    if (failed_with(co_await write(page, kFairWait), Code::no_space)) co_return;
+    if (failed_with(co_await write(page, kJudgedWait), Code::no_space)) co_return;
   }
 }
 

@@ -1,6 +1,6 @@
-// Uses a swap space as a swap disk's front end does, only with less care: its requests overlap on
-// the same pages, some have no patience, and some are destroyed in mid-flight. It goes with the
-// daemon.
+// A guest with a swap disk, which calls the swap space as the NBD server does but more roughly: its
+// requests overlap on the same pages, some have very short timeouts, and some are cancelled in
+// mid-flight. It is destroyed with the daemon.
 #pragma once
 
 #include "io/loop.h"
@@ -21,7 +21,7 @@ class DiskGuest {
   Task<> give_up_on(Task<> request);
   Task<> fill();
   Task<> fill_from(PageNo& next);
-  Task<Result<>> write(PageNo page, Duration patience);
+  Task<Result<>> write(PageNo page, Duration timeout);
 
   Loop& loop_;
   Random& random_;

@@ -63,7 +63,8 @@ Task<Result<std::map<std::string, std::string>>> EtcdClient::list(std::string pr
 Task<Result<>> EtcdClient::swap(std::string key, Value expected, Value desired) {
   ensure(expected.value_or("").size() + desired.value_or("").size() <= kMaxSwapBytes,
          "a swap fits one request to etcd");
-  const std::string veto = retirement_key(process_.name());  // As the gate adds.
+  const std::string veto =
+      retirement_key(process_.name());  // The authorizing proxy adds this condition.
   co_return co_await call<void>([&etcd = etcd_, key, expected, desired, veto]() -> Result<> {
     ++etcd.swaps;
     if (value_of(etcd, key) != expected || etcd.keys.contains(veto)) {

@@ -1,5 +1,5 @@
-// The simulated registry. When it is unwell, a caller hears `unreachable` and cannot tell whether
-// its change was dropped, made, or is still to be made seconds later.
+// The simulated etcd. While it is down or flaky, a caller gets `unreachable` and cannot tell
+// whether its change was dropped, was made, or will be made seconds later.
 #pragma once
 
 #include "io/key_value.h"
@@ -10,7 +10,8 @@ namespace tierswap::sim {
 struct Etcd {
   using Keys = std::map<std::string, std::string>;
 
-  // To one of the backups, dropping late changes. True if an earlier restore had abandoned it.
+  // Restores a random backup and drops delayed changes. Returns true if that backup is from a
+  // history that an earlier restore had abandoned.
   bool go_back();
 
   Process& loop;  // One that never stops.

@@ -34,20 +34,20 @@ Result<std::unique_ptr<Listener>> Port::listen(const std::string& address, Accep
 }
 
 Future<Result<std::unique_ptr<Connection>>> Port::connect(const std::string& address) {
-  const Dialled dialled;
+  const Connected connected;
   const Time now = process_.now();
   process_.at(now + kConnectTimeout,
-              [=] { dialled.set(fail(Code::unreachable, address + " is silent")); });
+              [=] { connected.set(fail(Code::unreachable, address + " is silent")); });
   process_.at(now + fabric_.random_.stretch(3 * fabric_.latency) + extra_latency,
-              [=, this] { knock(address, dialled); });
-  return dialled.future();
+              [=, this] { try_connect(address, connected); });
+  return connected.future();
 }
 
-void Port::knock(const std::string& address, const Dialled& dialled) {
+void Port::try_connect(const std::string& address, const Connected& connected) {
   const auto found = fabric_.listening_.find(address);
   if (found == fabric_.listening_.end()) {
     // A machine that is up refuses, and one that is not stays silent. Either could be the case.
-    if (fabric_.random_.chance(0.8)) dialled.set(fail(Code::unreachable, address + " refuses"));
+    if (fabric_.random_.chance(0.8)) connected.set(fail(Code::unreachable, address + " refuses"));
     return;
   }
   Port& far = *found->second.port;
@@ -55,7 +55,7 @@ void Port::knock(const std::string& address, const Dialled& dialled) {
 
   // The handshake needs both processes to run, so the caller waits for a first, empty, message.
   auto [near_end, far_end] = Socket::pair(*this, far);
-  Socket::when_greeted(std::move(near_end), process_.now() + kConnectTimeout, dialled);
+  Socket::when_greeted(std::move(near_end), process_.now() + kConnectTimeout, connected);
   far.process_.post([&far, address, end = std::move(far_end)]() mutable {
     const auto listening = far.fabric_.listening_.find(address);
     if (listening == far.fabric_.listening_.end() || listening->second.port != &far) return;

@@ -68,9 +68,9 @@ class Port final : public Network {
 
  private:
   friend class Socket;
-  using Dialled = Promise<Result<std::unique_ptr<Connection>>>;
+  using Connected = Promise<Result<std::unique_ptr<Connection>>>;
 
-  void knock(const std::string& address, const Dialled& dialled);
+  void try_connect(const std::string& address, const Connected& connected);
   Time arrival_of(uint64_t bytes);
   std::vector<std::shared_ptr<Socket>> live_sockets();
 

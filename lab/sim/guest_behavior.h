@@ -8,14 +8,14 @@
 
 namespace tierswap::sim {
 
-enum class Duty : uint8_t {
+enum class Activity : uint8_t {
   work,
   fill,  // Go through every page once, giving contents to most that have none; then rest.
   rest,
 };
 
 struct GuestBehavior {
-  Duty duty = Duty::rest;
+  Activity activity = Activity::rest;
   double dense = 1;             // The share of pages that do not compress.
   double fullness = 1;          // The share of pages that a fill writes.
   double writes = 0.5;          // The share of accesses that change a page.

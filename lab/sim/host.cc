@@ -77,11 +77,11 @@ void Host::on_close(Daemon& daemon, SwapSpace& space) {
   tenants.erase(name);
 }
 
-uint64_t Host::most_bytes_stored() const {
+uint64_t Host::max_bytes_stored() const {
   uint64_t stored = 0;
   for (const auto& [name, tenant] : tenants) {
     for (const PageModel& page : tenant.model.pages) {
-      if (page.most_bytes() > 0) stored += record_bytes(page.most_bytes()) + sizeof(SlotSummary);
+      if (page.max_bytes() > 0) stored += record_bytes(page.max_bytes()) + sizeof(SlotSummary);
     }
   }
   return stored;
@@ -117,7 +117,8 @@ Task<> Host::add_vm(pb::VmSpec spec, GuestBehavior behavior) {
   unwanted_.erase(name);
   const VmBackends& opened = daemon_->vms.at(name);
   Tenant& tenant =
-      tenants.try_emplace(name, world_, opened.space().spec(), behavior, excuses).first->second;
+      tenants.try_emplace(name, world_, opened.space().spec(), behavior, allowed_failures)
+          .first->second;
   tenant.model.on_access = [this, vm = tenant.model.id()](PageNo page, Access access) {
     moves().on_access(vm, page, access);
   };
@@ -144,8 +145,8 @@ Task<> Host::set_quota(std::string name, uint64_t pages) {
   const uint64_t before = spec.quota_bytes() / kPageSize;
   if (pages == before) co_return;
 
-  tenant.model.least_quota = std::min(tenant.model.least_quota, pages);
-  tenant.model.most_quota = std::max(tenant.model.most_quota, pages);
+  tenant.model.min_quota = std::min(tenant.model.min_quota, pages);
+  tenant.model.max_quota = std::max(tenant.model.max_quota, pages);
   const Result<> set = co_await daemon_->shard.set_quota(name, pages * kPageSize);
   spdlog::debug("gives {} a quota of {}: {}", name, pages, set ? "done" : set.error().message);
   if (spec.quota_bytes() / kPageSize != (set ? pages : before)) {
@@ -153,18 +154,18 @@ Task<> Host::set_quota(std::string name, uint64_t pages) {
   }
   if (!set) co_return;
   rare_path<"sim: a quota is changed">();
-  tenant.model.least_quota = tenant.model.most_quota = pages;
+  tenant.model.min_quota = tenant.model.max_quota = pages;
   tenant.restart_pager();
 }
 
-Computer& Host::leave_double() {
+Computer& Host::leave_duplicate() {
   Computer& old = computer();
   old.process.pause();
   detach_tenants();
-  Daemon& left = *doubles_.emplace_back(std::move(daemon_));
+  Daemon& left = *duplicates_.emplace_back(std::move(daemon_));
   left.scope.emplace();
   for (const auto& [name, vm] : left.vms) {
-    for (int i = 0; i < 8; ++i) left.scope->spawn(vandalise(left.loop, vm.space()));
+    for (int i = 0; i < 8; ++i) left.scope->spawn(write_as_duplicate(left.loop, vm.space()));
   }
   move_to_new_computer();
   computer().disk.restore(old.disk.durable());
@@ -172,7 +173,7 @@ Computer& Host::leave_double() {
 }
 
 // The model knows nothing of these changes, so it objects if the successor shows any of them.
-Task<> Host::vandalise(Loop& loop, SwapSpace& space) {
+Task<> Host::write_as_duplicate(Loop& loop, SwapSpace& space) {
   Random& random = world_.random();
   const uint32_t pages = space.spec().size_bytes() / kPageSize;
   for (int i = 0; i < 20; ++i) {
@@ -182,7 +183,7 @@ Task<> Host::vandalise(Loop& loop, SwapSpace& space) {
       const uint32_t most = random.one_of({64U, pages});  // The larger empties whole segments.
       std::ignore = co_await space.free({page, std::min(most, pages - page)}, loop.now() + 100ms);
     } else {
-      std::ignore = co_await space.swap_out(page, pack(contents_of(draw_stamp(random, 1))),
+      std::ignore = co_await space.swap_out(page, pack(contents_of(draw_content(random, 1))),
                                             loop.now() + 100ms);
     }
   }

@@ -1,8 +1,8 @@
-// A simulated host: one shipped shard, its tenants, and an operator who adds, changes and removes
-// them.
+// A simulated host: one shard of the real host daemon, its VMs, and an operator who adds, changes
+// and removes them.
 #pragma once
 
-#include "sim/move_watch.h"
+#include "sim/move_tracker.h"
 #include "sim/node.h"
 #include "sim/tenant.h"
 
@@ -18,11 +18,11 @@ class Host final : public Node {
   uint32_t id() const { return host_of(options_.owner); }
   Shard& shard() { return daemon_->shard; }  // While it is serving.
 
-  MoveWatch& moves() { return daemon_->moves; }  // Likewise.
+  MoveTracker& moves() { return daemon_->moves; }  // Likewise.
   std::string waiting_for() const { return daemon_ ? daemon_->shard.status().waiting_for() : ""; }
 
   pb::Remedy remedy() const { return daemon_ ? daemon_->shard.status().remedy() : pb::NO_REMEDY; }
-  uint64_t most_bytes_stored() const;  // By the model, records and their summaries included.
+  uint64_t max_bytes_stored() const;  // By the model, records and their summaries included.
 
   // These are carried out when the daemon can. None is tried again after a refusal. A VM whose
   // adding met a crash is removed.
@@ -32,12 +32,13 @@ class Host final : public Node {
   void order_quota(const std::string& name, uint64_t pages) { quotas_[name] = pages; }
   bool has_orders() const { return !orders_.empty() || !unwanted_.empty() || !quotas_.empty(); }
 
-  // Leaves the daemon paused where it is, and makes way for a successor on a copy of its disk. When
-  // the old one is resumed, it overwrites and frees pages as fast as it can.
-  Computer& leave_double();
+  // Makes a duplicate daemon: pauses the running one and returns its computer, so that a successor
+  // can start on a copy of its disk. When the old one is resumed, it overwrites and frees pages as
+  // fast as it can.
+  Computer& leave_duplicate();
 
-  Excuses excuses;
-  uint64_t most_charged_journal_bytes = 0;  // So far. A log outlasts the VMs that made it long.
+  AllowedFailures allowed_failures;
+  uint64_t max_charged_journal_bytes = 0;  // So far. A log outlasts the VMs that made it long.
   std::map<std::string, Tenant> tenants;
 
  private:
@@ -47,7 +48,7 @@ class Host final : public Node {
     Loop& loop;
     std::map<std::string, VmBackends> vms;
     Shard shard;
-    MoveWatch moves{loop, shard};
+    MoveTracker moves{loop, shard};
     std::optional<Scope> scope{std::in_place};
   };
 
@@ -62,14 +63,14 @@ class Host final : public Node {
   Task<> add_vm(pb::VmSpec spec, GuestBehavior behavior);
   Task<> remove_vm(std::string name);
   Task<> set_quota(std::string name, uint64_t pages);
-  Task<> vandalise(Loop& loop, SwapSpace& space);
+  Task<> write_as_duplicate(Loop& loop, SwapSpace& space);
 
   ShardOptions options_;
   std::deque<std::pair<pb::VmSpec, GuestBehavior>> orders_;
   std::map<std::string, uint64_t> quotas_;
   std::set<std::string> unwanted_;
   std::set<VmId> removed_;
-  std::vector<std::unique_ptr<Daemon>> doubles_;
+  std::vector<std::unique_ptr<Daemon>> duplicates_;
   std::unique_ptr<Daemon> daemon_;
 };
 

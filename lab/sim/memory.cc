@@ -42,7 +42,7 @@ Result<uint32_t> Memory::install(PageNo first, ByteView contents) {
   uint32_t count = 0;
   for (Frame& frame : frames({first, static_cast<uint32_t>(contents.size() / kPageSize)})) {
     if (frame.present) violation("page {} is installed over itself", first + count);
-    frame.stamp = stamp_of(contents.substr(count++ * kPageSize, kPageSize));
+    frame.content = content_id_of(contents.substr(count++ * kPageSize, kPageSize));
     frame.present = true;
     frame.is_protected = false;
     if (++resident_ > binding_limit_) violation("over the resident limit of {}", binding_limit_);
@@ -75,7 +75,7 @@ void Memory::wake(PageRange pages) {
 Bytes Memory::read(PageRange pages) const {
   Bytes contents;
   for (PageNo page = pages.first; page < pages.end(); ++page) {
-    contents += contents_of(frames_.at(page).stamp);
+    contents += contents_of(frames_.at(page).content);
   }
   return contents;
 }
@@ -83,7 +83,7 @@ Bytes Memory::read(PageRange pages) const {
 void Memory::discard(PageRange pages) {
   for (Frame& frame : frames(pages)) {
     if (std::exchange(frame.present, false)) --resident_;
-    frame.stamp = kZeros;
+    frame.content = kZeros;
   }
   set_resident_limit(resident_limit_);
 }
@@ -101,7 +101,7 @@ Task<ContentId> Memory::access(PageNo page, std::optional<ContentId> replacement
     co_await waiting_.emplace(page, Promise<>())->second.future();
   }
   frame.accessed = true;
-  co_return std::exchange(frame.stamp, replacement.value_or(frame.stamp));
+  co_return std::exchange(frame.content, replacement.value_or(frame.content));
 }
 
 Task<> Memory::free(PageRange pages) {

@@ -1,5 +1,6 @@
-// A guest's simulated RAM, with stamps for contents. One side is the seam that a pager works on;
-// the other is the guest's loads, stores and frees. It outlives daemons, and stays on one machine.
+// A guest's simulated RAM, which holds a ContentId for each page. A pager uses it through the
+// GuestMemory interface, and the guest through access() and free(). It survives restarts of the
+// daemon, but not the loss of its machine.
 #pragma once
 
 #include <deque>
@@ -33,7 +34,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   bool take_accessed(PageNo page) override { return std::exchange(frames_.at(page).accessed, {}); }
   void stop(Error reason) override;
 
-  // Gives the page's stamp, after replacing it if there is a new one. The old one is returned.
+  // Loads the page, or stores `replacement` to it. Returns what the page held before.
   Task<ContentId> access(PageNo page, std::optional<ContentId> replacement);
   Task<> free(PageRange pages);
   // MADV_DONTNEED: it keeps the memory busy as a free does, and changes no page.
@@ -44,7 +45,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
 
  private:
   struct Frame {
-    ContentId stamp = kZeros;
+    ContentId content = kZeros;
     bool present = false;
     bool is_protected = false;
     bool saved = false;

@@ -18,8 +18,8 @@ MemoryGuest::MemoryGuest(World& world, Loop& daemon, uint32_t pages, GuestBehavi
 Task<> MemoryGuest::run(bool leads) {
   for (;;) {
     co_await world_.loop.sleep(world_.loop.jitter(2 * behavior_.pause));
-    if (behavior_.duty == Duty::work) co_await burst();
-    if (behavior_.duty == Duty::fill && leads) co_await fill();
+    if (behavior_.activity == Activity::work) co_await burst();
+    if (behavior_.activity == Activity::fill && leads) co_await fill();
   }
 }
 
@@ -42,9 +42,9 @@ Task<> MemoryGuest::burst() {
 Task<> MemoryGuest::fill() {
   for (PageNo page = 0; page < pages_.size(); ++page) {
     co_await touch(page,
-                   pages_[page].stamp == kZeros && world_.random().chance(behavior_.fullness));
+                   pages_[page].content == kZeros && world_.random().chance(behavior_.fullness));
   }
-  behavior_.duty = Duty::rest;
+  behavior_.activity = Activity::rest;
 }
 
 Task<> MemoryGuest::touch(PageNo number, bool writes) {
@@ -53,15 +53,15 @@ Task<> MemoryGuest::touch(PageNo number, bool writes) {
   std::optional<ContentId> replacement;
   if (writes) {
     replacement =
-        world_.random().chance(0.02) ? kZeros : draw_stamp(world_.random(), behavior_.dense);
+        world_.random().chance(0.02) ? kZeros : draw_content(world_.random(), behavior_.dense);
   }
   ++page.users;
   const ContentId found = co_await memory_->access(number, replacement);
   --page.users;
-  if (found != page.stamp) {
-    violation("stale data: a guest finds {:x} in page {}, not {:x}", found, number, page.stamp);
+  if (found != page.content) {
+    violation("stale data: a guest finds {:x} in page {}, not {:x}", found, number, page.content);
   }
-  page.stamp = replacement.value_or(found);
+  page.content = replacement.value_or(found);
 }
 
 Task<> MemoryGuest::free(PageRange range) {

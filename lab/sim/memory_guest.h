@@ -15,7 +15,7 @@ class MemoryGuest {
 
  private:
   struct Page {
-    ContentId stamp = kZeros;
+    ContentId content = kZeros;
     uint32_t users = 0;  // No guest frees a page while it uses it, or uses one while it frees it.
     bool being_freed = false;
   };

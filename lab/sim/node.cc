@@ -106,7 +106,7 @@ void Node::retire() {
   lose_power();
 }
 
-// One commit may be durable that the witness has not heard of.
+// The disk may be one commit ahead of the rollback marker.
 void Node::take_snapshot() {
   const std::optional<CommitCounter> counter = computer().rollback_marker.counter;
   if (!serving_ || !counter) return;
@@ -117,7 +117,7 @@ void Node::take_snapshot() {
 void Node::note_write(const NvmWrite& write) {
   if (shows_plaintext(write.data)) violation("plaintext on the disk of {}", name_);
   if (write.data.empty()) return;
-  // Headers come first, and are where damage is most trouble.
+  // Half of the offsets fall in the write's header, where damage is hardest to handle.
   const uint64_t within = world_.random().chance(0.5) ? 32 : write.data.size();
   written_offsets.push_back(write.offset + world_.random().below(within));
   if (written_offsets.size() > 256) written_offsets.pop_front();

@@ -13,7 +13,7 @@ namespace tierswap::sim {
 
 class Node {
  public:
-  // What the disk held, and a mark that it had not passed.
+  // What the disk held, and an upper bound of its commit counter at that time.
   struct Snapshot {
     Image image;
     CommitCounter bound;
@@ -41,7 +41,7 @@ class Node {
   bool running() const { return life_.has_value(); }
   uint64_t starts() const { return starts_; }
 
-  // Comes just after its next write or message.
+  // Completes just after the node's next disk write or message, or after `limit`.
   Future<> next_output(Duration limit);
   void note_output();
 
@@ -51,7 +51,8 @@ class Node {
   std::deque<uint64_t> written_offsets;  // One in each of the latest writes.
   // Where the two copies of the latest journal writes began.
   std::deque<std::array<uint64_t, 2>> mirrored_offsets;
-  // Only the witness can tell that the disk is old. Losing it now is the one case not promised.
+  // Only the rollback marker can tell that the disk is old. Losing the marker now is the one case
+  // that the promises exclude, so lose_power() only kills the process.
   bool needs_rollback_marker = false;
   // It may have been started on another disk meanwhile, and may stop, once, on finding the traces
   // of that. It has had time to find them when the cluster has healed.

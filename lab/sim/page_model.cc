@@ -6,8 +6,8 @@
 
 namespace tierswap::sim {
 
-PageModel::Ticket PageModel::begin(ContentId stamp) {
-  changes_.push_back({.stamp = stamp, .begun = ++clock_, .ended = kOpen, .effective = false});
+PageModel::Ticket PageModel::begin(ContentId content) {
+  changes_.push_back({.content = content, .begun = ++clock_, .ended = kOpen, .effective = false});
   return clock_;
 }
 
@@ -25,7 +25,7 @@ void PageModel::take_effect(Change& change) {
 }
 
 void PageModel::acknowledge(Ticket ticket) {
-  if (doomed_at_ < ticket) doomed_at_ = 0;
+  if (loss_at_ < ticket) loss_at_ = 0;
   if (Change* change = find(ticket)) take_effect(*change);
 }
 
@@ -40,34 +40,34 @@ bool PageModel::refuse(Ticket ticket) {
   return true;
 }
 
-bool PageModel::read(ContentId stamp) {
-  const auto matches = std::ranges::count(changes_, stamp, &Change::stamp);
+bool PageModel::read(ContentId content) {
+  const auto matches = std::ranges::count(changes_, content, &Change::content);
   if (matches == 0) return false;
   // Whatever else has taken effect did so earlier, and is gone for good.
   std::erase_if(changes_,
-                [&](const Change& other) { return other.effective && other.stamp != stamp; });
-  if (matches == 1) take_effect(*std::ranges::find(changes_, stamp, &Change::stamp));
+                [&](const Change& other) { return other.effective && other.content != content; });
+  if (matches == 1) take_effect(*std::ranges::find(changes_, content, &Change::content));
   return true;
 }
 
-bool PageModel::may_hold(ContentId stamp) const {
-  return std::ranges::count(changes_, stamp, &Change::stamp) > 0;
+bool PageModel::may_hold(ContentId content) const {
+  return std::ranges::count(changes_, content, &Change::content) > 0;
 }
 
 bool PageModel::is_changing() const {
   return std::ranges::count(changes_, kOpen, &Change::ended) > 0;
 }
 
-uint64_t PageModel::most_bytes() const {
+uint64_t PageModel::max_bytes() const {
   uint64_t most = 0;
-  for (const Change& change : changes_) most = std::max(most, packed_bytes_of(change.stamp));
+  for (const Change& change : changes_) most = std::max(most, packed_bytes_of(change.content));
   return most;
 }
 
 std::string PageModel::describe() const {
   std::string text;
   for (const Change& change : changes_) {
-    text += fmt::format("{}{:x}{}", text.empty() ? "" : " or ", change.stamp,
+    text += fmt::format("{}{:x}{}", text.empty() ? "" : " or ", change.content,
                         change.effective ? "" : " (unacknowledged)");
   }
   return text;

@@ -1,5 +1,5 @@
-// What one page may rightly read as, given the changes sent to it, their answers, and earlier
-// reads.
+// The model of one page: the contents that a read may return, given the changes that were sent,
+// their answers, and earlier reads. It is an online check of linearizability.
 //
 // A change takes effect at one instant between its beginning and its end, or, unless it was
 // acknowledged, never. The model keeps those changes that could still be the last to have done so.
@@ -15,28 +15,29 @@ class PageModel {
  public:
   using Ticket = uint64_t;
 
-  Ticket begin(ContentId stamp);
+  Ticket begin(ContentId content);
   void acknowledge(Ticket ticket);
-  void abandon(Ticket ticket);               // It ends with no answer.
-  [[nodiscard]] bool refuse(Ticket ticket);  // False if it has been read.
-  [[nodiscard]] bool read(ContentId stamp);  // False if the page cannot hold this.
+  void abandon(Ticket ticket);                 // It ends with no answer.
+  [[nodiscard]] bool refuse(Ticket ticket);    // False if it has been read.
+  [[nodiscard]] bool read(ContentId content);  // False if the page cannot hold this.
 
-  // Faults may have destroyed every copy. The next acknowledged change makes the page safe again.
-  void doom() { doomed_at_ = ++clock_; }
-  void pardon() { doomed_at_ = 0; }
-  bool is_doomed() const { return doomed_at_ != 0; }
+  // Faults may have destroyed every copy, so a read may fail. A change that begins later and is
+  // acknowledged makes the page safe again.
+  void mark_may_be_lost() { loss_at_ = ++clock_; }
+  void clear_may_be_lost() { loss_at_ = 0; }
+  bool may_be_lost() const { return loss_at_ != 0; }
 
-  bool may_hold(ContentId stamp) const;
+  bool may_hold(ContentId content) const;
   bool is_changing() const;
-  bool is_surely_stored() const { return !is_doomed() && !may_hold(kZeros); }
-  uint64_t most_bytes() const;  // Of its packed contents.
+  bool is_surely_stored() const { return !may_be_lost() && !may_hold(kZeros); }
+  uint64_t max_bytes() const;  // Of its packed contents.
   std::string describe() const;
 
  private:
   static constexpr uint64_t kOpen = UINT64_MAX;
 
   struct Change {
-    ContentId stamp = kZeros;
+    ContentId content = kZeros;
     uint64_t begun = 0;  // Also its ticket.
     uint64_t ended = 0;
     bool effective = true;
@@ -47,7 +48,7 @@ class PageModel {
 
   std::vector<Change> changes_{Change{}};
   uint64_t clock_ = 0;
-  uint64_t doomed_at_ = 0;
+  uint64_t loss_at_ = 0;
 };
 
 }  // namespace tierswap::sim

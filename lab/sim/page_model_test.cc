@@ -44,14 +44,14 @@ TEST(PageModel, ARefusedChangeIsNeverRead) {
   EXPECT_FALSE(page.refuse(seen));
 }
 
-TEST(PageModel, OnlyAChangeBegunAfterTheDamageLiftsADoom) {
+TEST(PageModel, OnlyAChangeBegunAfterTheDamageMakesThePageSafe) {
   PageModel page;
   const auto early = page.begin(1);
-  page.doom();
+  page.mark_may_be_lost();
   page.acknowledge(early);
-  EXPECT_TRUE(page.is_doomed());
+  EXPECT_TRUE(page.may_be_lost());
   page.acknowledge(page.begin(2));
-  EXPECT_FALSE(page.is_doomed());
+  EXPECT_FALSE(page.may_be_lost());
 }
 
 }  // namespace

@@ -34,8 +34,8 @@ Plan Plan::draw(Random& random) {
   plan.behavior.pause = random.spread(20ms, 80ms) * plan.vms_per_host * plan.hosts;
   plan.first_host_needs_little = plan.hosts > 1 && random.chance(0.4);
 
-  plan.storms = random.between(1, 3);
-  plan.storm_time = random.spread(2s, 6s) / plan.storms;
+  plan.fault_rounds = random.between(1, 3);
+  plan.fault_round_time = random.spread(2s, 6s) / plan.fault_rounds;
   plan.fault_gap = random.spread(50ms, 1s);
   return plan;
 }
@@ -44,9 +44,9 @@ std::string Plan::describe() const {
   return fmt::format(
       "{} hosts with {} shards of {} KiB DRAM and {} KiB NVM, {} pool nodes of {} KiB, policy {}, "
       "overbook {}, "
-      "{} storms of {:.1f} s",
+      "{} rounds of faults of {:.1f} s",
       hosts / threads, threads, dram_bytes / kKiB, host_nvm_bytes / kKiB, pool_nodes,
-      pool_nvm_bytes / kKiB, policy, overbook, storms, seconds(storm_time));
+      pool_nvm_bytes / kKiB, policy, overbook, fault_rounds, seconds(fault_round_time));
 }
 
 }  // namespace tierswap::sim

@@ -1,5 +1,5 @@
-// The shape of one simulation. Tiers are tiny, so that a few thousand requests fill them, and each
-// seed leaves some faults out, so that the rest get to go deep.
+// The parameters of one simulation, drawn from its seed. Tiers are tiny, so that a few thousand
+// requests fill them.
 #pragma once
 
 #include "sim/guest_behavior.h"
@@ -30,8 +30,8 @@ struct Plan {
   GuestBehavior behavior;
   bool first_host_needs_little = false;  // Its guests leave most of their quotas unused.
 
-  uint32_t storms = 1;
-  Duration storm_time = 2s;
+  uint32_t fault_rounds = 1;
+  Duration fault_round_time = 2s;
   Duration fault_gap = 500ms;
 };
 

@@ -19,8 +19,8 @@ class PoolServer final : public Node {
   pb::HostUsage usage_of(uint32_t host) const { return daemon_->usage_of(host); }  // Likewise.
 
   bool draining = false;
-  bool lost_data = false;  // Since the cluster was last seen healed.
-  bool rotten = false;     // A bad sector may lie unnoticed for any length of time.
+  bool lost_data = false;              // Since the cluster was last seen healed.
+  bool has_unrepaired_damage = false;  // A bad sector may lie unnoticed for any length of time.
 
  private:
   Task<Result<>> run_daemon() override {

@@ -1,5 +1,5 @@
-// A simulated loop, and the things that can befall a process. The same object serves one life after
-// another: kill it, destroy what was built on it, and revive it.
+// A simulated event loop, which can be killed, paused, or have its clock moved. One object serves
+// every run of a daemon: kill() it, destroy what was built on it, and revive() it.
 #pragma once
 
 #include <map>

@@ -24,7 +24,7 @@ Socket::Ends Socket::pair(Port& near, Port& far) {
           std::make_unique<Handle>(far_socket, near.name())};
 }
 
-void Socket::when_greeted(std::unique_ptr<Handle> end, Time deadline, Port::Dialled dialled) {
+void Socket::when_greeted(std::unique_ptr<Handle> end, Time deadline, Port::Connected connected) {
   Handle& handle = *end;
   Socket& socket = *end->socket_;
   // The timer owns the end meanwhile, so that it is closed with its process.
@@ -32,11 +32,11 @@ void Socket::when_greeted(std::unique_ptr<Handle> end, Time deadline, Port::Dial
   socket.port_->process_.at(deadline, [held] {});
   handle.start({
       .on_message =
-          [&socket, &held = *held, dialled](const Bytes& /*greeting*/) {
+          [&socket, &held = *held, connected](const Bytes& /*greeting*/) {
             socket.callbacks_.reset();
-            dialled.set(std::move(held));
+            connected.set(std::move(held));
           },
-      .on_close = [dialled] { dialled.set(fail(Code::unreachable, "reset in the handshake")); },
+      .on_close = [connected] { connected.set(fail(Code::unreachable, "reset in the handshake")); },
   });
 }
 

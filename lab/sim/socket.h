@@ -15,7 +15,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   static Ends pair(Port& near, Port& far);
   // Hands the end over once its first message has come, or closes it at the deadline.
-  static void when_greeted(std::unique_ptr<Handle> end, Time deadline, Port::Dialled dialled);
+  static void when_greeted(std::unique_ptr<Handle> end, Time deadline, Port::Connected connected);
 
   explicit Socket(Port& port) : port_(&port), fabric_(port.fabric_) {}
 

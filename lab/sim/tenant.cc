@@ -5,8 +5,9 @@
 
 namespace tierswap::sim {
 
-Tenant::Tenant(World& world, pb::VmSpec spec, GuestBehavior guest_behavior, Excuses& excuses)
-    : model(std::move(spec), guest_behavior.stride, excuses),
+Tenant::Tenant(World& world, pb::VmSpec spec, GuestBehavior guest_behavior,
+               AllowedFailures& allowed_failures)
+    : model(std::move(spec), guest_behavior.stride, allowed_failures),
       behavior(guest_behavior),
       world_(world) {}
 
@@ -30,7 +31,7 @@ bool Tenant::admits(uint64_t quota_pages, uint32_t resident_pages) const {
 }
 
 void Tenant::set_resident_limit(uint32_t pages) {
-  if (!front_ || !front_->pager || !admits(model.least_quota, pages)) return;
+  if (!front_ || !front_->pager || !admits(model.min_quota, pages)) return;
   spdlog::debug("fault: {} may keep {} pages", model.spec.name(), pages);
   behavior.resident_pages = pages;
   guest_->memory()->set_resident_limit(pages);

@@ -11,7 +11,8 @@ namespace tierswap::sim {
 
 class Tenant {
  public:
-  Tenant(World& world, pb::VmSpec spec, GuestBehavior guest_behavior, Excuses& excuses);
+  Tenant(World& world, pb::VmSpec spec, GuestBehavior guest_behavior,
+         AllowedFailures& allowed_failures);
 
   void attach(Loop& daemon, const VmBackends& vm);
   void detach() { front_.reset(); }

@@ -16,33 +16,34 @@ struct Misreads {
   uint64_t pool = 0;
 };
 
-// What a host may plead when it gives no data, or takes none.
-struct Excuses {
-  uint32_t rotten_pages = 0;  // So many pages may yet turn out to have been under bad sectors.
+// The circumstances in which a host may fail a read or refuse a write without breaking a promise.
+struct AllowedFailures {
+  uint32_t pages_in_bad_sectors =
+      0;  // So many pages may yet turn out to have been under bad sectors.
   // A swap-in may fail, without its page being lost, if the page's tier misread meanwhile.
   std::function<Misreads()> misreads = [] { return Misreads{}; };
   std::function<PageLocation(VmId, PageNo)> location_of;
-  // Whether a change that has waited until now, for at least kFairWait, may be refused.
+  // Whether a change that has waited until now, for at least kJudgedWait, may be refused.
   std::function<bool()> may_refuse;
 };
 
-inline constexpr Duration kFairWait = 3s;
+inline constexpr Duration kJudgedWait = 3s;
 
 enum class Access : uint8_t { swap_in, overwrite, free };
 
 struct VmModel {
   struct Page : PageModel {
-    // Seen at rest in the pool, and not asked for since but by a write that was refused. It must
-    // outlast the host's disk.
-    bool anchored = false;
+    // The page was seen idle in the pool, and the only requests for it since were refused writes.
+    // It must survive the loss of the host's disk.
+    bool settled_in_pool = false;
     uint64_t requests = 0;
   };
 
-  VmModel(pb::VmSpec vm, uint32_t page_stride, Excuses& host_excuses)
+  VmModel(pb::VmSpec vm, uint32_t page_stride, AllowedFailures& host_failures)
       : spec(std::move(vm)),
         stride(page_stride),
         pages(spec.size_bytes() / kPageSize / stride),
-        excuses(host_excuses) {}
+        allowed_failures(host_failures) {}
 
   VmId id() const { return VmId{spec.id()}; }
   // The guest and the model number only the pages that the guest uses.
@@ -52,10 +53,10 @@ struct VmModel {
   const uint32_t stride;
   // In pages. They differ after a change that did not succeed, which a lost disk may bring to
   // light.
-  uint64_t least_quota = spec.quota_bytes() / kPageSize;
-  uint64_t most_quota = least_quota;
+  uint64_t min_quota = spec.quota_bytes() / kPageSize;
+  uint64_t max_quota = min_quota;
   std::vector<Page> pages;
-  Excuses& excuses;
+  AllowedFailures& allowed_failures;
   std::function<void(PageNo, Access)> on_access;
 };
 

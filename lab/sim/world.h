@@ -1,4 +1,5 @@
-// What simulated computers share: time, chance, the network and the registry. Declare it first.
+// What simulated computers share: the clock, the random numbers, the network and etcd. It must
+// outlive them, so declare it first. Everything in a simulation runs on one thread.
 //
 //   sim::World world;
 //   sim::Computer computer(world, "host/0", 4 * kMiB);

@@ -24,12 +24,9 @@ Result<> for_each_node(const Fault& fault, Action action) {
 }  // namespace
 
 FaultInjector::FaultInjector(const std::vector<Fault>& faults, LocalCluster& cluster,
-                             Observer& observer, const PartitionNetwork* switchboard,
+                             Observer& observer, const PartitionNetwork* network,
                              std::filesystem::path images)
-    : cluster_(cluster),
-      observer_(observer),
-      switchboard_(switchboard),
-      images_(std::move(images)) {
+    : cluster_(cluster), observer_(observer), network_(network), images_(std::move(images)) {
   for (const Fault& fault : faults) plan_.push_back({{.fault = fault, .began = kNever}});
 }
 
@@ -42,7 +39,7 @@ std::filesystem::path FaultInjector::image_of(const std::string& node,
 Result<> FaultInjector::prepare() {
   for (Planned& planned : plan_) {
     if (planned.fault.kind != Fault::Kind::rollback) continue;
-    if (auto kept = keep_old_disks(planned); !kept) return kept;
+    if (auto kept = copy_disks(planned); !kept) return kept;
     planned.has_old_disk = planned.fault.at <= kRollbackAge;
     const Fd folder(open(images_.c_str(), O_RDONLY | O_CLOEXEC));
     syncfs(folder.get());  // Or writing the copies back would weigh on the run.
@@ -50,9 +47,9 @@ Result<> FaultInjector::prepare() {
   return {};
 }
 
-// The node stands still only for the second pass, which has little left to write. The first may
-// fail when a file goes away under it.
-Result<> FaultInjector::keep_old_disks(Planned& planned) {
+// The node is stopped only for the second pass, which has little left to write. The first pass may
+// fail when the node deletes a file meanwhile.
+Result<> FaultInjector::copy_disks(Planned& planned) {
   planned.has_old_disk = true;
   return for_each_node(planned.fault, [&](const std::string& node) {
     const std::filesystem::path disk = cluster_.find(node)->data;
@@ -69,7 +66,7 @@ Result<> FaultInjector::act(Duration scenario_time) {
     const Fault& fault = planned.fault;
     const bool needs_old_disk = fault.kind == Fault::Kind::rollback && !planned.has_old_disk;
     if (needs_old_disk && scenario_time >= fault.at - kRollbackAge) {
-      acted = keep_old_disks(planned);
+      acted = copy_disks(planned);
     } else if (planned.began == kNever && scenario_time >= fault.at) {
       acted = begin(planned);
     } else if (planned.is_active() && real_now() >= planned.began + fault.lasts) {
@@ -90,7 +87,7 @@ Result<> FaultInjector::end_all() {
 
 Result<> FaultInjector::begin(Planned& planned) {
   const Fault& fault = planned.fault;
-  if (fault.kills()) observer_.sample(Observer::kBriefly);  // Its counters go with it.
+  if (fault.kills()) observer_.sample(Observer::kShortTimeout);  // Its counters go with it.
   planned.began = real_now();
   auto begun = for_each_node(fault, [&](const std::string& node) { return enforce(node); });
   if (!begun || !fault.loses_disk()) return begun;
@@ -123,7 +120,7 @@ Result<> FaultInjector::enforce(const std::string& node) {
   const Condition wanted = condition_of(node);
   const bool cut_changes = wanted.cut ? cut_.insert(node).second : cut_.erase(node) > 0;
   if (cut_changes) {
-    if (auto switched = switchboard_->set_cut(node, wanted.cut); !switched) return switched;
+    if (auto switched = network_->set_cut(node, wanted.cut); !switched) return switched;
   }
   if (wanted.down != (cluster_.find(node)->pid == 0)) {
     if (wanted.down) {
@@ -141,8 +138,8 @@ void FaultInjector::signal(const std::string& node, int number) const {
   if (const pid_t pid = cluster_.find(node)->pid; pid != 0) kill(pid, number);
 }
 
-// A host's disk holds the only copy of its local pages. A pool page has two, so it may go only with
-// a second pool disk, lost before the first had been made up for.
+// A host's disk holds the only copy of its local pages. A pool page has two copies, so it may be
+// lost only if a second pool disk is lost before the first has been repaired.
 void FaultInjector::note_disk_loss(const std::string& node, const Planned& planned) {
   const Time now = real_now();
   if (node.starts_with("host/")) {

@@ -12,9 +12,9 @@ namespace tierswap {
 
 class FaultInjector {
  public:
-  // `switchboard` may be null if no fault is a cut. Old disks are kept under `images`.
+  // `network` may be null if no fault is a cut. The disk copies for rollbacks go under `images`.
   FaultInjector(const std::vector<Fault>& faults, LocalCluster& cluster, Observer& observer,
-                const PartitionNetwork* switchboard, std::filesystem::path images);
+                const PartitionNetwork* network, std::filesystem::path images);
 
   // Does the bulk of the copying for rollbacks. Call it before the clock starts.
   Result<> prepare();
@@ -36,7 +36,7 @@ class FaultInjector {
     bool cut = false;
   };
 
-  Result<> keep_old_disks(Planned& planned);
+  Result<> copy_disks(Planned& planned);
   Result<> begin(Planned& planned);
   Result<> end(Planned& planned);
   Condition condition_of(const std::string& node) const;
@@ -47,7 +47,7 @@ class FaultInjector {
 
   LocalCluster& cluster_;
   Observer& observer_;
-  const PartitionNetwork* switchboard_;
+  const PartitionNetwork* network_;
   const std::filesystem::path images_;
 
   std::vector<Planned> plan_;

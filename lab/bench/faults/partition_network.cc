@@ -62,15 +62,15 @@ Result<PartitionNetwork> PartitionNetwork::create(const std::vector<std::string>
   // The setting is the namespace's own. The rule lets this process's packets pass a cut.
   Result<> built = write_setting("/proc/sys/net/ipv4/ip_forward", "1");
   if (built) built = run_ip({"rule add priority 1 iif lo lookup main"});
-  PartitionNetwork board;
+  PartitionNetwork network;
   for (const std::string& node : nodes) {
-    if (built) built = board.plug_in(node, *hub);
+    if (built) built = network.add_node(node, *hub);
   }
   if (!built) return fail(built);
-  return board;
+  return network;
 }
 
-Result<> PartitionNetwork::plug_in(const std::string& node, const Fd& hub) {
+Result<> PartitionNetwork::add_node(const std::string& node, const Fd& hub) {
   auto network = enter_new_network();
   if (!network) return fail(network);
   const auto port = static_cast<uint32_t>(ports_.size());

@@ -30,7 +30,7 @@ class PartitionNetwork {
     Fd network;
   };
 
-  Result<> plug_in(const std::string& node, const Fd& hub);
+  Result<> add_node(const std::string& node, const Fd& hub);
 
   std::map<std::string, Port> ports_;
 };

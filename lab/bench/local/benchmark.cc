@@ -9,7 +9,7 @@
 namespace tierswap {
 namespace {
 
-struct Contender {
+struct TestedSystem {
   std::string name;
   std::unique_ptr<Service> service;
 };
@@ -23,8 +23,8 @@ Result<GuestKind> choose_guests(std::optional<GuestKind> wanted, Console& consol
   return GuestKind::nbd;
 }
 
-Result<Contender> start_tierswap(const ServiceContext& context, const BenchOptions& options,
-                                 Console& console) {
+Result<TestedSystem> start_tierswap(const ServiceContext& context, const BenchOptions& options,
+                                    Console& console) {
   const auto kind = choose_guests(options.guests, console);
   if (!kind) return fail(kind);
   const ClusterPlan plan = plan_that_admits(context.scenario, context.guests);
@@ -33,13 +33,13 @@ Result<Contender> start_tierswap(const ServiceContext& context, const BenchOptio
   }
   auto service = start_cluster_service(context, plan, *kind);
   if (!service) return fail(service);
-  return Contender{
+  return TestedSystem{
       fmt::format("tierswap{}, {} guests", plan.policy.empty() ? "" : " " + plan.policy,
                   kind == GuestKind::nbd ? "NBD" : "memory"),
       std::move(*service)};
 }
 
-Result<Contender> start_peer(const ServiceContext& context, const BenchOptions& options) {
+Result<TestedSystem> start_peer(const ServiceContext& context, const BenchOptions& options) {
   const std::string& name = options.peer;
   const bool serves_nbd = name == "nbdkit" || name == "qemu-nbd";
   if (!context.scenario.faults.empty()) {
@@ -51,7 +51,7 @@ Result<Contender> start_peer(const ServiceContext& context, const BenchOptions& 
   auto service =
       serves_nbd ? start_nbd_peer(context, name) : start_kernel_peer(context, name == "zswap");
   if (!service) return fail(service);
-  return Contender{name, std::move(*service)};
+  return TestedSystem{name, std::move(*service)};
 }
 
 }  // namespace
@@ -70,17 +70,17 @@ Result<Report> run_benchmark(const Scenario& scenario, const BenchOptions& optio
   const ServiceContext context{scenario, workload->guests(), (*folder)->path(),
                                [&](const std::string& doing) { return console.progress(doing); }};
   const bool ours = options.peer.empty();
-  const auto contender =
+  const auto tested =
       ours ? start_tierswap(context, options, console) : start_peer(context, options);
-  if (!contender) return fail(contender);
+  if (!tested) return fail(tested);
 
   GuestProcesses guests(scenario, workload->guests());
-  auto stall = RunController(scenario, *contender->service, guests, console).run();
+  auto stall = RunController(scenario, *tested->service, guests, console).run();
   if (!stall) return fail(stall);
   guests.stop();
 
-  Report report = compile_report(scenario, guests, contender->service->finish());
-  report.contender = contender->name;
+  Report report = compile_report(scenario, guests, tested->service->finish());
+  report.tested = tested->name;
   report.has_tiers = ours;
   report.stall = std::move(*stall);
   if (ours) check_resident_limits(workload->guests(), report);

@@ -16,10 +16,10 @@ class ClusterService final : public Service {
       : context_(std::move(context)), kind_(kind), plan_(std::move(plan)) {}
 
   Result<> start() {
-    Result<> done = lay_network();
+    Result<> done = create_network();
     if (done) done = start_nodes();
     if (done) done = admit_guests();
-    return done ? post_watch() : done;
+    return done ? start_observing() : done;
   }
 
   Result<std::unique_ptr<Ram>> attach(const GuestSpec& guest, const Contents& contents,
@@ -28,7 +28,7 @@ class ClusterService final : public Service {
   }
 
   Result<> prepare_for(RunClock::Stage stage) override {
-    const Counters totals = observer_->sample(Observer::kPatiently);
+    const Counters totals = observer_->sample(Observer::kLongTimeout);
     if (stage == RunClock::Stage::warming_up) observer_->sample_for(context_.scenario);
     if (stage == RunClock::Stage::measuring) measured_ = totals;
     if (stage != RunClock::Stage::verifying) return {};
@@ -36,7 +36,7 @@ class ClusterService final : public Service {
     return injector_->end_all();
   }
 
-  Result<> tend(const RunClock& clock) override {
+  Result<> poll(const RunClock& clock) override {
     if (const auto dead = cluster_->reap(); !dead.empty()) {
       return fail(Code::io, fmt::format("{} has stopped by itself (--keep keeps its log): {}",
                                         dead[0], last_log_line(*cluster_->find(dead[0]))));
@@ -59,18 +59,18 @@ class ClusterService final : public Service {
   const std::vector<Fault>& faults() const { return context_.scenario.faults; }
   std::filesystem::path directory() const { return context_.directory / "cluster"; }
 
-  Result<> lay_network() {
+  Result<> create_network() {
     if (std::ranges::count(faults(), Fault::Kind::cut, &Fault::kind) == 0) return {};
-    auto board = PartitionNetwork::create(node_names(plan_));
-    if (!board) return fail(board);
-    switchboard_ = std::make_unique<PartitionNetwork>(std::move(*board));
-    plan_.ip_of = [this](const std::string& node) { return switchboard_->ip_of(node); };
+    auto network = PartitionNetwork::create(node_names(plan_));
+    if (!network) return fail(network);
+    network_ = std::make_unique<PartitionNetwork>(std::move(*network));
+    plan_.ip_of = [this](const std::string& node) { return network_->ip_of(node); };
     return {};
   }
 
   Result<> start_nodes() {
     const auto enter_network = [this](const LocalNode& node) {
-      if (switchboard_) switchboard_->enter(node.name);
+      if (network_) network_->enter(node.name);
     };
     auto cluster = LocalCluster::start(directory(), plan_, {context_.progress, enter_network});
     if (!cluster) return fail(cluster);
@@ -89,10 +89,10 @@ class ClusterService final : public Service {
     return {};
   }
 
-  Result<> post_watch() {
+  Result<> start_observing() {
     observer_ = std::make_unique<Observer>(*admin_);
     for (const LocalNode& node : cluster_->nodes()) observer_->set_process(node.name, node.pid);
-    injector_ = std::make_unique<FaultInjector>(faults(), *cluster_, *observer_, switchboard_.get(),
+    injector_ = std::make_unique<FaultInjector>(faults(), *cluster_, *observer_, network_.get(),
                                                 context_.directory);
     return injector_->prepare();
   }
@@ -101,7 +101,7 @@ class ClusterService final : public Service {
   const GuestKind kind_;
   ClusterPlan plan_;
 
-  std::unique_ptr<PartitionNetwork> switchboard_;
+  std::unique_ptr<PartitionNetwork> network_;
   std::unique_ptr<LocalCluster> cluster_;
   std::unique_ptr<Admin> admin_;
   std::unique_ptr<Observer> observer_;

@@ -114,8 +114,8 @@ Result<Report> merge_parts(const Scenario& scenario, const std::vector<std::stri
   if (const Result<> gathered = gather_guests(*parts, guests); !gathered) return fail(gathered);
 
   Report report = compile_report(scenario, guests, merge_services(scenario, *parts, start));
-  report.contender = fmt::format("tierswap on {} hosts, {} guests", scenario.cluster.hosts,
-                                 parts->begin()->second.nbd() ? "NBD" : "memory");
+  report.tested = fmt::format("tierswap on {} hosts, {} guests", scenario.cluster.hosts,
+                              parts->begin()->second.nbd() ? "NBD" : "memory");
   report.has_tiers = true;
   report.stall = merge_stall(*parts, start);
   check_resident_limits(workload->guests(), report);

@@ -1,7 +1,8 @@
 // Makes one report from the records of all the parts of a run, and judges every history.
 //
-// The operator brought the scenario's faults about, so they are taken to have come when it says.
-// No lost page is excused: nobody counted what was on a host's disk before it went.
+// The operator injected the scenario's faults, so they are assumed to have come at the times that
+// it gives. Every lost page counts as a broken promise, because nothing counted the pages on a
+// host's disk before it was lost.
 #pragma once
 
 #include "bench/report/report.h"

@@ -9,7 +9,7 @@
 namespace tierswap {
 namespace {
 
-constexpr Duration kReadPatience = 60s;
+constexpr Duration kReadTimeout = 60s;
 
 std::vector<GuestSpec> guests_of(const std::string& part, const Workload& workload) {
   std::vector<GuestSpec> guests;
@@ -29,7 +29,7 @@ Result<uint64_t> read_back(const std::string& uri, const GuestSpec& guest, Recor
   Bytes bytes(kPageSize, '\0');
   for (PageNo page = 0; page < guest.replay.pages; ++page) {
     disk.submit({NbdClient::Request::Kind::read, {page, 1}, bytes.data(), [](bool /*ok*/) {}});
-    for (const Time deadline = real_now() + kReadPatience; disk.outstanding() > 0;) {
+    for (const Time deadline = real_now() + kReadTimeout; disk.outstanding() > 0;) {
       if (real_now() >= deadline) return guest.replay.pages - page;
       disk.poll(deadline);
     }
@@ -37,9 +37,9 @@ Result<uint64_t> read_back(const std::string& uri, const GuestSpec& guest, Recor
   return 0;
 }
 
-// What a disk acknowledged must have outlived the machine. A memory guest was promised nothing
-// beyond its own life, so it has nothing left to check.
-Result<> hold_inquest(PartService& service, GuestProcesses& guests, GuestKind kind) {
+// After a power loss, every write that a swap disk acknowledged must still be readable. A memory
+// guest's pages end with the guest, so there is nothing to check for one.
+Result<> verify_after_power_loss(PartService& service, GuestProcesses& guests, GuestKind kind) {
   if (Result<> found = service.find_guests(); !found) return found;
   for (const GuestSpec& guest : guests.specs()) {
     Recorder recorder = guests.recorder_of(guest);
@@ -67,7 +67,8 @@ Result<std::vector<StallSample>> play(const Scenario& scenario, PartService& ser
     return RunController(scenario, service, guests, console).run();
   }
   console.say("The guests died with their machine. Checking what they had been promised.");
-  if (const Result<> held = hold_inquest(service, guests, kind); !held) return fail(held);
+  if (const Result<> held = verify_after_power_loss(service, guests, kind); !held)
+    return fail(held);
   return std::vector<StallSample>();
 }
 
@@ -83,9 +84,9 @@ Result<> run_part(const Scenario& scenario, const PartOptions& options, GuestKin
   if (!workload) return fail(workload);
   const std::vector<GuestSpec> specs = guests_of(options.name, *workload);
   GuestProcesses guests(scenario, specs);
-  if (!options.ledger.empty()) {
-    const auto folder = options.ledger / std::to_string(options.start_at) / options.name;
-    if (Result<> kept = guests.keep_in(folder); !kept) return kept;
+  if (!options.history_folder.empty()) {
+    const auto folder = options.history_folder / std::to_string(options.start_at) / options.name;
+    if (Result<> kept = guests.store_in(folder); !kept) return kept;
   }
   PartService service(
       {scenario, specs, {}, [&](const std::string& doing) { return console.progress(doing); }},

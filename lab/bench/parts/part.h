@@ -16,7 +16,7 @@ struct PartOptions {
   std::filesystem::path record;
   // Where the guests' histories are kept as they are made; may be empty. A part that finds there
   // those of guests that died with their machine does not run again. It reads back their disks.
-  std::filesystem::path ledger;
+  std::filesystem::path history_folder;
 };
 
 // Call it before starting any thread. Wrong pages do not fail this; merging finds them.

@@ -1,4 +1,4 @@
-// A part's findings on their way from its machine to the one that merges them.
+// Encodes what one part measured as a file, and decodes it on the machine that merges the parts.
 #pragma once
 
 #include "bench/parts/part_record.pb.h"

@@ -11,7 +11,7 @@
 namespace tierswap {
 namespace {
 
-constexpr Duration kMostLate = 500ms;
+constexpr Duration kMaxLateness = 500ms;
 
 Time on_own_clock(uint64_t unix_time) {
   const std::chrono::sys_seconds then{std::chrono::seconds(unix_time)};
@@ -76,7 +76,7 @@ Result<> PartService::find_guests() {
     }
     admission_.sockets.push_back(vm->status.sockets());
   }
-  observer_->sample(Observer::kPatiently);
+  observer_->sample(Observer::kLongTimeout);
   return {};
 }
 
@@ -103,13 +103,14 @@ Result<> PartService::prepare_for(RunClock::Stage stage) {
   if (stage == RunClock::Stage::warming_up) return await_start();
   // A node that a fault has silenced must not hold this machine's clock behind the others'.
   const bool measures = stage == RunClock::Stage::measuring;
-  const Counters totals = observer_->sample(measures ? Observer::kBriefly : Observer::kPatiently);
+  const Counters totals =
+      observer_->sample(measures ? Observer::kShortTimeout : Observer::kLongTimeout);
   measured_ = measures ? totals : totals.since(measured_);
   return {};
 }
 
 Result<> PartService::await_start() {
-  if (const Duration late = real_now() - start_; late > kMostLate) {
+  if (const Duration late = real_now() - start_; late > kMaxLateness) {
     return fail(Code::invalid, fmt::format("{} was ready {:.1f} s after the start; start later",
                                            options_.name, seconds(late)));
   }

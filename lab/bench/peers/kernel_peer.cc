@@ -121,7 +121,7 @@ class KernelPeer final : public Service {
 
   // With swap to spare, reclaim still gives up now and then, when all of a guest's pages are in
   // use. Under version 1 such a guest is not killed but waits, and is let go with a little more.
-  Result<> tend(const RunClock& /*clock*/) override {
+  Result<> poll(const RunClock& /*clock*/) override {
     if (!v1_ || real_now() < next_look_) return {};
     next_look_ = real_now() + 100ms;
     for (const GuestSpec& guest : context_.guests) {

@@ -48,7 +48,7 @@ class NbdPeer final : public Service {
 
   // A guest that has checked its pages hangs up with trims in flight, which its server need not
   // survive.
-  Result<> tend(const RunClock& /*clock*/) override {
+  Result<> poll(const RunClock& /*clock*/) override {
     if (verifying_) return {};
     return check_server(servers_[next_to_check_++ % servers_.size()]);
   }
@@ -75,10 +75,11 @@ class NbdPeer final : public Service {
   }
 
   Result<> check_server(Child& server) const {
-    const auto fate = server.fate();
-    if (!fate) return {};
-    return fail(Code::io, fmt::format("{} {}; Debian has it in the package {}", server_, *fate,
-                                      server_ == "nbdkit" ? "nbdkit" : "qemu-utils"));
+    const auto exit_description = server.exit_description();
+    if (!exit_description) return {};
+    return fail(Code::io,
+                fmt::format("{} {}; Debian has it in the package {}", server_, *exit_description,
+                            server_ == "nbdkit" ? "nbdkit" : "qemu-utils"));
   }
 
   const ServiceContext context_;

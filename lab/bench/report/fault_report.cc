@@ -5,11 +5,11 @@
 namespace tierswap {
 namespace {
 
-constexpr Duration kAftermath = 2s;
+constexpr Duration kAttributionWindow = 2s;
 
-// What begins after this is not put down to the fault.
-Time blame_ends(const AppliedFault& applied, const ServiceRecord& service) {
-  Time until = applied.ended + kAftermath;
+// A wait that begins after this time is not attributed to the fault.
+Time attribution_end(const AppliedFault& applied, const ServiceRecord& service) {
+  Time until = applied.ended + kAttributionWindow;
   for (const AppliedFault& next : service.faults) {
     if (next.began > applied.ended) until = std::min(until, next.began);
   }
@@ -43,7 +43,7 @@ FaultReport report_fault(const AppliedFault& applied, const GuestProcesses& gues
   FaultReport report{.fault = applied.fault,
                      .began = guests.clock().scenario_time(applied.began),
                      .lasted = applied.ended - applied.began};
-  const Time until = blame_ends(applied, service);
+  const Time until = attribution_end(applied, service);
   for (const GuestSpec& guest : guests.specs()) {
     for (const Event& event : guests.events(guest)) add_event(event, applied, until, report);
   }

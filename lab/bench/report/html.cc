@@ -148,10 +148,11 @@ std::string writes_chart(const Report& report) {
 }
 
 std::string sections(const Report& report) {
-  std::string complaints;
-  for (const std::string& broken : report.broken_promises) complaints += note(broken);
-  std::string html =
-      complaints.empty() ? "" : section("Broken promises", complaints, "wide broken");
+  std::string broken_promises_text;
+  for (const std::string& broken : report.broken_promises) broken_promises_text += note(broken);
+  std::string html = broken_promises_text.empty()
+                         ? ""
+                         : section("Broken promises", broken_promises_text, "wide broken");
   html +=
       section("Stall: the share of time that guests waited on swap", stall_chart(report), "wide");
   if (!report.faults.empty()) {
@@ -173,7 +174,7 @@ std::string as_html(const Report& report) {
 <h1>{0}</h1><p>{2}. {3} guests, measured for {4:.0f} s.</p>
 {5}<main>{6}</main></html>
 )",
-                     escape_html(report.scenario), kStyle, escape_html(report.contender),
+                     escape_html(report.scenario), kStyle, escape_html(report.tested),
                      report.guests.size(), seconds(report.measured_for), figures(report),
                      sections(report));
 }

@@ -9,7 +9,7 @@ GuestReport report_guest(const GuestSpec& guest, const Tally& tally, const RunCl
   GuestReport report{.host = guest.host,
                      .group = guest.group_index,
                      .wall_time = clock.measured(tally.started, tally.trace_ended),
-                     .faults = tally.faults.unfold(),
+                     .faults = tally.faults.to_histogram(),
                      .peak_resident_bytes = tally.peak_resident_bytes};
   if (report.wall_time > 0s) report.stall = seconds(tally.stalled) / seconds(report.wall_time);
   if (report.wall_time > tally.stalled) {
@@ -33,10 +33,10 @@ std::string label_of(const GuestGroup& group) {
   return group.speed == 0 ? trace + " flat out" : fmt::format("{} x{}", trace, group.speed);
 }
 
-// The guest's own checks and the record's are both believed when they find something.
+// A wrong or lost page counts if either the guest's own check or the history check finds it.
 void judge(const GuestSpec& guest, const GuestProcesses& guests, Report& report) {
   const Tally& tally = guests.tally(guest);
-  const auto complain = [&](const std::string& what) {
+  const auto report_broken = [&](const std::string& what) {
     report.broken_promises.push_back(
         fmt::format("{} on host/{}: {}", guest.name(), guest.host, what));
   };
@@ -50,12 +50,12 @@ void judge(const GuestSpec& guest, const GuestProcesses& guests, Report& report)
   report.lost += lost;
   report.lost_with_disk += verdict.lost_with_disk;
 
-  if (wrong + lost > 0) complain(fmt::format("{} pages wrong and {} lost", wrong, lost));
-  for (const std::string& example : verdict.examples) complain(example);
-  if (tally.events > events.size()) complain("its record overflowed; shorten the run");
+  if (wrong + lost > 0) report_broken(fmt::format("{} pages wrong and {} lost", wrong, lost));
+  for (const std::string& example : verdict.examples) report_broken(example);
+  if (tally.events > events.size()) report_broken("its record overflowed; shorten the run");
   if (tally.phase < Tally::Phase::verified) {
     report.lost += tally.unverified_pages;
-    complain(fmt::format("it hung with {} pages still to check", tally.unverified_pages));
+    report_broken(fmt::format("it hung with {} pages still to check", tally.unverified_pages));
   }
 }
 
@@ -79,7 +79,7 @@ Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
     report.guests.push_back(report_guest(guest, tally, clock));
     add_to(report.groups[guest.group_index], report.guests.back());
     add_to(report.all, report.guests.back());
-    report.swap_outs += tally.swap_outs.unfold();
+    report.swap_outs += tally.swap_outs.to_histogram();
     report.dirty_bytes += tally.dirty_pages * kPageSize;
     report.refused += tally.refusals;
     all_refusals += tally.all_refusals;

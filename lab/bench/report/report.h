@@ -42,7 +42,7 @@ struct FaultReport {
 
 struct Report {
   std::string scenario;
-  std::string contender;  // Such as "tierswap, memory guests".
+  std::string tested;  // Such as "tierswap, memory guests".
   bool has_tiers = false;
   Duration measured_from{};  // Since the start, as on the charts.
   Duration measured_for{};

@@ -8,14 +8,14 @@
 namespace tierswap {
 namespace {
 
-constexpr size_t kMaxComplaints = 10;
+constexpr size_t kMaxBrokenPromises = 10;
 
 std::string verdict(const Report& report) {
   std::string text = fmt::format(
       "{}: {}, {} guests, {:.0f} s measured\n\n"
       "  Stall    {} on average, {} for the worst guest\n"
       "  Pages    {} wrong, {} lost, {} refused\n",
-      report.scenario, report.contender, report.guests.size(), seconds(report.measured_for),
+      report.scenario, report.tested, report.guests.size(), seconds(report.measured_for),
       format_stall(report.all.mean_stall), format_stall(report.all.worst_stall), report.wrong,
       report.lost, report.refused);
   if (report.lost_with_disk > 0) {
@@ -66,8 +66,8 @@ std::string faults(const Report& report) {
                      report.service.samples.size());
 }
 
-std::string complaints(const std::vector<std::string>& all) {
-  const std::span shown = std::span(all).first(std::min(all.size(), kMaxComplaints));
+std::string broken_promises_text(const std::vector<std::string>& all) {
+  const std::span shown = std::span(all).first(std::min(all.size(), kMaxBrokenPromises));
   std::string text = fmt::format("\n  BROKEN: {}\n", fmt::join(shown, "\n  BROKEN: "));
   if (all.size() > shown.size()) text += fmt::format("  and {} more\n", all.size() - shown.size());
   return text;
@@ -80,7 +80,7 @@ std::string as_text(const Report& report) {
   if (report.has_tiers) text += writes(report);
   text += laid_out(latency_table(report)) + laid_out(group_table(report));
   if (!report.faults.empty()) text += faults(report);
-  if (!report.broken_promises.empty()) text += complaints(report.broken_promises);
+  if (!report.broken_promises.empty()) text += broken_promises_text(report.broken_promises);
   return text;
 }
 

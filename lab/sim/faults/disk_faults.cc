@@ -7,18 +7,18 @@ namespace tierswap::sim {
 namespace {
 
 // A sector holds parts of no more of the smallest records than this.
-constexpr uint32_t kMostRecordsInSector = 12;
+constexpr uint32_t kMaxRecordsInSector = 12;
 
 }  // namespace
 
-// A disk that is rolled back while its machine reboots is noticed only if the registry has a later
-// mark. That exception is stated, so every other rollback keeps the witness.
+// A disk that is rolled back while its machine reboots is noticed only if etcd has a later commit
+// counter. The promises state that exception, so every other rollback keeps the rollback marker.
 Task<> lose_disk(Cluster& cluster, Node& node) {
   Random& random = cluster.world.random();
   const auto record = co_await cluster.registry.disk(node.disk_name());
   const bool is_recent = random.chance(0.4);  // Then often only the rollback marker can tell.
   if (is_recent) node.take_snapshot();
-  co_await awkward_moment(cluster, node);
+  co_await wait_until_mid_operation(cluster, node);
   if (node.retired()) co_return;
 
   Node::Snapshot snapshot;
@@ -37,7 +37,7 @@ Task<> lose_disk(Cluster& cluster, Node& node) {
   random.chance(0.5) ? node.lose_power() : node.kill();
   node.computer().disk.restore(std::move(snapshot.image));
   cluster.note_lost_disk(node);
-  co_await a_while(cluster);
+  co_await random_pause(cluster);
   node.start();
 }
 
@@ -53,7 +53,7 @@ void wipe(Cluster& cluster, Node& node) {
   cluster.note_lost_disk(node);
 }
 
-// By what an operator can see. It may not, if the other nodes lack room.
+// Whether the nodes' statuses show that the repair has finished. It may not, if they lack room.
 Task<bool> repair_finishes(Cluster& cluster, std::vector<PoolServer*> others) {
   co_await cluster.world.loop.sleep(cluster.plan.repair_after + 3s);
   const auto is_repaired = [](const PoolServer* server) {
@@ -65,7 +65,7 @@ Task<bool> repair_finishes(Cluster& cluster, std::vector<PoolServer*> others) {
 }
 
 // Whether the node went on serving, unhindered, for a good while.
-Task<bool> stays_well(Cluster& cluster, Node& node) {
+Task<bool> keeps_serving(Cluster& cluster, Node& node) {
   const uint64_t life = node.starts();
   for (int i = 0; i < 10; ++i) {
     const Computer& computer = node.computer();
@@ -95,7 +95,7 @@ Damage any_damage(Random& random) {
 // sealed, so damage to them cannot pass for a torn write.
 Task<std::set<uint64_t>> await_settled(Cluster& cluster, Node& node, std::set<uint64_t> blocks) {
   const Image before = node.computer().disk.durable();
-  if (!co_await stays_well(cluster, node)) co_return {};
+  if (!co_await keeps_serving(cluster, node)) co_return {};
   std::erase_if(blocks, [&](uint64_t block) {
     return node.computer().disk.durable().read(block, kBlockSize) != before.read(block, kBlockSize);
   });
@@ -139,11 +139,11 @@ void crash(Cluster& cluster, Node& node) {
 
 Task<> fail_syncs(Cluster& cluster) {
   Node& node = any_node(cluster);
-  co_await awkward_moment(cluster, node);
+  co_await wait_until_mid_operation(cluster, node);
   spdlog::debug("fault: syncs fail on {}", node.name());
   Disk& disk = node.computer().disk;
   disk.syncs_fail = true;
-  co_await a_while(cluster);
+  co_await random_pause(cluster);
   disk.syncs_fail = false;
 }
 
@@ -162,7 +162,7 @@ Task<> fail_reads(Cluster& cluster) {
 Task<> lose_disks_in_turn(Cluster& cluster) {
   World& world = cluster.world;
   std::vector<PoolServer*> pool = cluster.pool();
-  if (pool.size() < 3 || std::ranges::any_of(pool, &PoolServer::rotten)) co_return;
+  if (pool.size() < 3 || std::ranges::any_of(pool, &PoolServer::has_unrepaired_damage)) co_return;
   Host& host = world.random().pick(cluster.hosts);
   PoolServer& first = *world.random().pick(pool);
   std::erase(pool, &first);
@@ -179,7 +179,7 @@ Task<> lose_disks_in_turn(Cluster& cluster) {
     if (hosts_turn == 2) wipe(cluster, host);
   }
   for (std::vector<Node*> down = {&host, &first, &second}; !down.empty();) {
-    co_await a_while(cluster);
+    co_await random_pause(cluster);
     Node* node = world.random().pick(down);
     node->start();
     std::erase(down, node);
@@ -216,8 +216,8 @@ Task<> roll_back_into_etcd_outage(Cluster& cluster) {
   co_await world.loop.sleep(1500ms);
   const std::array<std::pair<Node*, Image>, 2> old_disks = {
       {{&host, host.computer().disk.durable()}, {&victim, victim.computer().disk.durable()}}};
-  for (const Duty duty : {Duty::work, Duty::rest}) {
-    for (Tenant* tenant : cluster.tenants()) tenant->behavior.duty = duty;
+  for (const Activity activity : {Activity::work, Activity::rest}) {
+    for (Tenant* tenant : cluster.tenants()) tenant->behavior.activity = activity;
     co_await world.loop.sleep(1500ms);
   }
 
@@ -234,7 +234,7 @@ Task<> roll_back_into_etcd_outage(Cluster& cluster) {
     Node* node = random.pick(down);
     node->start();
     std::erase(down, node);
-    co_await a_while(cluster);
+    co_await random_pause(cluster);
   }
   co_await world.loop.sleep(3s);
   informed.start();
@@ -251,7 +251,7 @@ Task<> lose_pool_disk(Cluster& cluster) {
 
 // A sector that goes bad the moment it is written looks like a torn write, so this waits a little.
 // A disk gets one bad sector or block at most, which is what its journal is built to survive.
-Task<> spoil_sector(Cluster& cluster) {
+Task<> damage_sector(Cluster& cluster) {
   Random& random = cluster.world.random();
   Node& node = any_node(cluster);
   if (node.written_offsets.empty() || std::exchange(node.has_bad_sector, true)) co_return;
@@ -259,7 +259,7 @@ Task<> spoil_sector(Cluster& cluster) {
   const uint64_t offset = *(node.written_offsets.end() - age);
   const Bytes before =
       node.computer().disk.durable().read(offset - offset % kSectorSize, kSectorSize);
-  if (!co_await stays_well(cluster, node)) co_return;
+  if (!co_await keeps_serving(cluster, node)) co_return;
 
   Disk& disk = node.computer().disk;
   if (disk.durable().read(offset - offset % kSectorSize, kSectorSize) != before) co_return;
@@ -267,10 +267,10 @@ Task<> spoil_sector(Cluster& cluster) {
   spdlog::debug("fault: byte {} of {} {}", offset, node.name(),
                 unreadable ? "is unreadable" : "flips");
   unreadable ? disk.make_unreadable(offset) : disk.flip_bit(offset);
-  cluster.note_bad_sector(node, unreadable ? kMostRecordsInSector : 1);
+  cluster.note_bad_sector(node, unreadable ? kMaxRecordsInSector : 1);
 }
 
-Task<> spoil_block(Cluster& cluster) {
+Task<> damage_block(Cluster& cluster) {
   Node& node = any_node(cluster);
   if (node.written_offsets.empty() || std::exchange(node.has_bad_sector, true)) co_return;
   const uint64_t block = block_of(pick_recent(cluster.world.random(), node.written_offsets));
@@ -278,23 +278,23 @@ Task<> spoil_block(Cluster& cluster) {
 }
 
 // The block that is being appended to needs no time to settle, and excuses no loss at all.
-Task<> spoil_end_of_journal(Cluster& cluster) {
+Task<> damage_end_of_journal(Cluster& cluster) {
   Random& random = cluster.world.random();
   Node& node = any_node(cluster);
-  if (!co_await stays_well(cluster, node)) co_return;
-  co_await awkward_moment(cluster, node);
+  if (!co_await keeps_serving(cluster, node)) co_return;
+  co_await wait_until_mid_operation(cluster, node);
   if (!node.serving() || std::exchange(node.has_bad_sector, true)) co_return;
   const uint64_t block = block_of(random.pick(node.mirrored_offsets.back()));
   spdlog::debug("fault: the journal's last block, at {} of {}, goes bad", block, node.name());
   node.computer().disk.spoil(block, kBlockSize, any_damage(random));
-  if (random.chance(0.5)) co_await awkward_moment(cluster, node);
+  if (random.chance(0.5)) co_await wait_until_mid_operation(cluster, node);
   crash(cluster, node);
   node.start();
 }
 
 // The node may refuse to start, and then its operator empties the disk. Until then only the pages
 // in the blocks are excused, so a node that takes the disk for an old or a blank one is caught.
-Task<> spoil_many_blocks(Cluster& cluster) {
+Task<> damage_many_blocks(Cluster& cluster) {
   Random& random = cluster.world.random();
   Node& node = any_node(cluster);
   if (node.mirrored_offsets.empty() || std::exchange(node.has_bad_sector, true)) co_return;
@@ -307,7 +307,7 @@ Task<> spoil_many_blocks(Cluster& cluster) {
   const bool hits_newest_frames = random.chance(0.3);
   if (hits_newest_frames) {
     // They are not sealed. Only the rollback marker knows of them, so there is no reboot.
-    co_await awkward_moment(cluster, node);
+    co_await wait_until_mid_operation(cluster, node);
     if (!node.serving()) co_return;
     node.needs_rollback_marker = true;
     const auto [first, second] = node.mirrored_offsets.back();

@@ -1,5 +1,5 @@
-// The faults, one coroutine each, which strikes, waits and then undoes what can be undone. They run
-// on the world's loop, and any may overlap with any other.
+// The faults. Each is a coroutine that injects the fault, waits, and then undoes what can be
+// undone. They run on the world's loop, and may overlap unless a comment says otherwise.
 #pragma once
 
 #include "sim/cluster.h"
@@ -20,7 +20,7 @@ Task<> cut_link(Cluster& cluster);
 Task<> split_cluster(Cluster& cluster);
 Task<> cut_host_off_for_long(Cluster& cluster);
 Task<> reset_connections(Cluster& cluster);
-Task<> upset_etcd(Cluster& cluster);
+Task<> disrupt_etcd(Cluster& cluster);
 
 // To disks.
 Task<> fail_syncs(Cluster& cluster);
@@ -29,10 +29,10 @@ Task<> lose_host_disk(Cluster& cluster);
 Task<> lose_pool_disk(Cluster& cluster);
 Task<> lose_disks_in_turn(Cluster& cluster);          // With no other fault beside it.
 Task<> roll_back_into_etcd_outage(Cluster& cluster);  // Likewise.
-Task<> spoil_sector(Cluster& cluster);
-Task<> spoil_block(Cluster& cluster);
-Task<> spoil_end_of_journal(Cluster& cluster);
-Task<> spoil_many_blocks(Cluster& cluster);
+Task<> damage_sector(Cluster& cluster);
+Task<> damage_block(Cluster& cluster);
+Task<> damage_end_of_journal(Cluster& cluster);
+Task<> damage_many_blocks(Cluster& cluster);
 
 // To a host's disk, in a healed cluster at rest, with no other fault beside them.
 Task<> lose_host_disk_after_refusal(Cluster& cluster);
@@ -56,14 +56,15 @@ Task<> retire_host(Cluster& cluster);
 Task<> retire_pool_node(Cluster& cluster);
 Task<> restart_retired_node(Cluster& cluster);
 
-// For the above: a host as often as a pool node.
+// Helpers for the faults above. any_node() picks a host about as often as a pool node.
 Node& any_node(Cluster& cluster);
-// A random instant would seldom fall between a write and its sync, or a request and its answer.
-Task<> awkward_moment(Cluster& cluster, Node& node);
-Future<> a_while(Cluster& cluster);
+// Waits until just after one of the node's next writes or messages. A random instant would seldom
+// fall between a write and its sync, or between a request and its answer.
+Task<> wait_until_mid_operation(Cluster& cluster, Node& node);
+Future<> random_pause(Cluster& cluster);
 Task<> lose_disk(Cluster& cluster, Node& node);
 void wipe(Cluster& cluster, Node& node);  // And leaves it stopped.
-Task<bool> stays_well(Cluster& cluster, Node& node);
+Task<bool> keeps_serving(Cluster& cluster, Node& node);
 Task<> order_drain(Cluster& cluster, PoolServer& leaver);
 Task<> order_host_removal(Cluster& cluster, uint32_t host);
 

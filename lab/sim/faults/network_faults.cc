@@ -5,7 +5,7 @@ namespace tierswap::sim {
 namespace {
 
 Task<> cut_between(Cluster& cluster, std::vector<Node*> near, std::vector<Node*> far,
-                   Future<> (*lasts)(Cluster&) = a_while) {
+                   Future<> (*lasts)(Cluster&) = random_pause) {
   const bool both_ways = cluster.world.random().chance(0.6);
   std::vector<std::pair<Port*, Port*>> cuts;
   for (Node* from : near) {
@@ -28,14 +28,14 @@ Task<> cut_between(Cluster& cluster, std::vector<Node*> near, std::vector<Node*>
 Task<> cut_link(Cluster& cluster) {
   Node& from = any_node(cluster);
   Node& to = any_node(cluster);
-  co_await awkward_moment(cluster, from);
+  co_await wait_until_mid_operation(cluster, from);
   co_await cut_between(cluster, {&from}, {&to});
 }
 
 Task<> split_cluster(Cluster& cluster) {
   Random& random = cluster.world.random();
   Node& loner = any_node(cluster);
-  co_await awkward_moment(cluster, loner);
+  co_await wait_until_mid_operation(cluster, loner);
   const double company = random.one_of({0.0, 0.4});
   std::array<std::vector<Node*>, 2> sides;
   for (Node* node : cluster.nodes())
@@ -44,11 +44,11 @@ Task<> split_cluster(Cluster& cluster) {
   co_await cut_between(cluster, sides[0], sides[1]);
 }
 
-// For longer than any change is held. That takes long to play, so it is seldom done.
+// The cut outlasts the write timeout. That is slow to simulate, so it is seldom done.
 Task<> cut_host_off_for_long(Cluster& cluster) {
   if (!cluster.world.random().chance(0.15)) co_return;
   Node& host = cluster.world.random().pick(cluster.hosts);
-  co_await awkward_moment(cluster, host);
+  co_await wait_until_mid_operation(cluster, host);
   const auto pool = cluster.pool();
   co_await cut_between(cluster, {&host}, {pool.begin(), pool.end()},
                        [](Cluster& cut) { return cut.world.loop.sleep(13s); });
@@ -58,13 +58,13 @@ Task<> cut_host_off_for_long(Cluster& cluster) {
 Task<> reset_connections(Cluster& cluster) {
   Node& node = any_node(cluster);
   for (uint64_t i = cluster.world.random().between(1, 5); i > 0; --i) {
-    co_await awkward_moment(cluster, node);
+    co_await wait_until_mid_operation(cluster, node);
     spdlog::debug("fault: the connections of {} are reset", node.name());
     node.computer().port.reset_connections();
   }
 }
 
-Task<> upset_etcd(Cluster& cluster) {
+Task<> disrupt_etcd(Cluster& cluster) {
   Etcd& etcd = cluster.world.etcd;
   Node& node = any_node(cluster);
   bool& out_of_reach =
@@ -77,7 +77,7 @@ Task<> upset_etcd(Cluster& cluster) {
                   &out_of_reach == &etcd.down ? "all" : node.name());
     out_of_reach = true;
   }
-  co_await a_while(cluster);
+  co_await random_pause(cluster);
   etcd.flakiness = 0;
   out_of_reach = false;
 }

@@ -11,9 +11,9 @@ void crash(Node& node, bool loses_power) {
 }
 
 Task<> crash_and_restart(Cluster& cluster, Node& node) {
-  co_await awkward_moment(cluster, node);
+  co_await wait_until_mid_operation(cluster, node);
   crash(node, cluster.world.random().chance(0.5));
-  co_await a_while(cluster);
+  co_await random_pause(cluster);
   node.start();
 }
 
@@ -26,7 +26,7 @@ Node& any_node(Cluster& cluster) {
   return *random.pick(pool);
 }
 
-Task<> awkward_moment(Cluster& cluster, Node& node) {
+Task<> wait_until_mid_operation(Cluster& cluster, Node& node) {
   Random& random = cluster.world.random();
   for (uint64_t outputs = random.spread(1, 32); outputs > 0; --outputs) {
     co_await node.next_output(50ms);
@@ -34,7 +34,7 @@ Task<> awkward_moment(Cluster& cluster, Node& node) {
   if (random.chance(0.5)) co_await cluster.world.loop.sleep(random.spread(1us, 1ms));
 }
 
-Future<> a_while(Cluster& cluster) {
+Future<> random_pause(Cluster& cluster) {
   Random& random = cluster.world.random();
   if (random.chance(0.01)) return cluster.world.loop.sleep(random.spread(8s, 15s));
   return cluster.world.loop.sleep(random.chance(0.5) ? random.spread(1ms, 300ms)
@@ -50,7 +50,7 @@ Task<> crash_node_again_and_again(Cluster& cluster) {
 }
 
 Task<> crash_every_node(Cluster& cluster) {
-  co_await awkward_moment(cluster, any_node(cluster));
+  co_await wait_until_mid_operation(cluster, any_node(cluster));
   const bool loses_power = cluster.world.random().chance(0.7);
   for (Node* node : cluster.nodes()) crash(*node, loses_power);
   for (auto down = cluster.nodes(); !down.empty();) {
@@ -63,10 +63,10 @@ Task<> crash_every_node(Cluster& cluster) {
 
 Task<> pause_node(Cluster& cluster) {
   Node& node = any_node(cluster);
-  co_await awkward_moment(cluster, node);
+  co_await wait_until_mid_operation(cluster, node);
   spdlog::debug("fault: {} is paused", node.name());
   node.computer().process.pause();
-  co_await a_while(cluster);
+  co_await random_pause(cluster);
   spdlog::debug("{} is resumed", node.name());
   node.computer().process.resume();
 }
@@ -81,13 +81,13 @@ Task<> slow_node(Cluster& cluster) {
       random.spread(100us, &delay == &computer.process.callback_cost ? 2ms : 200ms);
   spdlog::debug("fault: {} is slowed by {} us", node.name(), extra / 1us);
   delay += extra;
-  co_await a_while(cluster);
+  co_await random_pause(cluster);
   delay -= extra;
 }
 
 Task<> jump_clock(Cluster& cluster) {
   Node& node = any_node(cluster);
-  co_await awkward_moment(cluster, node);
+  co_await wait_until_mid_operation(cluster, node);
   const Duration jump = cluster.world.random().spread(100ms, 100h);
   spdlog::debug("fault: the clock of {} jumps by {} s", node.name(), seconds(jump));
   node.computer().process.jump_clock(jump);
@@ -98,10 +98,10 @@ Task<> jump_clock(Cluster& cluster) {
 Task<> duplicate_host(Cluster& cluster) {
   World& world = cluster.world;
   Host& host = world.random().pick(cluster.hosts);
-  co_await awkward_moment(cluster, host);
+  co_await wait_until_mid_operation(cluster, host);
   if (!host.serving() || host.has_orders()) co_return;
   spdlog::debug("fault: {} is paused, and started anew on a copy of its disk", host.name());
-  Computer& old = host.leave_double();
+  Computer& old = host.leave_duplicate();
   old.etcd.cut_off = world.random().chance(0.7);
   std::vector<PoolServer*> fenced = cluster.pool();
   const uint64_t minority = (fenced.size() - 1) / 2;
@@ -124,7 +124,7 @@ Task<> duplicate_host(Cluster& cluster) {
     rare_path<"sim: a duplicated daemon wakes">();
     spdlog::debug("the old {} is resumed", host.name());
     old.process.resume();
-    co_await a_while(cluster);
+    co_await random_pause(cluster);
   }
   old.kill();
   for (const auto& [from, to] : cuts) world.fabric.mend(*from, *to);

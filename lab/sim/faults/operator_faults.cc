@@ -28,9 +28,9 @@ Task<> replace_vm(Cluster& cluster) {
   Host& host = random.pick(cluster.hosts);
   if (!host.tenants.empty() && random.chance(0.7))
     host.order_removal(random.pick(host.tenants).first);
-  co_await a_while(cluster);
+  co_await random_pause(cluster);
   if (cluster.drain_is_coming) co_return;
-  cluster.order_vm(host, random.spread(64, 512), Duty::fill);
+  cluster.order_vm(host, random.spread(64, 512), Activity::fill);
 }
 
 // The name is taken again as soon as the old VM has gone, while etcd may still apply late changes
@@ -51,7 +51,7 @@ Task<> reuse_name(Cluster& cluster) {
   spdlog::debug("fault: the name {} is used again, on {}", name, next.name());
   &next == &former ? rare_path<"sim: a name is reused on its host">()
                    : rare_path<"sim: a name is reused on another host">();
-  cluster.order_vm(next, world.random().spread(64, 512), Duty::fill, name);
+  cluster.order_vm(next, world.random().spread(64, 512), Activity::fill, name);
 }
 
 // Mostly to about what the VM has stored, where the change races the guest's writes.
@@ -91,19 +91,19 @@ Task<> replace_pool_node(Cluster& cluster) {
 
   if (random.chance(0.5) || std::ranges::any_of(cluster.hosts, &Host::has_orders)) {
     co_await order_drain(cluster, leaver);
-    co_await a_while(cluster);
+    co_await random_pause(cluster);
     co_return add_pool_node(cluster);
   }
   cluster.drain_is_coming = true;
   add_pool_node(cluster);
-  co_await a_while(cluster);
+  co_await random_pause(cluster);
   co_await order_drain(cluster, leaver);
   cluster.drain_is_coming = false;
 }
 
 // The operator repeats an order to drain, since nobody may have heard it.
 Task<> restore_etcd(Cluster& cluster) {
-  co_await awkward_moment(cluster, any_node(cluster));
+  co_await wait_until_mid_operation(cluster, any_node(cluster));
   spdlog::debug("fault: etcd goes back in time");
   rare_path<"sim: etcd goes back in time">();
   // That may have issued incarnations which no disk has used. A node stops once, and loses nothing.

@@ -7,14 +7,14 @@
 namespace tierswap::sim {
 namespace {
 
-// Anchored pages of swap disks. Only there is a refusal a promise that the page is as safe as
-// before.
-std::vector<std::pair<Tenant*, PageNo>> anchored_disk_pages(Host& host) {
+// The pages of swap disks that have settled in the pool. Only for a swap disk does a refusal
+// promise that the page is as safe as before.
+std::vector<std::pair<Tenant*, PageNo>> settled_disk_pages(Host& host) {
   std::vector<std::pair<Tenant*, PageNo>> found;
   for (auto& [name, tenant] : host.tenants) {
     if (tenant.behavior.resident_pages > 0) continue;
     for (PageNo page = 0; page < tenant.model.pages.size(); ++page) {
-      if (tenant.model.pages[page].anchored) found.emplace_back(&tenant, page);
+      if (tenant.model.pages[page].settled_in_pool) found.emplace_back(&tenant, page);
     }
   }
   return found;
@@ -40,14 +40,14 @@ Task<> lose_host_disk_after_refusal(Cluster& cluster) {
   World& world = cluster.world;
   Random& random = world.random();
   Host& host = random.pick(cluster.hosts);
-  const auto candidates = anchored_disk_pages(host);
+  const auto candidates = settled_disk_pages(host);
   if (candidates.empty()) co_return;
   const auto [tenant, page] = random.pick(candidates);
 
   Scope cutting;
   cutting.spawn(cut_off_after_a_request(cluster, host));
   const Result<> written = co_await tenant->space()->swap_out(
-      page, pack(contents_of(draw_stamp(random, 1))), world.now() + random.spread(20ms, 500ms));
+      page, pack(contents_of(draw_content(random, 1))), world.now() + random.spread(20ms, 500ms));
   if (!written) rare_path<"sim: a host loses its disk just after it refused an overwrite">();
   co_await world.loop.sleep(random.spread(1us, 200ms));
   wipe(cluster, host);
@@ -68,9 +68,9 @@ Task<> roll_back_host_with_its_marker(Cluster& cluster) {
   Computer& computer = host.computer();
   const Image image = computer.disk.durable();
   const std::optional<CommitCounter> marker = computer.rollback_marker.counter;
-  for (const Duty duty : {Duty::work, Duty::rest}) {
-    for (auto& [name, tenant] : host.tenants) tenant.behavior.duty = duty;
-    co_await world.loop.sleep(duty == Duty::work ? 300ms : 1500ms);
+  for (const Activity activity : {Activity::work, Activity::rest}) {
+    for (auto& [name, tenant] : host.tenants) tenant.behavior.activity = activity;
+    co_await world.loop.sleep(activity == Activity::work ? 300ms : 1500ms);
   }
   spdlog::debug("fault: the disk and the rollback marker of {} go back together", host.name());
   host.lose_power();

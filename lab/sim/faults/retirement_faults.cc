@@ -47,7 +47,7 @@ void strike(Cluster& cluster, Node& node) {
 
 Task<> reappear(Cluster& cluster, std::vector<Node*> nodes) {
   for (Node* node : nodes) node->computer().process.resume();
-  co_await a_while(cluster);
+  co_await random_pause(cluster);
   for (Node* node : nodes) node->computer().etcd.cut_off = false;
 }
 
@@ -61,7 +61,7 @@ Task<> order_host_removal(Cluster& cluster, uint32_t host) {
 // A new host takes its place, and is asked for VMs of the same names.
 Task<> retire_host(Cluster& cluster) {
   Host& chosen = cluster.world.random().pick(cluster.hosts);
-  co_await awkward_moment(cluster, chosen);
+  co_await wait_until_mid_operation(cluster, chosen);
   if (!cluster.retired_hosts.empty()) co_return;
   spdlog::debug("fault: {} is retired", chosen.name());
 
@@ -77,7 +77,7 @@ Task<> retire_host(Cluster& cluster) {
   }
   co_await order_host_removal(cluster, chosen.id());
   for (auto& [host, spec, behavior] : successors) {
-    behavior.duty = Duty::fill;
+    behavior.activity = Activity::fill;
     spec.clear_is_memory();
     if (!cluster.drain_is_coming) host->order_vm(spec, behavior);
   }
@@ -87,7 +87,7 @@ Task<> retire_host(Cluster& cluster) {
 // A new node joins first, so that the pool keeps its size. To the model this is the loss of a disk.
 Task<> retire_pool_node(Cluster& cluster) {
   PoolServer& victim = cluster.world.random().pick(cluster.pool_servers);
-  co_await awkward_moment(cluster, victim);
+  co_await wait_until_mid_operation(cluster, victim);
   if (std::ranges::any_of(cluster.hosts, &Host::has_orders)) co_return;
   if (std::exchange(cluster.pool_has_changed, true)) co_return;
   spdlog::debug("fault: {} is retired", victim.name());

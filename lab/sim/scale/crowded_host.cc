@@ -9,7 +9,7 @@ CrowdedHost::CrowdedHost(World& world, ShardOptions options, uint64_t nvm_bytes)
     : Node(world, host_name(host_of(options.owner)), tierswap::disk_name(options.owner), nvm_bytes),
       options_(std::move(options)) {}
 
-Task<> CrowdedHost::admit(uint32_t old_pages, uint32_t new_pages, Experience& seen) {
+Task<> CrowdedHost::admit(uint32_t old_pages, uint32_t new_pages, GuestStats& seen) {
   pb::VmSpec spec;
   spec.set_name(fmt::format("vm{}-{}", host_of(options_.owner), vms_ordered_++));
   spec.set_size_bytes((old_pages + new_pages) * kPageSize);

@@ -11,7 +11,7 @@ class CrowdedHost final : public Node {
   CrowdedHost(World& world, ShardOptions options, uint64_t nvm_bytes);
   ~CrowdedHost() override { kill(); }
 
-  Task<> admit(uint32_t old_pages, uint32_t new_pages, Experience& seen);
+  Task<> admit(uint32_t old_pages, uint32_t new_pages, GuestStats& seen);
   pb::ShardStatus status() const { return shard_->status(); }  // While it is serving.
 
   std::list<PacedGuest> guests;

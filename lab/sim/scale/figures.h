@@ -1,4 +1,5 @@
-// What a rehearsal found, in the order of finding. Each name ends with its unit.
+// The results of a simulated storm, in the order in which they were measured. Each name ends with
+// its unit.
 #pragma once
 
 #include <string>

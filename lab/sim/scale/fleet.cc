@@ -8,7 +8,7 @@ namespace {
 
 constexpr auto kClusterName = "rehearsed";
 constexpr uint64_t kRealPoolNodeBytes = 6144 * kGiB;
-constexpr Duration kPatience = 1000s;
+constexpr Duration kProgressTimeout = 1000s;
 constexpr Duration kLookEvery = 50ms;
 
 }  // namespace
@@ -64,7 +64,8 @@ void Fleet::equip(Node& node, const Hardware& hardware) const {
 
 void Fleet::await(const char* goal, const std::function<bool()>& reached) {
   for (const Time start = world.now(); !reached(); world.run_for(kLookEvery)) {
-    if (world.now() > start + kPatience) violation("no progress: the cluster cannot {}", goal);
+    if (world.now() > start + kProgressTimeout)
+      violation("no progress: the cluster cannot {}", goal);
     for (const pb::PoolNodeStatus& status : pool_statuses()) {
       if (status.granted_bytes() > status.capacity_bytes()) violation("over capacity");
     }

@@ -1,4 +1,4 @@
-// The nodes of a storm's rehearsal, with the latencies and bandwidths of real hardware.
+// The nodes of a simulated storm, with the latencies and bandwidths of real hardware.
 #pragma once
 
 #include "sim/pool_server.h"

@@ -7,20 +7,20 @@
 namespace tierswap::sim {
 namespace {
 
-constexpr uint32_t kMostInFlight = 16;  // As for a Linux guest's swap disk.
-constexpr Duration kPatience = 10s;
+constexpr uint32_t kMaxInFlight = 16;  // As for a Linux guest's swap disk.
+constexpr Duration kProgressTimeout = 10s;
 
 }  // namespace
 
 PacedGuest::PacedGuest(Loop& loop, Random& random, Shard& shard, SwapSpace& space,
-                       uint32_t old_pages, Experience& seen)
+                       uint32_t old_pages, GuestStats& seen)
     : loop_(loop),
       random_(random),
       shard_(shard),
       space_(space),
       old_pages_(old_pages),
       seen_(seen),
-      stamps_(space.spec().size_bytes() / kPageSize, kZeros),
+      contents_(space.spec().size_bytes() / kPageSize, kZeros),
       landed_(loop) {}
 
 Task<> PacedGuest::fill() {
@@ -45,7 +45,7 @@ Task<> PacedGuest::storm(Duration length) {
   for (PageNo page = old_pages_; page < pages(); ++page) {
     const Time due = start + length * (page - old_pages_) / (pages() - old_pages_);
     if (due > loop_.now()) co_await loop_.sleep(due - loop_.now());
-    while (in_flight_ == kMostInFlight) co_await landed_.wait();
+    while (in_flight_ == kMaxInFlight) co_await landed_.wait();
     lateness_ = std::max(lateness_, loop_.now() - due);
     scope_.spawn(write_in_storm(page));
   }
@@ -64,10 +64,10 @@ Task<> PacedGuest::write_in_storm(PageNo page) {
 }
 
 Task<> PacedGuest::write(PageNo page) {
-  const ContentId stamp = draw_stamp_of_size(random_, kRecordBytes - sizeof(RecordHeader));
+  const ContentId content = draw_content_of_size(random_, kRecordBytes - sizeof(RecordHeader));
   const Time start = loop_.now();
-  if (co_await space_.swap_out(page, pack(contents_of(stamp)), start + kPatience)) {
-    stamps_[page] = stamp;
+  if (co_await space_.swap_out(page, pack(contents_of(content)), start + kProgressTimeout)) {
+    contents_[page] = content;
   } else {
     ++seen_.refused;
   }
@@ -79,7 +79,7 @@ Task<> PacedGuest::read(PageNo page) {
   const Time start = loop_.now();
   const Result<SwappedIn> in = co_await space_.swap_in(page, Need::read);
   if (!in) violation("lost data: page {} of {}", page, space_.spec().name());
-  if (stamp_of(unpacked(in->contents)) != stamps_[page]) {
+  if (content_id_of(unpacked(in->contents)) != contents_[page]) {
     violation("stale data: page {} of {}", page, space_.spec().name());
   }
   seen_.faults.record(loop_.now() - start);

@@ -11,7 +11,7 @@
 namespace tierswap::sim {
 
 // What a group of guests has seen.
-struct Experience {
+struct GuestStats {
   Histogram swap_outs;
   Histogram faults;
   Histogram pool_faults;  // Those for a page that was in the pool.
@@ -21,7 +21,7 @@ struct Experience {
 class PacedGuest {
  public:
   PacedGuest(Loop& loop, Random& random, Shard& shard, SwapSpace& space, uint32_t old_pages,
-             Experience& seen);
+             GuestStats& seen);
 
   Task<> fill();
   // Swaps one page in and one out, this often, until `stop` is set.
@@ -30,7 +30,7 @@ class PacedGuest {
   Task<> storm(Duration length);
   Task<> read_everything();
 
-  uint32_t pages() const { return stamps_.size(); }
+  uint32_t pages() const { return contents_.size(); }
   bool storms() const { return pages() > old_pages_; }
   Duration lateness() const { return lateness_; }  // The most that its storm fell behind.
 
@@ -44,8 +44,8 @@ class PacedGuest {
   Shard& shard_;
   SwapSpace& space_;
   const uint32_t old_pages_;
-  Experience& seen_;
-  std::vector<ContentId> stamps_;
+  GuestStats& seen_;
+  std::vector<ContentId> contents_;
   uint32_t in_flight_ = 0;
   Duration lateness_{};
   Signal landed_;

@@ -1,4 +1,4 @@
-// The shape of a storm's rehearsal. The defaults are Kestrel's.
+// The parameters of a simulated storm. The defaults describe Kestrel, the cluster in docs/scale.md.
 //
 // Nodes, VMs and times are as in life. Bytes are 256 times fewer: each rate of traffic, link and
 // NVM is divided by that, so all are as busy as the real ones, and a segment takes as long to move
@@ -21,7 +21,7 @@ struct Hardware {
 inline constexpr Hardware kHostHardware{3'125'000'000, 12'000'000'000, 4'000'000'000};
 inline constexpr Hardware kPoolHardware{25'000'000'000, 72'000'000'000, 24'000'000'000};
 
-// What befalls the pool halfway through the storm.
+// What happens to the pool halfway through the storm.
 enum class Event : uint8_t { none, power_loss, crash, add, drain };
 
 struct Shape {

@@ -1,14 +1,14 @@
-// Retirements that meet a restored etcd, or nodes that were away. Storms cover the rest.
+// Retirements that meet a restored etcd, or nodes that were away. Random faults cover the rest.
 #include <gtest/gtest.h>
 
 #include "admin/removal.h"
 #include "sim/faults/faults.h"
-#include "sim/test_scene.h"
+#include "sim/run/test_script.h"
 
 namespace tierswap::sim {
 namespace {
 
-struct Retirement : testing::Test, Scene {
+struct Retirement : testing::Test, Script {
   void retire_pool_node(PoolServer& victim) {
     cluster.add_pool_node().start();
     victim.lose_power();

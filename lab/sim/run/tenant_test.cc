@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "sim/simulation.h"
+#include "sim/run/simulation.h"
 
 namespace tierswap::sim {
 namespace {
@@ -12,14 +12,14 @@ TEST(ResidentLimit, AGuestThatHasShrunkWithinItNeverPassesItAgain) {
   Simulation sim(1, {.memory_guests = 1, .behavior = {.pause = 200us}});
   for (Node* node : sim.cluster.nodes()) node->start();
   sim.heal();
-  sim.cluster.order_vm(sim.cluster.hosts.front(), 256, Duty::rest);
+  sim.cluster.order_vm(sim.cluster.hosts.front(), 256, Activity::rest);
   sim.heal();
   sim.fill();
 
   Tenant& tenant = *sim.cluster.tenants().front();
   Random& random = sim.world.random();
   const uint32_t least = tenant.behavior.resident_pages;
-  tenant.behavior.duty = Duty::work;
+  tenant.behavior.activity = Activity::work;
   // A slow daemon serves faults between a discard and its news.
   sim.cluster.hosts.front().computer().process.callback_cost = 50us;
   for (int round = 0; round < 2000; ++round) {

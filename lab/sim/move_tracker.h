@@ -1,5 +1,5 @@
-// Follows a host's demotions from outside, by its disk reads and its messages, to count the
-// swap-ins, overwrites and frees that fall in each phase of one. It judges nothing.
+// Follows a host's demotions by watching its disk reads and its messages, and counts the swap-ins,
+// overwrites and frees that fall in each phase of one. This measures coverage; it checks nothing.
 #pragma once
 
 #include <map>
@@ -9,9 +9,9 @@
 
 namespace tierswap::sim {
 
-class MoveWatch {
+class MoveTracker {
  public:
-  MoveWatch(Loop& clock, const Shard& shard) : clock_(clock), shard_(shard) {}
+  MoveTracker(Loop& clock, const Shard& shard) : clock_(clock), shard_(shard) {}
 
   void on_disk_read(uint64_t offset, uint64_t length, Duration at_least);
   void on_request_to(const std::string& node, ByteView message);

@@ -1,4 +1,4 @@
-#include "sim/audit.h"
+#include "sim/health.h"
 
 #include "host/index/page_table.h"
 #include "host/store/local_log.h"
@@ -31,13 +31,13 @@ void audit_index(Host& host, const pb::ShardStatus& status, const Plan& plan) {
   // No VM is charged for the segments, or for what the log of an empty host keeps back.
   const uint64_t uncharged = plan.host_nvm_bytes / 6 + 8 * host_extent_bytes(plan.host_nvm_bytes);
   expect_within(host.name(), "the journal room charged", status.journal_bytes(),
-                host.most_charged_journal_bytes + uncharged);
+                host.max_charged_journal_bytes + uncharged);
 }
 
 void audit_host(Host& host, const Plan& plan) {
   const pb::ShardStatus status = host.shard().status();
-  host.most_charged_journal_bytes =
-      std::max(host.most_charged_journal_bytes, status.charged_journal_bytes());
+  host.max_charged_journal_bytes =
+      std::max(host.max_charged_journal_bytes, status.charged_journal_bytes());
   audit_index(host, status, plan);
   expect_within(host.name(), "the DRAM tier's size", status.dram().used_bytes(), plan.dram_bytes);
   expect_within(host.name(), "the NVM's size", status.local().used_bytes(), plan.host_nvm_bytes);
@@ -46,10 +46,10 @@ void audit_host(Host& host, const Plan& plan) {
                   vm.spec().quota_bytes() / kPageSize);
   }
   for (const auto& [name, tenant] : host.tenants) {
-    // A page under a bad sector may have been given up, which the model learns only by reading it.
+    // The host may have dropped a page in a bad sector, which the model learns only by reading it.
     expect_within(name, "quota",
                   std::ranges::count_if(tenant.model.pages, &PageModel::is_surely_stored),
-                  tenant.model.most_quota + host.excuses.rotten_pages);
+                  tenant.model.max_quota + host.allowed_failures.pages_in_bad_sectors);
   }
 }
 
@@ -115,7 +115,7 @@ void audit_bounds(Cluster& cluster) {
   }
 }
 
-std::string ailment(Cluster& cluster) {
+std::string health_problem(Cluster& cluster) {
   std::string found = outage(cluster);
   if (found.empty()) found = remains_of_retired_nodes(cluster);
   return found.empty() ? missing_copies(cluster) : found;
@@ -134,7 +134,7 @@ bool lacks_only_room(Cluster& cluster) {
   return outage(cluster).empty() && !missing_copies(cluster).empty() && pool_is_full(cluster);
 }
 
-std::string garbage(Cluster& cluster) {
+std::string leftover_data(Cluster& cluster) {
   for (const PoolServer* server : cluster.pool()) {
     if (const uint64_t used = server->status().used_bytes()) {
       return fmt::format("{} still stores {} bytes", server->name(), used);

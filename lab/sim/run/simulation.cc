@@ -1,15 +1,15 @@
-#include "sim/simulation.h"
+#include "sim/run/simulation.h"
 
 #include "base/rare_path.h"
-#include "sim/audit.h"
-#include "sim/faults/storm.h"
+#include "sim/faults/schedule.h"
+#include "sim/health.h"
 #include "sim/violation.h"
 
 namespace tierswap::sim {
 namespace {
 
-constexpr Duration kPatience = 60s;
-constexpr Duration kHelpAfter = 20s;
+constexpr Duration kProgressTimeout = 60s;
+constexpr Duration kOperatorHelpsAfter = 20s;
 constexpr Duration kRepairTime = 3s;
 constexpr Duration kRecordsAreBackAfter = 60s;  // As the runbook says.
 
@@ -30,40 +30,40 @@ Simulation::Simulation(uint64_t seed, const Plan& plan) : world(seed), cluster(w
 
 void Simulation::run() {
   spdlog::debug("{}", cluster.plan.describe());
-  scope_.spawn(keep_auditing());
-  Storm storm(cluster);
+  scope_.spawn(audit_loop());
+  FaultSchedule faults(cluster);
   add_vms();
-  for (uint32_t i = 0; i < cluster.plan.storms;) {
+  for (uint32_t i = 0; i < cluster.plan.fault_rounds;) {
     for (Node* node : cluster.nodes()) node->take_snapshot();
     fill();
-    anchor();
-    order(Duty::work);
-    const bool restores_etcd = i + 1 < cluster.plan.storms && world.random().chance(0.2);
-    restores_etcd ? storm.rage_and_restore_etcd() : storm.rage();
-    order(Duty::rest);
+    note_pages_settled_in_pool();
+    order(Activity::work);
+    const bool restores_etcd = i + 1 < cluster.plan.fault_rounds && world.random().chance(0.2);
+    restores_etcd ? faults.run_with_etcd_restore() : faults.run();
+    order(Activity::rest);
     heal();
     if (restores_etcd) world.run_for(kRecordsAreBackAfter);
     read_everything();
-    if (!restores_etcd) ++i;  // Such a storm loses no disk, so it takes no other's place.
+    if (!restores_etcd) ++i;  // Such a round loses no disk, so it does not count.
   }
   if (world.random().chance(0.15)) {
     fill();
-    anchor();
-    storm.lose_disks_in_turn();
+    note_pages_settled_in_pool();
+    faults.lose_disks_in_turn();
     heal();
     read_everything();
   }
   if (world.random().chance(0.15)) {
     fill();
-    anchor();
-    storm.roll_back_into_etcd_outage();
+    note_pages_settled_in_pool();
+    faults.roll_back_into_etcd_outage();
     heal();
     read_everything();
   }
   if (world.random().chance(0.15)) {
     fill();
-    anchor();
-    storm.strike_host_at_rest();
+    note_pages_settled_in_pool();
+    faults.fail_idle_host_disk();
     heal();
     read_everything();
   }
@@ -80,25 +80,25 @@ void Simulation::add_vms() {
   const Plan& plan = cluster.plan;
   const uint64_t room =
       plan.host_nvm_bytes + plan.pool_nodes * plan.pool_nvm_bytes / 2 / plan.hosts;
-  const uint32_t most_pages = plan.overbook * room * 0.6 / kPageSize / plan.vms_per_host;
+  const uint32_t max_pages = plan.overbook * room * 0.6 / kPageSize / plan.vms_per_host;
   for (Host& host : cluster.hosts) {
-    uint32_t pages = world.random().between(most_pages / 2, most_pages);
+    uint32_t pages = world.random().between(max_pages / 2, max_pages);
     for (; host.tenants.size() < plan.vms_per_host && pages >= 64; pages = pages * 7 / 8) {
-      cluster.order_vm(host, pages, Duty::rest);
-      await("add a VM", [&] { return ailment(cluster); });
+      cluster.order_vm(host, pages, Activity::rest);
+      await("add a VM", [&] { return health_problem(cluster); });
     }
   }
 }
 
-void Simulation::order(Duty duty) {
-  for (Tenant* tenant : cluster.tenants()) tenant->behavior.duty = duty;
+void Simulation::order(Activity activity) {
+  for (Tenant* tenant : cluster.tenants()) tenant->behavior.activity = activity;
 }
 
 void Simulation::await(const char* goal, const std::function<std::string()>& obstacle) {
   spdlog::debug("waiting for the cluster to {}", goal);
   const Time start = world.now();
   for (std::string found; !(found = obstacle()).empty();) {
-    if (world.now() > start + kPatience) {
+    if (world.now() > start + kProgressTimeout) {
       cluster.log_statuses();
       violation("no progress: cannot {}: {}", goal, found);
     }
@@ -107,10 +107,10 @@ void Simulation::await(const char* goal, const std::function<std::string()>& obs
 }
 
 void Simulation::fill() {
-  order(Duty::fill);
+  order(Activity::fill);
   await("serve its guests", [&]() -> std::string {
     for (const Tenant* tenant : cluster.tenants()) {
-      if (tenant->behavior.duty != Duty::rest) return tenant->model.spec.name() + " hangs";
+      if (tenant->behavior.activity != Activity::rest) return tenant->model.spec.name() + " hangs";
     }
     return {};
   });
@@ -118,7 +118,7 @@ void Simulation::fill() {
 }
 
 // A page reaches the catalog just after it reaches the pool, so it must be seen there twice.
-void Simulation::anchor() {
+void Simulation::note_pages_settled_in_pool() {
   for (const bool first_look : {true, false}) {
     world.run_for(200ms);
     for (Host& host : cluster.hosts) {
@@ -127,25 +127,25 @@ void Simulation::anchor() {
           const PageLocation place =
               host.shard().location_of(tenant.model.id(), tenant.model.in_vm(number++));
           const bool in_pool = place.in_pool() && !page.is_changing();
-          page.anchored = in_pool && (first_look || page.anchored);
-          if (page.anchored && !cluster.pool_may_have_lost_pages()) page.pardon();
+          page.settled_in_pool = in_pool && (first_look || page.settled_in_pool);
+          if (page.settled_in_pool && !cluster.pool_may_have_lost_pages()) page.clear_may_be_lost();
         }
       }
     }
   }
-  cluster.end_calm();
+  cluster.end_fault_free_period();
 }
 
 // A node may not know yet of what another has lost, so the cluster must look healed for a while.
 void Simulation::heal() {
   Time well_since = world.now();
-  Time help_at = world.now() + kHelpAfter;
+  Time help_at = world.now() + kOperatorHelpsAfter;
   await("heal", [&] {
     discard_unprovable_pages();
-    const std::string found = ailment(cluster);
+    const std::string found = health_problem(cluster);
     if (!found.empty()) well_since = world.now();
     if (!found.empty() && world.now() > help_at) {
-      help_at += kHelpAfter;
+      help_at += kOperatorHelpsAfter;
       remove_vms_if_stuck();
     }
     return found.empty() && world.now() < well_since + 1500ms ? "it keeps relapsing" : found;
@@ -153,7 +153,7 @@ void Simulation::heal() {
   for (PoolServer* server : cluster.pool()) {
     if (server->draining) server->retire();
   }
-  cluster.begin_calm();
+  cluster.begin_fault_free_period();
 }
 
 // Two troubles end only when an operator removes VMs. An overbooked pool that has filled up has no
@@ -180,8 +180,8 @@ void Simulation::remove_vms_if_stuck() {
   }
 }
 
-// A host that asks for this although the faults have spared the proof is left to wait, which fails
-// the run.
+// A host that cannot prove its pool pages current waits for an operator. If the faults cannot have
+// caused that, nobody helps it, and the run fails.
 void Simulation::discard_unprovable_pages() {
   if (!cluster.pool_may_have_lost_pages()) return;
   for (Host& host : cluster.hosts) {
@@ -213,7 +213,7 @@ void Simulation::expect_fresh_counters() {
   for (const auto& [node, counter] : counters) {
     const pb::DiskRecord& record = records->at(node->disk_name());
     if (CommitCounter{record.incarnation(), record.commits()} < counter) {
-      violation("the registry's mark of {} is stale", node->name());
+      violation("the registry's commit counter of {} is stale", node->name());
     }
   }
 }
@@ -222,10 +222,11 @@ void Simulation::expect_fresh_counters() {
 void Simulation::read_without_one_pool_node() {
   if (cluster.pool_may_have_lost_pages()) return;
   const auto pool = cluster.pool();
-  const auto rotten = std::ranges::find_if(pool, &PoolServer::rotten);
-  PoolServer& absent = rotten != pool.end() ? **rotten : *world.random().pick(pool);
+  const auto has_unrepaired_damage = std::ranges::find_if(pool, &PoolServer::has_unrepaired_damage);
+  PoolServer& absent =
+      has_unrepaired_damage != pool.end() ? **has_unrepaired_damage : *world.random().pick(pool);
   spdlog::debug("{} is stopped", absent.name());
-  cluster.end_calm();
+  cluster.end_fault_free_period();
   absent.kill();
   read_everything();
   if (pool.size() > 2 && world.random().chance(0.3)) work_without_one_pool_node();
@@ -235,12 +236,12 @@ void Simulation::read_without_one_pool_node() {
 // What is left of the pool must serve whoever needs it, although it cannot back every quota.
 void Simulation::work_without_one_pool_node() {
   world.run_for(cluster.plan.repair_after + kRepairTime);
-  cluster.begin_calm_without_a_node();
-  world.run_for(kFairWait);
-  order(Duty::work);
-  world.run_for(2 * kFairWait);
-  order(Duty::rest);
-  cluster.end_calm();
+  cluster.begin_degraded_period();
+  world.run_for(kJudgedWait);
+  order(Activity::work);
+  world.run_for(2 * kJudgedWait);
+  order(Activity::rest);
+  cluster.end_fault_free_period();
 }
 
 void Simulation::remove_vms() {
@@ -248,12 +249,12 @@ void Simulation::remove_vms() {
     for (const auto& [name, tenant] : host.tenants) host.order_removal(name);
   }
   await("reclaim its space", [&] {
-    const std::string found = ailment(cluster);
-    return found.empty() ? garbage(cluster) : found;
+    const std::string found = health_problem(cluster);
+    return found.empty() ? leftover_data(cluster) : found;
   });
 }
 
-Task<> Simulation::keep_auditing() {
+Task<> Simulation::audit_loop() {
   for (;;) {
     co_await world.loop.sleep(world.loop.jitter(300ms));
     audit_bounds(cluster);

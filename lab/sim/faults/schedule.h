@@ -1,18 +1,19 @@
-// A stretch of faults, drawn at random from the kinds that this seed has.
+// Injects faults at random times. Each seed draws a subset of the kinds of fault, with weights, so
+// that a run can reach states that the other kinds would keep interrupting (swarm testing).
 #pragma once
 
 #include "sim/cluster.h"
 
 namespace tierswap::sim {
 
-class Storm {
+class FaultSchedule {
  public:
-  explicit Storm(Cluster& cluster);
+  explicit FaultSchedule(Cluster& cluster);
 
-  // Returns when every fault has ended.
-  void rage() { rage(faults_); }
-  // Likewise, but etcd goes back in time, and so no disk is lost or copied.
-  void rage_and_restore_etcd();
+  // Starts faults for the plan's `fault_round_time`, and returns when all of them have ended.
+  void run() { run(faults_); }
+  // The same, but etcd is also restored from backups, and no disk is lost or copied.
+  void run_with_etcd_restore();
   // A host and two pool nodes lose their disks, but the pool has time to repair the first of its
   // two.
   void lose_disks_in_turn();
@@ -20,13 +21,13 @@ class Storm {
   void roll_back_into_etcd_outage();
 
   // One of the faults that take a host's disk at a chosen moment.
-  void strike_host_at_rest();
+  void fail_idle_host_disk();
 
  private:
   using Fault = Task<> (*)(Cluster&);
 
   void run_alone(Fault fault);
-  void rage(const std::vector<Fault>& faults);
+  void run(const std::vector<Fault>& faults);
 
   Cluster& cluster_;
   std::vector<Fault> faults_;  // Some more than once.

@@ -1,4 +1,4 @@
-#include "sim/move_watch.h"
+#include "sim/move_tracker.h"
 
 #include "base/rare_path.h"
 #include "format/messages.pb.h"
@@ -28,12 +28,12 @@ constexpr std::array<std::array<void (*)(), 3>, 4> kRaces = {{
 }  // namespace
 
 // Only the cleaner reads more than a record at once, and it reads one extent.
-void MoveWatch::on_disk_read(uint64_t offset, uint64_t length, Duration at_least) {
+void MoveTracker::on_disk_read(uint64_t offset, uint64_t length, Duration at_least) {
   if (length <= kMaxRecordBytes) return;
   read_until_[ExtentId((offset - Extents::kFirstOffset) / length)] = clock_.now() + at_least;
 }
 
-void MoveWatch::on_request_to(const std::string& node, ByteView message) {
+void MoveTracker::on_request_to(const std::string& node, ByteView message) {
   pb::Request request;
   request.ParseFromArray(message.data(), static_cast<int>(message.size()));
   const Call call{node, request.id()};
@@ -52,7 +52,7 @@ void MoveWatch::on_request_to(const std::string& node, ByteView message) {
   }
 }
 
-void MoveWatch::on_reply_from(const std::string& node, ByteView message) {
+void MoveTracker::on_reply_from(const std::string& node, ByteView message) {
   pb::Reply reply;
   if (moves_.empty() || !reply.ParseFromArray(message.data(), static_cast<int>(message.size())))
     return;
@@ -66,7 +66,7 @@ void MoveWatch::on_reply_from(const std::string& node, ByteView message) {
   });
 }
 
-std::optional<MoveWatch::Phase> MoveWatch::phase_of(VmId vm, PageNo page) const {
+std::optional<MoveTracker::Phase> MoveTracker::phase_of(VmId vm, PageNo page) const {
   const PageLocation place = shard_.location_of(vm, page);
   const auto read = place.is_local() ? read_until_.find(place.extent()) : read_until_.end();
   if (read != read_until_.end() && clock_.now() < read->second) return Phase::reading;
@@ -75,7 +75,7 @@ std::optional<MoveWatch::Phase> MoveWatch::phase_of(VmId vm, PageNo page) const 
   return place.in_pool() ? Phase::cataloguing : move->second.phase;
 }
 
-void MoveWatch::on_access(VmId vm, PageNo page, Access access) {
+void MoveTracker::on_access(VmId vm, PageNo page, Access access) {
   if (const auto phase = phase_of(vm, page)) {
     kRaces[std::to_underlying(*phase)][std::to_underlying(access)]();
   }

@@ -1,4 +1,4 @@
-#include "model/script.h"
+#include "model/access_schedule.h"
 
 #include <algorithm>
 
@@ -12,27 +12,27 @@ constexpr Duration kWarmingAccess = 40us;
 
 }  // namespace
 
-Script script_of(const Replay& replay, uint32_t resident_limit, Duration end) {
-  Script script{.pages = replay.pages, .resident_limit = resident_limit};
+AccessSchedule schedule_of(const Replay& replay, uint32_t resident_limit, Duration end) {
+  AccessSchedule schedule{.pages = replay.pages, .resident_limit = resident_limit};
   Duration now = replay.start;
   for (PageNo page = 0; replay.warm && page < replay.pages; ++page) {
-    script.accesses.push_back({now += kWarmingAccess, page, Op::write});
+    schedule.accesses.push_back({now += kWarmingAccess, page, Op::write});
   }
   const std::vector<Access>& all = replay.trace->accesses;
   Duration position = replay.enter_at;
   auto next = std::ranges::lower_bound(all, position, {}, &Access::time);
-  while (next != all.end() && script.accesses.size() < kMaxAccesses) {
+  while (next != all.end() && schedule.accesses.size() < kMaxAccesses) {
     const auto pause = replay.speed > 0 ? (next->time - position) / replay.speed : Duration{};
     now += std::max(kFastestAccess, std::chrono::duration_cast<Duration>(pause));
     if (now >= end) break;
-    script.accesses.push_back({now, next->page, next->op});
+    schedule.accesses.push_back({now, next->page, next->op});
     position = next->time;
     if (++next == all.end() && replay.loop) {
       next = all.begin();
       position = {};
     }
   }
-  return script;
+  return schedule;
 }
 
 }  // namespace tierswap

@@ -1,4 +1,4 @@
-#include "sim/scale/rehearsal.h"
+#include "sim/scale/storm_run.h"
 
 #include "sim/scale/meters.h"
 #include "sim/violation.h"
@@ -8,9 +8,9 @@ namespace {
 
 constexpr Duration kRest = 12s;  // Longer than a node waits before it repairs or evens out.
 
-class Rehearsal {
+class StormRun {
  public:
-  explicit Rehearsal(const Shape& shape) : shape_(shape), fleet_(shape) {}
+  explicit StormRun(const Shape& shape) : shape_(shape), fleet_(shape) {}
 
   Figures run() {
     admit();
@@ -25,26 +25,26 @@ class Rehearsal {
  private:
   void admit();
   void storm();
-  void strike();
-  void report_experiences();
+  void apply_event();
+  void report_guest_stats();
   void report_fairness();
   void heal();
   void check();
   void with_every_guest(const char* goal, Task<> (PacedGuest::*task)());
-  double spare_credit_mib() const;
+  double advance_credit_mib() const;
 
   const Shape shape_;
   Fleet fleet_;
   World& world_ = fleet_.world;
   std::vector<PacedGuest*> guests_;
-  Experience stormers_;
-  Experience neighbours_;  // Calm VMs on the hosts of the storm.
-  Experience bystanders_;  // VMs on the other hosts.
+  GuestStats stormers_;
+  GuestStats neighbours_;  // Calm VMs on the hosts of the storm.
+  GuestStats bystanders_;  // VMs on the other hosts.
   Figures figures_;
 };
 
 // Storming VMs swap out from half to one and a half times the mean.
-void Rehearsal::admit() {
+void StormRun::admit() {
   const Time start = world_.now();
   const auto mean = static_cast<uint64_t>(shape_.storm_pages_per_second() * shape_.storm_seconds);
   Scope tasks;
@@ -67,7 +67,7 @@ void Rehearsal::admit() {
   }
 }
 
-void Rehearsal::storm() {
+void StormRun::storm() {
   world_.run_for(5s);
   fleet_.limit_bandwidth(true);
   stormers_ = neighbours_ = bystanders_ = {};
@@ -83,19 +83,19 @@ void Rehearsal::storm() {
   }
   fleet_.await("reach the peak", [&] { return world_.now() >= start + 500ms + length / 2; });
   figures_.add("swap_out_before_event", stormers_.swap_outs);
-  strike();
+  apply_event();
   fleet_.await_tasks("get through the storm", storms);
   figures_.add("storm", world_.now() - start);
   meter.report(figures_);
-  figures_.add("spare_credit_after_storm_mib", spare_credit_mib());
+  figures_.add("advance_credit_after_storm_mib", advance_credit_mib());
   over = true;
   fleet_.await_tasks("answer its guests", work);
-  report_experiences();
+  report_guest_stats();
   report_fairness();
   fleet_.limit_bandwidth(false);
 }
 
-void Rehearsal::strike() {
+void StormRun::apply_event() {
   PoolServer& victim = fleet_.pool.front();
   switch (shape_.event) {
     case Event::none:
@@ -118,7 +118,7 @@ void Rehearsal::strike() {
   }
 }
 
-void Rehearsal::report_experiences() {
+void StormRun::report_guest_stats() {
   figures_.add("swap_out", stormers_.swap_outs);
   figures_.add("fault", stormers_.faults);
   figures_.add("neighbour_swap_out", neighbours_.swap_outs);
@@ -129,7 +129,7 @@ void Rehearsal::report_experiences() {
                static_cast<double>(stormers_.refused + neighbours_.refused + bystanders_.refused));
 }
 
-void Rehearsal::report_fairness() {
+void StormRun::report_fairness() {
   Histogram lateness;
   for (const PacedGuest* guest : guests_) {
     if (guest->storms()) lateness.record(guest->lateness());
@@ -144,7 +144,7 @@ void Rehearsal::report_fairness() {
   figures_.add("storm_host_most_pool_mib", std::ranges::max(taken));
 }
 
-void Rehearsal::heal() {
+void StormRun::heal() {
   figures_.add("unevenness_after_storm", unevenness(fleet_));
   const Time start = world_.now();
   Time busy_at = start;
@@ -162,11 +162,11 @@ void Rehearsal::heal() {
   });
   figures_.add("healing", busy_at - start);
   figures_.add("unevenness_at_rest", unevenness(fleet_));
-  figures_.add("spare_credit_at_rest_mib", spare_credit_mib());
+  figures_.add("advance_credit_at_rest_mib", advance_credit_mib());
 }
 
 // With one more node gone, which shows that every page had two copies again.
-void Rehearsal::check() {
+void StormRun::check() {
   PoolServer& absent = *std::next(fleet_.pool.begin());
   absent.kill();
   if (shape_.event == Event::drain) fleet_.pool.front().retire();
@@ -179,20 +179,21 @@ void Rehearsal::check() {
   world_.run_for(3s);
 }
 
-void Rehearsal::with_every_guest(const char* goal, Task<> (PacedGuest::*task)()) {
+void StormRun::with_every_guest(const char* goal, Task<> (PacedGuest::*task)()) {
   Scope tasks;
   for (PacedGuest* guest : guests_) tasks.spawn((guest->*task)());
   fleet_.await_tasks(goal, tasks);
 }
 
-double Rehearsal::spare_credit_mib() const {
-  uint64_t spare = 0;
-  for (const auto& node : fleet_.pool_statuses()) spare += node.granted_bytes() - node.used_bytes();
-  return static_cast<double>(spare) / kMiB;
+double StormRun::advance_credit_mib() const {
+  uint64_t unused = 0;
+  for (const auto& node : fleet_.pool_statuses())
+    unused += node.granted_bytes() - node.used_bytes();
+  return static_cast<double>(unused) / kMiB;
 }
 
 }  // namespace
 
-Figures rehearse(const Shape& shape) { return Rehearsal(shape).run(); }
+Figures run_storm(const Shape& shape) { return StormRun(shape).run(); }
 
 }  // namespace tierswap::sim

@@ -2,12 +2,12 @@
 #include <gtest/gtest.h>
 
 #include "admin/removal.h"
-#include "sim/test_scene.h"
+#include "sim/run/test_script.h"
 
 namespace tierswap::sim {
 namespace {
 
-struct PoolRollback : testing::Test, Scene {
+struct PoolRollback : testing::Test, Script {
   static Image disk_of(Node& node) { return node.computer().disk.durable(); }
 
   void grow_pool_to(size_t size) {
@@ -143,12 +143,12 @@ TEST_F(PoolRollback, RetiringNodesDoesNotMakeAMajorityOfThoseThatHeardNothing) {
 // The host must learn of the new node while etcd is up, or it reaches no majority afterwards.
 TEST(PoolRollbackAfterAReplacement, AHostWithABareMajorityFindsANewNodeSoon) {
   for (uint64_t seed = 0; seed < 8; ++seed) {
-    Scene scene(seed);
-    scene.world.run_for(5s);
-    scene.node(0).kill();
-    scene.cluster.add_pool_node().start();
-    scene.world.run_for(2500ms);
-    EXPECT_EQ(scene.host.shard().status().reachable_pool_nodes_size(), 3) << seed;
+    Script script(seed);
+    script.world.run_for(5s);
+    script.node(0).kill();
+    script.cluster.add_pool_node().start();
+    script.world.run_for(2500ms);
+    EXPECT_EQ(script.host.shard().status().reachable_pool_nodes_size(), 3) << seed;
   }
 }
 

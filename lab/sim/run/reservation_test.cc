@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/faults/faults.h"
-#include "sim/simulation.h"
+#include "sim/run/simulation.h"
 
 namespace tierswap::sim {
 namespace {
@@ -34,8 +34,8 @@ struct Reservations : testing::Test {
   bool fills(Host& host) {
     for (auto& [name, tenant] : host.tenants) {
       for (PageNo page = 0; page < tenant.model.pages.size(); ++page) {
-        const Time deadline = host.computer().process.now() + kFairWait;
-        const PackedPage packed = pack(contents_of(draw_stamp(sim.world.random(), 1)));
+        const Time deadline = host.computer().process.now() + kJudgedWait;
+        const PackedPage packed = pack(contents_of(draw_content(sim.world.random(), 1)));
         if (!sim.world.run(tenant.space()->swap_out(page, packed, deadline))) return false;
       }
     }
@@ -96,7 +96,7 @@ struct FullyReserved : Reservations {
   FullyReserved() : Reservations({.hosts = 2, .pool_nodes = 4}) {
     EXPECT_TRUE(admits(first, 540));
     admit_most(second, 700);
-    sim.cluster.end_calm();
+    sim.cluster.end_fault_free_period();
   }
 
   void expect_all_room_to_be_usable() {
@@ -115,7 +115,7 @@ TEST_F(FullyReserved, WhileANodeIsLostNoWriteIsRefusedBesideAnUnusedReservation)
 TEST_F(FullyReserved, AfterADrainNoWriteIsRefusedBesideAnUnusedReservation) {
   sim.world.run(order_drain(sim.cluster, sim.cluster.pool_servers.front()));
   sim.heal();
-  sim.cluster.end_calm();
+  sim.cluster.end_fault_free_period();
   expect_all_room_to_be_usable();
 }
 
@@ -133,7 +133,7 @@ TEST_F(FullyReserved, EveryQuotaIsBackedAgainOnceALostNodeReturns) {
 struct Overbooked : Reservations {
   explicit Overbooked(bool both = true)
       : Reservations({.hosts = 2, .overbook = 3, .first_host_overbooks = both}) {
-    sim.cluster.end_calm();
+    sim.cluster.end_fault_free_period();
   }
 };
 

@@ -1,6 +1,6 @@
-// One seed's run. Guests fill the tiers; then, once or more, a storm of faults rages under load,
-// and the cluster must heal, give back every page and take writes again. A broken promise ends the
-// process.
+// One seed's run. Guests fill the tiers. Then, once or more, a schedule of faults runs under load,
+// after which the cluster must recover, return every page and accept writes again. A broken promise
+// ends the process.
 //
 // The phases are public so that a test can put faults of its own between them.
 #pragma once
@@ -18,8 +18,8 @@ class Simulation {
 
   // Every guest goes through its pages, and then rests.
   void fill();
-  // Notes which pages rest in the pool.
-  void anchor();
+  // Marks the pages that are idle in the pool, which must then survive the loss of the host's disk.
+  void note_pages_settled_in_pool();
   void heal();
   void read_everything();
 
@@ -28,7 +28,7 @@ class Simulation {
 
  private:
   void add_vms();
-  void order(Duty duty);
+  void order(Activity activity);
   void await(const char* goal, const std::function<std::string()>& obstacle);
   void remove_vms_if_stuck();
   void discard_unprovable_pages();
@@ -36,7 +36,7 @@ class Simulation {
   void read_without_one_pool_node();
   void work_without_one_pool_node();
   void remove_vms();
-  Task<> keep_auditing();
+  Task<> audit_loop();
 
   Scope scope_;
 };

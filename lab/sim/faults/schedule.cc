@@ -1,11 +1,11 @@
-#include "sim/faults/storm.h"
+#include "sim/faults/schedule.h"
 
 #include "sim/faults/faults.h"
 
 namespace tierswap::sim {
 
-Storm::Storm(Cluster& cluster) : cluster_(cluster) {
-  const std::initializer_list<std::pair<Fault, uint32_t>> most_copies = {
+FaultSchedule::FaultSchedule(Cluster& cluster) : cluster_(cluster) {
+  const std::initializer_list<std::pair<Fault, uint32_t>> max_weights = {
       {crash_node, 6},
       {crash_node_again_and_again, 2},
       {crash_every_node, 1},
@@ -16,11 +16,11 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
       {cut_link, 6},
       {split_cluster, 4},
       {reset_connections, 3},
-      {upset_etcd, 2},
+      {disrupt_etcd, 2},
       {fail_syncs, 2},
       {lose_host_disk, 3},
       {lose_pool_disk, 3},
-      {spoil_sector, 5},
+      {damage_sector, 5},
       {replace_vm, 1},
       {reuse_name, 2},
       {replace_guest, 1},
@@ -28,9 +28,9 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
       {change_quota, 3},
       {change_resident_limit, 2},
       {fail_reads, 2},
-      {spoil_block, 4},
-      {spoil_end_of_journal, 3},
-      {spoil_many_blocks, 2},
+      {damage_block, 4},
+      {damage_end_of_journal, 3},
+      {damage_many_blocks, 2},
       {cut_host_off_for_long, 1},
       {retire_host, 1},
       {retire_pool_node, 1},
@@ -43,40 +43,40 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster) {
   Random& random = cluster.world.random();
   const double variety = random.one_of({0.2, 0.5, 1.0});
   while (faults_.empty()) {
-    for (const auto& [fault, copies] : most_copies) {
+    for (const auto& [fault, copies] : max_weights) {
       if (random.chance(variety)) faults_.insert(faults_.end(), random.between(1, copies), fault);
     }
   }
 }
 
-void Storm::rage_and_restore_etcd() {
+void FaultSchedule::run_with_etcd_restore() {
   std::vector<Fault> faults = faults_;
   for (const Fault fault : {lose_host_disk, lose_host_disk_and_secret, lose_pool_disk,
-                            spoil_many_blocks, retire_pool_node, duplicate_host})
+                            damage_many_blocks, retire_pool_node, duplicate_host})
     std::erase(faults, fault);
   faults.insert(faults.end(), 1 + faults.size() / 4, restore_etcd);
-  rage(faults);
+  run(faults);
 }
 
-void Storm::lose_disks_in_turn() { run_alone(sim::lose_disks_in_turn); }
+void FaultSchedule::lose_disks_in_turn() { run_alone(sim::lose_disks_in_turn); }
 
-void Storm::roll_back_into_etcd_outage() { run_alone(sim::roll_back_into_etcd_outage); }
+void FaultSchedule::roll_back_into_etcd_outage() { run_alone(sim::roll_back_into_etcd_outage); }
 
-void Storm::strike_host_at_rest() {
+void FaultSchedule::fail_idle_host_disk() {
   run_alone(cluster_.world.random().chance(0.7) ? lose_host_disk_after_refusal
                                                 : roll_back_host_with_its_marker);
 }
 
-void Storm::run_alone(Fault fault) {
+void FaultSchedule::run_alone(Fault fault) {
   Scope under_way;
   under_way.spawn(fault(cluster_));
   ensure(cluster_.world.run_until([&] { return under_way.size() == 0; }, 1h), "every fault ends");
 }
 
-void Storm::rage(const std::vector<Fault>& faults) {
+void FaultSchedule::run(const std::vector<Fault>& faults) {
   World& world = cluster_.world;
   Scope under_way;
-  for (const Time end = world.now() + cluster_.plan.storm_time; world.now() < end;) {
+  for (const Time end = world.now() + cluster_.plan.fault_round_time; world.now() < end;) {
     if (world.random().chance(0.5)) any_node(cluster_).take_snapshot();
     world.etcd.backups.push_back(world.etcd.keys);
     world.run_for(world.loop.jitter(cluster_.plan.fault_gap));

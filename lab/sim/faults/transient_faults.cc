@@ -68,7 +68,7 @@ Task<> misread(Cluster& cluster, std::vector<Node*> nodes, std::vector<Sector> s
   std::vector<Bytes> before;
   for (const Sector& sector : sectors) before.push_back(sector.contents());
   for (Node* node : nodes) {
-    if (!co_await stays_well(cluster, *node)) co_return;
+    if (!co_await keeps_serving(cluster, *node)) co_return;
   }
 
   Random& random = cluster.world.random();
@@ -99,12 +99,12 @@ Task<> misread_pool_copies(Cluster& cluster) {
 // The first secret of a host is right by definition, so these two pick a host that has served.
 Task<> start_with_wrong_secret(Cluster& cluster) {
   Host& host = cluster.world.random().pick(cluster.hosts);
-  co_await awkward_moment(cluster, host);
+  co_await wait_until_mid_operation(cluster, host);
   if (!host.serving() || std::exchange(host.has_wrong_secret, true)) co_return;
   spdlog::debug("fault: {} is given the wrong secret", host.name());
   cluster.world.random().chance(0.5) ? host.lose_power() : host.kill();
   host.start();
-  co_await a_while(cluster);
+  co_await random_pause(cluster);
   host.has_wrong_secret = false;
 }
 
@@ -113,7 +113,7 @@ Task<> lose_host_disk_and_secret(Cluster& cluster) {
   if (!host.serving() || std::exchange(host.has_wrong_secret, true)) co_return;
   spdlog::debug("fault: {} is given the wrong secret", host.name());
   co_await lose_disk(cluster, host);
-  co_await a_while(cluster);
+  co_await random_pause(cluster);
   host.has_wrong_secret = false;
 }
 

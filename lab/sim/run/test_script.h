@@ -3,21 +3,21 @@
 
 #include <spdlog/spdlog.h>
 
-#include "sim/simulation.h"
+#include "sim/run/simulation.h"
 
 namespace tierswap::sim {
 
 // One host, three pool nodes, and a VM that has filled local NVM and spilt into the pool.
-struct Scene : Simulation {
-  explicit Scene(uint64_t seed = 1, double overbook = 1, std::string policy = "naive")
+struct Script : Simulation {
+  explicit Script(uint64_t seed = 1, double overbook = 1, std::string policy = "naive")
       : Simulation(seed, {.dram_bytes = 0, .policy = std::move(policy), .overbook = overbook}) {
     spdlog::set_level(spdlog::level::critical);
     for (Node* node : cluster.nodes()) node->start();
     heal();
-    cluster.order_vm(host, static_cast<uint32_t>(500 * overbook), Duty::rest);
+    cluster.order_vm(host, static_cast<uint32_t>(500 * overbook), Activity::rest);
     heal();
     fill();
-    anchor();
+    note_pages_settled_in_pool();
   }
 
   Tenant& vm() { return host.tenants.begin()->second; }
@@ -31,9 +31,9 @@ struct Scene : Simulation {
     return pages;
   }
 
-  Task<Result<>> write(PageNo page, Duration patience = 1s) {
-    return vm().space()->swap_out(page, pack(contents_of(draw_stamp(world.random(), 1))),
-                                  host.computer().process.now() + patience);
+  Task<Result<>> write(PageNo page, Duration timeout = 1s) {
+    return vm().space()->swap_out(page, pack(contents_of(draw_content(world.random(), 1))),
+                                  host.computer().process.now() + timeout);
   }
   size_t write_all(const std::vector<PageNo>& pages) {
     return std::ranges::count_if(pages,
@@ -43,11 +43,11 @@ struct Scene : Simulation {
     return world.run(vm().space()->free({page, 1}, host.computer().process.now() + 1s));
   }
 
-  void replace_disk(Node& unlucky, Image image = {}) {
-    unlucky.lose_power();
-    unlucky.computer().disk.restore(std::move(image));
-    cluster.note_lost_disk(unlucky);
-    unlucky.start();
+  void replace_disk(Node& victim, Image image = {}) {
+    victim.lose_power();
+    victim.computer().disk.restore(std::move(image));
+    cluster.note_lost_disk(victim);
+    victim.start();
   }
   bool host_comes_back() {
     return world.run_until([&] { return host.serving(); }, 20s);

@@ -1,4 +1,4 @@
-#include "bench/primitives.h"
+#include "bench/baseline.h"
 
 #include <fmt/format.h>
 #include <netinet/in.h>
@@ -22,7 +22,7 @@ namespace {
 
 constexpr uint32_t kSamples = 8192;
 
-enum class Partner : uint8_t { asleep, polling, asleep_on_own_core };
+enum class Responder : uint8_t { asleep, polling, asleep_on_own_core };
 
 // `step` returns whether it worked.
 Result<Histogram> time_each(const auto& step) {
@@ -42,14 +42,14 @@ void pin(int core) {
 }
 
 // Times `step` while another process calls `answer` whenever `fd` is readable.
-Result<Histogram> time_against(Partner partner, int fd, const auto& answer, const auto& step) {
+Result<Histogram> time_against(Responder responder, int fd, const auto& answer, const auto& step) {
   cpu_set_t allowed{};
   ::sched_getaffinity(0, sizeof allowed, &allowed);
   const Deferred unpin([&] { ::sched_setaffinity(0, sizeof allowed, &allowed); });
   const int own = ::sched_getcpu();
   cpu_set_t others = allowed;
   CPU_CLR(own, &others);
-  if (partner != Partner::asleep_on_own_core && CPU_COUNT(&others) == 0) {
+  if (responder != Responder::asleep_on_own_core && CPU_COUNT(&others) == 0) {
     return fail(Code::invalid, "it takes two cores");
   }
   pin(own);
@@ -57,9 +57,9 @@ Result<Histogram> time_against(Partner partner, int fd, const auto& answer, cons
   if (child < 0) return fail_errno("cannot fork");
   if (child == 0) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (partner != Partner::asleep_on_own_core) ::sched_setaffinity(0, sizeof others, &others);
+    if (responder != Responder::asleep_on_own_core) ::sched_setaffinity(0, sizeof others, &others);
     for (pollfd wait{fd, POLLIN, 0};;) {
-      if (::poll(&wait, 1, partner == Partner::polling ? 0 : -1) > 0) answer();
+      if (::poll(&wait, 1, responder == Responder::polling ? 0 : -1) > 0) answer();
     }
   }
   Result<Histogram> times = time_each(step);
@@ -68,8 +68,8 @@ Result<Histogram> time_against(Partner partner, int fd, const auto& answer, cons
   return times;
 }
 
-Result<Histogram> time_faults(Partner handler) {
-  const auto file = create_memfd("tierswap-floor", kSamples * kPageSize);
+Result<Histogram> time_faults(Responder handler) {
+  const auto file = create_memfd("tierswap-baseline", kSamples * kPageSize);
   if (!file) return fail(file);
   const auto memory = Mapping::of(*file, kSamples * kPageSize);
   if (!memory) return fail(memory);
@@ -89,7 +89,7 @@ Result<Histogram> time_faults(Partner handler) {
   });
 }
 
-Result<Histogram> time_round_trips(Partner server) {
+Result<Histogram> time_round_trips(Responder server) {
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t length = sizeof address;
   auto* name = reinterpret_cast<sockaddr*>(&address);
@@ -114,7 +114,7 @@ Result<Histogram> time_round_trips(Partner server) {
 }
 
 Result<Histogram> time_durable_writes(const std::filesystem::path& folder) {
-  const auto path = folder / fmt::format("tierswap-floor-{}", ::getpid());
+  const auto path = folder / fmt::format("tierswap-baseline-{}", ::getpid());
   const auto file = open_fixed_file(path, kSamples * kPageSize);
   if (!file) return fail(file);
   const Deferred remove([&] { ::unlink(path.c_str()); });
@@ -132,20 +132,20 @@ double microseconds(const Histogram& times, double share) {
 
 }  // namespace
 
-std::vector<FloorRow> measure_floor(const std::filesystem::path& folder) {
+std::vector<BaselineRow> measure_baseline(const std::filesystem::path& folder) {
   return {
-      {"fault_asleep", "fault, handler asleep on another core", time_faults(Partner::asleep)},
-      {"fault_polling", "fault, handler polling", time_faults(Partner::polling)},
+      {"fault_asleep", "fault, handler asleep on another core", time_faults(Responder::asleep)},
+      {"fault_polling", "fault, handler polling", time_faults(Responder::polling)},
       {"fault_own_core", "fault, handler asleep on the guest's core",
-       time_faults(Partner::asleep_on_own_core)},
+       time_faults(Responder::asleep_on_own_core)},
       {"durable_write", "durable 4 KiB write", time_durable_writes(folder)},
-      {"round_trip", "4 KiB over loopback TCP, server asleep", time_round_trips(Partner::asleep)},
+      {"round_trip", "4 KiB over loopback TCP, server asleep", time_round_trips(Responder::asleep)},
       {"round_trip_polling", "4 KiB over loopback TCP, server polling",
-       time_round_trips(Partner::polling)},
+       time_round_trips(Responder::polling)},
   };
 }
 
-std::string floor_table(const std::vector<FloorRow>& rows) {
+std::string baseline_table(const std::vector<BaselineRow>& rows) {
   std::string table = fmt::format("{:<44}{:>9}{:>9}\n", "", "p50 us", "p99 us");
   for (const auto& [key, title, times] : rows) {
     table += times ? fmt::format("{:<44}{:>9.1f}{:>9.1f}\n", title, microseconds(*times, 0.5),
@@ -155,7 +155,7 @@ std::string floor_table(const std::vector<FloorRow>& rows) {
   return table;
 }
 
-std::string floor_json(const std::vector<FloorRow>& rows) {
+std::string baseline_json(const std::vector<BaselineRow>& rows) {
   nlohmann::ordered_json json;
   for (const auto& [key, title, times] : rows) {
     if (!times) continue;

@@ -1,4 +1,4 @@
-#include "sim/seeds.h"
+#include "sim/run/seeds.h"
 
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
@@ -13,12 +13,12 @@
 
 #include "base/deferred.h"
 #include "base/rare_path.h"
-#include "sim/simulation.h"
+#include "sim/run/simulation.h"
 
 namespace tierswap::sim {
 namespace {
 
-constexpr rlim_t kMostCpuSeconds = 120;
+constexpr rlim_t kMaxCpuSeconds = 120;
 
 class WhenAndWhere final : public spdlog::custom_flag_formatter {
  public:
@@ -47,7 +47,7 @@ struct Child {
 [[noreturn]] void be_child(Child child) {
   dup2(child.output, STDERR_FILENO);
   const rlimit no_core{0, 0};
-  const rlimit cpu{kMostCpuSeconds, RLIM_INFINITY};
+  const rlimit cpu{kMaxCpuSeconds, RLIM_INFINITY};
   setrlimit(RLIMIT_CORE, &no_core);
   setrlimit(RLIMIT_CPU, &cpu);
   spdlog::set_level(spdlog::level::critical);

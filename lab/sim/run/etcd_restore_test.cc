@@ -1,0 +1,123 @@
+// An operator who restores etcd takes it back in time. Nodes that run write their records again, so
+// the danger is in those that do not.
+#include <gtest/gtest.h>
+
+#include "sim/faults/faults.h"
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+TEST(ForgetfulRegistry, ARecoveryWaitsForPoolNodesThatOnlyThePoolRemembers) {
+  Script script;
+  const auto backup = script.world.etcd.keys;
+  const std::array newcomers = {&script.cluster.add_pool_node(), &script.cluster.add_pool_node()};
+  for (PoolServer* node : newcomers) node->start();
+  script.world.run_for(10s);
+  for (size_t i = 0; i < 3; ++i) script.node(i).kill();
+  ASSERT_TRUE(
+      script.world.run(script.write(script.pages_where(&PageLocation::in_pool).front(), 10s)));
+
+  for (PoolServer* node : newcomers) node->kill();
+  script.world.etcd.keys = backup;
+  for (size_t i = 0; i < 3; ++i) script.node(i).start();
+  script.replace_disk(script.host);
+  EXPECT_FALSE(script.host_comes_back());
+  script.heal_and_read();
+}
+
+TEST(ForgetfulRegistry, ARecoveryKeepsThePagesOfAVmThatTheRegistryHasForgotten) {
+  Script script;
+  script.host.kill();
+  const auto later_backup = script.world.etcd.keys;
+  std::erase_if(script.world.etcd.keys,
+                [](const auto& entry) { return entry.first.starts_with("vms/"); });
+  script.replace_disk(script.host);
+  EXPECT_FALSE(script.host_comes_back());
+  EXPECT_EQ(script.host.remedy(), pb::DISCARD_PAGES);
+  script.host.kill();
+  script.world.etcd.keys = later_backup;
+  script.heal_and_read();
+}
+
+TEST(ForgetfulRegistry, AVmThatWasRemovedWithoutThePoolIsNotTakenForAForgottenOne) {
+  Script script;
+  script.cut_host_off();
+  script.node(0).kill();
+  script.node(1).kill();
+  script.node(2).kill();
+  script.host.order_removal(script.vm().model.spec.name());
+  script.world.run_for(100s);
+  ASSERT_TRUE(script.host.tenants.empty());
+  script.replace_disk(script.host);
+  script.heal_and_read();
+  script.world.run_for(100s);
+  EXPECT_TRUE(script.world.run(script.cluster.registry.tombstones(owner_id(0, 0)))->empty());
+}
+
+TEST(ForgetfulRegistry, ANodeThatHasLeftIsNotWaitedFor) {
+  Script script;
+  const auto backup = script.world.etcd.keys;
+  script.cluster.add_pool_node().start();
+  script.world.run(order_drain(script.cluster, script.node(0)));
+  script.heal();
+  script.world.etcd.keys = backup;
+  script.world.run_for(3s);
+  script.replace_disk(script.node(0));
+  script.heal_and_read();
+}
+
+TEST(ForgetfulRegistry, ANameThatAnotherHostHasTakenKeepsNoOtherVmUnlisted) {
+  Script script;
+  const std::string name = script.vm().model.spec.name();
+  pb::VmSpec contested;
+  contested.set_name("a");  // It is written back before the other.
+  contested.set_size_bytes(kPageSize);
+  contested.set_quota_bytes(kPageSize);
+  script.host.order_vm(contested, {});
+  script.heal();
+
+  std::erase_if(script.world.etcd.keys, [](const auto& entry) {
+    return entry.first.contains("vms/") || entry.first.contains("owned/");
+  });
+  contested.set_owner(std::to_underlying(owner_id(7, 0)));
+  ASSERT_TRUE(script.world.run(script.cluster.registry.put_vm(contested)));
+  script.world.run_for(60s);
+  EXPECT_TRUE(script.world.run(script.cluster.registry.find_vm(name)));
+  EXPECT_EQ(script.host.shard().status().vms_size(), 2);
+  script.read_everything();
+}
+
+// Its first incarnation is issued to it a second time.
+TEST(ForgetfulRegistry, AHostThatStartsAfreshIsNotTakenForItsFormerSelf) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    Script script(seed);
+    ASSERT_GT(script.write_all(script.pages_where(&PageLocation::in_pool)), 0);
+    script.host.order_removal(script.vm().model.spec.name());
+    script.host.lose_power();
+    script.world.etcd.keys.clear();
+    script.world.run_for(3s);
+    script.replace_disk(script.host);
+    // The pool may tell it that it has a past, and then it starts again.
+    script.host.computer().process.on_halt = [&] {
+      script.world.loop.post([&] {
+        script.host.kill();
+        script.host.start();
+      });
+    };
+    ASSERT_TRUE(
+        script.world.run_until([&] { return script.host.remedy() == pb::DISCARD_PAGES; }, 20s));
+    ASSERT_TRUE(script.host.shard().override_start(pb::DISCARD_PAGES));
+    script.heal();
+
+    script.cluster.order_vm(script.host, 500, Activity::rest);
+    script.heal();
+    script.fill();
+    script.note_pages_settled_in_pool();
+    script.replace_disk(script.host);
+    script.heal_and_read();
+  }
+}
+
+}  // namespace
+}  // namespace tierswap::sim

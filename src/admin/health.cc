@@ -91,10 +91,10 @@ class ProblemFinder {
 
   void count(const ProblemKind& kind, uint64_t times, const char* what) {
     if (times > 0)
-      report(kind, fmt::format("{} {} in the last {} minutes", times, what, kTroubleWindow / 1min));
+      report(kind, fmt::format("{} {} in the last {} minutes", times, what, kRecentWindow / 1min));
   }
 
-  void examine(const pb::Troubles& recent) {
+  void examine(const pb::RecentCounters& recent) {
     count(kRefusals, recent.refused(), "swap-outs refused");
     count(kPagesLost, recent.lost_reads(), "reads of lost pages");
     count(kCorruption, recent.corruptions(), "checksum failures");

@@ -25,7 +25,7 @@ inline constexpr uint32_t kMaxSegmentSlots = 4096;
 inline constexpr uint64_t kMaxMessageBytes = 32 * kMiB;
 
 // How far back a node's status looks, for what has gone wrong and for a guest's stall.
-inline constexpr Duration kTroubleWindow = 10min;
+inline constexpr Duration kRecentWindow = 10min;
 inline constexpr Duration kStallWindow = 1min;
 
 }  // namespace tierswap

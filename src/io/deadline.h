@@ -19,7 +19,7 @@ class NoProgressTimer {
  public:
   explicit NoProgressTimer(Loop& loop) : loop_(loop) {}
 
-  void note_setback() {
+  void note_failure() {
     if (!watch_) watch_.emplace().spawn(watch_for_pauses());
   }
   void note_progress() { watch_.reset(); }

@@ -18,7 +18,7 @@ class WindowedCounter {
     reader_.spawn(keep_reading(loop, window / kSteps));
   }
 
-  uint64_t lately() const { return counter_() - readings_[oldest_]; }
+  uint64_t recent() const { return counter_() - readings_[oldest_]; }
 
  private:
   static constexpr int kSteps = 10;

@@ -15,9 +15,9 @@ TEST(WindowedCounter, CountsAnEventForAWindowAndThenForgetsIt) {
     world.run_for(quiet);
     events += 3;
     world.run_for(99s);
-    EXPECT_EQ(growth.lately(), 3);
+    EXPECT_EQ(growth.recent(), 3);
     world.run_for(12s);
-    EXPECT_EQ(growth.lately(), 0);
+    EXPECT_EQ(growth.recent(), 0);
   }
 }
 

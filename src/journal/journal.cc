@@ -21,7 +21,7 @@ constexpr uint64_t kMaxUnsealedCommits = 256;
 Journal::Journal(Machine machine, Journaled& state, Options options)
     : machine_(machine),
       state_(state),
-      most_spare_bytes_(options.most_spare_bytes),
+      max_spare_bytes_(options.max_spare_bytes),
       extents_(machine.nvm.size(), options.extent_bytes),
       log_(machine.nvm, extents_),
       wake_(machine.loop) {

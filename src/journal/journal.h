@@ -46,7 +46,7 @@ class Journal {
     uint64_t extent_bytes = 0;  // Whole blocks.
     // Limits the log's room beside two dumps, at the price of dumping a large state more often. The
     // owner must then keep each commit within it.
-    uint64_t most_spare_bytes = UINT64_MAX;
+    uint64_t max_spare_bytes = UINT64_MAX;
   };
 
   Journal(Machine machine, Journaled& state, Options options);
@@ -89,11 +89,11 @@ class Journal {
 
   // The next commit is full. Whoever can wait should append only after it: no change is refused,
   // but a commit that does not fit the log's reserve waits for a whole dump.
-  bool is_backed_up() const { return next_.change_bytes >= full_commit_bytes(); }
+  bool next_commit_is_full() const { return next_.change_bytes >= full_commit_bytes(); }
   // The state has grown into the room that is kept back, and should grow no more for now.
-  bool is_overdrawn() const { return extents_.free_count() < kept_back(); }
+  bool reserve_is_short() const { return extents_.free_count() < kept_back(); }
   // What a state of this size adds to the room that the log holds or keeps back.
-  static uint64_t room_for_state(uint64_t checkpoint_bytes, uint64_t most_spare_bytes = UINT64_MAX);
+  static uint64_t room_for_state(uint64_t checkpoint_bytes, uint64_t max_spare_bytes = UINT64_MAX);
 
   // Fails when only the log's own reserve is left.
   std::optional<ExtentId> allocate();
@@ -143,7 +143,7 @@ class Journal {
 
   Machine machine_;
   Journaled& state_;
-  uint64_t most_spare_bytes_;
+  uint64_t max_spare_bytes_;
   Extents extents_;
   FrameLog log_;
   pb::Superblock superblock_;

@@ -13,19 +13,19 @@ constexpr uint64_t kUrgentCheckpointPerCommit = 4 * kMiB;
 
 // Beside two dumps, for the changes from one dump's start to the next. Unless the owner has set a
 // limit, it is enough for a commit that changes the whole state.
-uint64_t spare_room(uint64_t checkpoint_bytes, uint64_t most_spare_bytes) {
-  return std::min(log_bytes_for(checkpoint_bytes) * 3 / 2, most_spare_bytes);
+uint64_t spare_room(uint64_t checkpoint_bytes, uint64_t max_spare_bytes) {
+  return std::min(log_bytes_for(checkpoint_bytes) * 3 / 2, max_spare_bytes);
 }
 
 }  // namespace
 
-uint64_t Journal::room_for_state(uint64_t checkpoint_bytes, uint64_t most_spare_bytes) {
-  return 2 * log_bytes_for(checkpoint_bytes) + spare_room(checkpoint_bytes, most_spare_bytes);
+uint64_t Journal::room_for_state(uint64_t checkpoint_bytes, uint64_t max_spare_bytes) {
+  return 2 * log_bytes_for(checkpoint_bytes) + spare_room(checkpoint_bytes, max_spare_bytes);
 }
 
 uint32_t Journal::extents_before_checkpoint() const {
   const uint64_t checkpoint = state_.checkpoint_bytes();
-  const uint64_t changes = spare_room(checkpoint, most_spare_bytes_) * 2 / 3;
+  const uint64_t changes = spare_room(checkpoint, max_spare_bytes_) * 2 / 3;
   const uint64_t slack = std::min(machine_.nvm.size() / 256, 16 * kMiB);
   return log_.extents_per_step() +
          divide_up(log_bytes_for(checkpoint) + changes + slack, extent_bytes());
@@ -35,7 +35,7 @@ uint32_t Journal::extents_before_checkpoint() const {
 // the log is longer than planned, as it is after the state has shrunk.
 uint32_t Journal::log_budget() const {
   const uint64_t checkpoint = state_.checkpoint_bytes();
-  const uint64_t changes = spare_room(checkpoint, most_spare_bytes_) / 3;
+  const uint64_t changes = spare_room(checkpoint, max_spare_bytes_) / 3;
   const uint32_t planned =
       extents_before_checkpoint() +
       divide_up(log_bytes_for(checkpoint + full_commit_bytes()) + changes, extent_bytes());
@@ -92,7 +92,7 @@ void Journal::advance_checkpoint(pb::Commit& commit) {
   if (!checkpoint_start_ && log_.extent_count() <= extents_before_checkpoint()) return;
   const uint64_t checkpoint = state_.checkpoint_bytes() + 1;
   const uint64_t ratio =
-      divide_up(3 * log_bytes_for(checkpoint), spare_room(checkpoint, most_spare_bytes_));
+      divide_up(3 * log_bytes_for(checkpoint), spare_room(checkpoint, max_spare_bytes_));
   const uint64_t with_padding = commit.ByteSizeLong() + kSectorSize;
   add_checkpoint_pieces(
       commit, std::max(std::min(kLeastCheckpointPerCommit, extent_bytes()), ratio * with_padding));

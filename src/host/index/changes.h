@@ -13,7 +13,7 @@ inline void add_placed(pb::HostChange& change, VmId vm, PageNo page, PageEntry e
   placed.set_vm(std::to_underlying(vm));
   placed.add_pages(page);
   placed.add_versions(std::to_underlying(entry.version));
-  placed.add_places(entry.location.bits());
+  placed.add_locations(entry.location.bits());
 }
 
 inline void add_segment(pb::HostChange& change, SegmentHandle handle, const Segment& segment) {

@@ -79,7 +79,7 @@ void Index::apply_placed(const pb::HostChange::Placed& placed) {
   for (int i = 0; vm && i < placed.pages_size(); ++i) {
     if ((placed.versions(i) & kMemoryVersionBit) != 0) vm->spec.set_is_memory(true);
     set_page(*vm, placed.pages(i),
-             {Version{placed.versions(i)}, PageLocation::from_bits(placed.places(i))});
+             {Version{placed.versions(i)}, PageLocation::from_bits(placed.locations(i))});
   }
 }
 

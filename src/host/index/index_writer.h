@@ -25,8 +25,8 @@ class IndexWriter {
 
   // See Journal.
   Future<> durable() { return journal_.durable(); }
-  bool is_backed_up() const { return journal_.is_backed_up(); }
-  bool is_overdrawn() const { return journal_.is_overdrawn(); }
+  bool next_commit_is_full() const { return journal_.next_commit_is_full(); }
+  bool reserve_is_short() const { return journal_.reserve_is_short(); }
   void note_read() { journal_.note_read(); }
 
  private:

@@ -75,7 +75,7 @@ Task<> Cleaner::cleaning_loop() {
     if (in_progress_ <
         std::min(local_.free_extent_deficit(), tuning::kMaxCleaningBytes / local_.extent_bytes())) {
       if (!pool_room_.takes_uploads() || !local_.has_full_extents()) {
-        local_.no_progress_timer().note_setback();
+        local_.no_progress_timer().note_failure();
       }
       if (const auto victim = co_await chooser_.choose(excluded_)) {
         scope_.spawn(clean(*victim));
@@ -110,7 +110,7 @@ Task<> Cleaner::clean(Victim victim) {
   }
   --in_progress_;
   if (is_stuck) {
-    local_.no_progress_timer().note_setback();
+    local_.no_progress_timer().note_failure();
     local_.filled().notify();
     co_await loop_.sleep(tuning::kDamagedExtentRetryDelay);
   }
@@ -202,7 +202,7 @@ Task<> Cleaner::demote_cold(const std::vector<MovedRecord>& records, float min_w
     stats_.pingpong_bytes += 2 * returning_bytes;
     if (written > 0) local_.no_progress_timer().note_progress();
   } else {
-    local_.no_progress_timer().note_setback();
+    local_.no_progress_timer().note_failure();
   }
   stats_.demoted_bytes += 2 * written;
 }

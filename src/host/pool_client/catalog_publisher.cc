@@ -56,7 +56,7 @@ Task<> CatalogPublisher::publish_loop() {
   for (;;) {
     while (!is_publish_due_ && !segments_.has_changes()) co_await segments_.changed().wait();
     while (!choose_replicas()) {
-      no_progress_timer_.note_setback();
+      no_progress_timer_.note_failure();
       co_await links_.changed().wait();
     }
 
@@ -81,7 +81,7 @@ Task<> CatalogPublisher::publish_loop() {
       if (!emptied.empty()) scope_.spawn(retire(std::move(emptied)));
     } else {
       rare_path<"host: a catalog goes unacknowledged">();
-      no_progress_timer_.note_setback();
+      no_progress_timer_.note_failure();
       is_publish_due_ = true;
       co_await loop_.sleep(began + loop_.jitter(tuning::kCatalogRetryDelay) - loop_.now());
     }

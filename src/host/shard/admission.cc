@@ -187,10 +187,10 @@ Task<Result<>> Admission::reserve(pb::VmSpec spec) {
 // A new VM makes the index grow. The cleaner soon makes room for that, if it can at all.
 Task<bool> Admission::await_journal_room() {
   const Time deadline = loop_.now() + tuning::kJournalRoomTimeout;
-  while (index_writer_.is_overdrawn() && loop_.now() < deadline) {
+  while (index_writer_.reserve_is_short() && loop_.now() < deadline) {
     co_await loop_.sleep(tuning::kJournalRoomPollInterval);
   }
-  co_return !index_writer_.is_overdrawn();
+  co_return !index_writer_.reserve_is_short();
 }
 
 uint64_t Admission::backing() const {

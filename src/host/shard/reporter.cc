@@ -41,11 +41,11 @@ Reporter::Reporter(Machine machine, const ShardStats& stats, const Journal& jour
       index_(index),
       dram_(dram),
       local_(local),
-      refused_(machine.loop, kTroubleWindow, [&] { return stats.swaps.refused; }),
-      lost_reads_(machine.loop, kTroubleWindow, [&] { return stats.swaps.lost_reads; }),
-      corruptions_(machine.loop, kTroubleWindow, [&] { return stats.corruptions(); }),
-      pingpong_(machine.loop, kTroubleWindow, [&] { return stats.mover.pingpong_bytes; }),
-      written_(machine.loop, kTroubleWindow, [&] { return journal.written_bytes(); }) {}
+      refused_(machine.loop, kRecentWindow, [&] { return stats.swaps.refused; }),
+      lost_reads_(machine.loop, kRecentWindow, [&] { return stats.swaps.lost_reads; }),
+      corruptions_(machine.loop, kRecentWindow, [&] { return stats.corruptions(); }),
+      pingpong_(machine.loop, kRecentWindow, [&] { return stats.mover.pingpong_bytes; }),
+      written_(machine.loop, kRecentWindow, [&] { return journal.written_bytes(); }) {}
 
 pb::ShardStatus Reporter::status(const PoolLinks& links, const Admission& admission) const {
   pb::ShardStatus status;
@@ -99,13 +99,13 @@ void Reporter::add_counts(pb::ShardStatus& status) const {
   status.set_pingpong_bytes(stats_.mover.pingpong_bytes);
 }
 
-pb::Troubles Reporter::recent() const {
-  pb::Troubles troubles;
-  troubles.set_refused(refused_.lately());
-  troubles.set_lost_reads(lost_reads_.lately());
-  troubles.set_corruptions(corruptions_.lately());
-  troubles.set_pingpong_bytes(pingpong_.lately());
-  troubles.set_nvm_written_bytes(written_.lately());
+pb::RecentCounters Reporter::recent() const {
+  pb::RecentCounters troubles;
+  troubles.set_refused(refused_.recent());
+  troubles.set_lost_reads(lost_reads_.recent());
+  troubles.set_corruptions(corruptions_.recent());
+  troubles.set_pingpong_bytes(pingpong_.recent());
+  troubles.set_nvm_written_bytes(written_.recent());
   return troubles;
 }
 

@@ -17,7 +17,7 @@ class Reporter {
  private:
   void add_tiers(const PoolLinks& links, pb::ShardStatus& status) const;
   void add_counts(pb::ShardStatus& status) const;
-  pb::Troubles recent() const;
+  pb::RecentCounters recent() const;
 
   uint64_t nvm_bytes_;
   const ShardStats& stats_;

@@ -28,7 +28,7 @@ constexpr auto kCostOfTrust =
 Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes) {
   return {.label = fmt::format("{} of cluster {}", disk_name(options.owner), options.cluster),
           .extent_bytes = host_extent_bytes(nvm_bytes),
-          .most_spare_bytes = host_spare_log_bytes(nvm_bytes)};
+          .max_spare_bytes = host_spare_log_bytes(nvm_bytes)};
 }
 
 }  // namespace
@@ -76,7 +76,7 @@ struct Shard::Parts {
   Task<bool> unless_trusted(std::string what, Task<> work);
   void serve();
   std::unique_ptr<Vm> open_vm(VmState& state);
-  Task<> step_down(Epoch outranked_by);
+  Task<> step_down(Epoch superseded_by);
   Future<> record_start_state(pb::HostChange::StartState start_state);
 };
 
@@ -121,7 +121,7 @@ Task<Result<>> Shard::Parts::gather_evidence() {
 Task<DiskVerdict> Shard::Parts::examine_disk() {
   wait.set("etcd, to confirm that its disk is current");
   if (wait.is_applied(pb::TRUST_DISK)) machine.rollback_marker.write(journal.counter());
-  return disk_check.examine(index.start_state().outranked_by());
+  return disk_check.examine(index.start_state().superseded_by());
 }
 
 Task<Epoch> Shard::Parts::begin_epoch() {
@@ -234,12 +234,12 @@ std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
 }
 
 // The pool has seen a later run of this shard, so this disk is not the current one.
-Task<> Shard::Parts::step_down(Epoch outranked_by) {
+Task<> Shard::Parts::step_down(Epoch superseded_by) {
   rare_path<"host: fenced by the pool">();
   if (std::exchange(is_stepping_down, true)) co_return;
   pb::HostChange::StartState start_state;
   start_state.set_recovering(true);
-  start_state.set_outranked_by(incarnation_of(outranked_by));
+  start_state.set_superseded_by(incarnation_of(superseded_by));
   co_await record_start_state(start_state);
   machine.rollback_marker.erase();
   co_await machine.loop.halt("another daemon has taken over this host's VMs");

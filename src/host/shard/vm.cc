@@ -185,7 +185,7 @@ pb::VmStatus Vm::status() const {
   status.set_swap_ins(swap_ins_);
   status.set_swap_outs(swap_outs_);
   status.set_wait_ns(waited_.count());
-  status.set_recent_wait_ns(recent_wait_ns_.lately());
+  status.set_recent_wait_ns(recent_wait_ns_.recent());
   return status;
 }
 

@@ -25,7 +25,7 @@ bool exceeds_quota(const VmState& vm, PageNo page) {
 Task<Result<>> PageWriter::await_changeable(VmState& vm, PageRange pages, Withholding& withheld,
                                             Deadline timeout) {
   for (;;) {
-    bool busy = index_writer_.is_backed_up();
+    bool busy = index_writer_.next_commit_is_full();
     bool listed = false;
     vm.table.for_each(pages, [&](PageNo page, PageEntry entry) {
       busy |= vm.table.is_busy(page);

@@ -13,7 +13,7 @@
 #include <thread>
 
 #include "io/linux/busy_poll_policy.h"
-#include "io/linux/workers.h"
+#include "io/linux/thread_pool.h"
 
 namespace tierswap {
 namespace {
@@ -76,7 +76,7 @@ struct LinuxLoop::State {
   std::vector<uint64_t> random_numbers;
   BusyPollPolicy busy_poll;
   bool stopped = false;
-  std::optional<Workers> worker;
+  std::optional<ThreadPool> worker;
 };
 
 LinuxLoop::LinuxLoop() : state_(std::make_unique<State>()) {}

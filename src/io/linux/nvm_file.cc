@@ -9,7 +9,7 @@
 #include "io/linux/disk_calls.h"
 #include "io/linux/fixed_file.h"
 #include "io/linux/read_ring.h"
-#include "io/linux/workers.h"
+#include "io/linux/thread_pool.h"
 
 namespace tierswap {
 namespace {
@@ -140,8 +140,8 @@ class NvmFile final : public Nvm {
   const NvmFileOptions options_;
   const Fd file_;
   std::unique_ptr<ReadRing> ring_;
-  Workers readers_;
-  Workers writer_;
+  ThreadPool readers_;
+  ThreadPool writer_;
   Scope scope_;
 };
 

@@ -60,7 +60,7 @@ struct Manager {
         peer_dispatcher(state, store, fences, membership, peers, pairings, host_counters,
                         rollback_check, catch_up, scrub, reporter, segment_forwarder,
                         catalog_forwarder),
-        corruptions(loop, kTroubleWindow, [this] { return scrub.ever_damaged(); }) {}
+        corruptions(loop, kRecentWindow, [this] { return scrub.ever_damaged(); }) {}
 
   void start() {
     const auto adopt_membership = [this] {
@@ -253,7 +253,7 @@ pb::PoolNodeStatus PoolNode::status() const {
   status.set_repaired_bytes(manager.repair.repaired_bytes());
   status.set_corrupt_segments(manager.scrub.ever_damaged());
   status.set_damaged_segments(manager.scrub.damaged_segments());
-  status.mutable_recent()->set_corruptions(manager.corruptions.lately());
+  status.mutable_recent()->set_corruptions(manager.corruptions.recent());
   for (const auto& [id, address] : manager.membership.others())
     status.add_peers(std::to_underlying(id));
   status.set_state(manager.membership.own_state());

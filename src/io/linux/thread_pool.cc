@@ -1,4 +1,4 @@
-#include "io/linux/workers.h"
+#include "io/linux/thread_pool.h"
 
 namespace tierswap {
 namespace {
@@ -9,13 +9,13 @@ constexpr Duration kLinger = 80us;
 
 }  // namespace
 
-Workers::~Workers() {
+ThreadPool::~ThreadPool() {
   const std::scoped_lock lock(mutex_);
   closing_ = true;
   changed_.notify_all();
 }
 
-void Workers::run(Job job) {
+void ThreadPool::run(Job job) {
   lingers_ = loop_.now() < last_finished_.load() + kLinger && loop_.is_polling();
   {
     const std::scoped_lock lock(mutex_);
@@ -28,7 +28,7 @@ void Workers::run(Job job) {
   changed_.notify_one();
 }
 
-void Workers::serve() {
+void ThreadPool::serve() {
   while (Job job = next_job()) {
     Callback sequel = job();
     --unfinished_;
@@ -41,7 +41,7 @@ void Workers::serve() {
   }
 }
 
-Workers::Job Workers::next_job() {
+ThreadPool::Job ThreadPool::next_job() {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [this] { return closing_ || !jobs_.empty(); });
   if (closing_) return nullptr;

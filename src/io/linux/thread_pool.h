@@ -13,13 +13,13 @@
 
 namespace tierswap {
 
-class Workers {
+class ThreadPool {
  public:
   // Returns what the loop is to do next, which may be after the workers have gone.
   using Job = std::move_only_function<Callback()>;
 
-  Workers(LinuxLoop& loop, size_t most_threads) : loop_(loop), most_threads_(most_threads) {}
-  ~Workers();
+  ThreadPool(LinuxLoop& loop, size_t most_threads) : loop_(loop), most_threads_(most_threads) {}
+  ~ThreadPool();
 
   void run(Job job);
 

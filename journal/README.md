@@ -2,7 +2,27 @@
 
 Each entry gives a problem, the options with their figures, the wrong guesses, and the choice. An entry is true of the day
 it was written; [docs/](../docs) describes the system as it is. To get the ideas, read 01, 02 and 03 first.
-To see the code as an entry knew it, check out the commit that `git log --diff-filter=A -- journal/NAME` gives.
+To see the code as an entry knew it, check out the commit that `git log --follow --diff-filter=A -- journal/NAME` gives.
+
+## Old terms
+
+Entries keep the words and the paths of their day. Many have since been replaced by the terms of [the glossary](../docs/glossary.md).
+
+| In older entries | Now | In older entries | Now |
+|---|---|---|---|
+| witness | rollback marker | a disk's mark | commit counter |
+| dump | checkpoint | a page's place | location |
+| hold | write timeout | blockage | no-progress timer |
+| floor (in the pool) | reservation | spare credit; allowance | advance credit; grant |
+| lent page | resident page | spare copy | swap-cache copy |
+| patience | timeout, or hedge delay | rival | hedged request |
+| cargo; haul; to ship | moved record; move batch; to upload | a catalog's keepers | its replicas |
+| stamp (in the pool) | inventory version | survey | replica query, or inventory reconciliation |
+| standing | recovery phase, or start state | a line to a node | connection |
+| minder; gate | supervisor; authorizing proxy | roll call; seat | quorum bootstrap; membership |
+| pace; pacer | eviction throttle; group-commit delay | breather; vigil | yield budget; busy polling |
+| front desk | dispatcher | a host's double | duplicate daemon |
+| to vouch for | to confirm | a storm of faults | fault schedule |
 
 ## The shape of the whole
 
@@ -12,7 +32,7 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [02 The catalog](02-the-catalog.md) | One numbered value on two pool nodes says which records are current |
 | [03 One journal](03-one-journal.md) | State changes only by applying a log after its sync, and is logged whole now and then |
 | [61 Forwarding and credit](61-forwarding-and-credit.md) | A manager in each pool node makes the second copy, and hosts hold credit ahead of need |
-| [102 Slow is not full](102-slow-is-not-full.md) | A write is refused only after attempts to make room have failed for its whole hold |
+| [102 Slow is not full](102-slow-is-not-full.md) | A write is refused only after attempts to make room have failed for its whole timeout |
 | [117 Reading it again](117-reading-it-again.md) | Choosing is kept apart from doing, in the mover, the uploader and the evictor |
 | [130 An old disk never answers](130-an-old-disk-never-answers.md) | A host's progress is kept in shared memory, in etcd and on the pool, and a majority of the pool is enough after a reboot |
 | [131 Catalogs are repaired too](131-catalogs-are-repaired-too.md) | A node hands its catalogs over when a partner is absent, and a recovery in doubt waits for an operator |
@@ -28,7 +48,7 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [27 Where the waiting went](27-where-the-waiting-went.md) | Background work goes a little each turn, and a fault brings its ready neighbours along |
 | [121 What a wait is made of](121-what-a-wait-is-made-of.md) | The cleaner works in slices, a guest is woken while its page unpacks, and a polling loop gives way to it |
 | [28 Noticing a store](28-noticing-a-store.md) | A keyed fingerprint, in place of write protection, finds unchanged pages |
-| [05 Storms on one machine](05-storms-on-one-machine.md) | Overload closes each guest's window of evictions; one thread stays the default |
+| [05 Storms on one machine](05-storms-on-one-machine.md) | Overload reduces each guest's evictions in flight; one thread stays the default |
 | [50 Paging QEMU](50-paging-qemu.md) | A preloaded library takes over an unmodified QEMU's RAM |
 | [160 Direct I/O into paged RAM](160-direct-io-into-paged-ram.md) | Reads go through a private buffer, and a seccomp filter refuses all else that could pin |
 | [161 Migrations that must fail](161-migrations-that-must-fail.md) | A swap disk comes with a migration blocker, and a paged QEMU cannot make a userfaultfd |
@@ -69,19 +89,19 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | Entry | Decided |
 |---|---|
 | [150 What a thin VM costs](150-what-a-thin-vm-costs.md) | The page table follows the pages in use, a freed page takes a bit, and admission charges the worst case |
-| [151 Room for the journal](151-room-for-the-journal.md) | A dump always fits: frees are paid for in advance, commits are bounded, and an oversized one waits for a dump |
+| [151 Room for the journal](151-room-for-the-journal.md) | A checkpoint always fits: frees are paid for in advance, commits are bounded, and an oversized one waits for a checkpoint |
 | [152 A failed change of quota](152-a-failed-change-of-quota.md) | A refusal is undone in etcd first; only an unanswered request is in doubt, and the command says so |
 
 ## The pool
 
 | Entry | Decided |
 |---|---|
-| [20 Redialling](20-redialling.md) | Dial again beside a silent line, and hang up only if that works |
-| [21 Who holds the other copy](21-who-holds-the-other-copy.md) | Partners are beliefs in memory, checked by stamps |
+| [20 Redialling](20-redialling.md) | Dial again beside a silent connection, and hang up only if that works |
+| [21 Who holds the other copy](21-who-holds-the-other-copy.md) | Partners are remembered in memory only, and checked by inventory versions |
 | [22 Catching up](22-catching-up.md) | A node that lost data takes every higher catalog; a joint loss is admitted on both sides |
-| [23 Grants and extents](23-grants-and-extents.md) | Spare credit can be cut at any time, and a segment lies in any free extents |
-| [94 Who gets the last room](94-who-gets-the-last-room.md) | A second copy, which may borrow unused floors; then their owners; then new data |
-| [170 Reserved, but unused](170-reserved-but-unused.md) | A floor is held back only for a host that does not overbook, and yields once the pool has shrunk; grants are computed, not journalled |
+| [23 Grants and extents](23-grants-and-extents.md) | Advance credit can be cut at any time, and a segment lies in any free extents |
+| [94 Who gets the last room](94-who-gets-the-last-room.md) | A second copy, which may borrow unused reservations; then their owners; then new data |
+| [170 Reserved, but unused](170-reserved-but-unused.md) | A reservation is held back only for a host that does not overbook, and yields once the pool has shrunk; grants are computed, not journalled |
 | [171 Refusals beside free room](171-refusals-beside-free-room.md) | Why 7 of 20,000 seeds failed: stale or false figures of room, a healthy node taken for late, and a check that ignored a forced removal |
 | [56 An overloaded pool](56-an-overloaded-pool.md) | A second holder is asked only after the time that answers now take, and fewer victims queue |
 | [103 A rival for a late write](103-a-rival-for-a-late-write.md) | A late upload is tried elsewhere too, and the first to end wins; nobody waits for a verdict on the node |
@@ -90,8 +110,8 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 
 | Entry | Decided |
 |---|---|
-| [15 Noticing an old disk](15-noticing-an-old-disk.md) | The change in etcd that issues an incarnation also raises the disk's mark |
-| [16 Starting etcd members](16-starting-etcd-members.md) | A minder follows etcd's log, and a member whose disk went back rejoins as a learner |
+| [15 Noticing an old disk](15-noticing-an-old-disk.md) | The change in etcd that issues an incarnation also raises the disk's commit counter |
+| [16 Starting etcd members](16-starting-etcd-members.md) | A supervisor follows etcd's log, and a member whose disk went back rejoins as a learner |
 | [91 A roll call](91-a-roll-call.md) | Rebooted members hear from all the others, and no quorum forms without the newest log |
 | [71 The wrong disk](71-the-wrong-disk.md) | A host changes nothing until a recovery is possible, and stops if its file is deleted |
 | [120 A read that fails](120-a-read-that-fails.md) | Only bytes that were read and are wrong give up a page or a disk |
@@ -107,7 +127,7 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [17 Daemons and local clusters](17-daemons-and-local-clusters.md) | There is no orderly shutdown; a local cluster claims its ports for life |
 | [75 What status shows](75-what-status-shows.md) | Trouble of the last ten minutes, the VMs that wait most, and a sampled map |
 | [76 Who may write etcd](76-who-may-write-etcd.md) | No roles, since etcd's JSON gateway cannot carry them |
-| [92 A gate before etcd](92-a-gate-before-etcd.md) | The minder takes the client port, and lets a node change only its own records |
+| [92 A gate before etcd](92-a-gate-before-etcd.md) | The supervisor takes the client port, and lets a node change only its own records |
 | [77 A new user's hour](77-a-new-users-hour.md) | The demo installs less, and `host add` was added |
 | [100 A silent end](100-a-silent-end.md) | Daemons ignore a hang-up, and the log names any signal that ends one |
 | [165 Retiring dead machines](165-retiring-dead-machines.md) | One key in etcd that only an operator can write; every node acts on it by itself, and remembers it |
@@ -135,7 +155,7 @@ To see the code as an entry knew it, check out the commit that `git log --diff-f
 | [31 Faults from outside](31-faults-from-outside.md) | Cuts by network namespaces, and old disks by copying in two passes |
 | [35 The simulator](35-the-simulator.md) | Every answer is judged at once, and faults wait for their victim's next writes |
 | [36 What the simulator found](36-what-the-simulator-found.md) | Each failure, and whether it was mended or stated as a limit |
-| [37 A second hunt](37-a-second-hunt.md) | A restored etcd hides no catalog and repeats no epoch; floors and reserves survive a drain |
+| [37 A second hunt](37-a-second-hunt.md) | A restored etcd hides no catalog and repeats no epoch; reservations and reserves survive a drain |
 | [38 Changed tests again](38-changed-tests-again.md) | Verdicts on later changes to fault tests; two more excuses were narrowed |
 | [52 Fuzzing](52-fuzzing.md) | Harnesses get past the checksums; both findings were in the TOML library |
 | [70 An independent check](70-independent-check.md) | The promises as listed from outside, and a checker that shares no code with the product |

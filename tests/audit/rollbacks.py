@@ -98,15 +98,23 @@ def witnesses_lose_their_disks(rig):
 
 
 def reboot_with_minority_away(rig):
-    """A current disk serves with three pool nodes of five, even if those have rebooted too, and loses nothing."""
+    """A current disk serves with three pool nodes of five, or with four that have rebooted too, and loses nothing.
+
+    Three that have rebooted cannot confirm it, since they would look the same in witness_of_five_goes_back. The host then waits, and says so.
+    """
     populate_with_recent(rig, pool_nodes=5)
     for outage, rebooted in ((rig.down("pool/[01]"), "host/0"), (rig.paused("pool/[24] etcd/0"), "host/*"),
-                             (rig.down("pool/[13]"), "host/* pool/[024]"), (rig.down("pool/[04]"), "host/* pool/[123] etcd/*")):
+                             (rig.down("pool/3"), "host/* pool/[0124]"), (rig.down("pool/0"), "host/* pool/[1234] etcd/*")):
         rig.each_page("recent", "write")
         with outage:
             during(rig.down(rebooted, "reboot"), 0, 0)
             rig.expect(serves(rig.uris["recent"], 40), f"it did not serve after a reboot of {rebooted}")
         read_back(rig, "recent")
+    with rig.down("pool/[13]"):
+        during(rig.down("host/* pool/[024]", "reboot"), 0, 0)
+        rig.wait_for("the status to name the override", lambda: "trust-disk" in rig.command("status").stdout, patience_s=30)
+        rig.expect(not serves(rig.uris["recent"], 3), "it served on the word of nodes that nobody had confirmed")
+    read_back(rig, "recent")
 
 
 def trusted_disk(rig):
@@ -199,21 +207,30 @@ def witnesses_are_retired(rig):
     read_back(rig, "recent")
 
 
-def witness_goes_back(rig):
-    """Two pool nodes of three knew of the host's last writes. One is away, and the other reboots onto an old disk together with the host."""
-    populate_with_recent(rig, pool_nodes=3)
+def roll_back_with_witness(rig, ignorant, away):
+    """A bare majority of the pool knew of the host's last writes. One of them reboots onto an old disk together with the host, and the rest are away."""
     spares = pool_pages(rig, "cold")
     with ExitStack() as last, ExitStack() as crash:
-        with rig.down("etcd/* pool/2"):
+        with rig.down(f"etcd/* {ignorant}"):
             rig.keep_disks("pool/0")
             keep_disk_and_go_on(rig, "recent")
             for node in crash.enter_context(rig.down("host/0 pool/0", "rollback", spares=spares)):
                 node.reboot()
-            last.enter_context(rig.down("pool/1"))
+            last.enter_context(rig.down(away))
         crash.close()
         if serves(rig.uris["recent"], 10):
             rig.each_page("recent", "read")
     read_back(rig, "recent")
+
+
+def witness_goes_back(rig):
+    populate_with_recent(rig, pool_nodes=3)
+    roll_back_with_witness(rig, "pool/2", "pool/1")
+
+
+def witness_of_five_goes_back(rig):
+    populate_with_recent(rig, pool_nodes=5)
+    roll_back_with_witness(rig, "pool/[34]", "pool/[12]")
 
 
 def hide_newest_catalog(rig, do, and_then):

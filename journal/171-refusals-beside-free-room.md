@@ -26,3 +26,10 @@ segments, and the worst case would cost 5% of every real node.
 
 It held that a host which does not overbook may never refuse while all pool nodes serve. After a forced removal that cannot be kept, since the other host's pages cannot be evicted; `pool rm` refuses such a drain without `--force`.
 Now, only if a node has left, the checker adds up what the nodes can grant and what overbooking hosts really store there. If the reservations do not fit the rest, the host is held to the rule for hosts that overbook: its tiers must be 85% full.
+
+## What is left
+
+Before these changes, 3 of 600 hard seeds failed. After them, 4 of 5,000 did. We read only their final state:
+
+- Three followed damage to pool disks. Two of those ended with segments that no node could mend, which cannot be compacted; one of the two kept a single copy.
+- In one, a host that overbooks was refused at 83%. The other host had stored more than its share on two nodes, while its unused shares on the other two stayed held back.

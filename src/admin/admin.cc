@@ -240,7 +240,9 @@ Result<> Admin::check_drain_fits(PoolNodeId node) {
 
 Result<Removal::Report> Admin::remove_host(uint32_t id, bool force) {
   Removal removal(parts_->loop, *parts_->network, *parts_->etcd);
-  return parts_->loop.run(removal.remove_host({id, force, id < parts_->config.hosts.size()}));
+  const std::vector<std::string>& hosts = parts_->config.hosts;
+  const bool is_listed = id < hosts.size();
+  return parts_->loop.run(removal.remove_host({id, force, is_listed, is_listed ? hosts[id] : ""}));
 }
 
 Result<Removal::Report> Admin::remove_pool_node(uint32_t id, bool force) {

@@ -124,6 +124,7 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
   if (!nodes) co_return fail(nodes);
   std::erase_if(*nodes, [&](const auto& entry) { return entry.first != host; });
   if (nodes->empty() && !order.is_listed) co_return no_such_node(host);
+  if (!order.listed_address.empty()) nodes->try_emplace(host, order.listed_address);
   const Replies own = co_await ask_all(*nodes, status_request());
 
   // Count the VMs that the host reports as well as those in etcd, since etcd may have been restored

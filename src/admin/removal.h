@@ -21,6 +21,10 @@ struct RemovalOrder {
   // Whether admin.toml lists the node; etcd does not if it has never run. A number that neither
   // knows is refused, or the node that is given it later would be retired from the start.
   bool is_listed = false;
+  // A host's address in admin.toml, if any. etcd lacks it for a moment after the host's first
+  // start,
+  // and after a restore, and a running host must not be taken for dead then.
+  std::string listed_address;
 };
 
 class Removal {

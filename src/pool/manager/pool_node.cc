@@ -240,7 +240,6 @@ pb::PoolNodeStatus PoolNode::status() const {
     return status;
   }
   const Manager& manager = *parts_->manager;
-
   status.set_caught_up(parts_->server && !manager.state.catching_up() &&
                        !manager.state.is_unconfirmed());
   status.set_waiting_for(parts_->server ? manager.waiting_for() : "etcd, to check its disk");

@@ -7,6 +7,7 @@
 namespace tierswap {
 namespace {
 
+// A whole catalog must fit one message, with room for what surrounds it.
 constexpr uint64_t kMaxCatalogBytes = kMaxMessageBytes - kMiB;
 
 }  // namespace

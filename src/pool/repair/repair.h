@@ -54,7 +54,6 @@ class Repair {
   Rebalancer& rebalancer_;
   ReplicaQuery& query_;
   Copier& copier_;
-
   uint64_t reviewed_bytes_ = 0;
   Scope scope_;
 };

@@ -118,7 +118,7 @@ void add_part_options(CLI::App& command, Arguments& arguments) {
     return file.ends_with(".zst") ? "" : "the name must end in .zst";
   };
   PartOptions& options = arguments.part;
-  auto* part = add("--part", options.name, "NAME", "Play this machine's part: host/N, or pool");
+  auto* part = add("--part", options.name, "NAME", "Run this machine's part: host/N, or pool");
   for (auto* needed :
        {add("--cluster", options.cluster, "DIR", "The folder that `bench init` made"),
         add("--start-at", options.start_at, "SECONDS", "The Unix time at which every part starts"),
@@ -135,7 +135,7 @@ void add_part_options(CLI::App& command, Arguments& arguments) {
 
 const Command kBench([](CLI::App& program) {
   CLI::App& command =
-      add_command(program, "bench", "Runs a scenario's guests and faults, and checks every page",
+      add_command(program, "bench", "Run a scenario's guests and faults, and check every page",
                   "tierswap bench workloads/steady.toml --json steady.json --html steady.html");
   auto arguments = std::make_shared<Arguments>();
   auto* scenario =

@@ -26,7 +26,7 @@ Result<> run(const Options& options) {
 
 const Command kEvaluate([](CLI::App& program) {
   CLI::App& command =
-      add_command(program, "evaluate", "Compares placement policies on a model, with no cluster",
+      add_command(program, "evaluate", "Compare placement policies on a model, with no cluster",
                   "tierswap evaluate workloads/steady.toml");
   auto options = std::make_shared<Options>();
   command.add_option("scenario", options->scenario, "A scenario, as for bench")->required();

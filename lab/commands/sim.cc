@@ -85,7 +85,7 @@ const Command kSim([](CLI::App& program) {
   command.add_option("--jobs", options->jobs, "Seeds to run at once; by default one for each core")
       ->check(CLI::Range(1, 1024));
   command.add_flag("-v,--verbose", options->verbosity,
-                   "Tell one seed's story; twice for every request");
+                   "Log one seed's faults and phases; twice, every request too");
   command.add_flag("--keep-going", options->keep_going, "Do not stop at the first failure");
   command.add_flag("--paths", options->show_paths, "Show how many seeds reached each rare path");
   const CLI::App& storm = add_storm_command(command);

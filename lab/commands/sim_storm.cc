@@ -61,10 +61,10 @@ CLI::App& add_storm_command(CLI::App& sim) {
                     "Their rate, in GiB a minute");
   add_number_option(command, "--pool-size", shape.pool_size, {0.5, 10},
                     "The pool, in times what the guests need of it");
-  command.add_option("--event", options->event, "What befalls a pool node at the peak")
+  command.add_option("--event", options->event, "What happens to a pool node at the peak")
       ->check(CLI::IsMember(kEvents))
       ->capture_default_str();
-  command.add_option("--seed", shape.seed, "Decides all chance")->capture_default_str();
+  command.add_option("--seed", shape.seed, "Seeds every random choice")->capture_default_str();
   command.add_flag("--json", options->json, "Print JSON");
   on_run(command, [options] { return time_storm(*options); });
   return command;

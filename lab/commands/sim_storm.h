@@ -1,3 +1,4 @@
+// The subcommand `tierswap sim storm`.
 #pragma once
 
 #include "cli/command.h"

@@ -28,7 +28,7 @@ Result<> run_stats(const std::string& path) {
 
 void define_record(CLI::App& parent) {
   CLI::App& command =
-      add_command(parent, "record", "Records a program's page accesses, and a sample of its memory",
+      add_command(parent, "record", "Record a program's page accesses, and a sample of its memory",
                   "tierswap trace record --output sort -- sort big.txt -o /dev/null");
   auto options = std::make_shared<RecordingOptions>();
   command.add_option("-o,--output", options->name, "Writes NAME.csv.zst and NAME.pages.zst")
@@ -47,7 +47,7 @@ void define_record(CLI::App& parent) {
 
 void define_stats(CLI::App& parent) {
   CLI::App& command =
-      add_command(parent, "stats", "Shows a trace's footprint, and its faults by resident size",
+      add_command(parent, "stats", "Show a trace's footprint, and its faults by resident size",
                   "tierswap trace stats sort.csv.zst");
   auto path = std::make_shared<std::string>();
   command.add_option("trace", *path, "NAME.csv or NAME.csv.zst")->required();
@@ -55,7 +55,7 @@ void define_stats(CLI::App& parent) {
 }
 
 const Command kTrace([](CLI::App& program) {
-  CLI::App& command = add_command(program, "trace", "Records and describes page-access traces",
+  CLI::App& command = add_command(program, "trace", "Record and describe page-access traces",
                                   "tierswap trace record -- sort big.txt -o /dev/null");
   command.require_subcommand(1);
   define_record(command);

@@ -1,3 +1,4 @@
+// What `tierswap trace stats` prints.
 #pragma once
 
 #include <string>

@@ -57,8 +57,9 @@ Result<> verify_after_power_loss(PartService& service, GuestProcesses& guests, G
   return {};
 }
 
-Result<std::vector<StallSample>> play(const Scenario& scenario, PartService& service,
-                                      GuestProcesses& guests, GuestKind kind, Console& console) {
+Result<std::vector<StallSample>> run_or_verify(const Scenario& scenario, PartService& service,
+                                               GuestProcesses& guests, GuestKind kind,
+                                               Console& console) {
   const bool fresh = guests.clock().origin() == kNever;
   const Result<> connected = service.connect(fresh ? scenario.cluster.pool_nodes : 0);
   if (!connected) return fail(connected);
@@ -66,9 +67,9 @@ Result<std::vector<StallSample>> play(const Scenario& scenario, PartService& ser
     if (const Result<> admitted = service.admit_guests(); !admitted) return fail(admitted);
     return RunController(scenario, service, guests, console).run();
   }
-  console.say("The guests died with their machine. Checking what they had been promised.");
-  if (const Result<> held = verify_after_power_loss(service, guests, kind); !held)
-    return fail(held);
+  console.say("The guests died with their machine. Reading back their swap disks.");
+  if (const Result<> read = verify_after_power_loss(service, guests, kind); !read)
+    return fail(read);
   return std::vector<StallSample>();
 }
 
@@ -91,7 +92,7 @@ Result<> run_part(const Scenario& scenario, const PartOptions& options, GuestKin
   PartService service(
       {scenario, specs, {}, [&](const std::string& doing) { return console.progress(doing); }},
       options, kind);
-  const auto stall = play(scenario, service, guests, kind, console);
+  const auto stall = run_or_verify(scenario, service, guests, kind, console);
   if (!stall) return fail(stall);
   guests.stop();
 

@@ -14,7 +14,8 @@ Result<std::unique_ptr<Service>> start_nbd_peer(const ServiceContext& context,
 // root, and changes the machine's settings until it is destroyed.
 Result<std::unique_ptr<Service>> start_kernel_peer(const ServiceContext& context, bool zswap);
 
-// A file with every block really written, since a first write to a block costs a peer double.
+// Creates a file with every block written, since the first write to a block would cost a peer twice
+// as much.
 Result<> write_out_file(const std::filesystem::path& path, uint64_t bytes,
                         const ServiceContext& context);
 

@@ -147,7 +147,7 @@ Task<> fail_syncs(Cluster& cluster) {
   disk.syncs_fail = false;
 }
 
-// For less long than a swap-in keeps trying, so it excuses no error.
+// Reads fail for less time than a swap-in keeps retrying, so no swap-in may fail.
 Task<> fail_reads(Cluster& cluster) {
   Node& node = any_node(cluster);
   Disk& disk = node.computer().disk;
@@ -277,7 +277,7 @@ Task<> damage_block(Cluster& cluster) {
   spoil(cluster, node, co_await await_settled(cluster, node, {block}));
 }
 
-// The block that is being appended to needs no time to settle, and excuses no loss at all.
+// The journal is mirrored, so this may lose nothing, even in the block that is being appended to.
 Task<> damage_end_of_journal(Cluster& cluster) {
   Random& random = cluster.world.random();
   Node& node = any_node(cluster);
@@ -293,7 +293,7 @@ Task<> damage_end_of_journal(Cluster& cluster) {
 }
 
 // The node may refuse to start, and then its operator empties the disk. Until then only the pages
-// in the blocks are excused, so a node that takes the disk for an old or a blank one is caught.
+// in the blocks may be lost, which catches a node that mistakes the disk for an old or a blank one.
 Task<> damage_many_blocks(Cluster& cluster) {
   Random& random = cluster.world.random();
   Node& node = any_node(cluster);

@@ -1,5 +1,5 @@
-// Faults that make data look lost although it is not. They excuse errors while they last, and no
-// loss afterwards.
+// Faults that make data look lost although it is not. Reads may fail while one lasts, but every
+// page must be readable afterwards.
 #include <spdlog/spdlog.h>
 
 #include <bitset>

@@ -46,24 +46,14 @@ void Simulation::run() {
     read_everything();
     if (!restores_etcd) ++i;  // Such a round loses no disk, so it does not count.
   }
-  if (world.random().chance(0.15)) {
+  // These need a healthy cluster, and no other fault beside them.
+  for (const auto isolated_fault :
+       {&FaultSchedule::lose_disks_in_turn, &FaultSchedule::roll_back_into_etcd_outage,
+        &FaultSchedule::fail_idle_host_disk}) {
+    if (!world.random().chance(0.15)) continue;
     fill();
     note_pages_settled_in_pool();
-    faults.lose_disks_in_turn();
-    heal();
-    read_everything();
-  }
-  if (world.random().chance(0.15)) {
-    fill();
-    note_pages_settled_in_pool();
-    faults.roll_back_into_etcd_outage();
-    heal();
-    read_everything();
-  }
-  if (world.random().chance(0.15)) {
-    fill();
-    note_pages_settled_in_pool();
-    faults.fail_idle_host_disk();
+    (faults.*isolated_fault)();
     heal();
     read_everything();
   }

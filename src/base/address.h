@@ -1,4 +1,4 @@
-// Network addresses as people write them.
+// Parses network addresses from config files and flags.
 #pragma once
 
 #include <string>

@@ -1,4 +1,5 @@
-// A value that a callback delivers to one coroutine, on one thread. Either side may go away first.
+// A value that a callback delivers to one coroutine, on one thread. Either side may be destroyed
+// first.
 #pragma once
 
 #include <coroutine>

@@ -1,4 +1,4 @@
-// The names of things. Each has its own type, so one cannot be passed for another.
+// Identifiers and counters. Each has its own type, so one cannot be passed for another.
 #pragma once
 
 #include <compare>
@@ -21,8 +21,9 @@ struct PageRange {
 // Random, so a VM that is added under an old name inherits neither pages nor key.
 enum class VmId : uint64_t {};
 
-// Names one swap-out's contents. Versions are compared for equality only; the journal orders them.
-// The top bit marks a memory guest's page, so that the pool's records alone show a VM's kind.
+// Identifies the contents that one swap-out wrote. Versions are compared for equality only; the
+// journal orders them. The top bit marks a memory guest's page, so that the pool's records alone
+// show a VM's kind.
 enum class Version : uint64_t { none = 0 };
 inline constexpr uint64_t kMemoryVersionBit = uint64_t{1} << 63;
 
@@ -35,14 +36,15 @@ constexpr OwnerId owner_id(uint32_t host, uint32_t shard) { return OwnerId{host 
 constexpr uint32_t host_of(OwnerId owner) { return std::to_underlying(owner) >> 8; }
 constexpr uint32_t shard_of(OwnerId owner) { return std::to_underlying(owner) & 0xff; }
 
-// One run of an owner's process. The registry issues incarnations; boots count restarts within one.
+// Identifies one run of an owner's process, and grows with each. The registry issues a new
+// incarnation after a reboot or the loss of a disk; `boot` counts the restarts within one.
 enum class Epoch : uint64_t {};
 constexpr Epoch make_epoch(uint32_t incarnation, uint32_t boot) {
   return Epoch{uint64_t{incarnation} << 32 | boot};
 }
 constexpr uint32_t incarnation_of(Epoch epoch) { return std::to_underlying(epoch) >> 32; }
 
-// Counts within an epoch, so it only grows and is never reused. Names segments and catalogs.
+// The name of a segment or a catalog: an epoch and a count within it, so it is never reused.
 struct Serial {
   Epoch epoch{};
   uint64_t count = 0;
@@ -50,7 +52,8 @@ struct Serial {
   auto operator<=>(const Serial&) const = default;
 };
 
-// How far a disk has come. A disk whose mark is below one seen earlier is old or empty.
+// How many commits a disk has synced, and in which incarnation it synced the last one. A disk whose
+// counter is below one that was seen earlier has lost commits: it is old, empty or damaged.
 struct CommitCounter {
   uint32_t incarnation = 0;
   uint64_t commits = 0;

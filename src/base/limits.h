@@ -24,7 +24,8 @@ inline constexpr uint64_t kMaxSegmentBytes = 4 * kMiB;
 inline constexpr uint32_t kMaxSegmentSlots = 4096;
 inline constexpr uint64_t kMaxMessageBytes = 32 * kMiB;
 
-// How far back a node's status looks, for what has gone wrong and for a guest's stall.
+// The periods that a node's status covers: for its recent counters, and for a guest's stall time.
+// They are part of the protocol, since the operator's tools interpret the figures by them.
 inline constexpr Duration kRecentWindow = 10min;
 inline constexpr Duration kStallWindow = 1min;
 

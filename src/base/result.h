@@ -8,7 +8,7 @@
 
 namespace tierswap {
 
-// The numbers travel between nodes; add to the end.
+// The numbers are part of the protocol, so new codes go at the end.
 enum class Code : uint8_t {
   invalid = 1,  // The request or input is wrong, and repeating it will not help.
   not_found,
@@ -21,7 +21,7 @@ enum class Code : uint8_t {
   lost,  // Every copy of the page is gone.
   io,
   cancelled,
-  retired,  // An operator has removed the caller from the cluster for good.
+  retired,  // An operator has removed the caller from the cluster permanently.
 };
 
 struct Error {

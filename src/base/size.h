@@ -1,4 +1,4 @@
-// Sizes as people write them.
+// Parses and prints sizes with binary suffixes.
 #pragma once
 
 #include <string>
@@ -11,7 +11,7 @@ namespace tierswap {
 // Accepts plain bytes, or a whole number with KiB, MiB, GiB or TiB (also K, M, G, T).
 Result<uint64_t> parse_size(std::string_view text);
 
-// For reading, not for parsing again: "1.5 GiB".
+// Rounded, for display only: "1.5 GiB".
 std::string format_size(uint64_t bytes);
 
 }  // namespace tierswap

@@ -63,8 +63,8 @@ class [[nodiscard]] Task {
 };
 
 // Owns tasks that nobody awaits, and cancels those still running when it is destroyed. Declare it
-// as the last member, so that they go before the state they use. A task may not destroy its own
-// scope.
+// as the last member, so that they are cancelled before the state that they use is destroyed. A
+// task may not destroy its own scope.
 class Scope {
  public:
   Scope() = default;

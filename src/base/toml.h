@@ -1,4 +1,4 @@
-// toml++, for files that people write, less two ways in which version 3.3 crashes on them.
+// Includes toml++, with workarounds for two crashes of version 3.3 on hand-written files.
 #pragma once
 
 // Its parser asserts on some malformed input, such as a line of "[ = 1", just before it would
@@ -6,7 +6,7 @@
 #define TOML_ASSERT(condition) static_cast<void>(0)
 
 // clang-format off
-// Its test for white space takes letters such as U+00E9 to be impossible. They are no space.
+// Its test for white space marks letters such as U+00E9 as unreachable. It should return false.
 #include <toml++/impl/preprocessor.h>
 #include <toml++/impl/forward_declarations.h>
 #pragma push_macro("TOML_UNREACHABLE")

@@ -1,3 +1,4 @@
+// The checksum of all formats, XXH3. It detects corruption, but not deliberate changes.
 #pragma once
 
 #include <xxhash.h>

@@ -13,7 +13,7 @@ namespace tierswap {
 namespace {
 
 // Saving less than this is not worth expanding the page on every swap-in.
-constexpr size_t kLongestCompressed = kPageSize - kPageSize / 16;
+constexpr size_t kMaxCompressedBytes = kPageSize - kPageSize / 16;
 constexpr std::array<char, kPageSize> kZeros{};
 // As LZ4, these would be a match that reaches back beyond the start.
 constexpr ByteView kZstdMagic = "\x28\xb5\x2f\xfd";
@@ -53,7 +53,7 @@ PackedPage pack(ByteView page, Effort effort) {
   Buffer out;
   const size_t length =
       effort == Effort::quick ? compress_quickly(page, out) : compress_thoroughly(page, out);
-  return {length > kLongestCompressed ? Bytes(page) : Bytes(out.data(), length)};
+  return {length > kMaxCompressedBytes ? Bytes(page) : Bytes(out.data(), length)};
 }
 
 bool unpack(ByteView packed, std::span<char, kPageSize> page) {

@@ -1,4 +1,4 @@
-// A page's contents, compressed where that pays. Both directions may run on any thread.
+// A page's contents, compressed if that saves enough. Both directions may run on any thread.
 #pragma once
 
 #include <span>
@@ -16,14 +16,14 @@ struct PackedPage {
   bool is_zero() const { return bytes.empty(); }
 };
 
-// Thorough packing takes three times as long, and a third less room.
+// `quick` is LZ4. `thorough` is zstd, which takes three times as long and a third less space.
 enum class Effort : uint8_t { quick, thorough };
 
 PackedPage pack(ByteView page, Effort effort = Effort::quick);
 
 // False if `packed` did not come from pack().
 [[nodiscard]] bool unpack(ByteView packed, std::span<char, kPageSize> page);
-// For what certainly did.
+// For a page that is known to come from pack().
 Bytes unpacked(const PackedPage& packed);
 
 }  // namespace tierswap

@@ -29,7 +29,7 @@ constexpr uint32_t record_bytes(uint32_t packed_bytes) {
 }
 inline constexpr uint32_t kMaxRecordBytes = record_bytes(kPageSize);
 
-// Tells one secret from another, and reveals neither the secret nor any key derived from it.
+// Identifies a secret, and reveals neither the secret nor any key derived from it.
 Bytes secret_check_value(ByteView host_secret);
 
 // Seals and opens one VM's records, on one thread.
@@ -38,8 +38,7 @@ class RecordCipher {
   RecordCipher(ByteView host_secret, VmId vm);
 
   // Each version must stand for one page's contents only. They may be packed in any form, so the
-  // form
-  // joins the nonce. The salt is random, as a second line of defence.
+  // form is part of the nonce. The salt is random, as a second line of defence.
   Bytes seal(PageNo page, Version version, uint32_t salt, const PackedPage& contents);
   // Empty unless the record is exactly this version of this page.
   std::optional<PackedPage> open(PageNo page, Version version, ByteView record);

@@ -19,7 +19,7 @@ constexpr uint32_t summary_bytes(uint32_t slots) {
   return slots * sizeof(SlotSummary) + sizeof(uint64_t);
 }
 
-// The records must be sound, since the summary is made from their headers.
+// The records must be intact, since the summary is made from their headers.
 Bytes encode_segment(Serial name, const std::vector<ByteView>& records);
 
 std::optional<std::vector<SlotSummary>> decode_summary(Serial name, ByteView summary);

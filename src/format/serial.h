@@ -1,4 +1,4 @@
-// Converts serials and disk marks to and from their encoded form.
+// Converts serials and commit counters to and from their Protocol Buffers messages.
 #pragma once
 
 #include "base/ids.h"

@@ -1,6 +1,9 @@
-// How long to wait for an answer before asking somebody else. It follows the answers' mean time and
-// spread, as TCP's timeout does: asking twice helps when one node is slow, but when all are, it is
-// what keeps them so.
+// A timeout that follows the mean and the deviation of recent response times, as TCP's
+// retransmission timeout does. It says how long to wait before sending a hedged request to another
+// node. Hedging helps when one node is slow. When all are, a fixed timeout would double their load
+// and keep them slow.
+//
+// It is a plain value with no thread of its own.
 #pragma once
 
 #include <algorithm>
@@ -11,23 +14,23 @@ namespace tierswap {
 
 class AdaptiveTimeout {
  public:
-  AdaptiveTimeout(Duration least, Duration most) : least_(least), most_(most) {}
+  AdaptiveTimeout(Duration min, Duration max) : min_(min), max_(max) {}
 
-  // One answer that was held up for long says little about the next.
+  // Each sample is capped at twice the timeout, since one outlier says little about the next.
   void note_answer(Duration took) {
     took = std::min(took, 2 * get());
-    spread_ += (std::chrono::abs(took - mean_) - spread_) / 4;
+    deviation_ += (std::chrono::abs(took - mean_) - deviation_) / 4;
     mean_ += (took - mean_) / 8;
   }
 
-  Duration get() const { return std::clamp(2 * mean_ + 4 * spread_, least_, most_); }
+  Duration get() const { return std::clamp(2 * mean_ + 4 * deviation_, min_, max_); }
 
  private:
-  Duration least_;
-  Duration most_;
+  Duration min_;
+  Duration max_;
 
   Duration mean_{};
-  Duration spread_{};
+  Duration deviation_{};
 };
 
 }  // namespace tierswap

@@ -6,13 +6,13 @@ namespace tierswap {
 namespace {
 
 TEST(AdaptiveTimeout, FollowsLastingSlownessButNotOneLateAnswer) {
-  AdaptiveTimeout patience(3ms, 1s);
-  patience.note_answer(1s);
-  EXPECT_LT(patience.get(), 10ms);
-  for (int i = 0; i < 8; ++i) patience.note_answer(200ms);
-  EXPECT_GT(patience.get(), 200ms);
-  for (int i = 0; i < 100; ++i) patience.note_answer(100us);
-  EXPECT_EQ(patience.get(), 3ms);
+  AdaptiveTimeout timeout(3ms, 1s);
+  timeout.note_answer(1s);
+  EXPECT_LT(timeout.get(), 10ms);
+  for (int i = 0; i < 8; ++i) timeout.note_answer(200ms);
+  EXPECT_GT(timeout.get(), 200ms);
+  for (int i = 0; i < 100; ++i) timeout.note_answer(100us);
+  EXPECT_EQ(timeout.get(), 3ms);
 }
 
 }  // namespace

@@ -1,18 +1,23 @@
-// When a waiting change may be refused. Slowness is no reason: its hold runs only while what it
-// waits for is blocked, which takes an attempt that failed, and since then neither progress nor a
-// pause of this process, in which it could make no other.
+// Decides when a write that waits for space or for the pool may be refused. Slowness alone is no
+// reason, so the write timeout counts only time without progress. It starts at the first failed
+// attempt to serve the write. It starts again after any progress, and after a pause of this
+// process, during which no attempt was possible.
+//
+// A NoProgressTimer belongs to whatever makes the attempts, on its loop, and serves all of its
+// waiters.
 #pragma once
 
 #include <algorithm>
 
 #include "base/task.h"
 #include "io/loop.h"
+#include "io/tuning.h"
 
 namespace tierswap {
 
 struct Deadline {
   Time began;
-  Time deadline;  // If it is blocked from the start.
+  Time deadline;  // When it times out if there is no progress at all after `began`.
 };
 
 class NoProgressTimer {
@@ -20,35 +25,34 @@ class NoProgressTimer {
   explicit NoProgressTimer(Loop& loop) : loop_(loop) {}
 
   void note_failure() {
-    if (!watch_) watch_.emplace().spawn(watch_for_pauses());
+    if (!pause_detector_) pause_detector_.emplace().spawn(pause_detection_loop());
   }
-  void note_progress() { watch_.reset(); }
+  void note_progress() { pause_detector_.reset(); }
 
-  // If that is still to come, ask again then: there may have been progress.
-  Time earliest_end(Deadline hold) const {
-    if (hold.deadline == kNever) return kNever;
-    const Duration length = std::max(hold.deadline - hold.began, kShortestHold);
-    return std::max(hold.began, watch_ && !was_paused() ? since_ : loop_.now()) + length;
+  // The earliest time at which the write can time out. If that is in the future, ask again then:
+  // there may have been progress.
+  Time earliest_end(Deadline write) const {
+    if (write.deadline == kNever) return kNever;
+    const Duration length = std::max(write.deadline - write.began, tuning::kMinNoProgressTimeout);
+    return std::max(write.began, pause_detector_ && !was_paused() ? stalled_since_ : loop_.now()) +
+           length;
   }
 
  private:
-  static constexpr Duration kShortestHold = 1ms;
-  static constexpr Duration kShortestPause = 1s;
+  bool was_paused() const { return loop_.now() > last_tick_ + tuning::kProcessPauseThreshold; }
 
-  bool was_paused() const { return loop_.now() > last_look_ + kShortestPause; }
-
-  Task<> watch_for_pauses() {
-    for (since_ = loop_.now();;) {
-      last_look_ = loop_.now();
-      co_await loop_.sleep(kShortestPause / 4);
-      if (was_paused()) since_ = loop_.now();
+  Task<> pause_detection_loop() {
+    for (stalled_since_ = loop_.now();;) {
+      last_tick_ = loop_.now();
+      co_await loop_.sleep(tuning::kProcessPauseThreshold / 4);
+      if (was_paused()) stalled_since_ = loop_.now();
     }
   }
 
   Loop& loop_;
-  Time since_;
-  Time last_look_;
-  std::optional<Scope> watch_;  // While it is blocked.
+  Time stalled_since_;
+  Time last_tick_;
+  std::optional<Scope> pause_detector_;  // Set from a failure until the next progress.
 };
 
 }  // namespace tierswap

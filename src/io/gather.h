@@ -1,4 +1,4 @@
-// Runs tasks side by side and returns their results in the order given.
+// Runs tasks concurrently and returns their results in the order given.
 #pragma once
 
 #include <vector>

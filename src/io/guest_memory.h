@@ -1,6 +1,6 @@
-// The seam for one guest's RAM, as its pager sees it. Each page is a hole, present, or present and
-// protected. A guest that touches a hole, or stores to a protected page, waits until that page is
-// woken and then tries again. All of this outlives the daemon, the saved marks included.
+// The interface to one guest's RAM, as its pager sees it. Each page is a hole, present, or present
+// and protected. A guest that touches a hole, or stores to a protected page, waits until that page
+// is woken and then tries again. All of this outlives the daemon, including the `saved` flags.
 //
 // It belongs to the pager's loop, but the calls marked "any thread" may be offloaded. Ranges lie
 // within the memory. Once the guest has gone, every call is harmless.
@@ -28,9 +28,9 @@ class GuestMemory {
     // stale: the page may have been installed, unprotected or discarded since.
     virtual void on_fault(PageNo page, Fault fault) = 0;
 
-    // The guest is freeing the pages, and waits while nobody observes. They are holes and unmarked
-    // by now, whenever the daemon dies. The guest discards them once more, at some later instant,
-    // before its free returns.
+    // The guest is freeing the pages, and waits while nobody observes. They are already holes with
+    // `saved` clear, even if the daemon dies now. The guest discards them once more, at some later
+    // instant, before its free returns.
     virtual void on_free(PageRange pages) = 0;
   };
 
@@ -47,7 +47,7 @@ class GuestMemory {
   // when the guest unmaps pages with MADV_DONTNEED, which changes nothing and is not reported.
 
   // Fills holes with whole pages, writable, and wakes them. Returns how many, which is fewer than
-  // all only when busy. Fails if the first is no hole.
+  // all only when busy. Fails if the first is not a hole.
   virtual Result<uint32_t> install(PageNo first, ByteView contents) = 0;
   [[nodiscard]] virtual bool protect(PageRange pages) = 0;    // Any thread. False when busy.
   [[nodiscard]] virtual bool unprotect(PageRange pages) = 0;  // Wakes them. False when busy.
@@ -56,7 +56,7 @@ class GuestMemory {
   virtual Bytes read(PageRange pages) const = 0;  // Any thread. A hole reads as zeros, and stays.
   virtual void discard(PageRange pages) = 0;      // Any thread. Makes holes, and wakes nobody.
 
-  // One mark a page, for the pager's own use, clear in a new guest: "this page, if it is a hole, is
+  // One flag a page, for the pager's use, clear in a new guest: "this page, if it is a hole, is
   // in the swap space". A hole without it is zeros, whatever the swap space holds.
   virtual bool is_saved(PageNo page) const = 0;
   virtual void set_saved(PageNo page, bool saved) = 0;
@@ -65,7 +65,7 @@ class GuestMemory {
   virtual bool has_accessed_bits() const = 0;
   virtual bool take_accessed(PageNo page) = 0;
 
-  // Tells the guest why it cannot go on. It is observed no more.
+  // Tells the guest why it cannot go on. The observer gets no further calls.
   virtual void stop(Error reason) = 0;
 };
 

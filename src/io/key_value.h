@@ -1,6 +1,6 @@
-// The seam for etcd. Every call is linearizable and ends within a few seconds; `unreachable` leaves
-// open whether a change was, or will yet be, made. Revisions are left out: nothing may rest on
-// them.
+// The interface to etcd. Every call is linearizable and ends within a few seconds. The error
+// `unreachable` leaves open whether a change was, or will yet be, made. Revisions are not exposed,
+// because they go back when etcd is restored from a backup.
 #pragma once
 
 #include <map>

@@ -1,5 +1,5 @@
-// The seam for time, scheduling and randomness. A loop runs one callback at a time, and everything
-// built on it belongs to it: no state above this seam needs a lock.
+// The interface to time, scheduling and randomness. An event loop runs one callback at a time, and
+// everything that is built on it is called only from it, so none of that state needs a lock.
 #pragma once
 
 #include <functional>
@@ -24,11 +24,11 @@ class Loop {
   virtual ~Loop() = default;
 
   virtual Time now() const = 0;
-  // For cutting long work into slices. Where a callback takes no time, it is now and then true
-  // early.
+  // For cutting long work into slices. In the simulator no time passes within a callback, so there
+  // it is sometimes true early.
   virtual bool is_past(Time time) { return now() >= time; }
 
-  // Runs the callback after those that are ready now, and after a look for new I/O.
+  // Runs the callback after those that are ready now, and after polling for new I/O.
   virtual void post(Callback callback) = 0;
 
   virtual TimerId at(Time due, Callback callback) = 0;

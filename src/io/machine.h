@@ -1,4 +1,6 @@
-// Everything that a host shard or a pool node can reach of the world. It outlives them.
+// The interfaces through which a host shard or a pool node reaches the outside world. Each is
+// implemented once for Linux and once by the simulator. They outlive the node, and are called only
+// from its loop.
 #pragma once
 
 #include "io/key_value.h"

@@ -1,4 +1,5 @@
-// The seam for the network: authenticated connections that carry whole messages in order.
+// The interface to the network: authenticated connections that carry whole messages in order. Only
+// the node's loop calls it.
 #pragma once
 
 #include <functional>
@@ -26,7 +27,7 @@ class Connection {
   // Nothing is delivered before this.
   virtual void start(Callbacks callbacks) = 0;
 
-  // Never blocks or calls back. A peer that lets too much pile up is disconnected.
+  // Never blocks or calls back. A peer that leaves too much unread is disconnected.
   virtual void send(Bytes message) = 0;
 };
 

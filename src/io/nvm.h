@@ -1,4 +1,5 @@
-// The seam for persistent memory: a fixed run of bytes that reads as zeros when new.
+// The interface to persistent storage: a fixed range of bytes that reads as zeros when new. Only
+// the node's loop calls it.
 #pragma once
 
 #include <vector>

@@ -1,5 +1,6 @@
-// The seam for a note that outlives the process and its disk, but not the machine's uptime. It
-// holds the disk's mark as of the last acknowledgement, which is how a restart notices an old disk.
+// The interface to the rollback marker: a commit counter that is kept outside the disk. It survives
+// a restart of the process, but not a reboot. The journal writes it before it acknowledges a
+// commit, so a restart can tell that the disk has lost commits. Only the node's loop calls it.
 #pragma once
 
 #include <optional>
@@ -15,7 +16,7 @@ class RollbackMarker {
   // Empty on a first start and after a reboot.
   virtual std::optional<CommitCounter> read() const = 0;
 
-  // Called at every commit, so it must not block. A crash leaves the old mark or the new one.
+  // Called at every commit, so it must not block. A crash leaves the old value or the new.
   virtual void write(CommitCounter counter) = 0;
 
   virtual void erase() = 0;

@@ -24,7 +24,7 @@ class Signal {
   using Waiters = std::list<Promise<>>;
 
   Loop& loop_;
-  // Shared with each waiter, which takes itself off the list even if the signal has gone.
+  // Shared with each waiter, which takes itself off the list even after the signal is destroyed.
   std::shared_ptr<Waiters> waiters_;
 };
 

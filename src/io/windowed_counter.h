@@ -1,6 +1,6 @@
-// How much a counter has grown lately, so that old trouble drops out of an operator's sight. It
-// reads the counter ten times in each window, and so looks back for up to 1.1 windows. It belongs
-// to its loop.
+// Reports how much a counter has grown within a sliding window, so that old errors drop out of a
+// node's status. It samples the counter ten times in each window, so it covers up to 1.1 windows.
+// It belongs to its loop.
 #pragma once
 
 #include <array>
@@ -15,7 +15,7 @@ class WindowedCounter {
   // The counter starts at zero, and never falls.
   WindowedCounter(Loop& loop, Duration window, std::function<uint64_t()> counter)
       : counter_(std::move(counter)) {
-    reader_.spawn(keep_reading(loop, window / kSteps));
+    reader_.spawn(sampling_loop(loop, window / kSteps));
   }
 
   uint64_t recent() const { return counter_() - readings_[oldest_]; }
@@ -23,7 +23,7 @@ class WindowedCounter {
  private:
   static constexpr int kSteps = 10;
 
-  Task<> keep_reading(Loop& loop, Duration step) {
+  Task<> sampling_loop(Loop& loop, Duration step) {
     for (;; oldest_ = (oldest_ + 1) % readings_.size()) {
       co_await loop.sleep(step);
       readings_[oldest_] = counter_();

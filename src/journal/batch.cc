@@ -3,12 +3,10 @@
 #include <algorithm>
 
 #include "format/checksum.h"
+#include "journal/tuning.h"
 
 namespace tierswap {
 namespace {
-
-// With a string's terminator, just within what the allocator keeps at hand for each thread.
-constexpr uint64_t kPieceBytes = 32 * kKiB - kSectorSize;
 
 void list_in(pb::Commit& commit, const NvmWrite& piece) {
   auto& data = *commit.add_data();
@@ -21,9 +19,9 @@ NvmWrite& piece_at(std::vector<NvmWrite>& pieces, uint64_t offset) {
   const auto open = std::find_if(pieces.rbegin(), pieces.rend(), [&](const NvmWrite& piece) {
     return piece.offset + piece.data.size() == offset;
   });
-  if (open != pieces.rend() && open->data.size() < kPieceBytes) return *open;
+  if (open != pieces.rend() && open->data.size() < tuning::kCommitDataPieceBytes) return *open;
   ensure(offset % kSectorSize == 0, "a write shares no sector with an earlier commit");
-  pieces.emplace_back(offset).data.reserve(kPieceBytes);
+  pieces.emplace_back(offset).data.reserve(tuning::kCommitDataPieceBytes);
   return pieces.back();
 }
 
@@ -32,9 +30,9 @@ NvmWrite& piece_at(std::vector<NvmWrite>& pieces, uint64_t offset) {
 void Batch::write(uint64_t offset, ByteView data) {
   while (!data.empty()) {
     NvmWrite& piece = piece_at(writes, offset);
-    const ByteView part = data.substr(0, kPieceBytes - piece.data.size());
+    const ByteView part = data.substr(0, tuning::kCommitDataPieceBytes - piece.data.size());
     piece.data += part;
-    if (piece.data.size() == kPieceBytes) list_in(commit, piece);
+    if (piece.data.size() == tuning::kCommitDataPieceBytes) list_in(commit, piece);
     offset += part.size();
     data.remove_prefix(part.size());
   }
@@ -42,7 +40,7 @@ void Batch::write(uint64_t offset, ByteView data) {
 
 void Batch::close_data() {
   for (NvmWrite& piece : writes) {
-    if (piece.data.size() == kPieceBytes) continue;
+    if (piece.data.size() == tuning::kCommitDataPieceBytes) continue;
     piece.data.resize(round_up(piece.data.size(), kSectorSize));
     list_in(commit, piece);
   }

@@ -1,6 +1,6 @@
-// What one commit gathers. Its data is kept in pieces of a fixed size, each checksummed as it
-// fills, so that nothing is copied twice, and closing a long batch takes no longer than a short
-// one.
+// The changes, data and waiters of one commit. Its data is kept in pieces of a fixed size, each
+// checksummed as it fills, so that nothing is copied twice, and closing a long batch takes no
+// longer than a short one.
 #pragma once
 
 #include "format/journal.pb.h"

@@ -91,7 +91,7 @@ class DamagedJournal : public testing::TestWithParam<uint64_t> {
 
 INSTANTIATE_TEST_SUITE_P(ExtentBytes, DamagedJournal, testing::Values(4 * kKiB, 16 * kKiB));
 
-// The last commits are not sealed, so nothing but their own frames speaks for them.
+// The last commits are not sealed, so their own frames are the only evidence of them.
 TEST_P(DamagedJournal, SurvivesAnyBadBlockAndAnyBadRunAcrossTwo) {
   cut_power();
   for (uint64_t offset = 0; offset + kBlockSize <= disk.size(); offset += kSectorSize) {

@@ -44,7 +44,7 @@ class Extents {
     }
   }
 
-  // Longest free first, which spreads wear.
+  // Takes the extent that has been free the longest, which spreads wear.
   std::optional<ExtentId> take() {
     if (free_.empty()) return {};
     const ExtentId id = free_.front();

@@ -65,7 +65,7 @@ Task<std::optional<FrameLog::Entry>> FrameLog::read(LogPosition position) {
   co_return entry;
 }
 
-// Takes the entry's next frame from the first copy that has it, and mends the other in memory.
+// Takes the entry's next frame from the first copy that has it, and repairs the other in memory.
 std::optional<Frame> FrameLog::read_frame(Entry& entry) {
   const uint64_t offset = last_sought_ = entry.end.offset;
   for (const Region& source : regions_) {

@@ -1,5 +1,5 @@
-// A run of commits, as frames in a chain of extents. It is read once from its start, and then only
-// appended to and trimmed.
+// The journal's log: a sequence of commits, stored as frames in a chain of extents. It belongs to
+// the journal, which reads it once from its start, and then only appends to it and trims it.
 //
 // Every frame is stored twice, at the same offset in two regions that share no block, and either
 // copy is enough. The regions are the two halves of an extent, or two extents where an extent is

@@ -20,7 +20,7 @@ TEST(GroupCommitDelay, SmallCommitsWaitOnlyWhileThereAreReads) {
   EXPECT_FALSE(next_waits(3, kBegan - 500ms));
 }
 
-TEST(GroupCommitDelay, NeitherALoneWriterNorACrowdWaits) {
+TEST(GroupCommitDelay, NeitherALoneWriterNorALargeGroupWaits) {
   EXPECT_FALSE(next_waits(1, kBegan));
   EXPECT_FALSE(next_waits(100, kBegan));
 }

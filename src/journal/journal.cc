@@ -2,21 +2,9 @@
 
 #include "base/rare_path.h"
 #include "journal/superblock.h"
+#include "journal/tuning.h"
 
 namespace tierswap {
-namespace {
-
-// How long changes that nobody waits for may wait for company.
-constexpr Duration kLazyCommitDelay = 10ms;
-// A commit is sealed once the superblock says that it is durable. A seal joins a later commit if
-// one comes in time, and is otherwise written alone.
-constexpr Duration kSealWithCommitAfter = 50ms;
-constexpr Duration kSealAloneAfter = 100ms;
-// How far the log may run ahead of its seal. An image that is further behind is proved old by its
-// superblock, however its log ends. A lone writer makes about this many commits in 50 ms anyway.
-constexpr uint64_t kMaxUnsealedCommits = 256;
-
-}  // namespace
 
 Journal::Journal(Machine machine, Journaled& state, Options options)
     : machine_(machine),
@@ -33,7 +21,7 @@ Journal::Journal(Machine machine, Journaled& state, Options options)
 
 void Journal::set_incarnation(uint32_t incarnation) {
   note_work();
-  if (!std::exchange(incarnation_, incarnation)) scope_.spawn(keep_committing());
+  if (!std::exchange(incarnation_, incarnation)) scope_.spawn(commit_loop());
 }
 
 void Journal::append(ByteView change) {
@@ -47,13 +35,13 @@ void Journal::write(uint64_t offset, ByteView data) {
   note_work();
 }
 
-void Journal::append_later(Callback append_them) {
-  append_them_ = std::move(append_them);
+void Journal::append_later(Callback append_pending) {
+  append_pending_ = std::move(append_pending);
   note_work();
 }
 
 Future<> Journal::durable() {
-  if (next_.waiters.empty() || next_.waiters.size() + 1 == GroupCommitDelay::kEnoughWaiters)
+  if (next_.waiters.empty() || next_.waiters.size() + 1 == tuning::kGroupCommitEnoughWaiters)
     wake_.notify();
   has_work_ = true;
   return next_.waiters.emplace_back().future();
@@ -63,19 +51,20 @@ void Journal::note_work() {
   if (!std::exchange(has_work_, true)) wake_.notify();
 }
 
-Task<> Journal::keep_committing() {
+Task<> Journal::commit_loop() {
   for (;;) {
-    // Whoever is still running may have more for this commit.
+    // Callbacks that are ready now may append more to this commit.
     co_await machine_.loop.yield();
-    const Time seal_at = unsealed_since_ ? *unsealed_since_ + kSealAloneAfter : kNever;
+    const Time seal_at = unsealed_since_ ? *unsealed_since_ + tuning::kSealAloneAfter : kNever;
     while (!has_work_ && machine_.loop.now() < seal_at) co_await wake_.wait(seal_at);
     if (!has_work_) {
       co_await persist(seal());
       continue;
     }
-    if (next_.waiters.empty() && !short_of_room()) co_await wake_.wait_for(kLazyCommitDelay);
-    co_await await_company();
-    if (append_them_) std::exchange(append_them_, nullptr)();
+    if (next_.waiters.empty() && !needs_extents_back())
+      co_await wake_.wait_for(tuning::kLazyCommitDelay);
+    co_await await_more_waiters();
+    if (append_pending_) std::exchange(append_pending_, nullptr)();
     has_work_ = false;
     ++commits_begun_;
     Batch batch = std::exchange(next_, {});
@@ -86,31 +75,33 @@ Task<> Journal::keep_committing() {
   }
 }
 
-Task<> Journal::await_company() {
+Task<> Journal::await_more_waiters() {
   const Time start = commit_delay_.next_start(machine_.loop.now());
-  while (next_.waiters.size() < GroupCommitDelay::kEnoughWaiters && machine_.loop.now() < start &&
-         !short_of_room()) {
+  while (next_.waiters.size() < tuning::kGroupCommitEnoughWaiters && machine_.loop.now() < start &&
+         !needs_extents_back()) {
     co_await wake_.wait(start);
   }
 }
 
-bool Journal::short_of_room() const {
-  return !next_.released.empty() && free_extents() < extent_count() / 16;
+bool Journal::needs_extents_back() const {
+  return !next_.released.empty() &&
+         free_extents() < extent_count() / tuning::kLowSpaceExtentDivisor;
 }
 
 Task<> Journal::commit(Batch batch) {
   const CommitCounter counter{incarnation_.value_or(0), counter_.commits + 1};
   batch.commit.set_incarnation(counter.incarnation);
   batch.commit.set_number(counter.commits);
-  const uint32_t kept_back_before = kept_back();
+  const uint32_t reserved_before = reserved_extents();
   const ExtentPair extents_before = log_.end().extents;
   // The first commit after a pause ends in two equal sectors, as every small commit did in format
   // 1. Tools that inject faults find the journal on a disk by that.
   const auto framed = log_.append(batch.commit, !unsealed_since_, batch.writes);
   if (!framed) co_await machine_.loop.halt(framed.error().message);
-  // A replay looks past damage only to the end of the extents that it is in, so a move is sealed.
+  // A replay looks past damage only to the end of the extents that it is in, so the first
+  // commit after the log has moved to other extents carries a seal.
   if (log_has_moved_ || !superblock_allows(counter) ||
-      (unsealed_since_ && machine_.loop.now() >= *unsealed_since_ + kSealWithCommitAfter)) {
+      (unsealed_since_ && machine_.loop.now() >= *unsealed_since_ + tuning::kSealWithCommitAfter)) {
     std::ranges::move(seal(), std::back_inserter(batch.writes));
   }
   log_has_moved_ = log_.end().extents != extents_before;
@@ -123,7 +114,7 @@ Task<> Journal::commit(Batch batch) {
   machine_.rollback_marker.write(counter);
   apply_changes(batch.commit);
   for (const ExtentId extent : batch.released) extents_.give_back(extent);
-  const bool freed = !batch.released.empty() || kept_back() < kept_back_before;
+  const bool freed = !batch.released.empty() || reserved_extents() < reserved_before;
   if (freed && on_extents_freed_) on_extents_freed_();
   for (const Promise<>& waiter : batch.waiters) waiter.set();
   if (batch.commit.ends_checkpoint())
@@ -142,7 +133,7 @@ Task<> Journal::persist(std::vector<NvmWrite> writes) {
 void Journal::add_checkpoint_pieces(pb::Commit& commit, uint64_t wanted) {
   if (!checkpoint_start_) {
     checkpoint_start_ = log_.end();
-    most_undumped_ = state_.checkpoint_bytes();
+    max_checkpoint_bytes_left_ = state_.checkpoint_bytes();
     state_.begin_checkpoint();
     commit.set_begins_checkpoint(true);
   }
@@ -152,7 +143,7 @@ void Journal::add_checkpoint_pieces(pb::Commit& commit, uint64_t wanted) {
     taken += piece->size();
     commit.add_checkpoint(std::move(*piece));
   }
-  rare_path<"journal: a dump spans commits">();
+  rare_path<"journal: a checkpoint spans commits">();
   note_work();
 }
 
@@ -161,15 +152,16 @@ bool Journal::superblock_allows(CommitCounter counter) const {
          counter.commits <= superblock_.commit_limit();
 }
 
-// Without this, damage to the end of the log would pass for commits that were never made, and bad
-// data in the last commit for a torn write.
+// Returns the writes of a superblock which says that all commits so far are durable. Without it,
+// damage to the end of the log would look like commits that were never made, and bad data in the
+// last commit like a torn write.
 std::vector<NvmWrite> Journal::seal() {
   unsealed_since_.reset();
   log_has_moved_ = false;
   superblock_.set_generation(superblock_.generation() + 1);
   superblock_.set_durable_commits(counter_.commits);
   superblock_.set_incarnation(incarnation_.value_or(counter_.incarnation));
-  superblock_.set_commit_limit(counter_.commits + kMaxUnsealedCommits);
+  superblock_.set_commit_limit(counter_.commits + tuning::kMaxUnsealedCommits);
   return superblock_writes(superblock_, kSectorSize);
 }
 
@@ -195,7 +187,8 @@ std::optional<ExtentId> Journal::allocate() {
 
 // The last commit's data must stay as it is until another commit follows, or it would look torn.
 void Journal::release(ExtentId extent) {
-  if (next_.released.empty() && free_extents() < extent_count() / 16) wake_.notify();
+  if (next_.released.empty() && free_extents() < extent_count() / tuning::kLowSpaceExtentDivisor)
+    wake_.notify();
   next_.released.push_back(extent);
   note_work();
 }

@@ -1,12 +1,15 @@
-// Makes a node's state durable. It divides the NVM into extents, lends them out for data, and keeps
-// in others a log of changes to the state. Changes and the data they describe are committed
-// together, in groups, with one sync. Now and then the whole state is logged again and the older
-// log is dropped, so a restart reads an amount that follows the state, not the data.
+// Makes a node's state durable. It divides the NVM into extents, hands some out for data, and keeps
+// a log of changes to the state in others. Changes and the data that they describe are committed
+// together, in groups, with one sync. From time to time it writes a checkpoint of the whole state
+// and drops the older log, so the time to restart depends on the size of the state and not of the
+// data.
+//
+// Each host shard and each pool node owns one journal, and calls it only from its loop.
 //
 // Invariants: a change is applied to the state only once it is durable, in the order of appending,
-// by the same call as on replay. A commit survives a crash whole, data included, or not at all. A
-// failed write halts the node. No one bad block loses any of the log, and worse damage is not taken
-// for its end: see "The journal" in docs/formats.md.
+// and by the same call as in a replay. A commit survives a crash whole, data included, or not at
+// all. A failed write halts the node. No single bad block loses any of the log. Worse damage is
+// taken neither for the end of the log nor for an old disk: see "The journal" in docs/formats.md.
 #pragma once
 
 #include <optional>
@@ -28,14 +31,15 @@ class Journaled {
 
   virtual void apply(ByteView change) = 0;
 
-  // A dump is a series of changes that rebuild the state from nothing. It is taken a piece at a
-  // time while other changes go on, and a replay may start at its first piece: so apply() must
-  // accept a change to something not yet dumped, and a piece that it already knows.
+  // A checkpoint is a series of changes that rebuild the state from nothing. It is written a piece
+  // at a time while other changes go on, and a replay may start at its first piece. So apply() must
+  // accept a change to something whose piece is still to come, and a piece that it already knows.
   virtual void begin_checkpoint() = 0;
   virtual std::optional<Bytes> next_checkpoint_piece() = 0;
-  // During a replay: the dump had come as far as this piece. Going on from earlier only costs room.
+  // Called during a replay with the last piece of an unfinished checkpoint, which should continue
+  // after it. Continuing from an earlier point is correct too, but takes more log space.
   virtual void resume_checkpoint(ByteView /*piece*/) {}
-  // An upper bound. Room for the log is kept back in proportion to it.
+  // An upper bound on a checkpoint's size. Space for the log is reserved in proportion to it.
   virtual uint64_t checkpoint_bytes() const = 0;
 };
 
@@ -44,8 +48,8 @@ class Journal {
   struct Options {
     std::string label;          // Whose disk this is. Another's is refused.
     uint64_t extent_bytes = 0;  // Whole blocks.
-    // Limits the log's room beside two dumps, at the price of dumping a large state more often. The
-    // owner must then keep each commit within it.
+    // Limits the space that the log takes beyond two checkpoints, at the price of checkpointing a
+    // large state more often. The owner must then keep each commit within this size.
     uint64_t max_spare_bytes = UINT64_MAX;
   };
 
@@ -66,8 +70,9 @@ class Journal {
   // Repairs the log, makes what was replayed durable, and frees the extents that nobody claimed.
   Task<Result<>> start();
 
-  // Makes the incarnation part of the mark, in the same commit as the changes appended with it.
-  // Nothing is committed before the first call, or an old disk's mark could catch up unnoticed.
+  // Puts the incarnation into the commit counter, in the same commit as the changes appended with
+  // it. Nothing is committed before the first call, or an old disk's counter could catch up with
+  // the recorded one unnoticed.
   void set_incarnation(uint32_t incarnation);
   CommitCounter counter() const { return counter_; }
 
@@ -76,23 +81,23 @@ class Journal {
   void append(ByteView change);
   void write(uint64_t offset,
              ByteView data);  // From a sector's start, or where the last one ended.
-  // For an owner that gathers small changes into one: `append_them` is called once, just before the
-  // next commit starts. It replaces any earlier callback.
-  void append_later(Callback append_them);
+  // For an owner that gathers small changes into one: `append_pending` is called once, just before
+  // the next commit starts. It replaces any earlier callback.
+  void append_later(Callback append_pending);
   // Returns once everything appended so far is durable and applied. Waiters resume in order, before
   // any later commit is applied.
   Future<> durable();
-  // Somebody waits for a read, so small commits should stand back for a moment.
+  // A guest waits for a read, so small commits should be delayed; see GroupCommitDelay.
   void note_read() { commit_delay_.note_read(machine_.loop.now()); }
   // Counts the commits begun. A write() may continue the last one only while this is unchanged.
   uint64_t commits_begun() const { return commits_begun_; }
 
-  // The next commit is full. Whoever can wait should append only after it: no change is refused,
-  // but a commit that does not fit the log's reserve waits for a whole dump.
+  // While this holds, callers that can wait should not append. No change is refused, but a commit
+  // that does not fit the log's reserve waits for a whole checkpoint.
   bool next_commit_is_full() const { return next_.change_bytes >= full_commit_bytes(); }
-  // The state has grown into the room that is kept back, and should grow no more for now.
-  bool reserve_is_short() const { return extents_.free_count() < kept_back(); }
-  // What a state of this size adds to the room that the log holds or keeps back.
+  // Fewer extents are free than the log needs in reserve, so the state should not grow for now.
+  bool reserve_is_short() const { return extents_.free_count() < reserved_extents(); }
+  // What a state of this size adds to the bytes that the log uses or reserves.
   static uint64_t room_for_state(uint64_t checkpoint_bytes, uint64_t max_spare_bytes = UINT64_MAX);
 
   // Fails when only the log's own reserve is left.
@@ -118,9 +123,10 @@ class Journal {
   void accept(const FrameLog::Entry& entry);
   void follow_checkpoint(const pb::Commit& commit);
 
-  Task<> keep_committing();
-  Task<> await_company();
-  bool short_of_room() const;
+  // journal.cc
+  Task<> commit_loop();
+  Task<> await_more_waiters();
+  bool needs_extents_back() const;
   Task<> commit(Batch batch);
   Task<> persist(std::vector<NvmWrite> writes);
   void note_work();
@@ -130,16 +136,16 @@ class Journal {
   void set_log_start(LogPosition start);
   Task<> restart_log_at(LogPosition start);
 
-  // room.cc
+  // log_space.cc
   void advance_checkpoint(pb::Commit& commit);
   Task<> make_room(const pb::Commit& waiting);
   bool can_checkpoint_after(const pb::Commit& commit) const;
   void apply_changes(const pb::Commit& commit);
-  uint64_t undumped_bytes() const;  // At most; of the dump under way, or else of the next.
+  uint64_t checkpoint_bytes_left() const;  // An upper bound. If none is under way, all of it.
   uint64_t full_commit_bytes() const;
   uint32_t extents_before_checkpoint() const;
   uint32_t log_budget() const;
-  uint32_t kept_back() const { return log_budget() - log_.extent_count(); }
+  uint32_t reserved_extents() const { return log_budget() - log_.extent_count(); }
 
   Machine machine_;
   Journaled& state_;
@@ -151,17 +157,17 @@ class Journal {
   CommitCounter counter_;
   std::optional<uint32_t> incarnation_;
   Batch next_;
-  Callback append_them_;
+  Callback append_pending_;
   bool has_work_ = false;
   uint64_t commits_begun_ = 0;
   GroupCommitDelay commit_delay_;
-  std::optional<Time> unsealed_since_;  // When the first commit ended that the superblock omits.
+  std::optional<Time> unsealed_since_;  // When the oldest commit that is not sealed ended.
   bool log_has_moved_ = false;          // To other extents, since the last seal.
   std::optional<LogPosition> checkpoint_start_;
-  uint64_t most_undumped_ = 0;
+  uint64_t max_checkpoint_bytes_left_ = 0;
   std::optional<LogPosition>
-      whole_checkpoint_start_;                  // Of the last that the replay saw to its end.
-  std::optional<FrameLog::Entry> torn_commit_;  // Until start().
+      whole_checkpoint_start_;  // Of the last checkpoint that the replay found complete.
+  std::optional<FrameLog::Entry> torn_commit_;  // Dropped for bad data, but kept until start().
   std::vector<NvmWrite> rewrites_;              // For start(): the repairs and the last commit.
   std::vector<ExtentId> last_written_;
   uint64_t written_bytes_ = 0;

@@ -7,7 +7,7 @@
 namespace tierswap {
 namespace {
 
-TEST(Journal, KeepsAcknowledgedCommitsWholeThroughPowerLossesAndDumps) {
+TEST(Journal, KeepsAcknowledgedCommitsWholeThroughPowerLossesAndCheckpoints) {
   JournalNode node;
   node.restart();
   for (int round = 0; round < 200; ++round) {

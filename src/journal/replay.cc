@@ -22,7 +22,8 @@ CommitCounter counter_of(const pb::Commit& commit) {
   return {commit.incarnation(), commit.number()};
 }
 
-// Adds the sectors that could be read to `writes`. The others may yet hold what they should.
+// Adds the sectors that could be read to `writes`. The others are left alone, since they may
+// be readable again later.
 void add_readable(std::vector<NvmWrite>& writes, uint64_t offset, const Salvaged& read) {
   uint64_t from = offset;
   const auto add_up_to = [&](uint64_t to) {
@@ -36,11 +37,11 @@ void add_readable(std::vector<NvmWrite>& writes, uint64_t offset, const Salvaged
 }  // namespace
 
 Task<Result<>> Journal::open() {
-  constexpr uint32_t kFewestExtents = 24;
-  if (extents_.count() < kFewestExtents) {
-    const uint64_t least = kFewestExtents * extent_bytes() + std::max(extent_bytes(), 16 * kKiB);
-    co_return fail(Code::invalid,
-                   fmt::format("the NVM is too small; give it at least {}", format_size(least)));
+  constexpr uint32_t kMinExtents = 24;
+  if (extents_.count() < kMinExtents) {
+    const uint64_t min_bytes = kMinExtents * extent_bytes() + std::max(extent_bytes(), 16 * kKiB);
+    co_return fail(Code::invalid, fmt::format("the NVM is too small; give it at min_bytes {}",
+                                              format_size(min_bytes)));
   }
   superblock_.set_frame_key(machine_.loop.random());
   set_log_start(log_.origin());
@@ -58,7 +59,7 @@ Result<> Journal::note_synced(CommitCounter counter) {
   if (!may_be_lost_to_damage(counter)) return {};
   rare_path<"journal: damage is told from a rollback">();
   return refuse_damaged_disk(
-      fmt::format("its journal breaks off after commit {}, but went on to commit {} at least",
+      fmt::format("its journal breaks off after commit {}, but went on to commit {} at min_bytes",
                   counter_.commits, counter.commits));
 }
 
@@ -83,7 +84,7 @@ Task<Result<>> Journal::replay() {
   if (found < durable) {
     rare_path<"journal: damage is told from the end of the log">();
     co_return refuse_damaged_disk(
-        fmt::format("its journal breaks off in commit {}, but went on to commit {} at least",
+        fmt::format("its journal breaks off in commit {}, but went on to commit {} at min_bytes",
                     (last ? last->end : log_.end()).commit, durable));
   }
   rewrites_ = log_.end_reading();
@@ -107,7 +108,7 @@ Task<Result<>> Journal::replay() {
 
 // Checks the commit's data, and adds it to `writes`. A power loss leaves each sector old or new,
 // but readable. So a piece that cannot be read is no sign of a tear: the commit may have been
-// acknowledged, and its pages had better be errors than go back to older contents.
+// acknowledged, so its pages must be errors rather than go back to older contents.
 Task<Result<bool>> Journal::is_torn(const pb::Commit& commit, std::vector<NvmWrite>& writes) {
   for (const auto& data : commit.data()) {
     Salvaged read = co_await salvage(machine_.nvm, data.offset(), data.length());
@@ -137,12 +138,12 @@ void Journal::accept(const FrameLog::Entry& entry) {
   }
 }
 
-// A dump goes on where a crash cut it short. The log has room for only one, so a node that began
-// anew at each restart could fill its disk and never start again.
+// A checkpoint continues where a crash interrupted it. The log has room for only one, so a node
+// that began anew at each restart could fill its disk and never start again.
 void Journal::follow_checkpoint(const pb::Commit& commit) {
   if (commit.begins_checkpoint()) {
     checkpoint_start_ = log_.end();
-    most_undumped_ = state_.checkpoint_bytes();
+    max_checkpoint_bytes_left_ = state_.checkpoint_bytes();
     state_.begin_checkpoint();
   }
   if (commit.ends_checkpoint()) {
@@ -171,10 +172,10 @@ Task<Result<>> Journal::start() {
     // The last commit survived a crash, and the seal that went with it did not.
     if (!superblock_allows(counter_)) co_await persist(seal());
   }
-  if (checkpoint_start_) rare_path<"journal: a dump is resumed">();
+  if (checkpoint_start_) rare_path<"journal: a checkpoint is resumed">();
   if (whole_checkpoint_start_ &&
       whole_checkpoint_start_->commit != superblock_.log_start().commit()) {
-    rare_path<"journal: a whole dump is found after the log's start">();
+    rare_path<"journal: a whole checkpoint is found after the log's start">();
     co_await restart_log_at(*whole_checkpoint_start_);
   }
   for (const ExtentId extent : std::exchange(last_written_, {})) {

@@ -1,4 +1,5 @@
-// Three identical sectors, in the first two blocks of a disk and in its last. Any one is enough.
+// The superblock, stored in three sectors: in the first two blocks of a disk and in its last. Any
+// one is enough.
 #pragma once
 
 #include <optional>
@@ -15,10 +16,10 @@ inline constexpr uint32_t kDiskFormat = 2;
 // for a disk that has been used but has no superblock left.
 Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected);
 
-// Tells a device that is away from one that has a bad block.
+// Whether any superblock can be read. It tells an offline device from one with a bad block.
 Task<bool> answers_reads(Nvm& nvm);
 
-// Each copy is padded to `length`: a sector, or a whole block to mend one that cannot be read.
+// Each copy is padded to `length`: a sector, or a whole block to repair one that cannot be read.
 std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock, uint64_t length);
 
 // Why a node does not start on a disk that has lost more than it can repair, and what to do.

@@ -4,12 +4,10 @@
 
 #include <algorithm>
 
+#include "registry/tuning.h"
+
 namespace tierswap {
 namespace {
-
-// With the time that a write takes, the recorded mark is then at most a second old.
-constexpr Duration kPublishEvery = 750ms;
-constexpr Duration kRetryAfter = 100ms;
 
 void set_counter(pb::DiskRecord& record, CommitCounter counter) {
   record.set_incarnation(counter.incarnation);
@@ -23,7 +21,7 @@ DiskCheck::DiskCheck(Machine machine, Journal& journal, std::string disk_name)
 
 Task<Result<>> DiskCheck::consult_registry() {
   if (machine_.rollback_marker.read()) co_return {};
-  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryAfter))) {
+  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(tuning::kDiskCheckRetryDelay))) {
     const auto record = co_await registry_.disk(name_);
     if (!record) continue;
     add_evidence(counter_in(*record));
@@ -35,10 +33,10 @@ Task<DiskVerdict> DiskCheck::examine(uint32_t above) {
   publisher_.reset();  // It would take our own new incarnation for a successor's.
   const CommitCounter disk = journal_.counter();
   const std::optional<CommitCounter> last_acknowledged = machine_.rollback_marker.read();
-  vouched_ = last_acknowledged && disk >= *last_acknowledged && disk >= evidence_ &&
-             disk.incarnation > above;
-  const DiskVerdict verdict =
-      vouched_ ? DiskVerdict{.incarnation = disk.incarnation} : co_await take_incarnation(above);
+  marker_confirms_disk_ = last_acknowledged && disk >= *last_acknowledged && disk >= evidence_ &&
+                          disk.incarnation > above;
+  const DiskVerdict verdict = marker_confirms_disk_ ? DiskVerdict{.incarnation = disk.incarnation}
+                                                    : co_await take_incarnation(above);
   incarnation_ = verdict.incarnation;
   co_return verdict;
 }
@@ -47,22 +45,22 @@ Task<DiskVerdict> DiskCheck::examine(uint32_t above) {
 Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
   const CommitCounter disk = journal_.counter();
   const CommitCounter last_acknowledged = machine_.rollback_marker.read().value_or(CommitCounter{});
-  CommitCounter precaution;  // Our own entry for a blank disk, which is no evidence against it.
-  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(kRetryAfter))) {
+  CommitCounter blank_disk_entry;  // What this call recorded, which is no evidence of a loss.
+  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(tuning::kDiskCheckRetryDelay))) {
     const auto record = co_await registry_.disk(name_);
     if (!record) continue;
     const CommitCounter furthest =
         std::max({disk, last_acknowledged, evidence_, counter_in(*record)});
-    const bool lost_data = disk < furthest && furthest != precaution;
+    const bool lost_data = disk < furthest && furthest != blank_disk_entry;
     const uint32_t issued = std::max({record->issued(), furthest.incarnation, above}) + 1;
 
-    // A crash before confirm() leaves a witness that vouches for the new incarnation, so the node
-    // may serve without ever reaching the registry again. What we know now must therefore be
+    // A crash before confirm() leaves a rollback marker that confirms the new incarnation, so the
+    // node may serve without ever reaching the registry again. What we know now must therefore be
     // recorded now, and from here on a blank disk must count as lost.
     pb::DiskRecord desired = *record;
     desired.set_issued(issued);
-    if (furthest.incarnation == 0) precaution = {.incarnation = issued};
-    set_counter(desired, furthest.incarnation == 0 ? precaution : furthest);
+    if (furthest.incarnation == 0) blank_disk_entry = {.incarnation = issued};
+    set_counter(desired, furthest.incarnation == 0 ? blank_disk_entry : furthest);
     if (co_await registry_.swap_disk(name_, *record, desired)) {
       co_return DiskVerdict{.lost_data = lost_data, .incarnation = issued};
     }
@@ -71,16 +69,16 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
 
 Task<> DiskCheck::confirm(bool insist) {
   ensure(journal_.counter().incarnation == incarnation_, "the incarnation is committed first");
-  while ((insist || !vouched_) && !co_await publish_counter()) {
-    co_await machine_.loop.sleep(machine_.loop.jitter(kRetryAfter));
+  while ((insist || !marker_confirms_disk_) && !co_await publish_counter()) {
+    co_await machine_.loop.sleep(machine_.loop.jitter(tuning::kDiskCheckRetryDelay));
   }
   publish_in_background();
 }
 
-Task<> DiskCheck::keep_publishing() {
+Task<> DiskCheck::publish_loop() {
   for (;;) {
     co_await publish_counter();
-    co_await machine_.loop.sleep(kPublishEvery);
+    co_await machine_.loop.sleep(tuning::kCounterPublishInterval);
   }
 }
 
@@ -90,14 +88,14 @@ Task<bool> DiskCheck::publish_counter(int retries) {
   if (!record) co_return false;
   const CommitCounter disk = journal_.counter();
   if (record->issued() > incarnation_ || counter_in(*record) > disk) {
-    machine_.rollback_marker.erase();  // It must not vouch for this disk at the next start.
+    machine_.rollback_marker.erase();  // It must not confirm this disk at the next start.
     co_await machine_.loop.halt(fmt::format(
         "another process has served as {} since this disk did, or has started on another disk; "
         "run only one of them",
         name_));
   }
 
-  // A record that went backwards is simply overtaken.
+  // If etcd was restored from a backup, its older record is simply overwritten.
   pb::DiskRecord desired = *record;
   desired.set_issued(incarnation_);
   add_to_record(desired);

@@ -1,8 +1,10 @@
-// Tells whether a node's disk is the one that it last acknowledged from, and keeps the evidence for
-// next time: in the witness at every commit, and in the registry every second.
+// Checks whether a node's disk holds every commit that the node has acknowledged. The evidence is
+// the disk's commit counter, which the journal writes to the rollback marker at every commit, and
+// this class to the registry every second. Each host shard and each pool node owns one, on its
+// loop.
 //
-// A node starts by calling examine(). It then commits, together, the incarnation and whatever the
-// verdict means to it, calls confirm(), and only then answers anyone.
+// A node that has started its journal calls examine(). It then commits the incarnation together
+// with its reaction to the verdict, calls confirm(), and only then serves requests.
 #pragma once
 
 #include "journal/journal.h"
@@ -19,35 +21,36 @@ class DiskCheck {
  public:
   DiskCheck(Machine machine, Journal& journal, std::string disk_name);
 
-  // What a pool node's disk says, which is put back if the registry forgets it.
+  // Adds a pool node's own fields to each record that is published, so that they are restored if
+  // the registry loses them.
   std::function<void(pb::DiskRecord&)> add_to_record = [](pb::DiskRecord&) {};
 
-  // Tells it of a mark that the disk is known to have reached, from another source.
+  // Tells it of a counter that the disk has reached according to another source.
   void add_evidence(CommitCounter counter) { evidence_ = std::max(evidence_, counter); }
 
   // Before the journal starts. After a reboot, waits for the registry and passes its counter to
   // Journal::note_synced(), which fails if the disk may be damaged. Otherwise returns at once.
   Task<Result<>> consult_registry();
 
-  // If the witness vouches for the disk, keeps the incarnation and needs no registry. Otherwise
-  // waits for the registry, and takes a new incarnation, which is also above `above`. It may be
-  // called again, to get past an incarnation that turned out to be taken.
+  // If the rollback marker confirms the disk, keeps the incarnation and needs no registry.
+  // Otherwise waits for the registry, and takes a new incarnation, which is also above `above`. It
+  // may be called again, to get past an incarnation that turned out to be taken.
   Task<DiskVerdict> examine(uint32_t above = 0);
 
-  // Records a new incarnation in the registry, and keeps the mark there fresh from then on. Halts
+  // Records a new incarnation in the registry, and publishes the counter there from then on. Halts
   // the node as soon as another process has taken a later incarnation. With `insist`, it waits
-  // for the registry even if the witness has vouched.
+  // for the registry even if the rollback marker has confirmed the disk.
   Task<> confirm(bool insist = false);
-  // The same without any wait, on an operator's word.
-  void publish_in_background() { publisher_.emplace().spawn(keep_publishing()); }
+  // The same without any wait, for an operator's override.
+  void publish_in_background() { publisher_.emplace().spawn(publish_loop()); }
 
-  // The furthest mark that this process has seen the registry hold.
+  // The highest counter that this process has seen the registry hold.
   CommitCounter published() const { return published_; }
 
  private:
   Task<DiskVerdict> take_incarnation(uint32_t above);
   Task<bool> publish_counter(int retries = 2);
-  Task<> keep_publishing();
+  Task<> publish_loop();
 
   Machine machine_;
   Journal& journal_;
@@ -56,7 +59,7 @@ class DiskCheck {
   uint32_t incarnation_ = 0;
   CommitCounter evidence_;
   CommitCounter published_;
-  bool vouched_ = false;
+  bool marker_confirms_disk_ = false;
   std::optional<Scope> publisher_;
 };
 

@@ -103,7 +103,7 @@ TEST_F(DiskCheckTest, ARecordThatNoSwapMatchesDoesNotFloodTheRegistry) {
   EXPECT_EQ(check->published(), journal->counter());
 }
 
-TEST_F(DiskCheckTest, TheWitnessNoticesOneMissingCommit) {
+TEST_F(DiskCheckTest, TheRollbackMarkerNoticesOneMissingCommit) {
   start();
   const sim::Image old = computer.disk.durable();
   commit();

@@ -1,4 +1,4 @@
-// The names that nodes and disks go by: in certificates, in etcd's keys and before an operator.
+// The names of nodes and disks, as used in certificates, in etcd's keys and in messages.
 #pragma once
 
 #include <optional>
@@ -10,7 +10,7 @@ namespace tierswap {
 
 std::string host_name(uint32_t host);    // "host/3"
 std::string node_name(PoolNodeId node);  // "pool/0"
-std::string disk_name(OwnerId owner);    // "host/3/0"; a pool node's disk goes by the node's name.
+std::string disk_name(OwnerId owner);    // "host/3/0"; a pool node's disk has the node's name.
 
 // The key in etcd that says that the host or pool node of this name is retired.
 std::string retirement_key(std::string_view node);

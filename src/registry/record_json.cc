@@ -43,7 +43,7 @@ Result<> check_version(const std::string& key, const Json& record) {
       "etcd's key {} needs registry version {}, and this build has version {}; "
       "upgrade tierswap on this machine",
       key, needed, kRegistryVersion);
-  // Most callers try again without a word, as they would while etcd is down.
+  // It is logged here because most callers retry silently, as they would while etcd is down.
   static std::once_flag logged;
   std::call_once(logged, [&] { spdlog::error("{}", message); });
   return fail(Code::invalid, message);

@@ -7,15 +7,14 @@
 #include <set>
 
 #include "registry/record_json.h"
+#include "registry/tuning.h"
 
 namespace tierswap {
 namespace {
 
 using Value = KeyValue::Value;
 
-// A change whose answer was lost is found made, or is made, by the next try.
-constexpr int kTries = 3;
-constexpr size_t kWitnessesNeeded = 2;
+constexpr size_t kReportsNeeded = 2;
 
 // By the rest of their keys.
 template <class Record>
@@ -44,7 +43,7 @@ Task<Result<std::vector<Record>>> records_in_order(KeyValue& etcd, std::string p
 // Replaces a key's value with what `change` makes of it.
 Task<Result<>> update(KeyValue& etcd, std::string key,
                       std::function<Result<Value>(const Value&)> change) {
-  for (int tried = 0; tried < kTries; ++tried) {
+  for (int tried = 0; tried < tuning::kRegistryUpdateAttempts; ++tried) {
     const Result<Value> present = co_await etcd.get(key);
     if (!present) co_return fail(present);
     const Result<Value> desired = change(*present);
@@ -67,7 +66,7 @@ std::string owned_key(const pb::VmSpec& vm) {
 }
 
 // The VM that now has the name of `vm`, provided that it is the same owner's.
-Result<pb::VmSpec> own_namesake(const pb::VmSpec& vm, const std::string& json) {
+Result<pb::VmSpec> own_vm_named_like(const pb::VmSpec& vm, const std::string& json) {
   auto holder = from_json<pb::VmSpec>(vm_key(vm.name()), json);
   if (!holder || holder->owner() == vm.owner()) return holder;
   return fail(Code::conflict,
@@ -134,7 +133,7 @@ Task<Result<>> Registry::put_host(pb::HostRecord host) {
 
 // After etcd is restored from a backup, a node that has left or was retired may look active again,
 // and no other node may write its record. So two pool nodes that say so outvote the record; one
-// alone could be in the wrong hands.
+// alone could have been broken into.
 Task<Result<Roster>> Registry::roster() {
   auto members = co_await records_in_order<pb::PoolMember>(etcd_, "pool/", &pb::PoolMember::id);
   if (!members) co_return fail(members);
@@ -152,8 +151,8 @@ Task<Result<Roster>> Registry::roster() {
   }
   Roster roster{.pool_members = std::move(*members)};
   for (const auto& [node, record] : *retirements) roster.retired.insert(node);
-  for (const auto& [node, witnesses] : saw_retired) {
-    if (witnesses.size() >= kWitnessesNeeded) roster.retired.insert(node);
+  for (const auto& [node, reporters] : saw_retired) {
+    if (reporters.size() >= kReportsNeeded) roster.retired.insert(node);
   }
   // A retired node can no longer change its record, which therefore tells whether it had drained.
   for (const std::string& node : roster.retired) {
@@ -163,8 +162,8 @@ Task<Result<Roster>> Registry::roster() {
     member.set_retired(member.state() != pb::PoolMember::LEFT);
     member.set_state(pb::PoolMember::LEFT);
   }
-  for (const auto& [id, witnesses] : saw_leave) {
-    if (witnesses.size() < kWitnessesNeeded) continue;
+  for (const auto& [id, reporters] : saw_leave) {
+    if (reporters.size() < kReportsNeeded) continue;
     find_or_add(roster.pool_members, id).set_state(pb::PoolMember::LEFT);
   }
   co_return roster;
@@ -195,7 +194,7 @@ Task<Result<>> Registry::put_retirement(std::string node) {
                 [key, record](const Value& present) { return to_json(key, record, present); });
 }
 
-// It goes by the VMs' own records, so that it also finds one that the index has missed.
+// It reads the VMs' own records, so that it also finds one that the index has missed.
 Task<Result<>> Registry::erase_host(uint32_t host) {
   const auto all = co_await vms();
   if (!all) co_return fail(all);
@@ -251,7 +250,7 @@ Task<Result<>> Registry::write_vm(pb::VmSpec vm, bool is_new) {
   if (!indexed) co_return indexed;
   co_return co_await update(etcd_, vm_key(vm.name()), [&](const Value& present) -> Result<Value> {
     if (!present) return to_json(vm_key(vm.name()), vm, {});
-    const auto holder = own_namesake(vm, *present);
+    const auto holder = own_vm_named_like(vm, *present);
     if (!holder) return fail(holder);
     if (holder->id() == vm.id()) return to_json(vm_key(vm.name()), vm, present);
     // An earlier VM of this name passes none of its fields on.
@@ -286,7 +285,7 @@ Task<Result<>> Registry::erase_vm_record(pb::VmSpec vm) {
   const Result<> erased =
       co_await update(etcd_, vm_key(vm.name()), [&](const Value& present) -> Result<Value> {
         if (!present) return present;
-        const auto holder = own_namesake(vm, *present);
+        const auto holder = own_vm_named_like(vm, *present);
         if (!holder) return fail(holder);
         name_is_free = holder->id() == vm.id();
         return name_is_free ? Value() : present;
@@ -351,7 +350,7 @@ Task<Result<>> Registry::erase_refusals(OwnerId owner, std::string name) {
   return erase(etcd_, refusals_prefix(owner) + name);
 }
 
-// etcd compares text. The first try supposes that this build wrote it, which saves a read. If
+// etcd compares text. The first attempt assumes that this build wrote it, which saves a read. If
 // another build did, the fields that this one knows decide.
 Task<Result<>> Registry::swap_disk(std::string name, pb::DiskRecord expected,
                                    pb::DiskRecord desired) {

@@ -1,10 +1,11 @@
-// What etcd holds, with types. Each key has one writer, so nothing contends (rights.h). Never on a
-// page's path.
+// Typed access to the cluster's records in etcd. Each key has one writer (see rights.h), so changes
+// do not contend. No swap-in or swap-out normally waits for it. A Registry has no state of its own,
+// and is called from the loop of its KeyValue.
 //
 //   hosts/3  pool/0  disks/host/3/0  vms/NAME    the records of format/registry.proto, as JSON
 //   refusals/host/3/0/NAME                       see host/pool_client/refusal_log.h
 //   secrets/host/3/0                             see host/shard/secret_check.h
-//   owned/host/3/0/NAME                          says which of vms/ an owner need look at
+//   owned/host/3/0/NAME                          an index of one owner's keys under vms/
 //   removed/host/3/0/ID                          a removed VM whose pages a catalog may still list
 //   retired/host/3  retired/pool/0               written only by an operator, and never erased
 #pragma once
@@ -20,7 +21,7 @@
 
 namespace tierswap {
 
-// The pool's members, and the nodes that an operator has removed for good.
+// The pool's members, and the nodes that an operator has removed permanently.
 struct Roster {
   std::vector<pb::PoolMember> pool_members;  // By id. Every retired one is LEFT.
   std::set<std::string> retired;             // Hosts and pool nodes, by name.

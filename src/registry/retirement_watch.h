@@ -1,10 +1,11 @@
-// Stops a host or a pool node that an operator has retired. This is a courtesy to the operator and
-// to the node's guests: the rest of the cluster refuses a retired node whether it stops or not.
+// Stops a host or a pool node that an operator has retired. Safety does not depend on this: the
+// rest of the cluster refuses a retired node whether it stops or not.
 #pragma once
 
 #include "io/machine.h"
 #include "io/signal.h"
 #include "registry/registry.h"
+#include "registry/tuning.h"
 
 namespace tierswap {
 
@@ -18,12 +19,10 @@ class RetirementWatch {
   RetirementWatch(Machine machine, std::string node);
 
   // Returns once etcd has said that the node is not retired, or has not answered promptly.
-  Task<> first_check() { return checked_.wait_for(kFirstCheckTimeout); }
+  Task<> first_check() { return checked_.wait_for(tuning::kFirstRetirementCheckTimeout); }
 
  private:
-  static constexpr Duration kFirstCheckTimeout = 250ms;
-
-  Task<> keep_checking(Machine machine, std::string node);
+  Task<> check_loop(Machine machine, std::string node);
 
   Signal checked_;
   Scope scope_;

@@ -10,13 +10,13 @@ namespace {
 
 using Value = KeyValue::Value;
 
-// Readers believe what a record says of its own name, and one that they cannot parse would spoil a
-// whole list. So would one that needs a later build, which is why etcd members are upgraded first.
+// Readers trust the name inside a record, and one record that they cannot parse fails a whole
+// listing. So would one that needs a later build, which is why etcd members are upgraded first.
 template <class Record>
-bool is_absent_or(std::string_view key, const Value& json, auto is_fit) {
+bool is_absent_or(std::string_view key, const Value& json, auto is_valid) {
   if (!json) return true;
   const Result<Record> record = from_json<Record>(std::string(key), *json);
-  return record && is_fit(*record);
+  return record && is_valid(*record);
 }
 
 bool owns_disk(std::string_view node, std::string_view disk) {

@@ -4,19 +4,10 @@
 
 #include "base/rare_path.h"
 #include "rpc/server.h"
+#include "rpc/tuning.h"
 
 namespace tierswap {
 namespace {
-
-constexpr Duration kIdlePing = 2s;
-constexpr Duration kBusyPing = 100ms;
-constexpr Duration kLeastPatience = 150ms;
-constexpr Duration kMostPatience = 750ms;
-constexpr Duration kSlownessRemembered = 5s;
-constexpr Duration kSilenceBeforeRedial = 1s;
-constexpr Duration kShortestRedialPause = 20ms;
-constexpr Duration kLongestRedialPause = 300ms;
-constexpr size_t kMaxCalls = 4096;
 
 Bytes ping_message() {
   pb::Request request;
@@ -47,7 +38,7 @@ bool is_known_code(uint32_t number) {
 
 }  // namespace
 
-// An error of a later build is taken for `unreachable`, the one code that proves nothing.
+// An error code of a later build becomes `unreachable`, which leaves the outcome open.
 Result<> outcome(const pb::Reply& reply) {
   if (reply.error_code() == 0) return {};
   if (!is_known_code(reply.error_code())) return fail(Code::unreachable, reply.error_message());
@@ -61,9 +52,9 @@ Peer::Peer(Loop& loop, Network& network, std::string name, std::string address,
       name_(std::move(name)),
       address_(std::move(address)),
       on_change_(std::move(on_change)),
-      redial_pause_(kShortestRedialPause),
+      reconnect_delay_(tuning::kMinReconnectDelay),
       wake_(loop) {
-  scope_.spawn(stay_connected());
+  scope_.spawn(connection_loop());
 }
 
 Peer::~Peer() {
@@ -73,12 +64,12 @@ Peer::~Peer() {
 
 Future<pb::Reply> Peer::call(pb::Request request, Duration timeout) {
   const Promise<pb::Reply> answered;
-  if (calls_.size() >= kMaxCalls) {
+  if (calls_.size() >= tuning::kMaxOpenCallsPerPeer) {
     loop_.post([answered, reply = no_answer("has too many calls open")] { answered.set(reply); });
     return answered.future();
   }
   if (calls_.empty()) quiet_since_ = loop_.now();
-  if (std::exchange(resting_, false)) wake_.notify();
+  if (std::exchange(monitor_is_idle_, false)) wake_.notify();
 
   const uint64_t id = ++last_id_;
   request.set_id(id);
@@ -89,67 +80,69 @@ Future<pb::Reply> Peer::call(pb::Request request, Duration timeout) {
   return answered.future();
 }
 
-// After a partition, TCP may wait many seconds before it tries again, so a silent line is dialled
-// anew. It is given up only once the new one stands, which takes a node that runs: a node that is
-// merely slow answers the ping first, and keeps its connections and the calls on them.
-Task<> Peer::stay_connected() {
+// After a partition, TCP may wait many seconds before it tries again, so a new connection is
+// tried when the old one is silent. The old one is closed only once the new one is established,
+// which needs a running node. A node that is merely slow answers the ping first, and so keeps its
+// connection and the calls on it.
+Task<> Peer::connection_loop() {
   for (;;) {
-    co_await dial();
-    co_await watch_line();
-    co_await loop_.sleep(loop_.jitter(redial_pause_));
-    redial_pause_ = std::min(2 * redial_pause_, kLongestRedialPause);
+    co_await connect();
+    co_await monitor_connection();
+    co_await loop_.sleep(loop_.jitter(reconnect_delay_));
+    reconnect_delay_ = std::min(2 * reconnect_delay_, tuning::kMaxReconnectDelay);
   }
 }
 
-// Returns when the line is broken, or has been silent for long.
-Task<> Peer::watch_line() {
+// Returns when the connection is closed, or has been silent for long enough to try a new one.
+Task<> Peer::monitor_connection() {
   while (connection_) {
     const Time now = loop_.now();
     if (pinged_at_ == kNever) {
-      const Time due = quiet_since_ + (calls_.empty() ? kIdlePing : kBusyPing);
+      const Time due =
+          quiet_since_ + (calls_.empty() ? tuning::kIdlePingInterval : tuning::kBusyPingInterval);
       if (now >= due) {
         pinged_at_ = now;
         connection_->send(ping_message());
         continue;
       }
-      resting_ = calls_.empty();
+      monitor_is_idle_ = calls_.empty();
       co_await wake_.wait(due);
-      resting_ = false;
-    } else if (now < pinged_at_ + patience()) {
-      co_await wake_.wait(pinged_at_ + patience());
+      monitor_is_idle_ = false;
+    } else if (now < pinged_at_ + ping_timeout()) {
+      co_await wake_.wait(pinged_at_ + ping_timeout());
     } else {
       if (!std::exchange(overdue_, true)) announce_change();
-      if (now >= pinged_at_ + kSilenceBeforeRedial) co_return;
-      co_await wake_.wait(pinged_at_ + kSilenceBeforeRedial);
+      if (now >= pinged_at_ + tuning::kSilenceBeforeReconnect) co_return;
+      co_await wake_.wait(pinged_at_ + tuning::kSilenceBeforeReconnect);
     }
   }
 }
 
-// Taking an overloaded node for a dead one makes its callers send their work again, to others that
-// are just as busy.
-Duration Peer::patience() const {
-  if (pinged_at_ > slowest_ping_at_ + kSlownessRemembered) return kLeastPatience;
-  return std::clamp(4 * slowest_ping_, kLeastPatience, kMostPatience);
+// The timeout grows after a slow ping. Taking an overloaded node for a dead one makes its callers
+// send their work again, to others that are just as busy.
+Duration Peer::ping_timeout() const {
+  if (pinged_at_ > slowest_ping_at_ + tuning::kSlowPingMemory) return tuning::kMinPingTimeout;
+  return std::clamp(4 * slowest_ping_, tuning::kMinPingTimeout, tuning::kMaxPingTimeout);
 }
 
-Task<> Peer::dial() {
+Task<> Peer::connect() {
   if (responsive()) co_return;
-  auto dialled = co_await network_.connect(address_);
+  auto connected = co_await network_.connect(address_);
   if (responsive()) co_return;
-  if (dialled && (*dialled)->peer() != name_) {
-    dialled = fail(Code::invalid, "the certificate there names " + (*dialled)->peer());
+  if (connected && (*connected)->peer() != name_) {
+    connected = fail(Code::invalid, "the certificate there names " + (*connected)->peer());
   }
-  if (dialled) {
-    adopt(std::move(*dialled));
+  if (connected) {
+    adopt(std::move(*connected));
   } else if (!connection_) {
-    fail_calls("cannot be reached: " + dialled.error().message);
+    fail_calls("cannot be reached: " + connected.error().message);
   }
 }
 
 void Peer::adopt(std::unique_ptr<Connection> connection) {
   if (connection_) {
     rare_path<"rpc: silent connection replaced">();
-    hang_up("fell silent");
+    disconnect("fell silent");
   }
   connection_ = std::move(connection);
   ++connections_;
@@ -157,21 +150,21 @@ void Peer::adopt(std::unique_ptr<Connection> connection) {
   pinged_at_ = kNever;
   overdue_ = false;
   connection_->start({.on_message = [this](const Bytes& message) { receive(message); },
-                      .on_close = [this] { hang_up("closed the connection"); }});
+                      .on_close = [this] { disconnect("closed the connection"); }});
   for (auto& [id, call] : calls_) connection_->send(std::exchange(call.unsent, {}));
   announce_change();
 }
 
 void Peer::receive(const Bytes& message) {
   pb::Reply reply;
-  if (!reply.ParseFromString(message)) return hang_up("sent something that is not a reply");
-  if (pinged_at_ != kNever && 4 * (loop_.now() - pinged_at_) > patience()) {
+  if (!reply.ParseFromString(message)) return disconnect("sent something that is not a reply");
+  if (pinged_at_ != kNever && 4 * (loop_.now() - pinged_at_) > ping_timeout()) {
     slowest_ping_ = loop_.now() - pinged_at_;
     slowest_ping_at_ = loop_.now();
   }
   quiet_since_ = loop_.now();
   pinged_at_ = kNever;
-  redial_pause_ = kShortestRedialPause;
+  reconnect_delay_ = tuning::kMinReconnectDelay;
   if (std::exchange(overdue_, false)) {
     wake_.notify();
     announce_change();
@@ -180,7 +173,7 @@ void Peer::receive(const Bytes& message) {
   answer(id, std::move(reply));
 }
 
-void Peer::hang_up(const std::string& why) {
+void Peer::disconnect(const std::string& why) {
   connection_.reset();
   fail_calls(why);
   wake_.notify();

@@ -1,7 +1,8 @@
-// The calling end of a connection to one node. It connects by itself, pings when the line is quiet,
-// and reconnects with jitter. It never sends a request twice.
+// The client end of a connection to one node. It connects by itself, pings when the connection is
+// quiet, and reconnects with jitter. It never sends a request twice. It belongs to its loop.
 //
-// A waiter or `on_change` may destroy the peer: each runs as the last act of a loop callback.
+// A waiter or `on_change` may destroy the peer, because each runs as the last step of a loop
+// callback.
 #pragma once
 
 #include <functional>
@@ -34,7 +35,7 @@ class Peer {
   void abandon_calls() { fail_calls("does not answer"); }
 
   // Connected, and not overdue with a ping or an answer. A paused node fails this within 0.3 s of a
-  // call, or within 0.9 s if it has lately been slow.
+  // call, or within 0.9 s if it has recently been slow.
   bool responsive() const { return connection_ && !overdue_; }
 
   // Counts the connections made. When it changes, the node may have restarted.
@@ -49,16 +50,16 @@ class Peer {
     Bytes unsent;
   };
 
-  Task<> stay_connected();
-  Task<> watch_line();
-  Task<> dial();
+  Task<> connection_loop();
+  Task<> monitor_connection();
+  Task<> connect();
   void adopt(std::unique_ptr<Connection> connection);
   void receive(const Bytes& message);
-  void hang_up(const std::string& why);
+  void disconnect(const std::string& why);
   void answer(uint64_t id, pb::Reply reply);
   void fail_calls(const std::string& why);
   void announce_change();
-  Duration patience() const;
+  Duration ping_timeout() const;
   pb::Reply no_answer(const std::string& why) const;
 
   Loop& loop_;
@@ -72,11 +73,11 @@ class Peer {
   std::map<uint64_t, Call> calls_;
   uint64_t last_id_ = 0;
 
-  Time quiet_since_;         // The last message heard, or the first call after a lull.
+  Time quiet_since_;         // The last message received, or the first call after idling.
   Time pinged_at_ = kNever;  // Only while nothing has been heard since.
   bool overdue_ = false;
-  bool resting_ = false;  // The watcher expects no call, and must be woken for one.
-  Duration redial_pause_;
+  bool monitor_is_idle_ = false;  // monitor_connection() sleeps, and must be woken for a call.
+  Duration reconnect_delay_;
   Duration slowest_ping_{};
   Time slowest_ping_at_;
   std::optional<TimerId> announcement_;

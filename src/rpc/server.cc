@@ -1,14 +1,9 @@
 #include "rpc/server.h"
 
-#include "base/limits.h"
+#include "rpc/tuning.h"
 
 namespace tierswap {
 namespace {
-
-constexpr size_t kMaxLinesPerCaller = 4 * kMaxShards;
-constexpr uint64_t kMaxRequestsPerCaller = 4096;
-constexpr uint64_t kMaxRequestBytesPerCaller = 4 * kMaxMessageBytes;
-constexpr Duration kSweepInterval = 30s;
 
 bool has_unknown_body(const pb::Request& request) {
   return request.body_case() == pb::Request::BODY_NOT_SET &&
@@ -32,66 +27,68 @@ Result<> Server::listen(const std::string& address) {
       address, [this](std::unique_ptr<Connection> connection) { accept(std::move(connection)); });
   if (!listener) return fail(listener);
   listener_ = std::move(*listener);
-  scope_.spawn(sweep_dead_lines());
+  scope_.spawn(sweep_loop());
   return {};
 }
 
 void Server::accept(std::unique_ptr<Connection> connection) {
   Caller& caller = callers_[connection->peer()];
-  if (caller.lines.size() >= kMaxLinesPerCaller) caller.lines.erase(caller.lines.begin());
-  const uint64_t line = ++last_line_;
-  caller.lines[line].connection = std::move(connection);
-  caller.lines[line].connection->start(
+  if (caller.sessions.size() >= tuning::kMaxConnectionsPerCaller)
+    caller.sessions.erase(caller.sessions.begin());
+  const uint64_t session_id = ++last_session_id_;
+  caller.sessions[session_id].connection = std::move(connection);
+  caller.sessions[session_id].connection->start(
       {.on_message = [this, &caller,
-                      line](Bytes bytes) { receive(caller, line, std::move(bytes)); },
-       .on_close = [&caller, line] { caller.lines.erase(uint64_t{line}); }});
+                      session_id](Bytes bytes) { receive(caller, session_id, std::move(bytes)); },
+       .on_close = [&caller, session_id] { caller.sessions.erase(uint64_t{session_id}); }});
 }
 
-void Server::receive(Caller& caller, uint64_t line, Bytes message) {
+void Server::receive(Caller& caller, uint64_t session_id, Bytes message) {
   pb::Request request;
   if (!request.ParseFromString(message)) {
-    caller.lines.erase(line);
+    caller.sessions.erase(session_id);
     return;
   }
-  caller.lines.at(line).heard = true;
-  if (request.has_ping()) return send(caller, line, request.id(), {});
+  caller.sessions.at(session_id).heard = true;
+  if (request.has_ping()) return send(caller, session_id, request.id(), {});
   if (has_unknown_body(request)) {
-    return send(caller, line, request.id(),
+    return send(caller, session_id, request.id(),
                 error_reply({Code::invalid, "this node does not know that request; upgrade it"}));
   }
   const uint64_t bytes = message.size() + request.read_segment().length();
-  if (caller.requests >= kMaxRequestsPerCaller ||
-      caller.request_bytes + bytes > kMaxRequestBytesPerCaller) {
-    return send(caller, line, request.id(),
+  if (caller.requests >= tuning::kMaxRequestsPerCaller ||
+      caller.request_bytes + bytes > tuning::kMaxRequestBytesPerCaller) {
+    return send(caller, session_id, request.id(),
                 error_reply({Code::unreachable, "too many requests in progress; send fewer"}));
   }
-  scope_.spawn(serve(caller, line, std::move(request), bytes));
+  scope_.spawn(serve(caller, session_id, std::move(request), bytes));
 }
 
-Task<> Server::serve(Caller& caller, uint64_t line, pb::Request request, uint64_t bytes) {
+Task<> Server::serve(Caller& caller, uint64_t session_id, pb::Request request, uint64_t bytes) {
   const uint64_t id = request.id();
   ++caller.requests;
   caller.request_bytes += bytes;
-  pb::Reply reply = co_await handler_(caller.lines.at(line).connection->peer(), std::move(request));
+  pb::Reply reply =
+      co_await handler_(caller.sessions.at(session_id).connection->peer(), std::move(request));
   --caller.requests;
   caller.request_bytes -= bytes;
-  send(caller, line, id, std::move(reply));
+  send(caller, session_id, id, std::move(reply));
 }
 
-void Server::send(Caller& caller, uint64_t line, uint64_t id, pb::Reply reply) {
-  const auto found = caller.lines.find(line);
-  if (found == caller.lines.end()) return;
+void Server::send(Caller& caller, uint64_t session_id, uint64_t id, pb::Reply reply) {
+  const auto found = caller.sessions.find(session_id);
+  if (found == caller.sessions.end()) return;
   reply.set_id(id);
   found->second.connection->send(reply.SerializeAsString());
 }
 
-// A live peer pings. One that went away behind a partition never said goodbye.
-Task<> Server::sweep_dead_lines() {
+// A live peer pings. One that stopped during a partition has left its connection open.
+Task<> Server::sweep_loop() {
   for (;;) {
-    co_await loop_.sleep(kSweepInterval);
+    co_await loop_.sleep(tuning::kIdleConnectionSweepInterval);
     for (auto& [name, caller] : callers_) {
-      std::erase_if(caller.lines, [](const auto& entry) { return !entry.second.heard; });
-      for (auto& [id, line] : caller.lines) line.heard = false;
+      std::erase_if(caller.sessions, [](const auto& entry) { return !entry.second.heard; });
+      for (auto& [id, session] : caller.sessions) session.heard = false;
     }
   }
 }

@@ -1,8 +1,9 @@
-// The answering end: runs a handler for each request, side by side, and answers pings itself.
-// Handlers start in the order of arrival and run to their end even if the caller has gone.
+// The server end of the connections between nodes. It runs a handler for each request,
+// concurrently, and answers pings itself. Handlers start in the order of arrival, and run to their
+// end even if the caller has disconnected. It belongs to its loop.
 //
-// What one caller can tie up is bounded, over all its connections. A request beyond that is not
-// started, and is answered with `unreachable`.
+// What one caller can tie up is bounded, over all its connections. A request beyond that bound is
+// not started, and is answered with `unreachable`.
 #pragma once
 
 #include <functional>
@@ -27,29 +28,29 @@ class Server {
   Result<> listen(const std::string& address);
 
  private:
-  struct Line {
+  struct Session {
     std::unique_ptr<Connection> connection;
     bool heard = true;  // Since the last sweep.
   };
 
-  // Kept for good: there is one for each certificate.
+  // Never erased: there is only one for each certificate.
   struct Caller {
-    std::map<uint64_t, Line> lines;  // Oldest first.
+    std::map<uint64_t, Session> sessions;  // Oldest first.
     uint64_t requests = 0;
     uint64_t request_bytes = 0;
   };
 
   void accept(std::unique_ptr<Connection> connection);
-  void receive(Caller& caller, uint64_t line, Bytes message);
-  Task<> serve(Caller& caller, uint64_t line, pb::Request request, uint64_t bytes);
-  static void send(Caller& caller, uint64_t line, uint64_t id, pb::Reply reply);
-  Task<> sweep_dead_lines();
+  void receive(Caller& caller, uint64_t session_id, Bytes message);
+  Task<> serve(Caller& caller, uint64_t session_id, pb::Request request, uint64_t bytes);
+  static void send(Caller& caller, uint64_t session_id, uint64_t id, pb::Reply reply);
+  Task<> sweep_loop();
 
   Loop& loop_;
   Network& network_;
   const Handler handler_;
   std::map<std::string, Caller> callers_;
-  uint64_t last_line_ = 0;
+  uint64_t last_session_id_ = 0;
   std::unique_ptr<Listener> listener_;
   Scope scope_;
 };

@@ -6,14 +6,10 @@
 #include <algorithm>
 #include <fstream>
 
+#include "io/linux/tuning.h"
+
 namespace tierswap {
 namespace {
-
-constexpr Duration kBoughtByRequest = 1ms;
-constexpr Duration kLongestPoll = 50ms;
-constexpr Duration kSampleInterval = 100ms;
-constexpr double kLeastCores = 4;
-constexpr double kLeastIdleShare = 0.2;
 
 double usable_cores() {
   cpu_set_t allowed{};
@@ -40,18 +36,19 @@ Duration idle_time() {
 BusyPollPolicy::Cores BusyPollPolicy::this_machine() { return {usable_cores(), idle_time}; }
 
 void BusyPollPolicy::on_request(Time now) {
-  until_ = std::min(std::max(until_, now) + kBoughtByRequest, now + kLongestPoll);
+  until_ =
+      std::min(std::max(until_, now) + tuning::kBusyPollPerRequest, now + tuning::kMaxBusyPoll);
 }
 
 bool BusyPollPolicy::should_poll(Time now) {
-  if (!expects_requests(now) || cores_.usable < kLeastCores) return false;
-  if (now >= sampled_at_ + kSampleInterval) {
+  if (!expects_requests(now) || cores_.usable < tuning::kMinCoresForBusyPoll) return false;
+  if (now >= sampled_at_ + tuning::kIdleTimeSampleInterval) {
     const Duration idled = cores_.idled();
-    cores_are_spare_ = idled - idled_ >= kLeastIdleShare * (now - sampled_at_);
+    has_idle_cores_ = idled - idled_ >= tuning::kMinIdleShareForBusyPoll * (now - sampled_at_);
     idled_ = idled;
     sampled_at_ = now;
   }
-  return cores_are_spare_;
+  return has_idle_cores_;
 }
 
 }  // namespace tierswap

@@ -1,7 +1,7 @@
-// Decides whether a loop with nothing to do should poll instead of sleeping. Waking a thread costs
-// more than serving a fault, so each request that someone waits for buys a moment of polling: a
-// busy host polls all the time and an idle one never. Nor does one whose cores have better things
-// to do.
+// Decides whether an idle event loop should poll instead of sleeping. Waking a thread costs more
+// than serving a page fault, so each request that a guest waits for extends polling by a
+// millisecond. A busy host therefore polls all the time, and an idle one never does. Nor does a
+// host that is short of cores. It belongs to its loop.
 #pragma once
 
 #include <functional>
@@ -29,7 +29,7 @@ class BusyPollPolicy {
   Time until_;
   Time sampled_at_;
   Duration idled_{};
-  bool cores_are_spare_ = false;
+  bool has_idle_cores_ = false;
 };
 
 }  // namespace tierswap

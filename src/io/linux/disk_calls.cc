@@ -31,14 +31,14 @@ int transfer(auto system_call, int file, uint64_t offset, std::span<iovec> parts
 
 }  // namespace
 
-Sectors::Sectors(uint64_t offset, uint64_t length)
+SectorBuffer::SectorBuffer(uint64_t offset, uint64_t length)
     : offset_(offset),
       length_(length),
       storage_(std::make_unique_for_overwrite<char[]>(length + 3 * kSectorSize)) {}
 
-uint64_t Sectors::lead() const { return offset_ % kSectorSize; }
+uint64_t SectorBuffer::lead() const { return offset_ % kSectorSize; }
 
-std::span<char> Sectors::all() const {
+std::span<char> SectorBuffer::all() const {
   const auto address = reinterpret_cast<uintptr_t>(storage_.get());
   return {storage_.get() + (round_up(address, kSectorSize) - address),
           round_up(lead() + length_, kSectorSize)};
@@ -53,7 +53,7 @@ int write_and_sync(int file, std::span<NvmWrite> writes, bool direct) {
   while (!writes.empty()) {
     const uint64_t start = writes.front().offset;
     std::vector<iovec> parts;
-    std::vector<Sectors> copies;
+    std::vector<SectorBuffer> copies;
     for (uint64_t end = start; !writes.empty() && writes.front().offset == end;
          writes = writes.subspan(1)) {
       std::span<char> bytes = writes.front().data;

@@ -8,10 +8,10 @@
 
 namespace tierswap {
 
-// Memory for the whole sectors around a range of a file, on a boundary as direct I/O needs it.
-class Sectors {
+// Memory for the whole sectors around a range of a file, aligned as direct I/O requires.
+class SectorBuffer {
  public:
-  Sectors(uint64_t offset, uint64_t length);
+  SectorBuffer(uint64_t offset, uint64_t length);
 
   uint64_t offset() const { return offset_ - lead(); }
   std::span<char> all() const;

@@ -2,14 +2,14 @@
 
 #include <nlohmann/json.hpp>
 
+#include "io/linux/tuning.h"
+
 namespace tierswap {
 namespace {
 
 using nlohmann::json;
 
 constexpr unsigned kHttpOk = 200;
-constexpr Duration kReadTimeout = 1s;
-constexpr Duration kLongTimeout = 3s;
 
 }  // namespace
 
@@ -19,7 +19,7 @@ Result<std::unique_ptr<EtcdGateway>> EtcdGateway::make(LinuxLoop& loop,
   auto gateway = std::make_unique<EtcdGateway>();
   gateway->root_ = etcd_root(options.cluster);
   gateway->veto_key_ = options.veto_key;
-  gateway->favourite_ = loop.random() % options.members.size();
+  gateway->preferred_member_ = loop.random() % options.members.size();
   for (const std::string& address : options.members) {
     auto client = HttpsClient::make(loop, address, options.tls);
     if (!client) return fail(client);
@@ -30,17 +30,18 @@ Result<std::unique_ptr<EtcdGateway>> EtcdGateway::make(LinuxLoop& loop,
 
 Task<Result<json>> EtcdGateway::call(std::string method, json request, Kind kind) {
   std::string trouble;
-  const size_t first = favourite_;
+  const size_t first = preferred_member_;
   for (size_t tried = 0; tried < members_.size(); ++tried) {
     const size_t index = (first + tried) % members_.size();
     const HttpAnswer answer = co_await members_[index].client->post(
-        "/v3/" + method, request.dump(), kind == Kind::read ? kReadTimeout : kLongTimeout);
+        "/v3/" + method, request.dump(),
+        kind == Kind::read ? tuning::kEtcdReadTimeout : tuning::kEtcdSlowCallTimeout);
     json reply = json::parse(answer.body, nullptr, /*allow_exceptions=*/false);
     if (answer.status == kHttpOk && reply.is_object()) {
-      favourite_ = index;
+      preferred_member_ = index;
       co_return Result<json>(std::in_place, std::move(reply));
     }
-    favourite_ = (index + 1) % members_.size();
+    preferred_member_ = (index + 1) % members_.size();
     trouble = "etcd at " + members_[index].address + ": " +
               (reply.is_object() ? reply.value("error", answer.body) : answer.body);
     if (kind == Kind::change && answer.sent) break;

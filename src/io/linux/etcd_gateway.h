@@ -1,4 +1,4 @@
-// The real registry: etcd, through its JSON gateway. It stays with a member for as long as that
+// The etcd client, which uses etcd's JSON gateway. It stays with a member for as long as that
 // answers, and then moves to the next. It belongs to its loop.
 #pragma once
 
@@ -12,7 +12,7 @@ namespace tierswap {
 struct EtcdOptions {
   std::vector<std::string> members;  // Their client addresses.
   TlsFiles tls;
-  std::string cluster;  // Clusters can share an etcd: each keeps to /tierswap/NAME/.
+  std::string cluster;  // Clusters can share an etcd: each uses only /tierswap/NAME/.
   // If set, every swap also fails with `conflict` while this key exists.
   std::string veto_key{};
 };
@@ -40,7 +40,7 @@ class EtcdGateway final : public KeyValue {
   std::string root_;
   std::string veto_key_;
   std::vector<Member> members_;
-  size_t favourite_ = 0;
+  size_t preferred_member_ = 0;
 };
 
 }  // namespace tierswap

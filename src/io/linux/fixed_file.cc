@@ -9,23 +9,19 @@
 
 #include "base/size.h"
 #include "base/units.h"
+#include "io/linux/tuning.h"
 
 namespace tierswap {
 namespace {
 
 namespace fs = std::filesystem;
 
-// A killed process keeps its lock until the kernel has finished its last writes.
-constexpr Duration kLockPatience = 2s;
-// The size of these writes is the size of the page cache's folios, which later writes pay for.
-constexpr uint64_t kZerosAtOnce = 64 * kKiB;
-
 Result<Fd> open_locked(const fs::path& path, int flags) {
   Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC | flags, 0600));
   if (!file) return fail_errno("cannot open " + path.native());
   for (Duration waited{}; ::flock(file.get(), LOCK_EX | LOCK_NB) != 0; waited += 2ms) {
     if (errno != EWOULDBLOCK) return fail_errno("cannot lock " + path.native());
-    if (waited >= kLockPatience) {
+    if (waited >= tuning::kNvmLockTimeout) {
       return fail(Code::conflict,
                   fmt::format("{} is in use by another process; stop it, or choose another folder",
                               path.parent_path().native()));
@@ -47,13 +43,14 @@ Result<> sync_name(const fs::path& path) {
 // Zero or an errno.
 int write_zeros(int file, uint64_t size) {
   if (::ftruncate(file, 0) != 0) return errno;
-  // Asking first fails early, and without filling the disk under other users.
+  // Allocating first fails early, without filling a file system that others use too.
   struct statvfs disk{};
   if (::fstatvfs(file, &disk) == 0 && disk.f_bavail * disk.f_frsize < size) return ENOSPC;
   if (::fallocate(file, 0, 0, static_cast<off_t>(size)) != 0 && errno != EOPNOTSUPP) return errno;
-  const Bytes zeros(kZerosAtOnce, '\0');
+  const Bytes zeros(tuning::kZeroFillWriteBytes, '\0');
   for (uint64_t done = 0; done < size;) {
-    const ssize_t written = ::write(file, zeros.data(), std::min(kZerosAtOnce, size - done));
+    const ssize_t written =
+        ::write(file, zeros.data(), std::min(tuning::kZeroFillWriteBytes, size - done));
     if (written < 0) return errno;
     done += written;
   }
@@ -66,7 +63,7 @@ Result<> create(const fs::path& path, uint64_t size) {
   const fs::path draft = path.native() + ".new";
   const Result<Fd> file = open_locked(draft, O_CREAT);
   if (!file) return fail(file);
-  // A rival got there first, and what we have locked may be the file that it renamed.
+  // Another process got there first, and what we have locked may be the file that it renamed.
   if (fs::exists(path, ignored)) {
     fs::remove(draft, ignored);
     return {};

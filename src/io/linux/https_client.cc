@@ -10,6 +10,7 @@
 #include <boost/beast/http.hpp>
 
 #include "base/address.h"
+#include "io/linux/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -19,8 +20,6 @@ namespace http = boost::beast::http;
 using asio::use_awaitable;
 using asio::ip::tcp;
 using Stream = asio::ssl::stream<tcp::socket>;
-
-constexpr size_t kMaxIdleConnections = 2;
 
 // Shared with the exchanges, which may outlive the client.
 struct Server {
@@ -73,7 +72,8 @@ asio::awaitable<HttpAnswer> converse(std::shared_ptr<Server> server,
   parser.body_limit(kMaxHttpAnswerBytes);
   co_await http::async_read(*exchange->stream, buffer, parser, use_awaitable);
 
-  if (parser.keep_alive() && !exchange->given_up && server->idle.size() < kMaxIdleConnections) {
+  if (parser.keep_alive() && !exchange->given_up &&
+      server->idle.size() < tuning::kMaxIdleHttpsConnections) {
     server->idle.push_back(std::move(exchange->stream));
   }
   co_return HttpAnswer{true, parser.get().result_int(), std::move(parser.get().body())};

@@ -14,17 +14,12 @@
 
 #include "io/linux/busy_poll_policy.h"
 #include "io/linux/thread_pool.h"
+#include "io/linux/tuning.h"
 
 namespace tierswap {
 namespace {
 
 namespace asio = boost::asio;
-
-// Going to sleep and being woken takes about this long.
-constexpr Duration kSpinWithin = 30us;
-// A stream that is always ready must not keep posted callbacks waiting.
-constexpr int kHandlersPerTurn = 32;
-constexpr int kRandomAtOnce = 256;
 
 }  // namespace
 
@@ -37,14 +32,15 @@ struct LinuxLoop::State {
     while (next_due() <= now) timers.extract(timers.begin()).mapped()();
   }
 
-  // Timers are looked at between callbacks, so one is late by a callback at most. While guests
-  // are waiting often, so is I/O.
+  // Timers are checked between callbacks, so one is late by at most one callback. While requests
+  // from guests are expected, I/O is polled between callbacks too.
   void turn() {
     const size_t ready = posted.size();
-    for (int i = 0; i < kHandlersPerTurn && context.poll_one() > 0; ++i) fire_timers();
-    const bool watchful = ready > 1 && busy_poll.expects_requests(std::chrono::steady_clock::now());
+    for (int i = 0; i < tuning::kIoHandlersPerTurn && context.poll_one() > 0; ++i) fire_timers();
+    const bool polls_between_callbacks =
+        ready > 1 && busy_poll.expects_requests(std::chrono::steady_clock::now());
     for (size_t i = 0; i < ready; ++i) {
-      if (watchful && i > 0) context.poll_one();
+      if (polls_between_callbacks && i > 0) context.poll_one();
       Callback callback = std::move(posted.front());
       posted.pop_front();
       callback();
@@ -82,7 +78,7 @@ struct LinuxLoop::State {
 LinuxLoop::LinuxLoop() : state_(std::make_unique<State>()) {}
 
 LinuxLoop::~LinuxLoop() {
-  // A callback that never ran may own something that cancels a timer as it goes.
+  // A callback that never ran may own something that cancels a timer in its destructor.
   state_->worker.reset();
   std::exchange(state_->posted, {});
   std::exchange(state_->timers, {});
@@ -92,7 +88,7 @@ void LinuxLoop::run() {
   State& state = *state_;
   while (!std::exchange(state.stopped, false)) {
     const Time time = now();
-    const bool idle = state.posted.empty() && state.next_due() > time + kSpinWithin;
+    const bool idle = state.posted.empty() && state.next_due() > time + tuning::kTimerSpinThreshold;
     if (idle && !state.busy_poll.should_poll(time)) {
       state.sleep();
       continue;
@@ -137,13 +133,12 @@ Future<> LinuxLoop::offload(Callback work) {
   return future;
 }
 
-// Every swap-out draws a number, and OpenSSL's price is for the call, not the bytes.
 uint64_t LinuxLoop::random() {
   std::vector<uint64_t>& unused = state_->random_numbers;
   if (unused.empty()) {
-    unused.resize(kRandomAtOnce);
+    unused.resize(tuning::kRandomNumbersPerRefill);
     ensure(RAND_bytes(reinterpret_cast<unsigned char*>(unused.data()),
-                      kRandomAtOnce * sizeof(uint64_t)) == 1,
+                      tuning::kRandomNumbersPerRefill * sizeof(uint64_t)) == 1,
            "the system has randomness");
   }
   const uint64_t number = unused.back();

@@ -1,6 +1,6 @@
-// The real loop, over Boost.Asio. It belongs to the thread that calls run(), and outlives all that
-// is built on it. It sleeps when idle, but polls for a timer that is nearer than a wake-up, and
-// while it expects requests.
+// The event loop for Linux, built on Boost.Asio. It belongs to the thread that calls run(), and
+// outlives all that is built on it. It sleeps when idle, but polls for a timer that is due within
+// 30 us, and while it expects requests.
 #pragma once
 
 #include <memory>
@@ -42,7 +42,7 @@ class LinuxLoop final : public Loop {
 
   // Says that a guest has had to wait for this loop, so more such requests are likely.
   void expect_requests();
-  // Whether it stays awake for them, which it does only on cores that are spare.
+  // Whether it is busy polling for them, which it does only while cores are idle.
   bool is_polling();
 
   // For other Linux-side code. Only this loop may run it.

@@ -1,4 +1,4 @@
-// Takes callers from a stream socket that already listens.
+// Accepts connections on a stream socket that already listens. It belongs to its loop.
 #pragma once
 
 #include "io/linux/fd.h"
@@ -11,7 +11,7 @@ class ListeningSocket {
   ListeningSocket(LinuxLoop& loop, Fd socket)
       : loop_(loop), socket_(std::move(socket)), watch_(loop, socket_.get()) {}
 
-  // The next caller's socket, non-blocking. Waits out a shortage of descriptors.
+  // The next client's socket, non-blocking. Retries while the process is out of descriptors.
   Task<Fd> accept();
 
  private:

@@ -10,14 +10,10 @@
 #include "io/linux/fixed_file.h"
 #include "io/linux/read_ring.h"
 #include "io/linux/thread_pool.h"
+#include "io/linux/tuning.h"
 
 namespace tierswap {
 namespace {
-
-// Copying more than this would hold up the faults that share the loop.
-constexpr uint64_t kLongestOnLoop = 32 * kKiB;
-constexpr size_t kReaders = 4;
-constexpr Duration kDeletionCheckPeriod = 1s;
 
 // Always through the loop, so that the waiter is free to destroy the file.
 template <class T>
@@ -35,7 +31,7 @@ class NvmFile final : public Nvm {
         options_(std::move(options)),
         file_(std::move(file)),
         ring_(options_.io_uring ? ReadRing::make(loop, file_.get()) : nullptr),
-        readers_(loop, kReaders),
+        readers_(loop, tuning::kNvmReaderThreads),
         writer_(loop, 1) {
     scope_.spawn(halt_once_deleted());
   }
@@ -48,7 +44,7 @@ class NvmFile final : public Nvm {
       promise.set(fail(Code::invalid, "a read beyond the end of " + options_.path.native()));
     } else if (std::optional<Bytes> cached = read_cached(offset, length)) {
       answer(loop_, promise, std::move(*cached), options_.read_latency);
-    } else if (ring_ && length <= kLongestOnLoop) {
+    } else if (ring_ && length <= tuning::kMaxInlineReadBytes) {
       read_by_ring(offset, length, promise);
     } else {
       readers_.run([=, this] {
@@ -69,7 +65,7 @@ class NvmFile final : public Nvm {
       const int error = write_and_sync(file_.get(), writes, options_.direct);
       Callback done = answering(promise, error != 0 ? failed("write", error) : still_exists(),
                                 options_.write_latency);
-      // The buffers are freed on the loop, whose next commit then finds them at hand.
+      // The buffers are freed on the loop, whose allocator then reuses them for the next commit.
       return [done = std::move(done), writes = std::move(writes)]() mutable { done(); };
     });
     return promise.future();
@@ -89,12 +85,12 @@ class NvmFile final : public Nvm {
   }
 
   Task<> halt_once_deleted() {
-    while (still_exists()) co_await loop_.sleep(kDeletionCheckPeriod);
+    while (still_exists()) co_await loop_.sleep(tuning::kNvmDeletionCheckInterval);
     co_await loop_.halt(still_exists().error().message);
   }
 
   std::optional<Bytes> read_cached(uint64_t offset, uint64_t length) const {
-    if (options_.direct || length > kLongestOnLoop) return std::nullopt;
+    if (options_.direct || length > tuning::kMaxInlineReadBytes) return std::nullopt;
     Bytes bytes(length, '\0');
     const iovec into{bytes.data(), length};
     const ssize_t got = ::preadv2(file_.get(), &into, 1, static_cast<off_t>(offset), RWF_NOWAIT);
@@ -103,7 +99,7 @@ class NvmFile final : public Nvm {
   }
 
   void read_by_ring(uint64_t offset, uint64_t length, const Promise<Result<Bytes>>& promise) {
-    const auto sectors = std::make_shared<Sectors>(offset, length);
+    const auto sectors = std::make_shared<SectorBuffer>(offset, length);
     ring_->read(sectors->offset(), sectors->all(), [=, this](int error) {
       answer(loop_, promise, contents(*sectors, error), options_.read_latency);
     });
@@ -111,7 +107,7 @@ class NvmFile final : public Nvm {
 
   Result<Bytes> read_blocking(uint64_t offset, uint64_t length) const {
     if (options_.direct) {
-      const Sectors sectors(offset, length);
+      const SectorBuffer sectors(offset, length);
       return contents(sectors, read_fully(file_.get(), sectors.offset(), sectors.all()));
     }
     Bytes bytes(length, '\0');
@@ -119,7 +115,7 @@ class NvmFile final : public Nvm {
     return bytes;
   }
 
-  Result<Bytes> contents(const Sectors& sectors, int error) const {
+  Result<Bytes> contents(const SectorBuffer& sectors, int error) const {
     if (error != 0) return failed("read", error);
     return Bytes(sectors.range().data(), sectors.range().size());
   }
@@ -128,7 +124,7 @@ class NvmFile final : public Nvm {
     return fail_errno("cannot " + verb + " " + options_.path.native(), error);
   }
 
-  // A worker's way to answer. It needs only the loop.
+  // The completion that a worker thread returns. It does not use the file, which may be closed.
   template <class T>
   Callback answering(Promise<T> promise, std::type_identity_t<T> result, Duration latency) const {
     return [&loop = loop_, promise, result = std::move(result), latency]() mutable {
@@ -147,7 +143,7 @@ class NvmFile final : public Nvm {
 
 Result<> bypass_cache(int file, const std::filesystem::path& path) {
   ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
-  const Sectors probe(0, kSectorSize);
+  const SectorBuffer probe(0, kSectorSize);
   if (::fcntl(file, F_SETFL, ::fcntl(file, F_GETFL) | O_DIRECT) != 0 ||
       ::pread(file, probe.all().data(), kSectorSize, kSectorSize) < 0) {
     return fail(Code::invalid, "the disk under " + path.native() +
@@ -161,9 +157,9 @@ Result<> bypass_cache(int file, const std::filesystem::path& path) {
 Result<std::unique_ptr<Nvm>> open_nvm_file(LinuxLoop& loop, const NvmFileOptions& options) {
   Result<Fd> file = open_fixed_file(options.path, options.size);
   if (!file) return fail(file);
-  // Noting an access time would make a read wait for the file system's own journal.
+  // Updating the access time would make a read wait for the file system's own journal.
   ::fcntl(file->get(), F_SETFL, O_NOATIME);
-  // Reading ahead would fetch others' records, into large folios.
+  // Readahead would fetch unrelated records, and into large folios.
   ::posix_fadvise(file->get(), 0, 0, POSIX_FADV_RANDOM);
   if (options.direct) {
     if (const Result<> direct = bypass_cache(file->get(), options.path); !direct) {

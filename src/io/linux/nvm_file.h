@@ -1,6 +1,8 @@
-// The stand-in for NVM: one synced file of a fixed size, with latency added to every access. The
-// page cache plays the medium. The file is locked for as long as a write to it can still land.
-// If it is deleted, no more writes succeed and the process halts: what it held would go with it.
+// Emulates NVM with one synced file of a fixed size, and adds latency to every access. Unless
+// `direct` is set, reads are served from the page cache. It belongs to its loop.
+//
+// The file stays locked for as long as a write to it can still complete. If it is deleted, no more
+// writes succeed and the process halts, because the data would vanish when the process exits.
 #pragma once
 
 #include <filesystem>

@@ -5,12 +5,11 @@
 #include <deque>
 #include <unordered_map>
 
+#include "io/linux/tuning.h"
 #include "io/linux/watch.h"
 
 namespace tierswap {
 namespace {
-
-constexpr unsigned kRingEntries = 128;
 
 class Ring final : public ReadRing {
  public:
@@ -41,7 +40,8 @@ class Ring final : public ReadRing {
   };
 
   void submit() {
-    for (; !waiting_.empty() && in_flight_.size() < kRingEntries; waiting_.pop_front()) {
+    for (; !waiting_.empty() && in_flight_.size() < tuning::kReadRingEntries;
+         waiting_.pop_front()) {
       Read& read = waiting_.front();
       io_uring_sqe* entry = io_uring_get_sqe(&ring_);
       ensure(entry != nullptr, "the ring has room for the reads in flight");
@@ -88,7 +88,7 @@ class Ring final : public ReadRing {
 
 std::unique_ptr<ReadRing> ReadRing::make(LinuxLoop& loop, int file) {
   io_uring ring{};
-  if (io_uring_queue_init(kRingEntries, &ring, 0) != 0) return nullptr;
+  if (io_uring_queue_init(tuning::kReadRingEntries, &ring, 0) != 0) return nullptr;
   return std::make_unique<Ring>(loop, file, ring);
 }
 

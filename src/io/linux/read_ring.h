@@ -1,5 +1,6 @@
 // Reads a file through io_uring, and answers on the loop. The kernel copies cached bytes inside
-// read(), so this is for short reads. Destroying it waits for those begun, and calls nobody back.
+// read(), so this is for short reads. Destroying it waits for reads in flight, and calls no
+// callback.
 #pragma once
 
 #include <span>

@@ -1,13 +1,8 @@
 #include "io/linux/thread_pool.h"
 
+#include "io/linux/tuning.h"
+
 namespace tierswap {
-namespace {
-
-// Waking a thread costs the loop several microseconds, and the job more. So while the loop itself
-// polls, and jobs follow each other this closely, a worker stays awake for the next.
-constexpr Duration kLinger = 80us;
-
-}  // namespace
 
 ThreadPool::~ThreadPool() {
   const std::scoped_lock lock(mutex_);
@@ -16,13 +11,14 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::run(Job job) {
-  lingers_ = loop_.now() < last_finished_.load() + kLinger && loop_.is_polling();
+  should_spin_ =
+      loop_.now() < last_finished_.load() + tuning::kWorkerSpinTime && loop_.is_polling();
   {
     const std::scoped_lock lock(mutex_);
     jobs_.push_back(std::move(job));
   }
-  // Counted outside the lock, or a lingering worker would run into it and go to sleep after all.
-  if (++unfinished_ > std::ssize(threads_) && threads_.size() < most_threads_) {
+  // Counted outside the lock, or a spinning worker would block on the lock and go to sleep.
+  if (++unfinished_ > std::ssize(threads_) && threads_.size() < max_threads_) {
     threads_.emplace_back([this] { serve(); });
   }
   changed_.notify_one();
@@ -30,12 +26,12 @@ void ThreadPool::run(Job job) {
 
 void ThreadPool::serve() {
   while (Job job = next_job()) {
-    Callback sequel = job();
+    Callback completion = job();
     --unfinished_;
     const Time finished = loop_.now();
     last_finished_ = finished;
-    loop_.post_from_any_thread(std::move(sequel));
-    while (lingers_ && unfinished_ <= 0 && loop_.now() < finished + kLinger) {
+    loop_.post_from_any_thread(std::move(completion));
+    while (should_spin_ && unfinished_ <= 0 && loop_.now() < finished + tuning::kWorkerSpinTime) {
       std::this_thread::yield();
     }
   }

@@ -1,5 +1,6 @@
-// Threads that make a loop's blocking calls. Jobs start in the order given, and a thread is made
-// only when all are busy. Destroying this waits for the jobs that have begun, and drops the rest.
+// Threads that make blocking calls for one event loop, which owns the pool and alone may call it.
+// Jobs start in the order given, and a thread is created only when all are busy. The destructor
+// waits for the jobs that have begun, and drops the rest.
 #pragma once
 
 #include <atomic>
@@ -15,10 +16,10 @@ namespace tierswap {
 
 class ThreadPool {
  public:
-  // Returns what the loop is to do next, which may be after the workers have gone.
+  // Returns a callback for the loop, which may run after the pool has been destroyed.
   using Job = std::move_only_function<Callback()>;
 
-  ThreadPool(LinuxLoop& loop, size_t most_threads) : loop_(loop), most_threads_(most_threads) {}
+  ThreadPool(LinuxLoop& loop, size_t max_threads) : loop_(loop), max_threads_(max_threads) {}
   ~ThreadPool();
 
   void run(Job job);
@@ -28,10 +29,10 @@ class ThreadPool {
   Job next_job();
 
   LinuxLoop& loop_;
-  size_t most_threads_;
+  size_t max_threads_;
   std::atomic<ptrdiff_t> unfinished_ = 0;
   std::atomic<Time> last_finished_;
-  std::atomic<bool> lingers_ = false;
+  std::atomic<bool> should_spin_ = false;
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "base/limits.h"
+#include "io/linux/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -18,17 +19,15 @@ using boost::system::error_code;
 using Length = boost::endian::big_uint32_buf_t;
 
 constexpr uint64_t kRecordBytes = 16 * kKiB;  // The most that TLS carries at once.
-constexpr uint64_t kGrowth = 16;  // Of a message's buffer, so that little is copied twice.
-constexpr uint64_t kMaxUnsentBytes = 2 * kMaxMessageBytes;
 
 // The part of a connection that lives until its last handler has run.
-class Wire : public std::enable_shared_from_this<Wire> {
+class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
  public:
-  explicit Wire(TlsStream stream) : stream_(std::move(stream)) {}
+  explicit ConnectionState(TlsStream stream) : stream_(std::move(stream)) {}
 
   void start(Connection::Callbacks callbacks) {
     callbacks_ = std::move(callbacks);
-    // The first messages may have come with the handshake.
+    // The first messages may have arrived together with the handshake.
     asio::post(stream_.socket().get_executor(), [self = shared_from_this()] { self->read({}); });
   }
 
@@ -36,7 +35,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
     ensure(message.size() <= kMaxMessageBytes, "a message fits the limit");
     if (!stream_.socket().is_open()) return;
     unsent_bytes_ += sizeof(Length) + message.size();
-    if (unsent_bytes_ > kMaxUnsentBytes) return disconnect();
+    if (unsent_bytes_ > tuning::kMaxUnsentBytesPerConnection) return disconnect();
     const Length length(message.size());
     enqueue(Bytes(reinterpret_cast<const char*>(length.data()), sizeof length));
     enqueue(std::move(message));
@@ -125,7 +124,8 @@ class Wire : public std::enable_shared_from_this<Wire> {
   static bool fill(Bytes& part, size_t size, ByteView& bytes) {
     const ByteView taken = bytes.substr(0, size - part.size());
     const size_t needed = part.size() + taken.size();
-    if (needed > part.capacity()) part.reserve(std::min(size, kGrowth * needed));
+    if (needed > part.capacity())
+      part.reserve(std::min(size, tuning::kReceiveBufferGrowthFactor * needed));
     part += taken;
     bytes.remove_prefix(taken.size());
     return part.size() == size;
@@ -147,15 +147,15 @@ class Wire : public std::enable_shared_from_this<Wire> {
 class TlsConnection final : public Connection {
  public:
   TlsConnection(TlsStream stream, std::string peer)
-      : wire_(std::make_shared<Wire>(std::move(stream))), peer_(std::move(peer)) {}
-  ~TlsConnection() override { wire_->abandon(); }
+      : state_(std::make_shared<ConnectionState>(std::move(stream))), peer_(std::move(peer)) {}
+  ~TlsConnection() override { state_->abandon(); }
 
   const std::string& peer() const override { return peer_; }
-  void start(Callbacks callbacks) override { wire_->start(std::move(callbacks)); }
-  void send(Bytes message) override { wire_->send(std::move(message)); }
+  void start(Callbacks callbacks) override { state_->start(std::move(callbacks)); }
+  void send(Bytes message) override { state_->send(std::move(message)); }
 
  private:
-  std::shared_ptr<Wire> wire_;
+  std::shared_ptr<ConnectionState> state_;
   std::string peer_;
 };
 

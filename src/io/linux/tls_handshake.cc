@@ -7,6 +7,7 @@
 #include <boost/asio/ssl/error.hpp>
 
 #include "io/linux/tls_context.h"
+#include "io/linux/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -14,13 +15,8 @@ namespace {
 namespace asio = boost::asio;
 using boost::system::error_code;
 
-// The far kernel answers a connect however busy its machine is. The handshake needs the process.
-constexpr Duration kConnectLimit = 500ms;
-constexpr Duration kDiallerLimit = 3s;
-constexpr Duration kListenerLimit = 10s;
-
-// A peer that vanished without a word is forgotten within a minute.
-void tune(int socket) {
+// TCP keepalives close the connection to a peer that has vanished within a minute.
+void set_socket_options(int socket) {
   const auto set = [&](int level, int option, int value) {
     ::setsockopt(socket, level, option, &value, sizeof value);
   };
@@ -44,7 +40,7 @@ void TlsHandshake::dial(const Address& address) {
     connect({results.begin(), results.end()});
   };
   const std::string port = std::to_string(address.port);
-  // Names share one thread, where a number must not queue behind a slow one.
+  // Host names are resolved on one thread. An IP address must not wait there behind a slow lookup.
   const auto resolver = std::make_shared<Tcp::resolver>(stream_.socket().get_executor());
   error_code is_name;
   const auto results = resolver->resolve(address.host, port, Tcp::resolver::numeric_host, is_name);
@@ -57,28 +53,28 @@ void TlsHandshake::dial(const Address& address) {
 }
 
 void TlsHandshake::connect(const std::vector<Tcp::endpoint>& endpoints) {
-  allow(kConnectLimit, "no answer");
+  set_timeout(tuning::kTcpConnectTimeout, "no answer");
   asio::async_connect(stream_.socket(), endpoints,
                       [this, self = shared_from_this()](error_code error, const Tcp::endpoint&) {
                         if (failed(error)) return;
                         SSL_set_connect_state(stream_.session());
-                        shake(kDiallerLimit);
+                        start_handshake(tuning::kClientHandshakeTimeout);
                       });
 }
 
-void TlsHandshake::greet_caller() {
+void TlsHandshake::accept() {
   SSL_set_accept_state(stream_.session());
-  shake(kListenerLimit);
+  start_handshake(tuning::kServerHandshakeTimeout);
 }
 
-void TlsHandshake::shake(Duration limit) {
-  tune(stream_.socket().native_handle());
-  allow(limit, "no handshake in time");
+void TlsHandshake::start_handshake(Duration limit) {
+  set_socket_options(stream_.socket().native_handle());
+  set_timeout(limit, "no handshake in time");
   advance();
 }
 
 void TlsHandshake::advance() {
-  const auto go_on = [this, self = shared_from_this()](error_code error) {
+  const auto resume = [this, self = shared_from_this()](error_code error) {
     if (!failed(refusal_ ? refusal_ : error)) advance();
   };
   ERR_clear_error();
@@ -87,19 +83,19 @@ void TlsHandshake::advance() {
     const auto reason = static_cast<int>(ERR_get_error());
     refusal_ = reason != 0 ? error_code(reason, asio::error::get_ssl_category()) : asio::error::eof;
   }
-  if (stream_.has_output()) return stream_.send(go_on);
+  if (stream_.has_output()) return stream_.send(resume);
   if (failed(refusal_)) return;
-  if (step != SSL_ERROR_NONE) return stream_.receive(go_on);
+  if (step != SSL_ERROR_NONE) return stream_.receive(resume);
   Result<std::string> peer = certified_peer(stream_.session());
   if (!peer) return answer_(fail(peer));
   answer_(make_tls_connection(std::move(stream_), std::move(*peer)));
 }
 
-void TlsHandshake::allow(Duration limit, std::string_view otherwise) {
+void TlsHandshake::set_timeout(Duration limit, std::string_view reason) {
   timer_.expires_after(limit);
-  timer_.async_wait([weak = weak_from_this(), due = timer_.expiry(), otherwise](error_code) {
+  timer_.async_wait([weak = weak_from_this(), due = timer_.expiry(), reason](error_code) {
     const auto self = weak.lock();
-    if (self && self->timer_.expiry() == due) self->give_up(std::string(otherwise));
+    if (self && self->timer_.expiry() == due) self->give_up(std::string(reason));
   });
 }
 

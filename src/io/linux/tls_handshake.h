@@ -16,16 +16,16 @@ class TlsHandshake : public std::enable_shared_from_this<TlsHandshake> {
   TlsHandshake(TlsStream stream, Answer answer);
 
   void dial(const Address& address);
-  void greet_caller();
+  void accept();
   void give_up(std::string why);
 
  private:
   using Tcp = boost::asio::ip::tcp;
 
   void connect(const std::vector<Tcp::endpoint>& endpoints);
-  void shake(Duration limit);
+  void start_handshake(Duration limit);
   void advance();
-  void allow(Duration limit, std::string_view otherwise);
+  void set_timeout(Duration limit, std::string_view reason);
   bool failed(const boost::system::error_code& error);
 
   TlsStream stream_;

@@ -9,6 +9,7 @@
 #include "io/linux/listening_socket.h"
 #include "io/linux/tls_context.h"
 #include "io/linux/tls_handshake.h"
+#include "io/linux/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -16,10 +17,6 @@ namespace {
 namespace asio = boost::asio;
 using Tcp = asio::ip::tcp;
 using Connected = Result<std::unique_ptr<Connection>>;
-
-// Beyond this the oldest is dropped, so silent callers cannot lock real ones out.
-constexpr size_t kMaxHandshakes = 512;
-constexpr Duration kComplaintGap = 10s;
 
 Result<Fd> listen_on(const Tcp::endpoint& endpoint, const std::string& address) {
   Fd socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -52,7 +49,7 @@ class TlsListener final : public Listener {
   Task<> accept_all() {
     for (uint64_t id = 0;; ++id) {
       Fd caller = co_await socket_.accept();
-      if (handshakes_.size() == kMaxHandshakes) {
+      if (handshakes_.size() == tuning::kMaxPendingHandshakes) {
         handshakes_.extract(handshakes_.begin()).mapped()->give_up("too many callers at once");
       }
       TlsStream stream(Tcp::socket(loop_.context(), protocol_, caller.release()),
@@ -62,27 +59,28 @@ class TlsListener final : public Listener {
             const auto acceptor = weak.lock();
             if (!acceptor) return;
             handshakes_.erase(id);
-            if (!connected) return complain(connected.error());
+            if (!connected) return log_refusal(connected.error());
             (*acceptor)(std::move(*connected));
           });
       handshakes_.emplace(id, handshake);
-      handshake->greet_caller();
+      handshake->accept();
     }
   }
 
-  void complain(const Error& error) {
-    if (loop_.now() < next_complaint_) return;
-    next_complaint_ = loop_.now() + kComplaintGap;
+  void log_refusal(const Error& error) {
+    if (loop_.now() < next_log_time_) return;
+    next_log_time_ = loop_.now() + tuning::kRefusedClientLogInterval;
     spdlog::warn("turned a caller away: {}", error.message);
   }
 
   LinuxLoop& loop_;
   asio::ssl::context& context_;
   Tcp protocol_;
-  std::shared_ptr<Network::Acceptor> acceptor_;  // Its expiry tells a handshake that we have gone.
+  std::shared_ptr<Network::Acceptor>
+      acceptor_;  // Its expiry tells a handshake that the listener is gone.
   ListeningSocket socket_;
   std::map<uint64_t, std::shared_ptr<TlsHandshake>> handshakes_;
-  Time next_complaint_;
+  Time next_log_time_;
   Scope scope_;
 };
 

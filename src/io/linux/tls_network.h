@@ -1,5 +1,5 @@
-// The real network: TCP and TLS 1.3, with both ends certified by the cluster's own authority. A
-// peer's name is its certificate's common name. Addresses are "host:port" or "[v6]:port".
+// The network for Linux: TCP and TLS 1.3, with both ends certified by the cluster's own authority.
+// A peer's name is its certificate's common name. Addresses are "host:port" or "[v6]:port".
 #pragma once
 
 #include <filesystem>
@@ -16,7 +16,8 @@ struct TlsFiles {
   std::filesystem::path key;
 };
 
-// Others go by its certificate, so a node that takes itself for another would reach nobody.
+// Fails unless the certificate is made out to `name`. Other nodes identify this one by its
+// certificate, so they would refuse a node whose config gives it another name.
 Result<> check_identity(const TlsFiles& files, const std::string& name);
 
 Result<std::unique_ptr<Network>> make_tls_network(LinuxLoop& loop, const TlsFiles& files);

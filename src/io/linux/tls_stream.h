@@ -1,6 +1,6 @@
 // A socket and the TLS session on it. Asio's own stream takes a system call, a handler and three
 // copies for each record; here the socket reads and writes the session's buffers, several records
-// at a time. Whoever starts a transfer keeps the stream alive, and in its place, until it ends.
+// at a time. Whoever starts a transfer keeps the stream alive, and unmoved, until it ends.
 #pragma once
 
 #include <openssl/ssl.h>
@@ -26,35 +26,35 @@ class TlsStream {
     ensure(session_ && BIO_new_bio_pair(&inner, kBufferBytes, &outer, kBufferBytes) == 1,
            "there is memory for a TLS session");
     SSL_set_bio(session(), inner, inner);
-    wire_.reset(outer);
+    network_bio_.reset(outer);
   }
 
   boost::asio::ip::tcp::socket& socket() { return socket_; }
   SSL* session() { return session_.get(); }
-  bool has_output() const { return BIO_ctrl_pending(wire_.get()) > 0; }
+  bool has_output() const { return BIO_ctrl_pending(network_bio_.get()) > 0; }
 
   // Only when the session wants to read, and so has emptied its buffer.
   void receive(auto on_end) {
     char* room = nullptr;
-    const int size = BIO_nwrite0(wire_.get(), &room);
+    const int size = BIO_nwrite0(network_bio_.get(), &room);
     socket_.async_read_some(boost::asio::buffer(room, size),
                             [this, on_end](boost::system::error_code error, size_t moved) {
                               char* filled = nullptr;
                               if (moved > 0)
-                                BIO_nwrite(wire_.get(), &filled, static_cast<int>(moved));
+                                BIO_nwrite(network_bio_.get(), &filled, static_cast<int>(moved));
                               on_end(error);
                             });
   }
 
-  // Only when it has output, which is not always all gone afterwards.
+  // Only when it has output. One call may not send all of it.
   void send(auto on_end) {
     char* output = nullptr;
-    const int size = BIO_nread0(wire_.get(), &output);
+    const int size = BIO_nread0(network_bio_.get(), &output);
     boost::asio::async_write(socket_, boost::asio::buffer(output, size),
                              [this, on_end](boost::system::error_code error, size_t moved) {
                                char* sent = nullptr;
                                if (moved > 0)
-                                 BIO_nread(wire_.get(), &sent, static_cast<int>(moved));
+                                 BIO_nread(network_bio_.get(), &sent, static_cast<int>(moved));
                                on_end(error);
                              });
   }
@@ -67,7 +67,7 @@ class TlsStream {
  private:
   boost::asio::ip::tcp::socket socket_;
   std::unique_ptr<SSL, void (*)(SSL*)> session_;
-  std::unique_ptr<BIO, int (*)(BIO*)> wire_{nullptr, BIO_free};
+  std::unique_ptr<BIO, int (*)(BIO*)> network_bio_{nullptr, BIO_free};
 };
 
 }  // namespace tierswap

@@ -1,5 +1,5 @@
-// Lets coroutines wait on a non-blocking descriptor, which must outlive the watch and have no
-// other. A wait ends at once if its condition already holds, but always through the loop.
+// Lets coroutines wait on a non-blocking descriptor, which must outlive the Watch and may have only
+// one. A wait ends at once if its condition already holds, but always through the loop.
 #pragma once
 
 #include "io/linux/linux_loop.h"

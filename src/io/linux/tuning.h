@@ -1,0 +1,75 @@
+// The tuning constants of the event loop, the NVM file, TLS and the etcd client.
+#pragma once
+
+#include "base/limits.h"
+
+namespace tierswap::tuning {
+
+// ---- The event loop.
+
+// The loop polls for a timer that is due this soon, since sleeping and waking takes about as long.
+constexpr Duration kTimerSpinThreshold = 30us;
+// A socket that is always ready must not keep posted callbacks waiting.
+constexpr int kIoHandlersPerTurn = 32;
+// Every swap-out draws a random number, and OpenSSL's cost is mostly for the call, not the bytes.
+constexpr int kRandomNumbersPerRefill = 256;
+// Waking a thread costs the loop several microseconds, and the job more. So while the loop is busy
+// polling and jobs follow each other this closely, a worker thread stays awake for the next one.
+constexpr Duration kWorkerSpinTime = 80us;
+
+// ---- Busy polling.
+
+// Each request extends polling by this much, so from 1,000 requests a second the loop never sleeps.
+constexpr Duration kBusyPollPerRequest = 1ms;
+// Polling ends at most this long after the last request, however many came before it.
+constexpr Duration kMaxBusyPoll = 50ms;
+// How often the machine's idle time is read. The kernel reports it in steps of 10 ms.
+constexpr Duration kIdleTimeSampleInterval = 100ms;
+// With fewer cores, or less idle time than this share, polling would take a core from the guests.
+constexpr double kMinCoresForBusyPoll = 4;
+constexpr double kMinIdleShareForBusyPoll = 0.2;
+
+// ---- The NVM file.
+
+// Longer reads go to a thread, because copying them would delay the page faults on the loop.
+constexpr uint64_t kMaxInlineReadBytes = 32 * kKiB;
+// How many of those longer reads can run at once.
+constexpr size_t kNvmReaderThreads = 4;
+// The short reads that io_uring has in flight. Further ones wait in a queue.
+constexpr unsigned kReadRingEntries = 128;
+// How soon an idle node notices that its file was deleted. A write notices it at once.
+constexpr Duration kNvmDeletionCheckInterval = 1s;
+// A killed process keeps its lock on the file until the kernel has finished its last writes.
+constexpr Duration kNvmLockTimeout = 2s;
+// A new file is zeroed in writes of this size. That also sets the size of the page cache's folios,
+// and larger folios make later small writes slower.
+constexpr uint64_t kZeroFillWriteBytes = 64 * kKiB;
+
+// ---- TLS.
+
+// The remote kernel answers a TCP connect however busy its machine is, so this can be short.
+constexpr Duration kTcpConnectTimeout = 500ms;
+// A handshake needs the remote process, which may be busy. The server waits longer than the client,
+// so it is the client that gives up and tries again.
+constexpr Duration kClientHandshakeTimeout = 3s;
+constexpr Duration kServerHandshakeTimeout = 10s;
+// Beyond this the oldest handshake is dropped, so silent clients cannot lock real ones out.
+constexpr size_t kMaxPendingHandshakes = 512;
+// Refused clients are logged at most this often, so that they cannot flood the log.
+constexpr Duration kRefusedClientLogInterval = 10s;
+// A peer that leaves more than two of the largest messages unread is disconnected.
+constexpr uint64_t kMaxUnsentBytesPerConnection = 2 * kMaxMessageBytes;
+// A message's buffer is at most this many times what has arrived of it. A smaller factor copies
+// more; a larger one lets a peer claim more memory with a few bytes.
+constexpr uint64_t kReceiveBufferGrowthFactor = 16;
+
+// ---- The etcd client.
+
+// After this long a read of one key is sent to the next member.
+constexpr Duration kEtcdReadTimeout = 1s;
+// For listing a prefix, which may be large, and for a change, which waits for a quorum's sync.
+constexpr Duration kEtcdSlowCallTimeout = 3s;
+// Connections to one server that are kept open. More would save handshakes only in bursts.
+constexpr size_t kMaxIdleHttpsConnections = 2;
+
+}  // namespace tierswap::tuning

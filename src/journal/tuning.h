@@ -1,0 +1,49 @@
+// The tuning constants of the journal.
+#pragma once
+
+#include "base/limits.h"
+
+namespace tierswap::tuning {
+
+// ---- When a commit starts.
+
+// Changes that nobody waits for are committed after this long, unless another commit takes them.
+constexpr Duration kLazyCommitDelay = 10ms;
+// While guests are reading, commits with few waiters start at least this far apart. A larger value
+// saves syncs and makes swap-outs slower.
+constexpr Duration kGroupCommitSpacing = 1ms;
+// A commit with this many waiters is worth its sync, and starts at once.
+constexpr size_t kGroupCommitEnoughWaiters = 16;
+// Guests count as reading for this long after a read.
+constexpr Duration kRecentReadWindow = 10ms;
+// With less than one in this many extents free, a commit that releases extents starts at once.
+constexpr uint32_t kLowSpaceExtentDivisor = 16;
+
+// ---- When the superblock is rewritten to say which commits are durable (a seal).
+
+// A seal costs three sectors and no sync if it joins a commit, so that is tried first. The second
+// value bounds the time in which damage after a power loss can look like a torn commit.
+constexpr Duration kSealWithCommitAfter = 50ms;
+constexpr Duration kSealAloneAfter = 100ms;
+// How far the log may run ahead of its seal. An image that is further behind is proved old by its
+// superblock, however its log ends. A lone writer makes about this many commits in 50 ms anyway.
+constexpr uint64_t kMaxUnsealedCommits = 256;
+
+// ---- Sizes.
+
+// A commit's data is buffered in pieces of this size. With a string's terminator, that is just
+// within what the allocator caches for each thread.
+constexpr uint64_t kCommitDataPieceBytes = 32 * kKiB - kSectorSize;
+// A commit counts as full at 1/256 of the disk, and at this size on large disks. The log reserves
+// space for one full commit.
+constexpr uint64_t kMaxFullCommitBytes = 8 * kMiB;
+// The log may grow by a further 1/256 of the disk, up to this size, before a checkpoint starts.
+// Without that, a small state would be checkpointed all the time.
+constexpr uint64_t kMaxLogSlackBytes = 16 * kMiB;
+// During a checkpoint each commit carries at least this much of it. More would finish it sooner,
+// and delay each commit's waiters.
+constexpr uint64_t kMinCheckpointBytesPerCommit = 32 * kKiB;
+// The same while a commit waits for the checkpoint to free space.
+constexpr uint64_t kUrgentCheckpointBytesPerCommit = 4 * kMiB;
+
+}  // namespace tierswap::tuning

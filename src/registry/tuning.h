@@ -1,0 +1,20 @@
+// The tuning constants of a node's use of etcd.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// How often a node records its commit counter. With the time that the write takes, the recorded
+// counter is then at most a second old, which is what the promises allow a rollback to hide.
+constexpr Duration kCounterPublishInterval = 750ms;
+// A starting node asks etcd again this soon, because its guests or hosts wait meanwhile.
+constexpr Duration kDiskCheckRetryDelay = 100ms;
+// Attempts at one change. If an answer is lost, the next attempt finds the change made or makes it.
+constexpr int kRegistryUpdateAttempts = 3;
+// How often a starting node checks whether it has been retired. Nothing but its exit depends on it.
+constexpr Duration kRetirementCheckInterval = 1s;
+// How long a start waits for the first such check. A restart must not depend on etcd.
+constexpr Duration kFirstRetirementCheckTimeout = 250ms;
+
+}  // namespace tierswap::tuning

@@ -1,0 +1,40 @@
+// The tuning constants of the connections between nodes.
+#pragma once
+
+#include "base/limits.h"
+
+namespace tierswap::tuning {
+
+// ---- The calling end.
+
+// An idle connection is pinged this often. It only has to keep the server from closing it, and to
+// notice a dead node before the next call.
+constexpr Duration kIdlePingInterval = 2s;
+// With calls open, a ping follows this much silence. It tells a slow call from a dead node.
+constexpr Duration kBusyPingInterval = 100ms;
+// A node is unresponsive once a ping is unanswered for four times its slowest recent one, within
+// these bounds. A lower minimum takes busy nodes for dead; a higher maximum delays failover.
+constexpr Duration kMinPingTimeout = 150ms;
+constexpr Duration kMaxPingTimeout = 750ms;
+// How long a slow ping counts as recent.
+constexpr Duration kSlowPingMemory = 5s;
+// After a partition TCP may wait many seconds to retransmit, so after this much silence a new
+// connection is tried.
+constexpr Duration kSilenceBeforeReconnect = 1s;
+// The delay between attempts to connect doubles from the first value to the second, which bounds
+// how late a restarted node is noticed.
+constexpr Duration kMinReconnectDelay = 20ms;
+constexpr Duration kMaxReconnectDelay = 300ms;
+// Bounds the memory of calls to a node that does not answer. The server would refuse more anyway.
+constexpr size_t kMaxOpenCallsPerPeer = 4096;
+
+// ---- The server. The first three bound what the holder of one certificate can tie up.
+
+// Each shard of a host has a few connections to a node. Beyond this the oldest is closed.
+constexpr size_t kMaxConnectionsPerCaller = 4 * kMaxShards;
+constexpr uint64_t kMaxRequestsPerCaller = 4096;
+constexpr uint64_t kMaxRequestBytesPerCaller = 4 * kMaxMessageBytes;
+// A connection that was silent for a whole interval is closed. A live peer pings 15 times in it.
+constexpr Duration kIdleConnectionSweepInterval = 30s;
+
+}  // namespace tierswap::tuning

@@ -15,7 +15,7 @@ namespace tierswap::sim {
 
 class World {
  public:
-  explicit World(uint64_t seed = 1) : scheduler(seed) { loop.callback_cost = {}; }
+  explicit World(uint64_t seed = 1);
   ~World() { loop.kill(); }
 
   Time now() const { return scheduler.now(); }

@@ -16,7 +16,7 @@ from cluster import ROOT, TIERSWAP, run
 
 BUILD = Path(TIERSWAP).resolve().parent
 BUGS = tomllib.loads((ROOT / "tests" / "planted" / "bugs.toml").read_text())
-SEEDS = "1..5000"  # The run stops at the first seed that fails.
+LAST_SEED = 5000
 
 
 def with_bug(bug):
@@ -46,17 +46,33 @@ def build(bug, folder):
     return program
 
 
+def complaints(program):
+    """Yields each failing seed with its complaint, in order. A bug may show in more ways than one."""
+    first = 1
+    while first <= LAST_SEED:
+        done = run(program, "sim", "--seeds", f"{first}..{LAST_SEED}", check=False, timeout=3600)
+        found = sorted((int(seed), text) for seed, text in re.findall(r"(?m)^seed (\d+): *(.*)", done.stdout))
+        if not found:
+            return
+        yield from found
+        first = found[-1][0] + 1
+
+
 class PlantedBugs(unittest.TestCase):
     def test_each_bug_still_fits_its_file(self):
         for bug in BUGS.values():
             self.assertNotEqual(with_bug(bug), (ROOT / bug["file"]).read_text())
 
     def expect_caught(self, name):
+        expected = BUGS[name]["caught_as"]
+        others = []
         with tempfile.TemporaryDirectory() as folder:
-            done = run(build(BUGS[name], Path(folder)), "sim", "--seeds", SEEDS, check=False, timeout=3600)
-        self.assertNotEqual(done.returncode, 0, "every seed passed")
-        self.assertRegex(done.stdout, rf"(?m)^seed \d+: .*({BUGS[name]['caught_as']})")
-        print(f"{name}: {done.stdout.splitlines()[0]}")
+            for seed, complaint in complaints(build(BUGS[name], Path(folder))):
+                if re.search(expected, complaint):
+                    print(f"{name}: seed {seed}: {complaint}")
+                    return
+                others.append(complaint)
+        self.fail(f"no seed complained of {expected!r}; other complaints: {others[:3]}")
 
 
 for each in BUGS:

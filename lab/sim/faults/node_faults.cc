@@ -102,10 +102,10 @@ Task<> duplicate_host(Cluster& cluster) {
   if (!host.serving() || host.has_orders()) co_return;
   spdlog::debug("fault: {} is paused, and started anew on a copy of its disk", host.name());
   Computer& old = host.leave_duplicate();
-  old.etcd.cut_off = world.random().chance(0.7);
+  const bool reaches_only_minority = world.random().chance(0.5);
+  old.etcd.cut_off = reaches_only_minority || world.random().chance(0.5);
   std::vector<PoolServer*> fenced = cluster.pool();
   const uint64_t minority = (fenced.size() - 1) / 2;
-  const bool reaches_only_minority = world.random().chance(0.5);
   std::vector<std::pair<const Port*, const Port*>> cuts;
   for (uint64_t i = reaches_only_minority ? minority : world.random().below(minority + 1); i > 0;
        --i) {

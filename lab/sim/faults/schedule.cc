@@ -12,7 +12,7 @@ FaultSchedule::FaultSchedule(Cluster& cluster) : cluster_(cluster) {
       {pause_node, 3},
       {slow_node, 3},
       {jump_clock, 1},
-      {duplicate_host, 1},
+      {duplicate_host, 3},
       {cut_link, 6},
       {split_cluster, 4},
       {reset_connections, 3},

@@ -242,7 +242,15 @@ Task<Result<pb::VmSpec>> Registry::find_vm(std::string name) {
                  fmt::format("there is no VM named {}; `tierswap vm ls` lists them", name));
 }
 
-Task<Result<>> Registry::add_vm(pb::VmSpec vm) { return write_vm(std::move(vm), true); }
+// The record that this replaces may be that of a removed VM whose pages are still in the pool.
+Task<Result<>> Registry::add_vm(pb::VmSpec vm) {
+  const Result<pb::VmSpec> former = co_await find_vm(vm.name());
+  if (!former && !failed_with(former, Code::not_found)) co_return fail(former);
+  if (former && former->owner() == vm.owner() && former->id() != vm.id()) {
+    if (const Result<> noted = co_await put_tombstone(*former); !noted) co_return noted;
+  }
+  co_return co_await write_vm(std::move(vm), /*is_new=*/true);
+}
 Task<Result<>> Registry::put_vm(pb::VmSpec vm) { return write_vm(std::move(vm), false); }
 
 Task<Result<>> Registry::write_vm(pb::VmSpec vm, bool is_new) {
@@ -273,10 +281,12 @@ Task<Result<>> Registry::erase_tombstone(OwnerId owner, VmId vm) {
   return erase(etcd_, tombstone_prefix(owner) + std::to_string(std::to_underlying(vm)));
 }
 
+Task<Result<>> Registry::put_tombstone(const pb::VmSpec& vm) {
+  return put(etcd_, tombstone_prefix(OwnerId{vm.owner()}) + std::to_string(vm.id()), vm.name());
+}
+
 Task<Result<>> Registry::erase_vm(pb::VmSpec vm) {
-  const Result<> noted = co_await put(
-      etcd_, tombstone_prefix(OwnerId{vm.owner()}) + std::to_string(vm.id()), vm.name());
-  if (!noted) co_return noted;
+  if (const Result<> noted = co_await put_tombstone(vm); !noted) co_return noted;
   co_return co_await erase_vm_record(std::move(vm));
 }
 

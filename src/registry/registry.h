@@ -58,8 +58,8 @@ class Registry {
   Task<Result<>> add_vm(pb::VmSpec vm);
   Task<Result<>> put_vm(pb::VmSpec vm);
   Task<Result<>> erase_vm(pb::VmSpec vm);
-  // Erasing a VM leaves a tombstone, so that a recovery can tell it from one that etcd has
-  // forgotten.
+  // Erasing or replacing a VM leaves a tombstone, so that a recovery can tell it from one that etcd
+  // has forgotten.
   Task<Result<std::set<VmId>>> tombstones(OwnerId owner);
   Task<Result<>> erase_tombstone(OwnerId owner, VmId vm);
 
@@ -82,6 +82,7 @@ class Registry {
   Task<Result<>> erase_refusals(OwnerId owner, std::string name);
 
  private:
+  Task<Result<>> put_tombstone(const pb::VmSpec& vm);
   Task<Result<>> erase_vm_record(pb::VmSpec vm);  // Leaves no tombstone.
 
   Task<Result<>> write_vm(pb::VmSpec vm, bool is_new);

@@ -40,6 +40,13 @@ TEST_F(RegistryTest, ErasingSparesALaterVmOfTheSameName) {
   for (const auto& [key, value] : world.etcd.keys) EXPECT_TRUE(key.starts_with("removed/")) << key;
 }
 
+TEST_F(RegistryTest, AddingOverAnEarlierVmOfTheSameNameLeavesItsTombstone) {
+  ASSERT_TRUE(world.run(registry.add_vm(vm("a", 1, /*id=*/1))));
+  ASSERT_TRUE(world.run(registry.add_vm(vm("a", 1, /*id=*/2))));
+  ASSERT_TRUE(world.run(registry.add_vm(vm("a", 1, /*id=*/2))));
+  EXPECT_THAT(*world.run(registry.tombstones(owner_id(1, 0))), testing::ElementsAre(VmId{1}));
+}
+
 TEST_F(RegistryTest, AnOwnerFindsAllItsVmsHoweverTheChangesEnded) {
   world.etcd.flakiness = 0.3;
   for (uint64_t id = 1; id <= 200; ++id) {

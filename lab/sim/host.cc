@@ -180,13 +180,13 @@ Task<> Host::write_as_duplicate(Loop& loop, SwapSpace& space) {
     co_await loop.sleep(random.spread(10us, 10ms));
     const PageNo page = random.below(pages);
     if (random.chance(0.2)) {
-      const uint32_t most = random.one_of({64U, pages});  // The larger empties whole segments.
-      std::ignore = co_await space.free({page, std::min(most, pages - page)}, loop.now() + 100ms);
+      std::ignore = co_await space.free({page, std::min(64U, pages - page)}, loop.now() + 100ms);
     } else {
       std::ignore = co_await space.swap_out(page, pack(contents_of(draw_content(random, 1))),
                                             loop.now() + 100ms);
     }
   }
+  std::ignore = co_await space.free({0, pages}, loop.now() + 3s);  // This empties its segments.
 }
 
 }  // namespace tierswap::sim

@@ -37,6 +37,7 @@ Task<> damage_many_blocks(Cluster& cluster);
 // To a host's disk, in a healed cluster at rest, with no other fault beside them.
 Task<> lose_host_disk_after_refusal(Cluster& cluster);
 Task<> roll_back_host_with_its_marker(Cluster& cluster);
+Task<> duplicate_host_beside_a_minority(Cluster& cluster);
 
 // That only make data look lost.
 Task<> misread_local_records(Cluster& cluster);

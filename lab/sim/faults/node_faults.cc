@@ -95,14 +95,13 @@ Task<> jump_clock(Cluster& cluster) {
 
 // The successor has a copy of the disk as it is, so nothing may be lost. The old daemon wakes once
 // the successor serves, often where it cannot hear of that.
-Task<> duplicate_host(Cluster& cluster) {
+static Task<> start_duplicate(Cluster& cluster, bool reaches_only_minority) {
   World& world = cluster.world;
   Host& host = world.random().pick(cluster.hosts);
   co_await wait_until_mid_operation(cluster, host);
   if (!host.serving() || host.has_orders()) co_return;
   spdlog::debug("fault: {} is paused, and started anew on a copy of its disk", host.name());
   Computer& old = host.leave_duplicate();
-  const bool reaches_only_minority = world.random().chance(0.5);
   old.etcd.cut_off = reaches_only_minority || world.random().chance(0.5);
   std::vector<PoolServer*> fenced = cluster.pool();
   const uint64_t minority = (fenced.size() - 1) / 2;
@@ -114,7 +113,12 @@ Task<> duplicate_host(Cluster& cluster) {
     cuts.emplace_back(&host.computer().port, &unfenced->computer().port);
   }
   if (reaches_only_minority) {
-    for (PoolServer* server : fenced) cuts.emplace_back(&old.port, &server->computer().port);
+    // The minority is cut off too, or it would pass on the others' refusals.
+    std::vector<const Port*> old_side = {&old.port};
+    for (const auto& [successor, unfenced] : cuts) old_side.push_back(unfenced);
+    for (const Port* from : old_side) {
+      for (PoolServer* server : fenced) cuts.emplace_back(from, &server->computer().port);
+    }
   }
   for (const auto& [from, to] : cuts) world.fabric.cut(*from, *to);
   host.start();
@@ -124,10 +128,16 @@ Task<> duplicate_host(Cluster& cluster) {
     rare_path<"sim: a duplicated daemon wakes">();
     spdlog::debug("the old {} is resumed", host.name());
     old.process.resume();
-    co_await random_pause(cluster);
+    co_await (reaches_only_minority ? world.loop.sleep(4s) : random_pause(cluster));
   }
   old.kill();
   for (const auto& [from, to] : cuts) world.fabric.mend(*from, *to);
 }
+
+Task<> duplicate_host(Cluster& cluster) {
+  return start_duplicate(cluster, cluster.world.random().chance(0.3));
+}
+
+Task<> duplicate_host_beside_a_minority(Cluster& cluster) { return start_duplicate(cluster, true); }
 
 }  // namespace tierswap::sim

@@ -12,7 +12,7 @@ FaultSchedule::FaultSchedule(Cluster& cluster) : cluster_(cluster) {
       {pause_node, 3},
       {slow_node, 3},
       {jump_clock, 1},
-      {duplicate_host, 3},
+      {duplicate_host, 2},
       {cut_link, 6},
       {split_cluster, 4},
       {reset_connections, 3},
@@ -63,6 +63,8 @@ void FaultSchedule::lose_disks_in_turn() { run_alone(sim::lose_disks_in_turn); }
 void FaultSchedule::roll_back_into_etcd_outage() { run_alone(sim::roll_back_into_etcd_outage); }
 
 void FaultSchedule::fail_idle_host_disk() {
+  // A minority can store a catalog only if it has two nodes.
+  if (cluster_.pool().size() >= 5) return run_alone(duplicate_host_beside_a_minority);
   run_alone(cluster_.world.random().chance(0.7) ? lose_host_disk_after_refusal
                                                 : roll_back_host_with_its_marker);
 }

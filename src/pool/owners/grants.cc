@@ -183,8 +183,17 @@ pb::Credit Grants::credit(OwnerId owner) const {
   // real.
   credit.set_compaction_room_bytes(std::min(room_for(owner, Purpose::compaction),
                                             excess(ceiling(Purpose::compaction), store_.used())));
-  credit.set_reserve_bytes(ceiling(Purpose::compaction) - grantable());
+  credit.set_reserve_bytes(reserve_for(owner));
   return credit;
+}
+
+// What the owner's compactions can count on. While others' reservations lie unused, the index of
+// the filled ones sits in the reserve, and no compaction would give that room back.
+uint64_t Grants::reserve_for(OwnerId owner) const {
+  const uint64_t taken_by_index =
+      std::min({Journal::room_for_state(state_.checkpoint_bytes()), excess(overdraft(), shortfall_),
+                held_back() - held_for(owner)});
+  return excess(ceiling(Purpose::compaction) - grantable(), taken_by_index);
 }
 
 uint64_t Grants::room() const { return excess(grantable(), store_.used()); }

@@ -88,6 +88,7 @@ class Grants {
   uint64_t held_for(OwnerId owner) const;
   uint64_t overdraft() const;
   uint64_t room_for(OwnerId owner, Purpose purpose) const;
+  uint64_t reserve_for(OwnerId owner) const;
   uint64_t index_room(uint64_t bytes) const;
   uint64_t excess_index(OwnerId owner) const;
   uint64_t grant_of(OwnerId owner) const;

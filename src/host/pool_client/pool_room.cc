@@ -16,11 +16,16 @@ bool PoolRoom::reserves_are_owed() const {
   uint64_t room = 0;
   uint64_t reserves = 0;
   uint64_t in_flight = 0;
+  uint64_t unused = 0;
   for (const Link& link : links_.writable()) {
     room += link->credit.compaction_room_bytes();
     reserves += link->credit.reserve_bytes();
     in_flight += link->upload_bytes;
+    unused += link->credit.last_resort_room_bytes();
   }
+  // Uploads in flight matter only when the nodes are really full. Beside unused reservations they
+  // would let a busy compactor hold up new data for good.
+  if (unused > in_flight + reserves) in_flight = 0;
   return room < in_flight + reserves * 3 / 4;
 }
 

@@ -187,7 +187,7 @@ TEST_F(PoolRollback, ANodeServesReadsAndPutsBeforeItsDiskIsConfirmed) {
 
 TEST_F(PoolRollback, AnIdlePoolWritesNothing) {
   const auto written = [this] { return node(0).status().nvm_written_bytes(); };
-  world.run_for(5s);
+  world.run_for(15s);  // The rebalancer may wait 3 s, and then take 6 s to move a segment.
   const uint64_t before = written();
   world.run_for(30s);
   EXPECT_EQ(written(), before);

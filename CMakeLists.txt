@@ -48,8 +48,11 @@ function(layer folder)
   if(ARG_PROGRAM)
     add_executable(${ARG_PROGRAM} ${sources})
     target_compile_definitions(${ARG_PROGRAM} PRIVATE TIERSWAP_VERSION="${PROJECT_VERSION}")
-    # With pages of every size coming and going, glibc's allocator took a quarter of a busy shard's time.
-    target_link_libraries(${ARG_PROGRAM} PRIVATE ${ARG_USES} $<$<NOT:$<BOOL:${SANITIZE}>>:jemalloc>)
+    target_link_libraries(${ARG_PROGRAM} PRIVATE ${ARG_USES})
+    if(NOT SANITIZE)
+      # With pages of every size coming and going, glibc's allocator took a quarter of a busy shard's time.
+      target_link_libraries(${ARG_PROGRAM} PRIVATE jemalloc)
+    endif()
     return()
   endif()
   string(REPLACE "/" "_" target ${folder})

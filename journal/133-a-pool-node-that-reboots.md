@@ -42,6 +42,7 @@ majority, does not answer a peer that is catching up, and records no hand-over. 
 ## Keeping hosts' counters on a majority
 
 A node that lost data does not count for a host until it has copied the counters from half of the members, or from all peers. This is separate from catching up, which may skip a peer.
+A new node is treated the same way. We missed that at first, since a new node has nothing to lose. The audit then grew a pool from three to five while the two nodes that knew a host's progress were down, and the other three confirmed an old disk.
 The counters are also copied after each change of the membership. Until half of the former members have been heard, nodes report the former size of the pool, and a host needs a majority of that, or all present members.
 The host must apply this rule itself, since it may hear of a retirement before the nodes do.
 
@@ -57,7 +58,7 @@ Two pool disks that are harmed together can take all evidence with them, for exa
 
 ## How it is checked
 
-`lab/sim/pool_rollback_test.cc` scripts each case. One seed in seven now takes etcd down, reboots a host and a pool node on old or empty disks from within the outage, and keeps the node that could tell away for a while.
+`lab/sim/run/pool_rollback_test.cc` scripts each case. One seed in seven now takes etcd down, reboots a host and a pool node on old or empty disks from within the outage, and keeps the node that could tell away for a while.
 A planted bug that skips the check is caught as stale data.
 
 That fault found one more case within its first thousand seeds. A node had been replaced five seconds before the outage, and a shard had not yet read the new member list, so it recorded on one node of three.

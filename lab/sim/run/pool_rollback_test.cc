@@ -119,6 +119,20 @@ TEST_F(PoolRollback, AHostsCounterOutlastsTwoGenerationsOfMembers) {
   EXPECT_FALSE(host_comes_back());
 }
 
+TEST_F(PoolRollback, AddingNodesDoesNotMakeAMajorityOfThoseThatHeardNothing) {
+  world.etcd.down = true;
+  node(0).kill();
+  const Image old = write_local_page();
+  host.lose_power();
+  for (const size_t i : {1, 2}) node(i).kill();
+  world.etcd.down = false;
+  node(0).start();
+  grow_pool_to(5);
+  replace_disk(host, old);
+  EXPECT_FALSE(host_comes_back());
+  heal_and_read();
+}
+
 TEST_F(PoolRollback, RetiringNodesDoesNotMakeAMajorityOfThoseThatHeardNothing) {
   grow_pool_to(5);
   const std::vector<PoolServer*> pool = cluster.pool();
@@ -186,10 +200,14 @@ TEST_F(PoolRollback, ANodeServesReadsAndPutsBeforeItsDiskIsConfirmed) {
 }
 
 TEST_F(PoolRollback, AnIdlePoolWritesNothing) {
-  const auto written = [this] { return node(0).status().nvm_written_bytes(); };
-  world.run_for(15s);  // The rebalancer may wait 3 s, and then take 6 s to move a segment.
+  const auto written = [this] {
+    uint64_t bytes = 0;
+    for (const size_t i : {0, 1, 2}) bytes += node(i).status().nvm_written_bytes();
+    return bytes;
+  };
+  world.run_for(15s);  // The nodes are filled unevenly, and first rebalance.
   const uint64_t before = written();
-  world.run_for(30s);
+  world.run_for(60s);
   EXPECT_EQ(written(), before);
 }
 

@@ -104,12 +104,14 @@ Task<Result<>> Shard::Parts::gather_evidence() {
       wait.set("etcd and the pool, to confirm that its disk is current");
       if (is_late) break;
     } else {
-      wait.set(
+      const std::string what =
           fmt::format("{}, to confirm that its disk is current",
                       evidence.has_registry()        ? "a majority of the pool nodes"
                       : evidence.has_pool_majority() ? "etcd"
-                                                     : "etcd and a majority of the pool nodes"),
-          pb::TRUST_DISK, kCostOfTrust);
+                                                     : "etcd and a majority of the pool nodes");
+      // A blank disk has nothing to trust. It may be an empty folder where the real one is missing.
+      const bool is_blank = disk == CommitCounter{};
+      wait.set(what, is_blank ? pb::NO_REMEDY : pb::TRUST_DISK, is_blank ? "" : kCostOfTrust);
       if (wait.is_applied(pb::TRUST_DISK)) break;
     }
   }

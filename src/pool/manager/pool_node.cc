@@ -183,6 +183,8 @@ Task<> PoolNode::Parts::check_disk() {
 
 Task<> PoolNode::Parts::join_pool() {
   Membership& membership = manager->membership;
+  // A new node lacks what hosts recorded before it came, just as if it had lost that.
+  if (!state.members().contains(options.id)) manager->host_counters.note_data_loss();
   while (!membership.has_joined()) {
     const bool refreshed = (co_await membership.refresh()).has_value();
     co_await (refreshed ? journal.durable()

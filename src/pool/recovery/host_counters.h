@@ -4,7 +4,8 @@
 // first meet, after every change of the membership, and after a loss of data.
 //
 // A node that has heard half of the members, or all of them, has met every majority. Until then:
-//  - After a loss of data it says that it may lack counters, and a host does not count its answer.
+//  - If it is new or has lost data, it says that it may lack counters, and a host does not count
+//    its answer.
 //  - After a member has left it reports the former size of the pool, and a host needs a majority of
 //    that. The leaver may have been one of a bare majority.
 #pragma once

@@ -172,4 +172,5 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [141 Telling damage from the end of the log](141-telling-damage-from-the-end-of-the-log.md) | The superblock says how far the log is durable, frames identify themselves, and a blank disk must look blank |
 | [142 Bad data in the last commit](142-bad-data-in-the-last-commit.md) | What can be told from a torn write, and why the rest would take a second sync |
 | [180 An external etcd](180-an-external-etcd.md) | A node makes its own writes conditional on not being retired; etcd's roles cannot replace the proxy |
+| [185 One way to retry](185-one-way-to-retry.md) | A small object paces a loop that the caller writes; pings share the adaptive timeout |
 | [189 Checking the stronger promises](189-checking-the-stronger-promises.md) | 33 new scenarios and real power loss; two ways to read stale pages, and four lesser findings |

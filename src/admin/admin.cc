@@ -53,11 +53,10 @@ Task<Result<std::unique_ptr<Peer>>> Admin::Parts::connect_to(uint32_t host) {
   auto peer = std::make_unique<Peer>(loop, *network, host_name(host), address);
   pb::Request ping;
   ping.mutable_ping();
-  for (const Time deadline = loop.now() + tuning::kAdminConnectTimeout;;
-       co_await loop.sleep(tuning::kAdminRetryDelay)) {
+  for (Retry retry(loop, tuning::kAdminConnectRetry);; co_await retry.wait()) {
     const Result<> answered = outcome(co_await peer->call(ping, tuning::kAdminConnectTimeout));
     if (answered) co_return peer;
-    if (loop.now() >= deadline) co_return fail(answered);
+    if (retry.is_exhausted()) co_return fail(answered);
   }
 }
 
@@ -83,9 +82,9 @@ Task<Done> Admin::Parts::add_vms_of(uint32_t host, const std::vector<NewVm>& vms
 
 Task<Result<pb::VmSpec>> Admin::Parts::find_vm(std::string name, uint64_t id) {
   Result<pb::VmSpec> vm = fail(Code::unreachable);
-  for (int tried = 0; tried < tuning::kAdminLookupAttempts && failed_with(vm, Code::unreachable);
-       ++tried) {
+  for (Retry retry(loop, tuning::kAdminLookupRetry);; co_await retry.wait()) {
     vm = co_await Registry(*etcd).find_vm(name);
+    if (!failed_with(vm, Code::unreachable) || retry.is_exhausted()) break;
   }
   if (!vm || id == 0 || vm->id() == id) co_return vm;
   co_return fail(Code::conflict,

@@ -255,8 +255,7 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
 Task<Addresses> Removal::await_pool(Addresses pool, pb::Request request,
                                     std::function<bool(const pb::Reply&)> is_done) {
   Addresses waiting = pool;
-  for (const Time end = loop_.now() + tuning::kRemovalPropagationTimeout;
-       !waiting.empty() && loop_.now() < end;) {
+  for (Retry retry(loop_, tuning::kRemovalPropagationRetry);; co_await retry.wait()) {
     for (const auto& [node, reply] : co_await ask_all(std::exchange(waiting, {}), request)) {
       if (is_done(reply)) {
         pool.erase(node);
@@ -264,9 +263,8 @@ Task<Addresses> Removal::await_pool(Addresses pool, pb::Request request,
         waiting[node] = pool.at(node);
       }
     }
-    if (!waiting.empty()) co_await loop_.sleep(tuning::kAdminRetryDelay);
+    if (waiting.empty() || retry.is_exhausted()) co_return pool;
   }
-  co_return pool;
 }
 
 Task<Result<Addresses>> Removal::host_addresses(Roster roster) {
@@ -295,10 +293,9 @@ Task<Replies> Removal::ask_all(Addresses nodes, pb::Request request) {
 // A node that is only restarting must not be taken for dead, so a failed call is repeated.
 Task<pb::Reply> Removal::ask(std::string node, std::string address, pb::Request request) {
   Peer peer(loop_, network_, std::move(node), std::move(address));
-  for (const Time end = loop_.now() + tuning::kRemovalAnswerTimeout;;
-       co_await loop_.sleep(tuning::kAdminRetryDelay)) {
-    pb::Reply reply = co_await peer.call(request, tuning::kRemovalAnswerTimeout);
-    if (outcome(reply) || loop_.now() >= end) co_return reply;
+  for (Retry retry(loop_, tuning::kRemovalAnswerRetry);; co_await retry.wait()) {
+    pb::Reply reply = co_await peer.call(request, tuning::kRemovalAnswerRetry.timeout);
+    if (outcome(reply) || retry.is_exhausted()) co_return reply;
   }
 }
 

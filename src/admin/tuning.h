@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "io/retry.h"
 
 namespace tierswap::tuning {
 
@@ -14,11 +15,13 @@ constexpr Duration kAdminChangeTimeout = 30s;
 // report a busy host as down.
 constexpr Duration kAdminConnectTimeout = 3s;
 
-// The pause before a command repeats a request to a node.
+// The pause before a command repeats a request to a node. An operator is waiting.
 constexpr Duration kAdminRetryDelay = 100ms;
+constexpr RetryPolicy kAdminConnectRetry{.delay = kAdminRetryDelay,
+                                         .timeout = kAdminConnectTimeout};
 
 // How often a VM is looked up in etcd before giving up, since a busy etcd may miss one deadline.
-constexpr int kAdminLookupAttempts = 3;
+constexpr RetryPolicy kAdminLookupRetry{.max_attempts = 3};
 
 // A status poll ends after this time, plus so much for each host. All the TLS handshakes share one
 // thread, so with many hosts none of them finishes much before the last.
@@ -27,11 +30,11 @@ constexpr Duration kStatusPollTimeoutPerHost = 20ms;
 
 // To `host rm` and `pool rm`, a node that does not answer for this long counts as down. A shorter
 // time would mistake a restart for death.
-constexpr Duration kRemovalAnswerTimeout = 2s;
+constexpr RetryPolicy kRemovalAnswerRetry{.delay = kAdminRetryDelay, .timeout = 2s};
 
 // How long they wait for a pool node that answers to learn of the retirement. It normally does
 // within a second, but may be cut off from etcd.
-constexpr Duration kRemovalPropagationTimeout = 30s;
+constexpr RetryPolicy kRemovalPropagationRetry{.delay = kAdminRetryDelay, .timeout = 30s};
 
 // The thresholds of `tierswap status`. packaging/alerts.yml has the same shares.
 //

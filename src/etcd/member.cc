@@ -36,12 +36,13 @@ Task<EtcdStart> rejoin(const EtcdMemberConfig& config, EtcdMembership& membershi
 Task<EtcdStart> rejoin_or_bootstrap(Loop& loop, const EtcdMemberConfig& config,
                                     EtcdMembership& membership, QuorumBootstrap& bootstrap,
                                     RollbackMarker& marker) {
+  Retry retry(loop, tuning::kEtcdBootstrapRetry);
   while (!co_await membership.others_have_quorum()) {
     if (co_await bootstrap.may_start()) {
       spdlog::info("every member has answered, and it is safe to start from this disk");
       co_return EtcdStart{.peers = config.peers};
     }
-    co_await loop.sleep(tuning::kEtcdBootstrapPollInterval);
+    co_await retry.wait();
   }
   bootstrap.withdraw();
   co_return co_await rejoin(config, membership, marker);

@@ -47,7 +47,7 @@ Task<> EtcdMembership::check_removed(uint64_t id, bool& removed, Signal& answere
 // A member lists only the changes that it has applied. The linearizable read in
 // others_have_quorum() makes it apply them all first.
 Task<std::vector<EtcdMembership::Member>> EtcdMembership::members() {
-  for (;; co_await loop_.sleep(tuning::kEtcdMembershipPollInterval)) {
+  for (Retry retry(loop_, {.delay = tuning::kEtcdMembershipPollInterval});; co_await retry.wait()) {
     if (!co_await others_have_quorum()) continue;
     const auto reply =
         co_await others_->call("cluster/member/list", json::object(), EtcdGateway::Kind::read);

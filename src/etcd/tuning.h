@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "io/retry.h"
 
 namespace tierswap::tuning {
 
@@ -19,7 +20,7 @@ constexpr Duration kEtcdMembershipPollInterval = 250ms;
 constexpr Duration kEtcdRemovalCheckTimeout = 1s;
 
 // How often a member that waits for a quorum asks the others again.
-constexpr Duration kEtcdBootstrapPollInterval = 250ms;
+constexpr RetryPolicy kEtcdBootstrapRetry{.delay = 250ms};
 
 // How long it waits for each answer. A member that takes longer counts as absent, which only delays
 // the start.

@@ -21,7 +21,7 @@ DiskCheck::DiskCheck(Machine machine, Journal& journal, std::string disk_name)
 
 Task<Result<>> DiskCheck::consult_registry() {
   if (machine_.rollback_marker.read()) co_return {};
-  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(tuning::kDiskCheckRetryDelay))) {
+  for (Retry retry(machine_.loop, tuning::kDiskCheckRetry);; co_await retry.wait()) {
     const auto record = co_await registry_.disk(name_);
     if (!record) continue;
     add_evidence(counter_in(*record));
@@ -46,7 +46,7 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
   const CommitCounter disk = journal_.counter();
   const CommitCounter last_acknowledged = machine_.rollback_marker.read().value_or(CommitCounter{});
   CommitCounter blank_disk_entry;  // What this call recorded, which is no evidence of a loss.
-  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(tuning::kDiskCheckRetryDelay))) {
+  for (Retry retry(machine_.loop, tuning::kDiskCheckRetry);; co_await retry.wait()) {
     const auto record = co_await registry_.disk(name_);
     if (!record) continue;
     const CommitCounter furthest =
@@ -69,9 +69,8 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
 
 Task<> DiskCheck::confirm(bool insist) {
   ensure(journal_.counter().incarnation == incarnation_, "the incarnation is committed first");
-  while ((insist || !marker_confirms_disk_) && !co_await publish_counter()) {
-    co_await machine_.loop.sleep(machine_.loop.jitter(tuning::kDiskCheckRetryDelay));
-  }
+  Retry retry(machine_.loop, tuning::kDiskCheckRetry);
+  while ((insist || !marker_confirms_disk_) && !co_await publish_counter()) co_await retry.wait();
   publish_in_background();
 }
 

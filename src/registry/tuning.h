@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "io/retry.h"
 
 namespace tierswap::tuning {
 
@@ -9,7 +10,7 @@ namespace tierswap::tuning {
 // counter is then at most a second old, which is what the promises allow a rollback to hide.
 constexpr Duration kCounterPublishInterval = 750ms;
 // A starting node asks etcd again this soon, because its guests or hosts wait meanwhile.
-constexpr Duration kDiskCheckRetryDelay = 100ms;
+constexpr RetryPolicy kDiskCheckRetry{.delay = 100ms};
 // Attempts at one change. If an answer is lost, the next attempt finds the change made or makes it.
 constexpr int kRegistryUpdateAttempts = 3;
 // How often a starting node checks whether it has been retired. Nothing but its exit depends on it.

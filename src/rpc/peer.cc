@@ -52,7 +52,8 @@ Peer::Peer(Loop& loop, Network& network, std::string name, std::string address,
       name_(std::move(name)),
       address_(std::move(address)),
       on_change_(std::move(on_change)),
-      reconnect_delay_(tuning::kMinReconnectDelay),
+      reconnect_(loop, tuning::kReconnectRetry),
+      ping_timeout_(tuning::kMinPingTimeout, tuning::kMaxPingTimeout),
       wake_(loop) {
   scope_.spawn(connection_loop());
 }
@@ -88,8 +89,7 @@ Task<> Peer::connection_loop() {
   for (;;) {
     co_await connect();
     co_await monitor_connection();
-    co_await loop_.sleep(loop_.jitter(reconnect_delay_));
-    reconnect_delay_ = std::min(2 * reconnect_delay_, tuning::kMaxReconnectDelay);
+    co_await reconnect_.wait();
   }
 }
 
@@ -108,21 +108,14 @@ Task<> Peer::monitor_connection() {
       monitor_is_idle_ = calls_.empty();
       co_await wake_.wait(due);
       monitor_is_idle_ = false;
-    } else if (now < pinged_at_ + ping_timeout()) {
-      co_await wake_.wait(pinged_at_ + ping_timeout());
+    } else if (now < pinged_at_ + ping_timeout_.get()) {
+      co_await wake_.wait(pinged_at_ + ping_timeout_.get());
     } else {
       if (!std::exchange(overdue_, true)) announce_change();
       if (now >= pinged_at_ + tuning::kSilenceBeforeReconnect) co_return;
       co_await wake_.wait(pinged_at_ + tuning::kSilenceBeforeReconnect);
     }
   }
-}
-
-// The timeout grows after a slow ping. Taking an overloaded node for a dead one makes its callers
-// send their work again, to others that are just as busy.
-Duration Peer::ping_timeout() const {
-  if (pinged_at_ > slowest_ping_at_ + tuning::kSlowPingMemory) return tuning::kMinPingTimeout;
-  return std::clamp(4 * slowest_ping_, tuning::kMinPingTimeout, tuning::kMaxPingTimeout);
 }
 
 Task<> Peer::connect() {
@@ -158,13 +151,10 @@ void Peer::adopt(std::unique_ptr<Connection> connection) {
 void Peer::receive(const Bytes& message) {
   pb::Reply reply;
   if (!reply.ParseFromString(message)) return disconnect("sent something that is not a reply");
-  if (pinged_at_ != kNever && 4 * (loop_.now() - pinged_at_) > ping_timeout()) {
-    slowest_ping_ = loop_.now() - pinged_at_;
-    slowest_ping_at_ = loop_.now();
-  }
+  if (pinged_at_ != kNever) ping_timeout_.note_answer(loop_.now() - pinged_at_);
   quiet_since_ = loop_.now();
   pinged_at_ = kNever;
-  reconnect_delay_ = tuning::kMinReconnectDelay;
+  reconnect_.reset();
   if (std::exchange(overdue_, false)) {
     wake_.notify();
     announce_change();

@@ -10,8 +10,10 @@
 
 #include "base/task.h"
 #include "format/messages.pb.h"
+#include "io/adaptive_timeout.h"
 #include "io/loop.h"
 #include "io/network.h"
+#include "io/retry.h"
 #include "io/signal.h"
 
 namespace tierswap {
@@ -59,7 +61,7 @@ class Peer {
   void answer(uint64_t id, pb::Reply reply);
   void fail_calls(const std::string& why);
   void announce_change();
-  Duration ping_timeout() const;
+
   pb::Reply no_answer(const std::string& why) const;
 
   Loop& loop_;
@@ -77,9 +79,10 @@ class Peer {
   Time pinged_at_ = kNever;  // Only while nothing has been heard since.
   bool overdue_ = false;
   bool monitor_is_idle_ = false;  // monitor_connection() sleeps, and must be woken for a call.
-  Duration reconnect_delay_;
-  Duration slowest_ping_{};
-  Time slowest_ping_at_;
+  Retry reconnect_;
+  // Taking an overloaded node for a dead one makes its callers send their work again, to others
+  // that are just as busy.
+  AdaptiveTimeout ping_timeout_;
   std::optional<TimerId> announcement_;
   Signal wake_;
   Scope scope_;

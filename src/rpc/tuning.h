@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/limits.h"
+#include "io/retry.h"
 
 namespace tierswap::tuning {
 
@@ -12,19 +13,17 @@ namespace tierswap::tuning {
 constexpr Duration kIdlePingInterval = 2s;
 // With calls open, a ping follows this much silence. It tells a slow call from a dead node.
 constexpr Duration kBusyPingInterval = 100ms;
-// A node is unresponsive once a ping is unanswered for four times its slowest recent one, within
+// A node is unresponsive once a ping is unanswered for much longer than is usual, within
 // these bounds. A lower minimum takes busy nodes for dead; a higher maximum delays failover.
 constexpr Duration kMinPingTimeout = 150ms;
 constexpr Duration kMaxPingTimeout = 750ms;
-// How long a slow ping counts as recent.
-constexpr Duration kSlowPingMemory = 5s;
+
 // After a partition TCP may wait many seconds to retransmit, so after this much silence a new
 // connection is tried.
 constexpr Duration kSilenceBeforeReconnect = 1s;
-// The delay between attempts to connect doubles from the first value to the second, which bounds
-// how late a restarted node is noticed.
-constexpr Duration kMinReconnectDelay = 20ms;
-constexpr Duration kMaxReconnectDelay = 300ms;
+// The longest delay between attempts to connect bounds how late a restarted node is noticed.
+constexpr RetryPolicy kReconnectRetry{.delay = 20ms, .max_delay = 300ms};
+
 // Bounds the memory of calls to a node that does not answer. The server would refuse more anyway.
 constexpr size_t kMaxOpenCallsPerPeer = 4096;
 

@@ -40,10 +40,9 @@ Task<> registration_loop(Loop& loop, Registry registry, const HostConfig& config
   pb::HostRecord record;
   record.set_id(config.id);
   record.set_address(config.address());
-  for (;;) {
-    const Result<> registered = co_await registry.put_host(record);
-    co_await loop.sleep(loop.jitter(registered ? tuning::kHostRegistrationInterval
-                                               : tuning::kHostRegistrationRetryDelay));
+  for (;; co_await loop.sleep(loop.jitter(tuning::kHostRegistrationInterval))) {
+    Retry retry(loop, tuning::kHostRegistrationRetry);
+    while (!co_await registry.put_host(record)) co_await retry.wait();
   }
 }
 

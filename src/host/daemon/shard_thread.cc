@@ -143,9 +143,8 @@ Task<Result<pb::VmSockets>> ShardThread::add_vm_on_shard(pb::VmSpec spec) {
 Task<Result<pb::VmRemoved>> ShardThread::remove_vm_on_shard(pb::RemoveVm request,
                                                             uint64_t stored_bytes) {
   const std::string& name = request.name();
-  const Time deadline = loop_.now() + (request.force() ? 0s : tuning::kVmClientExitTimeout);
-  while (sockets_.user_of(name) && loop_.now() < deadline)
-    co_await loop_.sleep(tuning::kVmClientExitPollInterval);
+  Retry retry(loop_, tuning::kVmClientExitRetry);
+  while (!request.force() && sockets_.user_of(name) && !retry.is_exhausted()) co_await retry.wait();
   const std::optional<std::string> user = sockets_.user_of(name);
   if (user && !request.force()) {
     co_return fail(Code::conflict,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "io/retry.h"
 
 namespace tierswap::tuning {
 
@@ -12,9 +13,8 @@ constexpr Duration kShardStatusTimeout = 1s;
 constexpr uint32_t kMaxPendingShardStatusRequests = 64;
 
 // Removing a VM waits this long for its clients to go, since one that has just exited may not have
-// been noticed yet. It looks again at the second interval.
-constexpr Duration kVmClientExitTimeout = 500ms;
-constexpr Duration kVmClientExitPollInterval = 10ms;
+// been noticed yet.
+constexpr RetryPolicy kVmClientExitRetry{.delay = 10ms, .timeout = 500ms};
 
 // The file descriptors that are set aside for each thread's files, timers and connections to other
 // nodes. Too few would let the VMs' clients use up the process's limit.
@@ -23,7 +23,7 @@ constexpr uint64_t kDescriptorsPerHostThread = 128;
 // How often a host writes its address to etcd, and how soon it tries again after a failure. The
 // first bounds how long an etcd that has lost its data stays unaware of the host.
 constexpr Duration kHostRegistrationInterval = 30s;
-constexpr Duration kHostRegistrationRetryDelay = 1s;
+constexpr RetryPolicy kHostRegistrationRetry{.delay = 1s};
 
 // The daemon's nice value. Many guests wait for it, so it runs ahead of them, but behind a pool
 // node on the same machine.

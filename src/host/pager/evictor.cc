@@ -63,7 +63,7 @@ Task<> Evictor::choose_loop() {
     if (stalled) rare_path<"pager: more victims beside stalled ones">();
     last_progress_ = loop_.now();
     std::vector<PageNo> victims = frames_.choose_victims(admitted);
-    if (victims.empty()) resume_at_ = loop_.now() + tuning::kEvictionRetryDelay;
+    if (victims.empty()) resume_at_ = loop_.now() + tuning::kEvictionRetry.delay;
     co_await evict(std::move(victims));
   }
 }
@@ -72,6 +72,7 @@ Task<> Evictor::evict(std::vector<PageNo> victims) {
   const Time chosen = loop_.now();
   victims_ += victims.size();
   unsaved_.add(victims.size());
+  Retry retry(loop_, tuning::kEvictionRetry);
   while (!victims.empty()) {
     const auto snapshots = std::make_shared<Snapshots>();
     const Effort effort =
@@ -92,7 +93,7 @@ Task<> Evictor::evict(std::vector<PageNo> victims) {
     victims = std::move(snapshots->missed);
     if (victims.empty()) break;
     rare_path<"pager: protect during a free">();
-    co_await loop_.sleep(tuning::kEvictionRetryDelay);
+    co_await retry.wait();
   }
 }
 
@@ -135,11 +136,12 @@ Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
     co_return true;
   }
   const Time deadline = loop_.now() + tuning::kPagerWriteTimeout;
+  Retry retry(loop_, tuning::kEvictionRetry);
   while (is_at_quota(page)) {
     rare_path<"pager: at the quota">();
     if (loop_.now() >= deadline) co_return false;
     collector_.drop_swap_cache_copies();
-    co_await loop_.sleep(tuning::kEvictionRetryDelay);
+    co_await retry.wait();
   }
   if (backpressure_.is_unreachable(page)) co_return false;
   ++writes_;
@@ -178,7 +180,7 @@ void Evictor::cancel(PageNo page) {
     rare_path<"pager: blocked eviction cancelled">();
     frames_.keep(page);
     std::ignore = memory_->unprotect({page, 1});  // If this fails, the first store does it.
-    resume_at_ = loop_.now() + tuning::kEvictionRetryDelay;
+    resume_at_ = loop_.now() + tuning::kEvictionRetry.delay;
   }
   frames_.set_claimed(page, false);
   --victims_;

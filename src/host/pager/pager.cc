@@ -137,8 +137,9 @@ bool Pager::is_resident(PageNo page) const { return parts_->is_resident(page); }
 
 Task<> release_guest_pages(Loop& loop, SwapSpace& space) {
   const auto pages = static_cast<uint32_t>(space.spec().size_bytes() / kPageSize);
+  Retry retry(loop, tuning::kGuestReleaseRetry);
   while (!co_await space.free({0, pages}, loop.now() + tuning::kPagerWriteTimeout))
-    co_await loop.sleep(tuning::kGuestReleaseRetryDelay);
+    co_await retry.wait();
 }
 
 }  // namespace tierswap

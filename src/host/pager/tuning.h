@@ -4,6 +4,7 @@
 #include <cstddef>
 
 #include "base/units.h"
+#include "io/retry.h"
 
 namespace tierswap::tuning {
 
@@ -13,7 +14,7 @@ namespace tierswap::tuning {
 // so this bounds only how long its page is tied up.
 constexpr Duration kPagerWriteTimeout = 10s;
 // Between attempts to free the pages of a guest that has exited. Nobody waits for that.
-constexpr Duration kGuestReleaseRetryDelay = 100ms;
+constexpr RetryPolicy kGuestReleaseRetry{.delay = 100ms};
 
 // Frames.
 
@@ -46,7 +47,7 @@ constexpr uint32_t kMaxFaultInstallPages = 32;
 
 // The pause after an eviction could not go ahead: no victim, busy memory, or a full quota. It is
 // short because a fault may be waiting for the frame.
-constexpr Duration kEvictionRetryDelay = 1ms;
+constexpr RetryPolicy kEvictionRetry{.delay = 1ms};
 // A batch of snapshots that took this long has queued for the offload thread, so the next one uses
 // the faster compression.
 constexpr Duration kSlowSnapshotTime = 5ms;

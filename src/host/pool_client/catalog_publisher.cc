@@ -83,7 +83,7 @@ Task<> CatalogPublisher::publish_loop() {
       rare_path<"host: a catalog goes unacknowledged">();
       no_progress_timer_.note_failure();
       is_publish_due_ = true;
-      co_await loop_.sleep(began + loop_.jitter(tuning::kCatalogRetryDelay) - loop_.now());
+      co_await Retry(loop_, tuning::kCatalogRetry).wait(loop_.now() - began);
     }
   }
 }

@@ -187,7 +187,7 @@ Task<Done> CreditManager::ask(Link link, uint64_t reservation_bytes) {
     grant_latency_.record(loop_.now() - start);
     requested_[link->id()] = asking;
   } else {
-    co_await loop_.sleep(loop_.jitter(tuning::kGrantRetryDelay));
+    co_await Retry(loop_, tuning::kGrantRetry).wait();
     requested_[link->id()].in_flight = false;
   }
   links_.changed().notify();

@@ -41,7 +41,7 @@ Task<Result<>> PoolReader::read(Wanted wanted, Time deadline) {
     if (!segments_.find(name)) co_return fail(Code::not_found);
     if (loop_.now() >= deadline) co_return fail(Code::unreachable, "the pool does not answer");
     for (const Link& link : links_.all()) ask(search, link);
-    co_await search.changed.wait_for(tuning::kPoolReadRetryDelay);
+    co_await search.changed.wait_for(tuning::kPoolReadRetry.delay);
     if (co_await is_gone(search)) co_return fail(Code::lost, "no pool node has the page");
   }
   co_return {};
@@ -82,6 +82,7 @@ Task<> PoolReader::ask_loop(Search& search, Link link) {
   read.set_length(search.wanted.length);
   const auto connection = read.length() <= kMaxRecordBytes ? &PoolLink::reads : &PoolLink::writes;
 
+  Retry retry(loop_, tuning::kPoolReadRetry);
   for (const PoolNodeId id = link->id(); link && !search.found; link = links_.find(id)) {
     const Time asked = loop_.now();
     const pb::Reply reply =
@@ -90,7 +91,7 @@ Task<> PoolReader::ask_loop(Search& search, Link link) {
       hedge_delay_.note_answer(loop_.now() - asked);
     search.found = search.found || verify(search, link, reply);
     search.changed.notify();
-    if (!search.found) co_await loop_.sleep(loop_.jitter(tuning::kPoolReadRetryDelay));
+    if (!search.found) co_await retry.wait();
   }
 }
 

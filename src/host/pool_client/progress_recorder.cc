@@ -12,8 +12,8 @@ ProgressRecorder::ProgressRecorder(Loop& loop, PoolLinks& links, Disk disk)
 }
 
 Task<> ProgressRecorder::fence_majority() {
-  while (!co_await links_.refresh())
-    co_await loop_.sleep(loop_.jitter(tuning::kProgressCheckInterval));
+  Retry retry(loop_, {.delay = tuning::kProgressCheckInterval});
+  while (!co_await links_.refresh()) co_await retry.wait();
   const CommitCounter counter = request_recording();
   while (!majority_has(counter, true)) co_await recorded_.wait_for(tuning::kProgressCheckInterval);
 }

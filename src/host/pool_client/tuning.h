@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "io/retry.h"
 
 namespace tierswap::tuning {
 
@@ -32,7 +33,7 @@ constexpr Duration kUploadCheckInterval = 50ms;
 // failure.
 constexpr Duration kPartnerPingInterval = 100ms;
 // Overwrites of pool pages wait for the catalog, so a failed one is tried again almost at once.
-constexpr Duration kCatalogRetryDelay = 20ms;
+constexpr RetryPolicy kCatalogRetry{.delay = 20ms};
 // A catalog's timeout allows for sending it this slowly, since a whole one can be megabytes long.
 constexpr uint64_t kMinCatalogBytesPerSecond = 16 * kMiB;
 // For this long after one catalog was stored, the next may omit slots without a trial catalog
@@ -56,7 +57,7 @@ constexpr Duration kRefusalEraseInterval = 5s;
 constexpr Duration kMinPoolReadHedgeDelay = 3ms;
 constexpr Duration kMaxPoolReadHedgeDelay = 500ms;
 constexpr Duration kPoolReadTimeout = 5s;  // Of one request to a node that still answers pings.
-constexpr Duration kPoolReadRetryDelay = 100ms;
+constexpr RetryPolicy kPoolReadRetry{.delay = 100ms};
 // A copy that repair is moving can be missed at both ends, but not this many times in a row.
 constexpr int kMissesBeforePageIsLost = 3;
 // A device error may pass, so this many count as one miss. The node is then asked for about 2 s.
@@ -74,7 +75,7 @@ constexpr uint64_t kCreditReviewsPerRenewal = 10;
 constexpr uint64_t kPoolBytesThatCanFillUnseen = 8 * kGiB;
 // Also how long `vm add` waits for two nodes to respond.
 constexpr Duration kGrantTimeout = 3s;
-constexpr Duration kGrantRetryDelay = 200ms;
+constexpr RetryPolicy kGrantRetry{.delay = 200ms};
 // With less than this share of the pool free, compaction accepts segments with little garbage.
 constexpr double kTightPoolFreeShare = 0.2;
 // A difference in free room of fewer blocks than this is not worth moving segments for.

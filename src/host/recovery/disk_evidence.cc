@@ -32,7 +32,7 @@ size_t DiskEvidence::unreachable_nodes() const {
 // down.
 Task<> DiskEvidence::registry_loop() {
   Registry registry(machine_.etcd);
-  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(tuning::kRecoveryRetryDelay))) {
+  for (Retry retry(machine_.loop, tuning::kRecoveryRetry);; co_await retry.wait()) {
     const auto record = co_await registry.disk(disk_name(owner_));
     if (!record) continue;
     furthest_ = std::max(furthest_, counter_in(*record));
@@ -60,7 +60,7 @@ Task<> DiskEvidence::ask(Node& node) {
   pb::Request request;
   request.set_owner(std::to_underlying(owner_));
   request.mutable_record_progress();
-  for (;; co_await machine_.loop.sleep(machine_.loop.jitter(tuning::kRecoveryRetryDelay))) {
+  for (Retry retry(machine_.loop, tuning::kRecoveryRetry);; co_await retry.wait()) {
     const pb::Reply reply = co_await node.peer.call(request, tuning::kRecoveryCallTimeout);
     furthest_ = std::max(furthest_, decode(reply.progress().counter()));
     if (reply.has_progress() && !reply.progress().may_lack_counters()) {

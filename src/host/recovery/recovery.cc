@@ -89,7 +89,7 @@ Task<> Recovery::run() {
 // Without a VM's record its pages cannot be served. If the VM was not removed, then etcd has been
 // restored from before it was added, and a later backup could still bring it back.
 Task<> Recovery::account_for_unknown_vms() {
-  for (; !unknown_pages_.empty(); co_await loop_.sleep(loop_.jitter(tuning::kRecoveryRetryDelay))) {
+  for (Retry retry(loop_, tuning::kRecoveryRetry); !unknown_pages_.empty(); co_await retry.wait()) {
     const auto removed = co_await registry_.tombstones(links_.owner());
     if (!removed) continue;
     std::erase_if(unknown_pages_,
@@ -123,14 +123,13 @@ Task<> Recovery::fit_quotas() {
 }
 
 Task<std::vector<pb::VmSpec>> Recovery::read_vms() {
-  for (;;) {
+  for (Retry retry(loop_, tuning::kRecoveryRetry);; co_await retry.wait()) {
     if (auto vms = co_await registry_.vms_of(links_.owner())) co_return std::move(*vms);
-    co_await loop_.sleep(loop_.jitter(tuning::kRecoveryRetryDelay));
   }
 }
 
 Task<pb::Catalog> Recovery::find_catalog() {
-  for (;; co_await loop_.sleep(loop_.jitter(tuning::kRecoveryRetryDelay))) {
+  for (Retry retry(loop_, tuning::kRecoveryRetry);; co_await retry.wait()) {
     const auto nodes = co_await poll_nodes();
     if (!nodes) continue;
     CatalogProof proof = prove_catalog(*nodes);
@@ -207,7 +206,7 @@ Task<std::vector<pb::Reply>> Recovery::ask_all(pb::Request request) {
 
 Task<> Recovery::adopt_all(Listed segments) {
   std::erase_if(segments, [](const auto& listed) { return current_pages(listed) == 0; });
-  for (;; co_await loop_.sleep(loop_.jitter(tuning::kRecoveryRetryDelay))) {
+  for (Retry retry(loop_, tuning::kRecoveryRetry);; co_await retry.wait()) {
     Listed unread;
     for (size_t first = 0; first < segments.size(); first += tuning::kSummariesPerBatch) {
       std::vector<Task<bool>> batch;

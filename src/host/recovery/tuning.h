@@ -2,11 +2,12 @@
 #pragma once
 
 #include "base/units.h"
+#include "io/retry.h"
 
 namespace tierswap::tuning {
 
 // Guests wait meanwhile, so a node that comes back should be noticed within a fraction of a second.
-constexpr Duration kRecoveryRetryDelay = 200ms;
+constexpr RetryPolicy kRecoveryRetry{.delay = 200ms};
 // A pool node answers these calls after one sync. One that takes longer counts as silent for this
 // round.
 constexpr Duration kRecoveryCallTimeout = 2s;

@@ -186,10 +186,8 @@ Task<Result<>> Admission::reserve(pb::VmSpec spec) {
 
 // A new VM makes the index grow. The cleaner soon makes room for that, if it can at all.
 Task<bool> Admission::await_journal_room() {
-  const Time deadline = loop_.now() + tuning::kJournalRoomTimeout;
-  while (index_writer_.reserve_is_short() && loop_.now() < deadline) {
-    co_await loop_.sleep(tuning::kJournalRoomPollInterval);
-  }
+  Retry retry(loop_, tuning::kJournalRoomRetry);
+  while (index_writer_.reserve_is_short() && !retry.is_exhausted()) co_await retry.wait();
   co_return !index_writer_.reserve_is_short();
 }
 

@@ -44,7 +44,7 @@ Task<Result<>> SecretCheck::run(StartWait& wait) {
 
 // Waits out an outage of etcd. A record that this build cannot read is an error.
 Task<Result<Bytes>> SecretCheck::ask_registry() {
-  for (;; co_await loop_.sleep(loop_.jitter(tuning::kSecretCheckRetryDelay))) {
+  for (Retry retry(loop_, tuning::kSecretCheckRetry);; co_await retry.wait()) {
     Result<Bytes> recorded = co_await registry_.claim_secret(owner_, check_);
     if (!failed_with(recorded, Code::unreachable)) co_return recorded;
   }

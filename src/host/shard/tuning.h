@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "io/retry.h"
 
 namespace tierswap::tuning {
 
@@ -13,7 +14,7 @@ constexpr Duration kDiskEvidenceTimeout = 300ms;
 // How soon a waiting start notices that timeout, or an operator's override.
 constexpr Duration kDiskEvidencePollInterval = 50ms;
 // Between attempts to read the secret's check value while etcd is down.
-constexpr Duration kSecretCheckRetryDelay = 100ms;
+constexpr RetryPolicy kSecretCheckRetry{.delay = 100ms};
 // The check value is written again this often, since etcd may be restored from an older backup.
 constexpr Duration kSecretCheckRefreshInterval = 30s;
 
@@ -27,8 +28,7 @@ constexpr int kRegistrySyncRounds = 30;
 // Between sweeps of the tombstones of removed VMs. Each sweep is one request to etcd.
 constexpr Duration kTombstoneSweepInterval = 30s;
 // How long adding a VM waits for the cleaner to make room for the journal, and how often it looks.
-constexpr Duration kJournalRoomTimeout = 3s;
-constexpr Duration kJournalRoomPollInterval = 30ms;
+constexpr RetryPolicy kJournalRoomRetry{.delay = 30ms, .timeout = 3s};
 
 // ---- Each VM ----
 

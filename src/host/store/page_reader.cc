@@ -6,15 +6,13 @@
 namespace tierswap {
 
 Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEntry entry) {
-  for (int attempt = 1;; ++attempt) {
+  for (Retry retry(loop_, tuning::kUnreadableRecordRetry);; co_await retry.wait()) {
     const auto record = co_await local_.read(entry.location);
     auto contents = record ? vm.cipher.open(page, entry.version, *record) : std::nullopt;
     if (contents) co_return std::move(*contents);
     if (vm.table.get(page) != entry) co_return fail(Code::not_found);  // The extent was reused.
-    if (attempt == 1) ++corrupt_reads_;
-    if (attempt >= (record ? tuning::kCorruptRecordAttempts : tuning::kUnreadableRecordAttempts))
-      break;
-    if (!record) co_await loop_.sleep(tuning::kUnreadableRecordDelayStep * (attempt - 1));
+    if (retry.attempts() == 1) ++corrupt_reads_;
+    if (record ? retry.attempts() >= tuning::kCorruptRecordAttempts : retry.is_exhausted()) break;
   }
   rare_path<"host: a local record is corrupt">();
   co_return fail(Code::lost, "the page's record on local NVM is corrupt or unreadable");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "io/retry.h"
 
 namespace tierswap::tuning {
 
@@ -27,11 +28,11 @@ constexpr int kDramEvictionSamplePages = 8;
 // A pool read starts again after this long, in case the page has moved to a reachable place.
 constexpr Duration kPoolPageReadTimeout = 6s;
 // A device error may be transient, and giving up stops a guest. So an unreadable record is tried
-// this often, with a delay that grows by one step each time, for about 2 s in all. Attempts are
+// this often, with a growing delay, for about 2 s in all. Attempts are
 // counted instead of timed, so that a pause of the process or a jump of its clock uses up few.
-constexpr int kUnreadableRecordAttempts = 66;
-constexpr Duration kUnreadableRecordDelayStep = 1ms;
-// A record that reads but fails authentication is tried this often, without a delay.
+constexpr RetryPolicy kUnreadableRecordRetry{.delay = 1ms, .max_delay = 35ms, .max_attempts = 66};
+
+// A record that reads but fails authentication is tried this often.
 constexpr int kCorruptRecordAttempts = 3;
 
 // ---- Admission ----

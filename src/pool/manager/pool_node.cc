@@ -80,9 +80,8 @@ struct Manager {
 
   Task<> begin_catch_up() {
     spdlog::warn("{} has an old or empty disk", node_name(membership.self()));
-    while (!co_await membership.refresh() || !co_await catch_up.begin()) {
-      co_await loop.sleep(tuning::kPoolNodeRegistryRetryDelay);
-    }
+    Retry retry(loop, tuning::kPoolNodeRegistryRetry);
+    while (!co_await membership.refresh() || !co_await catch_up.begin()) co_await retry.wait();
   }
 
   Task<> catch_up_while_serving() {
@@ -185,10 +184,10 @@ Task<> PoolNode::Parts::join_pool() {
   Membership& membership = manager->membership;
   // A new node lacks what hosts recorded before it came, just as if it had lost that.
   if (!state.members().contains(options.id)) manager->host_counters.note_data_loss();
+  Retry retry(machine.loop, tuning::kPoolNodeRegistryRetry);
   while (!membership.has_joined()) {
     const bool refreshed = (co_await membership.refresh()).has_value();
-    co_await (refreshed ? journal.durable()
-                        : machine.loop.sleep(tuning::kPoolNodeRegistryRetryDelay));
+    co_await (refreshed ? journal.durable() : retry.wait());
   }
 }
 

@@ -2,11 +2,12 @@
 #pragma once
 
 #include "base/units.h"
+#include "io/retry.h"
 
 namespace tierswap::tuning {
 
 // Between attempts to reach etcd, for a node that cannot go on without it.
-constexpr Duration kPoolNodeRegistryRetryDelay = 200ms;
+constexpr RetryPolicy kPoolNodeRegistryRetry{.delay = 200ms};
 // How often a draining node checks whether it can leave. It must be empty at two checks in a row,
 // which gives its former partners time to find the new copies.
 constexpr Duration kDrainCheckInterval = 1s;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/retry.h"
 #include "pool/membership/tuning.h"
 #include "pool/store/changes.h"
 #include "registry/retirement_watch.h"
@@ -24,7 +25,7 @@ bool Membership::has_joined() const {
 }
 
 Task<bool> Membership::is_listed() {
-  for (;; co_await loop_.sleep(tuning::kFirstRosterRefreshDelay)) {
+  for (Retry retry(loop_, {.delay = tuning::kFirstRosterRefreshDelay});; co_await retry.wait()) {
     if (const auto members = co_await registry_.pool_members()) {
       co_return std::ranges::count(*members, std::to_underlying(self_), &pb::PoolMember::id) > 0;
     }

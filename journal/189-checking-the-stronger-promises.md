@@ -58,7 +58,7 @@ All 1,024 pool pages of an idle VM came back after each of the five losses of a 
 | `corrupt_host` | If the host refuses to start, it must say why and leave its disk unchanged, and the disk is then emptied | It used to take such a disk for an old one |
 | `reboot_with_minority_away` (new) | With two nodes of five down and the other three rebooted, the host must wait and name its override. With one down it must serve | The fix for finding 2 changed this promise. Both cases look the same to the nodes that are up |
 
-The four mistakes in the new tests: a helper was taken for a scenario; a VM was judged by the quota of a later one of its name; a VM was removed without
+The four mistakes in the new tests: a shared function was taken for a scenario; a VM was judged by the quota of a later one of its name; a VM was removed without
 reconnecting after a restart, which the documents say keeps it in use; and the count of pool pages trusted a status from within an outage (finding 6).
 
 ## Not checked

@@ -40,7 +40,7 @@ Task<Result<>> Journal::open() {
   constexpr uint32_t kMinExtents = 24;
   if (extents_.count() < kMinExtents) {
     const uint64_t min_bytes = kMinExtents * extent_bytes() + std::max(extent_bytes(), 16 * kKiB);
-    co_return fail(Code::invalid, fmt::format("the NVM is too small; give it at min_bytes {}",
+    co_return fail(Code::invalid, fmt::format("the NVM is too small; give it at least {}",
                                               format_size(min_bytes)));
   }
   superblock_.set_frame_key(machine_.loop.random());
@@ -59,7 +59,7 @@ Result<> Journal::note_synced(CommitCounter counter) {
   if (!may_be_lost_to_damage(counter)) return {};
   rare_path<"journal: damage is told from a rollback">();
   return refuse_damaged_disk(
-      fmt::format("its journal breaks off after commit {}, but went on to commit {} at min_bytes",
+      fmt::format("its journal breaks off after commit {}, but went on to commit {} at least",
                   counter_.commits, counter.commits));
 }
 
@@ -84,7 +84,7 @@ Task<Result<>> Journal::replay() {
   if (found < durable) {
     rare_path<"journal: damage is told from the end of the log">();
     co_return refuse_damaged_disk(
-        fmt::format("its journal breaks off in commit {}, but went on to commit {} at min_bytes",
+        fmt::format("its journal breaks off in commit {}, but went on to commit {} at least",
                     (last ? last->end : log_.end()).commit, durable));
   }
   rewrites_ = log_.end_reading();

@@ -12,6 +12,12 @@ namespace {
 auto rank(bool original, PoolNodeId node) { return std::pair(original, node); }
 auto rank_of(const Holder& holder) { return rank(holder.original, holder.version.node); }
 
+// The holder that is least likely to give up its copy. There must be one.
+InventoryVersion best_partner(const Finding& finding) {
+  const auto lasting = [](const Holder& it) { return std::pair(!it.outgoing, rank_of(it)); };
+  return std::ranges::max(finding.holders, {}, lasting).version;
+}
+
 size_t staying_holders(const Finding& finding) {
   return std::ranges::count(finding.holders, false, &Holder::outgoing);
 }
@@ -103,8 +109,7 @@ std::optional<CopyOrder> Repair::keep_paired(const QueryResult& result, const Fi
     rare_path<"repair: a third copy was trimmed">();
     give_up_copy(finding);
   } else if (!finding.holders.empty()) {
-    const auto lasting = [](const Holder& it) { return std::pair(!it.outgoing, rank_of(it)); };
-    replicas_.update(finding.key, std::ranges::max(finding.holders, {}, lasting).version);
+    replicas_.update(finding.key, best_partner(finding));
   } else if (!may_yet_answer(replicas_.of(finding.key), result.in_doubt)) {
     replicas_.update(finding.key, kNoPartner);
     return order_copies(result, finding, 1);
@@ -148,6 +153,7 @@ void Repair::give_up_copy(const Finding& finding) {
   const auto replaces_ours = [](const Holder& it) { return it.whole && !it.outgoing; };
   if (std::ranges::count_if(finding.holders, replaces_ours) < 2) {
     rare_path<"repair: a damaged copy is kept">();
+    replicas_.update(finding.key, best_partner(finding));
     return;
   }
   rebalancer_.note_given_up(finding.key);

@@ -55,6 +55,25 @@ TEST_F(Scrubbing, ARepairCopiesOnlyTheGoodBlocksAndTheRestCanStillBeMended) {
   EXPECT_EQ(pool.status(2).used_bytes(), 0);
 }
 
+TEST_F(Scrubbing, AThirdCopyThatIsKeptForItsDamageDoesNotCountAsALastOne) {
+  spoil(0, 100);
+  pool.kill(1);
+  pool.world.run_for(20s);
+  pool.start(2);
+  pool.world.run_for(3s);
+  pool.add_node();
+  pool.world.run_for(3s);
+  pool.kill(0);
+  pool.world.run_for(20s);
+  pool.start(0);
+  pool.world.run_for(70s);
+  pool.kill(3);
+  pool.start(3);
+  pool.world.run_for(70s);
+  EXPECT_EQ(pool.total(&pb::PoolNodeStatus::damaged_segments), 3);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
+}
+
 TEST_F(Scrubbing, ADrainKeepsALastCopyThatCannotBeReadForAsLongAsItTakes) {
   pool.add_node();
   const uint64_t sector = find(0, 100);

@@ -37,7 +37,7 @@ block, and the padding had filled the pool (`1bfcb0d`).
 
 ## One late answer
 
-[56](56-an-overloaded-pool.md) left a wait of 1.24 s unexplained. A single answer that took a second set a reader's patience to its limit of 1 s, so the next read sat that long on one holder before it asked
+[056](056-an-overloaded-pool.md) left a wait of 1.24 s unexplained. A single answer that took a second set a reader's patience to its limit of 1 s, so the next read sat that long on one holder before it asked
 the other. That fits, but we could not repeat the run, so it is not proved. An answer now counts for at most twice the present patience, and the limit is 0.5 s.
 
 ## The run of 1,000 hosts

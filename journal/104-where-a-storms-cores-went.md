@@ -2,7 +2,7 @@
 
 ## The problem
 
-`storm.toml` wanted more than 32 cores ([05](05-storms-on-one-machine.md)). To try things we ran a quarter of it, 25 hosts and 2 pool nodes, on an 8-core VM, and profiled
+`storm.toml` wanted more than 32 cores ([005](005-storms-on-one-machine.md)). To try things we ran a quarter of it, 25 hosts and 2 pool nodes, on an 8-core VM, and profiled
 the whole machine. Each figure is one run; the machine drifts by a fifth or so. The runs marked * lost one core to other work.
 
 ## What the profile said
@@ -34,7 +34,7 @@ Starting processes, page tables and idle timers, which we had suspected, hardly 
 hurried, so it must earn its rest, and one miss ends it. On the model a storm takes 26 times fewer looks and `steady` 3.6 times fewer; stall went from 0.223% to 0.222% in
 `steady`, and from 0.086% to 0.089% in `unseen`. The model charges nothing for a look.
 
-**The limit on victims.** [56](56-an-overloaded-pool.md) guessed that the tail came from every guest prefetching a region at once. Each guest's window closed only after slow swap-outs, so thirty open ones
+**The limit on victims.** [056](056-an-overloaded-pool.md) guessed that the tail came from every guest prefetching a region at once. Each guest's window closed only after slow swap-outs, so thirty open ones
 made a queue of 1,900. Now the shard admits what it has lately saved in 12 ms, and a guest that is down to its last frames goes regardless. A page that is chosen later stays its guest's for longer, so this is no
 trick on the figure. On the finished code, with the limit and without, the p99.9 was 325 and 866 ms, and stall 0.32% and 0.41%.
 

@@ -1,6 +1,6 @@
 # Checking the new promises
 
-Several weaknesses became promises after [the last check](90-final-check.md), so its list was made again from the documents, by someone who had read
+Several weaknesses became promises after [the last check](090-final-check.md), so its list was made again from the documents, by someone who had read
 no source but the attach handshake. That entry's list still holds. These are the additions, as scenarios of `tests/audit/run.py`.
 
 ## Memory guests
@@ -33,7 +33,7 @@ Each of these scenarios fails on a build from before the remedies (5668b33, with
 | A node without its mount refuses to start, and changes nothing | `missing_mount` |
 
 **Not checked:** reads of a disk that fail, as opposed to giving wrong bytes; `tierswap run` and QEMU; a memory guest whose daemon is fenced by a copy of its disk;
-and the rest of entry 90's list of what was not.
+and the rest of entry 090's list of what was not.
 
 ## Results
 

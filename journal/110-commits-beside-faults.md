@@ -22,7 +22,7 @@ The waiters' work is still done, but a page at a time. From the squares of these
 
 ## What changed
 
-- **A thread of our own writes and syncs,** in place of the io_uring chain of [11](11-the-nvm-file.md), whose every link came back to interrupt the loop. It also makes the
+- **A thread of our own writes and syncs,** in place of the io_uring chain of [011](011-the-nvm-file.md), whose every link came back to interrupt the loop. It also makes the
   aligned copies for direct I/O, and asks whether the file still exists. io_uring is left with short reads.
 - **A read of over 32 KiB goes to a thread,** which also takes the page faults of its buffer. We had taken io_uring to be asynchronous, but it copies cached bytes inside the submitting call.
 - **Data is gathered in pieces of 31.5 KiB.** None grows, each is checksummed as it fills, and the allocator has them at hand. A commit always could list several runs, so the format is the same.
@@ -33,7 +33,7 @@ The waiters' work is still done, but a page at a time. From the squares of these
 ## What did not stay
 
 **jemalloc giving memory back on its own thread** (92ea489, removed in 0e8eae1) took the loop's page faults from 16,142 to 2,695, and in another pair from 21,651 to 2,310. "After" has it.
-But under the load of [83](83-a-bound-on-memory.md) a daemon of one thread then peaked at 127 to 139 MiB, where 130 are allowed; without it, at 121 and 124. The faults were worth a few tenths of a µs.
+But under the load of [083](083-a-bound-on-memory.md) a daemon of one thread then peaked at 127 to 139 MiB, where 130 are allowed; without it, at 121 and 124. The faults were worth a few tenths of a µs.
 
 ## What is left
 

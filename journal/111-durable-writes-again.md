@@ -2,7 +2,7 @@
 
 ## The problem
 
-Incompressible 4 KiB durable writes ran at 1.4 to 1.7 times the best peer at 8 x 16, and 0.6 to 0.8 at depth 1 ([81](81-how-long-a-commit-waits.md)).
+Incompressible 4 KiB durable writes ran at 1.4 to 1.7 times the best peer at 8 x 16, and 0.6 to 0.8 at depth 1 ([081](081-how-long-a-commit-waits.md)).
 Figures are from a quiet 32-core VM unless they say otherwise. The trials were switches in one build, which was not kept.
 
 ## The disk's floor
@@ -23,7 +23,7 @@ Of 128 writes in flight, about half are in commits while the rest are with the c
 do, 3.3 times qemu-nbd, and 2.6 times what one thread of ours does. **Neither four times the peer nor three times one thread fits,** whichever way we write.
 
 One write in place of two saves 0 to 14% of a full commit, and 12 to 15% on an 8-core VM. It would put frames in extents that the cleaner frees, so a restart would have to
-scan data ([03](03-one-journal.md)). We did not build it. Nor two commits in flight: twice the commits of half the size are slower (4 of 16 against 1 of 64), and more than the last could be torn.
+scan data ([003](003-one-journal.md)). We did not build it. Nor two commits in flight: twice the commits of half the size are slower (4 of 16 against 1 of 64), and more than the last could be torn.
 
 ## 8 x 16
 
@@ -60,7 +60,7 @@ A lone write was the disk's time and three wake-ups: the loop, the writer, the l
 
 On an 8-core VM, in three rounds, the chosen way did 0.99, 1.20 and 1.01 times nbdkit; 200 µs did 0.92, 1.22 and 1.06; the loop by itself 0.94, 1.31 and 0.94.
 Later, with that machine busy, it did 0.80, 1.02 and 0.93.
-Polling alone had shown no gain in 81, and shows none here. Both threads have to be awake.
+Polling alone had shown no gain in 081, and shows none here. Both threads have to be awake.
 
 Syncing on the loop is as fast for a third to a half of the CPU, but every other guest's fault would wait for the disk, for as long as the disk likes. We pay the CPU, and only
 where cores are spare. A longer wait is steadier, but would also keep a core from the guests after every burst of evictions.

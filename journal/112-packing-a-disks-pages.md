@@ -2,7 +2,7 @@
 
 ## The problem
 
-`steady --guests nbd` should stall half as much as on nbdkit ([80](80-where-a-disk-guest-waits.md)). A read from DRAM takes the daemon 2 µs and the guest over 40, nearly all of it
+`steady --guests nbd` should stall half as much as on nbdkit ([080](080-where-a-disk-guest-waits.md)). A read from DRAM takes the daemon 2 µs and the guest over 40, nearly all of it
 system calls and its core's waking. Sending the reply costs the loop about 13 µs, in the same interrupt. So there is little to shed, but for the one read in eight that goes to the pool.
 
 ## What we tried
@@ -40,4 +40,4 @@ What zstd costs a few VMs that write compressible pages flat out was not measure
 ## Wear in `pingpong`
 
 With swap disks it wrote 4.33 bytes for each dirty one: the page itself 1.0, frames, padding and catalogs 0.43, demotion 2.03, compaction 0.68 and cleaning 0.19. So every page goes to the pool, twice,
-before it is overwritten, as [82](82-wear-with-swap-disks.md) found. With no journal at all it would be 3.9, and the aim of 2.5 is the mover's to meet. At bf442b3 one run wrote 4.88, of which cleaning was 0.83.
+before it is overwritten, as [082](082-wear-with-swap-disks.md) found. With no journal at all it would be 3.9, and the aim of 2.5 is the mover's to meet. At bf442b3 one run wrote 4.88, of which cleaning was 0.83.

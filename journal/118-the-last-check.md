@@ -1,7 +1,7 @@
 # The last check
 
 The whole check was repeated, before and after the last fixes, by someone who had written none of the system and had not read its source.
-The list of promises is that of entries [90](90-final-check.md) and [109](109-checking-the-new-promises.md), with the additions below. The logic was frozen at 19a71d7.
+The list of promises is that of entries [090](090-final-check.md) and [109](109-checking-the-new-promises.md), with the additions below. The logic was frozen at 19a71d7.
 Four bugs were mended after that. This check found only the last, and was repeated whole on 148f61f, which mends it.
 
 | Commit | Bug | Found by |
@@ -59,13 +59,13 @@ Nine runs of each were on idle machines, and took 32 to 38 s. Five on a machine 
 
 ## The runs on separate machines
 
-The machines and their two clusters, one backed and one overbooked until it was full, were those of [entry 90](90-final-check.md#the-run-on-separate-machines).
+The machines and their two clusters, one backed and one overbooked until it was full, were those of [entry 090](090-final-check.md#the-run-on-separate-machines).
 **Memory guests took part for the first time,** three on each host. A guest dies with its host's power, and lives through everything else. Guests were stopped
 only after their host's disk was harmed, each with a message about a lost page.
 
 - **Listed** is that entry's sequence: power losses, four partitions, and ten empty or old disks. The hosts' daemons were also killed under their guests.
 - **Drawn** is a fault about every four seconds for 190 s: a power loss of one machine, all members, all pool nodes or all nine, or a killed host daemon.
-  That is often sooner than [etcd's roll call](91-a-roll-call.md) and a rejoining take. Afterwards both hosts lost their disks in the backed cluster. No member needed an operator.
+  That is often sooner than [etcd's roll call](091-a-roll-call.md) and a rejoining take. Afterwards both hosts lost their disks in the backed cluster. No member needed an operator.
 
 As a control, each machine kept an unsynced overwrite pending. It was gone after every power loss but one in each listed run: the one that follows
 our own sync of host/0's file system, as we empty its disk. The lines that start the nodes and order the faults depend on the machines' provider, and are not kept.

@@ -6,7 +6,7 @@ An outside check lost three disks in turn, and let repair finish after each: poo
 so had the newest catalog. The recovery returned none of them, and then deleted them.
 
 pool/0 stayed away until pool/1 had been emptied too. When the two met, neither had heard the other since losing its disk. A catalog may be on any two nodes, so a newer one might
-have been on just those. The host took that doubt for a loss. [22](22-catching-up.md) had left catalogs out of repair on purpose, since "a third copy never changes what a recovery may
+have been on just those. The host took that doubt for a loss. [022](022-catching-up.md) had left catalogs out of repair on purpose, since "a third copy never changes what a recovery may
 conclude". That was true of the rules as they stood, and those were the mistake.
 
 ## What would prove that no newer catalog was on those two

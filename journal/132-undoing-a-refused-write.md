@@ -4,7 +4,7 @@
 
 An outside check paused two of three pool nodes, and overwrote a page that lived in the pool. The write was refused after ten seconds. Then the host lost its disk, and the page, which had two good copies, was unreadable.
 
-Before a pool page changes, a catalog without it must be on two nodes ([02](02-the-catalog.md), rule 3). That catalog had reached the pool, although the host never heard so. The next catalog
+Before a pool page changes, a catalog without it must be on two nodes ([002](002-the-catalog.md), rule 3). That catalog had reached the pool, although the host never heard so. The next catalog
 would have listed the page again, but the pool was out of reach until the disk had gone.
 
 ## What cannot be done

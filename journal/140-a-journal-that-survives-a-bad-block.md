@@ -52,7 +52,7 @@ by looking for two equal sectors side by side, and this keeps them hitting a rea
 
 ## What we got wrong
 
-- [03](03-one-journal.md) turned the mirror down to save room, on the assumption that a sector is the unit of failure. It is only the unit of tearing.
+- [003](003-one-journal.md) turned the mirror down to save room, on the assumption that a sector is the unit of failure. It is only the unit of tearing.
 - The simulator called a pool full at 85% of its capacity. With the larger journal, a node of 1.5 MiB is full at 84%, and one seed in 5,000 waited for ever
   for a drain. The threshold now leaves the second copy out.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 With the pool down, an outside check sent one 8 MiB read to one VM. Another VM's write was then neither saved nor refused in 30 s.
-[Journal 83](83-a-bound-on-memory.md) had given each connection 128 KiB of its own and let it borrow the rest. The long read held all that could be borrowed, and the
+[Journal 083](083-a-bound-on-memory.md) had given each connection 128 KiB of its own and let it borrow the rest. The long read held all that could be borrowed, and the
 other VM's sixteen waiting reads held all of its own part. We had thought of held writes, which end within the hold time, and forgotten that a read may wait for ever.
 
 The bound was also for a connection, not a VM: 64 connections and one 64 MiB reply, for each of any number of VMs.

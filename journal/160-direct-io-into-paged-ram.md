@@ -3,7 +3,7 @@
 ## The problem
 
 A direct read pins its buffer, and the device writes to it later without a fault. If the pager saves and evicts the page in
-between, the guest gets the old bytes. [Journal 50](50-paging-qemu.md) knew this on paper, and refused `O_DIRECT` in `open64`.
+between, the guest gets the old bytes. [Journal 050](050-paging-qemu.md) knew this on paper, and refused `O_DIRECT` in `open64`.
 
 That was not enough. Given a descriptor, as libvirt gives one, QEMU sets the flag with `fcntl`. A real guest then computed a
 wrong checksum of its disk three times out of three, and a test program found 7,116 wrong pages in a million.

@@ -24,7 +24,7 @@ thread go on, and only reading tells an event from a fault. So every fault would
 
 **Free through a second mapping. Chosen.** The guest maps the file twice, and registers both with the one userfaultfd. An event in the second mapping, the free window, is a free.
 Any other is ignored. There is no new state: the address is in the event, and the event is already kept where the next daemon finds it
-([journal 25](25-what-outlives-the-daemon.md)). A free is still one system call.
+([journal 025](025-what-outlives-the-daemon.md)). A free is still one system call.
 
 The hello is now version 2, and version 1 is refused. Serving it would mean guessing, and either guess is wrong for one of the two calls.
 

@@ -25,7 +25,7 @@ With 4 GiB the difference was lost in the noise. We also considered making a gue
 ## What was not
 
 **Kernel locks.** Installing a page takes a lock on the guest's address space, and punching a hole takes one on its file. A process that can stall the kernel while it holds either, with a userfaultfd or FUSE,
-blocks the shard. So can a descriptor whose closing blocks. The cure is to make every such call on a thread of that guest's own, which adds a wake-up to each fault: 40 µs in [journal 26](26-where-a-fault-is-served.md).
+blocks the shard. So can a descriptor whose closing blocks. The cure is to make every such call on a thread of that guest's own, which adds a wake-up to each fault: 40 µs in [journal 026](026-where-a-fault-is-served.md).
 A watchdog that kills the guest would also kill innocent ones on a slow machine.
 
 **The resident limit.** It is the guest's own statement, and a process can write to its memfd or call `malloc`. The kernel charges installed pages to the guest's cgroup, so the daemon gives it nothing that it could not take.

@@ -24,7 +24,7 @@ All options were compared on paper.
 Writing that key is the only step that cannot be repeated or undone. Pool nodes read it within a second, journal it, and drop what the host had. The command
 erases the host's other records afterwards, so an interrupted run leaves a host that is already fenced, and a second run finishes the job.
 
-A restored etcd is handled as it already was for a drain ([95](95-what-more-seeds-found.md)): each pool node repeats what it has journalled in its own record,
+A restored etcd is handled as it already was for a drain ([095](095-what-more-seeds-found.md)): each pool node repeats what it has journalled in its own record,
 and two such records count as the key. The price is that two stolen pool keys can retire a host. They could already make any pool node count as gone.
 
 ## Keeping a retired host out of etcd

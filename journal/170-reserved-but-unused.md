@@ -1,6 +1,6 @@
 # Reserved, but unused
 
-Figures are from simulation unless said otherwise. This replaces the loans of [94](94-who-gets-the-last-room.md) and the journalled spare credit of [23](23-grants-and-extents.md).
+Figures are from simulation unless said otherwise. This replaces the loans of [094](094-who-gets-the-last-room.md) and the journalled spare credit of [023](023-grants-and-extents.md).
 
 ## The problem
 

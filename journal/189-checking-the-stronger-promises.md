@@ -4,7 +4,7 @@
 
 The promises about old disks, damage, neighbours and retired machines became stronger, and each had been tested only by its author.
 Someone who had written none of the system, and did not read its source, listed them from the requirements and the documents, and checked them with `tests/audit`:
-real clients under load, a record of every request and answer, and a checker. The earlier promises and their scenarios are in entries [90](90-final-check.md) and [118](118-the-last-check.md).
+real clients under load, a record of every request and answer, and a checker. The earlier promises and their scenarios are in entries [090](090-final-check.md) and [118](118-the-last-check.md).
 
 ## The new promises and their scenarios
 

@@ -1,7 +1,7 @@
 # The journal
 
 Each entry gives a problem, the options with their figures, the wrong guesses, and the choice. An entry is true of the day
-it was written; [docs/](../docs) describes the system as it is. To get the ideas, read 01, 02 and 03 first.
+it was written; [docs/](../docs) describes the system as it is. To get the ideas, read 001, 002 and 003 first.
 To see the code as an entry knew it, check out the commit that `git log --follow --diff-filter=A -- journal/NAME` gives.
 
 ## Old terms
@@ -28,10 +28,10 @@ Entries keep the words and the paths of their day. Many have since been replaced
 
 | Entry | Decided |
 |---|---|
-| [01 Hierarchical swapping](01-hierarchical-swapping.md) | DRAM is a cache, local NVM the large tier, and the cold rest goes to a pool whose nodes each grant their own space |
-| [02 The catalog](02-the-catalog.md) | One numbered value on two pool nodes says which records are current |
-| [03 One journal](03-one-journal.md) | State changes only by applying a log after its sync, and is logged whole now and then |
-| [61 Forwarding and credit](61-forwarding-and-credit.md) | A manager in each pool node makes the second copy, and hosts hold credit ahead of need |
+| [001 Hierarchical swapping](001-hierarchical-swapping.md) | DRAM is a cache, local NVM the large tier, and the cold rest goes to a pool whose nodes each grant their own space |
+| [002 The catalog](002-the-catalog.md) | One numbered value on two pool nodes says which records are current |
+| [003 One journal](003-one-journal.md) | State changes only by applying a log after its sync, and is logged whole now and then |
+| [061 Forwarding and credit](061-forwarding-and-credit.md) | A manager in each pool node makes the second copy, and hosts hold credit ahead of need |
 | [102 Slow is not full](102-slow-is-not-full.md) | A write is refused only after attempts to make room have failed for its whole timeout |
 | [117 Reading it again](117-reading-it-again.md) | Choosing is kept apart from doing, in the mover, the uploader and the evictor |
 | [130 An old disk never answers](130-an-old-disk-never-answers.md) | A host's progress is kept in shared memory, in etcd and on the pool, and a majority of the pool is enough after a reboot |
@@ -43,46 +43,46 @@ Entries keep the words and the paths of their day. Many have since been replaced
 
 | Entry | Decided |
 |---|---|
-| [25 What outlives the daemon](25-what-outlives-the-daemon.md) | A bit for each page, kept with the guest, says whether a hole is zeros or stored |
-| [26 Where a fault is served](26-where-a-fault-is-served.md) | On the shard's own thread, which polls while cores are spare |
-| [27 Where the waiting went](27-where-the-waiting-went.md) | Background work goes a little each turn, and a fault brings its ready neighbours along |
+| [025 What outlives the daemon](025-what-outlives-the-daemon.md) | A bit for each page, kept with the guest, says whether a hole is zeros or stored |
+| [026 Where a fault is served](026-where-a-fault-is-served.md) | On the shard's own thread, which polls while cores are spare |
+| [027 Where the waiting went](027-where-the-waiting-went.md) | Background work goes a little each turn, and a fault brings its ready neighbours along |
 | [121 What a wait is made of](121-what-a-wait-is-made-of.md) | The cleaner works in slices, a guest is woken while its page unpacks, and a polling loop gives way to it |
-| [28 Noticing a store](28-noticing-a-store.md) | A keyed fingerprint, in place of write protection, finds unchanged pages |
-| [05 Storms on one machine](05-storms-on-one-machine.md) | Overload reduces each guest's evictions in flight; one thread stays the default |
-| [50 Paging QEMU](50-paging-qemu.md) | A preloaded library takes over an unmodified QEMU's RAM |
+| [028 Noticing a store](028-noticing-a-store.md) | A keyed fingerprint, in place of write protection, finds unchanged pages |
+| [005 Storms on one machine](005-storms-on-one-machine.md) | Overload reduces each guest's evictions in flight; one thread stays the default |
+| [050 Paging QEMU](050-paging-qemu.md) | A preloaded library takes over an unmodified QEMU's RAM |
 | [160 Direct I/O into paged RAM](160-direct-io-into-paged-ram.md) | Reads go through a private buffer, and a seccomp filter refuses all else that could pin |
 | [161 Migrations that must fail](161-migrations-that-must-fail.md) | A swap disk comes with a migration blocker, and a paged QEMU cannot make a userfaultfd |
 | [162 Telling a free from an unmapping](162-telling-a-free-from-an-unmapping.md) | Frees go through a second mapping, so the event's address says which it is |
 | [163 A hostile hypervisor](163-a-hostile-hypervisor.md) | Work that a guest can ask for is sliced or paced; kernel locks are left to its confinement |
-| [51 Changing limits](51-changing-limits.md) | A new pager takes over, and a shrinking guest gets one frame back for every two |
-| [98 Disk or memory](98-disk-or-memory.md) | A first memory guest takes an unused VM for good; `vm set` loosens before it tightens |
+| [051 Changing limits](051-changing-limits.md) | A new pager takes over, and a shrinking guest gets one frame back for every two |
+| [098 Disk or memory](098-disk-or-memory.md) | A first memory guest takes an unused VM for good; `vm set` loosens before it tightens |
 
 ## Placement
 
 | Entry | Decided |
 |---|---|
-| [40 Choosing victims](40-choosing-victims.md) | Each guest learns what a resident page saves in the next lap |
-| [41 Prefetching](41-prefetching.md) | Streams and regions; no replay of earlier misses |
-| [42 Ranking and moving](42-ranking-and-moving.md) | Warmth is a learnt rate for each byte; demote when cleaning is dear, promote after three quick returns |
+| [040 Choosing victims](040-choosing-victims.md) | Each guest learns what a resident page saves in the next lap |
+| [041 Prefetching](041-prefetching.md) | Streams and regions; no replay of earlier misses |
+| [042 Ranking and moving](042-ranking-and-moving.md) | Warmth is a learnt rate for each byte; demote when cleaning is dear, promote after three quick returns |
 | [122 Packing harder](122-packing-harder.md) | zstd while there is time: it halves the faults from the pool |
-| [82 Wear with swap disks](82-wear-with-swap-disks.md) | Compaction goes only as hard as the pool is short, and warmth looks ahead to later ages |
+| [082 Wear with swap disks](082-wear-with-swap-disks.md) | Compaction goes only as hard as the pool is short, and warmth looks ahead to later ages |
 
 ## Disks, sockets and the loop
 
 | Entry | Decided |
 |---|---|
-| [10 The real loop](10-the-real-loop.md) | The loop keeps its own timers, and polls for those within 30 µs |
-| [11 The NVM file](11-the-nvm-file.md) | Cached reads are made on the loop, and a commit is one io_uring chain |
-| [12 NBD's order and memory](12-nbd-order-and-memory.md) | Changes to a page run in order of arrival, and a connection's memory is bounded |
-| [80 Where a disk guest waits](80-where-a-disk-guest-waits.md) | A lone read is answered at once; half of nbdkit's stall is missed |
-| [81 How long a commit waits](81-how-long-a-commit-waits.md) | Small commits keep 1 ms apart while guests read; four times the peers' writes is missed |
+| [010 The real loop](010-the-real-loop.md) | The loop keeps its own timers, and polls for those within 30 µs |
+| [011 The NVM file](011-the-nvm-file.md) | Cached reads are made on the loop, and a commit is one io_uring chain |
+| [012 NBD's order and memory](012-nbd-order-and-memory.md) | Changes to a page run in order of arrival, and a connection's memory is bounded |
+| [080 Where a disk guest waits](080-where-a-disk-guest-waits.md) | A lone read is answered at once; half of nbdkit's stall is missed |
+| [081 How long a commit waits](081-how-long-a-commit-waits.md) | Small commits keep 1 ms apart while guests read; four times the peers' writes is missed |
 | [110 Commits beside faults](110-commits-beside-faults.md) | A thread writes and makes long reads; a commit costs the loop a third of what it did |
 | [111 Durable writes again](111-durable-writes-again.md) | Loop and writer stay awake for a lone writer; four times the peers is beyond the disk |
 | [112 Packing a disk's pages](112-packing-a-disks-pages.md) | zstd on the loop, except in a flood: half the reads from the pool, and the same stall |
-| [83 A bound on memory](83-a-bound-on-memory.md) | A connection owns 128 KiB, and borrows the rest from one bound for the host |
+| [083 A bound on memory](083-a-bound-on-memory.md) | A connection owns 128 KiB, and borrows the rest from one bound for the host |
 | [155 A name is not an identity](155-a-name-is-not-an-identity.md) | Sockets and operators' requests go by the VM's id, and `vm rm` knows the clients of an earlier daemon |
 | [156 Pages carry their VM's kind](156-pages-carry-their-kind.md) | One bit of each version says that a page is memory, so no recovery takes it for a disk's |
-| [157 Request buffers for each VM](157-request-buffers-for-each-vm.md) | Replaces 83's bound for each connection; a read that waits for the pool holds no buffer |
+| [157 Request buffers for each VM](157-request-buffers-for-each-vm.md) | Replaces 083's bound for each connection; a read that waits for the pool holds no buffer |
 
 ## Bounds on a tenant
 
@@ -96,39 +96,39 @@ Entries keep the words and the paths of their day. Many have since been replaced
 
 | Entry | Decided |
 |---|---|
-| [20 Redialling](20-redialling.md) | Dial again beside a silent connection, and hang up only if that works |
-| [21 Who holds the other copy](21-who-holds-the-other-copy.md) | Partners are remembered in memory only, and checked by inventory versions |
-| [22 Catching up](22-catching-up.md) | A node that lost data takes every higher catalog; a joint loss is admitted on both sides |
-| [23 Grants and extents](23-grants-and-extents.md) | Advance credit can be cut at any time, and a segment lies in any free extents |
-| [94 Who gets the last room](94-who-gets-the-last-room.md) | A second copy, which may borrow unused reservations; then their owners; then new data |
+| [020 Redialling](020-redialling.md) | Dial again beside a silent connection, and hang up only if that works |
+| [021 Who holds the other copy](021-who-holds-the-other-copy.md) | Partners are remembered in memory only, and checked by inventory versions |
+| [022 Catching up](022-catching-up.md) | A node that lost data takes every higher catalog; a joint loss is admitted on both sides |
+| [023 Grants and extents](023-grants-and-extents.md) | Advance credit can be cut at any time, and a segment lies in any free extents |
+| [094 Who gets the last room](094-who-gets-the-last-room.md) | A second copy, which may borrow unused reservations; then their owners; then new data |
 | [170 Reserved, but unused](170-reserved-but-unused.md) | A reservation is held back only for a host that does not overbook, and yields once the pool has shrunk; grants are computed, not journalled |
 | [171 Refusals beside free room](171-refusals-beside-free-room.md) | Why 7 of 20,000 seeds failed: stale or false figures of room, a healthy node taken for late, and a check that ignored a forced removal |
-| [56 An overloaded pool](56-an-overloaded-pool.md) | A second holder is asked only after the time that answers now take, and fewer victims queue |
+| [056 An overloaded pool](056-an-overloaded-pool.md) | A second holder is asked only after the time that answers now take, and fewer victims queue |
 | [103 A rival for a late write](103-a-rival-for-a-late-write.md) | A late upload is tried elsewhere too, and the first to end wins; nobody waits for a verdict on the node |
 
 ## Old and wrong disks
 
 | Entry | Decided |
 |---|---|
-| [15 Noticing an old disk](15-noticing-an-old-disk.md) | The change in etcd that issues an incarnation also raises the disk's commit counter |
-| [16 Starting etcd members](16-starting-etcd-members.md) | A supervisor follows etcd's log, and a member whose disk went back rejoins as a learner |
-| [91 A roll call](91-a-roll-call.md) | Rebooted members hear from all the others, and no quorum forms without the newest log |
-| [71 The wrong disk](71-the-wrong-disk.md) | A host changes nothing until a recovery is possible, and stops if its file is deleted |
+| [015 Noticing an old disk](015-noticing-an-old-disk.md) | The change in etcd that issues an incarnation also raises the disk's commit counter |
+| [016 Starting etcd members](016-starting-etcd-members.md) | A supervisor follows etcd's log, and a member whose disk went back rejoins as a learner |
+| [091 A roll call](091-a-roll-call.md) | Rebooted members hear from all the others, and no quorum forms without the newest log |
+| [071 The wrong disk](071-the-wrong-disk.md) | A host changes nothing until a recovery is possible, and stops if its file is deleted |
 | [120 A read that fails](120-a-read-that-fails.md) | Only bytes that were read and are wrong give up a page or a disk |
 | [145 The wrong secret](145-the-wrong-secret.md) | A check value on the disk and in etcd stops the host before it changes anything |
 | [146 Damaged records stay](146-damaged-records-stay.md) | No error gives up a copy; the space around a damaged record is reused. With a list of every place that drops data |
-| [99 A missing mount](99-a-missing-mount.md) | A note beside the config tells a disk that is not mounted from one that was emptied |
+| [099 A missing mount](099-a-missing-mount.md) | A note beside the config tells a disk that is not mounted from one that was emptied |
 
 ## Operating it
 
 | Entry | Decided |
 |---|---|
 | [147 Versions](147-versions.md) | Each format has a version and a fingerprint, and etcd's records keep the fields of later builds |
-| [17 Daemons and local clusters](17-daemons-and-local-clusters.md) | There is no orderly shutdown; a local cluster claims its ports for life |
-| [75 What status shows](75-what-status-shows.md) | Trouble of the last ten minutes, the VMs that wait most, and a sampled map |
-| [76 Who may write etcd](76-who-may-write-etcd.md) | No roles, since etcd's JSON gateway cannot carry them |
-| [92 A gate before etcd](92-a-gate-before-etcd.md) | The supervisor takes the client port, and lets a node change only its own records |
-| [77 A new user's hour](77-a-new-users-hour.md) | The demo installs less, and `host add` was added |
+| [017 Daemons and local clusters](017-daemons-and-local-clusters.md) | There is no orderly shutdown; a local cluster claims its ports for life |
+| [075 What status shows](075-what-status-shows.md) | Trouble of the last ten minutes, the VMs that wait most, and a sampled map |
+| [076 Who may write etcd](076-who-may-write-etcd.md) | No roles, since etcd's JSON gateway cannot carry them |
+| [092 A gate before etcd](092-a-gate-before-etcd.md) | The supervisor takes the client port, and lets a node change only its own records |
+| [077 A new user's hour](077-a-new-users-hour.md) | The demo installs less, and `host add` was added |
 | [100 A silent end](100-a-silent-end.md) | Daemons ignore a hang-up, and the log names any signal that ends one |
 | [165 Retiring dead machines](165-retiring-dead-machines.md) | One key in etcd that only an operator can write; every node acts on it by itself, and remembers it |
 | [166 What `--force` may do](166-what-force-may-do.md) | It gives up a node that is silent, but not a running guest, a running only copy, or the pool's second node |
@@ -137,31 +137,31 @@ Entries keep the words and the paths of their day. Many have since been replaced
 
 | Entry | Decided |
 |---|---|
-| [04 The baseline](04-baseline.md) | The commit and the figures that later work is measured against |
-| [13 The first fio figures](13-first-fio-figures.md) | The allocator and wake-ups, not the cryptography, were what to attack |
-| [30 Timing a guest](30-timing-a-guest.md) | A wait is a slow access with a page fault, and every access checks its whole page |
-| [43 Heat against naive](43-heat-against-naive.md) | Heat meets its aim for stall, and misses the one for bytes written |
-| [55 Bench across machines](55-bench-across-machines.md) | Parts share only a scenario and a start time, and their records are merged |
-| [60 Rehearsing a storm](60-rehearsing-a-storm.md) | Simulate every host on the true clock, with 256 times fewer bytes |
+| [004 The baseline](004-baseline.md) | The commit and the figures that later work is measured against |
+| [013 The first fio figures](013-first-fio-figures.md) | The allocator and wake-ups, not the cryptography, were what to attack |
+| [030 Timing a guest](030-timing-a-guest.md) | A wait is a slow access with a page fault, and every access checks its whole page |
+| [043 Heat against naive](043-heat-against-naive.md) | Heat meets its aim for stall, and misses the one for bytes written |
+| [055 Bench across machines](055-bench-across-machines.md) | Parts share only a scenario and a start time, and their records are merged |
+| [060 Rehearsing a storm](060-rehearsing-a-storm.md) | Simulate every host on the true clock, with 256 times fewer bytes |
 | [104 Where a storm's cores went](104-where-a-storms-cores-went.md) | Calm streams are looked at less, a shard limits its victims, and pool nodes go first |
-| [85 A fixed wait before a commit](85-a-fixed-wait-before-a-commit.md) | None: it saves little, and a lone writer pays all of it |
-| [86 When to compress](86-when-to-compress.md) | On the way in; raw pages send nearly twice as many faults to the pool |
-| [87 The floor, and Linux](87-the-floor-and-linux.md) | Background work takes smaller turns, and a guest of the Linux peer waits instead of dying |
+| [085 A fixed wait before a commit](085-a-fixed-wait-before-a-commit.md) | None: it saves little, and a lone writer pays all of it |
+| [086 When to compress](086-when-to-compress.md) | On the way in; raw pages send nearly twice as many faults to the pool |
+| [087 The floor, and Linux](087-the-floor-and-linux.md) | Background work takes smaller turns, and a guest of the Linux peer waits instead of dying |
 
 ## Checking
 
 | Entry | Decided |
 |---|---|
-| [31 Faults from outside](31-faults-from-outside.md) | Cuts by network namespaces, and old disks by copying in two passes |
-| [35 The simulator](35-the-simulator.md) | Every answer is judged at once, and faults wait for their victim's next writes |
-| [36 What the simulator found](36-what-the-simulator-found.md) | Each failure, and whether it was mended or stated as a limit |
-| [37 A second hunt](37-a-second-hunt.md) | A restored etcd hides no catalog and repeats no epoch; reservations and reserves survive a drain |
-| [38 Changed tests again](38-changed-tests-again.md) | Verdicts on later changes to fault tests; two more excuses were narrowed |
-| [52 Fuzzing](52-fuzzing.md) | Harnesses get past the checksums; both findings were in the TOML library |
-| [70 An independent check](70-independent-check.md) | The promises as listed from outside, and a checker that shares no code with the product |
-| [72 Stricter checks](72-stricter-checks.md) | Four excuses were narrowed, and the index is never overbooked |
-| [90 The final check](90-final-check.md) | Real power loss and partitions gave no wrong or lost page; three findings, each with a scenario |
-| [95 What more seeds found](95-what-more-seeds-found.md) | A fence needs a marked incarnation, two nodes outvote a restored etcd, and a waiting write pins no segment |
+| [031 Faults from outside](031-faults-from-outside.md) | Cuts by network namespaces, and old disks by copying in two passes |
+| [035 The simulator](035-the-simulator.md) | Every answer is judged at once, and faults wait for their victim's next writes |
+| [036 What the simulator found](036-what-the-simulator-found.md) | Each failure, and whether it was mended or stated as a limit |
+| [037 A second hunt](037-a-second-hunt.md) | A restored etcd hides no catalog and repeats no epoch; reservations and reserves survive a drain |
+| [038 Changed tests again](038-changed-tests-again.md) | Verdicts on later changes to fault tests; two more excuses were narrowed |
+| [052 Fuzzing](052-fuzzing.md) | Harnesses get past the checksums; both findings were in the TOML library |
+| [070 An independent check](070-independent-check.md) | The promises as listed from outside, and a checker that shares no code with the product |
+| [072 Stricter checks](072-stricter-checks.md) | Four excuses were narrowed, and the index is never overbooked |
+| [090 The final check](090-final-check.md) | Real power loss and partitions gave no wrong or lost page; three findings, each with a scenario |
+| [095 What more seeds found](095-what-more-seeds-found.md) | A fence needs a marked incarnation, two nodes outvote a restored etcd, and a waiting write pins no segment |
 | [101 Tests that raced](101-tests-that-raced.md) | A fault waits for the state that it needs, not for a time |
 | [108 Auditing memory guests](108-auditing-memory-guests.md) | Each thread has its own lane of every page, and hammers the pages that are leaving, arriving or just freed |
 | [109 Checking the new promises](109-checking-the-new-promises.md) | The list of promises brought up to date; 46 scenarios broke none |

@@ -1,6 +1,6 @@
 // Keeps the pool's catalog of this shard in step with the segment table, one catalog at a time, and
 // retires each segment once a catalog has shown it to be empty. A catalog is stored on two pool
-// nodes, its replicas. The rules are in journal/02-the-catalog.md. The publisher belongs to the
+// nodes, its replicas. The rules are in journal/002-the-catalog.md. The publisher belongs to the
 // shard's loop.
 #pragma once
 

@@ -6,7 +6,7 @@
 namespace tierswap::tuning {
 
 // A sixteenth of a node's space is its reserve, which is never promised. With 1/32, a nearly full
-// pool had no room left for repairs (journal/21).
+// pool had no room left for repairs (journal/021).
 constexpr uint64_t kPoolReserveDivisor = 16;
 // Repairs may fill a node up to its last 1/32, which is half of the reserve.
 constexpr uint64_t kHeadroomAfterRepairDivisor = 32;

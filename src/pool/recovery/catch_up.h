@@ -3,7 +3,7 @@
 // that member. Segments need no such step, because their other holders notice and repair them.
 //
 // Invariant: take an acknowledged catalog and either of the two nodes that it was put on. Then one
-// of these holds (journal/22):
+// of these holds (journal/022):
 //
 //  - That node has the catalog, or a higher one.
 //  - It has yet to hear the other node, or its disk is unconfirmed (rollback_check.h).

@@ -24,7 +24,7 @@ constexpr size_t kRepairSegmentsPerYield = 256;
 // before it takes a partner for absent.
 constexpr Duration kPeerReconnectTime = 2s;
 // For how long after a query a node may delete a third copy because of the answers. A node that
-// starts to give copies away first waits twice this long (journal/21).
+// starts to give copies away first waits twice this long (journal/021).
 constexpr Duration kReplicaAnswerLifetime = 1s;
 
 // ---- Copying ----

@@ -28,7 +28,7 @@ first seconds, because filling the guests took so long that their first, coldest
 | Each freed extent woke every swap-out that waited for room | Each wakes the next, while room is left |
 | Each swap-out had a timer to see whether the pool had gone | One timer for each guest |
 
-The first two changes and the last were in place for the comparison in 26. The other three together took mean stall from
+The first two changes and the last were in place for the comparison in 026. The other three together took mean stall from
 1.07% to 0.66% on the same machine, and the wait's p50 / p99 from 60 / 708 µs to 46 / 434 µs.
 Two runs on another gave 0.49% and 0.62%. We did not measure them apart.
 

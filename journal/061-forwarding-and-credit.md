@@ -21,7 +21,7 @@ takes eight more machines, and every read makes a second trip. It relayed grants
 
 We expected hosts that write both copies to win, since they save a hop. They did not: an upload is on no guest's path, while a fault shares the host's
 link with twice the traffic. A pool node's link is the busier on its way in, and that is the same (44%) whoever sends. Forwarding uses the way out, which was idle. It also
-tells each node who holds the other copy, which repair builds on ([21](21-who-holds-the-other-copy.md)); the rivals had to take that on trust.
+tells each node who holds the other copy, which repair builds on ([021](021-who-holds-the-other-copy.md)); the rivals had to take that on trust.
 
 ## When space is granted
 

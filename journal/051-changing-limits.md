@@ -4,7 +4,7 @@
 
 A guest states its limit each time it attaches, so a restart of the daemon would undo `vm set`. Two places
 were considered. In the VM's journalled record it would outlive the guest, and silently overrule the next
-`run --resident`. In the notes that the guest keeps open for the daemon (journal 25) it lives exactly as long as the guest, and
+`run --resident`. In the notes that the guest keeps open for the daemon (journal 025) it lives exactly as long as the guest, and
 costs no write. We chose the notes.
 
 ## How the pager learns of it

@@ -18,7 +18,7 @@ The pool of `pingpong` is about four fifths full. Below a fifth free, any segmen
 | 16 times, at most 80% | 274 | 4.22 |
 | 100 times, at most 80% | 1,525 | 6.54 |
 
-We think that the last fills the pool, and a refusal brings back the 5%. We took 6 times, to stay well away from that. With the rest of this entry and [81](81-how-long-a-commit-waits.md), that gives 4.38.
+We think that the last fills the pool, and a refusal brings back the 5%. We took 6 times, to stay well away from that. With the rest of this entry and [081](081-how-long-a-commit-waits.md), that gives 4.38.
 
 One of 1,000 simulated seeds then failed to drain a node: repairs had left less of a tiny node's reserve than the smallest haul, so 43% of garbage could never
 be reclaimed. Hauls now go down to a quarter.
@@ -31,12 +31,12 @@ a smaller share (4.84) and demoting later (4.59) were both worse than the 4.49 t
 
 | Reads from the pool that a guest waited for | `steady`, disks | `pingpong`, disks | `steady`, memory | `pingpong`, memory |
 |---|---|---|---|---|
-| As in [42](42-ranking-and-moving.md) | 22,154 | 108,987 | 5,356 | 5,268 |
+| As in [042](042-ranking-and-moving.md) | 22,154 | 108,987 | 5,356 | 5,268 |
 | Looking ahead to later ages | 27,179 | 94,477 | 5,615 | |
 | A cell with little evidence takes its row's rate, not the VM's | 20,979 | 106,411 | 5,275 | 4,361 |
 | **Both** | 19,838 | 94,498 | 5,299 | 4,493 |
 
-Looking ahead alone loses, as it did in 42. We think that it finds some empty cell with the VM's rate, and so keeps slots that the guest has read back.
+Looking ahead alone loses, as it did in 042. We think that it finds some empty cell with the VM's rate, and so keeps slots that the guest has read back.
 
 With memory guests, `steady` writes 934 MiB under heat and 1,257 under naive: 0.74. Spacing small commits helps naive more; before it, that was 969 and 1,355.
 Preferring clean victims is still untried.

@@ -22,7 +22,7 @@ once more when etcd has gone. It syncs the log first, so that a note never claim
 note starts with no other member needed. An empty disk may found a cluster only while a file from `init` says so.
 
 With no note, after a reboot, we at first fell back on the second option. So a reboot, a rollback and no quorum among the others, all at
-once, could still lose a write. [Entry 91](91-a-roll-call.md) closes that.
+once, could still lose a write. [Entry 091](091-a-roll-call.md) closes that.
 
 ## Measured
 

@@ -12,7 +12,7 @@ Each cell is operations a second; p50/p99 in µs; the server's CPU µs an operat
 | qemu-nbd | 34,456; 2,998/11,469; 98 | 147,237; 840/1,942; 36 | 1,562; 578/1,090; 320 | 3,872; 222/510; 128 |
 
 With a thread for each VM, reads match nbdkit and writes are 1.6 times qemu-nbd's, where we want 4. At depth 1 the peers
-write faster: they block in one thread, and we pay two wake-ups (see [11](11-the-nvm-file.md)).
+write faster: they block in one thread, and we pay two wake-ups (see [011](011-the-nvm-file.md)).
 
 ## What the profile says
 
@@ -29,7 +29,7 @@ Other allocators, preloaded into one shard, two runs each:
 | jemalloc | 39,598; 33,906 | 68,043; 68,430 | 197; 196 |
 | tcmalloc | 35,448; 39,560 | 84,144; 77,465 | 183; 182 |
 
-All three are faster, and all cost 20 to 40 MiB of a budget of 64, so none was linked then (jemalloc is now: [27](27-where-the-waiting-went.md)). The peak includes a DRAM tier of 64 MiB,
+All three are faster, and all cost 20 to 40 MiB of a budget of 64, so none was linked then (jemalloc is now: [027](027-where-the-waiting-went.md)). The peak includes a DRAM tier of 64 MiB,
 and is probably set by the 1 MiB writes that fill the VMs: 32 MiB of them are in flight, each held about four times.
 
 ## Polling

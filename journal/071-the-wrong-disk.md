@@ -18,7 +18,7 @@ commit on the empty disk had moved the witness and etcd's mark past the real one
 We took the last two. A host first compares its disk with the witness or etcd's mark, which only reads. If the disk looks lost, it
 waits until it can connect to all pool nodes but one, and only then starts as before. That needs no new argument for safety: to every
 other party it is a daemon that was started later. It waits for nothing that the recovery would not wait for. The check's case now
-gives 512 right pages. With the cluster up, a start on a bare folder still cost the local pages, until [99](99-a-missing-mount.md).
+gives 512 right pages. With the cluster up, a start on a bare folder still cost the local pages, until [099](099-a-missing-mount.md).
 
 ## A disk that is deleted under a daemon
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A recovering host hears all pool nodes but one and takes the highest catalog ([02](02-the-catalog.md)). That is right only if a node which lost
+A recovering host hears all pool nodes but one and takes the highest catalog ([002](002-the-catalog.md)). That is right only if a node which lost
 data either has its catalogs back, or says that it cannot vouch for them. All of this was argued on paper, and then tested by forcing each case.
 
 ## Which catalogs to take back

@@ -1,6 +1,6 @@
 # What more seeds found
 
-All figures are from simulation. [94](94-who-gets-the-last-room.md) has the seeds that were about repair; these are the rest.
+All figures are from simulation. [094](094-who-gets-the-last-room.md) has the seeds that were about repair; these are the rest.
 
 ## A fence that nobody had raised
 
@@ -19,7 +19,7 @@ One storm in five, except a seed's last, now restores etcd from an earlier or an
 
 | Option | Trouble |
 |---|---|
-| Any node that knows better rewrites that record (d1a5504) | It worked. But [a node may now write only its own](92-a-gate-before-etcd.md), and one stolen key could evict the whole pool |
+| Any node that knows better rewrites that record (d1a5504) | It worked. But [a node may now write only its own](092-a-gate-before-etcd.md), and one stolen key could evict the whole pool |
 | Nodes only remember it | One that loses its disk forgets |
 | **Each lists in its own record whom it has seen leave, and two outvote the old record** (c978ec7) | A drain needs two staying nodes, so two know |
 
@@ -31,7 +31,7 @@ The simulated etcd now goes only backwards (d9f9365). An operator who restores a
 ## A page lost in a pool of two
 
 One seed. A host was started on a copy of its disk while one of two pool nodes was down, so it fenced the other and served without a catalog. Its double woke, and left an unacknowledged
-catalog on the unfenced node. Then the disk was lost, and the recovery went by that. [36](36-what-the-simulator-found.md) had mended this for larger pools only.
+catalog on the unfenced node. Then the disk was lost, and the recovery went by that. [036](036-what-the-simulator-found.md) had mended this for larger pools only.
 
 Waiting for both nodes would keep a rebooted host down with either. Storing the two copies one after the other would let a node catch up between them and miss the catalog. So in a pool of two, a node
 first asks its partner whether the owner is fenced. An overwrite of a pool page costs one more round trip there; we did not time it.
@@ -46,7 +46,7 @@ first asks its partner whether the owner is fenced. An overwrite of a pool page 
 | In a fully reserved pool, one host filled a new node beyond its floor and kept its unused floors elsewhere. The other could never get its due | The first moves segments off that node |
 | A compaction took a node's last room just before the catalog had to move there from a leaver, so nothing could be freed | In a tight pool, publish before compacting |
 
-The last two came from a scratch build that fills the pool with reservations and dense pages, and mostly drains, like that of [37](37-a-second-hunt.md).
+The last two came from a scratch build that fills the pool with reservations and dense pages, and mostly drains, like that of [037](037-a-second-hunt.md).
 For the first of them we at first had a new node presume everyone's floor. But hosts lower their floors again while the pool has the extra node, and admission then kept the same room back twice. It was not committed.
 
 ## The runs

@@ -3,7 +3,7 @@
 ## The problem
 
 A host that starts on an empty data folder while the cluster is up recovers at once, and its real disk's local pages are given up
-([71](71-the-wrong-disk.md)). That is right if the disk was emptied, and must need no operator. It is wrong if the disk is only not mounted.
+([071](071-the-wrong-disk.md)). That is right if the disk was emptied, and must need no operator. It is wrong if the disk is only not mounted.
 The packaged units assert the mount, but nothing else did. The folder looks the same in both cases. What lies under it does not.
 
 ## Where to remember the mount (on paper, but for the last)

@@ -21,7 +21,7 @@ The first run of heat had a worse worst guest than naive (25.5% against 17.1%, o
 naive's; we blamed bursts of 256 prefetches holding the loop, and the pager now starts them a few at a time.
 
 **Why the writes miss.** Dirty pages must be written under any policy, and they are about half of the bytes or more. Heat's guests also get further through their traces, so dirty more.
-With swaps played at their proper times ([42](42-ranking-and-moving.md)) the two hosts together gave 0.73. We tried a cleaner that weighs age, demotion steered by the cost of cleaning, a separate log for cold pages,
+With swaps played at their proper times ([042](042-ranking-and-moving.md)) the two hosts together gave 0.73. We tried a cleaner that weighs age, demotion steered by the cost of cleaning, a separate log for cold pages,
 and a ranking that foresees wasted demotions. Preferring clean victims is untried.
 
 ## Other scenarios

@@ -24,6 +24,6 @@ As a side effect, the pages of a guest that died in a reboot are now freed at th
 
 ## A crash in `vm set`
 
-The quota is durable in the journal, and the resident limit in the guest's notes ([51](51-changing-limits.md)). The quota went first. With a lower quota and a higher
+The quota is durable in the journal, and the resident limit in the guest's notes ([051](051-changing-limits.md)). The quota went first. With a lower quota and a higher
 limit, a crash between them left the lower of both, and the next daemon stopped the guest as one that cannot fit. Now the notes hold
 the higher limit while the quota changes. That suits either quota, so the two need no common commit.

@@ -7,7 +7,7 @@ for faults. Memory guests write ahead of need, so we thought that they would not
 
 ## Measured
 
-Every commit that has a waiter sleeps first (75e9b8a, removed in 8cd171d; measured as the same change to b70a691, before the rule of [81](81-how-long-a-commit-waits.md)).
+Every commit that has a waiter sleeps first (75e9b8a, removed in 8cd171d; measured as the same change to b70a691, before the rule of [081](081-how-long-a-commit-waits.md)).
 One host of `steady`, the builds in turn, three rounds on an 8-core VM. The last column is 2,000 writes, one at a time, from a Python client on another.
 
 | Wait | Mean stall, % | Written for each dirty byte | All daemons, cores | Swap-out p50, ms | A lone write's p50, µs |
@@ -23,4 +23,4 @@ one round means. On a steadier machine, 200 µs gave 0.56%, 0.51% and 0.47%, aga
 ## The choice
 
 No fixed wait. It saves about 2% of the bytes and perhaps 5% of the stall, no more, since the pager already writes its victims in batches. A lone writer pays all of it, in a row where the peers are
-ahead already. What does save wear, with swap disks, is the wait of 81, which a lone writer never meets.
+ahead already. What does save wear, with swap disks, is the wait of 081, which a lone writer never meets.

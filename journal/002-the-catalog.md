@@ -53,4 +53,4 @@ moved page would be lost with the host's disk as if it had not moved. It reads a
 
 We first let a returning node fetch only the catalogs whose *present* partner it was. But its partner may
 have chosen a substitute meanwhile; a recovery that heard the substitute just before the copy, and never
-the partner, would miss the newest catalog. Hence every other node in rule 6; [22](22-catching-up.md) goes on from there.
+the partner, would miss the newest catalog. Hence every other node in rule 6; [022](022-catching-up.md) goes on from there.

@@ -1,7 +1,7 @@
 # The final check
 
 The promises were listed again from the requirements, the documents and `--help`, by someone who had written none of the system and
-had not read its source, and checked with `tests/audit` ([journal/70](70-independent-check.md) says how it judges). New this time:
+had not read its source, and checked with `tests/audit` ([journal/070](070-independent-check.md) says how it judges). New this time:
 separate machines with real power loss, and five scenarios. Both kinds of run were made on **7310ec4**. The remedies
 came after it, so the audit on one machine was repeated on **1c94956**. The run on separate machines was **not** repeated on that commit.
 

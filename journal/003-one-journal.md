@@ -20,7 +20,7 @@ the same function as on replay, so recovery is no separate code and a read never
 ## What follows from it
 
 - One commit is in flight at a time, so only the last can be torn. It carries checksums of its data. Bad data there would
-  pass for a tear, so an empty commit follows soon ([36](36-what-the-simulator-found.md)).
+  pass for a tear, so an empty commit follows soon ([036](036-what-the-simulator-found.md)).
 - An extent is reused one commit after it was released. Otherwise a torn commit could overwrite the data of the
   acknowledged one before it, which would then look torn too.
 - The log has room for one dump of the state, so a restart resumes a dump and does not begin another. With the

@@ -1,6 +1,6 @@
 # Changed fault tests, judged a second time
 
-[70](70-independent-check.md) judged the authors' changes. This judges later ones, and that check's own, by someone who wrote none of them.
+[070](070-independent-check.md) judged the authors' changes. This judges later ones, and that check's own, by someone who wrote none of them.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
@@ -22,7 +22,7 @@
 **The 85% rule.** The discounts for tiny extents and journals are fair. But with two hosts it counted none of the pool, so a host could refuse beside an empty pool once about half
 its own NVM was full. It now counts what the other host can neither have stored nor reserved (5568d1a). The size of local NVM is still the host's own figure.
 
-Neither hid a fault in the seeds of [36](36-what-the-simulator-found.md)'s last run.
+Neither hid a fault in the seeds of [036](036-what-the-simulator-found.md)'s last run.
 
 ## The readers
 

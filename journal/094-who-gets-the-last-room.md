@@ -4,7 +4,7 @@ All figures are from simulation.
 
 ## The problem
 
-[36](36-what-the-simulator-found.md) left three seeds in which a repair or a drain waited for ever beside unused room. In 73284 the nodes were 43% used: one host stored
+[036](036-what-the-simulator-found.md) left three seeds in which a repair or a drain waited for ever beside unused room. In 73284 the nodes were 43% used: one host stored
 nothing in the pool and had half of it as its floor, and a repair might not touch a floor. On real machines the opposite happened too: after a node
 was destroyed, new data filled the others before repair could ([scale](../docs/scale.md#faults)). So an acknowledged page ranked below a promise, and level with a page not yet written.
 
@@ -31,7 +31,7 @@ from when a partner is given up, not from its first silence. With three nodes ov
 
 Ordinary seeds meet this once in some 30,000. So a scratch build always had two hosts, was mostly overbooked, and replaced VMs and lost disks far more often. Of 8,000 seeds:
 
-| | af4c294 | With loans (063d944) and [95](95-what-more-seeds-found.md)'s fence |
+| | af4c294 | With loans (063d944) and [095](095-what-more-seeds-found.md)'s fence |
 |---|---|---|
 | A second copy was never made | 6 | 0 |
 | A drain never finished | 3 | 0 |

@@ -20,7 +20,7 @@ Rivals are in 7a33214, removed in 9af273d.
 We expected a page's history to matter most, and it hardly does: a good choice of victim has already used it up. One rate for each VM is nearly
 all of the gain. We kept the table because a swap disk has no such filter before it, and one rate cannot tell a disk's hot pages from its cold ones.
 The first table, whose empty cells assumed LRU, left the worst guest 30% worse than one rate did; now they assume the VM's rate.
-Dividing by packed size was worth 6% of the stall. Looking ahead to older cells' rates cost 6% (but see [82](82-wear-with-swap-disks.md), which changed both).
+Dividing by packed size was worth 6% of the stall. Looking ahead to older cells' rates cost 6% (but see [082](082-wear-with-swap-disks.md), which changed both).
 
 A rate needs to know how many pages are of each age, without visiting them. `Census` does so exactly, with two counters for each doubling of age.
 
@@ -53,4 +53,4 @@ spent *out* had to be short. That promoted the pages of `pingpong`, which stay i
 written for each dirty one. Timing the whole round cut the bytes by a tenth on the rig, and ping-pong to almost nothing.
 
 A disk's 4 MiB that had gone to the pool, and was then
-read about once a second, was all local after the third pass, in 2.8 s, on real processes. [43](43-heat-against-naive.md) shows what promoting every time does.
+read about once a second, was all local after the third pass, in 2.8 s, on real processes. [043](043-heat-against-naive.md) shows what promoting every time does.

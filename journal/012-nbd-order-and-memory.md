@@ -27,5 +27,5 @@ would allow it, but the kernel's client has none. So a connection may hold 4 MiB
 that for a single long read. If it then takes nothing for a second while another waits for that turn, it is cut off.
 
 The price: a read that is sent behind more than 4 MiB of held writes, on the same connection, waits with them.
-The 4 MiB have since come under one bound for the whole host ([83](83-a-bound-on-memory.md)).
-[83](83-a-bound-on-memory.md) adds a bound for the whole host, under which that can happen sooner.
+The 4 MiB have since come under one bound for the whole host ([083](083-a-bound-on-memory.md)).
+[083](083-a-bound-on-memory.md) adds a bound for the whole host, under which that can happen sooner.

@@ -54,7 +54,7 @@ not allow a node to halt once when its disk was swapped away and back.
 
 ## The last run
 
-After the remedies of [37](37-a-second-hunt.md), which also explains the drain that was left open here (seed 85622 on 9af9c8c), we ran 52,000 seeds on one build, 823d9c7:
+After the remedies of [037](037-a-second-hunt.md), which also explains the drain that was left open here (seed 85622 on 9af9c8c), we ran 52,000 seeds on one build, 823d9c7:
 1 to 26,000 and 50,001 to 76,000. The aim was 100,000; a busy machine allowed no more. The two lots of 10,000 were the only ones large enough to be asked for every rare path, and
 the one without a failure reached them all. No seed got wrong, stale or lost data, passed a bound, showed plaintext or refused a write without cause. Four failed, and are still open:
 
@@ -66,4 +66,4 @@ the one without a failure reached them all. No seed got wrong, stale or lost dat
 
 We widened no excuse. A run of 100,000 on one build is still owed.
 
-All four have since been mended, as has the second stated limit: see [94](94-who-gets-the-last-room.md) and [95](95-what-more-seeds-found.md).
+All four have since been mended, as has the second stated limit: see [094](094-who-gets-the-last-room.md) and [095](095-what-more-seeds-found.md).

@@ -33,7 +33,7 @@ core-seconds, and changed no run.
 
 We expected tiny tiers to behave as small copies of large ones. They do not: three whole pages fill only 76% of a 16 KiB
 extent. A quarter of the first 600 seeds refused a write. Part of that was the checker, which now counts tiny tiers without their
-fixed overheads, and part was real ([36](36-what-the-simulator-found.md)).
+fixed overheads, and part was real ([036](036-what-the-simulator-found.md)).
 
 ## Does it catch bugs?
 

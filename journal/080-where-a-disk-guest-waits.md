@@ -21,8 +21,8 @@ nbdkit has every page in the kernel's cache, and its whole mean wait was about 1
 
 - **A lone read's reply goes at once.** It used to wait for the end of the turn, behind every write that was queued to be compressed.
 - **Prefetches start one a turn**, not a window in one callback.
-- **Fewer commits** ([81](81-how-long-a-commit-waits.md)) changed the wear and not the stall.
-- **A better ranking** ([82](82-wear-with-swap-disks.md)) saved a tenth of the waits for the pool in simulation, and none that we could see here.
+- **Fewer commits** ([081](081-how-long-a-commit-waits.md)) changed the wear and not the stall.
+- **A better ranking** ([082](082-wear-with-swap-disks.md)) saved a tenth of the waits for the pool in simulation, and none that we could see here.
 - **Fetching a pool page's neighbours**, in simulation only. The aligned 8 cut those waits from 20,582 to 16,673 for 53,595 more reads
   from the pool, and 32 to 14,231 for 206,624 more. Not kept.
 

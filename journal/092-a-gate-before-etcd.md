@@ -2,10 +2,10 @@
 
 ## The problem
 
-Any certificate of the cluster could write any key and remove members ([entry 76](76-who-may-write-etcd.md)). With host/1's key,
+Any certificate of the cluster could write any key and remove members ([entry 076](076-who-may-write-etcd.md)). With host/1's key,
 `tests/stolen_key_test.py` forged host/0's disk record, and etcd said 200. A host takes such a record to mean that its disk is old, and gives up its local pages.
 
-## Options (the first was tried in entry 76, and only the last was built)
+## Options (the first was tried in entry 076, and only the last was built)
 
 | Option | Trouble |
 |---|---|

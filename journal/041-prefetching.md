@@ -7,7 +7,7 @@ a wake-up of the daemon whatever the tier, so a page has to be in the guest befo
 
 ## What we tried
 
-Cases and measure as in [40](40-choosing-victims.md), with the learnt victims. Rivals are in 7a33214, removed in 9af273d.
+Cases and measure as in [040](040-choosing-victims.md), with the learnt victims. Rivals are in 7a33214, removed in 9af273d.
 
 | Prefetcher | Faults | Pages read | `pagerank` | `rotate` | xz |
 |---|---|---|---|---|---|
@@ -42,7 +42,7 @@ Faults a second in one pass at 1.6x, first touches included (`tierswap trace sta
 | `lld`: linking a library | 106,957 | 104,866 | 8,565 | 0.08 |
 | `zstd`: a 64 MiB window | 33,255 | 30,119 | 1,162 | 0.03 |
 
-One pass is mostly first touches, so this flatters heat. [43](43-heat-against-naive.md) runs the same four warm and looped.
+One pass is mostly first touches, so this flatters heat. [043](043-heat-against-naive.md) runs the same four warm and looped.
 
 ## How the traces are recorded
 

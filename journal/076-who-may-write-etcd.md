@@ -18,7 +18,7 @@ second, nameless certificate and a password, and keep its token fresh. Both need
 after it has lost every disk, and for each new node; today running nodes refill an empty etcd with no operator's help. `vms/NAME`
 would also have to stay open to all hosts, since that is how names are kept unique.
 
-**Chosen:** neither, at the time. [Entry 92](92-a-gate-before-etcd.md) has since closed the gap, without roles.
+**Chosen:** neither, at the time. [Entry 092](092-a-gate-before-etcd.md) has since closed the gap, without roles.
 
 ## The metrics port
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A reboot takes away the note that shows an old disk ([entry 16](16-starting-etcd-members.md)). A member with no note and no quorum
+A reboot takes away the note that shows an old disk ([entry 016](016-starting-etcd-members.md)). A member with no note and no quorum
 to rejoin trusted its disk. We let members 0 and 1 acknowledge a write, gave 1 its earlier disk and a reboot, and started it with the lagging member 2.
 They answered with the old value, and did so too when all three had rebooted (`NoEvidence` in `tests/etcd_member_test.py`).
 
@@ -14,7 +14,7 @@ Yet after a power cut every member is in just this position, and the cluster mus
 |---|---|
 | Always wait for an operator | Every power cut, and `up` after a reboot, would need one |
 | Start once all others are present | The two that are behind may still elect one of themselves |
-| The newest log founds a new cluster, and the rest join it | etcd then drops what its log does not mark as committed, which lost a write in entry 16 |
+| The newest log founds a new cluster, and the rest join it | etcd then drops what its log does not mark as committed, which lost a write in entry 016 |
 | Only the newest log starts | One member is no quorum |
 | Start all, and let only the newest stand for election | etcd has no such setting, and a lagging member may be running already |
 | **Hear from all, and start exactly a majority: those that run already, then the newest logs** | One member that is away holds up the rest |

@@ -22,7 +22,7 @@ One host of `steady`, in turn, three rounds on an 8-core VM:
 | Host daemon, cores, first two rounds | 1.18, 1.17 | 1.15, 1.16 |
 | Mean stall, % | 0.69, 0.67, 1.37 | 0.92, 1.38, 1.07 |
 
-The machine's speed drifted between runs ([85](85-a-fixed-wait-before-a-commit.md)), so trust the counts and not the stall.
+The machine's speed drifted between runs ([085](085-a-fixed-wait-before-a-commit.md)), so trust the counts and not the stall.
 
 ## The choice
 

@@ -19,11 +19,11 @@ LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, IndexWriter&
       index_(index),
       index_writer_(index_writer),
       random_(machine.loop.random()),
-      writers_(machine.loop),
+      writers_(machine.loop, [this] { return has_fresh_room(); }),
       no_progress_timer_(machine.loop),
       filled_(machine.loop) {
   index_.on_extent_emptied = [this](ExtentId id) { free_if_closed(id); };
-  journal_.on_extents_freed([this] { writers_.wake_next(); });
+  journal_.on_extents_freed([this] { writers_.check_room(); });
 }
 
 void LocalLog::claim_extents() {
@@ -117,7 +117,7 @@ Task<bool> LocalLog::reuse_around(ExtentId id, std::vector<PageLocation> damaged
   co_await journal_.durable();
   reusable_bytes_ += head.room_bytes();
   reusable_.push_back(std::move(head));
-  writers_.wake_next();
+  writers_.check_room();
   co_return true;
 }
 
@@ -146,12 +146,6 @@ Task<bool> LocalLog::wait_for_room(VmId vm, Deadline timeout) {
   rare_path<"host: a swap-out waits for room">();
   const Time end = no_progress_timer_.earliest_end(timeout);
   if (loop_.now() >= end) co_return false;
-  // Thousands may wait for room that fits only dozens, so each wakes the next only while room is
-  // left.
-  // A waiter that is cancelled does so too, since it may have just been woken.
-  const Deferred pass_on([this] {
-    if (has_fresh_room()) writers_.wake_next();
-  });
   co_await writers_.wait(vm, timeout.began, end);
   co_return true;
 }

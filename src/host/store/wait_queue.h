@@ -1,7 +1,12 @@
-// The swap-outs that wait for free space. The local log owns it.
+// The swap-outs that wait for free space. The local log owns it, and only the shard's loop may use
+// it.
 //
-// They are woken round-robin by VM, so a VM that sends thousands at once delays a neighbour's
-// single one by only one of them. Within a VM, the oldest is woken first.
+// They are resumed round-robin by VM, so a VM that sends thousands at once delays a neighbour's
+// single one by only one of them. Within a VM, the oldest goes first.
+//
+// One task resumes them all, one after another, for as long as there is room. A queue that passed
+// only one write in each turn of the loop would be the shard's bottleneck once turns grow long, and
+// each write would need a commit of its own.
 #pragma once
 
 #include <map>
@@ -9,36 +14,67 @@
 #include "base/deferred.h"
 #include "base/ids.h"
 #include "io/signal.h"
+#include "io/yield_budget.h"
 
 namespace tierswap {
 
 class WaitQueue {
  public:
-  explicit WaitQueue(Loop& loop) : loop_(loop) {}
-
-  // Returns when woken, or at the deadline. A write that waits again keeps its position, by passing
-  // the same `arrived`.
-  Task<> wait(VmId vm, Time arrived, Time deadline) {
-    Signal woken(loop_);
-    const auto entry = waiters_.emplace(std::pair(vm, arrived), &woken);
-    const Deferred leave([&] { waiters_.erase(entry); });
-    co_await woken.wait(deadline);
+  // `has_room` must be true just after a write has taken room, and false after one has found none.
+  WaitQueue(Loop& loop, std::function<bool()> has_room)
+      : loop_(loop), has_room_(std::move(has_room)), changed_(loop) {
+    scope_.spawn(resume_loop());
   }
 
-  void wake_next() {
-    if (waiters_.empty()) return;
-    auto next = waiters_.upper_bound({last_woken_, kNever});
-    if (next == waiters_.end()) next = waiters_.begin();
-    last_woken_ = next->first.first;
-    next->second->notify();
+  // Returns on this write's turn, or at the deadline. The caller must then try to take its room
+  // before it waits for anything else. A write that waits again keeps its position, by passing the
+  // same `arrived`.
+  Task<> wait(VmId vm, Time arrived, Time deadline) {
+    const Promise<> turn;
+    const auto entry = waiters_.emplace(std::pair(vm, arrived), turn);
+    const TimerId timer = loop_.at(deadline, [turn] { turn.set(); });
+    const Deferred leave([&] {
+      waiters_.erase(entry);
+      loop_.cancel(timer);
+    });
+    check_room();
+    co_await turn.future();
+  }
+
+  // Call it when there may be more room.
+  void check_room() {
+    if (can_resume()) changed_.notify();
   }
 
   bool empty() const { return waiters_.empty(); }
 
  private:
+  bool can_resume() const { return !waiters_.empty() && has_room_(); }
+
+  Task<> resume_loop() {
+    for (;; co_await changed_.wait()) {
+      for (YieldBudget yield_budget(loop_); can_resume(); co_await yield_budget.step()) {
+        resume_next();
+      }
+    }
+  }
+
+  // A VM whose write finds no room keeps its turn. Otherwise, whenever room came in portions of one
+  // write fewer than there are VMs, the same VM would miss out every time.
+  void resume_next() {
+    auto next = waiters_.upper_bound({last_served_, kNever});
+    if (next == waiters_.end()) next = waiters_.begin();
+    const VmId vm = next->first.first;
+    Promise<>(next->second).set();  // The write runs, and leaves the queue, within this call.
+    if (has_room_()) last_served_ = vm;
+  }
+
   Loop& loop_;
-  std::multimap<std::pair<VmId, Time>, Signal*> waiters_;
-  VmId last_woken_{};
+  std::function<bool()> has_room_;
+  std::multimap<std::pair<VmId, Time>, Promise<>> waiters_;
+  VmId last_served_{};
+  Signal changed_;
+  Scope scope_;
 };
 
 }  // namespace tierswap

@@ -21,8 +21,10 @@ struct MapSpace final : SwapSpace, ReadHints {
     vm.set_size_bytes(64 * kMiB);
   }
 
-  Task<Result<SwappedIn>> swap_in(PageNo page, Need /*need*/) override {
+  Task<Result<SwappedIn>> swap_in(PageNo page, Need need) override {
+    ++swap_ins;
     co_await loop.yield();
+    if (need == Need::prefetch && verify_time > 0s) co_await loop.sleep(verify_time);
     while (unreachable.contains(page)) co_await released.wait();
     if (lost.contains(page)) co_return fail(Code::lost);
     co_return SwappedIn{.contents = pages.contains(page) ? pages[page] : PackedPage()};
@@ -62,6 +64,8 @@ struct MapSpace final : SwapSpace, ReadHints {
   std::map<PageNo, PackedPage> pages;
   std::set<PageNo> changing, held, lost, unreachable;
   bool reports_unreachable = true;
+  Duration verify_time{};
+  uint64_t swap_ins = 0;
   Signal released;
   Histogram swap_out_latency;
   Duration guest_wait{};
@@ -262,6 +266,12 @@ TEST_F(NbdExportTest, ReadsGiveUpTheirBuffersWhenThePoolFailsUnderThem) {
     release();
     for (const int64_t read : waiting) EXPECT_EQ(client.finish(read), 0);
   }
+}
+
+TEST_F(NbdExportTest, ASlowReadThatMakesProgressIsNotStartedAgain) {
+  space.verify_time = 20ms;  // For each of 128 chunks, which is longer than a stuck read is given.
+  EXPECT_EQ(client.finish(client.send_read(0, 8 * kMiB)), 0);
+  EXPECT_EQ(space.swap_ins, 2 * (8 * kMiB / kPageSize)) << "once to verify, and once to send";
 }
 
 TEST_F(NbdExportTest, EndsItsTasksWhenDestroyed) {

@@ -7,6 +7,12 @@ uint64_t cost_of(const ReadQueue::Read& read) {
   return std::max<uint64_t>(tuning::kNbdMinChargeBytes, read.length);
 }
 
+// The length of a range's first chunk. Chunks are aligned, unless the whole range fits in one.
+uint64_t first_chunk_of(uint64_t offset, uint64_t length) {
+  if (length <= tuning::kNbdChunkBytes) return length;
+  return tuning::kNbdChunkBytes - offset % tuning::kNbdChunkBytes;
+}
+
 }  // namespace
 
 Task<> ReadQueue::add(Read read) {
@@ -28,30 +34,48 @@ void ReadQueue::start(Read read, bool is_retry) {
 // The pool may fail while the read runs. Then the attempt is cancelled, which frees its buffer.
 Task<> ReadQueue::serve(Read read, Charge charge, bool is_retry) {
   const bool is_long = read.length > charge.bytes();
-  std::optional<Status> status;
-  Signal ended(loop_);
+  Progress progress(loop_);
   Scope attempting;
-  attempting.spawn(attempt(read, charge, status, ended));
-  for (int rechecks = 1; !status; ++rechecks) {
-    co_await ended.wait_for(is_retry ? tuning::kNbdParkedRetryTimeout
-                                     : tuning::kNbdReadRecheckInterval);
-    if (status) break;
+  attempting.spawn(attempt(read, charge, progress));
+  for (int rechecks = 1; !progress.status; ++rechecks) {
+    const uint64_t bytes_before = progress.bytes;
+    co_await progress.ended.wait_for(is_retry ? tuning::kNbdParkedRetryTimeout
+                                              : tuning::kNbdReadRecheckInterval);
+    if (progress.status || progress.bytes > bytes_before) {
+      rechecks = 0;
+      continue;
+    }
     read.awaited = disk_.first_unreadable(read.offset, read.length);
-    const bool is_slow = !is_retry && rechecks >= tuning::kNbdRechecksBeforeParking;
-    if (read.awaited || is_slow) co_return park(read, std::move(charge));
+    const bool is_stuck = !is_retry && rechecks >= tuning::kNbdRechecksBeforeParking;
+    if (read.awaited || is_stuck) co_return park(read, std::move(charge));
   }
-  if (is_long && status == Status::ok) co_await send_in_chunks(read);
+  if (!is_long || progress.status != Status::ok) co_return;
+  // A long reply holds back the connection's others, so it must not begin if a page that was
+  // verified has since become unreachable.
+  if (!is_retry && (read.awaited = disk_.first_unreadable(read.offset, read.length))) {
+    co_return park(read, std::move(charge));
+  }
+  co_await send_in_chunks(read);
 }
 
 // Sends the reply, unless the read is long and will succeed.
-Task<> ReadQueue::attempt(Read read, Charge& charge, std::optional<Status>& status, Signal& ended) {
+Task<> ReadQueue::attempt(Read read, Charge& charge, Progress& progress) {
   const bool is_long = read.length > charge.bytes();
   Bytes reply = reply_header(read.cookie, Status::ok);
   if (!is_long) reply.resize(kReplyBytes + read.length);
-  Task<Result<>> reading = is_long ? disk_.verify(read.offset, read.length)
-                                   : disk_.read(read.offset, std::span(reply).subspan(kReplyBytes));
-  status = (co_await reading) ? Status::ok : Status::io;
-  ended.notify();
+  Status status = Status::ok;
+  while (status == Status::ok && progress.bytes < read.length) {
+    const uint64_t offset = read.offset + progress.bytes;
+    const uint64_t length = first_chunk_of(offset, read.length - progress.bytes);
+    Task<Result<>> reading =
+        is_long
+            ? disk_.verify(offset, length)
+            : disk_.read(offset, std::span(reply).subspan(kReplyBytes + progress.bytes, length));
+    if (!co_await reading) status = Status::io;
+    progress.bytes += length;
+  }
+  progress.status = status;
+  progress.ended.notify();
   if (status == Status::io) {
     socket_.send(reply_header(read.cookie, Status::io), std::move(charge));
   } else if (is_long) {
@@ -69,8 +93,7 @@ Task<> ReadQueue::send_in_chunks(Read read) {
   co_await socket_.begin_long_reply();
   socket_.send_part(reply_header(read.cookie, Status::ok));
   for (uint64_t offset = read.offset, end = offset + read.length; offset < end;) {
-    Bytes chunk(std::min(end - offset, tuning::kNbdChunkBytes - offset % tuning::kNbdChunkBytes),
-                '\0');
+    Bytes chunk(first_chunk_of(offset, end - offset), '\0');
     if (!co_await disk_.read(offset, chunk)) co_return socket_.hang_up();
     offset += chunk.size();
     socket_.send_part(std::move(chunk));

@@ -3,8 +3,9 @@
 //
 // A read that has to wait for an unreachable pool is *parked*: it keeps its header and no buffer.
 // It starts again when its page seems readable. That is only an estimate, so a few parked reads at
-// a time are also retried, under a small budget of their own. A read that takes long for no known
-// reason is parked and retried in the same way.
+// a time are also retried, under a small budget of their own. A read that makes no progress for
+// no known reason is parked and retried in the same way. One that is only slow is not: it would
+// lose its work, and so keep a slow loop busy for ever.
 //
 // A reply's header, which is sent first, says whether the read worked. So a read that is too long
 // for its budget reads its pages twice: once to verify them, and then a chunk at a time as the
@@ -47,9 +48,18 @@ class ReadQueue {
   bool has_parked_reads() const { return !parked_.empty(); }
 
  private:
+  // One attempt at a read, as serve() sees it.
+  struct Progress {
+    explicit Progress(Loop& loop) : ended(loop) {}
+
+    uint64_t bytes = 0;
+    std::optional<Status> status;
+    Signal ended;
+  };
+
   void start(Read read, bool is_retry);
   Task<> serve(Read read, Charge charge, bool is_retry);
-  Task<> attempt(Read read, Charge& charge, std::optional<Status>& status, Signal& ended);
+  Task<> attempt(Read read, Charge& charge, Progress& progress);
   Task<> send_in_chunks(Read read);
   void park(Read read, Charge charge);
   Task<> retry_parked_loop();

@@ -44,24 +44,18 @@ SwapDisk::SwapDisk(Loop& loop, DiskBackend backend, Duration write_timeout)
       metrics_(backend.metrics),
       write_timeout_(write_timeout),
       changes_(loop),
+      read_quota_(loop),
+      write_quota_(loop),
       prefetcher_(backend.policy.make_prefetcher(pages_touched(0, size()).count, nullptr)) {}
 
 Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
   const Time arrived = loop_.now();
-  while (!into.empty()) {
-    const uint64_t length = into.size() <= tuning::kNbdChunkBytes
-                                ? into.size()
-                                : head_of(offset, into.size(), tuning::kNbdChunkBytes);
-    const Result<> chunk = co_await for_each_page(offset, length, [&](uint64_t at, uint64_t size) {
-      return read_page(offset + at, into.subspan(at, size));
-    });
-    if (!chunk) co_return chunk;
-    offset += length;
-    into = into.subspan(length);
-    if (!into.empty()) co_await loop_.yield();
-  }
-  metrics_.guest_wait += loop_.now() - arrived;
-  co_return Result<>();
+  co_await read_quota_.take(pages_touched(offset, into.size()).count);
+  const Result<> result = co_await for_each_page(
+      offset, into.size(),
+      [&](uint64_t at, uint64_t size) { return read_page(offset + at, into.subspan(at, size)); });
+  if (result) metrics_.guest_wait += loop_.now() - arrived;
+  co_return result;
 }
 
 Task<Result<>> SwapDisk::read_page(uint64_t offset, std::span<char> into) {
@@ -76,16 +70,10 @@ Task<Result<>> SwapDisk::read_page(uint64_t offset, std::span<char> into) {
 }
 
 Task<Result<>> SwapDisk::verify(uint64_t offset, uint64_t length) {
-  for (const uint64_t end = offset + length; offset < end;) {
-    const uint64_t share = head_of(offset, end - offset, tuning::kNbdChunkBytes);
-    const Result<> chunk = co_await for_each_page(offset, share, [&](uint64_t at, uint64_t) {
-      return verify_page((offset + at) / kPageSize);
-    });
-    if (!chunk) co_return chunk;
-    offset += share;
-    co_await loop_.yield();
-  }
-  co_return Result<>();
+  co_await read_quota_.take(pages_touched(offset, length).count);
+  co_return co_await for_each_page(offset, length, [&](uint64_t at, uint64_t) {
+    return verify_page((offset + at) / kPageSize);
+  });
 }
 
 // Reads as a prefetch, so that the policy does not count two uses. A failure is repeated as a real
@@ -113,6 +101,7 @@ Task<Result<>> SwapDisk::write(uint64_t offset, ByteView data) {
     return write_page(offset + at, Bytes(data.substr(at, size)), arrived);
   });
   co_await loop_.yield();  // Reads that came with this write go before its compression.
+  co_await write_quota_.take(pages_touched(offset, data.size()).count);
   if (loop_.now() > arrived + tuning::kNbdOverloadedTurnTime)
     overloaded_until_ = loop_.now() + tuning::kNbdFastCompressionTime;
   co_await lock.acquired();

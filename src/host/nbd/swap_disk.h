@@ -10,6 +10,7 @@
 #include <list>
 #include <span>
 
+#include "host/nbd/turn_quota.h"
 #include "host/swap/backend.h"
 #include "io/signal.h"
 
@@ -58,6 +59,7 @@ class SwapDisk {
   const std::string& name() const { return space_.spec().name(); }
   uint64_t size() const { return space_.spec().size_bytes(); }
 
+  // These two take at most one chunk.
   Task<Result<>> read(uint64_t offset, std::span<char> into);
   // Reads a range without keeping it, to learn whether a read will succeed.
   Task<Result<>> verify(uint64_t offset, uint64_t length);
@@ -89,6 +91,8 @@ class SwapDisk {
   Time overloaded_until_;
   bool last_page_shrank_ = false;
   RangeLock changes_;
+  TurnQuota read_quota_;
+  TurnQuota write_quota_;
   std::unique_ptr<Prefetcher> prefetcher_;
   std::deque<PageNo> to_prefetch_;
   Scope prefetching_;  // Empty unless pages are queued.

@@ -28,6 +28,9 @@ constexpr Duration kNbdBudgetPollInterval = 50ms;
 
 // Sharing the loop.
 
+// The pages that a VM starts to read in one turn, and likewise to write, whatever its connections
+// have in flight. It is one chunk. More would lengthen every turn that a neighbour waits for.
+constexpr uint32_t kNbdPagesPerTurn = 16;
 // A session yields to others after this much work.
 constexpr uint64_t kNbdBytesPerTurn = 512 * kKiB;
 // Trimming a range takes about as long as writing one part in this many of it.
@@ -54,9 +57,11 @@ constexpr size_t kNbdMaxQueuedPrefetchPages = 256;
 constexpr uint32_t kNbdMaxParkedReads = 65536;
 // How often running and parked reads are checked against the pool's reachability.
 constexpr Duration kNbdReadRecheckInterval = 100ms;
-// That estimate can be wrong, so a read is parked anyway after this many checks, which is 2 s.
+// That estimate can be wrong, so a read is parked anyway after this many checks in a row without
+// progress, which is 2 s.
 constexpr int kNbdRechecksBeforeParking = 20;
-// A parked read that is tried again gets this long, and then another one gets its turn.
+// A parked read that is tried again may go this long without progress, and then
+// another one gets its turn.
 constexpr Duration kNbdParkedRetryTimeout = 10s;
 // Bounds the time that checking parked reads holds the loop.
 constexpr size_t kNbdParkedChecksPerTurn = 256;

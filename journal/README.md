@@ -83,6 +83,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [155 A name is not an identity](155-a-name-is-not-an-identity.md) | Sockets and operators' requests go by the VM's id, and `vm rm` knows the clients of an earlier daemon |
 | [156 Pages carry their VM's kind](156-pages-carry-their-kind.md) | One bit of each version says that a page is memory, so no recovery takes it for a disk's |
 | [157 Request buffers for each VM](157-request-buffers-for-each-vm.md) | Replaces 083's bound for each connection; a read that waits for the pool holds no buffer |
+| [158 A share of each turn of the loop](158-a-share-of-each-turn.md) | A flood slowed its neighbours through the loop, not the queue for room; a VM now starts 16 reads and 16 writes in a turn |
 
 ## Bounds on a tenant
 

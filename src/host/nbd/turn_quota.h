@@ -2,7 +2,7 @@
 // SwapDisk owns it, and only the shard's loop may use it.
 //
 // The loop runs whatever is ready, so without a bound a turn would grow with all that the busiest
-// VM has in flight. Another VM's swap-out takes a dozen turns or more, and would grow with it. The
+// VM has in flight. Another VM's swap-out takes many turns, and would grow with it. The
 // bound costs a VM nothing while the loop has time, because the next turn then follows at once.
 #pragma once
 

@@ -70,7 +70,9 @@ Task<> retire_host(Cluster& cluster) {
   for (const auto& [old, successor] : cluster.replace_host(chosen.id())) {
     shards.push_back(old);
     for (const auto& [name, tenant] : old->tenants) {
-      successors.emplace_back(successor, tenant.model.spec, tenant.behavior);
+      pb::VmSpec spec = tenant.model.spec;
+      spec.set_quota_bytes(tenant.model.min_quota * kPageSize);  // Its guest may not fit the first.
+      successors.emplace_back(successor, spec, tenant.behavior);
     }
     strike(cluster, *old);
     successor->start();

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Waking a sleeping core costs more than all the work of a fault. `tierswap bench --baseline` on a quiet 8-core VM:
+Waking a sleeping core costs more than all the work of a fault. `tierswap bench --primitives` on a quiet 8-core VM:
 
 | Handler | p50, µs | p99, µs |
 |---|---|---|

@@ -2,10 +2,10 @@
 
 #include <fstream>
 
-#include "bench/baseline.h"
 #include "bench/local/benchmark.h"
 #include "bench/parts/merge.h"
 #include "bench/parts/part.h"
+#include "bench/primitives.h"
 #include "cli/cluster/init_options.h"
 #include "host/placement/policy.h"
 #include "io/linux/fd.h"
@@ -19,7 +19,7 @@ struct Arguments {
   std::string html;
   std::string guests;
   std::string policy;
-  bool baseline = false;
+  bool primitives = false;
   BenchOptions options;
   PartOptions part;
   std::vector<std::string> records;
@@ -48,17 +48,18 @@ Result<> publish(const Report& report, const Arguments& arguments) {
   return fail(Code::corrupt, "a promise was broken: " + report.broken_promises[0]);
 }
 
-Result<> bench_baseline(const Arguments& arguments) {
+Result<> bench_primitives(const Arguments& arguments) {
   const std::filesystem::path folder = arguments.options.directory;
-  const std::vector<BaselineRow> rows = measure_baseline(folder.empty() ? "/var/tmp" : folder);
-  fmt::print("{}", baseline_table(rows));
-  return save(arguments.json, baseline_json, rows);
+  const std::vector<PrimitiveRow> rows = measure_primitives(folder.empty() ? "/var/tmp" : folder);
+  fmt::print("{}", primitives_table(rows));
+  return save(arguments.json, primitives_json, rows);
 }
 
 Result<> bench(Arguments arguments) {
-  if (arguments.baseline) return bench_baseline(arguments);
+  if (arguments.primitives) return bench_primitives(arguments);
   if (arguments.scenario.empty()) {
-    return fail(Code::invalid, "name a scenario, such as workloads/smoke.toml, or give --baseline");
+    return fail(Code::invalid,
+                "name a scenario, such as workloads/smoke.toml, or give --primitives");
   }
   if (!arguments.policy.empty() && make_policy(arguments.policy) == nullptr) {
     return fail(Code::invalid,
@@ -142,7 +143,7 @@ const Command kBench([](CLI::App& program) {
       command.add_option("scenario", arguments->scenario, "A TOML file; see workloads/README.md")
           ->type_name("FILE");
   command
-      .add_flag("--baseline", arguments->baseline,
+      .add_flag("--primitives", arguments->primitives,
                 "Time this machine's bare fault, sync and round trip instead")
       ->excludes(scenario);
   command.add_option("--json", arguments->json, "Write the figures here")->type_name("FILE");

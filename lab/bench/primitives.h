@@ -12,16 +12,16 @@
 
 namespace tierswap {
 
-struct BaselineRow {
+struct PrimitiveRow {
   std::string key;  // For JSON.
   std::string title;
   Result<Histogram> times;  // A step that this machine cannot take says why.
 };
 
 // Takes a few seconds, forks, and writes a scratch file in `folder`.
-std::vector<BaselineRow> measure_baseline(const std::filesystem::path& folder);
+std::vector<PrimitiveRow> measure_primitives(const std::filesystem::path& folder);
 
-std::string baseline_table(const std::vector<BaselineRow>& rows);
-std::string baseline_json(const std::vector<BaselineRow>& rows);
+std::string primitives_table(const std::vector<PrimitiveRow>& rows);
+std::string primitives_json(const std::vector<PrimitiveRow>& rows);
 
 }  // namespace tierswap

@@ -1,4 +1,4 @@
-#include "bench/baseline.h"
+#include "bench/primitives.h"
 
 #include <fmt/format.h>
 #include <netinet/in.h>
@@ -69,7 +69,7 @@ Result<Histogram> time_against(Responder responder, int fd, const auto& answer, 
 }
 
 Result<Histogram> time_faults(Responder handler) {
-  const auto file = create_memfd("tierswap-baseline", kSamples * kPageSize);
+  const auto file = create_memfd("tierswap-primitives", kSamples * kPageSize);
   if (!file) return fail(file);
   const auto memory = Mapping::of(*file, kSamples * kPageSize);
   if (!memory) return fail(memory);
@@ -114,7 +114,7 @@ Result<Histogram> time_round_trips(Responder server) {
 }
 
 Result<Histogram> time_durable_writes(const std::filesystem::path& folder) {
-  const auto path = folder / fmt::format("tierswap-baseline-{}", ::getpid());
+  const auto path = folder / fmt::format("tierswap-primitives-{}", ::getpid());
   const auto file = open_fixed_file(path, kSamples * kPageSize);
   if (!file) return fail(file);
   const Deferred remove([&] { ::unlink(path.c_str()); });
@@ -132,7 +132,7 @@ double microseconds(const Histogram& times, double share) {
 
 }  // namespace
 
-std::vector<BaselineRow> measure_baseline(const std::filesystem::path& folder) {
+std::vector<PrimitiveRow> measure_primitives(const std::filesystem::path& folder) {
   return {
       {"fault_asleep", "fault, handler asleep on another core", time_faults(Responder::asleep)},
       {"fault_polling", "fault, handler polling", time_faults(Responder::polling)},
@@ -145,7 +145,7 @@ std::vector<BaselineRow> measure_baseline(const std::filesystem::path& folder) {
   };
 }
 
-std::string baseline_table(const std::vector<BaselineRow>& rows) {
+std::string primitives_table(const std::vector<PrimitiveRow>& rows) {
   std::string table = fmt::format("{:<44}{:>9}{:>9}\n", "", "p50 us", "p99 us");
   for (const auto& [key, title, times] : rows) {
     table += times ? fmt::format("{:<44}{:>9.1f}{:>9.1f}\n", title, microseconds(*times, 0.5),
@@ -155,7 +155,7 @@ std::string baseline_table(const std::vector<BaselineRow>& rows) {
   return table;
 }
 
-std::string baseline_json(const std::vector<BaselineRow>& rows) {
+std::string primitives_json(const std::vector<PrimitiveRow>& rows) {
   nlohmann::ordered_json json;
   for (const auto& [key, title, times] : rows) {
     if (!times) continue;

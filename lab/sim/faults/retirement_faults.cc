@@ -30,7 +30,7 @@ Task<bool> try_command(Cluster& cluster, Command command, uint32_t id) {
 }
 
 // The node has died, hangs, is cut off from the operator and etcd, or is in fact well.
-void strike(Cluster& cluster, Node& node) {
+void make_unavailable(Cluster& cluster, Node& node) {
   Computer& computer = node.computer();
   switch (cluster.world.random().below(4)) {
     case 0:
@@ -74,7 +74,7 @@ Task<> retire_host(Cluster& cluster) {
       spec.set_quota_bytes(tenant.model.min_quota * kPageSize);  // Its guest may not fit the first.
       successors.emplace_back(successor, spec, tenant.behavior);
     }
-    strike(cluster, *old);
+    make_unavailable(cluster, *old);
     successor->start();
   }
   co_await order_host_removal(cluster, chosen.id());
@@ -97,7 +97,7 @@ Task<> retire_pool_node(Cluster& cluster) {
   cluster.add_pool_node().start();
   victim.expect_retirement();
   cluster.note_lost_disk(victim);
-  strike(cluster, victim);
+  make_unavailable(cluster, victim);
 
   const uint32_t id = std::to_underlying(victim.options().id);
   for (int tries = 1; !co_await try_command(cluster, &Removal::remove_pool_node, id); ++tries) {

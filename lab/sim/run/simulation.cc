@@ -146,7 +146,7 @@ void Simulation::heal() {
   cluster.begin_fault_free_period();
 }
 
-// Two troubles end only when an operator removes VMs. An overbooked pool that has filled up has no
+// Two problems end only when an operator removes VMs. An overbooked pool that has filled up has no
 // room for second copies. And a node cannot drain while it keeps a last copy with bad blocks. Every
 // page is read first, since a removed VM escapes the checks that follow.
 void Simulation::remove_vms_if_stuck() {

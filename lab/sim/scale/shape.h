@@ -36,7 +36,7 @@ struct Shape {
   Event event = Event::power_loss;
   uint64_t seed = 1;
 
-  // Local NVM lasts seconds instead of minutes, so it hides much less of the pool's troubles.
+  // Local NVM lasts seconds instead of minutes, so it hides much less of the pool's delays.
   static constexpr uint64_t kHostNvmBytes = 4 * kMiB;
   static constexpr uint64_t kHostDramBytes = kHostNvmBytes / 10;
   static constexpr double kOverbook = 4;  // So that most of the storm needs new grants.

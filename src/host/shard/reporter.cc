@@ -100,13 +100,13 @@ void Reporter::add_counts(pb::ShardStatus& status) const {
 }
 
 pb::RecentCounters Reporter::recent() const {
-  pb::RecentCounters troubles;
-  troubles.set_refused(refused_.recent());
-  troubles.set_lost_reads(lost_reads_.recent());
-  troubles.set_corruptions(corruptions_.recent());
-  troubles.set_pingpong_bytes(pingpong_.recent());
-  troubles.set_nvm_written_bytes(written_.recent());
-  return troubles;
+  pb::RecentCounters recent;
+  recent.set_refused(refused_.recent());
+  recent.set_lost_reads(lost_reads_.recent());
+  recent.set_corruptions(corruptions_.recent());
+  recent.set_pingpong_bytes(pingpong_.recent());
+  recent.set_nvm_written_bytes(written_.recent());
+  return recent;
 }
 
 }  // namespace tierswap

@@ -1,5 +1,5 @@
-// Assembles a shard's status for its operator, and keeps the counts of recent troubles. The shard
-// owns one, and only the shard's loop may use it.
+// Assembles a shard's status for its operator, and keeps the counts of recent failures and writes.
+// The shard owns one, and only the shard's loop may use it.
 #pragma once
 
 #include "host/shard/admission.h"

@@ -29,7 +29,7 @@ Result<std::unique_ptr<EtcdGateway>> EtcdGateway::make(LinuxLoop& loop,
 }
 
 Task<Result<json>> EtcdGateway::call(std::string method, json request, Kind kind) {
-  std::string trouble;
+  std::string last_error;
   const size_t first = preferred_member_;
   for (size_t tried = 0; tried < members_.size(); ++tried) {
     const size_t index = (first + tried) % members_.size();
@@ -42,11 +42,11 @@ Task<Result<json>> EtcdGateway::call(std::string method, json request, Kind kind
       co_return Result<json>(std::in_place, std::move(reply));
     }
     preferred_member_ = (index + 1) % members_.size();
-    trouble = "etcd at " + members_[index].address + ": " +
-              (reply.is_object() ? reply.value("error", answer.body) : answer.body);
+    last_error = "etcd at " + members_[index].address + ": " +
+                 (reply.is_object() ? reply.value("error", answer.body) : answer.body);
     if (kind == Kind::change && answer.sent) break;
   }
-  co_return fail(Code::unreachable, trouble);
+  co_return fail(Code::unreachable, last_error);
 }
 
 Task<Result<std::map<std::string, std::string>>> EtcdGateway::range(EtcdRead read) {

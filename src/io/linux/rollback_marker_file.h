@@ -1,6 +1,6 @@
-// The real witness. The mark lies in shared memory, which no backup or snapshot of a file system
-// takes back in time, and which a reboot erases. A file in the runtime directory holds only its
-// name.
+// The real rollback marker. Its counter lies in shared memory, which no backup or snapshot of a
+// file system takes back in time, and which a reboot erases. A file in the runtime directory holds
+// only its name.
 #pragma once
 
 #include <filesystem>

@@ -62,9 +62,12 @@ void FaultSchedule::lose_disks_in_turn() { run_alone(sim::lose_disks_in_turn); }
 
 void FaultSchedule::roll_back_into_etcd_outage() { run_alone(sim::roll_back_into_etcd_outage); }
 
-void FaultSchedule::fail_idle_host_disk() {
+void FaultSchedule::duplicate_idle_host() {
   // A minority can store a catalog only if it has two nodes.
-  if (cluster_.pool().size() >= 5) return run_alone(duplicate_host_beside_a_minority);
+  if (cluster_.pool().size() >= 5) run_alone(duplicate_host_beside_a_minority);
+}
+
+void FaultSchedule::fail_idle_host_disk() {
   run_alone(cluster_.world.random().chance(0.7) ? lose_host_disk_after_refusal
                                                 : roll_back_host_with_its_marker);
 }

@@ -22,6 +22,8 @@ class FaultSchedule {
 
   // One of the faults that take a host's disk at a chosen moment.
   void fail_idle_host_disk();
+  // A second daemon of a host reaches a minority of the pool, if that has five nodes or more.
+  void duplicate_idle_host();
 
  private:
   using Fault = Task<> (*)(Cluster&);

@@ -49,7 +49,7 @@ void Simulation::run() {
   // These need a healthy cluster, and no other fault beside them.
   for (const auto isolated_fault :
        {&FaultSchedule::lose_disks_in_turn, &FaultSchedule::roll_back_into_etcd_outage,
-        &FaultSchedule::fail_idle_host_disk}) {
+        &FaultSchedule::duplicate_idle_host, &FaultSchedule::fail_idle_host_disk}) {
     if (!world.random().chance(0.15)) continue;
     fill();
     note_pages_settled_in_pool();

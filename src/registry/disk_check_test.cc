@@ -86,6 +86,15 @@ TEST_F(DiskCheckTest, ARestartNeedsNoRegistryAndARebootTakesANewIncarnation) {
   EXPECT_EQ(start(/*above=*/7).incarnation, 8);
 }
 
+TEST_F(DiskCheckTest, ARecordThatIsSpeltDifferentlyIsReplacedWithFewCalls) {
+  start();
+  world.etcd.keys.at("disks/host/0/0") += "\n";
+  commit();
+  world.run_for(10s);
+  EXPECT_LT(world.etcd.calls, 100);
+  EXPECT_EQ(check->published(), journal->counter());
+}
+
 TEST_F(DiskCheckTest, ARecordThatNoSwapMatchesDoesNotFloodTheRegistry) {
   start();
   world.run_for(1s);

@@ -187,6 +187,20 @@ TEST_F(PoolRollback, AfterAPowerCutAHostStartsWithoutAMinorityOfThePool) {
   }
 }
 
+// Only an odd pool that is down to a bare majority has to wait; see journal/133.
+TEST(PoolRollbackOfAnySize, AfterAPowerCutAHostStartsWithAsManyNodesDownAsCanBeSafe) {
+  for (size_t size = 4; size <= 8; ++size) {
+    Script script;
+    while (script.cluster.pool().size() < size) script.cluster.add_pool_node().start();
+    script.world.run_for(10s);
+    for (Node* each : script.cluster.nodes()) each->lose_power();
+    for (size_t i = (size - 2) / 2; i < size; ++i) script.cluster.pool()[i]->start();
+    script.host.start();
+    EXPECT_TRUE(script.host_comes_back()) << size;
+    script.heal_and_read();
+  }
+}
+
 TEST_F(PoolRollback, ANodeServesReadsAndPutsBeforeItsDiskIsConfirmed) {
   node(1).kill();
   node(0).lose_power();

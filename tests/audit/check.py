@@ -89,7 +89,7 @@ def check_spared(history, faults):
             for request in (request for request in history.requests if request.vm == vm and request.start > fault["start"]):
                 if request.op != "read" and not request.error:
                     rewritten.update(request.pages)
-                elif request.op == "read" and request.error == 0 and request.first // PER_PAGE not in rewritten:
+                elif request.error == 0 and request.start > fault["end"] and request.first // PER_PAGE not in rewritten:
                     good.add(request.first // PER_PAGE)
             if len(good) < pages:
                 yield "lost", f"{vm} had {pages} pages in the pool, and {len(good)} after {fault}"
@@ -100,13 +100,13 @@ def check_pool_pages_return(history, excuses):
 
     The status only counts such pages. So the untouched pages that are errors afterwards must not outnumber the VM's other pages.
     """
-    settled = [(began, ended, status) for began, ended, status in history.samples if status["healthy"] and not any(
-        fault["start"] < ended + MOVE_S and began < fault["end"] for fault in excuses.faults)]  # An outage can hold up a catalog.
     by_vm = defaultdict(list)
     for request in history.requests:
         by_vm[request.vm].append(request)
     for vm, requests in by_vm.items():
-        harms = sorted(excuses.losses(vm))
+        harms, outages = sorted(excuses.losses(vm)), excuses.may_delay_catalog(vm)
+        settled = [(began, ended, status) for began, ended, status in history.samples if status["healthy"] and not any(
+            fault["start"] < ended + MOVE_S and began < fault["end"] for fault in outages)]
         for fault in (fault for fault in excuses.of_host(vm) if fault["do"] in ("wipe", "rollback")):
             before = [(began, seen) for began, ended, status in settled if ended < fault["start"] for seen in status["vms"] if seen["name"] == vm]
             if not before:

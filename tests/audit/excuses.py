@@ -73,6 +73,10 @@ class Excuses:
             return {fault["target"]} if alone or beyond_cut(host) else set()
         return set(filter(beyond_cut, pool)) if fault in self.of_host(vm) else set()
 
+    def may_delay_catalog(self, vm):
+        """The faults that can come between a page's move to the pool and the catalog that lists it."""
+        return [f for f in self.faults if f in self.of_host(vm) or kind_of(f) == "pool"]
+
     def lacks_room(self, request):
         """May the pool have been full, or fewer than two of its nodes in reach, while this request was held?"""
         faults = self._during(request)

@@ -85,7 +85,8 @@ def many_disks(rig):
         for vm in "a", "b":
             rig.each_page(vm, "write")
         during(rig.down(patterns, do), 0.5)
-        discard_when_asked(rig, *(node.name for node in rig.find(patterns) if node.name.startswith("host")))
+        if do == "rollback":  # Empty disks hold nothing to be in doubt about, so they need no operator.
+            discard_when_asked(rig, *(node.name for node in rig.find(patterns) if node.name.startswith("host")))
         rig.heal()
         sweep(rig)
 

@@ -60,17 +60,19 @@ def wait_for_whole_pool(rig):
 
 
 def discard_when_asked(rig, *hosts):
-    """After the loss of too many disks a host may wait for an operator. It must then go on waiting until it is given --force."""
+    """These hosts have pool pages that nobody can prove current. Each must wait for an operator, and go on waiting until it is given --force."""
     def asks(host):
         return any(problem["node"] == host and "waiting for an operator" in problem["detail"] for problem in rig.status()["problems"])
 
     for host in hosts:
         rig.wait_for(f"{host} to serve or to ask", lambda: asks(host) or any(vm["host"] == host and vm["uri"] for vm in rig.status()["vms"]))
-        if asks(host):
-            rig.command("host", "discard-pages", host[-1])
-            time.sleep(1)
-            rig.expect(asks(host), f"{host} gave up its pages without --force")
-            rig.order("host", "discard-pages", host[-1], "--force")
+        if not asks(host):
+            rig.expect(False, f"{host} served without asking an operator about its pool pages")
+            continue
+        rig.expect(rig.command("host", "discard-pages", host[-1]).returncode, "discard-pages succeeded without --force")
+        time.sleep(1)
+        rig.expect(asks(host), f"{host} gave up its pages without --force")
+        rig.order("host", "discard-pages", host[-1], "--force")
 
 
 def lose_host_with(rig, pool_node):

@@ -52,7 +52,11 @@ Take three nodes A, B and C, with B down, and A and a host just rebooted. Perhap
 from noon back. Everything in reach is the same in both cases, and only B knows. The host can start, and be wrong in the second case, or wait, and be slow in the first.
 
 It waits, as rebooted etcd members do in the same position, and `tierswap host trust-disk` or `tierswap pool rm` ends the wait. This happens only if N is odd, exactly (N-1)/2 nodes are down, and another
-has rebooted since. With fewer nodes down, or with none rebooted, a host starts by itself.
+has rebooted together with the host. With fewer nodes down, or with none rebooted, a host starts by itself.
+
+At first the wait lasted as long as B was down, for every host that rebooted, and we called that unavoidable too. A review showed that it is not. A host that outlives A's reboot records its counter on A again,
+and that counter is no earlier than any that A may have lost. So A now counts for each host that it has heard in its present run. The counter must be of the starting disk's incarnation or a later one,
+since A may also have lost the fence against a superseded daemon.
 
 Two pool disks that are harmed together can take all evidence with them, for example an old one and the only peer that knew better. We could not tell that from a power cut with one lost disk, which must recover.
 

@@ -201,6 +201,35 @@ TEST(PoolRollbackOfAnySize, AfterAPowerCutAHostStartsWithAsManyNodesDownAsCanBeS
   }
 }
 
+TEST_F(PoolRollback, AHostStartsWithOneNodeDownIfAnotherRebootedLongBefore) {
+  node(1).kill();
+  node(0).lose_power();
+  node(0).start();
+  for (int i = 0; i < 30; ++i) write_local_page();  // A minute of recording on nodes 0 and 2.
+  host.lose_power();
+  host.start();
+  EXPECT_TRUE(host_comes_back());
+  heal_and_read();
+}
+
+TEST_F(PoolRollback, ANodeThatHasHeardAHostSinceItsOwnRollbackExposesTheHostsOldDisk) {
+  world.etcd.down = true;
+  node(2).kill();
+  const Image old_node = disk_of(node(0));
+  const Image old_host = write_local_page();
+  node(1).kill();
+  host.computer().etcd.cut_off = true;
+  world.etcd.down = false;
+  replace_disk(node(0), old_node);
+  world.run_for(3s);
+  host.lose_power();
+  host.computer().etcd.cut_off = false;
+  node(2).start();
+  replace_disk(host, old_host);
+  world.run_for(10s);
+  heal_and_read();  // The model fails the test at a stale page.
+}
+
 TEST_F(PoolRollback, ANodeServesReadsAndPutsBeforeItsDiskIsConfirmed) {
   node(1).kill();
   node(0).lose_power();

@@ -8,9 +8,9 @@ namespace tierswap {
 DiskEvidence::Node::Node(Machine machine, const pb::PoolMember& member)
     : peer(machine.loop, machine.network, node_name(PoolNodeId{member.id()}), member.address()) {}
 
-DiskEvidence::DiskEvidence(Machine machine, OwnerId owner,
+DiskEvidence::DiskEvidence(Machine machine, OwnerId owner, CommitCounter disk,
                            const pb::HostChange::Members& remembered)
-    : machine_(machine), owner_(owner), changed_(machine.loop) {
+    : machine_(machine), owner_(owner), disk_(disk), changed_(machine.loop) {
   for (const pb::PoolMember& member : remembered.members()) note_member(member);
   scope_.spawn(registry_loop());
 }
@@ -59,7 +59,7 @@ void DiskEvidence::note_member(const pb::PoolMember& member) {
 Task<> DiskEvidence::ask(Node& node) {
   pb::Request request;
   request.set_owner(std::to_underlying(owner_));
-  request.mutable_record_progress();
+  *request.mutable_record_progress() = encode(disk_);
   for (Retry retry(machine_.loop, tuning::kRecoveryRetry);; co_await retry.wait()) {
     const pb::Reply reply = co_await node.peer.call(request, tuning::kRecoveryCallTimeout);
     furthest_ = std::max(furthest_, decode(reply.progress().counter()));

@@ -13,7 +13,8 @@ namespace tierswap {
 class DiskEvidence {
  public:
   // `remembered` are the pool's members according to the disk.
-  DiskEvidence(Machine machine, OwnerId owner, const pb::HostChange::Members& remembered);
+  DiskEvidence(Machine machine, OwnerId owner, CommitCounter disk,
+               const pb::HostChange::Members& remembered);
 
   CommitCounter furthest() const { return furthest_; }
   bool has_registry() const { return has_registry_; }
@@ -41,6 +42,7 @@ class DiskEvidence {
 
   Machine machine_;
   OwnerId owner_;
+  const CommitCounter disk_;
   CommitCounter furthest_;
   bool has_registry_ = false;
   Signal changed_;

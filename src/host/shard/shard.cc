@@ -83,7 +83,7 @@ struct Shard::Parts {
 // Returns once the disk is known to be current, or known to be old and a recovery is possible. A
 // new epoch makes every other copy of the disk an old one, so none begins before that.
 Task<Result<>> Shard::Parts::gather_evidence() {
-  DiskEvidence evidence(machine, options.owner, index.members());
+  DiskEvidence evidence(machine, options.owner, journal.counter(), index.members());
   const std::optional<CommitCounter> last_acknowledged = machine.rollback_marker.read();
   const Time began = machine.loop.now();
   for (bool has_warned = false;;

@@ -45,7 +45,7 @@ Task<pb::Reply> OwnerDispatcher::answer(std::string caller, pb::Request request)
   if (state_.is_retired(owner)) co_return retired(caller);
   // A starting shard has no epoch yet, and may only ask how far its disk had come.
   if (request.has_record_progress() && request.epoch() == 0) {
-    co_return co_await host_counters_.record(owner, {});
+    co_return co_await host_counters_.report(owner, decode(request.record_progress()));
   }
   if (auto refusal = check_fence(fences_, request)) co_return std::move(*refusal);
   pb::Reply reply = co_await dispatch(std::move(request));

@@ -16,15 +16,23 @@ void HostCounters::note_data_loss() {
   journal_.append(pool_change::counter_sync(sync_));
 }
 
-// Waiting for the commit also makes the caller's fence durable, and any counter accepted before it.
 Task<pb::Reply> HostCounters::record(OwnerId owner, CommitCounter counter) {
   raise(owner, counter);
+  heard_directly_[owner] = std::max(heard_directly_[owner], counter.incarnation);
+  return report(owner, counter);
+}
+
+// Waiting for the commit also makes the caller's fence durable, and any counter accepted before it.
+Task<pb::Reply> HostCounters::report(OwnerId owner, CommitCounter disk) {
+  // An earlier incarnation than the disk's may be a superseded daemon, whose fence this node lost.
+  const auto heard = heard_directly_.find(owner);
+  const bool knows_owner = heard != heard_directly_.end() && heard->second >= disk.incarnation;
   co_await journal_.durable();
   pb::Reply reply;
   pb::Progress& progress = *reply.mutable_progress();
   *progress.mutable_counter() = encode(state_.progress_of(owner));
   progress.set_catching_up(state_.catching_up());
-  progress.set_may_lack_counters(may_lack_counters());
+  progress.set_may_lack_counters(may_lack_counters() && !knows_owner);
   progress.set_quorum_base(state_.quorum_base());
   co_return reply;
 }

@@ -5,7 +5,8 @@
 //
 // A node that has heard half of the members, or all of them, has met every majority. Until then:
 //  - If it is new or has lost data, it says that it may lack counters, and a host does not count
-//    its answer.
+//    its answer. The exception is a host that has itself recorded its counter in this run of the
+//    node, since that counter is no earlier than any that the node may have lost.
 //  - After a member has left it reports the former size of the pool, and a host needs a majority of
 //    that. The leaver may have been one of a bare majority.
 #pragma once
@@ -23,8 +24,10 @@ class HostCounters {
   void note_data_loss();
   void start() { scope_.spawn(copy_loop()); }
 
-  // Answers a host's `record_progress`. A zero counter only asks.
+  // Answers the `record_progress` of a running shard.
   Task<pb::Reply> record(OwnerId owner, CommitCounter counter);
+  // The same for a starting shard, which records nothing, since its disk may be old.
+  Task<pb::Reply> report(OwnerId owner, CommitCounter disk);
   // Answers a peer's `list_counters`.
   Task<pb::Reply> list();
 
@@ -38,6 +41,8 @@ class HostCounters {
   const PoolState& state_;
   Peers& peers_;
   pb::CounterSync sync_;  // Like the state's, with the pending changes.
+  // The latest incarnation in which each shard has recorded its counter in this run of the node.
+  std::map<OwnerId, uint32_t> heard_directly_;
   // Changes with every loss of data, and so tells a round that what it has heard is out of date.
   uint64_t losses_ = 0;
   // The peers that have given all their counters since the members were as in `members_seen_`.

@@ -67,3 +67,6 @@ A planted bug that skips the check is caught as stale data.
 
 That fault found one more case within its first thousand seeds. A node had been replaced five seconds before the outage, and a shard had not yet read the new member list, so it recorded on one node of three.
 A host now reads the list every second while it has no reachable node to spare.
+
+That only narrowed the window. Seed 35428 found a host that knew two of three members, both well, when etcd failed, and read a stale page. A pool that grows is worse: two of the three nodes that a host knows are not a majority of five.
+So every answer to `record_progress` now lists the members, and a host adds those that it lacks before it counts the answer. That is about 25 bytes for each member. Only etcd can remove one.

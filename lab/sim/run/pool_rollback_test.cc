@@ -133,6 +133,20 @@ TEST_F(PoolRollback, AddingNodesDoesNotMakeAMajorityOfThoseThatHeardNothing) {
   heal_and_read();
 }
 
+TEST_F(PoolRollback, AHostRecordsItsCounterOnMembersThatJoinedJustBeforeEtcdFailed) {
+  host.computer().etcd.cut_off = true;
+  grow_pool_to(5);
+  node(2).kill();
+  const Image old = write_local_page();
+  host.lose_power();
+  for (const size_t i : {0, 1}) node(i).kill();
+  host.computer().etcd.cut_off = false;
+  node(2).start();
+  replace_disk(host, old);
+  EXPECT_FALSE(host_comes_back());
+  heal_and_read();
+}
+
 TEST_F(PoolRollback, RetiringNodesDoesNotMakeAMajorityOfThoseThatHeardNothing) {
   grow_pool_to(5);
   const std::vector<PoolServer*> pool = cluster.pool();

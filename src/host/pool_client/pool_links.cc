@@ -39,6 +39,7 @@ PoolLinks::PoolLinks(Machine machine, Index& index, IndexWriter& index_writer, O
       epoch_(epoch),
       on_fenced_(std::move(on_fenced)),
       changed_(machine.loop) {
+  for (const auto& member : index_.members().members()) members_[member.id()] = member;
   adopt(index_.members());
   scope_.spawn(refresh_loop());
 }
@@ -78,20 +79,32 @@ Task<bool> PoolLinks::refresh() {
   if (roster->retired.contains(host)) co_await halt_as_retired(machine_, host);
   // A member is dropped only when it is marked as having left. One that is merely missing from a
   // restored etcd may still hold pages.
-  std::map<uint32_t, pb::PoolMember> known;
-  for (const auto& member : index_.members().members()) known[member.id()] = member;
   for (const auto& member : roster->pool_members) {
-    if (!known[member.id()].retired()) known[member.id()] = member;
+    if (!members_[member.id()].retired()) members_[member.id()] = member;
   }
+  co_await save_members();
+  co_return true;
+}
 
+Task<> PoolLinks::learn_members(pb::Progress progress) {
+  const auto is_linked = [this](const auto& member) {
+    return find(PoolNodeId{member.id()}) != nullptr;
+  };
+  if (std::ranges::all_of(progress.members(), is_linked)) co_return;
+  const size_t before = members_.size();
+  for (const auto& member : progress.members()) members_.try_emplace(member.id(), member);
+  if (members_.size() > before) rare_path<"host: a pool node names a new member">();
+  co_await save_members();
+}
+
+Task<> PoolLinks::save_members() {
   pb::HostChange change;
-  for (const auto& [id, member] : known) *change.mutable_members()->add_members() = member;
+  for (const auto& [id, member] : members_) *change.mutable_members()->add_members() = member;
   if (change.members().SerializeAsString() != index_.members().SerializeAsString()) {
     index_writer_.append(change);
     co_await index_writer_.durable();
   }
   adopt(index_.members());
-  co_return true;
 }
 
 void PoolLinks::adopt(const pb::HostChange::Members& members) {

@@ -1,6 +1,6 @@
-// A shard's connections to the pool's members, which it learns from etcd and remembers in its
-// journal, so that a restart needs no etcd. Every request carries the shard's epoch. The links
-// belong to the shard's loop.
+// A shard's connections to the pool's members, which it learns from etcd and from each other,
+// and remembers in its journal, so that a restart needs no etcd. Every request carries the shard's
+// epoch. The links belong to the shard's loop.
 #pragma once
 
 #include "host/index/index_writer.h"
@@ -53,6 +53,9 @@ class PoolLinks {
 
   // Asks the registry now. False if it did not answer.
   Task<bool> refresh();
+  // Adds the members that a pool node knows of and this shard does not. Only the registry changes
+  // or removes a member.
+  Task<> learn_members(pb::Progress progress);
 
   Task<pb::Reply> call(Link link, Peer PoolLink::* connection, pb::Request request,
                        Duration timeout);
@@ -61,6 +64,7 @@ class PoolLinks {
   Task<pb::Reply> call_pair(Link primary, Link partner, pb::Request request, Duration timeout);
 
  private:
+  Task<> save_members();
   void adopt(const pb::HostChange::Members& members);
   Task<> refresh_loop();
   Task<> ping_loop(Link link);
@@ -73,6 +77,7 @@ class PoolLinks {
   Epoch epoch_;
   std::function<void(Epoch)> on_fenced_;
   Signal changed_;
+  std::map<uint32_t, pb::PoolMember> members_;  // Like the index's, with the pending changes.
   std::vector<Link> links_;
   std::map<uint32_t, uint32_t> incarnations_ = index_.incarnations();
   Scope scope_;

@@ -72,6 +72,8 @@ Task<> ProgressRecorder::send(Link link) {
       disk_.on_outrun(known);
       break;
     }
+    // The answer must count towards a majority of the present members, even if etcd is down.
+    co_await links_.learn_members(reply.progress());
     node = {counter, connection, !reply.progress().catching_up(), true};
     recorded_.notify();
     if (!node.is_caught_up && node.recorded >= wanted_) break;  // The next tick asks again.

@@ -34,6 +34,13 @@ Task<pb::Reply> HostCounters::report(OwnerId owner, CommitCounter disk) {
   progress.set_catching_up(state_.catching_up());
   progress.set_may_lack_counters(may_lack_counters() && !knows_owner);
   progress.set_quorum_base(state_.quorum_base());
+  for (const auto& [id, member] : state_.members()) {
+    if (member.state() == pb::PoolMember::LEFT) continue;
+    pb::PoolMember& listed = *progress.add_members();
+    listed.set_id(member.id());
+    listed.set_address(member.address());
+    listed.set_state(member.state());
+  }
   co_return reply;
 }
 

@@ -31,5 +31,8 @@ The commit is now kept, and only the bad records are errors, if any of these hol
 - The bad data cannot be read. A power loss leaves sectors old or new, but readable, and devices report most failures as read errors. The node first
   checks that the device answers at all, and reads again, so that a passing outage does not make it keep a torn commit.
 
+The last rule has a price, which seed 32598 showed. If a block is already unreadable, and the power fails during the commit that would have overwritten it, that torn commit is kept.
+The disk then looks exactly as if the commit had finished and the block had failed afterwards, and the outcome is the same: the records in that block are errors, including any that the cleaner was only moving.
+
 Otherwise it is dropped, and [the promises](../docs/promises.md#not-promised) say so. If a counter outside the disk has gone beyond that commit, the disk is either proved old or refused:
 see [141](141-telling-damage-from-the-end-of-the-log.md#damage-to-the-newest-frames).

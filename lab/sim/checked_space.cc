@@ -67,9 +67,14 @@ void CheckedSpace::judge_loss(PageNo page, const Error& error) {
 }
 
 bool CheckedSpace::blame_bad_sector(PageNo page) {
-  if (model_.allowed_failures.pages_in_bad_sectors == 0) return false;
+  AllowedFailures& allowed = model_.allowed_failures;
+  if (allowed.pages_in_bad_sectors > 0) {
+    --allowed.pages_in_bad_sectors;
+  } else if (const PageLocation record = allowed.location_of(model_.id(), model_.in_vm(page));
+             !record.is_local() || !allowed.is_unreadable(record)) {
+    return false;
+  }
   rare_path<"sim: a page is lost to a bad sector">();
-  --model_.allowed_failures.pages_in_bad_sectors;
   touch(page).mark_may_be_lost();
   return true;
 }

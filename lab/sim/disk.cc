@@ -40,10 +40,7 @@ Result<Bytes> Disk::read_now(uint64_t offset, uint64_t length) {
   reads_missed += reads_fail ? 1 : 0;
   if (reads_fail) return fail(Code::io, "the device is away");
   const uint64_t end = offset + length;
-  if (const auto bad = unreadable_.lower_bound(sector_of(offset));
-      bad != unreadable_.end() && *bad < end) {
-    return fail(Code::io, "unreadable sector");
-  }
+  if (is_unreadable(offset, length)) return fail(Code::io, "unreadable sector");
   Bytes data = durable_.read(offset, length);
   for (auto it = unsynced_.lower_bound(sector_of(offset)); it != unsynced_.end() && it->first < end;
        ++it) {
@@ -132,6 +129,11 @@ void Disk::flip_bit(uint64_t offset) {
 }
 
 void Disk::make_unreadable(uint64_t offset) { unreadable_.insert(sector_of(offset)); }
+
+bool Disk::is_unreadable(uint64_t offset, uint64_t length) const {
+  const auto bad = unreadable_.lower_bound(sector_of(offset));
+  return bad != unreadable_.end() && *bad < offset + length;
+}
 
 void Disk::spoil(uint64_t offset, uint64_t length, Damage damage) {
   if (damage == Damage::unreadable) {

@@ -36,6 +36,7 @@ class Disk final : public Nvm {
   void flip_bit(uint64_t offset);
   // Reads of the sector fail until it is written again.
   void make_unreadable(uint64_t offset);
+  bool is_unreadable(uint64_t offset, uint64_t length) const;
   void spoil(uint64_t offset, uint64_t length, Damage damage);  // Whole sectors.
   // As if what is readable were copied to a new device: the other sectors become zeros.
   void zero_unreadable();

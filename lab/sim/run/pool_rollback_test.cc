@@ -244,6 +244,45 @@ TEST_F(PoolRollback, ANodeThatHasHeardAHostSinceItsOwnRollbackExposesTheHostsOld
   heal_and_read();  // The model fails the test at a stale page.
 }
 
+TEST_F(PoolRollback, NewMembersThatHeardAHostOnceDoNotOutvoteThoseThatHeardItLast) {
+  for (const size_t i : {0, 1}) node(i).computer().etcd.cut_off = true;
+  host.computer().etcd.cut_off = true;
+  grow_pool_to(5);
+  const std::vector<PoolServer*> pool = cluster.pool();
+  for (const size_t i : {2, 3, 4}) pool[i]->lose_power();
+  for (const size_t i : {2, 3, 4}) pool[i]->start();
+  world.run_for(5s);
+  const Image old = write_local_page();
+  host.lose_power();
+  for (const size_t i : {0, 1}) node(i).kill();
+  for (Node* each : cluster.nodes()) each->computer().etcd.cut_off = false;
+  replace_disk(host, old);
+  world.run_for(10s);
+  heal_and_read();  // The model fails the test at a stale page.
+}
+
+// The disk is slow, so that many of the kills fall into the commit of the new list.
+TEST(PoolRollbackWhileThePoolGrows, AHostMayBeKilledAtAnyMomentOfLearningTheNewMembers) {
+  for (Duration uptime = 0ms; uptime < 1s; uptime += 50ms) {
+    Script script;
+    Host& host = script.host;
+    host.computer().etcd.cut_off = true;
+    for (int i = 0; i < 2; ++i) script.cluster.add_pool_node().start();
+    script.world.run_for(10s);
+    host.computer().disk.write_latency = 60ms;
+    const PageNo page = script.pages_where(&PageLocation::is_local).front();
+    ASSERT_TRUE(script.world.run(script.write(page)));
+    script.world.run_for(uptime);
+    host.kill();
+    host.start();
+    ASSERT_TRUE(script.host_comes_back()) << uptime / 1ms;
+    script.world.run_for(3s);
+    EXPECT_EQ(host.shard().status().reachable_pool_nodes_size(), 5) << uptime / 1ms;
+    host.computer().etcd.cut_off = false;
+    script.heal_and_read();
+  }
+}
+
 TEST_F(PoolRollback, ANodeServesReadsAndPutsBeforeItsDiskIsConfirmed) {
   node(1).kill();
   node(0).lose_power();

@@ -33,6 +33,8 @@ The commit is now kept, and only the bad records are errors, if any of these hol
 
 The last rule has a price, which seed 32598 showed. If a block is already unreadable, and the power fails during the commit that would have overwritten it, that torn commit is kept.
 The disk then looks exactly as if the commit had finished and the block had failed afterwards, and the outcome is the same: the records in that block are errors, including any that the cleaner was only moving.
+For an overwrite that is right, since it may have been acknowledged. For a moved record it is a defect that we have not mended yet: the former copy is intact, and is current whether or not the commit finished.
+So the simulator excuses only an unanswered overwrite that a power loss tore, and that seed's loss still counts as a failure.
 
 Otherwise it is dropped, and [the promises](../docs/promises.md#not-promised) say so. If a counter outside the disk has gone beyond that commit, the disk is either proved old or refused:
 see [141](141-telling-damage-from-the-end-of-the-log.md#damage-to-the-newest-frames).

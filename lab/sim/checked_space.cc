@@ -71,7 +71,8 @@ bool CheckedSpace::blame_bad_sector(PageNo page) {
   if (allowed.pages_in_bad_sectors > 0) {
     --allowed.pages_in_bad_sectors;
   } else if (const PageLocation record = allowed.location_of(model_.id(), model_.in_vm(page));
-             !record.is_local() || !allowed.is_unreadable(record)) {
+             !model_.pages[page].has_change_in_doubt() || !record.is_local() ||
+             !allowed.was_torn_over_bad_sector(record)) {
     return false;
   }
   rare_path<"sim: a page is lost to a bad sector">();

@@ -19,6 +19,11 @@ void erase_range(auto& sectors, const NvmWrite& write) {
                 sectors.lower_bound(write.offset + write.data.size()));
 }
 
+bool has_sector_in(const std::set<uint64_t>& sectors, uint64_t offset, uint64_t length) {
+  const auto first = sectors.lower_bound(sector_of(offset));
+  return first != sectors.end() && *first < offset + length;
+}
+
 }  // namespace
 
 Future<Result<Bytes>> Disk::read(uint64_t offset, uint64_t length) {
@@ -40,7 +45,7 @@ Result<Bytes> Disk::read_now(uint64_t offset, uint64_t length) {
   reads_missed += reads_fail ? 1 : 0;
   if (reads_fail) return fail(Code::io, "the device is away");
   const uint64_t end = offset + length;
-  if (is_unreadable(offset, length)) return fail(Code::io, "unreadable sector");
+  if (has_sector_in(unreadable_, offset, length)) return fail(Code::io, "unreadable sector");
   Bytes data = durable_.read(offset, length);
   for (auto it = unsynced_.lower_bound(sector_of(offset)); it != unsynced_.end() && it->first < end;
        ++it) {
@@ -88,6 +93,8 @@ Result<> Disk::finish(const Writes& writes) {
     durable_.write(write.offset, write.data);
     erase_range(unsynced_, write);
     erase_range(unreadable_, write);
+    erase_range(unreadable_unfinished_, write);
+    erase_range(unreadable_torn_, write);
     erase_range(misread_, write);
   }
   return {};
@@ -97,6 +104,7 @@ void Disk::leave_unsynced(const Writes& writes) {
   const double share = draw_share();
   for (const NvmWrite& write : writes) {
     for (uint64_t at = 0; at < write.data.size(); at += kSectorSize) {
+      if (unreadable_.contains(write.offset + at)) unreadable_unfinished_.insert(write.offset + at);
       if (random_.chance(share)) unsynced_[write.offset + at] = write.data.substr(at, kSectorSize);
     }
   }
@@ -109,6 +117,7 @@ void Disk::abandon_writes() {
 
 void Disk::lose_power() {
   abandon_writes();
+  unreadable_torn_.merge(std::exchange(unreadable_unfinished_, {}));
   const double share = draw_share();
   for (const auto& [offset, sector] : std::exchange(unsynced_, {})) {
     if (random_.chance(share)) durable_.write(offset, sector);
@@ -119,6 +128,8 @@ void Disk::restore(Image image) {
   durable_ = std::move(image);
   unsynced_.clear();
   unreadable_.clear();
+  unreadable_unfinished_.clear();
+  unreadable_torn_.clear();
   misread_.clear();
 }
 
@@ -130,9 +141,8 @@ void Disk::flip_bit(uint64_t offset) {
 
 void Disk::make_unreadable(uint64_t offset) { unreadable_.insert(sector_of(offset)); }
 
-bool Disk::is_unreadable(uint64_t offset, uint64_t length) const {
-  const auto bad = unreadable_.lower_bound(sector_of(offset));
-  return bad != unreadable_.end() && *bad < offset + length;
+bool Disk::was_torn_over_bad_sector(uint64_t offset, uint64_t length) const {
+  return has_sector_in(unreadable_torn_, offset, length);
 }
 
 void Disk::spoil(uint64_t offset, uint64_t length, Damage damage) {

@@ -23,9 +23,9 @@ struct AllowedFailures {
   // A swap-in may fail, without its page being lost, if the page's tier misread meanwhile.
   std::function<Misreads()> misreads = [] { return Misreads{}; };
   std::function<PageLocation(VmId, PageNo)> location_of;
-  // Whether a local record lies on a sector that a fault has made unreadable. A power loss can put
-  // one there after the fault: see journal/142.
-  std::function<bool(PageLocation)> is_unreadable;
+  // Whether the power failed while a local record was being written to an unreadable sector. If
+  // that was an overwrite, the host cannot tell whether it had acknowledged it: see journal/142.
+  std::function<bool(PageLocation)> was_torn_over_bad_sector;
   // Whether a change that has waited until now, for at least kJudgedWait, may be refused.
   std::function<bool()> may_refuse;
 };

@@ -410,6 +410,39 @@ TEST(RecoveryEdgeCases, ABadBitInACommitThatOthersKnowOfCostsOnlyThatPage) {
   EXPECT_TRUE(script.pages_where(&PageLocation::is_lost).empty());
 }
 
+// The first run of each seed only finds out where the record will go.
+TEST(RecoveryEdgeCases, AnOverwriteThatIsTornOverAnUnreadableSectorCostsOnlyThatPage) {
+  size_t errors = 0;
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    std::optional<uint64_t> last_byte;
+    for (const bool is_torn : {false, true}) {
+      Script script(seed);
+      script.world.run_for(15s);
+      Disk& disk = script.host.computer().disk;
+      disk.write_latency = 10ms;
+      const PageNo page = script.pages_where(&PageLocation::is_local).front();
+      if (!is_torn) {
+        ASSERT_TRUE(script.world.run(script.write(page)));
+        const PageLocation place = script.host.shard().location_of(script.vm().model.id(), page);
+        const Extents extents(kMiB, host_extent_bytes(kMiB));
+        last_byte = extents.offset_of(place.extent()) + place.offset() + place.length() - 1;
+        continue;
+      }
+      disk.make_unreadable(*last_byte);
+      {
+        Scope writing;
+        writing.spawn(
+            [](Task<Result<>> write) -> Task<> { co_await std::move(write); }(script.write(page)));
+        script.world.run_for(5ms);
+      }
+      script.host.lose_power();
+      script.heal_and_read();
+      errors += script.vm().model.pages[page].may_be_lost() ? 1 : 0;
+    }
+  }
+  EXPECT_GT(errors, 0);
+}
+
 TEST(RecoveryEdgeCases, ACleanerThatCannotReadGivesNothingUp) {
   Script script;
   Disk& disk = script.host.computer().disk;

@@ -28,7 +28,7 @@ We mended the queue first, and it left the median where it was. The simulator sh
 | With the quota | 5.9 ms | 16.9 ms | 17.7 ms |
 | And the new queue | 5.3 ms | 14.0 ms | 15.7 ms |
 
-On processes, with the audit's flood, we ran three clusters of each build at once, each on two cores of a machine whose load was about 145:
+On processes, with the audit's flood, we ran three clusters of each build at once, each on two cores of a machine whose load was about 145, with their data in tmpfs:
 
 | | Before | After |
 |---|---|---|
@@ -37,6 +37,21 @@ On processes, with the audit's flood, we ran three clusters of each build at onc
 | After 15 s | 61 to 115 ms | 14 to 27 ms |
 | 1,024 writes, 32 at a time | 21 to 23 s | 2.1 to 2.7 s |
 | Events that the memory guest records in a second, after 15 s (320 to 460 without the flood) | 25 to 54 | 182 to 339 |
+
+On a real disk the gain is not shown. Two runs on a busy machine found none, so someone else measured 9d5a900 (before) and 941c23e (after) alternately, three times each.
+The machine was an idle virtual one with four AMD EPYC cores and ext4, and the cluster and its clients were confined to two of the cores. The flood lasted 25 s, and no request failed.
+
+| The neighbour's writes, in each run | Before | After |
+|---|---|---|
+| Median without the flood | 7.1, 6.9, 11.9 ms | 6.5, 7.6, 6.7 ms |
+| Median in the flood | 16.8, 19.3, 16.6 ms | 17.5, 18.9, 14.3 ms |
+| Median in its first 5 s | 20.0, 18.2, 17.1 ms | 18.7, 23.8, 17.2 ms |
+| Median after 15 s | 16.5, 24.0, 16.6 ms | 15.6, 18.7, 13.8 ms |
+| 99th percentile in the flood | 75, 78, 51 ms | 60, 74, 53 ms |
+| 1,024 writes, 32 at a time, as the flood goes on | 2.4, 3.1, 3.0 s | 1.8, 2.6, 1.9 s |
+
+The medians differ by less than the runs do. The burst of writes was faster in each pair, by 16 to 37%. The old build did not starve its neighbour on this machine,
+so these runs do not test the cure. The evidence for it is still the simulator and the runs in tmpfs.
 
 The quota cost a lone VM nothing that we could measure. In four runs of each build on that machine, fio wrote 1 MiB blocks at 263 to 269 MiB/s before and 306 to 360 after; its reads and 4 KiB writes stayed within the noise.
 

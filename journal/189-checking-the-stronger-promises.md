@@ -61,6 +61,34 @@ All 1,024 pool pages of an idle VM came back after each of the five losses of a 
 The four mistakes in the new tests: a shared function was taken for a scenario; a VM was judged by the quota of a later one of its name; a VM was removed without
 reconnecting after a restart, which the documents say keeps it in use; and the count of pool pages trusted a status from within an outage (finding 6).
 
+## The check repeated after the fixes
+
+Another person who had written none of the system ran everything once on 941c23e, and once more on fb879df, because recovery had changed in between.
+
+| Commit | Where | Requests to disks | Pages touched by guests | Verdict |
+|---|---|---|---|---|
+| 941c23e | All scenarios, each on one machine | 12,262,923 | 26,806,208 | All 88 passed |
+| fb879df | All scenarios, each on one machine | 12,090,822 | 26,129,049 | 87 of 88 passed, and `twins` failed |
+| 941c23e | Ten separate machines: 49 power losses, 4 partitions | 2,487,885 | 4,660,997 | Passed |
+| fb879df | Ten separate machines: 25 power losses, 2 partitions | 1,753,694 | 3,165,345 | Passed |
+
+Nothing was skipped, and no page was stale, wrong or lost without cause. Of the 74 power losses, 16 were followed by a bad block, 8 by an empty disk and 6 by an old one.
+Finding 1 is fixed: `witnesses_are_outnumbered` passed on both commits. So did `flooding_neighbour`, but on a real disk its fix showed no clear gain ([158](158-a-share-of-each-turn.md)). Findings 5 and 6 were not measured again.
+
+`twins` complained of a healthy status while a host was paused. The scenario deletes the host's disk without waiting for the pause to take effect. The log shows that the daemon noticed within a millisecond and exited,
+and that its twin then recovered and served, so the status was true. The mistake is the scenario's, and it was not run again.
+
+These changes to fault tests were reviewed as well. The simulator caught all 39 planted bugs on both commits.
+
+| Change | Verdict |
+|---|---|
+| A VM on a new host gets its latest quota (0badf48) | The old test was wrong: it ran a guest that a real daemon refuses. Seed 5482 fails on 9d5a900, and passes with only this change. No check was loosened |
+| `ACatalogNeverGrowsIntoAnothersReservation` | Stricter: it wants the whole reservation, where it had been lowered from 98% to 96%. It fails if the room for the index is taken out of the code |
+| `AReservationThatTheJournalHasGrownIntoIsNotReportedAsRoomToCompact` | As strict: it still fails without the fix that it guards. Its old way of filling the node stopped working in b7ad2f3, which charges an owner for the index of tiny segments. An owner of nothing but 4 KiB segments is now refused at 91% of its reservation |
+| A planted bug's test goes on past other complaints | The old test could fail although the bug was caught. The new one wants the same complaint within the same seeds, and two bugs now accept fewer complaints |
+| `lose_disk` | Stricter: it adds rollbacks by a few commits, and keeps the older kinds |
+| `duplicate_host` | Stricter, but at first it displaced two other faults in pools of five. d33dbbe restored them |
+
 ## Not checked
 
 - Reads that fail, as opposed to wrong bytes; bad blocks on an etcd member's disk; slow disks and lossy networks.

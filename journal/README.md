@@ -66,6 +66,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [042 Ranking and moving](042-ranking-and-moving.md) | Warmth is a learnt rate for each byte; demote when cleaning is dear, promote after three quick returns |
 | [122 Packing harder](122-packing-harder.md) | zstd while there is time: it halves the faults from the pool |
 | [082 Wear with swap disks](082-wear-with-swap-disks.md) | Compaction goes only as hard as the pool is short, and warmth looks ahead to later ages |
+| [191 Why nearly full tiers collapse](191-why-full-tiers-collapse.md) | The pool fills with copies of resident pages that nothing drops; without them, free space still ends up in the wrong tier |
 
 ## Disks, sockets and the loop
 
@@ -148,6 +149,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [085 A fixed wait before a commit](085-a-fixed-wait-before-a-commit.md) | None: it saves little, and a lone writer pays all of it |
 | [086 When to compress](086-when-to-compress.md) | On the way in; raw pages send nearly twice as many faults to the pool |
 | [087 The floor, and Linux](087-the-floor-and-linux.md) | Background work takes smaller turns, and a guest of the Linux peer waits instead of dying |
+| [190 What the correctness fixes cost](190-what-the-fixes-cost.md) | The same mean stall, 5 to 11% more wear, and NBD writes 6 to 30% slower |
 
 ## Checking
 

@@ -27,6 +27,19 @@ class Node:
         if self.alive():
             signal.pidfd_send_signal(self.handle, number)
 
+    def pause(self):
+        """Returns once every thread has stopped, since a thread can run on for a moment after the signal."""
+        self.signal(signal.SIGSTOP)
+        deadline = time.monotonic() + 10
+        while self.alive() and self.has_running_thread() and time.monotonic() < deadline:
+            time.sleep(0.001)
+
+    def has_running_thread(self):
+        try:
+            return any(stat.read_text().rpartition(") ")[2][0] not in "TZ" for stat in Path(f"/proc/{self.pid}/task").glob("*/stat"))
+        except OSError:  # A thread has just ended.
+            return True
+
     def kill(self):
         self.signal(signal.SIGKILL)
         self.alive(within_s=60)

@@ -171,7 +171,7 @@ class Rig:
     def paused(self, patterns):
         with self.fault("pause", self.find(patterns)) as nodes:
             for node in nodes:
-                node.signal(signal.SIGSTOP)
+                node.pause()
             yield
             for node in nodes:
                 node.signal(signal.SIGCONT)

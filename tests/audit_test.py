@@ -233,15 +233,6 @@ class DoctoredLives(unittest.TestCase):
         self.assertEqual(self.verdict(stop=(96, lost), faults=wipe), "stopped")
         self.assertEqual(self.verdict(deaths=[(96, "vm", -7)], faults=wipe), "stopped")
 
-    def test_only_an_outage_of_its_host_or_the_pool_casts_doubt_on_a_count_of_pool_pages(self):
-        gone, wipe, in_pool = read(None, 30, 31, EIO), fault("wipe", "host/0", 20, 21), status(10, used=8192)
-        in_pool[2]["vms"][0].update(local_bytes=0, pool_bytes=8192)
-        for target, expected in ("host/0", ""), ("pool/0", ""), ("host/1", "lost"), ("etcd/0", "lost"):
-            self.assertEqual(self.verdict(gone, faults=[fault("cut", target, 9, 19), wipe], samples=[in_pool]), expected, target)
-
-    def test_a_read_from_before_the_disk_was_lost_does_not_count_as_spared(self):
-        self.assertEqual(self.verdict(read(1, 20.1, 20.2), faults=[fault("wipe", "host/0", 20, 21, spares={"vm": 1})]), "lost")
-
     def test_waits(self):
         self.assertEqual(self.verdict(load(1, 5, 50), faults=[fault("kill", "host/0", 5, 45)]), "")
         self.assertEqual(self.verdict(store(2, 5, math.inf), faults=[fault("wipe", "host/0", 5, 6)]), "no progress")

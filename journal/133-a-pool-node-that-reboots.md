@@ -55,7 +55,7 @@ It waits, as rebooted etcd members do in the same position, and `tierswap host t
 has rebooted together with the host. With fewer nodes down, or with none rebooted, a host starts by itself.
 
 At first the wait lasted as long as B was down, for every host that rebooted, and we called that unavoidable too. A review showed that it is not. A host that outlives A's reboot records its counter on A again,
-and that counter is no earlier than any that A may have lost. So A now counts for each host that it has heard in its present run. The counter must be of the starting disk's incarnation or a later one,
+and that counter is no earlier than any that A may have lost. So A now counts for each host that it has heard since its reboot, and keeps that on its disk. The counter must be of the starting disk's incarnation or a later one,
 since A may also have lost the fence against a superseded daemon.
 
 Two pool disks that are harmed together can take all evidence with them, for example an old one and the only peer that knew better. We could not tell that from a power cut with one lost disk, which must recover.
@@ -70,3 +70,5 @@ A host now reads the list every second while it has no reachable node to spare.
 
 That only narrowed the window. Seed 35428 found a host that knew two of three members, both well, when etcd failed, and read a stale page. A pool that grows is worse: two of the three nodes that a host knows are not a majority of five.
 So every answer to `record_progress` now lists the members, and a host adds those that it lacks before it counts the answer. That is about 25 bytes for each member. Only etcd can remove one.
+A review then broke that too: the host's nodes may have missed the new members themselves. So a node gives its counters only to a member that it knows. A new member needs the lists of half of the pool,
+and one of those nodes is in any majority that a host records on.

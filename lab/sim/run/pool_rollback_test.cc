@@ -283,6 +283,76 @@ TEST(PoolRollbackWhileThePoolGrows, AHostMayBeKilledAtAnyMomentOfLearningTheNewM
   }
 }
 
+TEST_F(PoolRollback, AHostStartsAgainIfItLosesPowerWhileStartingWithOneNodeDown) {
+  node(1).kill();
+  node(0).lose_power();
+  node(0).start();
+  for (int i = 0; i < 5; ++i) write_local_page();
+  for (Duration uptime = 1ms; uptime < 3s; uptime *= 2) {
+    host.lose_power();
+    host.start();
+    world.run_for(uptime);
+    host.lose_power();
+    host.start();
+    ASSERT_TRUE(host_comes_back()) << uptime / 1ms;
+    world.run_for(3s);
+  }
+  heal_and_read();
+}
+
+TEST_F(PoolRollback, AHostStartsIfANodeThatRebootedLongBeforeRestartsItsDaemon) {
+  node(1).kill();
+  node(0).lose_power();
+  node(0).start();
+  for (int i = 0; i < 5; ++i) write_local_page();
+  host.lose_power();
+  node(0).kill();
+  node(0).start();
+  host.start();
+  EXPECT_TRUE(host_comes_back());
+  heal_and_read();
+}
+
+TEST_F(PoolRollback, NewMembersDoNotConfirmAnOldDiskIfTheHostsNodesMissedThemToo) {
+  for (Node* each : std::initializer_list<Node*>{&host, &node(0), &node(1)}) {
+    each->computer().etcd.cut_off = true;
+  }
+  grow_pool_to(5);
+  node(2).kill();
+  const Image old = write_local_page();
+  host.lose_power();
+  for (const size_t i : {0, 1}) node(i).kill();
+  for (Node* each : cluster.nodes()) each->computer().etcd.cut_off = false;
+  node(2).start();
+  replace_disk(host, old);
+  EXPECT_FALSE(host_comes_back());
+  heal_and_read();
+}
+
+TEST(PoolRollbackWhileThePoolGrows, EtcdMayFailAtAnyMomentAfterTwoNodesHaveJoined) {
+  for (Duration delay = 50ms; delay < 10s; delay *= 2) {
+    Script script;
+    Host& host = script.host;
+    script.world.run_for(30s);
+    for (int i = 0; i < 2; ++i) script.cluster.add_pool_node().start();
+    script.world.run_for(delay);
+    script.world.etcd.down = true;
+    script.world.run_for(5s);
+    script.node(2).kill();
+    const Image old = host.computer().disk.durable();
+    const PageNo page = script.pages_where(&PageLocation::is_local).front();
+    ASSERT_TRUE(script.world.run(script.write(page)));
+    script.world.run_for(2s);
+    host.lose_power();
+    for (const size_t i : {0, 1}) script.node(i).kill();
+    script.world.etcd.down = false;
+    script.node(2).start();
+    script.replace_disk(host, old);
+    EXPECT_FALSE(script.host_comes_back()) << delay / 1ms;
+    script.heal_and_read();
+  }
+}
+
 TEST_F(PoolRollback, ANodeServesReadsAndPutsBeforeItsDiskIsConfirmed) {
   node(1).kill();
   node(0).lose_power();

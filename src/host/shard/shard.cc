@@ -76,14 +76,21 @@ struct Shard::Parts {
   Task<bool> unless_trusted(std::string what, Task<> work);
   void serve();
   std::unique_ptr<Vm> open_vm(VmState& state);
+  CommitCounter counter_for_pool() const;
   Task<> step_down(Epoch superseded_by);
   Future<> record_start_state(pb::HostChange::StartState start_state);
 };
 
+// Until the pool is fenced, this run's own commits must not hide that another has got further.
+CommitCounter Shard::Parts::counter_for_pool() const {
+  return index.start_state().has_unfenced_since() ? decode(index.start_state().unfenced_since())
+                                                  : journal.counter();
+}
+
 // Returns once the disk is known to be current, or known to be old and a recovery is possible. A
 // new epoch makes every other copy of the disk an old one, so none begins before that.
 Task<Result<>> Shard::Parts::gather_evidence() {
-  DiskEvidence evidence(machine, options.owner, journal.counter(), index.members());
+  DiskEvidence evidence(machine, options.owner, counter_for_pool(), index.members());
   const std::optional<CommitCounter> last_acknowledged = machine.rollback_marker.read();
   const Time began = machine.loop.now();
   for (bool has_warned = false;;
@@ -163,11 +170,7 @@ Task<Epoch> Shard::Parts::begin_epoch() {
 void Shard::Parts::connect_to_pool(Epoch epoch) {
   links.emplace(machine, index, index_writer, options.owner, epoch,
                 [this](Epoch higher) { scope.spawn(step_down(higher)); });
-  // Until the pool is fenced, this run's own commits must not hide that another has got further.
-  const auto counter = [this] {
-    return index.start_state().has_unfenced_since() ? decode(index.start_state().unfenced_since())
-                                                    : journal.counter();
-  };
+  const auto counter = [this] { return counter_for_pool(); };
   const auto on_outrun = [this](CommitCounter later) {
     scope.spawn(step_down(make_epoch(later.incarnation, 0)));
   };

@@ -80,7 +80,8 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request) {
     case pb::Request::kFence:
       co_return co_await fence(owner);
     case pb::Request::kRecordProgress:
-      co_return co_await host_counters_.record(owner, decode(request.record_progress()));
+      co_return co_await host_counters_.record(owner, Epoch{request.epoch()},
+                                               decode(request.record_progress()));
     default:
       co_return invalid("a pool node takes no such request from a host");
   }
@@ -155,7 +156,7 @@ Task<pb::Reply> PeerDispatcher::dispatch(PoolNodeId caller, pb::Request request)
     case pb::Request::kListCatalogs:
       co_return co_await catch_up_.list_catalogs(caller, request.list_catalogs());
     case pb::Request::kListCounters:
-      co_return co_await host_counters_.list();
+      co_return co_await host_counters_.list(caller);
     case pb::Request::kRecordCounter:
       co_return co_await rollback_check_.record(caller, request.record_counter());
     case pb::Request::kGetCatalog: {

@@ -175,6 +175,7 @@ Task<> PoolNode::Parts::check_disk() {
   } else if (verdict.incarnation != disk.incarnation && state.members().contains(options.id)) {
     manager->rollback_check.note_reboot(disk, verdict.incarnation);
   }
+  if (verdict.incarnation != disk.incarnation) manager->host_counters.note_new_incarnation();
   journal.set_incarnation(verdict.incarnation);
   co_await journal.durable();
   co_await disk_check.confirm();

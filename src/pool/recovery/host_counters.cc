@@ -6,8 +6,24 @@
 #include "io/gather.h"
 #include "pool/recovery/tuning.h"
 #include "pool/store/changes.h"
+#include "rpc/server.h"
 
 namespace tierswap {
+namespace {
+
+// An earlier incarnation than the disk's may be a superseded daemon, whose fence this node lost.
+bool has_heard(const pb::CounterSync& sync, OwnerId owner, uint32_t incarnation) {
+  const auto heard = sync.heard_directly().find(std::to_underlying(owner));
+  return heard != sync.heard_directly().end() && heard->second >= incarnation;
+}
+
+}  // namespace
+
+void HostCounters::note_new_incarnation() {
+  if (sync_.heard_directly().empty()) return;
+  sync_.clear_heard_directly();
+  journal_.append(pool_change::counter_sync(sync_));
+}
 
 void HostCounters::note_data_loss() {
   ++losses_;
@@ -16,17 +32,18 @@ void HostCounters::note_data_loss() {
   journal_.append(pool_change::counter_sync(sync_));
 }
 
-Task<pb::Reply> HostCounters::record(OwnerId owner, CommitCounter counter) {
+Task<pb::Reply> HostCounters::record(OwnerId owner, Epoch epoch, CommitCounter counter) {
   raise(owner, counter);
-  heard_directly_[owner] = std::max(heard_directly_[owner], counter.incarnation);
+  if (may_lack_counters() && !has_heard(sync_, owner, incarnation_of(epoch))) {
+    (*sync_.mutable_heard_directly())[std::to_underlying(owner)] = incarnation_of(epoch);
+    journal_.append(pool_change::counter_sync(sync_));
+  }
   return report(owner, counter);
 }
 
 // Waiting for the commit also makes the caller's fence durable, and any counter accepted before it.
 Task<pb::Reply> HostCounters::report(OwnerId owner, CommitCounter disk) {
-  // An earlier incarnation than the disk's may be a superseded daemon, whose fence this node lost.
-  const auto heard = heard_directly_.find(owner);
-  const bool knows_owner = heard != heard_directly_.end() && heard->second >= disk.incarnation;
+  const bool knows_owner = has_heard(sync_, owner, disk.incarnation);
   co_await journal_.durable();
   pb::Reply reply;
   pb::Progress& progress = *reply.mutable_progress();
@@ -44,8 +61,13 @@ Task<pb::Reply> HostCounters::report(OwnerId owner, CommitCounter disk) {
   co_return reply;
 }
 
-Task<pb::Reply> HostCounters::list() {
+// A new member gets the counters only once this node knows of it. So every counter that is recorded
+// here is either in the list, or its host is told of the new member.
+Task<pb::Reply> HostCounters::list(PoolNodeId caller) {
   co_await journal_.durable();
+  if (!state_.members().contains(caller)) {
+    co_return error_reply({Code::unreachable, "this pool node has not heard of the caller yet"});
+  }
   pb::Reply reply;
   pb::CounterList& list = *reply.mutable_counter_list();
   for (const auto& [owner, counter] : state_.progress()) {
@@ -102,7 +124,7 @@ Task<> HostCounters::copy_round() {
     sync.set_lost(false);
     sync.set_leavers_covered(leavers);
   }
-  if (sync.SerializeAsString() == sync_.SerializeAsString()) co_return;
+  if (sync.lost() == sync_.lost() && sync.leavers_covered() == sync_.leavers_covered()) co_return;
   sync_ = sync;
   journal_.append(pool_change::counter_sync(sync_));
 }

@@ -5,8 +5,8 @@
 //
 // A node that has heard half of the members, or all of them, has met every majority. Until then:
 //  - If it is new or has lost data, it says that it may lack counters, and a host does not count
-//    its answer. The exception is a host that has itself recorded its counter in this run of the
-//    node, since that counter is no earlier than any that the node may have lost.
+//    its answer. The exception is a host that has itself recorded its counter since the node's
+//    last reboot, because that counter is no earlier than any that the node may have lost.
 //  - After a member has left it reports the former size of the pool, and a host needs a majority of
 //    that. The leaver may have been one of a bare majority.
 #pragma once
@@ -22,14 +22,15 @@ class HostCounters {
       : journal_(journal), state_(state), peers_(peers), sync_(state.counter_sync()) {}
 
   void note_data_loss();
+  void note_new_incarnation();
   void start() { scope_.spawn(copy_loop()); }
 
   // Answers the `record_progress` of a running shard.
-  Task<pb::Reply> record(OwnerId owner, CommitCounter counter);
+  Task<pb::Reply> record(OwnerId owner, Epoch epoch, CommitCounter counter);
   // The same for a starting shard, which records nothing, since its disk may be old.
   Task<pb::Reply> report(OwnerId owner, CommitCounter disk);
   // Answers a peer's `list_counters`.
-  Task<pb::Reply> list();
+  Task<pb::Reply> list(PoolNodeId caller);
 
  private:
   Task<> copy_loop();
@@ -41,8 +42,7 @@ class HostCounters {
   const PoolState& state_;
   Peers& peers_;
   pb::CounterSync sync_;  // Like the state's, with the pending changes.
-  // The latest incarnation in which each shard has recorded its counter in this run of the node.
-  std::map<OwnerId, uint32_t> heard_directly_;
+
   // Changes with every loss of data, and so tells a round that what it has heard is out of date.
   uint64_t losses_ = 0;
   // The peers that have given all their counters since the members were as in `members_seen_`.

@@ -190,7 +190,7 @@ uint64_t PoolState::checkpoint_bytes_for(uint64_t segments, uint64_t blocks) {
 uint64_t PoolState::checkpoint_bytes() const {
   const uint64_t entries = 2 + catalogs_.size() + reservations_.size() + fences_.size() +
                            retired_hosts_.size() + progress_.size() + peer_counters_.size() +
-                           reboot_gaps_.gaps_size();
+                           reboot_gaps_.gaps_size() + counter_sync_.heard_directly_size();
   return entries * kBytesPerEntry + checkpoint_bytes_for(segments_.size(), blocks_) +
          catalog_bytes_ + members_.size() * kBytesPerMember;
 }

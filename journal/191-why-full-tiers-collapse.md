@@ -114,3 +114,9 @@ Two things are not proved. No experiment moved the free space to the pool, so th
 | Other thresholds, shorter pauses, no promotion | The last two were tried, and neither helps. No threshold can find garbage that does not exist |
 
 Fixed costs need a design too. With 13% of the pool and 11% of a small host gone before the first page, files that are 85% full would leave 2 to 4% for garbage, and 90% could not be stored at all.
+
+## What was done at once
+
+A deadlock could not wait for the redesign. A page that becomes resident now loses its pool copy if less than a fifth of the pool is free. Roomier pools keep their copies, and so behave as before.
+In one run on a shared machine, `squeezed` then stalled 0.57%, refused nothing and wrote 3.6 bytes for each dirty byte.
+This is no cure. Copies that were kept before the pool became tight still cannot be reclaimed, and the second fault is untouched.

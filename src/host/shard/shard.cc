@@ -233,7 +233,7 @@ void Shard::Parts::serve() {
 
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
   auto vm = std::make_unique<Vm>(machine.loop, state, index_writer, dram, *reader, *writer,
-                                 *promoter, stats.swaps);
+                                 *promoter, pool->room, stats.swaps);
   callbacks.on_open(vm->backends(*policy, backlog));
   return vm;
 }

@@ -8,7 +8,7 @@ namespace tierswap {
 
 // Versions count on from a random point, so none is reused even if the disk has gone back in time.
 Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
-       PageWriter& writer, Promoter& promoter, SwapStats& stats)
+       PageWriter& writer, Promoter& promoter, const PoolRoom& pool_room, SwapStats& stats)
     : loop_(loop),
       state_(state),
       index_writer_(index_writer),
@@ -16,6 +16,7 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
       reader_(reader),
       writer_(writer),
       promoter_(promoter),
+      pool_room_(pool_room),
       stats_(stats),
       last_version_(loop.random() % (kMemoryVersionBit - (uint64_t{1} << 56))) {
   if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
@@ -158,8 +159,10 @@ void Vm::note_resident(PageNo page, Need need) {
   state_.table.set_in_guest(page, true);
   dram_.erase(entry.version);
   const Tier tier = entry.location.in_pool() ? Tier::pool : Tier::local;
-  if (!state_.ranking->keeps_copy(state_.table.heat(page), need, tier) &&
-      drops_.size() < tuning::kMaxSwapCacheDropsPerVm) {
+  // The cleaner drops local copies when it needs their space, but nothing does so in the pool.
+  const bool keeps_copy = state_.ranking->keeps_copy(state_.table.heat(page), need, tier) &&
+                          (tier == Tier::local || !pool_room_.is_tight());
+  if (!keeps_copy && drops_.size() < tuning::kMaxSwapCacheDropsPerVm) {
     drops_.spawn(drop_swap_cache_copy(page));
   }
 }

@@ -16,7 +16,7 @@ namespace tierswap {
 class Vm final : public SwapSpace, ReadHints, SwapCache, Backpressure {
  public:
   Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
-     PageWriter& writer, Promoter& promoter, SwapStats& stats);
+     PageWriter& writer, Promoter& promoter, const PoolRoom& pool_room, SwapStats& stats);
 
   const pb::VmSpec& spec() const override { return state_.spec; }
   uint64_t used_pages() const override { return state_.used_pages(); }
@@ -60,6 +60,7 @@ class Vm final : public SwapSpace, ReadHints, SwapCache, Backpressure {
   PageReader& reader_;
   PageWriter& writer_;
   Promoter& promoter_;
+  const PoolRoom& pool_room_;
   SwapStats& stats_;
   uint64_t last_version_;
   uint32_t pool_reads_ = 0;

@@ -326,6 +326,11 @@ Task<> damage_many_blocks(Cluster& cluster) {
   node.start();
   for (const Time end = cluster.world.now() + 20s; node.refusals == refusals;) {
     if (node.serving() || cluster.world.now() > end) break;
+    // Damage can take all that a new host has written. What is left then is an empty disk.
+    if (dynamic_cast<Host*>(&node) && node.computer().disk.is_all_zeros()) {
+      spdlog::debug("fault: nothing is left on the disk of {}", node.name());
+      cluster.note_lost_disk(node);
+    }
     co_await cluster.world.loop.sleep(10ms);
   }
   if (node.refusals == refusals || node.retired()) co_return;

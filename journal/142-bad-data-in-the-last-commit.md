@@ -29,12 +29,25 @@ The commit is now kept, and only the bad records are errors, if any of these hol
 - etcd or, for a host, a pool node has its counter. They hear of a commit within a second.
 - Any frame of the next commit reached the disk. Before, the next commit had to be whole.
 - The bad data cannot be read. A power loss leaves sectors old or new, but readable, and devices report most failures as read errors. The node first
-  checks that the device answers at all, and reads again, so that a passing outage does not make it keep a torn commit.
-
-The last rule has a price, which seed 32598 showed. If a block is already unreadable, and the power fails during the commit that would have overwritten it, that torn commit is kept.
-The disk then looks exactly as if the commit had finished and the block had failed afterwards, and the outcome is the same: the records in that block are errors, including any that the cleaner was only moving.
-For an overwrite that is right, since it may have been acknowledged. For a moved record it is a defect that we have not mended yet: the former copy is intact, and is current whether or not the commit finished.
-So the simulator excuses only an unanswered overwrite that a power loss tore, and that seed's loss still counts as a failure.
+  checks that the device answers at all, and reads again, so that a passing outage does not make it keep a torn commit. This rule has one exception, below.
 
 Otherwise it is dropped, and [the promises](../docs/promises.md#not-promised) say so. If a counter outside the disk has gone beyond that commit, the disk is either proved old or refused:
 see [141](141-telling-damage-from-the-end-of-the-log.md#damage-to-the-newest-frames).
+
+## A commit that is torn over an unreadable sector
+
+The last rule has a price. If a block is already unreadable, and the node crashes during the commit that would have overwritten it, the disk looks exactly as if the commit
+had finished and the block had failed afterwards. At first every record in that block was then an error, and we took that to be unavoidable. Seed 32598 lost a page
+that the cleaner was only moving, and seed 108075 one whose write was never acknowledged. Both followed a kill. Two of the three cases can be decided.
+
+- **The process was killed.** The rollback marker has stopped at the commit before, so this one was never acknowledged, and it is dropped.
+- **The commit only moved the page**, from local NVM or from the pool. The contents are the same whether or not it finished, and the former place is not reused until another commit has followed.
+  So at each start the host reads the records that the last commit moved. If one is bad, the first new commit points its page back.
+- **The power failed, and the commit wrote new contents.** They may have been acknowledged, so the page is an error. The simulator excuses this case alone.
+
+Moves are checked even if the commit is known to have been synced. A start can seal the last commit and crash before it makes one of its own, and the next start must decide the same way.
+We considered, on paper, undoing every move of the last commit without reading anything. But the cleaner also rebuilds damaged records from DRAM, and then only the new record is good.
+For that reason a page returns to a local record only if that record authenticates.
+
+One weakness remains. A commit's data has one checksum for each piece, so an unreadable sector also hides a tear in the readable sectors of its piece.
+After a power loss, new contents in those sectors are errors too, and the simulator does not excuse that.

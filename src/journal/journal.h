@@ -30,6 +30,8 @@ class Journaled {
   virtual ~Journaled() = default;
 
   virtual void apply(ByteView change) = 0;
+  // Called during a replay, before the changes of each commit.
+  virtual void begin_replayed_commit() {}
 
   // A checkpoint is a series of changes that rebuild the state from nothing. It is written a piece
   // at a time while other changes go on, and a replay may start at its first piece. So apply() must

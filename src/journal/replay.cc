@@ -108,15 +108,19 @@ Task<Result<>> Journal::replay() {
 
 // Checks the commit's data, and adds it to `writes`. A power loss leaves each sector old or new,
 // but readable. So a piece that cannot be read is no sign of a tear: the commit may have been
-// acknowledged, so its pages must be errors rather than go back to older contents.
+// acknowledged, so its pages must be errors rather than go back to older contents. Only a
+// rollback marker that stopped at the commit before proves that it was not.
 Task<Result<bool>> Journal::is_torn(const pb::Commit& commit, std::vector<NvmWrite>& writes) {
+  const bool is_unacknowledged = machine_.rollback_marker.read() == counter_;
   for (const auto& data : commit.data()) {
     Salvaged read = co_await salvage(machine_.nvm, data.offset(), data.length());
     if (!read.unreadable.empty()) {
       if (!co_await answers_reads(machine_.nvm)) co_return refuse_unreadable_disk();
       read = co_await salvage(machine_.nvm, data.offset(), data.length());
     }
-    if (read.unreadable.empty() && checksum(read.bytes) != data.checksum()) co_return true;
+    if (read.unreadable.empty() ? checksum(read.bytes) != data.checksum() : is_unacknowledged) {
+      co_return true;
+    }
     add_readable(writes, data.offset(), read);
   }
   co_return false;
@@ -126,6 +130,7 @@ void Journal::accept(const FrameLog::Entry& entry) {
   follow_checkpoint(entry.commit);
   log_.accept(entry);
   for (const Bytes& piece : entry.commit.checkpoint()) state_.apply(piece);
+  state_.begin_replayed_commit();
   apply_changes(entry.commit);
   counter_ = counter_of(entry.commit);
 

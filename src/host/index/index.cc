@@ -26,6 +26,10 @@ uint32_t Index::live_bytes(ExtentId extent) const {
   return number < extent_live_bytes_.size() ? extent_live_bytes_[number] : 0;
 }
 
+std::vector<Index::Move> Index::end_replay() {
+  return std::exchange(replayed_moves_, std::nullopt).value_or(std::vector<Move>{});
+}
+
 void Index::apply(ByteView encoded) {
   pb::HostChange change;
   ensure(change.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())),
@@ -101,6 +105,10 @@ void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
   vm.table.set(page, entry);
   vm.table.set_busy(page, false);
   if (entry == old) return;
+  if (replayed_moves_ && entry.location.is_local() && old.location.is_stored() &&
+      old.version == entry.version) {
+    replayed_moves_->push_back({{vm.id(), page}, old, entry});
+  }
   add_to_counts(vm, entry.location);
   remove_from_counts(vm, old.location);
   if (old.location.is_stored() && old.version != entry.version) on_version_gone(old.version);

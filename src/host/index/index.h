@@ -15,6 +15,12 @@ namespace tierswap {
 class Index final : public Journaled {
  public:
   using Vms = std::map<VmId, VmState>;
+  // A page's record was copied to local NVM, and kept its version.
+  struct Move {
+    PageRef page;
+    PageEntry from;
+    PageEntry to;
+  };
   static constexpr uint64_t kCheckpointBytesPerSegment = 40;
 
   Index(Loop& loop, Bytes host_secret, Policy& policy)
@@ -36,7 +42,11 @@ class Index final : public Journaled {
   std::function<void(ExtentId)> on_extent_emptied = [](ExtentId) {};
   std::function<void(Version)> on_version_gone = [](Version) {};
 
+  // Returns the moves of the last commit that was replayed.
+  std::vector<Move> end_replay();
+
   void apply(ByteView encoded) override;
+  void begin_replayed_commit() override { replayed_moves_.emplace(); }
   void begin_checkpoint() override;
   std::optional<Bytes> next_checkpoint_piece() override;
   void resume_checkpoint(ByteView piece) override;
@@ -77,6 +87,7 @@ class Index final : public Journaled {
   SegmentTable segments_;
   std::vector<uint32_t> extent_live_bytes_;
   uint64_t local_live_bytes_ = 0;
+  std::optional<std::vector<Move>> replayed_moves_;  // Empty once the replay has ended.
 
   mutable std::optional<uint64_t> checkpoint_bytes_;  // A cache: every allocation asks for it.
   std::optional<Cursor> checkpoint_cursor_;           // Empty until the first piece has been taken.

@@ -7,6 +7,7 @@
 #include "format/serial.h"
 #include "host/mover/cleaner.h"
 #include "host/mover/compactor.h"
+#include "host/mover/last_moves.h"
 #include "host/pool_client/pool_client.h"
 #include "host/recovery/disk_evidence.h"
 #include "host/recovery/recovery.h"
@@ -276,7 +277,10 @@ Task<Result<>> Shard::start() {
     co_return right;
   }
   if (const auto intact = co_await parts_->gather_evidence(); !intact) co_return intact;
-  parts_->local.claim_extents();
+  const auto live_again = co_await undo_failed_moves(parts_->machine.nvm, parts_->index,
+                                                     parts_->index_writer, parts_->local);
+  if (!live_again) co_return fail(live_again);
+  parts_->local.claim_extents(*live_again);
   if (const auto started = co_await parts_->journal.start(); !started) co_return started;
   parts_->connect_to_pool(co_await parts_->begin_epoch());
   co_await parts_->join_pool();

@@ -26,10 +26,10 @@ LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, IndexWriter&
   journal_.on_extents_freed([this] { writers_.check_room(); });
 }
 
-void LocalLog::claim_extents() {
+void LocalLog::claim_extents(const std::set<ExtentId>& live_again) {
   for (uint32_t number = 0; number < journal_.extent_count(); ++number) {
     const ExtentId id{number};
-    if (index_.live_bytes(id) == 0) continue;
+    if (index_.live_bytes(id) == 0 && !live_again.contains(id)) continue;
     journal_.claim(id);
     ++extents_taken_;
     add_closed({.id = id, .written_bytes = extent_bytes()});

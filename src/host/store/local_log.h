@@ -43,8 +43,9 @@ class LocalLog {
   };
 
   LocalLog(Machine machine, Journal& journal, Index& index, IndexWriter& index_writer);
-  // Takes the extents that have live records. Call it after the replay, before the journal starts.
-  void claim_extents();
+  // Takes the extents that have live records, and those that the next commit gives some again. Call
+  // it after the replay, before the journal starts.
+  void claim_extents(const std::set<ExtentId>& live_again);
 
   // Appends the record, and the change that points the page to it, to the journal's next commit.
   // Returns false, with nothing changed, if there is no room.

@@ -30,12 +30,12 @@ of the VM's own host, or two pool nodes out of reach; a fault of any host or poo
 
 | | Finding | State on 4994894 |
 |---|---|---|
-| 1 | **Stale pages.** A pool of three grew to five while the two nodes that knew a host's progress were down. The other three confirmed its old disk | **Open:** `witnesses_are_outnumbered` fails |
+| 1 | **Stale pages.** A pool of three grew to five while the two nodes that knew a host's progress were down. The other three confirmed its old disk | `witnesses_are_outnumbered` failed. Fixed later, in fc65475 |
 | 2 | **Stale pages.** A pool node that rebooted on a disk from within an outage of etcd did not notice. It gave a recovery an old catalog, and confirmed a host's old disk | Fixed in 1998c1a ([133](133-a-pool-node-that-reboots.md)) |
 | 3 | With both copies of its newest frames damaged, a restarted host took its disk for an old one, and gave up every local page | Fixed in 9b048da |
 | 4 | Beside two flooding VMs, a neighbour's median write went from 4 ms to 0.5 s, and a memory guest stalled all the time. Nothing was refused | `flooding_neighbour` failed in one run of three. Mended in [158](158-a-share-of-each-turn.md) |
 | 5 | The error for a pool page whose copies are both gone takes 0.3 to 1 s, and up to 5 s on a busy machine | Open: `many_disks` once exceeded its time limit |
-| 6 | The status counts a page as in the pool before a catalog lists it. During a cut it showed 900 such pages, of which 889 outlived the host's disk | Open |
+| 6 | The status counts a page as in the pool before a catalog lists it. During a cut it showed 900 such pages, of which 889 outlived the host's disk | The promises now say so |
 
 ## What was run
 

@@ -89,6 +89,9 @@ These changes to fault tests were reviewed as well. The simulator caught all 39 
 | `lose_disk` | Stricter: it adds rollbacks by a few commits, and keeps the older kinds |
 | `duplicate_host` | Stricter, but at first it displaced two other faults in pools of five. d33dbbe restored them |
 
+A last run, on 8dce75d, passed 87 of the 88 scenarios with 12.5 million requests. `twins` failed in the same way, because the first remedy watched the process id from before a restart.
+With the right id, none of 300 pauses returned before every thread had stopped, against 139 before. `twins` has passed in each of 20 runs since, but it failed too seldom for that to prove much.
+
 ## Not checked
 
 - Reads that fail, as opposed to wrong bytes; bad blocks on an etcd member's disk; slow disks and lossy networks.

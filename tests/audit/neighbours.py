@@ -18,7 +18,7 @@ from wire import Wire
 
 
 def resident_mib(node):
-    pid = node.process.pid if hasattr(node, "process") else node.pid
+    pid = node.pid
     return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) // 1024
 
 

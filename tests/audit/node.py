@@ -27,12 +27,14 @@ class Node:
         if self.alive():
             signal.pidfd_send_signal(self.handle, number)
 
-    def pause(self):
-        """Returns once every thread has stopped, since a thread can run on for a moment after the signal."""
-        self.signal(signal.SIGSTOP)
+    def stands_still(self):
+        """Waits for every thread to stop, since a thread can run on for a moment after SIGSTOP."""
         deadline = time.monotonic() + 10
-        while self.alive() and self.has_running_thread() and time.monotonic() < deadline:
+        while self.alive() and self.has_running_thread():
+            if time.monotonic() > deadline:
+                return False
             time.sleep(0.001)
+        return True
 
     def has_running_thread(self):
         try:
@@ -51,7 +53,8 @@ class Node:
     def start(self, *options):
         os.close(self.handle)
         self.process = self.spawn(*options)
-        self.handle = os.pidfd_open(self.process.pid)
+        self.pid = self.process.pid
+        self.handle = os.pidfd_open(self.pid)
 
     def keep_disk(self, resume=True):
         """Copies the disk as it is at one instant, for a later rollback."""

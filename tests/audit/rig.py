@@ -171,7 +171,9 @@ class Rig:
     def paused(self, patterns):
         with self.fault("pause", self.find(patterns)) as nodes:
             for node in nodes:
-                node.pause()
+                node.signal(signal.SIGSTOP)
+            for node in nodes:
+                self.expect(node.stands_still(), f"{node.name} did not stop")
             yield
             for node in nodes:
                 node.signal(signal.SIGCONT)

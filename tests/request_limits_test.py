@@ -23,6 +23,15 @@ def next_reply(client):
     return struct.unpack(">IIQ", client.receive(16))[1:]
 
 
+def local_files(process):
+    """Counts descriptors other than TCP sockets. Those to etcd and the pool are opened at any time."""
+    with contextlib.suppress(FileNotFoundError):
+        targets = [os.readlink(fd) for fd in (process / "fd").iterdir()]
+        unix = {f"socket:[{line.split()[6]}]" for line in (process / "net/unix").read_text().splitlines()[1:]}
+        return sum(target in unix or not target.startswith("socket:") for target in targets)
+    return local_files(process)  # One was closed meanwhile.
+
+
 class PoolDown(unittest.TestCase):
     """The first 8 MiB of both VMs are in the pool, and the pool is down."""
 
@@ -82,7 +91,7 @@ class Floods(unittest.TestCase):
     def test_what_a_vm_can_hold_does_not_grow_with_its_connections(self):
         daemon = Path(f"/proc/{self.cluster.nodes['host/0']['pid']}")
         peak = lambda: int(re.search(r"VmHWM:\s*(\d+)", (daemon / "status").read_text())[1]) << 10
-        files = lambda: len(os.listdir(daemon / "fd"))
+        files = lambda: local_files(daemon)
         uri = self.cluster.add_vm("greedy", "64MiB")
         neighbour = self.enterContext(NbdClient(self.cluster.add_vm("neighbour", "64MiB")))
         self.assertEqual(neighbour.write(0, b"kept"), 0)

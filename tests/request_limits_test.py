@@ -15,6 +15,7 @@ from nbd_client import PAGE, READ, TRIM, WRITE, NbdClient, connect, header
 
 MIB = 1 << 20
 MOST_PARKED, MOST_CONNECTIONS, BYTES_PER_VM = 65536, 32, 16 * MIB
+IDLE_ETCD_CONNECTIONS = 2  # A host keeps at most so many to each member.
 POOLED = random.Random(1).randbytes(8 * MIB)
 
 
@@ -24,7 +25,7 @@ def next_reply(client):
 
 
 def local_files(process):
-    """Counts descriptors other than TCP sockets. Those to etcd and the pool are opened at any time."""
+    """Counts descriptors other than network sockets, which a host may open to etcd at any time."""
     with contextlib.suppress(FileNotFoundError):
         targets = [os.readlink(fd) for fd in (process / "fd").iterdir()]
         unix = {f"socket:[{line.split()[6]}]" for line in (process / "net/unix").read_text().splitlines()[1:]}
@@ -95,7 +96,8 @@ class Floods(unittest.TestCase):
         uri = self.cluster.add_vm("greedy", "64MiB")
         neighbour = self.enterContext(NbdClient(self.cluster.add_vm("neighbour", "64MiB")))
         self.assertEqual(neighbour.write(0, b"kept"), 0)
-        peak_before, files_before = peak(), files()
+        all_files = lambda: len(os.listdir(daemon / "fd"))
+        peak_before, files_before, all_before = peak(), files(), all_files()
 
         for length in (PAGE, MIB, 32 * MIB, 64 * MIB) * 25:
             self.enterContext(connect(uri))
@@ -104,6 +106,7 @@ class Floods(unittest.TestCase):
         self.assertEqual(neighbour.write(PAGE, b"more"), 0)
         self.assertEqual(neighbour.read(0, 64 * MIB)[:4], b"kept")
         wait_until(lambda: files() <= files_before + MOST_CONNECTIONS, "the extra connections to be closed")
+        wait_until(lambda: all_files() <= all_before + MOST_CONNECTIONS + IDLE_ETCD_CONNECTIONS, "network sockets to be closed")
         if b"__asan_init" not in (daemon / "exe").read_bytes():  # That keeps freed memory.
             self.assertLess(peak() - peak_before, BYTES_PER_VM + 4 * MIB)
 

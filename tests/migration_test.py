@@ -7,6 +7,8 @@ from cluster import TIERSWAP, Cluster, run, wait_until
 from linux_guest import LinuxGuest
 
 POST_COPY = [{"capability": "postcopy-ram", "state": True}]
+EJECT_ALL_BUT_THE_DISK = ("for slot in /sys/bus/pci/slots/*; do "
+                          "readlink /sys/block/vda | grep -q $(cat $slot/address) || echo 0 >$slot/power; done")
 
 
 class TwoHostsTest(unittest.TestCase):
@@ -32,15 +34,19 @@ class TwoHostsTest(unittest.TestCase):
 
 
 class SwapDiskMigrationTest(TwoHostsTest):
-    def test_it_is_refused_and_the_guest_carries_on(self):
+    def test_it_is_refused_whatever_the_guest_ejects(self):
         disk = lambda name: shlex.split(self.cluster.command("vm", "show", name, "--qemu").stdout)
-        source = self.start("source", 160, disk("source"))
+        source = self.start("source", 160, [*disk("source"), "-device", "virtio-balloon-pci,id=ejectable"])
         target = self.start("target", 160, [*disk("target"), "-incoming", self.uri])
         source.expect("is up")
         source.shell("mkswap /dev/vda && swapon -d /dev/vda")
-        self.fill(source, 140)
+        self.assertIn("does not support live migration", source.refusal("migrate", uri=self.uri))
+
+        source.shell(EJECT_ALL_BUT_THE_DISK)
+        wait_until(lambda: not source.monitor("qom-list", path="/machine/peripheral")[1:], "the balloon to be ejected")
+        self.fill(source, 160)
         self.assertEqual(target.monitor("query-status")["status"], "inmigrate")
-        self.assertIn("Migration is disabled", source.refusal("migrate", uri=self.uri))
+        self.assertIn("does not support live migration", source.refusal("migrate", uri=self.uri))
         self.check_memory(source)
 
 

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "attach/swap_disk.h"
 #include "base/size.h"
 #include "cli/command.h"
 #include "cli/commands/vm_list.h"
@@ -67,20 +68,15 @@ Result<> list(Admin& admin, const Options& options) {
   return {};
 }
 
-// A guest dies of a read error and spins on a write error, so the disk waits out a restart of the
-// host daemon, and pauses the VM if that fails. Discards let a guest give its swap slots back.
-//
-// The disk's pages cannot follow a guest to another host, and QEMU has no option that forbids
-// migration. It does refuse to migrate a guest that is an ivshmem peer, so both forms add such a
-// device, which nothing uses.
+// The VM is paused if the daemon does not return. Discards let a guest give its swap slots back.
 void print_qemu_options(const pb::VmStatus& vm) {
   fmt::print(
       "-blockdev driver=nbd,node-name=tierswap,server.type=unix,server.path={},export={},"
-      "reconnect-delay=86400,discard=unmap "
+      "reconnect-delay={},discard=unmap "
       "-device virtio-blk-pci,drive=tierswap,serial=tierswap,werror=stop,rerror=stop "
-      "-object memory-backend-ram,id=tierswap-no-migration,size=4096 "
-      "-device ivshmem-plain,memdev=tierswap-no-migration,master=off\n",
-      vm.sockets().nbd(), vm.spec().name());
+      "-blockdev {}\n",
+      vm.sockets().nbd(), vm.spec().name(), attach::kDiskReconnectSeconds,
+      attach::blocker_option(vm.sockets().nbd()));
 }
 
 // libvirt backs the device with a file of this name, so no two VMs may have the same one.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "attach/protocol.h"
+#include "attach/swap_disk.h"
 
 namespace tierswap {
 namespace {
@@ -51,6 +52,7 @@ void VmSockets::open(const VmBackends& vm) {
 
 Result<VmSockets::FrontEnds> VmSockets::open_front_ends(const VmBackends& vm,
                                                         const pb::VmSockets& paths) {
+  if (const Result<> written = attach::write_blocker(paths.nbd()); !written) return fail(written);
   auto mode = std::make_unique<VmMode>(vm.space());
   auto disk = NbdExport::open(loop_, vm.disk, *mode, borrowed_, paths.nbd(),
                               std::chrono::seconds(config_.write_timeout_s));
@@ -68,6 +70,7 @@ void VmSockets::close(const std::string& vm) {
   const Entry& entry = closed.mapped();
   if (entry.front_ends) entry.front_ends->memory->stop_guest("its VM was removed");
   ::unlink(clients_path(entry.paths).c_str());
+  ::unlink(attach::blocker_path(entry.paths.nbd()).c_str());
 }
 
 // Removing its lock file would stop a guest, which is for an operator to decide.

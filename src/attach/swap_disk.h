@@ -1,0 +1,27 @@
+// What a QEMU needs in order to use a swap disk safely.
+//
+// The disk's pages cannot follow a guest to another host, and QEMU has no option that forbids
+// migration. It does refuse to migrate while a VMDK image is open. So the daemon keeps a tiny one
+// beside each disk's socket, and QEMU opens it without attaching it to a device. The guest cannot
+// see it, and so cannot remove it.
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+
+namespace tierswap::attach {
+
+// A guest dies of a read error and spins on a write error, so QEMU holds its requests for this long
+// while the host daemon is away.
+inline constexpr int kDiskReconnectSeconds = 86400;
+
+inline std::string blocker_path(const std::string& nbd_socket) { return nbd_socket + ".vmdk"; }
+
+// Never truncates the file, since a QEMU may be reading it.
+Result<> write_blocker(const std::string& nbd_socket);
+
+// The argument of the `-blockdev` option that opens it. QEMU's refusal quotes the node's name.
+std::string blocker_option(const std::string& nbd_socket);
+
+}  // namespace tierswap::attach

@@ -135,6 +135,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [100 A silent end](100-a-silent-end.md) | Daemons ignore a hang-up, and the log names any signal that ends one |
 | [165 Retiring dead machines](165-retiring-dead-machines.md) | One key in etcd that only an operator can write; every node acts on it by itself, and remembers it |
 | [166 What `--force` may do](166-what-force-may-do.md) | It gives up a node that is silent, but not a running guest, a running only copy, or the pool's second node |
+| [205 Retiring after spaced losses](205-retiring-after-spaced-losses.md) | A dead node's record of its hand-overs still counts, and a node that never joined is no lost disk |
 
 ## Measuring
 

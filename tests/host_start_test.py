@@ -8,7 +8,7 @@ import signal
 import time
 import unittest
 
-from cluster import Cluster, wait_until
+from cluster import PATIENCE_S, Cluster, wait_until
 from nbd_client import PAGE, NbdClient
 
 HOST = "host/0"
@@ -81,6 +81,10 @@ class HostStart(unittest.TestCase):
         self.cluster.kill(*names)
         for name in names:
             self.cluster.wipe(name)
+
+    def await_repair(self, patience_s=PATIENCE_S):
+        time.sleep(14)  # A node counts as absent after ten seconds.
+        wait_until(lambda: self.cluster.status()["pool"]["single_copy_bytes"] == 0, "second copies", patience_s)
 
     def reboot(self):
         self.cluster.kill(HOST)
@@ -172,10 +176,6 @@ class RefusedWriteTest(HostStart):
 
 
 class SpacedLossesTest(HostStart):
-    def await_repair(self):
-        time.sleep(14)  # A node counts as absent after ten seconds.
-        wait_until(lambda: self.cluster.status()["pool"]["single_copy_bytes"] == 0, "second copies")
-
     def test_every_pool_page_returns_after_three_disks_were_lost_in_turn(self):
         self.start(8192, pool_nodes=5, host_nvm="8MiB", pool_node_nvm="64MiB")
         self.settle()
@@ -190,6 +190,49 @@ class SpacedLossesTest(HostStart):
         self.cluster.restart(HOST, "pool/0")
         versions = self.versions()
         self.assertEqual((versions.count(1), versions.count(LOST)), (in_pool, len(versions) - in_pool))
+
+
+class LossesThenRetirement(HostStart):
+    def lose_pool_disks_in_turn_and_then_the_hosts(self, *names):
+        self.start(8192, pool_nodes=8, host_nvm="8MiB", pool_node_nvm="32MiB")
+        self.settle()
+        for name in names:
+            self.lose_disk(name)
+            self.cluster.forget_uptime(name)
+            self.await_repair(patience_s=30)
+        with self.connect() as disk:  # This makes a catalog that the dead nodes never saw.
+            self.assertEqual(disk.write(0, contents(0, 1)), 0)
+        self.in_pool = self.settle()
+        self.lose_disk(HOST)
+        self.cluster.forget_uptime(HOST)
+
+    def bring_back(self, name):
+        self.cluster.restart(name)
+        time.sleep(5)
+
+    def assert_every_pool_page_returns(self):
+        self.await_repair(patience_s=30)
+        self.cluster.restart(HOST)
+        wait_until(self.try_connect, lambda: self.cluster.command("status", check=False).stdout, 30).socket.close()
+        versions = self.versions()
+        self.assertEqual((versions.count(1), versions.count(LOST)), (self.in_pool, len(versions) - self.in_pool))
+
+
+class RetiredAfterSpacedLossesTest(LossesThenRetirement):
+    def test_no_page_is_lost_if_one_dead_node_gets_a_new_disk_and_the_other_is_retired(self):
+        self.lose_pool_disks_in_turn_and_then_the_hosts("pool/0", "pool/1")
+        self.bring_back("pool/0")
+        self.cluster.command("pool", "rm", 1, "--force")
+        self.assert_every_pool_page_returns()
+
+
+class RetiredUnstartedNodeTest(LossesThenRetirement):
+    def test_no_page_is_lost_if_a_node_that_never_started_is_retired_beside_a_dead_one(self):
+        self.lose_pool_disks_in_turn_and_then_the_hosts("pool/0")
+        self.cluster.command("pool", "add")
+        self.cluster.command("pool", "rm", 8, "--force")
+        self.bring_back("pool/0")
+        self.assert_every_pool_page_returns()
 
 
 class UnprovablePagesTest(HostStart):

@@ -187,6 +187,11 @@ Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
   if (!is_member || member->state() != pb::PoolMember::LEFT) {
     report = co_await check_pool_node(order, *roster);
     if (!report) co_return report;
+    if (!is_member) {
+      const auto put =
+          co_await record_if_never_joined(PoolNodeId{order.id}, pool_addresses(*roster));
+      if (!put) co_return fail(put);
+    }
   } else if (!member->retired()) {
     // It has drained. After a restore of etcd only other nodes' records may say so, and its own
     // must, or it would count as removed by force.
@@ -249,6 +254,29 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
   }
   risk.emplace_back("Stop no other pool node while `tierswap status` shows SINGLE_COPIES.");
   co_return risk;
+}
+
+// For a node of which etcd has no record. If it never joined, it held no catalog, and must not
+// count as a lost disk. But etcd may have been restored from before it joined, so this asks the
+// nodes from which a host's recovery would learn of it: all but one.
+Task<Result<>> Removal::record_if_never_joined(PoolNodeId id, Addresses pool) {
+  const std::string node = node_name(id);
+  Replies replies = co_await ask_all(pool, status_request());
+  for (const auto& [name, reply] : replies) {
+    if (std::ranges::count(reply.pool_node_status().peers(), std::to_underlying(id)) > 0)
+      co_return {};
+  }
+  std::erase_if(replies, [](const auto& it) { return !it.second.pool_node_status().caught_up(); });
+  if (const auto silent = silent_among(pool, replies); silent.size() > 1) {
+    co_return fail(Code::conflict,
+                   fmt::format("etcd has no record of {}, but {} may know it, and are down or "
+                               "catching up. Repeat this once they are back, or retired.",
+                               node, fmt::join(silent, ", ")));
+  }
+  if (const Result<> put = co_await registry_.put_unjoined_member(id); !put) {
+    co_return fail(put.error().code, put.error().message + "; run this command again");
+  }
+  co_return {};
 }
 
 // Pool nodes read the roster every second. Once they have, the retirement holds even if etcd fails.

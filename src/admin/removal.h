@@ -2,8 +2,9 @@
 // simulator runs it too. Only the thread of the loop that it was given may use it.
 //
 // Each removal has one point of no return: the write of the node's key under retired/ in etcd.
-// Before it nothing has changed. Everything after it may be repeated, and the nodes act on the key
-// by themselves, so an interrupted removal is finished by running it again.
+// Before it nothing has changed, except that a pool node which never joined no longer can.
+// Everything after it may be repeated, and the nodes act on the key by themselves, so an
+// interrupted removal is finished by running it again.
 #pragma once
 
 #include <functional>
@@ -48,6 +49,7 @@ class Removal {
 
   Task<Result<Report>> check_host(RemovalOrder order, Addresses pool);
   Task<Result<Report>> check_pool_node(RemovalOrder order, Roster roster);
+  Task<Result<>> record_if_never_joined(PoolNodeId id, Addresses pool);
 
   // Repeats the request to each node until its reply satisfies `is_done`. Returns the nodes that
   // fell silent or ran out of time.

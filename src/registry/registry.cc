@@ -135,10 +135,11 @@ Task<Result<>> Registry::put_host(pb::HostRecord host) {
 // and no other node may write its record. So two pool nodes that say so outvote the record; one
 // alone could have been broken into.
 Task<Result<Roster>> Registry::roster() {
-  auto members = co_await records_in_order<pb::PoolMember>(etcd_, "pool/", &pb::PoolMember::id);
-  if (!members) co_return fail(members);
+  // In this order, since a member's record is final only once it is retired.
   const auto retirements = co_await records_under<pb::Retirement>(etcd_, retirement_key(""));
   if (!retirements) co_return fail(retirements);
+  auto members = co_await records_in_order<pb::PoolMember>(etcd_, "pool/", &pb::PoolMember::id);
+  if (!members) co_return fail(members);
 
   std::map<uint32_t, std::set<uint32_t>> saw_leave;
   std::map<std::string, std::set<uint32_t>> saw_retired;
@@ -184,6 +185,14 @@ Task<Result<>> Registry::put_pool_member(pb::PoolMember member) {
     }
     return to_json(key, merged, present);
   });
+}
+
+Task<Result<>> Registry::put_unjoined_member(PoolNodeId node) {
+  pb::PoolMember member;
+  member.set_id(std::to_underlying(node));
+  member.set_state(pb::PoolMember::LEFT);
+  const std::string key = node_name(node);
+  return etcd_.swap(key, {}, *to_json(key, member, {}));
 }
 
 Task<Result<>> Registry::put_retirement(std::string node) {

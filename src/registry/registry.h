@@ -45,6 +45,9 @@ class Registry {
   // A member goes from active to draining to left, and this never takes it back.
   Task<Result<>> put_pool_member(pb::PoolMember member);
 
+  // For an operator only. Records a node that never joined as having left, so that it never can.
+  // Fails with `conflict` if it has joined after all.
+  Task<Result<>> put_unjoined_member(PoolNodeId node);
   // For an operator only. Both may be repeated. From the first on, etcd takes no change from the
   // node; the second then erases a host's address, its disks' records and its VMs.
   Task<Result<>> put_retirement(std::string node);

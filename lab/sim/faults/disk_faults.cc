@@ -159,6 +159,7 @@ Task<> fail_reads(Cluster& cluster) {
 }
 
 // The first pool node stays away throughout, and the host's loss falls anywhere in the sequence.
+// Each pool node then gets a new disk or is retired, and so may be a node that never started.
 Task<> lose_disks_in_turn(Cluster& cluster) {
   World& world = cluster.world;
   std::vector<PoolServer*> pool = cluster.pool();
@@ -180,9 +181,14 @@ Task<> lose_disks_in_turn(Cluster& cluster) {
   }
   for (std::vector<Node*> down = {&host, &first, &second}; !down.empty();) {
     co_await random_pause(cluster);
+    if (world.random().chance(0.2)) co_await retire_unstarted_pool_node(cluster);
     Node* node = world.random().pick(down);
-    node->start();
     std::erase(down, node);
+    if (node != &host && !node->running() && world.random().chance(0.3)) {
+      co_await replace_dead_pool_node(cluster, dynamic_cast<PoolServer&>(*node));
+    } else {
+      node->start();
+    }
   }
 }
 

@@ -55,6 +55,7 @@ Task<> replace_pool_node(Cluster& cluster);
 Task<> restore_etcd(Cluster& cluster);
 Task<> retire_host(Cluster& cluster);
 Task<> retire_pool_node(Cluster& cluster);
+Task<> retire_unstarted_pool_node(Cluster& cluster);
 Task<> restart_retired_node(Cluster& cluster);
 
 // Helpers for the faults above. any_node() picks a host about as often as a pool node.
@@ -68,5 +69,6 @@ void wipe(Cluster& cluster, Node& node);  // And leaves it stopped.
 Task<bool> keeps_serving(Cluster& cluster, Node& node);
 Task<> order_drain(Cluster& cluster, PoolServer& leaver);
 Task<> order_host_removal(Cluster& cluster, uint32_t host);
+Task<> replace_dead_pool_node(Cluster& cluster, PoolServer& dead);
 
 }  // namespace tierswap::sim

@@ -108,6 +108,24 @@ Task<> retire_pool_node(Cluster& cluster) {
   co_await reappear(cluster, {&victim});
 }
 
+// Its loss has been reported to the model already.
+Task<> replace_dead_pool_node(Cluster& cluster, PoolServer& dead) {
+  spdlog::debug("fault: the dead {} is retired", dead.name());
+  cluster.add_pool_node().start();
+  dead.expect_retirement();
+  const uint32_t id = std::to_underlying(dead.options().id);
+  while (!co_await try_command(cluster, &Removal::remove_pool_node, id)) {
+    co_await cluster.world.loop.sleep(300ms);
+  }
+}
+
+// As after a `pool add` for a machine that never arrived. The command may refuse.
+Task<> retire_unstarted_pool_node(Cluster& cluster) {
+  constexpr uint32_t kUnusedId = 99;
+  spdlog::debug("fault: a pool node that never started is retired");
+  co_await try_command(cluster, &Removal::remove_pool_node, kUnusedId);
+}
+
 // With its disk, and often where only the pool nodes can tell it.
 Task<> restart_retired_node(Cluster& cluster) {
   const std::vector<Node*> nodes = cluster.retired_by_force();

@@ -34,6 +34,7 @@ FaultSchedule::FaultSchedule(Cluster& cluster) : cluster_(cluster) {
       {cut_host_off_for_long, 1},
       {retire_host, 1},
       {retire_pool_node, 1},
+      {retire_unstarted_pool_node, 1},
       {restart_retired_node, 2},
       {misread_local_records, 2},
       {misread_pool_copies, 2},

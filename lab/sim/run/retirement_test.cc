@@ -22,6 +22,14 @@ struct Retirement : testing::Test, Script {
     cluster.replace_host(0).front().second->start();
     ASSERT_TRUE(world.run(removal.remove_host({.id = 0, .force = true, .is_listed = true})));
   }
+  Result<Removal::Report> remove_pool_node(uint32_t id) {
+    return world.run(removal.remove_pool_node({.id = id, .force = true, .is_listed = true}));
+  }
+  void lose_and_repair(PoolServer& victim) {
+    wipe(cluster, victim);
+    world.run_for(cluster.plan.repair_after + 5s);
+    victim.lost_data = false;
+  }
   Roster roster() { return *world.run(cluster.registry.roster()); }
   bool stops(Node& node) {
     node.start();
@@ -98,6 +106,59 @@ TEST_F(Retirement, AfterADrainDoesNotCountAsForced) {
   ASSERT_TRUE(world.run(removal.remove_pool_node({.id = 0})));
   EXPECT_TRUE(roster().retired.contains("pool/0"));
   EXPECT_FALSE(roster().pool_members.at(0).retired());
+}
+
+// The first node has no record of handing anything over. Only the retired one's record can tell.
+TEST_F(Retirement, OfTheSecondOfTwoNodesThatDiedInTurnLosesNoPage) {
+  cluster.add_pool_node().start();
+  heal();
+  PoolServer& first = node(0);
+  PoolServer& second = node(1);
+  lose_and_repair(first);
+  lose_and_repair(second);
+  wipe(cluster, host);
+  first.start();
+  world.run_for(5s);
+  second.retire();
+  ASSERT_TRUE(remove_pool_node(1));
+  heal_and_read();
+}
+
+TEST_F(Retirement, OfANodeThatNeverStartedLosesNoPage) {
+  lose_and_repair(node(0));
+  wipe(cluster, host);
+  ASSERT_TRUE(remove_pool_node(3));
+  heal_and_read();
+  PoolServer& unstarted = cluster.add_pool_node();
+  unstarted.expect_retirement();
+  EXPECT_TRUE(stops(unstarted));
+}
+
+TEST_F(Retirement, OfANodeThatOnlyEtcdHasForgottenCountsAsForced) {
+  const auto backup = world.etcd.keys;
+  PoolServer& late = cluster.add_pool_node();
+  late.start();
+  heal();
+  late.retire();
+  world.etcd.keys = backup;
+  for (size_t i = 0; i < 3; ++i) node(i).kill();
+  EXPECT_TRUE(failed_with(remove_pool_node(3), Code::conflict));
+  EXPECT_TRUE(roster().retired.empty());
+
+  node(0).start();
+  world.run_for(1s);
+  ASSERT_TRUE(remove_pool_node(3));
+  EXPECT_TRUE(roster().pool_members.at(3).retired());
+}
+
+TEST_F(Retirement, OfANodeThatJoinsDuringTheCommandIsNotTakenForADrain) {
+  node(0).computer().process.pause();  // The command waits for its answer.
+  PoolServer& late = cluster.add_pool_node();
+  late.expect_retirement();
+  for (size_t i = 1; i < 3; ++i) node(i).computer().etcd.cut_off = true;  // So they never know it.
+  world.loop.at(world.now() + 100ms, [&] { late.start(); });
+  EXPECT_TRUE(failed_with(remove_pool_node(3), Code::conflict));
+  EXPECT_EQ(roster().pool_members.at(3).state(), pb::PoolMember::ACTIVE);
 }
 
 TEST_F(Retirement, CannotBeForgedByOnePoolNode) {

@@ -71,13 +71,13 @@ Task<bool> CatchUp::account_for(PoolNodeId peer) {
   // A node that drained put all its catalogs on two other nodes first.
   if (member.state() == pb::PoolMember::LEFT && !member.retired()) co_return true;
   if (peers_.version_of(peer)) co_return (co_await learn_from(peer)).has_value();
-  if (const uint64_t below = pairings_.handed_over_below(peer); below > 0) {
-    const auto record = co_await registry_.disk(node_name(peer));
-    if (!record) co_return false;
-    if (record->term() < below) {
-      rare_path<"catch-up: an absent node shared nothing that a third lacks">();
-      co_return true;
-    }
+  // A hand-over by either node will do, as in list_catalogs(). The registry speaks for the peer.
+  const auto record = co_await registry_.disk(node_name(peer));
+  if (!record) co_return false;
+  if (pairings_.handed_over_below(peer) > record->term() ||
+      handed_over_below(*record, membership_.self()) > pairings_.lost_term()) {
+    rare_path<"catch-up: an absent node shared nothing that a third lacks">();
+    co_return true;
   }
   co_return member.retired() && co_await admit_incomplete();
 }

@@ -82,6 +82,27 @@ TEST_F(CatchingUp, ALossAfterTheCatalogWasHandedOverIsNotAJointOne) {
   }
 }
 
+TEST_F(CatchingUp, ANodeNeedNotHearADeadOneThatHadReplacedIt) {
+  pool.replace_disk(0);
+  pool.world.run_for(12s);
+  pool.kill(1);
+  pool.start(0);
+  ASSERT_TRUE(catches_up(0));
+  EXPECT_EQ(owner.fence(0).complete_since(), 0);
+  EXPECT_EQ(owner.fence(0).catalog().number().count(), 7);
+}
+
+TEST_F(CatchingUp, ItMustHearOneWithWhichItHasPairedSince) {
+  pool.kill(0);
+  pool.world.run_for(12s);
+  pool.start(0);
+  pool.world.run_for(3s);
+  ASSERT_TRUE(owner.publish(1, 0, TestOwner::catalog(8)));
+  pool.kill(1);
+  wipe(0);
+  EXPECT_FALSE(catches_up(0));
+}
+
 TEST_F(CatchingUp, ANodeThatWasAbsentSharesACatalogOnlyOnceTheRegistryKnowsOfItsReturn) {
   pool.kill(0);
   pool.world.run_for(12s);

@@ -13,6 +13,7 @@ layer(daemon USES io/linux registry)
 
 # The hypervisor's side of paged memory.
 layer(attach USES io/linux)
+layer(launch USES attach daemon)
 
 # The host daemon.
 layer(host/placement USES base)
@@ -26,7 +27,7 @@ layer(host/shard USES host/mover host/recovery host/swap)
 layer(host/pager USES attach host/swap)
 layer(host/nbd USES host/swap)
 layer(host/config USES daemon host/placement)
-layer(host/daemon USES host/config host/nbd host/pager host/shard)
+layer(host/daemon USES host/config host/nbd host/pager host/shard launch)
 
 # The pool node daemon.
 layer(pool/store USES journal)

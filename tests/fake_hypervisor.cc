@@ -1,9 +1,10 @@
 // Maps RAM as QEMU does, for `tierswap run` to page, and then uses it in the ways that could pin a
 // page or free it. It prints the first expectation that fails, and exits with 1.
 //
-//     fake_hypervisor reads|refusals|advice FILE
+//     fake_hypervisor reads|refusals|advice|boot FILE
 //
-// Block n of FILE, which is as large as the RAM, is filled with the 64-bit number n + 1.
+// Block n of FILE, which is as large as the RAM, is filled with the 64-bit number n + 1. `boot`
+// ignores the file: it maps only 2 MiB, touches it, and prints "up".
 #include <fcntl.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -123,9 +124,10 @@ int main(int argc, char** argv) {
   expect(argc == 3);
   // The RAM straddles a multiple of 4 GiB, where a filter's 32-bit comparisons could go wrong.
   ram = reinterpret_cast<Page*>(uint64_t{1} << 37) - kPages / 2;
-  expect(mmap64(ram, kPages * kPageBytes, PROT_READ | PROT_WRITE,
-                MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == ram);
   const std::string_view check = argv[1];
+  expect(mmap64(ram, (check == "boot" ? 512 : kPages) * kPageBytes, PROT_READ | PROT_WRITE,
+                MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == ram);
+  if (check == "boot") std::puts(ram->holds(0) ? "up" : "not blank");
   if (check == "reads") check_reads(argv[2]);
   if (check == "refusals") check_refusals(argv[2]);
   if (check == "advice") check_advice();

@@ -31,7 +31,11 @@ Result<std::unique_ptr<DaemonLink>> DaemonLink::open(Options options) {
   link->closing_ = Fd(::eventfd(0, EFD_CLOEXEC));
   if (!link->closing_) return fail_errno("cannot make an eventfd");
   if (const Result<> locked = link->lock(); !locked) return fail(locked);
-  if (const Result<> admitted = link->connect(); !admitted) return fail(admitted);
+  Result<> admitted = link->connect();
+  while (link->options_.waits_for_daemon && failed_with(admitted, Code::unreachable)) {
+    admitted = link->reconnect();
+  }
+  if (!admitted) return fail(admitted);
 
   // Block all signals in the new thread. A handler might touch the paged memory, and a fault there
   // would deadlock the one thread that can reconnect.
@@ -76,17 +80,14 @@ Result<> DaemonLink::next_reply() {
   return attach::receive_reply(socket_);
 }
 
+Result<> DaemonLink::reconnect() {
+  if (closes_within(tuning::kGuestReconnectDelayMs)) return fail(Code::cancelled);
+  return was_removed(lock_) ? fail(Code::not_found, "the guest's VM was removed") : connect();
+}
+
 void DaemonLink::reconnect_loop() {
   Result<> reply;
-  while (reply || failed_with(reply, Code::unreachable)) {
-    if (reply) {
-      reply = next_reply();
-    } else if (closes_within(tuning::kGuestReconnectDelayMs)) {
-      return;
-    } else {
-      reply = was_removed(lock_) ? fail(Code::not_found, "the guest's VM was removed") : connect();
-    }
-  }
+  while (reply || failed_with(reply, Code::unreachable)) reply = reply ? next_reply() : reconnect();
   if (!failed_with(reply, Code::cancelled)) options_.on_stop(reply.error());
 }
 

@@ -17,6 +17,7 @@ class DaemonLink {
     attach::Hello hello;
     std::vector<int> descriptors;  // They outlive the link.
     std::function<void(const Error&)> on_stop;
+    bool waits_for_daemon = false;
   };
 
   // Returns once the daemon has admitted the guest.
@@ -28,6 +29,7 @@ class DaemonLink {
   Result<> lock();
   Result<> connect();
   Result<> next_reply();
+  Result<> reconnect();
   void reconnect_loop();
   bool closes_within(int milliseconds) const;
 

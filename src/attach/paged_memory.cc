@@ -104,6 +104,7 @@ Result<std::unique_ptr<PagedMemory>> PagedMemory::attach(Options options) {
                 .resident_limit = static_cast<uint32_t>(limit)},
       .descriptors = parts->descriptors(),
       .on_stop = options.on_stop ? std::move(options.on_stop) : print_and_exit,
+      .waits_for_daemon = options.waits_for_daemon,
   });
   if (!link) return fail(link);
   parts->link = std::move(*link);

@@ -27,6 +27,7 @@ class PagedMemory {
     // Called once, on another thread, when the guest cannot go on (`lost` for a lost page). Faults
     // are never served again, so it should end the process. The default prints why and exits.
     std::function<void(const Error&)> on_stop;
+    bool waits_for_daemon = false;  // Instead of failing while the VM's daemon is down.
   };
 
   // Whether this process may use userfaultfd, and if not, what to change.

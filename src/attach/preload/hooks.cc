@@ -60,7 +60,8 @@ void attach_ram(void* address, size_t bytes, int flags) {
                                      .bytes = bytes,
                                      .resident_bytes = number_in(kResidentBytes),
                                      .kernel_faults = true,
-                                     .address = address});
+                                     .address = address,
+                                     .waits_for_daemon = true});
   if (!memory) exit_with_error(memory.error().message);
   ram = memory->release();
   if (const Result<> guarded = guard_ram(ram.load()->bytes()); !guarded) {

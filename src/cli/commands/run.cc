@@ -2,14 +2,16 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <set>
+
+#include "admin/setup/cluster_folder.h"
 #include "attach/paged_memory.h"
 #include "attach/preload_env.h"
 #include "base/limits.h"
 #include "base/size.h"
 #include "cli/command.h"
-#include "cli/commands/vm_list.h"
 #include "daemon/process.h"
-#include "io/linux/fd.h"
+#include "launch/client.h"
 
 namespace tierswap {
 namespace {
@@ -20,6 +22,7 @@ constexpr unsigned kSecondsToMapRam = 30;
 
 struct Options {
   std::string cluster;
+  std::string sockets;
   std::string vm;
   uint64_t resident_bytes = 0;
   std::vector<std::string> command;
@@ -35,24 +38,32 @@ Result<fs::path> find_library() {
               fmt::format("{} is not in {}; run `make`", preload::kLibrary, here.string()));
 }
 
-Result<pb::VmStatus> find_vm(const Options& options) {
-  const auto admin = Admin::open(options.cluster);
+// The configs that `init` makes name the same folder for every machine. Those of `up` name one for
+// each host, since all run on this machine.
+Result<std::vector<fs::path>> socket_folders(const Options& options) {
+  if (!options.sockets.empty()) return std::vector<fs::path>{options.sockets};
+  if (options.cluster.empty()) return std::vector<fs::path>{launch::kDefaultSocketFolder};
+  const ClusterFolder cluster(options.cluster);
+  const Result<AdminConfig> admin = cluster.read_admin();
   if (!admin) return fail(admin);
-  for (const PlacedVm& vm : vms_in((*admin)->view(10s))) {
-    if (vm.name() == options.vm) return vm.status;
+  std::set<fs::path> folders;
+  for (uint32_t id = 0; id < admin->hosts.size(); ++id) {
+    if (admin->hosts[id].empty()) continue;
+    const Result<HostConfig> host = read_config<HostConfig>(cluster.config_file(kHostRole, id));
+    if (host) folders.insert(fs::absolute(host->socket_folder()));
   }
-  return fail(Code::not_found, "no host that answers has a VM named " + options.vm +
-                                   "; add it with `tierswap vm add`, with its RAM as --size");
+  if (folders.empty()) folders.insert(launch::kDefaultSocketFolder);
+  return std::vector(folders.begin(), folders.end());
 }
 
-void set_preload_environment(const fs::path& library, const pb::VmStatus& vm, uint64_t resident,
+void set_preload_environment(const fs::path& library, const launch::Vm& vm, uint64_t resident,
                              uint64_t min_ram) {
   const auto set = [](const char* name, const auto& value) {
     ::setenv(name, fmt::format("{}", value).c_str(), 1);
   };
   const char* others = std::getenv("LD_PRELOAD");
   set("LD_PRELOAD", others == nullptr ? library.string() : library.string() + ":" + others);
-  set(preload::kSocket, vm.sockets().memory());
+  set(preload::kSocket, vm.memory_socket);
   set(preload::kResidentBytes, resident);
   set(preload::kMinRamBytes, min_ram);
   set(preload::kRunner, ::getpid());
@@ -100,9 +111,11 @@ Result<> run(const Options& options) {
   if (const Result<> allowed = PagedMemory::probe(true); !allowed) return allowed;
   const Result<fs::path> library = find_library();
   if (!library) return fail(library);
-  const Result<pb::VmStatus> vm = find_vm(options);
+  const Result<std::vector<fs::path>> folders = socket_folders(options);
+  if (!folders) return fail(folders);
+  const Result<launch::Vm> vm = launch::ask_host(*folders, {options.vm});
   if (!vm) return fail(vm);
-  const uint64_t min_ram = std::clamp(options.resident_bytes, kPageSize, vm->spec().size_bytes());
+  const uint64_t min_ram = std::clamp(options.resident_bytes, kPageSize, vm->size_bytes);
   set_preload_environment(*library, *vm, options.resident_bytes, min_ram);
 
   const auto [mapped_ram, status] = supervise(options.command);
@@ -115,11 +128,10 @@ Result<> run(const Options& options) {
                     " failed before it mapped its guest's RAM. If a disk was "
                     "refused: paged RAM needs aio=threads, not aio=native or aio=io_uring");
   }
-  return fail(
-      Code::invalid,
-      fmt::format("{} mapped no guest RAM of {} or more, so nothing was paged; run a "
-                  "dynamically linked QEMU with -m {}M",
-                  options.command[0], format_size(min_ram), vm->spec().size_bytes() / kMiB));
+  return fail(Code::invalid,
+              fmt::format("{} mapped no guest RAM of {} or more, so nothing was paged; run a "
+                          "dynamically linked QEMU with -m {}M",
+                          options.command[0], format_size(min_ram), vm->size_bytes / kMiB));
 }
 
 const Command kRun([](CLI::App& program) {
@@ -131,7 +143,13 @@ const Command kRun([](CLI::App& program) {
   command.add_option("NAME", options->vm, "A VM of this host, at least as large as the RAM")
       ->required();
   command.add_option("COMMAND", options->command, "QEMU and its options, after --")->required();
-  add_cluster_option(command, options->cluster);
+  command.add_option("--cluster", options->cluster, "The folder that `up` made, for a trial")
+      ->type_name("DIR")
+      ->envname("TIERSWAP_CLUSTER");
+  command.add_option("--sockets", options->sockets, "The host daemon's socket folder")
+      ->type_name("DIR")
+      ->envname("TIERSWAP_SOCKETS")
+      ->default_str(launch::kDefaultSocketFolder);
   add_size_option(command, "--resident", options->resident_bytes,
                   "The most of the RAM that may be in host memory")
       ->required();

@@ -9,6 +9,7 @@
 #include "daemon/process.h"
 #include "host/daemon/host_control.h"
 #include "host/daemon/host_metrics.h"
+#include "host/daemon/launch_server.h"
 #include "host/daemon/tuning.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
@@ -82,6 +83,9 @@ Result<> run_host(const HostConfig& config) {
   const auto metrics_server = MetricsServer::open(
       loop, config.metrics, [&] { return report_health(control, config.vm_metrics); });
   if (!metrics_server) return fail(metrics_server);
+  auto launch_socket = UnixListener::open(loop, launch::socket_in(config.socket_folder()));
+  if (!launch_socket) return fail(launch_socket);
+  const LaunchServer launch_server(loop, control, std::move(*launch_socket));
 
   for (uint32_t shard = 0; shard < config.threads; ++shard) {
     shards.emplace_back(loop, config, borrowed, shard_options(config, shard, *secret));

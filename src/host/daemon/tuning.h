@@ -16,6 +16,11 @@ constexpr uint32_t kMaxPendingShardStatusRequests = 64;
 // been noticed yet.
 constexpr RetryPolicy kVmClientExitRetry{.delay = 10ms, .timeout = 500ms};
 
+// How many starting guests are answered at once; the others wait in the socket's backlog. One that
+// connects and sends nothing for this long is hung up on, and asks again.
+constexpr int kConcurrentLaunches = 16;
+constexpr Duration kLaunchRequestTimeout = 1s;
+
 // The file descriptors that are set aside for each thread's files, timers and connections to other
 // nodes. Too few would let the VMs' clients use up the process's limit.
 constexpr uint64_t kDescriptorsPerHostThread = 128;

@@ -1,0 +1,93 @@
+#include "launch/client.h"
+
+#include <fmt/core.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <map>
+
+#include "io/linux/watch.h"
+#include "launch/tuning.h"
+
+namespace tierswap::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<Fd> connect_to(const fs::path& folder) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  socket_in(folder).native().copy(address.sun_path, sizeof address.sun_path - 1);
+  Fd socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) {
+    return socket;
+  }
+  const Error error = fail_errno("cannot connect to " + socket_in(folder).string()).error();
+  if (std::error_code unknown; !fs::exists(folder, unknown) && !unknown) {
+    return fail(Code::invalid, fmt::format("no host daemon has made {}; start one, or name the "
+                                           "cluster's folder with --cluster",
+                                           folder.string()));
+  }
+  return fail(Code::unreachable, error.message);
+}
+
+class Inquiry {
+ public:
+  explicit Inquiry(Request request) : request_(std::move(request)) {}
+
+  Result<Vm> run(const std::vector<fs::path>& folders) {
+    for (const fs::path& folder : folders) waiting_[folder] = "it has not answered yet";
+    for (const fs::path& folder : folders) tasks_.spawn(ask_until_answered(folder));
+    tasks_.spawn(explain_wait());
+    return loop_.run(outcome_.future());
+  }
+
+ private:
+  Task<Result<Vm>> ask(fs::path folder) {
+    const Result<Fd> socket = connect_to(folder);
+    if (!socket) co_return fail(socket);
+    send_request(*socket, request_);
+    Watch watch(loop_, socket->get());
+    co_await watch.readable();
+    co_return receive_answer(*socket);
+  }
+
+  Task<> ask_until_answered(fs::path folder) {
+    for (Retry retry(loop_, tuning::kLaunchRetry);; co_await retry.wait()) {
+      Result<Vm> answer = co_await ask(folder);
+      if (failed_with(answer, Code::unreachable)) {
+        waiting_[folder] = answer.error().message;
+        continue;
+      }
+      waiting_.erase(folder);
+      // A VM is missing only if every host has said so.
+      if (!answer && (!refusal_ || refusal_->code == Code::not_found)) refusal_ = answer.error();
+      if (answer) outcome_.set(std::move(answer));
+      if (waiting_.empty() && refusal_) outcome_.set(std::unexpected(*refusal_));
+      co_return;
+    }
+  }
+
+  Task<> explain_wait() {
+    co_await loop_.sleep(tuning::kLaunchPatience);
+    for (const auto& [folder, reason] : waiting_) {
+      fmt::print(stderr, "tierswap: waiting for the host daemon of {}: {}\n", folder.string(),
+                 reason);
+    }
+  }
+
+  LinuxLoop loop_;
+  Request request_;
+  std::map<fs::path, std::string> waiting_;  // For each host that has yet to answer, the reason.
+  std::optional<Error> refusal_;
+  Promise<Result<Vm>> outcome_;
+  Scope tasks_;
+};
+
+}  // namespace
+
+Result<Vm> ask_host(const std::vector<fs::path>& folders, const Request& request) {
+  ensure(!folders.empty(), "there is a host to ask");
+  return Inquiry(request).run(folders);
+}
+
+}  // namespace tierswap::launch

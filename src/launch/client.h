@@ -1,0 +1,17 @@
+// Asks the host daemon of this machine for a guest's VM. It needs no key, no etcd and no network.
+#pragma once
+
+#include <vector>
+
+#include "launch/protocol.h"
+
+namespace tierswap::launch {
+
+// Where the packaged host daemon keeps its sockets.
+inline constexpr const char* kDefaultSocketFolder = "/run/tierswap/host";
+
+// Blocks for as long as the daemon is down, recovering or busy. A trial cluster has several hosts
+// on one machine, each with a socket folder. The one that has the VM then answers for all.
+Result<Vm> ask_host(const std::vector<std::filesystem::path>& folders, const Request& request);
+
+}  // namespace tierswap::launch

@@ -1,0 +1,33 @@
+// How a process that starts a guest asks its own machine's host daemon for the guest's VM. It
+// connects to a Unix socket in the daemon's socket folder, sends one Request and reads one answer.
+// The socket's permissions are the only credential.
+#pragma once
+
+#include <filesystem>
+
+#include "io/linux/fd.h"
+
+namespace tierswap::launch {
+
+struct Request {
+  std::string name;
+};
+
+struct Vm {
+  std::string memory_socket;
+  uint64_t size_bytes = 0;
+};
+
+inline std::filesystem::path socket_in(const std::filesystem::path& folder) {
+  return folder / "launch";
+}
+
+// None of these blocks. The receiving ones are for a socket that is readable.
+void send_request(const Fd& socket, const Request& request);
+Result<Request> receive_request(const Fd& socket);
+// `not_found` means that every shard serves, and none has the VM. `unreachable`, which is also what
+// a hang-up gives, means that the caller should ask again.
+void send_answer(const Fd& socket, const Result<Vm>& answer);
+Result<Vm> receive_answer(const Fd& socket);
+
+}  // namespace tierswap::launch

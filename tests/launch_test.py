@@ -1,0 +1,96 @@
+"""`tierswap run` depends on its own host alone, and waits for it."""
+
+import os
+import resource
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from cluster import PATIENCE_S, ROOT, TIERSWAP, Cluster, run, wait_until
+
+
+class LaunchTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.program = Path(cls.enterClassContext(tempfile.TemporaryDirectory())) / "fake_hypervisor"
+        run(shutil.which("clang++-19") or "c++", "-std=c++20", "-O2", "-pthread", "-o", cls.program,
+            ROOT / "tests" / "fake_hypervisor.cc")
+
+    def start_cluster(self, **options):
+        self.cluster = self.enterContext(Cluster(pool_nodes=2, etcd_nodes=1, host_dram="1MiB", pool_node_nvm="64MiB", **options))
+        if "userfaultfd is not allowed" in (refusal := run(*self.launcher("none"), "true", check=False).stderr):
+            self.skipTest(refusal)
+
+    def launcher(self, name):
+        return [TIERSWAP, "run", name, "--cluster", self.cluster.dir, "--resident", "1MiB", "--"]
+
+    def launch(self, name, before=(), between=(), **options):
+        argv = [*before, *self.launcher(name), *between, self.program, "boot", "-"]
+        process = subprocess.Popen(list(map(str, argv)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, **options)
+        self.addCleanup(process.__exit__, None, None, None)
+        self.addCleanup(process.kill)
+        return process
+
+    def last_line(self, process):
+        return process.communicate(timeout=5 * PATIENCE_S)[0].splitlines()[-1]
+
+
+class BootStormTest(LaunchTest):
+    def test_every_guest_of_a_storm_starts(self):
+        vms, hosts = 600, 20
+        resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+        self.start_cluster(hosts=hosts, overbook=100)
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda n: self.cluster.add_vm(f"vm{n}", size="2MiB", host=n % hosts), range(vms)))
+        gate, opener = os.pipe()
+        guests = [self.launch(f"vm{n}", before=["sh", "-c", 'read _; exec "$@"', "-"], stdin=gate) for n in range(vms)]
+        os.close(gate)
+        os.close(opener)
+        self.assertEqual(Counter(map(self.last_line, guests)), {"up": vms})
+
+
+class OwnHostTest(LaunchTest):
+    def setUp(self):
+        self.start_cluster(hosts=2)
+        self.cluster.add_vm("vm0", size="2MiB", host=1)
+
+    def test_it_needs_no_key_no_etcd_and_no_other_host(self):
+        self.assertIn("has no VM named vm1", self.last_line(self.launch("vm1")))
+        shutil.rmtree(self.cluster.dir / "keys")
+        self.cluster.kill("etcd/0")
+        self.cluster.signal("host/0", signal.SIGSTOP)
+        self.addCleanup(self.cluster.signal, "host/0", signal.SIGCONT)
+        self.assertEqual(self.last_line(self.launch("vm0")), "up")
+
+    def test_it_waits_for_a_host_that_is_paused_down_or_recovering(self):
+        self.cluster.signal("host/1", signal.SIGSTOP)
+        guest = self.launch("vm0")
+        self.assertIn("waiting for the host daemon", guest.stdout.readline())
+        self.cluster.kill("host/1", "etcd/0")
+        for file in (self.cluster.dir / "run" / "host1").iterdir():  # As after a reboot.
+            file.unlink()
+        self.cluster.restart("host/1")
+        wait_until((self.cluster.dir / "run" / "host1" / "launch").exists, "the daemon to listen")
+        time.sleep(2)
+        self.assertIsNone(guest.poll())
+        self.cluster.restart("etcd/0")
+        self.assertEqual(self.last_line(guest), "up")
+
+    def test_it_outlives_a_daemon_that_dies_before_the_ram_is_mapped(self):
+        guest = self.launch("vm0", between=["sh", "-c", 'echo found; read _; exec "$@"', "-"], stdin=subprocess.PIPE)
+        self.assertEqual(guest.stdout.readline(), "found\n")
+        self.cluster.kill("host/1")
+        print(file=guest.stdin, flush=True)
+        time.sleep(1)
+        self.cluster.restart("host/1")
+        self.assertEqual(self.last_line(guest), "up")
+
+
+if __name__ == "__main__":
+    unittest.main()

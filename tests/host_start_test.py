@@ -8,7 +8,7 @@ import signal
 import time
 import unittest
 
-from cluster import PATIENCE_S, Cluster, wait_until
+from cluster import PATIENCE_S, Cluster, tierswap, wait_until
 from nbd_client import PAGE, NbdClient
 
 HOST = "host/0"
@@ -126,6 +126,69 @@ class OldDiskTest(HostStart):
         self.cluster.forget_uptime(HOST)
         self.cluster.restart("etcd/0", HOST)
         self.assertEqual(set(self.versions()), {LOST})
+
+
+class ReplacedMachineTest(HostStart):
+    def setUp(self):
+        self.start(1024, pool_nodes=3, host_nvm="16MiB", pool_node_nvm="32MiB")
+        time.sleep(2)
+        self.lose_power()
+
+    def lose_power(self):
+        self.cluster.kill(HOST)
+        self.cluster.forget_uptime(HOST)
+
+    def other_machine(self, **changes):
+        """Returns a config for the same host. Its own runtime folder makes it another machine's."""
+        changes = {"data": self.cluster.scratch / "other-disk", "runtime": self.cluster.scratch / "other-run", **changes}
+        settings = self.cluster.config(HOST).read_text()
+        for key, value in changes.items():
+            settings = re.sub(f"(?m)^{key} = .*", f'{key} = "{value}"', settings)
+        config = self.cluster.config(HOST).with_name("other.toml")
+        config.write_text(settings)
+        return config
+
+    def start_on(self, config, *flags):
+        self.cluster.nodes[HOST]["argv"][-1] = str(config)
+        self.cluster.restart(HOST, extra=flags)
+
+    def assert_refuses(self, config):
+        refusal = tierswap("host", "--config", config, check=False, timeout=PATIENCE_S)
+        self.assertNotEqual(refusal.returncode, 0)
+        self.assertRegex(refusal.stderr, "this machine was replaced.*Disable this service.*--take-over")
+
+    def test_the_old_disk_harms_the_replacement_neither_while_that_serves_nor_while_it_is_down(self):
+        first = self.other_machine(listen="127.0.0.1:0", metrics="")
+        shutil.move(self.cluster.nodes[HOST]["data"], self.cluster.scratch / "other-disk")
+        self.cluster.restart(HOST)
+        self.write_all(2)
+        time.sleep(2)
+        self.assert_refuses(first)
+        self.assertEqual(set(self.versions()), {2})
+
+        self.lose_power()
+        self.assert_refuses(first)
+        self.cluster.restart(HOST)
+        self.assertEqual(set(self.versions()), {2})
+
+    def test_the_old_machine_refuses_an_empty_disk_too_until_an_operator_moves_the_host_back(self):
+        first = self.cluster.config(HOST)
+        second = self.other_machine(sockets=self.cluster.dir / "run" / "host0")
+        self.start_on(second)
+        self.write_all(2)
+        self.cluster.kill(HOST)
+        self.cluster.wipe(HOST)
+        self.assert_refuses(first)
+        self.start_on(second)
+        self.assertEqual(set(self.versions()), {2})
+
+        self.cluster.kill(HOST)
+        self.start_on(first, "--take-over")
+        self.write_all(1)
+        self.lose_power()
+        self.assert_refuses(second)
+        self.start_on(first)
+        self.assertEqual(set(self.versions()), {1})
 
 
 class RebootTest(HostStart):

@@ -21,6 +21,7 @@ Host::Daemon::Daemon(Host& host, Machine machine)
 
 ShardOptions Host::options_for_this_start() const {
   ShardOptions options = options_;
+  options.host_machine = {machine_id(), is_moving_};
   if (runs_with_wrong_secret_) options.secret[0] ^= 1;
   return options;
 }
@@ -29,6 +30,7 @@ Task<Result<>> Host::run_daemon() {
   daemon_ = std::make_unique<Daemon>(*this, computer().machine());
   const Result<> started = co_await daemon_->shard.start();
   if (!started) co_return started;
+  is_moving_ = false;
   for (const auto& [name, tenant] : tenants) {
     if (!daemon_->vms.contains(name) && !retired()) violation("lost data: {} has vanished", name);
   }
@@ -168,6 +170,7 @@ Computer& Host::leave_duplicate() {
     for (int i = 0; i < 8; ++i) left.scope->spawn(write_as_duplicate(left.loop, vm.space()));
   }
   move_to_new_computer();
+  is_moving_ = true;
   computer().disk.restore(old.disk.durable());
   return old;
 }

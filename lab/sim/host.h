@@ -13,6 +13,7 @@ class Host final : public Node {
   Host(World& world, ShardOptions options, uint64_t nvm_bytes);
 
   const ShardOptions& options() const { return options_; }
+  ShardOptions options_for_this_start() const;
   ~Host() override;
 
   uint32_t id() const { return host_of(options_.owner); }
@@ -52,7 +53,6 @@ class Host final : public Node {
     std::optional<Scope> scope{std::in_place};
   };
 
-  ShardOptions options_for_this_start() const;
   Task<Result<>> run_daemon() override;
   void destroy_daemon() override;
   void on_machine_lost() override;
@@ -66,6 +66,8 @@ class Host final : public Node {
   Task<> write_as_duplicate(Loop& loop, SwapSpace& space);
 
   ShardOptions options_;
+  // Its operator gives --take-over until it has served on a copy of its disk, which may be old.
+  bool is_moving_ = false;
   std::deque<std::pair<pb::VmSpec, GuestBehavior>> orders_;
   std::map<std::string, uint64_t> quotas_;
   std::set<std::string> unwanted_;

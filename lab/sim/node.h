@@ -27,6 +27,7 @@ class Node {
   const std::string& name() const { return name_; }
   const std::string& disk_name() const { return disk_name_; }
   Computer& computer() { return computers_.back(); }
+  MachineId machine_id() const { return MachineId{computers_.size()}; }  // Of that computer.
 
   void start();  // Unless it runs, or was destroyed by retire().
   void kill();

@@ -52,13 +52,21 @@ struct Serial {
   auto operator<=>(const Serial&) const = default;
 };
 
+// Tells the machines that a host has run on apart. It is not kept on their disks.
+enum class MachineId : uint64_t { unknown = 0 };
+
 // How many commits a disk has synced, and in which incarnation it synced the last one. A disk whose
 // counter is below one that was seen earlier has lost commits: it is old, empty or damaged.
 struct CommitCounter {
   uint32_t incarnation = 0;
   uint64_t commits = 0;
+  // Where a host's disk reached this counter, in what etcd and the pool record. It is not compared.
+  MachineId machine = MachineId::unknown;
 
-  auto operator<=>(const CommitCounter&) const = default;
+  bool operator==(const CommitCounter& other) const { return std::is_eq(*this <=> other); }
+  std::strong_ordering operator<=>(const CommitCounter& other) const {
+    return std::pair(incarnation, commits) <=> std::pair(other.incarnation, other.commits);
+  }
 };
 
 enum class Tier : uint8_t { dram, local, pool };

@@ -1,8 +1,12 @@
 #include "daemon/real_machine.h"
 
 #include <fmt/core.h>
+#include <sys/utsname.h>
+
+#include <fstream>
 
 #include "base/limits.h"
+#include "format/checksum.h"
 #include "io/linux/nvm_file.h"
 #include "io/linux/rollback_marker_file.h"
 
@@ -21,6 +25,18 @@ NvmFileOptions nvm_options(const StorageConfig& config, uint32_t share, uint32_t
 
 std::filesystem::path nvm_path(const StorageConfig& config, uint32_t share) {
   return config.data / fmt::format("nvm{}", share);
+}
+
+MachineId this_machine(const StorageConfig& config) {
+  std::string machine_id;
+  std::ifstream("/etc/machine-id") >> machine_id;
+  utsname system{};
+  ::uname(&system);
+  std::error_code ignored;
+  const std::filesystem::path runtime = std::filesystem::weakly_canonical(
+      std::filesystem::absolute(config.runtime, ignored), ignored);
+  return MachineId{
+      checksum(fmt::format("{} {} {}", machine_id, system.nodename, (runtime / "").string()))};
 }
 
 Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& config,

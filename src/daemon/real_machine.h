@@ -11,6 +11,11 @@ namespace tierswap {
 // Hosts and pool nodes name their files alike, so that each finds and refuses the other's.
 std::filesystem::path nvm_path(const StorageConfig& config, uint32_t share);
 
+// Made of /etc/machine-id, the host name and the path of the runtime folder. Machines that were
+// cloned from one image still differ by name. Two daemons with one id cannot run together, since
+// the lock in that folder excludes the second.
+MachineId this_machine(const StorageConfig& config);
+
 class RealMachine {
  public:
   // The node's NVM is divided into `shares` equal files, and this opens number `share`. It blocks

@@ -16,13 +16,14 @@ inline pb::Serial encode(Serial serial) {
 }
 
 inline CommitCounter decode(const pb::CommitCounter& counter) {
-  return {counter.incarnation(), counter.commits()};
+  return {counter.incarnation(), counter.commits(), MachineId{counter.machine()}};
 }
 
 inline pb::CommitCounter encode(CommitCounter counter) {
   pb::CommitCounter encoded;
   encoded.set_incarnation(counter.incarnation);
   encoded.set_commits(counter.commits);
+  encoded.set_machine(std::to_underlying(counter.machine));
   return encoded;
 }
 

@@ -9,15 +9,48 @@
 namespace tierswap {
 namespace {
 
+constexpr auto kWasReplaced =
+    "this machine was replaced: its host has since been started on another, so this disk is old. "
+    "Nothing was changed elsewhere. Disable this service. To move the host here instead, stop its "
+    "other daemon and start this one once with --take-over, which gives up every page that is not "
+    "in the pool";
+
+bool lists_as_former(const pb::DiskRecord& record, uint64_t machine) {
+  return std::ranges::count(record.former_machines(), machine) > 0;
+}
+
 void set_counter(pb::DiskRecord& record, CommitCounter counter) {
+  if (const uint64_t machine = std::to_underlying(counter.machine); machine != 0) {
+    const uint64_t former = record.machine();
+    if (former != 0 && former != machine && !lists_as_former(record, former))
+      record.add_former_machines(former);
+    record.set_machine(machine);
+  }
   record.set_incarnation(counter.incarnation);
   record.set_commits(counter.commits);
 }
 
 }  // namespace
 
-DiskCheck::DiskCheck(Machine machine, Journal& journal, std::string disk_name)
-    : machine_(machine), journal_(journal), registry_(machine.etcd), name_(std::move(disk_name)) {}
+DiskCheck::DiskCheck(Machine machine, Journal& journal, std::string disk_name, HostMachine host)
+    : machine_(machine),
+      journal_(journal),
+      registry_(machine.etcd),
+      name_(std::move(disk_name)),
+      host_(host) {}
+
+CommitCounter DiskCheck::own_counter() const {
+  CommitCounter counter = journal_.counter();
+  counter.machine = host_.id;
+  return counter;
+}
+
+// Given that another machine has got further than this disk. A replacement has a blank disk, and
+// has never run the host.
+bool DiskCheck::was_replaced(const pb::DiskRecord& record) const {
+  return journal_.counter().incarnation != 0 ||
+         lists_as_former(record, std::to_underlying(host_.id));
+}
 
 Task<Result<>> DiskCheck::consult_registry() {
   if (machine_.rollback_marker.read()) co_return {};
@@ -43,24 +76,35 @@ Task<DiskVerdict> DiskCheck::examine(uint32_t above) {
 
 // A swap whose answer was lost may have issued an incarnation. It is skipped, never used.
 Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
-  const CommitCounter disk = journal_.counter();
+  const CommitCounter disk = own_counter();
   const CommitCounter last_acknowledged = machine_.rollback_marker.read().value_or(CommitCounter{});
   CommitCounter blank_disk_entry;  // What this call recorded, which is no evidence of a loss.
   for (Retry retry(machine_.loop, tuning::kDiskCheckRetry);; co_await retry.wait()) {
     const auto record = co_await registry_.disk(name_);
     if (!record) continue;
     const CommitCounter furthest =
-        std::max({disk, last_acknowledged, evidence_, counter_in(*record)});
+        std::max({disk, last_acknowledged, counter_in(*record), evidence_});
     const bool lost_data = disk < furthest && furthest != blank_disk_entry;
     const uint32_t issued = std::max({record->issued(), furthest.incarnation, above}) + 1;
+    const bool replaces_another =
+        furthest.machine != host_.id && furthest.machine != MachineId::unknown;
+    if (replaces_another && was_replaced(*record) && !host_.takes_over) {
+      // The advice would be wrong for a retired host, which its RetirementWatch is about to stop.
+      const Result<Roster> roster = co_await registry_.roster();
+      if (!roster ||
+          roster->retired.contains(host_name(host_of(owner_named(name_).value_or(OwnerId{})))))
+        continue;
+      co_await machine_.loop.halt(kWasReplaced);
+    }
 
     // A crash before confirm() leaves a rollback marker that confirms the new incarnation, so the
     // node may serve without ever reaching the registry again. What we know now must therefore be
-    // recorded now, and from here on a blank disk must count as lost.
+    // recorded now: from here on a blank disk counts as lost, and the other machine as replaced.
     pb::DiskRecord desired = *record;
     desired.set_issued(issued);
-    if (furthest.incarnation == 0) blank_disk_entry = {.incarnation = issued};
-    set_counter(desired, furthest.incarnation == 0 ? blank_disk_entry : furthest);
+    const CommitCounter start{.incarnation = issued, .machine = host_.id};
+    if (furthest.incarnation == 0) blank_disk_entry = start;
+    set_counter(desired, furthest.incarnation == 0 || replaces_another ? start : furthest);
     if (co_await registry_.swap_disk(name_, *record, desired)) {
       co_return DiskVerdict{.lost_data = lost_data, .incarnation = issued};
     }
@@ -85,7 +129,7 @@ Task<> DiskCheck::publish_loop() {
 Task<bool> DiskCheck::publish_counter(int retries) {
   const auto record = co_await registry_.disk(name_);
   if (!record) co_return false;
-  const CommitCounter disk = journal_.counter();
+  const CommitCounter disk = own_counter();
   if (record->issued() > incarnation_ || counter_in(*record) > disk) {
     machine_.rollback_marker.erase();  // It must not confirm this disk at the next start.
     co_await machine_.loop.halt(fmt::format(

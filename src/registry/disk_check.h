@@ -5,6 +5,9 @@
 //
 // A node that has started its journal calls examine(). It then commits the incarnation together
 // with its reaction to the verdict, calls confirm(), and only then serves requests.
+//
+// A host that recovers makes every other copy of its disk old, and only that copy has its local
+// pages. So a host's counters name their machine, and a machine that was replaced does not recover.
 #pragma once
 
 #include "journal/journal.h"
@@ -17,9 +20,15 @@ struct DiskVerdict {
   uint32_t incarnation = 0;
 };
 
+// The machine that a host runs on. A pool node has none, since it keeps what an old disk holds.
+struct HostMachine {
+  MachineId id = MachineId::unknown;
+  bool takes_over = false;  // An operator wants it to serve, although it was replaced.
+};
+
 class DiskCheck {
  public:
-  DiskCheck(Machine machine, Journal& journal, std::string disk_name);
+  DiskCheck(Machine machine, Journal& journal, std::string disk_name, HostMachine host = {});
 
   // Adds a pool node's own fields to each record that is published, so that they are restored if
   // the registry loses them.
@@ -34,7 +43,8 @@ class DiskCheck {
 
   // If the rollback marker confirms the disk, keeps the incarnation and needs no registry.
   // Otherwise waits for the registry, and takes a new incarnation, which is also above `above`. It
-  // may be called again, to get past an incarnation that turned out to be taken.
+  // may be called again, to get past an incarnation that turned out to be taken. On a machine that
+  // was replaced, it halts the node and leaves the registry as it is.
   Task<DiskVerdict> examine(uint32_t above = 0);
 
   // Records a new incarnation in the registry, and publishes the counter there from then on. Halts
@@ -48,6 +58,8 @@ class DiskCheck {
   CommitCounter published() const { return published_; }
 
  private:
+  CommitCounter own_counter() const;
+  bool was_replaced(const pb::DiskRecord& record) const;
   Task<DiskVerdict> take_incarnation(uint32_t above);
   Task<bool> publish_counter(int retries = 2);
   Task<> publish_loop();
@@ -56,6 +68,7 @@ class DiskCheck {
   Journal& journal_;
   Registry registry_;
   std::string name_;
+  HostMachine host_;
   uint32_t incarnation_ = 0;
   CommitCounter evidence_;
   CommitCounter published_;

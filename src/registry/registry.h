@@ -27,7 +27,7 @@ struct Roster {
   std::set<std::string> retired;             // Hosts and pool nodes, by name.
 };
 inline CommitCounter counter_in(const pb::DiskRecord& record) {
-  return {record.incarnation(), record.commits()};
+  return {record.incarnation(), record.commits(), MachineId{record.machine()}};
 }
 
 // Of a pool node's record; see pool/recovery/pairings.h.

@@ -10,8 +10,12 @@ namespace tierswap {
 namespace {
 
 const Command kDaemons([](CLI::App& program) {
-  CLI::App& host =
-      add_daemon<HostConfig>(program, "host", "Serve the swap of this machine's VMs", run_host);
+  const auto take_over = std::make_shared<bool>();
+  CLI::App& host = add_daemon<HostConfig>(
+      program, "host", "Serve the swap of this machine's VMs",
+      [take_over](const HostConfig& config) { return run_host(config, *take_over); });
+  host.add_flag("--take-over", *take_over,
+                "Serve on a machine that was replaced, and give up the replacement's local pages");
   define_host_add(host).group("Subcommands");
   define_host_rm(host).group("Subcommands");
   define_start_overrides(host);

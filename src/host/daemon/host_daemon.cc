@@ -7,6 +7,7 @@
 #include "daemon/files.h"
 #include "daemon/mount_note.h"
 #include "daemon/process.h"
+#include "daemon/real_machine.h"
 #include "host/daemon/host_control.h"
 #include "host/daemon/host_metrics.h"
 #include "host/daemon/launch_server.h"
@@ -26,9 +27,11 @@ Result<Bytes> read_secret(const std::filesystem::path& file) {
                                          file.string(), kSecretBytes));
 }
 
-ShardOptions shard_options(const HostConfig& config, uint32_t shard, const Bytes& secret) {
+ShardOptions shard_options(const HostConfig& config, uint32_t shard, const Bytes& secret,
+                           HostMachine machine) {
   return {.cluster = config.cluster,
           .owner = owner_id(config.id, shard),
+          .host_machine = machine,
           .secret = secret,
           .dram_bytes = config.dram / config.threads,
           .index_memory = divide_up(config.index_memory, config.threads),
@@ -36,14 +39,24 @@ ShardOptions shard_options(const HostConfig& config, uint32_t shard, const Bytes
           .overbook = config.overbook};
 }
 
+// A machine that was replaced must not put its address in place of its replacement's.
+Task<bool> register_host(Registry& registry, pb::HostRecord record, MachineId machine) {
+  const Result<pb::DiskRecord> disk = co_await registry.disk(disk_name(owner_id(record.id(), 0)));
+  if (!disk) co_return false;
+  const MachineId latest = counter_in(*disk).machine;
+  if (latest != machine && latest != MachineId::unknown) co_return false;
+  co_return (co_await registry.put_host(record)).has_value();
+}
+
 // Registers the host repeatedly, since etcd may be down now, or lose its data later.
-Task<> registration_loop(Loop& loop, Registry registry, const HostConfig& config) {
+Task<> registration_loop(Loop& loop, Registry registry, const HostConfig& config,
+                         MachineId machine) {
   pb::HostRecord record;
   record.set_id(config.id);
   record.set_address(config.address());
   for (;; co_await loop.sleep(loop.jitter(tuning::kHostRegistrationInterval))) {
     Retry retry(loop, tuning::kHostRegistrationRetry);
-    while (!co_await registry.put_host(record)) co_await retry.wait();
+    while (!co_await register_host(registry, record, machine)) co_await retry.wait();
   }
 }
 
@@ -58,7 +71,7 @@ Task<> announce_when_serving(std::list<ShardThread>& shards, std::string name) {
 
 }  // namespace
 
-Result<> run_host(const HostConfig& config) {
+Result<> run_host(const HostConfig& config, bool take_over) {
   if (Result<> own = check_identity(config.tls, host_name(config.id)); !own) return own;
   const Result<Fd> lock = take_lock(node_lock(config.runtime));
   if (!lock) return fail(lock);
@@ -66,6 +79,7 @@ Result<> run_host(const HostConfig& config) {
   if (Result<> made = make_private_folder(config.socket_folder()); !made) return made;
   const Result<Bytes> secret = read_secret(config.secret);
   if (!secret) return fail(secret);
+  const HostMachine machine{this_machine(config), take_over};
   raise_file_limit();
   raise_priority(tuning::kHostNice);
   if (config.shield) shield_from_memory_pressure();
@@ -88,10 +102,10 @@ Result<> run_host(const HostConfig& config) {
   const LaunchServer launch_server(loop, control, std::move(*launch_socket));
 
   for (uint32_t shard = 0; shard < config.threads; ++shard) {
-    shards.emplace_back(loop, config, borrowed, shard_options(config, shard, *secret));
+    shards.emplace_back(loop, config, borrowed, shard_options(config, shard, *secret, machine));
   }
   Scope background;
-  background.spawn(registration_loop(loop, Registry(**etcd), config));
+  background.spawn(registration_loop(loop, Registry(**etcd), config, machine.id));
   background.spawn(announce_when_serving(shards, host_name(config.id)));
   background.spawn(feed_watchdog(loop));
   loop.run();

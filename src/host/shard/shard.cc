@@ -46,7 +46,7 @@ struct Shard::Parts {
   std::unique_ptr<Policy> policy = make_policy(options.policy);
   Index index{machine.loop, options.secret, *policy};
   Journal journal{machine, index, journal_options(options, machine.nvm.size())};
-  DiskCheck disk_check{machine, journal, disk_name(options.owner)};
+  DiskCheck disk_check{machine, journal, disk_name(options.owner), options.host_machine};
   IndexWriter index_writer{journal, index};
   SecretCheck secret_check{machine, options, index, index_writer};
   DramTier dram{machine.loop, options.dram_bytes};
@@ -84,8 +84,11 @@ struct Shard::Parts {
 
 // Until the pool is fenced, this run's own commits must not hide that another has got further.
 CommitCounter Shard::Parts::counter_for_pool() const {
-  return index.start_state().has_unfenced_since() ? decode(index.start_state().unfenced_since())
-                                                  : journal.counter();
+  const pb::HostChange::StartState& start = index.start_state();
+  CommitCounter counter =
+      start.has_unfenced_since() ? decode(start.unfenced_since()) : journal.counter();
+  counter.machine = options.host_machine.id;
+  return counter;
 }
 
 // Returns once the disk is known to be current, or known to be old and a recovery is possible. A

@@ -7,12 +7,14 @@
 #include "base/units.h"
 #include "host/placement/policy.h"
 #include "host/swap/eviction_backlog.h"
+#include "registry/disk_check.h"
 
 namespace tierswap {
 
 struct ShardOptions {
   std::string cluster;  // The cluster's name, which marks its disks.
   OwnerId owner{};
+  HostMachine host_machine;
   Bytes secret;  // The host's; each VM's key is derived from it. It must outlive the disk.
   uint64_t dram_bytes = 0;
   uint64_t index_memory = 0;  // The most that VMs may be charged. Zero: a default; see capacity.h.

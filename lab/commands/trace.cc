@@ -41,6 +41,15 @@ void define_record(CLI::App& parent) {
                   "The program's native speed, which turns instructions into time")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  auto* excerpt =
+      command.add_option("--begin-when", options->begin_when,
+                         "For a server: keeps only an excerpt, from when this file appears");
+  command.add_option("--accesses", options->accesses, "Ends the excerpt, and the program")
+      ->check(CLI::PositiveNumber)
+      ->needs(excerpt)
+      ->capture_default_str();
+  command.add_option("--note", options->notes, "Adds a comment to the trace's header")
+      ->allow_extra_args(false);
   command.add_option("program", options->command, "The program and its arguments")->required();
   on_run(command, [options] { return run_record(*options); });
 }

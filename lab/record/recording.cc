@@ -10,8 +10,12 @@
 #include <algorithm>
 #include <cstring>
 #include <fstream>
+#include <map>
+#include <ranges>
 
 #include "base/deferred.h"
+#include "base/limits.h"
+#include "base/size.h"
 #include "daemon/process.h"
 #include "replay/input_file.h"
 
@@ -40,6 +44,10 @@ Result<> run_recorder(const RecordingOptions& options, const fs::path& folder) {
                                  "--vgdb=no",
                                  "--folder=" + folder.string(),
                                  fmt::format("--window={}", options.window)};
+  if (!options.begin_when.empty()) {
+    words.push_back("--begin-when=" + fs::absolute(options.begin_when).string());
+    words.push_back(fmt::format("--accesses={}", options.accesses));
+  }
   words.insert(words.end(), options.command.begin(), options.command.end());
   std::vector<char*> argv;
   argv.reserve(words.size() + 1);
@@ -72,9 +80,14 @@ std::string as_csv(const Trace& trace, const RecordingOptions& options) {
   std::string command = fmt::format("{}", fmt::join(options.command, " "));
   std::ranges::replace(command, '\n', ' ');
   std::string csv = fmt::format(
-      "# program: {}\n# method: tierswap trace record --window {} --instructions-per-us {}\n"
-      "time_us,op,page\n",
+      "# program: {}\n# method: tierswap trace record --window {} --instructions-per-us {}\n",
       command, options.window, options.instructions_per_us);
+  if (!options.begin_when.empty()) {
+    csv += fmt::format("# excerpt: {} accesses of the running program, which held {}KiB\n",
+                       options.accesses, trace.pages * kPageSize / kKiB);
+  }
+  for (const std::string& note : options.notes) csv += fmt::format("# {}\n", note);
+  csv += "time_us,op,page\n";
   for (const Access& access : trace.accesses) {
     fmt::format_to(std::back_inserter(csv), "{},{},{}\n", access.time / 1us,
                    static_cast<char>(access.op), access.page);
@@ -92,6 +105,22 @@ std::vector<uint64_t> written_pages(std::span<const RecordedEvent> events) {
   return pages;
 }
 
+Duration time_of(uint64_t instructions, uint32_t instructions_per_us) {
+  const Duration time = std::chrono::microseconds(instructions / instructions_per_us);
+  return time - time % kTimeStep;
+}
+
+// A read and then a write are one fault.
+void append(Trace& trace, const Access& access) {
+  if (access.op == Op::write && !trace.accesses.empty() &&
+      trace.accesses.back().page == access.page && trace.accesses.back().op == Op::read) {
+    trace.accesses.pop_back();
+  }
+  trace.accesses.push_back(access);
+}
+
+bool begins_excerpt(const RecordedEvent& event) { return event.op == 'B'; }
+
 }  // namespace
 
 Trace trace_of(std::span<const RecordedEvent> events, uint32_t instructions_per_us) {
@@ -105,20 +134,50 @@ Trace trace_of(std::span<const RecordedEvent> events, uint32_t instructions_per_
   const auto add = [&](PageNo page, Op op) {
     if (op == Op::free && !live[page]) return;
     live[page] = op != Op::free;
-    // A read and then a write are one fault.
-    if (op == Op::write && !trace.accesses.empty() && trace.accesses.back().page == page &&
-        trace.accesses.back().op == Op::read) {
-      trace.accesses.pop_back();
-    }
-    trace.accesses.push_back({time, page, op});
+    append(trace, {time, page, op});
   };
   for (const RecordedEvent& event : events) {
-    time = std::chrono::microseconds(event.instructions / instructions_per_us);
-    time -= time % kTimeStep;
+    time = time_of(event.instructions, instructions_per_us);
     const PageNo end = number(event.page + event.count);
     for (PageNo page = number(event.page); page < end; ++page) add(page, static_cast<Op>(event.op));
   }
   for (PageNo page = 0; page < trace.pages; ++page) add(page, Op::free);
+  return trace;
+}
+
+Trace excerpt_of(std::span<const RecordedEvent> events, uint32_t instructions_per_us) {
+  const auto beginning = std::ranges::find_if(events, begins_excerpt);
+  std::map<uint64_t, PageNo> numbers;  // Of the live pages, by address.
+  const auto freed_by = [&](const RecordedEvent& event) {
+    return std::ranges::subrange(numbers.lower_bound(event.page),
+                                 numbers.lower_bound(event.page + event.count));
+  };
+  for (const RecordedEvent& event : std::span(events.begin(), beginning)) {
+    if (event.op == 'W') numbers.try_emplace(event.page);
+    if (event.op != 'F') continue;
+    const auto freed = freed_by(event);
+    numbers.erase(freed.begin(), freed.end());
+  }
+  Trace trace;
+  for (auto& [address, number] : numbers) number = trace.pages++;
+
+  std::vector<PageNo> unused;
+  for (const RecordedEvent& event : std::span(beginning, events.end())) {
+    if (event.op == 'F') {
+      const auto freed = freed_by(event);
+      for (const auto& [address, number] : freed | std::views::reverse) unused.push_back(number);
+      numbers.erase(freed.begin(), freed.end());
+      continue;
+    }
+    if (event.op == 'W' && !numbers.contains(event.page)) {
+      if (unused.empty()) unused.push_back(trace.pages++);
+      numbers[event.page] = unused.back();
+      unused.pop_back();
+    }
+    if (begins_excerpt(event) || !numbers.contains(event.page)) continue;
+    append(trace, {time_of(event.instructions - beginning->instructions, instructions_per_us),
+                   numbers[event.page], static_cast<Op>(event.op)});
+  }
   return trace;
 }
 
@@ -134,9 +193,14 @@ Result<Trace> record(const RecordingOptions& options) {
   const auto pages = read_input_file(folder + "/pages");
   if (!pages) return fail(pages);
 
-  Trace trace = trace_of({reinterpret_cast<const RecordedEvent*>(events->data()),
-                          events->size() / sizeof(RecordedEvent)},
-                         options.instructions_per_us);
+  const std::span recorded(reinterpret_cast<const RecordedEvent*>(events->data()),
+                           events->size() / sizeof(RecordedEvent));
+  Trace trace =
+      (options.begin_when.empty() ? trace_of : excerpt_of)(recorded, options.instructions_per_us);
+  if (trace.accesses.empty()) {
+    return fail(Code::invalid, fmt::format("{} ended before {} appeared, so nothing is kept",
+                                           options.command[0], options.begin_when));
+  }
   auto written = write_compressed(options.name + ".csv.zst", as_csv(trace, options));
   if (written) written = write_compressed(options.name + ".pages.zst", *pages);
   if (!written) return fail(written);

@@ -18,5 +18,18 @@ TEST(Recording, NumbersTheWrittenPagesDenselyAndFreesThemAll) {
                                    Access{50us, 1, Op::free}));
 }
 
+TEST(Recording, AnExcerptKeepsTheLivePagesAndGivesAFreedPagesNumberToTheNextNewOne) {
+  const std::vector<RecordedEvent> events{
+      {0, 900, 1, 'W'},     {0, 700, 1, 'W'},  {0, 500, 1, 'W'},   {0, 800, 1, 'W'},
+      {0, 700, 1, 'F'},     {100, 0, 0, 'B'},  {110, 900, 1, 'R'}, {110, 7, 1, 'R'},
+      {120, 400, 200, 'F'}, {130, 30, 1, 'W'}, {140, 31, 1, 'W'},
+  };
+  const Trace trace = excerpt_of(events, 1);
+  EXPECT_EQ(trace.pages, 4);
+  EXPECT_THAT(trace.accesses,
+              testing::ElementsAre(Access{10us, 2, Op::read}, Access{30us, 0, Op::write},
+                                   Access{40us, 3, Op::write}));
+}
+
 }  // namespace
 }  // namespace tierswap

@@ -43,6 +43,9 @@ struct Sample {
 
 const HChar* folder = ".";
 ULong window = 0;
+const HChar* begin_file = nullptr;  // An excerpt begins once this file exists.
+ULong excerpt_events = 0;
+ULong last_event = 0;  // Zero until the excerpt has begun.
 bool is_child = false;
 ULong instructions = 0;
 ULong events = 0;
@@ -66,9 +69,19 @@ void append(const HChar* name, const void* bytes, Int size) {
   vgPlain_close(fd);
 }
 
+bool excerpt_begins() {
+  struct vg_stat ignored{};
+  return begin_file != nullptr && last_event == 0 &&
+         !sr_isError(vgPlain_stat(begin_file, &ignored));
+}
+
 void log(UWord page, UInt count, UInt op) {
   buffer[events++ % kBufferedEvents] = {instructions, page, count, op};
-  if (events % kBufferedEvents == 0) append("events", buffer, sizeof buffer);
+  if (events % kBufferedEvents != 0) return;
+  append("events", buffer, sizeof buffer);
+  if (!excerpt_begins()) return;
+  buffer[events++ % kBufferedEvents] = {instructions, 0, 0, 'B'};
+  last_event = events + excerpt_events;
 }
 
 void copy_samples(UWord first, UWord count) {
@@ -82,12 +95,25 @@ void copy_samples(UWord first, UWord count) {
   }
 }
 
+void finish(Int) {
+  log(0, 0, 'F');  // Marks the time of the exit.
+  append("events", buffer, static_cast<Int>(events % kBufferedEvents * sizeof(RecordedEvent)));
+  copy_samples(0, ~0UL);
+  for (UInt index = 0; index < kSamples; ++index) {
+    if (samples[index].copied) append("pages", sampled[index], kPageBytes);
+  }
+}
+
 void on_access(Addr address, UWord writes) {
   const UWord page = address / kPageBytes;
   Slot& slot = slots[page % kSlots];
   if (slot.page != page) slot = {page, 0, 0};
   const ULong last = writes ? slot.written : slot.logged;
   if (last != 0 && events - last < window) return;
+  if (last_event != 0 && events >= last_event) {
+    finish(0);
+    vgPlain_exit(0);
+  }
   log(page, 1, writes ? 'W' : 'R');
   slot.logged = events;
   if (!writes) return;
@@ -180,19 +206,14 @@ Bool take_option(const HChar* option) {
     folder = option + 9;
   } else if (vgPlain_strncmp(option, "--window=", 9) == 0) {
     window = vgPlain_strtoull10(option + 9, nullptr);
+  } else if (vgPlain_strncmp(option, "--begin-when=", 13) == 0) {
+    begin_file = option + 13;
+  } else if (vgPlain_strncmp(option, "--accesses=", 11) == 0) {
+    excerpt_events = vgPlain_strtoull10(option + 11, nullptr);
   } else {
     return False;
   }
   return True;
-}
-
-void finish(Int) {
-  log(0, 0, 'F');  // Marks the time of the exit.
-  append("events", buffer, static_cast<Int>(events % kBufferedEvents * sizeof(RecordedEvent)));
-  copy_samples(0, ~0UL);
-  for (UInt index = 0; index < kSamples; ++index) {
-    if (samples[index].copied) append("pages", sampled[index], kPageBytes);
-  }
 }
 
 void start() {
@@ -208,6 +229,7 @@ void start() {
   });
   vgPlain_track_post_mem_write(
       [](CorePart, ThreadId, Addr address, SizeT size) { on_buffer(address, size, true); });
+  vgPlain_track_copy_mem_remap([](Addr, Addr to, SizeT size) { on_buffer(to, size, true); });
   vgPlain_track_die_mem_munmap(on_free);
   vgPlain_track_die_mem_brk(on_free);
   vgPlain_atfork(nullptr, nullptr, [](ThreadId) { is_child = true; });

@@ -116,6 +116,8 @@ class Reader {
     std::iota(group.hosts.begin(), group.hosts.end(), 0);
     double start = 0;
     double stagger = 0;
+    double backup_period = 0;
+    double backup_length = 0;
     const Settings settings{
         {"hosts", &group.hosts},
         {"per_host", &group.per_host},
@@ -129,14 +131,25 @@ class Reader {
         {"speed", &group.speed},
         {"loop", &group.loop},
         {"warm", &group.warm},
+        {"warm_by_recency", &group.warm_by_recency},
+        {"scatter_seed", &group.scatter_seed},
+        {"backup_every_s", &backup_period},
+        {"backup_for_s", &backup_length},
         {"accessed_bits", &group.accessed_bits}};
     if (auto read = read_table(table, file_, settings); !read) return read;
     if (table["contents"] == "random") group.contents.clear();
     if (!table.contains("quota")) group.quota = group.memory;
     group.start = from_seconds(start);
     group.stagger = from_seconds(stagger);
+    group.backup_period = from_seconds(backup_period);
+    group.backup_length = from_seconds(backup_length);
     const Result<> timely = check(
-        table, {{is_time(start) && is_time(stagger), "start_s and stagger_s must be at least 0"}});
+        table,
+        {{is_time(start) && is_time(stagger), "start_s and stagger_s must be at least 0"},
+         {backup_period == 0 || (is_time(backup_period) && backup_period >= 1 && group.speed > 0),
+          "backup_every_s must be at least 1, and needs a speed above 0"},
+         {is_time(backup_length) && backup_length <= backup_period,
+          "backup_for_s must be from 0 to backup_every_s"}});
     return timely ? check_group(table, group) : timely;
   }
 

@@ -22,6 +22,10 @@ struct GuestGroup {
   double speed = 1;
   bool loop = false;
   bool warm = false;
+  bool warm_by_recency = false;
+  uint64_t scatter_seed = 0;  // Zero leaves the pages as they were recorded.
+  Duration backup_period{};   // Zero for no backups. This and the next are in scenario time.
+  Duration backup_length{};
   bool accessed_bits = true;
 };
 

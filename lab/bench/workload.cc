@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/size.h"
+#include "replay/trace_variants.h"
 
 namespace tierswap {
 namespace {
@@ -17,6 +18,7 @@ Replay draw_replay(const GuestGroup& group, const Trace& trace, std::mt19937_64&
           .speed = group.speed,
           .loop = group.loop,
           .warm = group.warm,
+          .warm_by_recency = group.warm_by_recency,
           .enter_at = within(group.warm ? trace.length() : 0s)};
 }
 
@@ -28,19 +30,35 @@ Result<Workload> Workload::load(const Scenario& scenario) {
   for (uint32_t number = 0; number < scenario.groups.size(); ++number) {
     const GuestGroup& group = scenario.groups[number];
     if (const auto loaded = workload.load_inputs(group); !loaded) return fail(loaded);
+    const Trace& trace = workload.trace_for(group);
     for (size_t nth = 0; nth < group.hosts.size() * group.per_host; ++nth) {
       const auto index = static_cast<uint32_t>(workload.guests_.size());
-      workload.guests_.push_back(
-          {.index = index,
-           .number = index,
-           .host = group.hosts[nth / group.per_host],
-           .group_index = number,
-           .group = &group,
-           .sample = &workload.samples_.at(group.contents),
-           .replay = draw_replay(group, workload.traces_.at(group.trace), random)});
+      workload.guests_.push_back({.index = index,
+                                  .number = index,
+                                  .host = group.hosts[nth / group.per_host],
+                                  .group_index = number,
+                                  .group = &group,
+                                  .sample = &workload.samples_.at(group.contents),
+                                  .replay = draw_replay(group, trace, random)});
     }
   }
   return workload;
+}
+
+const Trace& Workload::trace_for(const GuestGroup& group) {
+  const Trace& recorded = traces_.at(group.trace);
+  if (group.backup_period == 0s && group.scatter_seed == 0) return recorded;
+  const auto in_trace_time = [&](Duration time) {
+    return std::chrono::round<Duration>(time * group.speed);
+  };
+  Trace& trace = variants_.emplace_back(
+      group.backup_period == 0s ? recorded
+                                : with_backups(recorded, in_trace_time(group.backup_period),
+                                               in_trace_time(group.backup_length)));
+  if (group.scatter_seed != 0) {
+    trace = scattered(std::move(trace), group.memory / kPageSize, group.scatter_seed);
+  }
+  return trace;
 }
 
 Result<> Workload::load_inputs(const GuestGroup& group) {

@@ -2,6 +2,7 @@
 // from the process that holds this, so they all share one copy.
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "bench/scenario.h"
@@ -33,8 +34,10 @@ class Workload {
   Workload() = default;
 
   Result<> load_inputs(const GuestGroup& group);
+  const Trace& trace_for(const GuestGroup& group);
 
   std::map<std::filesystem::path, Trace> traces_;
+  std::list<Trace> variants_;  // One for each group that changes its trace.
   std::map<std::filesystem::path, PageSample> samples_;
   std::vector<GuestSpec> guests_;
 };

@@ -15,7 +15,7 @@ constexpr Duration kWarmingAccess = 40us;
 AccessSchedule schedule_of(const Replay& replay, uint32_t resident_limit, Duration end) {
   AccessSchedule schedule{.pages = replay.pages, .resident_limit = resident_limit};
   Duration now = replay.start;
-  for (PageNo page = 0; replay.warm && page < replay.pages; ++page) {
+  for (const PageNo page : replay.warm ? replay.warming_order() : std::vector<PageNo>{}) {
     schedule.accesses.push_back({now += kWarmingAccess, page, Op::write});
   }
   const std::vector<Access>& all = replay.trace->accesses;

@@ -1,7 +1,10 @@
 #include "replay/replayer.h"
 
 #include <algorithm>
+#include <numeric>
 #include <thread>
+
+#include "replay/trace_variants.h"
 
 namespace tierswap {
 namespace {
@@ -34,6 +37,13 @@ PageRange freed_together(std::span<const Access> accesses) {
 }
 
 }  // namespace
+
+std::vector<PageNo> Replay::warming_order() const {
+  if (warm_by_recency) return pages_by_recency(*trace, pages, enter_at);
+  std::vector<PageNo> order(pages);
+  std::iota(order.begin(), order.end(), 0);
+  return order;
+}
 
 Replayer::Replayer(const Replay& replay, const Contents& contents, Ram& ram, Recorder& recorder)
     : replay_(replay),
@@ -68,7 +78,10 @@ void Replayer::await_start() {
 }
 
 void Replayer::warm() {
-  for (PageNo page = 0; page < replay_.pages && idle_until(Time{}); ++page) access(page, Op::write);
+  for (const PageNo page : replay_.warming_order()) {
+    if (!idle_until(Time{})) return;
+    access(page, Op::write);
+  }
 }
 
 void Replayer::play() {

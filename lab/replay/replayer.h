@@ -16,7 +16,11 @@ struct Replay {
   double speed = 1;  // Zero is flat out.
   bool loop = false;
   bool warm = false;
-  Duration enter_at{};  // In trace time.
+  bool warm_by_recency = false;  // Otherwise by page number.
+  Duration enter_at{};           // In trace time.
+
+  // Every page, in the order in which a warm guest writes them.
+  std::vector<PageNo> warming_order() const;
 
   // Whether the warm-up's end waits for this guest.
   bool delays_warmup(Duration warmup) const { return warm && start <= warmup; }

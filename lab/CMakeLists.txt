@@ -12,6 +12,7 @@ layer(sim USES admin host/pager host/shard pool/manager)
 layer(sim/faults USES sim)
 layer(sim/run USES sim/faults)
 layer(sim/scale USES sim)
+layer(sim/space USES sim)
 
 # The benchmark: real processes, on one machine (local) or on many (parts).
 layer(bench USES admin/setup check host/store)
@@ -27,5 +28,5 @@ target_link_libraries(bench_parts PUBLIC part_schemas)
 # The model of a host on which placement policies are compared.
 layer(model USES bench)
 
-layer(commands PROGRAM tierswap-lab USES bench/local bench/parts cli model record sim/run sim/scale)
+layer(commands PROGRAM tierswap-lab USES bench/local bench/parts cli model record sim/run sim/scale sim/space)
 add_subdirectory(record/tool)

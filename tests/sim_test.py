@@ -27,6 +27,9 @@ class Sim(unittest.TestCase):
         self.assertEqual(len(counts), 12)
         self.assertNotIn("0", counts)
 
+    def test_drawn_scenarios_refuse_nothing_while_room_remains(self):
+        self.assertIn("6 scenarios passed", tierswap("sim", "space", "--seeds", "1..6", "--fullness", "0.85").stdout)
+
     def test_a_bad_range_says_how_to_write_one(self):
         for seeds in ("9..1", "1..", "x", "1...4"):
             done = tierswap("sim", "--seeds", seeds, check=False)

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "commands/sim_space.h"
 #include "commands/sim_storm.h"
 #include "sim/run/seeds.h"
 
@@ -68,7 +69,7 @@ Result<> simulate(const Options& options) {
     tally.add({.seed = seeds->first, .fingerprint = sim::run_seed(seeds->first)});
     return judge(tally, options);
   }
-  sim::run_seeds(*seeds, options.jobs, [&](const sim::SeedOutcome& outcome) {
+  sim::run_seeds(*seeds, options.jobs, sim::run_seed, [&](const sim::SeedOutcome& outcome) {
     tally.add(outcome);
     if (isatty(STDERR_FILENO)) fmt::print(stderr, "{} of {} seeds\r", tally.runs, seeds->count());
     return tally.failed.empty() || options.keep_going;
@@ -88,8 +89,11 @@ const Command kSim([](CLI::App& program) {
                    "Log one seed's faults and phases; twice, every request too");
   command.add_flag("--keep-going", options->keep_going, "Do not stop at the first failure");
   command.add_flag("--paths", options->show_paths, "Show how many seeds reached each rare path");
-  const CLI::App& storm = add_storm_command(command);
-  on_run(command, [options, &storm] { return storm.parsed() ? Result<>() : simulate(*options); });
+  add_storm_command(command);
+  add_space_command(command);
+  on_run(command, [options, &command] {
+    return command.get_subcommands().empty() ? simulate(*options) : Result<>();
+  });
 });
 
 }  // namespace

@@ -44,14 +44,14 @@ struct Child {
   int output;
 };
 
-[[noreturn]] void be_child(Child child) {
+[[noreturn]] void be_child(Child child, const SeedRunner& run) {
   dup2(child.output, STDERR_FILENO);
   const rlimit no_core{0, 0};
   const rlimit cpu{kMaxCpuSeconds, RLIM_INFINITY};
   setrlimit(RLIMIT_CORE, &no_core);
   setrlimit(RLIMIT_CPU, &cpu);
   spdlog::set_level(spdlog::level::critical);
-  std::string numbers = std::to_string(run_seed(child.seed));
+  std::string numbers = std::to_string(run(child.seed));
   for (const auto& [name, count] : rare_paths()) numbers += fmt::format(" {}", count.load());
   fmt::print(stderr, "{}", numbers);
   _exit(0);
@@ -101,7 +101,7 @@ uint64_t run_seed(uint64_t seed) {
   return simulation.world.scheduler.fingerprint();
 }
 
-void run_seeds(SeedRange seeds, uint32_t jobs,
+void run_seeds(SeedRange seeds, uint32_t jobs, const SeedRunner& run,
                const std::function<bool(const SeedOutcome&)>& report) {
   std::map<pid_t, Child> children;
   for (uint64_t left = seeds.count(); left > 0 || !children.empty();) {
@@ -109,7 +109,7 @@ void run_seeds(SeedRange seeds, uint32_t jobs,
       const Child child{seeds.last - --left, memfd_create("seed", 0)};
       const pid_t pid = fork();
       ensure(child.output >= 0 && pid >= 0, "a process can be made for each seed");
-      if (pid == 0) be_child(child);
+      if (pid == 0) be_child(child, run);
       children.emplace(pid, child);
       continue;
     }

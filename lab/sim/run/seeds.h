@@ -24,8 +24,11 @@ struct SeedOutcome {
   std::map<std::string_view, uint64_t> rare_paths;
 };
 
+// Runs one seed, and returns its fingerprint. If a promise is broken, it ends the process instead.
+using SeedRunner = std::function<uint64_t(uint64_t)>;
+
 // Reports each outcome as it comes. After a report returns false, no more seeds are begun.
-void run_seeds(SeedRange seeds, uint32_t jobs,
+void run_seeds(SeedRange seeds, uint32_t jobs, const SeedRunner& run,
                const std::function<bool(const SeedOutcome&)>& report);
 
 // Runs one seed in this process, which ends if a promise is broken, and returns its fingerprint.

@@ -47,8 +47,8 @@ distant sectors 155 µs. The machine was too busy to compare the daemons' own la
 
 On a pool node with 4 KiB extents, a reservation loses 3% to its own index.
 
-The first commit after a pause writes its last frame twice in each copy. That adds no safety. Fault injectors written for format 1 find the journal
-by looking for two equal sectors side by side, and this keeps them hitting a real frame, for at most 1 KiB in 0.1 s.
+In format 2 the first commit after a pause wrote its last frame twice in each copy. That added no safety. It only suited a fault injector, written for format 1,
+that found the journal by looking for two equal sectors side by side. A product should not be shaped to fit a test, and format 3 has no such frame.
 
 ## What we got wrong
 

@@ -12,8 +12,7 @@ struct Header {
   uint32_t previous;
   std::array<uint32_t, 2> next_extents;
   uint16_t payload_bytes;
-  uint8_t ends_commit;
-  uint8_t repeated;
+  uint16_t ends_commit;
 };
 static_assert(sizeof(Header) + kFramePayloadBytes == kSectorSize);
 
@@ -29,8 +28,7 @@ Bytes encode_frame(const Frame& frame, uint64_t key) {
                       .previous = frame.previous,
                       .next_extents = frame.next_extents,
                       .payload_bytes = static_cast<uint16_t>(frame.payload.size()),
-                      .ends_commit = frame.ends_commit,
-                      .repeated = frame.repeated};
+                      .ends_commit = frame.ends_commit};
   Bytes sector(kSectorSize, 0);
   view_of(header).copy(sector.data(), sizeof(Header));
   frame.payload.copy(&sector[sizeof(Header)], kFramePayloadBytes);
@@ -47,7 +45,6 @@ std::optional<Frame> decode_frame(ByteView sector, uint64_t key) {
                .previous = header.previous,
                .next_extents = header.next_extents,
                .ends_commit = header.ends_commit != 0,
-               .repeated = header.repeated != 0,
                .payload = Bytes(sector.substr(sizeof(Header), header.payload_bytes))};
 }
 

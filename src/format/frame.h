@@ -18,7 +18,6 @@ struct Frame {
   uint32_t previous = 0;  // link_to() the frame before. It tells two attempts at a commit apart.
   std::array<uint32_t, 2> next_extents{};  // Where the log goes on, if these extents end here.
   bool ends_commit = false;
-  bool repeated = false;  // The next sector holds this frame again.
   Bytes payload;
 
   bool operator==(const Frame&) const = default;

@@ -17,7 +17,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       .previous = input.ConsumeIntegral<uint32_t>(),
       .next_extents = {input.ConsumeIntegral<uint32_t>(), input.ConsumeIntegral<uint32_t>()},
       .ends_commit = input.ConsumeBool(),
-      .repeated = input.ConsumeBool(),
       .payload = input.ConsumeRandomLengthString(kFramePayloadBytes)};
   const Bytes sector = encode_frame(frame, key);
   ensure(decode_frame(sector, key) == frame, "a frame decodes to what it was");

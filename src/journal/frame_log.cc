@@ -8,7 +8,6 @@
 namespace tierswap {
 namespace {
 
-uint64_t length_of(const Frame& frame) { return frame.repeated ? 2 * kSectorSize : kSectorSize; }
 uint64_t block_of(uint64_t offset) { return offset - offset % kBlockSize; }
 
 // It carries the number of the commit before `end`, so no replay takes it for part of the next one.
@@ -31,11 +30,8 @@ void FrameLog::place(const Frame& frame, ByteView encoded, LogPosition& position
       writes.emplace_back(region_offset(position.extents, copy) + position.offset);
     }
   }
-  for (NvmWrite& write : std::span(writes).last(2)) {
-    write.data += encoded;
-    if (frame.repeated) write.data += encoded;
-  }
-  position.offset += length_of(frame);
+  for (NvmWrite& write : std::span(writes).last(2)) write.data += encoded;
+  position.offset += kSectorSize;
   position.previous = link_to(encoded);
   position.commit += frame.ends_commit ? 1 : 0;
   if (position.offset == region_bytes()) {
@@ -73,11 +69,9 @@ std::optional<Frame> FrameLog::read_frame(Entry& entry) {
     auto frame = decode_frame(encoded, key_);
     if (!frame || !belongs_at(*frame, entry.end)) continue;
     for (Region& region : regions_) {
-      for (uint64_t at = offset; at < offset + length_of(*frame); at += kSectorSize) {
-        if (region.read.bytes.compare(at, kSectorSize, encoded) == 0) continue;
-        region.read.bytes.replace(at, kSectorSize, encoded);
-        region.bad_blocks.insert(block_of(at));
-      }
+      if (region.read.bytes.compare(offset, kSectorSize, encoded) == 0) continue;
+      region.read.bytes.replace(offset, kSectorSize, encoded);
+      region.bad_blocks.insert(block_of(offset));
     }
     last_commit_seen_ = frame->commit;
     place(*frame, encoded, entry.end, entry.frames);
@@ -88,7 +82,6 @@ std::optional<Frame> FrameLog::read_frame(Entry& entry) {
 
 bool FrameLog::belongs_at(const Frame& frame, LogPosition position) const {
   return frame.commit == position.commit && frame.previous == position.previous &&
-         position.offset + length_of(frame) <= region_bytes() &&
          std::ranges::max(frame.next_extents) < extents_.count();
 }
 
@@ -162,19 +155,16 @@ std::optional<ExtentPair> FrameLog::take_extents() {
   return chain_.emplace_back(ExtentPair{*first, *second});
 }
 
-Result<> FrameLog::append(const pb::Commit& commit, bool repeat_last_frame,
-                          std::vector<NvmWrite>& writes) {
+Result<> FrameLog::append(const pb::Commit& commit, std::vector<NvmWrite>& writes) {
   const Bytes payload = commit.SerializeAsString();
   std::vector<NvmWrite> frames;
   for (ByteView rest = payload; !rest.empty();) {
-    const uint64_t room = region_bytes() - end_.offset;
     Frame frame{.commit = end_.commit,
                 .previous = end_.previous,
                 .payload = Bytes(rest.substr(0, kFramePayloadBytes))};
     rest.remove_prefix(frame.payload.size());
     frame.ends_commit = rest.empty();
-    frame.repeated = frame.ends_commit && repeat_last_frame && room > kSectorSize;
-    if (room == length_of(frame)) {
+    if (end_.offset + kSectorSize == region_bytes()) {
       const auto next = take_extents();
       if (!next) return fail(Code::no_space, "the journal has no room left; give it more NVM");
       frame.next_extents = {std::to_underlying((*next)[0]), std::to_underlying((*next)[1])};

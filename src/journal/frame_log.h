@@ -70,7 +70,7 @@ class FrameLog {
   std::vector<NvmWrite> end_reading();
 
   // Adds the commit's frames and an end marker to `writes`. Fails if the disk has no extent left.
-  Result<> append(const pb::Commit& commit, bool repeat_last_frame, std::vector<NvmWrite>& writes);
+  Result<> append(const pb::Commit& commit, std::vector<NvmWrite>& writes);
   // Forgets what lies before `start`, and returns the extents that held it.
   std::vector<ExtentId> trim(LogPosition start);
 

@@ -94,9 +94,7 @@ Task<> Journal::commit(Batch batch) {
   batch.commit.set_number(counter.commits);
   const uint32_t reserved_before = reserved_extents();
   const ExtentPair extents_before = log_.end().extents;
-  // The first commit after a pause ends in two equal sectors, as every small commit did in format
-  // 1. Tools that inject faults find the journal on a disk by that.
-  const auto framed = log_.append(batch.commit, !unsealed_since_, batch.writes);
+  const auto framed = log_.append(batch.commit, batch.writes);
   if (!framed) co_await machine_.loop.halt(framed.error().message);
   // A replay looks past damage only to the end of the extents that it is in, so the first
   // commit after the log has moved to other extents carries a seal.

@@ -17,8 +17,8 @@ def frames(disk):
     """Where the copies of each journal frame lie, oldest first. A frame is known by its header and by having a copy: see docs/formats.md."""
     places = defaultdict(list)
     for start in range(8192, len(disk), SECTOR):
-        commit, length, ends_commit, repeated = struct.unpack_from("<8xQ12xHBB", disk, start)
-        if 0 < commit < 2**32 and 0 < length <= SECTOR - 32 and ends_commit < 2 and repeated < 2:
+        commit, length, ends_commit = struct.unpack_from("<8xQ12xHH", disk, start)
+        if 0 < commit < 2**32 and 0 < length <= SECTOR - 32 and ends_commit < 2:
             places[commit, disk[start:start + SECTOR]].append(start)
     return [copies for _, copies in sorted(places.items()) if len(copies) > 1]
 

@@ -54,7 +54,10 @@ class DamagedJournal : public testing::TestWithParam<uint64_t> {
       return false;
     }
     EXPECT_FALSE(wrote);
-    EXPECT_TRUE(opened.error().message.contains("empty the data folder"));
+    // Only proved damage is a reason to give the disk up.
+    EXPECT_TRUE(opened.error().message.contains("start again"));
+    EXPECT_EQ(opened.error().message.contains("empty the data folder"),
+              opened.error().code != Code::io);
     return true;
   }
 
@@ -148,6 +151,53 @@ TEST_P(DamagedJournal, ALaterCommitShowsThatALostOneWasNotTheLast) {
     twin.computer.disk.restore(whole);
     for (const uint64_t copy : copies) twin.computer.disk.spoil(copy, kSectorSize, Damage::zeros);
     ASSERT_TRUE(failed_with(twin.open(), Code::corrupt)) << i;
+  }
+}
+
+// The outage begins at each read of the start in turn, and ends during the start or after it. With
+// no seal and no rollback marker, only its other copy speaks for the last commit.
+TEST_P(DamagedJournal, ABadBlockAndAPassingOutageLoseNothingAndAreNotCalledDamage) {
+  const auto sealed = commit_one_change();
+  node.world.run_for(200ms);
+  const auto unsealed = commit_one_change();
+  cut_power();
+  for (const uint64_t copy : {sealed[0], sealed[1], unsealed[0], unsealed[1]}) {
+    for (const int failing_reads : {1, 7, 20, 50, 100, INT_MAX}) {
+      for (int good_reads = 0, reads = 1; good_reads < reads; ++good_reads) {
+        node.computer.lose_power();
+        disk.restore(image);
+        disk.spoil(copy - copy % kBlockSize, kBlockSize, Damage::garbage);
+        reads = 0;
+        disk.on_read = [&](uint64_t, uint64_t) {
+          disk.reads_fail = reads >= good_reads && reads - good_reads < failing_reads;
+          ++reads;
+        };
+        const Result<> opened = node.open();
+        ASSERT_TRUE(opened || failed_with(opened, Code::io)) << opened.error().message;
+        disk.on_read = nullptr;
+        disk.reads_fail = false;
+        node.computer.lose_power();
+        ASSERT_TRUE(opens_whole()) << failing_reads << " reads failed after " << good_reads;
+      }
+    }
+  }
+}
+
+TEST_P(DamagedJournal, ABadCopyBesideAnUnreadableOneIsNotCalledDamage) {
+  for (const bool is_sealed : {false, true}) {
+    const auto copies = commit_one_change();
+    if (is_sealed) node.world.run_for(200ms);
+    values = node.state.values;
+    counter = node.journal->counter();
+    node.computer.kill();
+    disk.spoil(copies[0], kSectorSize, Damage::garbage);
+    disk.misread(copies[1], sim::Disk::Misread::fails);
+    EXPECT_TRUE(failed_with(node.open(), Code::io));
+    EXPECT_TRUE(refuses_untouched());
+    disk.read_right_again(copies[1]);
+    ASSERT_TRUE(opens_whole());
+    node.restart();
+    node.commit();
   }
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/rare_path.h"
+#include "journal/superblock.h"
 
 namespace tierswap {
 namespace {
@@ -46,11 +47,13 @@ void FrameLog::start_at(LogPosition start, uint64_t key) {
   end_ = start;
 }
 
-Task<std::optional<FrameLog::Entry>> FrameLog::read(LogPosition position) {
+Task<Result<std::optional<FrameLog::Entry>>> FrameLog::read(LogPosition position) {
   Entry entry{.end = position};
   Bytes payload;
   while (entry.end.commit == position.commit) {
-    if (loaded_ != entry.end.extents) co_await load(entry.end.extents);
+    if (loaded_ != entry.end.extents) {
+      if (const auto loaded = co_await load(entry.end.extents); !loaded) co_return fail(loaded);
+    }
     if (payload.empty()) end_is_marked_ = has_end_marker(position);
     const auto frame = read_frame(entry);
     if (!frame) co_return std::nullopt;
@@ -77,6 +80,9 @@ std::optional<Frame> FrameLog::read_frame(Entry& entry) {
     place(*frame, encoded, entry.end, entry.frames);
     return frame;
   }
+  unreadable_copies_at_end_ = std::ranges::count_if(regions_, [&](const Region& region) {
+    return std::ranges::binary_search(region.read.unreadable, region.offset + offset);
+  });
   return {};
 }
 
@@ -93,17 +99,20 @@ bool FrameLog::has_end_marker(LogPosition position) const {
   });
 }
 
-Task<> FrameLog::load(ExtentPair extents) {
+Task<Result<>> FrameLog::load(ExtentPair extents) {
   unload();
   for (const size_t copy : {0, 1}) {
     Region& region = regions_[copy];
     region.offset = region_offset(extents, copy);
-    region.read = co_await salvage(nvm_, region.offset, region_bytes());
+    auto read = co_await salvage_twice(nvm_, region.offset, region_bytes());
+    if (!read) co_return fail(read);
+    region.read = std::move(*read);
     for (const uint64_t sector : region.read.unreadable) {
       region.bad_blocks.insert(block_of(sector - region.offset));
     }
   }
   loaded_ = extents;
+  co_return {};
 }
 
 void FrameLog::unload() {
@@ -125,12 +134,6 @@ uint64_t FrameLog::commits_proved_durable() const {
     }
   }
   return latest - 1;
-}
-
-bool FrameLog::end_is_unreadable() const {
-  return std::ranges::all_of(regions_, [this](const Region& region) {
-    return std::ranges::binary_search(region.read.unreadable, region.offset + last_sought_);
-  });
 }
 
 std::vector<NvmWrite> FrameLog::end_reading() {

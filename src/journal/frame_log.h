@@ -55,14 +55,16 @@ class FrameLog {
 
   void start_at(LogPosition start, uint64_t key);
   // The commit at `position`, or nothing if neither copy has one of its frames. Writes nothing.
-  Task<std::optional<Entry>> read(LogPosition position);
+  // Fails if the device answers no reads at all.
+  Task<Result<std::optional<Entry>>> read(LogPosition position);
   // Makes the next commit that was read part of the log.
   void accept(const Entry& entry);
 
   // These describe the read that found nothing. Only one commit is written at a time, so a frame
   // of any commit proves that all earlier ones were durable.
   uint64_t commits_proved_durable() const;
-  bool end_is_unreadable() const;
+  // How many of the missing frame's two copies could not be read.
+  int unreadable_copies_at_end() const { return unreadable_copies_at_end_; }
   bool end_is_marked() const { return end_is_marked_; }
 
   // Returns the blocks in which a copy was bad, as they should be. They are whole, because a device
@@ -93,7 +95,7 @@ class FrameLog {
   bool has_end_marker(LogPosition position) const;
   void extend_to(ExtentPair extents);
   std::optional<ExtentPair> take_extents();
-  Task<> load(ExtentPair extents);
+  Task<Result<>> load(ExtentPair extents);
   void unload();
   std::optional<Frame> read_frame(Entry& entry);
 
@@ -108,6 +110,7 @@ class FrameLog {
   std::array<Region, 2> regions_;
   uint64_t last_sought_ = 0;
   uint64_t last_commit_seen_ = 0;
+  int unreadable_copies_at_end_ = 0;
   bool end_is_marked_ = false;
   std::vector<NvmWrite> repairs_;
 };

@@ -120,6 +120,7 @@ class Journal {
   // replay.cc
   Task<Result<>> replay();
   bool may_be_lost_to_damage(CommitCounter counter) const;
+  std::unexpected<Error> refuse_broken_log(std::string_view finding) const;
   Task<Result<>> rewrite_what_was_read();
   Task<Result<bool>> is_torn(const pb::Commit& commit, std::vector<NvmWrite>& writes);
   void accept(const FrameLog::Entry& entry);

@@ -4,7 +4,6 @@
 #include "base/rare_path.h"
 #include "base/size.h"
 #include "format/checksum.h"
-#include "io/salvage.h"
 #include "journal/journal.h"
 #include "journal/superblock.h"
 
@@ -58,7 +57,7 @@ Result<> Journal::note_synced(CommitCounter counter) {
   }
   if (!may_be_lost_to_damage(counter)) return {};
   rare_path<"journal: damage is told from a rollback">();
-  return refuse_damaged_disk(
+  return refuse_broken_log(
       fmt::format("its journal breaks off after commit {}, but went on to commit {} at least",
                   counter_.commits, counter.commits));
 }
@@ -70,20 +69,29 @@ bool Journal::may_be_lost_to_damage(CommitCounter counter) const {
   return counter.commits > counter_.commits && superblock_allows(counter) && !log_.end_is_marked();
 }
 
+// A copy that cannot be read now may be read later, so it proves no damage.
+std::unexpected<Error> Journal::refuse_broken_log(std::string_view finding) const {
+  return log_.unreadable_copies_at_end() > 0 ? refuse_unreadable_disk()
+                                             : refuse_damaged_disk(finding);
+}
+
 Task<Result<>> Journal::replay() {
   log_.start_at(decode(superblock_.log_start()), superblock_.frame_key());
   std::optional<FrameLog::Entry> last;
-  while (auto next = co_await log_.read(last ? last->end : log_.end())) {
+  for (;;) {
+    auto next = co_await log_.read(last ? last->end : log_.end());
+    if (!next) co_return fail(next);
+    if (!next->has_value()) break;
     if (last) accept(*last);  // A successor proves that it was synced.
-    last = std::move(next);
+    last = std::move(*next);
   }
-  if (log_.end_is_unreadable()) co_return refuse_unreadable_disk();
+  if (log_.unreadable_copies_at_end() == 2) co_return refuse_unreadable_disk();
 
   const uint64_t found = last ? last->commit.number() : 0;
   const uint64_t durable = std::max(superblock_.durable_commits(), log_.commits_proved_durable());
   if (found < durable) {
     rare_path<"journal: damage is told from the end of the log">();
-    co_return refuse_damaged_disk(
+    co_return refuse_broken_log(
         fmt::format("its journal breaks off in commit {}, but went on to commit {} at least",
                     (last ? last->end : log_.end()).commit, durable));
   }
@@ -113,15 +121,12 @@ Task<Result<>> Journal::replay() {
 Task<Result<bool>> Journal::is_torn(const pb::Commit& commit, std::vector<NvmWrite>& writes) {
   const bool is_unacknowledged = machine_.rollback_marker.read() == counter_;
   for (const auto& data : commit.data()) {
-    Salvaged read = co_await salvage(machine_.nvm, data.offset(), data.length());
-    if (!read.unreadable.empty()) {
-      if (!co_await answers_reads(machine_.nvm)) co_return refuse_unreadable_disk();
-      read = co_await salvage(machine_.nvm, data.offset(), data.length());
-    }
-    if (read.unreadable.empty() ? checksum(read.bytes) != data.checksum() : is_unacknowledged) {
+    const auto read = co_await salvage_twice(machine_.nvm, data.offset(), data.length());
+    if (!read) co_return fail(read);
+    if (read->unreadable.empty() ? checksum(read->bytes) != data.checksum() : is_unacknowledged) {
       co_return true;
     }
-    add_readable(writes, data.offset(), read);
+    add_readable(writes, data.offset(), *read);
   }
   co_return false;
 }

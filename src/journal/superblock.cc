@@ -6,7 +6,6 @@
 
 #include "format/checksum.h"
 #include "format/plain.h"
-#include "io/salvage.h"
 #include "journal/extents.h"
 
 namespace tierswap {
@@ -72,11 +71,6 @@ Task<bool> looks_blank(Nvm& nvm, std::set<uint64_t> odd_blocks) {
   co_return odd_blocks.size() <= 1;
 }
 
-constexpr std::string_view kAdvice =
-    "Nothing on it has been changed. Mend the device, or copy what is readable to another, and "
-    "start again. Or empty the data folder to go on without it: a host then loses every page that "
-    "is not in the pool, and a pool node every segment that has no other copy";
-
 }  // namespace
 
 Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected) {
@@ -103,6 +97,21 @@ Task<bool> answers_reads(Nvm& nvm) {
   co_return false;
 }
 
+// A sector that fails both before and after the device has answered has not just met an outage.
+Task<Result<Salvaged>> salvage_twice(Nvm& nvm, uint64_t offset, uint64_t length) {
+  Salvaged read = co_await salvage(nvm, offset, length);
+  if (read.unreadable.empty()) co_return read;
+  if (!co_await answers_reads(nvm)) co_return refuse_unreadable_disk();
+  for (const uint64_t sector : std::exchange(read.unreadable, {})) {
+    if (const auto again = co_await nvm.read(sector, kSectorSize)) {
+      read.bytes.replace(sector - offset, kSectorSize, *again);
+    } else {
+      read.unreadable.push_back(sector);
+    }
+  }
+  co_return read;
+}
+
 std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock, uint64_t length) {
   const Bytes body = superblock.SerializeAsString();
   Bytes copy = Bytes(view_of(Header{kMagic, body.size(), checksum(body)})) + body;
@@ -115,11 +124,19 @@ std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock, uint64
 }
 
 std::unexpected<Error> refuse_damaged_disk(std::string_view finding) {
-  return fail(Code::corrupt, fmt::format("the NVM is damaged: {}. {}", finding, kAdvice));
+  return fail(
+      Code::corrupt,
+      fmt::format("the NVM is damaged: {}. Nothing on it has been changed. Mend the device, and "
+                  "start again. Or empty the data folder to go on without it: a host then loses "
+                  "every page that is not in the pool, and a pool node every segment that has no "
+                  "other copy",
+                  finding));
 }
 
 std::unexpected<Error> refuse_unreadable_disk() {
-  return fail(Code::io, fmt::format("the NVM cannot be read. {}", kAdvice));
+  return fail(Code::io,
+              "the NVM cannot be read. Nothing on it has been changed. A read error may pass, so "
+              "start again. If it stays, mend the device, or copy what is readable to another");
 }
 
 }  // namespace tierswap

@@ -6,7 +6,7 @@
 
 #include "base/task.h"
 #include "format/journal.pb.h"
-#include "io/nvm.h"
+#include "io/salvage.h"
 
 namespace tierswap {
 
@@ -18,6 +18,10 @@ Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superb
 
 // Whether any superblock can be read. It tells an offline device from one with a bad block.
 Task<bool> answers_reads(Nvm& nvm);
+
+// Like salvage(), but an outage of the whole device is not taken for bad sectors. It fails if the
+// outage lasts.
+Task<Result<Salvaged>> salvage_twice(Nvm& nvm, uint64_t offset, uint64_t length);
 
 // Each copy is padded to `length`: a sector, or a whole block to repair one that cannot be read.
 std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock, uint64_t length);

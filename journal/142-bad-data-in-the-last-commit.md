@@ -43,11 +43,11 @@ that the cleaner was only moving, and seed 108075 one whose write was never ackn
 - **The process was killed.** The rollback marker has stopped at the commit before, so this one was never acknowledged, and it is dropped.
 - **The commit only moved the page**, from local NVM or from the pool. The contents are the same whether or not it finished, and the former place is not reused until another commit has followed.
   So at each start the host reads the records that the last commit moved. If one is bad, the first new commit points its page back.
-- **The power failed, and the commit wrote new contents.** They may have been acknowledged, so the page is an error. The simulator excuses this case alone.
+- **The power failed, and the commit wrote new contents.** They may have been acknowledged, so the page is an error for as long as the sector cannot be read ([215](215-a-write-in-doubt.md)).
 
 Moves are checked even if the commit is known to have been synced. A start can seal the last commit and crash before it makes one of its own, and the next start must decide the same way.
 We considered, on paper, undoing every move of the last commit without reading anything. But the cleaner also rebuilds damaged records from DRAM, and then only the new record is good.
 For that reason a page returns to a local record only if that record authenticates.
 
-One weakness remains. A commit's data has one checksum for each piece, so an unreadable sector also hides a tear in the readable sectors of its piece.
-After a power loss, new contents in those sectors are errors too, and the simulator does not excuse that.
+A commit's data has one checksum for each piece, so an unreadable sector also hid a tear in the readable sectors of its piece.
+Since [215](215-a-write-in-doubt.md), each record of such a commit is judged by itself.

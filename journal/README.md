@@ -178,6 +178,8 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [140 A journal that survives a bad block](140-a-journal-that-survives-a-bad-block.md) | Frames of one sector, stored twice; 1 to 2% more bytes written under load, and twice the room |
 | [141 Telling damage from the end of the log](141-telling-damage-from-the-end-of-the-log.md) | The superblock says how far the log is durable, frames identify themselves, and a blank disk must look blank |
 | [142 Bad data in the last commit](142-bad-data-in-the-last-commit.md) | What can be told from a torn write, and why the rest would take a second sync |
+| [215 A write in doubt](215-a-write-in-doubt.md) | A page keeps its former record until its new one can be read, so a passing read error costs no page |
+| [216 A read error is not damage](216-a-read-error-is-not-damage.md) | A replay tells an outage of the device from a bad sector, and says "damaged" only if both copies were read |
 | [180 An external etcd](180-an-external-etcd.md) | A node makes its own writes conditional on not being retired; etcd's roles cannot replace the proxy |
 | [185 One way to retry](185-one-way-to-retry.md) | A small object paces a loop that the caller writes; pings share the adaptive timeout |
 | [189 Checking the stronger promises](189-checking-the-stronger-promises.md) | 33 new scenarios and real power loss; two ways to read stale pages, and four lesser findings |

@@ -24,6 +24,8 @@ class Disk final : public Nvm {
   Future<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
   Future<Result<>> persist(std::vector<NvmWrite> writes) override;
 
+  // What is being written and synced at this instant.
+  const std::list<std::vector<NvmWrite>>& in_flight() const { return in_flight_; }
   // The process has died: some of what it was writing stays behind, unsynced.
   void abandon_writes();
   // Keeps all, none or some of the unsynced sectors.

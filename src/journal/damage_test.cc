@@ -166,7 +166,7 @@ TEST_P(DamagedJournal, ABadBlockAndAPassingOutageLoseNothingAndAreNotCalledDamag
       for (int good_reads = 0, reads = 1; good_reads < reads; ++good_reads) {
         node.computer.lose_power();
         disk.restore(image);
-        disk.spoil(copy - copy % kBlockSize, kBlockSize, Damage::garbage);
+        disk.spoil(copy, kBlockSize - copy % kBlockSize, Damage::garbage);
         reads = 0;
         disk.on_read = [&](uint64_t, uint64_t) {
           disk.reads_fail = reads >= good_reads && reads - good_reads < failing_reads;
@@ -174,6 +174,7 @@ TEST_P(DamagedJournal, ABadBlockAndAPassingOutageLoseNothingAndAreNotCalledDamag
         };
         const Result<> opened = node.open();
         ASSERT_TRUE(opened || failed_with(opened, Code::io)) << opened.error().message;
+        ASSERT_TRUE(!opened || node.journal->counter() == counter) << "a commit was dropped";
         disk.on_read = nullptr;
         disk.reads_fail = false;
         node.computer.lose_power();

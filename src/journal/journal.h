@@ -67,6 +67,9 @@ class Journal {
   // all. Fails if the log lacks the commit and damage could be the reason. So if this succeeds and
   // counter() is still behind, the disk is proved old or empty.
   Result<> note_synced(CommitCounter counter);
+  // Whether the last commit that was replayed may have been torn, since some of its data could not
+  // be read and nothing shows that it was synced. Valid until the first new commit.
+  bool last_commit_is_in_doubt() const;
   // The owner claims each extent that its state uses.
   void claim(ExtentId extent);
   // Repairs the log, makes what was replayed durable, and frees the extents that nobody claimed.
@@ -122,7 +125,8 @@ class Journal {
   bool may_be_lost_to_damage(CommitCounter counter) const;
   std::unexpected<Error> refuse_broken_log(std::string_view finding) const;
   Task<Result<>> rewrite_what_was_read();
-  Task<Result<bool>> is_torn(const pb::Commit& commit, std::vector<NvmWrite>& writes);
+  enum class Data : uint8_t { whole, torn, unreadable };
+  Task<Result<Data>> check_data(const pb::Commit& commit, std::vector<NvmWrite>& writes);
   void accept(const FrameLog::Entry& entry);
   void follow_checkpoint(const pb::Commit& commit);
 
@@ -171,7 +175,8 @@ class Journal {
   std::optional<LogPosition>
       whole_checkpoint_start_;  // Of the last checkpoint that the replay found complete.
   std::optional<FrameLog::Entry> torn_commit_;  // Dropped for bad data, but kept until start().
-  std::vector<NvmWrite> rewrites_;              // For start(): the repairs and the last commit.
+  bool has_new_doubt_ = false;      // About the last commit, until start() has recorded it.
+  std::vector<NvmWrite> rewrites_;  // For start(): the repairs and the last commit.
   std::vector<ExtentId> last_written_;
   uint64_t written_bytes_ = 0;
   std::function<void()> on_extents_freed_;

@@ -55,11 +55,17 @@ Result<> Journal::note_synced(CommitCounter counter) {
   if (torn_commit_ && counter == counter_of(torn_commit_->commit)) {
     accept(*std::exchange(torn_commit_, std::nullopt));
   }
+  if (counter == counter_) has_new_doubt_ = false;
   if (!may_be_lost_to_damage(counter)) return {};
   rare_path<"journal: damage is told from a rollback">();
   return refuse_broken_log(
       fmt::format("its journal breaks off after commit {}, but went on to commit {} at least",
                   counter_.commits, counter.commits));
+}
+
+bool Journal::last_commit_is_in_doubt() const {
+  return has_new_doubt_ ||
+         (counter_.commits > 0 && superblock_.commit_in_doubt() == counter_.commits);
 }
 
 // Two things prove that a disk which lacks a synced commit has gone back in time: an end marker
@@ -101,13 +107,16 @@ Task<Result<>> Journal::replay() {
   // Bad data in a commit that is known to have been synced is damage, and costs only its records.
   std::vector<NvmWrite> writes = last->frames;
   if (found > durable && machine_.rollback_marker.read() < counter_of(last->commit)) {
-    const Result<bool> torn = co_await is_torn(last->commit, writes);
-    if (!torn) co_return fail(torn);
-    if (*torn) {
+    const Result<Data> data = co_await check_data(last->commit, writes);
+    if (!data) co_return fail(data);
+    // A rollback marker that stopped at the commit before proves that it was not acknowledged.
+    if (*data == Data::torn ||
+        (*data == Data::unreadable && machine_.rollback_marker.read() == counter_)) {
       rare_path<"journal: a commit with torn data is dropped">();
       torn_commit_ = std::move(last);
       co_return {};
     }
+    has_new_doubt_ = *data == Data::unreadable;
   }
   accept(*last);
   std::ranges::move(writes, std::back_inserter(rewrites_));
@@ -116,19 +125,21 @@ Task<Result<>> Journal::replay() {
 
 // Checks the commit's data, and adds it to `writes`. A power loss leaves each sector old or new,
 // but readable. So a piece that cannot be read is no sign of a tear: the commit may have been
-// acknowledged, so its pages must be errors rather than go back to older contents. Only a
-// rollback marker that stopped at the commit before proves that it was not.
-Task<Result<bool>> Journal::is_torn(const pb::Commit& commit, std::vector<NvmWrite>& writes) {
-  const bool is_unacknowledged = machine_.rollback_marker.read() == counter_;
+// acknowledged, and then its pages must not go back to older contents.
+Task<Result<Journal::Data>> Journal::check_data(const pb::Commit& commit,
+                                                std::vector<NvmWrite>& writes) {
+  Data found = Data::whole;
   for (const auto& data : commit.data()) {
     const auto read = co_await salvage_twice(machine_.nvm, data.offset(), data.length());
     if (!read) co_return fail(read);
-    if (read->unreadable.empty() ? checksum(read->bytes) != data.checksum() : is_unacknowledged) {
-      co_return true;
+    if (!read->unreadable.empty()) {
+      found = Data::unreadable;
+    } else if (checksum(read->bytes) != data.checksum()) {
+      co_return Data::torn;
     }
     add_readable(writes, data.offset(), *read);
   }
-  co_return false;
+  co_return found;
 }
 
 void Journal::accept(const FrameLog::Entry& entry) {
@@ -176,6 +187,9 @@ Task<Result<>> Journal::rewrite_what_was_read() {
 
 Task<Result<>> Journal::start() {
   torn_commit_.reset();
+  // The number of a commit that was dropped is used again.
+  if (superblock_.commit_in_doubt() > counter_.commits) superblock_.clear_commit_in_doubt();
+  if (std::exchange(has_new_doubt_, false)) superblock_.set_commit_in_doubt(counter_.commits);
   if (const auto written = co_await rewrite_what_was_read(); !written) co_return written;
   if (superblock_.durable_commits() < counter_.commits) {
     unsealed_since_ = machine_.loop.now();

@@ -37,6 +37,7 @@ FaultSchedule::FaultSchedule(Cluster& cluster) : cluster_(cluster) {
       {retire_unstarted_pool_node, 1},
       {restart_retired_node, 2},
       {misread_local_records, 2},
+      {lose_power_over_misread_sectors, 2},
       {misread_pool_copies, 2},
       {start_with_wrong_secret, 1},
       {lose_host_disk_and_secret, 1},

@@ -42,6 +42,23 @@ std::vector<Sector> sectors_of_local_records(Cluster& cluster, Host& host) {
   return sectors;
 }
 
+// Up to a block's worth. The journal's frames and the superblock are told by having copies.
+std::vector<uint64_t> sectors_of_records_in_flight(const Disk& disk, Random& random) {
+  std::vector<const NvmWrite*> records;
+  for (const std::vector<NvmWrite>& commit : disk.in_flight()) {
+    for (const NvmWrite& write : commit) {
+      if (std::ranges::count(commit, write.data, &NvmWrite::data) == 1) records.push_back(&write);
+    }
+  }
+  if (records.empty()) return {};
+  const NvmWrite& write = *random.pick(records);
+  const uint64_t first = random.below(write.data.size() / kSectorSize) * kSectorSize;
+  const uint64_t end = std::min(write.data.size(), first + random.between(1, kBlockSize));
+  std::vector<uint64_t> sectors;
+  for (uint64_t at = first; at < end; at += kSectorSize) sectors.push_back(write.offset + at);
+  return sectors;
+}
+
 // Every copy of a few sectors of segments, found by their contents.
 std::vector<Sector> copies_of_pool_sectors(Cluster& cluster) {
   std::map<Bytes, std::vector<Sector>> by_contents;
@@ -89,6 +106,27 @@ Task<> misread(Cluster& cluster, std::vector<Node*> nodes, std::vector<Sector> s
 Task<> misread_local_records(Cluster& cluster) {
   Host& host = cluster.world.random().pick(cluster.hosts);
   if (host.serving()) co_await misread(cluster, {&host}, sectors_of_local_records(cluster, host));
+}
+
+// The host cannot tell whether the commit was torn until those sectors can be read.
+Task<> lose_power_over_misread_sectors(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  Host& host = random.pick(cluster.hosts);
+  std::vector<uint64_t> sectors;
+  for (int outputs = 0; outputs < 20 && sectors.empty(); ++outputs) {
+    co_await host.next_output(20ms);
+    if (host.serving()) sectors = sectors_of_records_in_flight(host.computer().disk, random);
+  }
+  if (sectors.empty()) co_return;
+
+  spdlog::debug("fault: {} loses power, and cannot read what it was writing", host.name());
+  Disk& disk = host.computer().disk;
+  for (const uint64_t sector : sectors) disk.misread(sector, Disk::Misread::fails);
+  host.lose_power();
+  host.start();
+  co_await cluster.world.loop.sleep(random.spread(10ms, 10s));
+  spdlog::debug("those sectors read right again");
+  for (const uint64_t sector : sectors) disk.read_right_again(sector);
 }
 
 Task<> misread_pool_copies(Cluster& cluster) {

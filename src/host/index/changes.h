@@ -3,8 +3,8 @@
 
 #include "format/host.pb.h"
 #include "format/serial.h"
-#include "host/index/page_table.h"
 #include "host/index/segment_table.h"
+#include "host/index/vm_state.h"
 
 namespace tierswap {
 
@@ -14,6 +14,14 @@ inline void add_placed(pb::HostChange& change, VmId vm, PageNo page, PageEntry e
   placed.add_pages(page);
   placed.add_versions(std::to_underlying(entry.version));
   placed.add_locations(entry.location.bits());
+}
+
+inline void add_fallback(pb::HostChange& change, PageRef page, PageEntry former) {
+  auto& fallback = *change.add_fallbacks();
+  fallback.set_vm(std::to_underlying(page.vm));
+  fallback.set_page(page.page);
+  fallback.set_version(std::to_underlying(former.version));
+  fallback.set_location(former.location.bits());
 }
 
 inline void add_segment(pb::HostChange& change, SegmentHandle handle, const Segment& segment) {

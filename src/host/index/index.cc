@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kBytesPerIndex = 1 * kKiB;
 constexpr uint64_t kBytesPerVm = 128;
 constexpr uint64_t kBytesPerPiece = 32;
+constexpr uint64_t kBytesPerFallback = 40;
 
 }  // namespace
 
@@ -26,8 +27,24 @@ uint32_t Index::live_bytes(ExtentId extent) const {
   return number < extent_live_bytes_.size() ? extent_live_bytes_[number] : 0;
 }
 
-std::vector<Index::Move> Index::end_replay() {
-  return std::exchange(replayed_moves_, std::nullopt).value_or(std::vector<Move>{});
+std::vector<PageLocation> Index::fallbacks_in(ExtentId extent) const {
+  std::vector<PageLocation> found;
+  for (const auto& [page, former] : fallbacks_) {
+    const PageLocation location = former.location;
+    if (location.is_local() && location.extent() == extent) found.push_back(location);
+  }
+  return found;
+}
+
+bool Index::has_fallback_in(SegmentHandle segment) const {
+  return std::ranges::any_of(fallbacks_, [segment](const auto& fallback) {
+    const PageLocation location = fallback.second.location;
+    return location.in_pool() && location.segment() == segment;
+  });
+}
+
+std::vector<Index::LocalWrite> Index::end_replay() {
+  return std::exchange(replayed_writes_, std::nullopt).value_or(std::vector<LocalWrite>{});
 }
 
 void Index::apply(ByteView encoded) {
@@ -51,6 +68,7 @@ void Index::apply(ByteView encoded) {
                   {decode(added.name()), added.bytes(), added.slots()});
   }
   if (change.has_placed()) apply_placed(change.placed());
+  for (const auto& fallback : change.fallbacks()) keep_fallback(fallback);
   if (change.has_cleared()) apply_cleared(change.cleared());
   if (VmState* vm = change.has_freed() ? find(VmId{change.freed().vm()}) : nullptr) {
     vm->table.mark_freed(change.freed().first(), change.freed().mask());
@@ -102,49 +120,82 @@ void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
   if (vm.table.is_busy(page) && entry.location.is_stored() && !old.location.is_stored()) {
     --vm.incoming_pages;
   }
+  if (replayed_writes_ && entry.location.is_local() && entry != old) {
+    replayed_writes_->push_back({{vm.id(), page}, vm.table.get(page), entry});
+  }
   vm.table.set(page, entry);
   vm.table.set_busy(page, false);
-  if (entry == old) return;
-  if (replayed_moves_ && entry.location.is_local() && old.location.is_stored() &&
-      old.version == entry.version) {
-    replayed_moves_->push_back({{vm.id(), page}, old, entry});
+  if (entry != old) {
+    add_to_counts(vm, entry.location);
+    remove_from_counts(vm, old.location);
   }
-  add_to_counts(vm, entry.location);
-  remove_from_counts(vm, old.location);
+  // This comes last, or the extent of a page that returns to its fallback would be freed.
+  drop_fallback({vm.id(), page});
+  if (entry == old) return;
   if (old.location.is_stored() && old.version != entry.version) on_version_gone(old.version);
   // A read may have warmed the page since its free was submitted, and heat would keep its leaf
   // allocated.
   if (entry.location.is_zero() && !vm.table.is_in_guest(page)) vm.forget_heat(page, loop_.now());
 }
 
-void Index::add_to_counts(VmState& vm, PageLocation location) {
+// A replay that starts at a checkpoint may not know the page yet. Its piece then has the fallback.
+void Index::keep_fallback(const pb::HostChange::Fallback& fallback) {
+  const PageRef page{VmId{fallback.vm()}, fallback.page()};
+  const PageEntry former{Version{fallback.version()}, PageLocation::from_bits(fallback.location())};
+  const VmState* vm = find(page.vm);
+  if (vm && vm->table.has_entry(page.page) && fallbacks_.emplace(page, former).second) {
+    add_live_bytes(former.location);
+  }
+}
+
+void Index::drop_fallback(PageRef page) {
+  if (const auto dropped = fallbacks_.extract(page)) remove_live_bytes(dropped.mapped().location);
+}
+
+void Index::add_live_bytes(PageLocation location) {
   if (location.is_local()) {
     const uint32_t extent = std::to_underlying(location.extent());
     if (extent >= extent_live_bytes_.size()) extent_live_bytes_.resize(extent + 1);
     extent_live_bytes_[extent] += location.length();
     local_live_bytes_ += location.length();
+  } else if (location.in_pool()) {
+    segments_.add_live_bytes(location);
+  }
+}
+
+void Index::remove_live_bytes(PageLocation location) {
+  if (location.is_local()) {
+    extent_live_bytes_[std::to_underlying(location.extent())] -= location.length();
+    local_live_bytes_ -= location.length();
+    if (live_bytes(location.extent()) == 0) on_extent_emptied(location.extent());
+  } else if (location.in_pool()) {
+    segments_.remove_live_bytes(location);
+  }
+}
+
+void Index::add_to_counts(VmState& vm, PageLocation location) {
+  if (location.is_local()) {
     ++vm.local_pages;
   } else if (location.in_pool()) {
-    segments_.add_record(location);
     ++vm.pool_pages;
+    segments_.mark_current(location);
   }
+  add_live_bytes(location);
 }
 
 void Index::remove_from_counts(VmState& vm, PageLocation location) {
   if (location.is_local()) {
-    extent_live_bytes_[std::to_underlying(location.extent())] -= location.length();
-    local_live_bytes_ -= location.length();
     --vm.local_pages;
-    if (live_bytes(location.extent()) == 0) on_extent_emptied(location.extent());
   } else if (location.in_pool()) {
-    segments_.remove_record(location);
     --vm.pool_pages;
+    segments_.mark_dead(location);
   }
+  remove_live_bytes(location);
 }
 
 // A checkpoint is the index as a series of changes, called pieces. The first piece has every VM and
 // segment, so that whatever follows it in the journal refers only to what a replay already knows.
-// Then come, VM by VM, the bitmaps of its freed pages and its page entries.
+// Then come, VM by VM, the bitmaps of its freed pages and its page entries, with their fallbacks.
 void Index::begin_checkpoint() { checkpoint_cursor_.reset(); }
 
 std::optional<Bytes> Index::next_checkpoint_piece() {
@@ -189,7 +240,7 @@ pb::HostChange Index::checkpoint_all_but_pages() {
 }
 
 // The VM's next piece. It is empty once all of the VM has been written.
-pb::HostChange Index::checkpoint_pages(const VmState& vm, Cursor from) {
+pb::HostChange Index::checkpoint_pages(const VmState& vm, Cursor from) const {
   pb::HostChange change;
   const PageTable& table = vm.table;
   if (const auto mask = table.freed().lower_bound(from.mask); mask != table.freed().end()) {
@@ -203,6 +254,9 @@ pb::HostChange Index::checkpoint_pages(const VmState& vm, Cursor from) {
     page = table.first_in_use({page, table.pages() - page});
     if (page == table.pages()) break;
     if (table.has_entry(page)) add_placed(change, vm.id(), page, table.get(page));
+    if (const auto fallback = fallbacks_.find({vm.id(), page}); fallback != fallbacks_.end()) {
+      add_fallback(change, fallback->first, fallback->second);
+    }
   }
   return change;
 }
@@ -221,8 +275,9 @@ uint64_t Index::vm_checkpoint_bytes(uint32_t pages, uint64_t entries, PageLocati
 // to this figure.
 uint64_t Index::checkpoint_bytes() const {
   if (!checkpoint_bytes_) {
-    checkpoint_bytes_ =
-        kBytesPerIndex + members_.ByteSizeLong() + segments_.count() * kCheckpointBytesPerSegment;
+    checkpoint_bytes_ = kBytesPerIndex + members_.ByteSizeLong() +
+                        segments_.count() * kCheckpointBytesPerSegment +
+                        fallbacks_.size() * kBytesPerFallback;
     for (const auto& [id, vm] : vms_) {
       *checkpoint_bytes_ +=
           vm_checkpoint_bytes(vm.table.pages(), vm.used_pages(), vm.table.untouched());

@@ -15,8 +15,9 @@ namespace tierswap {
 class Index final : public Journaled {
  public:
   using Vms = std::map<VmId, VmState>;
-  // A page's record was copied to local NVM, and kept its version.
-  struct Move {
+  using Fallbacks = std::map<PageRef, PageEntry>;
+  // A page got a new local record, from a swap-out or a move.
+  struct LocalWrite {
     PageRef page;
     PageEntry from;
     PageEntry to;
@@ -35,6 +36,12 @@ class Index final : public Journaled {
   VmState* find(VmId id);
   SegmentTable& segments() { return segments_; }
 
+  // The former entries of pages whose last write may have been torn. Their records count as live
+  // and stay in place, but no catalog lists them. Any change of a page drops its fallback.
+  const Fallbacks& fallbacks() const { return fallbacks_; }
+  std::vector<PageLocation> fallbacks_in(ExtentId extent) const;
+  bool has_fallback_in(SegmentHandle segment) const;
+
   uint32_t live_bytes(ExtentId extent) const;
   uint64_t local_live_bytes() const { return local_live_bytes_; }
 
@@ -42,11 +49,11 @@ class Index final : public Journaled {
   std::function<void(ExtentId)> on_extent_emptied = [](ExtentId) {};
   std::function<void(Version)> on_version_gone = [](Version) {};
 
-  // Returns the moves of the last commit that was replayed.
-  std::vector<Move> end_replay();
+  // Returns the local writes of the last commit that was replayed.
+  std::vector<LocalWrite> end_replay();
 
   void apply(ByteView encoded) override;
-  void begin_replayed_commit() override { replayed_moves_.emplace(); }
+  void begin_replayed_commit() override { replayed_writes_.emplace(); }
   void begin_checkpoint() override;
   std::optional<Bytes> next_checkpoint_piece() override;
   void resume_checkpoint(ByteView piece) override;
@@ -69,11 +76,15 @@ class Index final : public Journaled {
   void apply_placed(const pb::HostChange::Placed& placed);
   void apply_cleared(const pb::HostChange::Cleared& cleared);
   void set_page(VmState& vm, PageNo page, PageEntry entry);
+  void keep_fallback(const pb::HostChange::Fallback& fallback);
+  void drop_fallback(PageRef page);
+  void add_live_bytes(PageLocation location);
+  void remove_live_bytes(PageLocation location);
   void add_to_counts(VmState& vm, PageLocation location);
   void remove_from_counts(VmState& vm, PageLocation location);
 
   pb::HostChange checkpoint_all_but_pages();
-  static pb::HostChange checkpoint_pages(const VmState& vm, Cursor from);
+  pb::HostChange checkpoint_pages(const VmState& vm, Cursor from) const;
 
   Loop& loop_;
   Bytes host_secret_;
@@ -85,9 +96,10 @@ class Index final : public Journaled {
   std::map<uint32_t, uint32_t> incarnations_;
   Vms vms_;
   SegmentTable segments_;
+  Fallbacks fallbacks_;
   std::vector<uint32_t> extent_live_bytes_;
   uint64_t local_live_bytes_ = 0;
-  std::optional<std::vector<Move>> replayed_moves_;  // Empty once the replay has ended.
+  std::optional<std::vector<LocalWrite>> replayed_writes_;  // Empty once the replay has ended.
 
   mutable std::optional<uint64_t> checkpoint_bytes_;  // A cache: every allocation asks for it.
   std::optional<Cursor> checkpoint_cursor_;           // Empty until the first piece has been taken.

@@ -35,17 +35,18 @@ Segment* SegmentTable::find(Serial name) {
   return found == by_name_.end() ? nullptr : &at(found->second);
 }
 
-void SegmentTable::add_record(PageLocation location) {
-  Segment& segment = change(location.segment());
-  set_bit(segment.current, location.slot());
-  segment.live_bytes += location.length();
+void SegmentTable::add_live_bytes(PageLocation location) {
+  change(location.segment()).live_bytes += location.length();
   live_bytes_ += location.length();
 }
 
-void SegmentTable::remove_record(PageLocation location) {
-  mark_dead(location);
-  at(location.segment()).live_bytes -= location.length();
+void SegmentTable::remove_live_bytes(PageLocation location) {
+  change(location.segment()).live_bytes -= location.length();
   live_bytes_ -= location.length();
+}
+
+void SegmentTable::mark_current(PageLocation location) {
+  set_bit(change(location.segment()).current, location.slot());
 }
 
 void SegmentTable::mark_dead(PageLocation location) {

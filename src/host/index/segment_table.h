@@ -46,8 +46,10 @@ class SegmentTable {
   uint64_t bytes() const { return bytes_; }
   uint64_t live_bytes() const { return live_bytes_; }
 
-  void add_record(PageLocation location);
-  void remove_record(PageLocation location);
+  // A segment is kept for as long as it has live bytes.
+  void add_live_bytes(PageLocation location);
+  void remove_live_bytes(PageLocation location);
+  void mark_current(PageLocation location);
   // Takes the slot out of all later catalogs, once a change that takes its page out of the pool has
   // been appended to the journal.
   void mark_dead(PageLocation location);

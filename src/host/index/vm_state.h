@@ -11,6 +11,8 @@ namespace tierswap {
 struct PageRef {
   VmId vm{};
   PageNo page = 0;
+
+  auto operator<=>(const PageRef&) const = default;
 };
 
 struct VmState {

@@ -105,7 +105,7 @@ Task<> Cleaner::clean(Victim victim) {
   if (index_.live_bytes(victim.extent) == 0) {
     co_await index_writer_.durable();
   } else if (!co_await reuse_around(victim.extent, damaged)) {
-    is_stuck = !damaged.empty();
+    is_stuck = !damaged.empty() || !index_.fallbacks_in(victim.extent).empty();
     co_await loop_.sleep(tuning::kCleanerRetryDelay);
   }
   --in_progress_;
@@ -166,13 +166,12 @@ Task<> Cleaner::reread(MovedRecord record, MoveBatch& batch) {
 // If the records that are still in place account for all of the extent's live bytes, no other
 // record is live there, whatever has happened to the extent since it was read.
 Task<bool> Cleaner::reuse_around(ExtentId extent, std::vector<MovedRecord> damaged) {
-  std::vector<PageLocation> locations;
-  uint32_t bytes = 0;
+  std::vector<PageLocation> locations = index_.fallbacks_in(extent);
   for (const MovedRecord& record : damaged) {
-    if (!if_unchanged(index_, record)) continue;
-    locations.push_back(record.from.location);
-    bytes += record.from.location.length();
+    if (if_unchanged(index_, record)) locations.push_back(record.from.location);
   }
+  uint32_t bytes = 0;
+  for (const PageLocation location : locations) bytes += location.length();
   if (bytes != index_.live_bytes(extent) || !local_.is_closed(extent)) co_return false;
   co_return co_await local_.reuse_around(extent, std::move(locations));
 }

@@ -79,6 +79,8 @@ Task<bool> Compactor::publish() {
 Task<Result<>> Compactor::collect(Serial name, MoveBatch& batch) {
   SegmentTable& segments = index_.segments();
   if (!segments.find(name)) co_return {};
+  // A fallback cannot move, so it keeps its segment in place as a damaged record does.
+  if (index_.has_fallback_in(segments.by_name().at(name))) co_return fail(Code::lost);
   const Segment segment = *segments.find(name);
   batch.demoted_at = std::max(batch.demoted_at, segment.demoted_at);
   const auto owners = co_await read_summary(reader_, segments.by_name().at(name), segment,

@@ -7,7 +7,6 @@
 #include "format/serial.h"
 #include "host/mover/cleaner.h"
 #include "host/mover/compactor.h"
-#include "host/mover/last_moves.h"
 #include "host/pool_client/pool_client.h"
 #include "host/recovery/disk_evidence.h"
 #include "host/recovery/recovery.h"
@@ -16,6 +15,7 @@
 #include "host/shard/secret_check.h"
 #include "host/shard/tuning.h"
 #include "host/store/capacity.h"
+#include "host/store/last_commit.h"
 #include "registry/disk_check.h"
 #include "registry/retirement_watch.h"
 
@@ -55,6 +55,7 @@ struct Shard::Parts {
   std::optional<PoolLinks> links;
   std::optional<ProgressRecorder> progress;
   std::optional<PoolClient> pool;
+  std::optional<DoubtResolver> doubts;
   std::optional<PageReader> reader;
   std::optional<PageWriter> writer;
   std::optional<BatchUploader> batch_uploader;
@@ -220,7 +221,8 @@ void Shard::Parts::serve() {
   Loop& loop = machine.loop;
   const SourceChooser::Limits limits{.extent_bytes = local.extent_bytes(),
                                      .max_segments = max_segments(machine.nvm.size())};
-  reader.emplace(loop, index.segments(), dram, local, pool->reader, stats.corrupt_reads);
+  doubts.emplace(loop, index, index_writer, local);
+  reader.emplace(loop, index.segments(), dram, local, *doubts, pool->reader, stats.corrupt_reads);
   writer.emplace(loop, index_writer, local, pool->catalog);
   batch_uploader.emplace(index, index_writer, pool->uploader, limits.max_segments);
   promoter.emplace(loop, index.segments(), *writer, options.promotion_bytes_per_second,
@@ -280,8 +282,8 @@ Task<Result<>> Shard::start() {
     co_return right;
   }
   if (const auto intact = co_await parts_->gather_evidence(); !intact) co_return intact;
-  const auto live_again = co_await undo_failed_moves(parts_->machine.nvm, parts_->index,
-                                                     parts_->index_writer, parts_->local);
+  const auto live_again = co_await keep_former_records(
+      parts_->machine.nvm, parts_->journal, parts_->index, parts_->index_writer, parts_->local);
   if (!live_again) co_return fail(live_again);
   parts_->local.claim_extents(*live_again);
   if (const auto started = co_await parts_->journal.start(); !started) co_return started;

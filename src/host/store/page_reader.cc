@@ -36,6 +36,10 @@ Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEnt
 // version that was asked for, wherever the page has gone since. So the only question afterwards is
 // whether that version is still current.
 Task<Result<FetchedPage>> PageReader::fetch(VmState& vm, PageNo page) {
+  if (const PageRef ref{vm.id(), page};
+      doubts_.is_in_doubt(ref) && !co_await doubts_.resolve(ref)) {
+    co_return fail(Code::lost, "the page's record on local NVM is unreadable");
+  }
   for (;;) {
     const PageEntry entry = vm.table.get(page);
     if (entry.location.is_zero()) co_return FetchedPage{};

@@ -4,7 +4,7 @@
 
 #include "host/pool_client/pool_reader.h"
 #include "host/store/dram_tier.h"
-#include "host/store/local_log.h"
+#include "host/store/last_commit.h"
 
 namespace tierswap {
 
@@ -18,11 +18,12 @@ class PageReader {
  public:
   // It adds to `corrupt_reads` for each local record that fails its first read.
   PageReader(Loop& loop, SegmentTable& segments, const DramTier& dram, LocalLog& local,
-             PoolReader& pool, uint64_t& corrupt_reads)
+             DoubtResolver& doubts, PoolReader& pool, uint64_t& corrupt_reads)
       : loop_(loop),
         segments_(segments),
         dram_(dram),
         local_(local),
+        doubts_(doubts),
         pool_(pool),
         corrupt_reads_(corrupt_reads) {}
 
@@ -45,6 +46,7 @@ class PageReader {
   SegmentTable& segments_;
   const DramTier& dram_;
   LocalLog& local_;
+  DoubtResolver& doubts_;
   PoolReader& pool_;
   uint64_t& corrupt_reads_;
 };

@@ -34,6 +34,9 @@ constexpr RetryPolicy kUnreadableRecordRetry{.delay = 1ms, .max_delay = 35ms, .m
 
 // A record that reads but fails authentication is tried this often.
 constexpr int kCorruptRecordAttempts = 3;
+// A record that is in doubt is also read unasked. The delay grows, since a device can take seconds
+// over a sector that stays bad.
+constexpr RetryPolicy kDoubtProbeRetry{.delay = 1s, .max_delay = 30s};
 
 // ---- Admission ----
 

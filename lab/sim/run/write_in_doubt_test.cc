@@ -1,0 +1,150 @@
+// The power fails during a commit, and at the next start some of the commit's data cannot be read.
+// The host cannot tell whether it had acknowledged those writes until it can read their records.
+#include <gtest/gtest.h>
+
+#include "host/store/local_log.h"
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+class WriteInDoubt : public testing::Test, protected Script {
+ protected:
+  using Tier = bool (PageLocation::*)() const;
+
+  // The last page of the VM is free, so that a write to it has no former record.
+  WriteInDoubt() {
+    EXPECT_TRUE(free(vm().model.pages.size() - 1));
+    world.run_for(15s);
+  }
+
+  PageLocation location_of(PageNo page) { return host.shard().location_of(vm().model.id(), page); }
+
+  // Writes the page, and cuts the power. The write's first sector is then unreadable.
+  // If it is torn, that sector keeps its former bytes, and the guest has had no answer.
+  void write_and_lose_power(PageNo page, bool is_torn) {
+    std::vector<NvmWrite> commit;
+    disk.write_latency = 10ms;
+    const auto on_write =
+        std::exchange(disk.on_write, [&](const NvmWrite& write) { commit.push_back(write); });
+    {
+      Scope writing;
+      writing.spawn([](Task<Result<>> it) -> Task<> { co_await std::move(it); }(write(page)));
+      while (is_torn ? commit.empty() : writing.size() > 0) world.run_for(100us);
+    }
+    Image image = disk.durable();
+    host.lose_power();
+    disk.on_write = on_write;
+    disk.write_latency = 50us;
+    sector = commit.front().offset;  // A commit's data comes before its frames.
+    const Bytes before = image.read(sector, kSectorSize);
+    for (const NvmWrite& write : commit) image.write(write.offset, write.data);
+    image.write(sector, before);
+    disk.restore(std::move(image));
+    disk.misread(sector, Disk::Misread::fails);
+  }
+
+  void start_and_expect_an_error(PageNo page) {
+    host.start();
+    ASSERT_TRUE(host_comes_back());
+    EXPECT_TRUE(failed_with(world.run(vm().space()->swap_in(page, Need::read)), Code::lost));
+  }
+
+  // Every extent is cleaned, every segment is worth compacting, and the journal is rewritten.
+  void rewrite_all_but(PageNo spared) {
+    std::vector<PageNo> others = pages_where(&PageLocation::is_stored);
+    std::erase(others, spared);
+    for (int round = 0; round < 3; ++round) EXPECT_EQ(write_all(others), others.size());
+    world.run_for(10s);
+  }
+
+  void expect_former_contents(Tier tier) {
+    const PageNo page = pages_where(tier).front();
+    write_and_lose_power(page, true);
+    start_and_expect_an_error(page);
+    rewrite_all_but(page);
+    host.lose_power();
+    start_and_expect_an_error(page);
+    rewrite_all_but(page);
+    disk.read_right_again(sector);
+    EXPECT_TRUE(world.run(vm().space()->swap_in(page, Need::read)));
+    rewrite_all_but(page);
+    host.lose_power();
+    heal_and_read();
+    EXPECT_FALSE(vm().model.pages[page].may_be_lost());
+  }
+
+  Disk& disk = host.computer().disk;
+  uint64_t sector = 0;
+};
+
+// This is the case of seed 7312928.
+TEST_F(WriteInDoubt, ATornFirstWriteReadsAsZerosOnceItsSectorCanBeRead) {
+  expect_former_contents(&PageLocation::is_zero);
+}
+
+TEST_F(WriteInDoubt, ATornOverwriteKeepsItsFormerLocalRecord) {
+  expect_former_contents(&PageLocation::is_local);
+}
+
+TEST_F(WriteInDoubt, ATornOverwriteKeepsItsFormerPoolRecord) {
+  expect_former_contents(&PageLocation::in_pool);
+}
+
+// Each start gets a little further before the power fails again.
+TEST_F(WriteInDoubt, AStartThatIsInterruptedDoesNotEndTheDoubt) {
+  const PageNo page = pages_where(&PageLocation::is_local).front();
+  write_and_lose_power(page, true);
+  for (Duration uptime = 0us; !host.serving(); uptime += 50us) {
+    host.lose_power();
+    host.start();
+    world.run_for(uptime);
+  }
+  disk.read_right_again(sector);
+  heal_and_read();
+}
+
+// Nobody reads the page while its record is right. Later damage must not pass for a tear.
+TEST_F(WriteInDoubt, AnAcknowledgedWriteNeverGoesBackOnceItsRecordHasBeenReadable) {
+  const PageNo page = pages_where(&PageLocation::is_local).front();
+  write_and_lose_power(page, false);
+  start_and_expect_an_error(page);
+  disk.read_right_again(sector);
+  world.run_for(60s);
+  disk.misread(sector, Disk::Misread::wrong_bytes);
+  host.lose_power();
+  start_and_expect_an_error(page);
+  disk.read_right_again(sector);
+  heal_and_read();
+}
+
+// The model objects if the page returns with the contents that the pool still has.
+TEST_F(WriteInDoubt, ARecoveryDoesNotReturnTheFormerPoolRecord) {
+  const PageNo page = pages_where(&PageLocation::in_pool).front();
+  write_and_lose_power(page, false);
+  start_and_expect_an_error(page);
+  replace_disk(host);
+  heal_and_read();
+  EXPECT_TRUE(location_of(page).is_lost());
+}
+
+TEST_F(WriteInDoubt, AFreeEndsTheDoubtAndGivesBackTheFormerRecordsRoom) {
+  const PageNo page = pages_where(&PageLocation::in_pool).front();
+  write_and_lose_power(page, true);
+  start_and_expect_an_error(page);
+  for (const PageNo other : pages_where(&PageLocation::in_pool)) ASSERT_TRUE(free(other));
+  const auto pool_bytes = [this] {
+    world.run_for(10s);
+    uint64_t used = 0;
+    for (PoolServer* server : cluster.pool()) used += server->status().used_bytes();
+    return used;
+  };
+  EXPECT_GT(pool_bytes(), 0);
+  ASSERT_TRUE(free(page));
+  EXPECT_EQ(pool_bytes(), 0);
+  disk.read_right_again(sector);
+  heal_and_read();
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -1,0 +1,97 @@
+#include "host/store/last_commit.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/rare_path.h"
+#include "host/index/changes.h"
+#include "host/store/tuning.h"
+#include "journal/superblock.h"
+
+namespace tierswap {
+namespace {
+
+enum class Record : uint8_t { right, wrong, unreadable };
+
+Task<Record> check(Index& index, LocalLog& local, PageRef page, PageEntry entry) {
+  for (int attempt = 0; attempt < tuning::kCorruptRecordAttempts; ++attempt) {
+    const Result<Bytes> bytes = co_await local.read(entry.location);
+    if (!bytes) co_return Record::unreadable;
+    VmState* vm = index.find(page.vm);
+    if (vm && vm->cipher.open(page.page, entry.version, *bytes)) co_return Record::right;
+  }
+  co_return Record::wrong;
+}
+
+}  // namespace
+
+Task<Result<std::set<ExtentId>>> keep_former_records(Nvm& nvm, const Journal& journal, Index& index,
+                                                     IndexWriter& index_writer, LocalLog& local) {
+  std::set<ExtentId> extents;
+  for (const auto& [page, from, to] : index.end_replay()) {
+    // A move may be undone even if it was acknowledged, since the contents are the same.
+    const bool is_move = from.location.is_stored() && from.version == to.version;
+    if (!is_move && (!journal.last_commit_is_in_doubt() || from.location.is_lost())) continue;
+    VmState* vm = index.find(page.vm);
+    if (!vm || vm->table.get(page.page) != to) continue;
+    if (co_await check(index, local, page, to) == Record::right) continue;
+    // The pool keeps a segment for as long as the index has it.
+    if (from.location.in_pool() && !index.segments().contains(from.location.segment())) continue;
+
+    if (!is_move) {
+      spdlog::warn("the last write of a page cannot be read, and may not have finished");
+      pb::HostChange change;
+      add_fallback(change, page, from);
+      index_writer.append(change);
+    } else if (from.location.in_pool() ||
+               co_await check(index, local, page, from) == Record::right) {
+      spdlog::warn("the last commit moved a page to a bad record; it returns to its former place");
+      index_writer.set_entry(*vm, page.page, from);
+    } else {
+      // The cleaner may have rebuilt the record from DRAM, so the new one is the better hope.
+      if (!co_await answers_reads(nvm)) co_return refuse_unreadable_disk();
+      continue;
+    }
+    if (from.location.is_local()) extents.insert(from.location.extent());
+  }
+  co_return extents;
+}
+
+DoubtResolver::DoubtResolver(Loop& loop, Index& index, IndexWriter& index_writer, LocalLog& local)
+    : loop_(loop), index_(index), index_writer_(index_writer), local_(local) {
+  scope_.spawn(probing_loop());
+}
+
+// A record that was written could go bad later, and would then pass for one that was not. So the
+// decision does not wait for a guest to ask. Doubts arise only at a start.
+Task<> DoubtResolver::probing_loop() {
+  for (Retry retry(loop_, tuning::kDoubtProbeRetry); !index_.fallbacks().empty();
+       co_await retry.wait()) {
+    for (const auto& [page, former] : Index::Fallbacks(index_.fallbacks())) {
+      co_await try_to_resolve(page);
+    }
+  }
+}
+
+Task<bool> DoubtResolver::resolve(PageRef page) {
+  for (Retry retry(loop_, tuning::kUnreadableRecordRetry);; co_await retry.wait()) {
+    co_await try_to_resolve(page);
+    if (!is_in_doubt(page) || retry.is_exhausted()) co_return !is_in_doubt(page);
+  }
+}
+
+// Any change of the page drops its fallback. So while that is there, the page has the entry that
+// was checked, and its VM exists.
+Task<> DoubtResolver::try_to_resolve(PageRef page) {
+  if (!is_in_doubt(page)) co_return;
+  const PageEntry written = index_.find(page.vm)->table.get(page.page);
+  const Record record = co_await check(index_, local_, page, written);
+  if (record == Record::unreadable || !is_in_doubt(page)) co_return;
+  if (VmState& vm = *index_.find(page.vm); !vm.table.is_busy(page.page)) {
+    if (record == Record::wrong) rare_path<"host: a write in doubt turns out to be torn">();
+    index_writer_.set_entry(vm, page.page,
+                            record == Record::right ? written : index_.fallbacks().at(page));
+  }
+  co_await index_writer_.durable();
+}
+
+}  // namespace tierswap

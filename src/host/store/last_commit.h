@@ -1,0 +1,42 @@
+// What a host does about bad records in the last commit before a start. The journal keeps that
+// commit if it cannot read the commit's data, because it may have been acknowledged. It may also
+// have been torn, and that must not cost the pages' former records. See journal/215.
+//
+// A page that the commit only moved returns to its former record at once. A page that it gave new
+// contents is in doubt: the index keeps the former entry as the page's fallback, and the page is an
+// error until the new record can be read. That record is then either right, or was never written.
+#pragma once
+
+#include "host/store/local_log.h"
+
+namespace tierswap {
+
+// Adds those returns and fallbacks to the next commit, and returns the extents that they keep in
+// use. Call it after the replay, before any extent is claimed: a former record's place is not
+// reused until another commit has followed.
+Task<Result<std::set<ExtentId>>> keep_former_records(Nvm& nvm, const Journal& journal, Index& index,
+                                                     IndexWriter& index_writer, LocalLog& local);
+
+// Ends the doubt about each page that has a fallback, as soon as its new record can be read. The
+// shard owns one, and only the shard's loop may use it.
+class DoubtResolver {
+ public:
+  DoubtResolver(Loop& loop, Index& index, IndexWriter& index_writer, LocalLog& local);
+
+  bool is_in_doubt(PageRef page) const { return index_.fallbacks().contains(page); }
+  // Tries for as long as a swap-in tries an unreadable record. Returns whether the doubt has ended.
+  // The decision is durable by then, so no later one can contradict what a guest has read.
+  Task<bool> resolve(PageRef page);
+
+ private:
+  Task<> try_to_resolve(PageRef page);
+  Task<> probing_loop();
+
+  Loop& loop_;
+  Index& index_;
+  IndexWriter& index_writer_;
+  LocalLog& local_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

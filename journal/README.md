@@ -138,6 +138,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [165 Retiring dead machines](165-retiring-dead-machines.md) | One key in etcd that only an operator can write; every node acts on it by itself, and remembers it |
 | [166 What `--force` may do](166-what-force-may-do.md) | It gives up a node that is silent, but not a running guest, a running only copy, or the pool's second node |
 | [205 Retiring after spaced losses](205-retiring-after-spaced-losses.md) | A dead node's record of its hand-overs still counts, and a node that never joined is no lost disk |
+| [206 Reads before the disk is checked](206-reads-before-the-disk-is-checked.md) | A rebooted pool node serves reads without etcd, and what it lacks proves nothing |
 
 ## Measuring
 

@@ -219,8 +219,25 @@ void Simulation::read_without_one_pool_node() {
   cluster.end_fault_free_period();
   absent.kill();
   read_everything();
+  if (world.random().chance(0.3)) read_from_rebooted_nodes_without_etcd();
   if (pool.size() > 2 && world.random().chance(0.3)) work_without_one_pool_node();
   absent.start();
+}
+
+// A running host's swap-ins need no etcd, even if the nodes that hold its pages do to start.
+void Simulation::read_from_rebooted_nodes_without_etcd() {
+  spdlog::debug("etcd is down, and the running pool nodes reboot");
+  world.etcd.down = true;
+  std::vector<PoolServer*> rebooted = cluster.pool();
+  std::erase_if(rebooted, std::not_fn(&Node::running));
+  for (PoolServer* server : rebooted) {
+    server->lose_power();
+    server->start();
+  }
+  read_everything();
+  world.etcd.down = false;
+  await("start its pool nodes",
+        [&] { return std::ranges::all_of(rebooted, &Node::serving) ? "" : "one does not serve"; });
 }
 
 // What is left of the pool must serve whoever needs it, although it cannot back every quota.

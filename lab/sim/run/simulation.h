@@ -34,6 +34,7 @@ class Simulation {
   void discard_unprovable_pages();
   void expect_fresh_counters();
   void read_without_one_pool_node();
+  void read_from_rebooted_nodes_without_etcd();
   void work_without_one_pool_node();
   void remove_vms();
   Task<> audit_loop();

@@ -14,14 +14,16 @@ struct PoolLink {
   PoolLink(Machine machine, const pb::PoolMember& node, const std::function<void()>& on_change);
 
   PoolNodeId id() const { return PoolNodeId{member.id()}; }
-  bool takes_writes() const {
-    return member.state() == pb::PoolMember::ACTIVE && writes.responsive();
-  }
+  bool is_up() const { return writes.responsive() && !is_starting; }
+  bool takes_writes() const { return member.state() == pb::PoolMember::ACTIVE && is_up(); }
 
   pb::PoolMember member;
   Peer reads;  // A connection of its own, so that a fault never queues behind a segment.
   Peer writes;
   pb::Credit credit;
+  // The node serves only reads so far. CreditManager keeps this current, since it asks for a grant
+  // on each new connection until it gets one.
+  bool is_starting = false;
   uint32_t uploads = 0;
   uint64_t upload_bytes = 0;  // The space that those will take, which `credit` may not show yet.
   Time awaited_since;  // While there are uploads: the last end of one, or the start of the first.

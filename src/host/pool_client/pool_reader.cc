@@ -97,15 +97,25 @@ Task<> PoolReader::ask_loop(Search& search, Link link) {
 
 bool PoolReader::verify(Search& search, const Link& link, const pb::Reply& reply) {
   const Result<> answered = outcome(reply);
+  if (answered && reply.data().size() == search.wanted.length && search.wanted.accept(reply.data()))
+    return true;
+
   int& failed = search.failures[link->id()];
+  if (reply.is_starting()) {
+    // Its disk may be the wrong one, so this is no miss. The hint goes, so that a read which has to
+    // wait is seen to, and the next reconciliation brings it back.
+    rare_path<"host: a node that has not checked its disk lacks a record">();
+    failed = 0;
+    Segment* segment = segments_.find(search.wanted.segment);
+    if (segment && failed_with(answered, Code::not_found)) std::erase(segment->holders, link->id());
+    return false;
+  }
   if (answered || failed_with(answered, Code::not_found)) {
     failed += tuning::kReadErrorsPerMiss;
   } else {
     failed = failed_with(answered, Code::corrupt) ? failed + 1 : 0;
   }
   if (!answered) return false;
-  if (reply.data().size() == search.wanted.length && search.wanted.accept(reply.data()))
-    return true;
 
   rare_path<"host: a pool node returns wrong bytes">();
   ++corrupt_reads_;

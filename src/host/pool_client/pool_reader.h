@@ -22,8 +22,9 @@ class PoolReader {
   PoolReader(Loop& loop, PoolLinks& links, SegmentTable& segments, uint64_t& corrupt_reads)
       : loop_(loop), links_(links), segments_(segments), corrupt_reads_(corrupt_reads) {}
 
-  // Fails with `lost` only when every member has denied having the bytes, more than once; with
-  // `unreachable` at the deadline; and with `not_found` if the segment is retired meanwhile.
+  // Fails with `lost` only when every member has checked its disk and denied having the bytes, more
+  // than once; with `unreachable` at the deadline; and with `not_found` if the segment is retired
+  // meanwhile.
   Task<Result<>> read(Wanted wanted, Time deadline);
 
   bool is_reachable(const Segment& segment) const;

@@ -21,7 +21,7 @@ pb::TierStatus tier_status(const SwapStats::Reads& reads, uint64_t used, uint64_
 uint64_t unreachable_bytes(SegmentTable& segments, const PoolLinks& links) {
   const auto answers = [&](PoolNodeId node) {
     const Link link = links.find(node);
-    return link && link->writes.responsive();
+    return link && link->is_up();
   };
   uint64_t bytes = 0;
   for (const auto& [name, handle] : segments.by_name()) {
@@ -51,7 +51,7 @@ pb::ShardStatus Reporter::status(const PoolLinks& links, const Admission& admiss
   pb::ShardStatus status;
   status.set_serving(true);
   for (const Link& link : links.all()) {
-    if (link->writes.responsive()) status.add_reachable_pool_nodes(link->member.id());
+    if (link->is_up()) status.add_reachable_pool_nodes(link->member.id());
   }
   for (const auto& [name, vm] : admission.vms()) *status.add_vms() = vm->status();
   for (const auto& [id, vm] : index_.vms()) {

@@ -14,13 +14,34 @@ pb::Reply retired(const std::string& caller) {
   return error_reply({Code::retired, caller + " has been retired"});
 }
 
+pb::Reply fenced(Epoch highest) {
+  rare_path<"manager: a fenced request">();
+  pb::Reply reply = error_reply({Code::fenced, "a later process has taken this host's place"});
+  reply.set_highest_epoch(std::to_underlying(highest));
+  return reply;
+}
+
+// Returns the refusal, if the caller may not act for the owner.
+std::optional<pb::Reply> check_owner(const PoolState& state, const std::string& caller,
+                                     OwnerId owner) {
+  if (caller != host_name(host_of(owner)) || shard_of(owner) >= kMaxShards) {
+    return invalid(caller + " may not act for " + disk_name(owner));
+  }
+  if (state.is_retired(owner)) return retired(caller);
+  return {};
+}
+
 // Returns the refusal, if the request comes from a fenced epoch.
 std::optional<pb::Reply> check_fence(Fences& fences, const pb::Request& request) {
   const Epoch highest = fences.raise(OwnerId{request.owner()}, Epoch{request.epoch()});
   if (highest == Epoch{request.epoch()}) return {};
-  rare_path<"manager: a fenced request">();
-  pb::Reply reply = error_reply({Code::fenced, "a later process has taken this host's place"});
-  reply.set_highest_epoch(std::to_underlying(highest));
+  return fenced(highest);
+}
+
+pb::Reply reply_with(Result<Bytes> data) {
+  if (!data) return error_reply(data.error());
+  pb::Reply reply;
+  reply.set_data(std::move(*data));
   return reply;
 }
 
@@ -29,20 +50,32 @@ Task<pb::Reply> read_segment(SegmentStore& store, Scrub& scrub, OwnerId owner,
   const SegmentKey key{owner, decode(read.name())};
   auto data = co_await store.read(key, {read.offset(), read.length()});
   if (failed_with(data, Code::corrupt)) scrub.suspect(key);
-  if (!data) co_return error_reply(data.error());
-  pb::Reply reply;
-  reply.set_data(std::move(*data));
-  co_return reply;
+  co_return reply_with(std::move(data));
 }
 
 }  // namespace
 
+Task<pb::Reply> answer_while_starting(const PoolState& state, SegmentStore& store,
+                                      std::string caller, pb::Request request) {
+  if (!request.has_read_segment() || node_named(caller)) {
+    co_return error_reply(
+        {Code::unreachable, "it serves only reads until it has checked its disk with etcd"});
+  }
+  const OwnerId owner{request.owner()};
+  if (auto refusal = check_owner(state, caller, owner)) co_return std::move(*refusal);
+  const auto fence = state.fences().find(owner);
+  if (fence != state.fences().end() && fence->second > Epoch{request.epoch()}) {
+    co_return fenced(fence->second);
+  }
+  rare_path<"manager: a read before the disk has been checked">();
+  const pb::ReadSegment& read = request.read_segment();
+  co_return reply_with(
+      co_await store.read({owner, decode(read.name())}, {read.offset(), read.length()}));
+}
+
 Task<pb::Reply> OwnerDispatcher::answer(std::string caller, pb::Request request) {
   const OwnerId owner{request.owner()};
-  if (caller != host_name(host_of(owner)) || shard_of(owner) >= kMaxShards) {
-    co_return invalid(caller + " may not act for " + disk_name(owner));
-  }
-  if (state_.is_retired(owner)) co_return retired(caller);
+  if (auto refusal = check_owner(state_, caller, owner)) co_return std::move(*refusal);
   // A starting shard has no epoch yet, and may only ask how far its disk had come.
   if (request.has_record_progress() && request.epoch() == 0) {
     co_return co_await host_counters_.report(owner, decode(request.record_progress()));

@@ -26,11 +26,12 @@ std::string names_of(const auto& nodes) {
 // The parts that exist once the journal has been replayed, each after those that it uses. The
 // journal has been opened, and not yet started.
 struct Manager {
-  Manager(Machine machine, Journal& journal, PoolState& state, const PoolNodeOptions& options)
+  Manager(Machine machine, Journal& journal, PoolState& state, SegmentStore& store,
+          const PoolNodeOptions& options)
       : loop(machine.loop),
         journal(journal),
         state(state),
-        store(machine.nvm, journal, state),
+        store(store),
         fences(journal, state),
         grants(journal, state, store),
         catalogs(journal, state, fences, grants),
@@ -102,7 +103,7 @@ struct Manager {
   Loop& loop;
   Journal& journal;
   const PoolState& state;
-  SegmentStore store;
+  SegmentStore& store;
 
   Fences fences;
   Grants grants;
@@ -143,6 +144,7 @@ struct PoolNode::Parts {
         journal(machine, state,
                 {.label = options.cluster + "/" + node_name(options.id),
                  .extent_bytes = pool_extent_bytes(machine.nvm.size())}),
+        store(machine.nvm, journal, state),
         disk_check(machine, journal, node_name(options.id)) {
     disk_check.add_to_record = [this](pb::DiskRecord& record) {
       record.set_complete_since(std::max(record.complete_since(), state.complete_since()));
@@ -154,10 +156,11 @@ struct PoolNode::Parts {
   const PoolNodeOptions options;
   PoolState state;
   Journal journal;
+  SegmentStore store;
   DiskCheck disk_check;
   std::unique_ptr<Manager> manager;
-  std::unique_ptr<Server> server;
-  bool has_read_disk = false;
+  std::unique_ptr<Server> server;  // From when the disk has been read.
+  bool has_started = false;
 
   Task<> check_disk();
   Task<> join_pool();
@@ -198,26 +201,34 @@ PoolNode::PoolNode(Machine machine, PoolNodeOptions options)
 PoolNode::~PoolNode() = default;
 
 Task<Result<>> PoolNode::start() {
-  auto& [machine, options, state, journal, disk_check, manager, server, has_read_disk] = *parts_;
+  auto& [machine, options, state, journal, store, disk_check, manager, server, has_started] =
+      *parts_;
   RetirementWatch retirement(machine, node_name(options.id));
   co_await retirement.first_check();
   if (const auto opened = co_await journal.open(); !opened) co_return opened;
-  has_read_disk = true;
+  server = std::make_unique<Server>(machine.loop, machine.network,
+                                    std::bind_front(&PoolNode::answer, this));
+  if (const auto listening = server->listen(options.listen); !listening) co_return listening;
+
   if (const auto intact = co_await disk_check.consult_registry(); !intact) co_return intact;
-  manager = std::make_unique<Manager>(machine, journal, state, options);
+  store.claim_extents();
+  manager = std::make_unique<Manager>(machine, journal, state, store, options);
   if (const auto started = co_await journal.start(); !started) co_return started;
   co_await parts_->check_disk();
   co_await parts_->join_pool();
 
   manager->start();
-  server = std::make_unique<Server>(machine.loop, machine.network,
-                                    std::bind_front(&PoolNode::answer, this));
-  co_return server->listen(options.listen);
+  has_started = true;
+  co_return {};
 }
 
 Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
   pb::Reply reply;
-  if (caller == "admin" && request.has_status()) {
+  if (!parts_->has_started) {
+    reply = co_await answer_while_starting(parts_->state, parts_->store, std::move(caller),
+                                           std::move(request));
+    reply.set_is_starting(true);
+  } else if (caller == "admin" && request.has_status()) {
     *reply.mutable_pool_node_status() = status();
   } else if (caller == "admin" && request.has_usage_of_host()) {
     *reply.mutable_host_usage() = usage_of(request.usage_of_host());
@@ -237,14 +248,13 @@ pb::HostUsage PoolNode::usage_of(uint32_t host) const {
 pb::PoolNodeStatus PoolNode::status() const {
   pb::PoolNodeStatus status;
   if (!parts_->manager) {
-    status.set_waiting_for(parts_->has_read_disk ? "etcd, to check its disk"
-                                                 : "its disk to be read");
+    status.set_waiting_for(parts_->server ? "etcd, to check its disk" : "its disk to be read");
     return status;
   }
   const Manager& manager = *parts_->manager;
-  status.set_caught_up(parts_->server && !manager.state.catching_up() &&
+  status.set_caught_up(parts_->has_started && !manager.state.catching_up() &&
                        !manager.state.is_unconfirmed());
-  status.set_waiting_for(parts_->server ? manager.waiting_for() : "etcd, to check its disk");
+  status.set_waiting_for(parts_->has_started ? manager.waiting_for() : "etcd, to check its disk");
   status.set_capacity_bytes(manager.grants.capacity());
   status.set_grantable_bytes(manager.grants.grantable());
   status.set_granted_bytes(manager.grants.granted());

@@ -27,7 +27,8 @@ class PoolNode {
   PoolNode(Machine machine, PoolNodeOptions options);
   ~PoolNode();
 
-  // Recovers, joins the pool, and returns when answering. Fails only on what an operator must mend.
+  // Recovers, joins the pool, and returns when it takes every request. It serves reads earlier, as
+  // soon as it has replayed its journal. Fails only on what an operator must mend.
   Task<Result<>> start();
 
   // status() may be called at any time.

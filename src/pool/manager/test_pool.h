@@ -37,13 +37,17 @@ class TestPool {
     start(nodes.size() - 1);
   }
   void start(uint32_t n) {
+    boot(n);
+    ensure(world.run(nodes[n].running->start()).has_value(), "the node starts");
+  }
+  // Makes a new daemon, and leaves it to the caller to start.
+  void boot(uint32_t n) {
     Node& node = nodes[n];
     kill(n);
     node.computer.boot();
     const std::string address = node_name(node.id);
     node.running = std::make_unique<PoolNode>(node.computer.machine(),
                                               PoolNodeOptions{"test", node.id, address, address});
-    ensure(world.run(node.running->start()).has_value(), "the node starts");
   }
   void kill(uint32_t n) {
     nodes[n].computer.kill();

@@ -18,14 +18,13 @@ uint64_t pool_extent_bytes(uint64_t disk_bytes) {
   return std::clamp(std::bit_floor(disk_bytes >> 22), 16 * kKiB, 128 * kKiB);
 }
 
-SegmentStore::SegmentStore(Nvm& nvm, Journal& journal, PoolState& state)
-    : nvm_(nvm), journal_(journal), state_(state) {
-  for (const auto& [key, segment] : state.segments()) {
-    for (const StoredSegment::Block& block : segment.blocks) journal.claim(block.extent);
+void SegmentStore::claim_extents() {
+  for (const auto& [key, segment] : state_.segments()) {
+    for (const StoredSegment::Block& block : segment.blocks) journal_.claim(block.extent);
     present_.insert(present_.end(), key);
     count_in(key.owner, segment.bytes);
   }
-  state.on_drop([this](SegmentKey key, const StoredSegment& segment) { forget(key, segment); });
+  state_.on_drop([this](SegmentKey key, const StoredSegment& segment) { forget(key, segment); });
 }
 
 Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool original) {

@@ -24,8 +24,11 @@ struct ByteRange {
 
 class SegmentStore {
  public:
-  // The journal has been opened, and not yet started.
-  SegmentStore(Nvm& nvm, Journal& journal, PoolState& state);
+  SegmentStore(Nvm& nvm, Journal& journal, PoolState& state)
+      : nvm_(nvm), journal_(journal), state_(state) {}
+
+  // Called just before the journal starts. Until then only read() may be used.
+  void claim_extents();
 
   // `conflict`: it is here already, if only pending or being dropped.
   Result<> add(OwnerId owner, const pb::PutSegment& put, bool original);
@@ -68,7 +71,7 @@ class SegmentStore {
 
   Nvm& nvm_;
   Journal& journal_;
-  const PoolState& state_;
+  PoolState& state_;
   std::set<SegmentKey> present_;  // Pending or durable, and not being dropped.
   std::set<SegmentKey> dropping_;
   std::map<OwnerId, Usage> usage_;

@@ -55,6 +55,8 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [161 Migrations that must fail](161-migrations-that-must-fail.md) | A swap disk comes with a migration blocker, and a paged QEMU cannot make a userfaultfd |
 | [225 A blocker that the guest cannot eject](225-a-blocker-that-the-guest-cannot-eject.md) | An open VMDK image forbids migration, in place of a PCI device |
 | [226 Starting a guest without the cluster](226-starting-a-guest-without-the-cluster.md) | `run` asks its own daemon over a Unix socket, and waits for it |
+| [227 Running under libvirt](227-running-under-libvirt.md) | An emulator that becomes QEMU; the daemon admits and removes the domain's VM, and hands over `/dev/userfaultfd` |
+| [228 RAM in several blocks](228-ram-in-several-blocks.md) | The command line says which blocks are RAM, and they are carved from one mapping |
 | [162 Telling a free from an unmapping](162-telling-a-free-from-an-unmapping.md) | Frees go through a second mapping, so the event's address says which it is |
 | [163 A hostile hypervisor](163-a-hostile-hypervisor.md) | Work that a guest can ask for is sliced or paced; kernel locks are left to its confinement |
 | [051 Changing limits](051-changing-limits.md) | A new pager takes over, and a shrinking guest gets one frame back for every two |

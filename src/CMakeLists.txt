@@ -14,6 +14,7 @@ layer(daemon USES io/linux registry)
 # The hypervisor's side of paged memory.
 layer(attach USES io/linux)
 layer(launch USES attach daemon)
+layer(launch/emulator PROGRAM tierswap-qemu USES launch)
 
 # The host daemon.
 layer(host/placement USES base)
@@ -63,4 +64,4 @@ add_library(tierswap-preload MODULE ${preload_sources} base/result.cc base/size.
 target_include_directories(tierswap-preload PRIVATE .)
 target_compile_options(tierswap-preload PRIVATE -fvisibility=hidden -fno-sanitize=all)
 target_link_libraries(tierswap-preload PRIVATE fmt -fno-sanitize=all -Wl,--no-undefined)
-add_dependencies(tierswap tierswap-preload)
+add_dependencies(tierswap tierswap-preload tierswap-qemu)

@@ -24,7 +24,9 @@ class LaunchTest(unittest.TestCase):
 
     def start_cluster(self, **options):
         self.cluster = self.enterContext(Cluster(pool_nodes=2, etcd_nodes=1, host_dram="1MiB", pool_node_nvm="64MiB", **options))
-        if "userfaultfd is not allowed" in (refusal := run(*self.launcher("none"), "true", check=False).stderr):
+
+    def require_userfaultfd(self):
+        if "userfaultfd is not allowed" in (refusal := run(*self.launcher("vm0"), "true", check=False).stderr):
             self.skipTest(refusal)
 
     def launcher(self, name):
@@ -48,6 +50,7 @@ class BootStormTest(LaunchTest):
         self.start_cluster(hosts=hosts, overbook=100)
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda n: self.cluster.add_vm(f"vm{n}", size="2MiB", host=n % hosts), range(vms)))
+        self.require_userfaultfd()
         gate, opener = os.pipe()
         guests = [self.launch(f"vm{n}", before=["sh", "-c", 'read _; exec "$@"', "-"], stdin=gate) for n in range(vms)]
         os.close(gate)
@@ -59,6 +62,7 @@ class OwnHostTest(LaunchTest):
     def setUp(self):
         self.start_cluster(hosts=2)
         self.cluster.add_vm("vm0", size="2MiB", host=1)
+        self.require_userfaultfd()
 
     def test_it_needs_no_key_no_etcd_and_no_other_host(self):
         self.assertIn("has no VM named vm1", self.last_line(self.launch("vm1")))

@@ -10,52 +10,41 @@ from pathlib import Path
 from cluster import PATIENCE_S, ROOT, TIERSWAP, run, wait_until
 
 FILES = Path(TIERSWAP).parent / "guest"
+KERNEL_OPTIONS = "console=ttyS0 loglevel=4 panic=-1 no_timer_check"
 TROUBLE = ("WRONG", "Kernel panic", "Out of memory", "I/O error", "segfault", "Oops", "BUG: Bad")
+
+
+def make_guest():
+    run("make", "-s", "-C", ROOT, "guest", f"BUILD={FILES.parent}")
 
 
 def qemu_command(ram_mib):
     """Software emulation, so that it runs anywhere."""
-    run("make", "-s", "-C", ROOT, "guest", f"BUILD={FILES.parent}")
+    make_guest()
     return ["qemu-system-x86_64", "-accel", "tcg", "-smp", "2", "-m", str(ram_mib), "-nodefaults",
             "-display", "none", "-serial", "stdio", "-no-reboot", "-kernel", FILES / "vmlinuz",
-            "-initrd", FILES / "initrd", "-append", "console=ttyS0 loglevel=4 panic=-1 no_timer_check"]
+            "-initrd", FILES / "initrd", "-append", KERNEL_OPTIONS]
 
 
-class LinuxGuest:
-    """Use it in a `with` block. `launcher` goes before QEMU's command line, and `options` after."""
+class Console:
+    """The guest's shell, over two text streams."""
 
-    def __init__(self, scratch, ram_mib, options, launcher=(), pass_fds=()):
-        self._monitor = scratch / "monitor"
-        self._argv = [*launcher, *qemu_command(ram_mib), *options, "-qmp", f"unix:{self._monitor},server=on,wait=off"]
-        self._pass_fds = pass_fds
+    def __init__(self, output, keyboard):
+        self._keyboard = keyboard
         self._lines = []
         self._seen = 0
-
-    def __enter__(self):
-        self._process = subprocess.Popen(list(map(str, self._argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                         stderr=subprocess.STDOUT, text=True, errors="replace", pass_fds=self._pass_fds)
-        self._reader = threading.Thread(target=self._read_console)
+        self._reader = threading.Thread(target=self._read_console, args=[output])
         self._reader.start()
-        return self
 
-    def __exit__(self, *_):
-        self._process.terminate()
-        try:
-            self._process.wait(5)
-        except subprocess.TimeoutExpired:  # A QEMU that waits for a page does not hear SIGTERM.
-            os.kill(self.pid(), 9)
-        self._reader.join()
-        self._process.__exit__(None, None, None)
-
-    def _read_console(self):
-        for line in self._process.stdout:
+    def _read_console(self, output):
+        for line in output:
             self._lines.append(line.strip())
 
     def _console(self):
         return "\n".join(self._lines[-60:])
 
     def type(self, line):
-        print(line, file=self._process.stdin, flush=True)
+        print(line, file=self._keyboard, flush=True)
 
     def expect(self, text):
         """Returns the next line with this text in it."""
@@ -75,6 +64,30 @@ class LinuxGuest:
     def shell(self, command):
         self.type(f"{command}; echo status $?")
         assert self.expect("status ").endswith("status 0"), self._console()
+
+
+class LinuxGuest(Console):
+    """Use it in a `with` block. `launcher` goes before QEMU's command line, and `options` after."""
+
+    def __init__(self, scratch, ram_mib, options, launcher=(), pass_fds=()):
+        self._monitor = scratch / "monitor"
+        self._argv = [*launcher, *qemu_command(ram_mib), *options, "-qmp", f"unix:{self._monitor},server=on,wait=off"]
+        self._pass_fds = pass_fds
+
+    def __enter__(self):
+        self._process = subprocess.Popen(list(map(str, self._argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                         stderr=subprocess.STDOUT, text=True, errors="replace", pass_fds=self._pass_fds)
+        super().__init__(self._process.stdout, self._process.stdin)
+        return self
+
+    def __exit__(self, *_):
+        self._process.terminate()
+        try:
+            self._process.wait(5)
+        except subprocess.TimeoutExpired:  # A QEMU that waits for a page does not hear SIGTERM.
+            os.kill(self.pid(), 9)
+        self._reader.join()
+        self._process.__exit__(None, None, None)
 
     def power_off(self):
         """Returns the exit status."""

@@ -55,6 +55,7 @@ class Packages(unittest.TestCase):
             self.assertTrue((root / f"lib/systemd/system/tierswap-{role}.service").exists())
             self.assertTrue((root / f"usr/share/doc/tierswap/examples/{role}.toml").exists())
         self.assertTrue((root / "usr/lib/tierswap/libtierswap-preload.so").exists())
+        self.assertTrue((root / "usr/bin/tierswap-qemu").exists())
         self.assertIn('.SS "tierswap vm add"', manual(root, "tierswap"))
         self.assertCountEqual(completions(root, "po"), ["pool", "pool-node"])
         self.assertEqual(completions(root, "vm add --q"), ["--quota"])

@@ -147,14 +147,12 @@ class PagedRamTest(GuestTest):
 
     def test_what_cannot_be_paged_is_refused(self):
         qemu = qemu_command(256)
-        shared = ["-object", "memory-backend-memfd,id=ram,size=256M", "-machine", "memory-backend=ram"]
         direct = f"file={self.cluster.dir}/admin.toml,format=raw,cache=none"
         self.assertIn("mapped no guest RAM", self.refusal_of("true"))
         self.assertIn("cannot run", self.refusal_of("/no/such/program"))
         self.assertIn("does not fit VM vm0", self.refusal_of(*qemu_command(512)))
-        self.assertIn("shared or in a file", self.refusal_of(*qemu, *shared))
         for aio in "native", "io_uring":
-            self.assertIn("needs aio=threads", self.refusal_of(*qemu, "-drive", f"{direct},aio={aio}"))
+            self.assertIn("Unable to use", self.refusal_of(*qemu, "-drive", f"{direct},aio={aio}"))
 
 
 if __name__ == "__main__":

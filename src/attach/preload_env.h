@@ -1,8 +1,10 @@
-// What `tierswap run` tells the library that it preloads into a hypervisor, through the
-// environment.
+// What a launcher tells the library that it preloads into a hypervisor, through the environment.
 #pragma once
 
 #include <csignal>
+#include <cstdint>
+#include <sstream>
+#include <vector>
 
 namespace tierswap::preload {
 
@@ -10,10 +12,40 @@ inline constexpr const char* kLibrary = "libtierswap-preload.so";
 
 inline constexpr const char* kSocket = "TIERSWAP_MEMORY_SOCKET";
 inline constexpr const char* kResidentBytes = "TIERSWAP_RESIDENT_BYTES";
-// A smaller mapping is a device's memory or a ROM, and is left alone.
+// The blocks that QEMU will map, as format_blocks() writes them.
+inline constexpr const char* kBlocks = "TIERSWAP_BLOCKS";
+// For any other program, the RAM is the first block that is at least this large.
 inline constexpr const char* kMinRamBytes = "TIERSWAP_MIN_RAM_BYTES";
+// An inherited descriptor of /dev/userfaultfd, which an unprivileged process could not open.
+inline constexpr const char* kUserfaultfdDevice = "TIERSWAP_USERFAULTFD_DEVICE";
 // This process gets kRamFoundSignal when the RAM has been found.
 inline constexpr const char* kRunner = "TIERSWAP_RUNNER";
 inline constexpr int kRamFoundSignal = SIGUSR1;
+
+struct Block {
+  uint64_t bytes = 0;
+  bool is_ram = false;  // Otherwise it is a device's memory, and is left alone.
+
+  bool operator==(const Block&) const = default;
+};
+
+inline uint64_t ram_bytes_of(const std::vector<Block>& blocks) {
+  uint64_t bytes = 0;
+  for (const Block& block : blocks) bytes += block.is_ram ? block.bytes : 0;
+  return bytes;
+}
+
+inline std::string format_blocks(const std::vector<Block>& blocks) {
+  std::ostringstream text;
+  for (const Block& block : blocks) text << block.bytes << ' ' << block.is_ram << ' ';
+  return text.str();
+}
+
+inline std::vector<Block> parse_blocks(const std::string& text) {
+  std::vector<Block> blocks;
+  std::istringstream words(text);
+  for (Block block; words >> block.bytes >> block.is_ram;) blocks.push_back(block);
+  return blocks;
+}
 
 }  // namespace tierswap::preload

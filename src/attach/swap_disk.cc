@@ -9,6 +9,10 @@
 
 namespace tierswap::attach {
 
+bool is_swap_disk(const std::string& nbd_socket) {
+  return ::access(blocker_path(nbd_socket).c_str(), F_OK) == 0;
+}
+
 // QEMU insists on one extent, so the descriptor names itself. No sync is needed, because the daemon
 // writes the file again at each start.
 Result<> write_blocker(const std::string& nbd_socket) {

@@ -18,6 +18,9 @@ inline constexpr int kDiskReconnectSeconds = 86400;
 
 inline std::string blocker_path(const std::string& nbd_socket) { return nbd_socket + ".vmdk"; }
 
+// Whether a socket is that of a tierswap disk.
+bool is_swap_disk(const std::string& nbd_socket);
+
 // Never truncates the file, since a QEMU may be reading it.
 Result<> write_blocker(const std::string& nbd_socket);
 

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "attach/preload_env.h"
 #include "base/limits.h"
 
 namespace tierswap {
@@ -20,10 +21,14 @@ constexpr uint64_t kFeatures =
 Result<Fd> open_userfaultfd(bool kernel_faults) {
   const int flags = O_CLOEXEC | O_NONBLOCK | (kernel_faults ? 0 : UFFD_USER_MODE_ONLY);
   Fd fd(static_cast<int>(::syscall(SYS_userfaultfd, flags)));
+  if (const char* device = std::getenv(preload::kUserfaultfdDevice); !fd && device != nullptr) {
+    fd =
+        Fd(::ioctl(static_cast<int>(std::strtol(device, nullptr, 10)), USERFAULTFD_IOC_NEW, flags));
+  }
   if (fd) return fd;
   return fail_errno(
-      kernel_faults ? "userfaultfd is not allowed; run with CAP_SYS_PTRACE, or set "
-                      "vm.unprivileged_userfaultfd=1"
+      kernel_faults ? "userfaultfd is not allowed; let the host daemon open /dev/userfaultfd, run "
+                      "with CAP_SYS_PTRACE, or set vm.unprivileged_userfaultfd=1"
                     : "userfaultfd is not allowed; a container's seccomp profile must permit it");
 }
 

@@ -21,13 +21,18 @@ Result<Fd> connect_to(const fs::path& folder) {
   if (::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) {
     return socket;
   }
-  const Error error = fail_errno("cannot connect to " + socket_in(folder).string()).error();
-  if (std::error_code unknown; !fs::exists(folder, unknown) && !unknown) {
-    return fail(Code::invalid, fmt::format("no host daemon has made {}; start one, or name the "
-                                           "cluster's folder with --cluster",
-                                           folder.string()));
+  const bool is_denied = errno == EACCES;
+  const std::string error =
+      fail_errno("cannot connect to " + socket_in(folder).string()).error().message;
+  if (is_denied) {
+    return fail(Code::io, error + "; run as the host daemon's user, or in its `guest_group`");
   }
-  return fail(Code::unreachable, error.message);
+  if (std::error_code unknown; !fs::exists(folder, unknown)) {
+    return fail(Code::invalid,
+                fmt::format("no host daemon has made {}; start one, or name its folder in {}",
+                            folder.string(), kSocketFolderVariable));
+  }
+  return fail(Code::unreachable, error);
 }
 
 class Inquiry {
@@ -52,17 +57,23 @@ class Inquiry {
   }
 
   Task<> ask_until_answered(fs::path folder) {
+    int denials = 0;
     for (Retry retry(loop_, tuning::kLaunchRetry);; co_await retry.wait()) {
       Result<Vm> answer = co_await ask(folder);
-      if (failed_with(answer, Code::unreachable)) {
+      denials = failed_with(answer, Code::io) ? denials + 1 : 0;
+      if (failed_with(answer, Code::unreachable) ||
+          (denials > 0 && denials < tuning::kMaxLaunchDenials)) {
         waiting_[folder] = answer.error().message;
         continue;
       }
       waiting_.erase(folder);
       // A VM is missing only if every host has said so.
       if (!answer && (!refusal_ || refusal_->code == Code::not_found)) refusal_ = answer.error();
-      if (answer) outcome_.set(std::move(answer));
-      if (waiting_.empty() && refusal_) outcome_.set(std::unexpected(*refusal_));
+      if (answer) {
+        outcome_.set(std::move(answer));
+      } else if (waiting_.empty() && refusal_) {
+        outcome_.set(std::unexpected(*refusal_));
+      }
       co_return;
     }
   }

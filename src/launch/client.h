@@ -9,6 +9,7 @@ namespace tierswap::launch {
 
 // Where the packaged host daemon keeps its sockets.
 inline constexpr const char* kDefaultSocketFolder = "/run/tierswap/host";
+inline constexpr const char* kSocketFolderVariable = "TIERSWAP_SOCKETS";
 
 // Blocks for as long as the daemon is down, recovering or busy. A trial cluster has several hosts
 // on one machine, each with a socket folder. The one that has the VM then answers for all.

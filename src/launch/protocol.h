@@ -11,11 +11,17 @@ namespace tierswap::launch {
 
 struct Request {
   std::string name;
+  // If it is given, and the host has no VM of that name, the host admits one for this guest alone.
+  uint64_t ram_bytes = 0;
+  uint64_t resident_bytes = 0;  // Zero leaves it to the host.
 };
 
 struct Vm {
   std::string memory_socket;
   uint64_t size_bytes = 0;
+  uint64_t resident_bytes = 0;
+  // /dev/userfaultfd, if the daemon may open it. Whoever holds it needs no privilege to page RAM.
+  Fd userfaultfd_device = Fd();
 };
 
 inline std::filesystem::path socket_in(const std::filesystem::path& folder) {

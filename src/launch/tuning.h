@@ -9,6 +9,10 @@ namespace tierswap::tuning {
 // attempt, because its running guests wait for it without a limit too.
 constexpr RetryPolicy kLaunchRetry{.delay = 20ms, .max_delay = 1s};
 
+// A daemon that is starting has not yet opened its socket to its `guest_group`. So a launcher
+// believes that it lacks permission only after this many attempts in a row, which take over 2 s.
+constexpr int kMaxLaunchDenials = 8;
+
 // A wait that is longer than this is explained on stderr. A boot storm's waits are shorter.
 constexpr Duration kLaunchPatience = 10s;
 

@@ -1,111 +1,40 @@
-// Interposes on QEMU's calls to the C library, and makes the guest's RAM a PagedMemory.
-//
-// QEMU reserves addresses for each block of guest memory and then maps it there with MAP_FIXED,
-// which it does for nothing else. The first large block is the RAM. It is never unmapped: other
-// threads may touch it until the process's last instant.
-//
-// The other hooks keep devices from writing to the RAM unseen; see bounce.h and syscall_filter.h.
+// Interposes on a hypervisor's calls to the C library. The hooks of mmap() and munmap() make the
+// guest's RAM a PagedMemory; see guest_ram.h. The others keep devices and other processes from
+// using the RAM unseen; see bounce.h and syscall_filter.h.
 #include <fmt/core.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <climits>
 #include <cstdarg>
+#include <cstring>
 #include <filesystem>
 
-#include "attach/paged_memory.h"
 #include "attach/preload/bounce.h"
+#include "attach/preload/guest_ram.h"
 #include "attach/preload/syscall_filter.h"
-#include "attach/preload_env.h"
-#include "base/limits.h"
-#include "base/size.h"
 
 namespace tierswap::preload {
 namespace {
 
 constexpr uint32_t kVhostSetOwner = _IO(0xaf, 0x01);
 
-std::atomic<bool> ram_found;
-std::atomic<PagedMemory*> ram;
-
-uint64_t number_in(const char* variable) {
-  const char* text = std::getenv(variable);
-  return text == nullptr ? 0 : std::strtoull(text, nullptr, 10);
-}
-
-[[noreturn]] void exit_with_error(std::string_view reason) {
-  fmt::print(stderr, "tierswap: cannot page the guest's RAM: {}\n", reason);
-  ::_exit(EXIT_FAILURE);
-}
-
-bool is_large_block(size_t bytes, int protection, int flags) {
-  if ((flags & MAP_FIXED) == 0 || protection != (PROT_READ | PROT_WRITE)) return false;
-  const uint64_t min_bytes = number_in(kMinRamBytes);
-  return min_bytes > 0 && bytes >= min_bytes;
-}
-
-bool is_private(int flags) { return (flags & MAP_ANONYMOUS) != 0 && (flags & MAP_SHARED) == 0; }
-
-void attach_ram(void* address, size_t bytes, int flags) {
-  if (const auto runner = static_cast<pid_t>(number_in(kRunner))) ::kill(runner, kRamFoundSignal);
-  if (!is_private(flags))
-    exit_with_error("it is shared or in a file; use plain -m, or memory-backend-ram");
-  const char* socket = std::getenv(kSocket);
-  auto memory = PagedMemory::attach({.socket = socket == nullptr ? "" : socket,
-                                     .bytes = bytes,
-                                     .resident_bytes = number_in(kResidentBytes),
-                                     .kernel_faults = true,
-                                     .address = address,
-                                     .waits_for_daemon = true});
-  if (!memory) exit_with_error(memory.error().message);
-  ram = memory->release();
-  if (const Result<> guarded = guard_ram(ram.load()->bytes()); !guarded) {
-    exit_with_error(guarded.error().message);
-  }
-}
-
 void* map(void* address, size_t bytes, int protection, int flags, int fd, off_t offset) {
-  if (is_large_block(bytes, protection, flags)) {
-    if (!ram_found.exchange(true)) {  // Attaching calls mmap() again.
-      attach_ram(address, bytes, flags);
-      return address;
-    }
-    if (ram != nullptr) {
-      fmt::print(stderr, "tierswap: only the first block of RAM is paged, not this one of {}\n",
-                 format_size(bytes));
-    }
-  }
+  if (const auto block = claim_ram(address, bytes, protection, flags, fd)) return *block;
   const long mapped = ::syscall(SYS_mmap, address, bytes, protection, flags, fd, offset);
   return reinterpret_cast<void*>(mapped);  // NOLINT(*-int-to-ptr)
 }
 
-std::span<const char> ram_bytes() {
-  const PagedMemory* memory = ram;
-  return memory == nullptr ? std::span<char>() : memory->bytes();
-}
-
-uint64_t offset_in_ram(const void* address) {
-  return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(ram_bytes().data());
-}
-
-bool is_ram(const void* address) { return offset_in_ram(address) < ram_bytes().size(); }
-
 int failure(int code) {
   errno = code;
   return -1;
-}
-
-int free_ram(const void* address, size_t bytes) {
-  const uint64_t offset = offset_in_ram(address);
-  if (offset % kPageSize != 0 || bytes > ram_bytes().size() - offset) return failure(EINVAL);
-  const Result<> freed = ram.load()->free({static_cast<PageNo>(offset / kPageSize),
-                                           static_cast<uint32_t>(divide_up(bytes, kPageSize))});
-  return freed ? 0 : failure(EINVAL);
 }
 
 // QEMU advises as if the RAM were still private.
@@ -114,7 +43,7 @@ int advise(void* address, size_t bytes, int advice) {
     case MADV_DONTNEED:  // The balloon device frees pages this way.
     case MADV_FREE:
     case MADV_REMOVE:
-      return free_ram(address, bytes);
+      return free_ram(address, bytes) ? 0 : failure(EINVAL);
     case MADV_HUGEPAGE:  // Each of these would let holes be filled behind the pager's back.
     case MADV_DOFORK:
     case MADV_DODUMP:
@@ -122,6 +51,40 @@ int advise(void* address, size_t bytes, int advice) {
     default:
       return static_cast<int>(::syscall(SYS_madvise, address, bytes, advice));
   }
+}
+
+// Binding a part of the RAM to a host's NUMA node would split its mapping, and a userfaultfd call
+// cannot span two. The policy of shared memory belongs to its file, so it is set through an alias.
+long bind_to_nodes(void* address, size_t bytes, int mode, const unsigned long* nodes,
+                   unsigned long node_bits, unsigned flags) {
+  void* alias = is_ram(address) ? ::mremap(address, 0, bytes, MREMAP_MAYMOVE) : address;
+  if (alias == MAP_FAILED) return -1;
+  const long result = ::syscall(SYS_mbind, alias, bytes, mode, nodes, node_bits, flags);
+  if (alias != address) ::syscall(SYS_munmap, alias, bytes);
+  return result;
+}
+
+bool sends_ram(const msghdr& message) {
+  auto* header = const_cast<msghdr*>(&message);  // NOLINT(*-const-cast): for the macros.
+  for (cmsghdr* part = CMSG_FIRSTHDR(header); part != nullptr; part = CMSG_NXTHDR(header, part)) {
+    if (part->cmsg_level != SOL_SOCKET || part->cmsg_type != SCM_RIGHTS) continue;
+    for (size_t at = 0; CMSG_LEN(at + sizeof(int)) <= part->cmsg_len; at += sizeof(int)) {
+      int fd = -1;
+      std::memcpy(&fd, CMSG_DATA(part) + at, sizeof fd);
+      if (stands_for_ram(fd)) return true;
+    }
+  }
+  return false;
+}
+
+// A hot-plugged vhost-user back end would map the empty file, and take it for the guest's memory.
+ssize_t send_message(int fd, const msghdr& message, int flags) {
+  if (!sends_ram(message)) return ::syscall(SYS_sendmsg, fd, &message, flags);
+  fmt::print(
+      stderr,
+      "tierswap: refused to share the guest's memory with another process: vhost-user cannot "
+      "be used with paged RAM\n");
+  return failure(EPERM);
 }
 
 ssize_t read_parts(int fd, const iovec* parts, int count, off_t offset, int flags) {
@@ -179,6 +142,19 @@ extern "C" {
 void* mmap64(void* address, size_t bytes, int protection, int flags, int fd,
              off64_t offset) noexcept {
   return map(address, bytes, protection, flags, fd, offset);
+}
+
+int munmap(void* address, size_t bytes) noexcept {
+  return keep_mapped(address, bytes) ? 0 : static_cast<int>(::syscall(SYS_munmap, address, bytes));
+}
+
+long mbind(void* address, size_t bytes, int mode, const unsigned long* nodes,
+           unsigned long node_bits, unsigned flags) {
+  return bind_to_nodes(address, bytes, mode, nodes, node_bits, flags);
+}
+
+ssize_t sendmsg(int fd, const msghdr* message, int flags) {
+  return send_message(fd, *message, flags);
 }
 
 int madvise(void* address, size_t bytes, int advice) noexcept {

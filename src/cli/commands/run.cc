@@ -5,13 +5,11 @@
 #include <set>
 
 #include "admin/setup/cluster_folder.h"
-#include "attach/paged_memory.h"
 #include "attach/preload_env.h"
-#include "base/limits.h"
-#include "base/size.h"
 #include "cli/command.h"
 #include "daemon/process.h"
 #include "launch/client.h"
+#include "launch/environment.h"
 
 namespace tierswap {
 namespace {
@@ -27,16 +25,6 @@ struct Options {
   uint64_t resident_bytes = 0;
   std::vector<std::string> command;
 };
-
-// Beside the program in a build folder, or where the package puts it.
-Result<fs::path> find_library() {
-  const fs::path here = program_folder();
-  for (const fs::path& folder : {here, here.parent_path() / "lib/tierswap"}) {
-    if (fs::exists(folder / preload::kLibrary)) return folder / preload::kLibrary;
-  }
-  return fail(Code::not_found,
-              fmt::format("{} is not in {}; run `make`", preload::kLibrary, here.string()));
-}
 
 // The configs that `init` makes name the same folder for every machine. Those of `up` name one for
 // each host, since all run on this machine.
@@ -56,19 +44,6 @@ Result<std::vector<fs::path>> socket_folders(const Options& options) {
   return std::vector(folders.begin(), folders.end());
 }
 
-void set_preload_environment(const fs::path& library, const launch::Vm& vm, uint64_t resident,
-                             uint64_t min_ram) {
-  const auto set = [](const char* name, const auto& value) {
-    ::setenv(name, fmt::format("{}", value).c_str(), 1);
-  };
-  const char* others = std::getenv("LD_PRELOAD");
-  set("LD_PRELOAD", others == nullptr ? library.string() : library.string() + ":" + others);
-  set(preload::kSocket, vm.memory_socket);
-  set(preload::kResidentBytes, resident);
-  set(preload::kMinRamBytes, min_ram);
-  set(preload::kRunner, ::getpid());
-}
-
 [[noreturn]] void run_as_child(const std::vector<std::string>& command, const sigset_t& mask) {
   ::prctl(PR_SET_PDEATHSIG, SIGTERM);
   std::signal(SIGPIPE, SIG_DFL);
@@ -79,6 +54,7 @@ void set_preload_environment(const fs::path& library, const launch::Vm& vm, uint
 
 struct Outcome {
   bool mapped_ram;
+  bool timed_out;
   int status;  // As waitpid() gives it.
 };
 
@@ -97,41 +73,44 @@ Outcome supervise(const std::vector<std::string>& command) {
 
   ::alarm(kSecondsToMapRam);
   bool mapped_ram = false;
+  bool timed_out = false;
   int status = 0;
   for (int number = 0; number != SIGCHLD || ::waitpid(child, &status, WNOHANG) != child;) {
     ::sigwait(&awaited, &number);  // The lowest comes first, so the report precedes SIGCHLD.
     mapped_ram |= number == preload::kRamFoundSignal;
-    if (number == SIGALRM && !mapped_ram) ::kill(child, SIGKILL);
+    if (number == SIGALRM && !mapped_ram) timed_out = ::kill(child, SIGKILL) == 0;
     if (number == SIGTERM || number == SIGINT || number == SIGHUP) ::kill(child, number);
   }
-  return {mapped_ram, status};
+  return {mapped_ram, timed_out, status};
 }
 
 Result<> run(const Options& options) {
-  if (const Result<> allowed = PagedMemory::probe(true); !allowed) return allowed;
-  const Result<fs::path> library = find_library();
-  if (!library) return fail(library);
+  const launch::QemuCommand command(options.command);
+  if (const Result<> safe = command.check_pageable(); !safe) return safe;
   const Result<std::vector<fs::path>> folders = socket_folders(options);
   if (!folders) return fail(folders);
-  const Result<launch::Vm> vm = launch::ask_host(*folders, {options.vm});
+  Result<launch::Vm> vm = launch::ask_host(*folders, {options.vm});
   if (!vm) return fail(vm);
-  const uint64_t min_ram = std::clamp(options.resident_bytes, kPageSize, vm->size_bytes);
-  set_preload_environment(*library, *vm, options.resident_bytes, min_ram);
+  const Result<> ready = prepare_environment(command, std::move(*vm), options.resident_bytes);
+  if (!ready) return ready;
+  ::setenv(preload::kRunner, std::to_string(::getpid()).c_str(), 1);
 
-  const auto [mapped_ram, status] = supervise(options.command);
+  const auto [mapped_ram, timed_out, status] = supervise(options.command);
   if (mapped_ram) {
     throw CLI::RuntimeError(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
   }
-  if (WIFEXITED(status) && WEXITSTATUS(status) != 0) {
-    return fail(Code::invalid,
-                options.command[0] +
-                    " failed before it mapped its guest's RAM. If a disk was "
-                    "refused: paged RAM needs aio=threads, not aio=native or aio=io_uring");
+  const std::string& program = options.command[0];
+  if (timed_out) {
+    return fail(
+        Code::invalid,
+        fmt::format("{} mapped no guest RAM in {} s, and was stopped so that it would not run "
+                    "unpaged. QEMU must be dynamically linked, and its command line must give the "
+                    "size of the RAM",
+                    program, kSecondsToMapRam));
   }
+  if (status != 0) return fail(Code::invalid, program + " failed before it mapped its guest's RAM");
   return fail(Code::invalid,
-              fmt::format("{} mapped no guest RAM of {} or more, so nothing was paged; run a "
-                          "dynamically linked QEMU with -m {}M",
-                          options.command[0], format_size(min_ram), vm->size_bytes / kMiB));
+              program + " mapped no guest RAM before it ended, so nothing was paged");
 }
 
 const Command kRun([](CLI::App& program) {
@@ -148,7 +127,7 @@ const Command kRun([](CLI::App& program) {
       ->envname("TIERSWAP_CLUSTER");
   command.add_option("--sockets", options->sockets, "The host daemon's socket folder")
       ->type_name("DIR")
-      ->envname("TIERSWAP_SOCKETS")
+      ->envname(launch::kSocketFolderVariable)
       ->default_str(launch::kDefaultSocketFolder);
   add_size_option(command, "--resident", options->resident_bytes,
                   "The most of the RAM that may be in host memory")

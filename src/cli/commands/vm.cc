@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/commands/vm_list.h"
 #include "cli/commands/vm_map.h"
+#include "daemon/process.h"
 #include "registry/registry.h"
 
 namespace tierswap {
@@ -79,23 +80,20 @@ void print_qemu_options(const pb::VmStatus& vm) {
       attach::blocker_option(vm.sockets().nbd()));
 }
 
-// libvirt backs the device with a file of this name, so no two VMs may have the same one.
+// Debian 12's libvirt can express neither the reconnection nor the blocker, so tierswap-qemu adds
+// them.
 void print_libvirt_devices(const pb::VmStatus& vm) {
-  fmt::print(R"(<disk type='network' device='disk'>
+  fmt::print(R"(<emulator>{}</emulator>
+<disk type='network' device='disk'>
   <driver name='qemu' type='raw' discard='unmap' error_policy='stop' rerror_policy='stop'/>
   <source protocol='nbd' name='{}'>
     <host transport='unix' socket='{}'/>
-    <reconnect delay='86400'/>
   </source>
   <target dev='vdz' bus='virtio'/>
   <serial>tierswap</serial>
 </disk>
-<shmem name='tierswap-no-migration-{}' role='peer'>
-  <model type='ivshmem-plain'/>
-  <size unit='M'>1</size>
-</shmem>
 )",
-             vm.spec().name(), vm.sockets().nbd(), vm.spec().id());
+             (program_folder() / "tierswap-qemu").string(), vm.spec().name(), vm.sockets().nbd());
 }
 
 Result<> describe(Admin& admin, const PlacedVm& vm, bool as_json) {

@@ -19,6 +19,11 @@ Settings settings_of(HostConfig& config) {
               kRequired},
              {"sockets", &config.sockets,
               "The folder for the VMs' sockets. Empty: the runtime folder."},
+             {"guest_group", &config.guest_group,
+              "The group that QEMU runs in, such as libvirt-qemu. It may use this host's VMs, and "
+              "add them for its guests. Empty: only the daemon's user may."},
+             {"overcommit", &config.overcommit,
+              "A libvirt domain has this many times the RAM that it may keep resident."},
              {"policy", &config.policy, "The placement policy: " + policy_names() + "."},
              {"overbook", &config.overbook,
               "Quotas may add up to this many times the space behind them."},
@@ -51,6 +56,7 @@ Result<> check(const HostConfig& config) {
     return fail(Code::invalid, "`nvm` must be at least 4MiB for each thread");
   }
   if (!(config.overbook >= 1)) return fail(Code::invalid, "`overbook` must be 1 or more");
+  if (!(config.overcommit >= 1)) return fail(Code::invalid, "`overcommit` must be 1 or more");
   if (!make_policy(config.policy)) {
     return fail(Code::invalid,
                 fmt::format("there is no policy '{}'; use {}", config.policy, policy_names()));

@@ -13,6 +13,8 @@ struct HostConfig : StorageConfig {
   uint64_t dram = 0;
   std::filesystem::path secret;
   std::filesystem::path sockets;
+  std::string guest_group;
+  double overcommit = 1.6;
   std::string policy = kDefaultPolicy;
   double overbook = 1;
   uint64_t index_memory = 0;

@@ -22,8 +22,10 @@ uint64_t quota_sum(const pb::ShardStatus& shard) {
   return sum;
 }
 
+}  // namespace
+
 // A name appears in a URI and in QEMU's options, so it may hold nothing that needs quoting.
-Result<> check_name(const std::string& name) {
+Result<> check_vm_name(const std::string& name) {
   const auto plain = [](unsigned char c) {
     return std::isalnum(c) || c == '-' || c == '_' || c == '.';
   };
@@ -35,8 +37,6 @@ Result<> check_name(const std::string& name) {
                                          "'.', the last two not first",
                                          kMaxNameLength));
 }
-
-}  // namespace
 
 Task<pb::Reply> HostControl::handle(std::string caller, pb::Request request) {
   if (caller == "admin" && request.has_status()) {
@@ -52,12 +52,18 @@ Task<pb::Reply> HostControl::handle(std::string caller, pb::Request request) {
       !(request.has_add_vm() || request.has_remove_vm() || request.has_set_vm())) {
     co_return error_reply({Code::invalid, "a host takes no such call from " + caller});
   }
+  const Result<> plain = request.has_add_vm() ? check_vm_name(request.add_vm().name()) : Result<>();
+  const Result<pb::Reply> reply = plain ? co_await change(std::move(request)) : fail(plain);
+  co_return reply ? *reply : error_reply(reply.error());
+}
+
+Task<Result<pb::Reply>> HostControl::change(pb::Request request) {
   while (changing_) co_await change_ended_.wait();
   changing_ = true;
-  const Result<pb::Reply> reply = co_await change(std::move(request));
+  const Result<pb::Reply> reply = co_await change_now(std::move(request));
   changing_ = false;
   change_ended_.notify();
-  co_return reply ? *reply : error_reply(reply.error());
+  co_return reply;
 }
 
 Task<pb::HostStatus> HostControl::status() {
@@ -95,7 +101,7 @@ Task<pb::Reply> HostControl::map_vm(std::string name) {
   co_return reply;
 }
 
-Task<Result<pb::Reply>> HostControl::change(pb::Request request) {
+Task<Result<pb::Reply>> HostControl::change_now(pb::Request request) {
   const pb::HostStatus now = co_await status();
   for (const pb::ShardStatus& shard : now.shards()) {
     if (shard.serving()) continue;
@@ -108,7 +114,6 @@ Task<Result<pb::Reply>> HostControl::change(pb::Request request) {
 }
 
 Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, pb::HostStatus now) {
-  if (const Result<> plain = check_name(spec.name()); !plain) co_return fail(plain);
   if (locate(now, spec.name())) {
     co_return fail(Code::conflict,
                    fmt::format("a VM named {} already exists; choose another name", spec.name()));

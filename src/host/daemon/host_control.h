@@ -8,6 +8,9 @@
 
 namespace tierswap {
 
+// Whether an operator or a guest may choose this name.
+Result<> check_vm_name(const std::string& name);
+
 class HostControl {
  public:
   HostControl(Loop& loop, const HostConfig& config, std::list<ShardThread>& shards)
@@ -15,6 +18,8 @@ class HostControl {
 
   Task<pb::Reply> handle(std::string caller, pb::Request request);
   Task<pb::HostStatus> status();
+  // Adds, sets or removes a VM, for a caller that has been authorized.
+  Task<Result<pb::Reply>> change(pb::Request request);
 
  private:
   struct Located {
@@ -24,7 +29,7 @@ class HostControl {
 
   Task<pb::Reply> map_vm(std::string name);
   Task<pb::Reply> override_start(pb::Remedy remedy);
-  Task<Result<pb::Reply>> change(pb::Request request);
+  Task<Result<pb::Reply>> change_now(pb::Request request);
   Task<Result<pb::Reply>> add_vm(pb::VmSpec spec, pb::HostStatus now);
   Task<Result<pb::Reply>> remove_vm(pb::RemoveVm request, pb::HostStatus now);
   Task<Result<pb::Reply>> set_vm(pb::VmLimits limits, pb::HostStatus now);

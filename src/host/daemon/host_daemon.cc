@@ -77,6 +77,8 @@ Result<> run_host(const HostConfig& config, bool take_over) {
   if (!lock) return fail(lock);
   if (Result<> mounted = check_mount(config); !mounted) return mounted;
   if (Result<> made = make_private_folder(config.socket_folder()); !made) return made;
+  const Result<GuestGroup> guests = GuestGroup::named(config.guest_group);
+  if (!guests) return fail(guests);
   const Result<Bytes> secret = read_secret(config.secret);
   if (!secret) return fail(secret);
   const HostMachine machine{this_machine(config), take_over};
@@ -97,12 +99,13 @@ Result<> run_host(const HostConfig& config, bool take_over) {
   const auto metrics_server = MetricsServer::open(
       loop, config.metrics, [&] { return report_health(control, config.vm_metrics); });
   if (!metrics_server) return fail(metrics_server);
-  auto launch_socket = UnixListener::open(loop, launch::socket_in(config.socket_folder()));
+  auto launch_socket = listen_for_launches(loop, config.socket_folder(), *guests);
   if (!launch_socket) return fail(launch_socket);
-  const LaunchServer launch_server(loop, control, std::move(*launch_socket));
+  const LaunchServer launch_server(loop, config, control, std::move(*launch_socket));
 
   for (uint32_t shard = 0; shard < config.threads; ++shard) {
-    shards.emplace_back(loop, config, borrowed, shard_options(config, shard, *secret, machine));
+    shards.emplace_back(loop, config, *guests, borrowed,
+                        shard_options(config, shard, *secret, machine));
   }
   Scope background;
   background.spawn(registration_loop(loop, Registry(**etcd), config, machine.id));

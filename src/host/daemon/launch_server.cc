@@ -1,5 +1,6 @@
 #include "host/daemon/launch_server.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/socket.h>
 
@@ -8,9 +9,24 @@
 
 namespace tierswap {
 
-LaunchServer::LaunchServer(LinuxLoop& loop, HostControl& control,
+Result<std::unique_ptr<UnixListener>> listen_for_launches(LinuxLoop& loop,
+                                                          const std::filesystem::path& folder,
+                                                          const GuestGroup& guests) {
+  auto listener = UnixListener::open(loop, launch::socket_in(folder));
+  if (!listener) return listener;
+  Result<> shared = guests.share(launch::socket_in(folder), GuestGroup::kReadWrite);
+  if (shared) shared = guests.share(folder, std::filesystem::perms::group_exec);
+  if (!shared) return fail(shared);
+  return listener;
+}
+
+LaunchServer::LaunchServer(LinuxLoop& loop, const HostConfig& config, HostControl& control,
                            std::unique_ptr<UnixListener> listener)
-    : loop_(loop), control_(control), listener_(std::move(listener)) {
+    : loop_(loop),
+      config_(config),
+      control_(control),
+      transient_vms_(loop, config, control),
+      listener_(std::move(listener)) {
   for (int i = 0; i < tuning::kConcurrentLaunches; ++i) tasks_.spawn(serve_clients());
 }
 
@@ -32,18 +48,38 @@ Task<Result<launch::Request>> LaunchServer::receive(const Fd& socket) {
 }
 
 Task<Result<launch::Vm>> LaunchServer::answer(launch::Request request) {
+  if (request.ram_bytes > kMaxVmBytes)
+    co_return fail(Code::invalid, "a guest may have 8 TiB at most");
+  const auto share =
+      static_cast<uint64_t>(static_cast<double>(request.ram_bytes) / config_.overcommit);
+  const uint64_t resident_bytes =
+      (request.resident_bytes > 0 ? request.resident_bytes : share) / kPageSize * kPageSize;
+  Result<launch::Vm> vm = co_await find(request.name);
+  if (failed_with(vm, Code::not_found) && request.ram_bytes > 0) {
+    const Result<std::string> socket =
+        co_await transient_vms_.admit(request.name, request.ram_bytes, resident_bytes);
+    if (!socket) co_return fail(socket);
+    vm = launch::Vm{*socket, request.ram_bytes};
+  }
+  if (!vm) co_return vm;
+  vm->resident_bytes = resident_bytes;
+  vm->userfaultfd_device = Fd(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC));
+  co_return vm;
+}
+
+Task<Result<launch::Vm>> LaunchServer::find(std::string name) {
   const pb::HostStatus now = co_await control_.status();
   Result<launch::Vm> missing = fail(
       Code::not_found, fmt::format("this machine's host has no VM named {}; add it with `tierswap "
                                    "vm add`, with its RAM as --size",
-                                   request.name));
+                                   name));
   for (const pb::ShardStatus& shard : now.shards()) {
     if (!shard.serving()) {
       missing = fail(Code::unreachable, "it is waiting for " + shard.waiting_for());
       continue;
     }
     for (const pb::VmStatus& vm : shard.vms()) {
-      if (vm.spec().name() != request.name) continue;
+      if (vm.spec().name() != name) continue;
       co_return launch::Vm{vm.sockets().memory(), vm.spec().size_bytes()};
     }
   }

@@ -2,23 +2,32 @@
 // It belongs to the control loop.
 #pragma once
 
-#include "host/daemon/host_control.h"
+#include "host/daemon/transient_vms.h"
 #include "io/linux/unix_listener.h"
 #include "launch/protocol.h"
 
 namespace tierswap {
 
+// Also lets the group into the folder.
+Result<std::unique_ptr<UnixListener>> listen_for_launches(LinuxLoop& loop,
+                                                          const std::filesystem::path& folder,
+                                                          const GuestGroup& guests);
+
 class LaunchServer {
  public:
-  LaunchServer(LinuxLoop& loop, HostControl& control, std::unique_ptr<UnixListener> listener);
+  LaunchServer(LinuxLoop& loop, const HostConfig& config, HostControl& control,
+               std::unique_ptr<UnixListener> listener);
 
  private:
   Task<> serve_clients();
   Task<Result<launch::Request>> receive(const Fd& socket);
   Task<Result<launch::Vm>> answer(launch::Request request);
+  Task<Result<launch::Vm>> find(std::string name);
 
   LinuxLoop& loop_;
+  const HostConfig& config_;
   HostControl& control_;
+  TransientVms transient_vms_;
   std::unique_ptr<UnixListener> listener_;
   Scope tasks_;
 };

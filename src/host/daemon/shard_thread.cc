@@ -18,11 +18,11 @@ pb::ShardStatus busy_status() {
 
 }  // namespace
 
-ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, nbd::BorrowedBytes& borrowed,
-                         ShardOptions options)
+ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, GuestGroup guests,
+                         nbd::BorrowedBytes& borrowed, ShardOptions options)
     : control_(control),
       config_(config),
-      sockets_(loop_, config, borrowed),
+      sockets_(loop_, config, guests, borrowed),
       thread_(&ShardThread::run, this, std::move(options)) {}
 
 // Nothing posted to the loop runs before the shard exists.

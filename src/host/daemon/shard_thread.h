@@ -11,8 +11,8 @@ namespace tierswap {
 
 class ShardThread {
  public:
-  ShardThread(LinuxLoop& control, const HostConfig& config, nbd::BorrowedBytes& borrowed,
-              ShardOptions options);
+  ShardThread(LinuxLoop& control, const HostConfig& config, GuestGroup guests,
+              nbd::BorrowedBytes& borrowed, ShardOptions options);
 
   // Ends when the shard serves. A shard that cannot start halts the process.
   Future<> serving() const { return serving_.future(); }

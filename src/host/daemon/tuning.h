@@ -21,6 +21,14 @@ constexpr RetryPolicy kVmClientExitRetry{.delay = 10ms, .timeout = 500ms};
 constexpr int kConcurrentLaunches = 16;
 constexpr Duration kLaunchRequestTimeout = 1s;
 
+// How often a host that has transient VMs looks for those whose guests have ended, and how long it
+// keeps one whose guest has never attached.
+constexpr Duration kTransientVmPollInterval = 1s;
+constexpr Duration kTransientVmStartTimeout = 60s;
+// A transient VM's quota is what must be swapped out, and its RAM divided by this besides. The
+// pager needs some for the pages that it is evicting.
+constexpr uint64_t kTransientSpareQuotaDivisor = 16;
+
 // The file descriptors that are set aside for each thread's files, timers and connections to other
 // nodes. Too few would let the VMs' clients use up the process's limit.
 constexpr uint64_t kDescriptorsPerHostThread = 128;

@@ -9,6 +9,7 @@
 
 #include "format/messages.pb.h"
 #include "host/config/host_config.h"
+#include "host/daemon/guest_group.h"
 #include "host/nbd/nbd_export.h"
 #include "host/pager/memory_endpoint.h"
 
@@ -23,8 +24,9 @@ class VmSockets {
   static constexpr uint64_t kMaxDescriptors =
       NbdExport::kMaxDescriptors + MemoryEndpoint::kMaxDescriptors;
 
-  VmSockets(LinuxLoop& loop, const HostConfig& config, nbd::BorrowedBytes& borrowed)
-      : loop_(loop), config_(config), borrowed_(borrowed) {}
+  VmSockets(LinuxLoop& loop, const HostConfig& config, GuestGroup guests,
+            nbd::BorrowedBytes& borrowed)
+      : loop_(loop), config_(config), guests_(guests), borrowed_(borrowed) {}
 
   void open(const VmBackends& vm);
   // Hangs up on the VM's clients, stops its memory guest and removes its files. May be repeated.
@@ -57,6 +59,7 @@ class VmSockets {
 
   LinuxLoop& loop_;
   const HostConfig& config_;
+  GuestGroup guests_;
   nbd::BorrowedBytes& borrowed_;
   std::map<std::string, Entry> vms_;
 };

@@ -1,0 +1,175 @@
+#include "attach/preload/guest_ram.h"
+
+#include <fmt/core.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "attach/paged_memory.h"
+#include "attach/preload/syscall_filter.h"
+#include "attach/preload_env.h"
+#include "base/limits.h"
+
+namespace tierswap::preload {
+namespace {
+
+// QEMU leaves a guard page after each block, and then unmaps the rest of what it had reserved.
+constexpr size_t kGuardBytes = 2 * kPageSize;
+
+std::string text_in(const char* variable) {
+  const char* text = std::getenv(variable);
+  return text == nullptr ? "" : text;
+}
+
+uint64_t number_in(const char* variable) {
+  return std::strtoull(text_in(variable).c_str(), nullptr, 10);
+}
+
+struct Claims {
+  std::recursive_mutex mutex;  // Attaching calls mmap() again.
+  std::vector<Block> expected = parse_blocks(text_in(kBlocks));
+  uint64_t total_bytes = ram_bytes_of(expected);  // Zero while it is not known.
+  bool attaching = false;
+  std::map<uint64_t, uint64_t> blocks;  // The offset and the size of each that is claimed.
+  uint64_t claimed_bytes = 0;
+  std::set<std::pair<dev_t, ino_t>> files;
+};
+
+// It is never destroyed, since hooks run until the process's last instant.
+Claims& claims() {
+  static auto* const all = new Claims;  // NOLINT(*-owning-memory)
+  return *all;
+}
+
+std::atomic<PagedMemory*> ram;
+std::atomic<bool> is_carved;  // Whether the RAM is several blocks, in a range of our own.
+
+uint64_t offset_in_ram(const void* address) {
+  return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(ram_bytes().data());
+}
+
+// Ticks the block off, if it is expected.
+bool is_block_of_ram(Claims& all, size_t bytes, int protection) {
+  if (all.total_bytes == 0) {
+    const uint64_t min_bytes = number_in(kMinRamBytes);
+    if (min_bytes == 0 || bytes < min_bytes || protection != (PROT_READ | PROT_WRITE)) return false;
+    all.total_bytes = bytes;
+    return true;
+  }
+  const auto found = std::ranges::find(all.expected, bytes, &Block::bytes);
+  if (found == all.expected.end()) return false;
+  const Block block = *found;
+  all.expected.erase(found);
+  return block.is_ram;
+}
+
+// The paged memory takes the file's place, so the file must mean nothing to anyone.
+void replace_file(Claims& all, int fd, int flags) {
+  struct stat file{};
+  struct statfs system{};
+  if (::fstat(fd, &file) != 0 || ::fstatfs(fd, &system) != 0) exit_with_error("its file is closed");
+  if (system.f_type == HUGETLBFS_MAGIC) {
+    exit_with_error("it is in huge pages, and pages are evicted 4 KiB at a time");
+  }
+  if (!S_ISREG(file.st_mode) || file.st_blocks > 0) {
+    exit_with_error("its file has contents, which the guest would not see; name a folder instead");
+  }
+  if ((flags & MAP_SHARED) != 0 && file.st_nlink > 0) {
+    exit_with_error(
+        "it is shared through a named file, in which other processes would not find it; use "
+        "share=off, or memory-backend-memfd");
+  }
+  all.files.emplace(file.st_dev, file.st_ino);
+}
+
+void attach(void* address, size_t first_block_bytes, uint64_t total_bytes) {
+  if (first_block_bytes < total_bytes) {
+    address =
+        ::mmap(nullptr, total_bytes + kGuardBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (address == MAP_FAILED) exit_with_error("there are no addresses for it");
+    is_carved = true;
+  }
+  auto memory = PagedMemory::attach({.socket = text_in(kSocket),
+                                     .bytes = total_bytes,
+                                     .resident_bytes = number_in(kResidentBytes),
+                                     .kernel_faults = true,
+                                     .address = address,
+                                     .waits_for_daemon = true});
+  if (!memory) exit_with_error(memory.error().message);
+  ram = memory->release();
+  if (const Result<> guarded = guard_ram(ram_bytes()); !guarded) {
+    exit_with_error(guarded.error().message);
+  }
+}
+
+void tell_runner() {
+  if (const auto runner = static_cast<pid_t>(number_in(kRunner))) ::kill(runner, kRamFoundSignal);
+}
+
+}  // namespace
+
+void exit_with_error(std::string_view reason) {
+  fmt::print(stderr, "tierswap: cannot page the guest's RAM: {}\n", reason);
+  ::_exit(EXIT_FAILURE);
+}
+
+std::optional<void*> claim_ram(void* address, size_t bytes, int protection, int flags, int fd) {
+  // An allocator's own mappings end here, before anything is allocated or locked.
+  if ((flags & MAP_FIXED) == 0 || protection == PROT_NONE) return std::nullopt;
+  Claims& all = claims();
+  const std::scoped_lock lock(all.mutex);
+  if (all.attaching || !is_block_of_ram(all, bytes, protection)) return std::nullopt;
+  // Before attaching, which waits for as long as the daemon is away.
+  if (ram == nullptr) tell_runner();
+  if (protection != (PROT_READ | PROT_WRITE)) exit_with_error("it is read-only");
+  if ((flags & MAP_ANONYMOUS) == 0) replace_file(all, fd, flags);
+  if (ram == nullptr) {
+    all.attaching = true;
+    attach(address, bytes, all.total_bytes);
+    all.attaching = false;
+  }
+  const uint64_t offset = std::exchange(all.claimed_bytes, all.claimed_bytes + bytes);
+  all.blocks[offset] = bytes;
+  return &ram.load()->bytes()[offset];
+}
+
+bool keep_mapped(const void* address, size_t bytes) {
+  const uint64_t offset = offset_in_ram(address);
+  if (!is_carved || ram == nullptr || offset >= ram_bytes().size() + kGuardBytes) return false;
+  std::unique_lock lock(claims().mutex);
+  const auto block = claims().blocks.extract(offset);
+  lock.unlock();
+  if (block && bytes >= block.mapped()) free_ram(address, block.mapped());
+  return true;
+}
+
+std::span<const char> ram_bytes() {
+  const PagedMemory* memory = ram;
+  return memory == nullptr ? std::span<char>() : memory->bytes();
+}
+
+bool is_ram(const void* address) { return offset_in_ram(address) < ram_bytes().size(); }
+
+bool free_ram(const void* address, size_t bytes) {
+  const uint64_t offset = offset_in_ram(address);
+  if (offset % kPageSize != 0 || bytes > ram_bytes().size() - offset) return false;
+  const PageRange pages{static_cast<PageNo>(offset / kPageSize),
+                        static_cast<uint32_t>(divide_up(bytes, kPageSize))};
+  return ram.load()->free(pages).has_value();
+}
+
+bool stands_for_ram(int fd) {
+  struct stat file{};
+  if (ram == nullptr || ::fstat(fd, &file) != 0) return false;
+  const std::scoped_lock lock(claims().mutex);
+  return claims().files.contains({file.st_dev, file.st_ino});
+}
+
+}  // namespace tierswap::preload

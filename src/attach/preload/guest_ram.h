@@ -1,0 +1,37 @@
+// Finds the blocks of a guest's RAM among a hypervisor's mappings, and makes them one PagedMemory.
+// There is one for the process, and any thread may call it.
+//
+// QEMU reserves addresses for each block of guest memory and then maps it there with MAP_FIXED,
+// which it does for nothing else. If the RAM is one block, it is paged where QEMU asked for it.
+// Otherwise the blocks are laid end to end in a range of our own, so that the daemon sees one
+// memory. That works because QEMU uses the address that mmap() returns, not the one it asked for.
+//
+// The RAM is never unmapped: other threads may touch it until the process's last instant.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+namespace tierswap::preload {
+
+[[noreturn]] void exit_with_error(std::string_view reason);
+
+// If these arguments of mmap() are for a block of the RAM, returns where that block is.
+std::optional<void*> claim_ram(void* address, size_t bytes, int protection, int flags, int fd);
+
+// Whether munmap() is to do nothing for these arguments. It frees the pages of an unplugged DIMM.
+bool keep_mapped(const void* address, size_t bytes);
+
+// Empty until the first block has been claimed.
+std::span<const char> ram_bytes();
+bool is_ram(const void* address);
+
+// The pages read as zeros afterwards. Fails if they are not whole pages of the RAM.
+bool free_ram(const void* address, size_t bytes);
+
+// Whether the hypervisor believes that this file holds some of the RAM. In truth it stays empty.
+bool stands_for_ram(int fd);
+
+}  // namespace tierswap::preload

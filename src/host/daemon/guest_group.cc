@@ -1,0 +1,30 @@
+#include "host/daemon/guest_group.h"
+
+#include <grp.h>
+
+#include "io/linux/fd.h"
+
+namespace tierswap {
+
+namespace fs = std::filesystem;
+
+Result<GuestGroup> GuestGroup::named(const std::string& name) {
+  GuestGroup found;
+  if (name.empty()) return found;
+  const group* entry = ::getgrnam(name.c_str());
+  if (entry == nullptr) return fail(Code::not_found, "`guest_group`: there is no group " + name);
+  found.id_ = entry->gr_gid;
+  return found;
+}
+
+Result<> GuestGroup::share(const fs::path& file, fs::perms permissions) const {
+  if (!id_) return {};
+  const std::string what = "cannot give " + file.string() + " to `guest_group`";
+  if (::chown(file.c_str(), -1, *id_) != 0) return fail_errno(what);
+  std::error_code error;
+  fs::permissions(file, permissions, fs::perm_options::add, error);
+  if (error) return fail_errno(what, error.value());
+  return {};
+}
+
+}  // namespace tierswap

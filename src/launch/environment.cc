@@ -1,0 +1,54 @@
+#include "launch/environment.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "attach/paged_memory.h"
+#include "base/limits.h"
+#include "daemon/process.h"
+
+namespace tierswap::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Beside the program in a build folder, or where the package puts it. The dynamic linker would only
+// warn of a library that it cannot read, and the guest would run unpaged.
+Result<fs::path> find_library() {
+  const fs::path here = program_folder();
+  for (const fs::path& folder : {here, here.parent_path() / "lib/tierswap"}) {
+    const fs::path library = folder / preload::kLibrary;
+    if (Fd(::open(library.c_str(), O_RDONLY | O_CLOEXEC))) return library;
+    if (errno != ENOENT) return fail_errno("cannot read " + library.string());
+  }
+  return fail(Code::not_found,
+              fmt::format("{} is not in {}; run `make`", preload::kLibrary, here.string()));
+}
+
+void set_variable(const char* name, const auto& value) {
+  ::setenv(name, fmt::format("{}", value).c_str(), 1);
+}
+
+}  // namespace
+
+Result<> prepare_environment(const QemuCommand& command, Vm vm, uint64_t resident_bytes) {
+  if (vm.userfaultfd_device) {
+    ::fcntl(vm.userfaultfd_device.get(), F_SETFD, 0);
+    set_variable(preload::kUserfaultfdDevice, vm.userfaultfd_device.release());
+  }
+  if (const Result<> allowed = PagedMemory::probe(true); !allowed) return allowed;
+  const Result<fs::path> library = find_library();
+  if (!library) return fail(library);
+  const char* others = std::getenv("LD_PRELOAD");
+  set_variable("LD_PRELOAD",
+               library->string() + (others == nullptr ? "" : fmt::format(":{}", others)));
+  set_variable(preload::kSocket, vm.memory_socket);
+  set_variable(preload::kResidentBytes, resident_bytes);
+  set_variable(preload::kBlocks, preload::format_blocks(command.memory_blocks()));
+  set_variable(preload::kMinRamBytes, std::clamp(resident_bytes, kPageSize, vm.size_bytes));
+  return {};
+}
+
+}  // namespace tierswap::launch

@@ -1,0 +1,201 @@
+#include "launch/qemu_command.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "attach/swap_disk.h"
+#include "base/limits.h"
+
+namespace tierswap::launch {
+namespace {
+
+using Json = nlohmann::json;
+
+// QEMU's own default for -m, and what it rounds that option up to.
+constexpr uint64_t kDefaultRamBytes = 128 * kMiB;
+constexpr uint64_t kRamAlignment = 8 * kKiB;
+
+// Devices and back ends that write to the RAM without a fault, by the start of their names.
+struct Hazard {
+  std::string_view prefix;
+  const char* reason;
+};
+constexpr const char* kMapsRam =
+    "another process would map the RAM, and see zeros where pages are swapped out";
+constexpr const char* kPinsRam = "the device could write to a page that is evicted";
+constexpr std::array kHazards{
+    Hazard{"vhost-user", kMapsRam},   Hazard{"virtio-blk-vhost-user", kMapsRam},
+    Hazard{"vfio-user", kMapsRam},    Hazard{"x-pci-proxy-dev", kMapsRam},
+    Hazard{"vfio", kPinsRam},         Hazard{"vhost-scsi", kPinsRam},
+    Hazard{"vhost-vdpa", kPinsRam},   Hazard{"virtio-blk-vhost-vdpa", kPinsRam},
+    Hazard{"scsi-generic", kPinsRam}, Hazard{"scsi-block", kPinsRam},
+};
+
+bool is_qemu(const std::string& word) {
+  const std::string name = std::filesystem::path(word).filename();
+  return name.starts_with("qemu-system-") || name == "qemu-kvm" || name == "kvm";
+}
+
+// A doubled comma is a comma within a value.
+std::vector<std::string> split_at_commas(std::string_view text) {
+  std::vector<std::string> parts(1);
+  for (size_t at = 0; at < text.size(); ++at) {
+    if (text[at] != ',') {
+      parts.back() += text[at];
+    } else if (text.substr(at).starts_with(",,")) {
+      parts.back() += text[++at];
+    } else {
+      parts.emplace_back();
+    }
+  }
+  return parts;
+}
+
+std::map<std::string, std::string> parse_properties(const std::string& text,
+                                                    const std::string& implied) {
+  std::map<std::string, std::string> properties;
+  if (const Json json = Json::parse(text, nullptr, false); json.is_object()) {
+    for (const auto& [key, value] : json.items()) {
+      properties[key] = value.is_string() ? value.get<std::string>() : value.dump();
+    }
+    return properties;
+  }
+  for (const std::string& part : split_at_commas(text)) {
+    if (const size_t equals = part.find('='); equals != std::string::npos) {
+      properties[part.substr(0, equals)] = part.substr(equals + 1);
+    } else if (properties.empty()) {
+      properties[implied] = part;
+    } else {
+      properties[part] = "on";
+    }
+  }
+  return properties;
+}
+
+// As QEMU reads sizes: "1.5G", "262144k", or a number of `default_unit`. Zero if it is none.
+uint64_t parse_qemu_size(const std::string& text, uint64_t default_unit) {
+  char* suffix = nullptr;
+  const double number = std::strtod(text.c_str(), &suffix);
+  const size_t power = std::string_view("BKMGT").find(static_cast<char>(std::toupper(*suffix)));
+  const uint64_t unit = power == std::string_view::npos ? default_unit : uint64_t{1} << 10 * power;
+  const double bytes = std::round(number * static_cast<double>(unit));
+  return bytes > 0 && bytes < 0x1p62 ? static_cast<uint64_t>(bytes) : 0;
+}
+
+bool is_on(const std::string& value) {
+  return value == "on" || value == "true" || value == "yes" || value == "y" || value == "on-fault";
+}
+
+std::unexpected<Error> refuse(std::string_view what, std::string_view reason) {
+  return fail(Code::invalid,
+              fmt::format("{} cannot be used with paged RAM: {}. Remove it, or give the guest a "
+                          "swap disk instead",
+                          what, reason));
+}
+
+}  // namespace
+
+QemuCommand::QemuCommand(std::vector<std::string> words)
+    : words_(std::move(words)), program_(std::ranges::find_if(words_, is_qemu) - words_.begin()) {}
+
+std::vector<size_t> QemuCommand::arguments_of(std::string_view name) const {
+  std::vector<size_t> positions;
+  for (size_t at = program_ + 1; at + 1 < words_.size(); ++at) {
+    const std::string_view word = words_[at];
+    if (word.starts_with('-') && word.substr(word.starts_with("--") ? 2 : 1) == name) {
+      positions.push_back(++at);
+    }
+  }
+  return positions;
+}
+
+std::vector<QemuCommand::Properties> QemuCommand::options(std::string_view name,
+                                                          const std::string& implied) const {
+  std::vector<Properties> all;
+  for (const size_t at : arguments_of(name)) all.push_back(parse_properties(words_[at], implied));
+  return all;
+}
+
+std::vector<std::string> QemuCommand::values(std::string_view name, const std::string& implied,
+                                             const std::string& key) const {
+  std::vector<std::string> all;
+  for (Properties& option : options(name, implied)) {
+    if (option.contains(key)) all.push_back(option[key]);
+  }
+  return all;
+}
+
+std::optional<std::string> QemuCommand::guest_name() const {
+  const std::vector<std::string> names = values("name", "guest", "guest");
+  return names.empty() ? std::nullopt : std::optional(names.back());
+}
+
+std::vector<preload::Block> QemuCommand::memory_blocks() const {
+  if (program_ == words_.size()) return {};
+  std::set<std::string> ram;
+  for (const std::string& id : values("numa", "type", "memdev")) ram.insert(id);
+  for (const char* name : {"machine", "M"}) {
+    for (const std::string& id : values(name, "type", "memory-backend")) ram.insert(id);
+  }
+  const bool has_default_ram = ram.empty();
+  for (Properties& device : options("device", "driver")) {
+    if (device["driver"] == "pc-dimm") ram.insert(device["memdev"]);
+  }
+
+  std::vector<preload::Block> blocks;
+  for (Properties& object : options("object", "qom-type")) {
+    if (!object["qom-type"].starts_with("memory-backend-")) continue;
+    blocks.push_back(
+        {round_up(parse_qemu_size(object["size"], 1), kPageSize), ram.contains(object["id"])});
+  }
+  if (has_default_ram) {
+    const std::vector<std::string> sizes = values("m", "size", "size");
+    const uint64_t bytes = sizes.empty() ? 0 : parse_qemu_size(sizes.back(), kMiB);
+    blocks.push_back({bytes == 0 ? kDefaultRamBytes : round_up(bytes, kRamAlignment), true});
+  }
+  return blocks;
+}
+
+uint64_t QemuCommand::ram_bytes() const { return preload::ram_bytes_of(memory_blocks()); }
+
+Result<> QemuCommand::check_pageable() const {
+  for (const auto& [option, key] : {std::pair{"device", "driver"}, std::pair{"blockdev", "driver"},
+                                    std::pair{"netdev", "type"}, std::pair{"nic", "type"}}) {
+    for (const std::string& kind : values(option, key, key)) {
+      for (const Hazard& hazard : kHazards) {
+        if (kind.starts_with(hazard.prefix)) return refuse(kind, hazard.reason);
+      }
+    }
+  }
+  if (std::ranges::any_of(values("overcommit", "", "mem-lock"), is_on)) {
+    return refuse("mem-lock=on", "locked pages cannot be evicted");
+  }
+  if (std::ranges::any_of(values("object", "qom-type", "hugetlb"), is_on)) {
+    return refuse("hugetlb=on", "pages are evicted 4 KiB at a time");
+  }
+  return {};
+}
+
+bool QemuCommand::complete_swap_disks() {
+  std::optional<std::string> found;
+  for (const size_t at : arguments_of("blockdev")) {
+    Json node = Json::parse(words_[at], nullptr, false);
+    const Json::json_pointer socket("/server/path");
+    if (!node.is_object() || node["driver"] != "nbd" || !node.contains(socket) ||
+        !node[socket].is_string() || !attach::is_swap_disk(node[socket])) {
+      continue;
+    }
+    found = node[socket];
+    node["reconnect-delay"] = attach::kDiskReconnectSeconds;
+    words_[at] = node.dump();
+  }
+  if (found) words_.insert(words_.end(), {"-blockdev", attach::blocker_option(*found)});
+  return found.has_value();
+}
+
+}  // namespace tierswap::launch

@@ -1,0 +1,135 @@
+"""Ordinary libvirt domains, with a swap disk and with paged RAM, under a real libvirtd."""
+
+import json
+import os
+import time
+import unittest
+
+from cluster import Cluster, run, wait_until
+from libvirt_host import NOBODY, LibvirtHost, open_to_nobody, require_libvirt
+
+MIB = 1 << 20
+
+
+class LibvirtTest(unittest.TestCase):
+    hosts = 1
+
+    def setUp(self):
+        require_libvirt()
+        self.cluster = self.enterContext(Cluster(hosts=self.hosts, etcd_nodes=1, host_nvm="256MiB", pool_node_nvm="256MiB"))
+        self.public = open_to_nobody(self.cluster)
+        self.machines = [self.enterContext(LibvirtHost(self.cluster, n, self.public)) for n in range(self.hosts)]
+        self.libvirt = self.machines[0]
+        self.emulator = f"<emulator>{self.public}/tierswap-qemu</emulator>"
+
+    def vms(self):
+        return {vm["name"]: vm for vm in json.loads(self.cluster.command("vm", "ls", "--json").stdout)}
+
+    def fill(self, guest, mib):
+        guest.type(f"churn {mib}")
+        guest.expect("all right")
+
+    def check_round(self, guest, meanwhile=lambda: None):
+        guest.type("round")
+        guest.expect("under way")
+        meanwhile()
+        guest.expect("all right")
+
+    def crash_host(self):
+        self.cluster.kill("host/0")
+        time.sleep(1)
+        self.cluster.restart("host/0")
+
+    def refusal_to_start(self, name):
+        refused = self.libvirt.virsh("start", name, check=False)
+        self.assertNotEqual(refused.returncode, 0)
+        return refused.stderr
+
+
+class SwapDiskTest(LibvirtTest):
+    def test_the_printed_xml_gives_a_disk_that_outlives_the_daemon_and_forbids_migration(self):
+        self.cluster.add_vm("swap", size="256MiB")
+        self.libvirt.define("web", 160, run(self.public / "tierswap", "vm", "show", "swap", "--libvirt", "--cluster", self.cluster.dir).stdout)
+        guest = self.libvirt.boot("web")
+        guest.shell("mkswap /dev/vda && swapon -d /dev/vda")
+        self.fill(guest, 180)
+        self.check_round(guest, self.crash_host)
+        self.assertEqual(list(self.vms()), ["swap"])
+        self.assertGreater(self.vms()["swap"]["used_bytes"], 0)
+
+        self.assertIn("tierswap-no-migration", self.libvirt.virsh("managedsave", "web", check=False).stderr)
+        self.check_round(guest)
+
+
+class PagedRamTest(LibvirtTest):
+    def setUp(self):
+        super().setUp()
+        if not os.path.exists("/dev/userfaultfd"):
+            self.skipTest("an unprivileged QEMU needs /dev/userfaultfd, which came with Linux 6.1")
+
+
+class DomainLifeTest(PagedRamTest):
+    def test_one_line_pages_a_domain_for_as_long_as_it_runs(self):
+        self.libvirt.define("web", 256, self.emulator, machine="q35")
+        guest = self.libvirt.boot("web")
+        qemu = self.libvirt.process_of("web")
+        self.assertIn("qemu-system", os.readlink(qemu / "exe"))
+        self.assertIn("-sandbox\0on", (qemu / "cmdline").read_text())
+        self.assertRegex((qemu / "status").read_text(), rf"(?s)Uid:\t{NOBODY}\t{NOBODY}.*CapEff:\t0+\n")
+
+        self.fill(guest, 170)
+        self.check_round(guest, self.crash_host)
+        ram = next(fd for fd in (qemu / "fd").iterdir() if "memfd:tierswap-guest" in os.readlink(fd))
+        self.assertLessEqual(ram.stat().st_blocks * 512, 160 * MIB)
+        self.assertGreater(self.vms()["web@0"]["used_bytes"], 0)
+
+        self.libvirt.virsh("destroy", "web")
+        self.libvirt.boot("web").type("poweroff -f")
+        wait_until(lambda: not self.vms(), "the VM to be removed")
+
+    def test_a_domain_that_ends_while_its_daemon_and_etcd_are_down_leaves_nothing(self):
+        resident = "<qemu:commandline><qemu:env name='TIERSWAP_RESIDENT' value='96MiB'/></qemu:commandline>"
+        self.libvirt.define("web", 256, self.emulator, resident)
+        self.libvirt.virsh("start", "--paused", "web")
+        self.assertIn("96 MiB at most", self.cluster.command("vm", "show", "web@0").stdout)
+        self.cluster.kill("host/0", "etcd/0")
+        self.libvirt.virsh("destroy", "web")
+        self.cluster.restart("host/0")
+        wait_until(lambda: not any((self.cluster.dir / "run/host0").glob("vm-*")), "the VM to be removed")
+        self.cluster.restart("etcd/0")
+        self.libvirt.virsh("start", "--paused", "web")
+        self.assertEqual(list(self.vms()), ["web@0"])
+
+    def test_what_cannot_work_is_refused_before_the_guest_starts(self):
+        self.libvirt.define("large", 8192, self.emulator)
+        self.assertIn("tierswap: ", self.refusal_to_start("large"))
+        switch = "<interface type='vhostuser'><source type='unix' path='/run/switch' mode='client'/><model type='virtio'/></interface>"
+        self.libvirt.define("shared", 256, self.emulator + switch, "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>")
+        self.assertIn("vhost-user cannot be used with paged RAM", self.refusal_to_start("shared"))
+        self.assertEqual(self.vms(), {})
+
+
+class MigrationTest(PagedRamTest):
+    hosts = 2
+
+    def migrate(self, source, target, *options, **keywords):
+        # The path is the same within the namespaces of both.
+        stream = self.cluster.scratch / "streams" / "web"
+        stream.parent.mkdir(exist_ok=True)
+        stream.parent.chmod(0o777)
+        return source.virsh("migrate", "--live", "web", target.uri, f"unix://{stream}", *options, **keywords)
+
+    def test_a_domain_moves_to_another_host_and_back(self):
+        first, second = self.machines
+        first.define("web", 256, self.emulator)
+        self.fill(first.boot("web"), 170)
+        self.assertIn("not supported", self.migrate(first, second, "--postcopy", check=False).stderr)
+        for source, target, vm in (first, second, "web@1"), (second, first, "web@0"):
+            self.migrate(source, target)
+            self.check_round(target.console("web"))
+            wait_until(lambda: list(self.vms()) == [vm], lambda: f"only {vm} to remain: {self.vms()}")
+            self.assertGreater(self.vms()[vm]["used_bytes"], 0)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,114 @@
+"""RAM in several blocks is paged as one, and RAM that cannot be safe is refused before the guest starts."""
+
+import grp
+import os
+import pwd
+import subprocess
+import unittest
+from pathlib import Path
+
+from cluster import TIERSWAP, Cluster, run, wait_until
+from linux_guest import KERNEL_OPTIONS, LinuxGuest, qemu_command
+from real_vm_test import MIB, ResidentWatch
+
+SHARED_RAM = ["-object", "memory-backend-memfd,id=ram,size=256M", "-machine", "memory-backend=ram"]
+
+
+class RamTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(etcd_nodes=1, host_nvm="512MiB"))
+        self.cluster.add_vm("vm0", size="384MiB")
+        self.launcher = [TIERSWAP, "run", "vm0", "--cluster", self.cluster.dir, "--resident", "160MiB", "--"]
+        if "userfaultfd is not allowed" in (refusal := run(*self.launcher, "true", check=False).stderr):
+            self.skipTest(refusal)
+
+    def boot(self, memory, options):
+        self.guest = self.enterContext(LinuxGuest(self.cluster.scratch, memory, options, self.launcher))
+        self.guest.expect("is up")
+
+    def check_through_a_crash(self, mib):
+        resident = ResidentWatch(self.guest.pid())
+        self.guest.type(f"churn {mib}")
+        self.guest.expect("all right")
+        self.guest.type("round")
+        self.guest.expect("under way")
+        self.cluster.crash("host/0")
+        self.guest.expect("all right")
+        self.guest.type("quit")
+        self.assertLessEqual(resident.peak, 160 * MIB)
+        self.assertGreaterEqual(self.cluster.vm("vm0")["used_bytes"], (mib - 160) * MIB)
+
+
+class SeveralBlocksTest(RamTest):
+    def test_two_numa_nodes_and_a_dimm_share_one_resident_limit(self):
+        bound = ",host-nodes=0,policy=bind" if os.path.exists("/sys/devices/system/node/node0") else ""
+        self.boot("256,slots=1,maxmem=1G", [
+            "-append", f"{KERNEL_OPTIONS} swiotlb=noforce",  # Or the kernel would set 64 MiB aside.
+            "-object", "memory-backend-ram,id=device,size=128M", "-device", "ivshmem-plain,memdev=device", "-device", "VGA,romfile=",
+            "-object", f"memory-backend-memfd,id=node0,size=128M{bound}", "-numa", "node,nodeid=0,cpus=0,memdev=node0",
+            "-object", "memory-backend-ram,id=dimm,size=128M", "-device", "pc-dimm,id=slot,memdev=dimm",
+            "-object", f"memory-backend-file,id=node1,size=128M,mem-path={self.cluster.scratch}",
+            "-numa", "node,nodeid=1,cpus=1,memdev=node1"])
+        self.guest.shell("for block in /sys/devices/system/memory/memory*; do "
+                         "grep -q online $block/state || echo online_movable >$block/state; done")
+        self.check_through_a_crash(280)
+        mappings = [line for line in Path(f"/proc/{self.guest.pid()}/maps").read_text().splitlines() if "tierswap-guest" in line]
+        self.assertEqual({int(end, 16) - int(start, 16) for start, end in (m.split()[0].split("-") for m in mappings)}, {384 * MIB})
+
+        self.guest.monitor("device_del", id="slot")
+        wait_until(lambda: not self.guest.monitor("query-memory-devices"), "the DIMM to be unplugged")
+        wait_until(lambda: "return" in self.guest.ask(("object-del", {"id": "dimm"})), "its memory to be deleted")
+        self.check_through_a_crash(170)
+        self.assertLessEqual(self.cluster.vm("vm0")["used_bytes"], 256 * MIB)
+
+
+class RunAsTest(RamTest):
+    def test_a_qemu_that_gave_up_root_finds_the_next_daemon(self):
+        if os.geteuid() != 0:
+            self.skipTest("only root can change its user")
+        config, group = self.cluster.config("host/0"), grp.getgrgid(pwd.getpwnam("nobody").pw_gid).gr_name
+        config.write_text(config.read_text().replace('guest_group = ""', f'guest_group = "{group}"'))
+        for folder in self.cluster.scratch, self.cluster.dir, self.cluster.dir / "run":
+            folder.chmod(0o711)
+        self.cluster.crash("host/0")
+        self.boot(256, ["-runas", "nobody"])
+        self.assertNotIn("Uid:\t0", Path(f"/proc/{self.guest.pid()}/status").read_text())
+        self.check_through_a_crash(170)
+
+
+class UnsafeRamTest(RamTest):
+    def refusal_of(self, *options):
+        done = run(*self.launcher, *qemu_command(256), *options, check=False, input="")
+        self.assertEqual(done.returncode, 1, done.stderr)
+        self.assertNotIn("dynamically linked", done.stderr)
+        return done.stderr
+
+    def test_it_is_refused_with_the_reason(self):
+        file = self.cluster.scratch / "ram"
+        in_file = lambda share: ["-object", f"memory-backend-file,id=ram,size=256M,mem-path={file},share={share}", "-M", "memory-backend=ram"]
+        self.assertIn("shared through a named file", self.refusal_of(*in_file("on")))
+        file.write_bytes(b"saved memory")
+        os.truncate(file, 256 * MIB)
+        self.assertIn("its file has contents", self.refusal_of(*in_file("off")))
+        self.assertIn("vhost-user-fs-pci cannot be used", self.refusal_of(*SHARED_RAM, "-device", "vhost-user-fs-pci,chardev=fs,tag=fs"))
+        self.assertIn("vfio-pci cannot be used", self.refusal_of("-device", "vfio-pci,host=00:01.0"))
+        self.assertIn("mem-lock=on cannot be used", self.refusal_of("-overcommit", "mem-lock=on"))
+        self.assertIn("failed before it mapped", self.refusal_of("-drive", "file=/no/such/disk"))
+
+    def test_a_hot_plugged_vhost_user_back_end_is_not_given_the_memory(self):
+        path = self.cluster.scratch / "back-end"
+        disk = self.enterContext(subprocess.Popen([
+            "qemu-storage-daemon", "--blockdev", "null-co,node-name=null",
+            "--export", f"vhost-user-blk,id=null,node-name=null,addr.type=unix,addr.path={path}"], stderr=subprocess.DEVNULL))
+        self.addCleanup(disk.kill)
+        self.boot(256, SHARED_RAM)
+        wait_until(path.exists, "the back end to listen")
+        address = {"type": "unix", "data": {"path": str(path)}}
+        self.guest.monitor("chardev-add", id="link", backend={"type": "socket", "data": {"addr": address, "server": False}})
+        self.guest.monitor("device_add", driver="vhost-user-blk-pci", chardev="link", **{"num-queues": 1})
+        self.guest.expect("vhost-user cannot be used with paged RAM")
+        self.assertNotIn("memfd:memory-backend", Path(f"/proc/{disk.pid}/maps").read_text())
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,8 +1,12 @@
 """Damage to a node's NVM file: one bad block loses nothing, and worse is refused without a change."""
 
+import errno
 import os
+import random
 import struct
+import time
 import unittest
+import zlib
 from contextlib import suppress
 from pathlib import Path
 
@@ -121,6 +125,66 @@ class BadBlocks(unittest.TestCase):
         self.cluster.kill("host/0")
         self.spoil(0, os.urandom(2 * PAGE))
         self.expect_every_page_back()
+
+
+class UnmendableSegments(unittest.TestCase):
+    """Blocks of one pool node go bad while another loses its disk, so some records have no good copy."""
+
+    PAGES = 8192
+
+    def setUp(self):
+        self.cluster = self.enterContext(
+            Cluster(etcd_nodes=1, pool_nodes=4, host_dram="1MiB", host_nvm="8MiB", pool_node_nvm="32MiB"))
+        self.uri = self.cluster.add_vm("vm0", size=self.PAGES * PAGE)
+        self.contents = [os.urandom(PAGE) for _ in range(self.PAGES)]
+        with NbdClient(self.uri) as disk:
+            for page, contents in enumerate(self.contents):
+                self.assertEqual(disk.write(page * PAGE, contents), 0)
+        time.sleep(2)
+
+    def spoil_records(self, name, blocks):
+        with (Path(self.cluster.nodes[name]["data"]) / "nvm0").open("r+b") as disk:
+            image = disk.read()
+            # Only ciphertext does not compress.
+            sealed = [at for at in range(2 * PAGE, len(image) - PAGE, PAGE)
+                      if len(zlib.compress(image[at:at + PAGE])) >= PAGE]
+            for at in random.Random(1).sample(sealed, blocks):
+                disk.seek(at)
+                disk.write(os.urandom(PAGE))
+
+    def wait_for_two_copies(self):
+        def has_two_copies():
+            status = self.cluster.status()
+            return status["healthy"] and status["pool"]["single_copy_bytes"] == 0
+
+        time.sleep(6)  # Every node must first have noticed the restart.
+        wait_until(has_two_copies, "two copies of everything", patience_s=40)
+
+    def lost_pages(self):
+        lost = set()
+        with NbdClient(self.uri) as disk:
+            for page, contents in enumerate(self.contents):
+                try:
+                    self.assertTrue(disk.read(page * PAGE, PAGE) == contents, f"page {page} is wrong")
+                except OSError as error:
+                    self.assertEqual(error.errno, errno.EIO)
+                    lost.add(page)
+        return lost
+
+    def test_the_good_records_beside_a_bad_one_outlast_every_disk_in_turn(self):
+        self.cluster.kill("pool/0", "pool/1")
+        self.cluster.wipe("pool/1")
+        self.spoil_records("pool/0", 40)
+        self.cluster.restart("pool/0", "pool/1")
+        self.wait_for_two_copies()
+        lost = self.lost_pages()
+        self.assertTrue(0 < len(lost) <= 2 * 40, f"{len(lost)} pages are lost, and a block has parts of two")
+        for name in "pool/0", "pool/2", "pool/3", "pool/1":
+            self.cluster.kill(name)
+            self.cluster.wipe(name)
+            self.cluster.restart(name)
+            self.wait_for_two_copies()
+            self.assertEqual(self.lost_pages() - lost, set(), f"lost with the disk of {name}")
 
 
 if __name__ == "__main__":

@@ -61,10 +61,10 @@ Task<pb::Reply> SegmentForwarder::accept(PoolNodeId sender, pb::Request request)
       add(OwnerId{request.owner()}, put, is_repair, decode(sender, request.inventory_version()));
   if (!added) co_return error_reply(added.error());
   const SegmentKey key{OwnerId{request.owner()}, decode(put.name())};
-  const bool has_holes = !put.holes().empty();
+  const uint32_t damage = damage_of(put);
   request = {};  // The journal has its own copy of the data.
   co_await journal_.durable();
-  if (has_holes) scrub_.suspect(key);
+  if (damage != 0) scrub_.note_arrived_damaged(key, damage);
   co_return {};
 }
 

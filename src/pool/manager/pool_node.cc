@@ -46,7 +46,7 @@ struct Manager {
         rollback_check(loop, journal, state, peers),
         replicas(state, store, peers),
         rebalancer(membership, store, grants, peers, replicas),
-        scrub(loop, journal, state, store, peers, options.scrub_interval),
+        scrub(loop, journal, state, store, peers, replicas, options.scrub_interval),
         query(loop, state, peers, scrub),
         reporter(journal, state, store, grants, membership, replicas, rebalancer, scrub),
         copier(loop, store, peers, scrub,
@@ -137,13 +137,16 @@ struct Manager {
 
 }  // namespace
 
+Journal::Options journal_options(const PoolNodeOptions& options, uint64_t nvm_bytes) {
+  return {.label = options.cluster + "/" + node_name(options.id),
+          .extent_bytes = pool_extent_bytes(nvm_bytes)};
+}
+
 struct PoolNode::Parts {
   Parts(Machine machine, PoolNodeOptions given)
       : machine(machine),
         options(std::move(given)),
-        journal(machine, state,
-                {.label = options.cluster + "/" + node_name(options.id),
-                 .extent_bytes = pool_extent_bytes(machine.nvm.size())}),
+        journal(machine, state, journal_options(options, machine.nvm.size())),
         store(machine.nvm, journal, state),
         disk_check(machine, journal, node_name(options.id)) {
     disk_check.add_to_record = [this](pb::DiskRecord& record) {

@@ -8,6 +8,7 @@
 #include "base/task.h"
 #include "format/messages.pb.h"
 #include "io/machine.h"
+#include "journal/journal.h"
 #include "pool/repair/tuning.h"
 
 namespace tierswap {
@@ -21,6 +22,9 @@ struct PoolNodeOptions {
   Duration scrub_interval = tuning::kScrubInterval;
   uint64_t min_copy_bytes_per_second = tuning::kMinCopyBytesPerSecond;
 };
+
+// What it takes to open the node's disk.
+Journal::Options journal_options(const PoolNodeOptions& options, uint64_t nvm_bytes);
 
 class PoolNode {
  public:

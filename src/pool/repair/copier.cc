@@ -46,8 +46,10 @@ Task<std::vector<std::vector<InventoryVersion>>> Copier::run(std::vector<CopyOrd
 
 Task<std::vector<InventoryVersion>> Copier::copy(CopyOrder order) {
   std::vector<InventoryVersion> targets;
+  const bool seemed_whole = scrub_.damage(order.key) == 0;
   auto verified = co_await scrub_.read_verified(order.key);
-  if (!verified) co_return targets;
+  // A peer with the same holes did not count as a holder for this order. The next pass asks again.
+  if (!verified || (seemed_whole && !verified->holes().empty())) co_return targets;
   pb::Request request;
   request.set_owner(std::to_underlying(order.key.owner));
   pb::PutSegment& put = *request.mutable_copy_segment() = std::move(*verified);

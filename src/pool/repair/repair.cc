@@ -147,7 +147,7 @@ bool Repair::may_yet_answer(InventoryVersion partner, const std::set<PoolNodeId>
   return !partner_answered && loop_.now() < peers_.last_return() + tuning::kPeerReconnectTime;
 }
 
-// Copies with the same bad blocks count as holders, so that no more of them are made. They cannot
+// Copies with the same holes count as holders, so that no more of them are made. They cannot
 // replace this one, whose blocks may read right again at any time.
 void Repair::give_up_copy(const Finding& finding) {
   const auto replaces_ours = [](const Holder& it) { return it.whole && !it.outgoing; };

@@ -23,7 +23,7 @@ struct Holder {
 struct Finding {
   SegmentKey key;
   bool dead = false;            // Some catalog, here or elsewhere, proves it.
-  std::vector<Holder> holders;  // Of a copy that is whole, or has just the same bad blocks as ours.
+  std::vector<Holder> holders;  // Of a copy that is whole, or has just the same holes as ours.
 };
 
 struct QueryResult {

@@ -4,7 +4,6 @@
 
 #include "base/rare_path.h"
 #include "format/checksum.h"
-#include "format/plain.h"
 #include "pool/repair/tuning.h"
 #include "registry/names.h"
 
@@ -21,6 +20,15 @@ pb::Hole hole_at(ByteRange range, uint32_t right_checksum) {
 
 }  // namespace
 
+uint32_t damage_of(const pb::PutSegment& copy) {
+  if (copy.holes().empty()) return 0;
+  uint64_t sum = 0;
+  for (const pb::Hole& hole : copy.holes()) {
+    sum = checksum(ByteView(copy.data()).substr(hole.offset(), hole.length()), sum + hole.offset());
+  }
+  return static_cast<uint32_t>(sum) | 1;
+}
+
 void Scrub::start() {
   for (const auto& [key, segment] : state_.segments()) {
     if (segment.had_holes) suspect(key);
@@ -31,6 +39,11 @@ void Scrub::start() {
 
 void Scrub::suspect(SegmentKey key) {
   if (store_.find(key) && suspects_.insert(key).second) wake_.notify();
+}
+
+void Scrub::note_arrived_damaged(SegmentKey key, uint32_t damage) {
+  if (store_.find(key)) damaged_[key] = damage;
+  suspect(key);
 }
 
 Task<> Scrub::scrub_loop() {
@@ -49,7 +62,7 @@ Task<> Scrub::scrub_loop() {
 Task<> Scrub::suspect_loop() {
   for (Time retry_at = loop_.now();; co_await wake_.wait(damaged_.empty() ? kNever : retry_at)) {
     if (loop_.now() >= retry_at) {
-      for (const auto& [key, offsets] : damaged_) suspects_.insert(key);
+      for (const auto& [key, damage] : damaged_) suspects_.insert(key);
       retry_at = loop_.now() + tuning::kDamagedSegmentRetryDelay;
     }
     while (!suspects_.empty()) {
@@ -69,31 +82,30 @@ Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key) {
 
   pb::PutSegment copy;
   Bytes& data = *copy.mutable_data() = read ? std::move(*read) : Bytes(segment.bytes, '\0');
+  bool met_bad_bytes = false;
   for (size_t block = 0; block < segment.blocks.size(); ++block) {
     const auto [offset, length] = store_.range_of(segment, block);
-    if (!read || !SegmentStore::is_right(segment, block, ByteView(data).substr(offset, length))) {
-      const auto recovered = co_await recover_block(key, segment, block);
-      if (failed_with(recovered, Code::not_found)) co_return fail(recovered);
-      data.replace(offset, length, recovered.value_or(Bytes(length, '\0')));
-      if (!recovered) {
-        *copy.add_holes() = hole_at({offset, length}, segment.blocks[block].checksum);
-        continue;
-      }
+    if (read && SegmentStore::is_right(segment, block, ByteView(data).substr(offset, length)))
+      continue;
+    // A failed read of the whole says nothing about this block, and a bad read may not repeat.
+    const auto own = co_await store_.salvage_block(key, block);
+    if (!own) co_return fail(own);
+    data.replace(offset, length, *own);
+    if (SegmentStore::is_right(segment, block, *own)) continue;
+    met_bad_bytes = true;
+    if (const auto mended = co_await mend_block(key, segment, block)) {
+      data.replace(offset, length, *mended);
+    } else {
+      *copy.add_holes() = hole_at({offset, length}, segment.blocks[block].checksum);
     }
-    note_good(key, offset);
   }
+  if (!store_.find(key)) co_return fail(Code::not_found);
+  note_checked(key, met_bad_bytes, damage_of(copy));
   co_return copy;
 }
 
-Task<Result<Bytes>> Scrub::recover_block(SegmentKey key, StoredSegment segment, size_t block) {
-  // A failed read of the whole says nothing about this block, and a bad read may not repeat.
+Task<std::optional<Bytes>> Scrub::mend_block(SegmentKey key, StoredSegment segment, size_t block) {
   const ByteRange range = store_.range_of(segment, block);
-  const auto own = co_await store_.read(key, range);
-  if (own ? SegmentStore::is_right(segment, block, *own) : own.error().code == Code::not_found) {
-    co_return own;
-  }
-  note_bad(key, range.offset);
-
   pb::Request request;
   request.set_owner(std::to_underlying(key.owner));
   *request.mutable_read_segment()->mutable_name() = encode(key.name);
@@ -103,37 +115,35 @@ Task<Result<Bytes>> Scrub::recover_block(SegmentKey key, StoredSegment segment, 
     const pb::Reply reply = co_await peers_.call(peer, request);
     if (!reply.has_data() || !SegmentStore::is_right(segment, block, reply.data())) continue;
     const StoredSegment* still_here = store_.find(key);
-    if (!still_here) co_return fail(Code::not_found);
+    if (!still_here) break;
     rare_path<"scrub: a block was mended">();
     store_.rewrite(*still_here, block, reply.data());
     co_await journal_.durable();
     co_return reply.data();
   }
-  co_return fail(Code::corrupt);
+  co_return std::nullopt;
 }
 
-void Scrub::note_bad(SegmentKey key, uint64_t offset) {
-  if (!damaged_.contains(key)) {
+void Scrub::note_checked(SegmentKey key, bool met_bad_bytes, uint32_t damage_left) {
+  if (met_bad_bytes && !damaged_.contains(key)) {
     ++ever_damaged_;
-    wake_.notify();
     spdlog::warn("a segment of {} has bad bytes on this disk", disk_name(key.owner));
   }
-  damaged_[key].insert(offset);
-}
-
-void Scrub::note_good(SegmentKey key, uint64_t offset) {
-  const auto found = damaged_.find(key);
-  if (found != damaged_.end() && found->second.erase(offset) && found->second.empty()) {
-    damaged_.erase(found);
+  if (damage_left == damage(key)) return;
+  if (damage_left == 0) {
+    damaged_.erase(key);
+  } else {
+    damaged_[key] = damage_left;
+    wake_.notify();
   }
+  // This copy and its partner may no longer hold the same records, so both nodes must ask again.
+  replicas_.update(key, kPartnerUnknown);
+  peers_.raise_own_version();
 }
 
 uint32_t Scrub::damage(SegmentKey key) const {
   const auto found = damaged_.find(key);
-  if (found == damaged_.end()) return 0;
-  uint64_t sum = journal_.extent_bytes();
-  for (const uint64_t offset : found->second) sum = checksum(view_of(offset), sum);
-  return static_cast<uint32_t>(sum) | 1;
+  return found == damaged_.end() ? 0 : found->second;
 }
 
 }  // namespace tierswap

@@ -16,6 +16,14 @@ struct Scrubbing : testing::Test {
     return disk.durable().read(0, disk.size()).find(TestOwner::contents(1).substr(offset, 64));
   }
   void spoil(uint32_t n, uint64_t offset) { pool.nodes[n].computer.disk.flip_bit(find(n, offset)); }
+  bool has(uint32_t n, uint32_t from, uint32_t to) {
+    return owner.read(n, 1, from, to - from) == TestOwner::contents(1).substr(from, to - from);
+  }
+  size_t copies_of(uint32_t from, uint32_t to) {
+    size_t copies = 0;
+    for (uint32_t n = 0; n < pool.nodes.size(); ++n) copies += has(n, from, to) ? 1 : 0;
+    return copies;
+  }
 
   TestPool pool{3, 4 * kMiB};
   TestOwner owner{pool};
@@ -39,20 +47,51 @@ TEST_F(Scrubbing, TwoCopiesThatAreBadInDifferentBlocksHealUnasked) {
   EXPECT_THAT(owner.holders(1), ElementsAre(0, 1));
 }
 
-TEST_F(Scrubbing, ARepairCopiesOnlyTheGoodBlocksAndTheRestCanStillBeMended) {
+TEST_F(Scrubbing, ARepairCopiesABadBlockAsItReadsAndItCanStillBeMended) {
   spoil(0, 100);
   pool.kill(1);
   pool.world.run_for(20s);
   pool.start(2);
   pool.world.run_for(3s);
-  EXPECT_EQ(owner.read(2, 1, 0, 200), Bytes(200, '\0'));
-  EXPECT_EQ(owner.read(2, 1, 32 * kKiB, 32 * kKiB), TestOwner::contents(1).substr(32 * kKiB));
+  EXPECT_TRUE(has(2, 0, 100));
+  EXPECT_TRUE(has(2, 101, 64 * kKiB));
   EXPECT_EQ(pool.total(&pb::PoolNodeStatus::damaged_segments), 2);
   EXPECT_EQ(pool.single_copy_bytes(), 0);
   pool.start(1);
   pool.world.run_for(70s);
   EXPECT_THAT(owner.holders(1), ElementsAre(0, 1));
   EXPECT_EQ(pool.status(2).used_bytes(), 0);
+}
+
+TEST_F(Scrubbing, ARepairCopiesTheSectorsBesideAnUnreadableOne) {
+  pool.nodes[0].computer.disk.make_unreadable(find(0, kSectorSize));
+  pool.replace_disk(1);
+  pool.start(1);
+  pool.world.run_for(10s);
+  EXPECT_EQ(copies_of(0, kSectorSize), 2);
+  EXPECT_EQ(copies_of(2 * kSectorSize, 64 * kKiB), 2);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
+}
+
+// Each has the only right bytes of a part of the block. One more node is not enough for both.
+TEST_F(Scrubbing, TwoCopiesThatAreBadInDifferentPartsOfABlockEachCountAsSingleUntilCopied) {
+  spoil(0, 100);
+  spoil(1, 3000);
+  pool.world.run_for(70s);
+  EXPECT_GT(pool.single_copy_bytes(), 0);
+  pool.add_node();
+  pool.world.run_for(10s);
+  EXPECT_EQ(copies_of(0, 2000), 2);
+  EXPECT_EQ(copies_of(2000, 4000), 2);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
+}
+
+TEST_F(Scrubbing, TwoCopiesWithTheSameDamageNeedNoThird) {
+  for (const uint32_t n : {0, 1}) pool.nodes[n].computer.disk.make_unreadable(find(n, 100));
+  pool.world.run_for(70s);
+  EXPECT_EQ(pool.total(&pb::PoolNodeStatus::damaged_segments), 2);
+  EXPECT_EQ(pool.status(2).used_bytes(), 0);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
 }
 
 TEST_F(Scrubbing, AThirdCopyThatIsKeptForItsDamageDoesNotCountAsALastOne) {

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "format/checksum.h"
+#include "io/salvage.h"
 #include "pool/store/changes.h"
 
 namespace tierswap {
@@ -152,6 +153,17 @@ std::vector<ByteRange> SegmentStore::on_disk(const StoredSegment& segment, ByteR
 ByteRange SegmentStore::range_of(const StoredSegment& segment, size_t block) const {
   const uint64_t offset = block * journal_.extent_bytes();
   return {offset, std::min(journal_.extent_bytes(), segment.bytes - offset)};
+}
+
+Task<Result<Bytes>> SegmentStore::salvage_block(SegmentKey key, size_t block) {
+  const StoredSegment* segment = find(key);
+  if (!segment) co_return fail(Code::not_found);
+  const ExtentId extent = segment->blocks[block].extent;
+  Salvaged read =
+      co_await salvage(nvm_, journal_.offset_of(extent), range_of(*segment, block).length);
+  segment = find(key);
+  if (!segment || segment->blocks[block].extent != extent) co_return fail(Code::not_found);
+  co_return std::move(read.bytes);
 }
 
 bool SegmentStore::is_right(const StoredSegment& segment, size_t block, ByteView data) {

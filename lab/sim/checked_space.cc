@@ -10,10 +10,11 @@ CheckedSpace::~CheckedSpace() {
   for (const auto& [page, ticket] : resident_) model_.pages[page].abandon(ticket);
 }
 
-VmModel::Page& CheckedSpace::touch(PageNo page) {
-  model_.pages.at(page).settled_in_pool = false;  // Even a read may start a move.
-  ++model_.pages[page].requests;
-  return model_.pages[page];
+PageModel::Ticket CheckedSpace::begin_change(PageNo page, ContentId content) {
+  VmModel::Page& model = model_.pages.at(page);
+  model.settled_in_pool = false;
+  ++model.changes;
+  return model.begin(content);
 }
 
 std::string CheckedSpace::name_of(PageNo page) const {
@@ -29,7 +30,7 @@ uint64_t CheckedSpace::quota_pages() const {
 }
 
 Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
-  touch(page);
+  model_.pages.at(page).was_read = true;
   model_.on_access(model_.in_vm(page), Access::swap_in);
   const Misreads misreads_before = model_.allowed_failures.misreads();
   Result<SwappedIn> answer = co_await space_.swap_in(model_.in_vm(page), need);
@@ -43,8 +44,9 @@ Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
   }
   const ContentId content = content_id_of(unpacked(answer->contents));
   spdlog::trace("{} page {} reads {:x}", model_.spec.name(), page, content);
-  if (!touch(page).read(content)) {
-    violation("stale data: {} reads {:x}, not {}", name_of(page), content, touch(page).describe());
+  if (!model_.pages[page].read(content)) {
+    violation("stale data: {} reads {:x}, not {}", name_of(page), content,
+              model_.pages[page].describe());
   }
   co_return answer;
 }
@@ -61,23 +63,17 @@ bool CheckedSpace::was_misread(PageNo page, Misreads before) const {
 void CheckedSpace::judge_loss(PageNo page, const Error& error) {
   if (error.code != Code::lost) violation("{} cannot be read: {}", name_of(page), error.message);
   rare_path<"sim: a page is lost">();
-  if (!touch(page).may_be_lost() && !blame_bad_sector(page)) {
-    violation("lost data: {} had a surviving copy: {}", name_of(page), error.message);
+  const AllowedFailures& allowed = model_.allowed_failures;
+  if (allowed.may_lose_any_page) return;
+  VmModel::Page& model = model_.pages[page];
+  const PageLocation record = allowed.location_of(model_.id(), model_.in_vm(page));
+  if (model.is_destroyed_at(record)) {
+    if (record.is_local()) rare_path<"sim: a page is lost to a bad sector">();
+    return;
   }
-}
-
-bool CheckedSpace::blame_bad_sector(PageNo page) {
-  AllowedFailures& allowed = model_.allowed_failures;
-  if (allowed.pages_in_bad_sectors > 0) {
-    --allowed.pages_in_bad_sectors;
-  } else if (const PageLocation record = allowed.location_of(model_.id(), model_.in_vm(page));
-             !model_.pages[page].has_change_in_doubt() || !record.is_local() ||
-             !allowed.was_torn_over_bad_sector(record)) {
-    return false;
-  }
-  rare_path<"sim: a page is lost to a bad sector">();
-  touch(page).mark_may_be_lost();
-  return true;
+  if (record.is_local() && model.has_change_in_doubt() && allowed.was_torn_over_bad_sector(record))
+    return;
+  violation("lost data: {} had a surviving copy: {}", name_of(page), error.message);
 }
 
 Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time deadline) {
@@ -86,11 +82,11 @@ Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time dea
   model_.on_access(model_.in_vm(page), content == kZeros ? Access::free : Access::overwrite);
   VmModel::Page& model = model_.pages.at(page);
   const bool was_settled = model.settled_in_pool;
-  const PageModel::Ticket ticket = touch(page).begin(content);
-  const uint64_t requests = model.requests;
+  const PageModel::Ticket ticket = begin_change(page, content);
+  const uint64_t changes = model.changes;
   bool stays_settled = false;
   const Deferred end([&] {
-    touch(page).abandon(ticket);
+    model_.pages[page].abandon(ticket);
     model.settled_in_pool = stays_settled;
   });
   spdlog::trace("{} page {} is sent {:x}", model_.spec.name(), page, content);
@@ -99,11 +95,12 @@ Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time dea
       co_await space_.swap_out(model_.in_vm(page), std::move(contents), deadline);
   spdlog::trace("{} page {} {} {:x}", model_.spec.name(), page, answer ? "took" : "refused",
                 content);
-  stays_settled = !answer && was_settled && model.requests == requests && !spec().is_memory();
+  stays_settled = !answer && was_settled && model.changes == changes && !spec().is_memory();
   if (answer) {
-    touch(page).acknowledge(ticket);
+    model_.pages[page].acknowledge(ticket);
   } else if (content != kZeros) {
-    if (!touch(page).refuse(ticket)) violation("{}: a refused write was read", name_of(page));
+    if (!model_.pages[page].refuse(ticket))
+      violation("{}: a refused write was read", name_of(page));
     judge_refusal(page, answer.error(), timeout);
   }
   if (used_pages() > quota_pages()) violation("over quota: {}", model_.spec.name());
@@ -115,10 +112,10 @@ Task<Result<>> CheckedSpace::free(PageRange pages, Time deadline) {
   std::map<PageNo, PageModel::Ticket> tickets;
   for (PageNo page = pages.first; page < pages.end(); ++page) {
     model_.on_access(model_.in_vm(page), Access::free);
-    tickets[page] = touch(page).begin(kZeros);
+    tickets[page] = begin_change(page, kZeros);
   }
   const Deferred end([&] {
-    for (const auto& [page, ticket] : tickets) touch(page).abandon(ticket);
+    for (const auto& [page, ticket] : tickets) model_.pages[page].abandon(ticket);
   });
   spdlog::trace("{} frees {}..{}", model_.spec.name(), pages.first, pages.end());
 
@@ -127,7 +124,7 @@ Task<Result<>> CheckedSpace::free(PageRange pages, Time deadline) {
   spdlog::trace("{} {} {}..{}", model_.spec.name(), answer ? "freed" : "could not free",
                 pages.first, pages.end());
   if (answer) {
-    for (const auto& [page, ticket] : tickets) touch(page).acknowledge(ticket);
+    for (const auto& [page, ticket] : tickets) model_.pages[page].acknowledge(ticket);
   } else {
     judge_refusal(pages.first, answer.error(), timeout);
   }
@@ -141,8 +138,7 @@ void CheckedSpace::judge_refusal(PageNo page, const Error& error, Duration timeo
       return other.max_bytes() > 0 || other.may_be_lost();
     });
     // A lost page is new to the quota.
-    if (max_used >= quota_pages() &&
-        (!model_.pages[page].is_surely_stored() || blame_bad_sector(page))) {
+    if (max_used >= quota_pages() && !model_.pages[page].is_surely_stored()) {
       return;
     }
   } else if (error.code == Code::no_space) {
@@ -152,10 +148,7 @@ void CheckedSpace::judge_refusal(PageNo page, const Error& error, Duration timeo
   violation("refused without cause: {}: {}", name_of(page), error.message);
 }
 
-void CheckedSpace::prefetch(PageNo page) {
-  touch(page);
-  vm_.disk.hints.prefetch(model_.in_vm(page));
-}
+void CheckedSpace::prefetch(PageNo page) { vm_.disk.hints.prefetch(model_.in_vm(page)); }
 
 bool CheckedSpace::is_zero(PageNo page) const {
   const bool zero = space_.is_zero(model_.in_vm(page));
@@ -168,20 +161,21 @@ bool CheckedSpace::is_zero(PageNo page) const {
 
 void CheckedSpace::note_resident(PageNo page, Need need) {
   spdlog::trace("{} page {} is resident", model_.spec.name(), page);
-  if (!resident_.contains(page)) resident_[page] = touch(page).begin(kZeros);
+  model_.pages.at(page).was_read = true;
+  if (!resident_.contains(page)) resident_[page] = model_.pages[page].begin(kZeros);
   vm_.memory.cache.note_resident(model_.in_vm(page), need);
 }
 
 void CheckedSpace::note_evicting(PageNo page) {
   vm_.memory.cache.note_evicting(model_.in_vm(page));
-  if (const auto pending = resident_.extract(page)) touch(page).abandon(pending.mapped());
+  if (const auto pending = resident_.extract(page)) model_.pages[page].abandon(pending.mapped());
 }
 
 bool CheckedSpace::swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) {
   if (!vm_.memory.cache.swap_out_unchanged(model_.in_vm(page), version, contents)) return false;
   const ContentId content = content_id_of(contents);
   spdlog::trace("{} page {} still holds {:x}", model_.spec.name(), page, content);
-  VmModel::Page& model = touch(page);
+  VmModel::Page& model = model_.pages[page];
   if (!model.may_hold(content)) {
     violation("stale data: {} passes for {:x}, but is {}", name_of(page), content,
               model.describe());

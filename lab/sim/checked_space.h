@@ -41,13 +41,12 @@ class CheckedSpace final : public SwapSpace, SwapCache, Backpressure {
   void record_as_memory() override { space_.record_as_memory(); }
 
  private:
-  VmModel::Page& touch(PageNo page);
+  PageModel::Ticket begin_change(PageNo page, ContentId content);
   std::string name_of(PageNo page) const;
   uint64_t quota_pages() const;  // The one in force, which must be one that the model allows.
   bool was_misread(PageNo page, Misreads before) const;
   void judge_loss(PageNo page, const Error& error);
   void judge_refusal(PageNo page, const Error& error, Duration timeout);
-  bool blame_bad_sector(PageNo page);  // False once more pages have been blamed than it can hold.
 
   Loop& loop_;
   VmBackends vm_;

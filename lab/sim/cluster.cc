@@ -94,7 +94,7 @@ std::vector<std::pair<Host*, Host*>> Cluster::replace_host(uint32_t id) {
     old.expect_retirement();
     // Until it stops, it may refuse writes and lose pages, but it may still give no wrong one.
     old.allowed_failures.may_refuse = [] { return true; };
-    old.allowed_failures.pages_in_bad_sectors = INT32_MAX;
+    old.allowed_failures.may_lose_any_page = true;
     pairs.emplace_back(&old, nullptr);
   }
   for (auto& [old, successor] : pairs) {
@@ -169,34 +169,37 @@ std::vector<Tenant*> Cluster::tenants() {
 void Cluster::note_lost_disk(Node& node) {
   if (auto* server = dynamic_cast<PoolServer*>(&node)) {
     server->lost_data = true;
-    return allow_loss_if_two_pool_disks_are_damaged();
+    return note_pool_harm(*server, HarmLedger::Harm::lost_disk);
   }
   for (auto& [name, tenant] : dynamic_cast<Host&>(node).tenants) {
     for (VmModel::Page& page : tenant.model.pages) {
-      page.settled_in_pool ? rare_path<"sim: a pool page must outlast its host's disk">()
-                           : page.mark_may_be_lost();
+      if (!page.settled_in_pool) {
+        page.mark_may_be_lost();
+      } else if (page.was_read) {
+        rare_path<"sim: a pool page that was read must outlast its host's disk">();
+      } else {
+        rare_path<"sim: a pool page must outlast its host's disk">();
+      }
     }
   }
 }
 
-void Cluster::note_bad_sector(Node& node, uint32_t max_pages) {
+void Cluster::note_bad_sector(Node& node) {
   if (auto* server = dynamic_cast<PoolServer*>(&node)) {
     server->has_unrepaired_damage = true;
-    return allow_loss_if_two_pool_disks_are_damaged();
+    return note_pool_harm(*server, HarmLedger::Harm::bad_sector);
   }
-  dynamic_cast<Host&>(node).allowed_failures.pages_in_bad_sectors += max_pages;
+  harm.note_bad_sector(dynamic_cast<Host&>(node));
 }
 
-void Cluster::allow_loss_if_two_pool_disks_are_damaged() {
-  const auto damaged = [](const PoolServer& server) {
-    return server.lost_data || server.has_unrepaired_damage;
+void Cluster::note_pool_harm(PoolServer& server, HarmLedger::Harm kind) {
+  harm.note_harm(server, kind);
+  const auto damaged = [](const PoolServer& any) {
+    return any.lost_data || any.has_unrepaired_damage;
   };
   if (std::ranges::count_if(pool_servers, damaged) < 2) return;
   rare_path<"sim: two pool disks are harmed at once">();
   pool_may_have_lost_pages_ = true;
-  for (Tenant* tenant : tenants()) {
-    for (VmModel::Page& page : tenant->model.pages) page.mark_may_be_lost();
-  }
 }
 
 void Cluster::log_statuses() {

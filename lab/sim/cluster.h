@@ -2,6 +2,7 @@
 // host may refuse a write, so that the checker can tell an allowed failure from a bug.
 #pragma once
 
+#include "sim/harm_ledger.h"
 #include "sim/host.h"
 #include "sim/plan.h"
 #include "sim/pool_server.h"
@@ -25,10 +26,12 @@ class Cluster {
   std::vector<PoolServer*> pool();
   std::vector<Tenant*> tenants();
 
-  // Every fault that damages a disk reports it here. Losing a host's disk may lose any of its pages
-  // that had not settled in the pool. Damage to two pool disks may lose any page.
+  // Every fault that harms a disk reports it here, at once. Losing a host's disk may lose any of
+  // its pages that had not settled in the pool. The HarmLedger knows what any other harm may lose.
   void note_lost_disk(Node& node);
-  void note_bad_sector(Node& node, uint32_t max_pages);
+  void note_bad_sector(Node& node);
+  // Two pool disks were harmed with no repair in between. That excuses no lost page, but a catalog
+  // may be gone, and a segment may be beyond repair.
   bool pool_may_have_lost_pages() const { return pool_may_have_lost_pages_; }
 
   void log_statuses();
@@ -47,6 +50,7 @@ class Cluster {
   std::list<PoolServer> pool_servers;
   std::list<Host> hosts;
   std::list<Host> retired_hosts;
+  HarmLedger harm{hosts, pool_servers};
   bool pool_has_changed = false;
   // A node has joined in place of one that does not drain yet. Admission cannot know that, so the
   // operator asks for no more room meanwhile.
@@ -55,7 +59,7 @@ class Cluster {
  private:
   void inspect_message(const Port& from, const Port& to, ByteView message);
   void add_host();
-  void allow_loss_if_two_pool_disks_are_damaged();
+  void note_pool_harm(PoolServer& server, HarmLedger::Harm kind);
   bool may_refuse(Host& host);
   bool is_backed(const Host& host);
   uint64_t room_for(Host& host);

@@ -124,7 +124,18 @@ void Disk::lose_power() {
   }
 }
 
+Image Disk::as_it_reads() const {
+  Image image = durable_;
+  for (const uint64_t sector : unreadable_) {
+    Bytes bytes = image.read(sector, kSectorSize);
+    for (char& byte : bytes) byte = static_cast<char>(~byte);
+    image.write(sector, bytes);
+  }
+  return image;
+}
+
 void Disk::restore(Image image) {
+  before_last_harm_ = as_it_reads();
   durable_ = std::move(image);
   unsynced_.clear();
   unreadable_.clear();
@@ -134,20 +145,24 @@ void Disk::restore(Image image) {
 }
 
 void Disk::flip_bit(uint64_t offset) {
+  before_last_harm_ = as_it_reads();
   Bytes byte = durable_.read(offset, 1);
   byte[0] = static_cast<char>(byte[0] ^ 1 << random_.below(8));
   durable_.write(offset, byte);
 }
 
-void Disk::make_unreadable(uint64_t offset) { unreadable_.insert(sector_of(offset)); }
+void Disk::make_unreadable(uint64_t offset) {
+  spoil(sector_of(offset), kSectorSize, Damage::unreadable);
+}
 
 bool Disk::was_torn_over_bad_sector(uint64_t offset, uint64_t length) const {
   return has_sector_in(unreadable_torn_, offset, length);
 }
 
 void Disk::spoil(uint64_t offset, uint64_t length, Damage damage) {
+  before_last_harm_ = as_it_reads();
   if (damage == Damage::unreadable) {
-    for (uint64_t at = 0; at < length; at += kSectorSize) make_unreadable(offset + at);
+    for (uint64_t at = 0; at < length; at += kSectorSize) unreadable_.insert(offset + at);
     return;
   }
   Bytes bytes(length, 0);

@@ -34,6 +34,10 @@ class Disk final : public Nvm {
   // Copying the image is cheap. To wipe or roll back, restore an empty or an earlier one.
   const Image& durable() const { return durable_; }
   void restore(Image image);
+  // The durable bytes, with every bit of an unreadable sector inverted.
+  Image as_it_reads() const;
+  // The same, as of just before the last restore(), flip_bit(), make_unreadable() or spoil().
+  const Image& before_last_harm() const { return before_last_harm_; }
 
   void flip_bit(uint64_t offset);
   // Reads of the sector fail until it is written again.
@@ -75,6 +79,7 @@ class Disk final : public Nvm {
   Random& random_;
   uint64_t size_;
   Image durable_;
+  Image before_last_harm_;
   std::list<Writes> in_flight_;
   std::map<uint64_t, Bytes> unsynced_;  // Sectors, by offset.
   std::set<uint64_t> unreadable_;

@@ -46,10 +46,9 @@ void audit_host(Host& host, const Plan& plan) {
                   vm.spec().quota_bytes() / kPageSize);
   }
   for (const auto& [name, tenant] : host.tenants) {
-    // The host may have dropped a page in a bad sector, which the model learns only by reading it.
     expect_within(name, "quota",
-                  std::ranges::count_if(tenant.model.pages, &PageModel::is_surely_stored),
-                  tenant.model.max_quota + host.allowed_failures.pages_in_bad_sectors);
+                  std::ranges::count_if(tenant.model.pages, &VmModel::Page::is_surely_stored),
+                  tenant.model.max_quota);
   }
 }
 

@@ -17,7 +17,8 @@ Host::Daemon::Daemon(Host& host, Machine machine)
     : loop(machine.loop),
       shard(machine, host.options_for_this_start(),
             {.on_open = [this, &host](const VmBackends& vm) { host.on_open(*this, vm); },
-             .on_close = [this, &host](SwapSpace& space) { host.on_close(*this, space); }}) {}
+             .on_close = [this, &host](SwapSpace& space) { host.on_close(*this, space); },
+             .on_background_change = std::bind_front(&Host::on_background_change, &host)}) {}
 
 ShardOptions Host::options_for_this_start() const {
   ShardOptions options = options_;
@@ -77,6 +78,25 @@ void Host::on_close(Daemon& daemon, SwapSpace& space) {
   if (!unwanted_.contains(name)) violation("lost data: {} is closed unasked", name);
   daemon.vms.erase(name);
   tenants.erase(name);
+}
+
+// A promotion, or the dropping of a copy that the guest has, first takes the page out of the
+// catalog. Only a read gives the host a reason for either.
+void Host::on_background_change(VmId vm, PageNo page) {
+  for (auto& [name, tenant] : tenants) {
+    if (tenant.model.id() != vm) continue;
+    VmModel::Page& model = tenant.model.pages.at(page / tenant.model.stride);
+    if (!model.was_read) return;
+    model.settled_in_pool = false;
+    ++model.changes;
+  }
+}
+
+Result<> Host::discard_pages() {
+  for (auto& [name, tenant] : tenants) {
+    for (VmModel::Page& page : tenant.model.pages) page.mark_may_be_lost();
+  }
+  return shard().override_start(pb::DISCARD_PAGES);
 }
 
 uint64_t Host::max_bytes_stored() const {

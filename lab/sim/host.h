@@ -23,6 +23,7 @@ class Host final : public Node {
   std::string waiting_for() const { return daemon_ ? daemon_->shard.status().waiting_for() : ""; }
 
   pb::Remedy remedy() const { return daemon_ ? daemon_->shard.status().remedy() : pb::NO_REMEDY; }
+  Result<> discard_pages();           // An operator gives up its pool pages, so that it can start.
   uint64_t max_bytes_stored() const;  // By the model, records and their summaries included.
 
   // These are carried out when the daemon can. None is tried again after a refusal. A VM whose
@@ -58,6 +59,7 @@ class Host final : public Node {
   void on_machine_lost() override;
   void on_open(Daemon& daemon, const VmBackends& vm);
   void on_close(Daemon& daemon, SwapSpace& space);
+  void on_background_change(VmId vm, PageNo page);
   void detach_tenants();
   Task<> carry_out_orders();
   Task<> add_vm(pb::VmSpec spec, GuestBehavior behavior);

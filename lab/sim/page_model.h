@@ -21,8 +21,8 @@ class PageModel {
   [[nodiscard]] bool refuse(Ticket ticket);    // False if it has been read.
   [[nodiscard]] bool read(ContentId content);  // False if the page cannot hold this.
 
-  // Faults may have destroyed every copy, so a read may fail. A change that begins later and is
-  // acknowledged makes the page safe again.
+  // The page may have been lost with its host's disk, so a read may fail. A change that begins
+  // later and is acknowledged makes the page safe again.
   void mark_may_be_lost() { loss_at_ = ++clock_; }
   void clear_may_be_lost() { loss_at_ = 0; }
   bool may_be_lost() const { return loss_at_ != 0; }
@@ -30,8 +30,7 @@ class PageModel {
   bool may_hold(ContentId content) const;
   bool is_changing() const;
   bool has_change_in_doubt() const;  // One that has been neither answered nor read.
-  bool is_surely_stored() const { return !may_be_lost() && !may_hold(kZeros); }
-  uint64_t max_bytes() const;  // Of its packed contents.
+  uint64_t max_bytes() const;        // Of its packed contents.
   std::string describe() const;
 
  private:

@@ -1,7 +1,9 @@
 // All that the checker knows of one VM's swap. It outlives the daemons that serve the VM.
 #pragma once
 
+#include <algorithm>
 #include <functional>
+#include <set>
 
 #include "base/ids.h"
 #include "format/common.pb.h"
@@ -18,8 +20,7 @@ struct Misreads {
 
 // The circumstances in which a host may fail a read or refuse a write without breaking a promise.
 struct AllowedFailures {
-  uint32_t pages_in_bad_sectors =
-      0;  // So many pages may yet turn out to have been under bad sectors.
+  bool may_lose_any_page = false;  // The host has been retired.
   // A swap-in may fail, without its page being lost, if the page's tier misread meanwhile.
   std::function<Misreads()> misreads = [] { return Misreads{}; };
   std::function<PageLocation(VmId, PageNo)> location_of;
@@ -36,10 +37,29 @@ enum class Access : uint8_t { swap_in, overwrite, free };
 
 struct VmModel {
   struct Page : PageModel {
-    // The page was seen idle in the pool, and the only requests for it since were refused writes.
-    // It must survive the loss of the host's disk.
+    bool may_hold_any(const std::set<ContentId>& contents) const {
+      return std::ranges::any_of(contents, [this](ContentId it) { return may_hold(it); });
+    }
+    // Its host may have no record of it any more. Such a page is not charged to the quota.
+    bool may_be_forgotten() const { return may_be_lost() || may_hold_any(destroyed_in_pool); }
+    // Whether faults have destroyed the page in the tier where its host looks for it. A torn write
+    // leaves a lost page as lost as it was, although the host then has a local record for it.
+    bool is_destroyed_at(PageLocation location) const {
+      if (location.in_pool()) return may_hold_any(destroyed_in_pool);
+      if (!location.is_local()) return may_be_forgotten();
+      return may_hold_any(destroyed_locally) || (has_change_in_doubt() && may_be_forgotten());
+    }
+    bool is_surely_stored() const { return !may_be_forgotten() && !may_hold(kZeros); }
+
+    // The contents of its records that faults have destroyed; see HarmLedger.
+    std::set<ContentId> destroyed_locally;
+    std::set<ContentId> destroyed_in_pool;
+    // The page was seen idle in the pool, so it must survive the loss of the host's disk. That ends
+    // with a change that is not refused, or when the host acts on a read by taking it out of the
+    // pool.
     bool settled_in_pool = false;
-    uint64_t requests = 0;
+    bool was_read = false;  // Since it settled.
+    uint64_t changes = 0;
   };
 
   VmModel(pb::VmSpec vm, uint32_t page_stride, AllowedFailures& host_failures)

@@ -1,15 +1,8 @@
 #include "base/rare_path.h"
-#include "host/store/local_log.h"
 #include "sim/faults/faults.h"
 #include "sim/violation.h"
 
 namespace tierswap::sim {
-namespace {
-
-// A sector holds parts of no more of the smallest records than this.
-constexpr uint32_t kMaxRecordsInSector = 12;
-
-}  // namespace
 
 // A disk that is rolled back while its machine reboots is noticed only if etcd has a later commit
 // counter. The promises state that exception, so every other rollback keeps the rollback marker.
@@ -102,32 +95,13 @@ Task<std::set<uint64_t>> await_settled(Cluster& cluster, Node& node, std::set<ui
   co_return blocks;
 }
 
-// Only these pages may be lost with the block.
-uint32_t pages_in(Node& node, uint64_t block) {
-  auto* host = dynamic_cast<Host*>(&node);
-  if (!host) return 0;
-  const uint64_t disk_bytes = node.computer().disk.size();
-  const Extents extents(disk_bytes, host_extent_bytes(disk_bytes));
-  uint32_t count = 0;
-  for (const auto& [name, tenant] : host->tenants) {
-    for (PageNo page = 0; page < tenant.model.pages.size(); ++page) {
-      const PageLocation place =
-          host->shard().location_of(tenant.model.id(), tenant.model.in_vm(page));
-      if (!place.is_local()) continue;
-      const uint64_t start = extents.offset_of(place.extent()) + place.offset();
-      count += start < block + kBlockSize && block < start + place.length() ? 1 : 0;
-    }
-  }
-  return count;
-}
-
 void spoil(Cluster& cluster, Node& node, const std::set<uint64_t>& blocks) {
   const Damage damage = any_damage(cluster.world.random());
   for (const uint64_t block : blocks) {
     spdlog::debug("fault: the block at {} of {} goes bad, in way {}", block, node.name(),
                   std::to_underlying(damage));
     node.computer().disk.spoil(block, kBlockSize, damage);
-    cluster.note_bad_sector(node, pages_in(node, block));
+    cluster.note_bad_sector(node);
   }
 }
 
@@ -175,6 +149,8 @@ Task<> lose_disks_in_turn(Cluster& cluster) {
   if (co_await repair_finishes(cluster, pool)) {
     rare_path<"sim: a second pool disk is lost after the first was repaired">();
     first.lost_data = false;
+    if (const std::string untrue = cluster.harm.confirm_repair(); !untrue.empty())
+      violation("one copy: {}", untrue);
     if (hosts_turn == 1) wipe(cluster, host);
     wipe(cluster, second);
     if (hosts_turn == 2) wipe(cluster, host);
@@ -273,7 +249,37 @@ Task<> damage_sector(Cluster& cluster) {
   spdlog::debug("fault: byte {} of {} {}", offset, node.name(),
                 unreadable ? "is unreadable" : "flips");
   unreadable ? disk.make_unreadable(offset) : disk.flip_bit(offset);
-  cluster.note_bad_sector(node, unreadable ? kMaxRecordsInSector : 1);
+  cluster.note_bad_sector(node);
+}
+
+// A sector of a segment goes bad on one node, and a node with the same sector loses its disk. Only
+// the records in that sector may be lost, and all others must get a second copy again.
+Task<> damage_last_copy(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  std::vector<PoolServer*> pool = cluster.pool();
+  PoolServer& damaged = *random.pick(pool);
+  std::erase(pool, &damaged);
+  PoolServer& emptied = *random.pick(pool);
+  Disk& disk = damaged.computer().disk;
+
+  std::set<Bytes> elsewhere;
+  for (uint64_t at = 0; at < disk.size(); at += kSectorSize)
+    elsewhere.insert(emptied.computer().disk.durable().read(at, kSectorSize));
+  std::vector<uint64_t> shared;
+  for (uint64_t at = 0; at < disk.size(); at += kSectorSize) {
+    const Bytes sector = disk.durable().read(at, kSectorSize);
+    if (looks_random(sector) && elsewhere.contains(sector)) shared.push_back(at);
+  }
+  if (shared.empty() || std::exchange(damaged.has_bad_sector, true)) co_return;
+  const uint64_t offset = random.pick(shared);
+  if ((co_await await_settled(cluster, damaged, {block_of(offset)})).empty()) co_return;
+
+  spdlog::debug("fault: the sector at {} of {} goes bad", offset, damaged.name());
+  disk.spoil(offset, kSectorSize, any_damage(random));
+  cluster.note_bad_sector(damaged);
+  wipe(cluster, emptied);
+  co_await random_pause(cluster);
+  emptied.start();
 }
 
 Task<> damage_block(Cluster& cluster) {

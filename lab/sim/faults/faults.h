@@ -29,6 +29,7 @@ Task<> lose_host_disk(Cluster& cluster);
 Task<> lose_pool_disk(Cluster& cluster);
 Task<> lose_disks_in_turn(Cluster& cluster);          // With no other fault beside it.
 Task<> roll_back_into_etcd_outage(Cluster& cluster);  // Likewise.
+Task<> damage_last_copy(Cluster& cluster);            // Likewise.
 Task<> damage_sector(Cluster& cluster);
 Task<> damage_block(Cluster& cluster);
 Task<> damage_end_of_journal(Cluster& cluster);
@@ -65,6 +66,8 @@ Node& any_node(Cluster& cluster);
 // fall between a write and its sync, or between a request and its answer.
 Task<> wait_until_mid_operation(Cluster& cluster, Node& node);
 Future<> random_pause(Cluster& cluster);
+// A sector of encrypted contents, which is no part of a journal.
+bool looks_random(ByteView sector);
 Task<> lose_disk(Cluster& cluster, Node& node);
 void wipe(Cluster& cluster, Node& node);  // And leaves it stopped.
 Task<bool> keeps_serving(Cluster& cluster, Node& node);

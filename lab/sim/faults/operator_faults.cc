@@ -61,7 +61,7 @@ Task<> change_quota(Cluster& cluster) {
   if (host.tenants.empty() || cluster.drain_is_coming) co_return;
   auto& [name, tenant] = random.pick(host.tenants);
   const uint64_t size = tenant.model.pages.size();
-  const uint64_t used = std::ranges::count_if(tenant.model.pages, &PageModel::is_surely_stored);
+  const uint64_t used = std::ranges::count_if(tenant.model.pages, &VmModel::Page::is_surely_stored);
   const uint64_t wanted = random.chance(0.7) ? used + random.below(8) : random.between(used, size);
   host.order_quota(name, std::clamp<uint64_t>(wanted, 1, size));
 }

@@ -64,6 +64,8 @@ void FaultSchedule::lose_disks_in_turn() { run_alone(sim::lose_disks_in_turn); }
 
 void FaultSchedule::roll_back_into_etcd_outage() { run_alone(sim::roll_back_into_etcd_outage); }
 
+void FaultSchedule::damage_last_copy() { run_alone(sim::damage_last_copy); }
+
 void FaultSchedule::duplicate_idle_host() {
   // A minority can store a catalog only if it has two nodes.
   if (cluster_.pool().size() >= 5) run_alone(duplicate_host_beside_a_minority);

@@ -19,6 +19,8 @@ class FaultSchedule {
   void lose_disks_in_turn();
   // A host and a pool node reboot on old disks, which only other pool nodes can expose.
   void roll_back_into_etcd_outage();
+  // A sector goes bad in a segment whose other copy is lost.
+  void damage_last_copy();
 
   // One of the faults that take a host's disk at a chosen moment.
   void fail_idle_host_disk();

@@ -17,13 +17,6 @@ struct Sector {
   uint64_t offset;
 };
 
-// A sector of encrypted contents, which is no part of a journal.
-bool looks_random(ByteView sector) {
-  std::bitset<256> values;
-  for (const unsigned char byte : sector) values.set(byte);
-  return values.count() > 205;
-}
-
 std::vector<Sector> sectors_of_local_records(Cluster& cluster, Host& host) {
   Random& random = cluster.world.random();
   const uint64_t nvm_bytes = cluster.plan.host_nvm_bytes;
@@ -102,6 +95,12 @@ Task<> misread(Cluster& cluster, std::vector<Node*> nodes, std::vector<Sector> s
 }
 
 }  // namespace
+
+bool looks_random(ByteView sector) {
+  std::bitset<256> values;
+  for (const unsigned char byte : sector) values.set(byte);
+  return values.count() > 205;
+}
 
 Task<> misread_local_records(Cluster& cluster) {
   Host& host = cluster.world.random().pick(cluster.hosts);

@@ -160,7 +160,7 @@ TEST(RecoveryEdgeCases, PagesThatCannotBeProvedCurrentStayUntilAnOperatorDiscard
   for (size_t i = 0; i < 3; ++i) held_now += script.node(i).status().used_bytes();
   EXPECT_GE(held_now, 2 * held);
   EXPECT_FALSE(script.host.shard().override_start(pb::TRUST_DISK));
-  EXPECT_TRUE(script.host.shard().override_start(pb::DISCARD_PAGES));
+  EXPECT_TRUE(script.host.discard_pages());
   ASSERT_TRUE(script.host_comes_back());
   EXPECT_TRUE(script.pages_where(&PageLocation::in_pool).empty());
   script.heal_and_read();
@@ -386,7 +386,7 @@ TEST(RecoveryEdgeCases, ABadBitInAnIdleHostsLastWriteCostsOnlyThatPage) {
   const PageLocation place = script.host.shard().location_of(script.vm().model.id(), page);
   const Extents extents(kMiB, host_extent_bytes(kMiB));
   script.host.computer().disk.flip_bit(extents.offset_of(place.extent()) + place.offset());
-  script.cluster.note_bad_sector(script.host, 1);
+  script.cluster.note_bad_sector(script.host);
   script.host.lose_power();
   script.heal_and_read();
 }
@@ -405,7 +405,7 @@ TEST(RecoveryEdgeCases, ABadBitInACommitThatOthersKnowOfCostsOnlyThatPage) {
       [counter](pb::DiskRecord& record) { record.set_commits(counter.commits); })));
   const Extents extents(kMiB, host_extent_bytes(kMiB));
   script.host.computer().disk.flip_bit(extents.offset_of(place.extent()) + place.offset());
-  ++script.host.allowed_failures.pages_in_bad_sectors;
+  script.cluster.note_bad_sector(script.host);
   script.heal_and_read();
   EXPECT_TRUE(script.pages_where(&PageLocation::is_lost).empty());
 }
@@ -437,7 +437,7 @@ TEST(RecoveryEdgeCases, AnOverwriteThatIsTornOverAnUnreadableSectorCostsOnlyThat
       }
       script.host.lose_power();
       script.heal_and_read();
-      errors += script.vm().model.pages[page].may_be_lost() ? 1 : 0;
+      errors += script.world.run(script.vm().space()->swap_in(page, Need::read)) ? 0 : 1;
     }
   }
   EXPECT_GT(errors, 0);

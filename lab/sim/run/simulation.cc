@@ -60,6 +60,12 @@ void Simulation::run() {
   fill();
   expect_fresh_counters();
   read_without_one_pool_node();
+  if (world.random().chance(0.15)) {  // It comes last, since it leaves pages that cannot be read.
+    heal();
+    faults.damage_last_copy();
+    heal();
+    read_everything();
+  }
   remove_vms();
 }
 
@@ -117,8 +123,9 @@ void Simulation::note_pages_settled_in_pool() {
           const PageLocation place =
               host.shard().location_of(tenant.model.id(), tenant.model.in_vm(number++));
           const bool in_pool = place.in_pool() && !page.is_changing();
+          if (first_look) page.was_read = false;
           page.settled_in_pool = in_pool && (first_look || page.settled_in_pool);
-          if (page.settled_in_pool && !cluster.pool_may_have_lost_pages()) page.clear_may_be_lost();
+          if (page.settled_in_pool) page.clear_may_be_lost();
         }
       }
     }
@@ -143,6 +150,7 @@ void Simulation::heal() {
   for (PoolServer* server : cluster.pool()) {
     if (server->draining) server->retire();
   }
+  await("keep two copies", [&] { return cluster.harm.confirm_repair(); });
   cluster.begin_fault_free_period();
 }
 
@@ -177,7 +185,7 @@ void Simulation::discard_unprovable_pages() {
   for (Host& host : cluster.hosts) {
     if (host.remedy() != pb::DISCARD_PAGES) continue;
     rare_path<"sim: an operator discards pages that cannot be proved current">();
-    std::ignore = host.shard().override_start(pb::DISCARD_PAGES);
+    std::ignore = host.discard_pages();
   }
 }
 

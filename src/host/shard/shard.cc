@@ -224,6 +224,7 @@ void Shard::Parts::serve() {
   doubts.emplace(loop, index, index_writer, local);
   reader.emplace(loop, index.segments(), dram, local, *doubts, pool->reader, stats.corrupt_reads);
   writer.emplace(loop, index_writer, local, pool->catalog);
+  writer->on_background_change = callbacks.on_background_change;
   batch_uploader.emplace(index, index_writer, pool->uploader, limits.max_segments);
   promoter.emplace(loop, index.segments(), *writer, options.promotion_bytes_per_second,
                    stats.mover);

@@ -45,6 +45,7 @@ Task<Result<>> PageWriter::await_changeable(VmState& vm, PageRange pages, Withho
 Task<Result<>> PageWriter::store(VmState& vm, PageNo page, Version version, Bytes record,
                                  Time deadline, StillWanted wanted) {
   const Deadline timeout{loop_.now(), deadline};
+  if (wanted && on_background_change) on_background_change(vm.id(), page);
   Withholding withheld = catalog_.withhold(vm);
   for (bool has_queued = false;; has_queued = true) {
     const auto cleared = co_await await_changeable(vm, {page, 1}, withheld, timeout);
@@ -67,6 +68,7 @@ Task<Result<>> PageWriter::store(VmState& vm, PageNo page, Version version, Byte
 
 Task<Result<>> PageWriter::submit_free(VmState& vm, PageRange pages, Time deadline,
                                        StillWanted wanted) {
+  if (wanted && on_background_change) on_background_change(vm.id(), pages.first);
   Withholding withheld = catalog_.withhold(vm);
   const auto cleared = co_await await_changeable(vm, pages, withheld, {loop_.now(), deadline});
   if (!cleared) co_return co_await refuse(vm, withheld, bool(wanted), cleared);

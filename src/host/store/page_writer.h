@@ -31,6 +31,9 @@ class PageWriter {
   // Otherwise a change to a page that is in the pool would have to wait.
   bool can_change_pool_pages() const { return catalog_.is_reachable(); }
 
+  // Called as a promotion, or the dropping of a swap-cache copy, begins. For the simulator.
+  std::function<void(VmId, PageNo)> on_background_change;
+
  private:
   Task<Result<>> await_changeable(VmState& vm, PageRange pages, Withholding& withheld,
                                   Deadline timeout);

@@ -1,0 +1,108 @@
+#include "sim/harm_ledger.h"
+
+#include <fmt/format.h>
+
+#include "base/rare_path.h"
+
+namespace tierswap::sim {
+
+void HarmLedger::note_bad_sector(Host& host) {
+  const Disk& disk = host.computer().disk;
+  const DiskContents before = census().of_host_disk(disk.before_last_harm(), disk.size());
+  const DiskContents after = census().of_host_disk(disk.as_it_reads(), disk.size());
+  for (const FoundRecord& record : before.records) {
+    VmModel::Page* page = page_of(record);
+    if (page && !after.records.contains(record)) page->destroyed_locally.insert(record.content);
+  }
+}
+
+void HarmLedger::note_harm(PoolServer& server, Harm harm) {
+  const Disk& disk = server.computer().disk;
+  if (!server.retired()) {
+    const DiskContents after = contents_of(server, disk.as_it_reads());
+    for (const FoundRecord& record : contents_of(server, disk.before_last_harm()).records) {
+      if (!after.records.contains(record)) harmed_[record][&server] = harm;
+    }
+  }
+  // A node that is retired by force takes all of its copies with it, and it may go on accepting
+  // more until it hears of that.
+  for (PoolServer& other : pool_) {
+    if (!other.retired_by_force()) continue;
+    for (const FoundRecord& record : contents_of(other, other.computer().disk.durable()).records) {
+      harmed_[record][&other] = Harm::lost_disk;
+    }
+  }
+
+  const Copies copies = count_copies();
+  for (const auto& [record, disks] : harmed_) {
+    VmModel::Page* page = page_of(record);
+    if (!page || disks.size() < 2) continue;
+    if (copies.intact.contains(record)) {
+      rare_path<"sim: a record must outlast harm to two of its copies">();
+    } else {
+      rare_path<"sim: every copy of a pool record is harmed">();
+      page->destroyed_in_pool.insert(record.content);
+    }
+  }
+}
+
+std::string HarmLedger::confirm_repair() {
+  if (harmed_.empty()) return {};
+  const Copies copies = count_copies();
+  decltype(harmed_) unrepaired;
+  for (const auto& [record, intact] : copies.intact) {
+    if (intact >= 2) continue;
+    if (const auto harms = harmed_.find(record); harms != harmed_.end()) {
+      for (const auto& [server, harm] : harms->second) {
+        if (harm == Harm::bad_sector) unrepaired[record][server] = harm;
+      }
+    }
+    // A segment that only one node has is being put or dropped just now.
+    if (!unrepaired.contains(record) && copies.of_segment.at(record.segment) >= 2) {
+      return fmt::format("a record of page {} has one intact copy, but no node says so",
+                         record.page);
+    }
+  }
+  harmed_ = std::move(unrepaired);
+  return {};
+}
+
+RecordCensus HarmLedger::census() const {
+  RecordCensus census;
+  for (const Host& host : hosts_) {
+    for (const auto& [name, tenant] : host.tenants)
+      census.add_vm(host.options().secret, tenant.model.id());
+  }
+  return census;
+}
+
+DiskContents HarmLedger::contents_of(PoolServer& server, const Image& disk) const {
+  return census().of_pool_disk(disk, server.computer().disk.size(), server.options());
+}
+
+HarmLedger::Copies HarmLedger::count_copies() const {
+  Copies copies;
+  for (PoolServer& server : pool_) {
+    if (server.retired()) continue;
+    const DiskContents found = contents_of(server, server.computer().disk.as_it_reads());
+    for (const FoundRecord& record : found.records) ++copies.intact[record];
+    for (const SegmentKey segment : found.segments) ++copies.of_segment[segment];
+  }
+  return copies;
+}
+
+// Null if the VM has been removed. A duplicate daemon also writes pages that the guest does not
+// use.
+VmModel::Page* HarmLedger::page_of(const FoundRecord& record) const {
+  for (Host& host : hosts_) {
+    for (auto& [name, tenant] : host.tenants) {
+      VmModel& vm = tenant.model;
+      const PageNo page = record.page / vm.stride;
+      if (vm.id() == record.vm && vm.in_vm(page) == record.page && page < vm.pages.size())
+        return &vm.pages[page];
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace tierswap::sim

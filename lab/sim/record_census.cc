@@ -1,0 +1,47 @@
+#include "sim/record_census.h"
+
+#include "format/plain.h"
+#include "pool/store/segment_store.h"
+#include "sim/computer.h"
+
+namespace tierswap::sim {
+
+// It tries every aligned offset, since a damaged header does not say where the next record starts.
+void RecordCensus::scan(SegmentKey segment, ByteView bytes, DiskContents& found) {
+  for (uint64_t at = 0; at + sizeof(RecordHeader) <= bytes.size(); at += kRecordAlignment) {
+    const auto header = load<RecordHeader>(bytes.substr(at));
+    const auto cipher = ciphers_.find(header.vm);
+    if (cipher == ciphers_.end() || header.packed_bytes > kPageSize) continue;
+    if (const auto contents = cipher->second.open(header.page, header.version, bytes.substr(at))) {
+      found.records.insert({segment, at, header.vm, header.page, content_id_of(*contents)});
+      at += record_bytes(header.packed_bytes) - kRecordAlignment;
+    }
+  }
+}
+
+DiskContents RecordCensus::of_host_disk(const Image& disk, uint64_t disk_bytes) {
+  DiskContents found;
+  scan({}, disk.read(0, disk_bytes), found);
+  return found;
+}
+
+// The journal is replayed in a world of its own, which leaves the real one's clock and random
+// numbers as they are.
+DiskContents RecordCensus::of_pool_disk(const Image& disk, uint64_t disk_bytes,
+                                        const PoolNodeOptions& node) {
+  World world;
+  Computer computer(world, "census", disk_bytes);
+  computer.disk.restore(disk);
+  PoolState state;
+  Journal journal(computer.machine(), state, journal_options(node, disk_bytes));
+  DiskContents found;
+  if (!world.run(journal.open())) return found;
+  SegmentStore store(computer.disk, journal, state);
+  for (const auto& [key, segment] : state.segments()) {
+    found.segments.insert(key);
+    scan(key, world.run(store.read(key, {.length = segment.bytes})).value(), found);
+  }
+  return found;
+}
+
+}  // namespace tierswap::sim

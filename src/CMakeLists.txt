@@ -10,6 +10,7 @@ layer(journal USES format io)
 layer(rpc USES format io)
 layer(registry USES journal)
 layer(daemon USES io/linux registry)
+layer(api USES io/linux registry)
 
 # The hypervisor's side of paged memory.
 layer(attach USES io/linux)
@@ -28,7 +29,7 @@ layer(host/shard USES host/mover host/recovery host/swap)
 layer(host/pager USES attach host/swap)
 layer(host/nbd USES host/swap)
 layer(host/config USES daemon host/placement)
-layer(host/daemon USES host/config host/nbd host/pager host/shard launch)
+layer(host/daemon USES api host/config host/nbd host/pager host/shard launch)
 
 # The pool node daemon.
 layer(pool/store USES journal)
@@ -41,7 +42,7 @@ layer(pool/config USES daemon)
 layer(pool/daemon USES pool/config pool/manager)
 
 # The operator's side: a client for a running cluster, its keys and configs, and its sizing.
-layer(admin USES daemon rpc)
+layer(admin USES api daemon rpc)
 layer(admin/setup USES admin host/config pool/config)
 layer(admin/forecast USES host/store pool/repair)
 

@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "admin/drain_check.h"
+#include "admin/host_client.h"
 #include "admin/status_poll.h"
 #include "admin/tuning.h"
 #include "daemon/process.h"
@@ -23,34 +25,44 @@ struct Admin::Parts {
   std::unique_ptr<EtcdGateway> etcd{};
   ConnectionCache connections{};
 
+  Task<Result<std::string>> address_of(uint32_t host);
+  Task<Result<HostClient>> api_of(uint32_t host);
   Task<Result<std::unique_ptr<Peer>>> connect_to(uint32_t host);
+  Task<api::Json> describe_host(uint32_t host, std::string address);
+  Task<api::Json> list_hosts();
   Task<Done> add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
                         std::vector<Result<pb::VmSockets>>& results);
   Task<Result<pb::VmSpec>> find_vm(std::string name, uint64_t id);
   Task<Result<pb::Reply>> call_host(uint32_t host, pb::Request request);
-  Task<Result<pb::Reply>> call_host_of(pb::VmSpec vm, pb::Request request);
   Task<Result<pb::PageMap>> map_of(pb::VmSpec vm);
   Task<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm removal);
   Task<Result<>> set_vm(pb::VmLimits limits);
   Task<Result<>> drain(PoolNodeId node);
 };
 
+Task<Result<std::string>> Admin::Parts::address_of(uint32_t host) {
+  if (host < config.hosts.size() && !config.hosts[host].empty()) co_return config.hosts[host];
+  const auto hosts = co_await Registry(*etcd).hosts();
+  if (!hosts) co_return fail(hosts);
+  const auto record = std::ranges::find(*hosts, host, &pb::HostRecord::id);
+  if (record != hosts->end()) co_return record->address();
+  co_return fail(
+      Code::not_found,
+      fmt::format("the cluster has no {}; `tierswap status` lists its hosts", host_name(host)));
+}
+
+Task<Result<HostClient>> Admin::Parts::api_of(uint32_t host) {
+  const Result<std::string> address = co_await address_of(host);
+  if (!address) co_return fail(address);
+  co_return co_await HostClient::connect(loop, host, *address, config.tls);
+}
+
 // Pings the host until the connection is up. A ping is safe to repeat while a busy host completes
 // the TLS handshake, whereas a change is not.
 Task<Result<std::unique_ptr<Peer>>> Admin::Parts::connect_to(uint32_t host) {
-  std::string address = host < config.hosts.size() ? config.hosts[host] : "";
-  if (address.empty()) {
-    const auto hosts = co_await Registry(*etcd).hosts();
-    if (!hosts) co_return fail(hosts);
-    const auto record = std::ranges::find(*hosts, host, &pb::HostRecord::id);
-    if (record == hosts->end()) {
-      co_return fail(
-          Code::not_found,
-          fmt::format("the cluster has no {}; `tierswap status` lists its hosts", host_name(host)));
-    }
-    address = record->address();
-  }
-  auto peer = std::make_unique<Peer>(loop, *network, host_name(host), address);
+  const Result<std::string> address = co_await address_of(host);
+  if (!address) co_return fail(address);
+  auto peer = std::make_unique<Peer>(loop, *network, host_name(host), *address);
   pb::Request ping;
   ping.mutable_ping();
   for (Retry retry(loop, tuning::kAdminConnectRetry);; co_await retry.wait()) {
@@ -62,22 +74,41 @@ Task<Result<std::unique_ptr<Peer>>> Admin::Parts::connect_to(uint32_t host) {
 
 Task<Done> Admin::Parts::add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
                                     std::vector<Result<pb::VmSockets>>& results) {
-  const auto peer = co_await connect_to(host);
+  Result<HostClient> client = co_await api_of(host);
   for (size_t i = 0; i < vms.size(); ++i) {
-    if (vms[i].host != host) continue;
-    if (!peer) {
-      results[i] = fail(peer);
-      continue;
+    const NewVm& vm = vms[i];
+    if (vm.host != host) continue;
+    if (client) {
+      results[i] = co_await client->add_vm(vm.name, vm.size_bytes, vm.quota_bytes);
+    } else {
+      results[i] = fail(client);
     }
-    pb::Request request;
-    request.mutable_add_vm()->set_name(vms[i].name);
-    request.mutable_add_vm()->set_size_bytes(vms[i].size_bytes);
-    request.mutable_add_vm()->set_quota_bytes(vms[i].quota_bytes);
-    const pb::Reply reply = co_await (*peer)->call(request, tuning::kAdminChangeTimeout);
-    const Result<> added = outcome(reply);
-    results[i] = added ? Result<pb::VmSockets>(reply.vm_sockets()) : fail(added);
   }
   co_return Done{};
+}
+
+Task<api::Json> Admin::Parts::describe_host(uint32_t host, std::string address) {
+  Result<HostClient> client = co_await HostClient::connect(loop, host, address, config.tls);
+  Result<api::Json> described = client ? Result<api::Json>() : fail(client);
+  if (client) described = co_await client->host();
+  if (described) co_return *described;
+  co_return api::Json{{"name", host_name(host)}, {"error", described.error().message}};
+}
+
+Task<api::Json> Admin::Parts::list_hosts() {
+  std::map<uint32_t, std::string> addresses;
+  for (const pb::HostRecord& host :
+       (co_await Registry(*etcd).hosts()).value_or(std::vector<pb::HostRecord>())) {
+    addresses[host.id()] = host.address();
+  }
+  for (uint32_t id = 0; id < config.hosts.size(); ++id) {
+    if (!config.hosts[id].empty()) addresses[id] = config.hosts[id];
+  }
+  std::vector<Task<api::Json>> calls;
+  for (const auto& [id, address] : addresses) {
+    if (!watched || watched(host_name(id))) calls.push_back(describe_host(id, address));
+  }
+  co_return co_await gather(std::move(calls));
 }
 
 Task<Result<pb::VmSpec>> Admin::Parts::find_vm(std::string name, uint64_t id) {
@@ -90,10 +121,6 @@ Task<Result<pb::VmSpec>> Admin::Parts::find_vm(std::string name, uint64_t id) {
   co_return fail(Code::conflict,
                  fmt::format("the VM named {} has the id {:016x}, not {:016x}, and is unchanged",
                              name, vm->id(), id));
-}
-
-Task<Result<pb::Reply>> Admin::Parts::call_host_of(pb::VmSpec vm, pb::Request request) {
-  return call_host(host_of(OwnerId{vm.owner()}), std::move(request));
 }
 
 Task<Result<pb::Reply>> Admin::Parts::call_host(uint32_t host, pb::Request request) {
@@ -118,11 +145,9 @@ Task<Result<>> Admin::Parts::set_vm(pb::VmLimits limits) {
   const Result<pb::VmSpec> vm = co_await find_vm(limits.name(), limits.id());
   if (!vm) co_return fail(vm);
   limits.set_id(vm->id());
-  pb::Request request;
-  *request.mutable_set_vm() = std::move(limits);
-  const auto peer = co_await connect_to(host_of(OwnerId{vm->owner()}));
-  if (!peer) co_return fail(peer);
-  const Result<> set = outcome(co_await (*peer)->call(request, tuning::kAdminChangeTimeout));
+  Result<HostClient> client = co_await api_of(host_of(OwnerId{vm->owner()}));
+  if (!client) co_return fail(client);
+  const Result<> set = co_await client->set_vm(std::move(limits));
   if (!failed_with(set, Code::unreachable)) co_return set;
   co_return fail(Code::unreachable,
                  set.error().message +
@@ -134,12 +159,12 @@ Task<Result<pb::VmRemoved>> Admin::Parts::remove_vm(pb::RemoveVm removal) {
   const Result<pb::VmSpec> vm = co_await find_vm(removal.name(), removal.id());
   if (!vm) co_return fail(vm);
   removal.set_id(vm->id());
-  pb::Request request;
-  *request.mutable_remove_vm() = std::move(removal);
-  const Result<pb::Reply> reply = co_await call_host_of(*vm, std::move(request));
-  if (reply) co_return reply->vm_removed();
-  if (!failed_with(reply, Code::not_found)) co_return fail(reply);
-  // The host has no such VM, so etcd's record was left behind by an interrupted change.
+  Result<HostClient> client = co_await api_of(host_of(OwnerId{vm->owner()}));
+  Result<pb::VmRemoved> removed = client ? Result<pb::VmRemoved>() : fail(client);
+  if (client) removed = co_await client->remove_vm(std::move(removal));
+  if (!failed_with(removed, Code::not_found)) co_return removed;
+  // There is no such host or it has no such VM, so etcd's record was left behind by an interrupted
+  // change.
   const Result<> erased = co_await Registry(*etcd).erase_vm(*vm);
   if (!erased) co_return fail(erased);
   co_return pb::VmRemoved();
@@ -162,15 +187,6 @@ Task<Result<>> Admin::Parts::drain(PoolNodeId node) {
   }
   member->set_state(pb::PoolMember::DRAINING);
   co_return co_await registry.put_pool_member(*member);
-}
-
-std::string nbd_uri(const std::string& vm, const std::string& socket) {
-  std::string uri = "nbd+unix:///" + vm + "?socket=";
-  for (const unsigned char c : socket) {
-    const bool plain = std::isalnum(c) || std::string_view("/._-~").contains(static_cast<char>(c));
-    uri += plain ? std::string(1, static_cast<char>(c)) : fmt::format("%{:02X}", c);
-  }
-  return uri;
 }
 
 Result<std::unique_ptr<Admin>> Admin::open(const std::filesystem::path& directory,
@@ -209,6 +225,8 @@ Result<pb::VmRemoved> Admin::remove_vm(const pb::RemoveVm& request) {
 Result<> Admin::set_vm(const pb::VmLimits& limits) {
   return parts_->loop.run(parts_->set_vm(limits));
 }
+
+api::Json Admin::list_hosts() { return parts_->loop.run(parts_->list_hosts()); }
 
 Result<pb::HostStatus> Admin::status_of(uint32_t host) {
   pb::Request request;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "admin/removal.h"
+#include "api/resources.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/units.h"
@@ -38,9 +39,6 @@ enum class UnservedVms : uint8_t { skipped, listed };
 // Selects nodes by name, such as "pool/1". An empty filter selects all.
 using NodeFilter = std::function<bool(const std::string& node)>;
 
-// "nbd+unix:///NAME?socket=PATH"
-std::string nbd_uri(const std::string& vm, const std::string& socket);
-
 class Admin {
  public:
   // `directory` holds admin.toml. Views show only the nodes that pass `watched`.
@@ -54,6 +52,8 @@ class Admin {
   Result<pb::VmRemoved> remove_vm(const pb::RemoveVm& request);
   Result<> set_vm(const pb::VmLimits& limits);
   Result<pb::PageMap> map_of(const pb::VmSpec& vm);
+  // Each host as its API shows it. One that does not answer has only a name and an `error`.
+  api::Json list_hosts();
   // Both need no etcd if admin.toml lists the host.
   Result<pb::HostStatus> status_of(uint32_t host);
   Result<> override_start(uint32_t host, pb::Remedy remedy);

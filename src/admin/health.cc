@@ -187,11 +187,6 @@ std::vector<std::string> not_ready(const ClusterView& view) {
   return nodes;
 }
 
-// A guest's waits overlap when it has several processors, or several reads under way.
-double recent_stall(const pb::VmStatus& vm) {
-  return std::min(1.0, seconds(Duration(vm.recent_wait_ns())) / seconds(kStallWindow));
-}
-
 std::vector<PlacedVm> vms_in(const ClusterView& view) {
   std::vector<PlacedVm> vms;
   for (const auto& [host, answer] : view.hosts) {

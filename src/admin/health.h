@@ -30,9 +30,6 @@ struct PlacedVm {
   const std::string& name() const { return status.spec().name(); }
 };
 
-// The share of the last minute that the guest was seen waiting.
-double recent_stall(const pb::VmStatus& vm);
-
 // Sorted by name.
 std::vector<PlacedVm> vms_in(const ClusterView& view);
 

@@ -25,8 +25,8 @@ class Authority {
 
   Credentials own() const;
 
-  // `name` is "host/3", "pool/0", "etcd/1" or "admin". `hosts` are the names and IP addresses that
-  // the certificate is also good for.
+  // `name` is "host/3", "pool/0", "etcd/1", "admin" or "scheduler". `hosts` are the names and IP
+  // addresses that the certificate is also good for.
   Credentials certify(const std::string& name, const std::vector<std::string>& hosts = {}) const;
 
  private:

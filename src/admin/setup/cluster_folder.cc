@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/address.h"
 #include "daemon/files.h"
 
 namespace tierswap {
@@ -87,6 +88,7 @@ ClusterDraft ClusterDraft::create(ClusterFolder folder, const std::string& clust
   draft.files_[home / "keys/ca.key"] = draft.authority_.own().key;
   draft.admin_.cluster = cluster;
   draft.admin_.tls = draft.add_keys(home, "keys/admin", draft.authority_.certify("admin"));
+  draft.add_keys(home, "keys/scheduler", draft.authority_.certify("scheduler"));
   return draft;
 }
 
@@ -116,7 +118,9 @@ void ClusterDraft::add(HostConfig host) {
   admin_.hosts.push_back(host.address());
   host.secret = add_file(kHostRole, host.id, "host.secret", random_bytes(kSecretBytes));
   host.mount_note = "host.mount";
-  add_node(kHostRole, std::move(host));
+  // The API's clients check the address. A malformed one is reported when the config is checked.
+  const std::string machine = parse_address(host.address()).value_or(Address{"-"}).host;
+  add_node(kHostRole, std::move(host), {machine});
 }
 
 void ClusterDraft::add(PoolNodeConfig node) {

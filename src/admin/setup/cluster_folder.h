@@ -1,6 +1,6 @@
 // A cluster's folder, as `tierswap init` and `tierswap up` write it:
 //
-//   admin.toml, keys/    what an operator's commands need, and the certificate authority
+//   admin.toml, keys/    what an operator and a scheduler need, and the certificate authority
 //   config/host0/        all that one node needs: host.toml, its keys and its secret
 //
 // A node's files are named after its role, so the folders of nodes that share a machine can be

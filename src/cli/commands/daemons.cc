@@ -1,4 +1,5 @@
 #include "cli/commands/add_node.h"
+#include "cli/commands/list_hosts.h"
 #include "cli/commands/override_start.h"
 #include "cli/commands/remove_node.h"
 #include "cli/daemon_command.h"
@@ -17,6 +18,7 @@ const Command kDaemons([](CLI::App& program) {
   host.add_flag("--take-over", *take_over,
                 "Serve on a machine that was replaced, and give up the replacement's local pages");
   define_host_add(host).group("Subcommands");
+  define_host_ls(host).group("Subcommands");
   define_host_rm(host).group("Subcommands");
   define_start_overrides(host);
   host.require_subcommand(0, 1);

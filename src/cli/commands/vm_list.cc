@@ -11,20 +11,8 @@ namespace tierswap {
 nlohmann::ordered_json vms_as_json(std::span<const PlacedVm> vms) {
   auto list = nlohmann::ordered_json::array();
   for (const auto& [host, vm, unserved] : vms) {
-    list.push_back({{"name", vm.spec().name()},
-                    {"id", fmt::format("{:016x}", vm.spec().id())},
-                    {"host", host_name(host)},
-                    {"answers", !unserved},
-                    {"stall", recent_stall(vm)},
-                    {"size_bytes", vm.spec().size_bytes()},
-                    {"quota_bytes", vm.spec().quota_bytes()},
-                    {"resident_limit_bytes", vm.resident_limit_bytes()},
-                    {"used_bytes", (vm.local_pages() + vm.pool_pages()) * kPageSize},
-                    {"dram_bytes", vm.dram_pages() * kPageSize},
-                    {"local_bytes", vm.local_pages() * kPageSize},
-                    {"pool_bytes", vm.pool_pages() * kPageSize},
-                    {"uri", unserved ? "" : nbd_uri(vm.spec().name(), vm.sockets().nbd())},
-                    {"memory_socket", vm.sockets().memory()}});
+    list.push_back(api::vm_json(vm));
+    list.back()["answers"] = !unserved;
   }
   return list;
 }

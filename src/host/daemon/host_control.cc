@@ -22,6 +22,12 @@ uint64_t quota_sum(const pb::ShardStatus& shard) {
   return sum;
 }
 
+// The one that takes the next VM.
+int emptiest_shard(const pb::HostStatus& host) {
+  return static_cast<int>(std::ranges::min_element(host.shards(), {}, quota_sum) -
+                          host.shards().begin());
+}
+
 }  // namespace
 
 // A name appears in a URI and in QEMU's options, so it may hold nothing that needs quoting.
@@ -48,13 +54,7 @@ Task<pb::Reply> HostControl::handle(std::string caller, pb::Request request) {
     co_return co_await override_start(request.override_start().remedy());
   }
   if (caller == "admin" && request.has_map_vm()) co_return co_await map_vm(request.map_vm().name());
-  if (caller != "admin" ||
-      !(request.has_add_vm() || request.has_remove_vm() || request.has_set_vm())) {
-    co_return error_reply({Code::invalid, "a host takes no such call from " + caller});
-  }
-  const Result<> plain = request.has_add_vm() ? check_vm_name(request.add_vm().name()) : Result<>();
-  const Result<pb::Reply> reply = plain ? co_await change(std::move(request)) : fail(plain);
-  co_return reply ? *reply : error_reply(reply.error());
+  co_return error_reply({Code::invalid, "a host takes no such call from " + caller});
 }
 
 Task<Result<pb::Reply>> HostControl::change(pb::Request request) {
@@ -77,6 +77,8 @@ Task<pb::HostStatus> HostControl::status() {
       *vm.mutable_sockets() = socket_paths(config_.socket_folder(), vm.spec());
     }
   }
+  if (check_serving(host) && check_room_for_clients(host))
+    host.set_room_bytes(host.shards(emptiest_shard(host)).room_bytes());
   co_return host;
 }
 
@@ -101,13 +103,18 @@ Task<pb::Reply> HostControl::map_vm(std::string name) {
   co_return reply;
 }
 
-Task<Result<pb::Reply>> HostControl::change_now(pb::Request request) {
-  const pb::HostStatus now = co_await status();
+Result<> HostControl::check_serving(const pb::HostStatus& now) const {
   for (const pb::ShardStatus& shard : now.shards()) {
     if (shard.serving()) continue;
-    co_return fail(Code::unreachable, fmt::format("{} is waiting for {}; try again when it serves",
-                                                  host_name(config_.id), shard.waiting_for()));
+    return fail(Code::unreachable, fmt::format("{} is waiting for {}; try again when it serves",
+                                               host_name(config_.id), shard.waiting_for()));
   }
+  return {};
+}
+
+Task<Result<pb::Reply>> HostControl::change_now(pb::Request request) {
+  const pb::HostStatus now = co_await status();
+  if (const Result<> serving = check_serving(now); !serving) co_return fail(serving);
   if (request.has_add_vm()) co_return co_await add_vm(request.add_vm(), now);
   if (request.has_set_vm()) co_return co_await set_vm(request.set_vm(), now);
   co_return co_await remove_vm(request.remove_vm(), now);
@@ -119,9 +126,8 @@ Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, pb::HostStatus now)
                    fmt::format("a VM named {} already exists; choose another name", spec.name()));
   }
   if (const Result<> room = check_room_for_clients(now); !room) co_return fail(room);
-  const auto emptiest =
-      std::ranges::min_element(now.shards(), {}, quota_sum) - now.shards().begin();
-  const auto paths = co_await std::next(shards_.begin(), emptiest)->add_vm(std::move(spec));
+  const auto paths =
+      co_await std::next(shards_.begin(), emptiest_shard(now))->add_vm(std::move(spec));
   if (!paths) co_return fail(paths);
   pb::Reply reply;
   *reply.mutable_vm_sockets() = *paths;
@@ -129,7 +135,7 @@ Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, pb::HostStatus now)
 }
 
 Task<Result<pb::Reply>> HostControl::remove_vm(pb::RemoveVm request, pb::HostStatus now) {
-  const Result<Located> found = locate(now, request.name(), VmId{request.id()});
+  const Result<Located> found = locate(now, request.name(), request.id());
   if (!found) co_return fail(found);
   const uint64_t stored_bytes = (found->vm.local_pages() + found->vm.pool_pages()) * kPageSize;
   const auto removed = co_await found->shard.remove_vm(std::move(request), stored_bytes);
@@ -140,7 +146,7 @@ Task<Result<pb::Reply>> HostControl::remove_vm(pb::RemoveVm request, pb::HostSta
 }
 
 Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus now) {
-  const Result<Located> found = locate(now, limits.name(), VmId{limits.id()});
+  const Result<Located> found = locate(now, limits.name(), limits.id());
   if (!found) co_return fail(found);
   if (limits.quota_bytes() == 0) limits.set_quota_bytes(found->vm.spec().quota_bytes());
   const Result<> set = co_await found->shard.set_vm(std::move(limits));
@@ -173,12 +179,12 @@ Result<> HostControl::check_room_for_clients(const pb::HostStatus& now) const {
 
 // A request may be delayed for any time, and the name may have gone to another VM meanwhile.
 Result<HostControl::Located> HostControl::locate(const pb::HostStatus& now, const std::string& name,
-                                                 std::optional<VmId> id) const {
+                                                 uint64_t id) const {
   auto thread = shards_.begin();
   for (const pb::ShardStatus& shard : now.shards()) {
     for (const pb::VmStatus& vm : shard.vms()) {
       if (vm.spec().name() != name) continue;
-      if (!id || *id == VmId{vm.spec().id()}) return Located{*thread, vm};
+      if (id == 0 || id == vm.spec().id()) return Located{*thread, vm};
       return fail(Code::conflict,
                   fmt::format("the name {} now belongs to another VM, which is unchanged", name));
     }

@@ -20,6 +20,7 @@ class HostControl {
   Task<pb::HostStatus> status();
   // Adds, sets or removes a VM, for a caller that has been authorized.
   Task<Result<pb::Reply>> change(pb::Request request);
+  Result<> check_serving(const pb::HostStatus& now) const;
 
  private:
   struct Located {
@@ -34,8 +35,7 @@ class HostControl {
   Task<Result<pb::Reply>> remove_vm(pb::RemoveVm request, pb::HostStatus now);
   Task<Result<pb::Reply>> set_vm(pb::VmLimits limits, pb::HostStatus now);
   Result<> check_room_for_clients(const pb::HostStatus& now) const;
-  Result<Located> locate(const pb::HostStatus& now, const std::string& name,
-                         std::optional<VmId> id = {}) const;
+  Result<Located> locate(const pb::HostStatus& now, const std::string& name, uint64_t id = 0) const;
 
   const HostConfig& config_;
   std::list<ShardThread>& shards_;

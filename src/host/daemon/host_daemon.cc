@@ -8,6 +8,7 @@
 #include "daemon/mount_note.h"
 #include "daemon/process.h"
 #include "daemon/real_machine.h"
+#include "host/daemon/host_api.h"
 #include "host/daemon/host_control.h"
 #include "host/daemon/host_metrics.h"
 #include "host/daemon/launch_server.h"
@@ -87,13 +88,16 @@ Result<> run_host(const HostConfig& config, bool take_over) {
   if (config.shield) shield_from_memory_pressure();
 
   LinuxLoop loop;
-  const auto network = make_tls_network(loop, config.tls);
-  if (!network) return fail(network);
   const auto etcd = EtcdGateway::make(loop, config.node_etcd_options(host_name(config.id)));
   if (!etcd) return fail(etcd);
   nbd::BorrowedBytes borrowed = 0;
   std::list<ShardThread> shards;
   HostControl control(loop, config, shards);
+  HostApi api(config.id, control);
+  HttpsServer api_server(loop, std::bind_front(&HostApi::handle, &api));
+  const auto network =
+      make_tls_network(loop, config.tls, std::bind_front(&HttpsServer::accept, &api_server));
+  if (!network) return fail(network);
   Server server(loop, **network, std::bind_front(&HostControl::handle, &control));
   if (Result<> listening = server.listen(config.listen); !listening) return listening;
   const auto metrics_server = MetricsServer::open(

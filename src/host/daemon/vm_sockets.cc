@@ -38,6 +38,7 @@ pb::VmSockets socket_paths(const fs::path& folder, const pb::VmSpec& vm) {
   pb::VmSockets paths;
   paths.set_nbd(folder / (stem + ".nbd"));
   paths.set_memory(folder / (stem + ".mem"));
+  paths.set_vm_id(vm.id());
   return paths;
 }
 

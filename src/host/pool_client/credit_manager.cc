@@ -63,6 +63,17 @@ Task<Result<>> CreditManager::raise_reservation(uint64_t bytes) {
                              format_size(2 * bytes), links_.writable().size(), format_size(held)));
 }
 
+bool CreditManager::could_reserve(uint64_t bytes) const {
+  uint64_t offered = 0;
+  for (const Link& link : links_.all()) {
+    if (link->member.state() != pb::PoolMember::ACTIVE) continue;
+    const pb::Credit& credit = link->credit;
+    offered += std::min(
+        bytes, link->takes_writes() ? credit.max_reservation_bytes() : credit.reservation_bytes());
+  }
+  return offered >= 2 * bytes;
+}
+
 void CreditManager::lower_reservation(uint64_t bytes) {
   reservation_bytes_ = bytes;
   links_.changed().notify();

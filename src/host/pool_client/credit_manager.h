@@ -16,6 +16,8 @@ class CreditManager {
 
   // Reserves room for two copies of this much. If the pool cannot, the reservation stays as it was.
   Task<Result<>> raise_reservation(uint64_t bytes);
+  // Whether that would succeed, going by the nodes' latest figures.
+  bool could_reserve(uint64_t bytes) const;
   void lower_reservation(uint64_t bytes);
   // The reservation, counting one copy, or zero if the quotas are overbooked.
   uint64_t guaranteed_bytes() const { return overbooks_ ? 0 : reservation_bytes_; }

@@ -184,6 +184,21 @@ Task<Result<>> Admission::reserve(pb::VmSpec spec) {
   co_return refuse(raised.error().message + "; lower the quota, add pool nodes or raise overbook");
 }
 
+uint64_t Admission::room_bytes() const {
+  const Footprint present = total_footprint(index_);
+  const auto would_fit = [&](uint64_t pages) {
+    Footprint total = present;
+    total += Footprint::of_vm(pages * kPageSize, pages * kPageSize);
+    return check_index_fits(total, nvm_bytes_, options_.index_memory) &&
+           credit_.could_reserve(pool_backing(total, nvm_bytes_, options_.overbook));
+  };
+  uint64_t pages = 0;
+  for (uint64_t step = kMaxVmBytes / kPageSize / 2; step > 0; step /= 2) {
+    if (would_fit(pages + step)) pages += step;
+  }
+  return pages * kPageSize;
+}
+
 // A new VM makes the index grow. The cleaner soon makes room for that, if it can at all.
 Task<bool> Admission::await_journal_room() {
   Retry retry(loop_, tuning::kJournalRoomRetry);

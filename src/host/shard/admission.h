@@ -30,6 +30,8 @@ class Admission {
   Task<Result<>> set_quota(std::string name, uint64_t quota_bytes);
 
   const Vms& vms() const { return vms_; }
+  // An estimate of the largest VM that add() would take, with a quota of its whole size.
+  uint64_t room_bytes() const;
 
  private:
   Task<Result<>> one_at_a_time(Task<Result<>> work);

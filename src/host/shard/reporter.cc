@@ -62,6 +62,7 @@ pb::ShardStatus Reporter::status(const PoolLinks& links, const Admission& admiss
   status.set_charged_journal_bytes(journal_room(charged, nvm_bytes_));
   status.set_journal_bytes((journal_.extent_count() - journal_.data_extents()) *
                            journal_.extent_bytes());
+  status.set_room_bytes(admission.room_bytes());
   add_tiers(links, status);
   add_counts(status);
   *status.mutable_recent() = recent();

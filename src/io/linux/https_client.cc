@@ -10,6 +10,7 @@
 #include <boost/beast/http.hpp>
 
 #include "base/address.h"
+#include "io/linux/tls_context.h"
 #include "io/linux/tuning.h"
 
 namespace tierswap {
@@ -24,6 +25,7 @@ using Stream = asio::ssl::stream<tcp::socket>;
 // Shared with the exchanges, which may outlive the client.
 struct Server {
   Address address;
+  std::string node;
   asio::ssl::context tls{asio::ssl::context::tls_client};
   std::vector<std::unique_ptr<Stream>> idle{};
 };
@@ -53,6 +55,10 @@ asio::awaitable<void> connect(Server& server, Exchange& exchange) {
   co_await asio::async_connect(exchange.stream->next_layer(), endpoints, use_awaitable);
   exchange.stream->next_layer().set_option(tcp::no_delay(true));
   co_await exchange.stream->async_handshake(Stream::client, use_awaitable);
+  const Result<std::string> name =
+      name_in(SSL_get0_peer_certificate(exchange.stream->native_handle()));
+  if (!server.node.empty() && name != server.node)
+    exchange.give_up(name.value_or("another node") + " answers there");
 }
 
 asio::awaitable<HttpAnswer> converse(std::shared_ptr<Server> server,
@@ -92,12 +98,9 @@ class BeastClient final : public HttpsClient {
   BeastClient(LinuxLoop& loop, std::shared_ptr<Server> server)
       : loop_(loop), server_(std::move(server)) {}
 
-  Future<HttpAnswer> get(std::string path, Duration timeout) override {
-    return send({http::verb::get, path, 11}, timeout);
-  }
-
-  Future<HttpAnswer> post(std::string path, std::string json, Duration timeout) override {
-    return send({http::verb::post, path, 11, std::move(json)}, timeout);
+  Future<HttpAnswer> request(const std::string& method, std::string path, std::string json,
+                             Duration timeout) override {
+    return send({http::string_to_verb(method), path, 11, std::move(json)}, timeout);
   }
 
  private:
@@ -129,7 +132,7 @@ class BeastClient final : public HttpsClient {
 }  // namespace
 
 Result<std::unique_ptr<HttpsClient>> HttpsClient::make(LinuxLoop& loop, const std::string& address,
-                                                       const TlsFiles& files) {
+                                                       const TlsFiles& files, std::string node) {
   const Result<Address> parsed = parse_address(address);
   if (!parsed) return fail(parsed);
   const auto server = std::make_shared<Server>();
@@ -143,7 +146,9 @@ Result<std::unique_ptr<HttpsClient>> HttpsClient::make(LinuxLoop& loop, const st
                                    files.ca.string() + ": " + error.code().message());
   }
   server->tls.set_verify_mode(asio::ssl::verify_peer);
-  server->tls.set_verify_callback(asio::ssl::host_name_verification(parsed->host));
+  if (node.empty())
+    server->tls.set_verify_callback(asio::ssl::host_name_verification(parsed->host));
+  server->node = std::move(node);
   return std::make_unique<BeastClient>(loop, server);
 }
 

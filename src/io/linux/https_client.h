@@ -15,13 +15,20 @@ struct HttpAnswer {
 
 class HttpsClient {
  public:
-  // The server's certificate must be made out to the host in `address`, which is "host:port".
+  // The server's certificate must be made out to the host in `address`, which is "host:port". With
+  // `node`, such as "host/3", it must be that node's instead.
   static Result<std::unique_ptr<HttpsClient>> make(LinuxLoop& loop, const std::string& address,
-                                                   const TlsFiles& files);
+                                                   const TlsFiles& files, std::string node = {});
   virtual ~HttpsClient() = default;
 
-  virtual Future<HttpAnswer> get(std::string path, Duration timeout) = 0;
-  virtual Future<HttpAnswer> post(std::string path, std::string json, Duration timeout) = 0;
+  virtual Future<HttpAnswer> request(const std::string& method, std::string path, std::string json,
+                                     Duration timeout) = 0;
+  Future<HttpAnswer> get(std::string path, Duration timeout) {
+    return request("GET", std::move(path), "", timeout);
+  }
+  Future<HttpAnswer> post(std::string path, std::string json, Duration timeout) {
+    return request("POST", std::move(path), std::move(json), timeout);
+  }
 };
 
 }  // namespace tierswap

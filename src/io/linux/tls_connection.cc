@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "base/limits.h"
+#include "io/linux/tls_context.h"
 #include "io/linux/tuning.h"
 
 namespace tierswap {
@@ -23,7 +24,8 @@ constexpr uint64_t kRecordBytes = 16 * kKiB;  // The most that TLS carries at on
 // The part of a connection that lives until its last handler has run.
 class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
  public:
-  explicit ConnectionState(TlsStream stream) : stream_(std::move(stream)) {}
+  ConnectionState(TlsStream stream, Framing framing)
+      : stream_(std::move(stream)), framing_(framing) {}
 
   void start(Connection::Callbacks callbacks) {
     callbacks_ = std::move(callbacks);
@@ -34,10 +36,11 @@ class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
   void send(Bytes message) {
     ensure(message.size() <= kMaxMessageBytes, "a message fits the limit");
     if (!stream_.socket().is_open()) return;
-    unsent_bytes_ += sizeof(Length) + message.size();
+    const size_t header_bytes = framing_ == Framing::messages ? sizeof(Length) : 0;
+    unsent_bytes_ += header_bytes + message.size();
     if (unsent_bytes_ > tuning::kMaxUnsentBytesPerConnection) return disconnect();
     const Length length(message.size());
-    enqueue(Bytes(reinterpret_cast<const char*>(length.data()), sizeof length));
+    enqueue(Bytes(reinterpret_cast<const char*>(length.data()), header_bytes));
     enqueue(std::move(message));
     if (!sending_) write();
   }
@@ -109,6 +112,10 @@ class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
   }
 
   bool receive(ByteView bytes) {
+    if (framing_ == Framing::none) {
+      if (!abandoned_) callbacks_.on_message(Bytes(bytes));
+      return !abandoned_;
+    }
     while (!abandoned_) {
       if (!fill(header_, sizeof(Length), bytes)) return true;
       Length length;
@@ -132,6 +139,7 @@ class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
   }
 
   TlsStream stream_;
+  const Framing framing_;
   Connection::Callbacks callbacks_;
   bool abandoned_ = false;
 
@@ -146,8 +154,9 @@ class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
 
 class TlsConnection final : public Connection {
  public:
-  TlsConnection(TlsStream stream, std::string peer)
-      : state_(std::make_shared<ConnectionState>(std::move(stream))), peer_(std::move(peer)) {}
+  TlsConnection(TlsStream stream, Framing framing, std::string peer)
+      : state_(std::make_shared<ConnectionState>(std::move(stream), framing)),
+        peer_(std::move(peer)) {}
   ~TlsConnection() override { state_->abandon(); }
 
   const std::string& peer() const override { return peer_; }
@@ -161,8 +170,10 @@ class TlsConnection final : public Connection {
 
 }  // namespace
 
-std::unique_ptr<Connection> make_tls_connection(TlsStream stream, std::string peer) {
-  return std::make_unique<TlsConnection>(std::move(stream), std::move(peer));
+Result<std::unique_ptr<Connection>> make_tls_connection(TlsStream stream, Framing framing) {
+  Result<std::string> peer = name_in(SSL_get0_peer_certificate(stream.session()));
+  if (!peer) return fail(peer);
+  return std::make_unique<TlsConnection>(std::move(stream), framing, std::move(*peer));
 }
 
 }  // namespace tierswap

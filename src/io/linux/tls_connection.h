@@ -7,6 +7,10 @@
 
 namespace tierswap {
 
-std::unique_ptr<Connection> make_tls_connection(TlsStream stream, std::string peer);
+// Without framing, bytes are sent as they are, and a "message" is whatever has arrived.
+enum class Framing : uint8_t { messages, none };
+
+// Fails if the other end's certificate has no name.
+Result<std::unique_ptr<Connection>> make_tls_connection(TlsStream stream, Framing framing);
 
 }  // namespace tierswap

@@ -12,15 +12,22 @@ namespace {
 
 namespace ssl = boost::asio::ssl;
 
-// As ALPN lists them, newest first: a length, then a name.
-const std::vector<unsigned char>& protocols() {
-  static const std::vector<unsigned char> list = [] {
-    std::vector<unsigned char> names;
-    for (uint32_t version = kProtocolVersion; version >= kOldestProtocolVersion; --version) {
-      const std::string name = fmt::format("tierswap/{}", version);
-      names.push_back(name.size());
-      names.insert(names.end(), name.begin(), name.end());
-    }
+// As ALPN lists them, the preferred one first: a length, then a name.
+using Protocols = std::vector<unsigned char>;
+
+constexpr std::string_view kProtocolPrefix = "tierswap/";
+
+Protocols with(Protocols list, std::string_view name) {
+  list.push_back(name.size());
+  list.insert(list.end(), name.begin(), name.end());
+  return list;
+}
+
+Protocols& protocols() {
+  static Protocols list = [] {
+    Protocols names;
+    for (uint32_t version = kProtocolVersion; version >= kOldestProtocolVersion; --version)
+      names = with(std::move(names), fmt::format("{}{}", kProtocolPrefix, version));
     return names;
   }();
   return list;
@@ -31,11 +38,12 @@ std::string no_shared_protocol() {
                      kProtocolVersion);
 }
 
+// `list` is the protocols that this end speaks.
 int choose_protocol(SSL* /*session*/, const unsigned char** chosen, unsigned char* chosen_size,
-                    const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
-  const int outcome =
-      SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size, protocols().data(),
-                            protocols().size(), offered, offered_size);
+                    const unsigned char* offered, unsigned offered_size, void* list) {
+  const auto& own = *static_cast<const Protocols*>(list);
+  const int outcome = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size,
+                                            own.data(), own.size(), offered, offered_size);
   return outcome == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
@@ -71,17 +79,22 @@ Result<ssl::context> make_tls_context(const TlsFiles& files) {
   SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_num_tickets(native, 0);
   SSL_CTX_set_alpn_protos(native, protocols().data(), protocols().size());
-  SSL_CTX_set_alpn_select_cb(native, choose_protocol, nullptr);
+  SSL_CTX_set_alpn_select_cb(native, choose_protocol, &protocols());
   return context;
 }
 
-Result<std::string> certified_peer(const SSL* session) {
+void allow_http(SSL_CTX* context) {
+  static Protocols list = with(protocols(), "http/1.1");
+  SSL_CTX_set_alpn_select_cb(context, choose_protocol, &list);
+}
+
+Result<> check_protocol(const SSL* session) {
   const unsigned char* protocol = nullptr;
   unsigned protocol_size = 0;
   SSL_get0_alpn_selected(session, &protocol, &protocol_size);
-  if (protocol_size == 0) return fail(Code::invalid, no_shared_protocol());
-
-  return name_in(SSL_get0_peer_certificate(session));
+  const std::string_view name(reinterpret_cast<const char*>(protocol), protocol_size);
+  if (name.starts_with(kProtocolPrefix)) return {};
+  return fail(Code::invalid, no_shared_protocol());
 }
 
 Result<> check_identity(const TlsFiles& files, const std::string& name) {

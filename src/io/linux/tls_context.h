@@ -10,11 +10,14 @@ namespace tierswap {
 
 Result<boost::asio::ssl::context> make_tls_context(const TlsFiles& files);
 
+// Lets a server's callers speak HTTP/1.1 instead of our protocol.
+void allow_http(SSL_CTX* context);
+
 // The common name, by which a node is known.
 Result<std::string> name_in(const X509* certificate);
 
-// After a handshake: the other end's name, if it speaks our protocol.
-Result<std::string> certified_peer(const SSL* session);
+// After a handshake: whether both ends speak our protocol.
+Result<> check_protocol(const SSL* session);
 
 // Why a handshake failed, and what to change.
 std::string explain_handshake(const boost::system::error_code& error);

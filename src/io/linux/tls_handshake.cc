@@ -86,9 +86,7 @@ void TlsHandshake::advance() {
   if (stream_.has_output()) return stream_.send(resume);
   if (failed(refusal_)) return;
   if (step != SSL_ERROR_NONE) return stream_.receive(resume);
-  Result<std::string> peer = certified_peer(stream_.session());
-  if (!peer) return answer_(fail(peer));
-  answer_(make_tls_connection(std::move(stream_), std::move(*peer)));
+  answer_(std::move(stream_));
 }
 
 void TlsHandshake::set_timeout(Duration limit, std::string_view reason) {

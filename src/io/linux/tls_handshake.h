@@ -1,17 +1,17 @@
-// Turns an address or an accepted socket into a connection, within a time limit. A handshake keeps
+// Turns an address or an accepted socket into a TLS stream, within a time limit. A handshake keeps
 // itself alive until it has given its one answer, which always comes from the loop.
 #pragma once
 
 #include <boost/asio/steady_timer.hpp>
 
 #include "base/address.h"
-#include "io/linux/tls_connection.h"
+#include "io/linux/tls_stream.h"
 
 namespace tierswap {
 
 class TlsHandshake : public std::enable_shared_from_this<TlsHandshake> {
  public:
-  using Answer = std::function<void(Result<std::unique_ptr<Connection>>)>;
+  using Answer = std::function<void(Result<TlsStream>)>;
 
   TlsHandshake(TlsStream stream, Answer answer);
 

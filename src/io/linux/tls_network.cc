@@ -7,6 +7,7 @@
 
 #include "base/address.h"
 #include "io/linux/listening_socket.h"
+#include "io/linux/tls_connection.h"
 #include "io/linux/tls_context.h"
 #include "io/linux/tls_handshake.h"
 #include "io/linux/tuning.h"
@@ -29,14 +30,21 @@ Result<Fd> listen_on(const Tcp::endpoint& endpoint, const std::string& address) 
   return socket;
 }
 
+Connected node_connection(Result<TlsStream> stream) {
+  if (!stream) return fail(stream);
+  if (const Result<> shared = check_protocol(stream->session()); !shared) return fail(shared);
+  return make_tls_connection(std::move(*stream), Framing::messages);
+}
+
 class TlsListener final : public Listener {
  public:
   TlsListener(LinuxLoop& loop, asio::ssl::context& context, Fd socket, Tcp protocol,
-              Network::Acceptor acceptor)
+              Network::Acceptor acceptor, Network::Acceptor accept_http)
       : loop_(loop),
         context_(context),
         protocol_(protocol),
         acceptor_(std::make_shared<Network::Acceptor>(std::move(acceptor))),
+        accept_http_(std::move(accept_http)),
         socket_(loop, std::move(socket)) {
     scope_.spawn(accept_all());
   }
@@ -55,16 +63,25 @@ class TlsListener final : public Listener {
       TlsStream stream(Tcp::socket(loop_.context(), protocol_, caller.release()),
                        context_.native_handle());
       const auto handshake = std::make_shared<TlsHandshake>(
-          std::move(stream), [this, id, weak = std::weak_ptr(acceptor_)](Connected connected) {
+          std::move(stream),
+          [this, id, weak = std::weak_ptr(acceptor_)](Result<TlsStream> secured) {
             const auto acceptor = weak.lock();
             if (!acceptor) return;
             handshakes_.erase(id);
-            if (!connected) return log_refusal(connected.error());
-            (*acceptor)(std::move(*connected));
+            hand_over(std::move(secured), *acceptor);
           });
       handshakes_.emplace(id, handshake);
       handshake->accept();
     }
+  }
+
+  // Many HTTP clients name no protocol at all.
+  void hand_over(Result<TlsStream> stream, const Network::Acceptor& accept_node) {
+    const bool is_http = stream && accept_http_ && !check_protocol(stream->session());
+    Connected connected = is_http ? make_tls_connection(std::move(*stream), Framing::none)
+                                  : node_connection(std::move(stream));
+    if (!connected) return log_refusal(connected.error());
+    (is_http ? accept_http_ : accept_node)(std::move(*connected));
   }
 
   void log_refusal(const Error& error) {
@@ -78,6 +95,7 @@ class TlsListener final : public Listener {
   Tcp protocol_;
   std::shared_ptr<Network::Acceptor>
       acceptor_;  // Its expiry tells a handshake that the listener is gone.
+  Network::Acceptor accept_http_;
   ListeningSocket socket_;
   std::map<uint64_t, std::shared_ptr<TlsHandshake>> handshakes_;
   Time next_log_time_;
@@ -86,8 +104,8 @@ class TlsListener final : public Listener {
 
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(LinuxLoop& loop, asio::ssl::context context)
-      : loop_(loop), context_(std::move(context)) {}
+  TlsNetwork(LinuxLoop& loop, asio::ssl::context context, Acceptor accept_http)
+      : loop_(loop), context_(std::move(context)), accept_http_(std::move(accept_http)) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address, Acceptor acceptor) override {
     const Result<Address> parts = parse_address(address);
@@ -101,12 +119,13 @@ class TlsNetwork final : public Network {
     Result<Fd> socket = listen_on(endpoint, address);
     if (!socket) return fail(socket);
     return std::make_unique<TlsListener>(loop_, context_, std::move(*socket), endpoint.protocol(),
-                                         std::move(acceptor));
+                                         std::move(acceptor), accept_http_);
   }
 
   Future<Connected> connect(const std::string& address) override {
     const Promise<Connected> promise;
-    const auto answer = [promise, address](Connected connected) {
+    const auto answer = [promise, address](Result<TlsStream> stream) {
+      Connected connected = node_connection(std::move(stream));
       if (!connected) connected.error().message.insert(0, "cannot reach " + address + ": ");
       promise.set(std::move(connected));
     };
@@ -123,14 +142,17 @@ class TlsNetwork final : public Network {
  private:
   LinuxLoop& loop_;
   asio::ssl::context context_;
+  Acceptor accept_http_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Network>> make_tls_network(LinuxLoop& loop, const TlsFiles& files) {
+Result<std::unique_ptr<Network>> make_tls_network(LinuxLoop& loop, const TlsFiles& files,
+                                                  Network::Acceptor accept_http) {
   Result<asio::ssl::context> context = make_tls_context(files);
   if (!context) return fail(context);
-  return std::make_unique<TlsNetwork>(loop, std::move(*context));
+  if (accept_http) allow_http(context->native_handle());
+  return std::make_unique<TlsNetwork>(loop, std::move(*context), std::move(accept_http));
 }
 
 }  // namespace tierswap

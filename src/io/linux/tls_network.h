@@ -20,6 +20,9 @@ struct TlsFiles {
 // certificate, so they would refuse a node whose config gives it another name.
 Result<> check_identity(const TlsFiles& files, const std::string& name);
 
-Result<std::unique_ptr<Network>> make_tls_network(LinuxLoop& loop, const TlsFiles& files);
+// With `accept_http`, its listeners also take callers that speak HTTP, and hand them to that. Their
+// connections carry a stream of bytes, not messages.
+Result<std::unique_ptr<Network>> make_tls_network(LinuxLoop& loop, const TlsFiles& files,
+                                                  Network::Acceptor accept_http = {});
 
 }  // namespace tierswap

@@ -72,4 +72,11 @@ constexpr Duration kEtcdSlowCallTimeout = 3s;
 // Connections to one server that are kept open. More would save handshakes only in bursts.
 constexpr size_t kMaxIdleHttpsConnections = 2;
 
+// What the holder of one certificate can tie up in an HTTPS server. A boot storm may add all of a
+// host's VMs at once, each on a connection of its own. No request of the API comes near the size.
+constexpr size_t kMaxHttpConnectionsPerCaller = 256;
+constexpr uint64_t kMaxHttpRequestBytes = 16 * kKiB;
+// A connection is closed if no whole request arrives for this long.
+constexpr Duration kHttpRequestTimeout = 60s;
+
 }  // namespace tierswap::tuning

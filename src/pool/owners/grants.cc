@@ -53,10 +53,14 @@ void Grants::forget(OwnerId retired) {
   asked_.erase(retired);
 }
 
+uint64_t Grants::max_reservation(const Account& account) const {
+  const uint64_t unbooked = excess(grantable(), total_.booked - account.claims.booked);
+  return std::max(unbooked, account.reservation.bytes);
+}
+
 void Grants::set_reservation(OwnerId owner, Reservation wanted) {
   Account& account = accounts_[owner];
-  const uint64_t unbooked = excess(grantable(), total_.booked - account.claims.booked);
-  wanted.bytes = std::min(wanted.bytes, std::max(unbooked, account.reservation.bytes));
+  wanted.bytes = std::min(wanted.bytes, max_reservation(account));
   if (account.reservation != wanted) {
     account.reservation = wanted;
     journal_.append(pool_change::reservation(owner, wanted));
@@ -171,6 +175,7 @@ pb::Credit Grants::credit(OwnerId owner) const {
   const Account& account = account_of(owner);
   pb::Credit credit;
   credit.set_reservation_bytes(account.reservation.bytes);
+  credit.set_max_reservation_bytes(max_reservation(account));
   credit.set_used_bytes(store_.used_by(owner));
   credit.set_granted_bytes(grant_of(owner));
   credit.set_incarnation(journal_.counter().incarnation);

@@ -92,6 +92,7 @@ class Grants {
   uint64_t index_room(uint64_t bytes) const;
   uint64_t excess_index(OwnerId owner) const;
   uint64_t grant_of(OwnerId owner) const;
+  uint64_t max_reservation(const Account& account) const;
   void set_reservation(OwnerId owner, Reservation wanted);
   void recount(OwnerId owner);
   const Account& account_of(OwnerId owner) const;

@@ -1,0 +1,79 @@
+#include "admin/host_client.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "admin/tuning.h"
+#include "registry/names.h"
+
+namespace tierswap {
+namespace {
+
+using api::Json;
+
+std::string vm_target(const std::string& name, uint64_t id) {
+  return fmt::format("/v1/vms/{}?id={}", name, api::format_id(id));
+}
+
+}  // namespace
+
+Task<Result<HostClient>> HostClient::connect(LinuxLoop& loop, uint32_t host, std::string address,
+                                             TlsFiles files) {
+  auto https = HttpsClient::make(loop, address, files, host_name(host));
+  if (!https) co_return fail(https);
+  HostClient client;
+  client.name_ = fmt::format("{} at {}", host_name(host), address);
+  client.https_ = std::move(*https);
+  for (Retry retry(loop, tuning::kAdminConnectRetry);; co_await retry.wait()) {
+    const Result<Json> answer = co_await client.call("GET", "/", {}, tuning::kAdminConnectTimeout);
+    if (answer) co_return client;
+    if (!failed_with(answer, Code::unreachable) || retry.is_exhausted()) co_return fail(answer);
+  }
+}
+
+Task<Result<Json>> HostClient::host() {
+  return call("GET", "/v1/host", {}, tuning::kAdminConnectTimeout);
+}
+
+Task<Result<pb::VmSockets>> HostClient::add_vm(std::string name, uint64_t size_bytes,
+                                               uint64_t quota_bytes) {
+  const Json spec = {{"name", name}, {"size_bytes", size_bytes}, {"quota_bytes", quota_bytes}};
+  const Result<Json> vm = co_await call("POST", "/v1/vms", spec, tuning::kAdminChangeTimeout);
+  if (!vm) co_return fail(vm);
+  pb::VmSockets sockets;
+  sockets.set_nbd(vm->value("nbd_socket", ""));
+  sockets.set_memory(vm->value("memory_socket", ""));
+  co_return sockets;
+}
+
+Task<Result<>> HostClient::set_vm(pb::VmLimits limits) {
+  Json changes = Json::object();
+  if (limits.quota_bytes() > 0) changes["quota_bytes"] = limits.quota_bytes();
+  if (limits.resident_bytes() > 0) changes["resident_limit_bytes"] = limits.resident_bytes();
+  const Result<Json> set = co_await call("PATCH", vm_target(limits.name(), limits.id()), changes,
+                                         tuning::kAdminChangeTimeout);
+  co_return set ? Result<>() : fail(set);
+}
+
+Task<Result<pb::VmRemoved>> HostClient::remove_vm(pb::RemoveVm removal) {
+  const std::string target =
+      fmt::format("{}&force={}", vm_target(removal.name(), removal.id()), removal.force());
+  const Result<Json> answer = co_await call("DELETE", target, {}, tuning::kAdminChangeTimeout);
+  if (!answer) co_return fail(answer);
+  pb::VmRemoved removed;
+  removed.set_stored_bytes(answer->value("discarded_bytes", uint64_t{0}));
+  removed.set_user(answer->value("user", ""));
+  co_return removed;
+}
+
+Task<Result<Json>> HostClient::call(std::string method, std::string target, Json body,
+                                    Duration timeout) {
+  const std::string text =
+      body.is_null() ? "" : body.dump(-1, ' ', false, Json::error_handler_t::replace);
+  HttpAnswer answer = co_await https_->request(method, target, text, timeout);
+  if (answer.status == 0) answer.body = fmt::format("cannot reach {}: {}", name_, answer.body);
+  co_return api::outcome(answer);
+}
+
+}  // namespace tierswap

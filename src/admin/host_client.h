@@ -1,0 +1,28 @@
+// Calls one host's API (docs/api.md). It belongs to its loop.
+#pragma once
+
+#include "api/resources.h"
+#include "format/messages.pb.h"
+
+namespace tierswap {
+
+class HostClient {
+ public:
+  // Returns once the host has answered. That is asked for repeatedly, which a change never is.
+  static Task<Result<HostClient>> connect(LinuxLoop& loop, uint32_t host, std::string address,
+                                          TlsFiles files);
+
+  Task<Result<api::Json>> host();
+  Task<Result<pb::VmSockets>> add_vm(std::string name, uint64_t size_bytes, uint64_t quota_bytes);
+  Task<Result<>> set_vm(pb::VmLimits limits);
+  Task<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm removal);
+
+ private:
+  Task<Result<api::Json>> call(std::string method, std::string target, api::Json body,
+                               Duration timeout);
+
+  std::string name_;
+  std::unique_ptr<HttpsClient> https_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,182 @@
+#include "host/daemon/host_api.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "registry/names.h"
+
+namespace tierswap {
+
+using api::Json;
+
+// The fields of a request's body and the parameters of its query. Reading one takes it, and one
+// that nobody takes is an error, since ignoring a misspelt `id` or limit could do harm.
+class HostApi::Arguments {
+ public:
+  Arguments(std::string_view query, const std::string& body)
+      : fields_(body.empty() ? Json::object() : Json::parse(body, nullptr, false)) {
+    for (const auto part : std::views::split(query, '&')) {
+      const std::string_view pair(part);
+      const size_t equals = std::min(pair.find('='), pair.size());
+      parameters_.emplace(pair.substr(0, equals), pair.substr(std::min(equals + 1, pair.size())));
+    }
+    if (fields_.is_object()) return;
+    fields_ = Json::object();
+    refuse("the body must be a JSON object");
+  }
+
+  std::string text(const char* field) {
+    const Json value = take(field);
+    if (!value.is_string()) refuse(fmt::format("`{}` must be a string", field));
+    return value.is_string() ? value.get<std::string>() : "";
+  }
+
+  // Zero if it is absent.
+  uint64_t bytes(const char* field) {
+    const Json value = take(field);
+    if (value.is_number_unsigned() && value != 0) return value.get<uint64_t>();
+    if (!value.is_null()) refuse(fmt::format("`{}` must be a size in bytes, above zero", field));
+    return 0;
+  }
+
+  // Likewise.
+  uint64_t id() {
+    const auto given = parameters_.extract("id");
+    const Result<uint64_t> id = given ? api::parse_id(given.mapped()) : 0;
+    if (!id) refuse(id.error().message);
+    return id.value_or(0);
+  }
+
+  bool force() {
+    const auto given = parameters_.extract("force");
+    const std::string value = given ? given.mapped() : "false";
+    if (value != "true" && value != "false") refuse("`force` must be true or false");
+    return value == "true";
+  }
+
+  // Call it after taking all that the request may have.
+  Result<> check() {
+    if (!fields_.empty())
+      refuse(fmt::format("this request has no field `{}`", fields_.begin().key()));
+    if (!parameters_.empty())
+      refuse(fmt::format("this request has no parameter `{}`", parameters_.begin()->first));
+    return first_error_;
+  }
+
+ private:
+  Json take(const char* field) {
+    Json value = std::move(fields_[field]);
+    fields_.erase(field);
+    return value;
+  }
+
+  void refuse(std::string why) {
+    if (first_error_) first_error_ = fail(Code::invalid, std::move(why));
+  }
+
+  Json fields_;
+  std::multimap<std::string, std::string> parameters_;
+  Result<> first_error_;
+};
+
+Task<HttpAnswer> HostApi::handle(HttpRequest request) {
+  if (request.caller != "admin" && request.caller != "scheduler") {
+    co_return api::forbidden_answer(
+        fmt::format("{} may not manage {}", request.caller, host_name(host_)));
+  }
+  const size_t mark = request.target.find('?');
+  const std::string query = mark == std::string::npos ? "" : request.target.substr(mark + 1);
+  const Result<Json> result = co_await route(request.method, request.target.substr(0, mark),
+                                             Arguments(query, request.body));
+  if (!result) co_return api::error_answer(result.error());
+  co_return api::answer(request.method == "POST" ? 201 : 200, *result);
+}
+
+// An unknown path is `invalid`, so that `not_found` always means that there is no such VM.
+Task<Result<Json>> HostApi::route(std::string method, std::string path, Arguments arguments) {
+  const std::string call = method + " " + path;
+  if (call == "GET /") co_return Json{{"versions", {"v1"}}};
+  if (call == "GET /v1/host") co_return co_await show_host(std::move(arguments));
+  if (call == "GET /v1/vms") co_return co_await list_vms(std::move(arguments));
+  if (call == "POST /v1/vms") co_return co_await add_vm(std::move(arguments));
+  if (constexpr std::string_view kVms = "/v1/vms/"; path.starts_with(kVms)) {
+    const std::string name = path.substr(kVms.size());
+    if (method == "GET") co_return co_await show_vm(name, std::move(arguments));
+    if (method == "PATCH") co_return co_await set_vm(name, std::move(arguments));
+    if (method == "DELETE") co_return co_await remove_vm(name, std::move(arguments));
+  }
+  co_return fail(Code::invalid, fmt::format("this host's API has no {}", call));
+}
+
+Task<Result<Json>> HostApi::show_host(Arguments arguments) {
+  if (const Result<> valid = arguments.check(); !valid) co_return fail(valid);
+  co_return api::host_json(host_, co_await control_.status());
+}
+
+// Never a part of the list, which a scheduler would take for the loss of the other VMs.
+Task<Result<Json>> HostApi::list_vms(Arguments arguments) {
+  if (const Result<> valid = arguments.check(); !valid) co_return fail(valid);
+  const pb::HostStatus now = co_await control_.status();
+  if (const Result<> serving = control_.check_serving(now); !serving) co_return fail(serving);
+  Json vms = Json::array();
+  for (const pb::ShardStatus& shard : now.shards()) {
+    for (const pb::VmStatus& vm : shard.vms()) vms.push_back(api::vm_json(vm));
+  }
+  co_return Json{{"vms", std::move(vms)}};
+}
+
+Task<Result<Json>> HostApi::show_vm(std::string name, Arguments arguments) {
+  const Result<Json> list = co_await list_vms(std::move(arguments));
+  if (!list) co_return list;
+  for (const Json& vm : list->at("vms")) {
+    if (vm.at("name") == name) co_return vm;
+  }
+  co_return fail(Code::not_found, fmt::format("{} has no VM named {}", host_name(host_), name));
+}
+
+Task<Result<Json>> HostApi::add_vm(Arguments arguments) {
+  pb::Request request;
+  pb::VmSpec& spec = *request.mutable_add_vm();
+  spec.set_name(arguments.text("name"));
+  spec.set_size_bytes(arguments.bytes("size_bytes"));
+  spec.set_quota_bytes(arguments.bytes("quota_bytes"));
+  if (const Result<> valid = arguments.check(); !valid) co_return fail(valid);
+  if (const Result<> plain = check_vm_name(spec.name()); !plain) co_return fail(plain);
+  const Result<pb::Reply> reply = co_await control_.change(request);
+  if (!reply) co_return fail(reply);
+  pb::VmStatus vm;
+  *vm.mutable_sockets() = reply->vm_sockets();
+  *vm.mutable_spec() = spec;
+  vm.mutable_spec()->set_id(vm.sockets().vm_id());
+  vm.mutable_spec()->set_owner(std::to_underlying(owner_id(host_, 0)));
+  co_return api::vm_json(vm);
+}
+
+Task<Result<Json>> HostApi::set_vm(std::string name, Arguments arguments) {
+  pb::Request request;
+  pb::VmLimits& limits = *request.mutable_set_vm();
+  limits.set_name(name);
+  limits.set_id(arguments.id());
+  limits.set_quota_bytes(arguments.bytes("quota_bytes"));
+  limits.set_resident_bytes(arguments.bytes("resident_limit_bytes"));
+  if (const Result<> valid = arguments.check(); !valid) co_return fail(valid);
+  const Result<pb::Reply> reply = co_await control_.change(request);
+  if (!reply) co_return fail(reply);
+  co_return Json::object();
+}
+
+Task<Result<Json>> HostApi::remove_vm(std::string name, Arguments arguments) {
+  pb::Request request;
+  request.mutable_remove_vm()->set_name(name);
+  request.mutable_remove_vm()->set_id(arguments.id());
+  request.mutable_remove_vm()->set_force(arguments.force());
+  if (const Result<> valid = arguments.check(); !valid) co_return fail(valid);
+  const Result<pb::Reply> reply = co_await control_.change(request);
+  if (!reply) co_return fail(reply);
+  co_return Json{{"discarded_bytes", reply->vm_removed().stored_bytes()},
+                 {"user", reply->vm_removed().user()}};
+}
+
+}  // namespace tierswap

@@ -1,0 +1,33 @@
+// The HTTP API through which schedulers and operators manage a host's VMs; see docs/api.md. It
+// checks and translates each request, and HostControl carries it out. It belongs to the control
+// loop.
+#pragma once
+
+#include "api/resources.h"
+#include "host/daemon/host_control.h"
+#include "io/linux/https_server.h"
+
+namespace tierswap {
+
+class HostApi {
+ public:
+  HostApi(uint32_t host, HostControl& control) : host_(host), control_(control) {}
+
+  Task<HttpAnswer> handle(HttpRequest request);
+
+ private:
+  class Arguments;
+
+  Task<Result<api::Json>> route(std::string method, std::string path, Arguments arguments);
+  Task<Result<api::Json>> show_host(Arguments arguments);
+  Task<Result<api::Json>> list_vms(Arguments arguments);
+  Task<Result<api::Json>> show_vm(std::string name, Arguments arguments);
+  Task<Result<api::Json>> add_vm(Arguments arguments);
+  Task<Result<api::Json>> set_vm(std::string name, Arguments arguments);
+  Task<Result<api::Json>> remove_vm(std::string name, Arguments arguments);
+
+  uint32_t host_;
+  HostControl& control_;
+};
+
+}  // namespace tierswap

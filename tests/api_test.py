@@ -1,0 +1,116 @@
+"""A scheduler that knows only docs/api.md, and has only its own key."""
+
+import http.client
+import json
+import ssl
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import PATIENCE_S, Cluster, wait_until
+from nbd_client import PAGE, NbdClient
+
+MIB = 1 << 20
+
+
+def connect(cluster, node, key):
+    """`key` is the path of a certificate and its key, less the suffix."""
+    context = ssl.create_default_context(cafile=cluster.dir / "keys/ca.crt")
+    context.load_cert_chain(f"{key}.crt", f"{key}.key")
+    return http.client.HTTPSConnection(cluster.nodes[node]["addresses"][0], context=context, timeout=PATIENCE_S)
+
+
+def exchange(connection, method, target, body=None):
+    connection.request(method, target, body if body is None or isinstance(body, bytes) else json.dumps(body))
+    answer = connection.getresponse()
+    return answer.status, json.loads(answer.read())
+
+
+class ApiTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1))
+
+    def call(self, method, target, body=None, host=0, key="keys/scheduler"):
+        connection = connect(self.cluster, f"host/{host}", self.cluster.dir / key)
+        try:
+            return exchange(connection, method, target, body)
+        finally:
+            connection.close()
+
+    def get(self, target, **options):
+        status, body = self.call("GET", target, **options)
+        self.assertEqual(status, 200, body)
+        return body
+
+    def add(self, name, size=4 * MIB, **options):
+        return self.call("POST", "/v1/vms", {"name": name, "size_bytes": size, "quota_bytes": size}, **options)
+
+    def assert_error(self, answer, status, error):
+        self.assertEqual((answer[0], answer[1].get("error")), (status, error), answer)
+
+
+class Scheduler(ApiTest):
+    def test_a_vm_is_added_used_changed_and_removed(self):
+        self.assertEqual(self.get("/"), {"versions": ["v1"]})
+        status, vm = self.add("web")
+        self.assertEqual((status, vm), (201, self.get("/v1/vms/web")))
+        self.assertEqual(self.cluster.vm("web")["id"], vm["id"])
+        self.assert_error(self.add("web", host=1), 409, "conflict")
+        target = f"/v1/vms/web?id={vm['id']}"
+        with NbdClient(vm["uri"]) as disk:
+            self.assertEqual(disk.write(0, b"x" * 2 * PAGE), 0)
+            self.assert_error(self.call("PATCH", target, {"quota_bytes": PAGE}), 409, "over_quota")
+            self.assertEqual(self.call("PATCH", target, {"quota_bytes": MIB}), (200, {}))
+            (listed,), host = self.get("/v1/vms")["vms"], self.get("/v1/host")
+            self.assertEqual((listed["in_use"], listed["quota_bytes"], listed["used_bytes"]), (True, MIB, 2 * PAGE))
+            self.assertEqual((host["vms_in_use"], host["quota_bytes"], host["used_bytes"]), (1, MIB, 2 * PAGE))
+            self.assertTrue(0 <= host["mean_stall"] <= host["worst_stall"] <= 1)
+            self.assert_error(self.call("DELETE", target), 409, "conflict")
+            self.assertEqual(self.call("DELETE", target + "&force=true")[1]["discarded_bytes"], 2 * PAGE)
+        self.assert_error(self.call("DELETE", target), 404, "not_found")
+        self.assertEqual(self.add("web")[0], 201)
+        self.assert_error(self.call("DELETE", target), 409, "conflict")
+        self.assertEqual(self.call("DELETE", "/v1/vms/web")[0], 200)
+
+    def test_the_room_is_what_a_host_admits_and_shrinks_as_others_reserve(self):
+        room = wait_until(lambda: (found := self.get("/v1/host")["room_bytes"]) > 64 * MIB and found, "the pool's figures")
+        self.assert_error(self.add("large", room * 21 // 20 // PAGE * PAGE), 507, "no_space")
+        self.assertEqual(self.add("large", room)[0], 201)
+        self.assertLess(self.get("/v1/host")["room_bytes"], MIB)
+        wait_until(lambda: 0 < self.get("/v1/host", host=1)["room_bytes"] < 32 * MIB, "only local room to be left")
+        self.cluster.kill("host/1")
+        first, second = json.loads(self.cluster.command("host", "ls", "--json").stdout)
+        self.assertEqual((first["quota_bytes"], set(second)), (room, {"name", "error"}))
+        self.assertRegex(self.cluster.command("host", "ls").stdout, r"host/0 +serving +1 .*\nhost/1 +silent")
+
+    def test_vms_that_are_added_at_once_are_all_listed_or_none(self):
+        with ThreadPoolExecutor(40) as pool:
+            self.assertEqual({status for status, _ in pool.map(lambda n: self.add(f"vm{n}", PAGE), range(40))}, {201})
+        self.assertEqual(len(self.get("/v1/vms")["vms"]), 40)
+        self.cluster.kill("etcd/0", "host/0")
+        self.cluster.forget_uptime("host/0")
+        self.cluster.restart("host/0")
+        wait_until(lambda: "HOST_RECOVERING" in self.cluster.command("status").stdout, "the host to wait")
+        self.assertEqual([self.get("/v1/host")[field] for field in ("serving", "room_bytes")], [False, 0])
+        for method, target in ("GET", "/v1/vms"), ("GET", "/v1/vms/vm0"), ("DELETE", "/v1/vms/vm0"):
+            self.assert_error(self.call(method, target), 503, "unavailable")
+
+    def test_a_wrong_request_or_key_changes_nothing(self):
+        vm = self.add("web")[1]
+        connection = connect(self.cluster, "host/0", self.cluster.dir / "keys/scheduler")
+        self.addCleanup(connection.close)
+        for target in "/v1/vms/web?ID=1", "/v1/vms/web?id=", "/v1/vms/web?id=0", "/v1/vms/web?force", "/v2/vms/web":
+            self.assert_error(exchange(connection, "DELETE", target), 400, "invalid")
+        for body in ({"quota": MIB}, {"quota_bytes": -MIB}, {"quota_bytes": 0}, {"quota_bytes": "1MiB"}, [], b"{", b"\xff",
+                     b'{"quota_bytes":' + b"[" * 8000 + b"]" * 8000 + b', "a": 1, "b": 2}'):
+            self.assert_error(exchange(connection, "PATCH", "/v1/vms/web", body), 400, "invalid")
+        for name in "../up", 7, "x" * 65:
+            self.assert_error(self.add(name), 400, "invalid")
+        with self.assertRaises((OSError, http.client.HTTPException)):
+            exchange(connection, "PATCH", "/v1/vms/web", b" " * MIB)
+        for key in "config/host1/host", "config/pool0/pool-node", "config/etcd0/etcd-member":
+            self.assert_error(self.call("DELETE", "/v1/vms/web", key=key), 403, "forbidden")
+        self.assertEqual(self.get("/v1/vms"), {"vms": [vm]})
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -26,6 +26,11 @@ the largest VM that would pass. It takes 30 steps of a binary search. The pool n
 We first meant to use the room that a credit already states. That is room for data, and counts the unused reservations of hosts that overbook as free, although they cannot be reserved again.
 `tests/api_test.py` checks that a VM of `room_bytes` is admitted, and that one 5% larger is not.
 
+## Whose key
+
+Every hypervisor used to need the operator's key. It already holds its host's key, with which it could harm that host's VMs in any case, so the API accepts that key too.
+A separate key for each hypervisor would have been one more file to copy, renew and revoke, and would have protected nothing.
+
 ## Strictness
 
 Unknown fields and parameters are refused. The usual advice is to ignore them, but then `DELETE ...?ID=` with the wrong spelling would remove whichever VM has the name.

@@ -1,12 +1,13 @@
-"""A scheduler that knows only docs/api.md, and has only its own key."""
+"""Managing VMs without the operator's key: as a scheduler that knows only docs/api.md, and as a hypervisor."""
 
 import http.client
 import json
+import shutil
 import ssl
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import PATIENCE_S, Cluster, wait_until
+from cluster import PATIENCE_S, Cluster, tierswap, wait_until
 from nbd_client import PAGE, NbdClient
 
 MIB = 1 << 20
@@ -110,6 +111,37 @@ class Scheduler(ApiTest):
         for key in "config/host1/host", "config/pool0/pool-node", "config/etcd0/etcd-member":
             self.assert_error(self.call("DELETE", "/v1/vms/web", key=key), 403, "forbidden")
         self.assertEqual(self.get("/v1/vms"), {"vms": [vm]})
+
+
+class Hypervisor(ApiTest):
+    def test_a_hosts_own_key_manages_its_vms_and_nothing_else(self):
+        folder = shutil.copytree(self.cluster.config("host/1").parent, self.cluster.scratch / "etc")
+
+        def on_host(*arguments, **options):
+            return tierswap(*arguments, "--cluster", folder, **options)
+
+        other = self.add("other")[1]
+        uri = on_host("vm", "add", "own", "--size=4MiB", "--quota=1MiB").stdout.strip()
+        on_host("vm", "set", "own", "--quota=2MiB")
+        own = json.loads(on_host("vm", "show", "own", "--json").stdout)
+        self.assertEqual((own["host"], own["uri"], own["quota_bytes"]), ("host/1", uri, 2 * MIB))
+        status = json.loads(on_host("status", "--json").stdout)
+        self.assertEqual((status["healthy"], [vm["name"] for vm in status["vms"]]), (True, ["own"]))
+        self.assertEqual([host["name"] for host in json.loads(on_host("host", "ls", "--json").stdout)], ["host/1"])
+
+        for command in "rm other --force", "set other --quota=4KiB", "add more --host=0 --size=1MiB --quota=1MiB":
+            self.assertIn("may not manage host/0", on_host("vm", *command.split(), check=False).stderr)
+        for command in "host rm 0 --force", "host add", "host trust-disk 1", "pool drain 0 --force", "pool rm 0 --force":
+            self.assertIn("needs the operator's", on_host(*command.split(), check=False).stderr)
+        self.assertEqual(self.get("/v1/vms"), {"vms": [other]})
+
+        self.cluster.kill("host/1")
+        self.assertIn("does not serve", on_host("vm", "show", "own", check=False).stderr)
+        self.assertNotIn("other", on_host("vm", "ls").stdout)
+        self.cluster.restart("host/1")
+        self.cluster.wait_healthy()
+        on_host("vm", "rm", "own")
+        self.assertEqual(self.get("/v1/vms", host=1), {"vms": []})
 
 
 if __name__ == "__main__":

@@ -42,6 +42,10 @@ struct Admin::Parts {
 
 Task<Result<std::string>> Admin::Parts::address_of(uint32_t host) {
   if (host < config.hosts.size() && !config.hosts[host].empty()) co_return config.hosts[host];
+  if (config.own_host) {
+    co_return fail(Code::invalid, fmt::format("the key of {} may not manage {}",
+                                              host_name(*config.own_host), host_name(host)));
+  }
   const auto hosts = co_await Registry(*etcd).hosts();
   if (!hosts) co_return fail(hosts);
   const auto record = std::ranges::find(*hosts, host, &pb::HostRecord::id);
@@ -160,10 +164,10 @@ Task<Result<pb::VmRemoved>> Admin::Parts::remove_vm(pb::RemoveVm removal) {
   if (!vm) co_return fail(vm);
   removal.set_id(vm->id());
   Result<HostClient> client = co_await api_of(host_of(OwnerId{vm->owner()}));
-  Result<pb::VmRemoved> removed = client ? Result<pb::VmRemoved>() : fail(client);
-  if (client) removed = co_await client->remove_vm(std::move(removal));
+  if (!client) co_return fail(client);
+  const Result<pb::VmRemoved> removed = co_await client->remove_vm(std::move(removal));
   if (!failed_with(removed, Code::not_found)) co_return removed;
-  // There is no such host or it has no such VM, so etcd's record was left behind by an interrupted
+  // The host has no such VM, so etcd's record was left behind by an interrupted
   // change.
   const Result<> erased = co_await Registry(*etcd).erase_vm(*vm);
   if (!erased) co_return fail(erased);
@@ -191,8 +195,20 @@ Task<Result<>> Admin::Parts::drain(PoolNodeId node) {
 
 Result<std::unique_ptr<Admin>> Admin::open(const std::filesystem::path& directory,
                                            NodeFilter watched) {
+  return open_with(read_admin_config(directory), std::move(watched));
+}
+
+Result<std::unique_ptr<Admin>> Admin::open_with_any_key(const std::filesystem::path& directory) {
+  const Result<AdminConfig> config = read_admin_or_host_config(directory);
+  if (!config || !config->own_host) return open_with(config, {});
+  return open_with(config, [own = host_name(*config->own_host)](const std::string& node) {
+    return node == own || node.starts_with("etcd/");
+  });
+}
+
+Result<std::unique_ptr<Admin>> Admin::open_with(const Result<AdminConfig>& config,
+                                                NodeFilter watched) {
   raise_file_limit();
-  const Result<AdminConfig> config = read_admin_config(directory);
   if (!config) return fail(config);
   auto parts = std::make_unique<Parts>(*config, std::move(watched));
   auto network = make_tls_network(parts->loop, config->tls);
@@ -206,6 +222,8 @@ Result<std::unique_ptr<Admin>> Admin::open(const std::filesystem::path& director
 
 Admin::Admin(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Admin::~Admin() = default;
+
+std::optional<uint32_t> Admin::own_host() const { return parts_->config.own_host; }
 
 std::vector<Result<pb::VmSockets>> Admin::add_vms(const std::vector<NewVm>& vms) {
   std::vector<Result<pb::VmSockets>> results(vms.size());

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "admin/admin_config.h"
 #include "admin/removal.h"
 #include "api/resources.h"
 #include "base/ids.h"
@@ -44,7 +45,12 @@ class Admin {
   // `directory` holds admin.toml. Views show only the nodes that pass `watched`.
   static Result<std::unique_ptr<Admin>> open(const std::filesystem::path& directory,
                                              NodeFilter watched = {});
+  // `directory` may instead be a host's own. Its key manages only that host's VMs, and views then
+  // show only that host and etcd.
+  static Result<std::unique_ptr<Admin>> open_with_any_key(const std::filesystem::path& directory);
   ~Admin();
+
+  std::optional<uint32_t> own_host() const;
 
   // The results come in the order given.
   std::vector<Result<pb::VmSockets>> add_vms(const std::vector<NewVm>& vms);
@@ -74,6 +80,8 @@ class Admin {
 
  private:
   struct Parts;
+  static Result<std::unique_ptr<Admin>> open_with(const Result<AdminConfig>& config,
+                                                  NodeFilter watched);
   explicit Admin(std::unique_ptr<Parts> parts);
   Duration default_timeout() const;
 

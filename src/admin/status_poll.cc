@@ -38,7 +38,8 @@ class StatusPoll {
         node->set_state(pb::PoolMember::DRAINING);
     }
     std::erase_if(view_.unserved_vms, [this](const pb::VmSpec& vm) {
-      return serves(OwnerId{vm.owner()}) || is_retired(host_of(OwnerId{vm.owner()}));
+      const uint32_t host = host_of(OwnerId{vm.owner()});
+      return serves(OwnerId{vm.owner()}) || is_retired(host) || !watches(host_name(host));
     });
     co_return std::move(view_);
   }

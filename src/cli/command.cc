@@ -65,10 +65,12 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
 }
 
 void add_cluster_option(CLI::App& command, std::string& directory) {
-  command.add_option("--cluster", directory, "The folder that `up` or `init` made")
+  directory = "/etc/tierswap";
+  command
+      .add_option("--cluster", directory, "The folder that `up` or `init` made, or a host's own")
       ->type_name("DIR")
       ->envname("TIERSWAP_CLUSTER")
-      ->required();
+      ->capture_default_str();
 }
 
 }  // namespace tierswap

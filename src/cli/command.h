@@ -46,7 +46,7 @@ void add_number_option(CLI::App& command, const std::string& name, Number& numbe
       ->capture_default_str();
 }
 
-// The required option "--cluster DIR".
+// The option "--cluster DIR". By default it is the folder of this machine's own node.
 void add_cluster_option(CLI::App& command, std::string& directory);
 
 }  // namespace tierswap

@@ -37,7 +37,7 @@ void print_table(const Json& hosts) {
 }
 
 Result<> list(const Options& options) {
-  const auto admin = Admin::open(options.cluster);
+  const auto admin = Admin::open_with_any_key(options.cluster);
   if (!admin) return fail(admin);
   const Json hosts = (*admin)->list_hosts();
   options.json ? fmt::print("{}\n", hosts.dump(2)) : print_table(hosts);

@@ -104,7 +104,7 @@ void print_summary(const ClusterView& view, const std::vector<Problem>& problems
 }
 
 Result<> status(const Options& options) {
-  const auto admin = Admin::open(options.cluster);
+  const auto admin = Admin::open_with_any_key(options.cluster);
   if (!admin) return fail(admin);
   const ClusterView view = (*admin)->view_with_all_vms();
   (options.json ? print_json : print_summary)(view, find_problems(view));

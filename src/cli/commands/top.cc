@@ -87,7 +87,7 @@ void draw(const Sample& before, const Sample& now) {
 }
 
 Result<> top(const Options& options) {
-  const auto admin = Admin::open(options.cluster);
+  const auto admin = Admin::open_with_any_key(options.cluster);
   if (!admin) return fail(admin);
   Sample before(**admin);
   for (uint32_t drawn = 0; !std::ferror(stdout) && (options.count == 0 || drawn < options.count);

@@ -14,6 +14,7 @@ namespace {
 struct Options {
   std::string cluster;
   NewVm vm;
+  std::optional<uint32_t> host;
   uint64_t resident_bytes = 0;
   uint64_t id = 0;
   bool force = false;
@@ -23,7 +24,11 @@ struct Options {
 };
 
 Result<> add(Admin& admin, const Options& options) {
-  const Result<pb::VmSockets> sockets = admin.add_vms({options.vm}).front();
+  const std::optional<uint32_t> host = options.host ? options.host : admin.own_host();
+  if (!host) return fail(Code::invalid, "say which host runs the VM, with --host");
+  NewVm vm = options.vm;
+  vm.host = *host;
+  const Result<pb::VmSockets> sockets = admin.add_vms({vm}).front();
   if (!sockets) return fail(sockets);
   fmt::print("{}\n", nbd_uri(options.vm.name, sockets->nbd()));
   return {};
@@ -156,7 +161,7 @@ const Command kVm([](CLI::App& program) {
     if (verb != "ls") command.add_option("NAME", options->vm.name, "The VM's name")->required();
     add_cluster_option(command, options->cluster);
     on_run(command, [options, action]() -> Result<> {
-      const auto admin = Admin::open(options->cluster);
+      const auto admin = Admin::open_with_any_key(options->cluster);
       if (!admin) return fail(admin);
       return action(**admin, *options);
     });
@@ -165,7 +170,8 @@ const Command kVm([](CLI::App& program) {
 
   CLI::App& adding = add_verb("add", "Give a VM swap, and print its NBD URI",
                               "vm0 --host 0 --size 512MiB --quota 256MiB ", add);
-  adding.add_option("--host", options->vm.host, "The N of the host/N that runs it")->required();
+  adding.add_option("--host", options->host,
+                    "The N of the host/N that runs it; with a host's key, that host");
   add_size_option(adding, "--size", options->vm.size_bytes, "Its swap disk, or its memory")
       ->required();
   add_size_option(adding, "--quota", options->vm.quota_bytes,

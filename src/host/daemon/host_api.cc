@@ -82,9 +82,9 @@ class HostApi::Arguments {
 };
 
 Task<HttpAnswer> HostApi::handle(HttpRequest request) {
-  if (request.caller != "admin" && request.caller != "scheduler") {
+  if (!control_.may_manage(request.caller)) {
     co_return api::forbidden_answer(
-        fmt::format("{} may not manage {}", request.caller, host_name(host_)));
+        fmt::format("the key of {} may not manage {}", request.caller, host_name(host_)));
   }
   const size_t mark = request.target.find('?');
   const std::string query = mark == std::string::npos ? "" : request.target.substr(mark + 1);

@@ -44,8 +44,12 @@ Result<> check_vm_name(const std::string& name) {
                                          kMaxNameLength));
 }
 
+bool HostControl::may_manage(const std::string& caller) const {
+  return caller == "admin" || caller == "scheduler" || caller == host_name(config_.id);
+}
+
 Task<pb::Reply> HostControl::handle(std::string caller, pb::Request request) {
-  if (caller == "admin" && request.has_status()) {
+  if (may_manage(caller) && request.has_status()) {
     pb::Reply reply;
     *reply.mutable_host_status() = co_await status();
     co_return reply;
@@ -53,7 +57,8 @@ Task<pb::Reply> HostControl::handle(std::string caller, pb::Request request) {
   if (caller == "admin" && request.has_override_start()) {
     co_return co_await override_start(request.override_start().remedy());
   }
-  if (caller == "admin" && request.has_map_vm()) co_return co_await map_vm(request.map_vm().name());
+  if (may_manage(caller) && request.has_map_vm())
+    co_return co_await map_vm(request.map_vm().name());
   co_return error_reply({Code::invalid, "a host takes no such call from " + caller});
 }
 

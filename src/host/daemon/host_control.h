@@ -17,6 +17,8 @@ class HostControl {
       : config_(config), shards_(shards), change_ended_(loop) {}
 
   Task<pb::Reply> handle(std::string caller, pb::Request request);
+  // The operator's key, a scheduler's and this host's own may see and change its VMs.
+  bool may_manage(const std::string& caller) const;
   Task<pb::HostStatus> status();
   // Adds, sets or removes a VM, for a caller that has been authorized.
   Task<Result<pb::Reply>> change(pb::Request request);

@@ -31,6 +31,11 @@ We first meant to use the room that a credit already states. That is room for da
 Every hypervisor used to need the operator's key. It already holds its host's key, with which it could harm that host's VMs in any case, so the API accepts that key too.
 A separate key for each hypervisor would have been one more file to copy, renew and revoke, and would have protected nothing.
 
+## Where a drain is kept
+
+In the host's journal, a drain would be lost with the disk, and each shard would need a copy. It is in the host's record in etcd instead, which costs nothing, since no VM is admitted
+without etcd anyway. The host writes it, not the operator. So a scheduler needs no rights in etcd, and the answer can wait for an admission that is under way.
+
 ## Strictness
 
 Unknown fields and parameters are refused. The usual advice is to ignore them, but then `DELETE ...?ID=` with the wrong spelling would remove whichever VM has the name.

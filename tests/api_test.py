@@ -113,6 +113,35 @@ class Scheduler(ApiTest):
         self.assertEqual(self.get("/v1/vms"), {"vms": [vm]})
 
 
+class Drain(ApiTest):
+    def left(self):
+        return [vm["name"] for vm in json.loads(self.cluster.command("host", "drain", 0, "--json").stdout)]
+
+    def test_a_draining_host_serves_its_vms_and_admits_none_whatever_it_loses(self):
+        with NbdClient(self.add("web")[1]["uri"]) as disk:
+            self.assertRegex(self.cluster.command("host", "drain", 0).stdout, r"\nweb +running +4.0 MiB")
+            self.assertEqual(self.call("PATCH", "/v1/vms/web", {"quota_bytes": 2 * MIB})[0], 200)
+            self.assertEqual(disk.write(0, b"x" * PAGE), 0)
+        self.assertEqual(self.add("elsewhere", host=1)[0], 201)
+        for losses in (), (self.cluster.forget_uptime, self.cluster.wipe):
+            self.cluster.crash("host/0", *losses)
+            self.assert_error(self.add("new"), 507, "no_space")
+        self.assertEqual([self.get("/v1/host")[field] for field in ("draining", "room_bytes")], [True, 0])
+        self.assertIn(("HOST_DRAINING", "1 VM left"), [(it["code"], it["detail"]) for it in self.cluster.status()["problems"]])
+        self.cluster.command("vm", "rm", "web")
+        self.assertEqual(self.left(), [])
+        self.cluster.command("host", "drain", 0, "--cancel")
+        self.cluster.crash("host/0")
+        self.assertEqual(self.add("new")[0], 201)
+
+    def test_the_list_has_every_vm_that_raced_the_drain(self):
+        with ThreadPoolExecutor(8) as pool:
+            answers = [pool.submit(self.add, f"vm{n}", PAGE) for n in range(40)]
+            answers[0].result()
+            left = self.left()
+        self.assertCountEqual(left, [vm["name"] for status, vm in (it.result() for it in answers) if status == 201])
+
+
 class Hypervisor(ApiTest):
     def test_a_hosts_own_key_manages_its_vms_and_nothing_else(self):
         folder = shutil.copytree(self.cluster.config("host/1").parent, self.cluster.scratch / "etc")

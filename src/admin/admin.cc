@@ -246,6 +246,16 @@ Result<> Admin::set_vm(const pb::VmLimits& limits) {
 
 api::Json Admin::list_hosts() { return parts_->loop.run(parts_->list_hosts()); }
 
+Result<api::Json> Admin::list_vms(uint32_t host) {
+  Result<HostClient> client = parts_->loop.run(parts_->api_of(host));
+  return client ? parts_->loop.run(client->vms()) : fail(client);
+}
+
+Result<> Admin::set_draining(uint32_t host, bool draining) {
+  Result<HostClient> client = parts_->loop.run(parts_->api_of(host));
+  return client ? parts_->loop.run(client->set_draining(draining)) : fail(client);
+}
+
 Result<pb::HostStatus> Admin::status_of(uint32_t host) {
   pb::Request request;
   request.mutable_status();

@@ -60,6 +60,9 @@ class Admin {
   Result<pb::PageMap> map_of(const pb::VmSpec& vm);
   // Each host as its API shows it. One that does not answer has only a name and an `error`.
   api::Json list_hosts();
+  Result<api::Json> list_vms(uint32_t host);
+  // A host that is draining admits no VM.
+  Result<> set_draining(uint32_t host, bool draining);
   // Both need no etcd if admin.toml lists the host.
   Result<pb::HostStatus> status_of(uint32_t host);
   Result<> override_start(uint32_t host, pb::Remedy remedy);

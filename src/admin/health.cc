@@ -42,6 +42,9 @@ constexpr ProblemKind kPoolUnreachable{"POOL_UNREACHABLE",
 constexpr ProblemKind kSingleCopies{"SINGLE_COPIES",
                                     "Stop no other pool node until repair has finished."};
 constexpr ProblemKind kDraining{"DRAINING", "Keep the node running until it has drained."};
+constexpr ProblemKind kHostDraining{
+    "HOST_DRAINING",
+    "Move its VMs away; `tierswap host drain` lists them. Then retire it, or cancel the drain."};
 constexpr ProblemKind kPoolFilling{"POOL_FILLING",
                                    "Add a node with `tierswap pool add`, or remove VMs."};
 constexpr ProblemKind kHostFilling{"HOST_FILLING",
@@ -78,7 +81,7 @@ class ProblemFinder {
         report(kHostDown, answer.error().message);
         continue;
       }
-      for (const pb::ShardStatus& shard : answer->shards()) examine(shard);
+      examine(*answer);
     }
   }
 
@@ -136,6 +139,16 @@ class ProblemFinder {
     if (node.damaged_segments() > 0 && node.recent().corruptions() == 0)
       report(kCorruption,
              fmt::format("{} segments could not be repaired", node.damaged_segments()));
+  }
+
+  void examine(const pb::HostStatus& host) {
+    int vms = 0;
+    for (const pb::ShardStatus& shard : host.shards()) {
+      examine(shard);
+      vms += shard.vms_size();
+    }
+    if (host.draining())
+      report(kHostDraining, fmt::format("{} VM{} left", vms, vms == 1 ? "" : "s"));
   }
 
   void examine(const pb::ShardStatus& shard) {

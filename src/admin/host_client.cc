@@ -36,6 +36,18 @@ Task<Result<Json>> HostClient::host() {
   return call("GET", "/v1/host", {}, tuning::kAdminConnectTimeout);
 }
 
+Task<Result<>> HostClient::set_draining(bool draining) {
+  const Result<Json> set =
+      co_await call("PATCH", "/v1/host", {{"draining", draining}}, tuning::kAdminChangeTimeout);
+  co_return set ? Result<>() : fail(set);
+}
+
+Task<Result<Json>> HostClient::vms() {
+  Result<Json> list = co_await call("GET", "/v1/vms", {}, tuning::kAdminConnectTimeout);
+  if (!list) co_return list;
+  co_return std::move((*list)["vms"]);
+}
+
 Task<Result<pb::VmSockets>> HostClient::add_vm(std::string name, uint64_t size_bytes,
                                                uint64_t quota_bytes) {
   const Json spec = {{"name", name}, {"size_bytes", size_bytes}, {"quota_bytes", quota_bytes}};

@@ -13,6 +13,8 @@ class HostClient {
                                           TlsFiles files);
 
   Task<Result<api::Json>> host();
+  Task<Result<>> set_draining(bool draining);
+  Task<Result<api::Json>> vms();  // An array.
   Task<Result<pb::VmSockets>> add_vm(std::string name, uint64_t size_bytes, uint64_t quota_bytes);
   Task<Result<>> set_vm(pb::VmLimits limits);
   Task<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm removal);

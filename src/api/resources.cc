@@ -109,6 +109,7 @@ Json host_json(uint32_t id, const pb::HostStatus& host) {
   return {{"name", host_name(id)},
           {"serving", std::ranges::all_of(host.shards(), &pb::ShardStatus::serving)},
           {"waiting_for", waiting_for},
+          {"draining", host.draining()},
           {"vms", vms},
           {"vms_in_use", guests},
           {"quota_bytes", quota_bytes},

@@ -124,11 +124,12 @@ Task<Result<std::vector<pb::HostRecord>>> Registry::hosts() {
   return records_in_order<pb::HostRecord>(etcd_, "hosts/", &pb::HostRecord::id);
 }
 
-Task<Result<>> Registry::put_host(pb::HostRecord host) {
-  const std::string key = fmt::format("hosts/{}", host.id());
-  return update(etcd_, key, [key, record = std::move(host)](const Value& present) {
-    return to_json(key, record, present);
-  });
+Task<Result<>> Registry::update_host(uint32_t id, std::function<void(pb::HostRecord&)> change) {
+  return update_record<pb::HostRecord>(etcd_, fmt::format("hosts/{}", id),
+                                       [id, change = std::move(change)](pb::HostRecord& record) {
+                                         record.set_id(id);
+                                         change(record);
+                                       });
 }
 
 // After etcd is restored from a backup, a node that has left or was retired may look active again,

@@ -38,7 +38,7 @@ class Registry {
   explicit Registry(KeyValue& etcd) : etcd_(etcd) {}
 
   Task<Result<std::vector<pb::HostRecord>>> hosts();
-  Task<Result<>> put_host(pb::HostRecord host);
+  Task<Result<>> update_host(uint32_t id, std::function<void(pb::HostRecord&)> change);
 
   Task<Result<Roster>> roster();
   Task<Result<std::vector<pb::PoolMember>>> pool_members();

@@ -1,4 +1,5 @@
 #include "cli/commands/add_node.h"
+#include "cli/commands/drain_host.h"
 #include "cli/commands/list_hosts.h"
 #include "cli/commands/override_start.h"
 #include "cli/commands/remove_node.h"
@@ -19,6 +20,7 @@ const Command kDaemons([](CLI::App& program) {
                 "Serve on a machine that was replaced, and give up the replacement's local pages");
   define_host_add(host).group("Subcommands");
   define_host_ls(host).group("Subcommands");
+  define_host_drain(host).group("Subcommands");
   define_host_rm(host).group("Subcommands");
   define_start_overrides(host);
   host.require_subcommand(0, 1);

@@ -31,8 +31,9 @@ void print_table(const Json& hosts) {
     const auto share = [&](const char* field) {
       return fmt::format("{:.1f}%", 100 * host.value(field, 0.0));
     };
-    fmt::print(kRow, name, "serving", host.value("vms", 0), size("quota_bytes"), size("used_bytes"),
-               size("room_bytes"), share("mean_stall"), share("worst_stall"));
+    fmt::print(kRow, name, host.value("draining", false) ? "draining" : "serving",
+               host.value("vms", 0), size("quota_bytes"), size("used_bytes"), size("room_bytes"),
+               share("mean_stall"), share("worst_stall"));
   }
 }
 

@@ -33,6 +33,12 @@ class HostApi::Arguments {
     return value.is_string() ? value.get<std::string>() : "";
   }
 
+  bool flag(const char* field) {
+    const Json value = take(field);
+    if (!value.is_boolean()) refuse(fmt::format("`{}` must be true or false", field));
+    return value == true;
+  }
+
   // Zero if it is absent.
   uint64_t bytes(const char* field) {
     const Json value = take(field);
@@ -99,6 +105,7 @@ Task<Result<Json>> HostApi::route(std::string method, std::string path, Argument
   const std::string call = method + " " + path;
   if (call == "GET /") co_return Json{{"versions", {"v1"}}};
   if (call == "GET /v1/host") co_return co_await show_host(std::move(arguments));
+  if (call == "PATCH /v1/host") co_return co_await set_host(std::move(arguments));
   if (call == "GET /v1/vms") co_return co_await list_vms(std::move(arguments));
   if (call == "POST /v1/vms") co_return co_await add_vm(std::move(arguments));
   if (constexpr std::string_view kVms = "/v1/vms/"; path.starts_with(kVms)) {
@@ -113,6 +120,13 @@ Task<Result<Json>> HostApi::route(std::string method, std::string path, Argument
 Task<Result<Json>> HostApi::show_host(Arguments arguments) {
   if (const Result<> valid = arguments.check(); !valid) co_return fail(valid);
   co_return api::host_json(host_, co_await control_.status());
+}
+
+Task<Result<Json>> HostApi::set_host(Arguments arguments) {
+  const bool draining = arguments.flag("draining");
+  if (const Result<> valid = arguments.check(); !valid) co_return fail(valid);
+  if (const Result<> set = co_await control_.set_draining(draining); !set) co_return fail(set);
+  co_return Json::object();
 }
 
 // Never a part of the list, which a scheduler would take for the loss of the other VMs.

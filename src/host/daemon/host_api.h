@@ -20,6 +20,7 @@ class HostApi {
 
   Task<Result<api::Json>> route(std::string method, std::string path, Arguments arguments);
   Task<Result<api::Json>> show_host(Arguments arguments);
+  Task<Result<api::Json>> set_host(Arguments arguments);
   Task<Result<api::Json>> list_vms(Arguments arguments);
   Task<Result<api::Json>> show_vm(std::string name, Arguments arguments);
   Task<Result<api::Json>> add_vm(Arguments arguments);

@@ -71,6 +71,12 @@ Task<Result<pb::Reply>> HostControl::change(pb::Request request) {
   co_return reply;
 }
 
+Task<Result<>> HostControl::set_draining(bool draining) {
+  const Result<> recorded = co_await registration_.set_draining(draining);
+  if (changing_) co_await change_ended_.wait();  // That change may be past the check.
+  co_return recorded;
+}
+
 Task<pb::HostStatus> HostControl::status() {
   std::vector<Task<pb::ShardStatus>> asked;
   for (ShardThread& shard : shards_) asked.push_back(shard.status());
@@ -82,7 +88,8 @@ Task<pb::HostStatus> HostControl::status() {
       *vm.mutable_sockets() = socket_paths(config_.socket_folder(), vm.spec());
     }
   }
-  if (check_serving(host) && check_room_for_clients(host))
+  host.set_draining(registration_.is_draining());
+  if (!host.draining() && check_serving(host) && check_room_for_clients(host))
     host.set_room_bytes(host.shards(emptiest_shard(host)).room_bytes());
   co_return host;
 }
@@ -130,6 +137,7 @@ Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, pb::HostStatus now)
     co_return fail(Code::conflict,
                    fmt::format("a VM named {} already exists; choose another name", spec.name()));
   }
+  if (const Result<> open = co_await registration_.check_admits_vms(); !open) co_return fail(open);
   if (const Result<> room = check_room_for_clients(now); !room) co_return fail(room);
   const auto paths =
       co_await std::next(shards_.begin(), emptiest_shard(now))->add_vm(std::move(spec));

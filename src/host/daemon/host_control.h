@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "host/daemon/registration.h"
 #include "host/daemon/shard_thread.h"
 #include "io/signal.h"
 
@@ -13,8 +14,9 @@ Result<> check_vm_name(const std::string& name);
 
 class HostControl {
  public:
-  HostControl(Loop& loop, const HostConfig& config, std::list<ShardThread>& shards)
-      : config_(config), shards_(shards), change_ended_(loop) {}
+  HostControl(Loop& loop, const HostConfig& config, Registration& registration,
+              std::list<ShardThread>& shards)
+      : config_(config), registration_(registration), shards_(shards), change_ended_(loop) {}
 
   Task<pb::Reply> handle(std::string caller, pb::Request request);
   // The operator's key, a scheduler's and this host's own may see and change its VMs.
@@ -22,6 +24,8 @@ class HostControl {
   Task<pb::HostStatus> status();
   // Adds, sets or removes a VM, for a caller that has been authorized.
   Task<Result<pb::Reply>> change(pb::Request request);
+  // Once a drain has begun and this has returned, no VM is added.
+  Task<Result<>> set_draining(bool draining);
   Result<> check_serving(const pb::HostStatus& now) const;
 
  private:
@@ -40,6 +44,7 @@ class HostControl {
   Result<Located> locate(const pb::HostStatus& now, const std::string& name, uint64_t id = 0) const;
 
   const HostConfig& config_;
+  Registration& registration_;
   std::list<ShardThread>& shards_;
   bool changing_ = false;  // One change at a time, so that each sees the result of the last.
   Signal change_ended_;

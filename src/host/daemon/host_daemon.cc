@@ -40,27 +40,6 @@ ShardOptions shard_options(const HostConfig& config, uint32_t shard, const Bytes
           .overbook = config.overbook};
 }
 
-// A machine that was replaced must not put its address in place of its replacement's.
-Task<bool> register_host(Registry& registry, pb::HostRecord record, MachineId machine) {
-  const Result<pb::DiskRecord> disk = co_await registry.disk(disk_name(owner_id(record.id(), 0)));
-  if (!disk) co_return false;
-  const MachineId latest = counter_in(*disk).machine;
-  if (latest != machine && latest != MachineId::unknown) co_return false;
-  co_return (co_await registry.put_host(record)).has_value();
-}
-
-// Registers the host repeatedly, since etcd may be down now, or lose its data later.
-Task<> registration_loop(Loop& loop, Registry registry, const HostConfig& config,
-                         MachineId machine) {
-  pb::HostRecord record;
-  record.set_id(config.id);
-  record.set_address(config.address());
-  for (;; co_await loop.sleep(loop.jitter(tuning::kHostRegistrationInterval))) {
-    Retry retry(loop, tuning::kHostRegistrationRetry);
-    while (!co_await register_host(registry, record, machine)) co_await retry.wait();
-  }
-}
-
 Task<HealthReport> report_health(HostControl& control, bool each_vm) {
   co_return health_report(co_await control.status(), each_vm);
 }
@@ -92,7 +71,8 @@ Result<> run_host(const HostConfig& config, bool take_over) {
   if (!etcd) return fail(etcd);
   nbd::BorrowedBytes borrowed = 0;
   std::list<ShardThread> shards;
-  HostControl control(loop, config, shards);
+  Registration registration(loop, **etcd, config, machine.id);
+  HostControl control(loop, config, registration, shards);
   HostApi api(config.id, control);
   HttpsServer api_server(loop, std::bind_front(&HostApi::handle, &api));
   const auto network =
@@ -112,7 +92,6 @@ Result<> run_host(const HostConfig& config, bool take_over) {
                         shard_options(config, shard, *secret, machine));
   }
   Scope background;
-  background.spawn(registration_loop(loop, Registry(**etcd), config, machine.id));
   background.spawn(announce_when_serving(shards, host_name(config.id)));
   background.spawn(feed_watchdog(loop));
   loop.run();

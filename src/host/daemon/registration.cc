@@ -1,0 +1,53 @@
+#include "host/daemon/registration.h"
+
+#include <fmt/core.h>
+
+#include "host/daemon/tuning.h"
+
+namespace tierswap {
+
+Registration::Registration(Loop& loop, KeyValue& etcd, const HostConfig& config, MachineId machine)
+    : loop_(loop), registry_(etcd), config_(config), machine_(machine) {
+  scope_.spawn(write_loop());
+}
+
+Task<Result<>> Registration::check_admits_vms() {
+  if (!draining_) {
+    if (const Result<> read = co_await write_record(); !read) co_return read;
+  }
+  if (!is_draining()) co_return {};
+  co_return fail(Code::no_space,
+                 fmt::format("{} is draining, and admits no VM; use another host, or run `tierswap "
+                             "host drain {} --cancel`",
+                             host_name(config_.id), config_.id));
+}
+
+Task<Result<>> Registration::set_draining(bool draining) {
+  draining_ = draining;
+  return write_record();
+}
+
+Task<Result<>> Registration::write_record() {
+  // A machine that was replaced must not put its address in place of its replacement's.
+  const Result<pb::DiskRecord> disk = co_await registry_.disk(disk_name(owner_id(config_.id, 0)));
+  if (!disk) co_return fail(disk);
+  const MachineId latest = counter_in(*disk).machine;
+  if (latest != machine_ && latest != MachineId::unknown)
+    co_return fail(Code::unreachable, "etcd still has this host on another machine; try again");
+
+  co_return co_await registry_.update_host(config_.id, [this](pb::HostRecord& record) {
+    if (!draining_) draining_ = record.draining();
+    record.set_address(config_.address());
+    record.set_draining(is_draining());
+  });
+}
+
+// Repeated, since etcd may be down now, or lose its data later.
+Task<> Registration::write_loop() {
+  for (;; co_await loop_.sleep(loop_.jitter(tuning::kHostRegistrationInterval))) {
+    Retry retry(loop_, tuning::kHostRegistrationRetry);
+    while (!co_await write_record()) co_await retry.wait();
+  }
+}
+
+}  // namespace tierswap

@@ -1,0 +1,34 @@
+// Keeps a host's record in etcd: its address, and whether it is draining. The host is the record's
+// only writer. It reads the flag once, so that a drain outlasts a restart or a lost disk, and from
+// then on writes it back, so that it outlasts a restore of etcd. It belongs to the control loop.
+#pragma once
+
+#include "host/config/host_config.h"
+#include "registry/registry.h"
+
+namespace tierswap {
+
+class Registration {
+ public:
+  Registration(Loop& loop, KeyValue& etcd, const HostConfig& config, MachineId machine);
+
+  // False, too, until etcd has first answered.
+  bool is_draining() const { return draining_.value_or(false); }
+  // Fails while the host is draining, or cannot find out whether it is.
+  Task<Result<>> check_admits_vms();
+  // It takes effect at once. After a failure it may not outlast a restart.
+  Task<Result<>> set_draining(bool draining);
+
+ private:
+  Task<Result<>> write_record();
+  Task<> write_loop();
+
+  Loop& loop_;
+  Registry registry_;
+  const HostConfig& config_;
+  MachineId machine_;
+  std::optional<bool> draining_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -174,7 +174,13 @@ class BadInput(CommandTest):
             self.assert_refused(tierswap("up", "--dir", self.cluster.scratch / "new", option, check=False), words)
 
 
-class Help(unittest.TestCase):
+class Help(CommandTest):
+    def test_an_unknown_subcommand_is_named_beside_those_that_exist(self):
+        for command in "host drian", "host drian 3 --cluster x", "host drian --help", "pool drian 3":
+            refusal = tierswap(*command.split(), check=False)
+            self.assert_refused(refusal, "has no subcommand 'drian'", "add, ", "drain")
+            self.assertNotIn("--config", refusal.stderr)
+
     def test_every_command_has_an_example(self):
         commands = [[]]
         for command in commands:

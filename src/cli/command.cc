@@ -1,6 +1,6 @@
 #include "cli/command.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
@@ -15,6 +15,25 @@ extern "C" const char* malloc_conf;
 const char* malloc_conf = "narenas:1,dirty_decay_ms:2000";
 
 namespace tierswap {
+namespace {
+
+// CLI11 would complain of what follows from a misspelt subcommand, such as a missing option.
+Result<> check_subcommand(CLI::App& program) {
+  CLI::App* command = &program;
+  std::string path = "tierswap";
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    path += " " + command->get_name();
+  }
+  std::vector<std::string> known;
+  for (const CLI::App* each : command->get_subcommands({})) known.push_back(each->get_name());
+  const std::vector<std::string> unused = command->remaining();
+  if (known.empty() || unused.empty() || unused.front().starts_with('-')) return {};
+  return fail(Code::invalid, fmt::format("`{}` has no subcommand '{}'; it has {}", path,
+                                         unused.front(), fmt::join(known, ", ")));
+}
+
+}  // namespace
 
 std::vector<Command::Definition>& Command::all() {
   static std::vector<Definition> definitions;
@@ -33,7 +52,10 @@ int run_commands(CLI::App& program, int argc, char** argv) {
     program.parse(argc, argv);
     if (program.get_subcommands().empty()) throw CLI::CallForHelp();
   } catch (const CLI::ParseError& error) {
-    return program.exit(error);
+    const Result<> known = check_subcommand(program);
+    if (known) return program.exit(error);
+    fmt::print(stderr, "tierswap: {}\n", known.error().message);
+    return 1;
   }
   return 0;
 }

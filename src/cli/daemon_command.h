@@ -18,7 +18,7 @@ CLI::App& add_daemon(CLI::App& program, const std::string& name, const std::stri
     if (!command.get_subcommands().empty()) return {};  // A subcommand ran instead.
     if (file->empty()) {
       return fail(Code::invalid,
-                  "--config is required to run the daemon; --help lists the subcommands");
+                  "name a subcommand, which --help lists; --config is required to run the daemon");
     }
     explain_fatal_signals();
     const Result<Config> config = read_config<Config>(*file);

@@ -66,7 +66,8 @@ TEST_F(RegistryTest, FieldsOfALaterBuildSurviveEveryChange) {
                      {"pool/0", "{" + later},
                      {"vms/a", R"({"name":"a","id":"1","owner":256,)" + later},
                      {"disks/host/1/0", R"({ "issued": 3, )" + later}};
-  ASSERT_TRUE(world.run(registry.update_host(1, [](pb::HostRecord& host) { host.clear_address(); })));
+  ASSERT_TRUE(
+      world.run(registry.update_host(1, [](pb::HostRecord& host) { host.clear_address(); })));
   ASSERT_TRUE(world.run(registry.put_pool_member({})));
   ASSERT_TRUE(world.run(registry.put_vm(vm("a", 1))));
   const pb::DiskRecord before = *world.run(registry.disk("host/1/0"));
@@ -90,7 +91,8 @@ TEST_F(RegistryTest, ARecordThatNeedsALaterBuildIsRefusedAndLeftAlone) {
   const auto before = world.etcd.keys;
   EXPECT_THAT(world.run(registry.hosts()).error().message,
               testing::HasSubstr("hosts/0 needs registry version 99"));
-  EXPECT_TRUE(failed_with(world.run(registry.update_host(0, [](pb::HostRecord&) {})), Code::invalid));
+  EXPECT_TRUE(
+      failed_with(world.run(registry.update_host(0, [](pb::HostRecord&) {})), Code::invalid));
   EXPECT_TRUE(failed_with(world.run(registry.put_pool_member({})), Code::invalid));
   EXPECT_TRUE(failed_with(world.run(registry.swap_disk("pool/0", {}, {})), Code::invalid));
   EXPECT_EQ(world.etcd.keys, before);

@@ -95,7 +95,7 @@ class Filter {
     const auto first = reinterpret_cast<uint64_t>(memory.data());
     const uint64_t last = first + memory.size() - 1;
     refuse_between(first, std::min(last, first | kLowBits));
-    refuse_between((first | kLowBits) + 1, (last & ~kLowBits) - 1);
+    if (last > kLowBits) refuse_between((first | kLowBits) + 1, (last & ~kLowBits) - 1);
     refuse_between(std::max(first, last & ~kLowBits), last);
   }
 

@@ -6,7 +6,7 @@ CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-
                -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
-.PHONY: all demo demo-vm test audit fuzz format fingerprints deb clean guest packages guest-packages test-packages
+.PHONY: all demo demo-vm bench-live live-programs test audit fuzz format fingerprints deb clean guest packages guest-packages test-packages
 
 all: $(BUILD)/build.ninja
 	$(NINJA) -C $(BUILD) tierswap tierswap-lab
@@ -17,8 +17,19 @@ demo: all
 demo-vm: all guest
 	cd tests && TIERSWAP=$(abspath $(BUILD))/tierswap python3 -m unittest -k through_faults real_vm_test
 
+# OPTIONS are those of lab/live/bench-live, such as OPTIONS="--programs redis".
+bench-live: all live-programs
+	lab/live/bench-live --tierswap $(BUILD)/tierswap --live-programs $(BUILD)/live $(OPTIONS)
+
+# Debian's Redis is one program, which is the server unless its name says otherwise.
+live-programs: $(BUILD)/build.ninja
+	@tools/install-packages lab/live/packages.txt
+	$(NINJA) -C $(BUILD) live-programs
+	javac -d $(BUILD)/live lab/live/Cache.java
+	ln -sf /usr/bin/redis-check-rdb $(BUILD)/live/redis-server
+
 test: all guest $(SANITIZED)/build.ninja
-	$(NINJA) -C $(BUILD) unit_tests
+	$(NINJA) -C $(BUILD) unit_tests live-programs
 	$(NINJA) -C $(SANITIZED) tierswap tierswap-lab unit_tests fuzzers
 	@BUILD=$(BUILD) tools/run-tests $(ONLY)
 

@@ -30,3 +30,4 @@ layer(model USES bench)
 
 layer(commands PROGRAM tierswap-lab USES bench/local bench/parts cli model record sim/run sim/scale sim/space)
 add_subdirectory(record/tool)
+add_subdirectory(live)

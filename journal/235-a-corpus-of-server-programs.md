@@ -16,6 +16,8 @@ when the load's driver says that the server has settled. Then it ends the progra
 - **An excerpt has no frees.** Collectors unmap memory and map more elsewhere. Numbered by address, such a trace would have a larger `memory` than the program ever held, and 1.6x would be a fiction.
   A guest's kernel gives a freed page to the next request and tells the host nothing, and the excerpt does the same.
 - **Pages that the excerpt never touches are kept,** since the program does hold them. They are 0 to 29% of the programs in `servers`, and 37.5% cannot be resident.
+- **One recording was useless.** The program had written large buffers at its start and never used them again, so an LRU had no misses at all. It was recorded again with smaller buffers,
+  after the programs had been split and before any policy had run on it.
 
 These are the programs of `servers`, with the misses of an exact LRU at 1.6x in one pass over the excerpt:
 

@@ -15,6 +15,13 @@ from linux_guest import LinuxGuest
 MIB = 1 << 20
 
 
+def build_fake_hypervisor(test_class):
+    program = Path(test_class.enterClassContext(tempfile.TemporaryDirectory())) / "fake_hypervisor"
+    run(shutil.which("clang++-19") or "c++", "-std=c++20", "-O2", "-pthread", "-o", program,
+        ROOT / "tests" / "fake_hypervisor.cc", "-luring")
+    return program
+
+
 class PagedTest(unittest.TestCase):
     def start(self, size, resident, **options):
         self.cluster = self.enterContext(Cluster(etcd_nodes=1, **options))
@@ -37,9 +44,7 @@ class SystemCallTest(PagedTest):
 
     @classmethod
     def setUpClass(cls):
-        cls.program = Path(cls.enterClassContext(tempfile.TemporaryDirectory())) / "fake_hypervisor"
-        run(shutil.which("clang++-19") or "c++", "-std=c++20", "-O2", "-pthread", "-o", cls.program,
-            ROOT / "tests" / "fake_hypervisor.cc")
+        cls.program = build_fake_hypervisor(cls)
 
     def check(self, name):
         self.start("32MiB", "2MiB", host_nvm="64MiB")
@@ -48,6 +53,12 @@ class SystemCallTest(PagedTest):
 
     def test_every_kind_of_read_is_right_while_its_pages_are_evicted(self):
         self.check("reads")
+
+    def test_reads_through_libaio_are_right_while_their_pages_are_evicted(self):
+        self.check("aio")
+
+    def test_reads_through_liburing_are_right_while_their_pages_are_evicted(self):
+        self.check("uring")
 
     def test_calls_that_could_pin_are_refused_however_they_are_made(self):
         self.assertIn("cannot be used with paged RAM", self.check("refusals").stderr)
@@ -71,8 +82,6 @@ class DirectDiskTest(PagedTest):
         guest.expect("is up")
 
         node = {"driver": "file", "node-name": "late", "filename": path, "read-only": True, "cache": {"direct": True}}
-        for aio in "native", "io_uring":
-            self.assertIn("Unable to use", guest.refusal("blockdev-add", **node, aio=aio))
         self.assertIn("return", guest.ask(("add-fd", {"fdset-id": 2}, passed), ("blockdev-add", {**node, "filename": "/dev/fdset/2"})))
         adapter = {"driver": "vhost-scsi-pci", "wwpn": "naa.1", "vhostfd": "adapter"}  # Any descriptor will do.
         self.assertIn("not permitted", guest.ask(("getfd", {"fdname": "adapter"}, passed), ("device_add", adapter))["error"]["desc"])
@@ -84,6 +93,28 @@ class DirectDiskTest(PagedTest):
         for device in "vda", "vdb", "vda":
             guest.type(f"dd if=/dev/{device} bs=64M iflag=direct 2>/dev/null | md5sum")
             self.assertIn(hashlib.md5(contents).hexdigest(), guest.expect("  -"))
+
+
+class AsynchronousDiskTest(PagedTest):
+    def test_a_guest_copies_right_between_disks_with_native_aio_and_io_uring(self):
+        self.start("256MiB", "64MiB", host_dram="32MiB", host_nvm="512MiB")
+        contents = random.Random(2).randbytes(96 * MIB)
+        paths = [self.write_disk(contents), self.write_disk(bytes(len(contents))), self.write_disk(bytes(len(contents)))]
+        options = ["-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
+                   "-drive", f"file={paths[0]},if=virtio,format=raw,cache=none,aio=native",
+                   "-drive", f"file={paths[1]},if=virtio,format=raw,cache=none,aio=io_uring", "-object", "iothread,id=io"]
+        guest = self.enterContext(LinuxGuest(self.cluster.scratch, 256, options, self.launcher))
+        guest.expect("is up")
+        guest.monitor("blockdev-add", driver="file", filename=paths[2], aio="native", cache={"direct": True}, **{"node-name": "late"})
+        guest.monitor("device_add", driver="virtio-blk-pci", drive="late", iothread="io")
+        guest.shell("until [ -b /dev/vdc ]; do echo 1 >/sys/bus/pci/rescan; sleep 1; done")
+
+        guest.type("for copy in 'if=/dev/vda of=/dev/vdb' 'if=/dev/vdb of=/dev/vdc'; do echo copying; "
+                   "dd $copy bs=48M iflag=direct oflag=direct conv=fsync; done; dd if=/dev/vdc bs=48M iflag=direct | md5sum")
+        guest.expect("copying")
+        self.cluster.crash("host/0")
+        self.assertIn(hashlib.md5(contents).hexdigest(), guest.expect("  -"))
+        self.assertTrue(all(Path(path).read_bytes() == contents for path in paths))
 
 
 if __name__ == "__main__":

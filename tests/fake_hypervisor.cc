@@ -1,11 +1,14 @@
 // Maps RAM as QEMU does, for `tierswap run` to page, and then uses it in the ways that could pin a
 // page or free it. It prints the first expectation that fails, and exits with 1.
 //
-//     fake_hypervisor reads|refusals|advice|boot FILE
+//     fake_hypervisor reads|aio|uring|refusals|advice|boot FILE
 //
 // Block n of FILE, which is as large as the RAM, is filled with the 64-bit number n + 1. `boot`
 // ignores the file: it maps only 2 MiB, touches it, and prints "up".
 #include <fcntl.h>
+#include <liburing.h>
+#include <linux/aio_abi.h>
+#include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -13,6 +16,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <cstdint>
 #include <cstdio>
@@ -21,6 +25,11 @@
 #include <string_view>
 #include <thread>
 #include <vector>
+
+// libaio's, as `tierswap run` provides them.
+extern "C" [[gnu::weak]] int io_setup(int requests, void** context);
+extern "C" [[gnu::weak]] int io_submit(void* context, long count, iocb** requests);
+extern "C" [[gnu::weak]] int io_destroy(void* context);
 
 namespace {
 
@@ -76,6 +85,121 @@ void check_reads(const char* path) {
   }
 }
 
+struct Completion {
+  uint64_t slot;
+  int64_t result;
+};
+
+// It reads the ring of events itself, as QEMU does.
+class AioQueue {
+ public:
+  explicit AioQueue(int depth) : requests_(depth) { expect(io_setup(depth, &context_) == 0); }
+  ~AioQueue() { io_destroy(context_); }
+
+  void read(uint64_t slot, int fd, const iovec* parts, off_t offset) {
+    iocb* request = &(requests_[slot] = {.aio_data = slot,
+                                         .aio_lio_opcode = IOCB_CMD_PREADV,
+                                         .aio_fildes = static_cast<uint32_t>(fd),
+                                         .aio_buf = reinterpret_cast<uint64_t>(parts),
+                                         .aio_nbytes = 2,
+                                         .aio_offset = offset,
+                                         .aio_flags = IOCB_FLAG_RESFD,
+                                         .aio_resfd = static_cast<uint32_t>(notifier_)});
+    expect(io_submit(context_, 1, &request) == 1);
+  }
+
+  Completion wait() {
+    auto* header = static_cast<std::atomic<uint32_t>*>(context_);
+    auto &size = header[1], &head = header[2], &tail = header[3];
+    for (eventfd_t count = 0; head == tail;) eventfd_read(notifier_, &count);
+    const io_event event = static_cast<io_event*>(context_)[1 + head];
+    head = (head + 1) % size;
+    expect(event.obj == reinterpret_cast<uint64_t>(&requests_[event.data]));
+    return {event.data, event.res};
+  }
+
+ private:
+  std::vector<iocb> requests_;
+  void* context_ = nullptr;
+  int notifier_ = eventfd(0, 0);
+};
+
+class UringQueue {
+ public:
+  explicit UringQueue(int depth) { expect(io_uring_queue_init(depth, &ring_, 0) == 0); }
+  ~UringQueue() { io_uring_queue_exit(&ring_); }
+
+  void read(uint64_t slot, int fd, const iovec* parts, off_t offset) {
+    io_uring_sqe* request = io_uring_get_sqe(&ring_);
+    io_uring_prep_readv(request, fd, parts, 2, offset);
+    io_uring_sqe_set_data64(request, slot);
+    expect(io_uring_submit(&ring_) == 1);
+  }
+
+  Completion wait() {
+    io_uring_cqe* done = nullptr;
+    expect(io_uring_wait_cqe(&ring_, &done) == 0);
+    const Completion completion{done->user_data, done->res};
+    io_uring_cqe_seen(&ring_, done);
+    return completion;
+  }
+
+ private:
+  io_uring ring_;
+};
+
+// Keeps 16 direct reads in flight, each into its own part of the RAM. Together they far exceed the
+// resident limit, so their pages are evicted while the disk is at work.
+template <class Queue>
+void check_asynchronous_reads(const char* path) {
+  constexpr size_t kDepth = 16, kReads = 600, kShare = kPages / kDepth;
+  struct Read {
+    Page* pages;
+    size_t block, count;
+    iovec parts[2];
+  } reads[kDepth];
+  std::mt19937 random(1);
+  const int fd = open(path, O_RDONLY | O_DIRECT);
+  Queue queue(kDepth);
+  const auto start = [&](size_t slot) {
+    Read& read = reads[slot];
+    read.count = 1 + random() % 300;
+    read.pages = &ram[slot * kShare + random() % (kShare - read.count)];
+    read.block = random() % (kPages - read.count);
+    read.parts[0] = {read.pages, 512};
+    read.parts[1] = {read.pages->words + 64, read.count * kPageBytes - 512};
+    queue.read(slot, fd, read.parts, static_cast<off_t>(read.block * kPageBytes));
+  };
+  for (size_t slot = 0; slot < kDepth; ++slot) start(slot);
+  for (size_t done = 0; done < kReads; ++done) {
+    const auto [slot, result] = queue.wait();
+    const Read& read = reads[slot];
+    expect(result == static_cast<int64_t>(read.count * kPageBytes));
+    for (size_t i = read.count; i-- > 0;) expect(read.pages[i].holds(read.block + i + 1));
+    if (done + kDepth < kReads) start(slot);
+  }
+  const iovec two_pages[] = {{ram, kPageBytes}, {ram + 1, kPageBytes}};
+  queue.read(0, fd, two_pages, (kPages - 1) * kPageBytes);
+  expect(queue.wait().result == kPageBytes && ram->holds(kPages));
+  queue.read(0, -1, two_pages, 0);
+  expect(queue.wait().result == -EBADF);
+}
+
+void check_uring_refusals(int fd) {
+  io_uring ring;
+  expect(io_uring_queue_init(2, &ring, IORING_SETUP_SQPOLL) == -EPERM);
+  expect(io_uring_queue_init(2, &ring, 0) == 0);
+  const iovec page{ram, kPageBytes};
+  expect(io_uring_register_buffers(&ring, &page, 1) == -EPERM);
+  io_uring_prep_read_fixed(io_uring_get_sqe(&ring), fd, ram, kPageBytes, 0, 0);
+  io_uring_cqe* done = nullptr;
+  expect(io_uring_submit(&ring) == 1 && io_uring_wait_cqe(&ring, &done) == 0 &&
+         done->res == -EPERM);
+  io_uring_cqe_seen(&ring, done);
+  io_uring_prep_read(io_uring_get_sqe(&ring), fd, ram, kPageBytes, 0);
+  expect(io_uring_submit_and_get_events(&ring) == -EPERM);  // It has no hook.
+}
+
 void check_refusals(const char* path) {
   const int fd = open(path, O_RDONLY);
   char own[8];
@@ -103,6 +227,7 @@ void check_refusals(const char* path) {
     expect(refused(syscall(SYS_ioctl, fd, request, own, 0L, 0L)));
   }
   expect(ioctl(fd, FIONREAD, own) == 0);
+  check_uring_refusals(fd);
 }
 
 // The C library's MADV_DONTNEED is the balloon's, and frees. The kernel's own keeps shared memory.
@@ -129,6 +254,8 @@ int main(int argc, char** argv) {
                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == ram);
   if (check == "boot") std::puts(ram->holds(0) ? "up" : "not blank");
   if (check == "reads") check_reads(argv[2]);
+  if (check == "aio") check_asynchronous_reads<AioQueue>(argv[2]);
+  if (check == "uring") check_asynchronous_reads<UringQueue>(argv[2]);
   if (check == "refusals") check_refusals(argv[2]);
   if (check == "advice") check_advice();
 }

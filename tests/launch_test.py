@@ -5,22 +5,19 @@ import resource
 import shutil
 import signal
 import subprocess
-import tempfile
 import time
 import unittest
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from cluster import PATIENCE_S, ROOT, TIERSWAP, Cluster, run, wait_until
+from cluster import PATIENCE_S, TIERSWAP, Cluster, run, wait_until
+from direct_io_test import build_fake_hypervisor
 
 
 class LaunchTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
-        cls.program = Path(cls.enterClassContext(tempfile.TemporaryDirectory())) / "fake_hypervisor"
-        run(shutil.which("clang++-19") or "c++", "-std=c++20", "-O2", "-pthread", "-o", cls.program,
-            ROOT / "tests" / "fake_hypervisor.cc")
+        cls.program = build_fake_hypervisor(cls)
 
     def start_cluster(self, **options):
         self.cluster = self.enterContext(Cluster(pool_nodes=2, etcd_nodes=1, host_dram="1MiB", pool_node_nvm="64MiB", **options))

@@ -146,13 +146,9 @@ class PagedRamTest(GuestTest):
         self.say(f"that leaves {describe()}")
 
     def test_what_cannot_be_paged_is_refused(self):
-        qemu = qemu_command(256)
-        direct = f"file={self.cluster.dir}/admin.toml,format=raw,cache=none"
         self.assertIn("mapped no guest RAM", self.refusal_of("true"))
         self.assertIn("cannot run", self.refusal_of("/no/such/program"))
         self.assertIn("does not fit VM vm0", self.refusal_of(*qemu_command(512)))
-        for aio in "native", "io_uring":
-            self.assertIn("Unable to use", self.refusal_of(*qemu, "-drive", f"{direct},aio={aio}"))
 
 
 if __name__ == "__main__":

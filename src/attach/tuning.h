@@ -14,4 +14,8 @@ constexpr int kGuestReconnectDelayMs = 10;
 // allocate much.
 constexpr size_t kMaxBounceBufferBytes = kMiB;
 
+// The most asynchronous disk requests that run at once in one hypervisor; further ones wait. QEMU's
+// own pool, for aio=threads, has as many threads.
+constexpr size_t kMaxTransferThreads = 64;
+
 }  // namespace tierswap::tuning

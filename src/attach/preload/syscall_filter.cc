@@ -2,6 +2,7 @@
 
 #include <linux/audit.h>
 #include <linux/filter.h>
+#include <linux/io_uring.h>
 #include <linux/kvm.h>
 #include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
@@ -154,6 +155,10 @@ Result<> refuse_pinning_interfaces() {
   filter.refuse_foreign_calls();
   for (const Ioctls ioctls : kHarmlessIoctls) filter.allow({call(SYS_ioctl), request_in(ioctls)});
   filter.allow({call(SYS_ioctl), kIsChecked});
+  filter.allow({call(SYS_io_uring_setup), kIsChecked});
+  filter.allow({call(SYS_io_uring_enter), {low_word(5), kChecked}});
+  // liburing itself may wait for completions, if it submits nothing.
+  filter.allow({call(SYS_io_uring_enter), {low_word(1), 0}, {low_word(3), IORING_ENTER_GETEVENTS}});
   // The requests of these calls are in memory, which a filter cannot read.
   for (const uint32_t number : {SYS_ioctl, SYS_io_setup, SYS_io_submit, SYS_io_uring_setup,
                                 SYS_io_uring_enter, SYS_io_uring_register, SYS_process_vm_writev}) {

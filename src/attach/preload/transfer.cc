@@ -1,125 +1,87 @@
 #include "attach/preload/transfer.h"
 
-#include <liburing.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
-#include <algorithm>
+#include <cerrno>
+#include <condition_variable>
 #include <csignal>
-#include <cstdlib>
-#include <memory>
+#include <deque>
 #include <mutex>
-#include <numeric>
 #include <thread>
+#include <utility>
 
+#include "attach/preload/bounce.h"
 #include "attach/preload/guest_ram.h"
-#include "attach/preload/syscall_filter.h"
 #include "attach/tuning.h"
-#include "base/limits.h"
 
 namespace tierswap::preload {
 namespace {
 
-constexpr unsigned kRingEntries = 4096;
-constexpr int kCopyingThreads = 8;
-
-struct Running {
-  Transfer transfer;
-  size_t wanted = 0;
-  size_t done = 0;
-  size_t piece = 0;
-  std::unique_ptr<char, decltype(&std::free)> buffer{nullptr, std::free};
-
-  void copy_into_place(size_t bytes) {
-    size_t position = done;
-    const char* from = buffer.get();
-    for (const iovec& part : transfer.parts) {
-      const size_t skipped = std::min(position, part.iov_len);
-      const size_t length = std::min(part.iov_len - skipped, bytes);
-      std::copy_n(from, length, static_cast<char*>(part.iov_base) + skipped);
-      position -= skipped;
-      from += length;
-      bytes -= length;
-    }
+ssize_t perform(const Transfer& transfer) {
+  const auto& [kind, fd, parts, offset, flags, finish] = transfer;
+  switch (kind) {
+    case Transfer::Kind::read:
+      return read_unpinned(ram_bytes(), fd, parts, offset, flags);
+    case Transfer::Kind::write:
+      return ::pwritev2(fd, parts.data(), static_cast<int>(parts.size()), offset, flags);
+    case Transfer::Kind::sync:
+      return ::fsync(fd);
+    case Transfer::Kind::sync_data:
+      return ::fdatasync(fd);
   }
-};
+  std::unreachable();
+}
 
-// The caller's thread submits to a private io_uring. A few threads take the completions, and copy.
-class Engine {
+// Each transfer has a thread to itself, so one that waits for a page delays no other. Threads are
+// made as they are needed, and never end. The queue is bounded by the hypervisor's own rings.
+class Workers {
  public:
-  Engine() {
-    io_uring_params parameters{};
-    const auto fd = static_cast<int>(
-        ::syscall(SYS_io_uring_setup, kRingEntries, &parameters, 0L, 0L, kChecked));
-    if (fd < 0 || ::io_uring_queue_mmap(fd, &parameters, &ring_) != 0)
-      exit_with_error("io_uring has failed");
-    ring_.ring_fd = ring_.enter_ring_fd = fd;
-    std::iota(ring_.sq.array, ring_.sq.array + parameters.sq_entries, 0);
+  void add(Transfer transfer) {
+    std::unique_lock lock(mutex_);
+    queue_.push_back(std::move(transfer));
+    if (queue_.size() > idle_ && threads_ < tuning::kMaxTransferThreads) add_thread();
+    lock.unlock();
+    queued_.notify_one();
+  }
+
+ private:
+  // The hypervisor's signals are not for these threads.
+  void add_thread() {
     sigset_t all;
     sigset_t before;
     ::sigfillset(&all);
     ::pthread_sigmask(SIG_SETMASK, &all, &before);
-    for (int i = 0; i < kCopyingThreads; ++i) std::thread(&Engine::work, this).detach();
+    std::thread(&Workers::work, this).detach();
     ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+    ++threads_;
+    ++idle_;
   }
 
-  void submit(std::unique_ptr<Running> running) {
-    const auto& [kind, fd, parts, offset, flags, finish] = running->transfer;
-    const std::scoped_lock lock(submitting_);
-    io_uring_sqe* request = ::io_uring_get_sqe(&ring_);
-    if (kind == Transfer::Kind::read) {
-      running->piece = std::min(running->wanted - running->done, tuning::kMaxBounceBufferBytes);
-      if (!running->buffer)
-        running->buffer.reset(
-            static_cast<char*>(std::aligned_alloc(kPageSize, round_up(running->piece, kPageSize))));
-      ::io_uring_prep_read(request, fd, running->buffer.get(), running->piece,
-                           offset + running->done);
-    } else if (kind == Transfer::Kind::write) {
-      ::io_uring_prep_writev2(request, fd, parts.data(), parts.size(), offset, flags);
-    } else {
-      ::io_uring_prep_fsync(request, fd, kind == Transfer::Kind::sync ? 0 : IORING_FSYNC_DATASYNC);
-    }
-    ::io_uring_sqe_set_data(request, running.release());
-    ring_.sq.sqe_head = ring_.sq.sqe_tail;
-    io_uring_smp_store_release(ring_.sq.ktail, ring_.sq.sqe_tail);
-    ::syscall(SYS_io_uring_enter, ring_.ring_fd, ::io_uring_sq_ready(&ring_), 0L, 0L, 0L, kChecked);
-  }
-
- private:
   [[noreturn]] void work() {
-    for (;;) {
-      std::unique_lock lock(reaping_);
-      io_uring_cqe* completion = nullptr;
-      if (::io_uring_wait_cqe(&ring_, &completion) != 0) continue;
-      std::unique_ptr<Running> running(static_cast<Running*>(::io_uring_cqe_get_data(completion)));
-      int64_t result = completion->res;
-      ::io_uring_cqe_seen(&ring_, completion);
+    for (std::unique_lock lock(mutex_);; ++idle_) {
+      queued_.wait(lock, [this] { return !queue_.empty(); });
+      --idle_;
+      Transfer transfer = std::move(queue_.front());
+      queue_.pop_front();
       lock.unlock();
-      if (running->transfer.kind == Transfer::Kind::read && result >= 0) {
-        running->copy_into_place(result);
-        running->done += result;
-        if (static_cast<size_t>(result) == running->piece && running->done < running->wanted) {
-          submit(std::move(running));
-          continue;
-        }
-        result = static_cast<int64_t>(running->done);
-      }
-      running->transfer.finish(result);
+      const ssize_t result = perform(transfer);
+      std::exchange(transfer.finish, nullptr)(result < 0 ? -errno : result);
+      lock.lock();
     }
   }
 
-  std::mutex submitting_;
-  std::mutex reaping_;
-  io_uring ring_{};
+  std::mutex mutex_;
+  std::condition_variable queued_;
+  std::deque<Transfer> queue_;
+  size_t threads_ = 0;
+  size_t idle_ = 0;
 };
 
 }  // namespace
 
 void start(Transfer transfer) {
-  static auto* const engine = new Engine;  // NOLINT(*-owning-memory): its threads never end.
-  auto running = std::make_unique<Running>(std::move(transfer));
-  for (const iovec& part : running->transfer.parts) running->wanted += part.iov_len;
-  engine->submit(std::move(running));
+  static auto* const workers = new Workers;  // NOLINT(*-owning-memory): its threads never end.
+  workers->add(std::move(transfer));
 }
 
 std::vector<iovec> parts_at(uint64_t address, uint64_t length, bool is_vector) {

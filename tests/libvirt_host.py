@@ -89,8 +89,8 @@ class LibvirtHost:
     def virsh(self, *arguments, **options):
         return run("virsh", "--quiet", "--connect", self.uri, *arguments, **options)
 
-    def define(self, name, ram_mib, devices, extra="", machine="pc"):
-        """Checks the XML against libvirt's schema too."""
+    def define(self, name, ram_mib, devices, extra="", machine="pc", validate=False):
+        """Checking the XML against libvirt's schema takes several seconds."""
         file = self._root / f"{name}.xml"
         file.write_text(f"""
             <domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
@@ -106,7 +106,7 @@ class LibvirtHost:
               </devices>
               {extra}
             </domain>""".strip())
-        self.virsh("define", "--validate", file)
+        self.virsh("define", file, *["--validate"] * validate)
 
     def console(self, name):
         connection = socket.socket(socket.AF_UNIX)

@@ -1,14 +1,20 @@
 """Ordinary libvirt domains, with a swap disk and with paged RAM, under a real libvirtd."""
 
+import hashlib
 import json
 import os
+import random
+import re
+import tempfile
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Cluster, run, wait_until
 from libvirt_host import NOBODY, LibvirtHost, open_to_nobody, require_libvirt
 
 MIB = 1 << 20
+RESIDENT = "<qemu:commandline><qemu:env name='TIERSWAP_RESIDENT' value='96MiB'/></qemu:commandline>"
 
 
 class LibvirtTest(unittest.TestCase):
@@ -40,6 +46,16 @@ class LibvirtTest(unittest.TestCase):
         time.sleep(1)
         self.cluster.restart("host/0")
 
+    def swap_disk(self, name, host=0):
+        self.cluster.add_vm(name, size="256MiB", host=host)
+        return run(self.public / "tierswap", "vm", "show", name, "--libvirt", "--cluster", self.cluster.dir).stdout
+
+    def migrate(self, source, target, *options, **keywords):
+        streams = self.cluster.scratch / "streams"  # The namespaces of both see it.
+        streams.mkdir(exist_ok=True)
+        streams.chmod(0o777)
+        return source.virsh("migrate", "--live", "web", target.uri, f"unix://{streams}/web", *options, **keywords)
+
     def refusal_to_start(self, name):
         refused = self.libvirt.virsh("start", name, check=False)
         self.assertNotEqual(refused.returncode, 0)
@@ -48,8 +64,7 @@ class LibvirtTest(unittest.TestCase):
 
 class SwapDiskTest(LibvirtTest):
     def test_the_printed_xml_gives_a_disk_that_outlives_the_daemon_and_forbids_migration(self):
-        self.cluster.add_vm("swap", size="256MiB")
-        self.libvirt.define("web", 160, run(self.public / "tierswap", "vm", "show", "swap", "--libvirt", "--cluster", self.cluster.dir).stdout)
+        self.libvirt.define("web", 160, self.swap_disk("swap"), validate=True)
         guest = self.libvirt.boot("web")
         guest.shell("mkswap /dev/vda && swapon -d /dev/vda")
         self.fill(guest, 180)
@@ -70,7 +85,13 @@ class PagedRamTest(LibvirtTest):
 
 class DomainLifeTest(PagedRamTest):
     def test_one_line_pages_a_domain_for_as_long_as_it_runs(self):
-        self.libvirt.define("web", 256, self.emulator, machine="q35")
+        contents = random.Random(1).randbytes(32 * MIB)
+        image = self.enterContext(tempfile.NamedTemporaryFile(dir="/var/tmp"))  # /tmp may not allow direct I/O.
+        image.write(contents)
+        image.flush()
+        disk = f"""<disk type='file'><driver name='qemu' type='raw' cache='none' io='native'/>
+                   <source file='{image.name}'/><target dev='vda' bus='virtio'/></disk>"""
+        self.libvirt.define("web", 256, self.emulator + disk, machine="q35")
         guest = self.libvirt.boot("web")
         qemu = self.libvirt.process_of("web")
         self.assertIn("qemu-system", os.readlink(qemu / "exe"))
@@ -82,14 +103,16 @@ class DomainLifeTest(PagedRamTest):
         ram = next(fd for fd in (qemu / "fd").iterdir() if "memfd:tierswap-guest" in os.readlink(fd))
         self.assertLessEqual(ram.stat().st_blocks * 512, 160 * MIB)
         self.assertGreater(self.vms()["web@0"]["used_bytes"], 0)
+        guest.type("quit")
+        guest.type("dd if=/dev/vda bs=32M iflag=direct 2>/dev/null | md5sum")
+        self.assertIn(hashlib.md5(contents).hexdigest(), guest.expect("  -"))
 
         self.libvirt.virsh("destroy", "web")
         self.libvirt.boot("web").type("poweroff -f")
         wait_until(lambda: not self.vms(), "the VM to be removed")
 
     def test_a_domain_that_ends_while_its_daemon_and_etcd_are_down_leaves_nothing(self):
-        resident = "<qemu:commandline><qemu:env name='TIERSWAP_RESIDENT' value='96MiB'/></qemu:commandline>"
-        self.libvirt.define("web", 256, self.emulator, resident)
+        self.libvirt.define("web", 256, self.emulator, RESIDENT)
         self.libvirt.virsh("start", "--paused", "web")
         self.assertIn("96 MiB at most", self.cluster.command("vm", "show", "web@0").stdout)
         self.cluster.kill("host/0", "etcd/0")
@@ -112,23 +135,66 @@ class DomainLifeTest(PagedRamTest):
 class MigrationTest(PagedRamTest):
     hosts = 2
 
-    def migrate(self, source, target, *options, **keywords):
-        # The path is the same within the namespaces of both.
-        stream = self.cluster.scratch / "streams" / "web"
-        stream.parent.mkdir(exist_ok=True)
-        stream.parent.chmod(0o777)
-        return source.virsh("migrate", "--live", "web", target.uri, f"unix://{stream}", *options, **keywords)
+    def migrate_slowly(self, source, target, vm, fault):
+        """Injects the fault once the target has had to swap out. Returns whether the migration succeeded."""
+        with ThreadPoolExecutor() as pool:
+            migration = pool.submit(self.migrate, source, target, "--bandwidth", 30, check=False)
+            wait_until(lambda: self.vms().get(vm, {}).get("used_bytes") or migration.done(), "the target to swap out")
+            source.virsh("migrate-setspeed", "web", 1)
+            fault()
+            source.virsh("migrate-setspeed", "web", 1000)
+            return migration.result().returncode == 0
 
-    def test_a_domain_moves_to_another_host_and_back(self):
+    def expect_only(self, vm):
+        wait_until(lambda: list(self.vms()) == [vm], lambda: f"only {vm} to remain: {self.vms()}")
+        self.assertGreater(self.vms()[vm]["used_bytes"], 0)
+
+    def test_exactly_one_guest_survives_each_migration(self):
         first, second = self.machines
-        first.define("web", 256, self.emulator)
-        self.fill(first.boot("web"), 170)
+        first.define("web", 256, self.emulator, RESIDENT)
+        guest = first.boot("web")
+        self.fill(guest, 150)
         self.assertIn("not supported", self.migrate(first, second, "--postcopy", check=False).stderr)
-        for source, target, vm in (first, second, "web@1"), (second, first, "web@0"):
-            self.migrate(source, target)
-            self.check_round(target.console("web"))
-            wait_until(lambda: list(self.vms()) == [vm], lambda: f"only {vm} to remain: {self.vms()}")
-            self.assertGreater(self.vms()[vm]["used_bytes"], 0)
+
+        self.assertFalse(self.migrate_slowly(first, second, "web@1", lambda: second.virsh("destroy", "web")))
+        self.check_round(guest)
+        self.expect_only("web@0")
+
+        def crash_both_daemons():
+            self.cluster.kill("host/0", "host/1")
+            self.cluster.restart("host/0", "host/1")
+            self.cluster.wait_healthy()
+
+        self.assertTrue(self.migrate_slowly(first, second, "web@1", crash_both_daemons))
+        self.check_round(second.console("web"))
+        self.expect_only("web@1")
+
+        self.migrate(second, first)
+        self.check_round(first.console("web"))
+        self.expect_only("web@0")
+
+
+class SwapDiskMigrationTest(LibvirtTest):
+    hosts = 2
+
+    def test_a_domain_moves_if_its_disk_is_copied_too(self):
+        first, second = self.machines
+        first.define("web", 160, self.swap_disk("old"))
+        guest = first.boot("web")
+        guest.shell("mkswap /dev/vda && swapon -d /dev/vda")
+        self.fill(guest, 180)
+
+        source = re.compile(r"(?s)<source protocol='nbd'.*?</source>")
+        moved = self.cluster.scratch / "moved.xml"
+        moved.write_text(source.sub(source.search(self.swap_disk("new", host=1))[0], first.virsh("dumpxml", "--migratable", "web").stdout))
+        options = ["--xml", moved, "--copy-storage-all", "--migrate-disks", "vdz", "--disks-uri", f"unix://{self.cluster.scratch}/streams/disks"]
+        self.assertIn("tierswap-no-migration", self.migrate(first, second, *options, check=False).stderr)
+        first.virsh("qemu-monitor-command", "web", "blockdev-del", '{"node-name": "tierswap-no-migration"}')
+        self.migrate(first, second, *options)
+
+        self.cluster.command("vm", "rm", "old")
+        self.check_round(second.console("web"))
+        self.assertIn("tierswap-no-migration", second.virsh("save", "web", "/run/saved", check=False).stderr)
 
 
 if __name__ == "__main__":

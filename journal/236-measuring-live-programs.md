@@ -24,3 +24,5 @@ These were made on paper, except where a figure is given.
 
 The JVM at first failed to load its own libraries. It had placed its heap just below 4 GiB, and for RAM there, a subtraction in the seccomp filter wrapped around, so that the filter refused reads into all higher addresses.
 QEMU never maps RAM so low. The filter is mended, and the benchmark still asks for a higher address so that it can measure older builds.
+
+The Linux servers were checked with Debian 12's kernel in an emulated machine, with both devices and both versions of cgroups. That shows that they work and clean up, and nothing about their speed.

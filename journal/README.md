@@ -193,3 +193,4 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [211 An exact check for lost pages](211-an-exact-check-for-lost-pages.md) | The simulator judges each loss from the records on its disks, before and after each fault |
 | [235 A corpus of server programs](235-a-corpus-of-server-programs.md) | Excerpts of twelve running servers, split at random; guests warm in the order of recency |
 | [236 Measuring live programs](236-measuring-live-programs.md) | Redis, SQLite and a JVM run natively and take turns, beside Linux at equal DRAM |
+| [237 A guest behind KVM's MMU](237-a-guest-behind-kvms-mmu.md) | The replayer stays on the host, and a virtual processor copies each page in and out |

@@ -2,6 +2,7 @@
 
 # Guests that replay traces, the checks of what they saw, and the recording of new traces.
 layer(replay USES attach format)
+layer(kvm USES replay)
 layer(check USES replay)
 layer(record USES daemon replay)
 pkg_check_modules(NBD REQUIRED IMPORTED_TARGET libnbd)
@@ -15,7 +16,7 @@ layer(sim/scale USES sim)
 layer(sim/space USES sim)
 
 # The benchmark: real processes, on one machine (local) or on many (parts).
-layer(bench USES admin/setup check host/store)
+layer(bench USES admin/setup check host/store kvm)
 layer(bench/faults USES bench cli/cluster)
 layer(bench/peers USES bench)
 layer(bench/report USES bench)

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "host/store/capacity.h"
+#include "kvm/kvm_ram.h"
+#include "kvm/virtual_cpu.h"
 #include "replay/mapped_ram.h"
 
 namespace tierswap {
@@ -24,6 +26,16 @@ double overbooking_needed(const ClusterPlan& plan, const std::vector<GuestSpec>&
 }
 
 }  // namespace
+
+std::string_view name_of(GuestKind kind) {
+  return std::array{"memory", "NBD", "KVM"}.at(std::to_underlying(kind));
+}
+
+Result<> probe(GuestKind kind) {
+  if (kind == GuestKind::nbd) return {};
+  const Result<> allowed = PagedMemory::probe(kind == GuestKind::kvm);
+  return allowed && kind == GuestKind::kvm ? VirtualCpu::probe() : allowed;
+}
 
 ClusterPlan plan_that_admits(const Scenario& scenario, const std::vector<GuestSpec>& guests) {
   ClusterPlan plan = scenario.cluster;
@@ -54,11 +66,15 @@ Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& s
   if (kind == GuestKind::nbd) {
     return attach_disk(nbd_uri(guest.name(), sockets.nbd()), guest, contents, recorder);
   }
-  return make_paged_ram({.socket = sockets.memory(),
-                         .bytes = guest.group->memory,
-                         .resident_bytes = guest.group->resident,
-                         .share_accessed_bits = guest.group->accessed_bits},
-                        recorder);
+  auto ram =
+      make_paged_ram({.socket = sockets.memory(),
+                      .bytes = guest.group->memory,
+                      .resident_bytes = guest.group->resident,
+                      .share_accessed_bits = guest.group->accessed_bits && kind != GuestKind::kvm,
+                      .kernel_faults = kind == GuestKind::kvm},
+                     recorder);
+  if (!ram || kind != GuestKind::kvm) return ram;
+  return through_kvm(std::move(*ram), guest.group->memory, recorder);
 }
 
 }  // namespace tierswap

@@ -7,7 +7,14 @@
 namespace tierswap {
 
 // A memory guest loads and stores on memory that the host pages. An NBD guest swaps to a disk.
-enum class GuestKind : uint8_t { memory, nbd };
+// A KVM guest is a memory guest whose loads and stores are made by a virtual processor.
+enum class GuestKind : uint8_t { memory, nbd, kvm };
+
+// "memory", "NBD" or "KVM".
+std::string_view name_of(GuestKind kind);
+
+// Whether this process may run such guests, and if not, what to change.
+Result<> probe(GuestKind kind);
 
 struct Admission {
   std::vector<pb::VmSockets> sockets;  // By GuestSpec::index.

@@ -13,6 +13,9 @@
 namespace tierswap {
 namespace {
 
+const std::map<std::string, GuestKind> kGuestKinds{
+    {"memory", GuestKind::memory}, {"nbd", GuestKind::nbd}, {"kvm", GuestKind::kvm}};
+
 struct Arguments {
   std::string scenario;
   std::string json;
@@ -66,7 +69,7 @@ Result<> bench(Arguments arguments) {
                 "there is no policy " + arguments.policy + "; use " + policy_names());
   }
   if (!arguments.guests.empty()) {
-    arguments.options.guests = arguments.guests == "nbd" ? GuestKind::nbd : GuestKind::memory;
+    arguments.options.guests = kGuestKinds.at(arguments.guests);
   }
   for (const std::string& output :
        {arguments.json, arguments.html, arguments.part.record.string()}) {
@@ -150,7 +153,7 @@ const Command kBench([](CLI::App& program) {
   command.add_option("--html", arguments->html, "Write a page of charts here")->type_name("FILE");
   command
       .add_option("--guests", arguments->guests, "Default: memory, where userfaultfd is allowed")
-      ->check(CLI::IsMember({"memory", "nbd"}));
+      ->check(CLI::IsMember(kGuestKinds));
   auto* policy =
       command.add_option("--policy", arguments->policy, policy_names() + "; heat by default");
   command

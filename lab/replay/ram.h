@@ -17,6 +17,8 @@ class Ram {
 
   // Either this or touching the bytes may wait.
   virtual Page open(PageNo page, Op op) = 0;
+  // Call it after changing the open page's bytes, which may be a copy. It may wait too.
+  virtual void write_back(PageNo /*page*/) {}
   virtual void free(PageRange pages) = 0;
 
   // Whether anything was waited for since the last call. This tells a wait on swap from an access

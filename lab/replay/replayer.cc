@@ -170,7 +170,9 @@ void Replayer::access(PageNo page, Op op) {
   WriteNo found = kGarbage;
   timed([&] {
     found = contents_.identify(page, opened.bytes);
-    if (writes) contents_.fill(page, last_write_no_, opened.bytes);
+    if (!writes) return;
+    contents_.fill(page, last_write_no_, opened.bytes);
+    ram_.write_back(page);
   });
 
   if (opened.lost) {

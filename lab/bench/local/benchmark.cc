@@ -15,9 +15,9 @@ struct TestedSystem {
 };
 
 Result<GuestKind> choose_guests(std::optional<GuestKind> wanted, Console& console) {
-  if (wanted == GuestKind::nbd) return GuestKind::nbd;
-  const Result<> allowed = PagedMemory::probe();
-  if (allowed) return GuestKind::memory;
+  const GuestKind kind = wanted.value_or(GuestKind::memory);
+  const Result<> allowed = probe(kind);
+  if (allowed) return kind;
   if (wanted) return fail(allowed);
   console.say("Falling back to NBD guests: " + allowed.error().message);
   return GuestKind::nbd;
@@ -33,10 +33,9 @@ Result<TestedSystem> start_tierswap(const ServiceContext& context, const BenchOp
   }
   auto service = start_cluster_service(context, plan, *kind);
   if (!service) return fail(service);
-  return TestedSystem{
-      fmt::format("tierswap{}, {} guests", plan.policy.empty() ? "" : " " + plan.policy,
-                  kind == GuestKind::nbd ? "NBD" : "memory"),
-      std::move(*service)};
+  return TestedSystem{fmt::format("tierswap{}, {} guests",
+                                  plan.policy.empty() ? "" : " " + plan.policy, name_of(*kind)),
+                      std::move(*service)};
 }
 
 Result<TestedSystem> start_peer(const ServiceContext& context, const BenchOptions& options) {
@@ -45,7 +44,7 @@ Result<TestedSystem> start_peer(const ServiceContext& context, const BenchOption
   if (!context.scenario.faults.empty()) {
     return fail(Code::invalid, "a peer has no nodes to fail; use a scenario without faults");
   }
-  if (options.guests && serves_nbd != (options.guests == GuestKind::nbd)) {
+  if (options.guests && options.guests != (serves_nbd ? GuestKind::nbd : GuestKind::memory)) {
     return fail(Code::invalid, name + " cannot serve that kind of guest; leave --guests out");
   }
   auto service =

@@ -115,7 +115,7 @@ Result<Report> merge_parts(const Scenario& scenario, const std::vector<std::stri
 
   Report report = compile_report(scenario, guests, merge_services(scenario, *parts, start));
   report.tested = fmt::format("tierswap on {} hosts, {} guests", scenario.cluster.hosts,
-                              parts->begin()->second.nbd() ? "NBD" : "memory");
+                              parts->begin()->second.guest_kind());
   report.has_tiers = true;
   report.stall = merge_stall(*parts, start);
   check_resident_limits(workload->guests(), report);

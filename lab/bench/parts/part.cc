@@ -100,7 +100,7 @@ Result<> run_part(const Scenario& scenario, const PartOptions& options, GuestKin
   record.set_part(options.name);
   record.set_scenario(scenario.name);
   record.set_start_at(options.start_at);
-  record.set_nbd(kind == GuestKind::nbd);
+  record.set_guest_kind(std::string(name_of(kind)));
   const Result<> saved = save_part(record, options.record);
   if (saved) service.remove_guests();
   return saved;

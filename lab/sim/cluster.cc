@@ -235,26 +235,27 @@ bool Cluster::may_refuse(Host& host) {
   return false;
 }
 
-// Quotas that are not overbooked are backed in full while every pool node serves. But a node that
-// leaves takes its share of each reservation with it, and by then a host that overbooks may have
-// filled the rest of a pool that was larger. Those pages cannot be evicted.
+// Quotas that are not overbooked are backed in full while every pool node serves. The one exception
+// is a node that is removed by force. It takes its share of each reservation with it, and by then a
+// host that overbooks may have filled the rest of a pool that was larger. Those pages cannot be
+// evicted, but their garbage and padding can, so only the pages count.
 bool Cluster::is_backed(const Host& host) {
   if (host.options().overbook > 1 || !std::ranges::all_of(pool(), &Node::serving)) return false;
-  if (std::ranges::none_of(pool_servers, &Node::retired)) return true;
+  if (std::ranges::none_of(pool_servers, &Node::retired_by_force)) return true;
 
-  std::set<uint32_t> overbookers;
   uint64_t guaranteed = 0;
-  for (const Host& other : hosts) {
-    if (other.options().overbook > 1) overbookers.insert(other.id());
-    guaranteed += 2 * guarantee_of(other, plan);
-  }
-  uint64_t grantable = 0;
   uint64_t overbooked = 0;
-  for (const PoolServer* server : pool()) {
-    grantable += server->status().grantable_bytes();
-    for (const uint32_t id : overbookers) overbooked += server->usage_of(id).used_bytes();
+  for (Host& other : hosts) {
+    guaranteed += guarantee_of(other, plan);
+    if (other.options().overbook > 1 && other.serving()) overbooked += other.max_bytes_in_pool();
   }
-  return overbooked == 0 || overbooked + guaranteed <= grantable;
+  return overbooked == 0 || (overbooked + guaranteed) * 16 / 15 <= pool_room();
+}
+
+// For one copy of everything, the nodes' reserves included.
+uint64_t Cluster::pool_room() {
+  const uint64_t nodes = std::ranges::count_if(pool(), &Node::serving);
+  return nodes * (plan.pool_nvm_bytes - kPoolJournalBytes) / 2;
 }
 
 // Tiers this small lose much to whole pages not filling an extent, and to the journals. On tiers of
@@ -263,8 +264,7 @@ bool Cluster::is_backed(const Host& host) {
 uint64_t Cluster::room_for(Host& host) {
   const uint64_t extent = host_extent_bytes(plan.host_nvm_bytes);
   const uint64_t extents = host.shard().status().local_room_bytes() / extent;
-  const uint64_t nodes = std::ranges::count_if(pool(), &Node::serving);
-  uint64_t pool_bytes = nodes * (plan.pool_nvm_bytes - kPoolJournalBytes) / 2;
+  uint64_t pool_bytes = pool_room();
   for (const Host& other : hosts) {
     if (&other == &host) continue;
     // Each fifteen bytes that a node promises keep a sixteenth in its reserve.

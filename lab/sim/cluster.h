@@ -62,6 +62,7 @@ class Cluster {
   void note_pool_harm(PoolServer& server, HarmLedger::Harm kind);
   bool may_refuse(Host& host);
   bool is_backed(const Host& host);
+  uint64_t pool_room();
   uint64_t room_for(Host& host);
 
   Time fault_free_since_ = kNever;

@@ -121,11 +121,9 @@ std::string health_problem(Cluster& cluster) {
 }
 
 bool pool_is_full(Cluster& cluster) {
-  constexpr uint64_t kJournalMirrorBytes = 64 * kKiB;  // Half the journal of a full node here.
   return std::ranges::all_of(cluster.pool(), [](const PoolServer* server) {
     const pb::PoolNodeStatus status = server->status();
-    const uint64_t room = status.capacity_bytes() - kJournalMirrorBytes;
-    return server->draining || 100 * status.used_bytes() > 85 * room;
+    return server->draining || 100 * status.used_bytes() > 85 * status.capacity_bytes();
   });
 }
 

@@ -99,11 +99,25 @@ Result<> Host::discard_pages() {
   return shard().override_start(pb::DISCARD_PAGES);
 }
 
+static uint64_t max_bytes_of(const PageModel& page) {
+  return page.max_bytes() > 0 ? record_bytes(page.max_bytes()) + sizeof(SlotSummary) : 0;
+}
+
 uint64_t Host::max_bytes_stored() const {
   uint64_t stored = 0;
   for (const auto& [name, tenant] : tenants) {
-    for (const PageModel& page : tenant.model.pages) {
-      if (page.max_bytes() > 0) stored += record_bytes(page.max_bytes()) + sizeof(SlotSummary);
+    for (const PageModel& page : tenant.model.pages) stored += max_bytes_of(page);
+  }
+  return stored;
+}
+
+uint64_t Host::max_bytes_in_pool() {
+  uint64_t stored = 0;
+  for (const auto& [name, tenant] : tenants) {
+    const VmModel& vm = tenant.model;
+    for (PageNo page = 0; page < vm.pages.size(); ++page) {
+      if (shard().location_of(vm.id(), vm.in_vm(page)).in_pool())
+        stored += max_bytes_of(vm.pages[page]);
     }
   }
   return stored;

@@ -25,6 +25,7 @@ class Host final : public Node {
   pb::Remedy remedy() const { return daemon_ ? daemon_->shard.status().remedy() : pb::NO_REMEDY; }
   Result<> discard_pages();           // An operator gives up its pool pages, so that it can start.
   uint64_t max_bytes_stored() const;  // By the model, records and their summaries included.
+  uint64_t max_bytes_in_pool();       // The part of that which is in the pool. While it is serving.
 
   // These are carried out when the daemon can. None is tried again after a refusal. A VM whose
   // adding met a crash is removed.

@@ -1,0 +1,85 @@
+// A pool in which only one node has room. A segment needs room on two nodes, so
+// no write fits until segments have been moved, and today that takes longer than a write may wait.
+//
+// That is a known bug, and these tests end with the simulator's verdict `out of room`. They are
+// disabled because a verdict ends the process. `make test` runs each alone, as an expected failure.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/faults/faults.h"
+#include "sim/run/simulation.h"
+
+namespace tierswap::sim {
+namespace {
+
+struct UnevenPool : Simulation {
+  explicit UnevenPool(const Plan& plan) : Simulation(1, plan) {
+    spdlog::set_level(spdlog::level::critical);
+    for (Node* node : cluster.nodes()) node->start();
+    heal();
+  }
+
+  void add_vm(Host& host, uint32_t pages) {
+    pb::VmSpec spec;
+    spec.set_name(fmt::format("vm{}", host.id()));
+    spec.set_size_bytes(pages * kPageSize);
+    spec.set_quota_bytes(pages * kPageSize);
+    host.order_vm(spec, {});
+    heal();
+    ensure(host.tenants.size() == 1, "the VM is admitted");
+  }
+
+  // Writes pages that do not compress, from `first` on, until one is refused or the VM is full.
+  // Returns the page at which it stopped.
+  PageNo write_from(Host& host, PageNo first) {
+    Tenant& vm = host.tenants.begin()->second;
+    for (PageNo page = first; page < vm.model.pages.size(); ++page) {
+      const Time deadline = host.computer().process.now() + kJudgedWait;
+      const PackedPage packed = pack(contents_of(draw_content(world.random(), 1)));
+      if (!world.run(vm.space()->swap_out(page, packed, deadline))) return page;
+    }
+    return vm.model.pages.size();
+  }
+
+  Host& first = cluster.hosts.front();
+  Host& second = cluster.hosts.back();
+};
+
+// Found by seed 204928 of commit a895e45.
+TEST(RoomOnOneNode, DISABLED_ANodeThatJoinsANearlyFullPoolIsUsedInTime) {
+  UnevenPool pool({.hosts = 2, .pool_nvm_bytes = 1856 * kKiB, .overbook = 3});
+  pool.add_vm(pool.first, 550);
+  pool.add_vm(pool.second, 320);
+  ASSERT_EQ(pool.write_from(pool.first, 0), 550);
+
+  pool.cluster.end_fault_free_period();
+  pool.cluster.add_pool_node().start();
+  pool.heal();
+  pool.fill();
+  EXPECT_TRUE(std::ranges::all_of(pool.second.tenants.begin()->second.model.pages,
+                                  &VmModel::Page::is_surely_stored));
+}
+
+// Found by seed 7312192 of commit a895e45.
+TEST(RoomOnOneNode, DISABLED_AQuotaIsBackedOnceANodeHasReturnedEmptyToARepairedPool) {
+  UnevenPool pool({.hosts = 2,
+                   .pool_nodes = 4,
+                   .pool_nvm_bytes = 1536 * kKiB,
+                   .overbook = 2,
+                   .first_host_overbooks = false});
+  pool.add_vm(pool.first, 480);
+  pool.add_vm(pool.second, 480);
+  pool.write_from(pool.second, 0);
+
+  pool.cluster.end_fault_free_period();
+  PoolServer& emptied = *pool.cluster.pool().back();
+  wipe(pool.cluster, emptied);
+  pool.world.run_for(15s);
+  const PageNo refused = pool.write_from(pool.first, 0);
+  emptied.start();
+  pool.heal();
+  EXPECT_EQ(pool.write_from(pool.first, refused), 480);
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -21,9 +21,15 @@ BOOT = """set -e
 hostname $(basename $PWD)
 umount --recursive --lazy /sys/fs/cgroup || true
 for path in run var/cache var/lib var/log etc/libvirt etc/passwd etc/group; do mount --bind $path /$path; done
+# If only root may use KVM, libvirt probes QEMU again for each command, which takes seconds.
+[ ! -e /dev/kvm ] || { install -m 600 /dev/null no-kvm; mount --bind no-kvm /dev/kvm; }
 virtlogd &
 libvirtd &
 wait"""
+QEMU_CONF = """security_driver = "none"
+cgroup_controllers = []
+cgroup_device_acl = ["/dev/null", "/dev/full", "/dev/zero", "/dev/random", "/dev/urandom", "/dev/ptmx"]
+"""
 
 
 def require_libvirt():
@@ -69,7 +75,7 @@ class LibvirtHost:
         for file, text in {"passwd": f"root:x:0:0::/:\nlibvirt-qemu:x:{NOBODY}:{NOBODY}::/:\n",
                            "group": f"root:x:0:\nlibvirt-qemu:x:{NOBODY}:\n",
                            "libvirt/libvirtd.conf": f'auth_unix_rw = "none"\nhost_uuid = "{uuid.uuid4()}"\n',
-                           "libvirt/qemu.conf": 'security_driver = "none"\ncgroup_controllers = []\n'}.items():
+                           "libvirt/qemu.conf": QEMU_CONF}.items():
             (self._root / "etc" / file).write_text(text)
         with open(self._root / "log", "w") as log:
             self._process = subprocess.Popen([*UNSHARE, "sh", "-c", BOOT], cwd=self._root, stdout=log, stderr=log)
@@ -89,8 +95,8 @@ class LibvirtHost:
     def virsh(self, *arguments, **options):
         return run("virsh", "--quiet", "--connect", self.uri, *arguments, **options)
 
-    def define(self, name, ram_mib, devices, extra="", machine="pc", validate=False):
-        """Checking the XML against libvirt's schema takes several seconds."""
+    def define(self, name, ram_mib, devices, extra="", machine="pc"):
+        """Checks the XML against libvirt's schema too."""
         file = self._root / f"{name}.xml"
         file.write_text(f"""
             <domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
@@ -106,7 +112,7 @@ class LibvirtHost:
               </devices>
               {extra}
             </domain>""".strip())
-        self.virsh("define", file, *["--validate"] * validate)
+        self.virsh("define", "--validate", file)
 
     def console(self, name):
         connection = socket.socket(socket.AF_UNIX)

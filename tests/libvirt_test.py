@@ -64,7 +64,7 @@ class LibvirtTest(unittest.TestCase):
 
 class SwapDiskTest(LibvirtTest):
     def test_the_printed_xml_gives_a_disk_that_outlives_the_daemon_and_forbids_migration(self):
-        self.libvirt.define("web", 160, self.swap_disk("swap"), validate=True)
+        self.libvirt.define("web", 160, self.swap_disk("swap"))
         guest = self.libvirt.boot("web")
         guest.shell("mkswap /dev/vda && swapon -d /dev/vda")
         self.fill(guest, 180)
@@ -115,6 +115,7 @@ class DomainLifeTest(PagedRamTest):
         self.libvirt.define("web", 256, self.emulator, RESIDENT)
         self.libvirt.virsh("start", "--paused", "web")
         self.assertIn("96 MiB at most", self.cluster.command("vm", "show", "web@0").stdout)
+        self.cluster.command("vm", "set", "web@0", "--resident", "64MiB", "--quota", "256MiB")
         self.cluster.kill("host/0", "etcd/0")
         self.libvirt.virsh("destroy", "web")
         self.cluster.restart("host/0")

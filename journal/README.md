@@ -40,6 +40,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [133 A pool node that reboots](133-a-pool-node-that-reboots.md) | Its peers confirm its disk before any host relies on its word |
 | [200 A replaced machine](200-a-replaced-machine.md) | A host's commit counter names its machine, and a machine that was replaced does not recover |
 | [201 An API for schedulers](201-an-api-for-schedulers.md) | JSON over HTTPS, served by each host on its own port, and used by the command line too |
+| [202 Renewing and revoking](202-renewing-and-revoking.md) | Signed certificates and revocation lists travel through etcd, and TLS contexts follow their files |
 
 ## Paging a guest
 

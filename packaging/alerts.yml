@@ -76,6 +76,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found corrupt bytes. See CORRUPTION."
 
+      - alert: TierswapCertificateExpiring
+        expr: tierswap_certificate_expiry_timestamp_seconds - time() < 31 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. See CERTIFICATE_EXPIRING."
+
+      - alert: TierswapRevocationMissed
+        expr: tierswap_revoked_certificates < scalar(max(tierswap_revoked_certificates))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} still accepts a key that was revoked. Run `tierswap keys publish`, and read its log."
+
       - alert: TierswapWear
         expr: rate(tierswap_pingpong_bytes_total[30m]) / rate(tierswap_nvm_written_bytes_total[30m]) > 0.05
         for: 30m

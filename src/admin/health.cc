@@ -58,6 +58,8 @@ constexpr ProblemKind kCorruption{"CORRUPTION",
 constexpr ProblemKind kStalling{"STALLING",
                                 "Fix any other problem first; then give those guests more memory."};
 constexpr ProblemKind kWear{"WEAR", "Give the host more NVM, or its busiest guests more memory."};
+constexpr ProblemKind kCertificateExpiring{"CERTIFICATE_EXPIRING",
+                                           "Run `tierswap keys renew`. No guest has to stop."};
 
 bool exceeds(uint64_t part, double share, uint64_t whole) {
   return static_cast<double>(part) > share * static_cast<double>(whole);
@@ -82,6 +84,13 @@ class ProblemFinder {
         continue;
       }
       examine(*answer);
+    }
+    for (const auto& [holder, left] : view.certificate_lifetimes) {
+      node_ = holder;
+      if (left >= kCertificateWarningTime) continue;
+      report(kCertificateExpiring, left.count() < 0
+                                       ? "it has expired"
+                                       : fmt::format("it expires in {} days", left.count()));
     }
   }
 

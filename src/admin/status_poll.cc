@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "io/linux/certificate.h"
 #include "io/signal.h"
 #include "registry/registry.h"
 
@@ -25,6 +26,7 @@ class StatusPoll {
         progress_(loop) {}
 
   Task<ClusterView> run() {
+    note_own_certificates();
     for (uint32_t id = 0; id < config_.hosts.size(); ++id) start(ask_host(id, config_.hosts[id]));
     for (uint32_t id = 0; id < config_.pool_nodes.size(); ++id)
       start(ask_pool_node(id, config_.pool_nodes[id]));
@@ -49,6 +51,23 @@ class StatusPoll {
   bool is_retired(uint32_t host) const { return retired_.contains(host_name(host)); }
   void start(Task<> task) { tasks_.spawn(then_notify(std::move(task))); }
 
+  void note_expiry(const std::string& holder, std::optional<std::chrono::sys_seconds> expiry) {
+    if (!expiry) return;
+    view_.certificate_lifetimes[holder] =
+        std::chrono::floor<std::chrono::days>(*expiry - std::chrono::system_clock::now());
+  }
+
+  // No node presents these.
+  void note_own_certificates() {
+    const TlsFiles& files = config_.tls;
+    if (const auto authority = Certificate::read(files.ca))
+      note_expiry(Registry::kAuthority, authority->expiry());
+    for (const auto& file : {files.certificate, files.ca.parent_path() / "scheduler.crt"}) {
+      if (const auto own = Certificate::read(file))
+        note_expiry(own->name().value_or(""), own->expiry());
+    }
+  }
+
   Task<> then_notify(Task<> task) {
     co_await task;
     progress_.notify();
@@ -65,6 +84,7 @@ class StatusPoll {
       pb::Reply reply = co_await peer->call(request, deadline_ - loop_.now());
       const Result<> answered = outcome(reply);
       if (answered) {
+        note_expiry(name, peer->certificate_expiry());
         connections_[{name, address}] = std::move(peer);
         co_return reply;
       }
@@ -109,6 +129,8 @@ class StatusPoll {
     Registry registry(**member);
     const Result<Roster> roster = co_await registry.roster();
     answer = roster ? Result<>() : fail(roster);
+    if (!config_.has_external_etcd())
+      note_expiry("etcd/" + std::to_string(id), (*member)->certificate_expiry());
     if (!roster || std::exchange(listed_, true)) co_return;
     retired_ = roster->retired;
     for (const pb::PoolMember& node : roster->pool_members) {

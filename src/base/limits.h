@@ -29,4 +29,7 @@ inline constexpr uint64_t kMaxMessageBytes = 32 * kMiB;
 inline constexpr Duration kRecentWindow = 10min;
 inline constexpr Duration kStallWindow = 1min;
 
+// Nodes and `tierswap status` warn this long before a certificate expires, as alerts.yml does.
+inline constexpr std::chrono::days kCertificateWarningTime{31};
+
 }  // namespace tierswap

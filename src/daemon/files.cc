@@ -25,7 +25,8 @@ Result<> make_private_folder(const std::filesystem::path& folder) {
 Result<> write_file(const std::filesystem::path& file, ByteView contents) {
   std::error_code ignored;
   std::filesystem::create_directories(file.parent_path(), ignored);
-  const std::filesystem::path draft = file.string() + ".new";
+  // The nodes of one machine share some files, and may replace them at the same moment.
+  const std::filesystem::path draft = fmt::format("{}.new{}", file.string(), ::getpid());
   const Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
   if (!fd || ::write(fd.get(), contents.data(), contents.size()) != std::ssize(contents) ||
       ::fsync(fd.get()) != 0 || ::rename(draft.c_str(), file.c_str()) != 0) {

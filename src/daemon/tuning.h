@@ -17,6 +17,11 @@ constexpr size_t kMaxMetricsConnections = 16;
 constexpr Duration kMetricsRequestTimeout = 5s;
 constexpr Duration kMetricsAcceptRetryDelay = 100ms;  // At that limit, or after a failed accept.
 
+// How often a node asks etcd for renewals and revocations. It bounds how long a stolen key still
+// works, and costs two reads.
+constexpr Duration kKeyUpdateInterval = 5s;
+constexpr Duration kExpiryWarningInterval = 12h;
+
 // The buckets of every latency histogram, from a DRAM hit to the default write timeout. Each costs
 // one series for each histogram and shard.
 constexpr std::array<Duration, 11> kLatencyBucketBounds = {25us,   50us, 100us, 250us, 500us, 1ms,

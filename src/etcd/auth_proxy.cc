@@ -60,6 +60,11 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
                        {.authorize = authorize, .socket = kEtcdSocket, .trusts = is_trusted});
   if (!proxy) return fail(proxy);
   opened->proxy_ = std::move(*proxy);
+  auto etcd = EtcdGateway::make(opened->loop_, config.etcd_options());
+  if (!etcd) return fail(etcd);
+  opened->etcd_ = std::move(*etcd);
+  opened->keys_.emplace(opened->loop_, *opened->etcd_, config.tls,
+                        "etcd/" + std::to_string(config.id));
   opened->thread_ = std::jthread([&loop = opened->loop_] { loop.run(); });
   return opened;
 }

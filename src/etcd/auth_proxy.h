@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "daemon/key_updater.h"
 #include "etcd/https_proxy.h"
 #include "etcd/member_config.h"
 
@@ -24,6 +25,8 @@ class AuthProxy {
  private:
   LinuxLoop loop_;
   std::unique_ptr<HttpsProxy> proxy_;
+  std::unique_ptr<EtcdGateway> etcd_;
+  std::optional<KeyUpdater> keys_;  // Keeps the member's keys current, for the proxy and for etcd.
   std::jthread thread_;
 };
 

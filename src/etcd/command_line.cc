@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/address.h"
+#include "io/linux/certificate.h"
 
 namespace tierswap {
 namespace {
@@ -52,6 +53,9 @@ std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const Etcd
       "--logger=zap",
       "--log-level=warn",
   };
+  // etcd reads this, its certificate and its key again for each connection.
+  if (std::error_code ignored; std::filesystem::exists(revocation_file(config.tls.ca), ignored))
+    command.push_back("--peer-crl-file=" + revocation_file(config.tls.ca).string());
   if (!config.metrics.empty())
     command.push_back("--listen-metrics-urls=http://" + listen_address(config.metrics));
   return command;

@@ -32,7 +32,7 @@ using Response = http::response<http::string_body>;
 // Shared with the connections. An I/O error throws, which ends that connection's coroutine.
 struct ProxyState {
   tcp::acceptor acceptor;
-  asio::ssl::context tls;
+  std::shared_ptr<TlsKeys> keys;
   ProxyRules rules;
 };
 
@@ -48,12 +48,13 @@ int agree_to_http2(SSL* /*session*/, const unsigned char** chosen, unsigned char
 }
 
 // Closing both ends stops the flow in the other direction too.
-awaitable<void> relay(auto& from, auto& to) {
+awaitable<void> relay(auto& from, auto& to, auto is_revoked) {
   std::string bytes(tuning::kProxyMaxRequestBytes, 0);
   boost::system::error_code ended;
   auto noting_end = asio::redirect_error(use_awaitable, ended);
   while (!ended) {
     const size_t size = co_await from.async_read_some(asio::buffer(bytes), noting_end);
+    if (is_revoked()) break;
     if (!ended) co_await asio::async_write(to, asio::buffer(bytes, size), noting_end);
   }
   beast::get_lowest_layer(from).close();
@@ -73,16 +74,17 @@ awaitable<Response> forward_request(ServerStream& server, std::string path, std:
   co_return Response{parser.get().result(), 11, std::move(parser.get().body())};
 }
 
-awaitable<void> filter_requests(const ProxyRules& rules, std::string caller, ClientStream& client,
+awaitable<void> filter_requests(const ProxyState& state, std::string caller, ClientStream& client,
                                 ServerStream& server) {
   for (beast::flat_buffer buffer(tuning::kProxyMaxRequestBytes);;) {
     http::request_parser<http::string_body> parser;
     parser.body_limit(tuning::kProxyMaxRequestBytes);
     client.next_layer().expires_after(tuning::kProxyIdleTimeout);
     co_await http::async_read(client, buffer, parser, use_awaitable);
+    if (state.keys->has_revoked_peer(client.native_handle())) co_return;
 
     const ProxyRules::Request request{caller, parser.get().target(), parser.get().body()};
-    ProxyRules::Decision decision = rules.authorize(request);
+    ProxyRules::Decision decision = state.rules.authorize(request);
     Response response;
     if (const auto* own = std::get_if<HttpAnswer>(&decision)) {
       response = {static_cast<http::status>(own->status), 11, own->body};
@@ -101,19 +103,20 @@ awaitable<void> serve(std::shared_ptr<ProxyState> state, tcp::socket socket) {
   socket.set_option(tcp::no_delay(true));
   socket.set_option(tcp::socket::keep_alive(true));
   ServerStream server(socket.get_executor());
-  ClientStream client(std::move(socket), state->tls);
+  ClientStream client(std::move(socket), state->keys->context());
   client.next_layer().expires_after(tuning::kProxyIoTimeout);
   co_await client.async_handshake(ClientStream::server, use_awaitable);
   client.next_layer().expires_never();
-  const Result<std::string> caller = name_in(SSL_get0_peer_certificate(client.native_handle()));
+  const Result<std::string> caller = certified_peer(client.native_handle(), *state->keys);
   if (!caller) co_return;
 
   const ProxyRules& rules = state->rules;
   if (!rules.socket.empty()) co_await server.socket().async_connect({rules.socket}, use_awaitable);
   if (rules.trusts && rules.trusts(*caller)) {
-    co_await (relay(client, server) && relay(server, client));
+    const auto is_revoked = [&] { return state->keys->has_revoked_peer(client.native_handle()); };
+    co_await (relay(client, server, is_revoked) && relay(server, client, is_revoked));
   } else {
-    co_await filter_requests(rules, *caller, client, server);
+    co_await filter_requests(*state, *caller, client, server);
   }
 }
 
@@ -152,13 +155,16 @@ Result<std::unique_ptr<HttpsProxy>> HttpsProxy::open(LinuxLoop& loop, const std:
                                                      const TlsFiles& files, ProxyRules rules) {
   const Result<Address> parsed = parse_address(address);
   if (!parsed) return fail(parsed);
-  Result<asio::ssl::context> tls = make_tls_context(files);
-  if (!tls) return fail(tls);
-  SSL_CTX_set_alpn_select_cb(tls->native_handle(), agree_to_http2, nullptr);
+  auto keys = TlsKeys::load(files, [](const TlsFiles& changed) {
+    Result<asio::ssl::context> tls = make_tls_context(changed);
+    if (tls) SSL_CTX_set_alpn_select_cb(tls->native_handle(), agree_to_http2, nullptr);
+    return tls;
+  });
+  if (!keys) return fail(keys);
   try {
     const tcp::endpoint endpoint(asio::ip::make_address(parsed->host), parsed->port);
     return std::make_unique<BeastProxy>(std::make_shared<ProxyState>(
-        tcp::acceptor(loop.context(), endpoint), std::move(*tls), std::move(rules)));
+        tcp::acceptor(loop.context(), endpoint), std::move(*keys), std::move(rules)));
   } catch (const boost::system::system_error& error) {
     return fail(Code::io, "cannot listen on " + address + ": " + error.code().message());
   }

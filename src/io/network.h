@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/future.h"
 #include "base/result.h"
@@ -23,6 +24,9 @@ class Connection {
 
   // Whom the other end's certificate names: "host/3", "pool/0" or "admin".
   virtual const std::string& peer() const = 0;
+
+  // When that certificate expires. Empty in the simulator.
+  virtual std::optional<std::chrono::sys_seconds> peer_expiry() const { return {}; }
 
   // Nothing is delivered before this.
   virtual void start(Callbacks callbacks) = 0;

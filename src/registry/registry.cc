@@ -329,6 +329,15 @@ Task<Result<Bytes>> Registry::claim_secret(OwnerId owner, Bytes check) {
   co_return record.check();
 }
 
+Task<Result<pb::KeyRecord>> Registry::keys(std::string holder) {
+  return read_record<pb::KeyRecord>(etcd_, "keys/" + holder);
+}
+
+Task<Result<>> Registry::put_keys(std::string holder, pb::KeyRecord keys) {
+  return update_record<pb::KeyRecord>(
+      etcd_, "keys/" + holder, [keys = std::move(keys)](pb::KeyRecord& record) { record = keys; });
+}
+
 Task<Result<pb::DiskRecord>> Registry::disk(std::string name) {
   return read_record<pb::DiskRecord>(etcd_, "disks/" + name);
 }

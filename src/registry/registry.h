@@ -8,6 +8,7 @@
 //   owned/host/3/0/NAME                          an index of one owner's keys under vms/
 //   removed/host/3/0/ID                          a removed VM whose pages a catalog may still list
 //   retired/host/3  retired/pool/0               written only by an operator, and never erased
+//   keys/host/3  keys/authority                  certificates, written only by an operator
 #pragma once
 
 #include <set>
@@ -69,6 +70,11 @@ class Registry {
   // Records the check value of a shard's secret, unless one is recorded already. Returns the one
   // that etcd then holds.
   Task<Result<Bytes>> claim_secret(OwnerId owner, Bytes check);
+
+  // `holder` is kAuthority, or the name in a certificate. An absent record reads as empty.
+  static constexpr auto kAuthority = "authority";
+  Task<Result<pb::KeyRecord>> keys(std::string holder);
+  Task<Result<>> put_keys(std::string holder, pb::KeyRecord keys);
 
   // An absent record reads as all zeros.
   Task<Result<pb::DiskRecord>> disk(std::string name);

@@ -44,6 +44,9 @@ class Peer {
   uint64_t connections() const { return connections_; }
 
   const std::string& address() const { return address_; }
+  std::optional<std::chrono::sys_seconds> certificate_expiry() const {
+    return connection_ ? connection_->peer_expiry() : std::nullopt;
+  }
 
  private:
   struct Call {

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
-
 #include "base/address.h"
 #include "daemon/files.h"
 
@@ -11,11 +9,6 @@ namespace tierswap {
 namespace {
 
 namespace fs = std::filesystem;
-
-std::string read_file(const fs::path& file) {
-  std::ifstream in(file);
-  return {std::istreambuf_iterator<char>(in), {}};
-}
 
 void apply_nvm_plan(const ClusterPlan& plan, StorageConfig& config) {
   config.nvm_read_us = plan.nvm_read_latency / 1us;
@@ -72,6 +65,10 @@ bool ClusterFolder::holds_cluster() const {
   return fs::exists(admin_config_file(path_), ignored);
 }
 
+Result<Authority> ClusterFolder::read_authority() const {
+  return Authority::load({read_file(path_ / "keys/ca.crt"), read_file(path_ / "keys/ca.key")});
+}
+
 Result<> ClusterFolder::remove(const Role& role, uint32_t id) const {
   Result<AdminConfig> admin = read_admin();
   if (!admin) return fail(admin);
@@ -95,10 +92,12 @@ ClusterDraft ClusterDraft::create(ClusterFolder folder, const std::string& clust
 Result<ClusterDraft> ClusterDraft::open(ClusterFolder folder) {
   const Result<AdminConfig> admin = folder.read_admin();
   if (!admin) return fail(admin);
-  const fs::path keys = folder.path() / "keys";
-  const auto authority = Authority::load({read_file(keys / "ca.crt"), read_file(keys / "ca.key")});
+  const Result<Authority> authority = folder.read_authority();
   if (!authority) return fail(authority);
+  const Result<Revocations> revoked = read_revocations(folder.path() / "keys/ca.crt");
+  if (!revoked) return fail(revoked);
   ClusterDraft draft(std::move(folder), *authority, *admin);
+  draft.revoked_ = *revoked;
   if (admin->has_external_etcd()) {
     if (const Result<> read = draft.read_etcd_keys(admin->etcd_tls); !read) return fail(read);
   }
@@ -150,6 +149,7 @@ TlsFiles ClusterDraft::add_keys(const fs::path& home, const fs::path& stem,
                                 const Credentials& credentials) {
   TlsFiles names{stem.parent_path() / "ca.crt", stem.string() + ".crt", stem.string() + ".key"};
   files_[home / names.ca] = authority_.own().certificate;
+  files_[home / revocation_file(names.ca)] = authority_.revocation_list(revoked_);
   files_[home / names.certificate] = credentials.certificate;
   files_[home / names.key] = credentials.key;
   return names;

@@ -41,6 +41,7 @@ class ClusterFolder {
   std::filesystem::path config_file(const Role& role, uint32_t id) const;
   bool holds_cluster() const;
   Result<AdminConfig> read_admin() const { return read_admin_config(path_); }
+  Result<Authority> read_authority() const;
 
   // Blanks a retired node's address in admin.toml. Its number stays taken, and its config and keys
   // stay where they are.
@@ -96,6 +97,7 @@ class ClusterDraft {
   ClusterFolder folder_;
   Authority authority_;
   AdminConfig admin_;
+  Revocations revoked_;
   std::string etcd_ca_;  // These two are for an external etcd.
   Credentials etcd_client_;
   std::map<std::filesystem::path, Bytes> files_;

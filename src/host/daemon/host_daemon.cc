@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "daemon/files.h"
+#include "daemon/key_updater.h"
 #include "daemon/mount_note.h"
 #include "daemon/process.h"
 #include "daemon/real_machine.h"
@@ -40,8 +41,8 @@ ShardOptions shard_options(const HostConfig& config, uint32_t shard, const Bytes
           .overbook = config.overbook};
 }
 
-Task<HealthReport> report_health(HostControl& control, bool each_vm) {
-  co_return health_report(co_await control.status(), each_vm);
+Task<HealthReport> report_health(HostControl& control, const KeyUpdater& keys, bool each_vm) {
+  co_return health_report(co_await control.status(), each_vm, keys.metrics());
 }
 
 Task<> announce_when_serving(std::list<ShardThread>& shards, std::string name) {
@@ -71,6 +72,7 @@ Result<> run_host(const HostConfig& config, bool take_over) {
   if (!etcd) return fail(etcd);
   nbd::BorrowedBytes borrowed = 0;
   std::list<ShardThread> shards;
+  KeyUpdater keys(loop, **etcd, config.tls, host_name(config.id));
   Registration registration(loop, **etcd, config, machine.id);
   HostControl control(loop, config, registration, shards);
   HostApi api(config.id, control);
@@ -81,7 +83,7 @@ Result<> run_host(const HostConfig& config, bool take_over) {
   Server server(loop, **network, std::bind_front(&HostControl::handle, &control));
   if (Result<> listening = server.listen(config.listen); !listening) return listening;
   const auto metrics_server = MetricsServer::open(
-      loop, config.metrics, [&] { return report_health(control, config.vm_metrics); });
+      loop, config.metrics, [&] { return report_health(control, keys, config.vm_metrics); });
   if (!metrics_server) return fail(metrics_server);
   auto launch_socket = listen_for_launches(loop, config.socket_folder(), *guests);
   if (!launch_socket) return fail(launch_socket);

@@ -76,8 +76,7 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
 
 }  // namespace
 
-HealthReport health_report(const pb::HostStatus& host, bool each_vm) {
-  MetricSet metrics;
+HealthReport health_report(const pb::HostStatus& host, bool each_vm, MetricSet metrics) {
   std::string problem;
   for (int id = 0; id < host.shards_size(); ++id) {
     const pb::ShardStatus& shard = host.shards(id);

@@ -6,6 +6,6 @@
 namespace tierswap {
 
 // With `each_vm`, the metrics include series that are labelled with the VMs' names.
-HealthReport health_report(const pb::HostStatus& host, bool each_vm);
+HealthReport health_report(const pb::HostStatus& host, bool each_vm, MetricSet metrics = {});
 
 }  // namespace tierswap

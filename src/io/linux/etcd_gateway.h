@@ -29,6 +29,11 @@ class EtcdGateway final : public KeyValue {
   enum class Kind : uint8_t { read, long_read, change };
   Task<Result<nlohmann::json>> call(std::string method, nlohmann::json request, Kind kind);
 
+  // Of the member that it asks first.
+  std::optional<std::chrono::sys_seconds> certificate_expiry() const {
+    return members_[preferred_member_].client->certificate_expiry();
+  }
+
  private:
   struct Member {
     std::string address;

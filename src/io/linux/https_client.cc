@@ -26,7 +26,8 @@ using Stream = asio::ssl::stream<tcp::socket>;
 struct Server {
   Address address;
   std::string node;
-  asio::ssl::context tls{asio::ssl::context::tls_client};
+  std::shared_ptr<TlsKeys> keys;
+  std::optional<std::chrono::sys_seconds> certificate_expiry;
   std::vector<std::unique_ptr<Stream>> idle{};
 };
 
@@ -45,20 +46,45 @@ struct Exchange {
   }
 };
 
+// Unlike a node, an external etcd may speak an earlier version of TLS.
+Result<asio::ssl::context> make_client_context(const TlsFiles& files) {
+  asio::ssl::context context(asio::ssl::context::tls_client);
+  try {
+    context.load_verify_file(files.ca);
+    context.use_certificate_chain_file(files.certificate);
+    context.use_private_key_file(files.key, asio::ssl::context::pem);
+  } catch (const boost::system::system_error& error) {
+    return fail(Code::invalid, "cannot use " + files.certificate.string() + " with its key and " +
+                                   files.ca.string() + ": " + error.code().message());
+  }
+  context.set_verify_mode(asio::ssl::verify_peer);
+  return context;
+}
+
 asio::awaitable<void> connect(Server& server, Exchange& exchange) {
   const auto executor = co_await asio::this_coro::executor;
   tcp::resolver resolver(executor);
   const auto endpoints = co_await resolver.async_resolve(
       server.address.host, std::to_string(server.address.port), use_awaitable);
   if (exchange.given_up) co_return;
-  exchange.stream = std::make_unique<Stream>(executor, server.tls);
+  exchange.stream = std::make_unique<Stream>(executor, server.keys->context());
+  if (server.node.empty())
+    exchange.stream->set_verify_callback(asio::ssl::host_name_verification(server.address.host));
   co_await asio::async_connect(exchange.stream->next_layer(), endpoints, use_awaitable);
   exchange.stream->next_layer().set_option(tcp::no_delay(true));
   co_await exchange.stream->async_handshake(Stream::client, use_awaitable);
-  const Result<std::string> name =
-      name_in(SSL_get0_peer_certificate(exchange.stream->native_handle()));
-  if (!server.node.empty() && name != server.node)
-    exchange.give_up(name.value_or("another node") + " answers there");
+}
+
+// Before every request, since the certificate may have been revoked since the handshake.
+void check_server(Server& server, Exchange& exchange) {
+  const SSL* session = exchange.stream->native_handle();
+  const Certificate certificate(SSL_get0_peer_certificate(session));
+  server.certificate_expiry = certificate.expiry();
+  if (server.keys->has_revoked_peer(session)) {
+    exchange.give_up(kWasRevoked);
+  } else if (!server.node.empty() && certificate.name() != server.node) {
+    exchange.give_up(certificate.name().value_or("another node") + " answers there");
+  }
 }
 
 asio::awaitable<HttpAnswer> converse(std::shared_ptr<Server> server,
@@ -69,6 +95,7 @@ asio::awaitable<HttpAnswer> converse(std::shared_ptr<Server> server,
     exchange->stream = std::move(server->idle.back());
     server->idle.pop_back();
   }
+  if (!exchange->given_up) check_server(*server, *exchange);
   if (exchange->given_up) co_return HttpAnswer{};
 
   exchange->sent = true;
@@ -101,6 +128,10 @@ class BeastClient final : public HttpsClient {
   Future<HttpAnswer> request(const std::string& method, std::string path, std::string json,
                              Duration timeout) override {
     return send({http::string_to_verb(method), path, 11, std::move(json)}, timeout);
+  }
+
+  std::optional<std::chrono::sys_seconds> certificate_expiry() const override {
+    return server_->certificate_expiry;
   }
 
  private:
@@ -137,17 +168,9 @@ Result<std::unique_ptr<HttpsClient>> HttpsClient::make(LinuxLoop& loop, const st
   if (!parsed) return fail(parsed);
   const auto server = std::make_shared<Server>();
   server->address = *parsed;
-  try {
-    server->tls.load_verify_file(files.ca);
-    server->tls.use_certificate_chain_file(files.certificate);
-    server->tls.use_private_key_file(files.key, asio::ssl::context::pem);
-  } catch (const boost::system::system_error& error) {
-    return fail(Code::invalid, "cannot use " + files.certificate.string() + " with its key and " +
-                                   files.ca.string() + ": " + error.code().message());
-  }
-  server->tls.set_verify_mode(asio::ssl::verify_peer);
-  if (node.empty())
-    server->tls.set_verify_callback(asio::ssl::host_name_verification(parsed->host));
+  auto keys = TlsKeys::load(files, make_client_context);
+  if (!keys) return fail(keys);
+  server->keys = std::move(*keys);
   server->node = std::move(node);
   return std::make_unique<BeastClient>(loop, server);
 }

@@ -21,6 +21,9 @@ class HttpsClient {
                                                    const TlsFiles& files, std::string node = {});
   virtual ~HttpsClient() = default;
 
+  // Of the server's certificate, as of the last request that reached it.
+  virtual std::optional<std::chrono::sys_seconds> certificate_expiry() const = 0;
+
   virtual Future<HttpAnswer> request(const std::string& method, std::string path, std::string json,
                                      Duration timeout) = 0;
   Future<HttpAnswer> get(std::string path, Duration timeout) {

@@ -24,8 +24,10 @@ constexpr uint64_t kRecordBytes = 16 * kKiB;  // The most that TLS carries at on
 // The part of a connection that lives until its last handler has run.
 class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
  public:
-  ConnectionState(TlsStream stream, Framing framing)
-      : stream_(std::move(stream)), framing_(framing) {}
+  ConnectionState(TlsStream stream, Framing framing, std::shared_ptr<TlsKeys> keys)
+      : stream_(std::move(stream)), framing_(framing), keys_(std::move(keys)) {}
+
+  Certificate peer() { return Certificate(SSL_get0_peer_certificate(stream_.session())); }
 
   void start(Connection::Callbacks callbacks) {
     callbacks_ = std::move(callbacks);
@@ -93,7 +95,7 @@ class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
   }
 
   void read(error_code error) {
-    if (!error && take_records()) {
+    if (!error && !keys_->has_revoked_peer(stream_.session()) && take_records()) {
       return stream_.receive([self = shared_from_this()](error_code end) { self->read(end); });
     }
     disconnect();
@@ -140,6 +142,7 @@ class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
 
   TlsStream stream_;
   const Framing framing_;
+  std::shared_ptr<TlsKeys> keys_;
   Connection::Callbacks callbacks_;
   bool abandoned_ = false;
 
@@ -154,12 +157,14 @@ class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
 
 class TlsConnection final : public Connection {
  public:
-  TlsConnection(TlsStream stream, Framing framing, std::string peer)
-      : state_(std::make_shared<ConnectionState>(std::move(stream), framing)),
-        peer_(std::move(peer)) {}
+  TlsConnection(std::shared_ptr<ConnectionState> state, std::string peer)
+      : state_(std::move(state)), peer_(std::move(peer)) {}
   ~TlsConnection() override { state_->abandon(); }
 
   const std::string& peer() const override { return peer_; }
+  std::optional<std::chrono::sys_seconds> peer_expiry() const override {
+    return state_->peer().expiry();
+  }
   void start(Callbacks callbacks) override { state_->start(std::move(callbacks)); }
   void send(Bytes message) override { state_->send(std::move(message)); }
 
@@ -170,10 +175,13 @@ class TlsConnection final : public Connection {
 
 }  // namespace
 
-Result<std::unique_ptr<Connection>> make_tls_connection(TlsStream stream, Framing framing) {
-  Result<std::string> peer = name_in(SSL_get0_peer_certificate(stream.session()));
+Result<std::unique_ptr<Connection>> make_tls_connection(TlsStream stream, Framing framing,
+                                                        std::shared_ptr<TlsKeys> keys) {
+  Result<std::string> peer = certified_peer(stream.session(), *keys);
   if (!peer) return fail(peer);
-  return std::make_unique<TlsConnection>(std::move(stream), framing, std::move(*peer));
+  return std::make_unique<TlsConnection>(
+      std::make_shared<ConnectionState>(std::move(stream), framing, std::move(keys)),
+      std::move(*peer));
 }
 
 }  // namespace tierswap

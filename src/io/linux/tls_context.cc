@@ -55,12 +55,9 @@ std::unexpected<Error> unusable(std::string_view what, const std::filesystem::pa
 
 }  // namespace
 
-Result<std::string> name_in(const X509* certificate) {
-  std::array<char, 256> name{};
-  const int size = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
-                                             name.data(), name.size());
-  if (size <= 0) return fail(Code::invalid, "its certificate has no common name; issue a new one");
-  return std::string(name.data(), size);
+Result<std::string> certified_peer(const SSL* session, TlsKeys& keys) {
+  if (keys.has_revoked_peer(session)) return fail(Code::invalid, kWasRevoked);
+  return Certificate(SSL_get0_peer_certificate(session)).name();
 }
 
 Result<ssl::context> make_tls_context(const TlsFiles& files) {
@@ -100,7 +97,8 @@ Result<> check_protocol(const SSL* session) {
 Result<> check_identity(const TlsFiles& files, const std::string& name) {
   Result<ssl::context> context = make_tls_context(files);
   if (!context) return fail(context);
-  const Result<std::string> certified = name_in(SSL_CTX_get0_certificate(context->native_handle()));
+  const Result<std::string> certified =
+      Certificate(SSL_CTX_get0_certificate(context->native_handle())).name();
   if (certified == name) return {};
   return fail(Code::invalid,
               fmt::format("{} is not the certificate of {}; correct `id` or `certificate`",

@@ -2,9 +2,7 @@
 // the same version of the protocol.
 #pragma once
 
-#include <boost/asio/ssl/context.hpp>
-
-#include "io/linux/tls_network.h"
+#include "io/linux/tls_keys.h"
 
 namespace tierswap {
 
@@ -13,8 +11,10 @@ Result<boost::asio::ssl::context> make_tls_context(const TlsFiles& files);
 // Lets a server's callers speak HTTP/1.1 instead of our protocol.
 void allow_http(SSL_CTX* context);
 
-// The common name, by which a node is known.
-Result<std::string> name_in(const X509* certificate);
+inline constexpr auto kWasRevoked = "its certificate was revoked; give it its new key";
+
+// After a handshake: the other end's name, unless its certificate was revoked.
+Result<std::string> certified_peer(const SSL* session, TlsKeys& keys);
 
 // After a handshake: whether both ends speak our protocol.
 Result<> check_protocol(const SSL* session);

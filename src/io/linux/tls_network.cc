@@ -30,18 +30,18 @@ Result<Fd> listen_on(const Tcp::endpoint& endpoint, const std::string& address) 
   return socket;
 }
 
-Connected node_connection(Result<TlsStream> stream) {
+Connected node_connection(Result<TlsStream> stream, std::shared_ptr<TlsKeys> keys) {
   if (!stream) return fail(stream);
   if (const Result<> shared = check_protocol(stream->session()); !shared) return fail(shared);
-  return make_tls_connection(std::move(*stream), Framing::messages);
+  return make_tls_connection(std::move(*stream), Framing::messages, std::move(keys));
 }
 
 class TlsListener final : public Listener {
  public:
-  TlsListener(LinuxLoop& loop, asio::ssl::context& context, Fd socket, Tcp protocol,
+  TlsListener(LinuxLoop& loop, std::shared_ptr<TlsKeys> keys, Fd socket, Tcp protocol,
               Network::Acceptor acceptor, Network::Acceptor accept_http)
       : loop_(loop),
-        context_(context),
+        keys_(std::move(keys)),
         protocol_(protocol),
         acceptor_(std::make_shared<Network::Acceptor>(std::move(acceptor))),
         accept_http_(std::move(accept_http)),
@@ -61,7 +61,7 @@ class TlsListener final : public Listener {
         handshakes_.extract(handshakes_.begin()).mapped()->give_up("too many callers at once");
       }
       TlsStream stream(Tcp::socket(loop_.context(), protocol_, caller.release()),
-                       context_.native_handle());
+                       keys_->context().native_handle());
       const auto handshake = std::make_shared<TlsHandshake>(
           std::move(stream),
           [this, id, weak = std::weak_ptr(acceptor_)](Result<TlsStream> secured) {
@@ -78,8 +78,8 @@ class TlsListener final : public Listener {
   // Many HTTP clients name no protocol at all.
   void hand_over(Result<TlsStream> stream, const Network::Acceptor& accept_node) {
     const bool is_http = stream && accept_http_ && !check_protocol(stream->session());
-    Connected connected = is_http ? make_tls_connection(std::move(*stream), Framing::none)
-                                  : node_connection(std::move(stream));
+    Connected connected = is_http ? make_tls_connection(std::move(*stream), Framing::none, keys_)
+                                  : node_connection(std::move(stream), keys_);
     if (!connected) return log_refusal(connected.error());
     (is_http ? accept_http_ : accept_node)(std::move(*connected));
   }
@@ -91,7 +91,7 @@ class TlsListener final : public Listener {
   }
 
   LinuxLoop& loop_;
-  asio::ssl::context& context_;
+  std::shared_ptr<TlsKeys> keys_;
   Tcp protocol_;
   std::shared_ptr<Network::Acceptor>
       acceptor_;  // Its expiry tells a handshake that the listener is gone.
@@ -104,8 +104,8 @@ class TlsListener final : public Listener {
 
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(LinuxLoop& loop, asio::ssl::context context, Acceptor accept_http)
-      : loop_(loop), context_(std::move(context)), accept_http_(std::move(accept_http)) {}
+  TlsNetwork(LinuxLoop& loop, std::shared_ptr<TlsKeys> keys, Acceptor accept_http)
+      : loop_(loop), keys_(std::move(keys)), accept_http_(std::move(accept_http)) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address, Acceptor acceptor) override {
     const Result<Address> parts = parse_address(address);
@@ -118,20 +118,20 @@ class TlsNetwork final : public Network {
     const Tcp::endpoint endpoint = *found.begin();
     Result<Fd> socket = listen_on(endpoint, address);
     if (!socket) return fail(socket);
-    return std::make_unique<TlsListener>(loop_, context_, std::move(*socket), endpoint.protocol(),
+    return std::make_unique<TlsListener>(loop_, keys_, std::move(*socket), endpoint.protocol(),
                                          std::move(acceptor), accept_http_);
   }
 
   Future<Connected> connect(const std::string& address) override {
     const Promise<Connected> promise;
-    const auto answer = [promise, address](Result<TlsStream> stream) {
-      Connected connected = node_connection(std::move(stream));
+    const auto answer = [promise, address, keys = keys_](Result<TlsStream> stream) {
+      Connected connected = node_connection(std::move(stream), keys);
       if (!connected) connected.error().message.insert(0, "cannot reach " + address + ": ");
       promise.set(std::move(connected));
     };
     if (const Result<Address> parts = parse_address(address)) {
       std::make_shared<TlsHandshake>(
-          TlsStream(Tcp::socket(loop_.context()), context_.native_handle()), answer)
+          TlsStream(Tcp::socket(loop_.context()), keys_->context().native_handle()), answer)
           ->dial(*parts);
     } else {
       promise.set(fail(parts));
@@ -141,7 +141,7 @@ class TlsNetwork final : public Network {
 
  private:
   LinuxLoop& loop_;
-  asio::ssl::context context_;
+  std::shared_ptr<TlsKeys> keys_;
   Acceptor accept_http_;
 };
 
@@ -149,10 +149,13 @@ class TlsNetwork final : public Network {
 
 Result<std::unique_ptr<Network>> make_tls_network(LinuxLoop& loop, const TlsFiles& files,
                                                   Network::Acceptor accept_http) {
-  Result<asio::ssl::context> context = make_tls_context(files);
-  if (!context) return fail(context);
-  if (accept_http) allow_http(context->native_handle());
-  return std::make_unique<TlsNetwork>(loop, std::move(*context), std::move(accept_http));
+  auto keys = TlsKeys::load(files, [serves_http = bool(accept_http)](const TlsFiles& changed) {
+    Result<asio::ssl::context> context = make_tls_context(changed);
+    if (context && serves_http) allow_http(context->native_handle());
+    return context;
+  });
+  if (!keys) return fail(keys);
+  return std::make_unique<TlsNetwork>(loop, std::move(*keys), std::move(accept_http));
 }
 
 }  // namespace tierswap

@@ -62,8 +62,10 @@ class TlsNetworkTest : public testing::Test {
 
   std::unique_ptr<Network> join(const std::string& name, const std::string& signer,
                                 const std::string& trusted = "ca") {
-    certify("node", name, fmt::format("-CA {0}.pem -CAkey {0}.key", signer));
-    const TlsFiles files{folder / (trusted + ".pem"), folder / "node.pem", folder / "node.key"};
+    const std::string file = fmt::format("node{}", joined++);
+    certify(file, name, fmt::format("-CA {0}.pem -CAkey {0}.key", signer));
+    const TlsFiles files{folder / (trusted + ".pem"), folder / (file + ".pem"),
+                         folder / (file + ".key")};
     return make_tls_network(loop, files).value();
   }
 
@@ -80,6 +82,7 @@ class TlsNetworkTest : public testing::Test {
   }
 
   ScratchFolder folder;
+  int joined = 0;
   LinuxLoop loop;
   std::string address = "127.0.0.1:" + MutePort().port;
   std::unique_ptr<Network> pool;
@@ -137,7 +140,7 @@ TEST_F(TlsNetworkTest, GivesUpOnClosedAndMutePorts) {
 TEST_F(TlsNetworkTest, ExplainsBadAddressesAndFiles) {
   EXPECT_THAT(loop.run(host->connect("nowhere")).error().message, HasSubstr("not an address"));
   EXPECT_THAT(host->listen(address, {}).error().message, HasSubstr("in use"));
-  const TlsFiles mismatched{folder / "ca.pem", folder / "node.pem", folder / "ca.key"};
+  const TlsFiles mismatched{folder / "ca.pem", folder / "node0.pem", folder / "ca.key"};
   EXPECT_THAT(make_tls_network(loop, mismatched).error().message, HasSubstr("ca.key"));
 }
 

@@ -72,6 +72,9 @@ constexpr Duration kEtcdSlowCallTimeout = 3s;
 // Connections to one server that are kept open. More would save handshakes only in bursts.
 constexpr size_t kMaxIdleHttpsConnections = 2;
 
+// How soon a change to a key's files is noticed. Each look is four system calls on the loop.
+constexpr Duration kKeyFileCheckInterval = 1s;
+
 // What the holder of one certificate can tie up in an HTTPS server. A boot storm may add all of a
 // host's VMs at once, each on a connection of its own. No request of the API comes near the size.
 constexpr size_t kMaxHttpConnectionsPerCaller = 256;

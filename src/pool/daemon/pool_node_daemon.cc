@@ -1,7 +1,7 @@
 #include "pool/daemon/pool_node_daemon.h"
 
 #include "daemon/files.h"
-#include "daemon/metrics.h"
+#include "daemon/key_updater.h"
 #include "daemon/mount_note.h"
 #include "daemon/process.h"
 #include "daemon/real_machine.h"
@@ -13,8 +13,7 @@ namespace tierswap {
 namespace {
 
 // packaging/alerts.yml relies on the metrics' names.
-HealthReport health_report(const pb::PoolNodeStatus& node) {
-  MetricSet metrics;
+HealthReport health_report(const pb::PoolNodeStatus& node, MetricSet metrics) {
   metrics.number("pool_capacity_bytes", "Bytes that the node can grant.", {},
                  node.capacity_bytes());
   metrics.number("pool_granted_bytes", "Bytes that it has granted to hosts.", {},
@@ -31,7 +30,9 @@ HealthReport health_report(const pb::PoolNodeStatus& node) {
   return metrics.report(node.caught_up() ? "" : "waiting for " + node.waiting_for());
 }
 
-Task<HealthReport> report_health(const PoolNode& node) { co_return health_report(node.status()); }
+Task<HealthReport> report_health(const PoolNode& node, const KeyUpdater& keys) {
+  co_return health_report(node.status(), keys.metrics());
+}
 
 }  // namespace
 
@@ -52,8 +53,9 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
                                   .id = id,
                                   .listen = config.listen,
                                   .advertise = config.address()});
+  KeyUpdater keys(loop, real->machine().etcd, config.tls, node_name(id));
   const auto metrics_server =
-      MetricsServer::open(loop, config.metrics, [&node] { return report_health(node); });
+      MetricsServer::open(loop, config.metrics, [&] { return report_health(node, keys); });
   if (!metrics_server) return fail(metrics_server);
   Scope background;
   background.spawn(feed_watchdog(loop));

@@ -1,0 +1,137 @@
+#include "admin/setup/key_ring.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+
+#include "base/address.h"
+#include "daemon/files.h"
+#include "registry/registry.h"
+
+namespace tierswap {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kRenewedFile = "keys/renewed";  // A name and a serial number on each line.
+
+bool is_blank(const std::vector<std::string>& addresses, uint32_t id) {
+  return id < addresses.size() && addresses[id].empty();
+}
+
+bool is_retired(const AdminConfig& admin, const std::string& name) {
+  if (const auto host = host_named(name)) return is_blank(admin.hosts, *host);
+  const auto node = node_named(name);
+  return node && is_blank(admin.pool_nodes, std::to_underlying(*node));
+}
+
+}  // namespace
+
+Result<KeyRing> KeyRing::open(const ClusterFolder& folder) {
+  const Result<AdminConfig> admin = folder.read_admin();
+  if (!admin) return fail(admin);
+  const Result<Authority> authority = folder.read_authority();
+  if (!authority) return fail(authority);
+  KeyRing ring(folder.path(), *admin, *authority);
+  ring.add_holders_in(folder.path() / "keys");
+  std::error_code ignored;
+  for (const fs::path& node : fs::directory_iterator(folder.path() / "config", ignored))
+    ring.add_holders_in(node);
+  return ring;
+}
+
+void KeyRing::add_holders_in(const fs::path& folder) {
+  std::error_code ignored;
+  for (const fs::path& file : fs::directory_iterator(folder, ignored)) {
+    if (file.extension() != ".crt") continue;
+    const Result<Certificate> found = Certificate::read(file);
+    if (!found || !found->is_signed_by(authority()) || found->has_key_of(authority())) continue;
+    const std::string name = found->name().value_or("");
+    holders_.try_emplace(name, file, *found, is_retired(admin_, name));
+  }
+}
+
+Result<KeyRing::Holder> KeyRing::find(const std::string& name) const {
+  if (holders_.contains(name)) return holders_.at(name);
+  return fail(Code::not_found,
+              fmt::format("{} has no certificate of {}; `tierswap keys ls` lists them",
+                          folder_.string(), name));
+}
+
+// A host that has moved gets its new address.
+std::vector<std::string> KeyRing::hosts_of(const std::string& name) const {
+  if (const auto id = host_named(name); id && *id < admin_.hosts.size()) {
+    if (const Result<Address> address = parse_address(admin_.hosts[*id])) return {address->host};
+  }
+  return hosts_in(holders_.at(name).certificate);
+}
+
+Result<> KeyRing::renew_authority() {
+  authority_.renew_own();
+  return write_everywhere("ca.crt", authority_.own().certificate);
+}
+
+Result<> KeyRing::renew(const std::string& name, std::chrono::days lifetime) {
+  const Result<Holder> holder = find(name);
+  if (!holder) return fail(holder);
+  const fs::path list = folder_ / kRenewedFile;
+  const std::string line = fmt::format("{} {}\n", name, holder->certificate.serial());
+  if (Result<> listed = write_file(list, read_file(list) + line); !listed) return listed;
+  return write_file(holder->file, authority_.renew(holder->certificate, hosts_of(name), lifetime));
+}
+
+// The list comes first. If the new key did, a repeated command would miss the stolen one.
+Result<> KeyRing::revoke(const std::string& name) {
+  const Result<Holder> holder = find(name);
+  if (!holder) return fail(holder);
+  Revocations serials = {holder->certificate.serial()};
+  std::ifstream renewed(folder_ / kRenewedFile);
+  for (std::pair<std::string, uint64_t> entry; renewed >> entry.first >> entry.second;) {
+    if (entry.first == name) serials.insert(entry.second);
+  }
+  Result<> done = add_revocations(std::move(serials));
+  if (!done || holder->is_retired) return done;
+  const Credentials fresh = authority_.certify(name, hosts_of(name));
+  done = write_file(fs::path(holder->file).replace_extension("key"), fresh.key);
+  return done ? write_file(holder->file, fresh.certificate) : done;
+}
+
+Result<> KeyRing::publish() {
+  LinuxLoop loop;
+  const auto etcd = EtcdGateway::make(loop, admin_.etcd_options());
+  if (!etcd) return fail(etcd);
+  Registry registry(**etcd);
+  Result<pb::KeyRecord> record = loop.run(registry.keys(Registry::kAuthority));
+  if (!record) return fail(record);
+  Result<> done =
+      add_revocations(authority().parse_revocations(record->revocations()).value_or(Revocations()));
+  record->set_certificate(authority_.own().certificate);
+  record->set_revocations(read_file(folder_ / "keys/ca.crl"));
+  if (done) done = loop.run(registry.put_keys(Registry::kAuthority, *record));
+  for (const auto& [name, holder] : holders_) {
+    if (!done || holder.is_retired) continue;
+    pb::KeyRecord own;
+    own.set_certificate(read_file(holder.file));
+    done = loop.run(registry.put_keys(name, own));
+  }
+  return done;
+}
+
+Result<> KeyRing::add_revocations(Revocations more) {
+  Result<Revocations> revoked = read_revocations(folder_ / "keys/ca.crt");
+  if (!revoked) return fail(revoked);
+  if (std::ranges::includes(*revoked, more)) return {};
+  revoked->merge(more);
+  return write_everywhere("ca.crl", authority_.revocation_list(*revoked));
+}
+
+Result<> KeyRing::write_everywhere(const fs::path& name, const std::string& contents) const {
+  std::set<fs::path> folders = {folder_ / "keys"};
+  for (const auto& [holder_name, holder] : holders_) folders.insert(holder.file.parent_path());
+  for (const fs::path& folder : folders) {
+    if (Result<> written = write_file(folder / name, contents); !written) return written;
+  }
+  return {};
+}
+
+}  // namespace tierswap

@@ -1,0 +1,115 @@
+#include <fmt/chrono.h>
+
+#include "admin/setup/key_ring.h"
+#include "cli/command.h"
+
+namespace tierswap {
+namespace {
+
+struct Options {
+  std::string cluster;
+  std::vector<std::string> names;
+  std::string name;
+  int64_t days = kCertificateLifetime.count();
+  bool force = false;
+};
+
+Result<> list(KeyRing& ring, const Options& /*options*/) {
+  const auto print = [](const std::string& name, const Certificate& certificate) {
+    fmt::print("{:<12} {:%F}\n", name,
+               fmt::gmtime(std::chrono::system_clock::to_time_t(certificate.expiry())));
+  };
+  fmt::print("{:<12} {}\n", "NAME", "EXPIRES");
+  print("authority", ring.authority());
+  for (const auto& [name, holder] : ring.holders()) {
+    if (!holder.is_retired) print(name, holder.certificate);
+  }
+  return {};
+}
+
+Result<> publish(KeyRing& ring, const Options& /*options*/) {
+  if (const Result<> published = ring.publish(); !published) {
+    return fail(
+        published.error().code,
+        fmt::format(
+            "the nodes have not been told ({}); run `tierswap keys publish` until it succeeds",
+            published.error().message));
+  }
+  fmt::print(stderr,
+             "Every node that reaches etcd follows within ten seconds, and needs no restart.\n");
+  return {};
+}
+
+Result<> renew(KeyRing& ring, const Options& options) {
+  std::vector<std::string> names = options.names;
+  for (const std::string& name : names) {
+    if (const auto holder = ring.find(name); !holder) return fail(holder);
+  }
+  if (names.empty()) {
+    if (Result<> renewed = ring.renew_authority(); !renewed) return renewed;
+    for (const auto& [name, holder] : ring.holders()) {
+      if (!holder.is_retired) names.push_back(name);
+    }
+  }
+  for (const std::string& name : names) {
+    if (Result<> renewed = ring.renew(name, std::chrono::days(options.days)); !renewed)
+      return renewed;
+  }
+  fmt::print(stderr,
+             "Renewed {} certificate{}. Back this folder up again, and copy keys/ to the scheduler "
+             "and the other operators.\n",
+             names.size(), names.size() == 1 ? "" : "s");
+  return publish(ring, options);
+}
+
+Result<> revoke(KeyRing& ring, const Options& options) {
+  const Result<KeyRing::Holder> holder = ring.find(options.name);
+  if (!holder) return fail(holder);
+  const std::string remedy =
+      fmt::format("{} is cut off from the cluster until you copy {} and its new key to its machine",
+                  options.name, holder->file.string());
+  if (!options.force && !holder->is_retired)
+    return fail(Code::invalid, "once it is revoked, " + remedy + "; add --force to go ahead");
+  if (Result<> revoked = ring.revoke(options.name); !revoked) return revoked;
+  if (!holder->is_retired) fmt::print(stderr, "{}.\n", remedy);
+  return publish(ring, options);
+}
+
+const Command kKeys([](CLI::App& program) {
+  CLI::App& keys = add_command(program, "keys", "Renew and revoke certificates",
+                               "tierswap keys renew --cluster ./cluster");
+  keys.require_subcommand(1);
+  const auto options = std::make_shared<Options>();
+  const auto add_verb = [&](const std::string& verb, const char* summary,
+                            const std::string& example, auto action) -> CLI::App& {
+    CLI::App& command = add_command(
+        keys, verb, summary, fmt::format("tierswap keys {} {}--cluster ./cluster", verb, example));
+    add_cluster_option(command, options->cluster);
+    on_run(command, [options, action]() -> Result<> {
+      Result<KeyRing> ring = KeyRing::open(ClusterFolder(options->cluster));
+      return ring ? action(*ring, *options) : fail(ring);
+    });
+    return command;
+  };
+
+  add_verb("ls", "List the certificates in the cluster's folder, and when they expire", "", list);
+
+  CLI::App& renewing = add_verb("renew", "Renew certificates, while the guests run", "", renew);
+  renewing.add_option("NAME", options->names,
+                      "Such as host/3 or admin. By default all, and the authority's");
+  add_number_option(renewing, "--days", options->days, {1, kCertificateLifetime.count()},
+                    "How long they last");
+
+  CLI::App& revoking =
+      add_verb("revoke", "Revoke a key that may have been stolen, and make a new one",
+               "host/3 --force ", revoke);
+  revoking.add_option("NAME", options->name, "Such as host/3, scheduler or admin")->required();
+  revoking.add_flag("--force", options->force,
+                    "Go ahead; without this, only say what would follow");
+
+  add_verb("publish", "Tell the nodes again of the certificates and revocations in the folder", "",
+           publish);
+});
+
+}  // namespace
+}  // namespace tierswap

@@ -1,0 +1,94 @@
+#include "daemon/key_updater.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/limits.h"
+#include "daemon/files.h"
+#include "daemon/tuning.h"
+
+namespace tierswap {
+
+KeyUpdater::KeyUpdater(Loop& loop, KeyValue& etcd, TlsFiles files, std::string node)
+    : loop_(loop), registry_(etcd), files_(std::move(files)), node_(std::move(node)) {
+  summarize_files();
+  scope_.spawn(update_loop());
+  scope_.spawn(warning_loop());
+}
+
+MetricSet KeyUpdater::metrics() const {
+  MetricSet metrics;
+  metrics.number("certificate_expiry_timestamp_seconds",
+                 "When this node's certificate, or its authority's, expires.", {},
+                 expiry_.time_since_epoch().count());
+  metrics.number("revoked_certificates", "Certificates on this node's revocation list.", {},
+                 revoked_);
+  return metrics;
+}
+
+Task<> KeyUpdater::update_loop() {
+  for (;; co_await loop_.sleep(loop_.jitter(tuning::kKeyUpdateInterval))) {
+    if (const auto authority = co_await registry_.keys(Registry::kAuthority)) {
+      update_certificate(files_.ca, authority->certificate());
+      update_revocations(authority->revocations());
+    }
+    if (const auto own = co_await registry_.keys(node_))
+      update_certificate(files_.certificate, own->certificate());
+    summarize_files();
+  }
+}
+
+Task<> KeyUpdater::warning_loop() {
+  for (;; co_await loop_.sleep(tuning::kExpiryWarningInterval)) {
+    const auto left = expiry_ - std::chrono::system_clock::now();
+    if (left > kCertificateWarningTime) continue;
+    spdlog::warn("a certificate of {} expires in {} days; run `tierswap keys renew`", node_,
+                 std::chrono::floor<std::chrono::days>(left).count());
+  }
+}
+
+// A certificate that this node's clock takes for invalid would cut it off from etcd for good.
+void KeyUpdater::update_certificate(const std::filesystem::path& file, const std::string& offered) {
+  if (offered.empty() || offered == read_file(file)) return;
+  const Result<Certificate> authority = Certificate::read(files_.ca);
+  const Result<Certificate> present = Certificate::read(file);
+  const Result<Certificate> renewed = Certificate::parse(offered);
+  const auto now = std::chrono::system_clock::now();
+  if (authority && present && renewed && renewed->is_signed_by(*authority) &&
+      renewed->has_key_of(*present) && renewed->start() >= present->start() &&
+      renewed->start() <= now && now < renewed->expiry()) {
+    install(file, offered);
+  }
+}
+
+void KeyUpdater::update_revocations(const std::string& offered) {
+  const std::filesystem::path file = revocation_file(files_.ca);
+  if (offered.empty() || offered == read_file(file)) return;
+  const Result<Certificate> authority = Certificate::read(files_.ca);
+  if (!authority) return;
+  const Result<Revocations> present = read_revocations(files_.ca);
+  const Result<Revocations> revoked = authority->parse_revocations(offered);
+  if (revoked && (!present || (*revoked != *present && std::ranges::includes(*revoked, *present))))
+    install(file, offered);
+}
+
+void KeyUpdater::install(const std::filesystem::path& file, const std::string& contents) {
+  const Result<> written = write_file(file, contents);
+  if (written) return spdlog::info("updated {} from etcd", file.string());
+  if (std::exchange(last_error_, written.error().message) != written.error().message)
+    spdlog::warn("{}; copy it from the cluster's folder", last_error_);
+}
+
+// Parsing takes far longer than reading, and a pool node's loop also serves pages.
+void KeyUpdater::summarize_files() {
+  const std::string contents =
+      read_file(files_.ca) + read_file(files_.certificate) + read_file(revocation_file(files_.ca));
+  if (std::exchange(summarized_, contents) == contents) return;
+  const auto expiry_of = [](const std::filesystem::path& file) {
+    const Result<Certificate> certificate = Certificate::read(file);
+    return certificate ? certificate->expiry() : std::chrono::sys_seconds();
+  };
+  expiry_ = std::min(expiry_of(files_.ca), expiry_of(files_.certificate));
+  revoked_ = read_revocations(files_.ca).value_or(Revocations()).size();
+}
+
+}  // namespace tierswap

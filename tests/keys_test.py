@@ -1,0 +1,206 @@
+"""Renewing and revoking certificates on a running cluster, from an operator's copy of its folder."""
+
+import http.client
+import json
+import os
+import re
+import shutil
+import socket
+import ssl
+import threading
+import time
+import unittest
+import urllib.request
+
+from api_test import connect
+from cluster import PATIENCE_S, Cluster, is_running, run, tierswap, wait_until
+from nbd_client import PAGE, NbdClient
+
+REFUSED = (OSError, http.client.HTTPException)
+
+
+class Guest(threading.Thread):
+    """Reads back and overwrites more than fits its host's NVM, so it always needs the pool."""
+
+    def __init__(self, uri):
+        super().__init__(daemon=True)
+        self.disk, self.chunks, self.error, self.stopping = NbdClient(uri), 0, None, False
+        self.start()
+
+    def run(self):
+        try:
+            written = {}
+            while not self.stopping:
+                offset = self.chunks % 48 * 64 * PAGE
+                assert offset not in written or self.disk.read(offset, 64 * PAGE) == written[offset], "wrong data"
+                written[offset] = os.urandom(64 * PAGE)
+                assert self.disk.write(offset, written[offset]) == 0, "a write was refused"
+                self.chunks += 1
+                time.sleep(0.02)
+        except Exception as error:
+            self.error = error
+
+    def await_whole_pass(self):
+        goal = self.chunks + 48
+        wait_until(lambda: self.error or self.chunks >= goal, "the guest to go on")
+        assert not self.error, self.error
+
+    def stop(self):
+        self.stopping = True
+        self.join(PATIENCE_S)
+        self.disk.socket.close()
+
+
+class KeysTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(hosts=2, host_nvm="8MiB", host_dram="1MiB"))
+        self.guest = Guest(self.cluster.add_vm("guest", "12MiB"))
+        self.addCleanup(self.guest.stop)
+        self.folder = self.copy_folder("operator")
+
+    def copy_folder(self, name):
+        for part in "keys", "config":
+            shutil.copytree(self.cluster.dir / part, self.cluster.scratch / name / part)
+        shutil.copy(self.cluster.dir / "admin.toml", self.cluster.scratch / name)
+        return self.cluster.scratch / name
+
+    def operator(self, *arguments, **options):
+        return tierswap(*arguments, "--cluster", self.folder, **options)
+
+    def problems(self):
+        return {(it["code"], it["node"]) for it in json.loads(self.operator("status", "--json").stdout)["problems"]}
+
+    def await_problems(self, expected):
+        about_load = {"STALLING", "WEAR", "HOST_FILLING"}
+        wait_until(lambda: {it for it in self.problems() if it[0] not in about_load} == expected, self.problems)
+
+    def metric(self, node, name):
+        with urllib.request.urlopen(f"http://{self.cluster.nodes[node]['metrics']}/metrics") as answer:
+            return float(re.search(rf"(?m)^tierswap_{name} (.*)", answer.read().decode())[1])
+
+    def answers(self, node, key, port=0):
+        """Whether the node lets that key get past the handshake, on its first port or its second."""
+        context = ssl.create_default_context(cafile=self.folder / "keys/ca.crt")
+        context.check_hostname = False
+        context.load_cert_chain(f"{key}.crt", f"{key}.key")
+        context.set_alpn_protocols(["tierswap/2", "http/1.1"])
+        try:
+            with context.wrap_socket(socket.create_connection(self.cluster.nodes[node]["addresses"][port].split(":"))) as line:
+                ping = b"\0\0\0\4\x08\1\x22\0"
+                line.sendall(ping if line.selected_alpn_protocol() == "tierswap/2" else b"GET /version HTTP/1.1\r\nHost: a\r\n\r\n")
+                line.settimeout(PATIENCE_S)
+                return bool(line.recv(1))
+        except (ConnectionError, ssl.SSLError):
+            return False
+
+    def assert_nothing_stopped(self):
+        self.guest.await_whole_pass()
+        self.assertTrue(all(is_running(node["pid"]) for node in self.cluster.nodes.values()))
+
+
+class Renewal(KeysTest):
+    def test_status_warns_a_month_ahead_and_a_renewal_reaches_every_node_without_a_restart(self):
+        self.operator("keys", "renew", "--days=30")
+        expiring = {("CERTIFICATE_EXPIRING", name) for name in [*self.cluster.nodes, "admin", "scheduler"]}
+        self.await_problems(expiring)
+        for node in "host/0", "pool/0":
+            wait_until(lambda: self.metric(node, "certificate_expiry_timestamp_seconds") < time.time() + 31 * 86400, "the metric")
+        self.cluster.kill("pool/2")
+        self.cluster.restart("pool/2")
+        wait_until(lambda: "expires in 29 days" in self.cluster.logs(), "a warning in the log")
+
+        self.cluster.kill("host/1")
+        self.operator("keys", "renew", "--days=33")
+        self.cluster.restart("host/1")
+        self.await_problems(set())
+        authority = (self.folder / "keys/ca.crt").read_text()
+        for node in self.cluster.nodes:
+            self.assertEqual(self.cluster.config(node).with_name("ca.crt").read_text(), authority)
+        self.assertRegex(self.operator("keys", "ls").stdout, r"(?m)^etcd/2 +\d{4}-\d\d-\d\d$")
+        self.cluster.crash("etcd/0")  # It needs the names in its own certificate and in the others'.
+        self.assert_nothing_stopped()
+
+
+class Revocation(KeysTest):
+    def test_a_stolen_key_stops_working_everywhere_and_its_node_carries_on_with_a_new_one(self):
+        earlier = self.copy_folder("thief")
+        self.operator("keys", "renew", "host/1")
+        renewed = shutil.copytree(self.folder / "config/host1", earlier / "renewed")
+        stolen = [earlier / "config/host1/host", renewed / "host"]
+        self.assertTrue(all(self.answers(node, key) for node in self.cluster.nodes for key in stolen))
+        self.assertIn("add --force", self.operator("keys", "revoke", "host/1", check=False).stderr)
+        lines = {connect(self.cluster, "host/1", stolen[0]): "/", connect(self.cluster, "etcd/0", stolen[0]): "/v3"}
+
+        def still_open(line):
+            try:
+                line.request("GET", lines[line])
+                line.getresponse().read()
+                line.auto_open = False
+                return True
+            except REFUSED:
+                return False
+
+        self.assertTrue(all(map(still_open, lines)))
+        self.cluster.kill("pool/2")
+        self.operator("keys", "revoke", "host/1", "--force")
+        self.cluster.restart("pool/2")
+        for name in "host.key", "host.crt":
+            shutil.copy(self.folder / "config/host1" / name, self.cluster.config("host/1").parent)
+        self.await_problems(set())
+        wait_until(lambda: not any(self.answers(node, key) for node in self.cluster.nodes for key in stolen), "refusals")
+        self.assertFalse(any(map(still_open, lines)))
+        self.operator("vm", "add", "new", "--host=1", "--size=16MiB", "--quota=16MiB")
+        self.assert_nothing_stopped()
+
+        # An operator whose folder is out of date takes nothing back.
+        tierswap("keys", "revoke", "scheduler", "--force", "--cluster", earlier)
+        wait_until(lambda: self.metric("pool/0", "revoked_certificates") == 3, "both revocations")
+
+    def test_the_keys_of_the_operator_and_of_a_member_can_be_revoked_too(self):
+        thief = self.copy_folder("thief")
+        member = thief / "config/etcd2/etcd-member"
+        self.assertTrue(self.answers("etcd/0", member, port=1))
+        for name in "admin", "etcd/2":
+            self.operator("keys", "revoke", name, "--force")
+        for name in "etcd-member.key", "etcd-member.crt":
+            shutil.copy(self.folder / "config/etcd2" / name, self.cluster.config("etcd/2").parent)
+        self.await_problems(set())
+        wait_until(lambda: not self.answers("etcd/0", member, port=1), "the member's key to be refused")
+        wait_until(lambda: not any(self.answers(node, thief / "keys/admin") for node in self.cluster.nodes), "refusals")
+        self.cluster.dir = self.folder
+        self.cluster.crash("etcd/2")
+        self.assert_nothing_stopped()
+
+
+class Forgery(KeysTest):
+    def test_a_node_takes_nothing_from_etcd_that_is_forged_older_or_anothers(self):
+        home = self.cluster.config("host/0").parent
+        original, no_revocations = (home / "host.crt").read_text(), (home / "ca.crl").read_text()
+        time.sleep(1)  # A certificate's dates count in seconds.
+        self.operator("keys", "renew")
+        self.operator("keys", "revoke", "scheduler", "--force")
+        files = {name: (self.folder / "config/host0" / name).read_text() for name in ("ca.crt", "ca.crl", "host.crt")}
+        wait_until(lambda: all((home / name).read_text() == text for name, text in files.items()), "the updates")
+
+        forged = run("openssl", "req", "-x509", "-key", home / "host.key", "-subj", r"/CN=host\/0").stdout
+        keys, cluster = self.folder / "keys", re.search(r'(?m)^cluster = "(.*)"', (home / "host.toml").read_text())[1]
+
+        def put(holder, **record):
+            run("etcdctl", f"--endpoints=https://{self.cluster.nodes['etcd/0']['addresses'][0]}", f"--cacert={keys}/ca.crt",
+                f"--cert={keys}/admin.crt", f"--key={keys}/admin.key", "put", f"/tierswap/{cluster}/keys/{holder}", json.dumps(record))
+
+        for authority, own, revocations in (forged, original, no_revocations), (files["host.crt"], forged, "garbage"):
+            put("authority", certificate=authority, revocations=revocations)
+            put("host/0", certificate=own)
+            time.sleep(8)  # A node asks at least every 7.5 s.
+            self.assertEqual({name: (home / name).read_text() for name in files}, files)
+
+        shutil.copy(self.folder / "config/host1/host.crt", home)
+        shutil.copy(self.folder / "config/host1/host.key", home)
+        wait_until(lambda: "is not for host/0" in self.cluster.logs(), "the wrong keys to be noticed")
+        self.assertNotIn(("HOST_DOWN", "host/0"), self.problems())
+        self.assert_nothing_stopped()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -16,6 +16,7 @@
 #include "attach/preload/syscall_filter.h"
 #include "attach/preload_env.h"
 #include "base/limits.h"
+#include "base/size.h"
 
 namespace tierswap::preload {
 namespace {
@@ -57,14 +58,20 @@ uint64_t offset_in_ram(const void* address) {
 
 // Ticks the block off, if it is expected.
 bool is_block_of_ram(Claims& all, size_t bytes, int protection) {
+  const uint64_t min_bytes = number_in(kMinRamBytes);
+  const bool is_large =
+      min_bytes > 0 && bytes >= min_bytes && protection == (PROT_READ | PROT_WRITE);
   if (all.total_bytes == 0) {
-    const uint64_t min_bytes = number_in(kMinRamBytes);
-    if (min_bytes == 0 || bytes < min_bytes || protection != (PROT_READ | PROT_WRITE)) return false;
+    if (!is_large) return false;
     all.total_bytes = bytes;
     return true;
   }
   const auto found = std::ranges::find(all.expected, bytes, &Block::bytes);
-  if (found == all.expected.end()) return false;
+  if (found == all.expected.end()) {
+    if (is_large)
+      fmt::print(stderr, "tierswap: a further block of {} is not paged\n", format_size(bytes));
+    return false;
+  }
   const Block block = *found;
   all.expected.erase(found);
   return block.is_ram;

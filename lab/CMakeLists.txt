@@ -27,7 +27,7 @@ target_link_libraries(part_schemas PUBLIC schemas)
 target_link_libraries(bench_parts PUBLIC part_schemas)
 
 # The model of a host on which placement policies are compared.
-layer(model USES bench)
+layer(model USES bench host/pager)
 
 layer(commands PROGRAM tierswap-lab USES bench/local bench/parts cli model record sim/run sim/scale sim/space)
 add_subdirectory(record/tool)

@@ -1,5 +1,6 @@
 """A memory guest written from the attach protocol alone, so that tests choose its every access."""
 
+import contextlib
 import ctypes
 import fcntl
 import mmap
@@ -14,9 +15,10 @@ import unittest
 PAGE = 4096
 SYS_USERFAULTFD = {"x86_64": 323, "aarch64": 282}[platform.machine()]
 UFFDIO_API, UFFDIO_REGISTER = 0xC018AA3F, 0xC020AA00
-FEATURES = 1 << 3 | 1 << 5 | 1 << 8 | 1 << 12  # Frees, shared memory, thread ids, protection.
+FEATURES = 1 << 5 | 1 << 8 | 1 << 12  # Shared memory, thread ids, protection.
 MISSING, WRITE_PROTECT = 1, 2
-VERDICT_BYTES = 512
+NOTICE = struct.Struct("BBxxII500s")
+ADMITTED, FREED, UNMAP = range(3)
 
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -26,6 +28,38 @@ def sealed_memfd(size):
     os.ftruncate(fd, size)
     fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
     return fd
+
+
+class Frees:
+    """Asks one daemon after another to free a range, until one has answered. Any thread may call free()."""
+
+    def __init__(self):
+        self._turn, self._changed = threading.Lock(), threading.Condition()
+        self._link = self._request = None
+
+    def free(self, first, count):
+        with self._turn, self._changed:
+            self._request = struct.pack("II", first, count)
+            self._send()
+            self._changed.wait_for(lambda: self._request is None)
+
+    def on_notice(self, kind, link):
+        with self._changed:
+            if kind == ADMITTED:
+                self._link = link
+                self._send()
+            elif kind == FREED:
+                self._request = None
+                self._changed.notify()
+
+    def on_hang_up(self):
+        with self._changed:
+            self._link = None
+
+    def _send(self):
+        if self._link and self._request:
+            with contextlib.suppress(OSError):
+                self._link.sendall(self._request)
 
 
 class MemoryGuest:
@@ -39,9 +73,11 @@ class MemoryGuest:
         self.memory = sealed_memfd(pages * PAGE)
         self.notes = sealed_memfd(PAGE * (2 + (pages - 1) // (8 * PAGE)))
         fcntl.ioctl(self.faults, UFFDIO_API, struct.pack("3Q", 0xAA, FEATURES, 0))
-        self._mappings = []
-        self.address = self._map(MISSING | WRITE_PROTECT)
-        self.free_window = self._map(MISSING)
+        self._mapping = mmap.mmap(self.memory, pages * PAGE)
+        self._mapping.madvise(mmap.MADV_DONTFORK)
+        self.address = ctypes.addressof(ctypes.c_char.from_buffer(self._mapping))
+        fcntl.ioctl(self.faults, UFFDIO_REGISTER, struct.pack("4Q", self.address, pages * PAGE, MISSING | WRITE_PROTECT, 0))
+        self._frees = Frees()
         self.lock = os.open(path + ".lock", os.O_RDWR)
         fcntl.fcntl(self.lock, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0))
         self.admitted = False
@@ -51,27 +87,24 @@ class MemoryGuest:
         self._keeper = threading.Thread(target=self._stay_attached, daemon=True)
         self._keeper.start()
 
-    def _map(self, mode):
-        mapping = mmap.mmap(self.memory, self.pages * PAGE)
-        mapping.madvise(mmap.MADV_DONTFORK)
-        self._mappings.append(mapping)
-        address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
-        fcntl.ioctl(self.faults, UFFDIO_REGISTER, struct.pack("4Q", address, len(mapping), mode, 0))
-        return address
-
     def _stay_attached(self):
-        hello = struct.pack("8sQQII", b"tswpmem2", self.address, self.free_window, self.pages, self.resident)
+        hello = struct.pack("8sQII", b"tswpmem3", self.address, self.pages, self.resident)
         while not self._closing and self.stopped is None:
             try:
                 self._link.connect(self.path)
                 socket.send_fds(self._link, [hello], [self.memory, self.faults, self.notes])
-                while verdict := self._link.recv(VERDICT_BYTES, socket.MSG_WAITALL):
-                    if verdict[0] != 0:
-                        self.stopped = verdict[1:].rstrip(b"\0").decode()
+                while notice := self._link.recv(NOTICE.size, socket.MSG_WAITALL):
+                    error, kind, first, count, text = NOTICE.unpack(notice)
+                    if error:
+                        self.stopped = text.rstrip(b"\0").decode()
                         return
+                    if kind == UNMAP:
+                        self.unmap(first, count)
+                    self._frees.on_notice(kind, self._link)
                     self.admitted = True
             except OSError:
                 time.sleep(0.01)
+            self._frees.on_hang_up()
             self._link.close()
             self._link = socket.socket(socket.AF_UNIX)
 
@@ -96,7 +129,7 @@ class MemoryGuest:
         return contents.raw
 
     def free(self, page):
-        assert libc.madvise(ctypes.c_void_p(self.free_window + page * PAGE), PAGE, mmap.MADV_REMOVE) == 0
+        self._frees.free(page, 1)
 
     def unmap(self, first, count):
         assert libc.madvise(ctypes.c_void_p(self.address + first * PAGE), count * PAGE, mmap.MADV_DONTNEED) == 0

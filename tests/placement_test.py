@@ -40,10 +40,9 @@ class Traces(unittest.TestCase):
                 self.assertLessEqual(rates[2], most)
 
     def test_heat_beats_naive_on_the_model(self):
-        for options in ([], ["--no-accessed-bits"]):
-            table = tierswap("evaluate", ROOT / "workloads/pingpong.toml", *options).stdout
-            naive, heat = (float(rows(table)[policy][0].rstrip("%")) for policy in ("naive", "heat"))
-            self.assertLess(heat, naive / 2)
+        table = tierswap("evaluate", ROOT / "workloads/pingpong.toml").stdout
+        naive, heat = (float(rows(table)[policy][0].rstrip("%")) for policy in ("naive", "heat"))
+        self.assertLess(heat, naive / 2)
 
     def test_records_an_unmodified_program(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))

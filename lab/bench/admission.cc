@@ -66,13 +66,11 @@ Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& s
   if (kind == GuestKind::nbd) {
     return attach_disk(nbd_uri(guest.name(), sockets.nbd()), guest, contents, recorder);
   }
-  auto ram =
-      make_paged_ram({.socket = sockets.memory(),
-                      .bytes = guest.group->memory,
-                      .resident_bytes = guest.group->resident,
-                      .share_accessed_bits = guest.group->accessed_bits && kind != GuestKind::kvm,
-                      .kernel_faults = kind == GuestKind::kvm},
-                     recorder);
+  auto ram = make_paged_ram({.socket = sockets.memory(),
+                             .bytes = guest.group->memory,
+                             .resident_bytes = guest.group->resident,
+                             .kernel_faults = kind == GuestKind::kvm},
+                            recorder);
   if (!ram || kind != GuestKind::kvm) return ram;
   return through_kvm(std::move(*ram), guest.group->memory, recorder);
 }

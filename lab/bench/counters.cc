@@ -39,6 +39,8 @@ Counters counters_of(const pb::HostStatus& host) {
     counts[Counters::demoted] += shard.demoted_bytes();
     counts[Counters::promoted] += shard.promoted_bytes();
     counts[Counters::compacted] += shard.compacted_bytes();
+    counts[Counters::prefetched] += shard.prefetched_pages();
+    counts[Counters::prefetches_used] += shard.used_prefetched_pages();
     counts[Counters::pingpong] += shard.pingpong_bytes();
   }
   return total;

@@ -23,6 +23,8 @@ struct Counters {
     compacted,
     repaired,
     pingpong,
+    prefetched,
+    prefetches_used,
     cpu_ns,
     kCounts
   };

@@ -73,9 +73,7 @@ Result<Histogram> time_faults(Responder handler) {
   if (!file) return fail(file);
   const auto memory = Mapping::of(*file, kSamples * kPageSize);
   if (!memory) return fail(memory);
-  const auto window = Mapping::of(*file, kSamples * kPageSize);
-  if (!window) return fail(window);
-  const auto faults = Userfaultfd::create({memory->address(), window->address(), kSamples}, false);
+  const auto faults = Userfaultfd::create({memory->address(), kSamples}, false);
   if (!faults) return fail(faults);
   const Bytes page(kPageSize, 'x');
   const auto install = [&] {

@@ -26,7 +26,7 @@ struct GuestGroup {
   uint64_t scatter_seed = 0;  // Zero leaves the pages as they were recorded.
   Duration backup_period{};   // Zero for no backups. This and the next are in scenario time.
   Duration backup_length{};
-  bool accessed_bits = true;
+  bool accessed_bits = true;  // Older scenarios set it. It has no effect.
 };
 
 struct Fault {

@@ -9,15 +9,11 @@ namespace {
 struct Options {
   std::string scenario;
   std::vector<std::string> policies{"naive", "heat", std::string(kOptimum)};
-  bool no_accessed_bits = false;
 };
 
 Result<> run(const Options& options) {
   auto scenario = load_scenario(options.scenario);
   if (!scenario) return fail(scenario);
-  if (options.no_accessed_bits) {
-    for (GuestGroup& group : scenario->groups) group.accessed_bits = false;
-  }
   const auto evaluations = evaluate(*scenario, options.policies);
   if (!evaluations) return fail(evaluations);
   fmt::print("{}", describe(*scenario, *evaluations));
@@ -33,8 +29,6 @@ const Command kEvaluate([](CLI::App& program) {
   command.add_option("--policy", options->policies, "Which to compare")
       ->delimiter(',')
       ->capture_default_str();
-  command.add_flag("--no-accessed-bits", options->no_accessed_bits,
-                   "Guests share no accessed bits");
   on_run(command, [options] { return run(*options); });
 });
 

@@ -27,8 +27,7 @@ void in_parallel(size_t count, auto work) {
 PagedGuest run_guest(const GuestSpec& guest, const std::string& policy_name, Duration end) {
   const AccessSchedule schedule = schedule_of(guest.replay, guest.group->resident / kPageSize, end);
   const std::unique_ptr<Policy> policy = make_policy(policy_name);
-  PagedGuest paged{policy ? page_guest(schedule, *policy, guest.group->accessed_bits)
-                          : page_guest_optimally(schedule),
+  PagedGuest paged{policy ? page_guest(schedule, *policy) : page_guest_optimally(schedule),
                    schedule.pages};
   for (size_t page = 0; page < std::min<size_t>(guest.sample->size(), 512); ++page) {
     paged.packed_bytes.push_back(
@@ -110,13 +109,14 @@ Result<std::vector<Evaluation>> evaluate(const Scenario& scenario,
 std::string describe(const Scenario& scenario, const std::vector<Evaluation>& evaluations) {
   std::string text = fmt::format(
       "{}, on a model. Faults after the warm-up, by where the page came from:\n\n"
-      "policy          stall   worst     zeros      dram     local      pool prefetched    "
+      "policy          stall   worst     minor     zeros      dram     local      pool prefetched  "
+      "  "
       "written\n",
       scenario.name);
   for (const auto& [policy, total, groups, mean, worst] : evaluations) {
-    text += fmt::format("{:<13} {:>6.3f}% {:>6.2f}% {:>9} {:>9} {:>9} {:>9} {:>10} {:>10}\n",
-                        policy, 100 * mean, 100 * worst, total.first_touches, total.demanded[0],
-                        total.demanded[1], total.demanded[2], total.prefetched,
+    text += fmt::format("{:<13} {:>6.3f}% {:>6.2f}% {:>9} {:>9} {:>9} {:>9} {:>9} {:>10} {:>10}\n",
+                        policy, 100 * mean, 100 * worst, total.minor_faults, total.first_touches,
+                        total.demanded[0], total.demanded[1], total.demanded[2], total.prefetched,
                         format_size(total.written_bytes));
   }
   return text + describe_groups(scenario, evaluations);

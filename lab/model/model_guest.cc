@@ -4,11 +4,12 @@
 #include <queue>
 
 #include "base/result.h"
+#include "host/pager/tuning.h"
 
 namespace tierswap {
 namespace {
 
-constexpr Duration kFaultTime = 20us;
+constexpr Duration kFaultTime = 40us;
 constexpr Duration kPrefetchDelay = 100us;
 constexpr Duration kPrefetchTimePerPage = 4us;
 
@@ -30,6 +31,8 @@ class Memory {
     pages_[page].resident = true;
     ++held_;
   }
+
+  void map_again(PageNo page, Duration time) { log_.push_back({time, page, Swap::Kind::minor}); }
 
   void store(PageNo page) { pages_[page] = {.resident = true, .has_data = true, .changed = true}; }
 
@@ -59,27 +62,35 @@ class Memory {
   SwapLog log_;
 };
 
-class ModelGuest final : AccessBits {
+class ModelGuest {
  public:
-  ModelGuest(const AccessSchedule& schedule, Policy& policy, bool accessed_bits)
+  ModelGuest(const AccessSchedule& schedule, Policy& policy)
       : limit_(schedule.resident_limit),
+        tracks_(limit_ < schedule.pages),
         memory_(schedule.pages),
-        accessed_(schedule.pages),
+        mapped_(schedule.pages),
         loading_(schedule.pages),
-        resident_(policy.make_resident_set(schedule.pages, accessed_bits ? this : nullptr)),
-        prefetcher_(policy.make_prefetcher(schedule.pages, resident_.get())) {}
+        resident_(policy.make_resident_set(schedule.pages)),
+        prefetcher_(policy.make_prefetcher(schedule.pages,
+                                           [this](PageNo page) { return !memory_.holds(page); })) {}
 
   void perform(const Access& access) {
     schedule_time_ = access.time;
-    const Time due = Time{access.time} + stalled_;
-    while (next_event() <= due) run_event();
-    now_ = due;
+    now_ = Time{access.time} + stalled_;
+    for (; !loads_.empty() && loads_.front().done <= now_; loads_.pop_front()) {
+      loading_[loads_.front().page] = false;
+      if (!memory_.holds(loads_.front().page)) install(loads_.front().page, Need::prefetch);
+    }
     if (access.op == Op::free) {
       if (memory_.holds(access.page)) resident_->erase(access.page);
       return memory_.free(access.page, schedule_time_);
     }
-    accessed_[access.page] = true;
-    if (!memory_.holds(access.page)) fault(access);
+    if (!memory_.holds(access.page)) {
+      fault(access);
+    } else if (!mapped_[access.page]) {
+      mapped_[access.page] = true;
+      memory_.map_again(access.page, schedule_time_);
+    }
     if (access.op == Op::write) memory_.store(access.page);
   }
 
@@ -91,65 +102,67 @@ class ModelGuest final : AccessBits {
     PageNo page;
   };
 
-  bool take(PageNo page) override { return std::exchange(accessed_[page], 0) != 0; }
-
-  Time next_event() const { return std::min(next_tick_, loads_.empty() ? kNever : loads_[0].done); }
-
-  void run_event() {
-    now_ = std::max(now_, next_event());
-    if (next_tick_ <= now_) {
-      prefetcher_->on_tick(now_, wanted_);
-      return start_loads();
-    }
-    const PageNo page = loads_.front().page;
-    loads_.pop_front();
-    loading_[page] = false;
-    if (!memory_.holds(page)) install(page, Need::prefetch);
-  }
-
   void fault(const Access& access) {
     stalled_ += kFaultTime;
+    std::vector<PageNo> wanted;
     install(access.page, access.op == Op::write ? Need::write : Need::read);
-    prefetcher_->on_miss(access.page, now_, wanted_);
-    start_loads();
-  }
-
-  void start_loads() {
-    for (const PageNo page : wanted_) {
+    prefetcher_->on_miss(access.page, wanted);
+    for (const PageNo page : wanted) {
       if (memory_.holds(page) || loading_[page] || loads_.size() >= limit_ / 4) continue;
+      if (wanted.size() <= tuning::kMaxPrefetchPagesWithFault) {
+        install(page, Need::prefetch);
+        continue;
+      }
       loading_[page] = true;
       last_load_ = std::max(now_ + kPrefetchDelay, last_load_ + kPrefetchTimePerPage);
       loads_.push_back({last_load_, page});
     }
-    wanted_.clear();
-    next_tick_ = prefetcher_->next_tick();
   }
 
   void install(PageNo page, Need need) {
-    if (memory_.held() == limit_) {
-      const std::optional<PageNo> victim = resident_->evict(now_);
-      if (!victim || !memory_.holds(*victim)) broken("a full guest has a resident victim");
-      memory_.evict(*victim, schedule_time_);
-    }
+    if (memory_.held() == limit_) evict();
     memory_.bring_in(page, need != Need::prefetch, schedule_time_);
-    resident_->insert(page, need, now_);
+    mapped_[page] = true;
+    resident_->insert(page, need);
+    while (tracks_ && memory_.held() > limit_ / 2 && resident_->wants_scan()) scan();
+  }
+
+  void evict() {
+    for (;; --spare_credit_) {
+      const std::optional<PageNo> victim = resident_->evict();
+      if (!victim || !memory_.holds(*victim)) broken("a full guest has a resident victim");
+      if (mapped_[*victim] && spare_credit_ > 0) {
+        resident_->insert(*victim, Need::read);
+        continue;
+      }
+      spare_credit_ = std::min(spare_credit_ + tuning::kSparesPerEviction, tuning::kMaxSpareCredit);
+      mapped_[*victim] = false;
+      return memory_.evict(*victim, schedule_time_);
+    }
+  }
+
+  void scan() {
+    const PageRange pages = resident_->next_scan();
+    const auto first = mapped_.begin() + pages.first;
+    resident_->on_scanned(pages, {first, first + pages.count});
+    std::fill_n(first, pages.count, false);
   }
 
   uint32_t limit_;
+  bool tracks_;
   Memory memory_;
-  std::vector<uint8_t> accessed_;
+  std::vector<bool> mapped_;
   std::vector<bool> loading_;
   std::unique_ptr<ResidentSet> resident_;
   std::unique_ptr<Prefetcher> prefetcher_;
+  uint32_t spare_credit_ = tuning::kMaxSpareCredit;
 
-  // The policy's clock includes stalls, which give prefetches time. The log's does not.
+  // The guest's clock includes stalls, which give prefetches time. The log's does not.
   Time now_;
   Duration schedule_time_{};
   Duration stalled_{};
-  Time next_tick_ = kNever;
   Time last_load_;
   std::deque<Load> loads_;
-  std::vector<PageNo> wanted_;
 };
 
 // For each access, the index of the next that needs the same contents.
@@ -166,8 +179,8 @@ std::vector<uint32_t> next_uses(const AccessSchedule& schedule) {
 
 }  // namespace
 
-SwapLog page_guest(const AccessSchedule& schedule, Policy& policy, bool accessed_bits) {
-  ModelGuest guest(schedule, policy, accessed_bits);
+SwapLog page_guest(const AccessSchedule& schedule, Policy& policy) {
+  ModelGuest guest(schedule, policy);
   for (const Access& access : schedule.accesses) guest.perform(access);
   return guest.take_log();
 }

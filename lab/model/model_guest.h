@@ -8,7 +8,7 @@
 namespace tierswap {
 
 // A prefetch takes time, so a guest that overtakes one still faults.
-SwapLog page_guest(const AccessSchedule& schedule, Policy& policy, bool accessed_bits);
+SwapLog page_guest(const AccessSchedule& schedule, Policy& policy);
 
 // With the fewest faults that are possible without prefetching (Belady's rule).
 SwapLog page_guest_optimally(const AccessSchedule& schedule);

@@ -1,4 +1,4 @@
-// What the heat policy makes of simple patterns, with accessed bits and without.
+// What the heat policy makes of simple patterns.
 #include "model/model_guest.h"
 
 #include <gtest/gtest.h>
@@ -22,56 +22,52 @@ AccessSchedule reading(auto page_at) {
   return schedule;
 }
 
-class HeatPatterns : public testing::TestWithParam<bool> {
+class HeatPatterns : public testing::Test {
  protected:
   static double faults_over_naive(const AccessSchedule& schedule) {
-    return static_cast<double>(
-               count_faults(page_guest(schedule, *make_policy("heat"), GetParam()))) /
-           static_cast<double>(
-               count_faults(page_guest(schedule, *make_policy("naive"), GetParam())));
+    return static_cast<double>(count_faults(page_guest(schedule, *make_policy("heat")))) /
+           static_cast<double>(count_faults(page_guest(schedule, *make_policy("naive"))));
   }
 
   std::minstd_rand random;
 };
 
-TEST_P(HeatPatterns, FollowsRunsInBothDirectionsAndWithStrides) {
-  const double most = GetParam() ? 0.02 : 0.08;
+TEST_F(HeatPatterns, FollowsRunsInBothDirectionsAndWithStrides) {
+  const double most = 0.08;
   EXPECT_LT(faults_over_naive(reading([](uint32_t step) { return step; })), most);
   EXPECT_LT(faults_over_naive(reading([](uint32_t step) { return ~step; })), most);
   EXPECT_LT(faults_over_naive(reading([](uint32_t step) { return 7 * step; })), 3 * most);
 }
 
-TEST_P(HeatPatterns, FollowsEightRunsAtOnce) {
+TEST_F(HeatPatterns, FollowsEightRunsAtOnce) {
   const auto page_at = [](uint32_t step) { return step % 8 * 1021 + step / 8; };
   EXPECT_LT(faults_over_naive(reading(page_at)), 0.15);
 }
 
-TEST_P(HeatPatterns, FetchesARegionThatComesBackInNoOrder) {
+TEST_F(HeatPatterns, FetchesARegionThatComesBackInNoOrder) {
   const auto page_at = [&](uint32_t step) { return step / 10'000 * 2730 + random() % 2730; };
   EXPECT_LT(faults_over_naive(reading(page_at)), 0.4);
 }
 
-TEST_P(HeatPatterns, KeepsAPartOfALoopThatItCannotPredict) {
+TEST_F(HeatPatterns, KeepsAPartOfALoopThatItCannotPredict) {
   std::vector<PageNo> order(kPages);
   for (PageNo page = 0; page < kPages; ++page)
     std::swap(order[page] = page, order[random() % (page + 1)]);
   EXPECT_LT(faults_over_naive(reading([&](uint32_t step) { return order[step % kPages]; })), 0.7);
 }
 
-TEST_P(HeatPatterns, StopsPrefetchingWhereAccessesAreRandom) {
+TEST_F(HeatPatterns, StopsPrefetchingWhereAccessesAreRandom) {
   const AccessSchedule schedule = reading([&](uint32_t) { return random(); });
-  const SwapLog log = page_guest(schedule, *make_policy("heat"), GetParam());
+  const SwapLog log = page_guest(schedule, *make_policy("heat"));
   EXPECT_LT(std::ranges::count(log, Swap::Kind::prefetch, &Swap::kind), count_faults(log) / 10);
   EXPECT_LT(faults_over_naive(schedule), 1);
 }
-
-INSTANTIATE_TEST_SUITE_P(AccessedBits, HeatPatterns, testing::Bool());
 
 TEST(Optimum, MissesOnlyWhatCannotFitOfALoop) {
   AccessSchedule schedule{.pages = 4, .resident_limit = 3};
   for (PageNo step = 0; step < 16; ++step) schedule.accesses.push_back({{}, step % 4, Op::write});
   EXPECT_EQ(count_faults(page_guest_optimally(schedule)), 4 + 12 / 3);
-  EXPECT_EQ(count_faults(page_guest(schedule, *make_policy("naive"), false)), 16);
+  EXPECT_EQ(count_faults(page_guest(schedule, *make_policy("naive"))), 16);
 }
 
 }  // namespace

@@ -7,8 +7,9 @@
 namespace tierswap {
 namespace {
 
-constexpr Duration kFirstTouchTime = 15us;
-constexpr std::array<Duration, 3> kFaultTimes{20us, 35us, 130us};
+constexpr Duration kMinorFaultTime = 4us;
+constexpr Duration kFirstTouchTime = 30us;
+constexpr std::array<Duration, 3> kFaultTimes{40us, 55us, 250us};
 constexpr double kLiveShareOfNvm = 0.75;  // The rest is the journal, headroom and garbage.
 constexpr int kSampleSize = 16;
 constexpr uint32_t kNowhere = UINT32_MAX;
@@ -87,6 +88,9 @@ class ModelHost {
     Page& page = pages_[guest][swap.page];
     page.next_demand = next_demand;
     switch (swap.kind) {
+      case minor:
+        ++scores_[guest].minor_faults;
+        break;
       case first_touch:
         ++scores_[guest].first_touches;
         break;
@@ -190,12 +194,13 @@ std::vector<Step> interleave(std::span<const PagedGuest> guests) {
 }  // namespace
 
 Duration Score::stall() const {
-  Duration stall = first_touches * kFirstTouchTime;
+  Duration stall = minor_faults * kMinorFaultTime + first_touches * kFirstTouchTime;
   for (size_t tier = 0; tier < demanded.size(); ++tier) stall += demanded[tier] * kFaultTimes[tier];
   return stall;
 }
 
 Score& Score::operator+=(const Score& other) {
+  minor_faults += other.minor_faults;
   first_touches += other.first_touches;
   for (size_t tier = 0; tier < demanded.size(); ++tier) demanded[tier] += other.demanded[tier];
   prefetched += other.prefetched;

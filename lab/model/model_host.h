@@ -22,6 +22,7 @@ struct HostSizes {
 };
 
 struct Score {
+  uint64_t minor_faults = 0;
   uint64_t first_touches = 0;
   std::array<uint64_t, 3> demanded{};  // By tier.
   uint64_t prefetched = 0;

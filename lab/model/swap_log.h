@@ -10,7 +10,16 @@
 namespace tierswap {
 
 struct Swap {
-  enum class Kind : uint8_t { first_touch, demand, prefetch, out_changed, out_unchanged, free };
+  // A minor fault maps a page again that the pager had unmapped to see whether it is used.
+  enum class Kind : uint8_t {
+    minor,
+    first_touch,
+    demand,
+    prefetch,
+    out_changed,
+    out_unchanged,
+    free
+  };
 
   Duration time{};
   PageNo page = 0;

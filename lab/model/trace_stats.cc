@@ -42,9 +42,9 @@ std::string describe_faults(const Trace& trace, double overcommit) {
   };
   return fmt::format("{:>9.2f}x {:>12} {:>10.0f} {:>10.0f} {:>10.0f}\n", overcommit,
                      format_size(schedule.resident_limit * kPageSize),
-                     rate(page_guest(schedule, *make_policy("naive"), true)),
+                     rate(page_guest(schedule, *make_policy("naive"))),
                      rate(page_guest_optimally(schedule)),
-                     rate(page_guest(schedule, *make_policy("heat"), true)));
+                     rate(page_guest(schedule, *make_policy("heat"))));
 }
 
 }  // namespace

@@ -130,9 +130,7 @@ void DiskRam::trim(PageRange pages) {
                 }});
 }
 
-bool DiskRam::waited() {
-  return std::exchange(waited_, false) || faults_.faulted_since_last_call();
-}
+bool DiskRam::waited() { return std::exchange(waited_, false) || faults_.since_last_call().any(); }
 
 void DiskRam::idle_until(Time now, Time until) {
   if (now >= next_scan_) {

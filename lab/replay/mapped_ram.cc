@@ -31,8 +31,8 @@ class MappedRam : public Ram {
   }
 
   bool waited() final {
-    if (!faults_.faulted_since_last_call() && !freed_) return false;
-    freed_ = false;
+    const FaultCounter::Faults faults = faults_.since_last_call();
+    if (!std::exchange(freed_, false) && !shows_swap_in(faults)) return faults.minor;
     if (std::exchange(opened_.was_dirty, false)) {
       dirty_[opened_.page] = opened_.written;
       recorder_.count_dirty_pages(1);
@@ -53,6 +53,7 @@ class MappedRam : public Ram {
 
  protected:
   virtual void discard(PageRange pages) = 0;
+  virtual bool shows_swap_in(FaultCounter::Faults faults) const { return faults.any(); }
   virtual void after_wait() {}
   virtual uint64_t resident_bytes(uint64_t scanned) { return scanned; }
 
@@ -88,15 +89,10 @@ class PagedRam final : public MappedRam {
   PagedRam(std::unique_ptr<PagedMemory> paged, Recorder& recorder)
       : MappedRam(paged->bytes(), recorder), paged_(std::move(paged)) {}
 
-  Page open(PageNo page, Op op) override {
-    paged_->mark_accessed(page);
-    return MappedRam::open(page, op);
-  }
-
  private:
-  void discard(PageRange pages) override {
-    ensure(paged_->free(pages).has_value(), "guest memory can be freed");
-  }
+  void discard(PageRange pages) override { paged_->free(pages); }
+  // A minor fault only maps a page again that the pager had unmapped.
+  bool shows_swap_in(FaultCounter::Faults faults) const override { return faults.major; }
   void after_wait() override { recorder_.count_resident(paged_->resident_bytes()); }
   // A scan takes time, and may count both a page and the one that the pager replaced it with.
   uint64_t resident_bytes(uint64_t /*scanned*/) override { return paged_->resident_bytes(); }

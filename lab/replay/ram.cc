@@ -4,11 +4,11 @@
 
 namespace tierswap {
 
-bool FaultCounter::faulted_since_last_call() {
+FaultCounter::Faults FaultCounter::since_last_call() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
-  const int64_t faults = usage.ru_minflt + usage.ru_majflt;
-  return std::exchange(faults_, faults) != faults;
+  return {.minor = std::exchange(minor_, usage.ru_minflt) != usage.ru_minflt,
+          .major = std::exchange(major_, usage.ru_majflt) != usage.ru_majflt};
 }
 
 }  // namespace tierswap

@@ -36,10 +36,18 @@ class Ram {
 // Notices this thread's page faults, whether the kernel or a pager serves them.
 class FaultCounter {
  public:
-  bool faulted_since_last_call();
+  struct Faults {
+    bool minor = false;
+    bool major = false;  // The thread had to sleep.
+
+    bool any() const { return minor || major; }
+  };
+
+  Faults since_last_call();
 
  private:
-  int64_t faults_ = 0;
+  int64_t minor_ = 0;
+  int64_t major_ = 0;
 };
 
 // How often a guest asks the kernel which of its pages are present.

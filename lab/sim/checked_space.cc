@@ -42,13 +42,38 @@ Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
     judge_loss(page, answer.error());
     co_return answer;
   }
-  const ContentId content = content_id_of(unpacked(answer->contents));
+  judge_read(page, answer->contents);
+  co_return answer;
+}
+
+PageCopy CheckedSpace::locate(PageNo page) {
+  model_.pages.at(page).was_read = true;
+  model_.on_access(model_.in_vm(page), Access::swap_in);
+  PageCopy copy = vm_.memory.direct.locate(model_.in_vm(page));
+  copy.page = page;
+  return copy;
+}
+
+void CheckedSpace::read_here(std::span<PageCopy> copies) {
+  for (PageCopy& copy : copies) copy.page = model_.in_vm(copy.page);
+  vm_.memory.direct.read_here(copies);
+  for (PageCopy& copy : copies) {
+    copy.page /= model_.stride;
+    if (copy.version != Version::none && copy.contents) judge_read(copy.page, *copy.contents);
+  }
+}
+
+void CheckedSpace::note_swap_in(PageNo page, Need need, Tier from, Duration took) {
+  vm_.memory.direct.note_swap_in(model_.in_vm(page), need, from, took);
+}
+
+void CheckedSpace::judge_read(PageNo page, const PackedPage& contents) {
+  const ContentId content = content_id_of(unpacked(contents));
   spdlog::trace("{} page {} reads {:x}", model_.spec.name(), page, content);
   if (!model_.pages[page].read(content)) {
     violation("stale data: {} reads {:x}, not {}", name_of(page), content,
               model_.pages[page].describe());
   }
-  co_return answer;
 }
 
 bool CheckedSpace::was_misread(PageNo page, Misreads before) const {
@@ -172,6 +197,12 @@ void CheckedSpace::note_resident(PageNo page, Need need) {
 void CheckedSpace::note_evicting(PageNo page) {
   vm_.memory.cache.note_evicting(model_.in_vm(page));
   if (const auto pending = resident_.extract(page)) model_.pages[page].abandon(pending.mapped());
+}
+
+void CheckedSpace::note_detached() {
+  vm_.memory.cache.note_detached();
+  for (const auto& [page, ticket] : std::exchange(resident_, {}))
+    model_.pages[page].abandon(ticket);
 }
 
 bool CheckedSpace::swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) {

@@ -11,7 +11,7 @@
 
 namespace tierswap::sim {
 
-class CheckedSpace final : public SwapSpace, SwapCache, Backpressure {
+class CheckedSpace final : public SwapSpace, DirectReader, SwapCache, Backpressure {
  public:
   CheckedSpace(Loop& loop, const VmBackends& vm, VmModel& model)
       : loop_(loop), vm_(vm), space_(vm.space()), model_(model) {}
@@ -19,7 +19,7 @@ class CheckedSpace final : public SwapSpace, SwapCache, Backpressure {
 
   // The shard's, with this object in front of each part that takes a page number.
   MemoryBackend memory_backend() {
-    return {*this, *this, *this, vm_.memory.backlog, vm_.memory.policy, vm_.memory.metrics};
+    return {*this, *this, *this, *this, vm_.memory.backlog, vm_.memory.policy, vm_.memory.metrics};
   }
 
   Task<Result<SwappedIn>> swap_in(PageNo page, Need need) override;
@@ -27,6 +27,10 @@ class CheckedSpace final : public SwapSpace, SwapCache, Backpressure {
   Task<Result<>> free(PageRange pages, Time deadline) override;
   void prefetch(PageNo page);
   bool is_zero(PageNo page) const override;
+  PageCopy locate(PageNo page) override;
+  void read_here(std::span<PageCopy> copies) override;
+  void note_swap_in(PageNo page, Need need, Tier from, Duration took) override;
+  void note_detached() override;
   void note_resident(PageNo page, Need need) override;
   void note_evicting(PageNo page) override;
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
@@ -44,6 +48,7 @@ class CheckedSpace final : public SwapSpace, SwapCache, Backpressure {
   PageModel::Ticket begin_change(PageNo page, ContentId content);
   std::string name_of(PageNo page) const;
   uint64_t quota_pages() const;  // The one in force, which must be one that the model allows.
+  void judge_read(PageNo page, const PackedPage& contents);
   bool was_misread(PageNo page, Misreads before) const;
   void judge_loss(PageNo page, const Error& error);
   void judge_refusal(PageNo page, const Error& error, Duration timeout);

@@ -41,6 +41,15 @@ Future<Result<Bytes>> Disk::read(uint64_t offset, uint64_t length) {
   return done.future();
 }
 
+void Disk::read_here(std::span<NvmRead> reads) {
+  for (NvmRead& read : reads) {
+    ensure(read.offset + read.length <= size_, "a read stays within the disk");
+    if (random_.chance(0.1)) continue;
+    if (on_read) on_read(read.offset, read.length);
+    read.data = read_now(read.offset, read.length).value_or(Bytes());
+  }
+}
+
 Result<Bytes> Disk::read_now(uint64_t offset, uint64_t length) {
   reads_missed += reads_fail ? 1 : 0;
   if (reads_fail) return fail(Code::io, "the device is away");

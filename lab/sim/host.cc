@@ -191,7 +191,7 @@ Task<> Host::set_quota(std::string name, uint64_t pages) {
   if (!set) co_return;
   rare_path<"sim: a quota is changed">();
   tenant.model.min_quota = tenant.model.max_quota = pages;
-  tenant.restart_pager();
+  tenant.apply_limits();
 }
 
 Computer& Host::leave_duplicate() {

@@ -4,13 +4,12 @@
 
 namespace tierswap::sim {
 
-Memory::Memory(World& world, Loop& daemon, uint32_t pages, uint32_t resident_limit,
-               bool shares_accessed)
+Memory::Memory(World& world, Loop& daemon, uint32_t pages, uint32_t resident_limit, bool unmaps)
     : world_(world),
       daemon_(daemon),
       frames_(pages),
       resident_limit_(resident_limit),
-      shares_accessed_(shares_accessed) {}
+      unmaps_(unmaps) {}
 
 std::span<Memory::Frame> Memory::frames(PageRange pages) {
   ensure(pages.end() <= frames_.size(), "a range lies within the memory");
@@ -37,31 +36,28 @@ std::vector<PageRange> Memory::present() const {
   return runs;
 }
 
-Result<uint32_t> Memory::install(PageNo first, ByteView contents) {
-  if (advice_under_way_ > 0) return 0;
+Result<> Memory::install(PageNo first, ByteView contents) {
   uint32_t count = 0;
   for (Frame& frame : frames({first, static_cast<uint32_t>(contents.size() / kPageSize)})) {
     if (frame.present) violation("page {} is installed over itself", first + count);
     frame.content = content_id_of(contents.substr(count++ * kPageSize, kPageSize));
-    frame.present = true;
+    frame.present = frame.mapped = true;
     frame.is_protected = false;
     if (++resident_ > binding_limit_) violation("over the resident limit of {}", binding_limit_);
   }
   wake({first, count});
-  return count;
+  return {};
 }
 
 bool Memory::protect(PageRange pages) {
-  if (advice_under_way_ > 0) return false;
+  if (world_.random().chance(0.002)) return false;
   for (Frame& frame : frames(pages)) frame.is_protected = true;
   return true;
 }
 
-bool Memory::unprotect(PageRange pages) {
-  if (advice_under_way_ > 0) return false;
+void Memory::unprotect(PageRange pages) {
   for (Frame& frame : frames(pages)) frame.is_protected = false;
   wake(pages);
-  return true;
 }
 
 void Memory::wake(PageRange pages) {
@@ -84,6 +80,7 @@ void Memory::discard(PageRange pages) {
   for (Frame& frame : frames(pages)) {
     if (std::exchange(frame.present, false)) --resident_;
     frame.content = kZeros;
+    frame.mapped = false;
   }
   set_resident_limit(resident_limit_);
 }
@@ -96,34 +93,42 @@ void Memory::set_resident_limit(uint32_t pages) {
 Task<ContentId> Memory::access(PageNo page, std::optional<ContentId> replacement) {
   Frame& frame = frames_.at(page);
   while (!frame.present || (replacement && frame.is_protected)) {
-    const Fault hole = replacement ? Fault::write_hole : Fault::read_hole;
-    report(Faulted{page, frame.present ? Fault::write_protected : hole});
+    const auto hole = replacement ? Fault::Kind::write_hole : Fault::Kind::read_hole;
+    unread_.push_back({page, frame.present ? Fault::Kind::write_protected : hole});
+    deliver_soon();
     co_await waiting_.emplace(page, Promise<>())->second.future();
   }
-  frame.accessed = true;
+  frame.mapped = true;
   co_return std::exchange(frame.content, replacement.value_or(frame.content));
 }
 
 Task<> Memory::free(PageRange pages) {
-  co_await advise(pages);
-  co_await world_.loop.sleep(world_.random().spread(1us, 2ms));
-  discard(pages);
+  Future<> done = frees_.emplace_back(pages).done.future();
+  daemon_.at(daemon_.now() + world_.random().spread(1us, 200us),
+             [asked = free_asked_] { asked.set(); });
+  co_await done;
 }
 
-Task<> Memory::unmap() { return advise(std::nullopt); }
-
-Task<> Memory::advise(std::optional<PageRange> freed) {
-  const Promise<> heard;
-  ++advice_under_way_;
-  report(Advised{freed, heard});
-  co_await heard.future();
-  co_await world_.loop.sleep(world_.random().spread(1us, 200us));
-  --advice_under_way_;
+Task<PageRange> Memory::next_free() {
+  while (frees_.empty()) co_await (free_asked_ = {}).future();
+  co_return frees_.front().pages;
 }
 
-void Memory::report(std::variant<Faulted, Advised> event) {
-  unread_.push_back(std::move(event));
-  deliver_soon();
+void Memory::finish_free() {
+  world_.loop.at(world_.now() + world_.random().spread(1us, 100us),
+                 [done = frees_.front().done] { done.set(); });
+  frees_.pop_front();
+}
+
+std::vector<bool> Memory::mapped(PageRange pages) const {
+  std::vector<bool> mapped;
+  for (PageNo page = pages.first; page < pages.end(); ++page)
+    mapped.push_back(frames_.at(page).mapped);
+  return mapped;
+}
+
+void Memory::unmap(PageRange pages) {
+  for (Frame& frame : frames(pages)) frame.mapped &= !unmaps_;
 }
 
 void Memory::deliver_soon() {
@@ -134,18 +139,11 @@ void Memory::deliver_soon() {
 
 void Memory::deliver() {
   if (!observer_ || unread_.empty()) return;
-  const auto event = std::move(unread_.front());
-  unread_.pop_front();
-  if (const auto* faulted = std::get_if<Faulted>(&event)) {
-    return observer_->on_fault(faulted->page, faulted->fault);
-  }
-  const auto& [freed, heard] = std::get<Advised>(event);
-  if (freed) {
-    discard(*freed);
-    for (Frame& frame : frames(*freed)) frame.saved = false;
-    observer_->on_free(*freed);
-  }
-  heard.set();
+  const auto end =
+      unread_.begin() + static_cast<int64_t>(world_.random().between(1, unread_.size()));
+  const std::vector<Fault> faults(unread_.begin(), end);
+  unread_.erase(unread_.begin(), end);
+  observer_->on_faults(faults);
 }
 
 }  // namespace tierswap::sim

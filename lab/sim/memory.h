@@ -5,7 +5,6 @@
 
 #include <deque>
 #include <map>
-#include <variant>
 
 #include "io/guest_memory.h"
 #include "sim/content_id.h"
@@ -15,30 +14,31 @@ namespace tierswap::sim {
 
 class Memory final : public GuestMemory, public std::enable_shared_from_this<Memory> {
  public:
-  // Holding more than `resident_limit` pages ends the simulation.
-  Memory(World& world, Loop& daemon, uint32_t pages, uint32_t resident_limit, bool shares_accessed);
+  // Holding more than `resident_limit` pages ends the simulation. A guest may ignore the
+  // requests to unmap its pages.
+  Memory(World& world, Loop& daemon, uint32_t pages, uint32_t resident_limit, bool unmaps);
 
   uint32_t pages() const override { return frames_.size(); }
   void observe(Observer* observer) override;
   std::vector<PageRange> present() const override;
   bool is_present(PageNo page) const override { return frames_.at(page).present; }
-  Result<uint32_t> install(PageNo first, ByteView contents) override;
+  Task<PageRange> next_free() override;
+  void finish_free() override;
+  Result<> install(PageNo first, ByteView contents) override;
   bool protect(PageRange pages) override;
-  bool unprotect(PageRange pages) override;
+  void unprotect(PageRange pages) override;
   void wake(PageRange pages) override;
   Bytes read(PageRange pages) const override;
   void discard(PageRange pages) override;
   bool is_saved(PageNo page) const override { return frames_.at(page).saved; }
   void set_saved(PageNo page, bool saved) override { frames_.at(page).saved = saved; }
-  bool has_accessed_bits() const override { return shares_accessed_; }
-  bool take_accessed(PageNo page) override { return std::exchange(frames_.at(page).accessed, {}); }
+  std::vector<bool> mapped(PageRange pages) const override;
+  void unmap(PageRange pages) override;
   void stop(Error reason) override;
 
   // Loads the page, or stores `replacement` to it. Returns what the page held before.
   Task<ContentId> access(PageNo page, std::optional<ContentId> replacement);
   Task<> free(PageRange pages);
-  // MADV_DONTNEED: it keeps the memory busy as a free does, and changes no page.
-  Task<> unmap();
   // A lower limit binds from the moment that the guest first comes within it.
   void set_resident_limit(uint32_t pages);
   const std::optional<Error>& stopped() const { return stopped_; }
@@ -49,20 +49,14 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
     bool present = false;
     bool is_protected = false;
     bool saved = false;
-    bool accessed = false;
+    bool mapped = false;
   };
-  struct Faulted {
-    PageNo page;
-    Fault fault;
-  };
-  struct Advised {
-    std::optional<PageRange> freed;
-    Promise<> heard;
+  struct Free {
+    PageRange pages;
+    Promise<> done;
   };
 
   std::span<Frame> frames(PageRange pages);
-  Task<> advise(std::optional<PageRange> freed);
-  void report(std::variant<Faulted, Advised> event);
   void deliver_soon();
   void deliver();
 
@@ -72,10 +66,11 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   uint32_t resident_ = 0;
   uint32_t resident_limit_;
   uint32_t binding_limit_ = resident_limit_;
-  bool shares_accessed_;
-  uint32_t advice_under_way_ = 0;
+  bool unmaps_;
   Observer* observer_ = nullptr;
-  std::deque<std::variant<Faulted, Advised>> unread_;
+  std::deque<Fault> unread_;
+  std::deque<Free> frees_;
+  Promise<> free_asked_;
   std::multimap<PageNo, Promise<>> waiting_;
   std::optional<Error> stopped_;
 };

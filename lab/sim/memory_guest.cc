@@ -10,7 +10,7 @@ MemoryGuest::MemoryGuest(World& world, Loop& daemon, uint32_t pages, GuestBehavi
     : world_(world),
       behavior_(behavior),
       memory_(std::make_shared<Memory>(world, daemon, pages, behavior.resident_pages,
-                                       world.random().chance(0.5))),
+                                       world.random().chance(0.8))),
       pages_(pages) {
   for (uint64_t i = world.random().between(1, 3); i > 0; --i) processors_.spawn(run(i == 1));
 }
@@ -31,7 +31,7 @@ Task<> MemoryGuest::burst() {
     if (random.chance(0.01)) {
       co_await free({*page, std::min<uint32_t>(random.spread(1, 32), pages_.size() - *page)});
     } else if (random.chance(0.01)) {
-      co_await memory_->unmap();
+      memory_->unmap({*page, 1});
     } else {
       co_await touch(*page, random.chance(behavior_.writes));
     }

@@ -26,12 +26,22 @@ void Process::cancel(TimerId timer) {
 
 Future<> Process::offload(Callback work) {
   const Promise<> done;
-  offloaded_until_ = std::max(offloaded_until_, now()) + scheduler_.random().spread(1us, 300us);
-  at(offloaded_until_, [this, done, work = std::move(work)]() mutable {
+  after_a_moment([this, done, work = std::move(work)]() mutable {
     work();
     post([done] { done.set(); });
   });
   return done.future();
+}
+
+void Process::preemption_point(Callback rest) {
+  if (scheduler_.random().chance(0.5)) return rest();
+  after_a_moment(std::move(rest));
+}
+
+// Another thread is usually quick, but may be kept off its core for longer than a commit takes.
+void Process::after_a_moment(Callback callback) {
+  Random& random = scheduler_.random();
+  at(now() + random.spread(1us, random.chance(0.01) ? 10ms : 300us), std::move(callback));
 }
 
 Future<> Process::halt(std::string reason) {

@@ -21,6 +21,9 @@ class Process final : public Loop {
   void cancel(TimerId timer) override;
   bool is_past(Time time) override { return now() >= time || scheduler_.random().chance(0.1); }
   Future<> offload(Callback work) override;
+  void post_to_worker(Callback work) override { after_a_moment(std::move(work)); }
+  void post_from_any_thread(Callback callback) override { after_a_moment(std::move(callback)); }
+  void preemption_point(Callback rest) override;
   uint64_t random() override { return scheduler_.random().next(); }
   Future<> halt(std::string reason) override;
 
@@ -48,6 +51,7 @@ class Process final : public Loop {
     if (paused_ || queue_.empty() || queue_.begin()->first.due == kNever) return kNever;
     return std::max(queue_.begin()->first.due - clock_lead_, busy_until_);
   }
+  void after_a_moment(Callback callback);
   void run_next();
   void update_turn();  // After every change to next_due().
 
@@ -58,7 +62,6 @@ class Process final : public Loop {
   uint64_t sequence_ = 0;
   Duration clock_lead_{};
   Time busy_until_;
-  Time offloaded_until_;
   bool alive_ = true;
   bool paused_ = false;
   std::optional<std::string> halted_;

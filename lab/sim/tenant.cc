@@ -35,12 +35,15 @@ void Tenant::set_resident_limit(uint32_t pages) {
   spdlog::debug("fault: {} may keep {} pages", model.spec.name(), pages);
   behavior.resident_pages = pages;
   guest_->memory()->set_resident_limit(pages);
-  restart_pager();
+  apply_limits();
 }
 
-void Tenant::restart_pager() {
+// Sometimes a new pager takes over instead, as when the guest attaches again.
+void Tenant::apply_limits() {
   if (!front_ || !front_->pager || guest_->memory()->stopped()) return;
-  front_->pager.emplace(front_->daemon, front_->space.memory_backend(), guest_->memory(),
+  if (world_.random().chance(0.7))
+    return front_->pager->set_resident_limit(behavior.resident_pages);
+  front_->pager.emplace(front_->daemon, front_->space.memory_backend(), *guest_->memory(),
                         behavior.resident_pages);
 }
 
@@ -49,7 +52,7 @@ Task<> Tenant::page_guests(Front& front) {
     if (!guest_) guest_.emplace(world_, front.daemon, model.pages.size(), behavior);
     const std::shared_ptr<Memory> memory = guest_->memory();
     if (!memory->stopped()) {
-      front.pager.emplace(front.daemon, front.space.memory_backend(), memory,
+      front.pager.emplace(front.daemon, front.space.memory_backend(), *memory,
                           behavior.resident_pages);
     }
     while (!memory->stopped() && !std::exchange(front.guest_exits, false)) {

@@ -28,8 +28,8 @@ class Tenant {
   bool admits_quota(uint64_t pages) const { return admits(pages, behavior.resident_pages); }
   // Does nothing unless a pager runs, and every quota that the VM may have allows the limit.
   void set_resident_limit(uint32_t pages);
-  // A pager's limits are fixed, so this follows any change of them.
-  void restart_pager();
+  // Tells the pager of a change to the resident limit or the quota.
+  void apply_limits();
 
   VmModel model;
   GuestBehavior behavior;

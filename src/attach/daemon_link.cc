@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
 
 #include <csignal>
@@ -62,7 +64,19 @@ Result<> DaemonLink::lock() {
   return fail(Code::conflict, "the VM at " + options_.socket + " has a guest already");
 }
 
+void DaemonLink::free(PageRange pages) {
+  const std::scoped_lock turn(one_free_at_a_time_);
+  std::unique_lock lock(mutex_);
+  freeing_ = pages;
+  if (admitted_) attach::send_free(socket_, pages);
+  freed_.wait(lock, [this] { return !freeing_; });
+}
+
 Result<> DaemonLink::connect() {
+  {
+    const std::scoped_lock lock(mutex_);
+    admitted_ = false;
+  }
   sockaddr_un address{.sun_family = AF_UNIX};
   options_.socket.copy(address.sun_path, sizeof address.sun_path - 1);
   socket_ = Fd(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
@@ -70,14 +84,35 @@ Result<> DaemonLink::connect() {
     return no_daemon(options_.socket);
   }
   const Result<> sent = attach::send_hello(socket_, options_.hello, options_.descriptors);
-  return sent ? next_reply() : sent;
+  return sent ? follow_next_notice() : sent;
 }
 
-Result<> DaemonLink::next_reply() {
+Result<> DaemonLink::follow_next_notice() {
   std::array<pollfd, 2> waits{{{closing_.get(), POLLIN, 0}, {socket_.get(), POLLIN, 0}}};
   TEMP_FAILURE_RETRY(::poll(waits.data(), waits.size(), -1));
   if (waits[0].revents != 0) return fail(Code::cancelled);
-  return attach::receive_reply(socket_);
+  const Result<attach::Notice> notice = attach::receive_notice(socket_);
+  if (!notice) return fail(notice);
+  if (notice->kind == attach::Notice::Kind::unmap) {
+    unmap(notice->pages);
+    return {};
+  }
+  const std::scoped_lock lock(mutex_);
+  if (notice->kind == attach::Notice::Kind::freed) {
+    freeing_.reset();
+    freed_.notify_one();
+  } else {
+    admitted_ = true;
+    if (freeing_) attach::send_free(socket_, *freeing_);
+  }
+  return {};
+}
+
+// It makes the system call itself, because `tierswap run` turns the C library's into a free.
+void DaemonLink::unmap(PageRange pages) const {
+  if (uint64_t{pages.first} + pages.count > options_.hello.pages) return;
+  ::syscall(SYS_madvise, options_.hello.address + pages.first * kPageSize, pages.count * kPageSize,
+            MADV_DONTNEED);
 }
 
 Result<> DaemonLink::reconnect() {
@@ -87,7 +122,8 @@ Result<> DaemonLink::reconnect() {
 
 void DaemonLink::reconnect_loop() {
   Result<> reply;
-  while (reply || failed_with(reply, Code::unreachable)) reply = reply ? next_reply() : reconnect();
+  while (reply || failed_with(reply, Code::unreachable))
+    reply = reply ? follow_next_notice() : reconnect();
   if (!failed_with(reply, Code::cancelled)) options_.on_stop(reply.error());
 }
 

@@ -1,9 +1,13 @@
-// A guest's connection to whichever daemon serves its VM, which a background thread
-// reconnects whenever it breaks. PagedMemory owns it. `on_stop` is called on that thread.
+// A guest's connection to whichever daemon serves its VM. A background thread acts on the daemon's
+// notices, and reconnects whenever the connection breaks. PagedMemory owns it. `on_stop` is called
+// on that thread.
 #pragma once
 
+#include <condition_variable>
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <thread>
 
 #include "attach/protocol.h"
@@ -24,11 +28,15 @@ class DaemonLink {
   static Result<std::unique_ptr<DaemonLink>> open(Options options);
   ~DaemonLink();
 
+  // Returns once a daemon has freed the pages. Any thread may call it.
+  void free(PageRange pages);
+
  private:
   explicit DaemonLink(Options options) : options_(std::move(options)) {}
   Result<> lock();
   Result<> connect();
-  Result<> next_reply();
+  Result<> follow_next_notice();
+  void unmap(PageRange pages) const;
   Result<> reconnect();
   void reconnect_loop();
   bool closes_within(int milliseconds) const;
@@ -37,6 +45,13 @@ class DaemonLink {
   Fd lock_;
   Fd socket_;
   Fd closing_;  // An eventfd that tells the thread to end.
+
+  std::mutex one_free_at_a_time_;
+  std::mutex mutex_;  // For the next two members, and for sending on `socket_`.
+  bool admitted_ = false;
+  std::optional<PageRange> freeing_;
+  std::condition_variable freed_;
+
   std::thread thread_;
 };
 

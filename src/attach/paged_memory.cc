@@ -26,17 +26,15 @@ Result<SharedFile> share(const char* name, uint64_t bytes, void* address = nullp
 
 // Registers the memory with a new userfaultfd. Forks, huge pages and core dumps are turned off for
 // it, because each would fill holes with zeros without asking the daemon.
-Result<Userfaultfd> register_faults(const Mapping& memory, const Mapping& free_window,
-                                    bool kernel_faults) {
-  for (const std::span<char> bytes : {memory.bytes(), free_window.bytes()}) {
-    if (::madvise(bytes.data(), bytes.size(), MADV_DONTFORK) != 0 ||
-        ::madvise(bytes.data(), bytes.size(), MADV_DONTDUMP) != 0) {
-      return fail_errno("cannot keep guest memory from forks and dumps");
-    }
-    ::madvise(bytes.data(), bytes.size(), MADV_NOHUGEPAGE);  // Fails if the kernel has none.
+Result<Userfaultfd> register_faults(const Mapping& memory, bool kernel_faults) {
+  const std::span<char> bytes = memory.bytes();
+  if (::madvise(bytes.data(), bytes.size(), MADV_DONTFORK) != 0 ||
+      ::madvise(bytes.data(), bytes.size(), MADV_DONTDUMP) != 0) {
+    return fail_errno("cannot keep guest memory from forks and dumps");
   }
-  const auto pages = static_cast<uint32_t>(memory.bytes().size() / kPageSize);
-  return Userfaultfd::create({memory.address(), free_window.address(), pages}, kernel_faults);
+  ::madvise(bytes.data(), bytes.size(), MADV_NOHUGEPAGE);  // Fails if the kernel has none.
+  const auto pages = static_cast<uint32_t>(bytes.size() / kPageSize);
+  return Userfaultfd::create({memory.address(), pages}, kernel_faults);
 }
 
 void print_and_exit(const Error& reason) {
@@ -51,8 +49,6 @@ void print_and_exit(const Error& reason) {
 struct PagedMemory::Parts {
   std::optional<Userfaultfd> faults;
   SharedFile memory;
-  Mapping free_window;
-  SharedFile accessed;
   Fd pager_state;
   std::unique_ptr<DaemonLink> link;
 
@@ -60,27 +56,18 @@ struct PagedMemory::Parts {
     auto file = share("tierswap-guest", options.bytes, options.address);
     if (!file) return fail(file);
     memory = std::move(*file);
-    auto window = Mapping::of(memory.fd, options.bytes);
-    if (!window) return fail(window);
-    free_window = std::move(*window);
-    auto registered = register_faults(memory.mapping, free_window, options.kernel_faults);
+    auto registered = register_faults(memory.mapping, options.kernel_faults);
     if (!registered) return fail(registered);
     faults = std::move(*registered);
     auto blank = create_memfd("tierswap-pager-state", attach::pager_state_bytes(pages));
     if (!blank) return fail(blank);
     pager_state = std::move(*blank);
-    if (!options.share_accessed_bits) return {};
-    auto bits = share("tierswap-accessed", attach::bitmap_bytes(pages));
-    if (!bits) return fail(bits);
-    accessed = std::move(*bits);
     return {};
   }
 
   std::vector<int> descriptors() const {
     // NOLINTNEXTLINE(*-optional-access)
-    std::vector<int> fds{memory.fd.get(), faults->fd(), pager_state.get()};
-    if (accessed.fd) fds.push_back(accessed.fd.get());
-    return fds;
+    return {memory.fd.get(), faults->fd(), pager_state.get()};
   }
 };
 
@@ -99,7 +86,6 @@ Result<std::unique_ptr<PagedMemory>> PagedMemory::attach(Options options) {
   auto link = DaemonLink::open({
       .socket = std::move(options.socket),
       .hello = {.address = parts->memory.mapping.address(),
-                .free_window = parts->free_window.address(),
                 .pages = pages,
                 .resident_limit = static_cast<uint32_t>(limit)},
       .descriptors = parts->descriptors(),
@@ -112,17 +98,13 @@ Result<std::unique_ptr<PagedMemory>> PagedMemory::attach(Options options) {
 }
 
 PagedMemory::PagedMemory(std::unique_ptr<Parts> parts)
-    : parts_(std::move(parts)),
-      bytes_(parts_->memory.mapping.bytes()),
-      accessed_(parts_->accessed.mapping.as<uint64_t>()) {}
+    : parts_(std::move(parts)), bytes_(parts_->memory.mapping.bytes()) {}
 
 PagedMemory::~PagedMemory() = default;
 
-Result<> PagedMemory::free(PageRange pages) {
+void PagedMemory::free(PageRange pages) {
   ensure(pages.end() * kPageSize <= bytes_.size(), "freed pages are the guest's");
-  char* first = parts_->free_window.as<char>(pages.first * kPageSize);
-  if (::madvise(first, pages.count * kPageSize, MADV_REMOVE) == 0) return {};
-  return fail_errno("cannot free guest memory");
+  parts_->link->free(pages);
 }
 
 uint64_t PagedMemory::resident_bytes() const {

@@ -3,7 +3,6 @@
 // faults and frees wait. A forked child does not inherit the memory.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
 #include <span>
@@ -20,7 +19,6 @@ class PagedMemory {
     std::string socket;  // The VM's memory socket.
     uint64_t bytes = 0;
     uint64_t resident_bytes = 0;
-    bool share_accessed_bits = false;
     // Lets system calls touch the memory too, as a hypervisor's do. This needs privilege.
     bool kernel_faults = false;
     void* address = nullptr;  // If given, the memory replaces whatever is mapped there.
@@ -42,17 +40,8 @@ class PagedMemory {
 
   std::span<char> bytes() const { return bytes_; }
 
-  // Sets the page's accessed bit, as an MMU would. Call it just before each access.
-  void mark_accessed(PageNo page) {
-    if (accessed_ == nullptr) return;
-    const std::atomic_ref word(accessed_[page / 64]);
-    const uint64_t bit = uint64_t{1} << page % 64;
-    if ((word.load(std::memory_order_relaxed) & bit) == 0) word.fetch_or(bit);
-  }
-
   // The pages read as zeros afterwards. One call for a range costs little more than for one page.
-  // It fails if the process has locked its memory.
-  Result<> free(PageRange pages);
+  void free(PageRange pages);
 
   // What the kernel says the memory holds now. One cheap system call.
   uint64_t resident_bytes() const;
@@ -63,7 +52,6 @@ class PagedMemory {
 
   std::unique_ptr<Parts> parts_;
   std::span<char> bytes_;
-  uint64_t* accessed_ = nullptr;
 };
 
 }  // namespace tierswap

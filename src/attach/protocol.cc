@@ -1,6 +1,8 @@
 #include "attach/protocol.h"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -9,10 +11,16 @@
 namespace tierswap::attach {
 namespace {
 
-struct Reply {
-  uint8_t code = 0;  // Zero for success, or else a Code.
-  std::array<char, 511> text{};
+struct NoticeMessage {
+  uint8_t code = 0;  // Zero, or else the Code of an error.
+  Notice::Kind kind{};
+  uint16_t unused = 0;
+  PageRange pages;
+  std::array<char, 500> text{};
 };
+
+// As the kernel counts them. A socket's buffer is several times as large.
+constexpr int kMaxUnreadNoticeBytes = 32 * kKiB;
 
 // A hello and its descriptors, as sendmsg() and recvmsg() want them.
 struct HelloMessage {
@@ -67,39 +75,55 @@ Result<Request> receive_hello(const Fd& socket) {
   const Hello& hello = request.hello;
   if (length != sizeof hello || hello.magic != Hello::kMagic) {
     return fail(Code::invalid,
-                "unknown hello: this daemon speaks only version 2 of the attach protocol; use the "
+                "unknown hello: this daemon speaks only version 3 of the attach protocol; use the "
                 "same tierswap for guest and daemon");
   }
   if ((message.header.msg_flags & MSG_CTRUNC) != 0) {
     return fail(Code::unreachable, "the host daemon could not take the guest's descriptors");
   }
-  if (request.descriptors.size() < kAccessedBits || hello.address % kPageSize != 0) {
+  if (request.descriptors.size() < kMaxDescriptors || hello.address % kPageSize != 0) {
     return fail(Code::invalid, "the hello lacks descriptors, or its address is not page-aligned");
-  }
-  const auto [lower, higher] = std::minmax(hello.address, hello.free_window);
-  if (hello.free_window % kPageSize != 0 || higher - lower < hello.pages * kPageSize) {
-    return fail(Code::invalid, "the free window must be a second mapping, apart from the memory");
   }
   return request;
 }
 
-void send_reply(const Fd& socket, const Result<>& reply) {
-  Reply message;
-  if (!reply) {
-    message.code = std::to_underlying(reply.error().code);
-    reply.error().message.copy(message.text.data(), message.text.size());
+void send_notice(const Fd& socket, const Result<Notice>& notice) {
+  NoticeMessage message;
+  if (notice) {
+    message.kind = notice->kind;
+    message.pages = notice->pages;
+  } else {
+    message.code = std::to_underlying(notice.error().code);
+    notice.error().message.copy(message.text.data(), message.text.size());
   }
   ::send(socket.get(), &message, sizeof message, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
-Result<> receive_reply(const Fd& socket) {
-  Reply message;
+Result<Notice> receive_notice(const Fd& socket) {
+  NoticeMessage message;
   if (TEMP_FAILURE_RETRY(::recv(socket.get(), &message, sizeof message, MSG_WAITALL)) !=
       sizeof message) {
     return fail(Code::unreachable, "the host daemon hung up");
   }
-  if (message.code == 0) return {};
+  if (message.code == 0) return Notice{message.kind, message.pages};
   return fail(Code{message.code}, {message.text.begin(), std::ranges::find(message.text, '\0')});
+}
+
+bool has_backlog(const Fd& socket) {
+  int unread = 0;
+  return ::ioctl(socket.get(), SIOCOUTQ, &unread) != 0 || unread > kMaxUnreadNoticeBytes;
+}
+
+void send_free(const Fd& socket, PageRange pages) {
+  TEMP_FAILURE_RETRY(::send(socket.get(), &pages, sizeof pages, MSG_NOSIGNAL));
+}
+
+Result<PageRange> receive_free(const Fd& socket) {
+  PageRange pages;
+  const ssize_t length = ::recv(socket.get(), &pages, sizeof pages, MSG_DONTWAIT);
+  if (length == sizeof pages) return pages;
+  if (length > 0) return fail(Code::invalid, "the guest sent a part of a message");
+  return fail(length < 0 && errno == EAGAIN ? Code::not_found : Code::unreachable);
 }
 
 bool take_lock(const Fd& file) {

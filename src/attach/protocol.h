@@ -1,6 +1,8 @@
-// How a memory guest attaches, over its VM's Unix socket. The guest sends a Hello with descriptors.
-// The daemon answers with a Reply, and sends a second one only to stop the guest. A guest hangs
-// up only when it is finished with its memory; when the daemon hangs up, the guest attaches again.
+// How a memory guest and its daemon talk, over the VM's Unix socket. The guest sends a Hello with
+// descriptors, and the daemon's first Notice admits or refuses it. After that the guest sends only
+// ranges to free, one at a time, and the daemon only notices. A guest hangs up only when it is
+// finished with its memory. When the daemon hangs up, the guest attaches again, and repeats a free
+// that had no answer.
 //
 // For its whole life a guest holds a lock on a file beside the socket. So no other guest can attach
 // while the daemon restarts, and a new daemon can tell whether to expect it.
@@ -9,24 +11,24 @@
 #include <array>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/limits.h"
 #include "io/linux/fd.h"
 
 namespace tierswap::attach {
 
 struct Hello {
-  static constexpr std::array<char, 8> kMagic{'t', 's', 'w', 'p', 'm', 'e', 'm', '2'};
+  static constexpr std::array<char, 8> kMagic{'t', 's', 'w', 'p', 'm', 'e', 'm', '3'};
 
   std::array<char, 8> magic = kMagic;  // It ends in the version.
   uint64_t address = 0;
-  uint64_t free_window = 0;  // See Userfaultfd::Region.
   uint32_t pages = 0;
   uint32_t resident_limit = 0;
 };
 
-// The descriptors, in order. All but the userfaultfd are sealed memfds, and the last is optional.
+// The descriptors, in order. All but the userfaultfd are sealed memfds.
 // Only the daemon uses the pager state. The guest just keeps it open, for the next daemon.
-enum Descriptor : uint8_t { kMemory, kUserfaultfd, kPagerState, kAccessedBits, kMaxDescriptors };
+enum Descriptor : uint8_t { kMemory, kUserfaultfd, kPagerState, kMaxDescriptors };
 
 constexpr uint64_t bitmap_bytes(uint32_t pages) { return round_up(divide_up(pages, 8), kPageSize); }
 constexpr uint64_t pager_state_bytes(uint32_t pages) { return kPageSize + bitmap_bytes(pages); }
@@ -40,10 +42,27 @@ Result<> send_hello(const Fd& socket, const Hello& hello, const std::vector<int>
 // For a socket that is readable. Checks the form of the message, not the descriptors.
 Result<Request> receive_hello(const Fd& socket);
 
-// Success admits the guest, and an error refuses or stops it. Never blocks.
-void send_reply(const Fd& socket, const Result<>& reply);
-// Waits for a reply. A hang-up is `unreachable`.
-Result<> receive_reply(const Fd& socket);
+struct Notice {
+  enum class Kind : uint8_t {
+    admitted,
+    freed,  // The range that the guest last sent now reads as zeros.
+    unmap,  // The guest should call MADV_DONTNEED on the pages, which keeps their contents.
+  };
+
+  Kind kind = Kind::admitted;
+  PageRange pages;
+};
+
+// An error refuses or stops the guest. It never blocks.
+void send_notice(const Fd& socket, const Result<Notice>& notice);
+// Waits for a notice. A hang-up is `unreachable`.
+Result<Notice> receive_notice(const Fd& socket);
+// Whether the guest has left so many notices unread that only necessary ones should be added.
+bool has_backlog(const Fd& socket);
+
+void send_free(const Fd& socket, PageRange pages);
+// Never blocks. It fails with `not_found` if none is waiting, and `unreachable` after a hang-up.
+Result<PageRange> receive_free(const Fd& socket);
 
 inline std::string lock_path(const std::string& socket_path) { return socket_path + ".lock"; }
 [[nodiscard]] bool take_lock(const Fd& file);

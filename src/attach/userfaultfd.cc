@@ -16,7 +16,10 @@ namespace tierswap {
 namespace {
 
 constexpr uint64_t kFeatures =
-    UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_WP_HUGETLBFS_SHMEM | UFFD_FEATURE_EVENT_REMOVE;
+    UFFD_FEATURE_MISSING_SHMEM | UFFD_FEATURE_WP_HUGETLBFS_SHMEM | UFFD_FEATURE_THREAD_ID;
+// Reading a fork's event would put a descriptor into the daemon, and the others make calls fail.
+constexpr uint64_t kEventFeatures = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
+                                    UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_EVENT_UNMAP;
 
 Result<Fd> open_userfaultfd(bool kernel_faults) {
   const int flags = O_CLOEXEC | O_NONBLOCK | (kernel_faults ? 0 : UFFD_USER_MODE_ONLY);
@@ -50,20 +53,16 @@ Result<Userfaultfd> Userfaultfd::create(Region region, bool kernel_faults) {
   uffdio_api api{.api = UFFD_API, .features = kFeatures};
   uffdio_register registration{.range = made.range_of({0, region.pages}),
                                .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
-  uffdio_register window{.range = {region.free_window, registration.range.len},
-                         .mode = UFFDIO_REGISTER_MODE_MISSING};
   if (::ioctl(made.fd(), UFFDIO_API, &api) != 0 ||
-      ::ioctl(made.fd(), UFFDIO_REGISTER, &registration) != 0 ||
-      ::ioctl(made.fd(), UFFDIO_REGISTER, &window) != 0) {
+      ::ioctl(made.fd(), UFFDIO_REGISTER, &registration) != 0) {
     return fail_errno("userfaultfd cannot protect shared memory; it takes Linux 5.19 or later");
   }
   return made;
 }
 
 Result<Userfaultfd> Userfaultfd::adopt(Fd fd, Region region) {
-  // Reading a fork's event would put a descriptor into this process.
   const uint64_t features = features_of(fd).value_or(0);
-  if ((features & (kFeatures | UFFD_FEATURE_EVENT_FORK)) != kFeatures) {
+  if ((features & (kFeatures | kEventFeatures)) != kFeatures) {
     return fail(Code::invalid, "the guest sent no userfaultfd, or one with the wrong features");
   }
   return Userfaultfd(std::move(fd), region);
@@ -86,28 +85,24 @@ std::optional<PageNo> Userfaultfd::faulted_page(const uffd_msg& event) const {
   return static_cast<PageNo>(page);
 }
 
-std::optional<PageRange> Userfaultfd::freed_pages(const uffd_msg& event) const {
-  const auto page_at = [&](uint64_t address) {
-    const uint64_t offset = std::max(address, region_.free_window) - region_.free_window;
-    return static_cast<PageNo>(std::min<uint64_t>(offset / kPageSize, region_.pages));
-  };
-  const PageNo first = page_at(event.arg.remove.start);
-  const PageNo end = page_at(event.arg.remove.end);
-  if (event.event != UFFD_EVENT_REMOVE || end <= first) return std::nullopt;
-  return PageRange{first, end - first};
-}
-
-Result<uint32_t> Userfaultfd::copy(PageNo first, ByteView contents) const {
+Result<> Userfaultfd::copy(PageNo first, ByteView contents) const {
   uffdio_copy request{.dst = range_of({first, 1}).start,
                       .src = reinterpret_cast<uint64_t>(contents.data()),
                       .len = contents.size()};
-  if (::ioctl(fd(), UFFDIO_COPY, &request) != 0 && errno == EEXIST) {
-    return fail(Code::corrupt,
-                fmt::format("page {} was filled behind the pager's back; nothing but the guest's "
-                            "own mapping may touch its memory",
-                            first));
+  // EAGAIN means that only a part was copied, or that the guest was changing its mappings.
+  while (::ioctl(fd(), UFFDIO_COPY, &request) != 0) {
+    if (errno == ESRCH || errno == ENOENT) return {};  // The guest or its mapping has gone.
+    if (errno == EEXIST) {
+      return fail(Code::corrupt,
+                  fmt::format("page {} was filled behind the pager's back; nothing but the guest's "
+                              "own mapping may touch its memory",
+                              (request.dst - region_.address) / kPageSize));
+    }
+    if (errno != EAGAIN) return fail_errno("cannot install a page in the guest");
+    const uint64_t done = std::max<int64_t>(request.copy, 0);
+    request = {.dst = request.dst + done, .src = request.src + done, .len = request.len - done};
   }
-  return std::max<int64_t>(request.copy, 0) / kPageSize;
+  return {};
 }
 
 bool Userfaultfd::set_protected(PageRange pages, bool on) const {

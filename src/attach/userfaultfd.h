@@ -15,16 +15,12 @@ namespace tierswap {
 
 class Userfaultfd {
  public:
-  // Two shared mappings of one file. The kernel reports MADV_DONTNEED, which keeps the contents,
-  // exactly as it reports MADV_REMOVE, so only the address can tell a free: the memory is accessed
-  // at `address`, and freed with MADV_REMOVE in the free window, which is never accessed.
   struct Region {
     uint64_t address = 0;
-    uint64_t free_window = 0;
     uint32_t pages = 0;
   };
 
-  // Registers this process's mappings for missing-page faults, write-protect faults and frees.
+  // Registers this process's shared mapping for missing-page faults and write-protect faults.
   static Result<Userfaultfd> create(Region region, bool kernel_faults);
   // Takes a descriptor from another process, if it is a userfaultfd.
   static Result<Userfaultfd> adopt(Fd fd, Region region);
@@ -32,14 +28,15 @@ class Userfaultfd {
   int fd() const { return fd_.get(); }
   uint32_t pages() const { return region_.pages; }
 
-  // Takes the waiting events, and so lets frees go ahead. Never blocks.
-  Result<std::span<uffd_msg>> read(std::span<uffd_msg> into) const;
-  // Each is empty for any other kind of event, and for one outside the region.
-  std::optional<PageNo> faulted_page(const uffd_msg& event) const;
-  std::optional<PageRange> freed_pages(const uffd_msg& event) const;
+  uint64_t address() const { return region_.address; }
 
-  // As in GuestMemory. A process that has gone counts as busy.
-  Result<uint32_t> copy(PageNo first, ByteView contents) const;
+  // Takes the waiting events. Never blocks.
+  Result<std::span<uffd_msg>> read(std::span<uffd_msg> into) const;
+  // Empty for any other kind of event, and for a fault outside the region.
+  std::optional<PageNo> faulted_page(const uffd_msg& event) const;
+
+  // As in GuestMemory.
+  Result<> copy(PageNo first, ByteView contents) const;
   bool set_protected(PageRange pages, bool on) const;
   void wake(PageRange pages) const;
 

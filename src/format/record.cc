@@ -3,6 +3,7 @@
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
 
+#include "format/gcm_context.h"
 #include "format/plain.h"
 
 namespace tierswap {
@@ -12,7 +13,7 @@ const unsigned char* raw(ByteView bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
 }
 
-using Key = std::array<unsigned char, 32>;
+using Key = RecordCipher::Key;
 
 Key derive(ByteView host_secret, ByteView purpose) {
   Key key{};
@@ -29,14 +30,12 @@ Bytes secret_check_value(ByteView host_secret) {
 }
 
 RecordCipher::RecordCipher(ByteView host_secret, VmId vm)
-    : vm_(vm), cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-  Key key = derive(host_secret, "tierswap page key " + Bytes(view_of(vm)));
-  ensure(EVP_CipherInit_ex(cipher_.get(), EVP_aes_256_gcm(), nullptr, key.data(), nullptr, 1) == 1,
-         "OpenSSL has AES-GCM");
-  OPENSSL_cleanse(key.data(), key.size());
-}
+    : vm_(vm), key_(derive(host_secret, "tierswap page key " + Bytes(view_of(vm)))) {}
 
-Bytes RecordCipher::seal(PageNo page, Version version, uint32_t salt, const PackedPage& contents) {
+RecordCipher::~RecordCipher() { OPENSSL_cleanse(key_.data(), key_.size()); }
+
+Bytes RecordCipher::seal(PageNo page, Version version, uint32_t salt,
+                         const PackedPage& contents) const {
   RecordHeader header{.packed_bytes = static_cast<uint32_t>(contents.bytes.size()),
                       .page = page,
                       .vm = vm_,
@@ -48,7 +47,7 @@ Bytes RecordCipher::seal(PageNo page, Version version, uint32_t salt, const Pack
   return record;
 }
 
-std::optional<PackedPage> RecordCipher::open(PageNo page, Version version, ByteView record) {
+std::optional<PackedPage> RecordCipher::open(PageNo page, Version version, ByteView record) const {
   if (record.size() < sizeof(RecordHeader)) return {};
   auto header = load<RecordHeader>(record);
   if (header.vm != vm_ || header.page != page || header.version != version) return {};
@@ -58,8 +57,9 @@ std::optional<PackedPage> RecordCipher::open(PageNo page, Version version, ByteV
   return contents;
 }
 
-bool RecordCipher::crypt(RecordHeader& header, ByteView in, char* out, bool encrypt) {
-  EVP_CIPHER_CTX* cipher = cipher_.get();
+bool RecordCipher::crypt(RecordHeader& header, ByteView in, char* out, bool encrypt) const {
+  thread_local GcmContext context;
+  EVP_CIPHER_CTX* cipher = context.keyed_with(key_);
   const unsigned char* covered = raw(view_of(header));
   auto* output = reinterpret_cast<unsigned char*>(out);
   const auto move_tag = [&](int direction) {

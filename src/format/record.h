@@ -9,8 +9,6 @@
 #include "base/ids.h"
 #include "format/packed_page.h"
 
-struct evp_cipher_ctx_st;
-
 namespace tierswap {
 
 struct RecordHeader {
@@ -32,24 +30,26 @@ inline constexpr uint32_t kMaxRecordBytes = record_bytes(kPageSize);
 // Identifies a secret, and reveals neither the secret nor any key derived from it.
 Bytes secret_check_value(ByteView host_secret);
 
-// Seals and opens one VM's records, on one thread.
+// Seals and opens one VM's records. Any thread may call it.
 class RecordCipher {
  public:
+  using Key = std::array<unsigned char, 32>;
+
   RecordCipher(ByteView host_secret, VmId vm);
+  RecordCipher(const RecordCipher&) = default;
+  ~RecordCipher();
 
   // Each version must stand for one page's contents only. They may be packed in any form, so the
   // form is part of the nonce. The salt is random, as a second line of defence.
-  Bytes seal(PageNo page, Version version, uint32_t salt, const PackedPage& contents);
+  Bytes seal(PageNo page, Version version, uint32_t salt, const PackedPage& contents) const;
   // Empty unless the record is exactly this version of this page.
-  std::optional<PackedPage> open(PageNo page, Version version, ByteView record);
+  std::optional<PackedPage> open(PageNo page, Version version, ByteView record) const;
 
  private:
-  using Cipher = std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)>;
-
-  bool crypt(RecordHeader& header, ByteView in, char* out, bool encrypt);
+  bool crypt(RecordHeader& header, ByteView in, char* out, bool encrypt) const;
 
   VmId vm_;
-  Cipher cipher_;
+  Key key_;
 };
 
 }  // namespace tierswap

@@ -34,8 +34,19 @@ class Loop {
   virtual TimerId at(Time due, Callback callback) = 0;
   virtual void cancel(TimerId timer) = 0;  // Harmless once the timer has fired.
 
-  // Runs slow work on another thread, in the order given. The work must own all that it touches.
+  // Runs slow work on one of several worker threads. Jobs may overlap, and end in any order.
   virtual Future<> offload(Callback work) = 0;
+
+  // Unlike the rest, these three and now() may be called from any thread. The first needs an
+  // earlier offload(), which starts the workers.
+  virtual void post_to_worker(Callback work) = 0;
+  virtual void post_from_any_thread(Callback callback) = 0;
+  // Marks a point at which another thread's steps can come between two of this one's. A real thread
+  // just carries on with `rest`. The simulator runs it later, and so explores those races.
+  virtual void preemption_point(Callback rest) { rest(); }
+
+  // Says that a guest has had to wait for this loop, so more such requests are likely.
+  virtual void expect_requests() {}
 
   // Unpredictable on a real machine, repeatable in the simulator.
   virtual uint64_t random() = 0;

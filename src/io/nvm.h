@@ -1,7 +1,8 @@
 // The interface to persistent storage: a fixed range of bytes that reads as zeros when new. Only
-// the node's loop calls it.
+// the node's loop calls it, except for read_here().
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "base/future.h"
@@ -16,6 +17,12 @@ struct NvmWrite {
   Bytes data;
 };
 
+struct NvmRead {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  Bytes data;  // Empty if it was not read.
+};
+
 class Nvm {
  public:
   virtual ~Nvm() = default;
@@ -24,6 +31,10 @@ class Nvm {
 
   // Any offset and length. A read that overlaps a write in flight may see parts of it.
   virtual Future<Result<Bytes>> read(uint64_t offset, uint64_t length) = 0;
+
+  // Reads on the caller's thread, which may be any. The reads are issued together, and the call
+  // takes about as long as one of them. It leaves out those that fail or would make it take longer.
+  virtual void read_here(std::span<NvmRead> reads) = 0;
 
   // Writes and syncs. Until it succeeds, a power loss keeps any subset of the sectors. After a
   // failure or a crash, they may read as written and still not be durable.

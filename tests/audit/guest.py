@@ -102,7 +102,7 @@ class Life:
         self.settings = settings = dict(parse_qsl(urlparse(uri).query))
         self.log, self.salt, self.ids = log, secrets.randbits(64), itertools.count(3)
         self.name, self.native, limit = secrets.token_hex(4), compile_accesses(), int(settings["resident"])
-        self.memory = Memory(settings["socket"], int(settings["pages"]), limit, accessed_bits=random.random() < 0.5)
+        self.memory = Memory(settings["socket"], int(settings["pages"]), limit, unmaps=random.random() < 0.5)
         self.habits = (FreeingHabits if "freeing" in settings else UnmappingHabits if "unmapping" in settings else Habits)(self.memory)
         self.attached, self.ending, self.counts = threading.Event(), False, []
         self.note("born", vm=export_name(uri), limit=limit)

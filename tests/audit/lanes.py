@@ -7,6 +7,7 @@ crosses lanes. A lane is a word, which `hammer` changes, and a body, which `stor
 import ctypes
 import hashlib
 import struct
+import time
 from ctypes import c_uint64
 
 from stamps import GARBAGE, MARKER, PAGE, ZEROS
@@ -46,7 +47,6 @@ class Lane:
 
     def load(self, pages):
         id, places, data = next(self.life.ids), self._places(pages), ctypes.create_string_buffer(len(pages) * LANE)
-        self.memory.mark_accessed(pages)
         self._begin(id, "load", pages)
         self.native.gather(places, len(pages), LANE, data)
         lanes = list(struct.iter_unpack(f"<Q{BODY}s", data))
@@ -57,20 +57,19 @@ class Lane:
         id, places = next(self.life.ids), self._places(pages, WORD)
         value = id if value is None else value
         data = b"".join(body(self.life.salt, value, page, self.number) for page in pages)
-        self.memory.mark_accessed(pages)
         self._begin(id, "store", pages, value=value)
         self.native.scatter(places, len(pages), BODY, data)
         self._end(id)
 
     def hammer(self, pages, seconds, freeing=None):
-        """It sets no accessed bit, so that the pager takes these pages for idle ones. It may free a range first."""
+        """It may free a range first."""
         id, found, slips = next(self.life.ids), (c_uint64 * len(pages))(), (c_uint64 * len(pages))()
         arguments = self._places(pages), len(pages), seconds, id, found, slips
         if freeing:
             self._begin(-id, "free", freeing)
-            freed = self.native.free_and_hammer(self.memory.free_base + freeing[0] * PAGE, len(freeing) * PAGE, *arguments)
-            if not freed:
-                raise OSError("a free failed")
+            self.memory.frees.free(freeing[0], len(freeing))
+            freed = time.time()
+            self.native.hammer(*arguments)
             self._end(-id, at=freed)
             self._begin(id, "hammer", pages, value=id, at=freed)
         else:

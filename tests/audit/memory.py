@@ -9,12 +9,16 @@ import shutil
 import socket
 import struct
 import subprocess
+import sys
 import tempfile
 import time
 from ctypes import c_char, c_double, c_uint64, c_void_p
 from pathlib import Path
 
 from stamps import PAGE
+
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+from memory_guest import ADMITTED, NOTICE, UNMAP, Frees
 
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -26,7 +30,6 @@ def compile_accesses():
         native = ctypes.CDLL(library.name)
     native.gather.argtypes = native.scatter.argtypes = [c_void_p, c_uint64, c_uint64, c_void_p]
     native.hammer.argtypes = [c_void_p, c_uint64, c_double, c_uint64, c_void_p, c_void_p]
-    native.free_and_hammer.argtypes, native.free_and_hammer.restype = [c_void_p, c_uint64, *native.hammer.argtypes], c_double
     return native
 
 
@@ -51,17 +54,15 @@ def shared(pages):
 class Memory:
     """It lasts as long as its process: closing the userfaultfd would turn every absent page into zeros."""
 
-    def __init__(self, path, pages, limit, accessed_bits):
+    def __init__(self, path, pages, limit, unmaps):
+        """Unless it `unmaps` pages when the daemon asks, all of them seem to be in use, and any may be evicted."""
         bitmap_pages = -(-pages // (8 * PAGE))
         self.path, self.pages, self.descriptors = path, pages, [shared(pages), userfaultfd(), shared(1 + bitmap_pages)]
-        self.view, self.window = mmap.mmap(self.descriptors[0], 0), mmap.mmap(self.descriptors[0], 0)
-        self.base, self.free_base = (ctypes.addressof(c_char.from_buffer(view)) for view in (self.view, self.window))
-        self.hello = b"tswpmem2" + struct.pack("=QQII", self.base, self.free_base, pages, limit)
-        fcntl.ioctl(self.descriptors[1], 0xC018AA3F, struct.pack("=QQQ", 0xAA, 0x1128, 0))  # UFFDIO_API
-        for address, mode in (self.base, 3), (self.free_base, 1):
-            fcntl.ioctl(self.descriptors[1], 0xC020AA00, struct.pack("=QQQQ", address, len(self.view), mode, 0))  # UFFDIO_REGISTER
-        self.descriptors += [shared(bitmap_pages)] if accessed_bits else []
-        self.accessed = mmap.mmap(self.descriptors[3] if accessed_bits else -1, bitmap_pages * PAGE)
+        self.view, self.unmaps, self.frees = mmap.mmap(self.descriptors[0], 0), unmaps, Frees()
+        self.base = ctypes.addressof(c_char.from_buffer(self.view))
+        self.hello = b"tswpmem3" + struct.pack("=QII", self.base, pages, limit)
+        fcntl.ioctl(self.descriptors[1], 0xC018AA3F, struct.pack("=QQQ", 0xAA, 0x1120, 0))  # UFFDIO_API
+        fcntl.ioctl(self.descriptors[1], 0xC020AA00, struct.pack("=QQQQ", self.base, len(self.view), 3, 0))  # UFFDIO_REGISTER
 
     def try_lock(self):
         try:
@@ -78,14 +79,19 @@ class Memory:
                 try:
                     line.connect(self.path)
                     socket.send_fds(line, [self.hello], self.descriptors)
-                    while verdict := line.recv(512, socket.MSG_WAITALL):
-                        yield verdict[1:].partition(b"\0")[0].decode() if verdict[0] else None
+                    while notice := line.recv(NOTICE.size, socket.MSG_WAITALL):
+                        error, kind, first, count, text = NOTICE.unpack(notice)
+                        if error:
+                            yield text.partition(b"\0")[0].decode()
+                            continue
+                        self.frees.on_notice(kind, line)
+                        if kind == ADMITTED:
+                            yield None
+                        elif kind == UNMAP and self.unmaps:
+                            self.unmap(range(first, first + count))
                 except OSError:
                     time.sleep(0.02)
-
-    def mark_accessed(self, pages):
-        for page in pages:
-            self.accessed[page // 8] |= 1 << page % 8
+                self.frees.on_hang_up()
 
     def unmap(self, pages):
         """It changes no contents, so the history need not mention it."""

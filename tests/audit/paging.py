@@ -80,7 +80,7 @@ def lost_memory(rig):
 def refusal(rig, name, resident):
     """What the daemon says to a new guest, which takes the lock if it can; None if it lets it in."""
     vm = rig.vm(name)
-    memory = Memory(vm["memory_socket"], vm["size_bytes"] // PAGE, resident, accessed_bits=False)
+    memory = Memory(vm["memory_socket"], vm["size_bytes"] // PAGE, resident, unmaps=False)
     memory.try_lock()
     return next(memory.verdicts())
 

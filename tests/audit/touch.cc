@@ -1,7 +1,5 @@
 // A memory guest's accesses. Python would leave gaps between them as wide as the races that they
 // are to hit, and would run one thread at a time. memory.py compiles this file when it needs it.
-#include <sys/mman.h>
-
 #include <cstdint>
 #include <cstring>
 #include <ctime>
@@ -41,15 +39,5 @@ void hammer(uint64_t* const* words, size_t count, double seconds, uint64_t value
     }
     expected = next;
   }
-}
-
-// Frees pages, and hammers as soon as that returns. Gives the time between the two, or 0 on
-// failure.
-double free_and_hammer(void* first, size_t bytes, uint64_t* const* words, size_t count,
-                       double seconds, uint64_t value, uint64_t* found, uint64_t* slips) {
-  if (madvise(first, bytes, MADV_REMOVE) != 0) return 0;
-  const double freed = now();
-  hammer(words, count, seconds, value, found, slips);
-  return freed;
 }
 }

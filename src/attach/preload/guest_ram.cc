@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
@@ -169,7 +170,8 @@ bool free_ram(const void* address, size_t bytes) {
   if (offset % kPageSize != 0 || bytes > ram_bytes().size() - offset) return false;
   const PageRange pages{static_cast<PageNo>(offset / kPageSize),
                         static_cast<uint32_t>(divide_up(bytes, kPageSize))};
-  return ram.load()->free(pages).has_value();
+  ram.load()->free(pages);
+  return true;
 }
 
 bool stands_for_ram(int fd) {

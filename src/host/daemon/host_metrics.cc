@@ -51,6 +51,11 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
   metrics.number("refused_total", "Swap-outs that were refused.", labels, shard.refused());
   metrics.number("lost_reads_total", "Reads of pages with no copy left.", labels,
                  shard.lost_reads());
+  metrics.number("prefetched_pages_total", "Pages that prefetchers asked for.", labels,
+                 shard.prefetched_pages());
+  metrics.number("used_prefetched_pages_total",
+                 "Prefetched pages that are known to have been used.", labels,
+                 shard.used_prefetched_pages());
   metrics.number("corruptions_total", "Checksum failures in stored data.", labels,
                  shard.corrupt_reads());
   metrics.number("nvm_written_bytes_total", "Bytes written to this node's NVM.", labels,

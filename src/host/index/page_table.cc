@@ -30,12 +30,17 @@ uint64_t PageTable::memory_bytes() const {
 
 void PageTable::set(PageNo page, PageEntry entry) {
   if (!entry.location.is_zero()) {
-    make_leaf(page).entries[page % kLeafPages] = entry;
+    Leaf& leaf = make_leaf(page);
+    const std::scoped_lock lock(*mutex_);
+    leaf.entries[page % kLeafPages] = entry;
     return;
   }
   mark_freed({page, 1});
   if (Leaf* leaf = find_leaf(page)) {
-    leaf->entries[page % kLeafPages] = {};
+    {
+      const std::scoped_lock lock(*mutex_);
+      leaf->entries[page % kLeafPages] = {};
+    }
     drop_leaf_if_empty(page);
   }
 }
@@ -96,6 +101,14 @@ Heat PageTable::take_heat(PageNo page) {
   return heat;
 }
 
+void PageTable::clear_in_guest() {
+  for (size_t number = 0; number < chunks_.size(); ++number) {
+    if (!chunks_[number]) continue;
+    chunks_[number]->in_guest.reset();
+    drop_chunk_if_empty(number * kChunkPages);
+  }
+}
+
 void PageTable::assign(Flags Chunk::* flags, PageNo page, bool value) {
   if (test(flags, page) == value) return;
   (make_chunk(page).*flags)[page % kChunkPages] = value;
@@ -104,7 +117,7 @@ void PageTable::assign(Flags Chunk::* flags, PageNo page, bool value) {
 
 PageTable::Chunk& PageTable::make_chunk(PageNo page) {
   if (!find_chunk(page)) {
-    chunks_[page / kChunkPages] = std::make_unique<Chunk>();
+    replace(chunks_[page / kChunkPages], std::make_unique<Chunk>());
     ++chunk_count_;
   }
   return *find_chunk(page);
@@ -113,7 +126,7 @@ PageTable::Chunk& PageTable::make_chunk(PageNo page) {
 PageTable::Leaf& PageTable::make_leaf(PageNo page) {
   std::unique_ptr<Leaf>& leaf = make_chunk(page).leaves[page % kChunkPages / kLeafPages];
   if (!leaf) {
-    leaf = std::make_unique<Leaf>();
+    replace(leaf, std::make_unique<Leaf>());
     ++leaf_count_;
   }
   return *leaf;
@@ -124,7 +137,7 @@ void PageTable::drop_leaf_if_empty(PageNo page) {
   for (uint32_t slot = 0; slot < kLeafPages; ++slot) {
     if (leaf->uses(slot)) return;
   }
-  leaf.reset();
+  replace(leaf, {});
   --leaf_count_;
   drop_chunk_if_empty(page);
 }
@@ -134,7 +147,7 @@ void PageTable::drop_chunk_if_empty(PageNo page) {
   const auto exists = [](const std::unique_ptr<Leaf>& leaf) { return leaf != nullptr; };
   if (std::ranges::any_of(chunk->leaves, exists) || chunk->busy.any() || chunk->in_guest.any())
     return;
-  chunk.reset();
+  replace(chunk, {});
   --chunk_count_;
 }
 

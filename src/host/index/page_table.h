@@ -1,5 +1,5 @@
 // The version, location and heat of each of one VM's pages. The VM's VmState owns it, and only the
-// shard's loop may use it.
+// shard's loop may use it, except for get_from_any_thread().
 //
 // It is a radix tree whose memory follows the pages in use and not the VM's size. A node exists
 // only while it holds an entry, some heat or a flag. A page costs 20.5 bytes if its neighbours are
@@ -11,6 +11,7 @@
 
 #include <bitset>
 #include <map>
+#include <mutex>
 
 #include "host/index/page_location.h"
 #include "host/placement/policy.h"
@@ -45,6 +46,11 @@ class PageTable {
     return {.location = untouched_.is_lost() && !was_freed(page) ? PageLocation::lost()
                                                                  : PageLocation::zero()};
   }
+  // The entry of a stored page, or else an empty one.
+  PageEntry get_from_any_thread(PageNo page) const {
+    const std::scoped_lock lock(*mutex_);
+    return has_entry(page) ? get(page) : PageEntry{};
+  }
   // Whether the page is stored, or was lost by itself and not with the whole disk.
   bool has_entry(PageNo page) const {
     const Leaf* leaf = find_leaf(page);
@@ -72,6 +78,7 @@ class PageTable {
   // Whether the page is resident in a memory guest, which makes its record a swap-cache copy.
   bool is_in_guest(PageNo page) const { return test(&Chunk::in_guest, page); }
   void set_in_guest(PageNo page, bool in_guest) { assign(&Chunk::in_guest, page, in_guest); }
+  void clear_in_guest();
 
   // The first page of the range that has an entry, has heat or is busy; or the range's end.
   PageNo first_in_use(PageRange pages) const;
@@ -118,6 +125,11 @@ class PageTable {
     return chunk && (chunk->*flags)[page % kChunkPages];
   }
   void assign(Flags Chunk::* flags, PageNo page, bool value);
+  template <class Node>
+  void replace(std::unique_ptr<Node>& node, std::unique_ptr<Node> replacement) {
+    const std::scoped_lock lock(*mutex_);
+    node.swap(replacement);
+  }
   bool was_freed(PageNo page) const;
   Chunk& make_chunk(PageNo page);
   Leaf& make_leaf(PageNo page);
@@ -127,6 +139,8 @@ class PageTable {
   uint32_t pages_;
   PageLocation untouched_;
   std::vector<std::unique_ptr<Chunk>> chunks_;
+  // The loop holds it to change an entry or a pointer to a node, and other threads to read them.
+  std::unique_ptr<std::mutex> mutex_ = std::make_unique<std::mutex>();
   Masks freed_;
   uint32_t chunk_count_ = 0;
   uint32_t leaf_count_ = 0;

@@ -56,7 +56,9 @@ struct MapSpace final : SwapSpace, ReadHints {
   }
   void record_as_memory() override {}
 
-  DiskBackend backend() { return {*this, *this, *naive, {swap_out_latency, guest_wait}}; }
+  DiskBackend backend() {
+    return {*this, *this, *naive, {swap_out_latency, prefetches, guest_wait}};
+  }
 
   Loop& loop;
   pb::VmSpec vm;
@@ -68,6 +70,7 @@ struct MapSpace final : SwapSpace, ReadHints {
   uint64_t swap_ins = 0;
   Signal released;
   Histogram swap_out_latency;
+  PrefetchCounts prefetches;
   Duration guest_wait{};
 };
 

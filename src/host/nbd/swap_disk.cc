@@ -165,8 +165,9 @@ void SwapDisk::read_ahead(uint64_t offset, uint64_t length) {
   const PageRange read = pages_touched(offset, length);
   std::vector<PageNo> wanted;
   for (PageNo page = read.first; page < read.end(); ++page) {
-    prefetcher_->on_miss(page, loop_.now(), wanted);
+    metrics_.prefetches.used += prefetcher_->on_miss(page, wanted);
   }
+  metrics_.prefetches.fetched += wanted.size();
   for (const PageNo page : wanted) {
     if (read.contains(page) || !space_.is_stored(page)) continue;
     if (to_prefetch_.size() < tuning::kNbdMaxQueuedPrefetchPages) to_prefetch_.push_back(page);

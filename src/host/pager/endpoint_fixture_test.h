@@ -69,7 +69,6 @@ class EndpointFixture : public testing::Test {
     return PagedMemory::attach({.socket = socket_,
                                 .bytes = pages * kPageSize,
                                 .resident_bytes = kLimit * kPageSize,
-                                .share_accessed_bits = true,
                                 .on_stop = [&](const Error& why) { stopped_.set_value(why); }});
   }
   void attach() { guest_ = try_attach().value(); }

@@ -7,20 +7,14 @@
 namespace tierswap {
 namespace {
 
-uint32_t max_spare(uint32_t resident_limit) {
+uint32_t max_spare_at(uint32_t resident_limit) {
   return std::clamp(resident_limit / 4, 2U, tuning::kMaxSpareFrames);
-}
-
-// A vacant frame is one more page stored, so a tight quota limits them.
-uint32_t max_spare_within_quota(const Frames& frames, uint64_t quota_pages) {
-  const uint64_t unconstrained = max_spare(frames.limit());
-  if (quota_pages >= frames.pages()) return unconstrained;
-  return std::min(unconstrained, quota_pages + frames.limit() - frames.pages());
 }
 
 }  // namespace
 
-void Headroom::on_frame_wanted(Time now, Duration swap_out) {
+void Headroom::on_frame_taken(Time when, Duration swap_out) {
+  const Time now = std::max(when, last_);
   const double quiet = seconds(now - std::exchange(last_, now));
   const Duration burst_time =
       std::clamp(2 * swap_out, tuning::kMinFaultBurstTime, tuning::kMaxFaultBurstTime);
@@ -28,12 +22,13 @@ void Headroom::on_frame_wanted(Time now, Duration swap_out) {
   peak_ = std::max(burst_, peak_ * std::exp(-quiet / seconds(tuning::kFaultBurstDecayTime)));
 }
 
-uint32_t Headroom::low() const {
-  return std::min(tuning::kMinHeadroomFrames + static_cast<uint32_t>(peak_), max_frames_ / 2 + 1);
+uint32_t Headroom::low(uint32_t max_frames) const {
+  return std::min(tuning::kMinHeadroomFrames + static_cast<uint32_t>(peak_), max_frames / 2 + 1);
 }
 
-uint32_t Headroom::high() const {
-  return std::min(low() + std::max(tuning::kMinHeadroomFrames, low() / 4), max_frames_);
+uint32_t Headroom::high(uint32_t max_frames) const {
+  const uint32_t start = low(max_frames);
+  return std::min(start + std::max(tuning::kMinEvictionBatchPages, start / 4), max_frames);
 }
 
 void EvictionWindow::on_swap_out(Duration took) {
@@ -44,22 +39,35 @@ void EvictionWindow::on_swap_out(Duration took) {
 
 uint64_t EvictionThrottle::min_quota(uint32_t pages, uint32_t resident_limit) {
   if (resident_limit >= pages) return 0;
-  return pages - resident_limit + std::min(max_spare(resident_limit), tuning::kMinQuotaSlackPages);
+  return pages - resident_limit +
+         std::min(max_spare_at(resident_limit), tuning::kMinQuotaSlackPages);
 }
 
-EvictionThrottle::EvictionThrottle(const Frames& frames, const Backpressure& backpressure,
-                                   uint64_t quota_pages)
-    : frames_(frames),
-      backpressure_(backpressure),
-      max_spare_(max_spare_within_quota(frames, quota_pages)),
-      headroom_(max_spare_ / 2) {}
+// A vacant frame is one more page stored, so a tight quota limits them.
+uint32_t EvictionThrottle::max_spare() const {
+  const int64_t quota = space_.spec().quota_bytes() / kPageSize;
+  const int64_t unconstrained = max_spare_at(frames_.limit());
+  if (quota >= frames_.pages()) return unconstrained;
+  return std::clamp<int64_t>(quota + frames_.limit() - frames_.pages(), 0, unconstrained);
+}
+
+int64_t EvictionThrottle::low_watermark(uint32_t victims) const {
+  if (frames_.limit() >= frames_.pages()) return 0;  // Everything fits.
+  // The margin lets the loop's timer start the evictions of a guest that faults slowly.
+  const uint32_t low = headroom_.low(max_spare() / 2);
+  return int64_t{low} - std::min(low / 2, tuning::kMinHeadroomFrames / 2) - victims;
+}
 
 uint32_t EvictionThrottle::victims_wanted(uint32_t victims, bool stalled) const {
-  if (frames_.vacant() >= frames_.absent()) return 0;  // Everything fits.
+  if (frames_.limit() >= frames_.pages()) return 0;
+  const int64_t most = max_spare();
   const int64_t spare = frames_.vacant() + victims;
-  const int64_t max_victims = std::min(max_spare_, (stalled ? 2 : 1) * window_.pages());
-  if (!stalled && (spare >= headroom_.low() || victims > window_.batch())) return 0;
-  const int64_t goal = stalled ? max_spare_ : headroom_.high();
+  const int64_t awaited = std::min<int64_t>(awaited_, most / 2);
+  const int64_t max_victims = std::min<int64_t>(most, (stalled ? 2 : 1) * window_.pages());
+  if (!stalled && (spare - awaited >= headroom_.low(most / 2) || victims > window_.batch())) {
+    return 0;
+  }
+  const int64_t goal = stalled ? most : headroom_.high(most / 2) + awaited;
   return std::clamp<int64_t>(std::min(goal - spare, max_victims - victims), 0, window_.batch());
 }
 

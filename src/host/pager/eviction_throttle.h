@@ -13,17 +13,14 @@ namespace tierswap {
 // more is a page that the guest could have kept. So it follows the largest recent burst of demand.
 class Headroom {
  public:
-  explicit Headroom(uint32_t max_frames) : max_frames_(max_frames) {}
-
   // A burst is all the demand during one swap-out, which under overload is a long time.
-  void on_frame_wanted(Time now, Duration swap_out);
+  void on_frame_taken(Time when, Duration swap_out);
 
   // Watermarks: eviction starts below `low` and goes on to `high`, so that it works in batches.
-  uint32_t low() const;
-  uint32_t high() const;
+  uint32_t low(uint32_t max_frames) const;
+  uint32_t high(uint32_t max_frames) const;
 
  private:
-  uint32_t max_frames_;
   double burst_ = 0;
   double peak_ = 0;
   Time last_;
@@ -51,13 +48,17 @@ class EvictionThrottle {
   // The smallest quota, in pages, that lets a guest of this size be held to this limit.
   static uint64_t min_quota(uint32_t pages, uint32_t resident_limit);
 
-  EvictionThrottle(const Frames& frames, const Backpressure& backpressure, uint64_t quota_pages);
+  EvictionThrottle(const Frames& frames, const Backpressure& backpressure, const SwapSpace& space)
+      : frames_(frames), backpressure_(backpressure), space_(space) {}
 
-  void on_frame_wanted(Time now) { headroom_.on_frame_wanted(now, typical_swap_out()); }
+  void on_frame_taken(Time when) { headroom_.on_frame_taken(when, typical_swap_out()); }
+  void set_frames_awaited(uint32_t pages) { awaited_ = pages; }
   void on_swap_out(Duration took) { window_.on_swap_out(took); }
 
   // How many to choose in addition to the `victims` that are in flight, and perhaps stalled.
   uint32_t victims_wanted(uint32_t victims, bool stalled) const;
+  // More are wanted urgently once fewer frames than this are vacant.
+  int64_t low_watermark(uint32_t victims) const;
   // The most that the shard's backlog admits.
   uint32_t victims_admitted(double room_in_backlog) const;
   // Evictions count as stalled once none has vacated a frame for this long.
@@ -67,9 +68,12 @@ class EvictionThrottle {
   Duration typical_swap_out() const { return window_.typical_swap_out(); }
 
  private:
+  uint32_t max_spare() const;  // Vacant frames and victims together.
+
   const Frames& frames_;
   const Backpressure& backpressure_;
-  uint32_t max_spare_;  // Vacant frames and victims together.
+  const SwapSpace& space_;
+  uint32_t awaited_ = 0;
   Headroom headroom_;
   EvictionWindow window_;
 };

@@ -6,21 +6,22 @@
 
 namespace tierswap {
 
-Evictor::Evictor(Loop& loop, const MemoryBackend& backend, std::shared_ptr<GuestMemory> memory,
-                 Fingerprinter::Key key, Frames& frames, StaleCopyCollector& collector,
-                 std::function<void()> on_frames_vacated)
+Evictor::Evictor(Loop& loop, WorkerScope& workers, GuestMemory& memory,
+                 const MemoryBackend& backend, const Fingerprinter& fingerprinter, Frames& frames,
+                 StaleCopyCollector& collector, std::function<void()> on_frames_changed)
     : loop_(loop),
       space_(backend.space),
       cache_(backend.cache),
       backpressure_(backend.backpressure),
       swap_out_latency_(backend.metrics.swap_out_latency),
-      memory_(std::move(memory)),
+      workers_(workers),
+      memory_(memory),
+      fingerprinter_(fingerprinter),
       frames_(frames),
       collector_(collector),
-      on_frames_vacated_(std::move(on_frames_vacated)),
-      throttle_(frames, backpressure_, space_.spec().quota_bytes() / kPageSize),
+      on_frames_changed_(std::move(on_frames_changed)),
+      throttle_(frames, backpressure_, space_),
       unsaved_(backend.backlog),
-      fingerprinter_(std::make_shared<Fingerprinter>(key)),
       shortage_(loop),
       saved_(loop),
       saving_began_(loop) {}
@@ -31,16 +32,10 @@ void Evictor::start() {
   tasks_.spawn(choose_loop());
 }
 
-void Evictor::on_frame_wanted() {
-  throttle_.on_frame_wanted(loop_.now());
-  check_headroom();
-}
-
-void Evictor::check_headroom() {
+void Evictor::set_frames_awaited(uint32_t pages) {
+  throttle_.set_frames_awaited(pages);
   if (frames_.vacant() <= 0 || throttle_.victims_wanted(victims_, false) > 0) shortage_.notify();
 }
-
-void Evictor::wake_when_left(PageNo page) { to_wake_.insert(page); }
 
 Task<> Evictor::choose_loop() {
   for (;;) {
@@ -69,48 +64,67 @@ Task<> Evictor::choose_loop() {
 }
 
 Task<> Evictor::evict(std::vector<PageNo> victims) {
+  if (victims.empty()) co_return;
   const Time chosen = loop_.now();
   victims_ += victims.size();
   unsaved_.add(victims.size());
-  Retry retry(loop_, tuning::kEvictionRetry);
-  while (!victims.empty()) {
-    const auto snapshots = std::make_shared<Snapshots>();
-    const Effort effort =
-        snapshots_took_ < tuning::kSlowSnapshotTime ? Effort::thorough : Effort::quick;
-    const Time asked = loop_.now();
-    Future<> taken = loop_.offload(
-        [snapshots, victims, effort, memory = memory_, fingerprinter = fingerprinter_] {
-          *snapshots = take_snapshots(*memory, *fingerprinter, victims, effort);
-        });
-    co_await taken;
-    snapshots_took_ = loop_.now() - asked;
-    for (Snapshot& snapshot : snapshots->taken) {
-      Scope& saving = saving_[snapshot.page];
-      saving.spawn(save(std::move(snapshot), chosen));
-      saving_began_.notify();
-      co_await loop_.yield();  // Encrypting takes time on the loop, so let faults in.
-    }
-    victims = std::move(snapshots->missed);
-    if (victims.empty()) break;
-    rare_path<"pager: protect during a free">();
-    co_await retry.wait();
+  on_frames_changed_();
+  // A page that has come back once is likely to again, and LZ4 is several times quicker to unpack.
+  std::vector<Effort> efforts;
+  for (const PageNo page : victims) {
+    const bool hurries = snapshots_took_ >= tuning::kSlowSnapshotTime || frames_.has_origin(page);
+    efforts.push_back(hurries ? Effort::quick : Effort::thorough);
+  }
+  // A guest could touch every victim in time, so sparing is bounded by the evictions that succeed.
+  const uint32_t max_spared = frames_.vacant() > 0 ? spare_credit_ : 0;
+  Snapshots snapshots;
+  co_await workers_.offload([&] { snapshots = take_snapshots(victims, efforts, max_spared); });
+  snapshots_took_ = loop_.now() - chosen;
+  spare_credit_ = std::min<size_t>(spare_credit_ - snapshots.touched.size() +
+                                       snapshots.taken.size() * tuning::kSparesPerEviction,
+                                   tuning::kMaxSpareCredit);
+
+  for (const PageNo page : snapshots.touched) {
+    if (frames_.state(page) == PageState::outgoing) frames_.spare(page);
+    end_eviction(page);
+  }
+  for (const PageNo page : snapshots.failed) cancel(page);
+  unsaved_.withdraw(snapshots.touched.size() + snapshots.failed.size());
+  on_frames_changed_();
+  for (Snapshot& snapshot : snapshots.taken) {
+    Scope& saving = saving_[snapshot.page];
+    saving.spawn(save(std::move(snapshot), chosen));
+    saving_began_.notify();
+    co_await loop_.yield();  // Encrypting takes time on the loop, so let other requests in.
   }
 }
 
-// The slow half of an eviction, which runs off the loop. Each page is protected before it is read,
-// so its snapshot stays current until it is unprotected.
-Evictor::Snapshots Evictor::take_snapshots(GuestMemory& memory, Fingerprinter& fingerprinter,
-                                           std::span<const PageNo> sorted, Effort effort) {
+// The slow half of an eviction, which runs on a worker. Each page is protected before it is read,
+// so its snapshot stays current until it is unprotected. Passing over the pages that are mapped
+// also spares the guest's cores a TLB shootdown for each.
+Evictor::Snapshots Evictor::take_snapshots(std::span<const PageNo> sorted,
+                                           std::span<const Effort> efforts,
+                                           uint32_t max_spared) const {
   Snapshots snapshots;
+  std::vector<PageNo> idle;
   for (const PageRange run : runs_of(sorted)) {
-    if (!memory.protect(run)) {
-      for (PageNo page = run.first; page < run.end(); ++page) snapshots.missed.push_back(page);
+    const std::vector<bool> mapped = memory_.mapped(run);
+    for (uint32_t i = 0; i < run.count; ++i) {
+      const bool spared = mapped[i] && snapshots.touched.size() < max_spared;
+      (spared ? snapshots.touched : idle).push_back(run.first + i);
+    }
+  }
+  for (const PageRange run : runs_of(idle)) {
+    if (!memory_.protect(run)) {
+      for (PageNo page = run.first; page < run.end(); ++page) snapshots.failed.push_back(page);
       continue;
     }
-    const Bytes bytes = memory.read(run);
+    const Bytes bytes = memory_.read(run);
+    const auto effort =
+        efforts.begin() + (std::ranges::lower_bound(sorted, run.first) - sorted.begin());
     for (uint32_t i = 0; i < run.count; ++i) {
       const ByteView page = ByteView(bytes).substr(i * kPageSize, kPageSize);
-      snapshots.taken.push_back({run.first + i, pack(page, effort), fingerprinter.of(page)});
+      snapshots.taken.push_back({run.first + i, pack(page, effort[i]), fingerprinter_.of(page)});
     }
   }
   return snapshots;
@@ -179,12 +193,16 @@ void Evictor::cancel(PageNo page) {
   if (frames_.state(page) == PageState::outgoing) {
     rare_path<"pager: blocked eviction cancelled">();
     frames_.keep(page);
-    std::ignore = memory_->unprotect({page, 1});  // If this fails, the first store does it.
+    memory_.unprotect({page, 1});
     resume_at_ = loop_.now() + tuning::kEvictionRetry.delay;
   }
+  end_eviction(page);
+}
+
+void Evictor::end_eviction(PageNo page) {
   frames_.set_claimed(page, false);
   --victims_;
-  collector_.check({page, 1});
+  collector_.check_page(page);
   shortage_.notify();
   saved_.notify();  // A batch may have been waiting for this page.
 }
@@ -199,21 +217,26 @@ Task<> Evictor::discard_loop() {
     }
     std::vector<PageNo> pages = std::exchange(to_discard_, {});
     std::ranges::sort(pages);
-    Future<> discarded = loop_.offload([runs = runs_of(pages), memory = memory_] {
-      for (const PageRange run : runs) memory->discard(run);
-    });
-    co_await discarded;
-    for (const PageNo page : pages) {
-      frames_.vacate(page);
-      frames_.set_claimed(page, false);
-      if (!memory_->is_saved(page)) collector_.check({page, 1});
-      if (to_wake_.erase(page) > 0) memory_->wake({page, 1});
-    }
-    victims_ -= pages.size();
-    last_progress_ = loop_.now();
-    on_frames_vacated_();
-    check_headroom();
+    co_await discard(pages);
+    for (const PageNo page : pages) end_eviction(page);
+    on_frames_changed_();
   }
+}
+
+Task<> Evictor::discard(std::vector<PageNo> pages) {
+  if (pages.empty()) co_return;
+  const std::vector<PageRange> runs = runs_of(pages);
+  const auto punch = [&] {
+    for (const PageRange run : runs) memory_.discard(run);
+  };
+  if (runs.size() == 1 && pages.size() <= tuning::kMaxPagesDiscardedOnLoop) {
+    punch();
+  } else {
+    co_await workers_.offload(punch);
+  }
+  for (const PageNo page : pages) frames_.vacate(page);
+  last_progress_ = loop_.now();
+  on_frames_changed_();
 }
 
 }  // namespace tierswap

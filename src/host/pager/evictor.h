@@ -1,6 +1,6 @@
 // Keeps some of a guest's frames vacant ahead of need. It write-protects each victim, saves it,
 // waits for the acknowledgement, and only then discards it. It belongs to one pager, on that
-// pager's loop; copying, compressing and discarding run on the loop's offload thread.
+// pager's loop; copying, compressing and discarding run on workers.
 //
 // A victim stays claimed until its eviction ends, in whatever way. So a victim that is outgoing
 // after a wait has been outgoing and protected all along, and its snapshot is still current.
@@ -11,21 +11,25 @@
 
 #include "host/pager/eviction_throttle.h"
 #include "host/pager/stale_copy_collector.h"
+#include "host/pager/worker_scope.h"
 
 namespace tierswap {
 
 class Evictor {
  public:
-  Evictor(Loop& loop, const MemoryBackend& backend, std::shared_ptr<GuestMemory> memory,
-          Fingerprinter::Key key, Frames& frames, StaleCopyCollector& collector,
-          std::function<void()> on_frames_vacated);
+  Evictor(Loop& loop, WorkerScope& workers, GuestMemory& memory, const MemoryBackend& backend,
+          const Fingerprinter& fingerprinter, Frames& frames, StaleCopyCollector& collector,
+          std::function<void()> on_frames_changed);
 
   void start();
-  void on_frame_wanted();  // For each fault and each prefetch.
-  void check_headroom();   // Call it after frames have been taken.
+  void on_frame_taken(Time when) { throttle_.on_frame_taken(when); }
+  // How many pages are waiting for a frame. Call it whenever that or the vacant frames may differ.
+  void set_frames_awaited(uint32_t pages);
+  // It has more to do once fewer frames than this are vacant.
+  int64_t low_watermark() const { return throttle_.low_watermark(victims_); }
 
-  // Wakes a leaving page once it has left, so that the guest faults on the hole.
-  void wake_when_left(PageNo page);
+  // Punches out leaving pages, which are in page order, and vacates their frames.
+  Task<> discard(std::vector<PageNo> pages);
 
  private:
   struct Snapshot {
@@ -35,11 +39,12 @@ class Evictor {
   };
   struct Snapshots {
     std::vector<Snapshot> taken;
-    std::vector<PageNo> missed;  // They could not be protected, because the memory was busy.
+    std::vector<PageNo> touched;  // The guest has used them since they were last scanned.
+    std::vector<PageNo> failed;   // They could not be protected.
   };
 
-  static Snapshots take_snapshots(GuestMemory& memory, Fingerprinter& fingerprinter,
-                                  std::span<const PageNo> sorted, Effort effort);
+  Snapshots take_snapshots(std::span<const PageNo> sorted, std::span<const Effort> efforts,
+                           uint32_t max_spared) const;
 
   Task<> choose_loop();
   Task<> evict(std::vector<PageNo> victims);
@@ -48,6 +53,7 @@ class Evictor {
   Task<> cancel_blocked_loop();
   bool is_at_quota(PageNo page) const;
   void cancel(PageNo page);
+  void end_eviction(PageNo page);
   Task<> discard_loop();
 
   Loop& loop_;
@@ -55,21 +61,22 @@ class Evictor {
   SwapCache& cache_;
   const Backpressure& backpressure_;
   Histogram& swap_out_latency_;
-  std::shared_ptr<GuestMemory> memory_;  // Offloaded work may outlive the pager.
+  WorkerScope& workers_;
+  GuestMemory& memory_;
+  const Fingerprinter& fingerprinter_;
   Frames& frames_;
   StaleCopyCollector& collector_;
-  std::function<void()> on_frames_vacated_;
+  std::function<void()> on_frames_changed_;
   EvictionThrottle throttle_;
   EvictionBacklog::Share unsaved_;
-  std::shared_ptr<Fingerprinter> fingerprinter_;  // Used only by offloaded work.
 
   uint32_t victims_ = 0;
   uint32_t writes_ = 0;  // Swap-outs in flight.
+  uint32_t spare_credit_ = tuning::kMaxSpareCredit;
   Duration snapshots_took_{};
   Time last_progress_;
   Time resume_at_;
   std::vector<PageNo> to_discard_;
-  std::set<PageNo> to_wake_;
   Signal shortage_;
   Signal saved_;
   Signal saving_began_;

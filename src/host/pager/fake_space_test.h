@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <set>
 
 #include "host/swap/backend.h"
@@ -9,7 +10,7 @@
 
 namespace tierswap {
 
-class FakeSpace final : public SwapSpace, SwapCache, Backpressure {
+class FakeSpace final : public SwapSpace, DirectReader, SwapCache, Backpressure {
  public:
   // While it is closed, the operations that pass through it wait.
   struct Gate {
@@ -28,7 +29,7 @@ class FakeSpace final : public SwapSpace, SwapCache, Backpressure {
       opened.notify();
     }
 
-    bool closed = false;
+    std::atomic<bool> closed = false;
     std::optional<PageNo> exception;
     std::set<PageNo> held;
     Signal opened;
@@ -52,6 +53,17 @@ class FakeSpace final : public SwapSpace, SwapCache, Backpressure {
     co_return in;
   }
 
+  // While reads are held, every page is as if in the pool.
+  PageCopy locate(PageNo page) override {
+    const std::scoped_lock lock(mutex);
+    if (reads.closed || lost.contains(page) || !is_stored(page)) return {.page = page};
+    return {.page = page, .version = stored.at(page).version, .contents = stored.at(page).contents};
+  }
+  void read_here(std::span<PageCopy> copies) override {
+    if (on_direct_read) on_direct_read(copies);
+  }
+  void note_swap_in(PageNo, Need, Tier, Duration) override { ++direct_reads; }
+
   Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override {
     if (slow.contains(page)) {
       unreachable_.insert(page);
@@ -60,12 +72,14 @@ class FakeSpace final : public SwapSpace, SwapCache, Backpressure {
     }
     co_await writes.pass(page);
     ensure(is_stored(page) || (stored.size() + 1) * kPageSize <= vm.quota_bytes(), "within quota");
+    const std::scoped_lock lock(mutex);
     stored[page] = {Version{++written}, std::move(contents)};
     co_return {};
   }
 
   Task<Result<>> free(PageRange pages, Time) override {
     co_await frees.pass(pages.first);
+    const std::scoped_lock lock(mutex);
     stored.erase(stored.lower_bound(pages.first), stored.lower_bound(pages.end()));
     co_return {};
   }
@@ -78,25 +92,37 @@ class FakeSpace final : public SwapSpace, SwapCache, Backpressure {
   void record_as_memory() override { vm.set_is_memory(true); }
   void note_resident(PageNo page, Need) override {
     ensure(resident.insert(page).second, "a page becomes resident once");
+    const std::scoped_lock lock(mutex);
     if (drops_swap_cache_copies) stored.erase(page);
   }
   void note_evicting(PageNo page) override { ensure(resident.erase(page) == 1, "it was resident"); }
+  void note_detached() override { resident.clear(); }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage&) override {
     return is_stored(page) && stored[page].version == version;
   }
 
   MemoryBackend backend() {
-    return {*this, *this, *this, backlog_, *placement, {swap_out_latency_, guest_wait_}};
+    return {*this,
+            *this,
+            *this,
+            *this,
+            backlog_,
+            *placement,
+            {swap_out_latency_, prefetches, guest_wait_}};
   }
 
   pb::VmSpec vm;
   std::unique_ptr<Policy> placement = make_policy("naive");
+  std::mutex mutex;  // Held to change `stored` or `lost`, and by other threads to read them.
   std::map<PageNo, SwappedIn> stored;
   std::set<PageNo> resident;
   std::set<PageNo> lost;
   std::set<PageNo> slow;  // Unreachable, which shows only once a swap-out is waiting.
   bool drops_swap_cache_copies = false;
   uint64_t written = 0;
+  uint64_t direct_reads = 0;
+  PrefetchCounts prefetches;
+  std::function<void(std::span<const PageCopy>)> on_direct_read;  // Set it before a guest attaches.
   Gate reads;
   Gate writes;
   Gate frees;

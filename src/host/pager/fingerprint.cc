@@ -1,21 +1,16 @@
 #include "host/pager/fingerprint.h"
 
-#include <openssl/evp.h>
+#include <bit>
 
-#include "base/result.h"
+#include "format/gcm_context.h"
 
 namespace tierswap {
 
-Fingerprinter::Fingerprinter(Key key) : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-  ensure(EVP_EncryptInit_ex(context_.get(), EVP_aes_128_gcm(), nullptr,
-                            reinterpret_cast<const uint8_t*>(key.data()), nullptr) == 1,
-         "OpenSSL has AES-GCM");
-}
-
-Fingerprint Fingerprinter::of(ByteView page) {
+Fingerprint Fingerprinter::of(ByteView page) const {
   // Repeating a nonce gives the key away only to someone who sees the tags.
   static constexpr std::array<uint8_t, 12> kNonce{};
-  EVP_CIPHER_CTX* context = context_.get();
+  thread_local GcmContext gcm;
+  EVP_CIPHER_CTX* context = gcm.keyed_with(std::bit_cast<GcmContext::Key>(key_));
   Fingerprint tag;
   int length = 0;
   ensure(EVP_EncryptInit_ex(context, nullptr, nullptr, nullptr, kNonce.data()) == 1 &&

@@ -2,16 +2,13 @@
 // write-protected to detect its first store.
 //
 // A fingerprint is a GMAC tag under a key that never leaves the daemon, and no fingerprint leaves
-// it either: two different pages match with a chance of 2^-120, whoever chose them. One thread at a
-// time may use a Fingerprinter.
+// it either: two different pages match with a chance of 2^-120, whoever chose them. Any thread may
+// use a Fingerprinter.
 #pragma once
 
 #include <array>
-#include <memory>
 
 #include "base/units.h"
-
-struct evp_cipher_ctx_st;
 
 namespace tierswap {
 
@@ -19,14 +16,14 @@ using Fingerprint = std::array<uint8_t, 16>;
 
 class Fingerprinter {
  public:
-  using Key = std::array<uint64_t, 2>;
+  using Key = std::array<uint64_t, 4>;
 
-  explicit Fingerprinter(Key key);
+  explicit Fingerprinter(Key key) : key_(key) {}
 
-  Fingerprint of(ByteView page);
+  Fingerprint of(ByteView page) const;
 
  private:
-  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+  Key key_;
 };
 
 }  // namespace tierswap

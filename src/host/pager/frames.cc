@@ -16,44 +16,96 @@ std::vector<PageRange> runs_of(std::span<const PageNo> sorted) {
   return runs;
 }
 
-Frames::Frames(Loop& loop, GuestMemory& memory, SwapCache& cache, const Backpressure& backpressure,
+Frames::Frames(GuestMemory& memory, SwapCache& cache, const Backpressure& backpressure,
                std::unique_ptr<ResidentSet> resident, uint32_t limit)
-    : loop_(loop),
-      memory_(memory),
+    : memory_(memory),
       cache_(cache),
       backpressure_(backpressure),
-      limit_(limit),
       pages_(memory.pages()),
-      origins_(pages_.size()),
+      states_(pages_),
+      vacant_(limit),
+      limit_(limit),
+      origins_(pages_),
+      claimed_(pages_),
       resident_(std::move(resident)) {}
 
-Frames::~Frames() {
-  for (PageNo page = 0; page < pages_.size(); ++page) forget_origin(page);
+Frames::~Frames() { cache_.note_detached(); }
+
+bool Frames::try_take_vacant(int64_t reserve) {
+  for (int64_t vacant = vacant_; vacant > reserve;) {
+    if (vacant_.compare_exchange_weak(vacant, vacant - 1)) return true;
+  }
+  return false;
 }
 
-void Frames::adopt_present_pages() {
-  for (const PageRange run : memory_.present()) {
-    for (PageNo page = run.first; page < run.end(); ++page) arrive(page, Need::write, {});
+bool Frames::try_leave_absent(PageNo page, PageState next) {
+  PageState absent = PageState::absent;
+  return states_[page].compare_exchange_strong(absent, next);
+}
+
+// The page is taken last, because a fault that finds it arriving relies on it to arrive.
+bool Frames::try_begin_arriving(PageNo page, int64_t reserve) {
+  if (state(page) != PageState::absent || !try_take_vacant(reserve)) return false;
+  const bool taken = try_leave_absent(page, PageState::arriving);
+  if (taken) {
+    ++arriving_;
+  } else {
+    ++vacant_;
   }
+  return taken;
+}
+
+void Frames::set_limit(uint32_t limit) {
+  vacant_ += int64_t{limit} - std::exchange(limit_, limit);
+  shrink_credits_ = -int64_t{leaving_};  // Those pages may have gone before the change.
+}
+
+void Frames::adopt(PageNo page) {
+  --vacant_;
+  memory_.set_saved(page, false);
+  make_resident(page, Need::write);
+}
+
+bool Frames::try_begin_fetching(PageNo page) { return try_leave_absent(page, PageState::fetching); }
+
+void Frames::fetch_instead(PageNo arriving) {
+  states_[arriving] = PageState::fetching;
+  --arriving_;
+  ++vacant_;
+}
+
+void Frames::cancel_fetching(PageNo page) { states_[page] = PageState::absent; }
+
+// The exception ends once the pages that are present may be within the limit. Those that are
+// arriving or leaving hold frames, but may not be present.
+bool Frames::try_take_frame(int64_t reserve) {
+  if (try_take_vacant(reserve)) return true;
+  if (reserve > 0 || shrink_credits_ < 2 || vacant_ + leaving_ + arriving_ >= 0) return false;
+  shrink_credits_ -= 2;
+  --vacant_;
+  return true;
 }
 
 void Frames::arrive(PageNo page, Need need, const Origin& origin) {
-  ensure(state(page) == PageState::absent, "only an absent page arrives");
-  pages_[page].state = PageState::resident;
-  ++taken_;
-  shrink_credits_ -= std::min(shrink_credits_, 2U);
+  ensure(state(page) == PageState::arriving || state(page) == PageState::fetching,
+         "only a page that was being loaded arrives");
+  if (state(page) == PageState::arriving) --arriving_;
   origins_[page] = origin;
   memory_.set_saved(page, false);
-  resident_->insert(page, need, loop_.now());
+  make_resident(page, need);
+}
+
+void Frames::make_resident(PageNo page, Need need) {
+  states_[page].store(PageState::resident, std::memory_order_release);
+  resident_->insert(page, need);
   if (has_origin(page)) cache_.note_resident(page, need);
 }
 
 std::vector<PageNo> Frames::choose_victims(uint32_t count) {
-  const Time now = loop_.now();
   std::vector<PageNo> victims;
   std::vector<PageNo> skipped;
   while (victims.size() < count && skipped.size() < tuning::kMaxSkippedVictims) {
-    const std::optional<PageNo> page = resident_->evict(now);
+    const std::optional<PageNo> page = resident_->evict();
     if (!page) break;
     const bool unreachable = backpressure_.is_unreachable(*page);
     if (unreachable) rare_path<"pager: victim is unreachable">();
@@ -65,7 +117,7 @@ std::vector<PageNo> Frames::choose_victims(uint32_t count) {
     if (last_resort && victims.size() < count && has_origin(page) && !is_claimed(page)) {
       victims.push_back(page);
     } else {
-      resident_->insert(page, Need::read, now);
+      resident_->insert(page, Need::read);
     }
   }
   std::ranges::sort(victims);
@@ -75,33 +127,37 @@ std::vector<PageNo> Frames::choose_victims(uint32_t count) {
 
 void Frames::begin_outgoing(PageNo page) {
   ensure(state(page) == PageState::resident, "only a resident page is a victim");
-  pages_[page] = {.state = PageState::outgoing, .claimed = true};
+  states_[page] = PageState::outgoing;
+  claimed_[page] = true;
   if (has_origin(page)) cache_.note_evicting(page);
 }
 
+void Frames::spare(PageNo page) { make_resident(page, Need::read); }
+
 void Frames::keep(PageNo page) {
   forget_origin(page);
-  pages_[page].state = PageState::resident;
-  resident_->insert(page, Need::write, loop_.now());
+  make_resident(page, Need::write);
 }
 
 void Frames::begin_leaving(PageNo page, bool saved) {
-  pages_[page].state = PageState::leaving;
+  if (state(page) == PageState::resident) resident_->erase(page);
+  forget_origin(page);
+  states_[page] = PageState::leaving;
   ++leaving_;
   memory_.set_saved(page, saved);
 }
 
 void Frames::vacate(PageNo page) {
-  if (state(page) == PageState::resident) resident_->erase(page);
-  if (state(page) == PageState::leaving) --leaving_;
-  forget_origin(page);
-  pages_[page].state = PageState::absent;
-  --taken_;
-  if (vacant() < 0) shrink_credits_ = std::min(shrink_credits_ + 1, tuning::kMaxShrinkCredits);
+  ensure(state(page) == PageState::leaving, "only a leaving page gives up its frame");
+  --leaving_;
+  states_[page] = PageState::absent;
+  if (++vacant_ < 0) shrink_credits_ = std::min(shrink_credits_ + 1, tuning::kMaxShrinkCredits);
+  if (to_wake_.erase(page) > 0) memory_.wake({page, 1});
 }
 
 void Frames::forget_origin(PageNo page) {
-  if (has_origin(page) && state(page) == PageState::resident) cache_.note_evicting(page);
+  if (!has_origin(page)) return;
+  if (state(page) == PageState::resident) cache_.note_evicting(page);
   origins_[page].version = Version::none;
 }
 

@@ -1,31 +1,39 @@
 // Tracks which pages of a guest take up a frame of host memory, and is the only place where that
-// changes. It belongs to one pager, on that pager's loop. A page goes through these states:
+// changes. It belongs to one pager. A page goes through these states:
 //
-//   absent -> resident -> outgoing (protected, being saved) -> leaving (being discarded) -> absent
+//   absent -> arriving (a thread is loading it) ------------> resident
+//          -> fetching (the loop is loading it, or waits) -> resident
+//   resident -> outgoing (protected, being saved) -> leaving (being discarded) -> absent
 //
-// An outgoing page turns resident again if the guest stores to it or it cannot be saved. A free
-// makes a page absent, except a leaving one, which nothing may fill until its discard is over.
+// An arriving page that cannot be read directly turns fetching. An outgoing page turns resident
+// again if the guest stores to it or it cannot be saved. A free makes a page leave at once.
 //
-// Invariants: every page that is not absent holds a frame. Only absent and leaving pages have their
-// saved bit set. The swap cache counts a page as resident exactly while it is resident here and has
-// an origin.
+// Any thread may take an absent page, and so becomes the only one that may install it. Every other
+// change is the loop's. So a page stays arriving, although it may be installed and in use, until
+// the loop has heard of that.
+//
+// Invariants: a page holds a frame unless it is absent or fetching. A resident or outgoing page has
+// its saved bit clear. The swap cache counts a page as resident exactly while it is resident here
+// and has an origin.
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
+#include "base/zeroed_array.h"
 #include "host/pager/fingerprint.h"
 #include "host/swap/backend.h"
 #include "io/guest_memory.h"
-#include "io/loop.h"
 
 namespace tierswap {
 
 // Joins consecutive pages into ranges, since a system call costs far more than a page within it.
 std::vector<PageRange> runs_of(std::span<const PageNo> sorted);
 
-enum class PageState : uint8_t { absent, resident, outgoing, leaving };
+enum class PageState : uint8_t { absent, arriving, fetching, resident, outgoing, leaving };
 
 // The stored copy that a page was installed from.
 struct Origin {
@@ -35,31 +43,47 @@ struct Origin {
 
 class Frames {
  public:
-  Frames(Loop& loop, GuestMemory& memory, SwapCache& cache, const Backpressure& backpressure,
+  Frames(GuestMemory& memory, SwapCache& cache, const Backpressure& backpressure,
          std::unique_ptr<ResidentSet> resident, uint32_t limit);
   ~Frames();
 
-  // Takes over what an earlier pager left. Its pages may have changed, so none has an origin.
-  void adopt_present_pages();
+  // ---- For any thread.
+
+  uint32_t pages() const { return pages_; }
+  PageState state(PageNo page) const { return states_[page]; }
+  // Negative only while the guest is above a limit that has been lowered.
+  int64_t vacant() const { return vacant_; }
+  // Takes an absent page and a frame for it, if more than `reserve` frames are vacant.
+  bool try_begin_arriving(PageNo page, int64_t reserve);
+
+  // ---- For the loop.
 
   ResidentSet& resident_set() { return *resident_; }
-  uint32_t pages() const { return pages_.size(); }
   uint32_t limit() const { return limit_; }
-  PageState state(PageNo page) const { return pages_[page].state; }
-  // Negative only if the guest was above its limit when this pager took over.
-  int64_t vacant() const { return int64_t{limit_} - taken_; }
-  // Such a guest gets one frame back for every two that it gives up, so it runs while it shrinks.
-  // That ends once the discards under way may have brought it within the limit.
-  bool can_serve_fault() const {
-    return vacant() > 0 || (vacant() + leaving_ < 0 && shrink_credits_ >= 2);
-  }
-  uint32_t absent() const { return pages_.size() - taken_; }
+  uint32_t held() const { return limit_ - vacant_; }
+  void set_limit(uint32_t limit);
 
+  // Takes over a page that an earlier pager left. It may have changed, so it has no origin.
+  void adopt(PageNo page);
+  bool try_begin_fetching(PageNo page);
+  void fetch_instead(PageNo arriving);
+  void cancel_fetching(PageNo page);
+  // For a fetching page. It succeeds if more than `reserve` frames are vacant. A guest above its
+  // limit also gets one frame back for every two that it gives up, so it runs while it shrinks.
+  bool try_take_frame(int64_t reserve);
+  void return_frame() { ++vacant_; }
+  // For an arriving page, or a fetching one that has got its frame.
   void arrive(PageNo page, Need need, const Origin& origin);
+
   // Up to `count` resident pages, in page order, now outgoing and claimed.
   std::vector<PageNo> choose_victims(uint32_t count);
-  void keep(PageNo page);  // Cancels an eviction: the page is resident again.
+  // Both cancel an eviction, so that the page is resident again. The first is for a page that has
+  // not been protected, and so keeps its origin.
+  void spare(PageNo page);
+  void keep(PageNo page);
   void begin_leaving(PageNo page, bool saved);
+  // Wakes a leaving page once it has left, so that the guest faults on the hole.
+  void wake_when_left(PageNo page) { to_wake_.insert(page); }
   void vacate(PageNo page);
 
   const Origin& origin(PageNo page) const { return origins_[page]; }
@@ -68,28 +92,30 @@ class Frames {
 
   // Overlapping changes to a stored page have no order, so a task claims the page before it makes
   // one.
-  bool is_claimed(PageNo page) const { return pages_[page].claimed; }
-  void set_claimed(PageNo page, bool claimed) { pages_[page].claimed = claimed; }
+  bool is_claimed(PageNo page) const { return claimed_[page]; }
+  void set_claimed(PageNo page, bool claimed) { claimed_[page] = claimed; }
 
  private:
-  struct Page {
-    PageState state : 2 = PageState::absent;
-    bool claimed : 1 = false;
-  };
-
+  bool try_take_vacant(int64_t reserve);
+  bool try_leave_absent(PageNo page, PageState next);
+  void make_resident(PageNo page, Need need);
   void begin_outgoing(PageNo page);
 
-  Loop& loop_;
   GuestMemory& memory_;
   SwapCache& cache_;
   const Backpressure& backpressure_;
+  const uint32_t pages_;
+  ZeroedArray<std::atomic<PageState>> states_;
+  std::atomic<int64_t> vacant_;
+  std::atomic<uint32_t> arriving_ = 0;
+
   uint32_t limit_;
-  std::vector<Page> pages_;
-  std::vector<Origin> origins_;
+  ZeroedArray<Origin> origins_;
+  std::vector<bool> claimed_;
   std::unique_ptr<ResidentSet> resident_;
-  uint32_t taken_ = 0;
+  std::set<PageNo> to_wake_;
   uint32_t leaving_ = 0;
-  uint32_t shrink_credits_ = 0;  // Frames lost while above the limit, less two for each one gained.
+  int64_t shrink_credits_ = 0;  // Frames lost while above the limit, less two for each one gained.
 };
 
 }  // namespace tierswap

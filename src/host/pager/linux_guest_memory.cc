@@ -1,13 +1,12 @@
 #include "host/pager/linux_guest_memory.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <atomic>
 #include <thread>
-
-#include "base/deferred.h"
-#include "host/pager/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -15,50 +14,60 @@ namespace {
 off_t offset_of(PageNo page) { return static_cast<off_t>(page * kPageSize); }
 uint64_t bit_of(PageNo page) { return uint64_t{1} << page % 64; }
 
-Result<Mapping> map_checked(const Fd& fd, uint64_t bytes) {
-  if (!is_sealed_memfd(fd, bytes)) return fail(Code::invalid, "a memfd is missing or not sealed");
-  return Mapping::of(fd, bytes);
+Fd open_process_of(const Fd& socket) {
+  ucred peer{};
+  socklen_t length = sizeof peer;
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &length);
+  return Fd(::open(fmt::format("/proc/{}", peer.pid).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
 }
 
 }  // namespace
 
-Result<std::shared_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(LinuxLoop& loop,
-                                                                  attach::Request request, VmId vm,
-                                                                  OnStop on_stop) {
+Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
+                                                                  attach::Request request,
+                                                                  const pb::VmSpec& vm) {
   const uint32_t pages = request.hello.pages;
   std::vector<Fd>& fds = request.descriptors;
   if (!is_sealed_memfd(fds[attach::kMemory], pages * kPageSize)) {
     return fail(Code::invalid,
                 "the guest's memory is not a sealed memfd of the size that it claims");
   }
-  auto faults = Userfaultfd::adopt(std::move(fds[attach::kUserfaultfd]),
-                                   {request.hello.address, request.hello.free_window, pages});
+  auto faults =
+      Userfaultfd::adopt(std::move(fds[attach::kUserfaultfd]), {request.hello.address, pages});
   if (!faults) return fail(faults);
-  auto state = map_checked(fds[attach::kPagerState], attach::pager_state_bytes(pages));
+  if (!is_sealed_memfd(fds[attach::kPagerState], attach::pager_state_bytes(pages))) {
+    return fail(Code::invalid, "a memfd is missing or not sealed");
+  }
+  auto state = Mapping::of(fds[attach::kPagerState], attach::pager_state_bytes(pages));
   if (!state) return fail(state);
-  auto accessed = fds.size() > attach::kAccessedBits
-                      ? map_checked(fds[attach::kAccessedBits], attach::bitmap_bytes(pages))
-                      : Mapping();
-  if (!accessed) return fail(accessed);
 
   VmId& owner = state->as<PagerState>()->vm;
-  if (owner != VmId{} && owner != vm) return fail(Code::not_found, "the guest's VM was removed");
-  owner = vm;
-  std::shared_ptr<LinuxGuestMemory> memory(new LinuxGuestMemory(
-      loop, std::move(fds[attach::kMemory]), std::move(*faults), std::move(on_stop)));
-  memory->state_ = std::move(*state);
-  memory->accessed_ = std::move(*accessed);
+  if (owner != VmId{} && owner != VmId{vm.id()}) {
+    return fail(Code::not_found, "the guest's VM was removed");
+  }
+  owner = VmId{vm.id()};
+  std::unique_ptr<LinuxGuestMemory> memory(new LinuxGuestMemory(
+      link, vm.name(), std::move(fds[attach::kMemory]), std::move(*faults), std::move(*state)));
   const uint32_t changed_limit = memory->state().resident_limit;
   memory->set_resident_limit(changed_limit != 0 ? changed_limit : request.hello.resident_limit);
-  memory->replay_inbox();
   return memory;
 }
 
-LinuxGuestMemory::LinuxGuestMemory(LinuxLoop& loop, Fd memory, Userfaultfd faults, OnStop on_stop)
-    : loop_(loop),
+LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, Fd memory, Userfaultfd faults,
+                                   Mapping state)
+    : link_(link),
+      name_(std::move(name)),
       memory_(std::move(memory)),
       faults_(std::move(faults)),
-      on_stop_(std::move(on_stop)) {}
+      state_(std::move(state)),
+      process_(open_process_of(link.socket)),
+      pagemap_(::openat(process_.get(), "pagemap", O_RDONLY | O_CLOEXEC)) {
+  if (pagemap_) return;
+  spdlog::warn(
+      "the page table of VM {} cannot be read, so its pages are evicted without regard to their "
+      "use; run the daemon as the guest's user, or with CAP_SYS_PTRACE",
+      name_);
+}
 
 // If the guest has exited, closing the memfd frees all its memory, which can take seconds.
 LinuxGuestMemory::~LinuxGuestMemory() {
@@ -66,115 +75,27 @@ LinuxGuestMemory::~LinuxGuestMemory() {
 }
 
 void LinuxGuestMemory::observe(Observer* observer) {
-  observer_ = observer;
-  reader_.reset();
-  replay_inbox();
-  if (observer == nullptr) return;
-  reader_.reset(new EventReader{.watch = Watch(loop_, faults_.fd())});
-  reader_->task.spawn(event_loop(reader_->watch));
+  fault_thread_.reset();
+  if (observer == nullptr || stopped_) return;
+  fault_thread_.emplace(faults_, CoreHandoff(process_, state().pinned), *observer,
+                        [this](const Error& reason) { tell_guest_to_stop(reason); });
 }
 
-Task<> LinuxGuestMemory::event_loop(Watch& watch) {
-  while (observer_ != nullptr) {
-    co_await watch.readable();
-    if (observer_ != nullptr) co_await read_events();
+Task<PageRange> LinuxGuestMemory::next_free() {
+  Result<PageRange> asked = fail(Code::not_found);
+  while (failed_with(asked, Code::not_found)) {
+    co_await link_.watch.readable();
+    asked = attach::receive_free(link_.socket);
   }
-}
-
-Task<> LinuxGuestMemory::read_events() {
-  const Result<std::span<uffd_msg>> read = faults_.read(state().inbox);
-  if (!read) co_return stop(read.error());
-  // A userfaultfd in blocking mode always polls as readable, which would make this loop spin.
-  if (read->empty() && (::fcntl(faults_.fd(), F_GETFL) & O_NONBLOCK) == 0) {
-    co_return stop({Code::invalid, "the guest's userfaultfd must not block"});
+  if (asked && uint64_t{asked->first} + asked->count <= pages()) co_return *asked;
+  if (!failed_with(asked, Code::unreachable)) {
+    stop({Code::invalid, "the guest asked to free something that is not its memory"});
   }
-  Events copy;  // The guest could change the inbox while it is being acted on.
-  const std::span events = std::span(copy).first(read->size());
-  std::ranges::copy(*read, copy.begin());
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-
-  // A REMOVE event outside the free window is a MADV_DONTNEED, and needs nothing done: the pages
-  // keep their contents and their protection, and the kernel maps them again by itself.
-  std::vector<PageRange> frees;
-  for (const uffd_msg& event : events) {
-    if (const auto freed = faults_.freed_pages(event)) frees.push_back(*freed);
-  }
-  if (!frees.empty()) co_await apply_frees(frees);
-  clear_inbox();
-  for (const uffd_msg& event : events) {
-    if (observer_ != nullptr && event.event != UFFD_EVENT_REMOVE) report_fault(event);
-  }
-  loop_.expect_requests();
+  co_return co_await Promise<PageRange>().future();  // No more will come.
 }
 
-// Reading the events has let the guest's freeing threads continue. If a page were installed after
-// one of these frees, a later one could punch it out again, and so could a new daemon that replays
-// the inbox. So the memory stays busy until the last free is applied and the inbox is cleared.
-Task<> LinuxGuestMemory::apply_frees(std::span<const PageRange> frees) {
-  freeing_ = true;
-  const Deferred ended([this] { freeing_ = false; });
-  for (const PageRange& freed : frees) {
-    if (freed.count < tuning::kLargeGuestFreePages) {
-      discard(freed);
-    } else {
-      co_await discard_on_thread(freed);
-    }
-    // An eviction may set a saved bit at any yield, until the observer is told of the free.
-    for (PageRange slice{freed.first, 0}; slice.end() < freed.end();) {
-      if (slice.count > 0) co_await loop_.yield();
-      slice = {slice.end(), std::min(freed.end() - slice.end(), tuning::kGuestFreeSlicePages)};
-      clear_saved_bits(slice);
-      if (&freed == &frees.back() && slice.end() == freed.end()) {
-        clear_inbox();
-        freeing_ = false;
-      }
-      if (observer_ != nullptr) observer_->on_free(slice);
-    }
-  }
-}
-
-// A large hole takes milliseconds to punch, or to wait for while the guest punches it. So this
-// uses neither the loop nor its offload thread, which other guests' evictions need.
-Task<> LinuxGuestMemory::discard_on_thread(PageRange pages) {
-  const Promise<> done;
-  const std::jthread discarder([this, pages, done] {
-    discard(pages);
-    loop_.post_from_any_thread([done] { done.set(); });
-  });
-  co_await done.future();
-}
-
-void LinuxGuestMemory::replay_inbox() {
-  const Events unfinished = state().inbox;
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  for (const uffd_msg& event : unfinished) {
-    if (const auto freed = faults_.freed_pages(event)) {
-      clear_saved_bits(*freed);
-      discard(*freed);
-    }
-  }
-  clear_inbox();
-}
-
-void LinuxGuestMemory::clear_inbox() {
-  std::atomic_signal_fence(std::memory_order_seq_cst);  // A crash must find the bits cleared.
-  for (uffd_msg& event : state().inbox) event.event = 0;
-}
-
-void LinuxGuestMemory::clear_saved_bits(PageRange pages) {
-  for (PageNo page = pages.first; page < pages.end(); ++page) set_saved(page, false);
-}
-
-void LinuxGuestMemory::report_fault(const uffd_msg& event) {
-  const std::optional<PageNo> page = faults_.faulted_page(event);
-  if (!page) {
-    return stop({Code::invalid, "the guest's userfaultfd reports more than its memory's faults"});
-  }
-  const uint64_t flags = event.arg.pagefault.flags;
-  const Fault on_hole =
-      (flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0 ? Fault::write_hole : Fault::read_hole;
-  observer_->on_fault(*page,
-                      (flags & UFFD_PAGEFAULT_FLAG_WP) != 0 ? Fault::write_protected : on_hole);
+void LinuxGuestMemory::finish_free() {
+  attach::send_notice(link_.socket, attach::Notice{attach::Notice::Kind::freed});
 }
 
 std::vector<PageRange> LinuxGuestMemory::present() const {
@@ -184,7 +105,7 @@ std::vector<PageRange> LinuxGuestMemory::present() const {
     if (start < 0) return runs;
     end = ::lseek(memory_.get(), start, SEEK_HOLE);
     if (end <= start) {
-      end = start + offset_of(1);  // A free's discard came in between.
+      end = start + offset_of(1);  // The guest has punched a hole itself.
       continue;
     }
     runs.push_back(
@@ -196,9 +117,9 @@ bool LinuxGuestMemory::is_present(PageNo page) const {
   return ::lseek(memory_.get(), offset_of(page), SEEK_DATA) == offset_of(page);
 }
 
-Result<uint32_t> LinuxGuestMemory::install(PageNo first, ByteView contents) {
-  if (freeing_) return 0;
-  return faults_.copy(first, contents);
+// If that fails, a store faults again, and so has it tried again.
+void LinuxGuestMemory::unprotect(PageRange pages) {
+  if (!faults_.set_protected(pages, false)) faults_.wake(pages);
 }
 
 Bytes LinuxGuestMemory::read(PageRange pages) const {
@@ -213,24 +134,43 @@ void LinuxGuestMemory::discard(PageRange pages) {
               offset_of(pages.count));
 }
 
+std::atomic_ref<uint64_t> LinuxGuestMemory::saved_word(PageNo page) const {
+  return std::atomic_ref(state_.as<uint64_t>(kPageSize)[page / 64]);
+}
+
 bool LinuxGuestMemory::is_saved(PageNo page) const {
-  return (state_.as<uint64_t>(kPageSize)[page / 64] & bit_of(page)) != 0;
+  return (saved_word(page) & bit_of(page)) != 0;
 }
 
 void LinuxGuestMemory::set_saved(PageNo page, bool saved) {
-  uint64_t& word = state_.as<uint64_t>(kPageSize)[page / 64];
-  word = saved ? word | bit_of(page) : word & ~bit_of(page);
+  if (is_saved(page) != saved) saved_word(page) ^= bit_of(page);
 }
 
-bool LinuxGuestMemory::take_accessed(PageNo page) {
-  const std::atomic_ref word(accessed_.as<uint64_t>()[page / 64]);
-  if ((word.load(std::memory_order_relaxed) & bit_of(page)) == 0) return false;
-  word.fetch_and(~bit_of(page));
-  return true;
+std::vector<bool> LinuxGuestMemory::mapped(PageRange pages) const {
+  constexpr uint64_t kPresentBit = uint64_t{1} << 63;
+  std::vector<uint64_t> entries(pages.count);
+  const uint64_t first = faults_.address() / kPageSize + pages.first;
+  std::ignore = ::pread(pagemap_.get(), entries.data(), entries.size() * sizeof(uint64_t),
+                        static_cast<off_t>(first * sizeof(uint64_t)));
+  std::vector<bool> mapped(pages.count);
+  for (uint32_t i = 0; i < pages.count; ++i) mapped[i] = (entries[i] & kPresentBit) != 0;
+  return mapped;
+}
+
+void LinuxGuestMemory::unmap(PageRange pages) {
+  if (attach::has_backlog(link_.socket)) return;
+  attach::send_notice(link_.socket, attach::Notice{attach::Notice::Kind::unmap, pages});
 }
 
 void LinuxGuestMemory::stop(Error reason) {
-  if (std::exchange(observer_, nullptr) != nullptr) on_stop_(reason);
+  fault_thread_.reset();
+  tell_guest_to_stop(reason);
+}
+
+void LinuxGuestMemory::tell_guest_to_stop(const Error& reason) {
+  if (stopped_.exchange(true)) return;
+  spdlog::error("stopping the guest of VM {}: {}", name_, reason.message);
+  attach::send_notice(link_.socket, std::unexpected(reason));
 }
 
 }  // namespace tierswap

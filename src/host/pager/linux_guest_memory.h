@@ -1,6 +1,6 @@
-// A guest's RAM as a memfd under userfaultfd. The VM's endpoint and its pager share it; see
-// GuestMemory for which threads may call it. The daemon never maps the memfd, since touching a hole
-// that way would fill it.
+// A guest's RAM as a memfd under userfaultfd. The VM's endpoint owns it; see GuestMemory for which
+// threads may call it. The daemon never maps the memfd, since touching a hole that way would fill
+// it.
 //
 // State that must outlive the daemon is in a second, small memfd, which the guest keeps open. The
 // guest could overwrite it, so it is treated as untrusted input; the guest would harm only itself.
@@ -12,6 +12,8 @@
 #include "attach/memfd.h"
 #include "attach/protocol.h"
 #include "attach/userfaultfd.h"
+#include "format/common.pb.h"
+#include "host/pager/fault_thread.h"
 #include "io/guest_memory.h"
 #include "io/linux/watch.h"
 
@@ -19,28 +21,36 @@ namespace tierswap {
 
 class LinuxGuestMemory final : public GuestMemory {
  public:
-  using OnStop = std::function<void(const Error&)>;
+  // The guest's connection, which outlives this object.
+  struct Link {
+    const Fd& socket;
+    Watch& watch;
+  };
 
   // Checks all that the guest sent, and that its pager state is blank or belongs to this VM.
-  static Result<std::shared_ptr<LinuxGuestMemory>> adopt(LinuxLoop& loop, attach::Request request,
-                                                         VmId vm, OnStop on_stop);
+  static Result<std::unique_ptr<LinuxGuestMemory>> adopt(Link link, attach::Request request,
+                                                         const pb::VmSpec& vm);
 
   ~LinuxGuestMemory() override;
 
   uint32_t pages() const override { return faults_.pages(); }
   void observe(Observer* observer) override;
+  Task<PageRange> next_free() override;
+  void finish_free() override;
   std::vector<PageRange> present() const override;
   bool is_present(PageNo page) const override;
-  Result<uint32_t> install(PageNo first, ByteView contents) override;
+  Result<> install(PageNo first, ByteView contents) override {
+    return faults_.copy(first, contents);
+  }
   bool protect(PageRange pages) override { return faults_.set_protected(pages, true); }
-  bool unprotect(PageRange pages) override { return faults_.set_protected(pages, false); }
+  void unprotect(PageRange pages) override;
   void wake(PageRange pages) override { faults_.wake(pages); }
   Bytes read(PageRange pages) const override;
   void discard(PageRange pages) override;
   bool is_saved(PageNo page) const override;
   void set_saved(PageNo page, bool saved) override;
-  bool has_accessed_bits() const override { return !accessed_.bytes().empty(); }
-  bool take_accessed(PageNo page) override;
+  std::vector<bool> mapped(PageRange pages) const override;
+  void unmap(PageRange pages) override;
   void stop(Error reason) override;
 
   // The limit in the guest's hello, unless it has been changed. A change outlives the daemon.
@@ -48,43 +58,28 @@ class LinuxGuestMemory final : public GuestMemory {
   void set_resident_limit(uint32_t pages) { state().resident_limit = resident_limit_ = pages; }
 
  private:
-  using Events = std::array<uffd_msg, 16>;
-
   // The first page of the state memfd. The saved bits follow it.
   struct PagerState {
     VmId vm;
-    // Reading a free's event lets the guest continue, so events are read straight into here, where
-    // they survive a crash. They are erased once the frees are applied, before any install.
-    Events inbox;
     uint32_t resident_limit;
+    CoreHandoff::Pinned pinned;
   };
 
-  struct EventReader {
-    Watch watch;
-    Scope task;
-  };
-
-  LinuxGuestMemory(LinuxLoop& loop, Fd memory, Userfaultfd faults, OnStop on_stop);
+  LinuxGuestMemory(Link link, std::string name, Fd memory, Userfaultfd faults, Mapping state);
   PagerState& state() const { return *state_.as<PagerState>(); }
-  Task<> event_loop(Watch& watch);
-  Task<> read_events();
-  Task<> apply_frees(std::span<const PageRange> frees);
-  Task<> discard_on_thread(PageRange pages);
-  void replay_inbox();
-  void clear_inbox();
-  void clear_saved_bits(PageRange pages);
-  void report_fault(const uffd_msg& event);
+  std::atomic_ref<uint64_t> saved_word(PageNo page) const;
+  void tell_guest_to_stop(const Error& reason);
 
-  LinuxLoop& loop_;
+  Link link_;
+  std::string name_;
   Fd memory_;
   Userfaultfd faults_;
   Mapping state_;
-  Mapping accessed_;
+  Fd process_;  // The guest's folder in /proc.
+  Fd pagemap_;
   uint32_t resident_limit_ = 0;  // A copy that the guest cannot change once it is admitted.
-  OnStop on_stop_;
-  Observer* observer_ = nullptr;
-  bool freeing_ = false;
-  std::unique_ptr<EventReader> reader_;
+  std::atomic<bool> stopped_ = false;
+  std::optional<FaultThread> fault_thread_;
 };
 
 }  // namespace tierswap

@@ -1,7 +1,6 @@
 #include "host/pager/memory_endpoint.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include "base/deferred.h"
@@ -37,7 +36,7 @@ class Endpoint final : public MemoryEndpoint {
 
   void stop_guest(std::string reason) override {
     if (guest_ != nullptr)
-      attach::send_reply(guest_->socket, fail(Code::not_found, std::move(reason)));
+      attach::send_notice(guest_->socket, fail(Code::not_found, std::move(reason)));
     ::unlink(lock_path_.c_str());
   }
 
@@ -47,32 +46,32 @@ class Endpoint final : public MemoryEndpoint {
     if (!limit) co_return fail(limit);
     // A crash may leave the old quota or the new one. The higher resident limit works with both.
     const uint32_t before = resident_limit();
-    if (guest_ != nullptr) guest_->memory->set_resident_limit(std::max(before, *limit));
+    if (guest_ != nullptr) guest_->memory.set_resident_limit(std::max(before, *limit));
     changing_limits_ = true;
     const Result<> result = co_await set_quota;
     changing_limits_ = false;
     changed_.notify();
     if (guest_ == nullptr) co_return result;
-    guest_->memory->set_resident_limit(result ? *limit : before);
-    if (result) start_pager();
+    guest_->memory.set_resident_limit(result ? *limit : before);
+    if (result) guest_->pager.set_resident_limit(*limit);
     co_return result;
   }
 
   bool has_guest() const override { return guest_ != nullptr || attach::is_locked(lock_); }
   uint64_t resident_limit_bytes() const override { return resident_limit() * kPageSize; }
   bool is_resident(PageNo page) const override {
-    return guest_ != nullptr && guest_->pager && guest_->pager->is_resident(page);
+    return guest_ != nullptr && guest_->pager.is_resident(page);
   }
 
  private:
   struct Guest {
     const Fd& socket;
-    std::shared_ptr<LinuxGuestMemory> memory;
-    std::optional<Pager> pager;
+    LinuxGuestMemory& memory;
+    Pager pager;
   };
 
   uint32_t resident_limit() const {
-    return guest_ != nullptr ? guest_->memory->resident_limit() : 0;
+    return guest_ != nullptr ? guest_->memory.resident_limit() : 0;
   }
 
   // Returns the guest's new resident limit, if it can work within the new limits.
@@ -84,19 +83,14 @@ class Endpoint final : public MemoryEndpoint {
       if (resident_bytes == 0) return 0;
       return fail(Code::not_found, name() + " has no paged guest; start one with `tierswap run`");
     }
-    const uint32_t pages = guest_->memory->pages();
+    const uint32_t pages = guest_->memory.pages();
     const uint32_t limit = resident_bytes == 0
-                               ? guest_->memory->resident_limit()
+                               ? guest_->memory.resident_limit()
                                : std::min<uint64_t>(resident_bytes / kPageSize, pages);
     pb::VmSpec changed = backend_.space.spec();
     changed.set_quota_bytes(quota_bytes);
     if (const Result<> fits = Pager::admit(changed, pages, limit); !fits) return fail(fits);
     return limit;
-  }
-
-  // A pager's limits are fixed. To change them a new pager takes over, as after a crash.
-  void start_pager() {
-    guest_->pager.emplace(loop_, backend_, guest_->memory, guest_->memory->resident_limit());
   }
 
   Task<> accept_loop() {
@@ -110,7 +104,7 @@ class Endpoint final : public MemoryEndpoint {
   Task<> serve(Fd socket) {
     ++connections_;
     const Result<> served = co_await attach_and_page(socket);
-    if (!served) attach::send_reply(socket, served);
+    if (!served) attach::send_notice(socket, fail(served));
     --connections_;
     changed_.notify();
   }
@@ -123,12 +117,8 @@ class Endpoint final : public MemoryEndpoint {
     if (!co_await wait_until_unattached())
       co_return fail(Code::conflict, name() + " has a guest already");
     if (const Result<> free = mode_.check_not_a_disk(); !free) co_return free;
-    const auto memory = LinuxGuestMemory::adopt(
-        loop_, std::move(*request), VmId{backend_.space.spec().id()},
-        [this, &socket](const Error& why) {
-          spdlog::error("stopping the guest of {}: {}", name(), why.message);
-          attach::send_reply(socket, std::unexpected(why));
-        });
+    const auto memory =
+        LinuxGuestMemory::adopt({socket, watch}, std::move(*request), backend_.space.spec());
     if (!memory) co_return fail(memory);
     const Result<> admitted =
         Pager::admit(backend_.space.spec(), (*memory)->pages(), (*memory)->resident_limit());
@@ -137,12 +127,11 @@ class Endpoint final : public MemoryEndpoint {
     mode_.take_as_memory();
     releasing_.reset();
     std::ignore = ::ftruncate(lock_.get(), 1);
-    attach::send_reply(socket, {});
+    attach::send_notice(socket, attach::Notice{});
     {
-      Guest guest{socket, *memory};
+      Guest guest{socket, **memory, {loop_, backend_, **memory, (*memory)->resident_limit()}};
       guest_ = &guest;
-      start_pager();
-      co_await watch.readable();  // A guest sends nothing more, so this means that it has gone.
+      co_await watch.hung_up();
     }
     guest_ = nullptr;
     releasing_.emplace().spawn(release_pages());

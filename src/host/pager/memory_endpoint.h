@@ -9,6 +9,7 @@
 #include <string>
 
 #include "attach/protocol.h"
+#include "host/pager/tuning.h"
 #include "host/swap/backend.h"
 #include "host/swap/vm_mode.h"
 
@@ -20,8 +21,10 @@ class MemoryEndpoint {
  public:
   // Connections at a time, the guest's included. Further ones wait in the kernel's queue.
   static constexpr size_t kMaxConnections = 8;
-  // Each connection's socket and the descriptors that it passes, the listener, and the lock file.
-  static constexpr size_t kMaxDescriptors = kMaxConnections * (1 + attach::kMaxDescriptors) + 2;
+  // Each connection's socket and the descriptors that it passes, the listener and the lock file,
+  // and the guest's files in /proc with the fault thread's eventfd.
+  static constexpr size_t kMaxDescriptors =
+      kMaxConnections * (1 + attach::kMaxDescriptors) + 2 + tuning::kMaxFollowedThreads + 3;
 
   // Replaces a socket left at `path`, and keeps a file `path`.lock beside it.
   static Result<std::unique_ptr<MemoryEndpoint>> open(LinuxLoop& loop, MemoryBackend backend,

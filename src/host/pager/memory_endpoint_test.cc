@@ -21,12 +21,8 @@ struct RawGuest {
       : memory(create_memfd("test", pages * kPageSize).value()),
         pager_state(create_memfd("test", attach::pager_state_bytes(pages)).value()),
         mapping(Mapping::of(memory, pages * kPageSize).value()),
-        free_window(Mapping::of(memory, pages * kPageSize).value()),
-        hello{.address = mapping.address(),
-              .free_window = free_window.address(),
-              .pages = pages,
-              .resident_limit = pages / 4},
-        faults(Userfaultfd::create({hello.address, hello.free_window, pages}, false).value()),
+        hello{.address = mapping.address(), .pages = pages, .resident_limit = pages / 4},
+        faults(Userfaultfd::create({hello.address, pages}, false).value()),
         descriptors{memory.get(), faults.fd(), pager_state.get()} {}
 
   void connect(const std::string& path) {
@@ -36,10 +32,10 @@ struct RawGuest {
     ASSERT_EQ(::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
   }
 
-  Result<> attach(const std::string& path) {
+  Result<attach::Notice> attach(const std::string& path) {
     connect(path);
     EXPECT_TRUE(attach::send_hello(socket, hello, descriptors));
-    return attach::receive_reply(socket);
+    return attach::receive_notice(socket);
   }
 
   volatile char& byte(PageNo page) const { return *mapping.as<char>(page * kPageSize); }
@@ -47,7 +43,6 @@ struct RawGuest {
   Fd memory;
   Fd pager_state;
   Mapping mapping;
-  Mapping free_window;
   attach::Hello hello;
   Userfaultfd faults;
   std::vector<int> descriptors;
@@ -59,7 +54,8 @@ class MemoryEndpointTest : public EndpointFixture {
   // The stopped guest is left waiting, so the test lets it go by filling the page itself.
   Error expect_stop(RawGuest& guest, PageNo page) {
     std::jthread load([&] { std::ignore = char{guest.byte(page)}; });
-    const Result<> reply = attach::receive_reply(guest.socket);
+    auto reply = attach::receive_notice(guest.socket);
+    while (reply) reply = attach::receive_notice(guest.socket);
     std::ignore = guest.faults.copy(page, Bytes(kPageSize, 'x'));
     guest.faults.wake({page, 1});
     return reply.error();
@@ -119,7 +115,10 @@ TEST_F(MemoryEndpointTest, ALostPageStopsTheGuest) {
   RawGuest guest(kPages);
   ASSERT_TRUE(guest.attach(socket_));
   for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
-  in_daemon([&] { space_.lost.insert(3); });
+  in_daemon([&] {
+    const std::scoped_lock lock(space_.mutex);
+    space_.lost.insert(3);
+  });
   EXPECT_THAT(expect_stop(guest, 3).message, HasSubstr("page 3 of VM vm0 is lost"));
 }
 
@@ -127,7 +126,10 @@ TEST_F(MemoryEndpointTest, ASavedPageThatReadsAsZerosStopsTheGuest) {
   RawGuest guest(kPages);
   ASSERT_TRUE(guest.attach(socket_));
   for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
-  in_daemon([&] { space_.stored.erase(3); });
+  in_daemon([&] {
+    const std::scoped_lock lock(space_.mutex);
+    space_.stored.erase(3);
+  });
   EXPECT_EQ(expect_stop(guest, 3).code, Code::lost);
 }
 
@@ -144,47 +146,57 @@ TEST_F(MemoryEndpointTest, AHoleFilledBehindThePagersBackStopsTheGuest) {
   EXPECT_EQ(expect_stop(guest, 3).code, Code::corrupt);
 }
 
-// Plays a daemon that is killed the instant that it has read the event.
-TEST_F(MemoryEndpointTest, AFreeThatADyingDaemonHadOnlyReadStillHolds) {
-  RawGuest guest(kPages);
-  ASSERT_TRUE(guest.attach(socket_));
-  for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
+TEST_F(MemoryEndpointTest, AFreeIsRepeatedUntilADaemonHasAnsweredIt) {
+  attach();
+  fill({0, kPages}, 100);
   stop_daemon();
-  std::jthread freeing([&] { ::madvise(guest.free_window.as<char>(), kPageSize, MADV_REMOVE); });
-  const Mapping pager_state = Mapping::of(guest.pager_state, kPageSize).value();
-  while (guest.faults.read({pager_state.as<uffd_msg>(sizeof(VmId)), 1})->empty()) ::sched_yield();
-  freeing.join();
+  auto freed = std::async(std::launch::async, [&] { guest_->free({0, 1}); });
+  EXPECT_EQ(freed.wait_for(50ms), std::future_status::timeout);
   in_daemon([&] { space_.frees.closed = true; });
   start_daemon();
-  ASSERT_TRUE(guest.attach(socket_));
-  EXPECT_EQ(char{guest.byte(0)}, 0);
-  EXPECT_EQ(char{guest.byte(1)}, 1);
-}
-
-TEST_F(MemoryEndpointTest, AnUnmappingThatADyingDaemonHadOnlyReadFreesNothing) {
-  RawGuest guest(kPages);
-  ASSERT_TRUE(guest.attach(socket_));
-  for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
+  freed.get();
+  EXPECT_EQ(uint64_t{word(0)}, 0);
+  word(0) = 1;
   stop_daemon();
-  std::jthread unmapping(
-      [&] { ::madvise(guest.mapping.as<char>(), kPages * kPageSize, MADV_DONTNEED); });
-  const Mapping pager_state = Mapping::of(guest.pager_state, kPageSize).value();
-  while (guest.faults.read({pager_state.as<uffd_msg>(sizeof(VmId)), 1})->empty()) ::sched_yield();
-  unmapping.join();
-  in_daemon(
-      [&] { space_.frees.closed = true; });  // A raw guest holds no lock that would keep them.
   start_daemon();
-  ASSERT_TRUE(guest.attach(socket_));
-  for (PageNo page = 0; page < kPages; ++page) ASSERT_EQ(char{guest.byte(page)}, 1) << page;
+  expect_filled({1, kPages - 1}, 100);
+  EXPECT_EQ(uint64_t{word(0)}, 1);
 }
 
-TEST_F(MemoryEndpointTest, RefusesAnOldHelloAndAFreeWindowOverTheMemory) {
+TEST_F(MemoryEndpointTest, UnmappingFreesNothing) {
+  attach();
+  fill({0, kPages}, 100);
+  ASSERT_EQ(::madvise(guest_->bytes().data(), kPages * kPageSize, MADV_DONTNEED), 0);
+  stop_daemon();
+  ASSERT_EQ(::madvise(guest_->bytes().data(), kPages * kPageSize, MADV_DONTNEED), 0);
+  start_daemon();
+  expect_filled({0, kPages}, 100);
+}
+
+TEST_F(MemoryEndpointTest, AFreeBeyondItsMemoryStopsTheGuest) {
+  for (const PageRange pages : {PageRange{kPages, 1}, {1, UINT32_MAX}}) {
+    RawGuest guest(kPages);
+    ASSERT_TRUE(guest.attach(socket_));
+    attach::send_free(guest.socket, pages);
+    EXPECT_TRUE(failed_with(attach::receive_notice(guest.socket), Code::invalid));
+  }
+}
+
+TEST_F(MemoryEndpointTest, ASmallerGuestIsNotChargedForItsPredecessorsPages) {
+  in_daemon([&] { space_.frees.closed = true; });
+  attach();
+  fill({0, kPages}, 100);
+  push_out_all_below(0);
+  guest_.reset();
+  guest_ = try_attach(kPages / 2).value();
+  in_daemon([&] { space_.frees.open(); });
+  EXPECT_TRUE(eventually([&] { return space_.stored.empty(); }));
+}
+
+TEST_F(MemoryEndpointTest, RefusesAnOldHello) {
   RawGuest old(kPages);
-  old.hello.magic.back() = '1';
-  EXPECT_THAT(old.attach(socket_).error().message, HasSubstr("version 2"));
-  RawGuest overlapping(kPages);
-  overlapping.hello.free_window = overlapping.hello.address + kPageSize;
-  EXPECT_THAT(overlapping.attach(socket_).error().message, HasSubstr("free window"));
+  old.hello.magic.back() = '2';
+  EXPECT_THAT(old.attach(socket_).error().message, HasSubstr("version 3"));
 }
 
 TEST_F(MemoryEndpointTest, RefusesWrongDescriptors) {
@@ -207,7 +219,7 @@ TEST_F(MemoryEndpointTest, SilentAndMalformedConnectionsHoldUpNobody) {
   RawGuest malformed(kPages);
   malformed.connect(socket_);
   ASSERT_EQ(::write(malformed.socket.get(), "hello", 5), 5);
-  EXPECT_TRUE(failed_with(attach::receive_reply(malformed.socket), Code::invalid));
+  EXPECT_TRUE(failed_with(attach::receive_notice(malformed.socket), Code::invalid));
   attach();
   fill({0, kPages}, 100);
 }

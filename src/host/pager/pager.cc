@@ -2,98 +2,190 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "base/rare_path.h"
 #include "base/size.h"
+#include "host/pager/access_tracker.h"
+#include "host/pager/direct_loader.h"
 #include "host/pager/evictor.h"
-#include "host/pager/loader.h"
+#include "host/pager/fetcher.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
 
-// Owns the pager's parts, and passes each of the guest's events to the part that handles it.
-class Pager::Parts final : GuestMemory::Observer, AccessBits {
+// Owns the pager's parts, and passes each event to the part that handles it.
+class Pager::Parts {
  public:
-  Parts(Loop& loop, MemoryBackend backend, const std::shared_ptr<GuestMemory>& memory,
-        uint32_t limit)
+  Parts(Loop& loop, MemoryBackend backend, GuestMemory& memory, uint32_t limit)
       : loop_(loop),
-        memory_(*memory),
-        key_{loop.random(), loop.random()},
-        frames_(loop, memory_, backend.cache, backend.backpressure,
-                backend.policy.make_resident_set(memory_.pages(), accessed_bits()), limit),
-        collector_(loop, memory_, backend.space, backend.backpressure, frames_),
-        evictor_(loop, backend, memory, key_, frames_, collector_,
-                 [this] { loader_.on_frames_vacated(); }),
-        loader_(loop, memory_, backend.space, backend.backpressure, backend.metrics.guest_wait,
-                key_, frames_, evictor_),
-        read_ahead_(loop, backend.policy.make_prefetcher(memory_.pages(), &frames_.resident_set()),
-                    loader_) {
-    tasks_.spawn(take_over());
+        backend_(backend),
+        memory_(memory),
+        fingerprinter_({loop.random(), loop.random(), loop.random(), loop.random()}),
+        frames_(memory, backend.cache, backend.backpressure,
+                backend.policy.make_resident_set(memory.pages()), limit) {
+    tasks_.spawn(run());
   }
 
-  ~Parts() override { memory_.observe(nullptr); }
+  ~Parts() {
+    memory_.observe(nullptr);
+    workers_.close();
+  }
+
+  void set_limit(uint32_t pages) {
+    frames_.set_limit(pages);
+    on_frames_changed();
+  }
 
   bool is_resident(PageNo page) const {
-    return page < memory_.pages() && frames_.state(page) != PageState::absent;
+    return page < memory_.pages() && frames_.state(page) != PageState::absent &&
+           frames_.state(page) != PageState::fetching;
   }
 
  private:
-  Task<> take_over() {
-    // A discard by an earlier pager may still be on the offload thread. Wait for it to end.
-    co_await loop_.offload([] {});
-    const PageRange all{0, memory_.pages()};
-    frames_.adopt_present_pages();
-    collector_.check(all);
+  Task<> run() {
+    co_await adopt_present_pages();
+    collector_.check_all();
     evictor_.start();
-    memory_.observe(this);
-    memory_.wake(all);  // The guest repeats the faults that the last pager left unserved.
+    on_frames_changed();
+    memory_.observe(&direct_);
+    // The guest repeats the faults that the last pager left unserved.
+    memory_.wake({0, memory_.pages()});
+    for (;;) {
+      const PageRange pages = co_await memory_.next_free();
+      for (PageRange slice{pages.first, 0}; slice.end() < pages.end();) {
+        slice = {slice.end(), std::min(pages.end() - slice.end(), tuning::kGuestFreeSlicePages)};
+        co_await free(slice);
+        if (slice.end() < pages.end()) co_await loop_.yield();
+      }
+      memory_.finish_free();
+    }
   }
 
-  void on_fault(PageNo page, Fault fault) override {
+  Task<> adopt_present_pages() {
+    std::vector<PageRange> present;
+    co_await workers_.offload([&] { present = memory_.present(); });
+    uint32_t adopted = 0;
+    for (const PageRange run : present) {
+      for (PageNo page = run.first; page < run.end(); ++page) {
+        frames_.adopt(page);
+        if (++adopted % tuning::kAdoptedPagesPerTurn == 0) co_await loop_.yield();
+      }
+    }
+  }
+
+  // It waits for nothing but work in progress on other threads, so never for the pool or for space.
+  Task<> free(PageRange pages) {
+    std::vector<PageNo> remaining(pages.count);
+    std::iota(remaining.begin(), remaining.end(), pages.first);
+    while (!remaining.empty()) {
+      inbox_.deliver();
+      std::vector<PageNo> held;
+      std::erase_if(remaining, [&](PageNo page) {
+        memory_.set_saved(page, false);
+        const PageState state = frames_.state(page);
+        if (state == PageState::outgoing) rare_path<"pager: free of an outgoing page">();
+        if (state == PageState::resident || state == PageState::outgoing) held.push_back(page);
+        return state != PageState::arriving && state != PageState::leaving;
+      });
+      for (const PageNo page : held) frames_.begin_leaving(page, false);
+      co_await evictor_.discard(held);
+      if (remaining.empty()) break;
+      rare_path<"pager: a free waits for a page in transit">();
+      co_await loop_.sleep(tuning::kGuestFreePollInterval);
+    }
+    collector_.check(pages);
+  }
+
+  void on_reports(std::span<const Inbox::Report> reports) {
+    for (const Inbox::Report& report : reports) {
+      std::visit([this](const auto& one) { on_report(one); }, report);
+    }
+    backend_.metrics.prefetches += direct_.take_prefetch_counts();
+    on_frames_changed();
+  }
+
+  void on_report(const Installed& in) {
+    if (in.origin.version != Version::none) {
+      backend_.direct.note_swap_in(in.page, in.need, in.from, in.took);
+    }
+    if (in.need != Need::prefetch) backend_.metrics.guest_wait += in.took;
+    frames_.arrive(in.page, in.need, in.origin);
+    evictor_.on_frame_taken(in.began);
+    collector_.on_arrival(in.page);
+  }
+
+  void on_report(const HandedOver& over) {
+    frames_.fetch_instead(over.page);
+    // A fault that found the page arriving was not reported, so have it repeated.
+    if (over.need == Need::prefetch) memory_.wake({over.page, 1});
+    collector_.check_page(over.page);
+    loop_.expect_requests();
+    fetcher_.fetch(over.page, over.need, over.began);
+  }
+
+  void on_report(const Fault& fault) {
+    const PageNo page = fault.page;
     if (frames_.state(page) == PageState::leaving) {
       rare_path<"pager: fault on a leaving page">();
-      return evictor_.wake_when_left(page);
+      return frames_.wake_when_left(page);
     }
-    if (fault == Fault::write_protected) return on_store(page);
-    if (frames_.state(page) != PageState::absent) {
-      if (memory_.is_present(page)) return memory_.wake({page, 1});
-      rare_path<"pager: a free's discard came after an install">();
-      on_free({page, 1});
+    if (fault.kind == Fault::Kind::write_protected) return on_store(page);
+    if (frames_.try_begin_fetching(page) || frames_.state(page) == PageState::fetching) {
+      const bool reads = fault.kind == Fault::Kind::read_hole;
+      return fetcher_.fetch(page, reads ? Need::read : Need::write, loop_.now());
     }
-    loader_.demand(page, fault == Fault::write_hole ? Need::write : Need::read);
-    read_ahead_.on_miss(page);
+    if (frames_.state(page) == PageState::arriving || memory_.is_present(page)) {
+      return memory_.wake({page, 1});
+    }
+    memory_.stop({Code::corrupt, fmt::format("page {} was discarded behind the pager's back; a "
+                                             "guest must ask the daemon to free its pages",
+                                             page)});
   }
+
+  void on_report(const Error& error) { memory_.stop(error); }
 
   // A store to a protected page. Its eviction is cancelled before the store can go ahead.
   void on_store(PageNo page) {
     if (frames_.state(page) == PageState::outgoing) {
       rare_path<"pager: store to an outgoing page">();
       frames_.keep(page);
-      evictor_.check_headroom();
     }
-    if (!memory_.unprotect({page, 1})) memory_.wake({page, 1});
+    memory_.unprotect({page, 1});
   }
 
-  void on_free(PageRange pages) override {
-    for (PageNo page = pages.first; page < pages.end(); ++page) {
-      const PageState state = frames_.state(page);
-      if (state == PageState::outgoing) rare_path<"pager: free of an outgoing page">();
-      if (state == PageState::resident || state == PageState::outgoing) frames_.vacate(page);
-    }
-    collector_.check(pages);
-    loader_.on_frames_vacated();
+  void on_fetched(PageNo page) {
+    evictor_.on_frame_taken(loop_.now());
+    collector_.on_arrival(page);
+    check_headroom();
   }
 
-  AccessBits* accessed_bits() { return memory_.has_accessed_bits() ? this : nullptr; }
-  bool take(PageNo page) override { return memory_.take_accessed(page); }
+  void on_frames_changed() {
+    fetcher_.on_frames_vacated();
+    check_headroom();
+    direct_.resume_prefetching();
+  }
+
+  void check_headroom() {
+    evictor_.set_frames_awaited(direct_.queued_prefetches() + fetcher_.frames_wanted());
+    direct_.set_low_watermark(evictor_.low_watermark());
+    tracker_.check();
+  }
 
   Loop& loop_;
+  MemoryBackend backend_;
   GuestMemory& memory_;
-  const Fingerprinter::Key key_;
+  const Fingerprinter fingerprinter_;
   Frames frames_;
-  StaleCopyCollector collector_;
-  Evictor evictor_;
-  Loader loader_;
-  ReadAhead read_ahead_;
+  WorkerScope workers_{loop_};
+  Inbox inbox_{loop_, workers_, [this](auto reports) { on_reports(reports); }};
+  DirectLoader direct_{loop_, workers_, memory_, backend_, fingerprinter_, frames_, inbox_};
+  Fetcher fetcher_{loop_,          memory_, backend_,
+                   fingerprinter_, frames_, [this](PageNo page) { on_fetched(page); }};
+  AccessTracker tracker_{loop_, workers_, memory_, frames_};
+  StaleCopyCollector collector_{loop_, memory_, backend_.space, backend_.backpressure, frames_};
+  Evictor evictor_{loop_,          workers_, memory_,    backend_,
+                   fingerprinter_, frames_,  collector_, [this] { on_frames_changed(); }};
   Scope tasks_;
 };
 
@@ -127,19 +219,18 @@ Result<> Pager::admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_li
   return {};
 }
 
-Pager::Pager(Loop& loop, MemoryBackend backend, const std::shared_ptr<GuestMemory>& memory,
-             uint32_t resident_limit)
+Pager::Pager(Loop& loop, MemoryBackend backend, GuestMemory& memory, uint32_t resident_limit)
     : parts_(std::make_unique<Parts>(loop, backend, memory, resident_limit)) {}
 
 Pager::~Pager() = default;
+
+void Pager::set_resident_limit(uint32_t pages) { parts_->set_limit(pages); }
 
 bool Pager::is_resident(PageNo page) const { return parts_->is_resident(page); }
 
 Task<> release_guest_pages(Loop& loop, SwapSpace& space) {
   const auto pages = static_cast<uint32_t>(space.spec().size_bytes() / kPageSize);
-  Retry retry(loop, tuning::kGuestReleaseRetry);
-  while (!co_await space.free({0, pages}, loop.now() + tuning::kPagerWriteTimeout))
-    co_await retry.wait();
+  return free_until_done(loop, space, {0, pages});
 }
 
 }  // namespace tierswap

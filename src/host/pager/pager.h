@@ -20,9 +20,11 @@ class Pager {
 
   // For an admitted guest, whether new or attaching again. Stored pages that are not this guest's
   // are freed.
-  Pager(Loop& loop, MemoryBackend backend, const std::shared_ptr<GuestMemory>& memory,
-        uint32_t resident_limit);
+  Pager(Loop& loop, MemoryBackend backend, GuestMemory& memory, uint32_t resident_limit);
   ~Pager();
+
+  // Also call it after a change of the quota. A guest above its new limit shrinks while it runs.
+  void set_resident_limit(uint32_t pages);
 
   // Whether the page takes up host memory now.
   bool is_resident(PageNo page) const;

@@ -1,6 +1,7 @@
 // Each race of paging, forced on the real kernel.
 #include <sys/wait.h>
 
+#include <latch>
 #include <random>
 
 #include "host/pager/endpoint_fixture_test.h"
@@ -68,7 +69,7 @@ TEST_F(PagerTest, AStoreToAnOutgoingPageNeitherWaitsNorIsLost) {
 TEST_F(PagerTest, AFreeBeatsAnEviction) {
   attach();
   const PageNo page = hold_an_eviction();
-  EXPECT_TRUE(guest_->free({page, 1}));
+  guest_->free({page, 1});
   in_daemon([&] { space_.writes.open(); });
   push_out_all_below(kLimit);
   EXPECT_EQ(uint64_t{word(page)}, 0);
@@ -78,9 +79,50 @@ TEST_F(PagerTest, AFreeBeatsAnEviction) {
 TEST_F(PagerTest, ALateReadDoesNotUndoAFree) {
   attach();
   auto load = hold_a_fault();
-  EXPECT_TRUE(guest_->free({0, 1}));
+  guest_->free({0, 1});
   in_daemon([&] { space_.reads.open(); });
   EXPECT_EQ(load.get(), 0);
+}
+
+TEST_F(PagerTest, AFreeWaitsForADirectReadAndThenUndoesIt) {
+  std::latch reading(1);
+  std::latch may_go_on(1);
+  space_.on_direct_read = [&](std::span<const PageCopy> copies) {
+    if (copies[0].page != 0 || copies[0].version == Version::none) return;
+    reading.count_down();
+    may_go_on.wait();
+  };
+  attach();
+  word(0) = 1;
+  push_out_all_below(1);
+  const std::jthread load([&] { std::ignore = uint64_t{word(0)}; });
+  reading.wait();
+  auto freed = std::async(std::launch::async, [&] { guest_->free({0, 1}); });
+  EXPECT_EQ(freed.wait_for(50ms), std::future_status::timeout);
+  may_go_on.count_down();
+  freed.get();
+  EXPECT_EQ(uint64_t{word(0)}, 0);
+}
+
+TEST_F(PagerTest, ALocalPageIsServedWhileTheLoopIsBusy) {
+  attach();
+  word(0) = 1;
+  push_out_all_below(1);
+  ASSERT_TRUE(eventually([&] { return guest_->resident_bytes() < (kLimit - 4) * kPageSize; }));
+  in_daemon([] {});  // The loop has now also heard that those frames are vacant.
+  std::this_thread::sleep_for(200ms);
+  EXPECT_EQ(in_daemon([&] { return uint64_t{word(0)}; }), 1);
+}
+
+TEST_F(PagerTest, AGuestThreadKeepsItsAffinity) {
+  attach();
+  cpu_set_t before{};
+  ASSERT_EQ(::sched_getaffinity(0, sizeof before, &before), 0);
+  fill({0, kPages}, 100);
+  stop_daemon();
+  cpu_set_t after{};
+  ASSERT_EQ(::sched_getaffinity(0, sizeof after, &after), 0);
+  EXPECT_TRUE(CPU_EQUAL(&before, &after));
 }
 
 TEST_F(PagerTest, ALatePrefetchDoesNotUndoAFree) {
@@ -100,7 +142,7 @@ TEST_F(PagerTest, ALatePrefetchDoesNotUndoAFree) {
   }
   ASSERT_TRUE(prefetched);
   const PageNo freed = prefetched.value_or(0);
-  EXPECT_TRUE(guest_->free({freed, 1}));
+  guest_->free({freed, 1});
   in_daemon([&] { space_.reads.open(); });
   EXPECT_TRUE(eventually([&] { return space_.reads.held.empty(); }));
   EXPECT_EQ(uint64_t{word(freed)}, 0);
@@ -111,7 +153,7 @@ TEST_F(PagerTest, AFreeThatNeverReachedTheStoreOutlivesTheDaemon) {
   word(0) = 1;
   push_out_all_below(1);
   in_daemon([&] { space_.frees.closed = true; });
-  EXPECT_TRUE(guest_->free({0, 1}));
+  guest_->free({0, 1});
   stop_daemon();
   start_daemon();
   EXPECT_EQ(uint64_t{word(0)}, 0);
@@ -122,7 +164,7 @@ TEST_F(PagerTest, ALargeFreeHoldsWheneverTheDaemonStops) {
   attach();
   for (const bool restart : {false, true}) {
     fill({0, kPages}, 100);
-    EXPECT_TRUE(guest_->free({1, kPages - 1}));
+    guest_->free({1, kPages - 1});
     if (restart) stop_daemon();
     if (restart) start_daemon();
     expect_filled({0, 1}, 100);
@@ -189,13 +231,12 @@ TEST_F(PagerTest, ThreadsThatLoadStoreAndFreeSurviveRestarts) {
     std::vector<uint64_t> expected(kPages);
     while (!done) {
       const PageNo page = random() % (kPages / kThreads) * kThreads + thread;
-      guest_->mark_accessed(page);
       ASSERT_EQ(uint64_t{word(page)}, expected[page]);
       ASSERT_LE(guest_->resident_bytes(), kLimit * kPageSize);
       const uint32_t dice = random() % 16;
       if (dice < 6) word(page) = expected[page] = random();
       if (dice != 6) continue;
-      EXPECT_TRUE(guest_->free({page, 1}));
+      guest_->free({page, 1});
       expected[page] = 0;
     }
   };

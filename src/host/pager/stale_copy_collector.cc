@@ -24,10 +24,37 @@ void StaleCopyCollector::check(PageRange pages) {
   work_.notify();
 }
 
+void StaleCopyCollector::check_page(PageNo page) {
+  if (has_stale_copy(page)) check({page, 1});
+}
+
+void StaleCopyCollector::check_all() {
+  check({0, memory_.pages()});
+  tasks_.spawn(free_beyond_guest());
+}
+
+Task<> StaleCopyCollector::free_beyond_guest() {
+  const auto end = static_cast<PageNo>(space_.spec().size_bytes() / kPageSize);
+  if (end == memory_.pages()) co_return;
+  co_await free_until_done(loop_, space_, {memory_.pages(), end - memory_.pages()});
+}
+
+void StaleCopyCollector::on_arrival(PageNo page) {
+  const uint64_t quota = space_.spec().quota_bytes() / kPageSize;
+  const bool is_near_quota =
+      quota < memory_.pages() && space_.used_pages() + tuning::kSwapCacheDropPages >= quota;
+  if (is_near_quota && !backpressure_.is_unreachable(page)) frames_.forget_origin(page);
+  check_page(page);
+}
+
+// Each victim that waits for the quota calls this often, and there may be nothing to drop. So the
+// search is bounded in length and in rate, whatever the guest's size.
 void StaleCopyCollector::drop_swap_cache_copies() {
-  if (!chunks_.empty()) return;  // Copies are about to be freed anyway.
+  if (loop_.now() < next_drop_) return;
+  next_drop_ = loop_.now() + tuning::kEvictionRetry.delay;
   const uint32_t pages = memory_.pages();
-  for (uint32_t seen = 0, dropped = 0; seen < pages && dropped < tuning::kSwapCacheDropPages;
+  const uint32_t reach = std::min(pages, tuning::kSwapCacheSearchPages);
+  for (uint32_t seen = 0, dropped = 0; seen < reach && dropped < tuning::kSwapCacheDropPages;
        ++seen) {
     const PageNo page = drop_cursor_;
     drop_cursor_ = (page + 1) % pages;
@@ -39,10 +66,11 @@ void StaleCopyCollector::drop_swap_cache_copies() {
   }
 }
 
-// Skipping a claimed page is safe: a task that releases its claim calls check() if it must.
+// Skipping a claimed page is safe: a task that releases its claim calls check() if it must. So is
+// skipping an arriving page, whose copy may be being read: it is checked once it has arrived.
 bool StaleCopyCollector::has_stale_copy(PageNo page) const {
   return !memory_.is_saved(page) && !frames_.has_origin(page) && !frames_.is_claimed(page) &&
-         !space_.is_zero(page);
+         frames_.state(page) != PageState::arriving && !space_.is_zero(page);
 }
 
 Task<> StaleCopyCollector::run() {
@@ -81,6 +109,13 @@ Task<> StaleCopyCollector::free(PageRange pages) {
   if (!freed) {
     rare_path<"pager: free of a stale copy fails">();
     check(pages);
+  }
+}
+
+Task<> free_until_done(Loop& loop, SwapSpace& space, PageRange pages) {
+  Retry retry(loop, tuning::kGuestReleaseRetry);
+  while (!co_await space.free(pages, loop.now() + tuning::kPagerWriteTimeout)) {
+    co_await retry.wait();
   }
 }
 

@@ -13,6 +13,9 @@
 
 namespace tierswap {
 
+// Frees pages that nothing else changes, however long the pool is away.
+Task<> free_until_done(Loop& loop, SwapSpace& space, PageRange pages);
+
 class StaleCopyCollector {
  public:
   StaleCopyCollector(Loop& loop, const GuestMemory& memory, SwapSpace& space,
@@ -20,6 +23,12 @@ class StaleCopyCollector {
 
   // Queues these pages to be checked for stale copies.
   void check(PageRange pages);
+  void check_page(PageNo page);
+  // For a new pager. An earlier guest may have been larger, so this includes pages beyond this one.
+  void check_all();
+
+  // Call it when a page has become resident. Near the quota, its swap-cache copy is dropped.
+  void on_arrival(PageNo page);
 
   // Drops the swap-cache copies of some resident pages, to free space within the quota.
   void drop_swap_cache_copies();
@@ -27,6 +36,7 @@ class StaleCopyCollector {
  private:
   bool has_stale_copy(PageNo page) const;
   Task<> run();
+  Task<> free_beyond_guest();
   void scan(uint32_t chunk);
   Task<> free(PageRange pages);
 
@@ -38,6 +48,7 @@ class StaleCopyCollector {
   std::set<uint32_t> chunks_;     // Waiting to be scanned.
   std::set<uint32_t> postponed_;  // Have stale copies that need an unreachable pool.
   PageNo drop_cursor_ = 0;
+  Time next_drop_{};
   Signal work_;
   Scope tasks_;
 };

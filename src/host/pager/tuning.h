@@ -25,32 +25,69 @@ constexpr uint32_t kMinResidentPages = 4;
 constexpr size_t kMaxSkippedVictims = 256;
 // A guest above its limit earns a credit for each frame that it loses, and a fault costs two. This
 // cap keeps a guest that was idle from growing back by more than 64 frames.
-constexpr uint32_t kMaxShrinkCredits = 128;
+constexpr int64_t kMaxShrinkCredits = 128;
+
+// A new pager lets the loop's other guests have a turn after this many of the pages that it finds.
+constexpr uint32_t kAdoptedPagesPerTurn = 16384;
+
+// The fault thread.
+
+// The faults that are taken from the kernel, and served, together.
+constexpr size_t kMaxFaultsAtOnce = 8;
+// The thread moves to a guest thread's core once that has faulted this many times more in a row.
+// Moving costs as much as a fault, so it does not follow threads that take turns.
+constexpr uint32_t kFaultsBeforeFollowing = 2;
+// Asking which core a thread is on adds 3 to 5 us to a fault. A thread that the scheduler has moved
+// is woken on its old core for at most this long.
+constexpr Duration kCoreCheckInterval = 4ms;
+// The thread is real-time for one period if it was busy for less than this share of the last.
+constexpr Duration kRealTimePeriod = 20ms;
+constexpr double kMaxRealTimeShare = 0.5;
+// Each takes a file descriptor.
+constexpr size_t kMaxFollowedThreads = 8;
+
+// Reports to the loop.
+
+// A report that can wait does so for this long, or until there are this many.
+constexpr Duration kInboxInterval = 50ms;
+constexpr size_t kInboxBatchReports = 128;
+// The timer that collects them stops after this many intervals without any.
+constexpr uint32_t kInboxIdleIntervals = 20;
+// Beyond this a fault is not queued, but repeated by the guest.
+constexpr size_t kMaxInboxReports = 16384;
 
 // Loading.
 
-// Further prefetches are dropped. A longer queue would hold guesses that are out of date.
+// The oldest prefetches are dropped beyond this, since those guesses are out of date.
 constexpr size_t kMaxQueuedPrefetchPages = 1024;
-// No prefetch starts while this many pages are being loaded. Each holds a page of memory.
-constexpr uint32_t kMaxLoadsInFlight = 64;
+// Up to this many are loaded by the fault thread itself, together with the fault.
+constexpr size_t kMaxPrefetchPagesWithFault = 3;
+// A worker loads this many at a time. A fault on one of them waits for them all.
+constexpr int64_t kPrefetchBatchPages = 16;
+// A guest gets another worker for each this many queued prefetches, up to a limit.
+constexpr size_t kPrefetchPagesPerJob = 96;
+constexpr size_t kMaxPrefetchJobs = 2;
 // Prefetches leave this many frames vacant, so that a fault does not wait for an eviction.
 constexpr uint32_t kFramesReservedForFaults = 8;
-// The prefetches that are started, and the pages that are installed, in one turn of the loop. They
-// are small because a fault may have to wait for one turn's work.
-constexpr uint32_t kPrefetchStartsPerTurn = 2;
-constexpr uint32_t kPrefetchInstallPagesPerTurn = 4;
-// A fault also installs the prefetched pages that follow it, up to this many. A guest that has
-// caught up with its prefetches would otherwise fault on each of them.
-constexpr uint32_t kMaxFaultInstallPages = 32;
+// No prefetch from the pool starts while this many pages are being fetched.
+constexpr uint32_t kMaxFetchesInFlight = 64;
+// How often a wait that has not ended is added to the guest's stall.
+constexpr Duration kLongWaitCountInterval = 250ms;
 
 // Eviction.
 
-// The pause after an eviction could not go ahead: no victim, busy memory, or a full quota. It is
+// The pause after an eviction could not go ahead: no victim, or a full quota. It is
 // short because a fault may be waiting for the frame.
 constexpr RetryPolicy kEvictionRetry{.delay = 1ms};
-// A batch of snapshots that took this long has queued for the offload thread, so the next one uses
+// A batch of snapshots that took this long has queued for a worker, so the next one uses
 // the faster compression.
 constexpr Duration kSlowSnapshotTime = 5ms;
+// A victim that the guest has touched lately is spared. Each eviction allows this many more to be,
+// up to a limit.
+constexpr uint32_t kSparesPerEviction = 4;
+constexpr uint32_t kMaxSpareCredit = 1024;
+// Punching a short run of pages takes less time than handing it to a worker.
+constexpr size_t kMaxPagesDiscardedOnLoop = 16;
 // How often a throttled evictor looks at the shard's backlog, which signals nobody.
 constexpr Duration kEvictionBacklogPollInterval = 5ms;
 // How often evictions in flight are checked for an unreachable pool, and cancelled. One timer for
@@ -77,6 +114,8 @@ constexpr Duration kEvictionStallTimeWhenFull = 1s;
 
 // Even an idle guest keeps this many frames vacant, for the start of its next burst of faults.
 constexpr uint32_t kMinHeadroomFrames = 16;
+// Each batch of evictions wakes five threads, whatever its size.
+constexpr uint32_t kMinEvictionBatchPages = 32;
 // Demand counts as one burst for twice the time of a swap-out, but within these bounds.
 constexpr Duration kMinFaultBurstTime = 10ms;
 constexpr Duration kMaxFaultBurstTime = 3s;
@@ -107,11 +146,13 @@ constexpr Duration kStaleCopyBatchDelay = 2ms;
 constexpr Duration kStaleCopyRetryDelay = 250ms;
 // The swap-cache copies that are dropped at a time at the quota. Each may cost a write later.
 constexpr uint32_t kSwapCacheDropPages = 32;
+// One search for them looks at this many pages, which takes some tens of microseconds.
+constexpr uint32_t kSwapCacheSearchPages = 4096;
 
 // The guest's frees.
 
-// A hole of this size is punched on a thread of its own. Large ones held the loop for up to 17 ms.
-constexpr uint32_t kLargeGuestFreePages = 128;
+// How often a free looks again at pages that another thread is installing or discarding.
+constexpr Duration kGuestFreePollInterval = 50us;
 // The loop's other guests get a turn after this many pages of a free.
 constexpr uint32_t kGuestFreeSlicePages = 4096;
 

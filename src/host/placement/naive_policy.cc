@@ -1,6 +1,6 @@
 #include "host/placement/naive_policy.h"
 
-#include <deque>
+#include "host/placement/aging_set.h"
 
 namespace tierswap {
 namespace {
@@ -27,74 +27,23 @@ class RecencyRanking final : public Ranking {
   }
 };
 
-// A queue in which a page that has been touched goes round again.
-class SecondChance final : public ResidentSet {
- public:
-  SecondChance(uint32_t pages, AccessBits* accessed)
-      : queued_(pages), resident_(pages), accessed_(accessed) {}
-
-  void insert(PageNo page, Need, Time) override {
-    resident_[page] = true;
-    if (!queued_[page]) push(page);
-  }
-
-  void erase(PageNo page) override { resident_[page] = false; }
-
-  std::optional<PageNo> evict(Time) override {
-    // A guest can set bits as fast as they are taken, so one lap is all that it gets.
-    size_t chances = accessed_ != nullptr ? queue_.size() : 0;
-    while (!queue_.empty()) {
-      const PageNo page = pop();
-      if (!resident_[page]) continue;
-      if (chances == 0 || !accessed_->take(page)) {
-        resident_[page] = false;
-        return page;
-      }
-      --chances;
-      push(page);
-    }
-    return std::nullopt;
-  }
-
-  Presence presence(PageNo page) override {
-    return resident_[page] ? Presence::used : Presence::absent;
-  }
-
- private:
-  void push(PageNo page) {
-    queue_.push_back(page);
-    queued_[page] = true;
-  }
-
-  PageNo pop() {
-    const PageNo page = queue_.front();
-    queue_.pop_front();
-    queued_[page] = false;
-    return page;
-  }
-
-  std::deque<PageNo> queue_;  // Each page at most once. Erased ones stay until they come up.
-  std::vector<bool> queued_;
-  std::vector<bool> resident_;
-  AccessBits* accessed_;
-};
+// When each scan outweighs all earlier ones together, pages are ordered by their last use.
+constexpr AgingSet::Options kLru{.scans_per_arrival = 2, .decay = 0.5};
 
 class NoPrefetcher final : public Prefetcher {
  public:
-  void on_miss(PageNo, Time, std::vector<PageNo>&) override {}
-  void on_tick(Time, std::vector<PageNo>&) override {}
-  Time next_tick() const override { return kNever; }
+  uint32_t on_miss(PageNo, std::vector<PageNo>&) override { return 0; }
 };
 
 class NaivePolicy final : public Policy {
  public:
   std::unique_ptr<Ranking> make_ranking() override { return std::make_unique<RecencyRanking>(); }
 
-  std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages, AccessBits* accessed) override {
-    return std::make_unique<SecondChance>(pages, accessed);
+  std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages) override {
+    return std::make_unique<AgingSet>(pages, kLru);
   }
 
-  std::unique_ptr<Prefetcher> make_prefetcher(uint32_t, ResidentSet*) override {
+  std::unique_ptr<Prefetcher> make_prefetcher(uint32_t, IsAbsent) override {
     return std::make_unique<NoPrefetcher>();
   }
 };

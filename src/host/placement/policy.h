@@ -2,6 +2,7 @@
 // and the offline evaluator all run the same code. Nothing here can affect what a page holds.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -42,32 +43,20 @@ class Ranking {
   virtual bool promotes(Heat heat, Time now) const = 0;
 };
 
-// A guest's accessed bits, where it has any.
-class AccessBits {
- public:
-  virtual ~AccessBits() = default;
-  // Whether the page was touched since the last call for it.
-  virtual bool take(PageNo page) = 0;
-};
-
-// `unused` is a prefetched page that the guest has not been seen to touch.
-enum class Presence : uint8_t { absent, unused, used };
-
 // Chooses which page leaves a memory guest.
 class ResidentSet {
  public:
   virtual ~ResidentSet() = default;
 
-  virtual void insert(PageNo page, Need need, Time now) = 0;
+  virtual void insert(PageNo page, Need need) = 0;
   virtual void erase(PageNo page) = 0;
   // Removes and returns the page that is least likely to be missed.
-  virtual std::optional<PageNo> evict(Time now) = 0;
+  virtual std::optional<PageNo> evict() = 0;
 
-  virtual Presence presence(PageNo page) = 0;
-  // Whether `unused` pages turn `used` when the guest touches them.
-  virtual bool sees_use() const { return false; }
-  // The marginal value of a frame: the chance that a recent victim is the next page to be missed.
-  virtual float price() const { return 0; }
+  // A scan tells which pages of a range were touched since its last scan, or since they came in.
+  virtual bool wants_scan() const = 0;
+  virtual PageRange next_scan() = 0;
+  virtual void on_scanned(PageRange pages, const std::vector<bool>& touched) = 0;
 };
 
 // Guesses which pages one guest needs next.
@@ -75,14 +64,24 @@ class Prefetcher {
  public:
   virtual ~Prefetcher() = default;
 
-  // Both append pages to fetch, most urgent first. The caller skips those that it has.
-  virtual void on_miss(PageNo page, Time now, std::vector<PageNo>& wanted) = 0;
-  // Keeps ahead of a guest that no longer misses, by looking at what it has used.
-  virtual void on_tick(Time now, std::vector<PageNo>& wanted) = 0;
-
-  // When on_tick() is due, or kNever. Either call may change it.
-  virtual Time next_tick() const = 0;
+  // Appends pages to fetch, most urgent first. Returns how many earlier guesses this miss shows to
+  // have been used.
+  virtual uint32_t on_miss(PageNo page, std::vector<PageNo>& wanted) = 0;
 };
+
+struct PrefetchCounts {
+  uint64_t fetched = 0;
+  uint64_t used = 0;
+
+  PrefetchCounts& operator+=(PrefetchCounts more) {
+    fetched += more.fetched;
+    used += more.used;
+    return *this;
+  }
+};
+
+// Whether touching a page would be a miss. It is empty for a swap disk, whose every read is one.
+using IsAbsent = std::function<bool(PageNo)>;
 
 // One for each shard. It outlives what it makes.
 class Policy {
@@ -90,10 +89,8 @@ class Policy {
   virtual ~Policy() = default;
 
   virtual std::unique_ptr<Ranking> make_ranking() = 0;
-  // `accessed` may be null.
-  virtual std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages, AccessBits* accessed) = 0;
-  // `resident` is null for a swap disk, whose every read is a miss.
-  virtual std::unique_ptr<Prefetcher> make_prefetcher(uint32_t pages, ResidentSet* resident) = 0;
+  virtual std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages) = 0;
+  virtual std::unique_ptr<Prefetcher> make_prefetcher(uint32_t pages, IsAbsent is_absent) = 0;
 };
 
 // Null for an unknown name.

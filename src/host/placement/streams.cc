@@ -11,80 +11,32 @@ constexpr size_t kMaxStreams = 32;
 constexpr size_t kMaxUnmatchedMisses = 24;
 constexpr uint32_t kProvenLength = 4;  // A shorter stream may be chance.
 
-// Window sizes in pages. The last applies where there are no accessed bits.
-constexpr uint32_t kFirstDepth = 4;
-constexpr uint32_t kMaxDepth = 256;
-constexpr uint32_t kMaxUnwatchedDepth = 64;
+// In pages. A smaller window has no marker, which would be too large a part of it.
+constexpr uint32_t kMinMarkedWindow = 16;
+constexpr uint32_t kMaxWindow = 128;
 
-// In strides: how far a stream may jump over resident pages, how many absent ones it may skip, and
-// how far behind its head an unused page may fall before it counts as wasted.
+// In strides: how far a stream may jump over resident pages, and how many absent ones it may skip.
 constexpr int kMaxLeap = 32;
 constexpr int kMaxSkipped = 1;
-constexpr int kMaxLag = 8;
-constexpr uint32_t kMaxMissesBetween = 64;
-
-// The longer a stream has been idle, or has gone without a miss, the less often its accessed
-// bits are polled.
-constexpr int kCalmTimePerPollInterval = 32;
-constexpr Duration kMinPollInterval = 1ms;
-constexpr Duration kMaxPollInterval = 250ms;
-constexpr Duration kMaxIdleTime = 30s;
+// A miss is taken to mean that the window before it was used. So a stream is forgotten after this
+// many other misses, one of which could otherwise land at its end by chance.
+constexpr uint32_t kMaxMissesBetween = 256;
 
 }  // namespace
 
-Streams::Streams(uint32_t pages, ResidentSet* resident)
+Streams::Streams(uint32_t pages, IsAbsent is_absent)
     : pages_(pages),
-      resident_(resident),
-      use_signal_(resident == nullptr    ? UseSignal::as_a_miss
-                  : resident->sees_use() ? UseSignal::by_accessed_bit
-                                         : UseSignal::never),
-      max_depth_(
-          std::clamp(pages / 64, kFirstDepth,
-                     use_signal_ == UseSignal::by_accessed_bit ? kMaxDepth : kMaxUnwatchedDepth)) {}
+      is_absent_(std::move(is_absent)),
+      max_window_(std::clamp(pages / 64, 4U, kMaxWindow)) {}
 
-bool Streams::on_miss(PageNo page, Time now, std::vector<PageNo>& wanted) {
+uint32_t Streams::on_miss(PageNo page, std::vector<PageNo>& wanted) {
   ++misses_;
   const auto known = std::ranges::find_if(streams_, [&](auto& s) { return continues(s, page); });
   Stream* stream = known != streams_.end() ? &*known : start_stream(page);
-  if (stream == nullptr) return false;
-
-  const bool had_window = stream->frontier != stream->head;
-  stream->last_miss = misses_;
-  stream->last_pressure = now;
-  std::erase(stream->ahead, page);
-  grow(*stream, page, now);
-  advance(*stream, now, [&](PageNo fetched) {
-    if (use_signal_ == UseSignal::never) return stream->steps(fetched, page) > 0;
-    return use_signal_ == UseSignal::by_accessed_bit &&
-           resident_->presence(fetched) == Presence::used;
-  });
-  if (had_window) stream->depth = std::min({2 * stream->depth, 2 * stream->length, max_depth_});
-  refill(*stream, now, wanted);
-  return !stream->ahead.empty();
-}
-
-void Streams::on_tick(Time now, std::vector<PageNo>& wanted) {
-  for (Stream& stream : streams_) {
-    if (stream.next_poll > now) continue;
-    const uint32_t used = advance(stream, now, [&](PageNo fetched) {
-      return resident_->presence(fetched) == Presence::used;
-    });
-    if (4 * used > stream.depth) {
-      stream.depth = std::min(2 * stream.depth, max_depth_);
-      stream.last_pressure += (now - stream.last_pressure) / 2;
-    }
-    refill(stream, now, wanted);
-  }
-}
-
-Time Streams::next_tick() const {
-  Time next = kNever;
-  for (const Stream& stream : streams_) next = std::min(next, stream.next_poll);
-  return next;
-}
-
-bool Streams::is_absent(int64_t page) const {
-  return resident_ == nullptr || resident_->presence(page) == Presence::absent;
+  if (stream == nullptr) return 0;
+  const uint32_t used = advance(*stream, page);
+  if (!stream->marker) refill(*stream, wanted);
+  return used;
 }
 
 // Whether a run that left `from` could miss next at `to`. Pages that the guest has make no misses.
@@ -99,16 +51,12 @@ bool Streams::adjoins(int64_t from, int64_t to, int64_t stride) const {
 }
 
 bool Streams::continues(const Stream& stream, PageNo page) const {
-  const bool within = page != stream.head && page >= std::min(stream.head, stream.frontier) &&
-                      page <= std::max(stream.head, stream.frontier);
-  if (use_signal_ == UseSignal::never) {
-    // Without accessed bits, a miss is taken to mean that the whole window before it was used. So a
-    // miss that lands there by chance must not count.
-    if (misses_ - stream.last_miss > kMaxMissesBetween) return false;
-    if (within) return std::ranges::count(stream.ahead, page) > 0;
+  if (misses_ - stream.last_miss > kMaxMissesBetween) return false;
+  if (page < std::min(stream.head, stream.frontier) ||
+      page > std::max(stream.head, stream.frontier)) {
+    return adjoins(stream.frontier, page, stream.stride);
   }
-  return within ? (page - stream.head) % stream.stride == 0
-                : adjoins(stream.frontier, page, stream.stride);
+  return std::ranges::count(stream.ahead, page) > 0;
 }
 
 // Two neighbouring misses start a sequential stream, and three evenly spaced ones a strided one.
@@ -127,56 +75,51 @@ Streams::Stream* Streams::start_stream(PageNo page) {
 // Chance pairs of misses are many, so they may take only a part of the table from real streams.
 Streams::Stream& Streams::add_stream(PageNo head, int64_t stride) {
   std::erase(unmatched_, head);
-  const Stream fresh{.stride = stride, .head = head, .frontier = head, .depth = kFirstDepth};
+  const Stream fresh{.stride = stride, .head = head, .frontier = head};
   if (streams_.size() < kMaxStreams) return streams_.emplace_back(fresh);
   const auto unproven = [](const Stream& stream) { return stream.length < kProvenLength; };
   const bool crowded = std::ranges::count_if(streams_, unproven) >= std::ssize(streams_) / 4;
   Stream& stalest = *std::ranges::min_element(streams_, {}, [&](const Stream& stream) {
-    return std::pair(unproven(stream) != crowded, stream.last_advance);
+    return std::pair(unproven(stream) != crowded, stream.last_miss);
   });
   return stalest = fresh;
 }
 
-// Takes the pages that were used, and those left behind, out of the window. Returns how many
-// were used.
-uint32_t Streams::advance(Stream& stream, Time now, auto is_used) {
-  const uint32_t used = std::erase_if(stream.ahead, [&](PageNo page) {
-    if (!is_used(page)) return false;
-    grow(stream, page, now);
-    return true;
-  });
-  const uint32_t wasted = std::erase_if(
-      stream.ahead, [&](PageNo page) { return stream.steps(page, stream.head) > kMaxLag; });
-  stream.depth -= std::min(wasted, stream.depth - kFirstDepth / 2);
+// Moves the head to the page that was missed. Returns how many fetched pages it has passed.
+uint32_t Streams::advance(Stream& stream, PageNo page) {
+  const bool was_ahead = std::ranges::count(stream.ahead, page) > 0;
+  uint32_t used =
+      std::erase_if(stream.ahead, [&](PageNo fetched) { return stream.steps(fetched, page) >= 0; });
+  for (uint32_t step = was_ahead ? 1 : 0; step <= used; ++step) lengths_.count(++stream.length);
+  if (stream.marker && stream.steps(*stream.marker, page) >= 0) {
+    stream.marker.reset();
+    if (is_absent_) --used;
+  }
+  stream.head = page;
+  if (stream.steps(stream.frontier, page) > 0) stream.frontier = page;
+  stream.last_miss = misses_;
   return used;
 }
 
-void Streams::grow(Stream& stream, PageNo used, Time now) {
-  lengths_.count(++stream.length);
-  if (stream.steps(stream.head, used) > 0) stream.head = used;
-  if (stream.steps(stream.frontier, used) > 0) stream.frontier = used;
-  stream.last_advance = now;
-}
-
-void Streams::refill(Stream& stream, Time now, std::vector<PageNo>& wanted) {
-  const uint32_t depth = lengths_.likely_rest(stream.length, stream.depth);
-  // Refill a quarter of the window at a time, as runs are cheaper to install.
-  const bool due = stream.ahead.size() <= depth - depth / 4;
-  for (int leapt = 0; due && stream.ahead.size() < depth && leapt < kMaxLeap; ++leapt) {
+void Streams::refill(Stream& stream, std::vector<PageNo>& wanted) {
+  const uint32_t window =
+      lengths_.likely_rest(stream.length, std::min(stream.length + stream.length / 2, max_window_));
+  const size_t first = stream.ahead.size();
+  if (first > 0 && window < kMinMarkedWindow) return;
+  for (int leapt = 0; stream.ahead.size() < first + window && leapt < kMaxLeap; ++leapt) {
     const int64_t page = stream.frontier + stream.stride;
     if (page < 0 || page >= pages_) break;
     stream.frontier = page;
     if (!is_absent(page)) continue;
     leapt = 0;
     stream.ahead.push_back(page);
-    wanted.push_back(page);
   }
-  const Duration still = now - stream.last_advance;
-  const bool watch =
-      use_signal_ == UseSignal::by_accessed_bit && !stream.ahead.empty() && still < kMaxIdleTime;
-  const Duration rest =
-      std::max(still / 2, (now - stream.last_pressure) / kCalmTimePerPollInterval);
-  stream.next_poll = watch ? now + std::clamp(rest, kMinPollInterval, kMaxPollInterval) : kNever;
+  const size_t added = stream.ahead.size() - first;
+  if (added >= kMinMarkedWindow) stream.marker = stream.ahead[std::max(first, added / 2)];
+  // A swap disk's marker is fetched too, since reading it is a miss all the same.
+  for (const PageNo page : stream.ahead | std::views::drop(first)) {
+    if (page != stream.marker || !is_absent_) wanted.push_back(page);
+  }
 }
 
 }  // namespace tierswap

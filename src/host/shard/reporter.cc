@@ -90,6 +90,8 @@ void Reporter::add_counts(pb::ShardStatus& status) const {
   *status.mutable_swap_out() = encode(stats_.swaps.swap_out_latency);
   *status.mutable_grant() = encode(stats_.grant_latency);
   status.set_refused(stats_.swaps.refused);
+  status.set_prefetched_pages(stats_.swaps.prefetches.fetched);
+  status.set_used_prefetched_pages(stats_.swaps.prefetches.used);
   status.set_lost_reads(stats_.swaps.lost_reads);
   status.set_corrupt_reads(stats_.corruptions());
   status.set_nvm_written_bytes(journal_.written_bytes());

@@ -20,6 +20,7 @@ struct SwapStats {
 
   std::array<Reads, 3> by_tier;
   Histogram swap_out_latency;
+  PrefetchCounts prefetches;
   uint64_t refused = 0;
   uint64_t lost_reads = 0;
 };

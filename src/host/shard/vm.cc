@@ -23,9 +23,9 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
 }
 
 VmBackends Vm::backends(Policy& policy, EvictionBacklog& backlog) {
-  const FrontEndMetrics metrics{stats_.swap_out_latency, waited_};
+  const FrontEndMetrics metrics{stats_.swap_out_latency, stats_.prefetches, waited_};
   return {.disk = {*this, *this, policy, metrics},
-          .memory = {*this, *this, *this, backlog, policy, metrics}};
+          .memory = {*this, *this, *this, *this, backlog, policy, metrics}};
 }
 
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
@@ -45,7 +45,6 @@ void Vm::note_read(PageNo page, const FetchedPage& read) {
 
 Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
   const Time start = loop_.now();
-  if (need != Need::prefetch) index_writer_.note_read();
   while (pool_reads_ >= tuning::kMaxPoolReadsPerVm && needs_pool(page)) {
     co_await pool_read_ended_.wait_for(tuning::kPoolReadLimitPollInterval);
   }
@@ -56,15 +55,19 @@ Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
   });
   auto fetched = co_await reader_.fetch(state_, page);
   if (!fetched && need != Need::prefetch) ++stats_.lost_reads;
-  if (!fetched || fetched->version == Version::none) co_return fetched;
+  if (fetched) note_swap_in(page, need, fetched->tier, loop_.now() - start);
+  co_return fetched;
+}
 
-  const Time now = loop_.now();
-  state_.ranking->on_swap_in(state_.table.heat(page), need, now);
-  SwapStats::Reads& reads = stats_.reads(fetched->tier);
+void Vm::note_swap_in(PageNo page, Need need, Tier from, Duration took) {
+  if (!location_of(page).is_stored()) return;
+  state_.ranking->on_swap_in(state_.table.heat(page), need, loop_.now());
+  SwapStats::Reads& reads = stats_.reads(from);
   ++swap_ins_;
   ++reads.swap_ins;
-  if (need != Need::prefetch) reads.demand_latency.record(now - start);
-  co_return fetched;
+  if (need == Need::prefetch) return;
+  reads.demand_latency.record(took);
+  index_writer_.note_read();
 }
 
 Task<Result<>> Vm::swap_out(PageNo page, PackedPage contents, Time deadline) {

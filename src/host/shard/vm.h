@@ -13,7 +13,7 @@
 
 namespace tierswap {
 
-class Vm final : public SwapSpace, ReadHints, SwapCache, Backpressure {
+class Vm final : public SwapSpace, ReadHints, DirectReader, SwapCache, Backpressure {
  public:
   Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
      PageWriter& writer, Promoter& promoter, const PoolRoom& pool_room, SwapStats& stats);
@@ -26,6 +26,10 @@ class Vm final : public SwapSpace, ReadHints, SwapCache, Backpressure {
   Task<Result<>> free(PageRange pages, Time deadline) override;
   void prefetch(PageNo page) override;
 
+  PageCopy locate(PageNo page) override { return reader_.locate(state_, page); }
+  void read_here(std::span<PageCopy> copies) override { reader_.read_here(state_, copies); }
+  void note_swap_in(PageNo page, Need need, Tier from, Duration took) override;
+
   bool is_stored(PageNo page) const override { return location_of(page).is_stored(); }
   bool is_zero(PageNo page) const override;
   bool is_unreachable(PageNo page) const override;
@@ -35,6 +39,7 @@ class Vm final : public SwapSpace, ReadHints, SwapCache, Backpressure {
   void record_as_memory() override;
   void note_resident(PageNo page, Need need) override;
   void note_evicting(PageNo page) override { state_.table.set_in_guest(page, false); }
+  void note_detached() override { state_.table.clear_in_guest(); }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
 
   // The shard's policy and backlog are only passed on to the front ends.

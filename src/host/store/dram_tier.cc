@@ -15,6 +15,11 @@ std::optional<ByteView> DramTier::find(Version version) const {
   return ByteView(items_[found->second].packed);
 }
 
+std::optional<PackedPage> DramTier::copy_of(Version version) const {
+  const std::scoped_lock lock(mutex_);
+  return find(version).transform([](ByteView packed) { return PackedPage{Bytes(packed)}; });
+}
+
 void DramTier::offer(VmState& vm, PageNo page, const PackedPage& contents) {
   const Version version = vm.table.get(page).version;
   if (version == Version::none || positions_.contains(version)) return;
@@ -27,9 +32,10 @@ void DramTier::offer(VmState& vm, PageNo page, const PackedPage& contents) {
   }
   used_bytes_ += cost(contents.bytes.size());
   ++vm.dram_pages;
+  Item item{version, &vm, &vm.table.heat(page), {contents.bytes.begin(), contents.bytes.end()}};
+  const std::scoped_lock lock(mutex_);
   positions_[version] = items_.size();
-  items_.push_back(
-      {version, &vm, &vm.table.heat(page), {contents.bytes.begin(), contents.bytes.end()}});
+  items_.push_back(std::move(item));
 }
 
 void DramTier::erase(Version version) {
@@ -38,6 +44,7 @@ void DramTier::erase(Version version) {
   Item& item = items_[found->second];
   used_bytes_ -= cost(item.packed.size());
   --item.vm->dram_pages;
+  const std::scoped_lock lock(mutex_);
   positions_.at(items_.back().version) = found->second;
   std::swap(item, items_.back());
   items_.pop_back();

@@ -1,11 +1,12 @@
 // The DRAM tier: a cache of compressed pages, each of which is also stored in another tier. The
-// shard owns it, and only the shard's loop may use it.
+// shard owns it, and only the shard's loop may use it, except for copy_of().
 //
 // It is keyed by version, so it cannot return other contents than were asked for. The index tells
 // it when a version is gone.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <mutex>
 #include <random>
 
 #include "host/index/vm_state.h"
@@ -20,6 +21,7 @@ class DramTier {
 
   // Valid until the tier next changes.
   std::optional<ByteView> find(Version version) const;
+  std::optional<PackedPage> copy_of(Version version) const;  // Any thread.
   // Takes the page's present contents, unless that would push out a warmer page.
   void offer(VmState& vm, PageNo page, const PackedPage& contents);
   void erase(Version version);
@@ -41,6 +43,8 @@ class DramTier {
   Loop& loop_;
   uint64_t capacity_bytes_;
   uint64_t used_bytes_ = 0;
+  // The loop holds it to change the next two members, and other threads to read them.
+  mutable std::mutex mutex_;
   std::deque<Item> items_;
   boost::unordered_flat_map<Version, uint32_t> positions_;
   std::minstd_rand random_;

@@ -70,6 +70,7 @@ Task<> DoubtResolver::probing_loop() {
       co_await try_to_resolve(page);
     }
   }
+  may_have_doubts_ = false;
 }
 
 Task<bool> DoubtResolver::resolve(PageRef page) {

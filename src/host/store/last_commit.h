@@ -7,6 +7,8 @@
 // error until the new record can be read. That record is then either right, or was never written.
 #pragma once
 
+#include <atomic>
+
 #include "host/store/local_log.h"
 
 namespace tierswap {
@@ -24,6 +26,8 @@ class DoubtResolver {
   DoubtResolver(Loop& loop, Index& index, IndexWriter& index_writer, LocalLog& local);
 
   bool is_in_doubt(PageRef page) const { return index_.fallbacks().contains(page); }
+  // Of any page. Unlike the rest, this may be called from any thread.
+  bool may_have_doubts() const { return may_have_doubts_; }
   // Tries for as long as a swap-in tries an unreadable record. Returns whether the doubt has ended.
   // The decision is durable by then, so no later one can contradict what a guest has read.
   Task<bool> resolve(PageRef page);
@@ -36,6 +40,7 @@ class DoubtResolver {
   Index& index_;
   IndexWriter& index_writer_;
   LocalLog& local_;
+  std::atomic<bool> may_have_doubts_ = true;
   Scope scope_;
 };
 

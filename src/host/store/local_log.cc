@@ -179,7 +179,7 @@ void LocalLog::free_if_closed(ExtentId id) {
 }
 
 Future<Result<Bytes>> LocalLog::read(PageLocation location) {
-  return nvm_.read(journal_.offset_of(location.extent()) + location.offset(), location.length());
+  return nvm_.read(offset_of(location), location.length());
 }
 
 Task<Bytes> LocalLog::read(ExtentId extent) {

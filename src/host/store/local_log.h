@@ -62,6 +62,11 @@ class LocalLog {
 
   Future<Result<Bytes>> read(PageLocation location);
   Task<Bytes> read(ExtentId extent);
+  // Any thread may call these two.
+  uint64_t offset_of(PageLocation location) const {
+    return journal_.offset_of(location.extent()) + location.offset();
+  }
+  void read_here(std::span<NvmRead> reads) const { nvm_.read_here(reads); }
 
   const std::vector<Extent>& closed() const { return closed_; }
   bool is_closed(ExtentId id) const { return positions_.contains(id); }

@@ -64,6 +64,34 @@ Task<Result<FetchedPage>> PageReader::fetch(VmState& vm, PageNo page) {
   }
 }
 
+PageCopy PageReader::locate(const VmState& vm, PageNo page) const {
+  const auto [version, location] = vm.table.get_from_any_thread(page);
+  PageCopy copy{.page = page, .version = version};
+  if (!location.is_stored() || doubts_.may_have_doubts()) return copy;
+  copy.contents = dram_.copy_of(version);
+  if (copy.contents || !location.is_local()) return copy;
+  copy.tier = Tier::local;
+  copy.offset = local_.offset_of(location);
+  copy.length = location.length();
+  return copy;
+}
+
+// Nothing keeps the space from being reused after locate(). Whatever is there then fails to
+// authenticate as the version that was located, and the copy stays unread.
+void PageReader::read_here(const VmState& vm, std::span<PageCopy> copies) const {
+  std::vector<NvmRead> reads;
+  for (const PageCopy& copy : copies) {
+    if (copy.length > 0) reads.push_back({copy.offset, copy.length});
+  }
+  if (reads.empty()) return;
+  local_.read_here(reads);
+  for (auto read = reads.begin(); PageCopy & copy : copies) {
+    if (copy.length == 0) continue;
+    copy.contents = vm.cipher.open(copy.page, copy.version, read++->data);
+    if (!copy.contents) rare_path<"host: a direct read fails">();
+  }
+}
+
 bool PageReader::needs_pool(const VmState& vm, PageNo page) const {
   const PageEntry entry = vm.table.get(page);
   return entry.location.in_pool() && !dram_.find(entry.version);

@@ -1,10 +1,11 @@
 // Reads a page's current contents from the nearest tier that has them: DRAM, local NVM or the pool.
-// The shard owns one, and only the shard's loop may use it.
+// The shard owns one, and only the shard's loop may use it, except where noted.
 #pragma once
 
 #include "host/pool_client/pool_reader.h"
 #include "host/store/dram_tier.h"
 #include "host/store/last_commit.h"
+#include "host/swap/page_copy.h"
 
 namespace tierswap {
 
@@ -30,6 +31,10 @@ class PageReader {
   // The contents are current at the instant that it returns. It waits out an unreachable pool, and
   // fails only with `lost`.
   Task<Result<FetchedPage>> fetch(VmState& vm, PageNo page);
+
+  // These two implement DirectReader, for any thread.
+  PageCopy locate(const VmState& vm, PageNo page) const;
+  void read_here(const VmState& vm, std::span<PageCopy> copies) const;
 
   // Whether a fetch would go to the pool.
   bool needs_pool(const VmState& vm, PageNo page) const;

@@ -1,10 +1,11 @@
 // What a shard gives each of a VM's two front ends, besides the SwapSpace that they have in common.
-// The shard owns all of it, and only the shard's loop may use it. The backends are handles: they
-// may be copied, and are valid until the shard closes the VM.
+// The shard owns all of it, and only the shard's loop may use it, except where noted. The backends
+// are handles: they may be copied, and are valid until the shard closes the VM.
 #pragma once
 
 #include "base/histogram.h"
 #include "host/swap/eviction_backlog.h"
+#include "host/swap/page_copy.h"
 #include "host/swap/swap_space.h"
 
 namespace tierswap {
@@ -20,6 +21,21 @@ class ReadHints {
   virtual bool is_readable(PageNo page) const = 0;
 };
 
+// Reads pages from DRAM or local NVM on the caller's own thread, without waiting for the shard's
+// loop. The caller must keep each page from being swapped out or freed meanwhile, or it may get the
+// earlier contents. A page that cannot be read this way is left to SwapSpace::swap_in().
+class DirectReader {
+ public:
+  virtual ~DirectReader() = default;
+
+  // Any thread may call these two. The second fills in the contents that it can read.
+  virtual PageCopy locate(PageNo page) = 0;
+  virtual void read_here(std::span<PageCopy> copies) = 0;
+
+  // Counts such a read afterwards, for the page's heat and for the metrics.
+  virtual void note_swap_in(PageNo page, Need need, Tier from, Duration took) = 0;
+};
+
 // The stored copies of the pages that are resident in a memory guest. As in the kernel's swap
 // cache, keeping such a copy saves a write if the page is evicted unchanged. Between
 // note_resident() and note_evicting() the shard may drop the copy, which then reads as zeros.
@@ -29,8 +45,10 @@ class SwapCache {
 
   // Call it once the page is installed in the guest.
   virtual void note_resident(PageNo page, Need need) = 0;
-  // Call it before the page's eviction starts, and for every resident page when the guest detaches.
+  // Call it before the page's eviction starts.
   virtual void note_evicting(PageNo page) = 0;
+  // As note_evicting() for every page, when the guest detaches.
+  virtual void note_detached() = 0;
   // Swaps out a page that still equals `version`, without a write. Returns false if that copy has
   // been dropped, and a real swap-out is needed.
   virtual bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) = 0;
@@ -51,6 +69,7 @@ class Backpressure {
 struct FrontEndMetrics {
   Histogram&
       swap_out_latency;  // From a write's arrival, or a victim's choice, until it is durable.
+  PrefetchCounts& prefetches;
   Duration& guest_wait;  // The total time that the guest has waited for swap-ins.
 };
 
@@ -65,6 +84,7 @@ struct DiskBackend {
 // For the pager.
 struct MemoryBackend {
   SwapSpace& space;
+  DirectReader& direct;
   SwapCache& cache;
   Backpressure& backpressure;
   EvictionBacklog& backlog;

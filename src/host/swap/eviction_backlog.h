@@ -29,14 +29,17 @@ class EvictionBacklog {
       pages_ += pages;
       backlog_.pages_ += pages;
     }
+    void withdraw(uint32_t pages) {
+      pages_ -= pages;
+      backlog_.pages_ -= pages;
+    }
     // What the other pagers leave of the limit. A pager's own victims are bounded by its window.
     double room(Time now) const {
       return std::max(backlog_.min_limit_, backlog_.recently_finished(now)) -
              (backlog_.pages_ - pages_);
     }
     void finish_one(Time now) {
-      --pages_;
-      --backlog_.pages_;
+      withdraw(1);
       backlog_.finished_ = backlog_.recently_finished(now) + 1;
       backlog_.last_finish_ = now;
     }

@@ -72,14 +72,14 @@ struct LinuxLoop::State {
   std::vector<uint64_t> random_numbers;
   BusyPollPolicy busy_poll;
   bool stopped = false;
-  std::optional<ThreadPool> worker;
+  std::optional<ThreadPool> workers;
 };
 
 LinuxLoop::LinuxLoop() : state_(std::make_unique<State>()) {}
 
 LinuxLoop::~LinuxLoop() {
   // A callback that never ran may own something that cancels a timer in its destructor.
-  state_->worker.reset();
+  state_->workers.reset();
   std::exchange(state_->posted, {});
   std::exchange(state_->timers, {});
 }
@@ -123,14 +123,22 @@ TimerId LinuxLoop::at(Time due, Callback callback) {
 void LinuxLoop::cancel(TimerId timer) { state_->timers.extract(timer); }
 
 Future<> LinuxLoop::offload(Callback work) {
-  if (!state_->worker) state_->worker.emplace(*this, 1);
+  if (!state_->workers) {
+    const auto cores = static_cast<size_t>(BusyPollPolicy::this_machine().usable);
+    state_->workers.emplace(*this, std::clamp(cores, tuning::kMinWorkers, tuning::kMaxWorkers));
+  }
   Promise<> done;
   Future<> future = done.future();
-  state_->worker->run([work = std::move(work), done = std::move(done)]() mutable -> Callback {
+  state_->workers->run([work = std::move(work), done = std::move(done)]() mutable -> Callback {
     std::exchange(work, nullptr)();
     return [done = std::move(done)] { done.set(); };
   });
   return future;
+}
+
+void LinuxLoop::post_to_worker(Callback work) {
+  // NOLINTNEXTLINE(*-optional-access)
+  state_->workers->run_detached(std::move(work));
 }
 
 uint64_t LinuxLoop::random() {

@@ -38,11 +38,10 @@ class LinuxLoop final : public Loop {
 
   // These two may be called from any thread, and before run().
   void stop();
-  void post_from_any_thread(Callback callback);
+  void post_from_any_thread(Callback callback) override;
 
-  // Says that a guest has had to wait for this loop, so more such requests are likely.
-  void expect_requests();
-  // Whether it is busy polling for them, which it does only while cores are idle.
+  void expect_requests() override;
+  // Whether it is busy polling for such requests, which it does only while cores are idle.
   bool is_polling();
 
   // For other Linux-side code. Only this loop may run it.
@@ -53,6 +52,7 @@ class LinuxLoop final : public Loop {
   TimerId at(Time due, Callback callback) override;
   void cancel(TimerId timer) override;
   Future<> offload(Callback work) override;
+  void post_to_worker(Callback work) override;
   uint64_t random() override;
   Future<> halt(std::string reason) override;
 

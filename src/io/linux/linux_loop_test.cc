@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
+#include <latch>
 #include <thread>
 
 #include "io/linux/fd.h"
@@ -59,15 +60,16 @@ TEST(LinuxLoop, SeesTimersAndInputWhileBusy) {
   loop.run(watch.readable());  // The byte is still there.
 }
 
-TEST(LinuxLoop, OffloadsInOrderToAnotherThread) {
+TEST(LinuxLoop, OffloadsToOtherThreadsThatRunSideBySide) {
   LinuxLoop loop;
-  std::vector<int> order;
-  const Future<> first = loop.offload([&, here = std::this_thread::get_id()] {
+  std::latch both_run(2);
+  const auto job = [&, here = std::this_thread::get_id()] {
     EXPECT_NE(std::this_thread::get_id(), here);
-    order.push_back(1);
-  });
-  loop.run(loop.offload([&] { order.push_back(2); }));
-  EXPECT_THAT(order, ElementsAre(1, 2));
+    both_run.arrive_and_wait();
+  };
+  Future<> first = loop.offload(job);
+  loop.run(loop.offload(job));
+  loop.run(std::move(first));
 }
 
 TEST(LinuxLoop, IsStoppedFromAnotherThread) {

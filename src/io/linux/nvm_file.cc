@@ -54,6 +54,22 @@ class NvmFile final : public Nvm {
     return promise.future();
   }
 
+  void read_here(std::span<NvmRead> reads) override {
+    bool has_blocked = false;
+    for (NvmRead& read : reads) {
+      if (!holds(read.offset, read.length)) continue;
+      if (std::optional<Bytes> cached = read_cached(read.offset, read.length)) {
+        read.data = std::move(*cached);
+      } else if (!std::exchange(has_blocked, true)) {
+        read.data = read_blocking(read.offset, read.length).value_or(Bytes());
+      }
+    }
+    const Time done = loop_.now() + options_.read_latency;
+    std::this_thread::sleep_until(done - tuning::kMaxLatencySpin);
+    while (loop_.now() < done) {
+    }
+  }
+
   Future<Result<>> persist(std::vector<NvmWrite> writes) override {
     for (const NvmWrite& write : writes) {
       ensure(holds(write.offset, write.data.size()) && write.offset % kSectorSize == 0 &&

@@ -4,45 +4,72 @@
 
 namespace tierswap {
 
+ThreadPool::ThreadPool(LinuxLoop& loop, size_t threads) : loop_(loop), wakers_(threads) {
+  for (std::condition_variable& waker : wakers_) {
+    threads_.emplace_back([this, &waker] { serve(waker); });
+  }
+}
+
 ThreadPool::~ThreadPool() {
   const std::scoped_lock lock(mutex_);
   closing_ = true;
-  changed_.notify_all();
+  for (std::condition_variable& waker : wakers_) waker.notify_one();
 }
 
 void ThreadPool::run(Job job) {
   should_spin_ =
       loop_.now() < last_finished_.load() + tuning::kWorkerSpinTime && loop_.is_polling();
+  enqueue(std::move(job));
+}
+
+void ThreadPool::run_detached(Callback work) {
+  enqueue([work = std::move(work)]() mutable -> Callback {
+    work();
+    return nullptr;
+  });
+}
+
+void ThreadPool::enqueue(Job job) {
+  std::condition_variable* sleeper = nullptr;
   {
     const std::scoped_lock lock(mutex_);
     jobs_.push_back(std::move(job));
-  }
-  // Counted outside the lock, or a spinning worker would block on the lock and go to sleep.
-  if (++unfinished_ > std::ssize(threads_) && threads_.size() < max_threads_) {
-    threads_.emplace_back([this] { serve(); });
-  }
-  changed_.notify_one();
-}
-
-void ThreadPool::serve() {
-  while (Job job = next_job()) {
-    Callback completion = job();
-    --unfinished_;
-    const Time finished = loop_.now();
-    last_finished_ = finished;
-    loop_.post_from_any_thread(std::move(completion));
-    while (should_spin_ && unfinished_ <= 0 && loop_.now() < finished + tuning::kWorkerSpinTime) {
-      std::this_thread::yield();
+    if (jobs_.size() > spinning_ && !sleeping_.empty()) {
+      sleeper = sleeping_.back();
+      sleeping_.pop_back();
     }
   }
+  ++queued_;  // Outside the lock, or a spinning thread would block on the lock and go to sleep.
+  if (sleeper != nullptr) sleeper->notify_one();
 }
 
-ThreadPool::Job ThreadPool::next_job() {
+void ThreadPool::serve(std::condition_variable& woken) {
+  while (Job job = next_job(woken)) {
+    Callback completion = job();
+    last_finished_ = loop_.now();
+    if (completion) loop_.post_from_any_thread(std::move(completion));
+  }
+}
+
+ThreadPool::Job ThreadPool::next_job(std::condition_variable& woken) {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] { return closing_ || !jobs_.empty(); });
+  if (jobs_.empty() && spinning_ == 0 && should_spin_) {
+    ++spinning_;
+    lock.unlock();
+    const Time until = loop_.now() + tuning::kWorkerSpinTime;
+    while (queued_ == 0 && loop_.now() < until) std::this_thread::yield();
+    lock.lock();
+    --spinning_;
+  }
+  while (jobs_.empty() && !closing_) {
+    sleeping_.push_back(&woken);
+    woken.wait(lock);
+    std::erase(sleeping_, &woken);
+  }
   if (closing_) return nullptr;
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
+  --queued_;
   return job;
 }
 

@@ -1,6 +1,5 @@
-// Threads that make blocking calls for one event loop, which owns the pool and alone may call it.
-// Jobs start in the order given, and a thread is created only when all are busy. The destructor
-// waits for the jobs that have begun, and drops the rest.
+// Threads that make blocking calls or do slow work for one event loop, which owns the pool. Jobs
+// start in the order given. The destructor waits for the jobs that have begun, and drops the rest.
 #pragma once
 
 #include <atomic>
@@ -19,24 +18,29 @@ class ThreadPool {
   // Returns a callback for the loop, which may run after the pool has been destroyed.
   using Job = std::move_only_function<Callback()>;
 
-  ThreadPool(LinuxLoop& loop, size_t max_threads) : loop_(loop), max_threads_(max_threads) {}
+  // Starts all the threads now, so that they inherit the priority and the cores of the loop.
+  ThreadPool(LinuxLoop& loop, size_t threads);
   ~ThreadPool();
 
-  void run(Job job);
+  void run(Job job);                 // Only the loop may call it.
+  void run_detached(Callback work);  // Any thread may call it. The loop is not told of its end.
 
  private:
-  void serve();
-  Job next_job();
+  void enqueue(Job job);
+  void serve(std::condition_variable& woken);
+  Job next_job(std::condition_variable& woken);
 
   LinuxLoop& loop_;
-  size_t max_threads_;
-  std::atomic<ptrdiff_t> unfinished_ = 0;
+  std::atomic<size_t> queued_ = 0;
   std::atomic<Time> last_finished_;
   std::atomic<bool> should_spin_ = false;
 
   std::mutex mutex_;
-  std::condition_variable changed_;
   std::deque<Job> jobs_;
+  // The thread that went to sleep last is woken first, because its caches are the warmest.
+  std::vector<std::condition_variable*> sleeping_;
+  std::deque<std::condition_variable> wakers_;
+  size_t spinning_ = 0;
   bool closing_ = false;
 
   std::vector<std::jthread> threads_;

@@ -16,6 +16,10 @@ constexpr int kRandomNumbersPerRefill = 256;
 // Waking a thread costs the loop several microseconds, and the job more. So while the loop is busy
 // polling and jobs follow each other this closely, a worker thread stays awake for the next one.
 constexpr Duration kWorkerSpinTime = 80us;
+// A loop has one worker thread for each usable core, within these bounds. With two, a short job
+// need not wait for a long one. Eight can pack more pages than one loop can store.
+constexpr size_t kMinWorkers = 2;
+constexpr size_t kMaxWorkers = 8;
 
 // ---- Busy polling.
 
@@ -33,6 +37,8 @@ constexpr double kMinIdleShareForBusyPoll = 0.2;
 
 // Longer reads go to a thread, because copying them would delay the page faults on the loop.
 constexpr uint64_t kMaxInlineReadBytes = 32 * kKiB;
+// A thread waits out a shorter added latency by spinning, since sleeping would take longer.
+constexpr Duration kMaxLatencySpin = 60us;
 // How many of those longer reads can run at once.
 constexpr size_t kNvmReaderThreads = 4;
 // The short reads that io_uring has in flight. Further ones wait in a queue.

@@ -1,0 +1,25 @@
+#include "host/pager/access_tracker.h"
+
+#include <algorithm>
+
+namespace tierswap {
+
+// A guest that is far from having to evict is spared the minor faults.
+bool AccessTracker::is_due() const {
+  return frames_.limit() < frames_.pages() && frames_.held() > frames_.limit() / 2 &&
+         frames_.resident_set().wants_scan();
+}
+
+// Reading a page table takes a lock of the guest's, so it is left to a worker.
+Task<> AccessTracker::scan_loop() {
+  for (;;) {
+    while (!is_due()) co_await due_.wait();
+    const PageRange pages = frames_.resident_set().next_scan();
+    std::vector<bool> mapped;
+    co_await workers_.offload([&] { mapped = memory_.mapped(pages); });
+    if (std::ranges::count(mapped, true) > 0) memory_.unmap(pages);
+    frames_.resident_set().on_scanned(pages, mapped);
+  }
+}
+
+}  // namespace tierswap

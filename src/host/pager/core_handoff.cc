@@ -1,0 +1,123 @@
+#include "host/pager/core_handoff.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <charconv>
+#include <ranges>
+
+#include "host/pager/tuning.h"
+
+namespace tierswap {
+namespace {
+
+cpu_set_t only(int core) {
+  cpu_set_t cores{};
+  CPU_SET(core, &cores);
+  return cores;
+}
+
+// By its number in proc(5). The second field is a name that may hold anything but ends in ')'.
+int stat_field(std::string_view stat, int number) {
+  auto fields =
+      stat.substr(stat.rfind(')') + 1) | std::views::split(' ') | std::views::drop(number - 2);
+  int value = -1;
+  if (fields.begin() == fields.end()) return value;
+  const std::string_view field(*fields.begin());
+  std::from_chars(field.data(), field.data() + field.size(), value);
+  return value;
+}
+
+}  // namespace
+
+void CoreHandoff::start() {
+  set_real_time(true);
+  to_release_ = pinned_;
+  if (to_release_.thread > 0 && open_stat(to_release_.thread)) release();
+  to_release_.thread = 0;
+}
+
+void CoreHandoff::begin(pid_t thread) {
+  began_ = std::chrono::steady_clock::now();
+  if (!is_permitted_) return;
+  repeats_ = std::exchange(last_thread_, thread) == thread ? repeats_ + 1 : 0;
+  const int core = core_of(thread);
+  next_core_ = repeats_ >= tuning::kFaultsBeforeFollowing ? core : own_core_;
+  if (core != own_core_ || core == kNoCore) return;
+
+  // The affinity is read each time, so that an operator's change to it is not undone.
+  cpu_set_t& affinity = to_release_.affinity;
+  if (::sched_getaffinity(thread, sizeof affinity, &affinity) != 0 || !CPU_ISSET(core, &affinity) ||
+      CPU_COUNT(&affinity) == 1) {
+    return;
+  }
+  to_release_.thread = thread;
+  pinned_ = to_release_;
+  const cpu_set_t here = only(core);
+  if (::sched_setaffinity(thread, sizeof here, &here) != 0 && errno == EPERM) {
+    is_permitted_ = false;
+    next_core_ = kNoCore;
+  }
+}
+
+// Moving takes longer than waking the guest from here, so it is done afterwards.
+void CoreHandoff::end() {
+  release();
+  if (next_core_ != own_core_) move_to(next_core_);
+  const Time now = std::chrono::steady_clock::now();
+  busy_ += now - began_;
+  if (now < period_began_ + tuning::kRealTimePeriod) return;
+  set_real_time(std::exchange(busy_, {}) < (now - period_began_) * tuning::kMaxRealTimeShare);
+  period_began_ = now;
+}
+
+// Without the privilege this fails, and the thread keeps the daemon's priority.
+void CoreHandoff::set_real_time(bool on) {
+  if (std::exchange(is_real_time_, on) == on) return;
+  const sched_param lowest{.sched_priority = on ? 1 : 0};
+  ::sched_setscheduler(0, on ? SCHED_FIFO : SCHED_OTHER, &lowest);
+}
+
+void CoreHandoff::release() {
+  const pid_t thread = std::exchange(to_release_.thread, 0);
+  if (thread == 0) return;
+  ::sched_setaffinity(thread, sizeof to_release_.affinity, &to_release_.affinity);
+  pinned_.thread = 0;
+}
+
+Fd CoreHandoff::open_stat(pid_t thread) const {
+  const std::string path = fmt::format("task/{}/stat", thread);
+  return Fd(::openat(process_.get(), path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+// A real-time thread counts as having no core, since it could keep this thread from running there.
+int CoreHandoff::core_of(pid_t thread) {
+  constexpr int kProcessorField = 39;
+  constexpr int kRealTimePriorityField = 40;
+  if (threads_.size() >= tuning::kMaxFollowedThreads && !threads_.contains(thread)) {
+    threads_.erase(std::ranges::min_element(
+        threads_, {}, [](const auto& known) { return known.second.seen_at; }));
+  }
+  GuestThread& known = threads_[thread];
+  if (began_ < known.seen_at + tuning::kCoreCheckInterval) return known.core;
+  if (!known.stat) known.stat = open_stat(thread);
+  std::array<char, 1024> buffer;
+  const ssize_t length = ::pread(known.stat.get(), buffer.data(), buffer.size(), 0);
+  const std::string_view stat(buffer.data(), std::max<ssize_t>(length, 0));
+  known.seen_at = began_;
+  known.core =
+      stat_field(stat, kRealTimePriorityField) == 0 ? stat_field(stat, kProcessorField) : kNoCore;
+  return known.core;
+}
+
+// The daemon's main thread has the affinity that the operator gave the daemon.
+void CoreHandoff::move_to(int core) {
+  cpu_set_t allowed{};
+  ::sched_getaffinity(::getpid(), sizeof allowed, &allowed);
+  if (core != kNoCore && !CPU_ISSET(core, &allowed)) core = kNoCore;
+  if (std::exchange(own_core_, core) == core) return;
+  const cpu_set_t cores = core == kNoCore ? allowed : only(core);
+  ::sched_setaffinity(0, sizeof cores, &cores);
+}
+
+}  // namespace tierswap

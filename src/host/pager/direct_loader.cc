@@ -1,0 +1,185 @@
+#include "host/pager/direct_loader.h"
+
+#include "host/pager/tuning.h"
+
+namespace tierswap {
+
+DirectLoader::DirectLoader(Loop& loop, WorkerScope& workers, GuestMemory& memory,
+                           const MemoryBackend& backend, const Fingerprinter& fingerprinter,
+                           Frames& frames, Inbox& inbox)
+    : loop_(loop),
+      workers_(workers),
+      memory_(memory),
+      reader_(backend.direct),
+      fingerprinter_(fingerprinter),
+      frames_(frames),
+      inbox_(inbox),
+      prefetcher_(backend.policy.make_prefetcher(memory.pages(), [&frames](PageNo page) {
+        return frames.state(page) == PageState::absent;
+      })) {}
+
+void DirectLoader::on_faults(std::span<const Fault> faults) {
+  Batch batch{.began = loop_.now()};
+  std::vector<PageNo> wanted;
+  uint32_t used = 0;
+  for (const Fault& fault : faults) {
+    const bool is_hole = fault.kind != Fault::Kind::write_protected;
+    const Need need = fault.kind == Fault::Kind::read_hole ? Need::read : Need::write;
+    // Whoever has taken an arriving page wakes it.
+    if (!is_hole ||
+        !(try_add(batch, fault.page, need) || frames_.state(fault.page) == PageState::arriving)) {
+      // A thread that signals keep interrupting reports the same fault again and again.
+      if (inbox_.is_full()) {
+        memory_.wake({fault.page, 1});
+      } else {
+        inbox_.post(std::array<Inbox::Report, 1>{fault}, true);
+      }
+    }
+    if (is_hole) used += prefetcher_->on_miss(fault.page, wanted);
+  }
+  if (used > 0 || !wanted.empty()) {
+    const std::scoped_lock lock(mutex_);
+    counts_.fetched += wanted.size();
+    counts_.used += used;
+  }
+  prefetch(wanted, batch);
+  load(std::move(batch), [] {});
+}
+
+bool DirectLoader::try_add(Batch& batch, PageNo page, Need need) {
+  const int64_t reserve = need == Need::prefetch ? reserved_frames_.load() : 0;
+  if (!frames_.try_begin_arriving(page, reserve)) return false;
+  batch.needs.push_back(need);
+  batch.copies.push_back(memory_.is_saved(page) ? reader_.locate(page)
+                                                : PageCopy{.page = page, .contents = PackedPage{}});
+  return true;
+}
+
+void DirectLoader::set_low_watermark(int64_t frames) {
+  low_watermark_ = frames;
+  const bool all_fit = frames_.limit() >= frames_.pages();
+  reserved_frames_ =
+      all_fit ? 0 : std::min(tuning::kFramesReservedForFaults, frames_.limit() / 32 + 1);
+}
+
+// A few pages cost the guest less time here, where they share the fault's read, than waking a
+// worker would.
+void DirectLoader::prefetch(std::span<const PageNo> pages, Batch& beside) {
+  if (pages.size() <= tuning::kMaxPrefetchPagesWithFault) {
+    for (const PageNo page : pages) try_add(beside, page, Need::prefetch);
+    return;
+  }
+  {
+    const std::scoped_lock lock(mutex_);
+    to_prefetch_.insert(to_prefetch_.end(), pages.begin(), pages.end());
+    while (to_prefetch_.size() > tuning::kMaxQueuedPrefetchPages) to_prefetch_.pop_front();
+  }
+  resume_prefetching();
+  // The loop must start evicting now if the frames will not last.
+  if (frames_.vacant() - std::ssize(pages) < low_watermark_) inbox_.post({}, true);
+}
+
+void DirectLoader::resume_prefetching() {
+  if (frames_.vacant() <= reserved_frames_) return;
+  {
+    const std::scoped_lock lock(mutex_);
+    const size_t jobs_needed = std::min<size_t>(
+        divide_up(to_prefetch_.size(), tuning::kPrefetchPagesPerJob), tuning::kMaxPrefetchJobs);
+    if (prefetch_jobs_ >= jobs_needed) return;
+    ++prefetch_jobs_;
+  }
+  workers_.post_to_worker([this] { prefetch_next_batch(); });
+}
+
+// Each batch is a job of its own, so that other guests' work gets its turn.
+void DirectLoader::prefetch_next_batch() {
+  Batch batch{.began = loop_.now()};
+  std::vector<PageNo> pages;
+  bool is_out_of_frames = false;
+  {
+    const std::scoped_lock lock(mutex_);
+    const int64_t room = frames_.vacant() - reserved_frames_.load();
+    while (!to_prefetch_.empty() &&
+           std::ssize(pages) < std::min(room, tuning::kPrefetchBatchPages)) {
+      pages.push_back(to_prefetch_.front());
+      to_prefetch_.pop_front();
+    }
+    if (pages.empty()) --prefetch_jobs_;
+    is_out_of_frames = pages.empty() && !to_prefetch_.empty();
+  }
+  if (is_out_of_frames) inbox_.post({}, true);
+  if (pages.empty()) return;
+  resume_prefetching();
+  for (const PageNo page : pages) try_add(batch, page, Need::prefetch);
+  load(std::move(batch), [this] { workers_.post_to_worker([this] { prefetch_next_batch(); }); });
+}
+
+uint32_t DirectLoader::queued_prefetches() const {
+  const std::scoped_lock lock(mutex_);
+  return to_prefetch_.size();
+}
+
+PrefetchCounts DirectLoader::take_prefetch_counts() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(counts_, {});
+}
+
+void DirectLoader::load(Batch batch, Callback then) {
+  if (batch.copies.empty()) return then();
+  workers_.preemption_point([this, batch = std::move(batch), then = std::move(then)]() mutable {
+    // The limit may have been lowered since the frames were taken.
+    if (frames_.vacant() >= 0) reader_.read_here(batch.copies);
+    std::vector<Inbox::Report> reports;
+    install(batch, reports);
+    workers_.preemption_point(
+        [this, reports = std::move(reports), then = std::move(then)]() mutable {
+          post(reports);
+          then();
+        });
+  });
+}
+
+void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& reports) {
+  std::vector<size_t> readable;
+  for (size_t i = 0; i < batch.copies.size(); ++i) {
+    if (batch.copies[i].contents && frames_.vacant() >= 0) {
+      readable.push_back(i);
+    } else {
+      reports.emplace_back(HandedOver{batch.copies[i].page, batch.needs[i], batch.began});
+    }
+  }
+  std::ranges::sort(readable, {}, [&](size_t i) { return batch.copies[i].page; });
+  const auto bytes = std::make_unique_for_overwrite<char[]>(readable.size() * kPageSize);
+  const auto page_at = [&](size_t at) {
+    return std::span<char, kPageSize>(&bytes[at * kPageSize], kPageSize);
+  };
+  for (size_t at = 0, run_start = 0; at < readable.size(); ++at) {
+    const PageCopy& copy = batch.copies[readable[at]];
+    // NOLINTNEXTLINE(*-optional-access)
+    ensure(unpack(copy.contents->bytes, page_at(at)), "a packed page unpacks");
+    if (at + 1 < readable.size() && batch.copies[readable[at + 1]].page == copy.page + 1) continue;
+    const ByteView run(page_at(run_start).data(), (at + 1 - run_start) * kPageSize);
+    const Result<> installed = memory_.install(batch.copies[readable[run_start]].page, run);
+    if (!installed) return reports.push_back(installed.error());
+    run_start = at + 1;
+  }
+  const Duration took = loop_.now() - batch.began;
+  for (size_t at = 0; at < readable.size(); ++at) {
+    const PageCopy& copy = batch.copies[readable[at]];
+    Origin origin{copy.version};
+    if (copy.version != Version::none)
+      origin.fingerprint = fingerprinter_.of(ByteView(page_at(at)));
+    reports.emplace_back(
+        Installed{copy.page, batch.needs[readable[at]], origin, copy.tier, batch.began, took});
+  }
+}
+
+void DirectLoader::post(std::span<const Inbox::Report> reports) {
+  const auto can_wait = [](const Inbox::Report& one) {
+    return std::holds_alternative<Installed>(one);
+  };
+  inbox_.post(reports,
+              frames_.vacant() < low_watermark_ || !std::ranges::all_of(reports, can_wait));
+}
+
+}  // namespace tierswap

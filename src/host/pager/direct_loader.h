@@ -1,0 +1,62 @@
+// Brings a guest's absent pages in without its pager's loop: zeros, and pages in the DRAM tier or
+// on local NVM. Faults are served on the guest's fault thread, and prefetches mostly on workers. It
+// tells the loop afterwards what it has done, and leaves it whatever it cannot do at once.
+//
+// A page is taken, as arriving, before its saved bit is read, and the loop changes the stored copy
+// of no such page. A free clears the bit before it looks at the state, and waits for an arriving
+// page. So either the page is loaded as zeros, or the free discards it afterwards.
+#pragma once
+
+#include <deque>
+
+#include "host/pager/inbox.h"
+
+namespace tierswap {
+
+class DirectLoader final : public GuestMemory::Observer {
+ public:
+  DirectLoader(Loop& loop, WorkerScope& workers, GuestMemory& memory, const MemoryBackend& backend,
+               const Fingerprinter& fingerprinter, Frames& frames, Inbox& inbox);
+
+  void on_faults(std::span<const Fault> faults) override;
+
+  // For the loop. It is woken at once when fewer frames than this are vacant, so that it can evict.
+  void set_low_watermark(int64_t frames);
+
+  // Any thread may call these.
+  void resume_prefetching();  // Call it after frames have been vacated.
+  uint32_t queued_prefetches() const;
+  PrefetchCounts take_prefetch_counts();
+
+ private:
+  struct Batch {
+    Time began;
+    std::vector<Need> needs;
+    std::vector<PageCopy> copies;  // One for each need.
+  };
+
+  bool try_add(Batch& batch, PageNo page, Need need);
+  void prefetch(std::span<const PageNo> pages, Batch& beside);
+  void prefetch_next_batch();
+  void load(Batch batch, Callback then);
+  void install(const Batch& batch, std::vector<Inbox::Report>& reports);
+  void post(std::span<const Inbox::Report> reports);
+
+  Loop& loop_;
+  WorkerScope& workers_;
+  GuestMemory& memory_;
+  DirectReader& reader_;
+  const Fingerprinter& fingerprinter_;
+  Frames& frames_;
+  Inbox& inbox_;
+  std::unique_ptr<Prefetcher> prefetcher_;  // Only the fault thread uses it.
+  std::atomic<int64_t> low_watermark_ = 0;
+  std::atomic<int64_t> reserved_frames_ = 0;  // For faults: prefetches leave them vacant.
+
+  mutable std::mutex mutex_;  // For the rest.
+  std::deque<PageNo> to_prefetch_;
+  uint32_t prefetch_jobs_ = 0;
+  PrefetchCounts counts_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,139 @@
+#include "host/pager/fetcher.h"
+
+#include <fmt/format.h>
+
+#include "base/rare_path.h"
+#include "host/pager/tuning.h"
+
+namespace tierswap {
+
+Fetcher::Fetcher(Loop& loop, GuestMemory& memory, const MemoryBackend& backend,
+                 const Fingerprinter& fingerprinter, Frames& frames,
+                 std::function<void(PageNo)> on_installed)
+    : loop_(loop),
+      memory_(memory),
+      space_(backend.space),
+      backpressure_(backend.backpressure),
+      guest_wait_(backend.metrics.guest_wait),
+      fingerprinter_(fingerprinter),
+      frames_(frames),
+      on_installed_(std::move(on_installed)),
+      load_began_(loop) {
+  tasks_.spawn(count_long_waits_loop());
+}
+
+void Fetcher::fetch(PageNo page, Need need, Time wanted_since) {
+  Load& load = loads_.try_emplace(page, Need::prefetch).first->second;
+  if (need == Need::prefetch) {
+    if (to_prefetch_.size() >= tuning::kMaxQueuedPrefetchPages) return drop(page);
+    to_prefetch_.push_back(page);
+    return start_prefetches();
+  }
+  if (load.need != Need::prefetch) return;
+  load.need = need;
+  load.counted_until = wanted_since;
+  load_began_.notify();
+  if (!load.started) return start(page, load);
+  if (std::erase(prefetched_, page) > 0) demanded_.push_back(page);
+  install_ready();
+}
+
+void Fetcher::start(PageNo page, Load& load) {
+  load.started = true;
+  ++started_;
+  tasks_.spawn(read(page, load.need));
+}
+
+void Fetcher::start_prefetches() {
+  while (!to_prefetch_.empty() && started_ < tuning::kMaxFetchesInFlight) {
+    const auto load = loads_.find(to_prefetch_.front());
+    to_prefetch_.pop_front();
+    if (load == loads_.end() || load->second.started) continue;
+    if (backpressure_.is_unreachable(load->first)) {
+      drop(load->first);
+    } else {
+      start(load->first, load->second);
+    }
+  }
+}
+
+Task<> Fetcher::read(PageNo page, Need need) {
+  SwappedIn read;
+  if (memory_.is_saved(page)) read = (co_await space_.swap_in(page, need)).value_or(SwappedIn());
+  Load& load = loads_.at(page);
+  load.read = std::move(read);
+  if (load.need == Need::prefetch) {
+    prefetched_.push_back(page);
+    co_await loop_.yield();  // Many reads end together, and a fault should not wait for them all.
+  } else {
+    if (frames_.vacant() <= 0) rare_path<"pager: fault waits for a frame">();
+    demanded_.push_back(page);
+  }
+  install_ready();
+}
+
+void Fetcher::install_ready() {
+  const auto install_first = [this](std::deque<PageNo>& pages) {
+    const PageNo page = pages.front();
+    pages.pop_front();
+    install(page);
+  };
+  while (!demanded_.empty() && frames_.try_take_frame(0)) install_first(demanded_);
+  while (demanded_.empty() && !prefetched_.empty() && frames_.try_take_frame(1)) {
+    install_first(prefetched_);
+  }
+  start_prefetches();
+}
+
+// The page has taken a frame.
+void Fetcher::install(PageNo page) {
+  Load& load = loads_.at(page);
+  SwappedIn read = std::move(load.read).value_or(SwappedIn());
+  const Need need = load.need;
+  if (!memory_.is_saved(page)) {
+    if (read.version != Version::none) rare_path<"pager: freed while loading">();
+    read = {};
+  } else if (read.version == Version::none) {
+    // Zeros are never saved, so a saved page that reads as them is lost too. That matters only if
+    // the guest asks for it.
+    frames_.return_frame();
+    drop(page);
+    if (need == Need::prefetch) return;
+    rare_path<"pager: guest needs a lost page">();
+    return memory_.stop({Code::lost, fmt::format("page {} of VM {} is lost: no copy of it is left",
+                                                 page, space_.spec().name())});
+  }
+  const Bytes bytes = unpacked(read.contents);
+  if (const Result<> installed = memory_.install(page, bytes); !installed) {
+    return memory_.stop(installed.error());
+  }
+  count_wait(load);
+  loads_.erase(page);
+  --started_;
+  Origin origin{read.version};
+  if (read.version != Version::none) origin.fingerprint = fingerprinter_.of(bytes);
+  frames_.arrive(page, need, origin);
+  on_installed_(page);
+}
+
+void Fetcher::drop(PageNo page) {
+  if (loads_.extract(page).mapped().started) --started_;
+  frames_.cancel_fetching(page);
+}
+
+void Fetcher::count_wait(Load& load) {
+  if (load.need == Need::prefetch) return;
+  const Time now = loop_.now();
+  guest_wait_ += now - std::exchange(load.counted_until, now);
+}
+
+// A guest that is stuck must show as stalled while it waits, and not only afterwards.
+Task<> Fetcher::count_long_waits_loop() {
+  for (;;) {
+    while (loads_.empty()) co_await load_began_.wait();
+    co_await loop_.sleep(tuning::kLongWaitCountInterval);
+    for (auto& [page, load] : loads_) count_wait(load);
+  }
+}
+
+}  // namespace tierswap

@@ -1,0 +1,51 @@
+// Ties a pager's work on other threads to the pager's life, as a Scope does for its coroutines.
+// Closing it waits for the work that has begun, and drops the rest. So such work may use the
+// pager's parts, and none of it can touch the guest's memory once a later pager has taken over.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "io/loop.h"
+
+namespace tierswap {
+
+class WorkerScope {
+ public:
+  explicit WorkerScope(Loop& loop) : loop_(loop) {}
+  WorkerScope(const WorkerScope&) = delete;
+
+  // Only the loop may call these two.
+  void close() {
+    state_->closed = true;
+    for (int running = state_->running; running > 0; running = state_->running) {
+      state_->running.wait(running);
+    }
+  }
+  Future<> offload(Callback work) { return loop_.offload(guarded(std::move(work))); }
+
+  // Any thread may call these three. They are as in Loop.
+  void post_to_worker(Callback work) { loop_.post_to_worker(guarded(std::move(work))); }
+  void post_to_loop(Callback work) { loop_.post_from_any_thread(guarded(std::move(work))); }
+  void preemption_point(Callback rest) { loop_.preemption_point(guarded(std::move(rest))); }
+
+ private:
+  struct State {
+    std::atomic<int> running = 0;
+    std::atomic<bool> closed = false;
+  };
+
+  // Each side writes its own variable before it reads the other's, so one of them sees the other.
+  Callback guarded(Callback work) const {
+    return [state = state_, work = std::move(work)]() mutable {
+      ++state->running;
+      if (!state->closed) work();
+      if (--state->running == 0 && state->closed) state->running.notify_all();
+    };
+  }
+
+  Loop& loop_;
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+};
+
+}  // namespace tierswap

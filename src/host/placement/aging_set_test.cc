@@ -1,0 +1,62 @@
+#include "host/placement/aging_set.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+namespace tierswap {
+namespace {
+
+constexpr AgingSet::Options kLru{.scans_per_arrival = 2, .decay = 0.5};
+
+void scan(AgingSet& set, const auto& is_touched) {
+  const PageRange pages = set.next_scan();
+  std::vector<bool> touched;
+  for (PageNo page = pages.first; page < pages.end(); ++page) touched.push_back(is_touched(page));
+  set.on_scanned(pages, touched);
+}
+
+void exercise(uint32_t pages, bool scans, bool always_touched) {
+  AgingSet set(pages, kLru);
+  std::set<PageNo> resident;
+  std::minstd_rand random(pages);
+  for (int step = 0; step < 5000; ++step) {
+    const PageNo page = random() % pages;
+    if (step % 7 == 0) {
+      set.erase(page);
+      resident.erase(page);
+    } else if (resident.insert(page).second) {
+      set.insert(page, step % 2 == 0 ? Need::read : Need::prefetch);
+    }
+    while (scans && set.wants_scan()) scan(set, [&](PageNo) { return always_touched; });
+    if (resident.size() > pages / 2) ASSERT_EQ(resident.erase(set.evict().value_or(pages)), 1);
+  }
+  while (const std::optional<PageNo> victim = set.evict()) ASSERT_EQ(resident.erase(*victim), 1);
+  EXPECT_TRUE(resident.empty());
+}
+
+TEST(AgingSet, EvictsEachResidentPageOnceAndNoOther) {
+  for (const uint32_t pages : {1, 5, 64, 3000}) {
+    exercise(pages, false, false);
+    exercise(pages, true, false);
+    exercise(pages, true, true);  // As a hostile guest's pages may be.
+  }
+}
+
+TEST(AgingSet, EvictsThePageThatWasUsedLongestAgoAndANewcomerLast) {
+  AgingSet set(8, kLru);
+  for (const PageNo page : {0, 1, 2, 3}) set.insert(page, Need::read);
+  for (const std::set<PageNo>& touched : {std::set<PageNo>{}, {0, 3}, {0}}) {
+    for (int block = 0; block < 4; ++block) {
+      scan(set, [&](PageNo page) { return touched.contains(page); });
+    }
+  }
+  set.insert(5, Need::read);
+  set.erase(2);
+  for (const PageNo page : {1, 3, 0, 5}) EXPECT_EQ(set.evict(), page);
+  EXPECT_EQ(set.evict(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tierswap

@@ -28,14 +28,14 @@ class StolenKey(unittest.TestCase):
         config = self.cluster.config(node)
         return config.with_name("ca.crt"), config.with_suffix(".crt"), config.with_suffix(".key")
 
-    def post(self, thief, path, request, port=0):
+    def post(self, thief, path, request, port=0, method="POST"):
         """Returns the status and the answer. Port 1 is the one for other members."""
         authority, certificate, key = self.keys_of(thief)
         context = ssl.create_default_context(cafile=authority)
         context.load_cert_chain(certificate, key)
         etcd = http.client.HTTPSConnection(self.cluster.nodes["etcd/0"]["addresses"][port], context=context)
         self.addCleanup(etcd.close)
-        etcd.request("POST", path, request if isinstance(request, str) else json.dumps(request))
+        etcd.request(method, path, request if isinstance(request, str) else json.dumps(request))
         answer = etcd.getresponse()
         return answer.status, answer.read()
 
@@ -81,6 +81,11 @@ class StolenKey(unittest.TestCase):
             self.assert_refused("host/1", "/v3/" + path, {"key": encoded(self.root + "vms/victim")})
         with self.assertRaises(OSError):
             self.post("host/1", "/members", {}, port=1)
+
+    def test_only_a_member_may_copy_the_disk_and_no_other_file(self):
+        for node, path, status in (("etcd/1", "snap/db@0", 200), ("etcd/1", "../../../../cluster.json@0", 404),
+                                   ("host/1", "snap/db@0", 403)):
+            self.assertEqual(self.post(node, "/disk/" + path, "", method="GET")[0], status, f"{node}: {path}")
 
     def test_grpc_is_for_members_and_operators(self):
         for node, admitted in ("etcd/1", True), ("host/1", False):

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "etcd/command_line.h"
+#include "etcd/disk_copy.h"
 #include "io/linux/etcd_requests.h"
 #include "registry/names.h"
 #include "registry/rights.h"
@@ -24,6 +25,11 @@ std::optional<Kind> parse_as(const ProxyRules::Request& request, const std::stri
 
 bool is_trusted(const std::string& caller) {
   return caller == "admin" || caller.starts_with("etcd/");
+}
+
+// The supervisor itself answers requests for the disk, so they need a connection of their own.
+bool is_relayed(const std::string& caller, const std::string& opening) {
+  return is_trusted(caller) && !opening.starts_with(std::string("GET ") + kDiskPath);
 }
 
 }  // namespace
@@ -45,8 +51,10 @@ ProxyRules::Decision authorize_etcd_request(const std::string& cluster,
 }
 
 Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& config) {
-  auto authorize = [cluster = config.cluster, reported = std::set<std::string>()](
-                       const ProxyRules::Request& request) mutable {
+  auto authorize = [cluster = config.cluster, disk = config.data / kMemberFolder,
+                    reported = std::set<std::string>()](
+                       const ProxyRules::Request& request) mutable -> ProxyRules::Decision {
+    if (is_trusted(request.caller)) return serve_disk(disk, request.path);
     ProxyRules::Decision decision = authorize_etcd_request(cluster, request);
     if (std::holds_alternative<HttpAnswer>(decision) && reported.insert(request.caller).second) {
       spdlog::warn("refused a request with {}'s certificate; its key may have been stolen",
@@ -57,7 +65,7 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
   auto opened = std::make_unique<AuthProxy>();
   auto proxy =
       HttpsProxy::open(opened->loop_, listen_address(config.etcd[config.id]), config.tls,
-                       {.authorize = authorize, .socket = kEtcdSocket, .trusts = is_trusted});
+                       {.authorize = authorize, .socket = kEtcdSocket, .relays = is_relayed});
   if (!proxy) return fail(proxy);
   opened->proxy_ = std::move(*proxy);
   auto etcd = EtcdGateway::make(opened->loop_, config.etcd_options());

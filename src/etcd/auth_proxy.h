@@ -1,7 +1,8 @@
 // The authorizing proxy on a member's client port. etcd itself listens only on a Unix socket in the
 // member's private runtime folder, so every client passes through here. Operators and other members
-// reach all of etcd. A host or a pool node may read its cluster's keys, and make the changes that
-// registry/rights.h allows it. The supervisor process owns the proxy.
+// reach all of etcd, and may copy this member's disk (disk_copy.h). A host or a pool node may read
+// its cluster's keys, and make the changes that registry/rights.h allows it. The supervisor process
+// owns the proxy.
 #pragma once
 
 #include <thread>

@@ -2,19 +2,16 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-
 #include "base/address.h"
 #include "io/linux/certificate.h"
 
 namespace tierswap {
 namespace {
 
-std::string member_list(const EtcdMemberConfig& config, const EtcdStart& start) {
+std::string member_list(const EtcdMemberConfig& config) {
   std::string list;
-  for (const std::string& peer : start.peers) {
-    const auto id = std::ranges::find(config.peers, peer) - config.peers.begin();
-    list += fmt::format("{}etcd{}=https://{}", list.empty() ? "" : ",", id, peer);
+  for (size_t id = 0; id < config.peers.size(); ++id) {
+    list += fmt::format("{}etcd{}=https://{}", list.empty() ? "" : ",", id, config.peers[id]);
   }
   return list;
 }
@@ -26,7 +23,7 @@ std::string listen_address(const std::string& address) {
   return is_ip(parsed.host) ? address : fmt::format("0.0.0.0:{}", parsed.port);
 }
 
-std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const EtcdStart& start) {
+std::vector<std::string> etcd_command(const EtcdMemberConfig& config, bool alone) {
   const std::string& client = config.etcd[config.id];
   const std::string& peer = config.peers[config.id];
   std::vector<std::string> command = {
@@ -37,10 +34,9 @@ std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const Etcd
       "--advertise-client-urls=https://" + client,
       "--listen-peer-urls=https://" + listen_address(peer),
       "--initial-advertise-peer-urls=https://" + peer,
-      "--initial-cluster=" + member_list(config, start),
+      "--initial-cluster=" + member_list(config),
       "--initial-cluster-token=" + config.cluster,
-      fmt::format("--initial-cluster-state={}", start.joins ? "existing" : "new"),
-      fmt::format("--force-new-cluster={}", start.alone),
+      fmt::format("--force-new-cluster={}", alone),
       "--peer-client-cert-auth",
       "--peer-trusted-ca-file=" + config.tls.ca.string(),
       "--peer-cert-file=" + config.tls.certificate.string(),
@@ -56,8 +52,8 @@ std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const Etcd
   // etcd reads this, its certificate and its key again for each connection.
   if (std::error_code ignored; std::filesystem::exists(revocation_file(config.tls.ca), ignored))
     command.push_back("--peer-crl-file=" + revocation_file(config.tls.ca).string());
-  if (!config.metrics.empty())
-    command.push_back("--listen-metrics-urls=http://" + listen_address(config.metrics));
+  command.push_back(fmt::format("--listen-metrics-urls=unix://{}", kEtcdMetricsSocket));
+  if (!config.metrics.empty()) command.back() += ",http://" + listen_address(config.metrics);
   return command;
 }
 

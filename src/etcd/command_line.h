@@ -11,16 +11,13 @@ inline constexpr const char* kEtcdPeerName = "etcd.tierswap";
 // etcd's client socket. The path is relative to the runtime folder, which is etcd's working
 // directory, because a full path could be too long for a socket. etcd requires the ":0".
 inline constexpr const char* kEtcdSocket = "etcd.sock:0";
-
-struct EtcdStart {
-  std::vector<std::string> peers;  // The members, for an etcd whose disk is empty.
-  bool joins = false;              // Join a running cluster, instead of founding one.
-  bool alone = false;              // Forget the members that the disk knows of.
-};
+// Where the supervisor reads etcd's metrics. Unlike the client socket, it works without a quorum.
+inline constexpr const char* kEtcdMetricsSocket = "metrics.sock:0";
 
 // etcd can listen only on an IP address, so for a DNS name this returns the wildcard address.
 std::string listen_address(const std::string& address);
 
-std::vector<std::string> etcd_command(const EtcdMemberConfig& config, const EtcdStart& start);
+// If `alone`, etcd removes every other member from the membership on its disk.
+std::vector<std::string> etcd_command(const EtcdMemberConfig& config, bool alone);
 
 }  // namespace tierswap

@@ -5,9 +5,11 @@
 #include <boost/asio/experimental/awaitable_operators.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
+#include <boost/beast/core/buffers_to_string.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
@@ -75,8 +77,8 @@ awaitable<Response> forward_request(ServerStream& server, std::string path, std:
 }
 
 awaitable<void> filter_requests(const ProxyState& state, std::string caller, ClientStream& client,
-                                ServerStream& server) {
-  for (beast::flat_buffer buffer(tuning::kProxyMaxRequestBytes);;) {
+                                ServerStream& server, beast::flat_buffer& buffer) {
+  for (;;) {
     http::request_parser<http::string_body> parser;
     parser.body_limit(tuning::kProxyMaxRequestBytes);
     client.next_layer().expires_after(tuning::kProxyIdleTimeout);
@@ -106,17 +108,22 @@ awaitable<void> serve(std::shared_ptr<ProxyState> state, tcp::socket socket) {
   ClientStream client(std::move(socket), state->keys->context());
   client.next_layer().expires_after(tuning::kProxyIoTimeout);
   co_await client.async_handshake(ClientStream::server, use_awaitable);
-  client.next_layer().expires_never();
   const Result<std::string> caller = certified_peer(client.native_handle(), *state->keys);
   if (!caller) co_return;
 
   const ProxyRules& rules = state->rules;
   if (!rules.socket.empty()) co_await server.socket().async_connect({rules.socket}, use_awaitable);
-  if (rules.trusts && rules.trusts(*caller)) {
+  beast::flat_buffer received(tuning::kProxyMaxRequestBytes);
+  client.next_layer().expires_after(tuning::kProxyIdleTimeout);
+  received.commit(co_await asio::async_read(client, received.prepare(ProxyRules::kOpeningBytes),
+                                            use_awaitable));
+  client.next_layer().expires_never();
+  if (rules.relays && rules.relays(*caller, beast::buffers_to_string(received.data()))) {
+    co_await asio::async_write(server, received.data(), use_awaitable);
     const auto is_revoked = [&] { return state->keys->has_revoked_peer(client.native_handle()); };
     co_await (relay(client, server, is_revoked) && relay(server, client, is_revoked));
   } else {
-    co_await filter_requests(*state, *caller, client, server);
+    co_await filter_requests(*state, *caller, client, server, received);
   }
 }
 

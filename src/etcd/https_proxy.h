@@ -20,8 +20,10 @@ struct ProxyRules {
 
   std::function<Decision(const Request&)> authorize;
   std::string socket{};  // The server's. Empty if `authorize` answers every request itself.
-  // A trusted caller's bytes are relayed unread, whatever their protocol.
-  std::function<bool(const std::string& caller)> trusts{};
+  // Whether to relay a connection's bytes unread, whatever their protocol. `opening` is the first
+  // kOpeningBytes of them, and no HTTP request is shorter than that.
+  static constexpr size_t kOpeningBytes = 16;
+  std::function<bool(const std::string& caller, const std::string& opening)> relays{};
 };
 
 class HttpsProxy {

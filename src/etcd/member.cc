@@ -3,13 +3,13 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "daemon/files.h"
 #include "daemon/process.h"
+#include "etcd/catch_up.h"
 #include "etcd/command_line.h"
-#include "etcd/membership.h"
-#include "etcd/quorum_bootstrap.h"
 #include "etcd/supervisor.h"
-#include "etcd/tuning.h"
 #include "etcd/wal_follower.h"
 
 namespace tierswap {
@@ -17,77 +17,54 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A rollback marker with this value matches no disk, so the next start rejoins too.
-constexpr CommitCounter kMatchesNoDisk{};
-
-// The log is deleted before the membership is, so that no crash leaves a disk that belongs to a
-// member which has just been removed.
-Task<EtcdStart> rejoin(const EtcdMemberConfig& config, EtcdMembership& membership,
-                       RollbackMarker& marker) {
-  marker.write(kMatchesNoDisk);
-  std::error_code ignored;
-  fs::remove_all(config.data / "member", ignored);
-  co_await membership.remove_self();
-  co_return EtcdStart{.peers = co_await membership.add_self_as_learner(), .joins = true};
+// After an operator's --alone the other members have new ids, and their earlier disks are void.
+// So is one that was copied under an id from an etcd that was still replaying its log.
+Task<bool> is_listed_under_another_id(std::span<EtcdPeer> peers, uint64_t id) {
+  co_await EtcdPeer::ask_all(peers);
+  co_return std::ranges::any_of(peers, [&](const EtcdPeer& peer) {
+    const auto* running = std::get_if<RunningMember>(&peer.state());
+    return running && running->askers_id != 0 && running->askers_id != id;
+  });
 }
 
-// Rejoining is safe whatever the disk holds, but it needs a quorum of the other members. If most of
-// them have rebooted too there is none, and the quorum bootstrap decides who starts from its disk.
-Task<EtcdStart> rejoin_or_bootstrap(Loop& loop, const EtcdMemberConfig& config,
-                                    EtcdMembership& membership, QuorumBootstrap& bootstrap,
-                                    RollbackMarker& marker) {
-  Retry retry(loop, tuning::kEtcdBootstrapRetry);
-  while (!co_await membership.others_have_quorum()) {
-    if (co_await bootstrap.may_start()) {
-      spdlog::info("every member has answered, and it is safe to start from this disk");
-      co_return EtcdStart{.peers = config.peers};
-    }
-    co_await retry.wait();
-  }
-  bootstrap.withdraw();
-  co_return co_await rejoin(config, membership, marker);
-}
-
-// Decides whether etcd starts from the disk as it is, or without it, as a learner.
-Result<EtcdStart> choose_start(const EtcdMemberConfig& config, EtcdOverride order) {
+// Returns when etcd may start from what is in the data folder.
+Result<> prepare_disk(const EtcdMemberConfig& config, EtcdOverride order) {
   const Result<LockedMarker> locked = lock_marker(config);
   if (!locked) return fail(locked);
-  WalFollower log(config.data);
-  const std::optional<CommitCounter> disk = log.counter();
+  const fs::path member = config.data / kMemberFolder;
+  WalFollower follower(member);
+  const std::optional<CommitCounter> disk = follower.counter();
   const std::optional<CommitCounter> marker = locked->rollback_marker->read();
 
-  const EtcdStart from_disk{.peers = config.peers};
-  if (order == EtcdOverride::alone)
-    return EtcdStart{.peers = {config.peers[config.id]}, .alone = true};
-  if (order == EtcdOverride::trust_disk) {
-    if (disk) return from_disk;
-    return fail(Code::invalid, "this member has no disk to trust; start it without --trust-disk");
+  if (order != EtcdOverride::none) {
+    if (disk) return {};
+    return fail(Code::invalid, "this member has no disk to trust; start it as usual");
   }
   // A sole member has no other to copy from, and none that its old disk could mislead.
-  if (config.peers.size() == 1) return from_disk;
-  if (std::error_code ignored; !marker && fs::exists(config.first_start, ignored)) return from_disk;
+  if (config.peers.size() == 1) return {};
+  if (std::error_code ignored; !marker && fs::exists(config.first_start, ignored)) return {};
 
   LinuxLoop loop;
-  Result<EtcdMembership> membership = EtcdMembership::connect(loop, config);
-  if (!membership) return fail(membership);
-  // A matching marker is not enough: an earlier --trust-disk may have started from a disk whose
-  // member had been removed long before.
+  Result<std::vector<EtcdPeer>> peers = EtcdPeer::connect(loop, config);
+  if (!peers) return fail(peers);
   const bool is_current =
       disk && marker && disk->incarnation == marker->incarnation && *disk >= *marker;
-  if (is_current && (log.member_id() == 0 || !loop.run(membership->was_removed(log.member_id()))))
-    return from_disk;
-  if (marker) locked->rollback_marker->write(kMatchesNoDisk);
+  if (is_current && !loop.run(is_listed_under_another_id(*peers, follower.member_id()))) return {};
 
   // A reboot erases the marker, so the disk may be current or old.
-  const bool rebooted = disk && !marker;
-  spdlog::warn("{}; it rejoins as a learner once the others have a quorum",
-               rebooted ? "this member has rebooted, and cannot confirm that its disk is current"
-                        : "this member's disk is old or empty");
-  auto bootstrap =
-      QuorumBootstrap::join(loop, config, rebooted ? std::optional(log.end()) : std::nullopt);
-  if (!bootstrap) return fail(bootstrap);
-  return loop.run(
-      rejoin_or_bootstrap(loop, config, *membership, *bootstrap, *locked->rollback_marker));
+  const Result<LogSummary> log = summarize_log(member);
+  const WaitingMember self{.log = log.value_or(LogSummary{}),
+                           .lost_data = !log || (marker && !is_current)};
+  spdlog::warn("{}; it catches up before it votes",
+               self.lost_data
+                   ? "this member's disk is old or empty"
+                   : "this member has rebooted, and cannot confirm that its disk is current");
+  const Result<> caught_up =
+      loop.run(catch_up(loop, config, *peers, self, log ? follower.member_id() : 0));
+  if (!caught_up) return caught_up;
+  if (const std::optional<CommitCounter> counter = WalFollower(member).counter())
+    locked->rollback_marker->write(*counter);
+  return {};
 }
 
 }  // namespace
@@ -99,13 +76,13 @@ Result<> run_etcd_member(const EtcdMemberConfig& config, EtcdOverride order) {
   raise_file_limit();
   if (::chdir(config.runtime.c_str()) != 0)
     return fail_errno("cannot enter " + config.runtime.string());
-  ::unlink(kEtcdSocket);  // etcd will not replace the socket that its last run left.
+  // etcd will not replace the sockets that its last run left.
+  for (const char* socket : {kEtcdSocket, kEtcdMetricsSocket}) ::unlink(socket);
   if (Result<> made = make_private_folder(config.data); !made) return made;
-  const Result<EtcdStart> start = choose_start(config, order);
-  if (!start) return fail(start);
+  if (Result<> prepared = prepare_disk(config, order); !prepared) return prepared;
   const Result<Fd> pipe = start_supervisor(config);
   if (!pipe) return fail(pipe);
-  return exec_program(etcd_command(config, *start));
+  return exec_program(etcd_command(config, order == EtcdOverride::alone));
 }
 
 }  // namespace tierswap

@@ -4,6 +4,7 @@
 //
 // - A member never votes from an old or empty disk, which Raft takes for granted. supervisor.h
 //   records how far the log has come, and member.cc compares the disk with that at the next start.
+//   A member whose disk is not confirmed in that way first catches up; see catch_up.h.
 // - A host or a pool node can change only its own records, and none once it is retired; see
 //   auth_proxy.h.
 #pragma once
@@ -19,9 +20,9 @@ enum class EtcdOverride : uint8_t {
   alone,       // Start a new cluster from what this member has.
 };
 
-// Waits until it is safe for this member to start, which may involve emptying its data folder. Then
-// it executes etcd in this process, so that a signal to the process reaches the member. Returns
-// only on failure.
+// Waits until it is safe for this member to start, which may involve replacing its data folder.
+// Then it executes etcd in this process, so that a signal to the process reaches the member.
+// Returns only on failure.
 Result<> run_etcd_member(const EtcdMemberConfig& config, EtcdOverride order);
 
 }  // namespace tierswap

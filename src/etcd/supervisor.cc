@@ -7,7 +7,6 @@
 
 #include "daemon/files.h"
 #include "etcd/auth_proxy.h"
-#include "etcd/membership.h"
 #include "etcd/tuning.h"
 #include "etcd/wal_follower.h"
 #include "io/linux/watch.h"
@@ -30,7 +29,7 @@ Result<> supervise(const EtcdMemberConfig& config, const Fd& pipe) {
   if (!locked) return fail(locked);
   auto proxy = AuthProxy::open(config);
   if (!proxy) return fail(proxy);
-  WalFollower log(config.data);
+  WalFollower log(config.data / kMemberFolder);
   std::optional<CommitCounter> recorded;
   const auto update_marker = [&] {
     const std::optional<CommitCounter> counter = log.counter();
@@ -41,9 +40,7 @@ Result<> supervise(const EtcdMemberConfig& config, const Fd& pipe) {
   };
 
   LinuxLoop loop;
-  Result<EtcdMembership> membership = EtcdMembership::connect(loop, config);
   Scope tasks;
-  if (membership) tasks.spawn(membership->promote_self());
   tasks.spawn(repeat_loop(loop, update_marker));
   loop.run(wait_for_end(loop, pipe));
   proxy->reset();  // Frees the port before the last update, which may wait for the disk.

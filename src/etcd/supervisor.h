@@ -1,6 +1,5 @@
 // The supervisor: a small child process that lives as long as etcd does. It records the position of
-// etcd's log in the rollback marker, asks for the member's promotion if it is a learner, and runs
-// the authorizing proxy.
+// etcd's log in the rollback marker, and runs the authorizing proxy.
 #pragma once
 
 #include "etcd/member_config.h"

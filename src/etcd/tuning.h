@@ -11,24 +11,23 @@ namespace tierswap::tuning {
 // costs more syncs of the log.
 constexpr Duration kEtcdMarkerInterval = 50ms;
 
-// The pause after each request to change etcd's membership, and between reads of the member list.
-// It lets the followers apply a change before the new member's etcd contacts them.
-constexpr Duration kEtcdMembershipPollInterval = 250ms;
+// How often a member that waits to catch up asks the others again. The pause grows, because an
+// attempt that fails late has cost another member a copy of its disk.
+constexpr RetryPolicy kEtcdCatchUpRetry{.delay = 100ms, .max_delay = 1s};
 
-// How long a member with a current disk waits to hear whether it has been removed. It delays every
-// restart by this much while the others have no quorum.
-constexpr Duration kEtcdRemovalCheckTimeout = 1s;
+// How long it waits for each member to say what it is doing. One that takes longer counts as
+// absent, which only delays the start.
+constexpr Duration kEtcdPeerQueryTimeout = 1s;
 
-// How often a member that waits for a quorum asks the others again.
-constexpr RetryPolicy kEtcdBootstrapRetry{.delay = 250ms};
+// How long it waits for a running member to commit a change, which may need an election first.
+constexpr Duration kEtcdCommitTimeout = 3s;
 
-// How long it waits for each answer. A member that takes longer counts as absent, which only delays
-// the start.
-constexpr Duration kEtcdBootstrapQueryTimeout = 1s;
+// How long a copy of a disk may make no progress before it is begun again.
+constexpr Duration kEtcdCopyTimeout = 10s;
 
-// How long the answers must go on allowing a start. An etcd that is still replaying its log gives
-// an old member list, and the other members need time to query this one before it starts.
-constexpr Duration kEtcdBootstrapSettleTime = 1500ms;
+// How much of a file the proxy reads for one request, while its other clients wait. It must exceed
+// etcd's largest entry of 1.5 MiB, since a piece of zeros is taken for the end of a log.
+constexpr size_t kEtcdCopyPieceBytes = 2 * kMiB;
 
 // The proxy's limit on a handshake, on etcd's answer, and on sending a response. It is well above
 // the clients' own timeouts of 1 and 3 s, so it only frees connections that are stuck.

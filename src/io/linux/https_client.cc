@@ -33,6 +33,7 @@ struct Server {
 
 struct Exchange {
   http::request<http::string_body> request;
+  TimerId timer{};
   std::unique_ptr<Stream> stream{};
   bool sent = false;
   bool given_up = false;
@@ -88,7 +89,7 @@ void check_server(Server& server, Exchange& exchange) {
 }
 
 asio::awaitable<HttpAnswer> converse(std::shared_ptr<Server> server,
-                                     std::shared_ptr<Exchange> exchange) {
+                                     std::shared_ptr<Exchange> exchange, HttpsClient::Sink sink) {
   if (server->idle.empty()) {
     co_await connect(*server, *exchange);
   } else {
@@ -102,8 +103,13 @@ asio::awaitable<HttpAnswer> converse(std::shared_ptr<Server> server,
   co_await http::async_write(*exchange->stream, exchange->request, use_awaitable);
   boost::beast::flat_buffer buffer;
   http::response_parser<http::string_body> parser;
-  parser.body_limit(kMaxHttpAnswerBytes);
-  co_await http::async_read(*exchange->stream, buffer, parser, use_awaitable);
+  parser.body_limit(sink ? UINT64_MAX : kMaxHttpAnswerBytes);
+  parser.eager(true);
+  while (!parser.is_done()) {
+    if (parser.is_header_done()) buffer.reserve(tuning::kHttpsReadBytes);
+    co_await http::async_read_some(*exchange->stream, buffer, parser, use_awaitable);
+    if (sink && !exchange->given_up) sink(std::exchange(parser.get().body(), {}));
+  }
 
   if (parser.keep_alive() && !exchange->given_up &&
       server->idle.size() < tuning::kMaxIdleHttpsConnections) {
@@ -130,12 +136,18 @@ class BeastClient final : public HttpsClient {
     return send({http::string_to_verb(method), path, 11, std::move(json)}, timeout);
   }
 
+  Future<HttpAnswer> stream(std::string path, std::string json, Duration timeout,
+                            Sink sink) override {
+    return send({http::verb::post, path, 11, std::move(json)}, timeout, std::move(sink));
+  }
+
   std::optional<std::chrono::sys_seconds> certificate_expiry() const override {
     return server_->certificate_expiry;
   }
 
  private:
-  Future<HttpAnswer> send(http::request<http::string_body> request, Duration timeout) {
+  Future<HttpAnswer> send(http::request<http::string_body> request, Duration timeout,
+                          Sink sink = {}) {
     const auto exchange = std::make_shared<Exchange>(std::move(request));
     exchange->request.set(http::field::host, server_->address.host);
     exchange->request.prepare_payload();
@@ -144,15 +156,26 @@ class BeastClient final : public HttpsClient {
       server->idle.clear();  // Whatever broke this connection has likely broken them too.
       exchange->give_up(std::move(why));
     };
-    const TimerId timer =
-        loop_.at(loop_.now() + timeout, [fail_with] { fail_with("no answer in time"); });
-    asio::co_spawn(loop_.context(), converse(server_, exchange),
-                   [&loop = loop_, timer, exchange, fail_with](const std::exception_ptr& failure,
-                                                               HttpAnswer answer) {
-                     loop.cancel(timer);
-                     if (failure) return fail_with(reason_of(failure));
-                     exchange->answered.set(std::move(answer));
-                   });
+    const auto start_timer = [&loop = loop_, timeout, exchange, fail_with] {
+      exchange->timer =
+          loop.at(loop.now() + timeout, [fail_with] { fail_with("no answer in time"); });
+    };
+    start_timer();
+    Sink on_piece;
+    if (sink) {
+      on_piece = [&loop = loop_, exchange, start_timer, sink = std::move(sink)](ByteView piece) {
+        sink(piece);
+        loop.cancel(exchange->timer);
+        start_timer();
+      };
+    }
+    asio::co_spawn(
+        loop_.context(), converse(server_, exchange, std::move(on_piece)),
+        [&loop = loop_, exchange, fail_with](const std::exception_ptr& failure, HttpAnswer answer) {
+          loop.cancel(exchange->timer);
+          if (failure) return fail_with(reason_of(failure));
+          exchange->answered.set(std::move(answer));
+        });
     return exchange->answered.future();
   }
 

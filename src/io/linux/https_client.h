@@ -32,6 +32,11 @@ class HttpsClient {
   Future<HttpAnswer> post(std::string path, std::string json, Duration timeout) {
     return request("POST", std::move(path), std::move(json), timeout);
   }
+  // A post whose answer may be of any size. Its body goes to `sink` piece by piece, and the timeout
+  // starts again with each piece.
+  using Sink = std::function<void(ByteView)>;
+  virtual Future<HttpAnswer> stream(std::string path, std::string json, Duration timeout,
+                                    Sink sink) = 0;
 };
 
 }  // namespace tierswap

@@ -78,6 +78,9 @@ constexpr Duration kEtcdSlowCallTimeout = 3s;
 // Connections to one server that are kept open. More would save handshakes only in bursts.
 constexpr size_t kMaxIdleHttpsConnections = 2;
 
+// How much of a long HTTPS answer is read at a time: one TLS record. Beast's default is 512 bytes.
+constexpr size_t kHttpsReadBytes = 16 * kKiB;
+
 // How soon a change to a key's files is noticed. Each look is four system calls on the loop.
 constexpr Duration kKeyFileCheckInterval = 1s;
 

@@ -1,0 +1,50 @@
+// Copies a member's disk into a folder beside this member's own, and then exchanges the two in one
+// step. Until then the member's own disk is untouched, so a crash or a failure costs only time.
+//
+// The files are copied in the order in which etcd depends on them: snapshots, the database, the
+// log. A database may be ahead of its snapshot, and a log of its database, as after any crash. So
+// the source need not stop. Only one thread may use a DiskCopy, and its calls block on the disk.
+#pragma once
+
+#include "etcd/peer.h"
+
+namespace tierswap {
+
+// The source's side, which its supervisor answers on the client port.
+inline constexpr const char* kDiskPath = "/disk/";
+HttpAnswer serve_disk(const std::filesystem::path& member, const std::string& path);
+
+// Asks a running member's supervisor about its log. Fails while that member is the leader.
+Task<Result<LogSummary>> fetch_log_summary(EtcdPeer& source);
+
+class DiskCopy {
+ public:
+  // Both delete what is left of a copy that was not installed, or of the disk that one replaced.
+  explicit DiskCopy(const std::filesystem::path& data);
+  ~DiskCopy() { discard(); }
+
+  // With a quorum the database keeps changing, so only etcd can give a consistent copy of it.
+  // Without one etcd may not answer clients, but then the file is at rest.
+  enum class Database : uint8_t { from_etcd, from_file };
+
+  // Fails unless the log that has arrived is whole, and reaches `wanted`.
+  Task<Result<>> fetch(EtcdPeer& source, Database database, LogEnd wanted);
+  // The same for this member's own disk, whose files it only links.
+  Result<> link_own(LogEnd wanted);
+
+  // Makes the copy this member's disk, durably. The arguments are those of adopt_log().
+  Result<> install(uint64_t member_id, uint64_t min_term);
+
+ private:
+  void discard();
+  Result<> prepare();
+  Result<> check(LogEnd wanted) const;
+  Task<Result<>> fetch_files(EtcdPeer& source, nlohmann::json listing, std::string folder);
+  Task<Result<>> fetch_file(EtcdPeer& source, std::string name);
+  Task<Result<>> fetch_database(EtcdPeer& source);
+
+  std::filesystem::path own_;
+  std::filesystem::path copy_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,116 @@
+#include "etcd/peer.h"
+
+#include <nlohmann/json.hpp>
+
+#include "etcd/command_line.h"
+#include "etcd/tuning.h"
+
+namespace tierswap {
+namespace {
+
+using nlohmann::json;
+
+constexpr const char* kQueryPath = "/members";
+constexpr unsigned kHttpOk = 200;
+// Another member's etcd may call the peer port too. It treats this status as a transient failure.
+constexpr unsigned kHttpUnavailable = 503;
+
+// The gateway writes 64-bit numbers as strings.
+uint64_t number_at(const json& message, const std::string& path) {
+  return std::strtoull(message.value(json::json_pointer(path), "").c_str(), nullptr, 10);
+}
+
+}  // namespace
+
+void to_json(json& message, const LogSummary& log) {
+  message = {{"term", log.end.term}, {"index", log.end.index}, {"current_term", log.current_term}};
+}
+
+void from_json(const json& message, LogSummary& log) {
+  log.end = {message.value("term", uint64_t{0}), message.value("index", uint64_t{0})};
+  log.current_term = message.value("current_term", uint64_t{0});
+}
+
+Result<std::unique_ptr<HttpsProxy>> announce(LinuxLoop& loop, const EtcdMemberConfig& config,
+                                             const WaitingMember& self) {
+  json state = self.log;
+  state["lost_data"] = self.lost_data;
+  const auto answer = [body = state.dump()](const ProxyRules::Request& request) {
+    return HttpAnswer{.status = kHttpUnavailable, .body = request.path == kQueryPath ? body : ""};
+  };
+  return HttpsProxy::open(loop, listen_address(config.peers[config.id]), config.tls,
+                          {.authorize = answer});
+}
+
+Result<std::vector<EtcdPeer>> EtcdPeer::connect(LinuxLoop& loop, const EtcdMemberConfig& config) {
+  std::vector<EtcdPeer> peers;
+  for (uint32_t id = 0; id < config.peers.size(); ++id) {
+    if (id == config.id) continue;
+    EtcdPeer& peer = peers.emplace_back();
+    peer.id_ = id;
+    peer.url_ = "https://" + config.peers[id];
+    peer.askers_url_ = "https://" + config.peers[config.id];
+    for (const auto& [client, address] : {std::pair{&peer.peer_port_, config.peers[id]},
+                                          {&peer.etcd_, config.etcd[id]},
+                                          {&peer.supervisor_, config.etcd[id]}}) {
+      auto made = HttpsClient::make(loop, address, config.tls, "etcd/" + std::to_string(id));
+      if (!made) return fail(made);
+      *client = std::move(*made);
+    }
+  }
+  return peers;
+}
+
+Task<> EtcdPeer::ask_all(std::span<EtcdPeer> peers) {
+  std::vector<Future<HttpAnswer>> answers;
+  for (const EtcdPeer& peer : peers)
+    answers.push_back(peer.peer_port_->get(kQueryPath, tuning::kEtcdPeerQueryTimeout));
+  for (size_t i = 0; i < peers.size(); ++i)
+    peers[i].state_ = peers[i].state_in(co_await answers[i]);
+}
+
+// The list of an etcd that has only just begun to replay its log is empty.
+MemberState EtcdPeer::state_in(const HttpAnswer& answer) const {
+  const json reply = json::parse(answer.body, nullptr, /*allow_exceptions=*/false);
+  if (reply.contains("lost_data"))
+    return WaitingMember{.log = reply, .lost_data = reply.value("lost_data", true)};
+  if (!reply.is_array()) return AbsentMember{};
+  RunningMember running;
+  bool is_listed = false;
+  for (const json& member : reply) {
+    const std::string url = member.value("/peerURLs/0"_json_pointer, "");
+    const bool votes = !member.value("isLearner", false);
+    running.voters += votes;
+    if (url == askers_url_) running.askers_id = member.value("id", uint64_t{0});
+    if (url == url_) running.is_voter = votes;
+    is_listed |= url == url_;
+  }
+  return is_listed ? MemberState(running) : AbsentMember{};
+}
+
+Task<Result<json>> EtcdPeer::call(std::string method, std::string request) {
+  const HttpAnswer answer =
+      co_await etcd_->post("/v3/" + method, std::move(request), tuning::kEtcdCommitTimeout);
+  json reply = json::parse(answer.body, nullptr, /*allow_exceptions=*/false);
+  if (answer.status != kHttpOk || !reply.is_object())
+    co_return fail(Code::unreachable, method + ": " + answer.body);
+  co_return Result<json>(std::in_place, std::move(reply));
+}
+
+// It deletes the key "\0", which nobody writes. The member answers once it has applied that.
+Task<Result<LogEnd>> EtcdPeer::commit_barrier() {
+  const Result<json> committed = co_await call("kv/deleterange", R"({"key": "AA=="})");
+  if (!committed) co_return fail(committed);
+  const Result<json> status = co_await call("maintenance/status", "{}");
+  if (!status) co_return fail(status);
+  co_return LogEnd{number_at(*status, "/raftTerm"), number_at(*status, "/raftIndex")};
+}
+
+Task<Result<uint64_t>> EtcdPeer::add_asker() {
+  const json request = {{"peerURLs", {askers_url_}}};
+  const Result<json> added = co_await call("cluster/member/add", request.dump());
+  if (!added) co_return fail(added);
+  co_return number_at(*added, "/member/ID");
+}
+
+}  // namespace tierswap

@@ -1,0 +1,74 @@
+// Another member of etcd, as a member that is about to start sees it. Only the thread of the loop
+// that it was given may use it.
+//
+// Every member answers `GET /members` on its peer port. A running etcd does so with its member
+// list, even without a quorum. A member that waits to catch up does so with a WaitingMember.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <span>
+#include <variant>
+
+#include "etcd/https_proxy.h"
+#include "etcd/member_config.h"
+#include "etcd/wal.h"
+
+namespace tierswap {
+
+struct AbsentMember {};
+
+struct RunningMember {
+  size_t voters = 0;       // In its member list.
+  bool is_voter = false;   // Only an operator's own change to the membership makes it a learner.
+  uint64_t askers_id = 0;  // The id under which it lists the member that asked, or zero.
+};
+
+struct WaitingMember {
+  LogSummary log;
+  bool lost_data = false;  // It knows that its disk is old, empty or damaged.
+};
+
+using MemberState = std::variant<AbsentMember, RunningMember, WaitingMember>;
+
+// Answers on this member's peer port, for as long as the result lives.
+Result<std::unique_ptr<HttpsProxy>> announce(LinuxLoop& loop, const EtcdMemberConfig& config,
+                                             const WaitingMember& self);
+
+class EtcdPeer {
+ public:
+  // All members but this one.
+  static Result<std::vector<EtcdPeer>> connect(LinuxLoop& loop, const EtcdMemberConfig& config);
+  // Asks them all at once, and sets each one's state().
+  static Task<> ask_all(std::span<EtcdPeer> peers);
+
+  uint32_t id() const { return id_; }
+  const MemberState& state() const { return state_; }
+
+  // The rest is for a running member.
+
+  // Has a quorum commit an entry that changes nothing. Returns a log end at or after that entry.
+  Task<Result<LogEnd>> commit_barrier();
+  // Adds the member that asks as a voter, and returns its id.
+  Task<Result<uint64_t>> add_asker();
+  // Its client port, for requests to etcd and to the supervisor. The two need separate connections.
+  HttpsClient& etcd() { return *etcd_; }
+  HttpsClient& supervisor() { return *supervisor_; }
+
+ private:
+  MemberState state_in(const HttpAnswer& answer) const;
+  Task<Result<nlohmann::json>> call(std::string method, std::string request);
+
+  uint32_t id_ = 0;
+  std::string url_;
+  std::string askers_url_;
+  std::unique_ptr<HttpsClient> peer_port_;
+  std::unique_ptr<HttpsClient> etcd_;
+  std::unique_ptr<HttpsClient> supervisor_;
+  MemberState state_;
+};
+
+// LogSummary as JSON.
+void to_json(nlohmann::json& message, const LogSummary& log);
+void from_json(const nlohmann::json& message, LogSummary& log);
+
+}  // namespace tierswap

@@ -124,6 +124,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [015 Noticing an old disk](015-noticing-an-old-disk.md) | The change in etcd that issues an incarnation also raises the disk's commit counter |
 | [016 Starting etcd members](016-starting-etcd-members.md) | A supervisor follows etcd's log, and a member whose disk went back rejoins as a learner |
 | [091 A roll call](091-a-roll-call.md) | Rebooted members hear from all the others, and no quorum forms without the newest log |
+| [220 Catching up by copying a disk](220-catching-up-by-copying-a-disk.md) | Replaces the learners of 016 and the ranking of 091: etcd's membership never changes, and a member copies another's disk before it votes |
 | [071 The wrong disk](071-the-wrong-disk.md) | A host changes nothing until a recovery is possible, and stops if its file is deleted |
 | [120 A read that fails](120-a-read-that-fails.md) | Only bytes that were read and are wrong give up a page or a disk |
 | [145 The wrong secret](145-the-wrong-secret.md) | A check value on the disk and in etcd stops the host before it changes anything |
@@ -187,6 +188,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [142 Bad data in the last commit](142-bad-data-in-the-last-commit.md) | What can be told from a torn write, and why the rest would take a second sync |
 | [215 A write in doubt](215-a-write-in-doubt.md) | A page keeps its former record until its new one can be read, so a passing read error costs no page |
 | [216 A read error is not damage](216-a-read-error-is-not-damage.md) | A replay tells an outage of the device from a bad sector, and says "damaged" only if both copies were read |
+| [221 A campaign against etcd's members](221-a-campaign-against-etcd.md) | Seeded faults on real processes; random faults alone seldom test safety, so one round in three builds a lagging majority |
 | [180 An external etcd](180-an-external-etcd.md) | A node makes its own writes conditional on not being retired; etcd's roles cannot replace the proxy |
 | [185 One way to retry](185-one-way-to-retry.md) | A small object paces a loop that the caller writes; pings share the adaptive timeout |
 | [189 Checking the stronger promises](189-checking-the-stronger-promises.md) | 33 new scenarios and real power loss; two ways to read stale pages, and four lesser findings |

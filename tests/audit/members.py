@@ -9,6 +9,7 @@ from contextlib import ExitStack, closing
 from http.client import HTTPSConnection
 from pathlib import Path
 
+from etcd_campaign import Campaign
 from stages import discard_when_asked, during, pool_pages, populate, sweep
 
 
@@ -104,6 +105,21 @@ def member_gone_for_good(rig):
         rig.heal()
         during(rig.down("host/0", "wipe"), 0)
         rig.vm(way)
+
+
+def play_campaign(rig, size, rounds):
+    """Guests are under load meanwhile, and must not notice."""
+    populate(rig, options=[f"--etcd-nodes={size}"])
+    with rig.fault("campaign", rig.find("etcd/*")) as members:
+        Campaign(members, Path(rig.cluster, "keys"), seed=2, bulk=True).run(rounds)
+
+
+def campaign_of_three(rig):
+    play_campaign(rig, size=3, rounds=18)
+
+
+def campaign_of_five(rig):
+    play_campaign(rig, size=5, rounds=12)
 
 
 def ask_etcd(rig, holder, call, request):

@@ -18,7 +18,7 @@ class Node:
         self.ports = [int(address.rpartition(":")[2]) for address in entry["addresses"]]
         self.old_data = self.data.with_name("old-" + self.data.name)
         self.old_runtime = {}
-        self.handle, self.tenants = os.pidfd_open(self.pid), {}
+        self.handle, self.tenants, self.process = os.pidfd_open(self.pid), {}, None
 
     def alive(self, within_s=0):
         return not select.select([self.handle], [], [], within_s)[0]
@@ -45,6 +45,8 @@ class Node:
     def kill(self):
         self.signal(signal.SIGKILL)
         self.alive(within_s=60)
+        if self.process:
+            self.process.poll()
 
     def spawn(self, *options):
         with open(self.log, "a") as log:

@@ -371,8 +371,15 @@ TEST_F(PoolRollback, AnIdlePoolWritesNothing) {
     for (const size_t i : {0, 1, 2}) bytes += node(i).status().nvm_written_bytes();
     return bytes;
   };
-  world.run_for(15s);  // The nodes are filled unevenly, and first rebalance.
-  const uint64_t before = written();
+  const auto used = [this] {
+    return std::array{node(0).status().used_bytes(), node(1).status().used_bytes(),
+                      node(2).status().used_bytes()};
+  };
+  world.run_for(5s);
+  uint64_t before = written();
+  const auto used_before = used();
+  world.run_for(10s);
+  if (used() != used_before) before = written();  // The nodes were uneven, and have rebalanced.
   world.run_for(60s);
   EXPECT_EQ(written(), before);
 }

@@ -152,8 +152,11 @@ class DoctoredHistories(unittest.TestCase):
     def test_only_an_outage_of_its_host_or_the_pool_casts_doubt_on_a_count_of_pool_pages(self):
         gone, wipe, in_pool = read(None, 30, 31, EIO), fault("wipe", "host/0", 20, 21), status(10, used=8192)
         in_pool[2]["vms"][0].update(local_bytes=0, pool_bytes=8192)
-        for target, expected in ("host/0", ""), ("pool/0", ""), ("host/1", "lost"), ("etcd/0", "lost"):
-            self.assertEqual(self.verdict(gone, faults=[fault("cut", target, 9, 19), wipe], samples=[in_pool]), expected, target)
+        for targets, expected in ("host/0", ""), ("pool/0 pool/1", ""), ("pool/0", "lost"), ("host/1", "lost"), ("etcd/0", "lost"):
+            cuts = [fault("cut", target, 9, 19) for target in targets.split()]
+            self.assertEqual(self.verdict(gone, faults=[*cuts, wipe], samples=[in_pool]), expected, targets)
+        from_etcd = fault("cut", "host/0", 9, 19, others="etcd/*")
+        self.assertEqual(self.verdict(gone, faults=[from_etcd, wipe], samples=[in_pool]), "lost")
 
     def test_a_read_from_before_the_disk_was_lost_does_not_count_as_spared(self):
         self.assertEqual(self.verdict(read(1, 20.1, 20.2), faults=[fault("wipe", "host/0", 20, 21, spares={"vm": 1})]), "lost")

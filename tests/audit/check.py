@@ -104,9 +104,9 @@ def check_pool_pages_return(history, excuses):
     for request in history.requests:
         by_vm[request.vm].append(request)
     for vm, requests in by_vm.items():
-        harms, outages = sorted(excuses.losses(vm)), excuses.may_delay_catalog(vm)
-        settled = [(began, ended, status) for began, ended, status in history.samples if status["healthy"] and not any(
-            fault["start"] < ended + MOVE_S and began < fault["end"] for fault in outages)]
+        harms = sorted(excuses.losses(vm))
+        settled = [(began, ended, status) for began, ended, status in history.samples
+                   if status["healthy"] and not excuses.may_delay_catalog(vm, began, ended + MOVE_S)]
         for fault in (fault for fault in excuses.of_host(vm) if fault["do"] in ("wipe", "rollback")):
             before = [(began, seen) for began, ended, status in settled if ended < fault["start"] for seen in status["vms"] if seen["name"] == vm]
             if not before:

@@ -110,11 +110,14 @@ def reboot_with_minority_away(rig):
             during(rig.down(rebooted, "reboot"), 0, 0)
             rig.expect(serves(rig.uris["recent"], 40), f"it did not serve after a reboot of {rebooted}")
         read_back(rig, "recent")
-    with rig.down("pool/[13]"):
-        during(rig.down("host/* pool/[024]", "reboot"), 0, 0)
-        rig.wait_for("the status to name the override", lambda: "trust-disk" in rig.command("status").stdout, patience_s=30)
-        rig.expect(not serves(rig.uris["recent"], 3), "it served on the word of nodes that nobody had confirmed")
-    read_back(rig, "recent")
+    for away, rebooted in ("pool/[13]", "host/* pool/[024]"), ("pool/[04]", "host/* pool/[123] etcd/*"):
+        rig.each_page("recent", "write")
+        with rig.down(away):
+            during(rig.down(rebooted, "reboot"), 0, 0)
+            rig.wait_for("the status to name the override", lambda: "trust-disk" in rig.command("status").stdout, patience_s=30)
+            rig.expect(not serves(rig.uris["recent"], 3), "it served on the word of nodes that nobody had confirmed")
+        rig.expect(serves(rig.uris["recent"], 40), f"it did not serve once {away} were back")
+        read_back(rig, "recent")
 
 
 def trusted_disk(rig):

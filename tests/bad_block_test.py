@@ -10,7 +10,7 @@ import zlib
 from contextlib import suppress
 from pathlib import Path
 
-from cluster import Cluster, run, wait_until
+from cluster import RECOVERY_S, Cluster, run, wait_until
 from nbd_client import PAGE, NbdClient
 
 SECTOR = 512
@@ -43,7 +43,7 @@ class BadBlocks(unittest.TestCase):
         return max(Path(self.cluster.nodes[name]["data"]).iterdir(), key=lambda file: file.stat().st_size)
 
     def write(self, pages):
-        with NbdClient(self.uri) as disk:
+        with NbdClient(self.uri, RECOVERY_S) as disk:
             for page in pages:
                 self.contents[page] = os.urandom(PAGE)
                 self.assertEqual(disk.write(page * PAGE, self.contents[page]), 0)
@@ -66,17 +66,17 @@ class BadBlocks(unittest.TestCase):
 
     def connect(self):
         with suppress(OSError):
-            return NbdClient(self.uri)
+            return NbdClient(self.uri, RECOVERY_S)
 
     def expect_every_page_back(self):
         self.cluster.restart("host/0")
-        with wait_until(self.connect, self.cluster.logs) as disk:
+        with wait_until(self.connect, self.cluster.logs, RECOVERY_S) as disk:
             wrong = [page for page, contents in self.contents.items() if disk.read(page * PAGE, PAGE) != contents]
         self.assertEqual(wrong, [])
 
     def expect_refusal(self, name):
         before = self.file_of(name).read_bytes()
-        done = run(*self.cluster.nodes[name]["argv"], check=False, timeout=60)
+        done = run(*self.cluster.nodes[name]["argv"], check=False, timeout=RECOVERY_S)
         self.assertNotEqual(done.returncode, 0)
         self.assertRegex(done.stderr, "the NVM is damaged.*empty the data folder.*loses")
         self.assertTrue(self.file_of(name).read_bytes() == before)
@@ -119,7 +119,7 @@ class BadBlocks(unittest.TestCase):
             self.cluster.wipe(name)
             self.cluster.restart(name)
             wait_until(lambda: name not in {problem["node"] for problem in self.cluster.status()["problems"]
-                                            if problem["code"] != "PAGES_LOST"}, self.cluster.logs)
+                                            if problem["code"] != "PAGES_LOST"}, self.cluster.logs, RECOVERY_S)
 
     def test_the_last_superblock_is_enough(self):
         self.cluster.kill("host/0")

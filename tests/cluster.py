@@ -12,6 +12,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 TIERSWAP = os.environ.get("TIERSWAP", str(ROOT / "build" / "tierswap"))
 PATIENCE_S = 120  # Long enough for a small, busy machine. No test is about speed.
+RECOVERY_S = 25  # The tests of faults give a node this long to start, recover or answer. It takes a second or two.
 
 
 def run(*argv, check=True, timeout=5 * PATIENCE_S, **options):
@@ -110,8 +111,8 @@ class Cluster:
     def vm(self, name):
         return json.loads(self.command("vm", "show", name, "--json").stdout)
 
-    def wait_healthy(self):
-        wait_until(lambda: self.status()["healthy"], lambda: f"health:\n{self.command('status').stdout}{self.logs()}")
+    def wait_healthy(self, patience_s=PATIENCE_S):
+        wait_until(lambda: self.status()["healthy"], lambda: f"health:\n{self.command('status').stdout}{self.logs()}", patience_s)
 
     def config(self, name):
         return Path(self.nodes[name]["argv"][-1])

@@ -8,7 +8,7 @@ import signal
 import time
 import unittest
 
-from cluster import PATIENCE_S, Cluster, tierswap, wait_until
+from cluster import RECOVERY_S, Cluster, tierswap, wait_until
 from nbd_client import PAGE, NbdClient
 
 HOST = "host/0"
@@ -35,13 +35,13 @@ class HostStart(unittest.TestCase):
 
     def try_connect(self):
         try:
-            return NbdClient(self.uri)
+            return NbdClient(self.uri, RECOVERY_S)
         except OSError:
             return None
 
     def connect(self):
         """Connects the moment that the host serves, so that even its first answer is checked."""
-        deadline = time.monotonic() + 120
+        deadline = time.monotonic() + RECOVERY_S
         while not (disk := self.try_connect()):
             self.assertLess(time.monotonic(), deadline, self.cluster.logs())
             time.sleep(0.0005)
@@ -66,7 +66,7 @@ class HostStart(unittest.TestCase):
             return next((problem for problem in self.cluster.status()["problems"]
                          if problem["node"] == HOST and words in str(problem)), None)
 
-        return wait_until(problem, lambda: f"'{words}' in:\n{self.cluster.command('status').stdout}")
+        return wait_until(problem, lambda: f"'{words}' in:\n{self.cluster.command('status').stdout}", RECOVERY_S)
 
     def settle(self):
         """Returns how many pages are in the pool, once moves have ended and each has two copies."""
@@ -82,7 +82,7 @@ class HostStart(unittest.TestCase):
         for name in names:
             self.cluster.wipe(name)
 
-    def await_repair(self, patience_s=PATIENCE_S):
+    def await_repair(self, patience_s=RECOVERY_S):
         time.sleep(14)  # A node counts as absent after ten seconds.
         wait_until(lambda: self.cluster.status()["pool"]["single_copy_bytes"] == 0, "second copies", patience_s)
 
@@ -120,6 +120,25 @@ class OldDiskTest(HostStart):
         self.cluster.restart(*others)
         self.assertEqual(set(self.versions()), {LOST})
 
+    def expect_nothing_old_without_etcd(self, reboots):
+        self.roll_back_data_and_runtime_folders()
+        if reboots:
+            self.cluster.forget_uptime(HOST)
+        self.cluster.kill("etcd/0")
+        self.cluster.restart(HOST)
+        self.waits_for("after losing its disk")
+        for _ in range(100):
+            self.assertIsNone(self.try_connect())
+            time.sleep(0.05)
+        self.cluster.restart("etcd/0")
+        self.assertEqual(set(self.versions()), {LOST})
+
+    def test_it_does_not_serve_while_etcd_is_down_and_the_pool_is_up(self):
+        self.expect_nothing_old_without_etcd(reboots=False)
+
+    def test_nor_does_it_after_a_reboot(self):
+        self.expect_nothing_old_without_etcd(reboots=True)
+
     def test_after_a_reboot_the_pool_exposes_a_disk_from_within_an_outage_of_etcd(self):
         self.cluster.kill("etcd/0")
         self.roll_back_data_and_runtime_folders()
@@ -153,7 +172,7 @@ class ReplacedMachineTest(HostStart):
         self.cluster.restart(HOST, extra=flags)
 
     def assert_refuses(self, config):
-        refusal = tierswap("host", "--config", config, check=False, timeout=PATIENCE_S)
+        refusal = tierswap("host", "--config", config, check=False, timeout=RECOVERY_S)
         self.assertNotEqual(refusal.returncode, 0)
         self.assertRegex(refusal.stderr, "this machine was replaced.*Disable this service.*--take-over")
 
@@ -225,7 +244,7 @@ class RefusedWriteTest(HostStart):
         page = self.versions().index(1)
 
         for spared in range(3):
-            self.cluster.wait_healthy()
+            self.cluster.wait_healthy(RECOVERY_S)
             away = [f"pool/{node}" for node in range(3) if node != spared]
             for name in away:
                 self.cluster.signal(name, signal.SIGSTOP)

@@ -10,10 +10,10 @@ READ, WRITE, DISCONNECT, FLUSH, TRIM, WRITE_ZEROES = 0, 1, 2, 3, 4, 6
 PAGE = 4096
 
 
-def connect(uri):
+def connect(uri, patience_s=PATIENCE_S):
     """Returns a socket on which nothing has been said yet."""
     raw = socket.socket(socket.AF_UNIX)
-    raw.settimeout(PATIENCE_S)
+    raw.settimeout(patience_s)
     try:
         raw.connect(unquote(uri.split("socket=")[1]))
     except OSError:
@@ -27,8 +27,8 @@ def header(command, offset, length, cookie=0, flags=0):
 
 
 class NbdClient:
-    def __init__(self, uri):
-        self.socket = connect(uri)
+    def __init__(self, uri, patience_s=PATIENCE_S):
+        self.socket = connect(uri, patience_s)
         try:
             self.receive(18)
             self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0))

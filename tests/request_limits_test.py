@@ -10,12 +10,12 @@ import threading
 import unittest
 from pathlib import Path
 
-from cluster import Cluster, wait_until
+from cluster import RECOVERY_S, Cluster, wait_until
 from nbd_client import PAGE, READ, TRIM, WRITE, NbdClient, connect, header
 
 MIB = 1 << 20
 MOST_PARKED, MOST_CONNECTIONS, BYTES_PER_VM = 65536, 32, 16 * MIB
-IDLE_ETCD_CONNECTIONS = 2  # A host keeps at most so many to each member.
+IDLE_ETCD_CONNECTIONS = 2 * 2  # The control loop and the one shard each keep at most two to a member.
 POOLED = random.Random(1).randbytes(8 * MIB)
 
 
@@ -24,13 +24,14 @@ def next_reply(client):
     return struct.unpack(">IIQ", client.receive(16))[1:]
 
 
-def local_files(process):
-    """Counts descriptors other than network sockets, which a host may open to etcd at any time."""
+def descriptors(process, etcd_port):
+    """Returns how many are not connections to etcd, and how many are. A host opens those at any time."""
     with contextlib.suppress(FileNotFoundError):
         targets = [os.readlink(fd) for fd in (process / "fd").iterdir()]
-        unix = {f"socket:[{line.split()[6]}]" for line in (process / "net/unix").read_text().splitlines()[1:]}
-        return sum(target in unix or not target.startswith("socket:") for target in targets)
-    return local_files(process)  # One was closed meanwhile.
+        rows = map(str.split, (process / "net/tcp").read_text().splitlines())
+        to_etcd = {f"socket:[{row[9]}]" for row in rows if row[2].endswith(f":{etcd_port:04X}")}.intersection(targets)
+        return len(targets) - len(to_etcd), len(to_etcd)
+    return descriptors(process, etcd_port)  # One was closed meanwhile.
 
 
 class PoolDown(unittest.TestCase):
@@ -38,7 +39,7 @@ class PoolDown(unittest.TestCase):
 
     def setUp(self):
         self.cluster = self.enterContext(Cluster(pool_nodes=2, etcd_nodes=1, host_dram="1MiB", pool_node_nvm="256MiB"))
-        self.a, self.b = (self.enterContext(NbdClient(self.cluster.add_vm(name))) for name in "ab")
+        self.a, self.b = (self.enterContext(NbdClient(self.cluster.add_vm(name), RECOVERY_S)) for name in "ab")
         for client in self.a, self.b:
             self.assertEqual(client.write(0, POOLED), 0)
         with NbdClient(self.cluster.add_vm("filler", "64MiB")) as filler:
@@ -92,21 +93,21 @@ class Floods(unittest.TestCase):
     def test_what_a_vm_can_hold_does_not_grow_with_its_connections(self):
         daemon = Path(f"/proc/{self.cluster.nodes['host/0']['pid']}")
         peak = lambda: int(re.search(r"VmHWM:\s*(\d+)", (daemon / "status").read_text())[1]) << 10
-        files = lambda: local_files(daemon)
+        etcd_port = int(re.search(r'(?s)\betcd = \[.*?:(\d+)', self.cluster.config("host/0").read_text())[1])
+        files = lambda: descriptors(daemon, etcd_port)
         uri = self.cluster.add_vm("greedy", "64MiB")
-        neighbour = self.enterContext(NbdClient(self.cluster.add_vm("neighbour", "64MiB")))
+        neighbour = self.enterContext(NbdClient(self.cluster.add_vm("neighbour", "64MiB"), RECOVERY_S))
         self.assertEqual(neighbour.write(0, b"kept"), 0)
-        all_files = lambda: len(os.listdir(daemon / "fd"))
-        peak_before, files_before, all_before = peak(), files(), all_files()
+        peak_before, files_before = peak(), files()[0]
 
         for length in (PAGE, MIB, 32 * MIB, 64 * MIB) * 25:
             self.enterContext(connect(uri))
             with contextlib.suppress(ConnectionError):
-                self.enterContext(NbdClient(uri)).socket.sendall(header(READ, 0, length) * 3000)
+                self.enterContext(NbdClient(uri, RECOVERY_S)).socket.sendall(header(READ, 0, length) * 3000)
         self.assertEqual(neighbour.write(PAGE, b"more"), 0)
         self.assertEqual(neighbour.read(0, 64 * MIB)[:4], b"kept")
-        wait_until(lambda: files() <= files_before + MOST_CONNECTIONS, "the extra connections to be closed")
-        wait_until(lambda: all_files() <= all_before + MOST_CONNECTIONS + IDLE_ETCD_CONNECTIONS, "network sockets to be closed")
+        wait_until(lambda: files()[0] <= files_before + MOST_CONNECTIONS, "the extra connections to be closed", RECOVERY_S)
+        wait_until(lambda: 0 < files()[1] <= IDLE_ETCD_CONNECTIONS, "only idle connections to etcd", RECOVERY_S)
         if b"__asan_init" not in (daemon / "exe").read_bytes():  # That keeps freed memory.
             self.assertLess(peak() - peak_before, BYTES_PER_VM + 4 * MIB)
 

@@ -5,7 +5,7 @@ import re
 import unittest
 from pathlib import Path
 
-from cluster import PATIENCE_S, Cluster, run, tierswap
+from cluster import RECOVERY_S, Cluster, run, tierswap
 from nbd_client import PAGE, TRIM, WRITE, NbdClient, header
 
 MIB, GIB = 1 << 20, 1 << 30
@@ -34,12 +34,12 @@ class ThinVmCase(unittest.TestCase):
         self.fail("not even 32 GiB are admitted")
 
     def write_neighbour(self, start, end):
-        with NbdClient(self.neighbour) as client:
+        with NbdClient(self.neighbour, RECOVERY_S) as client:
             for offset in range(start, end, MIB // 4):
                 self.assertEqual(client.write(offset, self.contents[offset : offset + MIB // 4]), 0)
 
     def check_neighbour(self, end):
-        with NbdClient(self.neighbour) as client:
+        with NbdClient(self.neighbour, RECOVERY_S) as client:
             for offset in range(0, end, MIB // 4):
                 self.assertTrue(client.read(offset, MIB // 4) == self.contents[offset : offset + MIB // 4], offset)
 
@@ -48,7 +48,7 @@ class ThinVmCase(unittest.TestCase):
         if lose_disk:
             self.cluster.wipe("host/0")
         self.cluster.restart("host/0")
-        self.cluster.wait_healthy()
+        self.cluster.wait_healthy(RECOVERY_S)
 
 
 class DiscardAfterDiskLossTest(ThinVmCase):
@@ -57,12 +57,12 @@ class DiscardAfterDiskLossTest(ThinVmCase):
         thin = self.add_largest(quota)
         self.restart(lose_disk=True)
         self.write_neighbour(0, len(self.contents))
-        with NbdClient(thin) as client:
+        with NbdClient(thin, RECOVERY_S) as client:
             for offset in range(GIB, client.size, GIB):
                 self.assertEqual(client.ask(TRIM, offset, GIB), 0)
         self.write_neighbour(0, MIB)
         self.restart()
-        with NbdClient(thin) as client:
+        with NbdClient(thin, RECOVERY_S) as client:
             self.assertEqual(client.read(GIB, PAGE) + client.read(client.size - PAGE, PAGE), bytes(2 * PAGE))
             self.assertRaises(OSError, client.read, GIB - PAGE, PAGE)
         self.check_neighbour(len(self.contents))
@@ -86,12 +86,12 @@ class SmallerDiskTest(ThinVmCase):
         config = self.cluster.config("host/0")
         before = config.read_text()
         config.write_text(re.sub(r"(?m)^nvm = .*", 'nvm = "16MiB"', before))
-        done = run(*self.cluster.nodes["host/0"]["argv"], check=False, timeout=PATIENCE_S)
+        done = run(*self.cluster.nodes["host/0"]["argv"], check=False, timeout=RECOVERY_S)
         self.assertIn("set `nvm` as it was", done.stderr)
         config.write_text(before)
         self.cluster.wipe("host/0")
         self.cluster.restart("host/0")
-        self.cluster.wait_healthy()
+        self.cluster.wait_healthy(RECOVERY_S)
         self.write_neighbour(0, MIB)
 
 
@@ -103,7 +103,7 @@ class ScatteredWritesTest(ThinVmCase):
     def test_pages_that_were_freed_cost_nothing(self):
         self.start("16MiB")
         self.write_neighbour(0, 4 * MIB)
-        with NbdClient(self.add_largest("1MiB")) as client:
+        with NbdClient(self.add_largest("1MiB"), RECOVERY_S) as client:
             before = self.resident_bytes()
             for first in range(0, client.size, 128 * MIB):
                 offsets = range(first, first + 128 * MIB, 2 * MIB)
@@ -123,7 +123,7 @@ class IndexMemoryTest(unittest.TestCase):
         config.write_text(re.sub(r"(?m)^index_memory = .*", 'index_memory = "2MiB"', config.read_text()))
         cluster.kill("host/0")
         cluster.restart("host/0")
-        cluster.wait_healthy()
+        cluster.wait_healthy(RECOVERY_S)
         verdicts = []
         for vms in range(1, 4):
             options = ("--hosts", 1, "--vms", vms, "--vm-memory", "48MiB", "--overcommit", 2, "--host-nvm", "64MiB")

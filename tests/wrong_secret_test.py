@@ -5,7 +5,7 @@ import re
 import unittest
 from pathlib import Path
 
-from cluster import PATIENCE_S, Cluster, run
+from cluster import RECOVERY_S, Cluster, run
 from nbd_client import PAGE, NbdClient
 
 PAGES = 3072  # Incompressible, and more than the host's NVM holds.
@@ -17,7 +17,7 @@ class WrongSecret(unittest.TestCase):
         self.uri = self.cluster.add_vm("vm0", size=PAGES * PAGE)
         dice = random.Random(1)
         self.contents = [dice.randbytes(PAGE) for _ in range(PAGES)]
-        with NbdClient(self.uri) as disk:
+        with NbdClient(self.uri, RECOVERY_S) as disk:
             for first in range(0, PAGES, 64):
                 self.assertEqual(disk.write(first * PAGE, b"".join(self.contents[first:first + 64])), 0)
 
@@ -27,7 +27,7 @@ class WrongSecret(unittest.TestCase):
         secret = config.parent / re.search(r'(?m)^secret = "(.*)"', config.read_text())[1]
         right = secret.read_bytes()
         secret.write_bytes(bytes([right[0] ^ 1]) + right[1:])
-        ended = run(*self.cluster.nodes["host/0"]["argv"], check=False, timeout=PATIENCE_S)
+        ended = run(*self.cluster.nodes["host/0"]["argv"], check=False, timeout=RECOVERY_S)
         secret.write_bytes(right)
         self.assertNotEqual(ended.returncode, 0)
         return ended.stderr
@@ -35,9 +35,9 @@ class WrongSecret(unittest.TestCase):
     def readable_pages(self):
         """Starts the host, and checks the contents of every page that it returns."""
         self.cluster.restart("host/0")
-        self.cluster.wait_healthy()
+        self.cluster.wait_healthy(RECOVERY_S)
         readable = 0
-        with NbdClient(self.uri) as disk:
+        with NbdClient(self.uri, RECOVERY_S) as disk:
             for page, contents in enumerate(self.contents):
                 try:
                     self.assertTrue(disk.read(page * PAGE, PAGE) == contents, f"page {page} is wrong")

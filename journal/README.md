@@ -195,6 +195,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [210 Good records beside a bad one](210-good-records-beside-a-bad-one.md) | A bad block is copied as it reads, and damaged copies back each other up only if they read the same |
 | [211 An exact check for lost pages](211-an-exact-check-for-lost-pages.md) | The simulator judges each loss from the records on its disks, before and after each fault |
 | [212 The 85% line again](212-the-85-percent-line-again.md) | Two allowances for a full pool are narrowed, and what then fails has a verdict of its own |
+| [217 Relaxed checks, reviewed](217-relaxed-checks-reviewed.md) | Two of seven changes were right. The other checks are as strict as before, and the system passes them |
 | [235 A corpus of server programs](235-a-corpus-of-server-programs.md) | Excerpts of twelve running servers, split at random; guests warm in the order of recency |
 | [236 Measuring live programs](236-measuring-live-programs.md) | Redis, SQLite and a JVM run natively and take turns, beside Linux at equal DRAM |
 | [237 A guest behind KVM's MMU](237-a-guest-behind-kvms-mmu.md) | The replayer stays on the host, and a virtual processor copies each page in and out |

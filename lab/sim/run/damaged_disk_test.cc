@@ -1,0 +1,200 @@
+// Bad data in a host's last commit, and a disk that cannot be read. write_in_doubt_test.cc has the
+// cases in which a sector of the last commit can be read again later.
+#include <gtest/gtest.h>
+
+#include "host/store/local_log.h"
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+TEST(DamagedDisk, ABadBitInAnIdleHostsLastWriteCostsOnlyThatPage) {
+  Script script;
+  const PageNo page = script.pages_where(&PageLocation::is_local).front();
+  ASSERT_TRUE(script.world.run(script.write(page)));
+  script.world.run_for(3s);
+  const PageLocation place = script.host.shard().location_of(script.vm().model.id(), page);
+  const Extents extents(kMiB, host_extent_bytes(kMiB));
+  script.host.computer().disk.flip_bit(extents.offset_of(place.extent()) + place.offset());
+  script.cluster.note_bad_sector(script.host);
+  script.host.lose_power();
+  script.heal_and_read();
+}
+
+// The power fails before the disk itself shows that its last commit was synced, but etcd has heard
+// so.
+TEST(DamagedDisk, ABadBitInACommitThatOthersKnowOfCostsOnlyThatPage) {
+  Script script;
+  const PageNo page = script.pages_where(&PageLocation::is_local).front();
+  ASSERT_TRUE(script.world.run(script.write(page)));
+  const PageLocation place = script.host.shard().location_of(script.vm().model.id(), page);
+  const CommitCounter counter = *script.host.computer().rollback_marker.counter;
+  script.host.lose_power();
+  ASSERT_TRUE(script.world.run(script.cluster.registry.update_disk(
+      script.host.disk_name(),
+      [counter](pb::DiskRecord& record) { record.set_commits(counter.commits); })));
+  const Extents extents(kMiB, host_extent_bytes(kMiB));
+  script.host.computer().disk.flip_bit(extents.offset_of(place.extent()) + place.offset());
+  script.cluster.note_bad_sector(script.host);
+  script.heal_and_read();
+  EXPECT_TRUE(script.pages_where(&PageLocation::is_lost).empty());
+}
+
+// The first run of each seed only finds out where the record will go.
+TEST(DamagedDisk, AnOverwriteThatIsTornOverAnUnreadableSectorCostsOnlyThatPage) {
+  size_t errors = 0;
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    std::optional<uint64_t> last_byte;
+    for (const bool is_torn : {false, true}) {
+      Script script(seed);
+      script.world.run_for(15s);
+      Disk& disk = script.host.computer().disk;
+      disk.write_latency = 10ms;
+      const PageNo page = script.pages_where(&PageLocation::is_local).front();
+      if (!is_torn) {
+        ASSERT_TRUE(script.world.run(script.write(page)));
+        const PageLocation place = script.host.shard().location_of(script.vm().model.id(), page);
+        const Extents extents(kMiB, host_extent_bytes(kMiB));
+        last_byte = extents.offset_of(place.extent()) + place.offset() + place.length() - 1;
+        continue;
+      }
+      disk.make_unreadable(*last_byte);
+      {
+        Scope writing;
+        writing.spawn(
+            [](Task<Result<>> write) -> Task<> { co_await std::move(write); }(script.write(page)));
+        script.world.run_for(5ms);
+      }
+      script.host.lose_power();
+      script.heal_and_read();
+      errors += script.world.run(script.vm().space()->swap_in(page, Need::read)) ? 0 : 1;
+    }
+  }
+  EXPECT_GT(errors, 0);
+}
+
+// The rollback marker shows that the commit was never acknowledged, so the model allows no loss.
+TEST(DamagedDisk, AnOverwriteThatAKillCutsShortOverAnUnreadableSectorCostsNothing) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    Script script(seed);
+    script.world.run_for(15s);
+    Disk& disk = script.host.computer().disk;
+    disk.write_latency = 10ms;
+    bool is_first = true;  // A commit's data comes before its frames.
+    const auto on_write = std::exchange(disk.on_write, [&](const NvmWrite& write) {
+      if (std::exchange(is_first, false)) disk.make_unreadable(write.offset);
+    });
+    const PageNo page = script.pages_where(&PageLocation::is_local).front();
+    {
+      Scope writing;
+      writing.spawn(
+          [](Task<Result<>> write) -> Task<> { co_await std::move(write); }(script.write(page)));
+      script.world.run_for(5ms);
+    }
+    script.host.kill();
+    disk.on_write = on_write;
+    script.heal_and_read();
+  }
+}
+
+// Runs `load` until a commit has moved one of the pages to local NVM. Then the power fails and the
+// page's new record is unreadable, which is also what a torn write to a bad sector leaves.
+void expect_a_failed_move_to_be_undone(Script& script, const std::vector<PageNo>& pages,
+                                       Task<> load) {
+  const auto location_of = [&](PageNo page) {
+    return script.host.shard().location_of(script.vm().model.id(), page);
+  };
+  std::map<PageNo, PageLocation> before;
+  for (const PageNo page : pages) before[page] = location_of(page);
+  const auto has_moved = [&](PageNo page) {
+    if (location_of(page).is_local()) return location_of(page) != before[page];
+    before[page] = location_of(page);
+    return false;
+  };
+  // A commit takes longer than one of these steps, so no other can follow unseen.
+  Disk& disk = script.host.computer().disk;
+  disk.write_latency = 1ms;
+  const Time deadline = script.world.now() + 20s;
+  {
+    Scope loading;
+    loading.spawn(std::move(load));
+    while (std::ranges::none_of(pages, has_moved)) {
+      ASSERT_LT(script.world.now(), deadline);
+      script.world.run_for(100us);
+    }
+  }
+  const PageNo page = *std::ranges::find_if(pages, has_moved);
+  const PageLocation bad = location_of(page);
+  Image synced = disk.durable();
+  script.host.lose_power();
+  disk.restore(std::move(synced));  // Nothing of a commit that was under way survives.
+  const Extents extents(kMiB, host_extent_bytes(kMiB));
+  disk.make_unreadable(extents.offset_of(bad.extent()) + bad.offset() + bad.length() / 2);
+  script.host.start();
+  ASSERT_TRUE(script.host_comes_back());
+  EXPECT_NE(location_of(page), bad);
+  script.host.lose_power();  // The page's return is durable.
+  script.heal_and_read();
+}
+
+TEST(DamagedDisk, APageThatTheLastCommitMovedToABadSectorKeepsItsFormerRecord) {
+  Script script;
+  std::vector<PageNo> kept;
+  std::vector<PageNo> rewritten;
+  for (const PageNo page : script.pages_where(&PageLocation::in_pool)) {
+    ASSERT_TRUE(script.free(page));
+  }
+  for (const PageNo page : script.pages_where(&PageLocation::is_local)) {
+    if (page % 4 == 0) {
+      kept.push_back(page);
+    } else if (page % 4 == 1) {
+      rewritten.push_back(page);
+    } else {
+      ASSERT_TRUE(script.free(page));
+    }
+  }
+  const auto rewrite = [](Script& run, std::vector<PageNo> pages) -> Task<> {
+    for (;;) co_await run.write(run.world.random().pick(pages));
+  };
+  expect_a_failed_move_to_be_undone(script, kept, rewrite(script, rewritten));
+}
+
+TEST(DamagedDisk, APageThatTheLastCommitPromotedToABadSectorReturnsToThePool) {
+  Script script(1, 1, "heat");
+  script.world.run_for(15s);
+  const PageNo page = script.pages_where(&PageLocation::in_pool).front();
+  const auto read = [](Script& run, PageNo hot) -> Task<> {
+    for (;;) co_await run.vm().space()->swap_in(hot, Need::read);
+  };
+  expect_a_failed_move_to_be_undone(script, {page}, read(script, page));
+}
+
+TEST(DamagedDisk, ACleanerThatCannotReadGivesNothingUp) {
+  Script script;
+  Disk& disk = script.host.computer().disk;
+  const auto local = script.pages_where(&PageLocation::is_local);
+  disk.reads_fail = true;
+  for (int round = 0; round < 3; ++round) script.write_all({local.begin(), local.begin() + 20});
+  disk.reads_fail = false;
+  EXPECT_TRUE(script.pages_where(&PageLocation::is_lost).empty());
+  script.heal_and_read();
+}
+
+TEST(DamagedDisk, ADiskThatCannotBeReadIsNotTakenForAnEmptyOrAnOldOne) {
+  for (int good_reads = 0; good_reads < 6; ++good_reads) {
+    Script script;
+    Disk& disk = script.host.computer().disk;
+    script.host.kill();
+    int reads = 0;
+    disk.on_read = [&](uint64_t, uint64_t) { disk.reads_fail = reads++ >= good_reads; };
+    script.host.start();
+    script.world.run_for(3s);
+    script.host.kill();
+    disk.on_read = nullptr;
+    disk.reads_fail = false;
+    script.heal_and_read();
+  }
+}
+
+}  // namespace
+}  // namespace tierswap::sim

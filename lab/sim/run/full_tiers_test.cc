@@ -1,0 +1,85 @@
+// What must still work when local NVM and the pool are both full.
+#include <gtest/gtest.h>
+
+#include "io/gather.h"
+#include "sim/health.h"
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+TEST(FullTiers, FreeingNeedsNoSpaceAndCleaningNoPool) {
+  Script script(1, 4);
+  ASSERT_TRUE(pool_is_full(script.cluster));
+  ASSERT_FALSE(script.pages_where(&PageLocation::is_zero).empty());
+  EXPECT_TRUE(script.free(script.pages_where(&PageLocation::in_pool).front()));
+
+  script.cut_host_off();
+  std::vector<PageNo> kept;
+  for (size_t i = 0; const PageNo page : script.pages_where(&PageLocation::is_local)) {
+    if (i++ % 3 == 0) {
+      kept.push_back(page);
+    } else {
+      EXPECT_TRUE(script.free(page));
+    }
+  }
+  for (int round = 0; round < 10; ++round) EXPECT_EQ(script.write_all(kept), kept.size());
+  script.heal_and_read();
+}
+
+TEST(FullTiers, OverwritesThatWaitForRoomDoNotKeepCompactionFromMakingIt) {
+  Script script(1, 4);
+  std::map<SegmentHandle, std::vector<PageNo>> by_segment;
+  for (const PageNo page : script.pages_where(&PageLocation::in_pool)) {
+    const PageLocation place = script.host.shard().location_of(script.vm().model.id(), page);
+    by_segment[place.segment()].push_back(page);
+  }
+  std::vector<Task<Result<>>> writes;
+  std::vector<Task<Result<>>> frees;
+  for (const auto& [segment, pages] : by_segment) {
+    writes.push_back(script.write(pages[0], 20s));
+    for (size_t i = 1; i < pages.size(); i += 2) {
+      frees.push_back(script.vm().space()->free({pages[i], 1}, kNever));
+    }
+  }
+  std::ranges::move(frees, std::back_inserter(writes));
+  for (const Result<>& done : script.world.run(gather(std::move(writes)))) EXPECT_TRUE(done);
+  script.heal_and_read();
+}
+
+TEST(FullTiers, ANewNodeIsFoundBeforeAFullPoolRefusesAWrite) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    Simulation sim(seed, {.dram_bytes = 0, .overbook = 4});
+    Host& host = sim.cluster.hosts.front();
+    for (Node* node : sim.cluster.nodes()) node->start();
+    sim.heal();
+    sim.cluster.order_vm(host, 2000, Activity::rest);
+    sim.heal();
+    sim.world.run_for(500ms);
+    sim.cluster.add_pool_node().start();
+    SwapSpace& space = *host.tenants.begin()->second.space();
+    const auto write = [&](PageNo page) {
+      const Bytes contents = contents_of(draw_content(sim.world.random(), 1));
+      return space.swap_out(page, pack(contents), host.computer().process.now() + 2s);
+    };
+    for (PageNo page = 0; page < 2000 && sim.world.run(write(page));) ++page;
+    EXPECT_EQ(host.shard().status().reachable_pool_nodes_size(), 4) << seed;
+  }
+}
+
+// Every start makes a commit, so some of them fall in a rewriting of the log.
+TEST(FullTiers, FullNodesSurviveAnyNumberOfCrashesJustAfterStarting) {
+  Script script(1, 4);
+  for (Node* node : {static_cast<Node*>(&script.host), static_cast<Node*>(&script.node(0))}) {
+    for (int i = 0; i < 400; ++i) {
+      node->kill();
+      node->start();
+      const auto counter = node->computer().rollback_marker.counter;
+      script.world.run_until([&] { return node->computer().rollback_marker.counter != counter; });
+    }
+  }
+  script.heal_and_read();
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -1,0 +1,113 @@
+// A change to a pool page that is refused or given up must cost nothing, even if the host's disk is
+// lost next.
+#include <gtest/gtest.h>
+
+#include "io/gather.h"
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+// The catalog without the page is stored, but the host never hears so.
+TEST(RefusedChange, ARefusedWriteNeverComesBackAndItsPageReturnsToTheCatalog) {
+  Script script;
+  const PageNo page = script.pages_where(&PageLocation::in_pool).front();
+  script.cut_host_off();
+  EXPECT_TRUE(failed_with(script.world.run(script.write(page)), Code::no_space));
+  script.host.kill();
+  script.heal_and_read();
+  script.note_pages_settled_in_pool();
+  script.replace_disk(script.host);
+  ASSERT_TRUE(script.host_comes_back());
+  EXPECT_TRUE(script.world.run(script.vm().space()->swap_in(page, Need::read)));
+}
+
+// Each case cuts the host off one message later, so that its catalog is in turn unsent, on one
+// node, and on both without the host having heard so.
+TEST(RefusedChange, ARefusedWriteCostsNothingThoughTheDiskIsLostBeforeThePoolIsBack) {
+  for (const auto cut : {&Script::cut_host_off, &Script::cut_host_off_both_ways}) {
+    uint32_t refused = 0;
+    for (Duration delay = 0us; delay < 6ms; delay += 100us) {
+      Script script;
+      const PageNo page = script.pages_where(&PageLocation::in_pool).front();
+      script.world.loop.at(script.world.now() + delay, [&] { (script.*cut)(); });
+      if (script.world.run(script.write(page))) break;
+      ++refused;
+      script.world.run_for(3ms);
+      ASSERT_TRUE(script.vm().model.pages[page].settled_in_pool);
+      script.replace_disk(script.host);
+      script.heal_and_read();
+    }
+    EXPECT_TRUE(refused > 2 && refused < 60) << "the cuts must span the whole write";
+  }
+}
+
+TEST(RefusedChange, HundredsOfWritesThatThePoolsFailureCaughtInFlightAreRefusedAndCostNothing) {
+  Script script(1, 3);
+  const auto pages = script.pages_where(&PageLocation::in_pool);
+  ASSERT_GT(pages.size(), 300);
+  ASSERT_TRUE(script.free(pages.back()));
+  script.world.run_for(10ms);
+  script.cut_host_off();
+  std::vector<Task<Result<>>> writes;
+  for (size_t i = 0; i + 1 < pages.size(); ++i) writes.push_back(script.write(pages[i]));
+  for (const Result<>& written : script.world.run(gather(std::move(writes)))) EXPECT_FALSE(written);
+  const auto records = [&] {
+    return script.world.run(script.cluster.registry.refusals(owner_id(0, 0)))->size();
+  };
+  EXPECT_GT(records(), 2);
+  script.replace_disk(script.host);
+  script.heal_and_read();
+  script.world.run_for(20s);
+  EXPECT_EQ(records(), 0);
+}
+
+TEST(RefusedChange, AWriteThatComesAfterThePoolHasFailedIsRefusedWithoutTheRegistry) {
+  const std::vector<std::function<void(Script&)>> failures = {
+      [](Script& script) {
+        script.node(0).computer().process.pause();
+        script.node(1).computer().process.pause();
+      },
+      [](Script& script) {  // The host reaches every node, but no node reaches another.
+        for (size_t i = 0; i < 3; ++i)
+          script.world.fabric.cut(script.node(i).computer().port,
+                                  script.node(i + 1).computer().port);
+      }};
+  for (const auto& fail_pool : failures) {
+    Script script;
+    const PageNo page = script.pages_where(&PageLocation::in_pool).front();
+    script.world.etcd.down = true;
+    fail_pool(script);
+    EXPECT_TRUE(failed_with(script.world.run(script.write(page)), Code::no_space));
+    script.replace_disk(script.host);
+    for (size_t i = 0; i < 2; ++i) script.node(i).computer().process.resume();
+    script.world.etcd.down = false;
+    script.heal_and_read();
+  }
+}
+
+TEST(RefusedChange, APromotionThatIsGivenUpCostsNothingThoughTheDiskIsLostNext) {
+  uint32_t given_up = 0;
+  for (Duration delay = 0us; delay < 6ms; delay += 100us) {
+    Script script(1, 1, "heat");
+    const PageNo page = script.pages_where(&PageLocation::in_pool).front();
+    const auto location = [&] {
+      return script.host.shard().location_of(script.vm().model.id(), page);
+    };
+    for (const Duration pause : {Duration(3s), delay}) {
+      ASSERT_TRUE(script.world.run(script.vm().space()->swap_in(page, Need::read)));
+      script.world.run_for(pause);
+    }
+    script.cut_host_off_both_ways();
+    script.world.run_for(2s);
+    if (!location().in_pool()) break;
+    ++given_up;
+    script.replace_disk(script.host);
+    script.heal_and_read();
+    EXPECT_FALSE(location().is_lost()) << delay.count();
+  }
+  EXPECT_TRUE(given_up > 2 && given_up < 60) << "the cuts must span the whole promotion";
+}
+
+}  // namespace
+}  // namespace tierswap::sim

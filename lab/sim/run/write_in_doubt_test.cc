@@ -12,9 +12,9 @@ class WriteInDoubt : public testing::Test, protected Script {
  protected:
   using Tier = bool (PageLocation::*)() const;
 
-  // The last page of the VM is free, so that a write to it has no former record.
+  // One page is freed, so that the quota allows a write that has no former record.
   WriteInDoubt() {
-    EXPECT_TRUE(free(vm().model.pages.size() - 1));
+    EXPECT_TRUE(free(pages_where(&PageLocation::is_local).back()));
     world.run_for(15s);
   }
 
@@ -29,9 +29,13 @@ class WriteInDoubt : public testing::Test, protected Script {
         std::exchange(disk.on_write, [&](const NvmWrite& write) { commit.push_back(write); });
     {
       Scope writing;
-      writing.spawn([](Task<Result<>> it) -> Task<> { co_await std::move(it); }(write(page)));
-      while (is_torn ? commit.empty() : writing.size() > 0) world.run_for(100us);
+      writing.spawn([](Task<Result<>> task) -> Task<> {
+        const Result<> written = co_await std::move(task);
+        EXPECT_TRUE(written) << written.error().message;
+      }(write(page)));
+      while (writing.size() > 0 && (!is_torn || commit.empty())) world.run_for(100us);
     }
+    ASSERT_FALSE(commit.empty());
     Image image = disk.durable();
     host.lose_power();
     disk.on_write = on_write;

@@ -28,7 +28,7 @@ layer(host/recovery USES host/store)
 layer(host/shard USES host/mover host/recovery host/swap)
 layer(host/pager USES attach host/swap)
 layer(host/nbd USES host/swap)
-layer(host/config USES daemon host/placement)
+layer(host/config USES daemon host/swap)
 layer(host/daemon USES api host/config host/nbd host/pager host/shard launch)
 
 # The pool node daemon.

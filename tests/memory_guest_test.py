@@ -20,7 +20,7 @@ def contents(stamp):
 
 class MemoryGuestTest(unittest.TestCase):
     def setUp(self):
-        self.cluster = self.enterContext(Cluster(etcd_nodes=1))
+        self.cluster = self.enterContext(Cluster(sharing="none", etcd_nodes=1))
         self.cluster.add_vm("vm0", size=PAGES * PAGE)
         self.socket = self.cluster.vm("vm0")["memory_socket"]
         self.guest = MemoryGuest(self.socket, PAGES, RESIDENT)

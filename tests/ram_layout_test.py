@@ -16,7 +16,7 @@ SHARED_RAM = ["-object", "memory-backend-memfd,id=ram,size=256M", "-machine", "m
 
 class RamTest(unittest.TestCase):
     def setUp(self):
-        self.cluster = self.enterContext(Cluster(etcd_nodes=1, host_nvm="512MiB"))
+        self.cluster = self.enterContext(Cluster(sharing="none", etcd_nodes=1, host_nvm="512MiB"))
         self.cluster.add_vm("vm0", size="384MiB")
         self.launcher = [TIERSWAP, "run", "vm0", "--cluster", self.cluster.dir, "--resident", "160MiB", "--"]
         if "userfaultfd is not allowed" in (refusal := run(*self.launcher, "true", check=False).stderr):

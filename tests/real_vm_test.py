@@ -40,7 +40,7 @@ class ResidentWatch:
 class GuestTest(unittest.TestCase):
     def setUp(self):
         self.began = time.monotonic()
-        self.cluster = self.enterContext(Cluster(pool_nodes=3, host_nvm="32MiB", pool_node_nvm="256MiB"))
+        self.cluster = self.enterContext(Cluster(sharing="none", pool_nodes=3, host_nvm="32MiB", pool_node_nvm="256MiB"))
 
     def say(self, text):
         print(f"{time.monotonic() - self.began:5.1f} s  {text}", flush=True)

@@ -22,6 +22,7 @@ struct Arguments {
   std::string html;
   std::string guests;
   std::string policy;
+  std::string limits = "fixed";
   bool primitives = false;
   BenchOptions options;
   PartOptions part;
@@ -78,6 +79,7 @@ Result<> bench(Arguments arguments) {
   auto scenario = load_scenario(arguments.scenario);
   if (!scenario) return fail(scenario);
   scenario->cluster.policy = arguments.policy;
+  scenario->cluster.sharing = arguments.limits == "shared" ? "all" : "none";
   if (!arguments.part.name.empty()) {
     return run_part(*scenario, arguments.part,
                     arguments.options.guests.value_or(GuestKind::memory));
@@ -154,6 +156,10 @@ const Command kBench([](CLI::App& program) {
   command
       .add_option("--guests", arguments->guests, "Default: memory, where userfaultfd is allowed")
       ->check(CLI::IsMember(kGuestKinds));
+  command
+      .add_option("--limits", arguments->limits,
+                  "fixed (the default): each guest has its own memory; shared: they lend it")
+      ->check(CLI::IsMember({"fixed", "shared"}));
   auto* policy =
       command.add_option("--policy", arguments->policy, policy_names() + "; heat by default");
   command

@@ -19,7 +19,14 @@ class CheckedSpace final : public SwapSpace, DirectReader, SwapCache, Backpressu
 
   // The shard's, with this object in front of each part that takes a page number.
   MemoryBackend memory_backend() {
-    return {*this, *this, *this, *this, vm_.memory.backlog, vm_.memory.policy, vm_.memory.metrics};
+    return {*this,
+            *this,
+            *this,
+            *this,
+            vm_.memory.backlog,
+            vm_.memory.budget,
+            vm_.memory.policy,
+            vm_.memory.metrics};
   }
 
   Task<Result<SwappedIn>> swap_in(PageNo page, Need need) override;

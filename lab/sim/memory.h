@@ -32,6 +32,8 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   void discard(PageRange pages) override;
   bool is_saved(PageNo page) const override { return frames_.at(page).saved; }
   void set_saved(PageNo page, bool saved) override { frames_.at(page).saved = saved; }
+  std::optional<uint32_t> noted_limit() const override { return noted_limit_; }
+  void note_limit(uint32_t pages) override { noted_limit_ = pages; }
   std::vector<bool> mapped(PageRange pages) const override;
   void unmap(PageRange pages) override;
   void stop(Error reason) override;
@@ -66,6 +68,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   uint32_t resident_ = 0;
   uint32_t resident_limit_;
   uint32_t binding_limit_ = resident_limit_;
+  std::optional<uint32_t> noted_limit_;
   bool unmaps_;
   Observer* observer_ = nullptr;
   std::deque<Fault> unread_;

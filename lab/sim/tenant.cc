@@ -41,10 +41,9 @@ void Tenant::set_resident_limit(uint32_t pages) {
 // Sometimes a new pager takes over instead, as when the guest attaches again.
 void Tenant::apply_limits() {
   if (!front_ || !front_->pager || guest_->memory()->stopped()) return;
-  if (world_.random().chance(0.7))
-    return front_->pager->set_resident_limit(behavior.resident_pages);
+  if (world_.random().chance(0.7)) return front_->pager->set_limits({behavior.resident_pages});
   front_->pager.emplace(front_->daemon, front_->space.memory_backend(), *guest_->memory(),
-                        behavior.resident_pages);
+                        ResidentLimits{behavior.resident_pages});
 }
 
 Task<> Tenant::page_guests(Front& front) {
@@ -53,7 +52,7 @@ Task<> Tenant::page_guests(Front& front) {
     const std::shared_ptr<Memory> memory = guest_->memory();
     if (!memory->stopped()) {
       front.pager.emplace(front.daemon, front.space.memory_backend(), *memory,
-                          behavior.resident_pages);
+                          ResidentLimits{behavior.resident_pages});
     }
     while (!memory->stopped() && !std::exchange(front.guest_exits, false)) {
       co_await front.daemon.sleep(100ms);

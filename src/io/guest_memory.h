@@ -6,6 +6,7 @@
 // for the loop. Ranges lie within the memory. Once the guest has gone, every call is harmless.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -61,6 +62,10 @@ class GuestMemory {
   // in the swap space". A hole without it is zeros, whatever the swap space holds.
   virtual bool is_saved(PageNo page) const = 0;
   virtual void set_saved(PageNo page, bool saved) = 0;
+
+  // For the loop. The resident limit in force, as a note for the next pager. None in a new guest.
+  virtual std::optional<uint32_t> noted_limit() const = 0;
+  virtual void note_limit(uint32_t pages) = 0;
 
   // The guest's page table shows which pages it uses. Unmapping a present page keeps its contents,
   // and the kernel maps it again at the next touch, without the pager. Both calls are only hints:

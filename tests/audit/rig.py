@@ -30,7 +30,7 @@ class Rig:
         self.faults, self.complaints, self.cuts, self.recorders, self.up = [], [], [], [], None
 
     def start(self, pool_nodes=4, pool_nvm="64MiB", host_nvm="8MiB", options=()):
-        self.up = subprocess.Popen([TIERSWAP, "up", "--dir", self.cluster, "--hosts", "2", "--host-dram", "1MiB",
+        self.up = subprocess.Popen([TIERSWAP, "up", "--dir", self.cluster, "--hosts", "2", "--host-dram", "1MiB", "--sharing", "none",
                                     "--host-nvm", host_nvm, "--pool-nodes", str(pool_nodes), "--pool-node-nvm", pool_nvm,
                                     *options], stdout=subprocess.DEVNULL, stderr=open(self.folder / "up.log", "a"))
         listing = Path(self.cluster, "cluster.json")

@@ -21,7 +21,9 @@ struct ClusterPlan {
   Duration nvm_write_latency = 20us;
   bool nvm_direct = false;
 
-  std::string policy;  // Empty: the host's default.
+  // Empty: the host's defaults.
+  std::string policy;
+  std::string sharing;
   double overbook = 1;
   uint32_t threads = 1;
 

@@ -11,6 +11,8 @@ inline void add_plan_options(CLI::App& command, ClusterPlan& plan) {
   add_size_option(command, "--host-dram", plan.host_dram, "Each host's DRAM tier");
   add_size_option(command, "--host-nvm", plan.host_nvm, "Each host's NVM");
   add_size_option(command, "--pool-node-nvm", plan.pool_node_nvm, "Each pool node's NVM");
+  command.add_option("--sharing", plan.sharing,
+                     "What paged guests may borrow: all (the default), dram-tier or none");
   command.add_option("--policy", plan.policy, "The placement policy: " + policy_names());
   command.add_option("--overbook", plan.overbook, "Quotas may add up to this many times the space")
       ->capture_default_str();

@@ -11,6 +11,13 @@ constexpr uint32_t kMaxHosts = 1 << 24;  // An OwnerId has 24 bits for the host'
 
 }  // namespace
 
+std::optional<Sharing> parse_sharing(std::string_view name) {
+  if (name == "none") return Sharing::none;
+  if (name == "dram-tier") return Sharing::dram_tier;
+  if (name == "all") return Sharing::all;
+  return std::nullopt;
+}
+
 Settings settings_of(HostConfig& config) {
   return node_settings(config) +
          Settings{
@@ -25,6 +32,9 @@ Settings settings_of(HostConfig& config) {
              {"overcommit", &config.overcommit,
               "A libvirt domain has this many times the RAM that it may keep resident."},
              {"policy", &config.policy, "The placement policy: " + policy_names() + "."},
+             {"sharing", &config.sharing,
+              "What paged guests may borrow: all (each other's memory and the DRAM tier's), "
+              "dram-tier or none."},
              {"overbook", &config.overbook,
               "Quotas may add up to this many times the space behind them."},
              {"index_memory", &config.index_memory,
@@ -57,6 +67,9 @@ Result<> check(const HostConfig& config) {
   }
   if (!(config.overbook >= 1)) return fail(Code::invalid, "`overbook` must be 1 or more");
   if (!(config.overcommit >= 1)) return fail(Code::invalid, "`overcommit` must be 1 or more");
+  if (!parse_sharing(config.sharing)) {
+    return fail(Code::invalid, "`sharing` must be all, dram-tier or none");
+  }
   if (!make_policy(config.policy)) {
     return fail(Code::invalid,
                 fmt::format("there is no policy '{}'; use {}", config.policy, policy_names()));

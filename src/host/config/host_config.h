@@ -4,6 +4,7 @@
 
 #include "daemon/config.h"
 #include "host/placement/policy.h"
+#include "host/swap/memory_budget.h"
 
 namespace tierswap {
 
@@ -16,6 +17,7 @@ struct HostConfig : StorageConfig {
   std::string guest_group;
   double overcommit = 1.6;
   std::string policy = kDefaultPolicy;
+  std::string sharing = "all";
   double overbook = 1;
   uint64_t index_memory = 0;
   uint32_t threads = 1;
@@ -27,6 +29,7 @@ struct HostConfig : StorageConfig {
   const std::filesystem::path& socket_folder() const { return sockets.empty() ? runtime : sockets; }
 };
 
+std::optional<Sharing> parse_sharing(std::string_view name);
 Settings settings_of(HostConfig& config);
 Result<> check(const HostConfig& config);
 

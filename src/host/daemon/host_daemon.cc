@@ -36,6 +36,7 @@ ShardOptions shard_options(const HostConfig& config, uint32_t shard, const Bytes
           .host_machine = machine,
           .secret = secret,
           .dram_bytes = config.dram / config.threads,
+          .sharing = parse_sharing(config.sharing).value_or(Sharing::none),
           .index_memory = divide_up(config.index_memory, config.threads),
           .policy = config.policy,
           .overbook = config.overbook};

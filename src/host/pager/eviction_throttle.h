@@ -64,6 +64,7 @@ class EvictionThrottle {
   // Evictions count as stalled once none has vacated a frame for this long.
   Duration stall_timeout() const;
 
+  int64_t headroom() const { return headroom_.high(max_spare() / 2); }
   uint32_t batch() const { return window_.batch(); }
   Duration typical_swap_out() const { return window_.typical_swap_out(); }
 

@@ -28,6 +28,9 @@ class Evictor {
   // It has more to do once fewer frames than this are vacant.
   int64_t low_watermark() const { return throttle_.low_watermark(victims_); }
 
+  // The frames that it tries to keep vacant.
+  int64_t headroom() const { return throttle_.headroom(); }
+
   // Punches out leaving pages, which are in page order, and vacates their frames.
   Task<> discard(std::vector<PageNo> pages);
 

@@ -102,13 +102,8 @@ class FakeSpace final : public SwapSpace, DirectReader, SwapCache, Backpressure 
   }
 
   MemoryBackend backend() {
-    return {*this,
-            *this,
-            *this,
-            *this,
-            backlog_,
-            *placement,
-            {swap_out_latency_, prefetches, guest_wait_}};
+    return {*this,    *this,   *this,      *this,
+            backlog_, budget_, *placement, {swap_out_latency_, prefetches, guest_wait_}};
   }
 
   pb::VmSpec vm;
@@ -130,6 +125,7 @@ class FakeSpace final : public SwapSpace, DirectReader, SwapCache, Backpressure 
  private:
   Loop& loop_;
   EvictionBacklog backlog_;
+  MemoryBudget budget_{loop_, Sharing::none};
   Histogram swap_out_latency_;
   Duration guest_wait_{};
   std::set<PageNo> unreachable_;

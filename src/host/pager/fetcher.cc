@@ -107,12 +107,13 @@ void Fetcher::install(PageNo page) {
   if (const Result<> installed = memory_.install(page, bytes); !installed) {
     return memory_.stop(installed.error());
   }
+  const Duration took = loop_.now() - load.counted_until;
   count_wait(load);
   loads_.erase(page);
   --started_;
   Origin origin{read.version};
   if (read.version != Version::none) origin.fingerprint = fingerprinter_.of(bytes);
-  frames_.arrive(page, need, origin);
+  frames_.arrive(page, need, origin, took);
   on_installed_(page);
 }
 

@@ -60,6 +60,15 @@ void Frames::set_limit(uint32_t limit) {
   shrink_credits_ = -int64_t{leaving_};  // Those pages may have gone before the change.
 }
 
+void Frames::give_up(int64_t frames) {
+  for (int64_t vacant = vacant_; frames > 0 && vacant > 0;) {
+    const int64_t taken = std::min(frames, vacant);
+    if (!vacant_.compare_exchange_weak(vacant, vacant - taken)) continue;
+    limit_ -= taken;
+    return;
+  }
+}
+
 void Frames::adopt(PageNo page) {
   --vacant_;
   memory_.set_saved(page, false);
@@ -86,11 +95,14 @@ bool Frames::try_take_frame(int64_t reserve) {
   return true;
 }
 
-void Frames::arrive(PageNo page, Need need, const Origin& origin) {
+void Frames::arrive(PageNo page, Need need, const Origin& origin, Duration took) {
   ensure(state(page) == PageState::arriving || state(page) == PageState::fetching,
          "only a page that was being loaded arrives");
   if (state(page) == PageState::arriving) --arriving_;
   origins_[page] = origin;
+  refaults_.on_arrival(page, need == Need::prefetch
+                                 ? tuning::kPrefetchCost
+                                 : tuning::kFaultOverhead + std::min(took, tuning::kMaxFaultCost));
   memory_.set_saved(page, false);
   make_resident(page, need);
 }
@@ -144,6 +156,7 @@ void Frames::begin_leaving(PageNo page, bool saved) {
   forget_origin(page);
   states_[page] = PageState::leaving;
   ++leaving_;
+  if (saved) refaults_.on_eviction(page);
   memory_.set_saved(page, saved);
 }
 

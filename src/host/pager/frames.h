@@ -25,6 +25,7 @@
 
 #include "base/zeroed_array.h"
 #include "host/pager/fingerprint.h"
+#include "host/placement/refault_meter.h"
 #include "host/swap/backend.h"
 #include "io/guest_memory.h"
 
@@ -59,9 +60,12 @@ class Frames {
   // ---- For the loop.
 
   ResidentSet& resident_set() { return *resident_; }
+  RefaultMeter& refaults() { return refaults_; }
   uint32_t limit() const { return limit_; }
   uint32_t held() const { return limit_ - vacant_; }
   void set_limit(uint32_t limit);
+  // Lowers the limit by up to `frames` that are vacant, so that no fault has to wait for that.
+  void give_up(int64_t frames);
 
   // Takes over a page that an earlier pager left. It may have changed, so it has no origin.
   void adopt(PageNo page);
@@ -73,7 +77,7 @@ class Frames {
   bool try_take_frame(int64_t reserve);
   void return_frame() { ++vacant_; }
   // For an arriving page, or a fetching one that has got its frame.
-  void arrive(PageNo page, Need need, const Origin& origin);
+  void arrive(PageNo page, Need need, const Origin& origin, Duration took);
 
   // Up to `count` resident pages, in page order, now outgoing and claimed.
   std::vector<PageNo> choose_victims(uint32_t count);
@@ -113,6 +117,7 @@ class Frames {
   ZeroedArray<Origin> origins_;
   std::vector<bool> claimed_;
   std::unique_ptr<ResidentSet> resident_;
+  RefaultMeter refaults_{pages_};
   std::set<PageNo> to_wake_;
   uint32_t leaving_ = 0;
   int64_t shrink_credits_ = 0;  // Frames lost while above the limit, less two for each one gained.

@@ -146,6 +146,12 @@ void LinuxGuestMemory::set_saved(PageNo page, bool saved) {
   if (is_saved(page) != saved) saved_word(page) ^= bit_of(page);
 }
 
+std::optional<uint32_t> LinuxGuestMemory::noted_limit() const {
+  const uint32_t noted = state().noted_limit_plus_one;
+  if (noted == 0) return std::nullopt;
+  return std::min(noted - 1, pages());
+}
+
 std::vector<bool> LinuxGuestMemory::mapped(PageRange pages) const {
   constexpr uint64_t kPresentBit = uint64_t{1} << 63;
   std::vector<uint64_t> entries(pages.count);

@@ -49,6 +49,8 @@ class LinuxGuestMemory final : public GuestMemory {
   void discard(PageRange pages) override;
   bool is_saved(PageNo page) const override;
   void set_saved(PageNo page, bool saved) override;
+  std::optional<uint32_t> noted_limit() const override;
+  void note_limit(uint32_t pages) override { state().noted_limit_plus_one = pages + 1; }
   std::vector<bool> mapped(PageRange pages) const override;
   void unmap(PageRange pages) override;
   void stop(Error reason) override;
@@ -62,6 +64,7 @@ class LinuxGuestMemory final : public GuestMemory {
   struct PagerState {
     VmId vm;
     uint32_t resident_limit;
+    uint32_t noted_limit_plus_one;
     CoreHandoff::Pinned pinned;
   };
 

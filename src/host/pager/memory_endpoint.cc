@@ -53,7 +53,7 @@ class Endpoint final : public MemoryEndpoint {
     changed_.notify();
     if (guest_ == nullptr) co_return result;
     guest_->memory.set_resident_limit(result ? *limit : before);
-    if (result) guest_->pager.set_resident_limit(*limit);
+    if (result) guest_->pager.set_limits({*limit});
     co_return result;
   }
 
@@ -129,7 +129,7 @@ class Endpoint final : public MemoryEndpoint {
     std::ignore = ::ftruncate(lock_.get(), 1);
     attach::send_notice(socket, attach::Notice{});
     {
-      Guest guest{socket, **memory, {loop_, backend_, **memory, (*memory)->resident_limit()}};
+      Guest guest{socket, **memory, {loop_, backend_, **memory, {(*memory)->resident_limit()}}};
       guest_ = &guest;
       co_await watch.hung_up();
     }
@@ -161,7 +161,10 @@ class Endpoint final : public MemoryEndpoint {
 
   // Frees a departed guest's pages, but not while it holds the lock, since it may attach again.
   Task<> release_pages() {
-    while (attach::is_locked(lock_)) co_await loop_.sleep(tuning::kGuestLockPollInterval);
+    if (attach::is_locked(lock_)) {
+      const MemoryBudget::Absentee absent(backend_.budget);
+      while (attach::is_locked(lock_)) co_await loop_.sleep(tuning::kGuestLockPollInterval);
+    }
     co_await release_guest_pages(loop_, backend_.space);
     std::ignore = ::ftruncate(lock_.get(), 0);
   }

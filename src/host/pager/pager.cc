@@ -10,6 +10,7 @@
 #include "host/pager/direct_loader.h"
 #include "host/pager/evictor.h"
 #include "host/pager/fetcher.h"
+#include "host/pager/limit_keeper.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
@@ -17,13 +18,14 @@ namespace tierswap {
 // Owns the pager's parts, and passes each event to the part that handles it.
 class Pager::Parts {
  public:
-  Parts(Loop& loop, MemoryBackend backend, GuestMemory& memory, uint32_t limit)
+  Parts(Loop& loop, MemoryBackend backend, GuestMemory& memory, ResidentLimits limits)
       : loop_(loop),
         backend_(backend),
         memory_(memory),
         fingerprinter_({loop.random(), loop.random(), loop.random(), loop.random()}),
         frames_(memory, backend.cache, backend.backpressure,
-                backend.policy.make_resident_set(memory.pages()), limit) {
+                backend.policy.make_resident_set(memory.pages()), 0),
+        limits_(limits) {
     tasks_.spawn(run());
   }
 
@@ -32,10 +34,12 @@ class Pager::Parts {
     workers_.close();
   }
 
-  void set_limit(uint32_t pages) {
-    frames_.set_limit(pages);
-    on_frames_changed();
+  void set_limits(ResidentLimits limits) {
+    limits_ = limits;
+    if (limit_keeper_) limit_keeper_->set_limits(limits);
   }
+
+  uint32_t held_pages() const { return frames_.held(); }
 
   bool is_resident(PageNo page) const {
     return page < memory_.pages() && frames_.state(page) != PageState::absent &&
@@ -47,6 +51,10 @@ class Pager::Parts {
     co_await adopt_present_pages();
     collector_.check_all();
     evictor_.start();
+    limit_keeper_.emplace(backend_, memory_, frames_, evictor_, limits_,
+                          [this] { on_frames_changed(); });
+    absent_.reset();
+    limit_keeper_->set_limits(limits_);
     on_frames_changed();
     memory_.observe(&direct_);
     // The guest repeats the faults that the last pager left unserved.
@@ -83,6 +91,7 @@ class Pager::Parts {
       std::vector<PageNo> held;
       std::erase_if(remaining, [&](PageNo page) {
         memory_.set_saved(page, false);
+        frames_.refaults().on_free(page);
         const PageState state = frames_.state(page);
         if (state == PageState::outgoing) rare_path<"pager: free of an outgoing page">();
         if (state == PageState::resident || state == PageState::outgoing) held.push_back(page);
@@ -110,7 +119,7 @@ class Pager::Parts {
       backend_.direct.note_swap_in(in.page, in.need, in.from, in.took);
     }
     if (in.need != Need::prefetch) backend_.metrics.guest_wait += in.took;
-    frames_.arrive(in.page, in.need, in.origin);
+    frames_.arrive(in.page, in.need, in.origin, in.took);
     evictor_.on_frame_taken(in.began);
     collector_.on_arrival(in.page);
   }
@@ -161,13 +170,16 @@ class Pager::Parts {
   }
 
   void on_frames_changed() {
+    if (!limit_keeper_) return;
+    limit_keeper_->repay();
     fetcher_.on_frames_vacated();
     check_headroom();
     direct_.resume_prefetching();
   }
 
   void check_headroom() {
-    evictor_.set_frames_awaited(direct_.queued_prefetches() + fetcher_.frames_wanted());
+    evictor_.set_frames_awaited(direct_.queued_prefetches() + fetcher_.frames_wanted() +
+                                (limit_keeper_ ? limit_keeper_->owed() : 0));
     direct_.set_low_watermark(evictor_.low_watermark());
     tracker_.check();
   }
@@ -177,6 +189,9 @@ class Pager::Parts {
   GuestMemory& memory_;
   const Fingerprinter fingerprinter_;
   Frames frames_;
+  ResidentLimits limits_;
+  // Until it knows what the guest holds.
+  std::optional<MemoryBudget::Absentee> absent_{std::in_place, backend_.budget};
   WorkerScope workers_{loop_};
   Inbox inbox_{loop_, workers_, [this](auto reports) { on_reports(reports); }};
   DirectLoader direct_{loop_, workers_, memory_, backend_, fingerprinter_, frames_, inbox_};
@@ -186,6 +201,7 @@ class Pager::Parts {
   StaleCopyCollector collector_{loop_, memory_, backend_.space, backend_.backpressure, frames_};
   Evictor evictor_{loop_,          workers_, memory_,    backend_,
                    fingerprinter_, frames_,  collector_, [this] { on_frames_changed(); }};
+  std::optional<LimitKeeper> limit_keeper_;
   Scope tasks_;
 };
 
@@ -219,12 +235,14 @@ Result<> Pager::admit(const pb::VmSpec& vm, uint32_t pages, uint32_t resident_li
   return {};
 }
 
-Pager::Pager(Loop& loop, MemoryBackend backend, GuestMemory& memory, uint32_t resident_limit)
-    : parts_(std::make_unique<Parts>(loop, backend, memory, resident_limit)) {}
+Pager::Pager(Loop& loop, MemoryBackend backend, GuestMemory& memory, ResidentLimits limits)
+    : parts_(std::make_unique<Parts>(loop, backend, memory, limits)) {}
 
 Pager::~Pager() = default;
 
-void Pager::set_resident_limit(uint32_t pages) { parts_->set_limit(pages); }
+void Pager::set_limits(ResidentLimits limits) { parts_->set_limits(limits); }
+
+uint32_t Pager::held_pages() const { return parts_->held_pages(); }
 
 bool Pager::is_resident(PageNo page) const { return parts_->is_resident(page); }
 

@@ -13,6 +13,15 @@
 
 namespace tierswap {
 
+// What an operator grants a guest, in pages.
+struct ResidentLimits {
+  uint32_t entitlement = 0;
+  // These three matter only where memory is shared. Zero stands for the default.
+  uint32_t minimum = 0;
+  uint32_t maximum = 0;
+  float weight = 0;
+};
+
 class Pager {
  public:
   // Whether a guest of this size can be held to this limit within the VM's size and quota.
@@ -20,12 +29,13 @@ class Pager {
 
   // For an admitted guest, whether new or attaching again. Stored pages that are not this guest's
   // are freed.
-  Pager(Loop& loop, MemoryBackend backend, GuestMemory& memory, uint32_t resident_limit);
+  Pager(Loop& loop, MemoryBackend backend, GuestMemory& memory, ResidentLimits limits);
   ~Pager();
 
   // Also call it after a change of the quota. A guest above its new limit shrinks while it runs.
-  void set_resident_limit(uint32_t pages);
+  void set_limits(ResidentLimits limits);
 
+  uint32_t held_pages() const;
   // Whether the page takes up host memory now.
   bool is_resident(PageNo page) const;
 

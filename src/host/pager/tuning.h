@@ -132,6 +132,20 @@ constexpr Duration kSlowSwapOutTime = 25ms;
 // Timeouts scale with the average swap-out, so an outage counts as no more than this.
 constexpr Duration kMaxSwapOutSample = 1s;
 
+// Sharing memory.
+
+// The stall that a miss is taken to cause: the time that the daemon saw, up to a bound that keeps
+// an outage from moving memory, and the time that the kernel takes around that.
+constexpr Duration kMaxFaultCost = 500us;
+constexpr Duration kFaultOverhead = 30us;
+constexpr Duration kPrefetchCost = 5us;
+// A guest that gains from memory is given the frames that it would fill in this time.
+constexpr Duration kGrowthHorizon = 400ms;
+// Unless an operator sets its minimum, a guest keeps one part in this many of its entitlement.
+constexpr uint32_t kEntitlementPerMinimum = 8;
+// A lender keeps this much of its swap quota free, for the frames that it keeps vacant.
+constexpr uint32_t kLenderQuotaSlackPages = 512;
+
 // Stale copies.
 
 // Pages are scanned in aligned chunks. Larger ones mean a smaller set, and more pages scanned.

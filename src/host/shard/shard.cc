@@ -49,7 +49,8 @@ struct Shard::Parts {
   DiskCheck disk_check{machine, journal, disk_name(options.owner), options.host_machine};
   IndexWriter index_writer{journal, index};
   SecretCheck secret_check{machine, options, index, index_writer};
-  DramTier dram{machine.loop, options.dram_bytes};
+  MemoryBudget budget{machine.loop, options.sharing};
+  DramTier dram{machine.loop, budget, options.dram_bytes};
   LocalLog local{machine, journal, index, index_writer};
   Reporter reporter{machine, stats, journal, index, dram, local};
   std::optional<PoolLinks> links;
@@ -241,7 +242,7 @@ void Shard::Parts::serve() {
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
   auto vm = std::make_unique<Vm>(machine.loop, state, index_writer, dram, *reader, *writer,
                                  *promoter, pool->room, stats.swaps);
-  callbacks.on_open(vm->backends(*policy, backlog));
+  callbacks.on_open(vm->backends(*policy, backlog, budget));
   return vm;
 }
 

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "host/placement/policy.h"
 #include "host/swap/eviction_backlog.h"
+#include "host/swap/memory_budget.h"
 #include "registry/disk_check.h"
 
 namespace tierswap {
@@ -17,6 +18,7 @@ struct ShardOptions {
   HostMachine host_machine;
   Bytes secret;  // The host's; each VM's key is derived from it. It must outlive the disk.
   uint64_t dram_bytes = 0;
+  Sharing sharing = Sharing::none;
   uint64_t index_memory = 0;  // The most that VMs may be charged. Zero: a default; see capacity.h.
   std::string policy = kDefaultPolicy;
   double overbook = 1;  // Quotas may add up to this many times the space that backs them.

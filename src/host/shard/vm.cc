@@ -22,10 +22,10 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
   if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
 }
 
-VmBackends Vm::backends(Policy& policy, EvictionBacklog& backlog) {
+VmBackends Vm::backends(Policy& policy, EvictionBacklog& backlog, MemoryBudget& budget) {
   const FrontEndMetrics metrics{stats_.swap_out_latency, stats_.prefetches, waited_};
   return {.disk = {*this, *this, policy, metrics},
-          .memory = {*this, *this, *this, *this, backlog, policy, metrics}};
+          .memory = {*this, *this, *this, *this, backlog, budget, policy, metrics}};
 }
 
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
@@ -67,6 +67,7 @@ void Vm::note_swap_in(PageNo page, Need need, Tier from, Duration took) {
   ++reads.swap_ins;
   if (need == Need::prefetch) return;
   reads.demand_latency.record(took);
+  dram_.note_swap_in(from, location_of(page).in_pool() ? Tier::pool : Tier::local, took);
   index_writer_.note_read();
 }
 

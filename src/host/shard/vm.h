@@ -42,8 +42,8 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, SwapCache, Backpress
   void note_detached() override { state_.table.clear_in_guest(); }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
 
-  // The shard's policy and backlog are only passed on to the front ends.
-  VmBackends backends(Policy& policy, EvictionBacklog& backlog);
+  // The shard's policy, backlog and budget are only passed on to the front ends.
+  VmBackends backends(Policy& policy, EvictionBacklog& backlog, MemoryBudget& budget);
   pb::VmStatus status() const;
   pb::PageMap map(const std::function<bool(PageNo)>& in_guest) const;
 

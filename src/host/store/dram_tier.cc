@@ -9,6 +9,47 @@ constexpr uint64_t kMapBytes = 48;  // An estimate of what an item costs in the 
 
 }  // namespace
 
+// Guests that outlived the last daemon may hold all but the minimum, so it starts with that.
+DramTier::DramTier(Loop& loop, MemoryBudget& budget, uint64_t max_bytes)
+    : loop_(loop),
+      max_pages_(static_cast<int64_t>(max_bytes / kPageSize)),
+      capacity_bytes_(max_bytes),
+      random_(loop.random()) {
+  if (budget.sharing() == Sharing::none) return;
+  capacity_bytes_ = max_pages_ / tuning::kDramTierPerMinimum * kPageSize;
+  membership_.emplace(budget, static_cast<User&>(*this), true);
+}
+
+void DramTier::describe(MemoryShare& share) const {
+  share.entitlement = share.maximum = max_pages_;
+  share.minimum = max_pages_ / tuning::kDramTierPerMinimum;
+}
+
+void DramTier::note_swap_in(Tier from, Tier home, Duration took) {
+  Duration& typical = typical_latency_[std::to_underlying(from)];
+  typical += (std::min(took, tuning::kMaxSwapInLatencySample) - typical) / 64;
+  if (from != Tier::dram) return;
+  saved_ += std::max(typical_latency_[std::to_underlying(home)] - typical, Duration::zero());
+}
+
+// The coldest of its pages, which are what it would give up, save less than the average one.
+void DramTier::measure(MemoryShare& share, Duration elapsed) {
+  const double average = seconds(std::exchange(saved_, {})) / seconds(elapsed) /
+                         static_cast<double>(used_bytes_ / kPageSize + 1);
+  share.gain += (average * tuning::kDramTierMarginalShare - share.gain) / 32;
+  share.unmet = limit() / 64 - static_cast<int64_t>((capacity_bytes_ - used_bytes_) / kPageSize);
+}
+
+void DramTier::move_limit_to(int64_t pages) {
+  const Time now = loop_.now();
+  const uint64_t wanted = pages * kPageSize;
+  for (int dropped = 0; used_bytes_ > wanted && dropped < tuning::kMaxDramDropsPerRound;
+       ++dropped) {
+    erase(coldest_of_a_sample(now).first);
+  }
+  capacity_bytes_ = std::max(wanted, round_up(used_bytes_, kPageSize));
+}
+
 std::optional<ByteView> DramTier::find(Version version) const {
   const auto found = positions_.find(version);
   if (found == positions_.end()) return {};

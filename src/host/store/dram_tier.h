@@ -2,7 +2,8 @@
 // shard owns it, and only the shard's loop may use it, except for copy_of().
 //
 // It is keyed by version, so it cannot return other contents than were asked for. The index tells
-// it when a version is gone.
+// it when a version is gone. Its capacity is its share of the MemoryBudget, and shrinks while
+// guests would gain more from the same memory uncompressed.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -10,14 +11,13 @@
 #include <random>
 
 #include "host/index/vm_state.h"
-#include "io/loop.h"
+#include "host/swap/memory_budget.h"
 
 namespace tierswap {
 
-class DramTier {
+class DramTier final : MemoryBudget::User {
  public:
-  DramTier(Loop& loop, uint64_t capacity_bytes)
-      : loop_(loop), capacity_bytes_(capacity_bytes), random_(loop.random()) {}
+  DramTier(Loop& loop, MemoryBudget& budget, uint64_t max_bytes);
 
   // Valid until the tier next changes.
   std::optional<ByteView> find(Version version) const;
@@ -25,6 +25,8 @@ class DramTier {
   // Takes the page's present contents, unless that would push out a warmer page.
   void offer(VmState& vm, PageNo page, const PackedPage& contents);
   void erase(Version version);
+  // For each swap-in that a guest waited for. `home` is where the page is stored.
+  void note_swap_in(Tier from, Tier home, Duration took);
 
   uint64_t capacity_bytes() const { return capacity_bytes_; }
   uint64_t used_bytes() const { return used_bytes_; }
@@ -37,10 +39,16 @@ class DramTier {
     std::vector<char> packed;  // As a string, a whole page would need the next size class.
   };
 
+  void describe(MemoryShare& share) const override;
+  void measure(MemoryShare& share, Duration elapsed) override;
+  int64_t limit() const override { return static_cast<int64_t>(capacity_bytes_ / kPageSize); }
+  void move_limit_to(int64_t pages) override;
+
   static uint64_t cost(uint64_t packed_bytes);
   std::pair<Version, float> coldest_of_a_sample(Time now);
 
   Loop& loop_;
+  const int64_t max_pages_;
   uint64_t capacity_bytes_;
   uint64_t used_bytes_ = 0;
   // The loop holds it to change the next two members, and other threads to read them.
@@ -48,6 +56,9 @@ class DramTier {
   std::deque<Item> items_;
   boost::unordered_flat_map<Version, uint32_t> positions_;
   std::minstd_rand random_;
+  std::array<Duration, 3> typical_latency_{};  // By tier.
+  Duration saved_{};                           // By hits since the last measurement.
+  std::optional<MemoryBudget::Membership> membership_;
 };
 
 }  // namespace tierswap

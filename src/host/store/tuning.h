@@ -22,6 +22,15 @@ constexpr size_t kExtentSamplePages = 24;
 
 // An eviction takes the coldest of this many random pages. Each costs a CPU cache miss.
 constexpr int kDramEvictionSamplePages = 8;
+// It keeps one part in this many of its memory, however much guests would gain, so that it can
+// measure its own gain.
+constexpr int64_t kDramTierPerMinimum = 16;
+// What its coldest pages are taken to save, against its average page.
+constexpr double kDramTierMarginalShare = 0.5;
+// An outage counts as no longer than this in the typical latency of a tier.
+constexpr Duration kMaxSwapInLatencySample = 1ms;
+// Bounds the time for which shrinking holds the loop, to about 2 ms.
+constexpr int kMaxDramDropsPerRound = 2048;
 
 // ---- Swap-ins ----
 

@@ -5,6 +5,7 @@
 
 #include "base/histogram.h"
 #include "host/swap/eviction_backlog.h"
+#include "host/swap/memory_budget.h"
 #include "host/swap/page_copy.h"
 #include "host/swap/swap_space.h"
 
@@ -88,6 +89,7 @@ struct MemoryBackend {
   SwapCache& cache;
   Backpressure& backpressure;
   EvictionBacklog& backlog;
+  MemoryBudget& budget;
   Policy& policy;
   FrontEndMetrics metrics;
 };

@@ -11,4 +11,7 @@ constexpr Duration kEvictionBacklogTime = 12ms;
 // It may always hold this many pages, so that a shard that has been idle can start evicting.
 constexpr uint32_t kMinEvictionBacklogPages = 48;
 
+// How often memory is divided again. A guest that wakes up waits about two rounds for more frames.
+constexpr Duration kBalancingInterval = 100ms;
+
 }  // namespace tierswap::tuning

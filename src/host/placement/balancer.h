@@ -1,0 +1,39 @@
+// Divides a host's memory among its paged guests and its DRAM tier. In each round, frames move from
+// those that would lose least to those that would gain most, and only as fast as those can use
+// them. A guest that lending has begun to harm gets its frames back first, whatever others would
+// gain.
+//
+// It does no I/O, and sets only targets. All sizes are in pages.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+namespace tierswap {
+
+struct MemoryShare {
+  // Set by the operator. The entitlement lies between the other two.
+  int64_t entitlement = 0;
+  int64_t minimum = 0;
+  int64_t maximum = 0;
+  double weight = 1;
+
+  // Measured before each round. RefaultMeter explains the last two.
+  int64_t limit = 0;
+  int64_t unmet =
+      0;  // The further frames that it would soon use. Negative if it has some to spare.
+  double gain = 0;
+  double harm = 0;
+
+  // Kept by the balancer.
+  int64_t target = 0;
+  int64_t protected_level = 0;  // It lends nothing below this.
+};
+
+// Moves the targets into their bounds and within the budget, and hands out what is left of that.
+void fit_to_budget(std::span<MemoryShare* const> shares, int64_t budget);
+
+// One round. The sizes of its steps suit about ten rounds a second.
+void rebalance(std::span<MemoryShare* const> shares, int64_t budget);
+
+}  // namespace tierswap

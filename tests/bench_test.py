@@ -87,6 +87,9 @@ class WithoutFaults(BenchTest):
                 for guest in result["guests"]:
                     limit = (64000, 78080)[guest["group"]] * 1024
                     self.assertTrue(limit / 2 < guest["peak_resident_bytes"] <= limit)
+                for host in result["hosts"]:
+                    self.assertTrue(host["budget_bytes"] / 2 < host["peak_bytes"] <= host["budget_bytes"], host)
+                    self.assertGreater(host["daemon_peak_bytes"], 0)
 
     def test_guests_flat_out_stay_within_a_tight_quota(self):
         scenario = self.scenario()

@@ -105,6 +105,7 @@ class PartsTest(unittest.TestCase):
         self.assertEqual(merged.returncode, 0, merged.stdout + merged.stderr)
         result = self.result()
         self.assertEqual([guest["host"] for guest in result["guests"]], [0, 0, 0, 1, 1, 1])
+        self.assertEqual([0 < host["peak_bytes"] <= host["budget_bytes"] for host in result["hosts"]], [True, True])
         self.assertEqual((result["wrong"], result["lost"]), (0, 0))
         self.assertGreater(result["swap_ins_judged"], 3 * 8192)
         self.assertIn("the part host/1", self.merge(["host/0", "pool"]).stderr)

@@ -4,21 +4,34 @@
 
 #include <algorithm>
 #include <condition_variable>
-
-#include "check/limits_check.h"
+#include <future>
 
 namespace tierswap {
+namespace {
+
+// Between samples of the status, the guests' memory alone is sampled this often.
+constexpr Duration kMemoryInterval = 100ms;
+// While the hosts are being asked about their DRAM tiers, the guests are read this often.
+constexpr Duration kMemoryRereadInterval = 10ms;
+
+}  // namespace
 
 // A sample costs each node a handshake, so they are frequent only where faults must be timed.
-void Observer::sample_for(const Scenario& scenario) {
-  const Duration interval = scenario.faults.empty() ? 1s : 200ms;
-  const Duration timeout = scenario.faults.empty() ? kLongTimeout : kShortTimeout;
+void Observer::start_sampling() {
+  const Duration interval = scenario_.faults.empty() ? 1s : 200ms;
+  const Duration timeout = scenario_.faults.empty() ? kLongTimeout : kShortTimeout;
   thread_ = std::jthread([=, this](const std::stop_token& stop) {
     std::mutex alone;
     std::unique_lock lock(alone);
     std::condition_variable_any stopped;
-    while (!stopped.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); })) {
-      sample(timeout);
+    const auto is_stopped = [&] { return stop.stop_requested(); };
+    for (int64_t round = 1; !stopped.wait_for(lock, stop, kMemoryInterval, is_stopped); ++round) {
+      if (round % (interval / kMemoryInterval) == 0) {
+        sample(timeout);
+      } else {
+        const std::scoped_lock sampling(mutex_);
+        take_memory(memory_.sample([] { return true; }), {});
+      }
     }
   });
 }
@@ -26,7 +39,15 @@ void Observer::sample_for(const Scenario& scenario) {
 Counters Observer::sample(Duration timeout) {
   const std::scoped_lock lock(mutex_);
   StatusSample sample{.time = real_now()};
-  const ClusterView view = admin_.view(timeout);
+  std::future<ClusterView> answers;
+  MemorySampler::Sample memory = memory_.sample([&] {
+    if (!answers.valid()) {
+      answers = std::async(std::launch::async, [&] { return admin_.view(timeout); });
+    }
+    return answers.wait_for(kMemoryRereadInterval) == std::future_status::ready;
+  });
+  const ClusterView view = answers.get();
+  take_memory(std::move(memory), view);
   take_all("host", view.hosts, sample);
   take_all("pool", view.pool_nodes, sample);
   take_cpu();
@@ -53,11 +74,32 @@ void Observer::take_all(const std::string& kind, const std::map<uint32_t, Result
 
     const Counters counted = counters_of(*answer);
     totals_ += counted.since(std::exchange(node.counted, counted));
-    for (const Overrun& overrun : check_limits(*answer)) {
-      overruns_.try_emplace(name + overrun.what,
-                            fmt::format("on {}, {} reached {} bytes, over its limit of {}", name,
-                                        overrun.what, overrun.bytes, overrun.limit));
+    note_overruns(name, check_limits(*answer));
+  }
+}
+
+void Observer::note_overruns(const std::string& node, const std::vector<Overrun>& overruns) {
+  for (const Overrun& overrun : overruns) {
+    overruns_.try_emplace(node + overrun.what,
+                          fmt::format("on {}, {} reached {} bytes, over its limit of {}", node,
+                                      overrun.what, overrun.bytes, overrun.limit));
+  }
+}
+
+// The DRAM tier of a host that has not answered counts as empty.
+void Observer::take_memory(MemorySampler::Sample sample, const ClusterView& view) {
+  for (const auto& [id, answer] : view.hosts) {
+    const std::string name = fmt::format("host/{}", id);
+    peaks_[id].daemon_bytes = std::max(peaks_[id].daemon_bytes, peak_rss_of(nodes_[name].pid));
+    if (!answer) continue;
+    for (const pb::ShardStatus& shard : answer->shards()) {
+      sample[id].tier_held_bytes += shard.dram().used_bytes();
     }
+  }
+  for (auto& [id, host] : sample) {
+    host.tier_entitled_bytes = scenario_.cluster.host_dram;
+    peaks_[id].held_bytes = std::max(peaks_[id].held_bytes, host.held_bytes());
+    note_overruns(fmt::format("host/{}", id), check_memory(host));
   }
 }
 
@@ -113,6 +155,12 @@ void Observer::set_process(const std::string& name, pid_t pid) {
   node.cpu = {};
 }
 
+void Observer::add_paged_guest(const GuestSpec& guest, pid_t process) {
+  const std::scoped_lock lock(mutex_);
+  memory_.add(guest, process);
+  has_paged_guests_ = true;
+}
+
 std::map<std::string, Observer::Placement> Observer::placements(std::optional<uint32_t> host) {
   const std::scoped_lock lock(mutex_);
   std::map<std::string, Placement> lately;
@@ -140,6 +188,8 @@ ServiceRecord Observer::finish() {
   thread_ = {};
   ServiceRecord record{.all_refusals = sample(kLongTimeout).counts[Counters::refused]};
   record.samples = std::move(samples_);
+  record.hosts = peaks_;
+  record.measures_guests = has_paged_guests_;
   for (const auto& [what, overrun] : overruns_) record.overruns.push_back(overrun);
   return record;
 }

@@ -1,5 +1,6 @@
 // Polls a cluster's status from a thread of its own. It keeps totals that survive a daemon's
-// restart, and checks every answer against the limits. Any thread may call it.
+// restart, and checks every answer, and the guests' memory, against the limits. Any thread may call
+// it.
 #pragma once
 
 #include <mutex>
@@ -7,6 +8,7 @@
 #include <thread>
 
 #include "admin/admin.h"
+#include "bench/memory_sampler.h"
 #include "bench/service.h"
 
 namespace tierswap {
@@ -24,15 +26,17 @@ class Observer {
   static constexpr Duration kShortTimeout = 400ms;
   static constexpr Duration kLongTimeout = 5s;
 
-  explicit Observer(Admin& admin) : admin_(admin) {}
+  Observer(Admin& admin, const Scenario& scenario) : admin_(admin), scenario_(scenario) {}
 
   // Takes a sample now, and returns the totals. A node that does not answer in time is left out.
   Counters sample(Duration timeout);
   // Goes on sampling, as often as the scenario needs.
-  void sample_for(const Scenario& scenario);
+  void start_sampling();
 
   // Says which process a node is now, or 0 for none. A new one counts from zero.
   void set_process(const std::string& node, pid_t pid);
+
+  void add_paged_guest(const GuestSpec& guest, pid_t process);
 
   std::map<std::string, Placement> placements(std::optional<uint32_t> host);
   bool saw_two_copies_since(Time time);
@@ -56,13 +60,19 @@ class Observer {
   void take_all(const std::string& kind, const std::map<uint32_t, Result<Status>>& answers,
                 StatusSample& sample);
   void take_cpu();
+  void take_memory(MemorySampler::Sample sample, const ClusterView& view);
+  void note_overruns(const std::string& node, const std::vector<Overrun>& overruns);
   std::array<double, 3> fullness() const;
 
   Admin& admin_;
+  const Scenario& scenario_;
 
   std::mutex mutex_;  // Held across a whole sample, so no answer of a dead process comes late.
   std::map<std::string, Node> nodes_;
   Counters totals_;
+  MemorySampler memory_;
+  bool has_paged_guests_ = false;
+  std::map<uint32_t, HostPeaks> peaks_;
   std::vector<StatusSample> samples_;
   std::map<std::string, std::string> overruns_;  // The first of each, by what overran.
   std::jthread thread_;

@@ -27,6 +27,12 @@ struct AppliedFault {
   Time ended = kNever;
 };
 
+// The most memory that a host was seen to use.
+struct HostPeaks {
+  uint64_t held_bytes = 0;  // By its paged guests and its DRAM tier together.
+  uint64_t daemon_bytes = 0;
+};
+
 // What was seen of a service from outside during a run.
 struct ServiceRecord {
   Counters measured;
@@ -35,6 +41,8 @@ struct ServiceRecord {
   std::vector<AppliedFault> faults;
   std::map<std::string, std::vector<DiskLoss>> losses;  // By guest.
   std::vector<std::string> overruns;
+  std::map<uint32_t, HostPeaks> hosts;
+  bool measures_guests = false;  // Otherwise HostPeaks leaves their memory out.
   Duration admission{};
   double overbook = 1;
 };

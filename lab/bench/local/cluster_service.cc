@@ -27,9 +27,14 @@ class ClusterService final : public Service {
     return attach_guest(kind_, admission_.sockets[guest.index], guest, contents, recorder);
   }
 
+  Result<> adopt(const GuestSpec& guest, pid_t process) override {
+    if (kind_ != GuestKind::nbd) observer_->add_paged_guest(guest, process);
+    return {};
+  }
+
   Result<> prepare_for(RunClock::Stage stage) override {
     const Counters totals = observer_->sample(Observer::kLongTimeout);
-    if (stage == RunClock::Stage::warming_up) observer_->sample_for(context_.scenario);
+    if (stage == RunClock::Stage::warming_up) observer_->start_sampling();
     if (stage == RunClock::Stage::measuring) measured_ = totals;
     if (stage != RunClock::Stage::verifying) return {};
     measured_ = totals.since(measured_);
@@ -90,7 +95,7 @@ class ClusterService final : public Service {
   }
 
   Result<> start_observing() {
-    observer_ = std::make_unique<Observer>(*admin_);
+    observer_ = std::make_unique<Observer>(*admin_, context_.scenario);
     for (const LocalNode& node : cluster_->nodes()) observer_->set_process(node.name, node.pid);
     injector_ = std::make_unique<FaultInjector>(faults(), *cluster_, *observer_, network_.get(),
                                                 context_.directory);

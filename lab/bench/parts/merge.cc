@@ -73,6 +73,10 @@ ServiceRecord merge_services(const Scenario& scenario, const Parts& parts, Time 
     all.admission = std::max(all.admission, Duration(part.admission_ns()));
     all.overbook = std::max(all.overbook, part.overbook());
     if (name == kPoolPart) continue;
+    all.measures_guests |= part.measures_guests();
+    for (const auto& [id, host] : part.hosts()) {
+      all.hosts[id] = {host.peak_bytes(), host.daemon_peak_bytes()};
+    }
     for (StatusSample& sample : all.samples) add_host(sample, part, start, scenario.cluster.hosts);
   }
   for (const Fault& fault : scenario.faults) {

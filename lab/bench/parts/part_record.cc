@@ -28,6 +28,12 @@ void encode_service(const ServiceRecord& service, Time start, pb::PartRecord& re
   record.mutable_overruns()->Add(service.overruns.begin(), service.overruns.end());
   record.set_admission_ns(service.admission.count());
   record.set_overbook(service.overbook);
+  record.set_measures_guests(service.measures_guests);
+  for (const auto& [id, peaks] : service.hosts) {
+    pb::PartRecord::Host& host = (*record.mutable_hosts())[id];
+    host.set_peak_bytes(peaks.held_bytes);
+    host.set_daemon_peak_bytes(peaks.daemon_bytes);
+  }
   for (const StatusSample& sample : service.samples) {
     encode_sample(sample, start, *record.add_samples());
   }

@@ -47,7 +47,7 @@ Result<> PartService::connect(uint32_t pool_nodes) {
   });
   if (!admin) return fail(admin);
   admin_ = std::move(*admin);
-  observer_ = std::make_unique<Observer>(*admin_);
+  observer_ = std::make_unique<Observer>(*admin_, context_.scenario);
 
   for (;; std::this_thread::sleep_for(100ms)) {
     const ClusterView view = admin_->view();
@@ -98,6 +98,11 @@ Result<std::unique_ptr<Ram>> PartService::attach(const GuestSpec& guest, const C
   return attach_guest(kind_, admission_.sockets[guest.index], guest, contents, recorder);
 }
 
+Result<> PartService::adopt(const GuestSpec& guest, pid_t process) {
+  if (kind_ != GuestKind::nbd) observer_->add_paged_guest(guest, process);
+  return {};
+}
+
 Result<> PartService::prepare_for(RunClock::Stage stage) {
   find_daemon();
   if (stage == RunClock::Stage::warming_up) return await_start();
@@ -118,7 +123,7 @@ Result<> PartService::await_start() {
     if (!context_.progress("waiting for the start")) return interrupted();
     std::this_thread::sleep_until(std::min(start_, real_now() + 100ms));
   }
-  observer_->sample_for(context_.scenario);
+  observer_->start_sampling();
   return {};
 }
 

@@ -25,6 +25,7 @@ class PartService final : public Service {
 
   Result<std::unique_ptr<Ram>> attach(const GuestSpec& guest, const Contents& contents,
                                       Recorder& recorder) const override;
+  Result<> adopt(const GuestSpec& guest, pid_t process) override;
   Result<> prepare_for(RunClock::Stage stage) override;
   ServiceRecord finish() override;
 

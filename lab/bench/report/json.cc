@@ -40,6 +40,12 @@ Json bytes(const Report& report) {
   return all;
 }
 
+Json entry(const HostReport& host) {
+  return {{"budget_bytes", host.budget_bytes},
+          {"peak_bytes", host.peak_bytes},
+          {"daemon_peak_bytes", host.daemon_peak_bytes}};
+}
+
 Json entry(const GuestReport& guest) {
   return {{"host", guest.host},
           {"group", guest.group},
@@ -103,6 +109,7 @@ std::string as_json(const Report& report) {
                   {"admission_seconds", seconds(report.service.admission)},
                   {"overbook", report.service.overbook},
                   {"faults", entries(report.faults)},
+                  {"hosts", entries(report.hosts)},
                   {"groups", entries(report.groups)},
                   {"guests", entries(report.guests)}};
   return json.dump(2) + "\n";

@@ -33,6 +33,22 @@ std::string label_of(const GuestGroup& group) {
   return group.speed == 0 ? trace + " flat out" : fmt::format("{} x{}", trace, group.speed);
 }
 
+// A guest that manages its own frames does not give them back, so the peaks of such guests add up.
+std::vector<HostReport> report_hosts(const Scenario& scenario, const GuestProcesses& guests,
+                                     const ServiceRecord& service) {
+  std::vector<HostReport> hosts(scenario.cluster.hosts, {scenario.cluster.host_dram});
+  for (const auto& [id, peaks] : service.hosts) {
+    if (id < hosts.size())
+      hosts[id] = {hosts[id].budget_bytes, peaks.held_bytes, peaks.daemon_bytes};
+  }
+  for (const GuestSpec& guest : guests.specs()) {
+    HostReport& host = hosts[guest.host];
+    host.budget_bytes += guest.group->resident;
+    if (!service.measures_guests) host.peak_bytes += guests.tally(guest).peak_resident_bytes;
+  }
+  return hosts;
+}
+
 // A wrong or lost page counts if either the guest's own check or the history check finds it.
 void judge(const GuestSpec& guest, const GuestProcesses& guests, Report& report) {
   const Tally& tally = guests.tally(guest);
@@ -71,6 +87,7 @@ Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
                 .service = std::move(service),
                 .origin = clock.origin()};
   report.broken_promises = report.service.overruns;
+  report.hosts = report_hosts(scenario, guests, report.service);
   for (const GuestGroup& group : scenario.groups) report.groups.push_back({label_of(group)});
 
   uint64_t all_refusals = 0;

@@ -17,6 +17,12 @@ struct GuestReport {
   uint64_t peak_resident_bytes = 0;
 };
 
+struct HostReport {
+  uint64_t budget_bytes = 0;
+  uint64_t peak_bytes = 0;
+  uint64_t daemon_peak_bytes = 0;
+};
+
 // Several guests' figures together.
 struct GroupReport {
   std::string label;
@@ -47,6 +53,7 @@ struct Report {
   Duration measured_from{};  // Since the start, as on the charts.
   Duration measured_for{};
 
+  std::vector<HostReport> hosts;
   std::vector<GuestReport> guests;
   std::vector<GroupReport> groups;
   GroupReport all;

@@ -31,6 +31,15 @@ std::string verdict(const Report& report) {
                             cpu / seconds(report.measured_for));
 }
 
+std::string memory(const Report& report) {
+  const auto share = [](const HostReport& host) {
+    return ratio(host.peak_bytes, host.budget_bytes);
+  };
+  const HostReport fullest = std::ranges::max(report.hosts, {}, share);
+  return fmt::format("  Memory   {} at most on the fullest host, of a budget of {}\n",
+                     format_size(fullest.peak_bytes), format_size(fullest.budget_bytes));
+}
+
 std::string writes(const Report& report) {
   const uint64_t written = report.count(Counters::nvm_written);
   std::vector<std::string> causes;
@@ -76,7 +85,7 @@ std::string broken_promises_text(const std::vector<std::string>& all) {
 }  // namespace
 
 std::string as_text(const Report& report) {
-  std::string text = verdict(report);
+  std::string text = verdict(report) + memory(report);
   if (report.has_tiers) text += writes(report);
   text += laid_out(latency_table(report)) + laid_out(group_table(report));
   if (!report.faults.empty()) text += faults(report);

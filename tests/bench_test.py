@@ -86,7 +86,8 @@ class WithoutFaults(BenchTest):
                 self.assertGreater(result["bytes"]["dirty"], 0)
                 for guest in result["guests"]:
                     limit = (64000, 78080)[guest["group"]] * 1024
-                    self.assertTrue(limit / 2 < guest["peak_resident_bytes"] <= limit)
+                    from_tier = 0 if "NBD" in result["contender"] else 6 << 20
+                    self.assertTrue(limit / 2 < guest["peak_resident_bytes"] <= limit + from_tier)
                 for host in result["hosts"]:
                     self.assertTrue(host["budget_bytes"] / 2 < host["peak_bytes"] <= host["budget_bytes"], host)
                     self.assertGreater(host["daemon_peak_bytes"], 0)

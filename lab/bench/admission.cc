@@ -66,10 +66,16 @@ Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& s
   if (kind == GuestKind::nbd) {
     return attach_disk(nbd_uri(guest.name(), sockets.nbd()), guest, contents, recorder);
   }
+  // The host lends an attached guest's memory, and one that has not started must bring none.
+  if (guest.shares_memory) {
+    recorder.tally().phase = Tally::Phase::ready;
+    guest.replay.await_start(recorder.clock());
+  }
   auto ram = make_paged_ram({.socket = sockets.memory(),
                              .bytes = guest.group->memory,
                              .resident_bytes = guest.group->resident,
-                             .kernel_faults = kind == GuestKind::kvm},
+                             .kernel_faults = kind == GuestKind::kvm,
+                             .waits_for_daemon = guest.shares_memory},
                             recorder);
   if (!ram || kind != GuestKind::kvm) return ram;
   return through_kvm(std::move(*ram), guest.group->memory, recorder);

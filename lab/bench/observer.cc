@@ -97,6 +97,7 @@ void Observer::take_memory(MemorySampler::Sample sample, const ClusterView& view
     }
   }
   for (auto& [id, host] : sample) {
+    host.is_shared = scenario_.shares_memory();
     host.tier_entitled_bytes = scenario_.cluster.host_dram;
     peaks_[id].held_bytes = std::max(peaks_[id].held_bytes, host.held_bytes());
     note_overruns(fmt::format("host/{}", id), check_memory(host));

@@ -212,9 +212,12 @@ class Reader {
 
 std::string_view name_of(Fault::Kind kind) { return kFaultNames.at(std::to_underlying(kind)); }
 
-Result<Scenario> load_scenario(const fs::path& path) {
+Result<Scenario> load_scenario(const fs::path& path, const Variation& variation) {
   const auto top = parse_toml(path);
-  return top ? Reader(path).read(*top) : fail(top);
+  Result<Scenario> scenario = top ? Reader(path).read(*top) : fail(top);
+  if (!scenario) return scenario;
+  scenario->cluster.sharing = variation.limits == "shared" ? "all" : "dram-tier";
+  return scenario;
 }
 
 std::vector<std::string> node_names(const ClusterPlan& plan) {

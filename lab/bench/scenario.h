@@ -52,10 +52,17 @@ struct Scenario {
   ClusterPlan cluster;  // Its `overbook` is zero unless the file sets it.
   std::vector<GuestGroup> groups;
   std::vector<Fault> faults;
+
+  bool shares_memory() const { return cluster.sharing == "all"; }
+};
+
+// How the command line may vary a scenario.
+struct Variation {
+  std::string limits = "fixed";  // Or "shared".
 };
 
 // An error names the file and the line, and says what to change.
-Result<Scenario> load_scenario(const std::filesystem::path& path);
+Result<Scenario> load_scenario(const std::filesystem::path& path, const Variation& variation = {});
 
 // "host/0", ..., "pool/0", ..., "etcd/0", ...
 std::vector<std::string> node_names(const ClusterPlan& plan);

@@ -37,6 +37,7 @@ Result<Workload> Workload::load(const Scenario& scenario) {
                                   .number = index,
                                   .host = group.hosts[nth / group.per_host],
                                   .group_index = number,
+                                  .shares_memory = scenario.shares_memory(),
                                   .group = &group,
                                   .sample = &workload.samples_.at(group.contents),
                                   .replay = draw_replay(group, trace, random)});

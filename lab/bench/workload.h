@@ -15,6 +15,7 @@ struct GuestSpec {
   uint32_t number = 0;  // Among all the scenario's.
   uint32_t host = 0;
   uint32_t group_index = 0;
+  bool shares_memory = false;
   const GuestGroup* group = nullptr;
   const PageSample* sample = nullptr;
   Replay replay;

@@ -1,5 +1,7 @@
 #include "check/memory_check.h"
 
+#include <algorithm>
+
 namespace tierswap {
 
 uint64_t HostHolding::budget_bytes() const {
@@ -15,8 +17,16 @@ uint64_t HostHolding::held_bytes() const {
 }
 
 std::vector<Overrun> check_memory(const HostHolding& host) {
-  if (host.held_bytes() <= host.budget_bytes()) return {};
-  return {{"the memory of guests and the DRAM tier", host.held_bytes(), host.budget_bytes()}};
+  Overrun limit{"the memory of guests and the DRAM tier", host.held_bytes(), host.budget_bytes()};
+  if (!host.is_shared) {
+    limit = {"the DRAM tier with what guests hold beyond their limits", host.tier_held_bytes,
+             host.tier_entitled_bytes};
+    for (const GuestHolding& guest : host.guests) {
+      limit.bytes += guest.held_bytes - std::min(guest.held_bytes, guest.entitled_bytes);
+    }
+  }
+  if (limit.bytes <= limit.limit) return {};
+  return {limit};
 }
 
 }  // namespace tierswap

@@ -13,6 +13,7 @@ struct GuestHolding {
 };
 
 struct HostHolding {
+  bool is_shared = false;  // Otherwise guests may borrow only from the DRAM tier.
   std::vector<GuestHolding> guests;
   uint64_t tier_entitled_bytes = 0;
   uint64_t tier_held_bytes = 0;

@@ -22,7 +22,7 @@ struct Arguments {
   std::string html;
   std::string guests;
   std::string policy;
-  std::string limits = "fixed";
+  Variation variation;
   bool primitives = false;
   BenchOptions options;
   PartOptions part;
@@ -76,10 +76,9 @@ Result<> bench(Arguments arguments) {
        {arguments.json, arguments.html, arguments.part.record.string()}) {
     if (auto writable = check_writable(output); !writable) return writable;
   }
-  auto scenario = load_scenario(arguments.scenario);
+  auto scenario = load_scenario(arguments.scenario, arguments.variation);
   if (!scenario) return fail(scenario);
   scenario->cluster.policy = arguments.policy;
-  scenario->cluster.sharing = arguments.limits == "shared" ? "all" : "none";
   if (!arguments.part.name.empty()) {
     return run_part(*scenario, arguments.part,
                     arguments.options.guests.value_or(GuestKind::memory));
@@ -89,8 +88,16 @@ Result<> bench(Arguments arguments) {
   return report ? publish(*report, arguments) : fail(report);
 }
 
-Result<> init_for_scenario(const std::string& file, const InitOptions& options) {
-  const auto scenario = load_scenario(file);
+void add_variation_options(CLI::App& command, Variation& variation) {
+  command
+      .add_option("--limits", variation.limits,
+                  "fixed (the default): each guest has its own memory; shared: they lend it")
+      ->check(CLI::IsMember({"fixed", "shared"}));
+}
+
+Result<> init_for_scenario(const std::string& file, const Variation& variation,
+                           const InitOptions& options) {
+  const auto scenario = load_scenario(file, variation);
   if (!scenario) return fail(scenario);
   const auto workload = Workload::load(*scenario);
   if (!workload) return fail(workload);
@@ -109,10 +116,12 @@ const CLI::App& add_init_command(CLI::App& bench) {
                   "tierswap bench init workloads/demo.toml --dir ./cluster --etcd 10.0.0.1 \\\n"
                   "      --pool-nodes 10.0.0.1,10.0.0.2,10.0.0.3 --hosts 10.0.1.1,10.0.1.2");
   const auto scenario = std::make_shared<std::string>();
+  const auto variation = std::make_shared<Variation>();
   const auto options = std::make_shared<InitOptions>();
   command.add_option("scenario", *scenario, "A TOML file")->type_name("FILE")->required();
+  add_variation_options(command, *variation);
   add_init_options(command, *options);
-  on_run(command, [scenario, options] { return init_for_scenario(*scenario, *options); });
+  on_run(command, [=] { return init_for_scenario(*scenario, *variation, *options); });
   return command;
 }
 
@@ -156,10 +165,7 @@ const Command kBench([](CLI::App& program) {
   command
       .add_option("--guests", arguments->guests, "Default: memory, where userfaultfd is allowed")
       ->check(CLI::IsMember(kGuestKinds));
-  command
-      .add_option("--limits", arguments->limits,
-                  "fixed (the default): each guest has its own memory; shared: they lend it")
-      ->check(CLI::IsMember({"fixed", "shared"}));
+  add_variation_options(command, arguments->variation);
   auto* policy =
       command.add_option("--policy", arguments->policy, policy_names() + "; heat by default");
   command

@@ -45,6 +45,13 @@ std::vector<PageNo> Replay::warming_order() const {
   return order;
 }
 
+void Replay::await_start(const RunClock& clock) const {
+  const bool early = start < clock.warmup() || delays_warmup(clock.warmup());
+  clock.await(early ? RunClock::Stage::warming_up : RunClock::Stage::measuring);
+  const Time origin = early ? clock.origin() : clock.measured_from() - clock.warmup();
+  std::this_thread::sleep_until(std::min(origin + start, clock.end()));
+}
+
 Replayer::Replayer(const Replay& replay, const Contents& contents, Ram& ram, Recorder& recorder)
     : replay_(replay),
       contents_(contents),
@@ -58,7 +65,8 @@ Replayer::Replayer(const Replay& replay, const Contents& contents, Ram& ram, Rec
 
 void Replayer::run() {
   tally_.phase = Tally::Phase::ready;
-  await_start();
+  replay_.await_start(clock_);
+  tally_.started = real_now();
   ram_.waited();  // Forgets the faults of setting up.
   if (replay_.warm) warm();
   tally_.phase = Tally::Phase::warmed;
@@ -67,14 +75,6 @@ void Replayer::run() {
   clock_.await(RunClock::Stage::verifying);
   verify();
   tally_.phase = Tally::Phase::verified;
-}
-
-void Replayer::await_start() {
-  const bool early = replay_.start < clock_.warmup() || replay_.delays_warmup(clock_.warmup());
-  clock_.await(early ? RunClock::Stage::warming_up : RunClock::Stage::measuring);
-  const Time origin = early ? clock_.origin() : clock_.measured_from() - clock_.warmup();
-  std::this_thread::sleep_until(std::min(origin + replay_.start, clock_.end()));
-  tally_.started = real_now();
 }
 
 void Replayer::warm() {

@@ -24,6 +24,8 @@ struct Replay {
 
   // Whether the warm-up's end waits for this guest.
   bool delays_warmup(Duration warmup) const { return warm && start <= warmup; }
+
+  void await_start(const RunClock& clock) const;
 };
 
 class Replayer {
@@ -38,7 +40,6 @@ class Replayer {
   void verify();
 
  private:
-  void await_start();
   void warm();
   std::span<const Access> perform(std::span<const Access> accesses);
   bool await_turn(Duration trace_step);

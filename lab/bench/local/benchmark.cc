@@ -82,7 +82,7 @@ Result<Report> run_benchmark(const Scenario& scenario, const BenchOptions& optio
   report.tested = tested->name;
   report.has_tiers = ours;
   report.stall = std::move(*stall);
-  if (ours && scenario.cluster.sharing != "all") check_resident_limits(workload->guests(), report);
+  if (ours) check_resident_limits(scenario, workload->guests(), report);
   return report;
 }
 

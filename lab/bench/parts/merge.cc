@@ -122,7 +122,7 @@ Result<Report> merge_parts(const Scenario& scenario, const std::vector<std::stri
                               parts->begin()->second.guest_kind());
   report.has_tiers = true;
   report.stall = merge_stall(*parts, start);
-  check_resident_limits(workload->guests(), report);
+  check_resident_limits(scenario, workload->guests(), report);
   return report;
 }
 

@@ -41,6 +41,13 @@ Result<> PartService::connect(uint32_t pool_nodes) {
     auto host = read_config<HostConfig>(ClusterFolder(options_.cluster).config_file(kHostRole, id));
     if (!host) return fail(host);
     host_ = std::move(*host);
+    if ((host_->sharing == "all") != context_.scenario.shares_memory()) {
+      return fail(
+          Code::invalid,
+          fmt::format(
+              "{} has `sharing = \"{}\"`; give `bench init` and every part the same --limits",
+              options_.name, host_->sharing));
+    }
   }
   auto admin = Admin::open(options_.cluster, [this](const std::string& node) {
     return host_ ? node == options_.name : !node.starts_with(kHostRole.name);

@@ -115,12 +115,16 @@ Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
   return report;
 }
 
-void check_resident_limits(const std::vector<GuestSpec>& guests, Report& report) {
+void check_resident_limits(const Scenario& scenario, const std::vector<GuestSpec>& guests,
+                           Report& report) {
+  const bool are_paged = report.service.measures_guests;
   for (const GuestSpec& guest : guests) {
     const uint64_t peak = report.guests[guest.index].peak_resident_bytes;
-    if (peak <= guest.group->resident) continue;
-    report.broken_promises.push_back(fmt::format("{} held {} bytes, over its resident limit of {}",
-                                                 guest.name(), peak, guest.group->resident));
+    uint64_t limit = guest.group->resident + (are_paged ? scenario.cluster.host_dram : 0);
+    if (are_paged && scenario.shares_memory()) limit = report.hosts[guest.host].budget_bytes;
+    if (peak <= limit) continue;
+    report.broken_promises.push_back(
+        fmt::format("{} held {} bytes, over the {} that it may hold", guest.name(), peak, limit));
   }
 }
 

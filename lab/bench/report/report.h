@@ -82,7 +82,9 @@ inline constexpr std::array kTierNames{"dram", "local", "pool"};
 // The guests must have been stopped.
 Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
                       ServiceRecord service);
-void check_resident_limits(const std::vector<GuestSpec>& guests, Report& report);
+// Guests note their peaks at every fault, so this sees what a sample of the host may miss.
+void check_resident_limits(const Scenario& scenario, const std::vector<GuestSpec>& guests,
+                           Report& report);
 FaultReport report_fault(const AppliedFault& applied, const GuestProcesses& guests,
                          const ServiceRecord& service);
 

@@ -100,6 +100,17 @@ class WithoutFaults(BenchTest):
                 self.assert_right(result)
                 self.assertEqual(result["refused"] + result["refused_unmeasured"], 0)
 
+    def test_a_busy_guest_borrows_from_idle_ones_only_with_shared_limits(self):
+        scenario = self.scenario(6)
+        scenario.write_text(scenario.read_text().replace("speed = 0.5", "speed = 0.0001\nturn_s = 60\nbusy_speed = 1"))
+        for limits in ("fixed", "shared"):
+            with self.subTest(limits):
+                result = self.bench(scenario, "--limits", limits, "--overcommit", "4")
+                self.assert_right(result)
+                self.assertEqual(result["hosts"][0]["budget_bytes"], (3 * 8 + 2) << 20)
+                most = max(guest["peak_resident_bytes"] for guest in result["guests"])
+                self.assertEqual(most > (8 + 2) << 20, limits == "shared")
+
 
 class WithFaults(BenchTest):
     def test_nothing_is_wrong_or_lost_while_nodes_fail(self):

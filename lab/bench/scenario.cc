@@ -23,6 +23,7 @@ struct Rule {
 };
 
 bool is_time(double amount) { return amount >= 0 && amount <= 1e7; }
+bool is_speed(double speed) { return speed >= 1e-6 && speed <= 1e6; }
 bool is_count(uint32_t count) { return count >= 1 && count <= kMaxCount; }
 
 Duration from_seconds(double amount) {
@@ -116,6 +117,7 @@ class Reader {
     std::iota(group.hosts.begin(), group.hosts.end(), 0);
     double start = 0;
     double stagger = 0;
+    double turn = 0;
     double backup_period = 0;
     double backup_length = 0;
     const Settings settings{
@@ -129,6 +131,8 @@ class Reader {
         {"start_s", &start},
         {"stagger_s", &stagger},
         {"speed", &group.speed},
+        {"turn_s", &turn},
+        {"busy_speed", &group.busy_speed},
         {"loop", &group.loop},
         {"warm", &group.warm},
         {"warm_by_recency", &group.warm_by_recency},
@@ -141,11 +145,15 @@ class Reader {
     if (!table.contains("quota")) group.quota = group.memory;
     group.start = from_seconds(start);
     group.stagger = from_seconds(stagger);
+    group.turn = from_seconds(turn);
     group.backup_period = from_seconds(backup_period);
     group.backup_length = from_seconds(backup_length);
     const Result<> timely = check(
         table,
         {{is_time(start) && is_time(stagger), "start_s and stagger_s must be at least 0"},
+         {turn == 0 ||
+              (is_time(turn) && turn >= 0.001 && group.speed > 0 && is_speed(group.busy_speed)),
+          "turn_s must be at least 0.001, and needs a speed and a busy_speed above 0"},
          {backup_period == 0 || (is_time(backup_period) && backup_period >= 1 && group.speed > 0),
           "backup_every_s must be at least 1, and needs a speed above 0"},
          {is_time(backup_length) && backup_length <= backup_period,
@@ -165,7 +173,7 @@ class Reader {
                           "resident must be at least 64KiB, and no more than memory"},
                          {group.quota > group.memory - group.resident,
                           "quota must be more than memory less resident"},
-                         {group.speed == 0 || (group.speed >= 1e-6 && group.speed <= 1e6),
+                         {group.speed == 0 || is_speed(group.speed),
                           "speed must be from 0.000001 to 1000000, or 0 for flat out"}});
   }
 
@@ -208,6 +216,26 @@ class Reader {
   Scenario scenario_;
 };
 
+// The tiers stay as full as they were, and a quota keeps what it had to spare.
+void overcommit(Scenario& scenario, double ratio) {
+  double swapped_before = 0;
+  double swapped_after = 0;
+  for (GuestGroup& group : scenario.groups) {
+    const auto pages = static_cast<uint64_t>(static_cast<double>(group.memory / kPageSize) / ratio);
+    const uint64_t resident = std::max(pages * kPageSize, kMinResident);
+    const uint64_t guests = group.hosts.size() * group.per_host;
+    swapped_before += static_cast<double>(guests * (group.memory - group.resident));
+    swapped_after += static_cast<double>(guests * (group.memory - resident));
+    if (group.quota < group.memory) group.quota += group.resident - resident;
+    group.resident = resident;
+  }
+  if (swapped_before == 0 || swapped_after == 0) return;
+  for (uint64_t* nvm : {&scenario.cluster.host_nvm, &scenario.cluster.pool_node_nvm}) {
+    const double scaled = static_cast<double>(*nvm) * swapped_after / swapped_before;
+    *nvm = round_up(static_cast<uint64_t>(scaled), kMiB);
+  }
+}
+
 }  // namespace
 
 std::string_view name_of(Fault::Kind kind) { return kFaultNames.at(std::to_underlying(kind)); }
@@ -217,6 +245,7 @@ Result<Scenario> load_scenario(const fs::path& path, const Variation& variation)
   Result<Scenario> scenario = top ? Reader(path).read(*top) : fail(top);
   if (!scenario) return scenario;
   scenario->cluster.sharing = variation.limits == "shared" ? "all" : "dram-tier";
+  if (variation.overcommit != 0) overcommit(*scenario, variation.overcommit);
   return scenario;
 }
 

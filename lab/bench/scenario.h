@@ -20,6 +20,9 @@ struct GuestGroup {
   Duration start{};
   Duration stagger{};
   double speed = 1;
+  // For so long, each of a host's guests in turn runs at `busy_speed`. It may be zero.
+  Duration turn{};
+  double busy_speed = 0;
   bool loop = false;
   bool warm = false;
   bool warm_by_recency = false;
@@ -59,6 +62,7 @@ struct Scenario {
 // How the command line may vary a scenario.
 struct Variation {
   std::string limits = "fixed";  // Or "shared".
+  double overcommit = 0;  // Each guest's memory over its `resident`. Zero keeps the file's sizes.
 };
 
 // An error names the file and the line, and says what to change.

@@ -32,10 +32,11 @@ for_s = 2
 )";
 
 struct Scenarios : testing::Test {
-  Result<Scenario> load_with(std::string_view from, std::string_view to) {
+  Result<Scenario> load_with(std::string_view from, std::string_view to,
+                             const Variation& variation = {}) {
     std::string text(kScenario);
     std::ofstream(folder / "s.toml") << text.replace(text.find(from), from.size(), to);
-    return load_scenario(folder / "s.toml");
+    return load_scenario(folder / "s.toml", variation);
   }
   std::string error_with(std::string_view from, std::string_view to) {
     const auto loaded = load_with(from, to);
@@ -55,6 +56,22 @@ TEST_F(Scenarios, HaveDefaults) {
   EXPECT_EQ(scenario->groups[0].quota, 8 * kMiB);
   EXPECT_EQ(scenario->faults[0].at, 1500ms);
   EXPECT_THAT(scenario->faults[0].nodes, ElementsAre("pool/0", "pool/1", "pool/2"));
+}
+
+TEST_F(Scenarios, LendOnlyTheDramTierUnlessLimitsAreShared) {
+  EXPECT_EQ(load_with("", "")->cluster.sharing, "dram-tier");
+  EXPECT_EQ(load_with("", "", {.limits = "shared"})->cluster.sharing, "all");
+}
+
+// Each guest swaps out 6 MiB instead of 3, and its quota still has 1 MiB to spare.
+TEST_F(Scenarios, KeepTheirTiersAsFullAtAnotherOvercommit) {
+  const auto scenario = load_with("resident", "quota = \"4MiB\"\nresident", {.overcommit = 4});
+  ASSERT_TRUE(scenario) << scenario.error().message;
+  EXPECT_EQ(scenario->groups[0].resident, 2 * kMiB);
+  EXPECT_EQ(scenario->groups[0].quota, 7 * kMiB);
+  EXPECT_EQ(scenario->cluster.host_dram, 1 * kMiB);
+  EXPECT_EQ(scenario->cluster.host_nvm, 64 * kMiB);
+  EXPECT_EQ(scenario->cluster.pool_node_nvm, 128 * kMiB);
 }
 
 TEST_F(Scenarios, SayWhereAndWhatIsWrong) {

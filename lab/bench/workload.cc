@@ -10,12 +10,14 @@
 namespace tierswap {
 namespace {
 
-Replay draw_replay(const GuestGroup& group, const Trace& trace, std::mt19937_64& random) {
+Replay draw_replay(const GuestGroup& group, uint32_t place, const Trace& trace,
+                   std::mt19937_64& random) {
   const auto within = [&](Duration span) { return Duration(random() % (span.count() + 1)); };
   return {.trace = &trace,
           .pages = static_cast<uint32_t>(group.memory / kPageSize),
           .start = group.start + within(group.stagger),
           .speed = group.speed,
+          .turns = {group.turn, group.per_host, place, group.busy_speed},
           .loop = group.loop,
           .warm = group.warm,
           .warm_by_recency = group.warm_by_recency,
@@ -33,14 +35,15 @@ Result<Workload> Workload::load(const Scenario& scenario) {
     const Trace& trace = workload.trace_for(group);
     for (size_t nth = 0; nth < group.hosts.size() * group.per_host; ++nth) {
       const auto index = static_cast<uint32_t>(workload.guests_.size());
-      workload.guests_.push_back({.index = index,
-                                  .number = index,
-                                  .host = group.hosts[nth / group.per_host],
-                                  .group_index = number,
-                                  .shares_memory = scenario.shares_memory(),
-                                  .group = &group,
-                                  .sample = &workload.samples_.at(group.contents),
-                                  .replay = draw_replay(group, trace, random)});
+      workload.guests_.push_back(
+          {.index = index,
+           .number = index,
+           .host = group.hosts[nth / group.per_host],
+           .group_index = number,
+           .shares_memory = scenario.shares_memory(),
+           .group = &group,
+           .sample = &workload.samples_.at(group.contents),
+           .replay = draw_replay(group, nth % group.per_host, trace, random)});
     }
   }
   return workload;

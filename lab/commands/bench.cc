@@ -93,6 +93,11 @@ void add_variation_options(CLI::App& command, Variation& variation) {
       .add_option("--limits", variation.limits,
                   "fixed (the default): each guest has its own memory; shared: they lend it")
       ->check(CLI::IsMember({"fixed", "shared"}));
+  command
+      .add_option("--overcommit", variation.overcommit,
+                  "Give each guest this many times the memory that it may keep resident")
+      ->type_name("RATIO")
+      ->check(CLI::Range(1.0, 100.0));
 }
 
 Result<> init_for_scenario(const std::string& file, const Variation& variation,

@@ -22,7 +22,8 @@ AccessSchedule schedule_of(const Replay& replay, uint32_t resident_limit, Durati
   Duration position = replay.enter_at;
   auto next = std::ranges::lower_bound(all, position, {}, &Access::time);
   while (next != all.end() && schedule.accesses.size() < kMaxAccesses) {
-    const auto pause = replay.speed > 0 ? (next->time - position) / replay.speed : Duration{};
+    const auto pause =
+        replay.speed > 0 ? (next->time - position) / replay.speed_at(now) : Duration{};
     now += std::max(kFastestAccess, std::chrono::duration_cast<Duration>(pause));
     if (now >= end) break;
     schedule.accesses.push_back({now, next->page, next->op});

@@ -38,6 +38,12 @@ PageRange freed_together(std::span<const Access> accesses) {
 
 }  // namespace
 
+double Replay::speed_at(Duration scenario_time) const {
+  const bool is_busy =
+      turns.length > 0s && scenario_time / turns.length % turns.guests == turns.place;
+  return is_busy ? turns.busy_speed : speed;
+}
+
 std::vector<PageNo> Replay::warming_order() const {
   if (warm_by_recency) return pages_by_recency(*trace, pages, enter_at);
   std::vector<PageNo> order(pages);
@@ -114,7 +120,8 @@ std::span<const Access> Replayer::perform(std::span<const Access> accesses) {
 
 bool Replayer::await_turn(Duration trace_step) {
   if (trace_step == 0s || replay_.speed == 0) return idle_until(Time{});
-  const auto step = std::chrono::round<Duration>(trace_step / replay_.speed);
+  const double speed = replay_.speed_at(clock_.scenario_time(due_));
+  const auto step = std::chrono::round<Duration>(trace_step / speed);
   due_ = std::max(due_ + step, real_now() - kMaxLag);
   tally_.trace_replayed += clock_.measured(due_ - step, due_);
   return idle_until(due_);

@@ -9,15 +9,26 @@
 
 namespace tierswap {
 
+// Several guests are busy one after another, round and round, in scenario time.
+struct Turns {
+  Duration length{};  // Zero if this guest is never busy.
+  uint32_t guests = 1;
+  uint32_t place = 0;
+  double busy_speed = 0;
+};
+
 struct Replay {
   const Trace* trace = nullptr;
   uint32_t pages = 0;
   Duration start{};  // In scenario time.
   double speed = 1;  // Zero is flat out.
+  Turns turns;
   bool loop = false;
   bool warm = false;
   bool warm_by_recency = false;  // Otherwise by page number.
   Duration enter_at{};           // In trace time.
+
+  double speed_at(Duration scenario_time) const;
 
   // Every page, in the order in which a warm guest writes them.
   std::vector<PageNo> warming_order() const;

@@ -14,6 +14,10 @@ struct TestedSystem {
   std::unique_ptr<Service> service;
 };
 
+auto cannot_share() {
+  return fail(Code::invalid, "NBD guests manage their own memory; leave --limits shared out");
+}
+
 Result<GuestKind> choose_guests(std::optional<GuestKind> wanted, Console& console) {
   const GuestKind kind = wanted.value_or(GuestKind::memory);
   const Result<> allowed = probe(kind);
@@ -27,6 +31,7 @@ Result<TestedSystem> start_tierswap(const ServiceContext& context, const BenchOp
                                     Console& console) {
   const auto kind = choose_guests(options.guests, console);
   if (!kind) return fail(kind);
+  if (*kind == GuestKind::nbd && context.scenario.shares_memory()) return cannot_share();
   const ClusterPlan plan = plan_that_admits(context.scenario, context.guests);
   if (plan.overbook > 1) {
     console.say(fmt::format("Overbooking quotas up to {}x, to admit every guest.", plan.overbook));
@@ -47,6 +52,7 @@ Result<TestedSystem> start_peer(const ServiceContext& context, const BenchOption
   if (options.guests && options.guests != (serves_nbd ? GuestKind::nbd : GuestKind::memory)) {
     return fail(Code::invalid, name + " cannot serve that kind of guest; leave --guests out");
   }
+  if (serves_nbd && context.scenario.shares_memory()) return cannot_share();
   auto service =
       serves_nbd ? start_nbd_peer(context, name) : start_kernel_peer(context, name == "zswap");
   if (!service) return fail(service);

@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 
 const fs::path kCgroups = "/sys/fs/cgroup";
 const fs::path kZswap = "/sys/module/zswap/parameters";
+constexpr Duration kLookInterval = 100ms;
 
 // Where the memory controller is still of version 1, this process's own cgroup in it.
 std::optional<fs::path> own_v1_cgroup() {
@@ -117,26 +118,39 @@ class KernelPeer final : public Service {
   }
 
   Result<> prepare_for(RunClock::Stage /*stage*/) override { return {}; }
-  ServiceRecord finish() override { return {}; }
 
   // With swap to spare, reclaim still gives up now and then, when all of a guest's pages are in
   // use. Under version 1 such a guest is not killed but waits, and is let go with a little more.
-  Result<> poll(const RunClock& /*clock*/) override {
-    if (!v1_ || real_now() < next_look_) return {};
-    next_look_ = real_now() + 100ms;
-    for (const GuestSpec& guest : context_.guests) {
-      if (!is_out_of_memory(cgroup_of(guest))) continue;
-      const uint64_t extra = extra_bytes_[guest.name()] += 256 * kKiB;
-      spdlog::warn("reclaim failed in {}, which gets {} more", guest.name(), format_size(extra));
-      const Result<> raised = set_limit(guest, limit_of(guest) + extra);
-      if (!raised) return raised;
+  Result<> poll(const RunClock& clock) override {
+    if (real_now() < next_look_) return {};
+    next_look_ = real_now() + kLookInterval;
+    for (const auto& [cgroup, limit] : limits_) {
+      if (!v1_ || !is_out_of_memory(cgroup)) continue;
+      const uint64_t extra = extra_bytes_[cgroup] += 256 * kKiB;
+      spdlog::warn("reclaim failed in {}, which gets {} more", cgroup.filename().string(),
+                   format_size(extra));
     }
-    return {};
+    return set_limits(clock.scenario_time(real_now()));
+  }
+
+  // The kernel's peak includes the guests' page tables. Version 2 has it since Linux 5.19.
+  ServiceRecord finish() override {
+    ServiceRecord record{.measures_guests = true};
+    for (uint32_t host = 0; host < context_.scenario.cluster.hosts; ++host) {
+      const auto peak =
+          read_setting(cgroup_of(host) / (v1_ ? "memory.max_usage_in_bytes" : "memory.peak"));
+      record.hosts[host].held_bytes = peak ? std::stoull(*peak) : 0;
+    }
+    return record;
   }
 
  private:
   fs::path cgroup_of(uint32_t host) const { return top_ / fmt::format("host{}", host); }
   fs::path cgroup_of(const GuestSpec& guest) const { return cgroup_of(guest.host) / guest.name(); }
+  bool is_shared() const { return context_.scenario.shares_memory(); }
+  fs::path limited_cgroup_of(const GuestSpec& guest) const {
+    return is_shared() ? cgroup_of(guest.host) : cgroup_of(guest);
+  }
 
   Result<> add_cgroups() {
     const auto add_parent = [&](const fs::path& cgroup) {
@@ -154,15 +168,24 @@ class KernelPeer final : public Service {
     }
     for (const GuestSpec& guest : context_.guests) {
       if (added) added = changes_.add_cgroup(cgroup_of(guest));
-      if (added && v1_) added = write_setting(cgroup_of(guest) / "memory.oom_control", "1");
-      if (added) added = set_limit(guest, limit_of(guest));
+      if (added && v1_) added = write_setting(limited_cgroup_of(guest) / "memory.oom_control", "1");
     }
-    return added;
+    return added ? set_limits(0s) : added;
   }
 
-  Result<> set_limit(const GuestSpec& guest, uint64_t bytes) const {
-    const char* setting = v1_ ? "memory.limit_in_bytes" : "memory.max";
-    return write_setting(cgroup_of(guest) / setting, std::to_string(bytes));
+  // A guest adds to a shared limit only from just before its start.
+  Result<> set_limits(Duration scenario_time) {
+    std::map<fs::path, uint64_t> wanted = extra_bytes_;
+    for (const GuestSpec& guest : context_.guests) {
+      if (is_shared() && guest.replay.start > scenario_time + 2 * kLookInterval) continue;
+      wanted[limited_cgroup_of(guest)] += limit_of(guest);
+    }
+    for (const auto& [cgroup, bytes] : wanted) {
+      if (std::exchange(limits_[cgroup], bytes) == bytes) continue;
+      const char* setting = v1_ ? "memory.limit_in_bytes" : "memory.max";
+      if (auto set = write_setting(cgroup / setting, std::to_string(bytes)); !set) return set;
+    }
+    return {};
   }
 
   // The kernel charges a cgroup for its page tables and its part of zswap too, so both are added.
@@ -211,7 +234,8 @@ class KernelPeer final : public Service {
   const fs::path top_ = v1_.value_or(kCgroups) / context_.directory.filename();
   Changes changes_;
   Time next_look_;
-  std::map<std::string, uint64_t> extra_bytes_;
+  std::map<fs::path, uint64_t> limits_;  // By cgroup, as is the next.
+  std::map<fs::path, uint64_t> extra_bytes_;
 };
 
 }  // namespace

@@ -10,8 +10,9 @@ Result<std::unique_ptr<Service>> start_nbd_peer(const ServiceContext& context,
                                                 const std::string& server);
 
 // The kernel's own swap: ordinary memory, held to `resident` by a cgroup, over a swap file. With
-// zswap, each host's guests share as much of it as the scenario gives the DRAM tier. This needs
-// root, and changes the machine's settings until it is destroyed.
+// shared limits, one cgroup holds all of a host's guests to the sum of theirs. With zswap, each
+// host's guests share as much of it as the scenario gives the DRAM tier. This needs root, and
+// changes the machine's settings until it is destroyed.
 Result<std::unique_ptr<Service>> start_kernel_peer(const ServiceContext& context, bool zswap);
 
 // Creates a file with every block written, since the first write to a block would cost a peer twice

@@ -88,6 +88,7 @@ Json entries(const std::vector<Item>& items) {
 std::string as_json(const Report& report) {
   const Json json{{"scenario", report.scenario},
                   {"contender", report.tested},
+                  {"limits", report.shares_memory ? "shared" : "fixed"},
                   {"stall", {{"mean", report.all.mean_stall}, {"worst", report.all.worst_stall}}},
                   {"fault_us", percentiles(report.all.faults)},
                   {"swap_out_us", percentiles(report.swap_outs)},

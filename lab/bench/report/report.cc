@@ -30,6 +30,7 @@ void add_to(GroupReport& group, const GuestReport& guest) {
 std::string label_of(const GuestGroup& group) {
   const std::string file = group.trace.filename();
   const std::string trace = file.substr(0, file.find('.'));
+  if (group.turn > 0s) return trace + " in turns";
   return group.speed == 0 ? trace + " flat out" : fmt::format("{} x{}", trace, group.speed);
 }
 
@@ -83,6 +84,7 @@ Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
   Report report{.scenario = scenario.name,
                 .measured_from = clock.measured_from() - clock.origin(),
                 .measured_for = clock.end() - clock.measured_from(),
+                .shares_memory = scenario.shares_memory(),
                 .all = {.label = "all"},
                 .service = std::move(service),
                 .origin = clock.origin()};

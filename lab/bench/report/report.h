@@ -52,6 +52,7 @@ struct Report {
   bool has_tiers = false;
   Duration measured_from{};  // Since the start, as on the charts.
   Duration measured_for{};
+  bool shares_memory = false;
 
   std::vector<HostReport> hosts;
   std::vector<GuestReport> guests;

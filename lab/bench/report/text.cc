@@ -36,8 +36,10 @@ std::string memory(const Report& report) {
     return ratio(host.peak_bytes, host.budget_bytes);
   };
   const HostReport fullest = std::ranges::max(report.hosts, {}, share);
-  return fmt::format("  Memory   {} at most on the fullest host, of a budget of {}\n",
-                     format_size(fullest.peak_bytes), format_size(fullest.budget_bytes));
+  return fmt::format(
+      "  Memory   {} at most on the fullest host, of a budget of {}, with {} limits\n",
+      format_size(fullest.peak_bytes), format_size(fullest.budget_bytes),
+      report.shares_memory ? "shared" : "fixed");
 }
 
 std::string writes(const Report& report) {

@@ -109,15 +109,15 @@ Result<std::vector<Evaluation>> evaluate(const Scenario& scenario,
 std::string describe(const Scenario& scenario, const std::vector<Evaluation>& evaluations) {
   std::string text = fmt::format(
       "{}, on a model. Faults after the warm-up, by where the page came from:\n\n"
-      "policy          stall   worst     minor     zeros      dram     local      pool prefetched  "
-      "  "
-      "written\n",
+      "policy          stall   worst     minor     zeros      dram     local      pool prefetched"
+      "      used    written\n",
       scenario.name);
   for (const auto& [policy, total, groups, mean, worst] : evaluations) {
-    text += fmt::format("{:<13} {:>6.3f}% {:>6.2f}% {:>9} {:>9} {:>9} {:>9} {:>9} {:>10} {:>10}\n",
-                        policy, 100 * mean, 100 * worst, total.minor_faults, total.first_touches,
-                        total.demanded[0], total.demanded[1], total.demanded[2], total.prefetched,
-                        format_size(total.written_bytes));
+    text += fmt::format(
+        "{:<13} {:>6.3f}% {:>6.2f}% {:>9} {:>9} {:>9} {:>9} {:>9} {:>10} {:>9} {:>10}\n", policy,
+        100 * mean, 100 * worst, total.minor_faults, total.first_touches, total.demanded[0],
+        total.demanded[1], total.demanded[2], total.prefetched, total.prefetches_used,
+        format_size(total.written_bytes));
   }
   return text + describe_groups(scenario, evaluations);
 }

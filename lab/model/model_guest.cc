@@ -29,10 +29,17 @@ class Memory {
       log_.push_back({time, page, Swap::Kind::first_touch});
     }
     pages_[page].resident = true;
+    pages_[page].awaits_use = !demanded && pages_[page].has_data;
     ++held_;
   }
 
   void map_again(PageNo page, Duration time) { log_.push_back({time, page, Swap::Kind::minor}); }
+
+  void use(PageNo page, Duration time) {
+    if (std::exchange(pages_[page].awaits_use, false)) {
+      log_.push_back({time, page, Swap::Kind::prefetch_used});
+    }
+  }
 
   void store(PageNo page) { pages_[page] = {.resident = true, .has_data = true, .changed = true}; }
 
@@ -55,6 +62,7 @@ class Memory {
     bool resident = false;
     bool has_data = false;
     bool changed = false;
+    bool awaits_use = false;  // It was prefetched.
   };
 
   std::vector<Page> pages_;
@@ -91,6 +99,7 @@ class ModelGuest {
       mapped_[access.page] = true;
       memory_.map_again(access.page, schedule_time_);
     }
+    memory_.use(access.page, schedule_time_);
     if (access.op == Op::write) memory_.store(access.page);
   }
 

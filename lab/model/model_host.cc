@@ -100,6 +100,9 @@ class ModelHost {
       case prefetch:
         swap_in(page, Need::prefetch);
         break;
+      case prefetch_used:
+        ++scores_[guest].prefetches_used;
+        break;
       case out_changed:
         drop_copy(page);
         [[fallthrough]];
@@ -204,6 +207,7 @@ Score& Score::operator+=(const Score& other) {
   first_touches += other.first_touches;
   for (size_t tier = 0; tier < demanded.size(); ++tier) demanded[tier] += other.demanded[tier];
   prefetched += other.prefetched;
+  prefetches_used += other.prefetches_used;
   written_bytes += other.written_bytes;
   return *this;
 }

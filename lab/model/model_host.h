@@ -26,6 +26,7 @@ struct Score {
   uint64_t first_touches = 0;
   std::array<uint64_t, 3> demanded{};  // By tier.
   uint64_t prefetched = 0;
+  uint64_t prefetches_used = 0;
   uint64_t written_bytes = 0;  // Both copies, for the pool.
 
   uint64_t faults() const { return first_touches + demanded[0] + demanded[1] + demanded[2]; }

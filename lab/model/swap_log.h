@@ -16,6 +16,7 @@ struct Swap {
     first_touch,
     demand,
     prefetch,
+    prefetch_used,  // The first access to a prefetched page. It asks nothing of the host.
     out_changed,
     out_unchanged,
     free

@@ -1,25 +1,65 @@
 #include "host/placement/heat_policy.h"
 
-#include "host/placement/aging_set.h"
+#include <ranges>
+
+#include "host/placement/lrfu_set.h"
 #include "host/placement/rate_ranking.h"
+#include "host/placement/regions.h"
 #include "host/placement/streams.h"
+#include "host/placement/temporal_streams.h"
 
 namespace tierswap {
 namespace {
 
-constexpr AgingSet::Options kAging{.scans_per_arrival = 2, .decay = 0.75, .prefetch_weight = 0.5};
+constexpr float kHalfLifeTurnovers = 3;
+
+// A miss that no stream of addresses explains goes to the other two prefetchers.
+class GuestPrefetcher final : public Prefetcher {
+ public:
+  GuestPrefetcher(uint32_t pages, const IsAbsent& is_absent)
+      : streams_(pages, is_absent),
+        temporal_(pages, is_absent),
+        // Only pages that the guest has had can come back into use.
+        regions_(pages, [this, is_absent](PageNo page) {
+          return temporal_.was_ever_logged(page) && is_absent(page);
+        }) {}
+
+  uint32_t on_miss(PageNo page, std::vector<PageNo>& wanted) override {
+    const size_t first = wanted.size();
+    uint32_t used = streams_.on_miss(page, wanted);
+    if (used == 0 && wanted.size() == first && temporal_.was_ever_logged(page)) {
+      used += regions_.on_miss(page, wanted);
+      used += temporal_.on_miss(page, wanted);
+    }
+    temporal_.log(page);
+    for (const PageNo ahead : wanted | std::views::drop(first)) temporal_.log(ahead);
+    return used;
+  }
+
+ private:
+  Streams streams_;
+  TemporalStreams temporal_;
+  Regions regions_;
+};
 
 class HeatPolicy final : public Policy {
  public:
-  std::unique_ptr<Ranking> make_ranking() override { return std::make_unique<RateRanking>(); }
+  std::unique_ptr<Ranking> make_ranking() override {
+    return std::make_unique<RateRanking>(shard_rate_);
+  }
 
   std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages) override {
-    return std::make_unique<AgingSet>(pages, kAging);
+    return std::make_unique<LrfuSet>(pages, kHalfLifeTurnovers);
   }
 
+  // A guest's kernel fills a swap disk in the order of eviction, so streams of addresses suffice.
   std::unique_ptr<Prefetcher> make_prefetcher(uint32_t pages, IsAbsent is_absent) override {
-    return std::make_unique<Streams>(pages, std::move(is_absent));
+    if (!is_absent) return std::make_unique<Streams>(pages, nullptr);
+    return std::make_unique<GuestPrefetcher>(pages, is_absent);
   }
+
+ private:
+  SwapInRate shard_rate_;
 };
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "host/placement/naive_policy.h"
 
-#include "host/placement/aging_set.h"
+#include "host/placement/lrfu_set.h"
 
 namespace tierswap {
 namespace {
@@ -27,8 +27,9 @@ class RecencyRanking final : public Ranking {
   }
 };
 
-// When each scan outweighs all earlier ones together, pages are ordered by their last use.
-constexpr AgingSet::Options kLru{.scans_per_arrival = 2, .decay = 0.5};
+// A page is scanned twice in a turnover. When each scan outweighs all earlier ones together, pages
+// are ordered by their last use, as by LRU.
+constexpr float kHalfLifeTurnovers = 0.5;
 
 class NoPrefetcher final : public Prefetcher {
  public:
@@ -40,7 +41,7 @@ class NaivePolicy final : public Policy {
   std::unique_ptr<Ranking> make_ranking() override { return std::make_unique<RecencyRanking>(); }
 
   std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages) override {
-    return std::make_unique<AgingSet>(pages, kLru);
+    return std::make_unique<LrfuSet>(pages, kHalfLifeTurnovers);
   }
 
   std::unique_ptr<Prefetcher> make_prefetcher(uint32_t, IsAbsent) override {

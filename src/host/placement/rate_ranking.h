@@ -1,16 +1,35 @@
-// The heat policy's ranking. For one VM it learns how often stored pages are swapped in, by
-// what last happened to them and how long ago. Warmth is that rate for each byte, so it is the
-// stall that a byte of a near tier would save, whoever owns the page: a scan's pages, which
-// prefetching serves from anywhere, and an idle VM's are cold however recently they were written.
+// The heat policy's ranking of one VM's stored pages. Warmth is a page's expected swap-ins a second
+// for each of its bytes, so it is the stall that a byte of a near tier would save, whoever owns the
+// page. It is the product of two estimates: the VM's rate for each page, which follows a change
+// within seconds, and the relative risk of the page's cohort. So a scan's pages, which prefetching
+// serves from anywhere, and an idle VM's are cold however recently they were written.
 #pragma once
 
-#include "host/placement/age_histogram.h"
+#include <array>
+
+#include "host/placement/cohorts.h"
 #include "host/placement/policy.h"
 
 namespace tierswap {
 
+// What the swap-ins of a changing number of stored pages have cost in the last few seconds.
+struct SwapInRate {
+  void advance(Time now);
+
+  int64_t pages = 0;
+  float cost = 0;  // In faults.
+  float page_seconds = 0;
+  Time updated;
+};
+
 class RateRanking final : public Ranking {
  public:
+  static constexpr Duration kTick = 20ms;
+
+  // `shard` sums the rankings that are compared with each other, and must outlive them.
+  explicit RateRanking(SwapInRate& shard) : shard_(shard) {}
+  ~RateRanking() override { shard_.pages -= vm_.pages; }
+
   void on_swap_out(Heat& heat, Time now) override;
   void on_swap_in(Heat& heat, Need need, Time now) override;
   void on_free(Heat& heat, Time now) override;
@@ -21,50 +40,25 @@ class RateRanking final : public Ranking {
   bool promotes(Heat heat, Time now) const override;
 
  private:
-  enum class Kind : uint8_t {
-    unknown,
-    written,  // Swapped out, with no earlier swap-in. The next three follow a swap-in.
-    written_after_prefetch,
-    written_after_miss,
-    written_after_streak,
-    prefetched,
-    read,
-    read_in_streak,
-  };
-  static constexpr int kKinds = 8;
+  enum class Event : uint8_t { none, written, prefetched, read };
 
   struct History {
-    uint32_t tick : AgeHistogram::kTickBits = 0;  // Of the last event.
-    uint32_t kind : 4 = 0;
-    uint32_t streak : 4 = 0;  // Swap-ins in a row that each came soon after the last.
-  };
+    uint32_t tick : kTickBits = 0;
+    uint32_t last_event : 2 = 0;
+    uint32_t streak : 3 = 0;  // Swap-ins in a row that each came soon after the last.
 
-  struct Cell {
-    float page_seconds = 0;
-    float cost = 0;   // Of the swap-ins in that time.
-    float exits = 0;  // Pages that an event of any kind took out of the cell.
-    float rate = 0;
-
-    void pass(float elapsed, int64_t pages, float memory);  // Both in seconds.
-    float estimate(float expected_rate) const;
-  };
-  struct Row {
-    AgeHistogram ages;
-    std::array<Cell, AgeHistogram::kClasses> cells;
-
-    float pooled_rate(float expected) const;
-    void look_ahead();
+    Event event() const { return static_cast<Event>(last_event); }
   };
 
   void advance(Time now);
-  uint32_t ticks_since(History history) const;
-  float demotion_risk(float age) const;
-  void record_event(Heat& heat, Kind kind, uint32_t streak);
+  void record(Heat& heat, Event event, uint32_t streak);
 
+  SwapInRate& shard_;
+  SwapInRate vm_;
   uint32_t tick_ = 0;
-  Cell whole_vm_;
-  Cell turnover_;  // Stored pages that are read or freed, over a long time.
-  std::array<Row, kKinds> rows_{};
+  float cost_in_tick_ = 0;
+  float rate_ = 0;
+  std::array<Cohorts, 4> cohorts_;  // By the last event.
 };
 
 }  // namespace tierswap

@@ -10,7 +10,7 @@ namespace tierswap {
 namespace {
 
 struct StoredPages {
-  explicit StoredPages(Time now) {
+  StoredPages(SwapInRate& shard, Time now) : ranking(shard) {
     for (Heat& page : heat) ranking.on_swap_out(page, now);
   }
 
@@ -40,9 +40,10 @@ class RateRankingTest : public testing::Test {
     for (const Time end = now + time; now < end; now += step) action();
   }
 
-  Time now{(1U << AgeHistogram::kTickBits) * 250ms - 10s};  // The clock wraps during each test.
-  StoredPages first{now};
-  StoredPages second{now};
+  Time now{(1U << kTickBits) * RateRanking::kTick - 10s};  // The clock wraps during each test.
+  SwapInRate shard;
+  StoredPages first{shard, now};
+  StoredPages second{shard, now};
 };
 
 TEST_F(RateRankingTest, AScanIsColderThanFewerFaults) {
@@ -63,6 +64,24 @@ TEST_F(RateRankingTest, FollowsAChangeOfPhaseWithinSeconds) {
 TEST_F(RateRankingTest, TellsOneVmsHotPagesFromItsColdOnes) {
   for_a_while(20s, 5ms, [&] { first.cycle(Need::read, now, 100); });
   EXPECT_GT(first.warmth(now, {0, 100}), 10 * first.warmth(now, {100, 900}));
+}
+
+TEST_F(RateRankingTest, ALoopsYoungestPagesAreWarmerThanAnIdleVms) {
+  PageNo next = 0;
+  for_a_while(30s, 5ms, [&] {
+    next = (next + 1) % 1000;
+    first.ranking.on_swap_in(first.heat[next], Need::read, now);
+    first.ranking.on_swap_out(first.heat[next], now);
+  });
+  EXPECT_GT(first.warmth(now, {next, 1}), 10 * second.warmth(now));
+}
+
+TEST_F(RateRankingTest, VmsThatHaveOnlyFilledTheirMemoryAreAlike) {
+  first.warmth(now += 5s);
+  StoredPages third(shard, now);
+  const float ratio = third.warmth(now + 100ms) / first.warmth(now + 100ms);
+  EXPECT_GT(ratio, 0.5);
+  EXPECT_LT(ratio, 2);
 }
 
 TEST_F(RateRankingTest, PromotesOnlyAPageThatKeepsBeingRead) {

@@ -26,7 +26,7 @@ class RunLengths {
   }
 
  private:
-  static constexpr float kLikelyEnough = 0.4F;
+  static constexpr float kLikelyEnough = 0.5F;
   static constexpr uint32_t kRunsPerHalving = 64;
 
   std::array<float, 64> reached_{};  // A longer run is taken to go on.

@@ -1,4 +1,4 @@
-#include "host/placement/aging_set.h"
+#include "host/placement/lrfu_set.h"
 
 #include <gtest/gtest.h>
 
@@ -8,9 +8,9 @@
 namespace tierswap {
 namespace {
 
-constexpr AgingSet::Options kLru{.scans_per_arrival = 2, .decay = 0.5};
+constexpr float kLru = 0.5;
 
-void scan(AgingSet& set, const auto& is_touched) {
+void scan(LrfuSet& set, const auto& is_touched) {
   const PageRange pages = set.next_scan();
   std::vector<bool> touched;
   for (PageNo page = pages.first; page < pages.end(); ++page) touched.push_back(is_touched(page));
@@ -18,7 +18,7 @@ void scan(AgingSet& set, const auto& is_touched) {
 }
 
 void exercise(uint32_t pages, bool scans, bool always_touched) {
-  AgingSet set(pages, kLru);
+  LrfuSet set(pages, kLru);
   std::set<PageNo> resident;
   std::minstd_rand random(pages);
   for (int step = 0; step < 5000; ++step) {
@@ -36,7 +36,7 @@ void exercise(uint32_t pages, bool scans, bool always_touched) {
   EXPECT_TRUE(resident.empty());
 }
 
-TEST(AgingSet, EvictsEachResidentPageOnceAndNoOther) {
+TEST(LrfuSet, EvictsEachResidentPageOnceAndNoOther) {
   for (const uint32_t pages : {1, 5, 64, 3000}) {
     exercise(pages, false, false);
     exercise(pages, true, false);
@@ -44,8 +44,8 @@ TEST(AgingSet, EvictsEachResidentPageOnceAndNoOther) {
   }
 }
 
-TEST(AgingSet, EvictsThePageThatWasUsedLongestAgoAndANewcomerLast) {
-  AgingSet set(8, kLru);
+TEST(LrfuSet, EvictsThePageThatWasUsedLongestAgoAndANewcomerLast) {
+  LrfuSet set(8, kLru);
   for (const PageNo page : {0, 1, 2, 3}) set.insert(page, Need::read);
   for (const std::set<PageNo>& touched : {std::set<PageNo>{}, {0, 3}, {0}}) {
     for (int block = 0; block < 4; ++block) {

@@ -1,0 +1,67 @@
+// Chooses victims by LRFU (Lee and others, 2001), which weighs how recently and how often a page
+// was used. Each use counts for less as it ages, and a page's score is the sum over its uses.
+//
+// Time is counted in pages that come in. All scores decay alike, so a page stores only its key: the
+// time at which one use would have given it its score. An absent page keeps its key.
+//
+// Misses give the exact time of a use. Other uses are found by a scan, which goes round the guest's
+// memory in address order. A second hand, also in address order, takes the pages whose keys are
+// among the lowest. So cold neighbours leave together, which makes them cheaper to evict and fetch.
+#pragma once
+
+#include <map>
+
+#include "base/zeroed_array.h"
+#include "host/placement/policy.h"
+
+namespace tierswap {
+
+class LrfuSet final : public ResidentSet {
+ public:
+  // A use loses half of its weight in `half_life` turnovers. In one turnover, as many pages come in
+  // as are resident.
+  LrfuSet(uint32_t pages, float half_life);
+
+  void insert(PageNo page, Need need) override;
+  void erase(PageNo page) override;
+  std::optional<PageNo> evict() override;
+
+  bool wants_scan() const override { return scan_credit_ > 0 && resident_ > 0; }
+  PageRange next_scan() override;
+  void on_scanned(PageRange pages, const std::vector<bool>& touched) override;
+
+ private:
+  static constexpr int kKeyBits = 30;
+
+  // A page that has `arrived` since its last scan is mapped whether or not it was used again.
+  enum class State : uint8_t { absent, arrived, scanned };
+  struct Page {
+    uint32_t key : kKeyBits;  // In ticks.
+    State state : 2;
+
+    uint32_t rank() const { return state == State::scanned ? key : UINT32_MAX; }
+  };
+
+  void advance_clock();
+  uint32_t with_use(uint32_t key) const;
+  void uncount(uint32_t key);
+  void remove(PageNo page);
+  uint32_t highest_key_to_evict() const;
+  uint32_t next_occupied(uint32_t block) const;
+
+  const uint32_t page_count_;
+  const uint32_t block_pages_;
+  const float half_life_ticks_;
+  ZeroedArray<Page> pages_;
+  std::vector<uint16_t> resident_in_block_;
+  std::map<uint32_t, uint32_t> resident_by_key_;
+  uint32_t resident_ = 0;
+
+  uint32_t now_;
+  uint32_t arrivals_in_tick_ = 0;
+  float scan_credit_ = 0;  // In resident pages.
+  uint32_t scan_block_ = 0;
+  PageNo eviction_hand_ = 0;
+};
+
+}  // namespace tierswap

@@ -91,6 +91,14 @@ Result<> Userfaultfd::copy(PageNo first, ByteView contents) const {
                       .len = contents.size()};
   // EAGAIN means that only a part was copied, or that the guest was changing its mappings.
   while (::ioctl(fd(), UFFDIO_COPY, &request) != 0) {
+    // One call cannot cross from one mapping into the next, and any madvise() may split a mapping.
+    if (errno == ENOENT && request.len > kPageSize) {
+      const ByteView rest = contents.substr(contents.size() - request.len);
+      const auto next = static_cast<PageNo>((request.dst - region_.address) / kPageSize);
+      const auto half = static_cast<uint32_t>(rest.size() / kPageSize / 2);
+      const Result<> copied = copy(next, rest.substr(0, half * kPageSize));
+      return copied ? copy(next + half, rest.substr(half * kPageSize)) : copied;
+    }
     if (errno == ESRCH || errno == ENOENT) return {};  // The guest or its mapping has gone.
     if (errno == EEXIST) {
       return fail(Code::corrupt,

@@ -1,4 +1,5 @@
 // Each race of paging, forced on the real kernel.
+#include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <latch>
@@ -146,6 +147,18 @@ TEST_F(PagerTest, ALatePrefetchDoesNotUndoAFree) {
   in_daemon([&] { space_.reads.open(); });
   EXPECT_TRUE(eventually([&] { return space_.reads.held.empty(); }));
   EXPECT_EQ(uint64_t{word(freed)}, 0);
+}
+
+// Advice or a NUMA policy for a part of the memory splits its mapping, and one call of the kernel's
+// can fill pages in only one mapping.
+TEST_F(PagerTest, ARunOfPagesIsInstalledAcrossMappings) {
+  use_policy("heat");
+  attach();
+  for (PageNo page = 0; page < kPages; page += 6) {
+    ASSERT_EQ(::madvise(&guest_->bytes()[page * kPageSize], 3 * kPageSize, MADV_RANDOM), 0);
+  }
+  fill({0, kPages}, 100);
+  for (int lap = 0; lap < 4; ++lap) expect_filled({0, kPages}, 100);
 }
 
 TEST_F(PagerTest, AFreeThatNeverReachedTheStoreOutlivesTheDaemon) {

@@ -94,7 +94,14 @@ Task<ContentId> Memory::access(PageNo page, std::optional<ContentId> replacement
   Frame& frame = frames_.at(page);
   while (!frame.present || (replacement && frame.is_protected)) {
     const auto hole = replacement ? Fault::Kind::write_hole : Fault::Kind::read_hole;
-    unread_.push_back({page, frame.present ? Fault::Kind::write_protected : hole});
+    const Fault fault{page, frame.present ? Fault::Kind::write_protected : hole};
+    // Before the thread sleeps, the kernel looks again only at the page table. So the thread also
+    // sleeps on a page that has meanwhile been installed, woken and unmapped.
+    if (world_.random().chance(0.02)) {
+      co_await world_.loop.sleep(world_.random().spread(1us, 1ms));
+      frame.mapped = false;
+    }
+    unread_.push_back(fault);
     deliver_soon();
     co_await waiting_.emplace(page, Promise<>())->second.future();
   }

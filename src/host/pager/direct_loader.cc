@@ -25,9 +25,7 @@ void DirectLoader::on_faults(std::span<const Fault> faults) {
   for (const Fault& fault : faults) {
     const bool is_hole = fault.kind != Fault::Kind::write_protected;
     const Need need = fault.kind == Fault::Kind::read_hole ? Need::read : Need::write;
-    // Whoever has taken an arriving page wakes it.
-    if (!is_hole ||
-        !(try_add(batch, fault.page, need) || frames_.state(fault.page) == PageState::arriving)) {
+    if (!is_hole || !(try_add(batch, fault.page, need) || will_be_installed(fault.page))) {
       // A thread that signals keep interrupting reports the same fault again and again.
       if (inbox_.is_full()) {
         memory_.wake({fault.page, 1});
@@ -44,6 +42,13 @@ void DirectLoader::on_faults(std::span<const Fault> faults) {
   }
   prefetch(wanted, batch);
   load(std::move(batch), [] {});
+}
+
+// Installing wakes a page, but a thread can also go to sleep on it afterwards, if it has been
+// unmapped by then. The state is read last: a hole that is then arriving has its wake-up to come.
+bool DirectLoader::will_be_installed(PageNo page) const {
+  const auto is_arriving = [&] { return frames_.state(page) == PageState::arriving; };
+  return is_arriving() && !memory_.is_present(page) && is_arriving();
 }
 
 bool DirectLoader::try_add(Batch& batch, PageNo page, Need need) {

@@ -35,6 +35,7 @@ class DirectLoader final : public GuestMemory::Observer {
     std::vector<PageCopy> copies;  // One for each need.
   };
 
+  bool will_be_installed(PageNo page) const;
   bool try_add(Batch& batch, PageNo page, Need need);
   void prefetch(std::span<const PageNo> pages, Batch& beside);
   void prefetch_next_batch();

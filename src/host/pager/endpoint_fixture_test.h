@@ -86,7 +86,15 @@ class EndpointFixture : public testing::Test {
     }
   }
   void push_out_all_below(PageNo page) {
-    for (int lap = 0; lap < 2; ++lap) fill({page, kPages - page}, 9000);
+    const auto any_is_resident = [&] {
+      for (PageNo below = 0; below < page; ++below) {
+        if (endpoint_->is_resident(below)) return true;
+      }
+      return false;
+    };
+    for (int lap = 0; lap < 2 || in_daemon(any_is_resident); ++lap) {
+      fill({page, kPages - page}, 9000);
+    }
   }
 
   const std::string socket_ = testing::TempDir() + "tierswap-" + std::to_string(::getpid());

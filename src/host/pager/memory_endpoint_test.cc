@@ -40,6 +40,17 @@ struct RawGuest {
 
   volatile char& byte(PageNo page) const { return *mapping.as<char>(page * kPageSize); }
 
+  // One pass may not be enough, since the evictor spares some of the pages that are mapped.
+  void fill_until_absent(PageNo wanted) const {
+    const auto offset = static_cast<off_t>(wanted * kPageSize);
+    byte(wanted) = 1;
+    while (::lseek(memory.get(), offset, SEEK_DATA) == offset) {
+      for (PageNo page = 0; page < hello.pages; ++page) {
+        if (page != wanted) byte(page) = 1;
+      }
+    }
+  }
+
   Fd memory;
   Fd pager_state;
   Mapping mapping;
@@ -114,7 +125,7 @@ TEST_F(MemoryEndpointTest, AGuestIsStoppedWhenItsVmIsRemoved) {
 TEST_F(MemoryEndpointTest, ALostPageStopsTheGuest) {
   RawGuest guest(kPages);
   ASSERT_TRUE(guest.attach(socket_));
-  for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
+  guest.fill_until_absent(3);
   in_daemon([&] {
     const std::scoped_lock lock(space_.mutex);
     space_.lost.insert(3);
@@ -125,7 +136,7 @@ TEST_F(MemoryEndpointTest, ALostPageStopsTheGuest) {
 TEST_F(MemoryEndpointTest, ASavedPageThatReadsAsZerosStopsTheGuest) {
   RawGuest guest(kPages);
   ASSERT_TRUE(guest.attach(socket_));
-  for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
+  guest.fill_until_absent(3);
   in_daemon([&] {
     const std::scoped_lock lock(space_.mutex);
     space_.stored.erase(3);
@@ -136,7 +147,7 @@ TEST_F(MemoryEndpointTest, ASavedPageThatReadsAsZerosStopsTheGuest) {
 TEST_F(MemoryEndpointTest, AHoleFilledBehindThePagersBackStopsTheGuest) {
   RawGuest guest(kPages);
   ASSERT_TRUE(guest.attach(socket_));
-  for (PageNo page = 0; page < kPages; ++page) guest.byte(page) = 1;
+  guest.fill_until_absent(3);
   in_daemon([&] { space_.reads.closed = true; });
   std::jthread intruder([&] {
     eventually([&] { return space_.reads.held.contains(3); });

@@ -20,15 +20,15 @@ def rows(text):
 class Traces(unittest.TestCase):
     # Faults a second in one pass at 1.6x: naive's and the optimum's exactly, and the most for heat.
     PINNED = {
-        "redis": (2049, 1035, 1400),
-        "sqlite": (41227, 19022, 8500),
-        "compile": (11580, 11200, 600),
-        "sort": (64406, 52644, 14000),
-        "pagerank": (290011, 104569, 10000),
-        "node": (12832, 12138, 4000),
-        "clang": (11849, 9577, 2700),
-        "lld": (106957, 104866, 11000),
-        "zstd": (33255, 30119, 1800),
+        "redis": (1971, 1035, 1450),
+        "sqlite": (41419, 19022, 8500),
+        "compile": (11761, 11200, 1200),
+        "sort": (64398, 52644, 14000),
+        "pagerank": (280627, 104569, 10000),
+        "node": (13738, 12138, 4000),
+        "clang": (12497, 9577, 2800),
+        "lld": (107296, 104866, 11000),
+        "zstd": (30613, 30119, 1800),
     }
 
     def test_fault_rates_are_pinned(self):

@@ -2,11 +2,11 @@
 #include <unistd.h>
 
 #include <set>
-#include <thread>
 
 #include "cli/command.h"
 #include "commands/sim_space.h"
 #include "commands/sim_storm.h"
+#include "io/linux/cores.h"
 #include "sim/run/seeds.h"
 #include "sim/violation.h"
 
@@ -18,7 +18,7 @@ constexpr uint64_t kSeedsForCoverage = 10000;
 
 struct Options {
   std::string seeds = "1..1000";
-  uint32_t jobs = std::thread::hardware_concurrency();
+  uint32_t jobs = allowed_cores();
   int verbosity = 0;
   bool keep_going = false;
   bool show_paths = false;

@@ -2,9 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "host/placement/policy.h"
+#include "io/linux/cores.h"
 #include "sim/run/seeds.h"
 #include "sim/space/scenario_files.h"
 #include "sim/space/space_run.h"
@@ -15,7 +14,7 @@ namespace {
 
 struct Options {
   std::string seeds = "1..100";
-  uint32_t jobs = std::thread::hardware_concurrency();
+  uint32_t jobs = allowed_cores();
   sim::DrawnScenario::Choices choices;
   std::string folder;
   bool verbose = false;

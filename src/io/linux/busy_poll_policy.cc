@@ -1,20 +1,18 @@
 #include "io/linux/busy_poll_policy.h"
 
-#include <sched.h>
 #include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <fstream>
 
+#include "io/linux/cores.h"
 #include "io/linux/tuning.h"
 
 namespace tierswap {
 namespace {
 
 double usable_cores() {
-  cpu_set_t allowed{};
-  ::sched_getaffinity(0, sizeof allowed, &allowed);
-  const double cores = CPU_COUNT(&allowed);
+  const double cores = allowed_cores();
   // A container's share of time; "max" where there is no limit.
   double quota = 0;
   double period = 0;

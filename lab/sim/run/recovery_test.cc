@@ -42,6 +42,23 @@ TEST(Recovery, ARecoveryThatIsInterruptedAnywhereStartsOver) {
   script.heal_and_read();
 }
 
+TEST(Recovery, ReadsOfManyLostPagesShareTheirCallsToEtcd) {
+  Script script;
+  const std::vector<PageNo> in_pool = script.pages_where(&PageLocation::in_pool);
+  ASSERT_GT(in_pool.size(), 100);
+  for (size_t i = 0; i < 3; ++i) script.replace_disk(script.node(i));
+  script.heal();
+  const auto read = [](SwapSpace& space, PageNo page) -> Task<> {
+    EXPECT_TRUE(failed_with(co_await space.swap_in(page, Need::read), Code::lost));
+  };
+  script.world.etcd.latency = 50ms;
+  const uint64_t calls_before = script.world.etcd.calls;
+  Scope reads;
+  for (const PageNo page : in_pool) reads.spawn(read(*script.vm().space(), page));
+  ASSERT_TRUE(script.world.run_until([&] { return reads.size() == 0; }, 30s));
+  EXPECT_LT(script.world.etcd.calls - calls_before, in_pool.size() / 4);
+}
+
 TEST(Recovery, PagesThatCannotBeProvedCurrentStayUntilAnOperatorDiscardsThem) {
   Script script;
   script.host.kill();

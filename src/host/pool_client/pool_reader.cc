@@ -133,7 +133,27 @@ Task<bool> PoolReader::is_gone(Search& search) {
       return asked != search.failures.end() && asked->second >= kFailuresBeforeLost;
     });
   };
-  co_return all_lack_it() && co_await links_.refresh() && all_lack_it();
+  co_return all_lack_it() && co_await share_refresh() && all_lack_it();
+}
+
+// Thousands of reads of lost pages may wait at once, and must not each call etcd. They share the
+// next reading, since one that is already under way may miss a member that has just joined.
+Task<bool> PoolReader::share_refresh() {
+  for (const uint64_t next = refreshes_begun_ + 1; refreshes_ended_ < next;) {
+    if (refreshes_begun_ == refreshes_ended_) {
+      ++refreshes_begun_;
+      scope_.spawn(refresh_members());
+    } else {
+      co_await refresh_ended_.wait();
+    }
+  }
+  co_return last_refresh_succeeded_;
+}
+
+Task<> PoolReader::refresh_members() {
+  last_refresh_succeeded_ = co_await links_.refresh();
+  ++refreshes_ended_;
+  refresh_ended_.notify();
 }
 
 }  // namespace tierswap

@@ -37,12 +37,19 @@ class PoolReader {
   Task<> ask_loop(Search& search, Link link);
   bool verify(Search& search, const Link& link, const pb::Reply& reply);
   Task<bool> is_gone(Search& search);
+  Task<bool> share_refresh();
+  Task<> refresh_members();
 
   Loop& loop_;
   PoolLinks& links_;
   SegmentTable& segments_;
   uint64_t& corrupt_reads_;
   AdaptiveTimeout hedge_delay_{tuning::kMinPoolReadHedgeDelay, tuning::kMaxPoolReadHedgeDelay};
+  // Readings of the list of members, of which at most one is under way.
+  uint64_t refreshes_begun_ = 0;
+  uint64_t refreshes_ended_ = 0;
+  bool last_refresh_succeeded_ = false;
+  Signal refresh_ended_{loop_};
   Scope scope_;
 };
 

@@ -1,6 +1,7 @@
 """The supervisor never makes etcd less available than it needs to."""
 
 import json
+import signal
 import ssl
 import time
 import unittest
@@ -97,6 +98,31 @@ class AsAnotherComesBack(Reboots):
             self.cluster.restart(leader)
 
         self.assert_heals_after(lose_disk)
+
+
+class SlowAnswers(Reboots):
+    def test_a_member_catches_up_though_no_answer_comes_within_a_second(self):
+        """It never runs at the same time as the others, so each round trip takes 0.8 s. A query needs two."""
+        def run_only(running, seconds):
+            for member in sorted(MEMBERS, key=running.count):
+                self.cluster.signal(member, signal.SIGCONT if member in running else signal.SIGSTOP)
+            time.sleep(seconds)
+
+        def has_caught_up():
+            run_only(MEMBERS[:1], 0.2)
+            run_only(MEMBERS[1:], 0.55)
+            return "caught up from" in Path(self.cluster.nodes["etcd/0"]["log"]).read_text()
+
+        self.put("etcd/0", "kept")
+        self.cluster.kill("etcd/0")
+        self.cluster.wipe("etcd/0")
+        self.put("etcd/1", "missed")
+        self.cluster.restart("etcd/0")
+        try:
+            wait_until(has_caught_up, self.cluster.logs)
+        finally:
+            run_only(MEMBERS, 0)
+        self.assert_everywhere("missed")
 
 
 class Waiting(Reboots):

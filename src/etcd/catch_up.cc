@@ -33,17 +33,17 @@ class CatchUp {
       : config_(config), peers_(peers), self_(self), own_id_(own_id) {}
 
   // Returns whether the member has caught up.
-  Task<bool> attempt() {
-    co_await EtcdPeer::ask_all(peers_);
-    if (most_are_running(peers_)) co_return co_await follow_quorum();
+  Task<bool> attempt(Duration timeout) {
+    co_await EtcdPeer::ask_all(peers_, timeout);
+    if (most_are_running(peers_)) co_return co_await follow_quorum(timeout);
     co_return has_heard_enough() && co_await take_newest_log();
   }
 
  private:
-  Task<bool> follow_quorum() {
+  Task<bool> follow_quorum(Duration timeout) {
     for (EtcdPeer& peer : peers_) {
       if (!running_voter(peer)) continue;
-      const Result<LogEnd> barrier = co_await peer.commit_barrier();
+      const Result<LogEnd> barrier = co_await peer.commit_barrier(timeout);
       if (!barrier) {
         report(peer, fail(barrier));
       } else if (co_await copy_from(peer, DiskCopy::Database::from_etcd, *barrier, 0)) {
@@ -138,9 +138,12 @@ Task<Result<>> catch_up(LinuxLoop& loop, const EtcdMemberConfig& config, std::sp
   const auto announcement = announce(loop, config, self);
   if (!announcement) co_return fail(announcement);
   CatchUp catching_up(config, peers, self, own_id);
-  for (Retry retry(loop, tuning::kEtcdCatchUpRetry); !co_await catching_up.attempt();)
-    co_await retry.wait();
-  co_return {};
+  Duration timeout = tuning::kEtcdFirstPeerTimeout;
+  for (Retry retry(loop, tuning::kEtcdCatchUpRetry);; co_await retry.wait()) {
+    const Time began = loop.now();
+    if (co_await catching_up.attempt(timeout)) co_return {};
+    if (loop.now() - began >= timeout) timeout = std::min(2 * timeout, tuning::kEtcdMaxPeerTimeout);
+  }
 }
 
 }  // namespace tierswap

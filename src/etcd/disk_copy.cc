@@ -43,7 +43,7 @@ Result<std::string> read_piece(const fs::path& file, uint64_t offset) {
 // clears this gauge on the thread that writes the log, after it has written all that it has sent.
 bool is_surely_not_leader() {
   boost::asio::local::stream_protocol::iostream metrics;
-  metrics.expires_after(tuning::kEtcdPeerQueryTimeout);
+  metrics.expires_after(tuning::kEtcdMaxPeerTimeout / 2);
   metrics.connect(boost::asio::local::stream_protocol::endpoint(kEtcdMetricsSocket));
   metrics << "GET /metrics HTTP/1.0\r\n\r\n" << std::flush;
   for (std::string line; std::getline(metrics, line);) {
@@ -74,7 +74,7 @@ Result<std::string> answer_request(const fs::path& member, const std::string& re
 
 Task<Result<std::string>> get(EtcdPeer& source, std::string request) {
   HttpAnswer answer =
-      co_await source.supervisor().get(kDiskPath + request, tuning::kEtcdCopyTimeout);
+      co_await source.supervisor().get(kDiskPath + request, tuning::kEtcdMaxPeerTimeout);
   if (answer.status != kHttpOk) co_return fail(Code::unreachable, request + ": " + answer.body);
   co_return std::move(answer.body);
 }
@@ -199,7 +199,7 @@ Task<Result<>> DiskCopy::fetch_file(EtcdPeer& source, std::string name) {
 
 Task<Result<>> DiskCopy::fetch_database(EtcdPeer& source) {
   DatabaseReceiver receiver(copy_ / kDatabase);
-  co_await source.etcd().stream("/v3/maintenance/snapshot", "{}", tuning::kEtcdCopyTimeout,
+  co_await source.etcd().stream("/v3/maintenance/snapshot", "{}", tuning::kEtcdMaxPeerTimeout,
                                 [&](ByteView bytes) { receiver.receive(bytes); });
   co_return receiver.finish();
 }

@@ -10,6 +10,7 @@
 #include "etcd/catch_up.h"
 #include "etcd/command_line.h"
 #include "etcd/supervisor.h"
+#include "etcd/tuning.h"
 #include "etcd/wal_follower.h"
 
 namespace tierswap {
@@ -20,7 +21,7 @@ namespace fs = std::filesystem;
 // After an operator's --alone the other members have new ids, and their earlier disks are void.
 // So is one that was copied under an id from an etcd that was still replaying its log.
 Task<bool> is_listed_under_another_id(std::span<EtcdPeer> peers, uint64_t id) {
-  co_await EtcdPeer::ask_all(peers);
+  co_await EtcdPeer::ask_all(peers, tuning::kEtcdFirstPeerTimeout);
   co_return std::ranges::any_of(peers, [&](const EtcdPeer& peer) {
     const auto* running = std::get_if<RunningMember>(&peer.state());
     return running && running->askers_id != 0 && running->askers_id != id;

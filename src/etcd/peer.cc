@@ -46,27 +46,30 @@ Result<std::vector<EtcdPeer>> EtcdPeer::connect(LinuxLoop& loop, const EtcdMembe
   std::vector<EtcdPeer> peers;
   for (uint32_t id = 0; id < config.peers.size(); ++id) {
     if (id == config.id) continue;
-    EtcdPeer& peer = peers.emplace_back();
-    peer.id_ = id;
-    peer.url_ = "https://" + config.peers[id];
-    peer.askers_url_ = "https://" + config.peers[config.id];
-    for (const auto& [client, address] : {std::pair{&peer.peer_port_, config.peers[id]},
-                                          {&peer.etcd_, config.etcd[id]},
-                                          {&peer.supervisor_, config.etcd[id]}}) {
-      auto made = HttpsClient::make(loop, address, config.tls, "etcd/" + std::to_string(id));
+    EtcdPeer peer(loop, config, id);
+    for (std::unique_ptr<HttpsClient>* client : {&peer.etcd_, &peer.supervisor_}) {
+      auto made = peer.client_for(config.etcd[id]);
       if (!made) return fail(made);
       *client = std::move(*made);
     }
+    peers.push_back(std::move(peer));
   }
   return peers;
 }
 
-Task<> EtcdPeer::ask_all(std::span<EtcdPeer> peers) {
-  std::vector<Future<HttpAnswer>> answers;
-  for (const EtcdPeer& peer : peers)
-    answers.push_back(peer.peer_port_->get(kQueryPath, tuning::kEtcdPeerQueryTimeout));
-  for (size_t i = 0; i < peers.size(); ++i)
-    peers[i].state_ = peers[i].state_in(co_await answers[i]);
+Result<std::unique_ptr<HttpsClient>> EtcdPeer::client_for(const std::string& address) const {
+  return HttpsClient::make(loop_, address, config_.tls, "etcd/" + std::to_string(id_));
+}
+
+// Each query has a new connection, because etcd closes one that is idle for five seconds.
+Task<> EtcdPeer::ask_all(std::span<EtcdPeer> peers, Duration timeout) {
+  std::vector<std::pair<EtcdPeer*, Future<HttpAnswer>>> queries;
+  for (EtcdPeer& peer : peers) {
+    peer.state_ = AbsentMember{};
+    if (const auto client = peer.client_for(peer.config_.peers[peer.id_]))
+      queries.emplace_back(&peer, (*client)->get(kQueryPath, timeout));
+  }
+  for (auto& [peer, answer] : queries) peer->state_ = peer->state_in(co_await answer);
 }
 
 // The list of an etcd that has only just begun to replay its log is empty.
@@ -81,16 +84,15 @@ MemberState EtcdPeer::state_in(const HttpAnswer& answer) const {
     const std::string url = member.value("/peerURLs/0"_json_pointer, "");
     const bool votes = !member.value("isLearner", false);
     running.voters += votes;
-    if (url == askers_url_) running.askers_id = member.value("id", uint64_t{0});
-    if (url == url_) running.is_voter = votes;
-    is_listed |= url == url_;
+    if (url == url_of(config_.id)) running.askers_id = member.value("id", uint64_t{0});
+    if (url == url_of(id_)) running.is_voter = votes;
+    is_listed |= url == url_of(id_);
   }
   return is_listed ? MemberState(running) : AbsentMember{};
 }
 
-Task<Result<json>> EtcdPeer::call(std::string method, std::string request) {
-  const HttpAnswer answer =
-      co_await etcd_->post("/v3/" + method, std::move(request), tuning::kEtcdCommitTimeout);
+Task<Result<json>> EtcdPeer::call(std::string method, std::string request, Duration timeout) {
+  const HttpAnswer answer = co_await etcd_->post("/v3/" + method, std::move(request), timeout);
   json reply = json::parse(answer.body, nullptr, /*allow_exceptions=*/false);
   if (answer.status != kHttpOk || !reply.is_object())
     co_return fail(Code::unreachable, method + ": " + answer.body);
@@ -98,17 +100,18 @@ Task<Result<json>> EtcdPeer::call(std::string method, std::string request) {
 }
 
 // It deletes the key "\0", which nobody writes. The member answers once it has applied that.
-Task<Result<LogEnd>> EtcdPeer::commit_barrier() {
-  const Result<json> committed = co_await call("kv/deleterange", R"({"key": "AA=="})");
+Task<Result<LogEnd>> EtcdPeer::commit_barrier(Duration timeout) {
+  const Result<json> committed = co_await call("kv/deleterange", R"({"key": "AA=="})", timeout);
   if (!committed) co_return fail(committed);
-  const Result<json> status = co_await call("maintenance/status", "{}");
+  const Result<json> status = co_await call("maintenance/status", "{}", timeout);
   if (!status) co_return fail(status);
   co_return LogEnd{number_at(*status, "/raftTerm"), number_at(*status, "/raftIndex")};
 }
 
 Task<Result<uint64_t>> EtcdPeer::add_asker() {
-  const json request = {{"peerURLs", {askers_url_}}};
-  const Result<json> added = co_await call("cluster/member/add", request.dump());
+  const json request = {{"peerURLs", {url_of(config_.id)}}};
+  const Result<json> added =
+      co_await call("cluster/member/add", request.dump(), tuning::kEtcdMaxPeerTimeout);
   if (!added) co_return fail(added);
   co_return number_at(*added, "/member/ID");
 }

@@ -39,7 +39,7 @@ class EtcdPeer {
   // All members but this one.
   static Result<std::vector<EtcdPeer>> connect(LinuxLoop& loop, const EtcdMemberConfig& config);
   // Asks them all at once, and sets each one's state().
-  static Task<> ask_all(std::span<EtcdPeer> peers);
+  static Task<> ask_all(std::span<EtcdPeer> peers, Duration timeout);
 
   uint32_t id() const { return id_; }
   const MemberState& state() const { return state_; }
@@ -47,7 +47,7 @@ class EtcdPeer {
   // The rest is for a running member.
 
   // Has a quorum commit an entry that changes nothing. Returns a log end at or after that entry.
-  Task<Result<LogEnd>> commit_barrier();
+  Task<Result<LogEnd>> commit_barrier(Duration timeout);
   // Adds the member that asks as a voter, and returns its id.
   Task<Result<uint64_t>> add_asker();
   // Its client port, for requests to etcd and to the supervisor. The two need separate connections.
@@ -55,13 +55,17 @@ class EtcdPeer {
   HttpsClient& supervisor() { return *supervisor_; }
 
  private:
-  MemberState state_in(const HttpAnswer& answer) const;
-  Task<Result<nlohmann::json>> call(std::string method, std::string request);
+  EtcdPeer(LinuxLoop& loop, const EtcdMemberConfig& config, uint32_t id)
+      : loop_(loop), config_(config), id_(id) {}
 
-  uint32_t id_ = 0;
-  std::string url_;
-  std::string askers_url_;
-  std::unique_ptr<HttpsClient> peer_port_;
+  Result<std::unique_ptr<HttpsClient>> client_for(const std::string& address) const;
+  std::string url_of(uint32_t member) const { return "https://" + config_.peers[member]; }
+  MemberState state_in(const HttpAnswer& answer) const;
+  Task<Result<nlohmann::json>> call(std::string method, std::string request, Duration timeout);
+
+  LinuxLoop& loop_;
+  const EtcdMemberConfig& config_;
+  uint32_t id_;
   std::unique_ptr<HttpsClient> etcd_;
   std::unique_ptr<HttpsClient> supervisor_;
   MemberState state_;

@@ -15,15 +15,11 @@ constexpr Duration kEtcdMarkerInterval = 50ms;
 // attempt that fails late has cost another member a copy of its disk.
 constexpr RetryPolicy kEtcdCatchUpRetry{.delay = 100ms, .max_delay = 1s};
 
-// How long it waits for each member to say what it is doing. One that takes longer counts as
-// absent, which only delays the start.
-constexpr Duration kEtcdPeerQueryTimeout = 1s;
-
-// How long it waits for a running member to commit a change, which may need an election first.
-constexpr Duration kEtcdCommitTimeout = 3s;
-
-// How long a copy of a disk may make no progress before it is begun again.
-constexpr Duration kEtcdCopyTimeout = 10s;
+// How long it waits for another member's answer. The timeout begins short, so that a member which
+// hangs delays it little. It doubles after each attempt that took that long, because on a busy
+// machine no answer may ever come within a second. The requests of a copy always get the maximum.
+constexpr Duration kEtcdFirstPeerTimeout = 1s;
+constexpr Duration kEtcdMaxPeerTimeout = 16s;
 
 // How much of a file the proxy reads for one request, while its other clients wait. It must exceed
 // etcd's largest entry of 1.5 MiB, since a piece of zeros is taken for the end of a log.

@@ -17,6 +17,12 @@ cpu_set_t only(int core) {
   return cores;
 }
 
+bool includes(const cpu_set_t& all, const cpu_set_t& some) {
+  cpu_set_t both{};
+  CPU_AND(&both, &all, &some);
+  return CPU_EQUAL(&both, &some);
+}
+
 // By its number in proc(5). The second field is a name that may hold anything but ends in ')'.
 int stat_field(std::string_view stat, int number) {
   auto fields =
@@ -32,6 +38,7 @@ int stat_field(std::string_view stat, int number) {
 
 void CoreHandoff::start() {
   set_real_time(true);
+  move_to(kNoCore);
   to_release_ = pinned_;
   if (to_release_.thread > 0 && open_stat(to_release_.thread)) release();
   to_release_.thread = 0;
@@ -41,17 +48,20 @@ void CoreHandoff::begin(pid_t thread) {
   began_ = std::chrono::steady_clock::now();
   if (!is_permitted_) return;
   repeats_ = std::exchange(last_thread_, thread) == thread ? repeats_ + 1 : 0;
-  const int core = core_of(thread);
-  next_core_ = repeats_ >= tuning::kFaultsBeforeFollowing ? core : own_core_;
-  if (core != own_core_ || core == kNoCore) return;
-
   // The affinity is read each time, so that an operator's change to it is not undone.
   cpu_set_t& affinity = to_release_.affinity;
-  if (::sched_getaffinity(thread, sizeof affinity, &affinity) != 0 || !CPU_ISSET(core, &affinity) ||
-      CPU_COUNT(&affinity) == 1) {
+  int core = core_of(thread);
+  if (core != kNoCore && ::sched_getaffinity(thread, sizeof affinity, &affinity) != 0) {
+    core = kNoCore;
+  }
+  const bool is_bound_already = CPU_COUNT(&affinity) == 1;
+  if (!is_bound_already && !includes(affinity, allowed_)) core = kNoCore;
+  next_core_ = repeats_ >= tuning::kFaultsBeforeFollowing ? core : own_core_;
+  if (core != own_core_ || core == kNoCore || is_bound_already || !CPU_ISSET(core, &affinity)) {
     return;
   }
   to_release_.thread = thread;
+  to_release_.core = core;
   pinned_ = to_release_;
   const cpu_set_t here = only(core);
   if (::sched_setaffinity(thread, sizeof here, &here) != 0 && errno == EPERM) {
@@ -78,10 +88,15 @@ void CoreHandoff::set_real_time(bool on) {
   ::sched_setscheduler(0, on ? SCHED_FIFO : SCHED_OTHER, &lowest);
 }
 
+// An affinity that someone else has set in the meantime stays.
 void CoreHandoff::release() {
   const pid_t thread = std::exchange(to_release_.thread, 0);
   if (thread == 0) return;
-  ::sched_setaffinity(thread, sizeof to_release_.affinity, &to_release_.affinity);
+  const cpu_set_t bound = only(to_release_.core);
+  cpu_set_t found{};
+  if (::sched_getaffinity(thread, sizeof found, &found) == 0 && CPU_EQUAL(&found, &bound)) {
+    ::sched_setaffinity(thread, sizeof to_release_.affinity, &to_release_.affinity);
+  }
   pinned_.thread = 0;
 }
 
@@ -112,11 +127,10 @@ int CoreHandoff::core_of(pid_t thread) {
 
 // The daemon's main thread has the affinity that the operator gave the daemon.
 void CoreHandoff::move_to(int core) {
-  cpu_set_t allowed{};
-  ::sched_getaffinity(::getpid(), sizeof allowed, &allowed);
-  if (core != kNoCore && !CPU_ISSET(core, &allowed)) core = kNoCore;
+  ::sched_getaffinity(::getpid(), sizeof allowed_, &allowed_);
+  if (core != kNoCore && !CPU_ISSET(core, &allowed_)) core = kNoCore;
   if (std::exchange(own_core_, core) == core) return;
-  const cpu_set_t cores = core == kNoCore ? allowed : only(core);
+  const cpu_set_t cores = core == kNoCore ? allowed_ : only(core);
   ::sched_setaffinity(0, sizeof cores, &cores);
 }
 

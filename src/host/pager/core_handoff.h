@@ -9,9 +9,12 @@
 // busy core, and has released the guest's thread before that runs. It gives up the priority while
 // it is busy for most of the time, so that a guest cannot use it to take a core from others.
 //
-// Neither thread ever leaves the cores that its operator allows it. Where those have nothing in
-// common, or the daemon may not set the guest's affinity, faults are served wherever the scheduler
-// chooses. One fault thread owns it, and makes every call.
+// Neither thread ever leaves the cores that its operator allows it. Linux cannot compare and swap
+// an affinity, so binding a thread could undo a change that an operator makes in the same
+// microsecond. Therefore a thread that has been kept from any of the daemon's cores is never bound.
+// For such a thread, unless it has just one core, or where the daemon may not set the guest's
+// affinity, faults are served wherever the scheduler chooses. One fault thread owns it, and makes
+// every call.
 #pragma once
 
 #include <sched.h>
@@ -29,6 +32,7 @@ class CoreHandoff {
   // daemon, so that the next one can release a thread that a crash left bound.
   struct Pinned {
     pid_t thread;
+    int core;
     cpu_set_t affinity;
   };
 
@@ -58,6 +62,7 @@ class CoreHandoff {
   const Fd& process_;
   Pinned& pinned_;
   std::map<pid_t, GuestThread> threads_;
+  cpu_set_t allowed_{};  // The daemon's cores.
   int own_core_ = kNoCore;
   int next_core_ = kNoCore;
   pid_t last_thread_ = 0;

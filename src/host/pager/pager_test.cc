@@ -115,17 +115,6 @@ TEST_F(PagerTest, ALocalPageIsServedWhileTheLoopIsBusy) {
   EXPECT_EQ(in_daemon([&] { return uint64_t{word(0)}; }), 1);
 }
 
-TEST_F(PagerTest, AGuestThreadKeepsItsAffinity) {
-  attach();
-  cpu_set_t before{};
-  ASSERT_EQ(::sched_getaffinity(0, sizeof before, &before), 0);
-  fill({0, kPages}, 100);
-  stop_daemon();
-  cpu_set_t after{};
-  ASSERT_EQ(::sched_getaffinity(0, sizeof after, &after), 0);
-  EXPECT_TRUE(CPU_EQUAL(&before, &after));
-}
-
 TEST_F(PagerTest, ALatePrefetchDoesNotUndoAFree) {
   use_policy("heat");
   attach();

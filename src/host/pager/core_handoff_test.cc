@@ -1,0 +1,79 @@
+// What serving a fault on the guest's core does to the affinity of the guest's threads.
+#include <set>
+
+#include "host/pager/endpoint_fixture_test.h"
+
+namespace tierswap {
+namespace {
+
+using Cores = std::set<int>;
+
+Cores cores_of(pid_t thread) {
+  cpu_set_t mask{};
+  EXPECT_EQ(::sched_getaffinity(thread, sizeof mask, &mask), 0);
+  Cores cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &mask)) cores.insert(core);
+  }
+  return cores;
+}
+
+void pin(pid_t thread, const Cores& cores) {
+  cpu_set_t mask{};
+  for (const int core : cores) CPU_SET(core, &mask);
+  EXPECT_EQ(::sched_setaffinity(thread, sizeof mask, &mask), 0);
+}
+
+// The guest has a thread of its own here, since the daemon takes its cores from the main thread.
+class CoreHandoffTest : public EndpointFixture {
+ protected:
+  // `during_fault` is given the guest's thread, while one of that thread's faults is being served.
+  // Returns the thread's cores once the daemon has gone.
+  Cores run_guest(const Cores& at_start, const std::function<void(pid_t)>& during_fault,
+                  const std::function<bool(int laps)>& is_done) {
+    std::atomic<pid_t> thread = 0;
+    space_.on_direct_read = [&](std::span<const PageCopy>) { during_fault(thread); };
+    attach();
+    const auto run = [&] {
+      thread = ::gettid();
+      pin(thread, at_start);
+      for (int laps = 0; !is_done(laps); ++laps) fill({0, kPages}, 100);
+      stop_daemon();
+      return cores_of(thread);
+    };
+    return std::async(std::launch::async, run).get();
+  }
+
+  const Cores all_ = cores_of(0);
+};
+
+TEST_F(CoreHandoffTest, AGuestThreadKeepsItsAffinity) {
+  EXPECT_EQ(run_guest(all_, [](pid_t) {}, [](int laps) { return laps == 4; }), all_);
+}
+
+TEST_F(CoreHandoffTest, APinningThatIsMadeDuringAFaultStays) {
+  if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";
+  Cores pinned = all_;
+  std::atomic<bool> is_pinned = false;
+  const auto pin_elsewhere = [&](pid_t thread) {
+    const Cores bound = cores_of(thread);
+    if (is_pinned || bound.size() > 1) return;
+    pinned.erase(*bound.begin());
+    pin(thread, pinned);
+    is_pinned = true;
+  };
+  const Cores found =
+      run_guest(all_, pin_elsewhere, [&](int laps) { return is_pinned || laps == 1000; });
+  ASSERT_TRUE(is_pinned) << "no fault was served on the guest's core";
+  EXPECT_EQ(found, pinned);
+}
+
+TEST_F(CoreHandoffTest, APinnedThreadIsNeverBound) {
+  if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";
+  const Cores pinned(++all_.begin(), all_.end());
+  const auto expect_pinned = [&](pid_t thread) { EXPECT_EQ(cores_of(thread), pinned); };
+  EXPECT_EQ(run_guest(pinned, expect_pinned, [](int laps) { return laps == 4; }), pinned);
+}
+
+}  // namespace
+}  // namespace tierswap

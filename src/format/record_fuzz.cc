@@ -13,7 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::array<char, kPageSize> page{};
   ensure(!cipher.open(1, Version{1}, whole), "a record cannot be forged");
   std::ignore = unpack(whole, page);
-  decode_summary({}, whole);
+  decode_slot({}, whole, 0);
 
   FuzzedDataProvider input(data, size);
   Bytes contents = "x" + input.ConsumeRandomLengthString();
@@ -24,8 +24,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const auto at = input.ConsumeIntegralInRange<size_t>(0, segment.size() - 1);
     segment[at] = input.ConsumeIntegral<char>();
   }
-  if (const auto slots = decode_summary({}, ByteView(segment).substr(record.size()))) {
-    ensure(slots->at(0).page == 1 && slots->at(0).record_bytes == record.size(), "it is as made");
+  if (const auto slot = decode_slot({}, ByteView(segment).substr(record.size()), 0)) {
+    ensure(slot->page == 1 && slot->record_bytes == record.size(), "it is as made");
   }
   if (const auto opened = cipher.open(1, Version{1}, ByteView(segment).substr(0, record.size()))) {
     ensure(unpack(opened->bytes, page) && ByteView(page) == contents, "it is as sealed");

@@ -51,11 +51,12 @@ TEST(Segment, SummaryListsItsRecordsUnderItsOwnNameOnly) {
   const Bytes second = cipher.seal(3, Version{10}, 0, kContents);
   const Serial name{Epoch{1}, 2};
   const Bytes summary = encode_segment(name, {first, second}).substr(first.size() + second.size());
-  const auto slots = decode_summary(name, summary).value_or(std::vector<SlotSummary>());
-  ASSERT_EQ(slots.size(), 2U);
-  EXPECT_EQ(slots[1].page, 3U);
-  EXPECT_EQ(slots[1].record_bytes, second.size());
-  EXPECT_FALSE(decode_summary({Epoch{1}, 3}, summary));
+  const SlotSummary slot = decode_slot(name, summary, 1).value_or(SlotSummary{});
+  EXPECT_EQ(slot.page, 3U);
+  EXPECT_EQ(slot.offset, first.size());
+  EXPECT_EQ(slot.record_bytes, second.size());
+  EXPECT_FALSE(decode_slot({Epoch{1}, 3}, summary, 1));
+  EXPECT_FALSE(decode_slot(name, summary.substr(summary_bytes(1)), 0));
 }
 
 }  // namespace

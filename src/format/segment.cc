@@ -6,39 +6,40 @@
 namespace tierswap {
 namespace {
 
-uint64_t summary_checksum(Serial name, ByteView slots) {
-  return checksum(slots, checksum(view_of(name)));
+uint32_t checksum_of(const SlotSummary& summary, Serial name, uint32_t slot) {
+  const ByteView covered = view_of(summary).substr(0, offsetof(SlotSummary, checksum));
+  return static_cast<uint32_t>(checksum(covered, checksum(view_of(name), slot)));
 }
 
 }  // namespace
+
+Bytes encode_slot(Serial name, uint32_t slot, uint32_t offset, ByteView record) {
+  const auto header = load<RecordHeader>(record);
+  SlotSummary summary{header.vm, header.version, header.page, offset,
+                      static_cast<uint32_t>(record.size())};
+  summary.checksum = checksum_of(summary, name, slot);
+  return Bytes(view_of(summary));
+}
 
 Bytes encode_segment(Serial name, const std::vector<ByteView>& records) {
   size_t length = summary_bytes(records.size());
   for (const ByteView record : records) length += record.size();
   Bytes segment;
   segment.reserve(length);
-  Bytes slots;
-  for (const ByteView record : records) {
-    const auto header = load<RecordHeader>(record);
+  Bytes summary;
+  for (uint32_t slot = 0; const ByteView record : records) {
+    summary += encode_slot(name, slot++, segment.size(), record);
     segment += record;
-    slots += view_of(
-        SlotSummary{header.vm, header.version, header.page, static_cast<uint32_t>(record.size())});
   }
-  segment += slots;
-  segment += view_of(summary_checksum(name, slots));
+  segment += summary;
   return segment;
 }
 
-std::optional<std::vector<SlotSummary>> decode_summary(Serial name, ByteView summary) {
-  const uint32_t count = summary.size() / sizeof(SlotSummary);
-  if (summary.size() != summary_bytes(count)) return {};
-  ByteView slots = summary.substr(0, count * sizeof(SlotSummary));
-  if (load<uint64_t>(summary.substr(slots.size())) != summary_checksum(name, slots)) return {};
-  std::vector<SlotSummary> decoded;
-  for (; !slots.empty(); slots.remove_prefix(sizeof(SlotSummary))) {
-    decoded.push_back(load<SlotSummary>(slots));
-  }
-  return decoded;
+std::optional<SlotSummary> decode_slot(Serial name, ByteView summary, uint32_t slot) {
+  if (summary.size() < summary_bytes(slot + 1)) return {};
+  const auto found = load<SlotSummary>(summary.substr(summary_bytes(slot)));
+  if (found.record_bytes == 0 || found.checksum != checksum_of(found, name, slot)) return {};
+  return found;
 }
 
 }  // namespace tierswap

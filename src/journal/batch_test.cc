@@ -28,7 +28,7 @@ TEST(Batch, ListsEveryByteOfInterleavedRunsOnce) {
     EXPECT_EQ(data.checksum(), checksum(disk.substr(data.offset(), data.length())));
     listed += data.length();
   }
-  EXPECT_EQ(listed, round_up(ends[0], kSectorSize) + round_up(ends[1] - kStarts[1], kSectorSize));
+  EXPECT_EQ(listed, ends[0] + ends[1] - kStarts[1]);
 }
 
 }  // namespace

@@ -30,8 +30,8 @@ void Journal::append(ByteView change) {
   note_work();
 }
 
-void Journal::write(uint64_t offset, ByteView data) {
-  next_.write(offset, data);
+void Journal::write(uint64_t offset, ByteView data, SectorEdges edges) {
+  next_.write(offset, data, edges);
   note_work();
 }
 

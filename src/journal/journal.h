@@ -84,8 +84,7 @@ class Journal {
   // These join the next commit, which starts when someone waits for it, or else in a few
   // milliseconds.
   void append(ByteView change);
-  void write(uint64_t offset,
-             ByteView data);  // From a sector's start, or where the last one ended.
+  void write(uint64_t offset, ByteView data, SectorEdges edges = {});
   // For an owner that gathers small changes into one: `append_pending` is called once, just before
   // the next commit starts. It replaces any earlier callback.
   void append_later(Callback append_pending);
@@ -94,7 +93,6 @@ class Journal {
   Future<> durable();
   // A guest waits for a read, so small commits should be delayed; see GroupCommitDelay.
   void note_read() { commit_delay_.note_read(machine_.loop.now()); }
-  // Counts the commits begun. A write() may continue the last one only while this is unchanged.
   uint64_t commits_begun() const { return commits_begun_; }
 
   // While this holds, callers that can wait should not append. No change is refused, but a commit

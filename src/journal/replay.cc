@@ -130,14 +130,17 @@ Task<Result<Journal::Data>> Journal::check_data(const pb::Commit& commit,
                                                 std::vector<NvmWrite>& writes) {
   Data found = Data::whole;
   for (const auto& data : commit.data()) {
-    const auto read = co_await salvage_twice(machine_.nvm, data.offset(), data.length());
+    const uint64_t edge = data.offset() % kSectorSize;
+    const uint64_t first = data.offset() - edge;
+    const auto read =
+        co_await salvage_twice(machine_.nvm, first, round_up(edge + data.length(), kSectorSize));
     if (!read) co_return fail(read);
     if (!read->unreadable.empty()) {
       found = Data::unreadable;
-    } else if (checksum(read->bytes) != data.checksum()) {
+    } else if (checksum(ByteView(read->bytes).substr(edge, data.length())) != data.checksum()) {
       co_return Data::torn;
     }
-    add_readable(writes, data.offset(), *read);
+    add_readable(writes, first, *read);
   }
   co_return found;
 }

@@ -1,8 +1,5 @@
 // A pool in which only one node has room. A segment needs room on two nodes, so
-// no write fits until segments have been moved, and today that takes longer than a write may wait.
-//
-// That is a known bug, and these tests end with the simulator's verdict `out of room`. They are
-// disabled because a verdict ends the process. `make test` runs each alone, as an expected failure.
+// no write fits until segments have been moved. That must take less time than a write may wait.
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -46,7 +43,7 @@ struct UnevenPool : Simulation {
 };
 
 // Found by seed 204928 of commit a895e45.
-TEST(RoomOnOneNode, DISABLED_ANodeThatJoinsANearlyFullPoolIsUsedInTime) {
+TEST(RoomOnOneNode, ANodeThatJoinsANearlyFullPoolIsUsedInTime) {
   UnevenPool pool({.hosts = 2, .pool_nvm_bytes = 1856 * kKiB, .overbook = 3});
   pool.add_vm(pool.first, 550);
   pool.add_vm(pool.second, 320);
@@ -61,7 +58,7 @@ TEST(RoomOnOneNode, DISABLED_ANodeThatJoinsANearlyFullPoolIsUsedInTime) {
 }
 
 // Found by seed 7312192 of commit a895e45.
-TEST(RoomOnOneNode, DISABLED_AQuotaIsBackedOnceANodeHasReturnedEmptyToARepairedPool) {
+TEST(RoomOnOneNode, AQuotaIsBackedOnceANodeHasReturnedEmptyToARepairedPool) {
   UnevenPool pool({.hosts = 2,
                    .pool_nodes = 4,
                    .pool_nvm_bytes = 1536 * kKiB,

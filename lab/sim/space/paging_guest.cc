@@ -99,6 +99,7 @@ Task<> PagingGuest::evict(PageNo number) {
   if (page.version == Version::none) ++stats_.dirty_pages;
   if (page.version == Version::none ||
       !backend_.cache.swap_out_unchanged(number, page.version, packed)) {
+    ++stats_.written_pages;
     while (!co_await backend_.space.swap_out(number, packed, loop_.now() + kWriteTimeout)) {
       ++stats_.refused;
     }

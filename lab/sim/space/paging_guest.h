@@ -12,7 +12,8 @@
 namespace tierswap::sim {
 
 struct PagingStats {
-  uint64_t dirty_pages = 0;  // Swapped out after the guest had written to them.
+  uint64_t dirty_pages = 0;    // Swapped out after the guest had written to them.
+  uint64_t written_pages = 0;  // Those, and the unchanged ones whose copy had been dropped.
   uint64_t swap_ins = 0;
   uint64_t refused = 0;
   Duration waited{};

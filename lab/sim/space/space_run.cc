@@ -187,6 +187,8 @@ class SpaceRun {
             .pool_share_of_swap_ins = real(after.pool_swap_ins - before.pool_swap_ins) /
                                       real(after.guests.swap_ins - before.guests.swap_ins + 1),
             .wear = per_dirty_byte(&Totals::written),
+            .swap_outs = real(after.guests.written_pages - before.guests.written_pages) *
+                         scenario_.sizes.mean_record_bytes() / dirty,
             .cleaning = per_dirty_byte(&Totals::cleaned),
             .demotion = per_dirty_byte(&Totals::demoted),
             .compaction = per_dirty_byte(&Totals::compacted)};
@@ -206,9 +208,9 @@ class SpaceRun {
 std::string SpaceFigures::describe() const {
   return fmt::format(
       "refused {}, longest wait {:.0f} ms, stall {:.1f}%, from the pool {:.0f}%, wear {:.2f} "
-      "(cleaning {:.2f}, demotion {:.2f}, compaction {:.2f})",
+      "(swap-outs {:.2f}, cleaning {:.2f}, demotion {:.2f}, compaction {:.2f})",
       refused, 1e3 * seconds(longest_wait), 100 * stall, 100 * pool_share_of_swap_ins, wear,
-      cleaning, demotion, compaction);
+      swap_outs, cleaning, demotion, compaction);
 }
 
 SpaceFigures run_in_simulator(const DrawnScenario& scenario) { return SpaceRun(scenario).run(); }

@@ -19,7 +19,8 @@ struct SpaceFigures {
   double stall = 0;
   double pool_share_of_swap_ins = 0;
   double wear = 0;
-  double cleaning = 0;  // These three are parts of the wear.
+  double swap_outs = 0;  // These four are parts of the wear. The rest is journals and padding.
+  double cleaning = 0;
   double demotion = 0;
   double compaction = 0;
 };

@@ -30,6 +30,7 @@ inline void add_segment(pb::HostChange& change, SegmentHandle handle, const Segm
   *added.mutable_name() = encode(segment.name);
   added.set_bytes(segment.bytes);
   added.set_slots(segment.slots);
+  if (segment.generation != Serial{}) *added.mutable_generation() = encode(segment.generation);
 }
 
 inline void add_vm(pb::HostChange& change, const pb::VmSpec& spec, PageLocation untouched) {

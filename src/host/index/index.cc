@@ -22,9 +22,32 @@ VmState* Index::find(VmId id) {
   return found == vms_.end() ? nullptr : &found->second;
 }
 
-uint32_t Index::live_bytes(ExtentId extent) const {
+Index::ExtentUse Index::use_of(ExtentId extent) const {
   const uint32_t number = std::to_underlying(extent);
-  return number < extent_live_bytes_.size() ? extent_live_bytes_[number] : 0;
+  return number < extents_.size() ? extents_[number] : ExtentUse{};
+}
+
+void Index::set_in_guest(VmState& vm, PageNo page, bool in_guest) {
+  if (vm.table.is_in_guest(page) == in_guest) return;
+  vm.table.set_in_guest(page, in_guest);
+  count_as_cached(vm, vm.table.get(page).location, in_guest ? 1 : -1);
+}
+
+void Index::clear_in_guest(VmState& vm) {
+  for (PageNo page = 0; vm.cached_pages > 0; ++page) {
+    page = vm.table.first_copy_from(page);
+    set_in_guest(vm, page, false);
+  }
+  vm.table.clear_in_guest();
+}
+
+void Index::count_as_cached(VmState& vm, PageLocation location, int sign) {
+  if (!location.is_stored()) return;
+  const int bytes = sign * static_cast<int>(location.length());
+  vm.cached_pages += sign;
+  if (location.in_pool()) return segments_.add_cached_bytes(location.segment(), bytes);
+  extents_[std::to_underlying(location.extent())].cached_bytes += bytes;
+  local_cached_bytes_ += bytes;
 }
 
 std::vector<PageLocation> Index::fallbacks_in(ExtentId extent) const {
@@ -65,7 +88,7 @@ void Index::apply(ByteView encoded) {
   for (const auto& added : change.vms_added()) add_vm(added);
   for (const auto& added : change.segments_added()) {
     segments_.add(SegmentHandle{added.handle()},
-                  {decode(added.name()), added.bytes(), added.slots()});
+                  {decode(added.name()), added.bytes(), added.slots(), decode(added.generation())});
   }
   if (change.has_placed()) apply_placed(change.placed());
   for (const auto& fallback : change.fallbacks()) keep_fallback(fallback);
@@ -127,6 +150,10 @@ void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
   vm.table.set_busy(page, false);
   if (entry != old) {
     add_to_counts(vm, entry.location);
+    if (vm.table.is_in_guest(page)) {
+      count_as_cached(vm, entry.location, 1);
+      count_as_cached(vm, old.location, -1);
+    }
     remove_from_counts(vm, old.location);
   }
   // This comes last, or the extent of a page that returns to its fallback would be freed.
@@ -155,8 +182,8 @@ void Index::drop_fallback(PageRef page) {
 void Index::add_live_bytes(PageLocation location) {
   if (location.is_local()) {
     const uint32_t extent = std::to_underlying(location.extent());
-    if (extent >= extent_live_bytes_.size()) extent_live_bytes_.resize(extent + 1);
-    extent_live_bytes_[extent] += location.length();
+    if (extent >= extents_.size()) extents_.resize(extent + 1);
+    extents_[extent].live_bytes += location.length();
     local_live_bytes_ += location.length();
   } else if (location.in_pool()) {
     segments_.add_live_bytes(location);
@@ -165,7 +192,7 @@ void Index::add_live_bytes(PageLocation location) {
 
 void Index::remove_live_bytes(PageLocation location) {
   if (location.is_local()) {
-    extent_live_bytes_[std::to_underlying(location.extent())] -= location.length();
+    extents_[std::to_underlying(location.extent())].live_bytes -= location.length();
     local_live_bytes_ -= location.length();
     if (live_bytes(location.extent()) == 0) on_extent_emptied(location.extent());
   } else if (location.in_pool()) {

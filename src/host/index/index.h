@@ -22,7 +22,7 @@ class Index final : public Journaled {
     PageEntry from;
     PageEntry to;
   };
-  static constexpr uint64_t kCheckpointBytesPerSegment = 40;
+  static constexpr uint64_t kCheckpointBytesPerSegment = 56;
 
   Index(Loop& loop, Bytes host_secret, Policy& policy)
       : loop_(loop), host_secret_(std::move(host_secret)), policy_(policy), segments_(loop) {}
@@ -42,7 +42,14 @@ class Index final : public Journaled {
   std::vector<PageLocation> fallbacks_in(ExtentId extent) const;
   bool has_fallback_in(SegmentHandle segment) const;
 
-  uint32_t live_bytes(ExtentId extent) const;
+  // Marks a page as resident in its memory guest, or as no longer so. This is not journalled.
+  void set_in_guest(VmState& vm, PageNo page, bool in_guest);
+  void clear_in_guest(VmState& vm);
+
+  // The cached bytes are those of swap-cache copies, and are a part of the live ones.
+  uint32_t live_bytes(ExtentId extent) const { return use_of(extent).live_bytes; }
+  uint32_t cached_bytes(ExtentId extent) const { return use_of(extent).cached_bytes; }
+  uint64_t local_cached_bytes() const { return local_cached_bytes_; }
   uint64_t local_live_bytes() const { return local_live_bytes_; }
 
   // Called while a change is applied.
@@ -71,6 +78,13 @@ class Index final : public Journaled {
     static Cursor after(const pb::HostChange& piece);
   };
 
+  struct ExtentUse {
+    uint32_t live_bytes = 0;
+    uint32_t cached_bytes = 0;
+  };
+
+  ExtentUse use_of(ExtentId extent) const;
+  void count_as_cached(VmState& vm, PageLocation location, int sign);
   void add_vm(const pb::HostChange::VmAdded& added);
   void remove_vm(VmId id);
   void apply_placed(const pb::HostChange::Placed& placed);
@@ -97,7 +111,8 @@ class Index final : public Journaled {
   Vms vms_;
   SegmentTable segments_;
   Fallbacks fallbacks_;
-  std::vector<uint32_t> extent_live_bytes_;
+  std::vector<ExtentUse> extents_;
+  uint64_t local_cached_bytes_ = 0;
   uint64_t local_live_bytes_ = 0;
   std::optional<std::vector<LocalWrite>> replayed_writes_;  // Empty once the replay has ended.
 

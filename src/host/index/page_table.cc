@@ -101,6 +101,15 @@ Heat PageTable::take_heat(PageNo page) {
   return heat;
 }
 
+PageNo PageTable::first_copy_from(PageNo page) const {
+  for (; page < pages_; ++page) {
+    const Leaf* leaf = find_leaf(page);
+    if (leaf && is_in_guest(page) && leaf->entries[page % kLeafPages].location.is_stored()) break;
+    if (!leaf) page |= find_chunk(page) ? kLeafPages - 1 : kChunkPages - 1;
+  }
+  return std::min(page, pages_);
+}
+
 void PageTable::clear_in_guest() {
   for (size_t number = 0; number < chunks_.size(); ++number) {
     if (!chunks_[number]) continue;

@@ -79,6 +79,8 @@ class PageTable {
   bool is_in_guest(PageNo page) const { return test(&Chunk::in_guest, page); }
   void set_in_guest(PageNo page, bool in_guest) { assign(&Chunk::in_guest, page, in_guest); }
   void clear_in_guest();
+  // The first page from this one on that has a swap-cache copy, or the number of pages.
+  PageNo first_copy_from(PageNo page) const;
 
   // The first page of the range that has an entry, has heat or is busy; or the range's end.
   PageNo first_in_use(PageRange pages) const;

@@ -12,7 +12,11 @@ SegmentHandle SegmentTable::reserve_handle() {
 }
 
 void SegmentTable::add(SegmentHandle handle, Segment segment) {
-  if (!by_name_.emplace(segment.name, handle).second) return;
+  if (!by_name_.emplace(segment.name, handle).second) {
+    Segment& known = change(handle);
+    known.generation = std::max(known.generation, segment.generation);
+    return;
+  }
   bytes_ += segment.bytes;
   ensure(segments_.emplace(handle, std::move(segment)).second, "a handle names one segment");
   change(handle);
@@ -36,21 +40,32 @@ Segment* SegmentTable::find(Serial name) {
 }
 
 void SegmentTable::add_live_bytes(PageLocation location) {
-  change(location.segment()).live_bytes += location.length();
+  at(location.segment()).live_bytes += location.length();
   live_bytes_ += location.length();
 }
 
 void SegmentTable::remove_live_bytes(PageLocation location) {
-  change(location.segment()).live_bytes -= location.length();
+  if ((at(location.segment()).live_bytes -= location.length()) == 0) change(location.segment());
   live_bytes_ -= location.length();
+}
+
+void SegmentTable::add_cached_bytes(SegmentHandle handle, int bytes) {
+  at(handle).cached_bytes += bytes;
+  cached_bytes_ += bytes;
 }
 
 void SegmentTable::mark_current(PageLocation location) {
   set_bit(change(location.segment()).current, location.slot());
 }
 
+// An overwrite has had its catalog before it gets here. Another would say nothing new, and cost two
+// nodes a commit.
 void SegmentTable::mark_dead(PageLocation location) {
-  set_bit(change(location.segment()).current, location.slot(), false);
+  Segment& segment = at(location.segment());
+  const auto withheld = segment.withheld.find(location.slot());
+  const bool is_omitted = withheld != segment.withheld.end() && withheld->second.was_omitted;
+  if (test_bit(segment.current, location.slot()) && !is_omitted) change(location.segment());
+  set_bit(segment.current, location.slot(), false);
 }
 
 void SegmentTable::withhold(PageLocation location) {

@@ -19,13 +19,18 @@ struct Segment {
   Serial name;
   uint32_t bytes = 0;
   uint32_t slots = 0;
+  Serial generation;  // Of the last refill that pages were switched to.
 
   // The rest is not journalled, and is rebuilt after a restart.
   uint32_t live_bytes = 0;
+  uint32_t cached_bytes = 0;  // The part of those that is swap-cache copies.
   Bytes current;  // A bitmap of the slots that pages point to, and are not about to leave.
   std::map<uint32_t, Withheld> withheld;  // Slots that a waiting change wants out of the catalog.
   std::vector<PoolNodeId> holders;        // A hint: repairs move copies unseen.
   Time demoted_at = Time::min();
+  uint32_t wasted_bytes = 0;       // In holes that its last refill could not use.
+  bool is_being_refilled = false;  // It is not retired meanwhile, even if it is empty.
+  Time refill_after = Time::min();
 };
 
 class SegmentTable {
@@ -45,6 +50,8 @@ class SegmentTable {
   uint64_t count() const { return segments_.size(); }
   uint64_t bytes() const { return bytes_; }
   uint64_t live_bytes() const { return live_bytes_; }
+  uint64_t cached_bytes() const { return cached_bytes_; }
+  void add_cached_bytes(SegmentHandle handle, int bytes);
 
   // A segment is kept for as long as it has live bytes.
   void add_live_bytes(PageLocation location);
@@ -62,7 +69,7 @@ class SegmentTable {
   // The names of segments that were added, changed or erased since the last call.
   std::set<Serial> take_changes() { return std::exchange(changes_, {}); }
   bool has_changes() const { return !changes_.empty(); }
-  void mark_changed(Serial name) { changes_.insert(name); }
+  void mark_changed(Serial name) { change(by_name_.at(name)); }
   Signal& changed() { return changed_; }
 
  private:
@@ -74,6 +81,7 @@ class SegmentTable {
   uint64_t withholdings_ = 0;
   uint64_t bytes_ = 0;
   uint64_t live_bytes_ = 0;
+  uint64_t cached_bytes_ = 0;
   std::set<Serial> changes_;
   Signal changed_;
 };

@@ -40,6 +40,7 @@ struct VmState {
 
   uint64_t local_pages = 0;
   uint64_t pool_pages = 0;
+  uint64_t cached_pages = 0;    // Of those two, the swap-cache copies.
   uint64_t incoming_pages = 0;  // Not stored yet, but about to be by a pending change.
   uint64_t dram_pages = 0;
 };

@@ -1,230 +1,254 @@
 #include "host/mover/cleaner.h"
 
 #include "base/rare_path.h"
-#include "format/plain.h"
+#include "host/mover/extent_scan.h"
 #include "host/mover/tuning.h"
 #include "io/yield_budget.h"
-
 namespace tierswap {
 namespace {
 
-// Finds the live records by walking the extent's record headers.
-Task<std::vector<MovedRecord>> live_by_headers(Loop& loop, Index& index, ExtentId extent,
-                                               ByteView bytes) {
-  std::vector<MovedRecord> live;
-  YieldBudget yield_budget(loop);
-  for (size_t offset = 0; offset + sizeof(RecordHeader) <= bytes.size();) {
-    const auto header = load<RecordHeader>(bytes.substr(offset));
-    if (header.packed_bytes == 0 || header.packed_bytes > kPageSize) {
-      offset = round_up(offset + 1, kSectorSize);  // The padding after a commit.
-      continue;
-    }
-    const uint32_t length = record_bytes(header.packed_bytes);
-    const PageEntry entry{header.version, PageLocation::local(extent, offset, length)};
-    co_await yield_budget.step();
-    const VmState* vm = index.find(header.vm);
-    if (vm && header.page < vm->table.pages() && vm->table.get(header.page) == entry) {
-      live.push_back({{header.vm, header.page}, entry, bytes.substr(offset, length)});
-    }
-    offset += length;
-  }
-  co_return live;
-}
+Occupied bytes_at(PageLocation location) { return {location.offset(), location.length()}; }
 
-// Finds them by scanning every page table. That is slow, and needed only if a header is damaged.
-std::vector<MovedRecord> live_by_tables(Index& index, ExtentId extent, ByteView bytes) {
-  rare_path<"mover: an extent's headers are damaged">();
-  std::vector<MovedRecord> live;
-  for (const auto& [id, vm] : index.vms()) {
-    vm.table.for_each([&](PageNo page, PageEntry entry) {
-      const PageLocation location = entry.location;
-      if (!location.is_local() || location.extent() != extent) return;
-      live.push_back({{id, page}, entry, bytes.substr(location.offset(), location.length())});
-    });
-  }
-  return live;
-}
-
-uint64_t bytes_of(const std::vector<MovedRecord>& records) {
-  uint64_t bytes = 0;
-  for (const MovedRecord& record : records) bytes += record.bytes.size();
-  return bytes;
+// A gap writes its neighbours' bytes again, so it keeps away from those that may have been misread.
+// A device may also rewrite a whole block to change one sector of it.
+Occupied blocks_around(PageLocation location) {
+  const uint32_t first = location.offset() - location.offset() % kBlockSize;
+  return {first, static_cast<uint32_t>(round_up(location.offset() + location.length(), kBlockSize) -
+                                       first)};
 }
 
 }  // namespace
 
+struct Cleaner::Sweep {
+  std::vector<Gap> gaps() const {
+    std::vector<Occupied> occupied;
+    for (const MovedRecord& record : intact) occupied.push_back(bytes_at(record.from.location));
+    for (const PageLocation location : suspect) occupied.push_back(blocks_around(location));
+    return gaps_between(victim.id, image, std::move(occupied));
+  }
+
+  Victim victim;
+  Bytes image;
+  std::vector<MovedRecord> intact;    // Authenticated as they are in the image.
+  std::vector<PageLocation> suspect;  // All other records that were live.
+  MoveBatch rescued;                  // Of those, the ones whose right bytes were found elsewhere.
+  std::vector<MovedRecord> damaged;   // And the rest.
+};
+
 Cleaner::Cleaner(Loop& loop, Index& index, IndexWriter& index_writer, const DramTier& dram,
-                 LocalLog& local, const PoolRoom& pool_room, BatchUploader& uploader,
-                 const Promoter& promoter, MoverStats& stats)
+                 LocalLog& local, Demoter& demoter, MoverStats& stats)
     : loop_(loop),
       index_(index),
       index_writer_(index_writer),
       dram_(dram),
       local_(local),
-      pool_room_(pool_room),
-      uploader_(uploader),
-      promoter_(promoter),
+      demoter_(demoter),
       stats_(stats),
-      chooser_(loop, index, local, pool_room) {
+      random_(loop.random()) {
   scope_.spawn(cleaning_loop());
 }
 
 Task<> Cleaner::cleaning_loop() {
   for (;;) {
+    const LocalLog::Shortage shortage = local_.shortage();
     Time next_attempt = kNever;
-    if (in_progress_ <
-        std::min(local_.free_extent_deficit(), tuning::kMaxCleaningBytes / local_.extent_bytes())) {
-      if (!pool_room_.takes_uploads() || !local_.has_full_extents()) {
-        local_.no_progress_timer().note_failure();
-      }
-      if (const auto victim = co_await chooser_.choose(excluded_)) {
+    while (expected_bytes_ < shortage.bytes &&
+           in_progress_ < tuning::kMaxCleaningBytes / local_.extent_bytes()) {
+      if (!demoter_.can_demote()) local_.no_progress_timer().note_failure();
+      if (const std::optional<Victim> victim = choose(shortage.length)) {
         scope_.spawn(clean(*victim));
         continue;
       }
-      next_attempt = loop_.now() + (local_.has_waiting_writers() ? tuning::kCleanerRetryDelay
-                                                                 : tuning::kCleanerIdleDelay);
+      const bool is_urgent = local_.has_waiting_writers();
+      if (is_urgent && in_progress_ == 0) demoter_.hurry();
+      next_attempt =
+          loop_.now() + (is_urgent ? tuning::kCleanerRetryDelay : tuning::kCleanerIdleDelay);
+      break;
     }
     co_await local_.filled().wait(next_attempt);
   }
 }
 
+// It looks at a bounded sample, so its work does not grow with the tier.
+std::optional<Cleaner::Victim> Cleaner::choose(uint32_t wanted_length) {
+  const bool is_urgent = local_.has_waiting_writers();
+  const std::vector<LocalLog::Extent>& closed = local_.closed();
+  std::optional<Victim> best;
+  uint32_t best_score = 0;
+  for (size_t i = 0; i < std::min(tuning::kCleanerCandidates, closed.size()); ++i) {
+    const LocalLog::Extent& extent =
+        closed[closed.size() <= tuning::kCleanerCandidates ? i : random_() % closed.size()];
+    // Only an evacuation wins back the gaps that were too small, so it is the last choice.
+    const uint32_t free = local_.extent_bytes() - index_.live_bytes(extent.id);
+    const uint32_t garbage = free - std::min(free, extent.wasted_bytes);
+    const uint32_t cached = index_.cached_bytes(extent.id);
+    const uint32_t score = garbage + cached / 2 + (free - garbage) / 4;
+    if (score <= best_score || free + cached < kMaxRecordBytes || excluded_.contains(extent.id))
+      continue;
+    best_score = score;
+    best = {extent.id, extent.close_sequence, free + cached, wanted_length};
+  }
+  const uint32_t divisor = is_urgent ? tuning::kUrgentGainDivisor : tuning::kMinGainDivisor;
+  return best && best->gain >= local_.extent_bytes() / divisor ? best : std::nullopt;
+}
+
 Task<> Cleaner::clean(Victim victim) {
   ++in_progress_;
-  excluded_.insert(victim.extent);
-  std::vector<MovedRecord> damaged;
-  {
-    const MoveBatch batch = co_await read_live_records(victim.extent);
-    co_await demote_cold(batch.records, victim.min_warmth_to_stay);
-    co_await rewrite_rest(batch.records);
-    damaged = batch.damaged;
-  }
-  co_await index_writer_.durable();
+  expected_bytes_ += victim.gain;
+  excluded_.insert(victim.id);
+  Sweep sweep{victim, co_await local_.read(victim.id)};
+  co_await check_records(sweep);
 
-  // An emptied extent becomes free one commit later. Any other is skipped for a moment.
-  bool is_stuck = false;
-  if (index_.live_bytes(victim.extent) == 0) {
-    co_await index_writer_.durable();
-  } else if (!co_await reuse_around(victim.extent, damaged)) {
-    is_stuck = !damaged.empty() || !index_.fallbacks_in(victim.extent).empty();
-    co_await loop_.sleep(tuning::kCleanerRetryDelay);
+  const uint32_t garbage = local_.extent_bytes() - index_.live_bytes(victim.id);
+  bool has_changes =
+      drop_copies(sweep, garbage < local_.extent_bytes() / tuning::kKeepCopiesDivisor);
+  const bool evacuates = should_evacuate(sweep);
+  if (evacuates) {
+    rare_path<"mover: an extent is evacuated">();
+    drop_copies(sweep, true);
+    co_await move(sweep.intact);
   }
+  co_await move(sweep.rescued.records);
+  has_changes |= evacuates || !sweep.suspect.empty();
+  if (has_changes) co_await index_writer_.durable();
+
+  bool has_given_room = true;
+  if (index_.live_bytes(victim.id) == 0) {
+    co_await index_writer_.durable();  // An emptied extent becomes free one commit later.
+  } else {
+    has_given_room = co_await reopen(sweep);
+  }
+  const bool is_stuck = !has_given_room && !sweep.suspect.empty();
+  sweep = {};
+  if (!has_given_room) co_await loop_.sleep(tuning::kCleanerRetryDelay);
   --in_progress_;
+  expected_bytes_ -= victim.gain;
+  if (!has_given_room && local_.has_waiting_writers()) demoter_.hurry();
   if (is_stuck) {
     local_.no_progress_timer().note_failure();
     local_.filled().notify();
-    co_await loop_.sleep(tuning::kDamagedExtentRetryDelay);
+    co_await await_change(victim.id);
   }
-  excluded_.erase(victim.extent);
+  excluded_.erase(victim.id);
   local_.filled().notify();
 }
 
-Task<MoveBatch> Cleaner::read_live_records(ExtentId extent) {
-  MoveBatch batch;
-  const ByteView bytes = batch.keep(co_await local_.read(extent));
-  std::vector<MovedRecord> live = co_await live_by_headers(loop_, index_, extent, bytes);
-  if (bytes_of(live) < index_.live_bytes(extent)) {
-    live = live_by_tables(index_, extent, bytes);
+// Damaged records keep more from being used than their own bytes, so the extent's counts promise
+// room that it does not have. It is tried again once a record has died, or may read right.
+Task<> Cleaner::await_change(ExtentId extent) {
+  const uint32_t live_bytes = index_.live_bytes(extent);
+  const Time end = loop_.now() + tuning::kDamagedExtentRetryDelay;
+  while (index_.live_bytes(extent) == live_bytes && loop_.now() < end) {
+    co_await loop_.sleep(tuning::kCleanerRetryDelay);
   }
+}
+
+Task<> Cleaner::check_records(Sweep& sweep) {
   YieldBudget yield_budget(loop_);
-  for (const MovedRecord& record : live) {
+  for (MovedRecord& record :
+       co_await find_live_records(loop_, index_, sweep.victim.id, sweep.image)) {
     co_await yield_budget.step();
     if (is_authentic(index_, record)) {
-      batch.records.push_back(record);
+      sweep.intact.push_back(record);
     } else {
-      co_await reread(record, batch);
+      sweep.suspect.push_back(record.from.location);
+      co_await reread(record, sweep);
     }
   }
-  co_return batch;
+  std::ranges::copy(index_.fallbacks_in(sweep.victim.id), std::back_inserter(sweep.suspect));
 }
 
 // Reads the record again, since the extent may have been reused during the first read. If it is
 // still bad it stays where it is: the device may return the right bytes later, and a copy of the
 // wrong ones never would.
-Task<> Cleaner::reread(MovedRecord record, MoveBatch& batch) {
+Task<> Cleaner::reread(MovedRecord& record, Sweep& sweep) {
   const Result<Bytes> again = co_await local_.read(record.from.location);
   VmState* vm = if_unchanged(index_, record);
-  if (!vm) co_return;
+  if (!vm) co_return sweep.damaged.push_back(record);
   const Version version = record.from.version;
   if (const auto cached = dram_.find(version)) {
     rare_path<"mover: a damaged record is rebuilt from DRAM">();
-    record.bytes =
-        batch.keep(vm->cipher.seal(record.ref.page, version, loop_.random(), {Bytes(*cached)}));
+    record.bytes = sweep.rescued.keep(
+        vm->cipher.seal(record.ref.page, version, loop_.random(), {Bytes(*cached)}));
   } else {
-    record.bytes = batch.keep(again.value_or(""));
+    record.bytes = sweep.rescued.keep(again.value_or(""));
   }
-  if (is_authentic(index_, record)) co_return batch.records.push_back(record);
+  if (is_authentic(index_, record)) co_return sweep.rescued.records.push_back(record);
 
   ++stats_.corrupt_records;
   if (vm->table.is_in_guest(record.ref.page)) {
     index_writer_.clear(*vm, {record.ref.page, 1});  // The guest's memory has the page.
   } else {
     rare_path<"mover: a damaged record stays behind">();
-    batch.damaged.push_back({record.ref, record.from});
+    sweep.damaged.push_back(record);
   }
 }
 
-// If the records that are still in place account for all of the extent's live bytes, no other
-// record is live there, whatever has happened to the extent since it was read.
-Task<bool> Cleaner::reuse_around(ExtentId extent, std::vector<MovedRecord> damaged) {
-  std::vector<PageLocation> locations = index_.fallbacks_in(extent);
-  for (const MovedRecord& record : damaged) {
-    if (if_unchanged(index_, record)) locations.push_back(record.from.location);
-  }
-  uint32_t bytes = 0;
-  for (const PageLocation location : locations) bytes += location.length();
-  if (bytes != index_.live_bytes(extent) || !local_.is_closed(extent)) co_return false;
-  co_return co_await local_.reuse_around(extent, std::move(locations));
+// Returns whether it dropped any. They leave the sweep, as if their bytes were free already.
+bool Cleaner::drop_copies(Sweep& sweep, bool is_needed) {
+  return is_needed && std::erase_if(sweep.intact, [this](const MovedRecord& record) {
+                        VmState* vm = if_unchanged(index_, record);
+                        if (!vm || !vm->table.is_in_guest(record.ref.page)) return false;
+                        index_writer_.clear(*vm, {record.ref.page, 1});
+                        return true;
+                      }) > 0;
 }
 
-Task<> Cleaner::demote_cold(const std::vector<MovedRecord>& records, float min_warmth_to_stay) {
-  const Time now = loop_.now();
-  const bool demote_all = min_warmth_to_stay == INFINITY;
-  std::vector<MovedRecord> cold;
-  uint64_t returning_bytes = 0;
-  YieldBudget yield_budget(loop_);
-  for (const MovedRecord& record : records) {
-    co_await yield_budget.step();
-    VmState* vm = if_unchanged(index_, record);
-    if (!vm || vm->table.is_in_guest(record.ref.page)) continue;
-    if (vm->warmth(record.ref.page, now) >= min_warmth_to_stay) continue;
-    // A promoted page has a minimum stay, which only the need for room cuts short.
-    const bool returning = promoter_.promoted_recently(record.from.version);
-    if (returning && !demote_all) continue;
-    cold.push_back(record);
-    if (returning) returning_bytes += record.bytes.size();
+bool Cleaner::should_evacuate(const Sweep& sweep) const {
+  if (!sweep.suspect.empty()) return false;
+  uint32_t free = 0;
+  uint32_t usable = 0;
+  for (const Gap& gap : sweep.gaps()) {
+    free += gap.size();
+    usable += usable_bytes(gap, sweep.victim.wanted_length);
   }
-  if (!demote_all && bytes_of(cold) < local_.extent_bytes() / tuning::kMinDemotionDivisor)
-    co_return;
-
-  uint64_t written = 0;
-  if (co_await uploader_.upload(cold, now, false, written)) {
-    stats_.pingpong_bytes += 2 * returning_bytes;
-    if (written > 0) local_.no_progress_timer().note_progress();
-  } else {
-    local_.no_progress_timer().note_failure();
-  }
-  stats_.demoted_bytes += 2 * written;
+  return usable == 0 || (usable + kMaxRecordBytes) * tuning::kMaxFragmentation < free;
 }
 
-// Once only the reserve is left, this does not yield. Otherwise concurrent cleanings could each
+// Once only the reserve is left, this does not yield. Otherwise concurrent evacuations could each
 // take a part of it, and none of them finish.
-Task<> Cleaner::rewrite_rest(const std::vector<MovedRecord>& records) {
-  bool has_room = local_.can_clean();
+Task<> Cleaner::move(const std::vector<MovedRecord>& records) {
   YieldBudget yield_budget(loop_);
   for (const MovedRecord& record : records) {
-    if (!local_.is_down_to_reserve()) {
-      co_await yield_budget.step();
-      has_room = local_.can_clean();
-    }
+    if (!local_.is_down_to_reserve()) co_await yield_budget.step();
     VmState* vm = if_unchanged(index_, record);
-    if (!vm) continue;
-    if (vm->table.is_in_guest(record.ref.page)) {
-      index_writer_.clear(*vm, {record.ref.page, 1});
-    } else if (has_room && local_.append(LocalLog::Stream::survivors, *vm, record.ref.page,
-                                         record.from.version, record.bytes)) {
+    if (vm && local_.append(LocalLog::Writer::cleaner, *vm, record.ref.page, record.from.version,
+                            record.bytes)) {
       stats_.cleaned_bytes += record.bytes.size();
     }
   }
+}
+
+// The gaps are safe if the extent has been closed ever since it was read, and if the records that
+// they go around account for all of its live bytes. A record whose page is about to change counts
+// as live, since that change is not durable yet.
+Task<bool> Cleaner::reopen(Sweep& sweep) {
+  const ExtentId id = sweep.victim.id;
+  const LocalLog::Extent* closed = local_.find_closed(id);
+  if (!closed || closed->close_sequence != sweep.victim.close_sequence) co_return false;
+  const auto is_dead = [this](const MovedRecord& record) {
+    const VmState* vm = index_.find(record.ref.vm);
+    return !vm || vm->table.get(record.ref.page) != record.from;
+  };
+  std::erase_if(sweep.intact, is_dead);
+  uint64_t live_bytes = bytes_of(sweep.intact);
+  for (const PageLocation location : index_.fallbacks_in(id)) live_bytes += location.length();
+  for (const auto* records : {&sweep.damaged, &sweep.rescued.records}) {
+    for (const MovedRecord& record : *records) {
+      if (!is_dead(record)) live_bytes += record.from.location.length();
+    }
+  }
+  std::vector<Gap> gaps = sweep.gaps();
+  const uint32_t length = std::min(sweep.victim.wanted_length, kMaxRecordBytes);
+  const auto is_usable = [length](const Gap& gap) { return gap.size() >= length; };
+  if (live_bytes != index_.live_bytes(id) || std::ranges::none_of(gaps, is_usable)) co_return false;
+
+  rare_path<"mover: an extent is reused around its live records">();
+  if (!sweep.suspect.empty()) rare_path<"mover: an extent is reused around damaged records">();
+  std::vector<PageRef> pages;
+  for (const MovedRecord& record : sweep.intact) pages.push_back(record.ref);
+  co_await local_.reopen(id, std::move(gaps), std::move(pages));
+  co_return true;
 }
 
 }  // namespace tierswap

@@ -1,14 +1,13 @@
-// Keeps free space on local NVM by emptying extents. The shard owns one, which works in the
-// background on the shard's loop.
+// Keeps room ready for new records on local NVM. The shard owns one, which works in the background
+// on the shard's loop.
 //
-// Cleaning and demotion are one pass over an extent: swap-cache copies are dropped, cold pages are
-// uploaded to the pool, and warm ones are appended to the local log again. While the pool takes no
-// uploads, all pages count as warm. A damaged record is never moved or given up: the rest of its
-// extent is reused around it.
+// It *sweeps* the extent with the most to gain: it reads it, drops its swap-cache copies if there
+// is little garbage, and opens the gaps between the records that stay. That writes no page. Only if
+// the gaps would be too small, or a whole extent is needed, does it *evacuate* the extent instead,
+// by moving those records elsewhere. A damaged record is never moved or given up.
 #pragma once
 
-#include "host/mover/promoter.h"
-#include "host/mover/victim_chooser.h"
+#include "host/mover/demoter.h"
 #include "host/store/dram_tier.h"
 
 namespace tierswap {
@@ -16,29 +15,38 @@ namespace tierswap {
 class Cleaner {
  public:
   Cleaner(Loop& loop, Index& index, IndexWriter& index_writer, const DramTier& dram,
-          LocalLog& local, const PoolRoom& pool_room, BatchUploader& uploader,
-          const Promoter& promoter, MoverStats& stats);
+          LocalLog& local, Demoter& demoter, MoverStats& stats);
 
  private:
+  struct Victim {
+    ExtentId id{};
+    uint64_t close_sequence = 0;
+    uint32_t gain = 0;           // The bytes that it is expected to give.
+    uint32_t wanted_length = 0;  // As in LocalLog::Shortage.
+  };
+  struct Sweep;
+
   Task<> cleaning_loop();
+  std::optional<Victim> choose(uint32_t wanted_length);
   Task<> clean(Victim victim);
-  Task<MoveBatch> read_live_records(ExtentId extent);
-  Task<> reread(MovedRecord record, MoveBatch& batch);
-  Task<bool> reuse_around(ExtentId extent, std::vector<MovedRecord> damaged);
-  Task<> demote_cold(const std::vector<MovedRecord>& records, float min_warmth_to_stay);
-  Task<> rewrite_rest(const std::vector<MovedRecord>& records);
+  Task<> await_change(ExtentId extent);
+  Task<> check_records(Sweep& sweep);
+  Task<> reread(MovedRecord& record, Sweep& sweep);
+  bool drop_copies(Sweep& sweep, bool is_needed);
+  bool should_evacuate(const Sweep& sweep) const;
+  Task<> move(const std::vector<MovedRecord>& records);
+  Task<bool> reopen(Sweep& sweep);
 
   Loop& loop_;
   Index& index_;
   IndexWriter& index_writer_;
   const DramTier& dram_;
   LocalLog& local_;
-  const PoolRoom& pool_room_;
-  BatchUploader& uploader_;
-  const Promoter& promoter_;
+  Demoter& demoter_;
   MoverStats& stats_;
-  VictimChooser chooser_;
+  std::minstd_rand random_;
   uint32_t in_progress_ = 0;
+  uint64_t expected_bytes_ = 0;  // From the sweeps that are in progress.
   std::set<ExtentId> excluded_;  // Those being cleaned, and those that are skipped for a while.
   Scope scope_;
 };

@@ -9,13 +9,14 @@
 namespace tierswap {
 
 Compactor::Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolReader& reader,
-                     CatalogPublisher& catalog, BatchUploader& uploader,
+                     CatalogPublisher& catalog, PageWriter& writer, BatchUploader& uploader,
                      SourceChooser::Limits limits, MoverStats& stats)
     : loop_(loop),
       index_(index),
       pool_room_(pool_room),
       reader_(reader),
       catalog_(catalog),
+      writer_(writer),
       uploader_(uploader),
       stats_(stats),
       chooser_(loop, index.segments(), pool_room, reader, limits) {
@@ -59,6 +60,8 @@ Task<bool> Compactor::compact(std::vector<Serial> names) {
     }
   }
   if (batch.records.empty()) co_return false;
+  co_await writer_.drop_copies(batch.copies);
+  std::erase_if(batch.records, [this](const MovedRecord& it) { return !if_unchanged(index_, it); });
   // Only a new catalog frees the sources. If the catalog must move to another node, it needs room
   // there, so in a tight pool it goes before this upload.
   if (pool_room_.is_tight() && !co_await publish()) co_return false;
@@ -83,9 +86,10 @@ Task<Result<>> Compactor::collect(Serial name, MoveBatch& batch) {
   if (index_.has_fallback_in(segments.by_name().at(name))) co_return fail(Code::lost);
   const Segment segment = *segments.find(name);
   batch.demoted_at = std::max(batch.demoted_at, segment.demoted_at);
-  const auto owners = co_await read_summary(reader_, segments.by_name().at(name), segment,
-                                            loop_.now() + tuning::kCompactorRequestTimeout);
-  if (!owners) co_return fail(owners);
+  const auto summary =
+      co_await read_summary(reader_, segments.by_name().at(name), segment, segment.current,
+                            loop_.now() + tuning::kCompactorRequestTimeout);
+  if (!summary) co_return fail(summary);
   auto whole = co_await read(name, 0, segment.bytes, nullptr, batch);
   // If no node has the whole segment, use zeros. Every record then fails below, and is read alone.
   if (failed_with(whole, Code::lost)) whole = batch.keep(Bytes(segment.bytes, '\0'));
@@ -95,13 +99,16 @@ Task<Result<>> Compactor::collect(Serial name, MoveBatch& batch) {
   // free nothing to repay it with.
   std::vector<MovedRecord> live;
   YieldBudget yield_budget(loop_);
-  for (const auto& [ref, entry] : *owners) {
+  for (const auto& [ref, entry] : summary->owners) {
     MovedRecord record{ref, entry, whole->substr(entry.location.offset(), entry.location.length())};
     co_await yield_budget.step();
-    if (!if_unchanged(index_, record)) continue;
+    const VmState* vm = if_unchanged(index_, record);
+    if (!vm) continue;
+    if (vm->table.is_in_guest(ref.page)) batch.copies.push_back(ref);
     if (!is_authentic(index_, record)) {
       const auto good_copy =
           co_await read(name, entry.location.offset(), entry.location.length(), &record, batch);
+      if (!good_copy && !if_unchanged(index_, record)) continue;
       if (!good_copy) co_return fail(good_copy);
       record.bytes = *good_copy;
     }
@@ -115,12 +122,13 @@ Task<Result<>> Compactor::collect(Serial name, MoveBatch& batch) {
 Task<Result<ByteView>> Compactor::read(Serial name, uint32_t offset, uint32_t length,
                                        const MovedRecord* expected, MoveBatch& batch) {
   ByteView kept;
-  const auto accept = [&](ByteView bytes) {
+  const auto accept = [&](ByteView bytes, Serial) {
     if (expected && !is_authentic(index_, {expected->ref, expected->from, bytes})) return false;
     kept = batch.keep(Bytes(bytes));
     return true;
   };
-  const auto found = co_await reader_.read({name, offset, length, accept},
+  const auto is_live = [&] { return !expected || if_unchanged(index_, *expected); };
+  const auto found = co_await reader_.read({name, offset, length, accept, is_live},
                                            loop_.now() + tuning::kCompactorRequestTimeout);
   if (!found) co_return fail(found);
   co_return kept;

@@ -7,15 +7,15 @@
 
 #include "host/mover/move_batch.h"
 #include "host/mover/source_chooser.h"
-#include "host/pool_client/catalog_publisher.h"
+#include "host/store/page_writer.h"
 
 namespace tierswap {
 
 class Compactor {
  public:
   Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolReader& reader,
-            CatalogPublisher& catalog, BatchUploader& uploader, SourceChooser::Limits limits,
-            MoverStats& stats);
+            CatalogPublisher& catalog, PageWriter& writer, BatchUploader& uploader,
+            SourceChooser::Limits limits, MoverStats& stats);
 
  private:
   Task<> compaction_loop();
@@ -31,6 +31,7 @@ class Compactor {
   const PoolRoom& pool_room_;
   PoolReader& reader_;
   CatalogPublisher& catalog_;
+  PageWriter& writer_;
   BatchUploader& uploader_;
   MoverStats& stats_;
   SourceChooser chooser_;

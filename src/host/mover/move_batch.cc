@@ -1,14 +1,42 @@
 #include "host/mover/move_batch.h"
 
 #include "base/rare_path.h"
+#include "format/segment.h"
 #include "host/index/changes.h"
 
 namespace tierswap {
+namespace {
+
+std::span<const MovedRecord> first_segment_of(std::span<const MovedRecord> records) {
+  size_t count = 0;
+  for (uint64_t bytes = 0; count < std::min<size_t>(records.size(), kMaxSegmentSlots); ++count) {
+    bytes += records[count].bytes.size();
+    if (bytes + summary_bytes(count + 1) > kMaxSegmentBytes) break;
+  }
+  return records.first(count);
+}
+
+}  // namespace
+
+uint64_t bytes_of(std::span<const MovedRecord> records) {
+  uint64_t bytes = 0;
+  for (const MovedRecord& record : records) bytes += record.bytes.size();
+  return bytes;
+}
 
 VmState* if_unchanged(Index& index, const MovedRecord& record) {
   VmState* vm = index.find(record.ref.vm);
   const PageNo page = record.ref.page;
   return vm && vm->table.get(page) == record.from && !vm->table.is_busy(page) ? vm : nullptr;
+}
+
+void switch_page(Index& index, IndexWriter& index_writer, const MovedRecord& record,
+                 PageLocation to) {
+  if (VmState* vm = if_unchanged(index, record)) {
+    index_writer.set_entry(*vm, record.ref.page, {record.from.version, to});
+  } else {
+    rare_path<"mover: a page changes during its upload">();
+  }
 }
 
 bool is_authentic(Index& index, const MovedRecord& record) {
@@ -22,7 +50,7 @@ Task<Result<>> BatchUploader::upload(std::span<const MovedRecord> records, Time 
     if (!frees_space && index_.segments().count() >= max_segments_) {
       co_return fail(Code::no_space, "the index has no room for a segment until others are merged");
     }
-    const auto chunk = records.first(std::min<size_t>(records.size(), kMaxSegmentSlots));
+    const auto chunk = first_segment_of(records);
     records = records.subspan(chunk.size());
     std::vector<ByteView> contents;
     for (const MovedRecord& record : chunk) contents.push_back(record.bytes);
@@ -49,13 +77,8 @@ void BatchUploader::switch_pages(std::span<const MovedRecord> records, const Seg
 
   uint32_t offset = 0;
   for (uint32_t slot = 0; slot < records.size(); offset += records[slot++].bytes.size()) {
-    const MovedRecord& record = records[slot];
-    if (VmState* vm = if_unchanged(index_, record)) {
-      const PageLocation location = PageLocation::pool(handle, slot, offset, record.bytes.size());
-      index_writer_.set_entry(*vm, record.ref.page, {record.from.version, location});
-    } else {
-      rare_path<"mover: a page changes during its upload">();
-    }
+    switch_page(index_, index_writer_, records[slot],
+                PageLocation::pool(handle, slot, offset, records[slot].bytes.size()));
   }
 }
 

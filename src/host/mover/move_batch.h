@@ -34,14 +34,19 @@ struct MoveBatch {
 
   std::vector<MovedRecord> records;
   std::deque<Bytes> buffers;
-  // These could not be read or failed authentication, and stay where they are.
-  std::vector<MovedRecord> damaged;
+  std::vector<PageRef> copies;  // The pages whose records are swap-cache copies.
   // For a batch that was read from the pool: when its youngest record was demoted.
   Time demoted_at = Time::min();
 };
 
+uint64_t bytes_of(std::span<const MovedRecord> records);
+
 // The page's VM, if the page is still where the move found it and may be switched now. Else null.
 VmState* if_unchanged(Index& index, const MovedRecord& record);
+
+// Points the page to its durable copy, unless the page has changed or begun to.
+void switch_page(Index& index, IndexWriter& index_writer, const MovedRecord& record,
+                 PageLocation to);
 
 // Whether the bytes authenticate as the expected version. Moving bad bytes could replace the only
 // good copy.

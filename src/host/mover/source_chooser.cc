@@ -11,9 +11,10 @@ double garbage_share(uint64_t live_bytes, uint64_t bytes) {
   return 1 - static_cast<double>(live_bytes) / static_cast<double>(bytes);
 }
 
-// An upper bound on what a compaction would write for the segment.
+// What a compaction would write for the segment, at most, once it has dropped the swap-cache
+// copies.
 uint64_t kept_bytes(const Segment& segment) {
-  return segment.live_bytes + summary_bytes(segment.slots);
+  return segment.live_bytes - segment.cached_bytes + summary_bytes(segment.slots);
 }
 
 bool is_on(const Segment& segment, PoolNodeId node) {
@@ -24,7 +25,7 @@ bool is_on(const Segment& segment, PoolNodeId node) {
 
 bool SourceChooser::is_worthwhile() const {
   if (segments_.bytes() == 0) return false;
-  return room_.is_tight() || is_mostly_garbage() || has_too_many_segments();
+  return room_.is_tight() || room_.underused_node() || is_mostly_garbage() || has_too_many_segments();
 }
 
 // Merging starts at half of the limit, so that demotions seldom have to wait for it.
@@ -58,7 +59,7 @@ std::vector<Serial> SourceChooser::choose() {
   }
   // After a node's outage, the others may be full and it empty. Whatever is moved gets a copy
   // there.
-  if (const auto underused = room_.underused_node(); underused && room_.is_tight()) {
+  if (const auto underused = room_.underused_node()) {
     auto names = choose_for([&](const Segment& it) { return !is_on(it, *underused); });
     if (!names.empty()) return names;
   }
@@ -78,7 +79,7 @@ std::vector<Serial> SourceChooser::choose_for(
     if (kept_bytes(segment) > std::min(freed, max_bytes)) continue;
     const double garbage = garbage_share(kept_bytes(segment), freed);
     const bool qualifies = must_move ? must_move(segment) : garbage >= threshold;
-    if (segment.live_bytes == 0 || !qualifies) continue;
+    if (segment.live_bytes == 0 || segment.is_being_refilled || !qualifies) continue;
     if (unreadable_until_.contains(name) || damaged_.contains(name)) continue;
     if (!reader_.is_reachable(segment)) continue;
     emptiest.emplace(garbage, &segment);

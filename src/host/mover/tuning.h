@@ -7,8 +7,18 @@ namespace tierswap::tuning {
 
 // ---- The cleaner ----
 
-// The extents that are being cleaned are held in memory. More would overlap more reads and uploads.
-constexpr uint32_t kMaxCleaningBytes = 8 * kMiB;
+// The extents that are being swept are held in memory. More would overlap more reads and commits.
+constexpr uint32_t kMaxCleaningBytes = 32 * kMiB;
+// The extent to sweep is the best of this many random ones.
+constexpr size_t kCleanerCandidates = 64;
+// A sweep reads the whole extent, so it must gain at least this part of it. While swap-outs wait,
+// the second applies.
+constexpr uint32_t kMinGainDivisor = 32;
+constexpr uint32_t kUrgentGainDivisor = 128;
+// A sweep keeps the swap-cache copies if at least this part of the extent is free without them.
+constexpr uint32_t kKeepCopiesDivisor = 8;
+// An extent is evacuated if its free bytes are more than this many times those that records fit.
+constexpr uint32_t kMaxFragmentation = 3;
 // Before the next attempt, when no extent is worth cleaning but swap-outs are waiting, or when a
 // cleaning has left pages behind. It adds to the wait of those swap-outs.
 constexpr Duration kCleanerRetryDelay = 10ms;
@@ -16,30 +26,48 @@ constexpr Duration kCleanerRetryDelay = 10ms;
 constexpr Duration kCleanerIdleDelay = 250ms;
 // An extent that is full of damaged records is skipped for this long, so that others are tried.
 constexpr Duration kDamagedExtentRetryDelay = 2s;
-// Cold pages are demoted only if their bytes come to an extent divided by this number. A
-// smaller segment would cost the pool more than it saves locally.
-constexpr uint32_t kMinDemotionDivisor = 16;
 
-// ---- The choice of an extent to clean ----
+// ---- The demoter ----
 
-// One candidate is sampled for each so many bytes of an extent, within these bounds. Judging many
-// small extents would cost more than cleaning one.
-constexpr size_t kExtentBytesPerCandidate = 16 * kKiB;
-constexpr size_t kMinVictimCandidates = 12;
-constexpr size_t kMaxVictimCandidates = 48;
-// Demoting a page costs two writes and perhaps a slow fault. So nothing is demoted below this
-// occupancy of the local tier.
-constexpr double kMinOccupancyToDemote = 0.5;
-// Above it, the share of pages that count as cold rises from none to kColdPageShare as either of
-// two figures crosses its range: the share of an extent that cleaning alone would rewrite, and the
-// occupancy.
-constexpr double kRewrittenShareToStartDemoting = 0.2;
-constexpr double kRewrittenShareToDemoteFully = 0.7;
-constexpr double kOccupancyToStartDemoting = 0.85;
-constexpr double kOccupancyToDemoteFully = 0.98;
+// The share of local NVM that is kept spare rises from the first to the second as the pool's free
+// share rises from none to the third. With fewer spare bytes a sweep reads more for each byte that
+// it gains, and swap-cache copies are dropped sooner. With more, more pages are in the pool.
+constexpr double kMinLocalSpareShare = 0.04;
+constexpr double kMaxLocalSpareShare = 0.15;
+constexpr double kRoomyPoolFreeShare = 0.4;
+// Pages are demoted from among this share of the local ones, the coldest. A smaller share would
+// choose better, and read more extents for each batch.
 constexpr double kColdPageShare = 0.25;
-// The assumed chance that a swap-cache copy, if it is kept, saves a write.
-constexpr double kSwapCacheHitChance = 0.5;
+// That share rises to all of them as the missing part of the spare bytes crosses this range.
+constexpr double kBehindToHasten = 0.3;
+constexpr double kBehindToDemoteAll = 0.6;
+// A batch takes its extents from among this many random ones.
+constexpr size_t kDemoterCandidates = 32;
+// A batch is this part of the NVM, up to the maximum. The pool rounds a segment up to whole blocks,
+// and commits each, so small ones cost more.
+constexpr uint64_t kDemotionBatchDivisor = 128;
+constexpr uint64_t kMaxDemotionBatchBytes = 2 * kMiB;
+// A new segment of at least this many pool blocks is cut down to whole ones.
+constexpr uint64_t kMinBlocksToTrim = 4;
+// The extents that pages are being demoted from are held in memory. More would overlap more
+// uploads.
+constexpr uint64_t kMaxDemotionBytes = 32 * kMiB;
+// Before the next attempt, while the pool takes no uploads.
+constexpr Duration kDemoterRetryDelay = 20ms;
+
+// ---- The refiller ----
+
+// A segment is refilled once its share of holes reaches this factor times the pool's free share,
+// and the minimum. That is well before it would be compacted.
+constexpr double kHoleSharePerFreeShare = 2.5;
+constexpr double kMinHoleShare = 0.04;
+// A batch goes into the emptiest of this many segments, and into so many at most.
+constexpr uint64_t kRefillCandidates = 512;
+constexpr size_t kMaxRefillTargets = 16;
+// For reading the summaries, and for making the holes final. The pages then go into a new segment.
+constexpr Duration kRefillStepTimeout = 300ms;
+// A segment that could not be refilled is skipped for this long, in which repair may mend it.
+constexpr Duration kRefillRetryDelay = 2s;
 
 // ---- The compactor ----
 

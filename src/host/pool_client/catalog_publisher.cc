@@ -140,7 +140,7 @@ pb::CatalogUpdate CatalogPublisher::make_update(bool may_omit, std::vector<Seria
   for (const Serial name : names) {
     if (Segment* segment = segments_.find(name)) {
       describe(*segment, may_omit, *catalog.add_segments());
-      if (segment->live_bytes == 0) emptied.push_back(name);
+      if (segment->live_bytes == 0 && !segment->is_being_refilled) emptied.push_back(name);
     } else {
       *update.add_removed() = encode(name);
     }
@@ -153,6 +153,7 @@ void CatalogPublisher::describe(Segment& segment, bool may_omit, pb::Catalog::Se
   entry.set_bytes(segment.bytes);
   entry.set_slots(segment.slots);
   entry.set_current(segment.current);
+  if (segment.generation != Serial{}) *entry.mutable_generation() = encode(segment.generation);
   for (auto& [slot, withheld] : segment.withheld) {
     withheld.was_omitted |= may_omit;
     if (withheld.was_omitted) {
@@ -163,14 +164,14 @@ void CatalogPublisher::describe(Segment& segment, bool may_omit, pb::Catalog::Se
   }
 }
 
-// No page can come to point into an empty segment, so it is still empty. An earlier copy of this
+// No refill begins on an empty segment, so it is still empty. An earlier copy of this
 // disk may point into it though, so first that copy must be barred from serving.
 Task<> CatalogPublisher::retire(std::vector<Serial> emptied) {
   std::erase_if(emptied, [&](Serial name) {
     return !segments_.find(name) || !retiring_.insert(name).second;
   });
   if (emptied.empty()) co_return;
-  co_await progress_.record();
+  co_await progress_.record(kNever);
   pb::HostChange change;
   for (const Serial name : emptied) {
     change.add_segments_retired(std::to_underlying(segments_.by_name().at(name)));

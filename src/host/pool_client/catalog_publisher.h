@@ -26,7 +26,7 @@ class CatalogPublisher {
   Task<> await_first();
 
   // For a change to some of the VM's pages, which adds them and then calls publish().
-  Withholding withhold(const VmState& vm) { return {segments_, refusals_, vm}; }
+  Withholding withhold(Index& index, VmId vm) { return {index, refusals_, vm}; }
 
   bool has_published() const { return acknowledged_ > 0; }
   bool is_reachable() const { return links_.writable().size() >= 2; }

@@ -90,6 +90,11 @@ void CreditManager::note_refusal(const PoolLink& link, uint64_t bytes) {
   links_.changed().notify();
 }
 
+void CreditManager::note_starved() {
+  for (auto& [node, requested] : requested_) requested.is_starved = true;
+  links_.changed().notify();
+}
+
 Task<> CreditManager::request_loop() {
   const auto in_background = [](Task<Done> request) -> Task<> { co_await request; };
   for (;;) {
@@ -125,7 +130,7 @@ bool CreditManager::should_ask(const PoolLink& link) const {
   const Requested& requested = found->second;
   const uint64_t advance = advance_share();
   return !requested.in_flight &&
-         (requested.connection != link.writes.connections() ||
+         (requested.is_starved || requested.connection != link.writes.connections() ||
           requested.reservation_bytes != reservation_share() ||
           advance > 2 * requested.advance_bytes || 2 * advance < requested.advance_bytes);
 }
@@ -190,6 +195,7 @@ Task<Done> CreditManager::ask(Link link, uint64_t reservation_bytes) {
   request.mutable_grant()->set_reservation_bytes(asking.reservation_bytes);
   request.mutable_grant()->set_advance_bytes(asking.advance_bytes);
   request.mutable_grant()->set_overbooked(overbooks_);
+  request.mutable_grant()->set_starved(requested_[link->id()].is_starved);
 
   const Time start = loop_.now();
   const pb::Reply reply =

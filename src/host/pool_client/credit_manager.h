@@ -26,6 +26,8 @@ class CreditManager {
   // A put of `bytes` to this node and another was refused. If the shard believed that this node had
   // room, it asks for new figures.
   void note_refusal(const PoolLink& link, uint64_t bytes);
+  // An upload has found no room anywhere. Every node is told, so that they even out at once.
+  void note_starved();
 
  private:
   struct Requested {
@@ -33,6 +35,7 @@ class CreditManager {
     uint64_t reservation_bytes = 0;
     uint64_t advance_bytes = 0;
     bool in_flight = false;
+    bool is_starved = false;  // The node has yet to be told.
   };
 
   Task<> request_loop();

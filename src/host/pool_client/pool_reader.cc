@@ -35,10 +35,11 @@ Task<Result<>> PoolReader::read(Wanted wanted, Time deadline) {
     ask(search, holder);
     co_await search.changed.wait(std::min(deadline, loop_.now() + hedge_delay_.get()));
     if (search.found) co_return {};
+    if (!search.wanted.is_live()) co_return fail(Code::not_found);
     rare_path<"host: a pool read tries another copy">();
   }
   while (!search.found) {
-    if (!segments_.find(name)) co_return fail(Code::not_found);
+    if (!segments_.find(name) || !search.wanted.is_live()) co_return fail(Code::not_found);
     if (loop_.now() >= deadline) co_return fail(Code::unreachable, "the pool does not answer");
     for (const Link& link : links_.all()) ask(search, link);
     co_await search.changed.wait_for(tuning::kPoolReadRetry.delay);
@@ -97,7 +98,9 @@ Task<> PoolReader::ask_loop(Search& search, Link link) {
 
 bool PoolReader::verify(Search& search, const Link& link, const pb::Reply& reply) {
   const Result<> answered = outcome(reply);
-  if (answered && reply.data().size() == search.wanted.length && search.wanted.accept(reply.data()))
+  const Serial generation = decode(reply.generation());
+  if (answered && reply.data().size() == search.wanted.length &&
+      search.wanted.accept(reply.data(), generation))
     return true;
 
   int& failed = search.failures[link->id()];
@@ -115,7 +118,12 @@ bool PoolReader::verify(Search& search, const Link& link, const pb::Reply& reply
   } else {
     failed = failed_with(answered, Code::corrupt) ? failed + 1 : 0;
   }
-  if (!answered) return false;
+  const Segment* segment = segments_.find(search.wanted.segment);
+  if (!answered || !search.wanted.is_live()) return false;
+  if (segment && generation < segment->generation) {
+    rare_path<"host: a pool node's copy has missed a refill">();
+    return false;
+  }
 
   rare_path<"host: a pool node returns wrong bytes">();
   ++corrupt_reads_;

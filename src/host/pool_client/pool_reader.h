@@ -15,16 +15,18 @@ class PoolReader {
     Serial segment;
     uint32_t offset = 0;
     uint32_t length = 0;
-    // Called until it returns true; it keeps what it needs of the bytes.
-    std::function<bool(ByteView)> accept;
+    // Called until it returns true, with the generation of the copy. It keeps what it needs.
+    std::function<bool(ByteView, Serial)> accept;
+    // For a record: whether its page still points to it. If not, a refill may have replaced it.
+    std::function<bool()> is_live = [] { return true; };
   };
 
   PoolReader(Loop& loop, PoolLinks& links, SegmentTable& segments, uint64_t& corrupt_reads)
       : loop_(loop), links_(links), segments_(segments), corrupt_reads_(corrupt_reads) {}
 
   // Fails with `lost` only when every member has checked its disk and denied having the bytes, more
-  // than once; with `unreachable` at the deadline; and with `not_found` if the segment is retired
-  // meanwhile.
+  // than once; with `unreachable` at the deadline; and with `not_found` if the segment is retired,
+  // or the record dies, meanwhile.
   Task<Result<>> read(Wanted wanted, Time deadline);
 
   bool is_reachable(const Segment& segment) const;

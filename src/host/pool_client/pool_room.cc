@@ -5,6 +5,13 @@
 #include <algorithm>
 
 namespace tierswap {
+namespace {
+
+double share_of_free(uint64_t free, uint64_t used) {
+  return static_cast<double>(free) / static_cast<double>(free + used + 1);
+}
+
+}  // namespace
 
 void PoolRoom::note_refusal() {
   full_until_ = loop_.now() + loop_.jitter(tuning::kPoolFullAfterRefusal);
@@ -33,20 +40,31 @@ bool PoolRoom::is_tight() const { return slack() < tuning::kTightPoolFreeShare; 
 
 double PoolRoom::slack() const {
   if (loop_.now() - tuning::kPoolTightAfterRefusal < full_until_) return 0;
-  uint64_t used = 0;
-  uint64_t room = 0;
+  uint64_t held = 0;
+  uint64_t own_used = 0;
+  uint64_t shared = 0;
+  uint64_t all_used = 0;
   for (const Link& link : links_.writable()) {
-    used += link->credit.used_bytes();
-    room += link->credit.room_bytes();
+    const pb::Credit& credit = link->credit;
+    held += std::min(credit.held_bytes(), credit.room_bytes());
+    own_used += credit.used_bytes();
+    shared += credit.room_bytes() - std::min(credit.held_bytes(), credit.room_bytes());
+    all_used += credit.all_used_bytes();
   }
-  return used == 0 ? 1 : static_cast<double>(room) / static_cast<double>(room + used);
+  return all_used == 0 ? 1 : std::max(share_of_free(held, own_used), share_of_free(held + shared, all_used));
 }
 
 std::optional<PoolNodeId> PoolRoom::underused_node() const {
   const std::vector<Link> nodes = links_.writable();
   if (nodes.size() < 3) return {};
   uint64_t all_room = 0;
-  for (const Link& link : nodes) all_room += link->credit.room_bytes();
+  uint64_t all_used = 0;
+  for (const Link& link : nodes) {
+    all_room += link->credit.room_bytes();
+    all_used += link->credit.all_used_bytes();
+  }
+  // Other shards may be short of room while this one has much of its reservation left.
+  if (!is_tight() && share_of_free(all_room, all_used) >= tuning::kTightPoolFreeShare) return {};
   for (const Link& link : nodes) {
     const uint64_t room = link->credit.room_bytes();
     if (room > 2 * (all_room - room) + tuning::kNegligiblePoolBlocks * block_bytes())

@@ -14,18 +14,21 @@ class PoolRoom {
   void note_refusal();
   bool is_full() const { return loop_.now() < full_until_; }
   // Whether an upload is worth trying.
-  bool takes_uploads() const { return !is_full() && links_.writable().size() >= 2; }
+  bool takes_uploads() const { return !is_full() && is_reachable(); }
+  bool is_reachable() const { return links_.writable().size() >= 2; }
 
   // Whether it was full in the last few seconds, or soon will be.
   bool is_tight() const;
-  // The share of the pool that is free; none if it has lately refused an upload.
+  // The share of the pool that is free, or of what is kept for this shard alone if that is more.
+  // None if it has lately refused an upload. All hosts that share room see the same figure.
   double slack() const;
   // Whether compactions have used up a quarter of the nodes' reserves. New data must then wait.
   bool reserves_are_owed() const;
   // The most that two nodes would take from a compaction.
   uint64_t for_compaction() const;
 
-  // A node with more room than the others could ever match with second copies, if there is one.
+  // In a pool that is short of room: a node with more of it than the others could ever match with
+  // second copies, if there is one.
   std::optional<PoolNodeId> underused_node() const;
 
   size_t writable_among(const std::vector<PoolNodeId>& nodes) const;

@@ -18,11 +18,13 @@ Task<> ProgressRecorder::fence_majority() {
   while (!majority_has(counter, true)) co_await recorded_.wait_for(tuning::kProgressCheckInterval);
 }
 
-Task<> ProgressRecorder::record() {
+Task<bool> ProgressRecorder::record(Time deadline) {
   const CommitCounter counter = request_recording();
   while (!majority_has(counter, false) && disk_.counter_in_registry() < counter) {
-    co_await recorded_.wait_for(tuning::kProgressCheckInterval);
+    if (loop_.now() >= deadline) co_return false;
+    co_await recorded_.wait(std::min(deadline, loop_.now() + tuning::kProgressCheckInterval));
   }
+  co_return true;
 }
 
 CommitCounter ProgressRecorder::request_recording() {

@@ -24,7 +24,8 @@ class ProgressRecorder {
 
   // Returns once the present counter is in the registry or on a majority of the members. From then
   // on no daemon can start from an earlier copy of this disk, and none has done so before.
-  Task<> record();
+  // False if that has not happened by the deadline.
+  Task<bool> record(Time deadline);
 
  private:
   struct Node {

@@ -1,29 +1,32 @@
 #include "host/pool_client/summary.h"
 
+#include "format/bitmap.h"
 #include "format/segment.h"
 
 namespace tierswap {
 
-Task<Result<std::vector<SlotOwner>>> read_summary(PoolReader& reader, SegmentHandle handle,
-                                                  const Segment& segment, Time deadline) {
-  std::vector<SlotOwner> owners;
-  const auto accept = [&owners, handle, name = segment.name](ByteView bytes) {
-    const auto slots = decode_summary(name, bytes);
-    if (!slots) return false;
-    uint32_t offset = 0;
-    for (const SlotSummary& slot : *slots) {
-      const PageLocation place =
-          PageLocation::pool(handle, owners.size(), offset, slot.record_bytes);
-      owners.push_back({{slot.vm, slot.page}, {slot.version, place}});
-      offset += slot.record_bytes;
+Task<Result<Summary>> read_summary(PoolReader& reader, SegmentHandle handle, const Segment& segment,
+                                   Bytes needed, Time deadline) {
+  const uint32_t slots = segment.slots;
+  const Serial name = segment.name;
+  const Serial earliest = segment.generation;
+  Summary summary;
+  const auto accept = [&](ByteView bytes, Serial generation) {
+    summary = {.generation = generation};
+    for (uint32_t slot = 0; slot < slots; ++slot) {
+      if (const auto found = decode_slot(name, bytes, slot)) {
+        const auto place = PageLocation::pool(handle, slot, found->offset, found->record_bytes);
+        summary.owners.push_back({{found->vm, found->page}, {found->version, place}});
+      } else if (test_bit(needed, slot)) {
+        return false;
+      }
     }
-    return true;
+    return generation >= earliest;
   };
-  const uint32_t length = summary_bytes(segment.slots);
-  const auto read =
-      co_await reader.read({segment.name, segment.bytes - length, length, accept}, deadline);
+  const uint32_t length = summary_bytes(slots);
+  const auto read = co_await reader.read({name, segment.bytes - length, length, accept}, deadline);
   if (!read) co_return fail(read);
-  co_return owners;
+  co_return summary;
 }
 
 }  // namespace tierswap

@@ -11,8 +11,14 @@ struct SlotOwner {
   PageEntry entry;  // What the page table would say, if the page were still here.
 };
 
-// One for each slot, in order.
-Task<Result<std::vector<SlotOwner>>> read_summary(PoolReader& reader, SegmentHandle handle,
-                                                  const Segment& segment, Time deadline);
+struct Summary {
+  std::vector<SlotOwner> owners;  // Of every slot that is in use, or was.
+  Serial generation;              // Of the copy that was read.
+};
+
+// It accepts only a copy that has every refill that the index knows of, since an earlier one has
+// other pages in some slots. The slots that are set in `needed` must be intact.
+Task<Result<Summary>> read_summary(PoolReader& reader, SegmentHandle handle, const Segment& segment,
+                                   Bytes needed, Time deadline);
 
 }  // namespace tierswap

@@ -47,7 +47,10 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
     co_await upload->changed.wait_for(std::min(hedge_delay_.get(), tuning::kUploadCheckInterval));
   }
   upload->is_over = true;
-  if (failed_with(upload->result, Code::no_space)) room_.note_refusal();
+  if (failed_with(upload->result, Code::no_space)) {
+    if (!room_.is_full()) credit_.note_starved();
+    room_.note_refusal();
+  }
   co_return upload->result;
 }
 
@@ -166,6 +169,33 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes
     credit.set_compaction_room_bytes(less_space(credit.compaction_room_bytes()));
   }
   co_return stored;
+}
+
+// It cannot be hedged, since only these nodes have the segment. So it is given up as soon as it is
+// later than an upload would be, and its records go into a new segment.
+Task<Result<Serial>> Uploader::refill(const Segment& segment, pb::RefillSegment refill) {
+  std::vector<Link> nodes;
+  for (const Link& link : links_.writable()) {
+    if (std::ranges::count(segment.holders, link->id()) > 0) nodes.push_back(link);
+  }
+  if (nodes.size() < 2)
+    co_return fail(Code::unreachable, "a holder of the segment does not respond");
+  const size_t first = loop_.random() % 2;
+  const Serial generation{links_.epoch(), (next_count_ += 2) - 1};
+  *refill.mutable_name() = encode(segment.name);
+  *refill.mutable_generation() = encode(generation);
+  refill.set_checksum(checksum(refill.data()));
+  refill.set_partner(nodes[1 - first]->member.id());
+  pb::Request request;
+  *request.mutable_refill_segment() = std::move(refill);
+
+  const Time start = loop_.now();
+  const Duration timeout = refill_timeout_.get();
+  const Result<> stored = outcome(
+      co_await links_.call_pair(nodes[first], nodes[1 - first], std::move(request), timeout));
+  refill_timeout_.note_answer(std::min(loop_.now() - start, timeout));
+  if (!stored) co_return fail(stored);
+  co_return generation;
 }
 
 Serial Uploader::horizon() const {

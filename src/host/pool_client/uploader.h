@@ -1,4 +1,5 @@
-// Puts new segments on two pool nodes, and has the nodes drop those that are no longer wanted.
+// Puts new segments on two pool nodes, refills them there, and has the nodes drop those that are no
+// longer wanted.
 //
 // Uploads are hedged: when an attempt is late, a second one starts on other nodes, and the first to
 // succeed counts. So a dead node costs only the hedge delay, and a slow node's work is not wasted.
@@ -26,6 +27,10 @@ class Uploader {
   // Every name below this one is settled.
   Serial horizon() const;
 
+  // Sends a refill to two nodes that hold the segment, and returns its new generation. After a
+  // failure either node may have either generation. `refill` needs its base, ranges and data.
+  Task<Result<Serial>> refill(const Segment& segment, pb::RefillSegment refill);
+
   void drop(const std::vector<Serial>& names);
 
  private:
@@ -46,6 +51,7 @@ class Uploader {
   uint64_t next_count_ = 0;
   std::set<Serial> unsettled_;
   AdaptiveTimeout hedge_delay_{tuning::kMinPoolWriteHedgeDelay, tuning::kPoolWriteTimeout};
+  AdaptiveTimeout refill_timeout_{tuning::kMinRefillTimeout, tuning::kPoolWriteTimeout};
   Scope scope_;
 };
 

@@ -5,7 +5,7 @@
 namespace tierswap {
 
 bool Withholding::add(PageNo page) {
-  const auto [version, place] = vm_.table.get(page);
+  const auto [version, place] = index_.find(vm_)->table.get(page);
   const SlotName name{segments_.at(place.segment()).name, place.slot()};
   const bool added = slots_.emplace(name, Held{page, version}).second;
   if (added) segments_.withhold(place);
@@ -31,7 +31,9 @@ std::vector<SlotName> Withholding::release() {
 // Whether the page is unchanged and no other change to it is under way. Any later change must then
 // wait for a catalog that is yet to be made.
 bool Withholding::is_at_rest(Held held) const {
-  const auto [version, place] = vm_.table.get(held.page);
+  const VmState* vm = index_.find(vm_);
+  if (!vm) return false;
+  const auto [version, place] = vm->table.get(held.page);
   if (version != held.version || !place.in_pool()) return false;
   const Segment& segment = segments_.at(place.segment());
   return test_bit(segment.current, place.slot()) && !segment.withheld.contains(place.slot());

@@ -6,16 +6,15 @@
 // very room. So it refers to segments by name: unlike handles, names are never used again.
 #pragma once
 
-#include "host/index/segment_table.h"
-#include "host/index/vm_state.h"
+#include "host/index/index.h"
 #include "host/pool_client/refusal_log.h"
 
 namespace tierswap {
 
 class Withholding {
  public:
-  Withholding(SegmentTable& segments, RefusalLog& refusals, const VmState& vm)
-      : segments_(segments), refusals_(refusals), vm_(vm) {}
+  Withholding(Index& index, RefusalLog& refusals, VmId vm)
+      : index_(index), segments_(index.segments()), refusals_(refusals), vm_(vm) {}
   Withholding(const Withholding&) = delete;
   ~Withholding() { release(); }
 
@@ -34,9 +33,10 @@ class Withholding {
   std::vector<SlotName> release();
   bool is_at_rest(Held held) const;
 
+  Index& index_;
   SegmentTable& segments_;
   RefusalLog& refusals_;
-  const VmState& vm_;
+  VmId vm_;
   std::map<SlotName, Held> slots_;
 };
 

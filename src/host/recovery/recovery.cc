@@ -74,8 +74,9 @@ Task<> Recovery::run() {
     links_.note_incarnation(node, known);
   }
   for (const auto& listed : catalog.segments()) {
-    add_segment(change, index_.segments().reserve_handle(),
-                {decode(listed.name()), listed.bytes(), listed.slots()});
+    add_segment(
+        change, index_.segments().reserve_handle(),
+        {decode(listed.name()), listed.bytes(), listed.slots(), decode(listed.generation())});
   }
   index_writer_.append(change);
   co_await index_writer_.durable();
@@ -235,9 +236,10 @@ Task<> Recovery::adopt_all(Listed segments) {
 
 Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
   const SegmentHandle handle = index_.segments().by_name().at(decode(listed.name()));
-  const auto owners = co_await read_summary(reader_, handle, index_.segments().at(handle), kNever);
-  if (!owners) co_return false;
-  for (const auto& [ref, entry] : *owners) {
+  const auto summary = co_await read_summary(reader_, handle, index_.segments().at(handle),
+                                             listed.current(), kNever);
+  if (!summary) co_return false;
+  for (const auto& [ref, entry] : summary->owners) {
     VmState* vm = index_.find(ref.vm);
     if (!test_bit(listed.current(), entry.location.slot())) continue;
     if (!vm) {

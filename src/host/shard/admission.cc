@@ -11,8 +11,8 @@
 namespace tierswap {
 namespace {
 
-Result<> fits(const VmState& vm, uint64_t quota_bytes) {
-  const uint64_t used_bytes = (vm.used_pages() + vm.incoming_pages) * kPageSize;
+Result<> fits(const VmState& vm, uint64_t quota_bytes, uint64_t pages_not_counted = 0) {
+  const uint64_t used_bytes = (vm.used_pages() + vm.incoming_pages - pages_not_counted) * kPageSize;
   if (used_bytes <= quota_bytes) return {};
   return fail(Code::over_quota,
               fmt::format("VM {} has {} swapped out, which is more than {}; free some of it first",
@@ -117,9 +117,10 @@ Task<Result<>> Admission::set_quota_now(std::string name, uint64_t quota_bytes) 
   VmState& vm = *index_.find(VmId{spec.id()});
   spec.set_quota_bytes(quota_bytes);
 
-  Result<> result = fits(vm, quota_bytes);
+  Result<> result = fits(vm, quota_bytes, vm.cached_pages);
   if (result) result = co_await reserve(spec);
   if (result) result = co_await registry_.put_vm(spec);
+  if (result) co_await found->second->shed_copies(quota_bytes / kPageSize);
   if (result && !(result = fits(vm, quota_bytes))) {
     // The guest has gone on writing. A refusal must leave nothing that a recovery could find.
     const Result<> undone = co_await registry_.put_vm(vm.spec);

@@ -61,6 +61,8 @@ struct Shard::Parts {
   std::optional<PageWriter> writer;
   std::optional<BatchUploader> batch_uploader;
   std::optional<Promoter> promoter;
+  std::optional<Refiller> refiller;
+  std::optional<Demoter> demoter;
   std::optional<Cleaner> cleaner;
   std::optional<Compactor> compactor;
   std::optional<Admission> admission;
@@ -224,15 +226,17 @@ void Shard::Parts::serve() {
                                      .max_segments = max_segments(machine.nvm.size())};
   doubts.emplace(loop, index, index_writer, local);
   reader.emplace(loop, index.segments(), dram, local, *doubts, pool->reader, stats.corrupt_reads);
-  writer.emplace(loop, index_writer, local, pool->catalog);
+  writer.emplace(loop, index, index_writer, local, pool->catalog);
   writer->on_background_change = callbacks.on_background_change;
   batch_uploader.emplace(index, index_writer, pool->uploader, limits.max_segments);
   promoter.emplace(loop, index.segments(), *writer, options.promotion_bytes_per_second,
                    stats.mover);
-  cleaner.emplace(loop, index, index_writer, dram, local, pool->room, *batch_uploader, *promoter,
+  refiller.emplace(loop, index, index_writer, *writer, *pool, *progress);
+  demoter.emplace(loop, index, local, pool->room, *batch_uploader, *refiller, *promoter,
                   stats.mover);
-  compactor.emplace(loop, index, pool->room, pool->reader, pool->catalog, *batch_uploader, limits,
-                    stats.mover);
+  cleaner.emplace(loop, index, index_writer, dram, local, *demoter, stats.mover);
+  compactor.emplace(loop, index, pool->room, pool->reader, pool->catalog, *writer, *batch_uploader,
+                    limits, stats.mover);
   admission.emplace(
       machine, options, journal.counter().incarnation, index, index_writer, pool->credit,
       pool->catalog,
@@ -241,7 +245,7 @@ void Shard::Parts::serve() {
 
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
   auto vm = std::make_unique<Vm>(machine.loop, state, index_writer, dram, *reader, *writer,
-                                 *promoter, pool->room, stats.swaps);
+                                 *promoter, stats.swaps);
   callbacks.on_open(vm->backends(*policy, backlog, budget));
   return vm;
 }

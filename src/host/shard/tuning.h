@@ -39,10 +39,13 @@ constexpr size_t kMaxPrefetchesPerVm = 128;
 constexpr uint32_t kMaxPoolReadsPerVm = 256;
 // A read that waits for that limit checks this often whether its page has left the pool.
 constexpr Duration kPoolReadLimitPollInterval = 100ms;
-// Dropping a swap-cache copy is optional. So the drops under way are bounded, and each soon gives
-// up waiting for the catalog.
+// The swap-cache copies that the policy does not keep are dropped together after this long, up to
+// so many. Each batch costs a commit, and a catalog if one of them is in the pool.
+constexpr Duration kSwapCacheDropDelay = 50ms;
 constexpr size_t kMaxSwapCacheDropsPerVm = 4096;
-constexpr Duration kSwapCacheDropTimeout = 1s;
+// A VM at its quota drops this many copies more than it must, so that later swap-outs need not
+// wait.
+constexpr uint64_t kSpareQuotaPages = 256;
 // A large free works in slices: it clears so many pages or skips so many unused ones, and yields
 // after so many slices. Larger values make it faster, and other VMs' faults wait longer.
 constexpr uint32_t kFreeSlicePages = 512;

@@ -1,14 +1,16 @@
 #include "host/shard/vm.h"
 
 #include "base/deferred.h"
+#include "base/rare_path.h"
 #include "host/shard/page_map.h"
 #include "host/shard/tuning.h"
+#include "io/yield_budget.h"
 
 namespace tierswap {
 
 // Versions count on from a random point, so none is reused even if the disk has gone back in time.
 Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
-       PageWriter& writer, Promoter& promoter, const PoolRoom& pool_room, SwapStats& stats)
+       PageWriter& writer, Promoter& promoter, SwapStats& stats)
     : loop_(loop),
       state_(state),
       index_writer_(index_writer),
@@ -16,7 +18,6 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
       reader_(reader),
       writer_(writer),
       promoter_(promoter),
-      pool_room_(pool_room),
       stats_(stats),
       last_version_(loop.random() % (kMemoryVersionBit - (uint64_t{1} << 56))) {
   if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
@@ -74,8 +75,15 @@ void Vm::note_swap_in(PageNo page, Need need, Tier from, Duration took) {
 Task<Result<>> Vm::swap_out(PageNo page, PackedPage contents, Time deadline) {
   if (contents.is_zero()) co_return co_await free({page, 1}, deadline);
   const Version version{++last_version_};
-  Bytes record = state_.cipher.seal(page, version, loop_.random(), contents);
-  const auto stored = co_await writer_.store(state_, page, version, std::move(record), deadline);
+  Result<> stored;
+  for (;;) {
+    Bytes record = state_.cipher.seal(page, version, loop_.random(), contents);
+    stored = co_await writer_.store(state_, page, version, std::move(record), deadline);
+    // Swap-cache copies count against the quota only until their room is wanted.
+    if (!failed_with(stored, Code::over_quota) || state_.cached_pages == 0) break;
+    co_await shed_copies(state_.spec.quota_bytes() / kPageSize - 1);
+    if (state_.at_quota()) break;
+  }
   if (stored && state_.table.get(page).version == version) note_swap_out(page, contents);
   co_return count_if_refused(stored);
 }
@@ -160,22 +168,51 @@ void Vm::record_as_memory() {
 void Vm::note_resident(PageNo page, Need need) {
   const PageEntry entry = state_.table.get(page);
   if (!entry.location.is_stored()) return;
-  state_.table.set_in_guest(page, true);
+  index_writer_.set_in_guest(state_, page, true);
   dram_.erase(entry.version);
   const Tier tier = entry.location.in_pool() ? Tier::pool : Tier::local;
-  // The cleaner drops local copies when it needs their space, but nothing does so in the pool.
+  // A later overwrite would wait for a catalog of its own, so a pool copy that is sure to be stale
+  // goes now, with others.
   const bool keeps_copy = state_.ranking->keeps_copy(state_.table.heat(page), need, tier) &&
-                          (tier == Tier::local || !pool_room_.is_tight());
-  if (!keeps_copy && drops_.size() < tuning::kMaxSwapCacheDropsPerVm) {
-    drops_.spawn(drop_swap_cache_copy(page));
+                          (tier == Tier::local || need != Need::write);
+  if (keeps_copy || unwanted_copies_.size() == tuning::kMaxSwapCacheDropsPerVm) return;
+  unwanted_copies_.push_back({state_.id(), page});
+  if (drops_.size() == 0) drops_.spawn(drop_unwanted_copies());
+}
+
+Task<> Vm::drop_unwanted_copies() {
+  while (!unwanted_copies_.empty()) {
+    co_await loop_.sleep(tuning::kSwapCacheDropDelay);
+    co_await writer_.drop_copies(std::exchange(unwanted_copies_, {}));
   }
 }
 
-// If the page's eviction starts first, the copy may be needed, and stays.
-Task<> Vm::drop_swap_cache_copy(PageNo page) {
-  const auto still_resident = [&] { return state_.table.is_in_guest(page); };
-  std::ignore = co_await writer_.submit_free(
-      state_, {page, 1}, loop_.now() + tuning::kSwapCacheDropTimeout, still_resident);
+// One caller drops at a time, and the others then look again. It goes round the VM's pages, so a
+// copy that is passed over once is not looked at again soon.
+Task<> Vm::shed_copies(uint64_t max_pages) {
+  while (is_shedding_) co_await shed_.wait();
+  is_shedding_ = true;
+  const Deferred next([this] {
+    is_shedding_ = false;
+    shed_.notify();
+  });
+  const PageTable& table = state_.table;
+  const uint64_t spare = std::min(tuning::kSpareQuotaPages, max_pages / 16);
+  const auto used = [this] { return state_.used_pages() + state_.incoming_pages; };
+  std::vector<PageRef> copies;
+  YieldBudget yield_budget(loop_);
+  for (uint64_t seen = 0; seen < table.pages() && used() > max_pages && state_.cached_pages > 0;) {
+    const uint64_t wanted = std::min(
+        {used() + spare - max_pages, state_.cached_pages, tuning::kMaxSwapCacheDropsPerVm});
+    for (; seen < table.pages() && copies.size() < wanted; ++seen) {
+      const PageNo page = shed_cursor_ = (shed_cursor_ + 1) % table.pages();
+      if (table.is_in_guest(page) && is_stored(page) && !is_unreachable(page))
+        copies.push_back({state_.id(), page});
+      if (seen % PageTable::kChunkPages == 0) co_await yield_budget.step();
+    }
+    rare_path<"host: swap-cache copies make way within a quota">();
+    co_await writer_.drop_copies(std::exchange(copies, {}));
+  }
 }
 
 void Vm::consider_promoting(PageNo page, const PackedPage& contents) {

@@ -16,7 +16,7 @@ namespace tierswap {
 class Vm final : public SwapSpace, ReadHints, DirectReader, SwapCache, Backpressure {
  public:
   Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
-     PageWriter& writer, Promoter& promoter, const PoolRoom& pool_room, SwapStats& stats);
+     PageWriter& writer, Promoter& promoter, SwapStats& stats);
 
   const pb::VmSpec& spec() const override { return state_.spec; }
   uint64_t used_pages() const override { return state_.used_pages(); }
@@ -38,9 +38,12 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, SwapCache, Backpress
 
   void record_as_memory() override;
   void note_resident(PageNo page, Need need) override;
-  void note_evicting(PageNo page) override { state_.table.set_in_guest(page, false); }
-  void note_detached() override { state_.table.clear_in_guest(); }
+  void note_evicting(PageNo page) override { index_writer_.set_in_guest(state_, page, false); }
+  void note_detached() override { index_writer_.clear_in_guest(state_); }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
+
+  // Drops swap-cache copies until at most this many pages are stored, as far as it can.
+  Task<> shed_copies(uint64_t max_pages);
 
   // The shard's policy, backlog and budget are only passed on to the front ends.
   VmBackends backends(Policy& policy, EvictionBacklog& backlog, MemoryBudget& budget);
@@ -55,7 +58,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, SwapCache, Backpress
   void note_swap_out(PageNo page, const PackedPage& contents);
   void consider_promoting(PageNo page, const PackedPage& contents);
   Task<> fetch_into_dram(PageNo page);
-  Task<> drop_swap_cache_copy(PageNo page);
+  Task<> drop_unwanted_copies();
   Result<> count_if_refused(Result<> result);
 
   Loop& loop_;
@@ -65,11 +68,14 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, SwapCache, Backpress
   PageReader& reader_;
   PageWriter& writer_;
   Promoter& promoter_;
-  const PoolRoom& pool_room_;
   SwapStats& stats_;
   uint64_t last_version_;
   uint32_t pool_reads_ = 0;
   Signal pool_read_ended_{loop_};
+  std::vector<PageRef> unwanted_copies_;
+  PageNo shed_cursor_ = 0;
+  bool is_shedding_ = false;
+  Signal shed_{loop_};
   uint64_t swap_ins_ = 0;
   uint64_t swap_outs_ = 0;
   Duration waited_{};

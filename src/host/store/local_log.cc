@@ -7,8 +7,12 @@
 namespace tierswap {
 namespace {
 
-// A device may rewrite a whole block of this size to change one sector of it.
-constexpr uint32_t kDeviceBlock = 4 * kKiB;
+uint64_t excess(uint64_t amount, uint64_t over) { return amount - std::min(amount, over); }
+
+// Moving its records could win back the rest of an extent's waste, but not this part.
+uint32_t rounding_of(const LocalLog::Extent& extent) {
+  return std::min(extent.wasted_bytes, kMaxRecordBytes);
+}
 
 }  // namespace
 
@@ -19,7 +23,7 @@ LocalLog::LocalLog(Machine machine, Journal& journal, Index& index, IndexWriter&
       index_(index),
       index_writer_(index_writer),
       random_(machine.loop.random()),
-      writers_(machine.loop, [this] { return has_fresh_room(); }),
+      writers_(machine.loop, [this] { return has_room_for(unplaced_length_); }),
       no_progress_timer_(machine.loop),
       filled_(machine.loop) {
   index_.on_extent_emptied = [this](ExtentId id) { free_if_closed(id); };
@@ -32,97 +36,100 @@ void LocalLog::claim_extents(const std::set<ExtentId>& live_again) {
     if (index_.live_bytes(id) == 0 && !live_again.contains(id)) continue;
     journal_.claim(id);
     ++extents_taken_;
-    add_closed({.id = id, .written_bytes = extent_bytes()});
+    add_closed({.id = id});
   }
 }
 
-bool LocalLog::append(Stream stream, VmState& vm, PageNo page, Version version, ByteView record) {
-  if (!make_room(stream, record.size())) return false;
-  Extent& extent = heads_[std::to_underlying(stream)]->extent;
-  journal_.write(journal_.offset_of(extent.id) + extent.written_bytes, record);
-  index_writer_.set_entry(
-      vm, page, {version, PageLocation::local(extent.id, extent.written_bytes, record.size())});
-  extent.written_bytes += record.size();
-  note_record(extent, {vm.id(), page});
+bool LocalLog::append(Writer writer, VmState& vm, PageNo page, Version version, ByteView record) {
+  const uint32_t length = record.size();
+  std::optional<Gap> gap = take_gap(writer, length);
+  if (writer == Writer::guest) {
+    unplaced_length_ = gap ? 0 : length;
+    gap ? note_written(length) : filled_.notify();
+  }
+  if (!gap) return false;
+
+  const ExtentId id = gap->extent;
+  journal_.write(journal_.offset_of(id) + gap->begin, record, gap->edges_for(length));
+  index_writer_.set_entry(vm, page, {version, PageLocation::local(id, gap->begin, length)});
+  OpenExtent& open = open_.at(id);
+  note_record(open.extent, {vm.id(), page});
+  gap->fill(record);
+  if (gap->size() >= mean_length_ / tuning::kMinGapDivisor) {
+    gaps_.add(std::move(*gap));
+  } else {
+    open.extent.wasted_bytes += gap->size();
+    if (--open.gaps == 0) scope_.spawn(close(id));
+  }
   return true;
 }
 
-bool LocalLog::make_room(Stream stream, uint32_t length) {
-  std::optional<Head>& head = heads_[std::to_underlying(stream)];
-  // Rewriting a sector of an earlier commit would put acknowledged records at risk.
-  if (head && std::exchange(head->commit, journal_.commits_begun()) != journal_.commits_begun()) {
-    head->extent.written_bytes = round_up(head->extent.written_bytes, kSectorSize);
-  }
-  if (head && head->seek_room(length)) return true;
+// A new page makes the index grow, which takes whole extents. So guests also wait while the journal
+// has none to spare, however many gaps there are.
+bool LocalLog::has_room_for(uint32_t length) const {
+  if (length == 0) return true;
+  return journal_.free_extents() > 0 && (gaps_.fits(length) || !is_down_to_reserve());
+}
 
-  if (head) scope_.spawn(close(std::exchange(head, std::nullopt)->extent));
+std::optional<Gap> LocalLog::take_gap(Writer writer, uint32_t length) {
+  if (writer == Writer::guest && !has_room_for(length)) return {};
+  if (!gaps_.fits(length)) {
+    const std::optional<ExtentId> id = journal_.allocate();
+    if (!id) return {};
+    ++extents_taken_;
+    open({.id = *id}, {{.extent = *id, .end = extent_bytes()}});
+  }
+  return gaps_.take(length);
+}
+
+void LocalLog::note_written(uint32_t length) {
+  mean_length_ += (length - mean_length_) / tuning::kRecordsInMeanLength;
+  no_progress_timer_.note_progress();
+  unannounced_bytes_ += length;
+  if (unannounced_bytes_ < headroom_bytes() / tuning::kReviewsPerHeadroom) return;
+  unannounced_bytes_ = 0;
   filled_.notify();
-  if (stream == Stream::fresh && is_down_to_reserve()) return false;
-  head = open_extent();
-  if (!head) return false;
-  head->commit = journal_.commits_begun();
-  if (stream == Stream::fresh) no_progress_timer_.note_progress();
-  return head->seek_room(length);
 }
 
-std::optional<LocalLog::Head> LocalLog::open_extent() {
-  if (!reusable_.empty()) {
-    Head head = std::move(reusable_.back());
-    reusable_.pop_back();
-    reusable_bytes_ -= head.room_bytes();
-    return head;
-  }
-  const auto id = journal_.allocate();
-  if (!id) return {};
-  ++extents_taken_;
-  return Head{.extent = {.id = *id}, .gaps = {{0, extent_bytes()}}};
-}
-
-bool LocalLog::Head::seek_room(uint32_t length) {
-  for (; !gaps.empty(); gaps.pop_front()) {
-    const Gap gap = gaps.front();
-    if (extent.written_bytes < gap.begin) {
-      extent.skipped_bytes += gap.begin - std::exchange(extent.written_bytes, gap.begin);
-    }
-    if (extent.written_bytes + length <= gap.end) return true;
-  }
-  return false;
-}
-
-uint32_t LocalLog::Head::room_bytes() const {
-  uint32_t bytes = 0;
-  for (const Gap gap : gaps) bytes += gap.end - gap.begin;
-  return bytes;
-}
-
-Task<bool> LocalLog::reuse_around(ExtentId id, std::vector<PageLocation> damaged) {
-  Head head{.extent = {.id = id}};
-  uint32_t begin = 0;
-  const auto end_gap = [&](uint32_t end) {
-    if (end >= begin + kMaxRecordBytes) head.gaps.push_back({begin, end});
-  };
-  std::ranges::sort(damaged, {}, &PageLocation::offset);
-  for (const PageLocation location : damaged) {
-    end_gap(location.offset() / kDeviceBlock * kDeviceBlock);
-    begin = round_up(location.offset() + location.length(), kDeviceBlock);
-  }
-  end_gap(extent_bytes());
-  if (head.gaps.empty()) co_return false;
-
-  rare_path<"host: an extent is reused around its damaged records">();
+Task<> LocalLog::reopen(ExtentId id, std::vector<Gap> gaps, std::vector<PageRef> pages) {
   remove_closed(id);
-  // A replay checks the last commit's data, which may lie in these gaps. So, as for an extent that
-  // is released, another commit comes first.
-  index_writer_.append({});
-  co_await journal_.durable();
-  reusable_bytes_ += head.room_bytes();
-  reusable_.push_back(std::move(head));
+  co_await index_writer_.durable();  // The commit after the last one that can have made a gap.
+  Extent extent{.id = id};
+  for (const PageRef page : pages) note_record(extent, page);
+  open(std::move(extent), std::move(gaps));
   writers_.check_room();
-  co_return true;
 }
 
-uint32_t LocalLog::available_extents() const {
-  return journal_.free_extents() + reusable_bytes_ / extent_bytes();
+// The oldest extents make way, since the gaps that they have left are those that no record wants.
+void LocalLog::open(Extent extent, std::vector<Gap> gaps) {
+  const size_t max_open = std::clamp<size_t>(
+      journal_.extent_count() / tuning::kExtentsPerOpenExtent, 1, tuning::kMaxOpenExtents);
+  if (open_.size() >= max_open) {
+    const auto sequence = [](const auto& entry) { return entry.second.open_sequence; };
+    scope_.spawn(close(std::ranges::min_element(open_, {}, sequence)->first));
+  }
+  const ExtentId id = extent.id;
+  OpenExtent& open = open_[id] = {std::move(extent), 0, next_open_sequence_++};
+  for (Gap& gap : gaps) {
+    if (gap.size() >= mean_length_ / tuning::kMinGapDivisor) {
+      ++open.gaps;
+      gaps_.add(std::move(gap));
+    } else {
+      open.extent.wasted_bytes += gap.size();
+    }
+  }
+  if (open.gaps == 0) scope_.spawn(close(id));
+}
+
+Task<> LocalLog::close(ExtentId id) {
+  auto [extent, gaps, sequence] = std::move(open_.extract(id).mapped());
+  for (const Gap& gap : gaps > 0 ? gaps_.take_all_of(id) : std::vector<Gap>()) {
+    extent.wasted_bytes += gap.size() - usable_bytes(gap, kMaxRecordBytes);
+  }
+  co_await index_writer_.durable();
+  add_closed(std::move(extent));
+  if (index_.live_bytes(id) == 0) free_if_closed(id);
+  if (has_waiting_writers()) filled_.notify();
 }
 
 void LocalLog::note_record(Extent& extent, PageRef page) {
@@ -134,14 +141,6 @@ void LocalLog::note_record(Extent& extent, PageRef page) {
   }
 }
 
-bool LocalLog::has_fresh_room() const {
-  return heads_[std::to_underlying(Stream::fresh)] || !is_down_to_reserve();
-}
-
-bool LocalLog::is_down_to_reserve() const {
-  return available_extents() <= tuning::kCleanerReserveExtents;
-}
-
 Task<bool> LocalLog::wait_for_room(VmId vm, Deadline timeout) {
   rare_path<"host: a swap-out waits for room">();
   const Time end = no_progress_timer_.earliest_end(timeout);
@@ -150,21 +149,21 @@ Task<bool> LocalLog::wait_for_room(VmId vm, Deadline timeout) {
   co_return true;
 }
 
-Task<> LocalLog::close(Extent extent) {
-  co_await journal_.durable();
-  const ExtentId id = extent.id;
-  add_closed(std::move(extent));
-  if (index_.live_bytes(id) == 0) free_if_closed(id);
+const LocalLog::Extent* LocalLog::find_closed(ExtentId id) const {
+  const auto found = positions_.find(id);
+  return found == positions_.end() ? nullptr : &closed_[found->second];
 }
 
 void LocalLog::add_closed(Extent extent) {
   extent.close_sequence = next_close_sequence_++;
+  rounding_bytes_ += rounding_of(extent);
   positions_[extent.id] = closed_.size();
   closed_.push_back(std::move(extent));
 }
 
 void LocalLog::remove_closed(ExtentId id) {
   const auto found = positions_.find(id);
+  rounding_bytes_ -= rounding_of(closed_[found->second]);
   positions_.at(closed_.back().id) = found->second;
   std::swap(closed_[found->second], closed_.back());
   closed_.pop_back();
@@ -172,7 +171,7 @@ void LocalLog::remove_closed(ExtentId id) {
 }
 
 void LocalLog::free_if_closed(ExtentId id) {
-  if (!is_closed(id)) return;
+  if (!find_closed(id)) return;
   remove_closed(id);
   journal_.release(id);
   --extents_taken_;
@@ -195,15 +194,34 @@ uint64_t LocalLog::room_bytes() const {
   return std::max(capacity_bytes(), uint64_t{extents_taken_} * extent_bytes());
 }
 
-double LocalLog::occupancy() const {
-  return static_cast<double>(index_.local_live_bytes()) / static_cast<double>(capacity_bytes());
+int64_t LocalLog::spare_bytes() const {
+  const uint64_t needed = index_.local_live_bytes() - index_.local_cached_bytes() + rounding_bytes_;
+  return static_cast<int64_t>(capacity_bytes() - needed);
 }
 
-uint32_t LocalLog::free_extent_deficit() const {
-  const uint32_t wanted = tuning::kCleanerReserveExtents +
-                          std::max(tuning::kMinHeadroomExtents,
-                                   journal_.data_extents() / tuning::kExtentsPerHeadroomExtent);
-  return wanted - std::min(wanted, available_extents());
+uint64_t LocalLog::headroom_bytes() const {
+  return std::clamp<uint64_t>(nvm_.size() / tuning::kHeadroomDivisor, extent_bytes(),
+                              tuning::kMaxHeadroomBytes);
+}
+
+// Nothing is short until half of the headroom has gone, so that several extents are opened with one
+// commit. A part of it must fit the largest records, whatever the recent ones were like.
+LocalLog::Shortage LocalLog::shortage() const {
+  const uint32_t free = journal_.free_extents();
+  const uint64_t in_extents = excess(free, tuning::kCleanerReserveExtents) * extent_bytes();
+  const auto lack_of = [&](uint32_t length, uint64_t wanted) {
+    const uint64_t room = in_extents + gaps_.room_for(length, wanted);
+    return Shortage{2 * room < wanted ? wanted - room : 0, length};
+  };
+  const auto usual =
+      lack_of(round_up(std::lround(mean_length_), kRecordAlignment), headroom_bytes());
+  if (usual.bytes > 0 && free > 0) return usual;
+  if (free < tuning::kCleanerReserveExtents) return {extent_bytes(), extent_bytes()};
+  return lack_of(kMaxRecordBytes, headroom_bytes() / tuning::kLargeRecordHeadroomDivisor);
+}
+
+bool LocalLog::is_down_to_reserve() const {
+  return journal_.free_extents() <= tuning::kCleanerReserveExtents;
 }
 
 }  // namespace tierswap

@@ -1,11 +1,14 @@
-// The local NVM tier: a log of records, in extents that it borrows from the journal. The shard owns
-// it, and only the shard's loop may use it.
+// The local NVM tier: records, in extents that it borrows from the journal. The shard owns it, and
+// only the shard's loop may use it, except where noted.
 //
-// An extent is open while records are appended to it, and closed once the last of them is durable.
-// When none of its records is live any more, it goes back to the journal.
+// An extent is *open* while new records may go into its gaps, and *closed* once the last of them is
+// durable. A new extent is one gap. The cleaner opens a closed extent again when enough of its
+// records have died, and the live ones stay where they are. So space is reused without rewriting
+// anything, and no memory is spent on free space until it is about to be used. An extent in which
+// no record is live goes back to the journal.
 //
-// A record that cannot be read stays where it is, since it may read right later. Once nothing else
-// in its extent is live, the extent is opened again, and new records go around the damaged ones.
+// Invariant: a record's bytes are overwritten only after the commit that ended its life, and one
+// more, are durable. A start may undo the last commit, and then needs the records that it replaced.
 #pragma once
 
 #include <algorithm>
@@ -13,6 +16,7 @@
 #include <random>
 
 #include "host/index/index_writer.h"
+#include "host/store/free_gaps.h"
 #include "host/store/wait_queue.h"
 #include "io/deadline.h"
 
@@ -23,23 +27,27 @@ inline uint64_t host_extent_bytes(uint64_t nvm_bytes) {
   return std::clamp(std::bit_floor(nvm_bytes / 256), 16 * kKiB, 2 * kMiB);
 }
 
-// The journal's room beside its two checkpoints, which must timeout the largest commit. Guests'
-// changes wait once a commit is full. Beyond that come only the records of the extents that are
-// being cleaned, and those of one compacted segment.
+// The journal's room beside its two checkpoints, which must hold the largest commit. Guests'
+// changes wait once a commit is full. Beyond that come only the records that are being moved.
 inline uint64_t host_spare_log_bytes(uint64_t nvm_bytes) { return nvm_bytes / 16; }
 
 class LocalLog {
  public:
-  // Records that survive a cleaning tend to live long, so they go to other extents than new ones.
-  enum class Stream : uint8_t { fresh, survivors };
+  // Only the cleaner may use the extents that are kept in reserve.
+  enum class Writer : uint8_t { guest, cleaner };
 
   struct Extent {
     ExtentId id{};
-    uint32_t written_bytes = 0;
-    uint32_t skipped_bytes = 0;  // The part of those that lies around damaged records.
-    uint32_t records = 0;
+    uint32_t wasted_bytes = 0;    // In gaps that were too small to use when it was last open.
     uint64_t close_sequence = 0;  // How many extents were closed before this one.
-    std::vector<PageRef> sample;  // Of its pages, so that the cleaner can judge it unread.
+    uint32_t records = 0;         // How many `sample` was drawn from.
+    std::vector<PageRef> sample;  // Of its pages, so that their heat can be judged without a read.
+  };
+
+  // What the cleaner should provide next.
+  struct Shortage {
+    uint64_t bytes = 0;
+    uint32_t length = 0;  // Of the records that must fit, or that of a whole extent.
   };
 
   LocalLog(Machine machine, Journal& journal, Index& index, IndexWriter& index_writer);
@@ -47,18 +55,17 @@ class LocalLog {
   // it after the replay, before the journal starts.
   void claim_extents(const std::set<ExtentId>& live_again);
 
-  // Appends the record, and the change that points the page to it, to the journal's next commit.
+  // Adds the record, and the change that points the page to it, to the journal's next commit.
   // Returns false, with nothing changed, if there is no room.
-  bool append(Stream stream, VmState& vm, PageNo page, Version version, ByteView record);
+  bool append(Writer writer, VmState& vm, PageNo page, Version version, ByteView record);
   // Returns false once the write timeout has expired. Otherwise there may be room now.
   Task<bool> wait_for_room(VmId vm, Deadline timeout);
-  // The write timeout runs only while this does. The cleaner reports its successes and failures.
+  bool has_waiting_writers() const { return !writers_.empty(); }
+  // The write timeout runs only while this does. The movers report their successes and failures.
   NoProgressTimer& no_progress_timer() { return no_progress_timer_; }
 
-  // Reopens a closed extent in which only these damaged records are live. Returns false, with
-  // nothing
-  // changed, if they leave too little room.
-  Task<bool> reuse_around(ExtentId id, std::vector<PageLocation> damaged);
+  // Opens a closed extent again. No live record may lie in the gaps. `pages` are those that stay.
+  Task<> reopen(ExtentId id, std::vector<Gap> gaps, std::vector<PageRef> pages);
 
   Future<Result<Bytes>> read(PageLocation location);
   Task<Bytes> read(ExtentId extent);
@@ -69,54 +76,37 @@ class LocalLog {
   void read_here(std::span<NvmRead> reads) const { nvm_.read_here(reads); }
 
   const std::vector<Extent>& closed() const { return closed_; }
-  bool is_closed(ExtentId id) const { return positions_.contains(id); }
-  // Whether any extent is closed, or about to be.
-  bool has_full_extents() const {
-    return extents_taken_ >
-           std::ssize(reusable_) + std::ranges::count_if(heads_, &std::optional<Head>::has_value);
-  }
-  // In extents: one for the last that was closed, two for the one before, and so on.
-  uint64_t age(uint64_t close_sequence) const { return next_close_sequence_ - close_sequence; }
+  const Extent* find_closed(ExtentId id) const;
   uint64_t nvm_bytes() const { return nvm_.size(); }
   uint32_t extent_bytes() const { return journal_.extent_bytes(); }
   // What new records may fill. It shrinks as the index grows, at times to below what is there.
   uint64_t capacity_bytes() const;
   // The capacity, or the extents that records have taken if those are more.
   uint64_t room_bytes() const;
-  // The share of the capacity that live records take.
-  double occupancy() const;
-  // How many extents must be freed to have the usual headroom again.
-  uint32_t free_extent_deficit() const;
-  bool has_waiting_writers() const { return !writers_.empty(); }
-  // Whether the survivors of one more extent are sure to fit.
-  bool can_clean() const { return journal_.free_extents() > 0 || !reusable_.empty(); }
+  // The part of the capacity that could be had without demoting a page: free space, garbage and
+  // swap-cache copies. It is negative once the index has taken room that records still have.
+  int64_t spare_bytes() const;
+  // How much room is kept ready for new records.
+  uint64_t headroom_bytes() const;
+  Shortage shortage() const;
   // Whether the only free extents are those kept for the cleaner.
   bool is_down_to_reserve() const;
-  // Notified when the deficit may have grown.
+  // Notified when there may be a shortage, or fewer spare bytes.
   Signal& filled() { return filled_; }
 
  private:
-  struct Gap {
-    uint32_t begin = 0;
-    uint32_t end = 0;
-  };
-  // An open extent.
-  struct Head {
-    // Moves on to the first gap that has room for the record, if there is one.
-    bool seek_room(uint32_t length);
-    uint32_t room_bytes() const;
-
+  struct OpenExtent {
     Extent extent;
-    std::deque<Gap> gaps;  // Where records may go: the whole extent, unless it has damaged ones.
-    uint64_t commit = 0;   // The one that its last record joined.
+    uint32_t gaps = 0;
+    uint64_t open_sequence = 0;
   };
 
-  bool make_room(Stream stream, uint32_t length);
-  std::optional<Head> open_extent();
-  uint32_t available_extents() const;
-  bool has_fresh_room() const;
+  bool has_room_for(uint32_t length) const;
+  std::optional<Gap> take_gap(Writer writer, uint32_t length);
+  void open(Extent extent, std::vector<Gap> gaps);
   void note_record(Extent& extent, PageRef page);
-  Task<> close(Extent extent);
+  void note_written(uint32_t length);
+  Task<> close(ExtentId id);
   void add_closed(Extent extent);
   void remove_closed(ExtentId id);
   void free_if_closed(ExtentId id);
@@ -126,13 +116,17 @@ class LocalLog {
   Journal& journal_;
   Index& index_;
   IndexWriter& index_writer_;
-  std::array<std::optional<Head>, 2> heads_;
-  std::vector<Head> reusable_;  // Opened before any free extent.
-  uint64_t reusable_bytes_ = 0;
+  FreeGaps gaps_;
+  std::map<ExtentId, OpenExtent> open_;
   std::vector<Extent> closed_;
   std::unordered_map<ExtentId, uint32_t> positions_;
   uint32_t extents_taken_ = 0;
+  uint64_t next_open_sequence_ = 0;
   uint64_t next_close_sequence_ = 0;
+  uint64_t rounding_bytes_ = 0;  // What closed extents lose because whole records do not fill them.
+  double mean_length_ = kMaxRecordBytes;  // Of the recent records.
+  uint32_t unplaced_length_ = 0;          // Of the last record of a guest, if it found no room.
+  uint64_t unannounced_bytes_ = 0;        // Written since `filled_` was last notified.
   std::minstd_rand random_;
   WaitQueue writers_;
   NoProgressTimer no_progress_timer_;

@@ -20,14 +20,15 @@ Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEn
 
 Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEntry entry) {
   std::optional<PackedPage> contents;
-  const auto accept = [&](ByteView record) {
+  const auto accept = [&](ByteView record, Serial) {
     contents = vm.cipher.open(page, entry.version, record);
     return contents.has_value();
   };
+  const auto is_live = [&] { return vm.table.get(page) == entry; };
   const Serial segment = segments_.at(entry.location.segment()).name;
-  const auto read =
-      co_await pool_.read({segment, entry.location.offset(), entry.location.length(), accept},
-                          loop_.now() + tuning::kPoolPageReadTimeout);
+  const auto read = co_await pool_.read(
+      {segment, entry.location.offset(), entry.location.length(), accept, is_live},
+      loop_.now() + tuning::kPoolPageReadTimeout);
   if (!read || !contents) co_return fail(read);
   co_return std::move(*contents);
 }

@@ -1,6 +1,7 @@
 #include "host/store/page_writer.h"
 
 #include "base/rare_path.h"
+#include "host/store/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -46,7 +47,7 @@ Task<Result<>> PageWriter::store(VmState& vm, PageNo page, Version version, Byte
                                  Time deadline, StillWanted wanted) {
   const Deadline timeout{loop_.now(), deadline};
   if (wanted && on_background_change) on_background_change(vm.id(), page);
-  Withholding withheld = catalog_.withhold(vm);
+  Withholding withheld = catalog_.withhold(index_, vm.id());
   for (bool has_queued = false;; has_queued = true) {
     const auto cleared = co_await await_changeable(vm, {page, 1}, withheld, timeout);
     if (!cleared) co_return co_await refuse(vm, withheld, bool(wanted), cleared);
@@ -54,7 +55,7 @@ Task<Result<>> PageWriter::store(VmState& vm, PageNo page, Version version, Byte
     if (exceeds_quota(vm, page)) co_return fail(Code::over_quota, "the VM is at its swap quota");
     // A new write must queue behind waiting ones, or it could starve them.
     const bool may_append = has_queued || !local_.has_waiting_writers();
-    if (may_append && local_.append(LocalLog::Stream::fresh, vm, page, version, record)) break;
+    if (may_append && local_.append(LocalLog::Writer::guest, vm, page, version, record)) break;
     if (!co_await local_.wait_for_room(vm.id(), timeout)) {
       co_return co_await refuse(vm, withheld, bool(wanted),
                                 fail(Code::no_space, "every reachable tier is full"));
@@ -66,16 +67,48 @@ Task<Result<>> PageWriter::store(VmState& vm, PageNo page, Version version, Byte
   co_return {};
 }
 
-Task<Result<>> PageWriter::submit_free(VmState& vm, PageRange pages, Time deadline,
-                                       StillWanted wanted) {
-  if (wanted && on_background_change) on_background_change(vm.id(), pages.first);
-  Withholding withheld = catalog_.withhold(vm);
+Task<Result<>> PageWriter::submit_free(VmState& vm, PageRange pages, Time deadline) {
+  Withholding withheld = catalog_.withhold(index_, vm.id());
   const auto cleared = co_await await_changeable(vm, pages, withheld, {loop_.now(), deadline});
-  if (!cleared) co_return co_await refuse(vm, withheld, bool(wanted), cleared);
-  if (wanted && !wanted()) co_return fail(Code::cancelled);
+  if (!cleared) co_return co_await refuse(vm, withheld, false, cleared);
 
   index_writer_.clear(vm, pages);
   co_return {};
+}
+
+// If a page's eviction starts first, its copy may be needed, and stays.
+Task<> PageWriter::drop_copies(std::vector<PageRef> pages) {
+  const auto vm_with_copy = [this](PageRef ref) {
+    VmState* vm = index_.find(ref.vm);
+    const bool has_copy = vm && vm->table.is_in_guest(ref.page) && !vm->table.is_busy(ref.page) &&
+                          vm->table.get(ref.page).location.is_stored();
+    return has_copy ? vm : nullptr;
+  };
+  std::map<VmId, std::unique_ptr<Withholding>> withheld;
+  std::vector<std::pair<PageRef, PageEntry>> copies;
+  for (const PageRef ref : pages) {
+    const VmState* vm = vm_with_copy(ref);
+    if (!vm) continue;
+    const PageEntry entry = vm->table.get(ref.page);
+    if (entry.location.in_pool()) {
+      if (!catalog_.is_reachable()) continue;
+      if (on_background_change) on_background_change(ref.vm, ref.page);
+      auto& slots = withheld[ref.vm];
+      if (!slots) slots.reset(new Withholding(catalog_.withhold(index_, ref.vm)));
+      slots->add(ref.page);
+    }
+    copies.emplace_back(ref, entry);
+  }
+  const bool is_unlisted =
+      withheld.empty() || co_await catalog_.publish(loop_.now() + tuning::kSwapCacheDropTimeout);
+  for (const auto& [ref, entry] : copies) {
+    while (index_writer_.next_commit_is_full()) co_await index_writer_.durable();
+    VmState* vm = vm_with_copy(ref);
+    if (vm && vm->table.get(ref.page) == entry && (is_unlisted || entry.location.is_local()))
+      index_writer_.clear(*vm, {ref.page, 1});
+  }
+  withheld.clear();
+  if (!copies.empty()) co_await index_writer_.durable();
 }
 
 }  // namespace tierswap

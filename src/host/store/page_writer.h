@@ -17,15 +17,20 @@ using StillWanted = std::function<bool()>;
 
 class PageWriter {
  public:
-  PageWriter(Loop& loop, IndexWriter& index_writer, LocalLog& local, CatalogPublisher& catalog)
-      : loop_(loop), index_writer_(index_writer), local_(local), catalog_(catalog) {}
+  PageWriter(Loop& loop, Index& index, IndexWriter& index_writer, LocalLog& local,
+             CatalogPublisher& catalog)
+      : loop_(loop), index_(index), index_writer_(index_writer), local_(local), catalog_(catalog) {}
 
   // Returns once the record is durable on local NVM, and the page points to it.
   Task<Result<>> store(VmState& vm, PageNo page, Version version, Bytes record, Time deadline,
                        StillWanted wanted = {});
 
   // Returns once the free is in the journal's next commit, which orders it. It is not durable yet.
-  Task<Result<>> submit_free(VmState& vm, PageRange pages, Time deadline, StillWanted wanted = {});
+  Task<Result<>> submit_free(VmState& vm, PageRange pages, Time deadline);
+
+  // Frees the swap-cache copies of those of the pages that stay resident, with one catalog for all.
+  // It returns when that is durable, or soon if the pool does not answer. It outlives any VM.
+  Task<> drop_copies(std::vector<PageRef> pages);
 
   bool has_waiting_writers() const { return local_.has_waiting_writers(); }
   // Otherwise a change to a page that is in the pool would have to wait.
@@ -39,6 +44,7 @@ class PageWriter {
                                   Deadline timeout);
 
   Loop& loop_;
+  Index& index_;
   IndexWriter& index_writer_;
   LocalLog& local_;
   CatalogPublisher& catalog_;

@@ -6,17 +6,34 @@
 
 namespace tierswap::tuning {
 
-// ---- The local log ----
+// ---- Local NVM ----
 
-// Free extents that swap-outs may not take, so that the cleaner can always rewrite what survives.
+// Free extents that swap-outs may not take, so that the cleaner can always evacuate another.
 constexpr uint32_t kCleanerReserveExtents = 2;
-// Beyond that reserve, the cleaner keeps one extent in this many free, and at least the minimum.
-// More headroom absorbs a longer burst of swap-outs, and leaves less room for pages.
-constexpr uint32_t kExtentsPerHeadroomExtent = 32;
-constexpr uint32_t kMinHeadroomExtents = 2;
-// The pages remembered for each extent, from which the cleaner estimates how cold it is. A larger
+// The cleaner keeps this part of the NVM ready for new records, up to the maximum. More would
+// absorb a longer burst of swap-outs, but each open gap takes up to a KiB of memory.
+constexpr uint64_t kHeadroomDivisor = 64;
+constexpr uint64_t kMaxHeadroomBytes = 16 * kMiB;
+// This part of the headroom must fit records of the largest size.
+constexpr uint64_t kLargeRecordHeadroomDivisor = 8;
+// The movers look again each time that this part of the headroom has been written.
+constexpr uint64_t kReviewsPerHeadroom = 16;
+// One extent in this many may be open, up to the maximum. The records that die in an open extent
+// cannot be reclaimed until it is closed.
+constexpr size_t kExtentsPerOpenExtent = 4;
+constexpr size_t kMaxOpenExtents = 128;
+// The mean length of records follows about this many of the latest ones.
+constexpr double kRecordsInMeanLength = 256;
+// A gap that is shorter than that mean divided by this is not kept open.
+constexpr double kMinGapDivisor = 4;
+// The pages remembered for each extent, from which the demoter estimates how cold it is. A larger
 // sample gives a better estimate, and costs 16 bytes of memory a page.
 constexpr size_t kExtentSamplePages = 24;
+
+// ---- Swap-cache copies ----
+
+// Dropping them is optional, so it soon gives up waiting for the catalog.
+constexpr Duration kSwapCacheDropTimeout = 1s;
 
 // ---- The DRAM tier ----
 

@@ -1,4 +1,4 @@
-// The swap-outs that wait for free space. The local log owns it, and only the shard's loop may use
+// The swap-outs that wait for free space. The local tier owns it, and only the shard's loop may use
 // it.
 //
 // They are resumed round-robin by VM, so a VM that sends thousands at once delays a neighbour's

@@ -38,19 +38,22 @@ std::optional<pb::Reply> check_fence(Fences& fences, const pb::Request& request)
   return fenced(highest);
 }
 
-pb::Reply reply_with(Result<Bytes> data) {
-  if (!data) return error_reply(data.error());
+Task<pb::Reply> read_segment(SegmentStore& store, OwnerId owner, pb::ReadSegment read) {
+  const SegmentKey key{owner, decode(read.name())};
   pb::Reply reply;
+  if (const StoredSegment* segment = store.find(key))
+    *reply.mutable_generation() = encode(segment->generation);
+  auto data = co_await store.read(key, {read.offset(), read.length()});
+  if (!data) co_return error_reply(data.error());
   reply.set_data(std::move(*data));
-  return reply;
+  co_return reply;
 }
 
 Task<pb::Reply> read_segment(SegmentStore& store, Scrub& scrub, OwnerId owner,
                              pb::ReadSegment read) {
-  const SegmentKey key{owner, decode(read.name())};
-  auto data = co_await store.read(key, {read.offset(), read.length()});
-  if (failed_with(data, Code::corrupt)) scrub.suspect(key);
-  co_return reply_with(std::move(data));
+  pb::Reply reply = co_await read_segment(store, owner, read);
+  if (failed_with(outcome(reply), Code::corrupt)) scrub.suspect({owner, decode(read.name())});
+  co_return reply;
 }
 
 }  // namespace
@@ -68,9 +71,7 @@ Task<pb::Reply> answer_while_starting(const PoolState& state, SegmentStore& stor
     co_return fenced(fence->second);
   }
   rare_path<"manager: a read before the disk has been checked">();
-  const pb::ReadSegment& read = request.read_segment();
-  co_return reply_with(
-      co_await store.read({owner, decode(read.name())}, {read.offset(), read.length()}));
+  co_return co_await read_segment(store, owner, request.read_segment());
 }
 
 Task<pb::Reply> OwnerDispatcher::answer(std::string caller, pb::Request request) {
@@ -92,10 +93,13 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request) {
     case pb::Request::kReadSegment:
       co_return co_await read_segment(store_, scrub_, owner, request.read_segment());
     case pb::Request::kGrant:
+      if (request.grant().starved()) segment_forwarder_.note_starved_owner();
       co_await grants_.request(owner, request.grant());
       co_return with_credit(owner, {});
     case pb::Request::kPutSegment:
       co_return with_credit(owner, co_await segment_forwarder_.put(std::move(request)));
+    case pb::Request::kRefillSegment:
+      co_return with_credit(owner, co_await segment_forwarder_.refill({}, std::move(request)));
     case pb::Request::kPutCatalog:
       if (PoolNodeId{request.put_catalog().partner()} == membership_.self()) {
         co_return invalid("a catalog's partner must be another node");
@@ -164,8 +168,8 @@ Task<pb::Reply> PeerDispatcher::answer(PoolNodeId caller, pb::Request request) {
 
 Task<pb::Reply> PeerDispatcher::dispatch(PoolNodeId caller, pb::Request request) {
   const OwnerId owner{request.owner()};
-  const bool is_relayed =
-      request.has_put_segment() || request.has_put_catalog() || request.epoch() != 0;
+  const bool is_relayed = request.has_put_segment() || request.has_refill_segment() ||
+                          request.has_put_catalog() || request.epoch() != 0;
   if ((is_relayed || request.has_copy_segment()) && state_.is_retired(owner)) {
     co_return invalid(host_name(host_of(owner)) + " has been retired");
   }
@@ -176,6 +180,8 @@ Task<pb::Reply> PeerDispatcher::dispatch(PoolNodeId caller, pb::Request request)
     case pb::Request::kPutSegment:
     case pb::Request::kCopySegment:
       co_return co_await segment_forwarder_.accept(caller, std::move(request));
+    case pb::Request::kRefillSegment:
+      co_return co_await segment_forwarder_.refill(caller, std::move(request));
     case pb::Request::kPutCatalog:
     case pb::Request::kHandOverCatalog:
       co_return co_await catalog_forwarder_.put(caller, std::move(request));

@@ -3,6 +3,7 @@
 #include "base/limits.h"
 #include "base/rare_path.h"
 #include "format/checksum.h"
+#include "io/gather.h"
 #include "rpc/server.h"
 
 namespace tierswap {
@@ -30,6 +31,11 @@ Task<pb::Reply> relay_and_commit(Journal& journal, Peers& peers, PoolNodeId part
   pb::Reply reply = co_await peers.call(partner, std::move(request));
   co_await committed;
   co_return reply;
+}
+
+Task<pb::Reply> finish(SegmentRefill& refill) {
+  const Result<> finished = co_await refill.finish();
+  co_return finished ? pb::Reply() : error_reply(finished.error());
 }
 
 }  // namespace
@@ -68,11 +74,52 @@ Task<pb::Reply> SegmentForwarder::accept(PoolNodeId sender, pb::Request request)
   co_return {};
 }
 
+// A refill that reaches only one node leaves two generations, and both have every live record. The
+// node with the higher one no longer knows of a partner, so repair brings the other up to date.
+Task<pb::Reply> SegmentForwarder::refill(std::optional<PoolNodeId> sender, pb::Request request) {
+  const pb::RefillSegment& refill = request.refill_segment();
+  const SegmentKey key{OwnerId{request.owner()}, decode(refill.name())};
+  const PoolNodeId partner = sender.value_or(PoolNodeId{refill.partner()});
+  if (const auto reached = reach(peers_, membership_.self(), partner); !reached && !sender)
+    co_return error_reply(reached.error());
+  const auto begun = co_await begin_refill(key, refill);
+  if (!begun) co_return error_reply(begun.error());
+
+  std::vector<Task<pb::Reply>> both;
+  both.push_back(finish(**begun));
+  if (!sender) both.push_back(peers_.call(partner, request));
+  const std::vector<pb::Reply> replies = co_await gather(std::move(both));
+  const pb::Reply& reply = outcome(replies.front()) ? replies.back() : replies.front();
+  if (outcome(reply)) {
+    replicas_.update(
+        key, decode(partner, sender ? request.inventory_version() : reply.inventory_version()));
+  } else {
+    rare_path<"forwarder: the partner did not take a refill">();
+    replicas_.update(key, kPartnerUnknown);
+  }
+  co_return reply;
+}
+
+Task<Result<std::unique_ptr<SegmentRefill>>> SegmentForwarder::begin_refill(
+    SegmentKey key, const pb::RefillSegment& refill) {
+  if (const auto open = check_not_leaving(membership_); !open) co_return fail(open);
+  if (checksum(refill.data()) != refill.checksum())
+    co_return fail(Code::corrupt, "the refill was damaged on its way");
+  auto own = co_await scrub_.read_verified(key);
+  if (!own) co_return fail(own);
+  if (!own->holes().empty()) co_return fail(Code::corrupt, "this copy of the segment is damaged");
+  if (decode(own->generation()) != decode(refill.base()))
+    co_return fail(Code::conflict, "this node has another generation of the segment");
+  co_return SegmentRefill::begin(journal_, store_, key, refill, std::move(*own->mutable_data()));
+}
+
 Result<> SegmentForwarder::add(OwnerId owner, const pb::PutSegment& put, bool is_copy,
                                InventoryVersion partner) {
   if (put.data().empty() || put.data().size() > kMaxSegmentBytes) {
     return fail(Code::invalid, "a segment is empty or too large");
   }
+  if (!is_copy && put.has_generation())
+    return fail(Code::invalid, "a new segment has no generation");
   if (checksum(put.data()) != put.checksum()) {
     return fail(Code::corrupt, "the segment was damaged on its way");
   }
@@ -81,7 +128,8 @@ Result<> SegmentForwarder::add(OwnerId owner, const pb::PutSegment& put, bool is
   const Purpose purpose = purpose_of(put, is_copy);
   Result<> added = check_not_leaving(membership_);
   if (added && !is_copy && purpose != Purpose::compaction) added = check_room_for_repairs(space);
-  if (added) added = grants_.admit(owner, space, purpose);
+  // A copy that replaces one of a lower generation takes no more room than that did.
+  if (added && !store_.find(key)) added = grants_.admit(owner, space, purpose);
   if (added) added = store_.add(owner, put, !is_copy);
   if (added) replicas_.add(key, space, partner);
   if (purpose == Purpose::repair && failed_with(added, Code::no_space)) {

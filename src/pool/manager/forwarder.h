@@ -15,7 +15,7 @@
 #include "pool/repair/replica_tracker.h"
 #include "pool/repair/scrub.h"
 #include "pool/store/pool_state.h"
-#include "pool/store/segment_store.h"
+#include "pool/store/segment_refill.h"
 
 namespace tierswap {
 
@@ -38,8 +38,13 @@ class SegmentForwarder {
   Task<pb::Reply> put(pb::Request request);
   // The second node's side of a put, or a repair's copy.
   Task<pb::Reply> accept(PoolNodeId sender, pb::Request request);
+  void note_starved_owner() { rebalancer_.note_starved_owner(); }
+  // Either node's side of a refill. The second has a sender.
+  Task<pb::Reply> refill(std::optional<PoolNodeId> sender, pb::Request request);
 
  private:
+  Task<Result<std::unique_ptr<SegmentRefill>>> begin_refill(SegmentKey key,
+                                                            const pb::RefillSegment& refill);
   Result<> add(OwnerId owner, const pb::PutSegment& put, bool is_copy, InventoryVersion partner);
   Result<> check_room_for_repairs(uint64_t bytes) const;
 

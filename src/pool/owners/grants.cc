@@ -182,6 +182,8 @@ pb::Credit Grants::credit(OwnerId owner) const {
   credit.set_block_bytes(journal_.extent_bytes());
   credit.set_others_bytes(total_.booked - account.claims.booked);
   credit.set_room_bytes(room_for(owner, Purpose::new_data));
+  credit.set_held_bytes(held_for(owner));
+  credit.set_all_used_bytes(store_.used());
   credit.set_last_resort_room_bytes(room_for(owner, Purpose::reserved));
   // The journal grows as the node fills, so an unused reservation can exceed the space that is
   // left. Owners pause their uploads by this figure, to keep room for compaction, so it must be

@@ -15,6 +15,7 @@ uint64_t copy_bytes_per_second(uint64_t disk_bytes,
 
 struct CopyOrder {
   SegmentKey key;
+  Serial generation;
   std::vector<PoolNodeId> candidates;  // Nodes that stay, and do not hold it.
   size_t copies = 1;
   std::optional<PoolNodeId> preferred;

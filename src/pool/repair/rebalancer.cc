@@ -52,7 +52,8 @@ void Rebalancer::make_room(uint64_t bytes) {
 void Rebalancer::even_out(Time now) {
   const Rooms transfers = bytes_due_to_emptier_nodes();
   uneven_since_ = transfers.empty() ? kNever : std::min(uneven_since_, now);
-  if (transfers.empty() || now < uneven_since_ + tuning::kRebalanceAfter) return;
+  const bool is_urgent = std::exchange(has_starved_owner_, false);
+  if (transfers.empty() || (!is_urgent && now < uneven_since_ + tuning::kRebalanceAfter)) return;
   uint64_t bytes = 1;
   for (const auto& [node, transfer] : transfers) bytes += transfer;
   // The store is in order of owners, and each of them should end up on every node.

@@ -23,6 +23,8 @@ class Rebalancer {
         replicas_(replicas) {}
 
   void note_refused_repair(uint64_t bytes) { refused_bytes_ += bytes; }
+  // An owner finds no two nodes with room. If one has plenty, its writes are waiting for a move.
+  void note_starved_owner() { has_starved_owner_ = true; }
   // A segment is dropped a whole pass after it was handed over, and needs no more room meanwhile.
   void note_handed_over(SegmentKey key) { handed_over_bytes_ += all_ ? space_of(key) : 0; }
   void note_given_up(SegmentKey key) {
@@ -57,6 +59,7 @@ class Rebalancer {
   const ReplicaTracker& replicas_;
   bool all_ = false;
   bool makes_room_ = false;
+  bool has_starved_owner_ = false;
   std::map<SegmentKey, PoolNodeId> chosen_;
   uint32_t reviews_ = 0;  // Since they were chosen.
   Time chosen_until_;

@@ -8,9 +8,11 @@
 namespace tierswap {
 namespace {
 
-// Originals outrank repaired copies, because the owner knows where those are.
-auto rank(bool original, PoolNodeId node) { return std::pair(original, node); }
-auto rank_of(const Holder& holder) { return rank(holder.original, holder.version.node); }
+// Within a generation, originals outrank repaired copies, because the owner knows where those are.
+auto rank(Serial generation, bool original, PoolNodeId node) {
+  return std::tuple(generation, original, node);
+}
+auto rank_of(const Holder& it) { return rank(it.generation, it.original, it.version.node); }
 
 // The holder that is least likely to give up its copy. There must be one.
 InventoryVersion best_partner(const Finding& finding) {
@@ -24,7 +26,7 @@ size_t staying_holders(const Finding& finding) {
 
 std::optional<CopyOrder> order_copies(const QueryResult& result, const Finding& finding,
                                       size_t copies) {
-  CopyOrder order{finding.key, result.staying, copies};
+  CopyOrder order{finding.key, finding.generation, result.staying, copies, finding.behind};
   for (const Holder& holder : finding.holders) std::erase(order.candidates, holder.version.node);
   if (order.candidates.empty()) return {};
   return order;
@@ -89,16 +91,18 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
     if (finding.dead) {
       rare_path<"repair: a dead segment was dropped">();
       store_.drop(finding.key);
+    } else if (!store_.is_at_rest(finding.key, finding.generation)) {
+      continue;  // The answers are about a former generation. The refill has chosen a partner.
     } else if (auto order = rebalancer_.contains(finding.key) ? hand_over(found, finding)
                                                               : keep_paired(found, finding)) {
-      order->preferred = rebalancer_.destination(finding.key);
+      if (!order->preferred) order->preferred = rebalancer_.destination(finding.key);
       order->is_needed = finding.holders.empty() || rebalancer_.must_go(finding.key);
       orders.push_back(std::move(*order));
     }
   }
   const auto targets = co_await copier_.run(orders);
   for (size_t i = 0; i < orders.size(); ++i) {
-    if (targets[i].empty()) continue;
+    if (targets[i].empty() || !store_.is_at_rest(orders[i].key, orders[i].generation)) continue;
     replicas_.update(orders[i].key, targets[i].front());
     rebalancer_.note_handed_over(orders[i].key);
   }
@@ -109,7 +113,10 @@ std::optional<CopyOrder> Repair::keep_paired(const QueryResult& result, const Fi
     rare_path<"repair: a third copy was trimmed">();
     give_up_copy(finding);
   } else if (!finding.holders.empty()) {
-    replicas_.update(finding.key, best_partner(finding));
+    // A copy that has missed a refill is asked about until it has been replaced, or is a third.
+    const auto is_ahead = [&](const Holder& it) { return it.generation > finding.generation; };
+    const bool is_behind = std::ranges::any_of(finding.holders, is_ahead);
+    replicas_.update(finding.key, is_behind ? kPartnerUnknown : best_partner(finding));
   } else if (!may_yet_answer(replicas_.of(finding.key), result.in_doubt)) {
     replicas_.update(finding.key, kNoPartner);
     return order_copies(result, finding, 1);
@@ -128,11 +135,11 @@ std::optional<CopyOrder> Repair::hand_over(const QueryResult& result, const Find
   return {};
 }
 
-// A copy's rank never changes. Of all the copies that are ever deleted as surplus, the highest saw
+// A copy's rank never falls. Of all the copies that are ever deleted as surplus, the highest saw
 // two that outrank it, and those two are never deleted. So this is safe however many nodes do it at
 // once.
 bool Repair::is_surplus(const QueryResult& result, const Finding& finding) const {
-  const auto own = rank(store_.find(finding.key)->original, membership_.self());
+  const auto own = rank(finding.generation, store_.find(finding.key)->original, membership_.self());
   const auto outranks = [&](const Holder& it) { return !it.outgoing && rank_of(it) > own; };
   return std::ranges::count_if(finding.holders, outranks) >= 2 &&
          loop_.now() <= result.asked_at + tuning::kReplicaAnswerLifetime;

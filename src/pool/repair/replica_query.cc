@@ -17,9 +17,13 @@ void add_reply(QueryResult& result, const Scrub& scrub, PoolNodeId peer, const p
     Finding& finding = result.findings[i];
     const Answer& answer = said.answers(i);
     finding.dead = finding.dead || answer.dead();
-    if (answer.held() && (answer.damage() == 0 || answer.damage() == scrub.damage(finding.key))) {
-      finding.holders.push_back({decode(peer, reply.inventory_version()), answer.original(),
-                                 answer.outgoing(), answer.damage() == 0});
+    if (!answer.held()) continue;
+    const Serial generation = decode(answer.generation());
+    if (generation < finding.generation) {
+      finding.behind = peer;
+    } else if (answer.damage() == 0 || answer.damage() == scrub.damage(finding.key)) {
+      finding.holders.push_back({decode(peer, reply.inventory_version()), generation,
+                                 answer.original(), answer.outgoing(), answer.damage() == 0});
     }
   }
 }
@@ -31,7 +35,10 @@ Task<QueryResult> ReplicaQuery::ask(std::vector<SegmentKey> keys) {
   pb::Request request;
   for (const SegmentKey key : keys) {
     *request.mutable_replica_query()->add_keys() = encode(key);
-    result.findings.push_back({.key = key, .dead = state_.proves_dead(key)});
+    const auto own = state_.segments().find(key);
+    const Serial generation = own == state_.segments().end() ? Serial{} : own->second.generation;
+    result.findings.push_back(
+        {.key = key, .generation = generation, .dead = state_.proves_dead(key)});
   }
   const std::vector<PoolNodeId> asked = peers_.reachable();
   const std::vector<pb::Reply> replies = co_await peers_.call_all(asked, request);
@@ -62,6 +69,7 @@ Answer ReplicaReporter::answer_for(SegmentKey key) const {
   const StoredSegment* segment = store_.find(key);
   if (!segment || scrub_.awaits_check(key)) return answer;
   answer.set_held(true);
+  *answer.mutable_generation() = encode(segment->generation);
   answer.set_original(segment->original);
   answer.set_outgoing(rebalancer_.contains(key));
   answer.set_damage(scrub_.damage(key));

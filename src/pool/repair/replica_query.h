@@ -15,6 +15,7 @@ namespace tierswap {
 
 struct Holder {
   InventoryVersion version;
+  Serial generation;
   bool original = false;
   bool outgoing = false;
   bool whole = false;  // It knows of no bad block in its copy.
@@ -22,8 +23,11 @@ struct Holder {
 
 struct Finding {
   SegmentKey key;
-  bool dead = false;            // Some catalog, here or elsewhere, proves it.
-  std::vector<Holder> holders;  // Of a copy that is whole, or has just the same holes as ours.
+  Serial generation;  // Of this node's copy, when it asked.
+  bool dead = false;  // Some catalog, here or elsewhere, proves it.
+  // Of a copy of no lower generation that is whole, or has just the same holes as ours.
+  std::vector<Holder> holders;
+  std::optional<PoolNodeId> behind;  // A node whose copy has missed a refill.
 };
 
 struct QueryResult {

@@ -80,7 +80,12 @@ Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key) {
   auto read = co_await store_.read(key, {.length = segment.bytes});
   if (failed_with(read, Code::not_found)) co_return fail(read);
 
+  // A refill makes right bytes look wrong. It has verified the segment itself, just before.
+  const auto is_as_it_was = [&] { return store_.is_at_rest(key, segment.generation); };
+  if (!is_as_it_was()) co_return fail(Code::conflict, "the segment is being refilled");
+
   pb::PutSegment copy;
+  *copy.mutable_generation() = encode(segment.generation);
   Bytes& data = *copy.mutable_data() = read ? std::move(*read) : Bytes(segment.bytes, '\0');
   bool met_bad_bytes = false;
   for (size_t block = 0; block < segment.blocks.size(); ++block) {
@@ -100,6 +105,7 @@ Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key) {
     }
   }
   if (!store_.find(key)) co_return fail(Code::not_found);
+  if (!is_as_it_was()) co_return fail(Code::conflict, "the segment is being refilled");
   note_checked(key, met_bad_bytes, damage_of(copy));
   co_return copy;
 }
@@ -114,10 +120,9 @@ Task<std::optional<Bytes>> Scrub::mend_block(SegmentKey key, StoredSegment segme
   for (const PoolNodeId peer : peers_.reachable()) {
     const pb::Reply reply = co_await peers_.call(peer, request);
     if (!reply.has_data() || !SegmentStore::is_right(segment, block, reply.data())) continue;
-    const StoredSegment* still_here = store_.find(key);
-    if (!still_here) break;
+    if (!store_.is_at_rest(key, segment.generation)) break;
     rare_path<"scrub: a block was mended">();
-    store_.rewrite(*still_here, block, reply.data());
+    store_.rewrite(*store_.find(key), block, reply.data());
     co_await journal_.durable();
     co_return reply.data();
   }

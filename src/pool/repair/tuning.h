@@ -11,7 +11,7 @@ namespace tierswap::tuning {
 // partition then copies nothing.
 constexpr Duration kRepairAfter = 10s;
 // How often a node looks for work, unless a change of a peer wakes it sooner.
-constexpr Duration kRepairCheckInterval = 1s;
+constexpr Duration kRepairCheckInterval = 250ms;
 // Between two passes over the store, so that a repair which cannot succeed does not spin.
 constexpr Duration kRepairPassDelay = 200ms;
 // How often repaired copies are checked for being third copies, if no node's return prompts it.
@@ -25,7 +25,7 @@ constexpr size_t kRepairSegmentsPerYield = 256;
 constexpr Duration kPeerReconnectTime = 2s;
 // For how long after a query a node may delete a third copy because of the answers. A node that
 // starts to give copies away first waits twice this long (journal/021).
-constexpr Duration kReplicaAnswerLifetime = 1s;
+constexpr Duration kReplicaAnswerLifetime = 250ms;
 
 // ---- Copying ----
 
@@ -55,7 +55,7 @@ constexpr Duration kDamagedSegmentRetryDelay = 2s;
 
 // Segments are moved once one node has been fuller than another by this fraction of its capacity
 // for this long. The peers' figures are up to half a second old, so a pool that fills fast only
-// seems uneven.
+// seems uneven. They are moved at once while an owner finds no room.
 constexpr double kMaxFullnessGap = 0.05;
 constexpr Duration kRebalanceAfter = 3s;
 // Segments that were chosen to move stay chosen for this long, and for this many repair passes. One

@@ -11,6 +11,13 @@ namespace {
 constexpr uint64_t kBytesPerEntry = 64;
 constexpr uint64_t kBytesPerBlock = 9;
 constexpr uint64_t kBytesPerMember = 320;
+constexpr uint64_t kBytesPerGeneration = 16;  // Beyond what kBytesPerEntry has to spare.
+constexpr uint64_t kBytesPerMaskedRange = 8;
+
+uint64_t bytes_from_refills(const StoredSegment& segment) {
+  if (segment.generation == Serial{}) return 0;
+  return kBytesPerGeneration + segment.masked.size() * kBytesPerMaskedRange;
+}
 
 // The entry after `cursor`, which moves on to it.
 template <class Key, class Value>
@@ -96,14 +103,17 @@ void PoolState::apply(ByteView encoded) {
 }
 
 void PoolState::add_segment(const pb::StoredSegment& encoded) {
-  const auto [added, is_new] = segments_.emplace(decode(encoded.key()), decode(encoded));
-  if (is_new) blocks_ += added->second.blocks.size();
+  StoredSegment& segment = segments_[decode(encoded.key())];
+  const StoredSegment former = std::exchange(segment, decode(encoded));
+  blocks_ += segment.blocks.size() - former.blocks.size();
+  refill_bytes_ += bytes_from_refills(segment) - bytes_from_refills(former);
 }
 
 void PoolState::drop_segment(SegmentKey key) {
   const auto gone = segments_.extract(key);
   if (!gone) return;
   blocks_ -= gone.mapped().blocks.size();
+  refill_bytes_ -= bytes_from_refills(gone.mapped());
   if (on_drop_) on_drop_(key, gone.mapped());
 }
 
@@ -192,7 +202,7 @@ uint64_t PoolState::checkpoint_bytes() const {
                            retired_hosts_.size() + progress_.size() + peer_counters_.size() +
                            reboot_gaps_.gaps_size() + counter_sync_.heard_directly_size();
   return entries * kBytesPerEntry + checkpoint_bytes_for(segments_.size(), blocks_) +
-         catalog_bytes_ + members_.size() * kBytesPerMember;
+         refill_bytes_ + catalog_bytes_ + members_.size() * kBytesPerMember;
 }
 
 }  // namespace tierswap

@@ -86,6 +86,7 @@ class PoolState : public Journaled {
 
   uint64_t own_changes_ = 0;
   uint64_t blocks_ = 0;
+  uint64_t refill_bytes_ = 0;  // What generations and masks add to a checkpoint.
   uint64_t catalog_bytes_ = 0;
   DropHandler on_drop_;
 

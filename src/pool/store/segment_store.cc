@@ -3,16 +3,10 @@
 #include <algorithm>
 #include <bit>
 
-#include "format/checksum.h"
 #include "io/salvage.h"
 #include "pool/store/changes.h"
 
 namespace tierswap {
-namespace {
-
-uint32_t block_checksum(ByteView data) { return static_cast<uint32_t>(checksum(data)); }
-
-}  // namespace
 
 uint64_t pool_extent_bytes(uint64_t disk_bytes) {
   if (disk_bytes < 32 * kMiB) return 4 * kKiB;  // Its reserve has no room for large segments.
@@ -31,7 +25,10 @@ void SegmentStore::claim_extents() {
 Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool original) {
   const SegmentKey key{owner, decode(put.name())};
   const ByteView data = put.data();
-  if (present_.contains(key) || dropping_.contains(key)) {
+  const StoredSegment* former = find(key);
+  const bool replaces = former && former->generation < decode(put.generation()) &&
+                        put.holes().empty() && !changing_.contains(key);
+  if (!replaces && (present_.contains(key) || dropping_.contains(key) || changing_.contains(key))) {
     return fail(Code::conflict, "this node has a segment of that name already");
   }
   const uint64_t block_bytes = journal_.extent_bytes();
@@ -43,7 +40,9 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool origin
   }
   StoredSegment segment{.bytes = static_cast<uint32_t>(data.size()),
                         .original = original,
-                        .had_holes = !put.holes().empty()};
+                        .had_holes = !put.holes().empty(),
+                        .generation = decode(put.generation())};
+  if (replaces) drop(key);
   for (uint64_t offset = 0; offset < data.size(); offset += block_bytes) {
     const std::optional<ExtentId> extent = journal_.allocate();
     if (!extent) broken("a free extent can be allocated");
@@ -81,7 +80,7 @@ void SegmentStore::drop(SegmentKey key) {
 
 void SegmentStore::forget(SegmentKey key, const StoredSegment& segment) {
   for (const StoredSegment::Block& block : segment.blocks) journal_.release(block.extent);
-  dropping_.erase(key);
+  dropping_.erase(dropping_.find(key));
   usage_[key.owner].bytes -= space_for(segment.bytes);
   --usage_[key.owner].segments;
   used_ -= space_for(segment.bytes);
@@ -93,8 +92,15 @@ const StoredSegment* SegmentStore::find(SegmentKey key) const {
   return found == state_.segments().end() || dropping_.contains(key) ? nullptr : &found->second;
 }
 
-bool SegmentStore::is_pending(SegmentKey key) const {
-  return present_.contains(key) && !state_.segments().contains(key);
+bool SegmentStore::is_pending(SegmentKey key) const { return present_.contains(key) && !find(key); }
+
+bool SegmentStore::is_at_rest(SegmentKey key, Serial generation) const {
+  const StoredSegment* segment = find(key);
+  return segment && segment->generation == generation && !changing_.contains(key);
+}
+
+void SegmentStore::set_changing(SegmentKey key, bool changing) {
+  changing ? void(changing_.insert(key)) : void(changing_.erase(key));
 }
 
 std::vector<Serial> SegmentStore::names_of(OwnerId owner) const {
@@ -119,6 +125,7 @@ Task<Result<Bytes>> SegmentStore::read(SegmentKey key, ByteRange range) {
     co_return fail(Code::invalid, "the read goes past the segment's end");
   }
   const std::vector<ByteRange> runs = on_disk(*segment, range);
+  const StoredSegment mask{.masked = segment->masked};
   std::vector<Future<Result<Bytes>>> reads;
   for (const ByteRange run : runs) reads.push_back(nvm_.read(run.offset, run.length));
   Bytes data;
@@ -130,6 +137,7 @@ Task<Result<Bytes>> SegmentStore::read(SegmentKey key, ByteRange range) {
   // If it was dropped meanwhile, its extents may hold another owner's bytes by now.
   segment = find(key);
   if (!segment || on_disk(*segment, range) != runs) co_return fail(Code::not_found);
+  mask.apply_mask(range.offset, data);
   co_return data;
 }
 
@@ -163,6 +171,7 @@ Task<Result<Bytes>> SegmentStore::salvage_block(SegmentKey key, size_t block) {
       co_await salvage(nvm_, journal_.offset_of(extent), range_of(*segment, block).length);
   segment = find(key);
   if (!segment || segment->blocks[block].extent != extent) co_return fail(Code::not_found);
+  segment->apply_mask(range_of(*segment, block).offset, read.bytes);
   co_return std::move(read.bytes);
 }
 

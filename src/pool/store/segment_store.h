@@ -1,8 +1,8 @@
 // The segments on this node's disk. An addition or a drop is *pending* at first. It is durable, and
 // shows in the PoolState, after the journal's next commit.
 //
-// Invariants: a segment's bytes never change. Its space counts as used from when it is added until
-// its drop is durable. Dropping needs no space.
+// Invariants: a segment's bytes change only with its generation, and that only rises. Its space
+// counts as used from when it is added until its drop is durable. Dropping needs no space.
 #pragma once
 
 #include <set>
@@ -15,13 +15,6 @@ namespace tierswap {
 // Small, so that rounding a segment up wastes little; larger on a large disk, to bound the index.
 uint64_t pool_extent_bytes(uint64_t disk_bytes);
 
-struct ByteRange {
-  uint64_t offset = 0;
-  uint64_t length = 0;
-
-  bool operator==(const ByteRange&) const = default;
-};
-
 class SegmentStore {
  public:
   SegmentStore(Nvm& nvm, Journal& journal, PoolState& state)
@@ -30,7 +23,8 @@ class SegmentStore {
   // Called just before the journal starts. Until then only read() may be used.
   void claim_extents();
 
-  // `conflict`: it is here already, if only pending or being dropped.
+  // `conflict`: it is here already, if only pending or being dropped. But a copy without holes
+  // replaces one of a lower generation, in the same commit.
   Result<> add(OwnerId owner, const pb::PutSegment& put, bool original);
   void drop(SegmentKey key);
   void on_drop(std::function<void(SegmentKey)> callback) { on_drop_ = std::move(callback); }
@@ -42,10 +36,15 @@ class SegmentStore {
   // Durable, and not being dropped. The pointer is valid until the caller next waits.
   const StoredSegment* find(SegmentKey key) const;
   bool is_pending(SegmentKey key) const;
+  // Whether it is found with this generation, and no refill is about to change that.
+  bool is_at_rest(SegmentKey key, Serial generation) const;
+  void set_changing(SegmentKey key, bool changing);  // For SegmentRefill.
   std::vector<Serial> names_of(OwnerId owner) const;
   std::optional<SegmentKey> first_after(std::optional<SegmentKey> key) const;
 
   // Does not verify the bytes, and never waits for a commit. `corrupt`: the disk cannot read it.
+  // The live records of the generation at the call are right. The other bytes may be of a later
+  // one.
   Task<Result<Bytes>> read(SegmentKey key, ByteRange range);
 
   // For checking and mending, block by block. The segment must be one that find() finds.
@@ -53,6 +52,7 @@ class SegmentStore {
   // As read(), but a sector that cannot be read comes back as zeros. It fails only with
   // `not_found`.
   Task<Result<Bytes>> salvage_block(SegmentKey key, size_t block);
+  std::vector<ByteRange> on_disk(const StoredSegment& segment, ByteRange range) const;
   static bool is_right(const StoredSegment& segment, size_t block, ByteView data);
   void rewrite(const StoredSegment& segment, size_t block, ByteView data);
 
@@ -68,7 +68,6 @@ class SegmentStore {
   };
 
   void count_in(OwnerId owner, uint64_t segment_bytes);
-  std::vector<ByteRange> on_disk(const StoredSegment& segment, ByteRange range) const;
   bool is_block(const pb::Hole& hole, uint64_t segment_bytes) const;
   void forget(SegmentKey key, const StoredSegment& segment);
 
@@ -76,7 +75,9 @@ class SegmentStore {
   Journal& journal_;
   PoolState& state_;
   std::set<SegmentKey> present_;  // Pending or durable, and not being dropped.
-  std::set<SegmentKey> dropping_;
+  std::multiset<SegmentKey>
+      dropping_;  // A replacement may be dropped before the drop that made way.
+  std::set<SegmentKey> changing_;
   std::map<OwnerId, Usage> usage_;
   uint64_t used_ = 0;
   std::function<void(SegmentKey)> on_drop_;

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "format/checksum.h"
 #include "format/pool.pb.h"
 #include "format/serial.h"
 #include "journal/journal.h"
@@ -28,6 +29,15 @@ inline pb::SegmentKey encode(SegmentKey key) {
   return encoded;
 }
 
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+
+  bool operator==(const ByteRange&) const = default;
+};
+
+inline uint32_t block_checksum(ByteView data) { return static_cast<uint32_t>(checksum(data)); }
+
 // A segment is cut into blocks of one extent each, which need not be adjacent.
 struct StoredSegment {
   struct Block {
@@ -35,10 +45,23 @@ struct StoredSegment {
     uint32_t checksum = 0;
   };
 
+  // Zeroes the masked part of bytes that were read from this offset of the segment.
+  void apply_mask(uint64_t offset, Bytes& data) const {
+    for (const ByteRange range : masked) {
+      const uint64_t from = std::max(offset, range.offset);
+      const uint64_t to = std::min(offset + data.size(), range.offset + range.length);
+      if (from < to) std::fill_n(&data[from - offset], to - from, '\0');
+    }
+  }
+
   uint32_t bytes = 0;
   bool original = false;   // Put here by its owner, not by a repair.
   bool had_holes = false;  // It arrived with bad blocks, and may still have them.
   std::vector<Block> blocks;
+  // With the name, it stands for one content. A higher one has every record of a lower one that is
+  // still live.
+  Serial generation;
+  std::vector<ByteRange> masked;  // See segment_refill.h.
 };
 
 inline StoredSegment decode(const pb::StoredSegment& encoded) {
@@ -47,6 +70,10 @@ inline StoredSegment decode(const pb::StoredSegment& encoded) {
   segment.blocks.reserve(encoded.extents_size());
   for (int i = 0; i < std::min(encoded.extents_size(), encoded.checksums_size()); ++i) {
     segment.blocks.push_back({ExtentId{encoded.extents(i)}, encoded.checksums(i)});
+  }
+  segment.generation = decode(encoded.generation());
+  for (int i = 0; i < std::min(encoded.masked_offsets_size(), encoded.masked_lengths_size()); ++i) {
+    segment.masked.push_back({encoded.masked_offsets(i), encoded.masked_lengths(i)});
   }
   return segment;
 }
@@ -60,6 +87,11 @@ inline pb::StoredSegment encode(SegmentKey key, const StoredSegment& segment) {
   for (const StoredSegment::Block& block : segment.blocks) {
     encoded.add_extents(std::to_underlying(block.extent));
     encoded.add_checksums(block.checksum);
+  }
+  if (segment.generation != Serial{}) *encoded.mutable_generation() = encode(segment.generation);
+  for (const auto [offset, length] : segment.masked) {
+    encoded.add_masked_offsets(offset);
+    encoded.add_masked_lengths(length);
   }
   return encoded;
 }

@@ -1,0 +1,213 @@
+#include "host/mover/demoter.h"
+
+#include <cmath>
+
+#include "format/segment.h"
+#include "host/mover/extent_scan.h"
+#include "host/mover/tuning.h"
+#include "io/gather.h"
+#include "io/yield_budget.h"
+namespace tierswap {
+namespace {
+
+constexpr float kDemoteAll = INFINITY;
+
+// How far `value` has come from `from` to `to`, from 0 to 1.
+double ramp(double value, double from, double to) {
+  return std::clamp((value - from) / (to - from), 0.0, 1.0);
+}
+
+int64_t wanted_spare_bytes(const LocalLog& local, const PoolRoom& pool_room) {
+  const double share = std::lerp(tuning::kMinLocalSpareShare, tuning::kMaxLocalSpareShare,
+                                 ramp(pool_room.slack(), 0, tuning::kRoomyPoolFreeShare));
+  return std::max(std::llround(share * static_cast<double>(local.capacity_bytes())),
+                  2 * static_cast<long long>(local.headroom_bytes()));
+}
+
+}  // namespace
+
+int64_t local_surplus_bytes(const LocalLog& local, const PoolRoom& pool_room) {
+  return local.spare_bytes() - wanted_spare_bytes(local, pool_room);
+}
+
+struct Demoter::Candidate {
+  ExtentId id{};
+  uint32_t bytes = 0;          // Of its pages that are not resident.
+  std::vector<float> warmths;  // Of a sample of them.
+};
+
+Demoter::Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool_room,
+                 BatchUploader& uploader, Refiller& refiller, const Promoter& promoter,
+                 MoverStats& stats)
+    : loop_(loop),
+      index_(index),
+      local_(local),
+      pool_room_(pool_room),
+      uploader_(uploader),
+      refiller_(refiller),
+      promoter_(promoter),
+      stats_(stats),
+      random_(loop.random()) {
+  scope_.spawn(demotion_loop());
+}
+
+void Demoter::hurry() {
+  if (leaving_bytes_ == 0 && can_demote() && !std::exchange(is_hurried_, true))
+    local_.filled().notify();
+}
+
+// The further it falls behind, the less it selects. In a storm it empties whole extents, which are
+// then written in order.
+Task<> Demoter::demotion_loop() {
+  for (;;) {
+    const int64_t lacking = -local_surplus_bytes(local_, pool_room_);
+    const bool is_hurried = std::exchange(is_hurried_, false);
+    const bool is_due = is_hurried || std::cmp_greater(lacking, leaving_bytes_);
+    if (is_due && can_demote() &&
+        extents_in_memory_ < tuning::kMaxDemotionBytes / local_.extent_bytes()) {
+      const double behind = static_cast<double>(lacking) /
+                            static_cast<double>(wanted_spare_bytes(local_, pool_room_));
+      const double haste =
+          is_hurried ? 1 : ramp(behind, tuning::kBehindToHasten, tuning::kBehindToDemoteAll);
+      Choice choice = co_await choose(std::lerp(tuning::kColdPageShare, 1, haste));
+      if (!choice.extents.empty()) {
+        scope_.spawn(demote(std::move(choice)));
+        continue;
+      }
+      if (extents_in_memory_ == 0) local_.no_progress_timer().note_failure();
+    }
+    co_await local_.filled().wait(is_due ? loop_.now() + tuning::kDemoterRetryDelay : kNever);
+  }
+}
+
+uint64_t Demoter::batch_bytes() const {
+  return std::clamp<uint64_t>(local_.nvm_bytes() / tuning::kDemotionBatchDivisor,
+                              local_.extent_bytes(), tuning::kMaxDemotionBatchBytes);
+}
+
+// It looks at a bounded sample, so its work does not grow with the tier.
+Task<Demoter::Choice> Demoter::choose(double cold_share) {
+  std::map<ExtentId, Candidate> candidates;
+  std::vector<float> warmths;
+  YieldBudget yield_budget(loop_);
+  const std::vector<LocalLog::Extent>& closed = local_.closed();
+  for (size_t i = 0; i < std::min(tuning::kDemoterCandidates, closed.size()); ++i) {
+    const LocalLog::Extent& extent =
+        closed[closed.size() <= tuning::kDemoterCandidates ? i : random_() % closed.size()];
+    if (excluded_.contains(extent.id) || candidates.contains(extent.id)) continue;
+    const Candidate& candidate = candidates[extent.id] = inspect(extent);
+    warmths.insert(warmths.end(), candidate.warmths.begin(), candidate.warmths.end());
+    if (!local_.has_waiting_writers()) co_await yield_budget.step();
+  }
+
+  // Even if everything is to leave, the coldest extents go first.
+  const auto warmth_at = [&warmths](double share) {
+    if (warmths.empty() || share >= 1) return kDemoteAll;
+    const auto nth =
+        warmths.begin() + static_cast<long>(share * static_cast<double>(warmths.size()));
+    std::ranges::nth_element(warmths, nth);
+    return std::nextafter(*nth, kDemoteAll);
+  };
+  const auto bytes_below = [](const Candidate& candidate, float warmth, double prior) {
+    const auto cold = std::ranges::count_if(candidate.warmths, [=](float w) { return w < warmth; });
+    return candidate.bytes * (static_cast<double>(cold) + prior) /
+           static_cast<double>(candidate.warmths.size() + 1);
+  };
+  const float cold = warmth_at(tuning::kColdPageShare);
+  std::multimap<double, const Candidate*, std::greater<>> coldest_first;
+  for (const auto& [id, candidate] : candidates) {
+    if (candidate.bytes > 0)
+      coldest_first.emplace(bytes_below(candidate, cold, tuning::kColdPageShare), &candidate);
+  }
+  Choice choice{.min_warmth_to_stay = warmth_at(cold_share)};
+  for (const auto& [cold_bytes, candidate] : coldest_first) {
+    const auto bytes = std::lround(bytes_below(*candidate, choice.min_warmth_to_stay, cold_share));
+    if (!choice.extents.empty() && choice.bytes + bytes / 2 > batch_bytes()) break;
+    choice.extents.push_back(candidate->id);
+    choice.bytes += bytes;
+  }
+  co_return choice;
+}
+
+Demoter::Candidate Demoter::inspect(const LocalLog::Extent& extent) {
+  Candidate candidate{extent.id, index_.live_bytes(extent.id) - index_.cached_bytes(extent.id)};
+  const Time now = loop_.now();
+  for (const auto [id, page] : extent.sample) {
+    VmState* vm = index_.find(id);
+    const PageLocation location = vm ? vm->table.get(page).location : PageLocation::zero();
+    if (location.is_local() && location.extent() == extent.id && !vm->table.is_in_guest(page))
+      candidate.warmths.push_back(vm->warmth(page, now));
+  }
+  return candidate;
+}
+
+Task<> Demoter::demote(Choice choice) {
+  leaving_bytes_ += choice.bytes;
+  extents_in_memory_ += choice.extents.size();
+  excluded_.insert(choice.extents.begin(), choice.extents.end());
+  MoveBatch batch;
+  std::vector<Task<Done>> collecting;
+  for (const ExtentId extent : choice.extents) {
+    collecting.push_back(collect_cold(extent, choice.min_warmth_to_stay, batch));
+  }
+  co_await gather(std::move(collecting));
+
+  const uint64_t written = co_await store_in_pool(batch.records);
+  for (const MovedRecord& record : batch.records) {
+    const VmState* vm = index_.find(record.ref.vm);
+    if (vm && vm->table.get(record.ref.page).location.in_pool() &&
+        promoter_.promoted_recently(record.from.version))
+      stats_.pingpong_bytes += 2 * record.bytes.size();
+  }
+  stats_.demoted_bytes += 2 * written;
+  const bool had_candidates = !batch.records.empty();
+  batch = {};
+  if (written > 0) {
+    local_.no_progress_timer().note_progress();
+  } else {
+    local_.no_progress_timer().note_failure();
+    if (had_candidates) co_await loop_.sleep(tuning::kDemoterRetryDelay);
+  }
+  leaving_bytes_ -= choice.bytes;
+  extents_in_memory_ -= choice.extents.size();
+  local_.filled().notify();
+  // Extents that had nothing to give are skipped for a while, so that others are tried.
+  if (!had_candidates) co_await loop_.sleep(tuning::kCleanerIdleDelay);
+  for (const ExtentId extent : choice.extents) excluded_.erase(extent);
+}
+
+// Returns the bytes of one copy. If the holes take most of the records, the rest stay local for
+// now. So do those that would make a new segment waste most of a block.
+Task<uint64_t> Demoter::store_in_pool(std::vector<MovedRecord> records) {
+  uint64_t written = 0;
+  records = co_await refiller_.refill(std::move(records), written);
+  uint64_t bytes = bytes_of(records) + summary_bytes(records.size());
+  if (bytes <= written || !pool_room_.takes_uploads()) co_return written;
+  const uint64_t block = pool_room_.block_bytes();
+  const uint64_t whole_blocks =
+      bytes >= tuning::kMinBlocksToTrim * block ? bytes - bytes % block : bytes;
+  for (; bytes > whole_blocks; records.pop_back())
+    bytes -= records.back().bytes.size() + summary_bytes(1);
+  std::ignore = co_await uploader_.upload(records, loop_.now(), false, written);
+  co_return written;
+}
+
+// A record that fails its check is left to the cleaner.
+Task<Done> Demoter::collect_cold(ExtentId extent, float min_warmth_to_stay, MoveBatch& batch) {
+  const ByteView image = batch.keep(co_await local_.read(extent));
+  const Time now = loop_.now();
+  YieldBudget yield_budget(loop_);
+  for (const MovedRecord& record : co_await find_live_records(loop_, index_, extent, image)) {
+    co_await yield_budget.step();
+    VmState* vm = if_unchanged(index_, record);
+    if (!vm || vm->table.is_in_guest(record.ref.page)) continue;
+    if (vm->warmth(record.ref.page, now) >= min_warmth_to_stay) continue;
+    // A promoted page has a minimum stay, which only the need for room cuts short.
+    if (min_warmth_to_stay != kDemoteAll && promoter_.promoted_recently(record.from.version))
+      continue;
+    if (is_authentic(index_, record)) batch.records.push_back(record);
+  }
+  co_return {};
+}
+
+}  // namespace tierswap

@@ -1,0 +1,62 @@
+// Moves the coldest pages from local NVM to the pool, for as long as local NVM has too few spare
+// bytes. The shard owns one, which works in the background on the shard's loop.
+//
+// Local NVM and the pool are one budget. Spare bytes make either tier cheaper to reuse, but a page
+// in the pool takes twice the room. So the fuller the pool is, the fuller every host runs its own
+// disk, and a host whose pages fit there leaves the pool to the others.
+#pragma once
+
+#include "host/mover/promoter.h"
+#include "host/mover/refiller.h"
+
+namespace tierswap {
+
+// How many spare bytes local NVM has beyond those that it should. Negative if pages must leave.
+int64_t local_surplus_bytes(const LocalLog& local, const PoolRoom& pool_room);
+
+class Demoter {
+ public:
+  Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool_room,
+          BatchUploader& uploader, Refiller& refiller, const Promoter& promoter, MoverStats& stats);
+
+  bool can_demote() const {
+    return pool_room_.takes_uploads() || (pool_room_.is_reachable() && refiller_.has_holes());
+  }
+  // Swap-outs wait, and the cleaner finds no room. Whole extents are then demoted, however many
+  // bytes seem to be spare.
+  void hurry();
+
+ private:
+  // The extents to take pages from, and how warm a page must be to stay.
+  struct Choice {
+    std::vector<ExtentId> extents;
+    float min_warmth_to_stay = 0;
+    uint64_t bytes = 0;  // An estimate of what leaves.
+  };
+  struct Candidate;
+
+  Task<> demotion_loop();
+  uint64_t batch_bytes() const;
+  Task<Choice> choose(double cold_share);
+  Candidate inspect(const LocalLog::Extent& extent);
+  Task<> demote(Choice choice);
+  Task<uint64_t> store_in_pool(std::vector<MovedRecord> records);
+  Task<Done> collect_cold(ExtentId extent, float min_warmth_to_stay, MoveBatch& batch);
+
+  Loop& loop_;
+  Index& index_;
+  LocalLog& local_;
+  const PoolRoom& pool_room_;
+  BatchUploader& uploader_;
+  Refiller& refiller_;
+  const Promoter& promoter_;
+  MoverStats& stats_;
+  std::minstd_rand random_;
+  bool is_hurried_ = false;
+  uint64_t leaving_bytes_ = 0;
+  size_t extents_in_memory_ = 0;
+  std::set<ExtentId> excluded_;  // Those being demoted from, and those that are skipped for a while.
+  Scope scope_;
+};
+
+}  // namespace tierswap

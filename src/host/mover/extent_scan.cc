@@ -1,0 +1,56 @@
+#include "host/mover/extent_scan.h"
+
+#include "base/rare_path.h"
+#include "format/plain.h"
+#include "io/yield_budget.h"
+
+namespace tierswap {
+namespace {
+
+// Between live records lie the remains of any number of dead ones, so every aligned offset there is
+// tried as a header. The page table confirms a real one.
+Task<std::vector<MovedRecord>> live_by_headers(Loop& loop, Index& index, ExtentId extent,
+                                               ByteView image) {
+  std::vector<MovedRecord> live;
+  YieldBudget yield_budget(loop);
+  for (size_t offset = 0; offset + sizeof(RecordHeader) <= image.size();
+       offset += kRecordAlignment) {
+    const auto packed_bytes = load<uint32_t>(image.substr(offset));
+    if (packed_bytes == 0 || packed_bytes > kPageSize) continue;
+    co_await yield_budget.step();
+    const auto header = load<RecordHeader>(image.substr(offset));
+    const uint32_t length = record_bytes(packed_bytes);
+    const PageEntry entry{header.version, PageLocation::local(extent, offset, length)};
+    const VmState* vm = index.find(header.vm);
+    if (vm && header.page < vm->table.pages() && vm->table.get(header.page) == entry) {
+      live.push_back({{header.vm, header.page}, entry, image.substr(offset, length)});
+      offset += length - kRecordAlignment;
+    }
+  }
+  co_return live;
+}
+
+// This scans every page table. That is slow, and needed only if a header is damaged.
+std::vector<MovedRecord> live_by_tables(Index& index, ExtentId extent, ByteView image) {
+  rare_path<"mover: an extent's headers are damaged">();
+  std::vector<MovedRecord> live;
+  for (const auto& [id, vm] : index.vms()) {
+    vm.table.for_each([&](PageNo page, PageEntry entry) {
+      const PageLocation location = entry.location;
+      if (!location.is_local() || location.extent() != extent) return;
+      live.push_back({{id, page}, entry, image.substr(location.offset(), location.length())});
+    });
+  }
+  return live;
+}
+
+}  // namespace
+
+Task<std::vector<MovedRecord>> find_live_records(Loop& loop, Index& index, ExtentId extent,
+                                                 ByteView image) {
+  std::vector<MovedRecord> live = co_await live_by_headers(loop, index, extent, image);
+  if (bytes_of(live) < index.live_bytes(extent)) live = live_by_tables(index, extent, image);
+  co_return live;
+}
+
+}  // namespace tierswap

@@ -1,0 +1,262 @@
+#include "host/mover/refiller.h"
+
+#include "base/rare_path.h"
+#include "format/bitmap.h"
+#include "format/segment.h"
+#include "format/serial.h"
+#include "host/index/changes.h"
+#include "host/mover/tuning.h"
+#include "host/pool_client/summary.h"
+#include "io/gather.h"
+
+namespace tierswap {
+namespace {
+
+uint32_t record_room(const Segment& segment) {
+  return segment.bytes - summary_bytes(segment.slots);
+}
+
+uint32_t hole_bytes(const Segment& segment) {
+  const uint32_t free = record_room(segment) - segment.live_bytes;
+  return free - std::min(free, segment.wasted_bytes) + segment.cached_bytes;
+}
+
+struct Hole {
+  uint32_t offset = 0;
+  uint32_t length = 0;
+};
+
+// Adjacent writes become one range.
+void add_writes(const std::map<uint32_t, ByteView>& writes, pb::RefillSegment& refill) {
+  for (uint32_t end = UINT32_MAX; const auto& [offset, bytes] : writes) {
+    if (offset != end) {
+      refill.add_offsets(offset);
+      refill.add_lengths(0);
+    }
+    *refill.mutable_lengths()->rbegin() += bytes.size();
+    *refill.mutable_data() += bytes;
+    end = offset + bytes.size();
+  }
+}
+
+}  // namespace
+
+struct Refiller::Target {
+  struct Placed {
+    MovedRecord record;
+    PageLocation location;
+  };
+
+  // Largest first, each into the smallest hole that it fits. Returns the records that find none.
+  static std::vector<MovedRecord> assign(std::vector<MovedRecord> records,
+                                         std::vector<Target>& targets) {
+    std::multimap<uint32_t, std::pair<Target*, Hole*>> by_length;
+    for (Target& target : targets) {
+      for (Hole& hole : target.holes) by_length.emplace(hole.length, std::pair(&target, &hole));
+    }
+    std::ranges::sort(records, std::greater(), [](const auto& it) { return it.bytes.size(); });
+    std::erase_if(records, [&](const MovedRecord& record) {
+      const uint32_t length = record.bytes.size();
+      auto best = by_length.lower_bound(length);
+      while (best != by_length.end() && best->second.first->free_slots.empty())
+        best = by_length.erase(best);
+      if (best == by_length.end()) return false;
+      const auto [target, hole] = by_length.extract(best).mapped();
+      target->place(record, *hole);
+      by_length.emplace(hole->length, std::pair(target, hole));
+      return true;
+    });
+    return records;
+  }
+
+  void place(const MovedRecord& record, Hole& hole) {
+    const uint32_t length = record.bytes.size();
+    placed.push_back({record, PageLocation::pool(handle, free_slots.back(), hole.offset, length)});
+    free_slots.pop_back();
+    hole = {hole.offset + length, hole.length - length};
+  }
+
+  SegmentHandle handle{};
+  std::optional<Summary> summary;
+  std::vector<Hole> holes;
+  std::vector<uint32_t> free_slots;
+  std::vector<Placed> placed;
+};
+
+// While the pool has room, a new segment is cheaper, and one that is losing records often empties
+// by itself.
+double Refiller::min_hole_share() const {
+  return std::clamp(tuning::kHoleSharePerFreeShare * pool_.room.slack(), tuning::kMinHoleShare,
+                    1.0);
+}
+
+bool Refiller::has_holes() const {
+  const SegmentTable& segments = index_.segments();
+  return segments.bytes() - segments.live_bytes() + segments.cached_bytes() >
+         static_cast<uint64_t>(tuning::kMinHoleShare / 2 * static_cast<double>(segments.bytes()));
+}
+
+// An empty segment may be on its way to retirement. A fallback has no slot in the summary.
+bool Refiller::is_worth_filling(const Segment& segment) const {
+  return segment.live_bytes > 0 && !segment.is_being_refilled &&
+         loop_.now() >= segment.refill_after && hole_bytes(segment) >= kMaxRecordBytes &&
+         pool_.room.writable_among(segment.holders) >= 2;
+}
+
+// It goes round the segments a bounded number at a time, so its work does not grow with them.
+std::vector<Refiller::Target> Refiller::choose(uint64_t bytes) {
+  SegmentTable& segments = index_.segments();
+  const double min_share = min_hole_share();
+  std::multimap<double, SegmentHandle, std::greater<>> emptiest;
+  auto next = segments.by_name().upper_bound(last_considered_);
+  for (uint64_t left = std::min(tuning::kRefillCandidates, segments.count()); left > 0; --left) {
+    if (next == segments.by_name().end()) next = segments.by_name().begin();
+    const auto [name, handle] = *next++;
+    last_considered_ = name;
+    const Segment& segment = segments.at(handle);
+    const double share = static_cast<double>(hole_bytes(segment)) / segment.bytes;
+    if (share >= min_share && is_worth_filling(segment)) emptiest.emplace(share, handle);
+  }
+  std::vector<Target> targets;
+  for (uint64_t found = 0; const auto& [share, handle] : emptiest) {
+    Segment& segment = segments.at(handle);
+    if (targets.size() == tuning::kMaxRefillTargets) break;
+    if (!targets.empty() && found + hole_bytes(segment) / 2 > bytes) break;
+    found += hole_bytes(segment);
+    segment.is_being_refilled = true;
+    targets.push_back({handle});
+  }
+  return targets;
+}
+
+Task<std::vector<MovedRecord>> Refiller::refill(std::vector<MovedRecord> records,
+                                                uint64_t& written) {
+  std::vector<Target> targets = choose(bytes_of(records));
+  if (targets.empty()) co_return records;
+  std::vector<Task<Done>> reading;
+  for (Target& target : targets) reading.push_back(read_owners(target));
+  co_await gather(std::move(reading));
+  co_await drop_copies(targets);
+
+  for (Target& target : targets) find_holes(target);
+  if (co_await make_holes_final()) {
+    std::erase_if(records, [this](const MovedRecord& it) { return !if_unchanged(index_, it); });
+    records = Target::assign(std::move(records), targets);
+  }
+  std::vector<Task<bool>> filling;
+  for (Target& target : targets) filling.push_back(fill(target));
+  const std::vector<bool> filled = co_await gather(std::move(filling));
+  for (size_t i = 0; i < targets.size(); ++i) {
+    for (const Target::Placed& placed : targets[i].placed) {
+      filled[i] ? void(written += placed.record.bytes.size()) : records.push_back(placed.record);
+    }
+  }
+  co_return records;
+}
+
+Task<Done> Refiller::read_owners(Target& target) {
+  const Segment& segment = index_.segments().at(target.handle);
+  auto summary = co_await read_summary(pool_.reader, target.handle, segment, segment.current,
+                                       loop_.now() + tuning::kRefillStepTimeout);
+  if (summary) target.summary = std::move(*summary);
+  co_return {};
+}
+
+Task<> Refiller::drop_copies(const std::vector<Target>& targets) {
+  std::vector<PageRef> copies;
+  for (const Target& target : targets) {
+    if (!target.summary) continue;
+    for (const auto& [ref, entry] : target.summary->owners) {
+      const VmState* vm = if_unchanged(index_, {ref, entry});
+      if (vm && vm->table.is_in_guest(ref.page)) copies.push_back(ref);
+    }
+  }
+  if (!copies.empty()) co_await writer_.drop_copies(std::move(copies));
+}
+
+// A slot that a waiting change withholds stays too, even if its page has moved on. If that change
+// is given up, the refusal log tells a recovery that the slot is current.
+void Refiller::find_holes(Target& target) {
+  if (!target.summary) return;
+  const Segment& segment = index_.segments().at(target.handle);
+  std::map<uint32_t, uint32_t> staying = {{record_room(segment), 0}};
+  Bytes used_slots;
+  uint32_t live_bytes = 0;
+  for (const auto& [ref, entry] : target.summary->owners) {
+    const VmState* vm = index_.find(ref.vm);
+    const bool is_live = vm && ref.page < vm->table.pages() && vm->table.get(ref.page) == entry;
+    if (!is_live && !segment.withheld.contains(entry.location.slot())) continue;
+    staying[entry.location.offset()] = entry.location.length();
+    set_bit(used_slots, entry.location.slot());
+    if (is_live) live_bytes += entry.location.length();
+  }
+  // A fallback is live too, and keeps the whole segment as it is.
+  if (live_bytes != segment.live_bytes) return;
+
+  for (uint32_t begin = 0; const auto [offset, length] : staying) {
+    if (begin < offset) target.holes.push_back({begin, offset - begin});
+    begin = std::max(begin, offset + length);
+  }
+  for (uint32_t slot = segment.slots; slot-- > 0;) {
+    if (!test_bit(used_slots, slot) && !segment.withheld.contains(slot))
+      target.free_slots.push_back(slot);
+  }
+}
+
+Task<bool> Refiller::make_holes_final() {
+  const Time deadline = loop_.now() + tuning::kRefillStepTimeout;
+  Future<> later_commit = index_writer_.durable();
+  if (!co_await pool_.catalog.publish(deadline)) co_return false;
+  co_await later_commit;
+  co_return co_await progress_.record(deadline);
+}
+
+Task<bool> Refiller::fill(Target& target) {
+  if (target.placed.empty() || !target.summary) {
+    release(target, false);
+    co_return false;
+  }
+  const Segment& segment = index_.segments().at(target.handle);
+  std::deque<Bytes> slots;
+  std::map<uint32_t, ByteView> writes;
+  for (const auto& [record, location] : target.placed) {
+    writes[location.offset()] = record.bytes;
+    writes[record_room(segment) + summary_bytes(location.slot())] = slots.emplace_back(
+        encode_slot(segment.name, location.slot(), location.offset(), record.bytes));
+  }
+  pb::RefillSegment refill;
+  *refill.mutable_base() = encode(target.summary->generation);
+  add_writes(writes, refill);
+  const Result<Serial> generation = co_await pool_.uploader.refill(segment, std::move(refill));
+  if (generation) {
+    rare_path<"mover: a segment is refilled">();
+    Segment refilled{segment.name, segment.bytes, segment.slots, *generation};
+    pb::HostChange change;
+    add_segment(change, target.handle, refilled);
+    index_writer_.append(change);
+    for (const auto& [record, location] : target.placed)
+      switch_page(index_, index_writer_, record, location);
+    co_await index_writer_.durable();
+  } else {
+    rare_path<"mover: a refill fails">();
+  }
+  release(target, generation.has_value());
+  co_return generation.has_value();
+}
+
+void Refiller::release(const Target& target, bool was_filled) {
+  Segment& segment = index_.segments().at(target.handle);
+  segment.is_being_refilled = false;
+  if (segment.live_bytes == 0) index_.segments().mark_changed(segment.name);
+  if (!was_filled) {
+    segment.refill_after = loop_.now() + tuning::kRefillRetryDelay;
+    return;
+  }
+  segment.demoted_at = loop_.now();
+  segment.wasted_bytes = 0;
+  for (const Hole hole : target.holes) {
+    segment.wasted_bytes += target.free_slots.empty() ? hole.length : hole.length % kMaxRecordBytes;
+  }
+}
+
+}  // namespace tierswap

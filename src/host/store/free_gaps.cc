@@ -1,0 +1,66 @@
+#include "host/store/free_gaps.h"
+
+#include <algorithm>
+
+namespace tierswap {
+
+SectorEdges Gap::edges_for(uint32_t length) const {
+  const bool reaches_last_sector = round_up(begin + length, kSectorSize) >= end;
+  return {before, reaches_last_sector ? ByteView(after) : ByteView()};
+}
+
+void Gap::fill(ByteView record) {
+  begin += record.size();
+  const uint32_t in_sector = begin % kSectorSize;
+  if (record.size() < in_sector) {
+    before += record;
+  } else {
+    before = record.substr(record.size() - in_sector);
+  }
+}
+
+std::vector<Gap> gaps_between(ExtentId extent, ByteView image, std::vector<Occupied> occupied) {
+  std::ranges::sort(occupied, {}, &Occupied::offset);
+  occupied.push_back({static_cast<uint32_t>(image.size()), 0});
+  std::vector<Gap> gaps;
+  uint32_t begin = 0;
+  for (const auto [end, length] : occupied) {
+    if (begin < end) {
+      const uint32_t sectors_end = round_up(end, kSectorSize);
+      gaps.push_back(
+          {.extent = extent,
+           .begin = begin,
+           .end = end,
+           .before = Bytes(image.substr(begin - begin % kSectorSize, begin % kSectorSize)),
+           .after = Bytes(image.substr(end, sectors_end - end))});
+      begin = sectors_end;
+    }
+    begin = std::max(begin, end + length);
+  }
+  return gaps;
+}
+
+std::optional<Gap> FreeGaps::take(uint32_t length) {
+  const auto best = by_size_.lower_bound(length);
+  if (best == by_size_.end()) return {};
+  return std::move(by_size_.extract(best).mapped());
+}
+
+std::vector<Gap> FreeGaps::take_all_of(ExtentId extent) {
+  std::vector<Gap> taken;
+  for (auto at = by_size_.begin(); at != by_size_.end();) {
+    const auto here = at++;
+    if (here->second.extent == extent) taken.push_back(std::move(by_size_.extract(here).mapped()));
+  }
+  return taken;
+}
+
+uint64_t FreeGaps::room_for(uint32_t length, uint64_t enough) const {
+  uint64_t room = 0;
+  for (auto at = by_size_.lower_bound(length); at != by_size_.end() && room < enough; ++at) {
+    room += usable_bytes(at->second, length);
+  }
+  return room;
+}
+
+}  // namespace tierswap

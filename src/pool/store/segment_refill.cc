@@ -1,0 +1,99 @@
+#include "pool/store/segment_refill.h"
+
+#include "pool/store/changes.h"
+
+namespace tierswap {
+namespace {
+
+bool is_well_formed(const pb::RefillSegment& request, uint64_t segment_bytes) {
+  if (request.offsets_size() != request.lengths_size() || request.generation().count() == 0)
+    return false;
+  uint64_t end = 0;
+  uint64_t bytes = 0;
+  for (int i = 0; i < request.offsets_size(); ++i) {
+    if (request.offsets(i) < end) return false;
+    end = uint64_t{request.offsets(i)} + request.lengths(i);
+    bytes += request.lengths(i);
+  }
+  return end <= segment_bytes && bytes == request.data().size();
+}
+
+// The owner sets two numbers aside for each refill, and sends the second.
+Serial masked_generation(const pb::RefillSegment& request) {
+  return {Epoch{request.generation().epoch()}, request.generation().count() - 1};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<SegmentRefill>> SegmentRefill::begin(Journal& journal, SegmentStore& store,
+                                                            SegmentKey key,
+                                                            const pb::RefillSegment& request,
+                                                            Bytes image) {
+  const Serial base = decode(request.base());
+  if (!store.is_at_rest(key, base) || masked_generation(request) <= base)
+    return fail(Code::conflict, "this node has another generation of the segment");
+  if (!is_well_formed(request, image.size()))
+    return fail(Code::invalid, "a refill's ranges do not fit its segment");
+  const size_t ranges = store.find(key)->masked.size() + request.offsets_size();
+  if (ranges > 4 * kMaxSegmentSlots || journal.reserve_is_short())
+    return fail(Code::no_space, "the pool node's journal has no room for a refill");
+  return std::unique_ptr<SegmentRefill>(
+      new SegmentRefill(journal, store, key, request, std::move(image)));
+}
+
+// A mask that an earlier, unfinished refill has left is kept, and lifted with this one.
+SegmentRefill::SegmentRefill(Journal& journal, SegmentStore& store, SegmentKey key,
+                             const pb::RefillSegment& request, Bytes image)
+    : journal_(journal),
+      store_(store),
+      key_(key),
+      request_(request),
+      image_(std::move(image)),
+      segment_(*store.find(key)) {
+  store_.set_changing(key_, true);
+  for (int i = 0; i < request.offsets_size(); ++i) {
+    segment_.masked.push_back({request.offsets(i), request.lengths(i)});
+  }
+  segment_.apply_mask(0, image_);
+  commit_generation(masked_generation(request));
+}
+
+Task<Result<>> SegmentRefill::finish() {
+  co_await journal_.durable();
+  if (!store_.find(key_)) co_return fail(Code::not_found, "the segment has been dropped");
+  ByteView data = request_.data();
+  for (int i = 0; i < request_.offsets_size(); data.remove_prefix(request_.lengths(i++))) {
+    data.copy(&image_[request_.offsets(i)], request_.lengths(i));
+  }
+  write_masked_sectors();
+  segment_.masked.clear();
+  commit_generation(decode(request_.generation()));
+  co_await journal_.durable();
+  co_return {};
+}
+
+void SegmentRefill::commit_generation(Serial generation) {
+  segment_.generation = generation;
+  for (size_t block = 0; block < segment_.blocks.size(); ++block) {
+    const auto [offset, length] = store_.range_of(segment_, block);
+    segment_.blocks[block].checksum = block_checksum(ByteView(image_).substr(offset, length));
+  }
+  journal_.append(pool_change::add_segment(key_, segment_));
+}
+
+// The live bytes that share these sectors are written again as they are, so a tear cannot hurt
+// them.
+void SegmentRefill::write_masked_sectors() {
+  std::ranges::sort(segment_.masked, {}, &ByteRange::offset);
+  uint64_t written_to = 0;
+  for (const auto [offset, length] : segment_.masked) {
+    uint64_t at = std::max(written_to, offset - offset % kSectorSize);
+    written_to = std::max(written_to, round_up(offset + length, kSectorSize));
+    for (const ByteRange run : store_.on_disk(segment_, {at, written_to - at})) {
+      journal_.write(run.offset, ByteView(image_).substr(at, run.length));
+      at += run.length;
+    }
+  }
+}
+
+}  // namespace tierswap

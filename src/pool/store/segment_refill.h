@@ -1,0 +1,42 @@
+// Writes an owner's new records into the holes of a segment, in place.
+//
+// A power loss may tear such a write, and its blocks would then pass for damaged. So a refill takes
+// two commits, and each gives the segment a new generation. The first *masks* the holes: from then
+// on they read as zeros, whatever the disk holds. The second writes the records, and lifts the
+// mask. A torn second commit leaves the segment masked, with every live record and checksum right.
+#pragma once
+
+#include "pool/store/segment_store.h"
+
+namespace tierswap {
+
+class SegmentRefill {
+ public:
+  // `image` is the whole segment, verified, and of the generation that the request names as its
+  // base. The request must outlive the result. Nothing has changed if this fails.
+  static Result<std::unique_ptr<SegmentRefill>> begin(Journal& journal, SegmentStore& store,
+                                                      SegmentKey key,
+                                                      const pb::RefillSegment& request,
+                                                      Bytes image);
+  SegmentRefill(const SegmentRefill&) = delete;
+  ~SegmentRefill() { store_.set_changing(key_, false); }
+
+  // Returns once the new generation is durable. It fails only if the segment is dropped meanwhile.
+  Task<Result<>> finish();
+
+ private:
+  SegmentRefill(Journal& journal, SegmentStore& store, SegmentKey key,
+                const pb::RefillSegment& request, Bytes image);
+
+  void commit_generation(Serial generation);
+  void write_masked_sectors();
+
+  Journal& journal_;
+  SegmentStore& store_;
+  SegmentKey key_;
+  const pb::RefillSegment& request_;
+  Bytes image_;
+  StoredSegment segment_;
+};
+
+}  // namespace tierswap

@@ -44,7 +44,7 @@ TEST(DamagedDisk, ABadBitInACommitThatOthersKnowOfCostsOnlyThatPage) {
 TEST(DamagedDisk, AnOverwriteThatIsTornOverAnUnreadableSectorCostsOnlyThatPage) {
   size_t errors = 0;
   for (uint64_t seed = 0; seed < 16; ++seed) {
-    std::optional<uint64_t> last_byte;
+    std::optional<uint64_t> own_byte;
     for (const bool is_torn : {false, true}) {
       Script script(seed);
       script.world.run_for(15s);
@@ -55,10 +55,12 @@ TEST(DamagedDisk, AnOverwriteThatIsTornOverAnUnreadableSectorCostsOnlyThatPage) 
         ASSERT_TRUE(script.world.run(script.write(page)));
         const PageLocation place = script.host.shard().location_of(script.vm().model.id(), page);
         const Extents extents(kMiB, host_extent_bytes(kMiB));
-        last_byte = extents.offset_of(place.extent()) + place.offset() + place.length() - 1;
+        // The record's last sector may hold the start of another.
+        own_byte =
+            extents.offset_of(place.extent()) + place.offset() + place.length() - kSectorSize;
         continue;
       }
-      disk.make_unreadable(*last_byte);
+      disk.make_unreadable(*own_byte);
       {
         Scope writing;
         writing.spawn(
@@ -80,9 +82,10 @@ TEST(DamagedDisk, AnOverwriteThatAKillCutsShortOverAnUnreadableSectorCostsNothin
     script.world.run_for(15s);
     Disk& disk = script.host.computer().disk;
     disk.write_latency = 10ms;
-    bool is_first = true;  // A commit's data comes before its frames.
+    // A commit's data comes before its frames. A record's first sector may hold another's end.
+    bool is_first = true;
     const auto on_write = std::exchange(disk.on_write, [&](const NvmWrite& write) {
-      if (std::exchange(is_first, false)) disk.make_unreadable(write.offset);
+      if (std::exchange(is_first, false)) disk.make_unreadable(write.offset + kSectorSize);
     });
     const PageNo page = script.pages_where(&PageLocation::is_local).front();
     {
@@ -139,18 +142,23 @@ void expect_a_failed_move_to_be_undone(Script& script, const std::vector<PageNo>
 
 TEST(DamagedDisk, APageThatTheLastCommitMovedToABadSectorKeepsItsFormerRecord) {
   Script script;
+  // Half-sized pages with gaps between them, which whole pages do not fit. So some have to move.
+  const std::vector<PageNo> stored = script.pages_where(&PageLocation::is_stored);
+  for (const PageNo page : stored) ASSERT_TRUE(script.free(page));
+  for (const PageNo page : stored) {
+    const ContentId half = draw_content_of_size(script.world.random(), kPageSize / 2);
+    ASSERT_TRUE(
+        script.world.run(script.vm().space()->swap_out(page, pack(contents_of(half)), kNever)));
+  }
   std::vector<PageNo> kept;
   std::vector<PageNo> rewritten;
-  for (const PageNo page : script.pages_where(&PageLocation::in_pool)) {
-    ASSERT_TRUE(script.free(page));
-  }
-  for (const PageNo page : script.pages_where(&PageLocation::is_local)) {
-    if (page % 4 == 0) {
+  for (const PageNo page : stored) {
+    const bool is_local = script.host.shard().location_of(script.vm().model.id(), page).is_local();
+    if (is_local && page % 2 == 0) {
       kept.push_back(page);
-    } else if (page % 4 == 1) {
-      rewritten.push_back(page);
     } else {
       ASSERT_TRUE(script.free(page));
+      rewritten.push_back(page);
     }
   }
   const auto rewrite = [](Script& run, std::vector<PageNo> pages) -> Task<> {

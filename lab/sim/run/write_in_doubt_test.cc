@@ -20,8 +20,8 @@ class WriteInDoubt : public testing::Test, protected Script {
 
   PageLocation location_of(PageNo page) { return host.shard().location_of(vm().model.id(), page); }
 
-  // Writes the page, and cuts the power. The write's first sector is then unreadable.
-  // If it is torn, that sector keeps its former bytes, and the guest has had no answer.
+  // Writes the page, and cuts the power. The first sector that the record has to itself is then
+  // unreadable. If it is torn, that sector keeps its former bytes, and the guest has had no answer.
   void write_and_lose_power(PageNo page, bool is_torn) {
     std::vector<NvmWrite> commit;
     disk.write_latency = 10ms;
@@ -40,7 +40,7 @@ class WriteInDoubt : public testing::Test, protected Script {
     host.lose_power();
     disk.on_write = on_write;
     disk.write_latency = 50us;
-    sector = commit.front().offset;  // A commit's data comes before its frames.
+    sector = commit.front().offset + kSectorSize;  // A commit's data comes before its frames.
     const Bytes before = image.read(sector, kSectorSize);
     for (const NvmWrite& write : commit) image.write(write.offset, write.data);
     image.write(sector, before);

@@ -15,17 +15,17 @@ def plan(*options):
 class Plan(unittest.TestCase):
     def test_kestrel_fits(self):
         found = plan()
-        self.assertTrue(found["fits"] and found["rebuilds"])
-        self.assertEqual(found["vm_quota_bytes"], 6 * GIB)
+        self.assertTrue(found["fits"] and found["rebuilds"] and found["backed_after_loss"])
+        self.assertEqual(found["vm_quota_bytes"], round(1.03 * 6 * GIB))
         self.assertEqual(found["host"]["swapped_bytes"], 180 * GIB)
         self.assertEqual(found["pool"]["grantable_bytes"], 45 * TIB)
         self.assertRegex(tierswap("plan").stdout, "^FITS")
 
     def test_pages_that_do_not_compress_cost_their_headers_and_two_copies(self):
         found = plan("--compression", 1, "--host-nvm", "200GiB")
-        in_pool = (180 * 4144 / 4096 - 150) * 4168 / 4144 * GIB
+        in_pool = (180 * 4144 / 4096 - 160) * 4176 / 4144 * GIB
         self.assertAlmostEqual(found["pool"]["used_bytes"] / (2 * 400 * in_pool), 1)
-        self.assertAlmostEqual(found["pool"]["storm_written_bytes_per_second"] / GIB, 100 * 4168 / 4096)
+        self.assertAlmostEqual(found["pool"]["storm_written_bytes_per_second"] / GIB, 100 * 4176 / 4096)
         copying = found["pool"]["used_bytes"] / 8 / (7 * 384 << 20)
         self.assertAlmostEqual(found["pool"]["rebuild_seconds"], 10 + copying, delta=1)
 

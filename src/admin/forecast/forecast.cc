@@ -11,9 +11,13 @@
 namespace tierswap {
 namespace {
 
-constexpr double kTypicalOccupancy = 0.75;     // Of local NVM, once pages are leaving it.
-constexpr double kMaxOccupancy = 0.9;          // When the pool is full.
-constexpr double kPoolWritesPerDemotion = 4;   // Two copies, and a compaction of each.
+// These four are from `sim space`, with uniform overwrites, which are the worst case.
+constexpr double kTypicalOccupancy = 0.8;       // Of local NVM, once pages are leaving it.
+constexpr double kMaxOccupancy = 0.92;          // When the pool is full.
+constexpr double kLocalWritesPerSwapOut = 1.3;  // With the journal, and rounding to sectors.
+constexpr double kPoolWritesPerDemotion = 2.6;  // Likewise, for two copies.
+// A guest needs a little more quota than it has swapped out, for the pages that are on their way.
+constexpr double kQuotaPerSwappedByte = 1.03;
 constexpr double kPoolMemoryPerSegment = 400;  // Measured by `sim storm`.
 constexpr double kSecondsPerDay = 86400;
 
@@ -21,12 +25,6 @@ double real(uint64_t number) { return static_cast<double>(number); }
 
 double stored_bytes_per_page(const Deployment& deployment) {
   return record_bytes(static_cast<uint32_t>(kPageSize / deployment.compression));
-}
-
-// The cleaner's write amplification under uniformly random overwrites, which is the worst case. In
-// simulation it was 5.6 at 86%.
-double cleaning_factor(double occupancy) {
-  return std::max(1.0, 0.8 / (1 - std::min(occupancy, kMaxOccupancy)));
 }
 
 // For the host with the most VMs.
@@ -47,6 +45,9 @@ void add_admission(const Deployment& deployment, Forecast& it) {
   };
   it.pool_grantable = real(grantable_part(deployment.pool_node_nvm)) * deployment.pool_nodes;
   it.pool_reserved = reservation(deployment.overbook);
+  it.backed_after_loss =
+      deployment.pool_nodes > 2 &&
+      it.pool_reserved <= it.pool_grantable * (deployment.pool_nodes - 1) / deployment.pool_nodes;
   it.host_memory = real(host.memory_bytes);
   if (const auto indexed = check_index_fits(host, deployment.host_nvm, deployment.index_memory);
       !indexed) {
@@ -76,8 +77,8 @@ void add_placement(const Deployment& deployment, Forecast& it) {
   it.pool_writes = kPoolWritesPerDemotion * growth * it.pool_reads;
   it.storm_pool_writes = 2 * growth * record * std::min(deployment.storm_vms, deployment.vms) *
                          real(deployment.storm_bytes_per_minute) / kPageSize / 60;
-  it.host_disk_writes_per_day = flow * cleaning_factor(it.host_in_nvm / real(deployment.host_nvm)) *
-                                kSecondsPerDay / real(deployment.host_nvm);
+  it.host_disk_writes_per_day =
+      flow * kLocalWritesPerSwapOut * kSecondsPerDay / real(deployment.host_nvm);
   it.pool_disk_writes_per_day =
       it.pool_writes * kSecondsPerDay / real(deployment.pool_node_nvm) / deployment.pool_nodes;
 }
@@ -91,9 +92,9 @@ void add_rebuild(const Deployment& deployment, Forecast& it) {
                                           real(copy_bytes_per_second(deployment.pool_node_nvm));
 }
 
-// A segment is about half of the extent that it came from.
+// A segment is about as large as an extent.
 void add_pool_memory(const Deployment& deployment, Forecast& it) {
-  const double segments = 2 / real(host_extent_bytes(deployment.host_nvm));
+  const double segments = 1 / real(host_extent_bytes(deployment.host_nvm));
   const double blocks = 1 / real(pool_extent_bytes(deployment.pool_node_nvm));
   const double catalog_bits = 1 / stored_bytes_per_page(deployment);
   it.pool_node_memory =
@@ -106,9 +107,11 @@ void add_pool_memory(const Deployment& deployment, Forecast& it) {
 Forecast forecast(const Deployment& deployment) {
   const double host_vms = real(divide_up(deployment.vms, deployment.hosts));
   Forecast it;
-  it.vm_quota = std::round(real(deployment.vm_memory) * (1 - 1 / deployment.overcommit));
-  it.swapped = it.vm_quota * deployment.vms;
-  it.host_swapped = it.vm_quota * host_vms;
+  it.vm_swapped = std::round(real(deployment.vm_memory) * (1 - 1 / deployment.overcommit));
+  it.vm_quota =
+      std::min(std::round(it.vm_swapped * kQuotaPerSwappedByte), real(deployment.vm_memory));
+  it.swapped = it.vm_swapped * deployment.vms;
+  it.host_swapped = it.vm_swapped * host_vms;
   add_admission(deployment, it);
   add_placement(deployment, it);
   add_rebuild(deployment, it);

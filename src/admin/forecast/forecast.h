@@ -29,12 +29,14 @@ struct Deployment {
 // Sizes are in bytes, and rates in bytes a second. A host's figures are for the host with the most
 // VMs. The pool's count both copies.
 struct Forecast {
-  bool fits = false;          // Whether every VM would be admitted.
-  bool overflows = false;     // Whether the pages, compressed, are more than all tiers hold.
-  bool rebuilds = false;      // Whether the other nodes have room for a lost one's copies.
-  double least_overbook = 0;  // The least that fits. Zero if a host cannot index its VMs.
-  std::string host_refusal;   // In that case, the host's reason for refusing.
+  bool fits = false;               // Whether every VM would be admitted.
+  bool overflows = false;          // Whether the pages, compressed, are more than all tiers hold.
+  bool rebuilds = false;           // Whether the other nodes have room for a lost one's copies.
+  bool backed_after_loss = false;  // Whether they also have room for every reservation.
+  double least_overbook = 0;       // The least that fits. Zero if a host cannot index its VMs.
+  std::string host_refusal;        // In that case, the host's reason for refusing.
 
+  double vm_swapped = 0;
   double vm_quota = 0;
   double swapped = 0;
   double host_swapped = 0;

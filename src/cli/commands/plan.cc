@@ -26,6 +26,7 @@ nlohmann::ordered_json as_json(const Forecast& it) {
   return {{"fits", it.fits},
           {"overflows", it.overflows},
           {"rebuilds", it.rebuilds},
+          {"backed_after_loss", it.backed_after_loss},
           {"least_overbook", it.least_overbook},
           {"vm_quota_bytes", whole(it.vm_quota)},
           {"swapped_bytes", whole(it.swapped)},
@@ -60,6 +61,9 @@ void print_verdict(const Deployment& deployment, const Forecast& it) {
     fmt::print("Every tier would fill up, and swap-outs be refused; add NVM or pool nodes.\n");
   } else if (!it.rebuilds) {
     fmt::print("A lost pool node's copies would have nowhere to go; add a pool node.\n");
+  } else if (it.fits && deployment.overbook == 1) {
+    fmt::print("After the loss of a pool node, {} quota would still be backed.\n",
+               it.backed_after_loss ? "every" : "not every");
   }
 }
 
@@ -70,8 +74,9 @@ void print_figures(const Deployment& deployment, const Forecast& it) {
   const auto rate = [&](double total) {
     return fmt::format("{}/s ({}/s a node)", size(total), size(total / deployment.pool_nodes));
   };
-  row("Swapped out", fmt::format("{}: {} a VM, {} a host", size(it.swapped), size(it.vm_quota),
+  row("Swapped out", fmt::format("{}: {} a VM, {} a host", size(it.swapped), size(it.vm_swapped),
                                  size(it.host_swapped)));
+  row("Quota", size(it.vm_quota) + " a VM");
   row("Each host", fmt::format("{} in its {} of NVM, {} of that cached", size(it.host_in_nvm),
                                format_size(deployment.host_nvm), size(it.host_in_dram)));
   row("Pool", fmt::format("{} used and {} reserved, of {} that it can grant", size(it.pool_used),

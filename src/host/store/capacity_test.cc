@@ -1,5 +1,6 @@
 #include "host/store/capacity.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "host/shard/shard.h"
@@ -42,6 +43,55 @@ TEST(Admitting, LocalNvmAloneBearsAllThatALargeHostCountsOn) {
   }
   EXPECT_EQ(refused, 0);
   computer.kill();
+}
+
+// Kestrel's proportions: each host has a pool of three quarters of its own NVM.
+TEST(Admitting, AFleetThatIsAdmittedToTheLastPageFillsEveryQuota) {
+  constexpr uint64_t kHostBytes = 192 * kMiB;
+  constexpr uint32_t kHosts = 2;
+  TestPool pool(4, kHosts * kHostBytes * 3 / 4 / 4);
+  sim::World& world = pool.world;
+  std::list<sim::Computer> computers;
+  std::list<Shard> shards;
+  std::vector<SwapSpace*> vms;
+  for (uint32_t host = 0; host < kHosts; ++host) {
+    sim::Computer& computer = computers.emplace_back(world, host_name(host), kHostBytes);
+    const auto on_open = [&](const VmBackends& opened) { vms.push_back(&opened.space()); };
+    Shard& shard = shards.emplace_back(
+        computer.machine(),
+        ShardOptions{.cluster = "test", .owner = owner_id(host, 0), .secret = "secret"},
+        Shard::Callbacks{on_open, [](SwapSpace&) {}});
+    ASSERT_TRUE(world.run(shard.start()));
+  }
+  const auto admit = [&](Shard& shard, uint64_t bytes) {
+    pb::VmSpec spec;
+    spec.set_name(fmt::format("vm{}", vms.size()));
+    spec.set_size_bytes(bytes);
+    spec.set_quota_bytes(bytes);
+    return world.run(shard.add_vm(spec)).has_value();
+  };
+  for (uint64_t bytes = kHostBytes / 2; bytes >= 64 * kKiB; bytes /= 2) {
+    while (admit(shards.front(), bytes) && admit(shards.back(), bytes)) continue;
+  }
+
+  const PackedPage dense{TestOwner::contents(1, kPageSize)};
+  std::vector<std::pair<SwapSpace*, PageNo>> pages;
+  for (SwapSpace* vm : vms) {
+    for (PageNo page = 0; page < vm->spec().size_bytes() / kPageSize; ++page)
+      pages.emplace_back(vm, page);
+  }
+  EXPECT_GT(pages.size() * kPageSize, kHosts * kHostBytes);
+  uint64_t refused = 0;
+  for (size_t written = 0; written < pages.size() * 5 / 4;) {
+    std::vector<Task<Result<>>> writes;
+    for (; writes.size() < 32; ++written) {
+      const auto [vm, page] = written < pages.size() ? pages[written] : world.random().pick(pages);
+      writes.push_back(vm->swap_out(page, dense, world.now() + 1s));
+    }
+    for (const Result<>& result : world.run(gather(std::move(writes)))) refused += !result;
+  }
+  EXPECT_EQ(refused, 0);
+  for (sim::Computer& computer : computers) computer.kill();
 }
 
 }  // namespace

@@ -66,15 +66,16 @@ constexpr RetryPolicy kDoubtProbeRetry{.delay = 1s, .max_delay = 30s};
 
 // ---- Admission ----
 
-// The share of local NVM that backs quotas. The rest is the garbage that keeps cleaning cheap.
+// The share of local NVM that backs quotas and the journal. The rest is what the cleaner needs to
+// find gaps in. On a small disk whole extents are a large part, so the share is the lower one.
 constexpr double kUsableShareOfNvm = 0.75;
-// On a large disk the fixed reserves are negligible, so this share less those reserves is usable.
-constexpr double kUsableShareOfLargeNvm = 0.86;
-constexpr double kLargeNvmReserveBytes = 256 * kMiB;
+// On a large disk this share, less the reserve below, is usable.
+constexpr double kUsableShareOfLargeNvm = 0.94;
+constexpr double kLargeNvmReserveBytes = 24 * kMiB;
 // Extents that hold no pages: the journal's log, the cleaner's reserve and the open extents.
 constexpr uint64_t kExtentsWithoutPages = 16;
 // The share of a pool reservation that backs quotas. The rest is lost to rounding segments up to
-// whole blocks, and to garbage that is not worth compacting.
+// whole blocks, and to the holes that refills need.
 constexpr double kUsableShareOfPool = 0.92;
 // The stored size of an incompressible page over its own size, rounded up.
 constexpr double kRecordOverheadFactor = 1.02;

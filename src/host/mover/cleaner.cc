@@ -4,6 +4,7 @@
 #include "host/mover/extent_scan.h"
 #include "host/mover/tuning.h"
 #include "io/yield_budget.h"
+
 namespace tierswap {
 namespace {
 
@@ -101,11 +102,11 @@ Task<> Cleaner::clean(Victim victim) {
 
   const uint32_t garbage = local_.extent_bytes() - index_.live_bytes(victim.id);
   bool has_changes =
-      drop_copies(sweep, garbage < local_.extent_bytes() / tuning::kKeepCopiesDivisor);
+      garbage < local_.extent_bytes() / tuning::kKeepCopiesDivisor && drop_copies(sweep);
   const bool evacuates = should_evacuate(sweep);
   if (evacuates) {
     rare_path<"mover: an extent is evacuated">();
-    drop_copies(sweep, true);
+    drop_copies(sweep);
     co_await move(sweep.intact);
   }
   co_await move(sweep.rescued.records);
@@ -144,9 +145,12 @@ Task<> Cleaner::await_change(ExtentId extent) {
 }
 
 Task<> Cleaner::check_records(Sweep& sweep) {
+  const ExtentId id = sweep.victim.id;
+  std::vector<MovedRecord> live = co_await live_by_headers(loop_, index_, id, sweep.image);
+  if (!has_stayed_closed(sweep.victim)) co_return;
+  if (bytes_of(live) < index_.live_bytes(id)) live = live_by_tables(index_, id, sweep.image);
   YieldBudget yield_budget(loop_);
-  for (MovedRecord& record :
-       co_await find_live_records(loop_, index_, sweep.victim.id, sweep.image)) {
+  for (MovedRecord& record : live) {
     co_await yield_budget.step();
     if (is_authentic(index_, record)) {
       sweep.intact.push_back(record);
@@ -155,7 +159,13 @@ Task<> Cleaner::check_records(Sweep& sweep) {
       co_await reread(record, sweep);
     }
   }
-  std::ranges::copy(index_.fallbacks_in(sweep.victim.id), std::back_inserter(sweep.suspect));
+  std::ranges::copy(index_.fallbacks_in(id), std::back_inserter(sweep.suspect));
+}
+
+// Otherwise it has been emptied since it was chosen, and may hold other records by now.
+bool Cleaner::has_stayed_closed(const Victim& victim) const {
+  const LocalLog::Extent* closed = local_.find_closed(victim.id);
+  return closed && closed->close_sequence == victim.close_sequence;
 }
 
 // Reads the record again, since the extent may have been reused during the first read. If it is
@@ -185,13 +195,14 @@ Task<> Cleaner::reread(MovedRecord& record, Sweep& sweep) {
 }
 
 // Returns whether it dropped any. They leave the sweep, as if their bytes were free already.
-bool Cleaner::drop_copies(Sweep& sweep, bool is_needed) {
-  return is_needed && std::erase_if(sweep.intact, [this](const MovedRecord& record) {
-                        VmState* vm = if_unchanged(index_, record);
-                        if (!vm || !vm->table.is_in_guest(record.ref.page)) return false;
-                        index_writer_.clear(*vm, {record.ref.page, 1});
-                        return true;
-                      }) > 0;
+bool Cleaner::drop_copies(Sweep& sweep) {
+  const auto drop = [this](const MovedRecord& record) {
+    VmState* vm = if_unchanged(index_, record);
+    if (!vm || !vm->table.is_in_guest(record.ref.page)) return false;
+    index_writer_.clear(*vm, {record.ref.page, 1});
+    return true;
+  };
+  return std::erase_if(sweep.intact, drop) > 0;
 }
 
 bool Cleaner::should_evacuate(const Sweep& sweep) const {
@@ -224,8 +235,7 @@ Task<> Cleaner::move(const std::vector<MovedRecord>& records) {
 // as live, since that change is not durable yet.
 Task<bool> Cleaner::reopen(Sweep& sweep) {
   const ExtentId id = sweep.victim.id;
-  const LocalLog::Extent* closed = local_.find_closed(id);
-  if (!closed || closed->close_sequence != sweep.victim.close_sequence) co_return false;
+  if (!has_stayed_closed(sweep.victim)) co_return false;
   const auto is_dead = [this](const MovedRecord& record) {
     const VmState* vm = index_.find(record.ref.vm);
     return !vm || vm->table.get(record.ref.page) != record.from;

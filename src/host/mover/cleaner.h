@@ -32,7 +32,8 @@ class Cleaner {
   Task<> await_change(ExtentId extent);
   Task<> check_records(Sweep& sweep);
   Task<> reread(MovedRecord& record, Sweep& sweep);
-  bool drop_copies(Sweep& sweep, bool is_needed);
+  bool drop_copies(Sweep& sweep);
+  bool has_stayed_closed(const Victim& victim) const;
   bool should_evacuate(const Sweep& sweep) const;
   Task<> move(const std::vector<MovedRecord>& records);
   Task<bool> reopen(Sweep& sweep);

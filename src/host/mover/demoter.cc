@@ -7,6 +7,7 @@
 #include "host/mover/tuning.h"
 #include "io/gather.h"
 #include "io/yield_budget.h"
+
 namespace tierswap {
 namespace {
 
@@ -197,7 +198,7 @@ Task<Done> Demoter::collect_cold(ExtentId extent, float min_warmth_to_stay, Move
   const ByteView image = batch.keep(co_await local_.read(extent));
   const Time now = loop_.now();
   YieldBudget yield_budget(loop_);
-  for (const MovedRecord& record : co_await find_live_records(loop_, index_, extent, image)) {
+  for (const MovedRecord& record : co_await live_by_headers(loop_, index_, extent, image)) {
     co_await yield_budget.step();
     VmState* vm = if_unchanged(index_, record);
     if (!vm || vm->table.is_in_guest(record.ref.page)) continue;

@@ -55,7 +55,8 @@ class Demoter {
   bool is_hurried_ = false;
   uint64_t leaving_bytes_ = 0;
   size_t extents_in_memory_ = 0;
-  std::set<ExtentId> excluded_;  // Those being demoted from, and those that are skipped for a while.
+  std::set<ExtentId>
+      excluded_;  // Those being demoted from, and those that are skipped for a while.
   Scope scope_;
 };
 

@@ -5,7 +5,6 @@
 #include "io/yield_budget.h"
 
 namespace tierswap {
-namespace {
 
 // Between live records lie the remains of any number of dead ones, so every aligned offset there is
 // tried as a header. The page table confirms a real one.
@@ -30,7 +29,6 @@ Task<std::vector<MovedRecord>> live_by_headers(Loop& loop, Index& index, ExtentI
   co_return live;
 }
 
-// This scans every page table. That is slow, and needed only if a header is damaged.
 std::vector<MovedRecord> live_by_tables(Index& index, ExtentId extent, ByteView image) {
   rare_path<"mover: an extent's headers are damaged">();
   std::vector<MovedRecord> live;
@@ -42,15 +40,6 @@ std::vector<MovedRecord> live_by_tables(Index& index, ExtentId extent, ByteView 
     });
   }
   return live;
-}
-
-}  // namespace
-
-Task<std::vector<MovedRecord>> find_live_records(Loop& loop, Index& index, ExtentId extent,
-                                                 ByteView image) {
-  std::vector<MovedRecord> live = co_await live_by_headers(loop, index, extent, image);
-  if (bytes_of(live) < index.live_bytes(extent)) live = live_by_tables(index, extent, image);
-  co_return live;
 }
 
 }  // namespace tierswap

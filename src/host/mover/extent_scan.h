@@ -6,8 +6,13 @@
 
 namespace tierswap {
 
-// `image` is the extent as it was read, and the records point into it. They are not authenticated.
-Task<std::vector<MovedRecord>> find_live_records(Loop& loop, Index& index, ExtentId extent,
-                                                 ByteView image);
+// In both, `image` is the extent as it was read, and the records point into it. They are not
+// authenticated.
+
+// This misses a record whose header is damaged, or that was written after the read.
+Task<std::vector<MovedRecord>> live_by_headers(Loop& loop, Index& index, ExtentId extent,
+                                               ByteView image);
+// This misses none, but scans every page table without yielding.
+std::vector<MovedRecord> live_by_tables(Index& index, ExtentId extent, ByteView image);
 
 }  // namespace tierswap

@@ -25,7 +25,8 @@ bool is_on(const Segment& segment, PoolNodeId node) {
 
 bool SourceChooser::is_worthwhile() const {
   if (segments_.bytes() == 0) return false;
-  return room_.is_tight() || room_.underused_node() || is_mostly_garbage() || has_too_many_segments();
+  return room_.is_tight() || room_.underused_node() || is_mostly_garbage() ||
+         has_too_many_segments();
 }
 
 // Merging starts at half of the limit, so that demotions seldom have to wait for it.

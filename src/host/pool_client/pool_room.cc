@@ -51,7 +51,9 @@ double PoolRoom::slack() const {
     shared += credit.room_bytes() - std::min(credit.held_bytes(), credit.room_bytes());
     all_used += credit.all_used_bytes();
   }
-  return all_used == 0 ? 1 : std::max(share_of_free(held, own_used), share_of_free(held + shared, all_used));
+  return all_used == 0
+             ? 1
+             : std::max(share_of_free(held, own_used), share_of_free(held + shared, all_used));
 }
 
 std::optional<PoolNodeId> PoolRoom::underused_node() const {

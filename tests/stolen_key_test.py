@@ -54,12 +54,12 @@ class StolenKey(unittest.TestCase):
         self.assertEqual(self.post(thief, path, request)[0], 403, f"{thief}: {path} {request}")
 
     def test_it_writes_its_own_records(self):
-        self.assertEqual(self.post("host/1", "/v3/kv/txn", self.swap("owned/host/1/0/x", "1"))[0], 200)
-        self.assertEqual(self.read("owned/host/1/0/x"), "1")
+        self.assertEqual(self.post("host/1", "/v3/kv/txn", self.swap("owned/host/1/x", "1"))[0], 200)
+        self.assertEqual(self.read("owned/host/1/x"), "1")
 
     def test_it_neither_forges_nor_erases_anothers(self):
-        forgeries = {"disks/host/0/0": '{"issued":9,"incarnation":9}', "disks/pool/0": '{"issued":9}', "hosts/0": "{}",
-                     "pool/0": '{"state":"LEFT"}', "vms/victim": '{"name":"victim","owner":256}', "owned/host/0/0/victim": "1"}
+        forgeries = {"disks/host/0": '{"issued":9,"incarnation":9}', "disks/pool/0": '{"issued":9}', "hosts/0": "{}",
+                     "pool/0": '{"state":"LEFT"}', "vms/victim": '{"name":"victim","owner":1}', "owned/host/0/victim": "1"}
         for thief in "host/1", "pool/1":
             for key, forgery in forgeries.items():
                 self.assertIsNotNone(self.read(key), key)
@@ -67,7 +67,7 @@ class StolenKey(unittest.TestCase):
                     self.assert_refused(thief, "/v3/kv/txn", self.swap(key, value))
 
     def test_nothing_rides_along_with_a_rightful_change(self):
-        own, others = self.swap("owned/host/1/0/y", None), self.swap("vms/victim", None)["success"]
+        own, others = self.swap("owned/host/1/y", None), self.swap("vms/victim", None)["success"]
         wide = [{"request_delete_range": own["success"][0]["request_delete_range"] | {"range_end": encoded("\0")}}]
         for more in {"success": others}, {"success": own["success"] + others}, {"failure": others}, {"success": wide}:
             self.assert_refused("host/1", "/v3/kv/txn", own | more)

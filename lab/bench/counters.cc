@@ -26,23 +26,22 @@ Counters Counters::since(const Counters& earlier) const {
 Counters counters_of(const pb::HostStatus& host) {
   Counters total;
   auto& [counts, latencies] = total;
-  for (const pb::ShardStatus& shard : host.shards()) {
-    for (size_t index = 0; const auto* tier : {&shard.dram(), &shard.local(), &shard.pool()}) {
-      counts[index] += tier->swap_ins();
-      latencies[index++] += decode(tier->demand_swap_in());
-    }
-    latencies[Counters::swap_out] += decode(shard.swap_out());
-    latencies[Counters::grant] += decode(shard.grant());
-    counts[Counters::refused] += shard.refused();
-    counts[Counters::nvm_written] += shard.nvm_written_bytes();
-    counts[Counters::cleaned] += shard.cleaned_bytes();
-    counts[Counters::demoted] += shard.demoted_bytes();
-    counts[Counters::promoted] += shard.promoted_bytes();
-    counts[Counters::compacted] += shard.compacted_bytes();
-    counts[Counters::prefetched] += shard.prefetched_pages();
-    counts[Counters::prefetches_used] += shard.used_prefetched_pages();
-    counts[Counters::pingpong] += shard.pingpong_bytes();
+  const pb::ShardStatus& shard = host.shard();
+  for (size_t index = 0; const auto* tier : {&shard.dram(), &shard.local(), &shard.pool()}) {
+    counts[index] += tier->swap_ins();
+    latencies[index++] += decode(tier->demand_swap_in());
   }
+  latencies[Counters::swap_out] += decode(shard.swap_out());
+  latencies[Counters::grant] += decode(shard.grant());
+  counts[Counters::refused] += shard.refused();
+  counts[Counters::nvm_written] += shard.nvm_written_bytes();
+  counts[Counters::cleaned] += shard.cleaned_bytes();
+  counts[Counters::demoted] += shard.demoted_bytes();
+  counts[Counters::promoted] += shard.promoted_bytes();
+  counts[Counters::compacted] += shard.compacted_bytes();
+  counts[Counters::prefetched] += shard.prefetched_pages();
+  counts[Counters::prefetches_used] += shard.used_prefetched_pages();
+  counts[Counters::pingpong] += shard.pingpong_bytes();
   return total;
 }
 

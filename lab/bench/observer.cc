@@ -92,9 +92,7 @@ void Observer::take_memory(MemorySampler::Sample sample, const ClusterView& view
     const std::string name = fmt::format("host/{}", id);
     peaks_[id].daemon_bytes = std::max(peaks_[id].daemon_bytes, peak_rss_of(nodes_[name].pid));
     if (!answer) continue;
-    for (const pb::ShardStatus& shard : answer->shards()) {
-      sample[id].tier_held_bytes += shard.dram().used_bytes();
-    }
+    sample[id].tier_held_bytes += answer->shard().dram().used_bytes();
   }
   for (auto& [id, host] : sample) {
     host.is_shared = scenario_.shares_memory();
@@ -106,17 +104,16 @@ void Observer::take_memory(MemorySampler::Sample sample, const ClusterView& view
 
 // Each returns whether the node serves.
 bool Observer::take(Node& node, const pb::HostStatus& status, Time asked) {
-  if (!std::ranges::all_of(status.shards(), &pb::ShardStatus::serving)) return false;
+  if (!status.shard().serving()) return false;
   node.used = node.capacity = {};
   node.vms[1] = std::exchange(node.vms[0], {});
-  for (const pb::ShardStatus& shard : status.shards()) {
-    for (size_t index = 0; const auto* tier : {&shard.dram(), &shard.local()}) {
-      node.used[index] += tier->used_bytes();
-      node.capacity[index++] += tier->capacity_bytes();
-    }
-    for (const pb::VmStatus& vm : shard.vms()) {
-      node.vms[0][vm.spec().name()] = {asked, vm.local_pages(), vm.pool_pages()};
-    }
+  const pb::ShardStatus& shard = status.shard();
+  for (size_t index = 0; const auto* tier : {&shard.dram(), &shard.local()}) {
+    node.used[index] += tier->used_bytes();
+    node.capacity[index++] += tier->capacity_bytes();
+  }
+  for (const pb::VmStatus& vm : shard.vms()) {
+    node.vms[0][vm.spec().name()] = {asked, vm.local_pages(), vm.pool_pages()};
   }
   return true;
 }

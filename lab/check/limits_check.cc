@@ -14,13 +14,12 @@ std::vector<Overrun> only_broken(std::vector<Overrun> limits) {
 
 std::vector<Overrun> check_limits(const pb::HostStatus& host) {
   std::vector<Overrun> limits;
-  for (const pb::ShardStatus& shard : host.shards()) {
-    limits.push_back({"the DRAM tier", shard.dram().used_bytes(), shard.dram().capacity_bytes()});
-    limits.push_back({"local NVM", shard.local().used_bytes(), shard.local().capacity_bytes()});
-    for (const pb::VmStatus& vm : shard.vms()) {
-      limits.push_back({"the swap of " + vm.spec().name(),
-                        (vm.local_pages() + vm.pool_pages()) * kPageSize, vm.spec().quota_bytes()});
-    }
+  const pb::ShardStatus& shard = host.shard();
+  limits.push_back({"the DRAM tier", shard.dram().used_bytes(), shard.dram().capacity_bytes()});
+  limits.push_back({"local NVM", shard.local().used_bytes(), shard.local().capacity_bytes()});
+  for (const pb::VmStatus& vm : shard.vms()) {
+    limits.push_back({"the swap of " + vm.spec().name(),
+                      (vm.local_pages() + vm.pool_pages()) * kPageSize, vm.spec().quota_bytes()});
   }
   return only_broken(std::move(limits));
 }

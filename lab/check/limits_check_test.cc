@@ -9,7 +9,7 @@ namespace {
 
 TEST(Limits, AVmMayFillItsQuotaButNotPassIt) {
   pb::HostStatus host;
-  pb::VmStatus& vm = *host.add_shards()->add_vms();
+  pb::VmStatus& vm = *host.mutable_shard()->add_vms();
   vm.mutable_spec()->set_quota_bytes(10 * kPageSize);
   vm.set_local_pages(6);
   vm.set_pool_pages(4);

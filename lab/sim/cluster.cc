@@ -59,9 +59,9 @@ PoolServer& Cluster::add_pool_node() {
 }
 
 void Cluster::add_host() {
-  const uint32_t id = (hosts.size() + retired_hosts.size()) / plan.threads;
+  const uint32_t id = hosts.size() + retired_hosts.size();
   const ShardOptions options{.cluster = kClusterName,
-                             .owner = owner_id(id, hosts.size() % plan.threads),
+                             .owner = OwnerId{id},
                              .secret = Bytes(32, static_cast<char>('a' + id)),
                              .dram_bytes = plan.dram_bytes,
                              .policy = plan.policy,
@@ -87,22 +87,14 @@ void Cluster::add_host() {
   added.allowed_failures.pool_lacks_room = [this] { return pool_nodes_with_room() < 2; };
 }
 
-std::vector<std::pair<Host*, Host*>> Cluster::replace_host(uint32_t id) {
-  std::vector<std::pair<Host*, Host*>> pairs;
-  for (uint32_t shard = 0; shard < plan.threads; ++shard) {
-    retired_hosts.splice(retired_hosts.end(), hosts, std::ranges::find(hosts, id, &Host::id));
-    Host& old = retired_hosts.back();
-    old.expect_retirement();
-    // Until it stops, it may refuse writes and lose pages, but it may still give no wrong one.
-    old.allowed_failures.may_refuse = [] { return true; };
-    old.allowed_failures.may_lose_any_page = true;
-    pairs.emplace_back(&old, nullptr);
-  }
-  for (auto& [old, successor] : pairs) {
-    add_host();
-    successor = &hosts.back();
-  }
-  return pairs;
+Host& Cluster::replace_host(Host& old) {
+  retired_hosts.splice(retired_hosts.end(), hosts, std::ranges::find(hosts, old.id(), &Host::id));
+  old.expect_retirement();
+  // Until it stops, it may refuse writes and lose pages, but it may still give no wrong one.
+  old.allowed_failures.may_refuse = [] { return true; };
+  old.allowed_failures.may_lose_any_page = true;
+  add_host();
+  return hosts.back();
 }
 
 void Cluster::order_vm(Host& host, uint32_t pages, Activity activity, std::string name) {

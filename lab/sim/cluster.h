@@ -15,9 +15,8 @@ class Cluster {
   Cluster(World& world, Plan cluster_plan);
 
   PoolServer& add_pool_node();
-  // Moves the host's shards to `retired_hosts`. Returns each with its successor, which is a shard
-  // of a new host, and is not started yet.
-  std::vector<std::pair<Host*, Host*>> replace_host(uint32_t id);
+  // Moves the host to `retired_hosts`. Returns its successor, which is not started yet.
+  Host& replace_host(Host& old);
   // Size, quota and kind of guest are left to chance.
   void order_vm(Host& host, uint32_t pages, Activity activity, std::string name = {});
 

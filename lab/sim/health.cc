@@ -83,7 +83,8 @@ std::string remains_of_retired_nodes(Cluster& cluster) {
       }
     }
     for (const auto& [key, value] : cluster.world.etcd.keys) {
-      if (key.contains(host.name() + "/")) return "etcd still has the retired host's " + key;
+      if ((key + "/").contains(host.name() + "/") && !key.starts_with("retired/"))
+        return "etcd still has the retired host's " + key;
     }
   }
   return {};

@@ -8,8 +8,7 @@
 namespace tierswap::sim {
 
 Host::Host(World& world, ShardOptions options, uint64_t nvm_bytes)
-    : Node(world, host_name(host_of(options.owner)), tierswap::disk_name(options.owner), nvm_bytes),
-      options_(std::move(options)) {}
+    : Node(world, host_name(options.owner), nvm_bytes), options_(std::move(options)) {}
 
 Host::~Host() { kill(); }
 

@@ -1,4 +1,4 @@
-// A simulated host: one shard of the real host daemon, its VMs, and an operator who adds, changes
+// A simulated host: the shard of the real host daemon, its VMs, and an operator who adds, changes
 // and removes them.
 #pragma once
 

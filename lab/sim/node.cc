@@ -6,11 +6,8 @@
 
 namespace tierswap::sim {
 
-Node::Node(World& world, std::string name, std::string disk_name, uint64_t nvm_bytes)
-    : world_(world),
-      name_(std::move(name)),
-      disk_name_(std::move(disk_name)),
-      nvm_bytes_(nvm_bytes) {
+Node::Node(World& world, std::string name, uint64_t nvm_bytes)
+    : world_(world), name_(std::move(name)), nvm_bytes_(nvm_bytes) {
   add_computer();
 }
 

@@ -19,13 +19,11 @@ class Node {
     CommitCounter bound;
   };
 
-  // `disk_name` is the registry's name for its disk.
-  Node(World& world, std::string name, std::string disk_name, uint64_t nvm_bytes);
+  Node(World& world, std::string name, uint64_t nvm_bytes);
   Node(const Node&) = delete;
   virtual ~Node() = default;
 
   const std::string& name() const { return name_; }
-  const std::string& disk_name() const { return disk_name_; }
   Computer& computer() { return computers_.back(); }
   MachineId machine_id() const { return MachineId{computers_.size()}; }  // Of that computer.
 
@@ -86,7 +84,6 @@ class Node {
   void on_daemon_stopped(const std::string& reason);
 
   std::string name_;
-  std::string disk_name_;
   uint64_t nvm_bytes_;
   std::list<Computer> computers_;
   std::vector<Promise<>> awaiting_output_;

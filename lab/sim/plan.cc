@@ -7,7 +7,6 @@ namespace tierswap::sim {
 Plan Plan::draw(Random& random) {
   Plan plan;
   plan.hosts = random.one_of({1, 1, 1, 2});
-  plan.threads = random.between(1, plan.hosts);
   plan.pool_nodes = random.one_of({2, 3, 3, 3, 4, 4, 5});
   plan.dram_bytes = random.one_of({0, 16, 64, 256}) * kKiB;
   plan.host_nvm_bytes = random.between(16, 24) * 64 * kKiB;
@@ -18,7 +17,7 @@ Plan Plan::draw(Random& random) {
   }
   plan.policy = random.one_of({"naive", "heat", "heat"});
   plan.overbook = random.one_of({1, 1, 1, 2, 3});
-  plan.first_host_overbooks = plan.hosts == plan.threads || random.chance(0.5);
+  plan.first_host_overbooks = plan.hosts == 1 || random.chance(0.5);
   plan.promotion_bytes_per_second = random.spread(64 * kKiB, 64 * kMiB);
   plan.min_backlog = random.one_of({2, 8, 48});  // These guests are small, and few.
   plan.repair_after = random.spread(200ms, 10s);
@@ -42,11 +41,11 @@ Plan Plan::draw(Random& random) {
 
 std::string Plan::describe() const {
   return fmt::format(
-      "{} hosts with {} shards of {} KiB DRAM and {} KiB NVM, {} pool nodes of {} KiB, policy {}, "
+      "{} hosts with {} KiB DRAM and {} KiB NVM, {} pool nodes of {} KiB, policy {}, "
       "overbook {}, "
       "{} rounds of faults of {:.1f} s",
-      hosts / threads, threads, dram_bytes / kKiB, host_nvm_bytes / kKiB, pool_nodes,
-      pool_nvm_bytes / kKiB, policy, overbook, fault_rounds, seconds(fault_round_time));
+      hosts, dram_bytes / kKiB, host_nvm_bytes / kKiB, pool_nodes, pool_nvm_bytes / kKiB, policy,
+      overbook, fault_rounds, seconds(fault_round_time));
 }
 
 }  // namespace tierswap::sim

@@ -10,8 +10,7 @@ struct Plan {
   static Plan draw(Random& random);
   std::string describe() const;
 
-  uint32_t hosts = 1;  // Each shard counts, and has a computer to itself: they share only keys.
-  uint32_t threads = 1;
+  uint32_t hosts = 1;
   uint32_t pool_nodes = 3;
   uint64_t dram_bytes = 64 * kKiB;
   uint64_t host_nvm_bytes = kMiB;

@@ -10,8 +10,7 @@ namespace tierswap::sim {
 class PoolServer final : public Node {
  public:
   PoolServer(World& world, PoolNodeOptions options, uint64_t nvm_bytes)
-      : Node(world, node_name(options.id), node_name(options.id), nvm_bytes),
-        options_(std::move(options)) {}
+      : Node(world, node_name(options.id), nvm_bytes), options_(std::move(options)) {}
   ~PoolServer() override { kill(); }
 
   const PoolNodeOptions& options() const { return options_; }

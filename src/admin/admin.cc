@@ -136,7 +136,7 @@ Task<Result<pb::Reply>> Admin::Parts::call_host(uint32_t host, pb::Request reque
 }
 
 Task<Result<pb::PageMap>> Admin::Parts::map_of(pb::VmSpec vm) {
-  const auto peer = co_await connect_to(host_of(OwnerId{vm.owner()}));
+  const auto peer = co_await connect_to(vm.owner());
   if (!peer) co_return fail(peer);
   pb::Request request;
   request.mutable_map_vm()->set_name(vm.name());
@@ -149,7 +149,7 @@ Task<Result<>> Admin::Parts::set_vm(pb::VmLimits limits) {
   const Result<pb::VmSpec> vm = co_await find_vm(limits.name(), limits.id());
   if (!vm) co_return fail(vm);
   limits.set_id(vm->id());
-  Result<HostClient> client = co_await api_of(host_of(OwnerId{vm->owner()}));
+  Result<HostClient> client = co_await api_of(vm->owner());
   if (!client) co_return fail(client);
   const Result<> set = co_await client->set_vm(std::move(limits));
   if (!failed_with(set, Code::unreachable)) co_return set;
@@ -163,7 +163,7 @@ Task<Result<pb::VmRemoved>> Admin::Parts::remove_vm(pb::RemoveVm removal) {
   const Result<pb::VmSpec> vm = co_await find_vm(removal.name(), removal.id());
   if (!vm) co_return fail(vm);
   removal.set_id(vm->id());
-  Result<HostClient> client = co_await api_of(host_of(OwnerId{vm->owner()}));
+  Result<HostClient> client = co_await api_of(vm->owner());
   if (!client) co_return fail(client);
   const Result<pb::VmRemoved> removed = co_await client->remove_vm(std::move(removal));
   if (!failed_with(removed, Code::not_found)) co_return removed;

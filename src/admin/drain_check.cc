@@ -17,10 +17,9 @@ uint64_t bytes_to_back(const ClusterView& view,
   std::map<std::string, uint64_t> needs;
   for (const auto& [name, record] : disks) needs[name] = record.reservation_bytes();
   for (const auto& [host, status] : view.hosts) {
-    for (int shard = 0; status && shard < status->shards_size(); ++shard) {
-      uint64_t& need = needs[disk_name(owner_id(host, shard))];
-      need = std::max(need, status->shards(shard).pool().used_bytes() / 2);
-    }
+    if (!status) continue;
+    uint64_t& need = needs[host_name(host)];
+    need = std::max(need, status->shard().pool().used_bytes() / 2);
   }
   uint64_t sum = 0;
   for (const auto& [name, need] : needs) sum += need;

@@ -151,11 +151,8 @@ class ProblemFinder {
   }
 
   void examine(const pb::HostStatus& host) {
-    int vms = 0;
-    for (const pb::ShardStatus& shard : host.shards()) {
-      examine(shard);
-      vms += shard.vms_size();
-    }
+    examine(host.shard());
+    const int vms = host.shard().vms_size();
     if (host.draining())
       report(kHostDraining, fmt::format("{} VM{} left", vms, vms == 1 ? "" : "s"));
   }
@@ -213,12 +210,10 @@ std::vector<PlacedVm> vms_in(const ClusterView& view) {
   std::vector<PlacedVm> vms;
   for (const auto& [host, answer] : view.hosts) {
     if (!answer) continue;
-    for (const pb::ShardStatus& shard : answer->shards()) {
-      for (const pb::VmStatus& vm : shard.vms()) vms.push_back({host, vm});
-    }
+    for (const pb::VmStatus& vm : answer->shard().vms()) vms.push_back({host, vm});
   }
   for (const pb::VmSpec& spec : view.unserved_vms) {
-    vms.push_back({.host = host_of(OwnerId{spec.owner()}), .unserved = true});
+    vms.push_back({.host = spec.owner(), .unserved = true});
     *vms.back().status.mutable_spec() = spec;
   }
   std::ranges::sort(vms, {}, &PlacedVm::name);

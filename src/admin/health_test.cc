@@ -26,7 +26,7 @@ class HealthTest : public testing::Test {
   bool healthy() const { return is_healthy(find_problems(view)); }
 
   ClusterView view;
-  pb::ShardStatus& shard = *view.hosts[0]->add_shards();
+  pb::ShardStatus& shard = *view.hosts[0]->mutable_shard();
   pb::PoolNodeStatus& node = *view.pool_nodes[0];
 };
 

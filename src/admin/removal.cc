@@ -68,10 +68,9 @@ Removal::Report describe_risk(const std::string& node, const Addresses& asked,
   std::erase(unheard, node);
   for (const auto& [name, reply] : replies) {
     if (name != node) single_copy_bytes += reply.pool_node_status().single_copy_bytes();
-    const auto& shards = reply.host_status().shards();
-    if (!std::ranges::all_of(shards, &pb::ShardStatus::serving)) unheard.push_back(name);
-    uint64_t bytes = 0;
-    for (const pb::ShardStatus& shard : shards) bytes += shard.unreachable_pool_bytes();
+    const pb::ShardStatus& shard = reply.host_status().shard();
+    if (reply.has_host_status() && !shard.serving()) unheard.push_back(name);
+    const uint64_t bytes = shard.unreachable_pool_bytes();
     if (bytes > 0) exposed.push_back(fmt::format("{} of {}'s pages", format_size(bytes), name));
   }
 
@@ -132,11 +131,9 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
   std::set<std::string> vms;
   std::set<std::string> in_use;
   for (const auto& [name, reply] : own) {
-    for (const pb::ShardStatus& shard : reply.host_status().shards()) {
-      for (const pb::VmStatus& vm : shard.vms()) {
-        vms.insert(vm.spec().name());
-        if (vm.in_use()) in_use.insert(vm.spec().name());
-      }
+    for (const pb::VmStatus& vm : reply.host_status().shard().vms()) {
+      vms.insert(vm.spec().name());
+      if (vm.in_use()) in_use.insert(vm.spec().name());
     }
   }
   if (!in_use.empty()) {
@@ -148,13 +145,12 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
   const auto registered = co_await registry_.vms();
   if (!registered) co_return fail(registered);
   for (const pb::VmSpec& vm : *registered) {
-    if (host_of(OwnerId{vm.owner()}) == order.id) vms.insert(vm.name());
+    if (vm.owner() == order.id) vms.insert(vm.name());
   }
   // For the same reason, only a serving host or the whole pool can show that it has no pages.
   const Replies usage = co_await ask_all(pool, usage_request(order.id));
   const auto is_serving = [](const auto& entry) {
-    const auto& shards = entry.second.host_status().shards();
-    return !shards.empty() && std::ranges::all_of(shards, &pb::ShardStatus::serving);
+    return entry.second.host_status().shard().serving();
   };
   const auto is_unused = [](const auto& entry) {
     return entry.second.host_usage().used_bytes() == 0;

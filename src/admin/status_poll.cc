@@ -40,7 +40,7 @@ class StatusPoll {
         node->set_state(pb::PoolMember::DRAINING);
     }
     std::erase_if(view_.unserved_vms, [this](const pb::VmSpec& vm) {
-      const uint32_t host = host_of(OwnerId{vm.owner()});
+      const uint32_t host = vm.owner();
       return serves(OwnerId{vm.owner()}) || is_retired(host) || !watches(host_name(host));
     });
     co_return std::move(view_);
@@ -152,7 +152,7 @@ class StatusPoll {
   Task<> list_vms_if_needed(Registry& registry) {
     while (open_host_calls_ > 0 && loop_.now() < half_time_) co_await progress_.wait(half_time_);
     const auto serves_all = [](const auto& host) {
-      return host.second && std::ranges::all_of(host.second->shards(), &pb::ShardStatus::serving);
+      return host.second && host.second->shard().serving();
     };
     if (std::ranges::all_of(view_.hosts, serves_all)) co_return;
     if (auto vms = co_await registry.vms()) view_.unserved_vms = std::move(*vms);
@@ -160,9 +160,7 @@ class StatusPoll {
 
   bool serves(OwnerId owner) const {
     const auto host = view_.hosts.find(host_of(owner));
-    const auto shard = static_cast<int>(shard_of(owner));
-    return host != view_.hosts.end() && host->second && shard < host->second->shards_size() &&
-           host->second->shards(shard).serving();
+    return host != view_.hosts.end() && host->second && host->second->shard().serving();
   }
 
   LinuxLoop& loop_;

@@ -71,7 +71,7 @@ Result<uint64_t> parse_id(std::string_view digits) {
 Json vm_json(const pb::VmStatus& vm) {
   return {{"name", vm.spec().name()},
           {"id", format_id(vm.spec().id())},
-          {"host", host_name(host_of(OwnerId{vm.spec().owner()}))},
+          {"host", host_name(vm.spec().owner())},
           {"in_use", vm.in_use()},
           {"stall", recent_stall(vm)},
           {"size_bytes", vm.spec().size_bytes()},
@@ -94,20 +94,19 @@ Json host_json(uint32_t id, const pb::HostStatus& host) {
   uint64_t used_pages = 0;
   double total_stall = 0;
   double worst_stall = 0;
-  for (const pb::ShardStatus& shard : host.shards()) {
-    if (!shard.serving()) waiting_for = shard.waiting_for();
-    for (const pb::VmStatus& vm : shard.vms()) {
-      ++vms;
-      quota_bytes += vm.spec().quota_bytes();
-      used_pages += vm.local_pages() + vm.pool_pages();
-      if (!vm.in_use()) continue;
-      ++guests;
-      total_stall += recent_stall(vm);
-      worst_stall = std::max(worst_stall, recent_stall(vm));
-    }
+  const pb::ShardStatus& shard = host.shard();
+  if (!shard.serving()) waiting_for = shard.waiting_for();
+  for (const pb::VmStatus& vm : shard.vms()) {
+    ++vms;
+    quota_bytes += vm.spec().quota_bytes();
+    used_pages += vm.local_pages() + vm.pool_pages();
+    if (!vm.in_use()) continue;
+    ++guests;
+    total_stall += recent_stall(vm);
+    worst_stall = std::max(worst_stall, recent_stall(vm));
   }
   return {{"name", host_name(id)},
-          {"serving", std::ranges::all_of(host.shards(), &pb::ShardStatus::serving)},
+          {"serving", host.shard().serving()},
           {"waiting_for", waiting_for},
           {"draining", host.draining()},
           {"vms", vms},

@@ -30,11 +30,9 @@ inline constexpr uint64_t kMemoryVersionBit = uint64_t{1} << 63;
 // The N of "pool/N".
 enum class PoolNodeId : uint32_t {};
 
-// One shard of one host: what the pool grants space to, and fences.
+// A host, as what the pool grants space to and fences. It is the N of "host/N".
 enum class OwnerId : uint32_t {};
-constexpr OwnerId owner_id(uint32_t host, uint32_t shard) { return OwnerId{host << 8 | shard}; }
-constexpr uint32_t host_of(OwnerId owner) { return std::to_underlying(owner) >> 8; }
-constexpr uint32_t shard_of(OwnerId owner) { return std::to_underlying(owner) & 0xff; }
+constexpr uint32_t host_of(OwnerId owner) { return std::to_underlying(owner); }
 
 // Identifies one run of an owner's process, and grows with each. The registry issues a new
 // incarnation after a reboot or the loss of a disk; `boot` counts the restarts within one.

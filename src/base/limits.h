@@ -9,7 +9,6 @@ namespace tierswap {
 
 inline constexpr uint64_t kPageSize = 4 * kKiB;
 inline constexpr uint64_t kMaxVmBytes = 8192 * kGiB;  // Page numbers fit 31 bits.
-inline constexpr uint32_t kMaxShards = 64;
 
 // A pager takes memory for every page of its guest. A VM is charged for a guest of up to this size,
 // so that a large swap disk with a small quota does not pay for a pager that it cannot have.

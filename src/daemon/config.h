@@ -8,7 +8,7 @@
 
 namespace tierswap {
 
-inline constexpr uint64_t kMinNvmBytes = 4 * kMiB;  // For a pool node, or each shard of a host.
+inline constexpr uint64_t kMinNvmBytes = 4 * kMiB;  // For a pool node or a host.
 
 // How a process, be it a node or an operator's command, proves who it is and reaches etcd.
 struct ClusterAccess {

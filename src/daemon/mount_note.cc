@@ -49,7 +49,7 @@ std::optional<Mount> read_note(const fs::path& file) {
 Result<> compare(const Mount& noted, const Mount& found, const StorageConfig& config) {
   std::error_code ignored;
   const bool same_place = found.point == noted.point;
-  if (found == noted || (same_place && fs::exists(nvm_path(config, 0), ignored))) return {};
+  if (found == noted || (same_place && fs::exists(nvm_path(config), ignored))) return {};
   return fail(Code::not_found,
               fmt::format("{} was on the disk mounted at {}, but {}; mount that disk. If it was "
                           "replaced or is gone for good, delete {}",

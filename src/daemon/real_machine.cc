@@ -13,9 +13,9 @@
 namespace tierswap {
 namespace {
 
-NvmFileOptions nvm_options(const StorageConfig& config, uint32_t share, uint32_t shares) {
-  return {.path = nvm_path(config, share),
-          .size = config.nvm / shares / kPageSize * kPageSize,
+NvmFileOptions nvm_options(const StorageConfig& config) {
+  return {.path = nvm_path(config),
+          .size = config.nvm / kPageSize * kPageSize,
           .read_latency = std::chrono::microseconds(config.nvm_read_us),
           .write_latency = std::chrono::microseconds(config.nvm_write_us),
           .direct = config.nvm_direct};
@@ -23,9 +23,7 @@ NvmFileOptions nvm_options(const StorageConfig& config, uint32_t share, uint32_t
 
 }  // namespace
 
-std::filesystem::path nvm_path(const StorageConfig& config, uint32_t share) {
-  return config.data / fmt::format("nvm{}", share);
-}
+std::filesystem::path nvm_path(const StorageConfig& config) { return config.data / "nvm0"; }
 
 MachineId this_machine(const StorageConfig& config) {
   std::string machine_id;
@@ -40,20 +38,14 @@ MachineId this_machine(const StorageConfig& config) {
 }
 
 Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& config,
-                                      const std::string& node_name, uint32_t share,
-                                      uint32_t shares) {
-  if (std::error_code ignored; std::filesystem::exists(nvm_path(config, shares), ignored)) {
-    return fail(Code::invalid, fmt::format("{} was made by a host with more than {} threads; put "
-                                           "`threads` back, or choose another `data` folder",
-                                           config.data.string(), shares));
-  }
+                                      const std::string& node_name) {
   auto network = make_tls_network(loop, config.tls);
   if (!network) return fail(network);
   auto etcd = EtcdGateway::make(loop, config.node_etcd_options(node_name));
   if (!etcd) return fail(etcd);
-  auto nvm = open_nvm_file(loop, nvm_options(config, share, shares));
+  auto nvm = open_nvm_file(loop, nvm_options(config));
   if (!nvm) return fail(nvm);
-  auto rollback_marker = open_rollback_marker(config.runtime / fmt::format("witness{}", share));
+  auto rollback_marker = open_rollback_marker(config.runtime / "witness0");
   if (!rollback_marker) return fail(rollback_marker);
 
   RealMachine real;

@@ -1,4 +1,4 @@
-// Owns the real NVM file, rollback marker, TLS network and etcd client of one host shard or pool
+// Owns the real NVM file, rollback marker, TLS network and etcd client of one host or pool
 // node, and presents them as a Machine (io/machine.h). The simulator supplies its own in their
 // place. Only the thread of the loop that it was opened on may use it.
 #pragma once
@@ -9,7 +9,7 @@
 namespace tierswap {
 
 // Hosts and pool nodes name their files alike, so that each finds and refuses the other's.
-std::filesystem::path nvm_path(const StorageConfig& config, uint32_t share);
+std::filesystem::path nvm_path(const StorageConfig& config);
 
 // Made of /etc/machine-id, the host name and the path of the runtime folder. Machines that were
 // cloned from one image still differ by name. Two daemons with one id cannot run together, since
@@ -18,11 +18,9 @@ MachineId this_machine(const StorageConfig& config);
 
 class RealMachine {
  public:
-  // The node's NVM is divided into `shares` equal files, and this opens number `share`. It blocks
-  // while it creates a new one.
+  // It blocks while it creates a new NVM file.
   static Result<RealMachine> open(LinuxLoop& loop, const StorageConfig& config,
-                                  const std::string& node_name, uint32_t share = 0,
-                                  uint32_t shares = 1);
+                                  const std::string& node_name);
 
   Machine machine() const { return {*loop_, *nvm_, *rollback_marker_, *network_, *etcd_}; }
 

@@ -91,9 +91,7 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
     if (replaces_another && was_replaced(*record) && !host_.takes_over) {
       // The advice would be wrong for a retired host, which its RetirementWatch is about to stop.
       const Result<Roster> roster = co_await registry_.roster();
-      if (!roster ||
-          roster->retired.contains(host_name(host_of(owner_named(name_).value_or(OwnerId{})))))
-        continue;
+      if (!roster || roster->retired.contains(name_)) continue;
       co_await machine_.loop.halt(kWasReplaced);
     }
 

@@ -37,8 +37,8 @@ struct DiskCheckTest : testing::Test {
     check.reset();
     journal.reset();
     computer.boot();
-    journal.emplace(machine, state, Journal::Options{"host/0/0", 16 * kKiB});
-    check.emplace(machine, *journal, "host/0/0");
+    journal.emplace(machine, state, Journal::Options{"host/0", 16 * kKiB});
+    check.emplace(machine, *journal, "host/0");
     EXPECT_TRUE(world.run(journal->open()));
   }
 
@@ -88,7 +88,7 @@ TEST_F(DiskCheckTest, ARestartNeedsNoRegistryAndARebootTakesANewIncarnation) {
 
 TEST_F(DiskCheckTest, ARecordThatIsSpeltDifferentlyIsReplacedWithFewCalls) {
   start();
-  world.etcd.keys.at("disks/host/0/0") += "\n";
+  world.etcd.keys.at("disks/host/0") += "\n";
   commit();
   world.run_for(10s);
   EXPECT_LT(world.etcd.calls, 100);
@@ -175,7 +175,7 @@ TEST_F(DiskCheckTest, LostAnswersNeitherCostDataNorRepeatAnIncarnation) {
 TEST_F(DiskCheckTest, ASuccessorHaltsTheNode) {
   start();
   world.run_for(100ms);
-  world.etcd.keys["disks/host/0/0"] = R"({"issued":2})";
+  world.etcd.keys["disks/host/0"] = R"({"issued":2})";
   world.run_for(2s);
   EXPECT_TRUE(computer.process.halted());
   EXPECT_FALSE(computer.rollback_marker.counter);

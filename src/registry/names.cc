@@ -20,9 +20,7 @@ uint32_t number_in(std::string_view name) {
 
 std::string host_name(uint32_t host) { return fmt::format("host/{}", host); }
 std::string node_name(PoolNodeId node) { return fmt::format("pool/{}", std::to_underlying(node)); }
-std::string disk_name(OwnerId owner) {
-  return fmt::format("host/{}/{}", host_of(owner), shard_of(owner));
-}
+std::string host_name(OwnerId owner) { return host_name(host_of(owner)); }
 
 std::string retirement_key(std::string_view node) { return fmt::format("retired/{}", node); }
 
@@ -34,11 +32,6 @@ std::optional<uint32_t> host_named(std::string_view name) {
 std::optional<PoolNodeId> node_named(std::string_view name) {
   const PoolNodeId node{number_in(name)};
   return node_name(node) == name ? std::optional(node) : std::nullopt;
-}
-
-std::optional<OwnerId> owner_named(std::string_view name) {
-  const OwnerId owner = owner_id(number_in(name), number_in(name.substr(name.find('/') + 1)));
-  return disk_name(owner) == name ? std::optional(owner) : std::nullopt;
 }
 
 }  // namespace tierswap

@@ -58,9 +58,9 @@ Task<Result<>> put(KeyValue& etcd, std::string key, std::string value) {
 }
 
 std::string vm_key(const std::string& name) { return "vms/" + name; }
-std::string owned_prefix(OwnerId owner) { return "owned/" + disk_name(owner) + "/"; }
-std::string refusals_prefix(OwnerId owner) { return "refusals/" + disk_name(owner) + "/"; }
-std::string tombstone_prefix(OwnerId owner) { return "removed/" + disk_name(owner) + "/"; }
+std::string owned_prefix(OwnerId owner) { return "owned/" + host_name(owner) + "/"; }
+std::string refusals_prefix(OwnerId owner) { return "refusals/" + host_name(owner) + "/"; }
+std::string tombstone_prefix(OwnerId owner) { return "removed/" + host_name(owner) + "/"; }
 std::string owned_key(const pb::VmSpec& vm) {
   return owned_prefix(OwnerId{vm.owner()}) + vm.name();
 }
@@ -72,7 +72,7 @@ Result<pb::VmSpec> own_vm_named_like(const pb::VmSpec& vm, const std::string& js
   return fail(Code::conflict,
               fmt::format("{} already has a VM named {}; choose another name, or remove that VM "
                           "(with `tierswap host rm` if its host is dead for good)",
-                          host_name(host_of(OwnerId{holder->owner()})), vm.name()));
+                          host_name(holder->owner()), vm.name()));
 }
 
 // The members are in order of their ids, and stay so.
@@ -209,17 +209,21 @@ Task<Result<>> Registry::erase_host(uint32_t host) {
   const auto all = co_await vms();
   if (!all) co_return fail(all);
   for (const pb::VmSpec& vm : *all) {
-    if (host_of(OwnerId{vm.owner()}) != host) continue;
+    if (vm.owner() != host) continue;
     // No tombstone is needed, and one whose write timed out could appear after the sweep below.
     const Result<> erased = co_await erase_vm_record(vm);
     if (!erased && !failed_with(erased, Code::conflict)) co_return erased;
   }
-  for (const char* folder : {"owned/", "disks/", "refusals/", "removed/", "secrets/"}) {
+  for (const char* folder : {"owned/", "refusals/", "removed/"}) {
     const auto listed = co_await etcd_.list(folder + host_name(host) + "/");
     if (!listed) co_return fail(listed);
     for (const auto& [key, value] : *listed) {
       if (const Result<> erased = co_await erase(etcd_, key); !erased) co_return erased;
     }
+  }
+  for (const char* folder : {"disks/", "secrets/"}) {
+    const Result<> erased = co_await erase(etcd_, folder + host_name(host));
+    if (!erased) co_return erased;
   }
   co_return co_await erase(etcd_, fmt::format("hosts/{}", host));
 }
@@ -317,7 +321,7 @@ Task<Result<>> Registry::erase_vm_record(pb::VmSpec vm) {
 }
 
 Task<Result<Bytes>> Registry::claim_secret(OwnerId owner, Bytes check) {
-  const std::string key = "secrets/" + disk_name(owner);
+  const std::string key = "secrets/" + host_name(owner);
   pb::SecretRecord record;
   const Result<> claimed = co_await update(etcd_, key, [&](const Value& present) -> Result<Value> {
     record.set_check(check);
@@ -362,7 +366,7 @@ Task<Result<>> Registry::update_disk(std::string name,
 }
 
 Task<Result<>> Registry::put_reservation(OwnerId owner, uint64_t bytes) {
-  return update_disk(disk_name(owner),
+  return update_disk(host_name(owner),
                      [bytes](pb::DiskRecord& record) { record.set_reservation_bytes(bytes); });
 }
 

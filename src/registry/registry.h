@@ -2,11 +2,11 @@
 // do not contend. No swap-in or swap-out normally waits for it. A Registry has no state of its own,
 // and is called from the loop of its KeyValue.
 //
-//   hosts/3  pool/0  disks/host/3/0  vms/NAME    the records of format/registry.proto, as JSON
-//   refusals/host/3/0/NAME                       see host/pool_client/refusal_log.h
-//   secrets/host/3/0                             see host/shard/secret_check.h
-//   owned/host/3/0/NAME                          an index of one owner's keys under vms/
-//   removed/host/3/0/ID                          a removed VM whose pages a catalog may still list
+//   hosts/3  pool/0  disks/host/3    vms/NAME    the records of format/registry.proto, as JSON
+//   refusals/host/3/NAME                         see host/pool_client/refusal_log.h
+//   secrets/host/3                               see host/shard/secret_check.h
+//   owned/host/3/NAME                            an index of one owner's keys under vms/
+//   removed/host/3/ID                            a removed VM whose pages a catalog may still list
 //   retired/host/3  retired/pool/0               written only by an operator, and never erased
 //   keys/host/3  keys/authority                  certificates, written only by an operator
 #pragma once

@@ -11,12 +11,12 @@ pb::VmSpec vm(const std::string& name, uint32_t host, uint64_t id = 1) {
   pb::VmSpec spec;
   spec.set_name(name);
   spec.set_id(id);
-  spec.set_owner(std::to_underlying(owner_id(host, 0)));
+  spec.set_owner(host);
   return spec;
 }
 
 struct RegistryTest : testing::Test {
-  size_t count_of(uint32_t host) { return world.run(registry.vms_of(owner_id(host, 0)))->size(); }
+  size_t count_of(uint32_t host) { return world.run(registry.vms_of(OwnerId{host}))->size(); }
 
   sim::World world;
   sim::Computer computer{world, "host/1"};
@@ -44,7 +44,7 @@ TEST_F(RegistryTest, AddingOverAnEarlierVmOfTheSameNameLeavesItsTombstone) {
   ASSERT_TRUE(world.run(registry.add_vm(vm("a", 1, /*id=*/1))));
   ASSERT_TRUE(world.run(registry.add_vm(vm("a", 1, /*id=*/2))));
   ASSERT_TRUE(world.run(registry.add_vm(vm("a", 1, /*id=*/2))));
-  EXPECT_THAT(*world.run(registry.tombstones(owner_id(1, 0))), testing::ElementsAre(VmId{1}));
+  EXPECT_THAT(*world.run(registry.tombstones(OwnerId{1})), testing::ElementsAre(VmId{1}));
 }
 
 TEST_F(RegistryTest, AnOwnerFindsAllItsVmsHoweverTheChangesEnded) {
@@ -65,21 +65,20 @@ TEST_F(RegistryTest, FieldsOfALaterBuildSurviveEveryChange) {
   world.etcd.keys = {{"hosts/1", R"({"id":1,"address":"old",)" + later},
                      {"pool/0", "{" + later},
                      {"vms/a", R"({"name":"a","id":"1","owner":256,)" + later},
-                     {"disks/host/1/0", R"({ "issued": 3, )" + later}};
+                     {"disks/host/1", R"({ "issued": 3, )" + later}};
   ASSERT_TRUE(
       world.run(registry.update_host(1, [](pb::HostRecord& host) { host.clear_address(); })));
   ASSERT_TRUE(world.run(registry.put_pool_member({})));
   ASSERT_TRUE(world.run(registry.put_vm(vm("a", 1))));
-  const pb::DiskRecord before = *world.run(registry.disk("host/1/0"));
+  const pb::DiskRecord before = *world.run(registry.disk("host/1"));
   pb::DiskRecord after = before;
   after.set_issued(4);
-  ASSERT_TRUE(world.run(registry.swap_disk("host/1/0", before, after)));
-  EXPECT_TRUE(
-      failed_with(world.run(registry.swap_disk("host/1/0", before, after)), Code::conflict));
+  ASSERT_TRUE(world.run(registry.swap_disk("host/1", before, after)));
+  EXPECT_TRUE(failed_with(world.run(registry.swap_disk("host/1", before, after)), Code::conflict));
 
-  EXPECT_EQ(world.run(registry.disk("host/1/0"))->issued(), 4);
+  EXPECT_EQ(world.run(registry.disk("host/1"))->issued(), 4);
   EXPECT_EQ(world.run(registry.hosts())->front().address(), "");
-  for (const char* key : {"hosts/1", "pool/0", "vms/a", "disks/host/1/0"}) {
+  for (const char* key : {"hosts/1", "pool/0", "vms/a", "disks/host/1"}) {
     EXPECT_THAT(world.etcd.keys.at(key), testing::HasSubstr(R"("rack":{"row":4})"));
     EXPECT_THAT(world.etcd.keys.at(key), testing::HasSubstr(R"("version":99)"));
   }

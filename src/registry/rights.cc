@@ -20,8 +20,7 @@ bool is_absent_or(std::string_view key, const Value& json, auto is_valid) {
 }
 
 bool owns_disk(std::string_view node, std::string_view disk) {
-  const std::optional<OwnerId> owner = owner_named(disk);
-  return owner ? host_name(host_of(*owner)) == node : node_named(disk) && disk == node;
+  return disk == node && (host_named(node) || node_named(node));
 }
 
 }  // namespace
@@ -57,7 +56,7 @@ bool may_swap(std::string_view node, std::string_view key, const Value& before,
 
   // Any host may take a free name. The swap fails unless `before` is what the key really holds.
   const auto is_own = [&](const pb::VmSpec& vm) {
-    return vm.name() == rest && host_name(host_of(OwnerId{vm.owner()})) == node;
+    return vm.name() == rest && host_name(vm.owner()) == node;
   };
   return folder == "vms/" && is_absent_or<pb::VmSpec>(key, before, is_own) &&
          is_absent_or<pb::VmSpec>(key, after, is_own);

@@ -7,14 +7,14 @@ namespace {
 
 TEST(Rights, ANodeWritesOnlyItsOwnKeys) {
   const std::multimap<std::string, std::string> owned = {
-      {"host/1", "hosts/1"},   {"host/1", "disks/host/1/0"},   {"host/1", "owned/host/1/0/a"},
-      {"host/10", "hosts/10"}, {"host/10", "disks/host/10/3"}, {"host/10", "owned/host/10/0/a"},
-      {"pool/1", "pool/1"},    {"pool/1", "disks/pool/1"},     {"pool/10", "disks/pool/10"}};
+      {"host/1", "hosts/1"},   {"host/1", "disks/host/1"},   {"host/1", "owned/host/1/a"},
+      {"host/10", "hosts/10"}, {"host/10", "disks/host/10"}, {"host/10", "owned/host/10/a"},
+      {"pool/1", "pool/1"},    {"pool/1", "disks/pool/1"},   {"pool/10", "disks/pool/10"}};
   for (const auto& [owner, key] : owned) {
     for (const char* node : {"host/1", "host/10", "pool/1", "pool/10", "", "host/"})
       EXPECT_EQ(may_swap(node, key, "{}", {}), node == owner) << node << " " << key;
   }
-  for (const char* key : {"", "other", "other/1", "disks/host/1", "disks/host/1/256", "hosts/01",
+  for (const char* key : {"", "other", "other/1", "disks/host/1/0", "disks/host/01", "hosts/01",
                           "retired/host/1", "retired/host/2"})
     EXPECT_FALSE(may_swap("host/1", key, {}, "{}")) << key;
 }
@@ -24,7 +24,7 @@ TEST(Rights, ARecordMustParseAndBearItsOwnName) {
   EXPECT_FALSE(may_swap("pool/1", "pool/1", {}, R"({"id":2,"state":"LEFT"})"));
   EXPECT_TRUE(may_swap("host/1", "hosts/1", {}, R"({"id":1})"));
   EXPECT_FALSE(may_swap("host/1", "hosts/1", {}, R"({"id":2})"));
-  EXPECT_FALSE(may_swap("host/1", "disks/host/1/0", {}, "rubbish"));
+  EXPECT_FALSE(may_swap("host/1", "disks/host/1", {}, "rubbish"));
 }
 
 TEST(Rights, ARecordMayHaveUnknownFieldsButMustNotShutOutThisBuild) {
@@ -35,9 +35,9 @@ TEST(Rights, ARecordMayHaveUnknownFieldsButMustNotShutOutThisBuild) {
 }
 
 TEST(Rights, AHostRecordsItsSecretOnce) {
-  EXPECT_TRUE(may_swap("host/1", "secrets/host/1/0", {}, R"({"check":"AA=="})"));
-  EXPECT_FALSE(may_swap("host/2", "secrets/host/1/0", {}, R"({"check":"AA=="})"));
-  EXPECT_FALSE(may_swap("host/1", "secrets/host/1/0", R"({"check":"AA=="})", {}));
+  EXPECT_TRUE(may_swap("host/1", "secrets/host/1", {}, R"({"check":"AA=="})"));
+  EXPECT_FALSE(may_swap("host/2", "secrets/host/1", {}, R"({"check":"AA=="})"));
+  EXPECT_FALSE(may_swap("host/1", "secrets/host/1", R"({"check":"AA=="})", {}));
 }
 
 TEST(Rights, AVmsRecordIsItsHosts) {

@@ -29,8 +29,8 @@ constexpr size_t kMaxOpenCallsPerPeer = 4096;
 
 // ---- The server. The first three bound what the holder of one certificate can tie up.
 
-// Each shard of a host has a few connections to a node. Beyond this the oldest is closed.
-constexpr size_t kMaxConnectionsPerCaller = 4 * kMaxShards;
+// A certificate may serve many commands at once. Beyond this the oldest connection is closed.
+constexpr size_t kMaxConnectionsPerCaller = 256;
 constexpr uint64_t kMaxRequestsPerCaller = 4096;
 constexpr uint64_t kMaxRequestBytesPerCaller = 4 * kMaxMessageBytes;
 // A connection that was silent for a whole interval is closed. A live peer pings 15 times in it.

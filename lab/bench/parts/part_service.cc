@@ -20,9 +20,7 @@ Time on_own_clock(uint64_t unix_time) {
 
 bool reaches(const ClusterView& view, uint32_t pool_nodes) {
   for (const auto& [id, host] : view.hosts) {
-    for (const pb::ShardStatus& shard : host->shards()) {
-      if (std::cmp_less(shard.reachable_pool_nodes_size(), pool_nodes)) return false;
-    }
+    if (std::cmp_less(host->shard().reachable_pool_nodes_size(), pool_nodes)) return false;
   }
   return true;
 }

@@ -8,7 +8,7 @@ namespace tierswap::sim {
 // counter. The promises state that exception, so every other rollback keeps the rollback marker.
 Task<> lose_disk(Cluster& cluster, Node& node) {
   Random& random = cluster.world.random();
-  const auto record = co_await cluster.registry.disk(node.disk_name());
+  const auto record = co_await cluster.registry.disk(node.name());
   const bool is_recent = random.chance(0.4);  // Then often only the rollback marker can tell.
   if (is_recent) node.take_snapshot();
   co_await wait_until_mid_operation(cluster, node);

@@ -45,10 +45,10 @@ void make_unavailable(Cluster& cluster, Node& node) {
   }
 }
 
-Task<> reappear(Cluster& cluster, std::vector<Node*> nodes) {
-  for (Node* node : nodes) node->computer().process.resume();
+Task<> reappear(Cluster& cluster, Node& node) {
+  node.computer().process.resume();
   co_await random_pause(cluster);
-  for (Node* node : nodes) node->computer().etcd.cut_off = false;
+  node.computer().etcd.cut_off = false;
 }
 
 }  // namespace
@@ -65,25 +65,22 @@ Task<> retire_host(Cluster& cluster) {
   if (!cluster.retired_hosts.empty()) co_return;
   spdlog::debug("fault: {} is retired", chosen.name());
 
-  std::vector<Node*> shards;
-  std::vector<std::tuple<Host*, pb::VmSpec, GuestBehavior>> successors;
-  for (const auto& [old, successor] : cluster.replace_host(chosen.id())) {
-    shards.push_back(old);
-    for (const auto& [name, tenant] : old->tenants) {
-      pb::VmSpec spec = tenant.model.spec;
-      spec.set_quota_bytes(tenant.model.min_quota * kPageSize);  // Its guest may not fit the first.
-      successors.emplace_back(successor, spec, tenant.behavior);
-    }
-    make_unavailable(cluster, *old);
-    successor->start();
+  Host& successor = cluster.replace_host(chosen);
+  std::vector<std::pair<pb::VmSpec, GuestBehavior>> vms;
+  for (const auto& [name, tenant] : chosen.tenants) {
+    pb::VmSpec spec = tenant.model.spec;
+    spec.set_quota_bytes(tenant.model.min_quota * kPageSize);  // Its guest may not fit the first.
+    vms.emplace_back(spec, tenant.behavior);
   }
+  make_unavailable(cluster, chosen);
+  successor.start();
   co_await order_host_removal(cluster, chosen.id());
-  for (auto& [host, spec, behavior] : successors) {
+  for (auto& [spec, behavior] : vms) {
     behavior.activity = Activity::fill;
     spec.clear_is_memory();
-    if (!cluster.drain_is_coming) host->order_vm(spec, behavior);
+    if (!cluster.drain_is_coming) successor.order_vm(spec, behavior);
   }
-  co_await reappear(cluster, shards);
+  co_await reappear(cluster, chosen);
 }
 
 // A new node joins first, so that the pool keeps its size. To the model this is the loss of a disk.
@@ -105,7 +102,7 @@ Task<> retire_pool_node(Cluster& cluster) {
     co_await cluster.world.loop.sleep(300ms);
   }
   cluster.drain_is_coming = false;
-  co_await reappear(cluster, {&victim});
+  co_await reappear(cluster, victim);
 }
 
 // Its loss has been reported to the model already.
@@ -134,7 +131,7 @@ Task<> restart_retired_node(Cluster& cluster) {
   spdlog::debug("fault: the retired {} is started", node.name());
   node.computer().etcd.cut_off = cluster.world.random().chance(0.5);
   node.start();
-  co_await reappear(cluster, {&node});
+  co_await reappear(cluster, node);
 }
 
 }  // namespace tierswap::sim

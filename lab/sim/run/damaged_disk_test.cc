@@ -31,7 +31,7 @@ TEST(DamagedDisk, ABadBitInACommitThatOthersKnowOfCostsOnlyThatPage) {
   const CommitCounter counter = *script.host.computer().rollback_marker.counter;
   script.host.lose_power();
   ASSERT_TRUE(script.world.run(script.cluster.registry.update_disk(
-      script.host.disk_name(),
+      script.host.name(),
       [counter](pb::DiskRecord& record) { record.set_commits(counter.commits); })));
   const Extents extents(kMiB, host_extent_bytes(kMiB));
   script.host.computer().disk.flip_bit(extents.offset_of(place.extent()) + place.offset());

@@ -52,7 +52,7 @@ TEST(ForgetfulRegistry, AVmThatWasRemovedWithoutThePoolIsNotTakenForAForgottenOn
   script.replace_disk(script.host);
   script.heal_and_read();
   script.world.run_for(100s);
-  EXPECT_TRUE(script.world.run(script.cluster.registry.tombstones(owner_id(0, 0)))->empty());
+  EXPECT_TRUE(script.world.run(script.cluster.registry.tombstones(OwnerId{0}))->empty());
 }
 
 TEST(ForgetfulRegistry, ANodeThatHasLeftIsNotWaitedFor) {
@@ -80,7 +80,7 @@ TEST(ForgetfulRegistry, ANameThatAnotherHostHasTakenKeepsNoOtherVmUnlisted) {
   std::erase_if(script.world.etcd.keys, [](const auto& entry) {
     return entry.first.contains("vms/") || entry.first.contains("owned/");
   });
-  contested.set_owner(std::to_underlying(owner_id(7, 0)));
+  contested.set_owner(7);
   ASSERT_TRUE(script.world.run(script.cluster.registry.put_vm(contested)));
   script.world.run_for(60s);
   EXPECT_TRUE(script.world.run(script.cluster.registry.find_vm(name)));

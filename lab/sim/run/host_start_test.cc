@@ -152,10 +152,10 @@ TEST(HostStart, AnIncarnationThatWasNeverUsedFencesNobody) {
   Computer& computer = script.host.computer();
   script.host.kill();
   Registry& registry = script.cluster.registry;
-  const pb::DiskRecord record = *script.world.run(registry.disk(script.host.disk_name()));
+  const pb::DiskRecord record = *script.world.run(registry.disk(script.host.name()));
   pb::DiskRecord taken = record;  // By a start on another disk, which got no further.
   taken.set_issued(record.issued() + 1);
-  ASSERT_TRUE(script.world.run(registry.swap_disk(script.host.disk_name(), record, taken)));
+  ASSERT_TRUE(script.world.run(registry.swap_disk(script.host.name(), record, taken)));
   script.replace_disk(script.node(0));
   script.world.run_for(3s);
 

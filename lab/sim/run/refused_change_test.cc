@@ -53,7 +53,7 @@ TEST(RefusedChange, HundredsOfWritesThatThePoolsFailureCaughtInFlightAreRefusedA
   for (size_t i = 0; i + 1 < pages.size(); ++i) writes.push_back(script.write(pages[i]));
   for (const Result<>& written : script.world.run(gather(std::move(writes)))) EXPECT_FALSE(written);
   const auto records = [&] {
-    return script.world.run(script.cluster.registry.refusals(owner_id(0, 0)))->size();
+    return script.world.run(script.cluster.registry.refusals(OwnerId{0}))->size();
   };
   EXPECT_GT(records(), 2);
   script.replace_disk(script.host);

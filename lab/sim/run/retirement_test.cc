@@ -19,7 +19,7 @@ struct Retirement : testing::Test, Script {
   }
   void retire_host() {
     host.kill();
-    cluster.replace_host(0).front().second->start();
+    cluster.replace_host(cluster.hosts.front()).start();
     ASSERT_TRUE(world.run(removal.remove_host({.id = 0, .force = true, .is_listed = true})));
   }
   Result<Removal::Report> remove_pool_node(uint32_t id) {

@@ -210,7 +210,7 @@ void Simulation::expect_fresh_counters() {
   world.run_for(1500ms);
   const auto records = world.run(cluster.registry.disks());
   for (const auto& [node, counter] : counters) {
-    const pb::DiskRecord& record = records->at(node->disk_name());
+    const pb::DiskRecord& record = records->at(node->name());
     if (CommitCounter{record.incarnation(), record.commits()} < counter) {
       violation("the registry's commit counter of {} is stale", node->name());
     }

@@ -16,10 +16,10 @@ TEST(TransientFaults, AHostWithTheWrongSecretStopsWhetherItsDiskIsCurrentOrEmpty
     const size_t in_pool = script.pages_where(&PageLocation::in_pool).size();
     script.host.has_wrong_secret = true;
     script.host.kill();
-    const auto record = script.world.etcd.keys.at("disks/host/0/0");
+    const auto record = script.world.etcd.keys.at("disks/host/0");
     disk_is_lost ? script.replace_disk(script.host) : script.host.start();
     EXPECT_FALSE(script.host_comes_back());
-    EXPECT_EQ(script.world.etcd.keys.at("disks/host/0/0"), record);
+    EXPECT_EQ(script.world.etcd.keys.at("disks/host/0"), record);
     script.host.has_wrong_secret = false;
     script.heal_and_read();
     EXPECT_EQ(script.pages_where(&PageLocation::in_pool).size(), in_pool);
@@ -28,9 +28,9 @@ TEST(TransientFaults, AHostWithTheWrongSecretStopsWhetherItsDiskIsCurrentOrEmpty
 
 TEST(TransientFaults, ARunningHostPutsItsSecretsCheckValueBackIntoEtcd) {
   Script script;
-  const std::string record = script.world.etcd.keys.extract("secrets/host/0/0").mapped();
+  const std::string record = script.world.etcd.keys.extract("secrets/host/0").mapped();
   script.world.run_for(40s);
-  EXPECT_EQ(script.world.etcd.keys["secrets/host/0/0"], record);
+  EXPECT_EQ(script.world.etcd.keys["secrets/host/0"], record);
 }
 
 // Every extent gets a damaged record, so a log that set such extents aside would have no room left.

@@ -6,8 +6,7 @@
 namespace tierswap::sim {
 
 CrowdedHost::CrowdedHost(World& world, ShardOptions options, uint64_t nvm_bytes)
-    : Node(world, host_name(host_of(options.owner)), tierswap::disk_name(options.owner), nvm_bytes),
-      options_(std::move(options)) {}
+    : Node(world, host_name(options.owner), nvm_bytes), options_(std::move(options)) {}
 
 Task<> CrowdedHost::admit(uint32_t old_pages, uint32_t new_pages, GuestStats& seen) {
   pb::VmSpec spec;

@@ -20,7 +20,7 @@ Fleet::Fleet(const Shape& shape) : world(shape.seed), pool_node_bytes_(shape.poo
   while (hosts.size() < shape.hosts) {
     const ShardOptions options{
         .cluster = kClusterName,
-        .owner = owner_id(hosts.size(), 0),
+        .owner = OwnerId(hosts.size()),
         .secret = fmt::format("{:32}", hosts.size()),
         .dram_bytes = Shape::kHostDramBytes,
         .overbook = Shape::kOverbook,

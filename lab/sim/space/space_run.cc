@@ -32,9 +32,7 @@ void start(Node& node) {
 class SpaceHost final : public Node {
  public:
   SpaceHost(World& world, ShardOptions options, uint64_t nvm_bytes)
-      : Node(world, host_name(host_of(options.owner)), tierswap::disk_name(options.owner),
-             nvm_bytes),
-        options_(std::move(options)) {}
+      : Node(world, host_name(options.owner), nvm_bytes), options_(std::move(options)) {}
   ~SpaceHost() override { kill(); }
 
   PagingGuest& admit(const DrawnGuest& drawn, PageSizes sizes, PagingStats& stats) {
@@ -113,7 +111,7 @@ class SpaceRun {
 
   void add_host() {
     const ShardOptions options{.cluster = kClusterName,
-                               .owner = owner_id(hosts_.size(), 0),
+                               .owner = OwnerId(hosts_.size()),
                                .secret = fmt::format("{:32}", hosts_.size()),
                                .dram_bytes = scenario_.host_dram_bytes,
                                .policy = scenario_.policy,

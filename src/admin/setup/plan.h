@@ -25,7 +25,7 @@ struct ClusterPlan {
   std::string policy;
   std::string sharing;
   double overbook = 1;
-  uint32_t threads = 1;
+  uint32_t threads = 0;
 
   // Where the node of this name ("pool/1") listens.
   std::function<std::string(const std::string& node)> ip_of = [](const std::string& /*node*/) {

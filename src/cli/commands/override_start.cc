@@ -21,15 +21,11 @@ Result<> override_start(pb::Remedy remedy, const Options& options) {
   const Result<pb::HostStatus> status = (*admin)->status_of(options.host);
   if (!status) return fail(status);
   const std::string name = host_name(options.host);
-  bool applies = false;
-  for (const pb::ShardStatus& shard : status->shards()) {
-    if (shard.remedy() != remedy) continue;
-    fmt::print(stderr, "{} is waiting for {}.\n{}\n", name, shard.waiting_for(),
-               shard.cost_of_remedy());
-    applies = true;
-  }
-  if (!applies)
+  const pb::ShardStatus& shard = status->shard();
+  if (shard.remedy() != remedy)
     return fail(Code::conflict, name + " is not waiting for this; see `tierswap status`");
+  fmt::print(stderr, "{} is waiting for {}.\n{}\n", name, shard.waiting_for(),
+             shard.cost_of_remedy());
   if (!options.force) return fail(Code::invalid, "nothing was changed; add --force to go ahead");
   return (*admin)->override_start(options.host, remedy);
 }

@@ -16,7 +16,8 @@ inline void add_plan_options(CLI::App& command, ClusterPlan& plan) {
   command.add_option("--policy", plan.policy, "The placement policy: " + policy_names());
   command.add_option("--overbook", plan.overbook, "Quotas may add up to this many times the space")
       ->capture_default_str();
-  command.add_option("--threads", plan.threads, "Each host's threads")->capture_default_str();
+  command.add_option("--threads", plan.threads,
+                     "Each host's worker threads; by default they follow its cores");
   const auto add_latency = [&](const char* name, Duration& latency, const char* help) {
     command
         .add_option_function<uint32_t>(

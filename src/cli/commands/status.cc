@@ -77,10 +77,9 @@ void print_tier(const char* name, const ClusterView& view,
   uint64_t capacity = 0;
   for (const auto& [id, host] : view.hosts) {
     if (!host) continue;
-    for (const pb::ShardStatus& shard : host->shards()) {
-      used += (shard.*tier)().used_bytes();
-      capacity += (shard.*tier)().capacity_bytes();
-    }
+    const pb::ShardStatus& shard = host->shard();
+    used += (shard.*tier)().used_bytes();
+    capacity += (shard.*tier)().capacity_bytes();
   }
   fmt::print("{:<7}{} used of {}\n", name, format_size(used), format_size(capacity));
 }

@@ -7,7 +7,7 @@
 namespace tierswap {
 namespace {
 
-constexpr uint32_t kMaxHosts = 1 << 24;  // An OwnerId has 24 bits for the host's number.
+constexpr uint32_t kMaxThreads = 64;
 
 }  // namespace
 
@@ -39,9 +39,9 @@ Settings settings_of(HostConfig& config) {
               "Quotas may add up to this many times the space behind them."},
              {"index_memory", &config.index_memory,
               "The most memory that VMs' page tables and pagers may be promised. 0: a quarter of "
-              "`nvm`, and 256MiB for each thread."},
+              "`nvm`, and 256MiB."},
              {"threads", &config.threads,
-              "Each takes an equal share of DRAM and NVM. Fixed once started."},
+              "How many may compress and encrypt at once. 0: one for each core, from 2 to 8."},
              {.key = "write_timeout_s",
               .target = &config.write_timeout_s,
               .help =
@@ -57,14 +57,8 @@ Settings settings_of(HostConfig& config) {
 }
 
 Result<> check(const HostConfig& config) {
-  if (config.id >= kMaxHosts)
-    return fail(Code::invalid, fmt::format("`id` must be below {}", kMaxHosts));
-  if (config.threads == 0 || config.threads > kMaxShards) {
-    return fail(Code::invalid, fmt::format("`threads` must be from 1 to {}", kMaxShards));
-  }
-  if (config.nvm / config.threads < kMinNvmBytes) {
-    return fail(Code::invalid, "`nvm` must be at least 4MiB for each thread");
-  }
+  if (config.threads > kMaxThreads)
+    return fail(Code::invalid, fmt::format("`threads` must be at most {}", kMaxThreads));
   if (!(config.overbook >= 1)) return fail(Code::invalid, "`overbook` must be 1 or more");
   if (!(config.overcommit >= 1)) return fail(Code::invalid, "`overcommit` must be 1 or more");
   if (!parse_sharing(config.sharing)) {

@@ -20,7 +20,7 @@ struct HostConfig : StorageConfig {
   std::string sharing = "all";
   double overbook = 1;
   uint64_t index_memory = 0;
-  uint32_t threads = 1;
+  uint32_t threads = 0;
   uint32_t write_timeout_s = 10;
   uint64_t request_memory = 4 * kGiB;
   bool shield = true;

@@ -135,9 +135,7 @@ Task<Result<Json>> HostApi::list_vms(Arguments arguments) {
   const pb::HostStatus now = co_await control_.status();
   if (const Result<> serving = control_.check_serving(now); !serving) co_return fail(serving);
   Json vms = Json::array();
-  for (const pb::ShardStatus& shard : now.shards()) {
-    for (const pb::VmStatus& vm : shard.vms()) vms.push_back(api::vm_json(vm));
-  }
+  for (const pb::VmStatus& vm : now.shard().vms()) vms.push_back(api::vm_json(vm));
   co_return Json{{"vms", std::move(vms)}};
 }
 
@@ -164,7 +162,7 @@ Task<Result<Json>> HostApi::add_vm(Arguments arguments) {
   *vm.mutable_sockets() = reply->vm_sockets();
   *vm.mutable_spec() = spec;
   vm.mutable_spec()->set_id(vm.sockets().vm_id());
-  vm.mutable_spec()->set_owner(std::to_underlying(owner_id(host_, 0)));
+  vm.mutable_spec()->set_owner(host_);
   co_return api::vm_json(vm);
 }
 

@@ -7,7 +7,6 @@
 
 #include "base/size.h"
 #include "host/daemon/tuning.h"
-#include "io/gather.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
 
@@ -15,18 +14,6 @@ namespace tierswap {
 namespace {
 
 constexpr size_t kMaxNameLength = 64;
-
-uint64_t quota_sum(const pb::ShardStatus& shard) {
-  uint64_t sum = 0;
-  for (const pb::VmStatus& vm : shard.vms()) sum += vm.spec().quota_bytes();
-  return sum;
-}
-
-// The one that takes the next VM.
-int emptiest_shard(const pb::HostStatus& host) {
-  return static_cast<int>(std::ranges::min_element(host.shards(), {}, quota_sum) -
-                          host.shards().begin());
-}
 
 }  // namespace
 
@@ -78,37 +65,27 @@ Task<Result<>> HostControl::set_draining(bool draining) {
 }
 
 Task<pb::HostStatus> HostControl::status() {
-  std::vector<Task<pb::ShardStatus>> asked;
-  for (ShardThread& shard : shards_) asked.push_back(shard.status());
   pb::HostStatus host;
-  for (pb::ShardStatus& shard : co_await gather(std::move(asked)))
-    *host.add_shards() = std::move(shard);
-  for (pb::ShardStatus& shard : *host.mutable_shards()) {
-    for (pb::VmStatus& vm : *shard.mutable_vms()) {
-      *vm.mutable_sockets() = socket_paths(config_.socket_folder(), vm.spec());
-    }
+  *host.mutable_shard() = co_await shard_.status();
+  for (pb::VmStatus& vm : *host.mutable_shard()->mutable_vms()) {
+    *vm.mutable_sockets() = socket_paths(config_.socket_folder(), vm.spec());
   }
   host.set_draining(registration_.is_draining());
   if (!host.draining() && check_serving(host) && check_room_for_clients(host))
-    host.set_room_bytes(host.shards(emptiest_shard(host)).room_bytes());
+    host.set_room_bytes(host.shard().room_bytes());
   co_return host;
 }
 
-// It succeeds if it applies to any shard.
 Task<pb::Reply> HostControl::override_start(pb::Remedy remedy) {
-  std::optional<Result<>> outcome;
-  for (ShardThread& shard : shards_) {
-    const Result<> applied = co_await shard.override_start(remedy);
-    if (applied || !outcome) outcome = applied;
-  }
-  co_return !outcome || *outcome ? pb::Reply() : error_reply(outcome->error());
+  const Result<> applied = co_await shard_.override_start(remedy);
+  co_return applied ? pb::Reply() : error_reply(applied.error());
 }
 
 Task<pb::Reply> HostControl::map_vm(std::string name) {
   const pb::HostStatus now = co_await status();
-  const Result<Located> found = locate(now, name);
+  const Result<pb::VmStatus> found = locate(now, name);
   if (!found) co_return error_reply(found.error());
-  const Result<pb::PageMap> map = co_await found->shard.map_vm(name);
+  const Result<pb::PageMap> map = co_await shard_.map_vm(name);
   if (!map) co_return error_reply(map.error());
   pb::Reply reply;
   *reply.mutable_page_map() = *map;
@@ -116,12 +93,9 @@ Task<pb::Reply> HostControl::map_vm(std::string name) {
 }
 
 Result<> HostControl::check_serving(const pb::HostStatus& now) const {
-  for (const pb::ShardStatus& shard : now.shards()) {
-    if (shard.serving()) continue;
-    return fail(Code::unreachable, fmt::format("{} is waiting for {}; try again when it serves",
-                                               host_name(config_.id), shard.waiting_for()));
-  }
-  return {};
+  if (now.shard().serving()) return {};
+  return fail(Code::unreachable, fmt::format("{} is waiting for {}; try again when it serves",
+                                             host_name(config_.id), now.shard().waiting_for()));
 }
 
 Task<Result<pb::Reply>> HostControl::change_now(pb::Request request) {
@@ -139,8 +113,7 @@ Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, pb::HostStatus now)
   }
   if (const Result<> open = co_await registration_.check_admits_vms(); !open) co_return fail(open);
   if (const Result<> room = check_room_for_clients(now); !room) co_return fail(room);
-  const auto paths =
-      co_await std::next(shards_.begin(), emptiest_shard(now))->add_vm(std::move(spec));
+  const auto paths = co_await shard_.add_vm(std::move(spec));
   if (!paths) co_return fail(paths);
   pb::Reply reply;
   *reply.mutable_vm_sockets() = *paths;
@@ -148,10 +121,10 @@ Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, pb::HostStatus now)
 }
 
 Task<Result<pb::Reply>> HostControl::remove_vm(pb::RemoveVm request, pb::HostStatus now) {
-  const Result<Located> found = locate(now, request.name(), request.id());
+  const Result<pb::VmStatus> found = locate(now, request.name(), request.id());
   if (!found) co_return fail(found);
-  const uint64_t stored_bytes = (found->vm.local_pages() + found->vm.pool_pages()) * kPageSize;
-  const auto removed = co_await found->shard.remove_vm(std::move(request), stored_bytes);
+  const uint64_t stored_bytes = (found->local_pages() + found->pool_pages()) * kPageSize;
+  const auto removed = co_await shard_.remove_vm(std::move(request), stored_bytes);
   if (!removed) co_return fail(removed);
   pb::Reply reply;
   *reply.mutable_vm_removed() = *removed;
@@ -159,18 +132,17 @@ Task<Result<pb::Reply>> HostControl::remove_vm(pb::RemoveVm request, pb::HostSta
 }
 
 Task<Result<pb::Reply>> HostControl::set_vm(pb::VmLimits limits, pb::HostStatus now) {
-  const Result<Located> found = locate(now, limits.name(), limits.id());
+  const Result<pb::VmStatus> found = locate(now, limits.name(), limits.id());
   if (!found) co_return fail(found);
-  if (limits.quota_bytes() == 0) limits.set_quota_bytes(found->vm.spec().quota_bytes());
-  const Result<> set = co_await found->shard.set_vm(std::move(limits));
+  if (limits.quota_bytes() == 0) limits.set_quota_bytes(found->spec().quota_bytes());
+  const Result<> set = co_await shard_.set_vm(std::move(limits));
   if (!set) co_return fail(set);
   co_return pb::Reply();
 }
 
 // Each VM is charged the most that its clients can hold, so that all VMs can reach that at once.
 Result<> HostControl::check_room_for_clients(const pb::HostStatus& now) const {
-  uint64_t vms = 1;
-  for (const pb::ShardStatus& shard : now.shards()) vms += shard.vms_size();
+  const uint64_t vms = now.shard().vms_size() + 1;
   if (const uint64_t bytes = vms * VmSockets::kMaxRequestBytes; bytes > config_.request_memory) {
     return fail(Code::no_space,
                 fmt::format("the requests of {} VMs may take {} of memory; raise `request_memory` "
@@ -178,8 +150,7 @@ Result<> HostControl::check_room_for_clients(const pb::HostStatus& now) const {
                             vms, format_size(bytes), host_name(config_.id),
                             format_size(config_.request_memory)));
   }
-  const uint64_t descriptors =
-      vms * VmSockets::kMaxDescriptors + (1 + shards_.size()) * tuning::kDescriptorsPerHostThread;
+  const uint64_t descriptors = vms * VmSockets::kMaxDescriptors + tuning::kDescriptorsPerHost;
   rlimit files{};
   if (::getrlimit(RLIMIT_NOFILE, &files) == 0 && descriptors > files.rlim_cur) {
     return fail(Code::no_space,
@@ -191,17 +162,13 @@ Result<> HostControl::check_room_for_clients(const pb::HostStatus& now) const {
 }
 
 // A request may be delayed for any time, and the name may have gone to another VM meanwhile.
-Result<HostControl::Located> HostControl::locate(const pb::HostStatus& now, const std::string& name,
-                                                 uint64_t id) const {
-  auto thread = shards_.begin();
-  for (const pb::ShardStatus& shard : now.shards()) {
-    for (const pb::VmStatus& vm : shard.vms()) {
-      if (vm.spec().name() != name) continue;
-      if (id == 0 || id == vm.spec().id()) return Located{*thread, vm};
-      return fail(Code::conflict,
-                  fmt::format("the name {} now belongs to another VM, which is unchanged", name));
-    }
-    ++thread;
+Result<pb::VmStatus> HostControl::locate(const pb::HostStatus& now, const std::string& name,
+                                         uint64_t id) const {
+  for (const pb::VmStatus& vm : now.shard().vms()) {
+    if (vm.spec().name() != name) continue;
+    if (id == 0 || id == vm.spec().id()) return vm;
+    return fail(Code::conflict,
+                fmt::format("the name {} now belongs to another VM, which is unchanged", name));
   }
   return fail(Code::not_found, fmt::format("{} has no VM named {}", host_name(config_.id), name));
 }

@@ -1,7 +1,5 @@
-// Answers an operator's calls to a host, by asking its shards. It belongs to the control loop.
+// Answers an operator's calls to a host, by asking its shard. It belongs to the control loop.
 #pragma once
-
-#include <list>
 
 #include "host/daemon/registration.h"
 #include "host/daemon/shard_thread.h"
@@ -14,9 +12,8 @@ Result<> check_vm_name(const std::string& name);
 
 class HostControl {
  public:
-  HostControl(Loop& loop, const HostConfig& config, Registration& registration,
-              std::list<ShardThread>& shards)
-      : config_(config), registration_(registration), shards_(shards), change_ended_(loop) {}
+  HostControl(Loop& loop, const HostConfig& config, Registration& registration, ShardThread& shard)
+      : config_(config), registration_(registration), shard_(shard), change_ended_(loop) {}
 
   Task<pb::Reply> handle(std::string caller, pb::Request request);
   // The operator's key, a scheduler's and this host's own may see and change its VMs.
@@ -29,11 +26,6 @@ class HostControl {
   Result<> check_serving(const pb::HostStatus& now) const;
 
  private:
-  struct Located {
-    ShardThread& shard;
-    const pb::VmStatus& vm;
-  };
-
   Task<pb::Reply> map_vm(std::string name);
   Task<pb::Reply> override_start(pb::Remedy remedy);
   Task<Result<pb::Reply>> change_now(pb::Request request);
@@ -41,11 +33,12 @@ class HostControl {
   Task<Result<pb::Reply>> remove_vm(pb::RemoveVm request, pb::HostStatus now);
   Task<Result<pb::Reply>> set_vm(pb::VmLimits limits, pb::HostStatus now);
   Result<> check_room_for_clients(const pb::HostStatus& now) const;
-  Result<Located> locate(const pb::HostStatus& now, const std::string& name, uint64_t id = 0) const;
+  Result<pb::VmStatus> locate(const pb::HostStatus& now, const std::string& name,
+                              uint64_t id = 0) const;
 
   const HostConfig& config_;
   Registration& registration_;
-  std::list<ShardThread>& shards_;
+  ShardThread& shard_;
   bool changing_ = false;  // One change at a time, so that each sees the result of the last.
   Signal change_ended_;
 };

@@ -29,15 +29,14 @@ Result<Bytes> read_secret(const std::filesystem::path& file) {
                                          file.string(), kSecretBytes));
 }
 
-ShardOptions shard_options(const HostConfig& config, uint32_t shard, const Bytes& secret,
-                           HostMachine machine) {
+ShardOptions shard_options(const HostConfig& config, const Bytes& secret, HostMachine machine) {
   return {.cluster = config.cluster,
-          .owner = owner_id(config.id, shard),
+          .owner = OwnerId{config.id},
           .host_machine = machine,
           .secret = secret,
-          .dram_bytes = config.dram / config.threads,
+          .dram_bytes = config.dram,
           .sharing = parse_sharing(config.sharing).value_or(Sharing::none),
-          .index_memory = divide_up(config.index_memory, config.threads),
+          .index_memory = config.index_memory,
           .policy = config.policy,
           .overbook = config.overbook};
 }
@@ -46,8 +45,8 @@ Task<HealthReport> report_health(HostControl& control, const KeyUpdater& keys, b
   co_return health_report(co_await control.status(), each_vm, keys.metrics());
 }
 
-Task<> announce_when_serving(std::list<ShardThread>& shards, std::string name) {
-  for (const ShardThread& shard : shards) co_await shard.serving();
+Task<> announce_when_serving(const ShardThread& shard, std::string name) {
+  co_await shard.serving();
   announce_ready(name);
 }
 
@@ -71,11 +70,10 @@ Result<> run_host(const HostConfig& config, bool take_over) {
   LinuxLoop loop;
   const auto etcd = EtcdGateway::make(loop, config.node_etcd_options(host_name(config.id)));
   if (!etcd) return fail(etcd);
-  nbd::BorrowedBytes borrowed = 0;
-  std::list<ShardThread> shards;
+  ShardThread shard(loop, config, *guests);
   KeyUpdater keys(loop, **etcd, config.tls, host_name(config.id));
   Registration registration(loop, **etcd, config, machine.id);
-  HostControl control(loop, config, registration, shards);
+  HostControl control(loop, config, registration, shard);
   HostApi api(config.id, control);
   HttpsServer api_server(loop, std::bind_front(&HostApi::handle, &api));
   const auto network =
@@ -90,12 +88,9 @@ Result<> run_host(const HostConfig& config, bool take_over) {
   if (!launch_socket) return fail(launch_socket);
   const LaunchServer launch_server(loop, config, control, std::move(*launch_socket));
 
-  for (uint32_t shard = 0; shard < config.threads; ++shard) {
-    shards.emplace_back(loop, config, *guests, borrowed,
-                        shard_options(config, shard, *secret, machine));
-  }
+  shard.start(shard_options(config, *secret, machine));
   Scope background;
-  background.spawn(announce_when_serving(shards, host_name(config.id)));
+  background.spawn(announce_when_serving(shard, host_name(config.id)));
   background.spawn(feed_watchdog(loop));
   loop.run();
   return {};

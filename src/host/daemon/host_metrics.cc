@@ -82,18 +82,13 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
 }  // namespace
 
 HealthReport health_report(const pb::HostStatus& host, bool each_vm, MetricSet metrics) {
-  std::string problem;
-  for (int id = 0; id < host.shards_size(); ++id) {
-    const pb::ShardStatus& shard = host.shards(id);
-    if (!shard.serving()) {
-      problem = "waiting for " + shard.waiting_for();
-      continue;
-    }
-    add_shard(metrics, {{"shard", std::to_string(id)}}, shard);
-    if (!each_vm) continue;
+  const pb::ShardStatus& shard = host.shard();
+  if (!shard.serving()) return metrics.report("waiting for " + shard.waiting_for());
+  add_shard(metrics, {}, shard);
+  if (each_vm) {
     for (const pb::VmStatus& vm : shard.vms()) add_vm(metrics, vm);
   }
-  return metrics.report(problem);
+  return metrics.report("");
 }
 
 }  // namespace tierswap

@@ -69,21 +69,16 @@ Task<Result<launch::Vm>> LaunchServer::answer(launch::Request request) {
 
 Task<Result<launch::Vm>> LaunchServer::find(std::string name) {
   const pb::HostStatus now = co_await control_.status();
-  Result<launch::Vm> missing = fail(
-      Code::not_found, fmt::format("this machine's host has no VM named {}; add it with `tierswap "
-                                   "vm add`, with its RAM as --size",
-                                   name));
-  for (const pb::ShardStatus& shard : now.shards()) {
-    if (!shard.serving()) {
-      missing = fail(Code::unreachable, "it is waiting for " + shard.waiting_for());
-      continue;
-    }
-    for (const pb::VmStatus& vm : shard.vms()) {
-      if (vm.spec().name() != name) continue;
-      co_return launch::Vm{vm.sockets().memory(), vm.spec().size_bytes()};
-    }
+  if (!now.shard().serving())
+    co_return fail(Code::unreachable, "it is waiting for " + now.shard().waiting_for());
+  for (const pb::VmStatus& vm : now.shard().vms()) {
+    if (vm.spec().name() != name) continue;
+    co_return launch::Vm{vm.sockets().memory(), vm.spec().size_bytes()};
   }
-  co_return missing;
+  co_return fail(Code::not_found,
+                 fmt::format("this machine's host has no VM named {}; add it with `tierswap "
+                             "vm add`, with its RAM as --size",
+                             name));
 }
 
 }  // namespace tierswap

@@ -29,7 +29,7 @@ Task<Result<>> Registration::set_draining(bool draining) {
 
 Task<Result<>> Registration::write_record() {
   // A machine that was replaced must not put its address in place of its replacement's.
-  const Result<pb::DiskRecord> disk = co_await registry_.disk(disk_name(owner_id(config_.id, 0)));
+  const Result<pb::DiskRecord> disk = co_await registry_.disk(host_name(config_.id));
   if (!disk) co_return fail(disk);
   const MachineId latest = counter_in(*disk).machine;
   if (latest != machine_ && latest != MachineId::unknown)

@@ -18,32 +18,28 @@ pb::ShardStatus busy_status() {
 
 }  // namespace
 
-ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, GuestGroup guests,
-                         nbd::BorrowedBytes& borrowed, ShardOptions options)
-    : control_(control),
-      config_(config),
-      sockets_(loop_, config, guests, borrowed),
-      thread_(&ShardThread::run, this, std::move(options)) {}
+ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, GuestGroup guests)
+    : control_(control), config_(config), sockets_(loop_, config, guests) {}
 
 // Nothing posted to the loop runs before the shard exists.
 void ShardThread::run(ShardOptions options) {
-  const auto real = RealMachine::open(loop_, config_, host_name(config_.id),
-                                      shard_of(options.owner), config_.threads);
+  const auto real = RealMachine::open(loop_, config_, host_name(config_.id));
   if (!real) {
     std::ignore = loop_.halt(real.error().message);
     return;
   }
+  loop_.set_workers(config_.threads);
   const OwnerId owner = options.owner;
   shard_.emplace(
       real->machine(), std::move(options),
       Shard::Callbacks{
           .on_open = [this](const VmBackends& vm) { sockets_.open(vm); },
           .on_close = [this](SwapSpace& space) { sockets_.close(space.spec().name()); }});
-  jobs_.spawn(start(owner));
+  jobs_.spawn(serve(owner));
   loop_.run();
 }
 
-Task<> ShardThread::start(OwnerId owner) {
+Task<> ShardThread::serve(OwnerId owner) {
   if (const Result<> started = co_await shard_->start(); !started) {
     co_await loop_.halt(started.error().message);
   }

@@ -1,4 +1,4 @@
-// Runs one shard on a thread of its own, for the rest of the process's life: it is never destroyed.
+// Runs the shard on a thread of its own. Once started, it is never destroyed.
 // Only the control loop may call its public methods, which post their work to the shard's loop.
 #pragma once
 
@@ -11,8 +11,10 @@ namespace tierswap {
 
 class ShardThread {
  public:
-  ShardThread(LinuxLoop& control, const HostConfig& config, GuestGroup guests,
-              nbd::BorrowedBytes& borrowed, ShardOptions options);
+  ShardThread(LinuxLoop& control, const HostConfig& config, GuestGroup guests);
+  void start(ShardOptions options) {
+    thread_ = std::thread(&ShardThread::run, this, std::move(options));
+  }
 
   // Ends when the shard serves. A shard that cannot start halts the process.
   Future<> serving() const { return serving_.future(); }
@@ -30,7 +32,7 @@ class ShardThread {
 
  private:
   void run(ShardOptions options);
-  Task<> start(OwnerId owner);
+  Task<> serve(OwnerId owner);
   pb::ShardStatus status_on_shard();
   Task<Result<>> override_start_on_shard(pb::Remedy remedy);
   Task<Result<pb::PageMap>> map_vm_on_shard(std::string name);

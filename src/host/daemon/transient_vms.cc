@@ -13,10 +13,9 @@ constexpr char kHostSeparator = '@';
 
 std::vector<pb::VmStatus> transient_vms_in(const pb::HostStatus& host) {
   std::vector<pb::VmStatus> vms;
-  for (const pb::ShardStatus& shard : host.shards()) {
-    for (const pb::VmStatus& vm : shard.vms()) {
-      if (shard.serving() && vm.spec().name().contains(kHostSeparator)) vms.push_back(vm);
-    }
+  const pb::ShardStatus& shard = host.shard();
+  for (const pb::VmStatus& vm : shard.vms()) {
+    if (vm.spec().name().contains(kHostSeparator)) vms.push_back(vm);
   }
   return vms;
 }
@@ -79,8 +78,7 @@ Task<> TransientVms::remove_abandoned() {
       }
     }
     first_seen = std::move(seen);
-    if (!first_seen.empty() || !std::ranges::all_of(now.shards(), &pb::ShardStatus::serving))
-      continue;
+    if (!first_seen.empty() || !now.shard().serving()) continue;
     while (admissions_ == admissions) co_await admitted_.wait();
   }
 }

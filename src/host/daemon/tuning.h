@@ -6,8 +6,8 @@
 
 namespace tierswap::tuning {
 
-// A shard that does not report its status within this time is shown as busy, so that one stuck
-// thread does not hide the rest of the host.
+// A shard that does not report its status within this time is shown as busy, so that a stuck
+// loop does not pass for a dead host.
 constexpr Duration kShardStatusTimeout = 1s;
 // Bounds the status requests that pile up in a stuck shard's queue.
 constexpr uint32_t kMaxPendingShardStatusRequests = 64;
@@ -29,9 +29,9 @@ constexpr Duration kTransientVmStartTimeout = 60s;
 // pager needs some for the pages that it is evicting.
 constexpr uint64_t kTransientSpareQuotaDivisor = 16;
 
-// The file descriptors that are set aside for each thread's files, timers and connections to other
-// nodes. Too few would let the VMs' clients use up the process's limit.
-constexpr uint64_t kDescriptorsPerHostThread = 128;
+// The file descriptors that are set aside for the daemon's own files, timers and connections to
+// other nodes. Too few would let the VMs' clients use up the process's limit.
+constexpr uint64_t kDescriptorsPerHost = 256;
 
 // How often a host writes its address to etcd, and how soon it tries again after a failure. The
 // first bounds how long an etcd that has lost its data stays unaware of the host.

@@ -13,10 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Lets each shard tell its own files from others in the same folder.
-std::string file_prefix(OwnerId owner) {
-  return fmt::format("vm-{}-{}-", host_of(owner), shard_of(owner));
-}
+// Lets each host tell its own files from others in the same folder.
+std::string file_prefix(OwnerId owner) { return fmt::format("vm-{}-", host_of(owner)); }
 
 std::string clients_path(const pb::VmSockets& paths) { return paths.nbd() + ".clients"; }
 

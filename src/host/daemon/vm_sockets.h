@@ -24,9 +24,8 @@ class VmSockets {
   static constexpr uint64_t kMaxDescriptors =
       NbdExport::kMaxDescriptors + MemoryEndpoint::kMaxDescriptors;
 
-  VmSockets(LinuxLoop& loop, const HostConfig& config, GuestGroup guests,
-            nbd::BorrowedBytes& borrowed)
-      : loop_(loop), config_(config), guests_(guests), borrowed_(borrowed) {}
+  VmSockets(LinuxLoop& loop, const HostConfig& config, GuestGroup guests)
+      : loop_(loop), config_(config), guests_(guests) {}
 
   void open(const VmBackends& vm);
   // Hangs up on the VM's clients, stops its memory guest and removes its files. May be repeated.
@@ -60,7 +59,7 @@ class VmSockets {
   LinuxLoop& loop_;
   const HostConfig& config_;
   GuestGroup guests_;
-  nbd::BorrowedBytes& borrowed_;
+  nbd::BorrowedBytes borrowed_ = 0;
   std::map<std::string, Entry> vms_;
 };
 

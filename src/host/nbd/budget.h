@@ -7,15 +7,14 @@
 #pragma once
 
 #include <algorithm>
-#include <atomic>
 
 #include "host/nbd/tuning.h"
 #include "io/signal.h"
 
 namespace tierswap::nbd {
 
-// What all of a host's budgets have borrowed, on every thread.
-using BorrowedBytes = std::atomic<uint64_t>;
+// What all of a host's budgets have borrowed.
+using BorrowedBytes = uint64_t;
 
 class Budget {
  public:
@@ -48,12 +47,11 @@ class Budget {
  private:
   friend class Charge;
 
-  // Threads that ask at the same instant may each overshoot the host's limit by one request.
   bool has_room(uint64_t bytes) const {
     if (held_ + bytes <= reserved_) return true;
-    return held_ + bytes <= max_ && borrowed_.load(std::memory_order_relaxed) +
-                                            borrowed_part(held_ + bytes) - borrowed_part(held_) <=
-                                        tuning::kNbdMaxBorrowedBytes;
+    return held_ + bytes <= max_ &&
+           borrowed_ + borrowed_part(held_ + bytes) - borrowed_part(held_) <=
+               tuning::kNbdMaxBorrowedBytes;
   }
 
   uint64_t borrowed_part(uint64_t held) const {
@@ -62,7 +60,7 @@ class Budget {
 
   void set_held(uint64_t bytes) {
     const uint64_t more = borrowed_part(bytes) - borrowed_part(held_);  // Modulo 2^64.
-    if (more != 0) borrowed_.fetch_add(more, std::memory_order_relaxed);
+    borrowed_ += more;
     if (bytes < held_) released_.notify();
     held_ = bytes;
   }

@@ -75,7 +75,7 @@ Task<> PoolLinks::refresh_loop() {
 Task<bool> PoolLinks::refresh() {
   const Result<Roster> roster = co_await registry_.roster();
   if (!roster) co_return false;
-  const std::string host = host_name(host_of(owner_));
+  const std::string host = host_name(owner_);
   if (roster->retired.contains(host)) co_await halt_as_retired(machine_, host);
   // A member is dropped only when it is marked as having left. One that is merely missing from a
   // restored etcd may still hold pages.
@@ -129,7 +129,7 @@ Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* connection, pb::Requ
   request.set_epoch(std::to_underlying(epoch_));
   pb::Reply reply = co_await ((*link).*connection).call(std::move(request), timeout);
   if (Code(reply.error_code()) == Code::retired) {
-    co_await halt_as_retired(machine_, host_name(host_of(owner_)));
+    co_await halt_as_retired(machine_, host_name(owner_));
   }
   if (Code(reply.error_code()) == Code::fenced) on_fenced_(Epoch{reply.highest_epoch()});
   if (reply.has_credit()) link->credit = reply.credit();

@@ -33,7 +33,7 @@ size_t DiskEvidence::unreachable_nodes() const {
 Task<> DiskEvidence::registry_loop() {
   Registry registry(machine_.etcd);
   for (Retry retry(machine_.loop, tuning::kRecoveryRetry);; co_await retry.wait()) {
-    const auto record = co_await registry.disk(disk_name(owner_));
+    const auto record = co_await registry.disk(host_name(owner_));
     if (!record) continue;
     furthest_ = std::max(furthest_, counter_in(*record));
     const auto members = co_await registry.pool_members();

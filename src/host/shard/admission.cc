@@ -249,7 +249,7 @@ Task<Result<>> Admission::sync_registry() {
   if (!listed) co_return fail(listed);
   // A successor takes its incarnation before it changes a VM. If there is none yet, none of the
   // differences in the list are its work.
-  const auto disk = co_await registry_.disk(disk_name(options_.owner));
+  const auto disk = co_await registry_.disk(host_name(options_.owner));
   if (!disk) co_return fail(disk);
   if (disk->issued() > incarnation_) co_return fail(Code::fenced);
   std::set<uint64_t> in_sync;

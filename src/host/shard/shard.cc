@@ -27,7 +27,7 @@ constexpr auto kCostOfTrust =
     "will read stale pages without any error. Otherwise nothing is lost.";
 
 Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes) {
-  return {.label = fmt::format("{} of cluster {}", disk_name(options.owner), options.cluster),
+  return {.label = fmt::format("{} of cluster {}", host_name(options.owner), options.cluster),
           .extent_bytes = host_extent_bytes(nvm_bytes),
           .max_spare_bytes = host_spare_log_bytes(nvm_bytes)};
 }
@@ -46,7 +46,7 @@ struct Shard::Parts {
   std::unique_ptr<Policy> policy = make_policy(options.policy);
   Index index{machine.loop, options.secret, *policy};
   Journal journal{machine, index, journal_options(options, machine.nvm.size())};
-  DiskCheck disk_check{machine, journal, disk_name(options.owner), options.host_machine};
+  DiskCheck disk_check{machine, journal, host_name(options.owner), options.host_machine};
   IndexWriter index_writer{journal, index};
   SecretCheck secret_check{machine, options, index, index_writer};
   MemoryBudget budget{machine.loop, options.sharing};
@@ -281,7 +281,7 @@ Shard::Shard(Machine machine, ShardOptions options, Callbacks callbacks) {
 Shard::~Shard() = default;
 
 Task<Result<>> Shard::start() {
-  RetirementWatch retirement(parts_->machine, host_name(host_of(parts_->options.owner)));
+  RetirementWatch retirement(parts_->machine, host_name(parts_->options.owner));
   co_await retirement.first_check();
   if (const auto opened = co_await parts_->journal.open(); !opened) co_return opened;
   if (const auto right = co_await parts_->secret_check.run(parts_->wait); !right) {

@@ -1,6 +1,6 @@
-// One thread's share of a host: some of its VMs, with their own DRAM, NVM file and account in the
-// pool. The host daemon owns one for each thread, and only that thread's loop may use it. Shards
-// share nothing. This class only assembles the parts and starts them in order.
+// A host's data path: its VMs, its DRAM tier, its NVM file and its account in the pool. The host
+// daemon owns one, and only its loop may use it. This class only assembles the parts and starts
+// them in order.
 #pragma once
 
 #include <functional>

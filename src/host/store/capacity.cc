@@ -105,10 +105,9 @@ Result<> check_index_fits(const Footprint& vms, uint64_t nvm_bytes, uint64_t ind
                             format_size(index_memory), format_size(vms.memory_bytes)));
   }
   if (pool_backing(vms, nvm_bytes, 1) > tuning::kMaxShardPoolBytes) {
-    return fail(Code::no_space,
-                fmt::format("one thread cannot keep {} of quotas in the pool; lower a quota or use "
-                            "more `threads`",
-                            format_size(vms.quota_bytes)));
+    return fail(Code::no_space, fmt::format("one host cannot keep {} of quotas in the pool; lower "
+                                            "a quota, or give the host more NVM",
+                                            format_size(vms.quota_bytes)));
   }
   return {};
 }

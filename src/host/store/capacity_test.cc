@@ -59,7 +59,7 @@ TEST(Admitting, AFleetThatIsAdmittedToTheLastPageFillsEveryQuota) {
     const auto on_open = [&](const VmBackends& opened) { vms.push_back(&opened.space()); };
     Shard& shard = shards.emplace_back(
         computer.machine(),
-        ShardOptions{.cluster = "test", .owner = owner_id(host, 0), .secret = "secret"},
+        ShardOptions{.cluster = "test", .owner = OwnerId{host}, .secret = "secret"},
         Shard::Callbacks{on_open, [](SwapSpace&) {}});
     ASSERT_TRUE(world.run(shard.start()));
   }

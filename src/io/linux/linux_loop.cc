@@ -72,6 +72,7 @@ struct LinuxLoop::State {
   std::vector<uint64_t> random_numbers;
   BusyPollPolicy busy_poll;
   bool stopped = false;
+  size_t worker_count = 0;
   std::optional<ThreadPool> workers;
 };
 
@@ -122,10 +123,13 @@ TimerId LinuxLoop::at(Time due, Callback callback) {
 
 void LinuxLoop::cancel(TimerId timer) { state_->timers.extract(timer); }
 
+void LinuxLoop::set_workers(size_t count) { state_->worker_count = count; }
+
 Future<> LinuxLoop::offload(Callback work) {
   if (!state_->workers) {
     const auto cores = static_cast<size_t>(BusyPollPolicy::this_machine().usable);
-    state_->workers.emplace(*this, std::clamp(cores, tuning::kMinWorkers, tuning::kMaxWorkers));
+    const size_t by_cores = std::clamp(cores, tuning::kMinWorkers, tuning::kMaxWorkers);
+    state_->workers.emplace(*this, state_->worker_count > 0 ? state_->worker_count : by_cores);
   }
   Promise<> done;
   Future<> future = done.future();

@@ -51,6 +51,8 @@ class LinuxLoop final : public Loop {
   void post(Callback callback) override;
   TimerId at(Time due, Callback callback) override;
   void cancel(TimerId timer) override;
+  // Before the first offload(). With 0, the number follows the cores.
+  void set_workers(size_t count);
   Future<> offload(Callback work) override;
   void post_to_worker(Callback work) override;
   uint64_t random() override;

@@ -24,8 +24,8 @@ pb::Reply fenced(Epoch highest) {
 // Returns the refusal, if the caller may not act for the owner.
 std::optional<pb::Reply> check_owner(const PoolState& state, const std::string& caller,
                                      OwnerId owner) {
-  if (caller != host_name(host_of(owner)) || shard_of(owner) >= kMaxShards) {
-    return invalid(caller + " may not act for " + disk_name(owner));
+  if (caller != host_name(owner)) {
+    return invalid(caller + " may not act for " + host_name(owner));
   }
   if (state.is_retired(owner)) return retired(caller);
   return {};
@@ -171,7 +171,7 @@ Task<pb::Reply> PeerDispatcher::dispatch(PoolNodeId caller, pb::Request request)
   const bool is_relayed = request.has_put_segment() || request.has_refill_segment() ||
                           request.has_put_catalog() || request.epoch() != 0;
   if ((is_relayed || request.has_copy_segment()) && state_.is_retired(owner)) {
-    co_return invalid(host_name(host_of(owner)) + " has been retired");
+    co_return invalid(host_name(owner) + " has been retired");
   }
   if (is_relayed) {
     if (auto refusal = check_fence(fences_, request)) co_return std::move(*refusal);

@@ -53,7 +53,7 @@ Task<Result<>> Drain::check_nothing_was_lost() {
     const auto& known = catalog.head().incarnations();
     const auto own = known.find(std::to_underlying(membership_.self()));
     if (own == known.end() || own->second < state_.complete_since()) {
-      co_return fail(Code::conflict, "a new catalog from " + disk_name(owner) +
+      co_return fail(Code::conflict, "a new catalog from " + host_name(owner) +
                                          "; start that host, or retire it with `tierswap host rm`");
     }
   }

@@ -84,7 +84,7 @@ class TestPool {
 class TestOwner {
  public:
   explicit TestOwner(TestPool& pool, uint32_t host = 0)
-      : id(owner_id(host, 0)), computer(pool.world, host_name(host)), pool_(pool) {}
+      : id(OwnerId{host}), computer(pool.world, host_name(host)), pool_(pool) {}
 
   static Serial name(uint64_t count) { return {kFirstEpoch, count}; }
   static Bytes contents(uint64_t count, uint64_t bytes = 64 * kKiB) {

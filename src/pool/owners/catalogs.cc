@@ -42,7 +42,7 @@ Result<> Catalogs::find_room(OwnerId owner, const pb::CatalogUpdate& update) {
     if (other == owner) bytes += pending.bytes;
   }
   if (bytes > kMaxCatalogBytes) {
-    return fail(Code::no_space, "the catalog would not fit a message; give the host more shards");
+    return fail(Code::no_space, "the catalog would not fit a message; give the host more NVM");
   }
   uint64_t& fitted = fitted_bytes_.try_emplace(owner, held.encoded_bytes()).first->second;
   if (Journal::room_for_state(growth) <= grants_.room_for_catalog(owner)) {

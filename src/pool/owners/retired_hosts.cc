@@ -1,6 +1,5 @@
 #include "pool/owners/retired_hosts.h"
 
-#include "base/limits.h"
 #include "base/rare_path.h"
 #include "pool/owners/tuning.h"
 
@@ -13,8 +12,9 @@ void RetiredHosts::reclaim() {
 }
 
 Task<> RetiredHosts::reclaim(uint32_t host) {
-  std::optional<SegmentKey> key = SegmentKey{.owner = owner_id(host, 0)};
-  for (size_t dropped = 1; key && host_of(key->owner) == host; ++dropped) {
+  const OwnerId owner{host};
+  std::optional<SegmentKey> key = SegmentKey{.owner = owner};
+  for (size_t dropped = 1; key && key->owner == owner; ++dropped) {
     store_.drop(*key);
     if (dropped % tuning::kRetiredSegmentsPerCommit == 0) co_await journal_.durable();
     key = store_.first_after(key);
@@ -23,22 +23,17 @@ Task<> RetiredHosts::reclaim(uint32_t host) {
     rare_path<"manager: a retired host's segments are dropped">();
     co_await journal_.durable();
   }
-  for (uint32_t shard = 0; shard < kMaxShards; ++shard) {
-    const OwnerId owner = owner_id(host, shard);
-    grants_.forget(owner);
-    catalogs_.forget(owner);
-    fences_.forget(owner);
-  }
+  grants_.forget(owner);
+  catalogs_.forget(owner);
+  fences_.forget(owner);
 }
 
 pb::HostUsage RetiredHosts::usage_of(uint32_t host) const {
   pb::HostUsage usage;
   usage.set_retired(state_.retired_hosts().contains(host));
-  for (uint32_t shard = 0; shard < kMaxShards; ++shard) {
-    const pb::Credit credit = grants_.credit(owner_id(host, shard));
-    usage.set_used_bytes(usage.used_bytes() + credit.used_bytes());
-    usage.set_granted_bytes(usage.granted_bytes() + credit.granted_bytes());
-  }
+  const pb::Credit credit = grants_.credit(OwnerId{host});
+  usage.set_used_bytes(credit.used_bytes());
+  usage.set_granted_bytes(credit.granted_bytes());
   return usage;
 }
 

@@ -22,7 +22,7 @@ Task<Result<>> CatchUp::begin() {
     // This uses the incarnation of the owner's recorded commit counter. One that was merely issued
     // may never
     // have been used, and fencing the one before it would stop a healthy host.
-    if (const auto owner = owner_named(name)) {
+    if (const auto owner = host_named(name).transform([](auto id) { return OwnerId{id}; })) {
       fences_.raise(*owner, make_epoch(record.incarnation(), 0));
       grants_.presume_reservation(*owner, divide_up(2 * record.reservation_bytes(), sharers));
     } else if (name == node_name(membership_.self())) {

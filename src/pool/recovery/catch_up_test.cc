@@ -155,7 +155,7 @@ TEST_F(CatchingUp, FencesComeBackFromTheRegistry) {
   record.set_issued(2);
   record.set_incarnation(2);
   Registry registry(owner.computer.etcd);
-  ASSERT_TRUE(pool.world.run(registry.swap_disk(disk_name(owner.id), {}, record)));
+  ASSERT_TRUE(pool.world.run(registry.swap_disk(host_name(owner.id), {}, record)));
   wipe(2);
   EXPECT_TRUE(failed_with(owner.read(2, 1), Code::fenced));
 }

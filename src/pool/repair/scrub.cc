@@ -132,7 +132,7 @@ Task<std::optional<Bytes>> Scrub::mend_block(SegmentKey key, StoredSegment segme
 void Scrub::note_checked(SegmentKey key, bool met_bad_bytes, uint32_t damage_left) {
   if (met_bad_bytes && !damaged_.contains(key)) {
     ++ever_damaged_;
-    spdlog::warn("a segment of {} has bad bytes on this disk", disk_name(key.owner));
+    spdlog::warn("a segment of {} has bad bytes on this disk", host_name(key.owner));
   }
   if (damage_left == damage(key)) return;
   if (damage_left == 0) {

@@ -131,14 +131,11 @@ void PoolState::update_catalog(const pb::PoolChange::Catalog& change) {
 // Its segments are dropped one by one afterwards, since the store has to release their blocks.
 void PoolState::retire_host(uint32_t host) {
   retired_hosts_.insert(host);
-  const auto is_its = [host](const auto& entry) { return host_of(entry.first) == host; };
-  for (const auto& entry : catalogs_) {
-    if (is_its(entry)) catalog_bytes_ -= entry.second.encoded_bytes();
-  }
-  std::erase_if(catalogs_, is_its);
-  std::erase_if(reservations_, is_its);
-  std::erase_if(fences_, is_its);
-  std::erase_if(progress_, is_its);
+  const OwnerId owner{host};
+  if (const auto gone = catalogs_.extract(owner)) catalog_bytes_ -= gone.mapped().encoded_bytes();
+  reservations_.erase(owner);
+  fences_.erase(owner);
+  progress_.erase(owner);
 }
 
 void PoolState::begin_checkpoint() { checkpointed_ = {}; }

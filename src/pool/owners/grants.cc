@@ -166,7 +166,8 @@ uint64_t Grants::ceiling(Purpose purpose) const {
     case Purpose::repair:
       return space() - space() / tuning::kHeadroomAfterRepairDivisor;
     case Purpose::compaction:
-      return space() - space() / tuning::kHeadroomAfterCompactionDivisor;
+      return excess(space(), std::max(space() / tuning::kHeadroomAfterCompactionDivisor,
+                                      tuning::kMinHeadroomAfterCompactionBytes));
   }
   std::unreachable();
 }
@@ -200,7 +201,7 @@ uint64_t Grants::reserve_for(OwnerId owner) const {
   const uint64_t taken_by_index =
       std::min({Journal::room_for_state(state_.checkpoint_bytes()), excess(overdraft(), shortfall_),
                 held_back() - held_for(owner)});
-  return excess(ceiling(Purpose::compaction) - grantable(), taken_by_index);
+  return excess(ceiling(Purpose::compaction), grantable() + taken_by_index);
 }
 
 uint64_t Grants::room() const { return excess(grantable(), store_.used()); }

@@ -59,6 +59,8 @@ class Grants {
     return store_.used() + bytes <= ceiling(Purpose::repair);
   }
 
+  uint64_t reserve_for_repairs() const { return ceiling(Purpose::repair) - grantable(); }
+
   pb::Credit credit(OwnerId owner) const;
   uint64_t reservation_due(OwnerId owner) const;  // Zero if the owner overbooks.
   uint64_t granted() const;                       // To all owners.

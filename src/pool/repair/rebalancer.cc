@@ -42,9 +42,12 @@ uint64_t Rebalancer::space_of(SegmentKey key) const {
   return segment ? store_.space_for(segment->bytes) : 0;
 }
 
+// Such a move is a repair, so it may use the reserve of a node that has not begun to use it.
 void Rebalancer::make_room(uint64_t bytes) {
   Rooms rooms;
-  for (const auto& [node, load] : peers_.loads()) rooms[node] = load.room_bytes;
+  for (const auto& [node, load] : peers_.loads()) {
+    if (load.room_bytes > 0) rooms[node] = load.room_bytes + grants_.reserve_for_repairs();
+  }
   choose(bytes, std::move(rooms));
   if (!chosen_.empty()) rare_path<"repair: a segment is moved to make room">();
 }

@@ -64,7 +64,7 @@ TEST_F(RegistryTest, FieldsOfALaterBuildSurviveEveryChange) {
   const std::string later = R"("rack":{"row":4},"version":99})";
   world.etcd.keys = {{"hosts/1", R"({"id":1,"address":"old",)" + later},
                      {"pool/0", "{" + later},
-                     {"vms/a", R"({"name":"a","id":"1","owner":256,)" + later},
+                     {"vms/a", R"({"name":"a","id":"1","owner":1,)" + later},
                      {"disks/host/1", R"({ "issued": 3, )" + later}};
   ASSERT_TRUE(
       world.run(registry.update_host(1, [](pb::HostRecord& host) { host.clear_address(); })));

@@ -41,8 +41,8 @@ TEST(Rights, AHostRecordsItsSecretOnce) {
 }
 
 TEST(Rights, AVmsRecordIsItsHosts) {
-  const std::string of_host_1 = R"({"name":"a","owner":256})";
-  const std::string of_host_2 = R"({"name":"a","owner":512})";
+  const std::string of_host_1 = R"({"name":"a","owner":1})";
+  const std::string of_host_2 = R"({"name":"a","owner":2})";
   EXPECT_TRUE(may_swap("host/1", "vms/a", {}, of_host_1));
   EXPECT_TRUE(may_swap("host/1", "vms/a", of_host_1, {}));
   EXPECT_FALSE(may_swap("host/1", "vms/b", {}, of_host_1));

@@ -61,7 +61,7 @@ Task<> Cleaner::cleaning_loop() {
         continue;
       }
       const bool is_urgent = local_.has_waiting_writers();
-      if (is_urgent && in_progress_ == 0) demoter_.hurry();
+      if (is_urgent && in_progress_ == 0 && !local_.close_if_useless()) demoter_.hurry();
       next_attempt =
           loop_.now() + (is_urgent ? tuning::kCleanerRetryDelay : tuning::kCleanerIdleDelay);
       break;

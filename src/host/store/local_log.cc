@@ -121,6 +121,12 @@ void LocalLog::open(Extent extent, std::vector<Gap> gaps) {
   if (open.gaps == 0) scope_.spawn(close(id));
 }
 
+bool LocalLog::close_if_useless() {
+  if (open_.empty() || has_room_for(unplaced_length_)) return false;
+  while (!open_.empty()) scope_.spawn(close(open_.begin()->first));
+  return true;
+}
+
 Task<> LocalLog::close(ExtentId id) {
   auto [extent, gaps, sequence] = std::move(open_.extract(id).mapped());
   for (const Gap& gap : gaps > 0 ? gaps_.take_all_of(id) : std::vector<Gap>()) {

@@ -66,6 +66,9 @@ class LocalLog {
 
   // Opens a closed extent again. No live record may lie in the gaps. `pages` are those that stay.
   Task<> reopen(ExtentId id, std::vector<Gap> gaps, std::vector<PageRef> pages);
+  // If the record that waits fits no gap, this closes every open extent, so that the records that
+  // have died there can be reclaimed. Returns whether it closed any.
+  bool close_if_useless();
 
   Future<Result<Bytes>> read(PageLocation location);
   Task<Bytes> read(ExtentId extent);

@@ -8,7 +8,6 @@
 #include "commands/sim_storm.h"
 #include "io/linux/cores.h"
 #include "sim/run/seeds.h"
-#include "sim/violation.h"
 
 namespace tierswap {
 namespace {
@@ -33,13 +32,11 @@ struct Tally {
     fmt::print("seed {}: {}\n", outcome.seed, outcome.failure);
     std::fflush(stdout);
     failed.insert(outcome.seed);
-    out_of_room += outcome.failure.contains(fmt::format(" {}: ", sim::kOutOfRoom)) ? 1 : 0;
   }
 
   uint64_t runs = 0;
   uint64_t fingerprint = 0;
   std::set<uint64_t> failed;
-  uint64_t out_of_room = 0;  // Of those.
   std::map<std::string_view, uint64_t> seeds_by_path;
 };
 
@@ -49,18 +46,13 @@ Result<> judge(const Tally& tally, const Options& options) {
     if (options.show_paths) fmt::print("{:8} seeds  {}\n", seeds, name);
     if (seeds == 0) unreached += fmt::format("\n  {}", name);
   }
-  const bool lacks_coverage = tally.runs >= kSeedsForCoverage && !unreached.empty();
-  const bool only_out_of_room = tally.out_of_room == tally.failed.size();
-  if (lacks_coverage && only_out_of_room) {
-    return fail(Code::not_found, "no seed reached these rare paths:" + unreached);
-  }
   if (!tally.failed.empty()) {
     return fail(Code::corrupt,
-                fmt::format("{} of {} seeds failed, {} of them {}; replay one with: tierswap sim "
-                            "--seeds {} -v",
-                            tally.failed.size(), tally.runs,
-                            only_out_of_room ? "all" : std::to_string(tally.out_of_room),
-                            sim::kOutOfRoom, *tally.failed.begin()));
+                fmt::format("{} of {} seeds failed; replay one with: tierswap sim --seeds {} -v",
+                            tally.failed.size(), tally.runs, *tally.failed.begin()));
+  }
+  if (tally.runs >= kSeedsForCoverage && !unreached.empty()) {
+    return fail(Code::not_found, "no seed reached these rare paths:" + unreached);
   }
   fmt::print("{} seeds passed; fingerprint {:016x}\n", tally.runs, tally.fingerprint);
   return {};

@@ -169,9 +169,6 @@ void CheckedSpace::judge_refusal(PageNo page, const Error& error, Duration timeo
   } else if (error.code == Code::no_space) {
     rare_path<"sim: a change is refused at its deadline">();
     if (timeout < kJudgedWait || model_.allowed_failures.may_refuse()) return;
-    if (error.message.contains("is full") && model_.allowed_failures.pool_lacks_room()) {
-      violation("{}: {} is refused: {}", kOutOfRoom, name_of(page), error.message);
-    }
   }
   violation("refused without cause: {}: {}", name_of(page), error.message);
 }

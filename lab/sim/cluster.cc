@@ -84,7 +84,6 @@ void Cluster::add_host() {
                                          record.length());
   };
   added.allowed_failures.may_refuse = [this, &added] { return may_refuse(added); };
-  added.allowed_failures.pool_lacks_room = [this] { return pool_nodes_with_room() < 2; };
 }
 
 Host& Cluster::replace_host(Host& old) {
@@ -193,13 +192,6 @@ void Cluster::note_pool_harm(PoolServer& server, HarmLedger::Harm kind) {
   if (std::ranges::count_if(pool_servers, damaged) < 2) return;
   rare_path<"sim: two pool disks are harmed at once">();
   pool_may_have_lost_pages_ = true;
-}
-
-size_t Cluster::pool_nodes_with_room() {
-  return std::ranges::count_if(pool(), [](const PoolServer* server) {
-    return server->serving() && !server->draining &&
-           100 * server->status().used_bytes() <= 80 * server->status().capacity_bytes();
-  });
 }
 
 void Cluster::log_statuses() {

@@ -33,9 +33,6 @@ class Cluster {
   // may be gone, and a segment may be beyond repair.
   bool pool_may_have_lost_pages() const { return pool_may_have_lost_pages_; }
 
-  // How many of the nodes that serve and stay are at most 80% full. A failure is put down to a lack
-  // of room only if too few are, so that this verdict cannot hide other bugs.
-  size_t pool_nodes_with_room();
   void log_statuses();
 
   // A fault-free period lasts from when the cluster is seen healthy until the next fault. During

@@ -132,11 +132,6 @@ bool lacks_only_room(Cluster& cluster) {
   return outage(cluster).empty() && !missing_copies(cluster).empty() && pool_is_full(cluster);
 }
 
-bool lacks_room_too_soon(Cluster& cluster, const std::string& problem) {
-  return outage(cluster).empty() && problem == missing_copies(cluster) && !pool_is_full(cluster) &&
-         cluster.pool_nodes_with_room() == 0;
-}
-
 std::string leftover_data(Cluster& cluster) {
   for (const PoolServer* server : cluster.pool()) {
     if (const uint64_t used = server->status().used_bytes()) {

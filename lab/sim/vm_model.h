@@ -29,8 +29,6 @@ struct AllowedFailures {
   std::function<bool(PageLocation)> was_torn_over_bad_sector;
   // Whether a change that has waited until now, for at least kJudgedWait, may be refused.
   std::function<bool()> may_refuse;
-  // Whether no two pool nodes have room. That excuses nothing, and only chooses the verdict.
-  std::function<bool()> pool_lacks_room;
 };
 
 inline constexpr Duration kJudgedWait = 3s;

@@ -96,8 +96,7 @@ void Simulation::await(const char* goal, const std::function<std::string()>& obs
   for (std::string found; !(found = obstacle()).empty();) {
     if (world.now() > start + kProgressTimeout) {
       cluster.log_statuses();
-      const bool for_room = lacks_room_too_soon(cluster, found);
-      violation("{}: cannot {}: {}", for_room ? kOutOfRoom : "no progress", goal, found);
+      violation("no progress: cannot {}: {}", goal, found);
     }
     world.run_for(20ms + (world.now() - start) / 8);
   }

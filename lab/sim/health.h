@@ -20,7 +20,6 @@ bool pool_is_full(Cluster& cluster);
 // Whether the only problem is a drain or a repair that cannot finish because the pool is full.
 bool lacks_only_room(Cluster& cluster);
 
-
 // Describes data that is still stored after all VMs were removed, or returns an empty string.
 std::string leftover_data(Cluster& cluster);
 

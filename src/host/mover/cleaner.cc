@@ -149,10 +149,9 @@ Task<> Cleaner::check_records(Sweep& sweep) {
   std::vector<MovedRecord> live = co_await live_by_headers(loop_, index_, id, sweep.image);
   if (!has_stayed_closed(sweep.victim)) co_return;
   if (bytes_of(live) < index_.live_bytes(id)) live = live_by_tables(index_, id, sweep.image);
-  YieldBudget yield_budget(loop_);
-  for (MovedRecord& record : live) {
-    co_await yield_budget.step();
-    if (is_authentic(index_, record)) {
+  const std::vector<bool> authentic = co_await are_authentic(loop_, index_, live);
+  for (size_t i = 0; MovedRecord & record : live) {
+    if (authentic[i++]) {
       sweep.intact.push_back(record);
     } else {
       sweep.suspect.push_back(record.from.location);

@@ -4,7 +4,6 @@
 #include "host/mover/tuning.h"
 #include "host/pool_client/summary.h"
 #include "io/gather.h"
-#include "io/yield_budget.h"
 
 namespace tierswap {
 
@@ -98,23 +97,26 @@ Task<Result<>> Compactor::collect(Serial name, MoveBatch& batch) {
   // All of the segment's live records move, or none. Moving some would spend the pool's reserve and
   // free nothing to repay it with.
   std::vector<MovedRecord> live;
-  YieldBudget yield_budget(loop_);
   for (const auto& [ref, entry] : summary->owners) {
-    MovedRecord record{ref, entry, whole->substr(entry.location.offset(), entry.location.length())};
-    co_await yield_budget.step();
+    const MovedRecord record{ref, entry,
+                             whole->substr(entry.location.offset(), entry.location.length())};
     const VmState* vm = if_unchanged(index_, record);
-    if (!vm) continue;
-    if (vm->table.is_in_guest(ref.page)) batch.copies.push_back(ref);
-    if (!is_authentic(index_, record)) {
-      const auto good_copy =
-          co_await read(name, entry.location.offset(), entry.location.length(), &record, batch);
+    if (vm && vm->table.is_in_guest(ref.page)) batch.copies.push_back(ref);
+    if (vm) live.push_back(record);
+  }
+  const std::vector<bool> authentic = co_await are_authentic(loop_, index_, live);
+  std::vector<MovedRecord> intact;
+  for (size_t i = 0; MovedRecord & record : live) {
+    if (!authentic[i++]) {
+      const PageLocation place = record.from.location;
+      const auto good_copy = co_await read(name, place.offset(), place.length(), &record, batch);
       if (!good_copy && !if_unchanged(index_, record)) continue;
       if (!good_copy) co_return fail(good_copy);
       record.bytes = *good_copy;
     }
-    live.push_back(record);
+    intact.push_back(record);
   }
-  batch.records.insert(batch.records.end(), live.begin(), live.end());
+  batch.records.insert(batch.records.end(), intact.begin(), intact.end());
   co_return {};
 }
 

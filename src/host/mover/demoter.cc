@@ -27,10 +27,6 @@ int64_t wanted_spare_bytes(const LocalLog& local, const PoolRoom& pool_room) {
 
 }  // namespace
 
-int64_t local_surplus_bytes(const LocalLog& local, const PoolRoom& pool_room) {
-  return local.spare_bytes() - wanted_spare_bytes(local, pool_room);
-}
-
 struct Demoter::Candidate {
   ExtentId id{};
   uint32_t bytes = 0;          // Of its pages that are not resident.
@@ -61,13 +57,13 @@ void Demoter::hurry() {
 // then written in order.
 Task<> Demoter::demotion_loop() {
   for (;;) {
-    const int64_t lacking = -local_surplus_bytes(local_, pool_room_);
+    const int64_t wanted = wanted_spare_bytes(local_, pool_room_);
+    const int64_t lacking = wanted - local_.spare_bytes();
     const bool is_hurried = std::exchange(is_hurried_, false);
     const bool is_due = is_hurried || std::cmp_greater(lacking, leaving_bytes_);
     if (is_due && can_demote() &&
         extents_in_memory_ < tuning::kMaxDemotionBytes / local_.extent_bytes()) {
-      const double behind = static_cast<double>(lacking) /
-                            static_cast<double>(wanted_spare_bytes(local_, pool_room_));
+      const double behind = static_cast<double>(lacking) / static_cast<double>(wanted);
       const double haste =
           is_hurried ? 1 : ramp(behind, tuning::kBehindToHasten, tuning::kBehindToDemoteAll);
       Choice choice = co_await choose(std::lerp(tuning::kColdPageShare, 1, haste));
@@ -197,6 +193,7 @@ Task<uint64_t> Demoter::store_in_pool(std::vector<MovedRecord> records) {
 Task<Done> Demoter::collect_cold(ExtentId extent, float min_warmth_to_stay, MoveBatch& batch) {
   const ByteView image = batch.keep(co_await local_.read(extent));
   const Time now = loop_.now();
+  std::vector<MovedRecord> cold;
   YieldBudget yield_budget(loop_);
   for (const MovedRecord& record : co_await live_by_headers(loop_, index_, extent, image)) {
     co_await yield_budget.step();
@@ -206,7 +203,11 @@ Task<Done> Demoter::collect_cold(ExtentId extent, float min_warmth_to_stay, Move
     // A promoted page has a minimum stay, which only the need for room cuts short.
     if (min_warmth_to_stay != kDemoteAll && promoter_.promoted_recently(record.from.version))
       continue;
-    if (is_authentic(index_, record)) batch.records.push_back(record);
+    cold.push_back(record);
+  }
+  const std::vector<bool> authentic = co_await are_authentic(loop_, index_, cold);
+  for (size_t i = 0; i < cold.size(); ++i) {
+    if (authentic[i]) batch.records.push_back(cold[i]);
   }
   co_return {};
 }

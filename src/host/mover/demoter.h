@@ -11,9 +11,6 @@
 
 namespace tierswap {
 
-// How many spare bytes local NVM has beyond those that it should. Negative if pages must leave.
-int64_t local_surplus_bytes(const LocalLog& local, const PoolRoom& pool_room);
-
 class Demoter {
  public:
   Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool_room,

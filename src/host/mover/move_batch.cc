@@ -44,6 +44,24 @@ bool is_authentic(Index& index, const MovedRecord& record) {
   return vm && vm->cipher.open(record.ref.page, record.from.version, record.bytes);
 }
 
+Task<std::vector<bool>> are_authentic(Loop& loop, Index& index,
+                                      std::span<const MovedRecord> records) {
+  std::map<VmId, RecordCipher> ciphers;  // Copies, since a VM may be removed meanwhile.
+  for (const MovedRecord& record : records) {
+    if (const VmState* vm = index.find(record.ref.vm)) ciphers.try_emplace(vm->id(), vm->cipher);
+  }
+  std::vector<bool> authentic;
+  if (records.empty()) co_return authentic;
+  co_await loop.offload([&] {
+    for (const auto& [ref, from, bytes] : records) {
+      const auto cipher = ciphers.find(ref.vm);
+      authentic.push_back(cipher != ciphers.end() &&
+                          cipher->second.open(ref.page, from.version, bytes));
+    }
+  });
+  co_return authentic;
+}
+
 Task<Result<>> BatchUploader::upload(std::span<const MovedRecord> records, Time demoted_at,
                                      bool frees_space, uint64_t& written) {
   while (!records.empty()) {

@@ -51,6 +51,10 @@ void switch_page(Index& index, IndexWriter& index_writer, const MovedRecord& rec
 // Whether the bytes authenticate as the expected version. Moving bad bytes could replace the only
 // good copy.
 bool is_authentic(Index& index, const MovedRecord& record);
+// The same for each of many records, on a worker thread. The worker reads them in place, so the
+// caller must not be destroyed while its loop runs.
+Task<std::vector<bool>> are_authentic(Loop& loop, Index& index,
+                                      std::span<const MovedRecord> records);
 
 // Moves records into new pool segments. The shard owns one.
 class BatchUploader {

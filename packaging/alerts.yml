@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no leader. See ETCD_DOWN."
 
+      - alert: TierswapGuestsBlocked
+        expr: tierswap_blocked_vms > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Guests of {{ $labels.instance }} lack {{ $labels.resource }}. See OUT_OF_QUOTA, OUT_OF_ROOM or WAITING_FOR_POOL."
+
       - alert: TierswapGuestsStall
         expr: rate(tierswap_wait_seconds_total[5m]) / tierswap_vms > 0.05
         for: 5m

@@ -110,6 +110,7 @@ inline commit() { is_disk_copy_old = is_disk_copy_old || (has_disk_copy && d == 
 /* An earlier daemon acknowledges writes too, so the newest may not serve what they replaced. */
 inline overwrite() {
   writes++;
+  printf("daemon %d overwrites page %d\n", d, p);
   ME.disk.place[p] = LOCAL;
   ME.disk.version[p] = writes;
   if
@@ -153,6 +154,8 @@ inline publish() {
   choose_daemon(); choose_node(a); b = (a + 1) % 3; choose_bit(reaches_both);
   if :: s = LOCAL :: !IS_HOLE(0) -> s = 0 :: !IS_HOLE(1) -> s = 1 fi;
   d_step {
+    printf("daemon %d sends a catalog to %d nodes from node %d on, withholding %d\n",
+           d, 1 + reaches_both, a, s);
     store_catalog(a);
     if :: reaches_both -> store_catalog(b) :: else fi;
     reaches_both = n > 0 && OBEYS(CATALOG_ON_TWO_NODES, n == 2);
@@ -174,6 +177,7 @@ inline record_counter() {
   choose_daemon();
   if
   :: ADMITS(0, d) + ADMITS(1, d) + ADMITS(2, d) >= 2 ->
+     printf("daemon %d records its counter\n", d);
      ME.is_on_record[0] = IS_HOLE(0); ME.is_on_record[1] = IS_HOLE(1);
      if :: is_disk_copy_old -> forget_disk_copy() :: else fi
   :: else
@@ -185,6 +189,7 @@ inline deliver_refill(at) {
   :: ADMITS(at, EPOCH_OF(late.contents.generation)) &&
      OBEYS(REFILL_NAMES_ITS_BASE, node[at].copy[late.slot].generation == late.base) &&
      OBEYS(REFILL_RAISES_GENERATION, late.contents.generation > late.base) ->
+     printf("node %d puts page %d into slot %d\n", at, late.contents.page, late.slot);
      assign_copy(node[at].copy[late.slot], late.contents);
      n++
   :: else
@@ -220,6 +225,7 @@ inline refill() {
         if
         :: n > 0 && OBEYS(SWITCH_AFTER_TWO_COPIES, n == 2) &&
            OBEYS(SWITCH_ONLY_IF_UNCHANGED, !is_changed) ->
+           printf("daemon %d switches page %d to slot %d\n", d, p, s);
            ME.disk.place[p] = s; ME.disk.version[p] = late.contents.version;
            ME.disk.generation[s] = late.contents.generation;
            ME.is_unlisted[s] = false; ME.is_on_record[s] = false;
@@ -239,6 +245,7 @@ inline repair() {
   choose_pair(); choose_bit(s);
   if
   :: OBEYS(REPAIR_RAISES_GENERATION, node[a].copy[s].generation > node[b].copy[s].generation) ->
+     printf("node %d copies slot %d to node %d\n", a, s, b);
      assign_copy(node[b].copy[s], node[a].copy[s]);
      has_repaired = true
   :: else
@@ -254,6 +261,7 @@ inline choose_nodes_to_hear() {
 inline take_over() {
   newest++;
   d = newest;
+  printf("daemon %d fences nodes %d and %d\n", d, a, b);
   node[a].fence = d; node[b].fence = d;
   forget_disk_copy();
   ME.serves = WITHOUT == CATALOG_BEFORE_SERVING;
@@ -289,6 +297,7 @@ inline recover() {
 
 /* No node knows better, so the copy counts as the current disk. All of its records must be there. */
 inline start_on_disk_copy() {
+  printf("the next daemon starts on the copy of the disk\n");
   assign_disk(daemon[1].disk, disk_copy);
   choose_nodes_to_hear();
   take_over();
@@ -335,7 +344,8 @@ active proctype cluster() {
        :: record_counter()
        :: !has_repaired -> repair()
        :: late.contents.generation > 0 -> choose_node(a); deliver_refill(a); forget_late_refill()
-       :: newest == 0 && !has_disk_copy -> has_disk_copy = true; assign_disk(disk_copy, ME.disk)
+       :: newest == 0 && !has_disk_copy ->
+          printf("the disk is copied\n"); has_disk_copy = true; assign_disk(disk_copy, ME.disk)
        :: newest == 0 && has_disk_copy -> start_on_disk_copy()
        :: newest + 1 < DAEMONS -> recover()
        fi;

@@ -37,6 +37,13 @@ constexpr ProblemKind kHostDown{
     "good, see `tierswap host rm`.",
     true};
 constexpr ProblemKind kHostRecovering{"HOST_RECOVERING", "Bring back what it waits for.", true};
+constexpr ProblemKind kOutOfQuota{"OUT_OF_QUOTA", "Raise it with `tierswap vm set --quota`.", true};
+constexpr ProblemKind kOutOfRoom{
+    "OUT_OF_ROOM",
+    "Local NVM is full, and the pool is full or too slow. Add a pool node, or move VMs away.",
+    true};
+constexpr ProblemKind kWaitingForPool{"WAITING_FOR_POOL",
+                                      "Bring back the pool nodes, or the network to them.", true};
 constexpr ProblemKind kPoolUnreachable{"POOL_UNREACHABLE",
                                        "Repair the network between the host and the pool."};
 constexpr ProblemKind kSingleCopies{"SINGLE_COPIES",
@@ -125,7 +132,19 @@ class ProblemFinder {
                     node_.substr(node_.find('/') + 1));
   }
 
+  void report_blocked(const pb::ShardStatus& shard, pb::Shortage shortage,
+                      const ProblemKind& kind) {
+    const auto first = std::ranges::find(shard.vms(), shortage, &pb::VmStatus::shortage);
+    if (first == shard.vms().end()) return;
+    const auto blocked = std::ranges::count(shard.vms(), shortage, &pb::VmStatus::shortage);
+    report(kind, fmt::format("{} of its guests blocked or refused, such as {}", blocked,
+                             first->spec().name()));
+  }
+
   void examine_guests(const pb::ShardStatus& shard) {
+    report_blocked(shard, pb::QUOTA, kOutOfQuota);
+    report_blocked(shard, pb::ROOM, kOutOfRoom);
+    report_blocked(shard, pb::POOL_ACCESS, kWaitingForPool);
     const auto stalling = std::ranges::count_if(
         shard.vms(), [](double stall) { return stall > tuning::kStallingShare; }, recent_stall);
     if (stalling == 0) return;
@@ -199,7 +218,9 @@ bool is_healthy(const std::vector<Problem>& problems) {
 std::vector<std::string> not_ready(const ClusterView& view) {
   std::vector<std::string> nodes;
   for (const Problem& problem : ProblemFinder(view).problems) {
-    const bool blocks_readiness = problem.critical || problem.code == kPoolUnreachable.code;
+    const bool is_a_guests = problem.code == kOutOfQuota.code || problem.code == kOutOfRoom.code;
+    const bool blocks_readiness =
+        (problem.critical && !is_a_guests) || problem.code == kPoolUnreachable.code;
     if (blocks_readiness && (nodes.empty() || nodes.back() != problem.node))
       nodes.push_back(problem.node);
   }

@@ -62,6 +62,15 @@ TEST_F(HealthTest, RecentErrorsAreOnlyWarnings) {
   EXPECT_TRUE(healthy());
 }
 
+TEST_F(HealthTest, BlockedGuestsAreUnhealthyAndNameWhatTheyLack) {
+  shard.add_vms()->set_shortage(pb::ROOM);
+  EXPECT_THAT(codes(), ElementsAre("OUT_OF_ROOM"));
+  EXPECT_FALSE(healthy());
+  shard.add_vms()->set_shortage(pb::QUOTA);
+  shard.add_vms()->set_shortage(pb::POOL_ACCESS);
+  EXPECT_THAT(codes(), ElementsAre("OUT_OF_QUOTA", "OUT_OF_ROOM", "WAITING_FOR_POOL"));
+}
+
 TEST_F(HealthTest, AHostIsFullWhenItsPagesHaveNoRoomThoughItsNvmHasSome) {
   shard.mutable_local()->set_capacity_bytes(100 * kMiB);
   shard.mutable_local()->set_used_bytes(70 * kMiB);

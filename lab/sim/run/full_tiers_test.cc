@@ -27,6 +27,27 @@ TEST(FullTiers, FreeingNeedsNoSpaceAndCleaningNoPool) {
   script.heal_and_read();
 }
 
+TEST(FullTiers, AVmSaysWhatItLacksUntilThePressureEnds) {
+  Script script(1, 4);
+  const auto shortage = [&] { return script.host.shard().status().vms(0).shortage(); };
+  const std::vector<PageNo> unwritten = script.pages_where(&PageLocation::is_zero);
+  for (auto page = unwritten.begin(); script.world.run(script.write(*page));) ++page;
+  EXPECT_EQ(shortage(), pb::ROOM);
+  script.world.run_for(5s);
+  EXPECT_EQ(shortage(), pb::NO_SHORTAGE);
+
+  script.cut_host_off();
+  Scope reading;
+  reading.spawn([](Script& run, PageNo page) -> Task<> {
+    EXPECT_TRUE(co_await run.vm().space()->swap_in(page, Need::read));
+  }(script, script.pages_where(&PageLocation::in_pool).front()));
+  script.world.run_for(2s);
+  EXPECT_EQ(shortage(), pb::POOL_ACCESS);
+  script.world.fabric.mend_all();
+  script.world.run_for(5s);
+  EXPECT_EQ(shortage(), pb::NO_SHORTAGE);
+}
+
 TEST(FullTiers, OverwritesThatWaitForRoomDoNotKeepCompactionFromMakingIt) {
   Script script(1, 4);
   std::map<SegmentHandle, std::vector<PageNo>> by_segment;

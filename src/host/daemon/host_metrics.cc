@@ -72,6 +72,12 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
     metrics.number("moved_bytes_total", "Bytes written to move stored pages.",
                    with(labels, {"cause", cause}), bytes);
   }
+  for (const auto& [resource, shortage] :
+       {std::pair{"quota", pb::QUOTA}, {"room", pb::ROOM}, {"pool", pb::POOL_ACCESS}}) {
+    metrics.number("blocked_vms", "VMs that were just refused, or have waited a second, for this.",
+                   with(labels, {"resource", resource}),
+                   std::ranges::count(shard.vms(), shortage, &pb::VmStatus::shortage));
+  }
   Duration waited{};
   for (const pb::VmStatus& vm : shard.vms()) waited += Duration(vm.wait_ns());
   metrics.number("vms", "VMs served.", labels, shard.vms_size());

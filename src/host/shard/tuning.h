@@ -46,6 +46,10 @@ constexpr size_t kMaxSwapCacheDropsPerVm = 4096;
 // A VM at its quota drops this many copies more than it must, so that later swap-outs need not
 // wait.
 constexpr uint64_t kSpareQuotaPages = 256;
+// A guest counts as blocked once it has waited this long for room or for the pool, and for this
+// long after a refusal. A blocked guest makes the cluster unhealthy, so both are short.
+constexpr Duration kBlockedAfter = 1s;
+constexpr Duration kRefusalShowsFor = 5s;
 // A large free works in slices: it clears so many pages or skips so many unused ones, and yields
 // after so many slices. Larger values make it faster, and other VMs' faults wait longer.
 constexpr uint32_t kFreeSlicePages = 512;

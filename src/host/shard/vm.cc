@@ -50,8 +50,9 @@ Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
     co_await pool_read_ended_.wait_for(tuning::kPoolReadLimitPollInterval);
   }
   const bool counted = needs_pool(page);
-  if (counted) ++pool_reads_;
+  if (counted && pool_reads_++ == 0) pool_awaited_since_ = loop_.now();
   const Deferred uncount([&] {
+    if (counted) pool_awaited_since_ = loop_.now();
     if (counted && pool_reads_-- >= tuning::kMaxPoolReadsPerVm) pool_read_ended_.notify();
   });
   auto fetched = co_await reader_.fetch(state_, page);
@@ -130,8 +131,21 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
 }
 
 Result<> Vm::count_if_refused(Result<> result) {
-  if (!result) ++stats_.refused;
+  if (result) return result;
+  ++stats_.refused;
+  refused_at_ = loop_.now();
+  was_refused_for_quota_ = failed_with(result, Code::over_quota);
   return result;
+}
+
+pb::Shortage Vm::shortage() const {
+  const Time now = loop_.now();
+  const bool was_refused = refused_at_ > now - tuning::kRefusalShowsFor;
+  if (pool_reads_ > 0 && now - pool_awaited_since_ >= tuning::kBlockedAfter) return pb::POOL_ACCESS;
+  if ((was_refused && !was_refused_for_quota_) ||
+      writer_.longest_wait_for_room(state_.id()) >= tuning::kBlockedAfter)
+    return writer_.can_change_pool_pages() ? pb::ROOM : pb::POOL_ACCESS;
+  return was_refused ? pb::QUOTA : pb::NO_SHORTAGE;
 }
 
 void Vm::prefetch(PageNo page) {
@@ -228,6 +242,7 @@ pb::VmStatus Vm::status() const {
   status.set_pool_pages(state_.pool_pages);
   status.set_swap_ins(swap_ins_);
   status.set_swap_outs(swap_outs_);
+  status.set_shortage(shortage());
   status.set_wait_ns(waited_.count());
   status.set_recent_wait_ns(recent_wait_ns_.recent());
   return status;

@@ -60,6 +60,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, SwapCache, Backpress
   Task<> fetch_into_dram(PageNo page);
   Task<> drop_unwanted_copies();
   Result<> count_if_refused(Result<> result);
+  pb::Shortage shortage() const;
 
   Loop& loop_;
   VmState& state_;
@@ -72,6 +73,9 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, SwapCache, Backpress
   uint64_t last_version_;
   uint32_t pool_reads_ = 0;
   Signal pool_read_ended_{loop_};
+  Time pool_awaited_since_;  // While there are pool reads: since when none has ended.
+  Time refused_at_ = Time::min();
+  bool was_refused_for_quota_ = false;
   std::vector<PageRef> unwanted_copies_;
   PageNo shed_cursor_ = 0;
   bool is_shedding_ = false;

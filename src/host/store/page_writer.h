@@ -33,6 +33,7 @@ class PageWriter {
   Task<> drop_copies(std::vector<PageRef> pages);
 
   bool has_waiting_writers() const { return local_.has_waiting_writers(); }
+  Duration longest_wait_for_room(VmId vm) const { return local_.longest_wait(vm); }
   // Otherwise a change to a page that is in the pool would have to wait.
   bool can_change_pool_pages() const { return catalog_.is_reachable(); }
 

@@ -46,6 +46,11 @@ class WaitQueue {
     if (can_resume()) changed_.notify();
   }
 
+  Duration longest_wait(VmId vm) const {
+    const auto oldest = waiters_.lower_bound({vm, Time::min()});
+    const bool waits = oldest != waiters_.end() && oldest->first.first == vm;
+    return waits ? loop_.now() - oldest->first.second : 0s;
+  }
   bool empty() const { return waiters_.empty(); }
 
  private:

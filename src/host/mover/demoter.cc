@@ -77,9 +77,12 @@ Task<> Demoter::demotion_loop() {
   }
 }
 
+// Smaller segments would lose much to rounding, and have to be merged once the pool is short.
 uint64_t Demoter::batch_bytes() const {
-  return std::clamp<uint64_t>(local_.nvm_bytes() / tuning::kDemotionBatchDivisor,
-                              local_.extent_bytes(), tuning::kMaxDemotionBatchBytes);
+  const uint64_t efficient = std::min(tuning::kCompactedSegmentBlocks * pool_room_.block_bytes(),
+                                      pool_room_.for_new_data());
+  const uint64_t wanted = std::max(local_.nvm_bytes() / tuning::kDemotionBatchDivisor, efficient);
+  return std::clamp<uint64_t>(wanted, local_.extent_bytes(), tuning::kMaxDemotionBatchBytes);
 }
 
 // It looks at a bounded sample, so its work does not grow with the tier.

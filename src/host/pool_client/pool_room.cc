@@ -75,9 +75,9 @@ std::optional<PoolNodeId> PoolRoom::underused_node() const {
   return {};
 }
 
-uint64_t PoolRoom::for_compaction() const {
+uint64_t PoolRoom::on_two_nodes(uint64_t (pb::Credit::*room)() const) const {
   std::vector<uint64_t> rooms = {0, 0};
-  for (const Link& link : links_.writable()) rooms.push_back(link->credit.compaction_room_bytes());
+  for (const Link& link : links_.writable()) rooms.push_back((link->credit.*room)());
   std::ranges::sort(rooms, std::greater());
   return rooms[1] - rooms[1] % block_bytes();
 }

@@ -24,8 +24,9 @@ class PoolRoom {
   double slack() const;
   // Whether compactions have used up a quarter of the nodes' reserves. New data must then wait.
   bool reserves_are_owed() const;
-  // The most that two nodes would take from a compaction.
-  uint64_t for_compaction() const;
+  // The most that two nodes would take from a demotion, and from a compaction.
+  uint64_t for_new_data() const { return on_two_nodes(&pb::Credit::room_bytes); }
+  uint64_t for_compaction() const { return on_two_nodes(&pb::Credit::compaction_room_bytes); }
 
   // In a pool that is short of room: a node with more of it than the others could ever match with
   // second copies, if there is one.
@@ -36,6 +37,8 @@ class PoolRoom {
   uint64_t block_bytes() const;
 
  private:
+  uint64_t on_two_nodes(uint64_t (pb::Credit::*room)() const) const;
+
   Loop& loop_;
   PoolLinks& links_;
   Time full_until_ = Time::min();

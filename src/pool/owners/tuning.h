@@ -13,7 +13,7 @@ constexpr uint64_t kHeadroomAfterRepairDivisor = 32;
 // Compactions may fill it up to its last 1/256, since they are how a full pool gets room again. The
 // rest lets catalogs grow. On a very small node it is the minimum, which holds a whole catalog.
 constexpr uint64_t kHeadroomAfterCompactionDivisor = 256;
-constexpr uint64_t kMinHeadroomAfterCompactionBytes = 24 * kKiB;
+constexpr uint64_t kMinHeadroomAfterCompactionBytes = 16 * kKiB;
 // A catalog may grow by this much beyond the room that there is, so that an owner can still free
 // pages on a full node.
 constexpr uint64_t kCatalogOverdraftBytes = 1 * kKiB;

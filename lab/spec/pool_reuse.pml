@@ -75,6 +75,7 @@ bool has_repaired;
 byte acknowledged[2];
 bool is_settled[2];      /* The page must outlast the host's disk. */
 bool was_written_by_newest[2];
+bool is_on_disk_copy;    /* Until that daemon serves, the contents of either disk would be right. */
 
 /* The choices of one step. They are cleared after it, so they add no states. */
 byte d, p, s, a, b, i, n, base;
@@ -264,6 +265,7 @@ inline take_over() {
   printf("daemon %d fences nodes %d and %d\n", d, a, b);
   node[a].fence = d; node[b].fence = d;
   forget_disk_copy();
+  is_on_disk_copy = false;
   ME.serves = WITHOUT == CATALOG_BEFORE_SERVING;
   was_written_by_newest[0] = false; was_written_by_newest[1] = false
 }
@@ -301,6 +303,7 @@ inline start_on_disk_copy() {
   assign_disk(daemon[1].disk, disk_copy);
   choose_nodes_to_hear();
   take_over();
+  is_on_disk_copy = true;
   for (p : 0 .. 1) {
     acknowledged[p] = ME.disk.version[p]; is_settled[p] = false; was_written_by_newest[p] = true
   }
@@ -347,7 +350,7 @@ active proctype cluster() {
        :: newest == 0 && !has_disk_copy ->
           printf("the disk is copied\n"); has_disk_copy = true; assign_disk(disk_copy, ME.disk)
        :: newest == 0 && has_disk_copy -> start_on_disk_copy()
-       :: newest + 1 < DAEMONS -> recover()
+       :: newest + 1 < DAEMONS && (daemon[newest].serves || !is_on_disk_copy) -> recover()
        fi;
        d_step {
          check_promises();

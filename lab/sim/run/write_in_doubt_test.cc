@@ -95,6 +95,21 @@ TEST_F(WriteInDoubt, ATornOverwriteKeepsItsFormerPoolRecord) {
   expect_former_contents(&PageLocation::in_pool);
 }
 
+TEST_F(WriteInDoubt, TwoTornWritesInARowKeepTheRecordBeforeBoth) {
+  const PageNo page = pages_where(&PageLocation::is_local).front();
+  std::vector<uint64_t> sectors;
+  for (int i = 0; i < 2; ++i) {
+    write_and_lose_power(page, true);
+    for (const uint64_t earlier : sectors) disk.misread(earlier, Disk::Misread::fails);
+    sectors.push_back(sector);
+    start_and_expect_an_error(page);
+  }
+  rewrite_all_but(page);
+  for (const uint64_t torn : sectors) disk.read_right_again(torn);
+  heal_and_read();
+  EXPECT_FALSE(vm().model.pages[page].may_be_lost());
+}
+
 // Each start gets a little further before the power fails again.
 TEST_F(WriteInDoubt, AStartThatIsInterruptedDoesNotEndTheDoubt) {
   const PageNo page = pages_where(&PageLocation::is_local).front();

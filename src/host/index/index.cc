@@ -50,6 +50,12 @@ void Index::count_as_cached(VmState& vm, PageLocation location, int sign) {
   local_cached_bytes_ += bytes;
 }
 
+std::vector<PageEntry> Index::fallbacks_of(PageRef page) const {
+  std::vector<PageEntry> found;
+  for (auto [at, end] = fallbacks_.equal_range(page); at != end; ++at) found.push_back(at->second);
+  return found;
+}
+
 std::vector<PageLocation> Index::fallbacks_in(ExtentId extent) const {
   std::vector<PageLocation> found;
   for (const auto& [page, former] : fallbacks_) {
@@ -144,7 +150,8 @@ void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
     --vm.incoming_pages;
   }
   if (replayed_writes_ && entry.location.is_local() && entry != old) {
-    replayed_writes_->push_back({{vm.id(), page}, vm.table.get(page), entry});
+    replayed_writes_->push_back(
+        {{vm.id(), page}, vm.table.get(page), entry, fallbacks_of({vm.id(), page})});
   }
   vm.table.set(page, entry);
   vm.table.set_busy(page, false);
@@ -157,7 +164,7 @@ void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
     remove_from_counts(vm, old.location);
   }
   // This comes last, or the extent of a page that returns to its fallback would be freed.
-  drop_fallback({vm.id(), page});
+  drop_fallbacks({vm.id(), page});
   if (entry == old) return;
   if (old.location.is_stored() && old.version != entry.version) on_version_gone(old.version);
   // A read may have warmed the page since its free was submitted, and heat would keep its leaf
@@ -170,13 +177,15 @@ void Index::keep_fallback(const pb::HostChange::Fallback& fallback) {
   const PageRef page{VmId{fallback.vm()}, fallback.page()};
   const PageEntry former{Version{fallback.version()}, PageLocation::from_bits(fallback.location())};
   const VmState* vm = find(page.vm);
-  if (vm && vm->table.has_entry(page.page) && fallbacks_.emplace(page, former).second) {
+  if (vm && vm->table.has_entry(page.page) && std::ranges::count(fallbacks_of(page), former) == 0) {
+    fallbacks_.emplace(page, former);
     add_live_bytes(former.location);
   }
 }
 
-void Index::drop_fallback(PageRef page) {
-  if (const auto dropped = fallbacks_.extract(page)) remove_live_bytes(dropped.mapped().location);
+void Index::drop_fallbacks(PageRef page) {
+  while (const auto dropped = fallbacks_.extract(page))
+    remove_live_bytes(dropped.mapped().location);
 }
 
 void Index::add_live_bytes(PageLocation location) {
@@ -281,9 +290,8 @@ pb::HostChange Index::checkpoint_pages(const VmState& vm, Cursor from) const {
     page = table.first_in_use({page, table.pages() - page});
     if (page == table.pages()) break;
     if (table.has_entry(page)) add_placed(change, vm.id(), page, table.get(page));
-    if (const auto fallback = fallbacks_.find({vm.id(), page}); fallback != fallbacks_.end()) {
-      add_fallback(change, fallback->first, fallback->second);
-    }
+    for (const PageEntry former : fallbacks_of({vm.id(), page}))
+      add_fallback(change, {vm.id(), page}, former);
   }
   return change;
 }

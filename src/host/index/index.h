@@ -15,12 +15,13 @@ namespace tierswap {
 class Index final : public Journaled {
  public:
   using Vms = std::map<VmId, VmState>;
-  using Fallbacks = std::map<PageRef, PageEntry>;
+  using Fallbacks = std::multimap<PageRef, PageEntry>;
   // A page got a new local record, from a swap-out or a move.
   struct LocalWrite {
     PageRef page;
     PageEntry from;
     PageEntry to;
+    std::vector<PageEntry> fallbacks;  // Those that it had before.
   };
   static constexpr uint64_t kCheckpointBytesPerSegment = 56;
 
@@ -37,8 +38,10 @@ class Index final : public Journaled {
   SegmentTable& segments() { return segments_; }
 
   // The former entries of pages whose last write may have been torn. Their records count as live
-  // and stay in place, but no catalog lists them. Any change of a page drops its fallback.
+  // and stay in place, but no catalog lists them. Any change of a page drops its fallbacks. A page
+  // has several if successive writes are in doubt, the latest first.
   const Fallbacks& fallbacks() const { return fallbacks_; }
+  std::vector<PageEntry> fallbacks_of(PageRef page) const;
   std::vector<PageLocation> fallbacks_in(ExtentId extent) const;
   bool has_fallback_in(SegmentHandle segment) const;
 
@@ -91,7 +94,7 @@ class Index final : public Journaled {
   void apply_cleared(const pb::HostChange::Cleared& cleared);
   void set_page(VmState& vm, PageNo page, PageEntry entry);
   void keep_fallback(const pb::HostChange::Fallback& fallback);
-  void drop_fallback(PageRef page);
+  void drop_fallbacks(PageRef page);
   void add_live_bytes(PageLocation location);
   void remove_live_bytes(PageLocation location);
   void add_to_counts(VmState& vm, PageLocation location);

@@ -22,25 +22,34 @@ Task<Record> check(Index& index, LocalLog& local, PageRef page, PageEntry entry)
   co_return Record::wrong;
 }
 
+// The pool keeps a segment for as long as the index has it.
+bool is_still_there(Index& index, PageEntry former) {
+  return !former.location.in_pool() || index.segments().contains(former.location.segment());
+}
+
 }  // namespace
 
 Task<Result<std::set<ExtentId>>> keep_former_records(Nvm& nvm, const Journal& journal, Index& index,
                                                      IndexWriter& index_writer, LocalLog& local) {
   std::set<ExtentId> extents;
-  for (const auto& [page, from, to] : index.end_replay()) {
+  for (const auto& [page, from, to, fallbacks] : index.end_replay()) {
     // A move may be undone even if it was acknowledged, since the contents are the same.
     const bool is_move = from.location.is_stored() && from.version == to.version;
     if (!is_move && (!journal.last_commit_is_in_doubt() || from.location.is_lost())) continue;
     VmState* vm = index.find(page.vm);
     if (!vm || vm->table.get(page.page) != to) continue;
     if (co_await check(index, local, page, to) == Record::right) continue;
-    // The pool keeps a segment for as long as the index has it.
-    if (from.location.in_pool() && !index.segments().contains(from.location.segment())) continue;
+    if (!is_still_there(index, from)) continue;
 
     if (!is_move) {
       spdlog::warn("the last write of a page cannot be read, and may not have finished");
       pb::HostChange change;
       add_fallback(change, page, from);
+      for (const PageEntry earlier : fallbacks) {
+        if (!is_still_there(index, earlier)) break;
+        add_fallback(change, page, earlier);
+        if (earlier.location.is_local()) extents.insert(earlier.location.extent());
+      }
       index_writer.append(change);
     } else if (from.location.in_pool() ||
                co_await check(index, local, page, from) == Record::right) {
@@ -80,18 +89,20 @@ Task<bool> DoubtResolver::resolve(PageRef page) {
   }
 }
 
-// Any change of the page drops its fallback. So while that is there, the page has the entry that
-// was checked, and its VM exists.
+// The latest write that was not torn is current. Any change of the page drops its fallbacks, so
+// while they are there, the page has the entry that was checked, and its VM exists.
 Task<> DoubtResolver::try_to_resolve(PageRef page) {
   if (!is_in_doubt(page)) co_return;
-  const PageEntry written = index_.find(page.vm)->table.get(page.page);
-  const Record record = co_await check(index_, local_, page, written);
-  if (record == Record::unreadable || !is_in_doubt(page)) co_return;
-  if (VmState& vm = *index_.find(page.vm); !vm.table.is_busy(page.page)) {
-    if (record == Record::wrong) rare_path<"host: a write in doubt turns out to be torn">();
-    index_writer_.set_entry(vm, page.page,
-                            record == Record::right ? written : index_.fallbacks().at(page));
+  PageEntry current = index_.find(page.vm)->table.get(page.page);
+  for (const PageEntry former : index_.fallbacks_of(page)) {
+    const Record record = co_await check(index_, local_, page, current);
+    if (record == Record::unreadable || !is_in_doubt(page)) co_return;
+    if (record == Record::right) break;
+    rare_path<"host: a write in doubt turns out to be torn">();
+    current = former;
   }
+  if (VmState& vm = *index_.find(page.vm); !vm.table.is_busy(page.page))
+    index_writer_.set_entry(vm, page.page, current);
   co_await index_writer_.durable();
 }
 

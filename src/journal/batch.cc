@@ -36,22 +36,31 @@ size_t Batch::piece_at(uint64_t offset, ByteView before) {
 // The checksum leaves the edges out. The next commit may put other records there, and if it is torn
 // this one must still be whole.
 void Batch::list(size_t piece) {
-  const ByteView own = ByteView(writes[piece].data).substr(pieces_[piece].before_bytes);
+  Bytes& sectors = writes[piece].data;
+  const uint32_t before = pieces_[piece].before_bytes;
   pb::Commit::Data& data = *commit.add_data();
-  data.set_offset(writes[piece].offset + pieces_[piece].before_bytes);
-  data.set_length(own.size());
-  data.set_checksum(checksum(own));
+  data.set_offset(writes[piece].offset + before);
+  data.set_length(sectors.size() - before);
+  data.set_checksum(checksum(ByteView(sectors).substr(before)));
+  if (sectors.size() % kSectorSize != 0) {
+    const Bytes& after = pieces_[piece].after;
+    sectors.resize(round_up(sectors.size(), kSectorSize) - after.size());
+    sectors += after;
+  }
+  data.set_edge_checksum(edge_checksum(data, sectors));
 }
 
 void Batch::close_data() {
   for (size_t piece = 0; piece < pieces_.size(); ++piece) {
-    Bytes& bytes = writes[piece].data;
-    if (bytes.size() == tuning::kCommitDataPieceBytes) continue;
-    list(piece);
-    const Bytes& after = pieces_[piece].after;
-    bytes.resize(round_up(bytes.size(), kSectorSize) - after.size());
-    bytes += after;
+    if (writes[piece].data.size() < tuning::kCommitDataPieceBytes) list(piece);
   }
+}
+
+uint32_t edge_checksum(const pb::Commit::Data& data, ByteView sectors) {
+  const size_t before = data.offset() % kSectorSize;
+  if (sectors.size() == data.length()) return 0;
+  return static_cast<uint32_t>(
+      checksum(sectors.substr(before + data.length()), checksum(sectors.substr(0, before))));
 }
 
 }  // namespace tierswap

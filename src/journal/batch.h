@@ -18,6 +18,9 @@ struct SectorEdges {
   ByteView after;   // Up to the end of the last sector. Any bytes in between become zeros.
 };
 
+// `sectors` are the whole ones that the data lies in.
+uint32_t edge_checksum(const pb::Commit::Data& data, ByteView sectors);
+
 class Batch {
  public:
   void write(uint64_t offset, ByteView data, SectorEdges edges = {});

@@ -1,6 +1,8 @@
 // How a journal starts: everything from reading the superblock to the first commit.
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/rare_path.h"
 #include "base/size.h"
 #include "format/checksum.h"
@@ -132,13 +134,20 @@ Task<Result<Journal::Data>> Journal::check_data(const pb::Commit& commit,
   for (const auto& data : commit.data()) {
     const uint64_t edge = data.offset() % kSectorSize;
     const uint64_t first = data.offset() - edge;
-    const auto read =
+    auto read =
         co_await salvage_twice(machine_.nvm, first, round_up(edge + data.length(), kSectorSize));
     if (!read) co_return fail(read);
     if (!read->unreadable.empty()) {
       found = Data::unreadable;
     } else if (checksum(ByteView(read->bytes).substr(edge, data.length())) != data.checksum()) {
       co_return Data::torn;
+    }
+    // Other edges are a later commit's, and then this one was synced. Or they were misread, and
+    // writing them back would damage a neighbour for good.
+    if (edge_checksum(data, read->bytes) != data.edge_checksum()) {
+      std::set<uint64_t> skipped(read->unreadable.begin(), read->unreadable.end());
+      skipped.insert({first, first + read->bytes.size() - kSectorSize});
+      read->unreadable.assign(skipped.begin(), skipped.end());
     }
     add_readable(writes, first, *read);
   }

@@ -90,13 +90,12 @@ Task<pb::Reply> SegmentForwarder::refill(std::optional<PoolNodeId> sender, pb::R
   if (!sender) both.push_back(peers_.call(partner, request));
   const std::vector<pb::Reply> replies = co_await gather(std::move(both));
   const pb::Reply& reply = outcome(replies.front()) ? replies.back() : replies.front();
-  if (outcome(reply)) {
-    replicas_.update(
-        key, decode(partner, sender ? request.inventory_version() : reply.inventory_version()));
-  } else {
-    rare_path<"forwarder: the partner did not take a refill">();
-    replicas_.update(key, kPartnerUnknown);
-  }
+  if (!outcome(reply)) rare_path<"forwarder: the partner did not take a refill">();
+  // If it had another partner, that one has missed the refill, and a replica query will tell it.
+  const InventoryVersion former = replicas_.of(key);
+  const bool is_settled = outcome(reply) && former.run != 0 && former.node == partner;
+  const auto& version = sender ? request.inventory_version() : reply.inventory_version();
+  replicas_.update(key, is_settled ? decode(partner, version) : kPartnerUnknown);
   co_return reply;
 }
 

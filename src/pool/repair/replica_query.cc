@@ -37,6 +37,7 @@ Task<QueryResult> ReplicaQuery::ask(std::vector<SegmentKey> keys) {
     *request.mutable_replica_query()->add_keys() = encode(key);
     const auto own = state_.segments().find(key);
     const Serial generation = own == state_.segments().end() ? Serial{} : own->second.generation;
+    *request.mutable_replica_query()->add_generations() = encode(generation);
     result.findings.push_back(
         {.key = key, .generation = generation, .dead = state_.proves_dead(key)});
   }
@@ -60,6 +61,13 @@ Task<pb::Reply> ReplicaReporter::answer(pb::ReplicaQuery query) {
   said.set_room_bytes(said.leaving() ? 0 : grants_.room());
   said.set_used_bytes(said.leaving() ? 0 : store_.used());
   for (const auto& key : query.keys()) *said.add_answers() = answer_for(decode(key));
+  // A third copy that has missed a refill still has its partner, and would never ask by itself.
+  for (int i = 0; i < std::min(query.keys_size(), query.generations_size()); ++i) {
+    const SegmentKey key = decode(query.keys(i));
+    const StoredSegment* own = store_.find(key);
+    if (own && own->generation < decode(query.generations(i)))
+      replicas_.update(key, kPartnerUnknown);
+  }
   co_return reply;
 }
 

@@ -56,8 +56,8 @@ class ReplicaQuery {
 class ReplicaReporter {
  public:
   ReplicaReporter(Journal& journal, const PoolState& state, const SegmentStore& store,
-                  const Grants& grants, const Membership& membership,
-                  const ReplicaTracker& replicas, const Rebalancer& rebalancer, const Scrub& scrub)
+                  const Grants& grants, const Membership& membership, ReplicaTracker& replicas,
+                  const Rebalancer& rebalancer, const Scrub& scrub)
       : journal_(journal),
         state_(state),
         store_(store),
@@ -77,7 +77,7 @@ class ReplicaReporter {
   const SegmentStore& store_;
   const Grants& grants_;
   const Membership& membership_;
-  const ReplicaTracker& replicas_;
+  ReplicaTracker& replicas_;
   const Rebalancer& rebalancer_;
   const Scrub& scrub_;
 };

@@ -132,6 +132,42 @@ Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time dea
   co_return answer;
 }
 
+SealedPage CheckedSpace::seal(PageNo page, PackedPage contents, uint32_t salt) {
+  SealedPage sealed = vm_.memory.batches.seal(model_.in_vm(page), std::move(contents), salt);
+  sealed.page = page;
+  return sealed;
+}
+
+Task<Result<size_t>> CheckedSpace::swap_out(std::span<const SealedPage> pages, Time deadline) {
+  const Duration timeout = deadline - loop_.now();
+  std::vector<SealedPage> in_vm(pages.begin(), pages.end());
+  std::vector<std::pair<PageNo, PageModel::Ticket>> tickets;
+  const Deferred end([&] {
+    for (const auto& [page, ticket] : tickets) model_.pages[page].abandon(ticket);
+  });
+  for (SealedPage& one : in_vm) {
+    const ContentId content = content_id_of(one.contents);
+    const PageNo page = std::exchange(one.page, model_.in_vm(one.page));
+    model_.on_access(one.page, Access::overwrite);
+    tickets.emplace_back(page, begin_change(page, content));
+    spdlog::trace("{} page {} is sent {:x}", model_.spec.name(), page, content);
+  }
+
+  const Result<size_t> stored = co_await vm_.memory.batches.swap_out(in_vm, deadline);
+  for (size_t i = 0; const auto& [page, ticket] : tickets) {
+    const bool took = i++ < stored.value_or(0);
+    spdlog::trace("{} page {} is {}", model_.spec.name(), page, took ? "taken" : "left");
+    if (took) {
+      model_.pages[page].acknowledge(ticket);
+    } else if (!model_.pages[page].refuse(ticket)) {
+      violation("{}: a refused write was read", name_of(page));
+    }
+  }
+  if (!stored) judge_refusal(tickets[0].first, stored.error(), timeout);
+  if (used_pages() > quota_pages()) violation("over quota: {}", model_.spec.name());
+  co_return stored;
+}
+
 Task<Result<>> CheckedSpace::free(PageRange pages, Time deadline) {
   const Duration timeout = deadline - loop_.now();
   std::map<PageNo, PageModel::Ticket> tickets;

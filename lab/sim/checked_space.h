@@ -11,7 +11,7 @@
 
 namespace tierswap::sim {
 
-class CheckedSpace final : public SwapSpace, DirectReader, SwapCache, Backpressure {
+class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, Backpressure {
  public:
   CheckedSpace(Loop& loop, const VmBackends& vm, VmModel& model)
       : loop_(loop), vm_(vm), space_(vm.space()), model_(model) {}
@@ -23,7 +23,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, SwapCache, Backpressu
             *this,
             *this,
             *this,
-            vm_.memory.backlog,
+            *this,
             vm_.memory.budget,
             vm_.memory.policy,
             vm_.memory.metrics};
@@ -31,6 +31,8 @@ class CheckedSpace final : public SwapSpace, DirectReader, SwapCache, Backpressu
 
   Task<Result<SwappedIn>> swap_in(PageNo page, Need need) override;
   Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override;
+  SealedPage seal(PageNo page, PackedPage contents, uint32_t salt) override;
+  Task<Result<size_t>> swap_out(std::span<const SealedPage> pages, Time deadline) override;
   Task<Result<>> free(PageRange pages, Time deadline) override;
   void prefetch(PageNo page);
   bool is_zero(PageNo page) const override;
@@ -47,6 +49,9 @@ class CheckedSpace final : public SwapSpace, DirectReader, SwapCache, Backpressu
   bool is_stored(PageNo page) const override { return space_.is_stored(model_.in_vm(page)); }
   bool is_unreachable(PageNo page) const override {
     return vm_.memory.backpressure.is_unreachable(model_.in_vm(page));
+  }
+  bool is_in_pool(PageNo page) const override {
+    return vm_.memory.backpressure.is_in_pool(model_.in_vm(page));
   }
   bool is_out_of_space() const override { return vm_.memory.backpressure.is_out_of_space(); }
   void record_as_memory() override { space_.record_as_memory(); }

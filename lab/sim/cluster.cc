@@ -66,8 +66,7 @@ void Cluster::add_host() {
                              .dram_bytes = plan.dram_bytes,
                              .policy = plan.policy,
                              .overbook = id > 0 || plan.first_host_overbooks ? plan.overbook : 1,
-                             .promotion_bytes_per_second = plan.promotion_bytes_per_second,
-                             .min_backlog = plan.min_backlog};
+                             .promotion_bytes_per_second = plan.promotion_bytes_per_second};
   Host& added = hosts.emplace_back(world, options, plan.host_nvm_bytes);
   added.allowed_failures.misreads = [this, &added] {
     Misreads count{.local = added.computer().disk.misreads};

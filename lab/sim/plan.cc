@@ -19,7 +19,6 @@ Plan Plan::draw(Random& random) {
   plan.overbook = random.one_of({1, 1, 1, 2, 3});
   plan.first_host_overbooks = plan.hosts == 1 || random.chance(0.5);
   plan.promotion_bytes_per_second = random.spread(64 * kKiB, 64 * kMiB);
-  plan.min_backlog = random.one_of({2, 8, 48});  // These guests are small, and few.
   plan.repair_after = random.spread(200ms, 10s);
   plan.scrub_interval = random.one_of({2s, 60s, 60s});
 

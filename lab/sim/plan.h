@@ -19,7 +19,6 @@ struct Plan {
   double overbook = 1;               // Above 1 the pool can run out.
   bool first_host_overbooks = true;  // Otherwise only the others do.
   uint64_t promotion_bytes_per_second = 4 * kMiB;
-  uint32_t min_backlog = 48;
   Duration repair_after = 10s;
   Duration scrub_interval = 60s;
 

@@ -27,10 +27,11 @@ Task<> Promoter::promote(VmState& vm, PageNo page, PackedPage contents) {
   const uint32_t bytes = entry.location.length();
   if (!wanted() || !writer_.can_change_pool_pages() || !take_from_budget(bytes)) co_return;
 
-  Bytes record = vm.cipher.seal(page, entry.version, loop_.random(), contents);
+  const SealedPage sealed{.page = page,
+                          .version = entry.version,
+                          .record = vm.cipher.seal(page, entry.version, loop_.random(), contents)};
   const Time start = loop_.now();
-  if (!co_await writer_.store(vm, page, entry.version, std::move(record),
-                              start + tuning::kPromotionTimeout, wanted)) {
+  if (!co_await writer_.store(vm, {&sealed, 1}, start + tuning::kPromotionTimeout, wanted)) {
     rare_path<"mover: a promotion is given up">();
     co_return;
   }

@@ -31,10 +31,19 @@ uint32_t Headroom::high(uint32_t max_frames) const {
   return std::min(start + std::max(tuning::kMinEvictionBatchPages, start / 4), max_frames);
 }
 
-void EvictionWindow::on_swap_out(Duration took) {
-  pages_ = std::clamp(pages_ + (took > tuning::kSlowSwapOutTime ? -0.5 : 0.25),
-                      tuning::kMinEvictionWindowPages, tuning::kMaxEvictionWindowPages);
-  typical_ += (std::min(took, tuning::kMaxSwapOutSample) - typical_) / 16;
+void EvictionWindow::on_victims_chosen(Time now, uint32_t in_flight) {
+  if (now > last_full_ + tuning::kEvictionWindowLifetime) {
+    pages_ = std::min(pages_, tuning::kFirstEvictionWindowPages);
+  }
+  is_full_ = in_flight + batch() > pages();
+  if (is_full_) last_full_ = now;
+}
+
+void EvictionWindow::on_swap_out(size_t pages, Duration took) {
+  const double step = took > tuning::kSlowSwapOutTime ? -0.5 : is_full_ ? 0.25 : 0;
+  pages_ = std::clamp(pages_ + step * static_cast<double>(pages), tuning::kMinEvictionWindowPages,
+                      tuning::kMaxEvictionWindowPages);
+  typical_ += (std::min(took, tuning::kMaxSwapOutSample) - typical_) / 4;
 }
 
 uint64_t EvictionThrottle::min_quota(uint32_t pages, uint32_t resident_limit) {
@@ -64,17 +73,12 @@ uint32_t EvictionThrottle::victims_wanted(uint32_t victims, bool stalled) const 
   const int64_t spare = frames_.vacant() + victims;
   const int64_t awaited = std::min<int64_t>(awaited_, most / 2);
   const int64_t max_victims = std::min<int64_t>(most, (stalled ? 2 : 1) * window_.pages());
-  if (!stalled && (spare - awaited >= headroom_.low(most / 2) || victims > window_.batch())) {
+  if (!stalled &&
+      (spare - awaited >= headroom_.low(most / 2) || victims + window_.batch() > window_.pages())) {
     return 0;
   }
   const int64_t goal = stalled ? most : headroom_.high(most / 2) + awaited;
   return std::clamp<int64_t>(std::min(goal - spare, max_victims - victims), 0, window_.batch());
-}
-
-uint32_t EvictionThrottle::victims_admitted(double room_in_backlog) const {
-  if (room_in_backlog > 0)
-    return std::max(tuning::kMinAdmittedEvictionPages, static_cast<uint32_t>(room_in_backlog));
-  return frames_.vacant() < tuning::kUrgentVacantFrames ? tuning::kUrgentEvictionPages : 0;
 }
 
 Duration EvictionThrottle::stall_timeout() const {

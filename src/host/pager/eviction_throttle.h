@@ -1,7 +1,6 @@
 // Decides how many victims one guest's evictor should choose now. It belongs to that evictor, and
-// does no I/O. It combines three limits: the Headroom says how many frames should be vacant, the
-// EvictionWindow how many evictions may be in flight, and the shard's EvictionBacklog how many the
-// other guests leave room for.
+// does no I/O. The Headroom says how many frames should be vacant, and the EvictionWindow how many
+// evictions may be in flight.
 #pragma once
 
 #include "host/pager/frames.h"
@@ -26,20 +25,23 @@ class Headroom {
   Time last_;
 };
 
-// How many of one guest's evictions may be in flight. Under overload more of them would only queue,
-// so the window narrows while swap-outs are slow. Guests are then slowed evenly, and no swap-out
-// waits long.
+// How many of one guest's evictions may be in flight. Like TCP's congestion window it starts small,
+// widens while it is full and swap-outs are quick, and narrows while they are slow. So under
+// overload guests are slowed evenly, and no swap-out waits long.
 class EvictionWindow {
  public:
-  void on_swap_out(Duration took);
+  void on_victims_chosen(Time now, uint32_t in_flight);
+  void on_swap_out(size_t pages, Duration took);
 
   uint32_t pages() const { return static_cast<uint32_t>(pages_); }
-  // Two batches take turns, so that one is saved while the other is prepared.
-  uint32_t batch() const { return pages() / 2; }
+  // At least two batches take turns, so that one is saved while another is prepared.
+  uint32_t batch() const { return std::min(pages() / 2, tuning::kMaxEvictionBatchPages); }
   Duration typical_swap_out() const { return typical_; }
 
  private:
-  double pages_ = tuning::kMaxEvictionWindowPages / 2;
+  double pages_ = tuning::kFirstEvictionWindowPages;
+  bool is_full_ = false;
+  Time last_full_;
   Duration typical_{};  // A moving average.
 };
 
@@ -53,14 +55,13 @@ class EvictionThrottle {
 
   void on_frame_taken(Time when) { headroom_.on_frame_taken(when, typical_swap_out()); }
   void set_frames_awaited(uint32_t pages) { awaited_ = pages; }
-  void on_swap_out(Duration took) { window_.on_swap_out(took); }
+  void on_victims_chosen(Time now, uint32_t victims) { window_.on_victims_chosen(now, victims); }
+  void on_swap_out(size_t pages, Duration took) { window_.on_swap_out(pages, took); }
 
   // How many to choose in addition to the `victims` that are in flight, and perhaps stalled.
   uint32_t victims_wanted(uint32_t victims, bool stalled) const;
   // More are wanted urgently once fewer frames than this are vacant.
   int64_t low_watermark(uint32_t victims) const;
-  // The most that the shard's backlog admits.
-  uint32_t victims_admitted(double room_in_backlog) const;
   // Evictions count as stalled once none has vacated a frame for this long.
   Duration stall_timeout() const;
 

@@ -1,6 +1,5 @@
 #include "host/pager/evictor.h"
 
-#include "base/deferred.h"
 #include "base/rare_path.h"
 #include "host/pager/tuning.h"
 
@@ -10,7 +9,7 @@ Evictor::Evictor(Loop& loop, WorkerScope& workers, GuestMemory& memory,
                  const MemoryBackend& backend, const Fingerprinter& fingerprinter, Frames& frames,
                  StaleCopyCollector& collector, std::function<void()> on_frames_changed)
     : loop_(loop),
-      space_(backend.space),
+      writer_(backend.batches),
       cache_(backend.cache),
       backpressure_(backend.backpressure),
       swap_out_latency_(backend.metrics.swap_out_latency),
@@ -20,11 +19,10 @@ Evictor::Evictor(Loop& loop, WorkerScope& workers, GuestMemory& memory,
       frames_(frames),
       collector_(collector),
       on_frames_changed_(std::move(on_frames_changed)),
-      throttle_(frames, backpressure_, space_),
-      unsaved_(backend.backlog),
+      throttle_(frames, backpressure_, backend.space),
       shortage_(loop),
       saved_(loop),
-      saving_began_(loop) {}
+      write_began_(loop) {}
 
 void Evictor::start() {
   tasks_.spawn(discard_loop());
@@ -48,145 +46,172 @@ Task<> Evictor::choose_loop() {
       co_await shortage_.wait(full ? loop_.now() + timeout : kNever);
       continue;
     }
-    const uint32_t admitted =
-        std::min(wanted, throttle_.victims_admitted(unsaved_.room(loop_.now())));
-    if (admitted == 0) {
-      rare_path<"pager: victims wait for the backlog">();
-      co_await shortage_.wait_for(loop_.jitter(tuning::kEvictionBacklogPollInterval));
-      continue;
-    }
     if (stalled) rare_path<"pager: more victims beside stalled ones">();
     last_progress_ = loop_.now();
-    std::vector<PageNo> victims = frames_.choose_victims(admitted);
-    if (victims.empty()) resume_at_ = loop_.now() + tuning::kEvictionRetry.delay;
-    co_await evict(std::move(victims));
+    std::vector<PageNo> victims = frames_.choose_victims(wanted);
+    if (victims.empty()) {
+      resume_at_ = loop_.now() + tuning::kEvictionRetry.delay;
+    } else {
+      tasks_.spawn(evict(std::move(victims)));
+    }
   }
 }
 
-Task<> Evictor::evict(std::vector<PageNo> victims) {
-  if (victims.empty()) co_return;
+Task<> Evictor::evict(std::vector<PageNo> pages) {
   const Time chosen = loop_.now();
-  victims_ += victims.size();
-  unsaved_.add(victims.size());
+  victims_ += pages.size();
+  throttle_.on_victims_chosen(chosen, victims_);
   on_frames_changed_();
-  // A page that has come back once is likely to again, and LZ4 is several times quicker to unpack.
-  std::vector<Effort> efforts;
-  for (const PageNo page : victims) {
+  std::vector<Victim> victims;
+  for (const PageNo page : pages) {
+    // A page that has come back once is likely to again, and LZ4 is several times quicker to
+    // unpack.
     const bool hurries = snapshots_took_ >= tuning::kSlowSnapshotTime || frames_.has_origin(page);
-    efforts.push_back(hurries ? Effort::quick : Effort::thorough);
+    victims.push_back({page, frames_.origin(page), hurries ? Effort::quick : Effort::thorough});
   }
   // A guest could touch every victim in time, so sparing is bounded by the evictions that succeed.
-  const uint32_t max_spared = frames_.vacant() > 0 ? spare_credit_ : 0;
-  Snapshots snapshots;
-  co_await workers_.offload([&] { snapshots = take_snapshots(victims, efforts, max_spared); });
+  const uint32_t max_spared = frames_.vacant() > 0 ? std::max<int64_t>(spare_credit_, 0) : 0;
+  const uint32_t salt = loop_.random();
+  co_await workers_.offload([&] { take_snapshots(victims, max_spared, salt); });
   snapshots_took_ = loop_.now() - chosen;
-  spare_credit_ = std::min<size_t>(spare_credit_ - snapshots.touched.size() +
-                                       snapshots.taken.size() * tuning::kSparesPerEviction,
-                                   tuning::kMaxSpareCredit);
 
-  for (const PageNo page : snapshots.touched) {
-    if (frames_.state(page) == PageState::outgoing) frames_.spare(page);
-    end_eviction(page);
+  // The pages that must wait for the pool are written apart, so that the others do not wait too.
+  std::vector<SealedPage> local;
+  std::vector<SealedPage> in_pool;
+  for (Victim& victim : victims) {
+    const bool was_spared = victim.outcome == Victim::Outcome::touched;
+    spare_credit_ = std::min(spare_credit_ + (was_spared ? -1 : tuning::kSparesPerEviction),
+                             tuning::kMaxSpareCredit);
+    if (!needs_write(victim)) continue;
+    (backpressure_.is_in_pool(victim.page) ? in_pool : local).push_back(std::move(victim.sealed));
   }
-  for (const PageNo page : snapshots.failed) cancel(page);
-  unsaved_.withdraw(snapshots.touched.size() + snapshots.failed.size());
+  start_write(std::move(local), chosen);
+  start_write(std::move(in_pool), chosen);
   on_frames_changed_();
-  for (Snapshot& snapshot : snapshots.taken) {
-    Scope& saving = saving_[snapshot.page];
-    saving.spawn(save(std::move(snapshot), chosen));
-    saving_began_.notify();
-    co_await loop_.yield();  // Encrypting takes time on the loop, so let other requests in.
-  }
 }
 
 // The slow half of an eviction, which runs on a worker. Each page is protected before it is read,
 // so its snapshot stays current until it is unprotected. Passing over the pages that are mapped
 // also spares the guest's cores a TLB shootdown for each.
-Evictor::Snapshots Evictor::take_snapshots(std::span<const PageNo> sorted,
-                                           std::span<const Effort> efforts,
-                                           uint32_t max_spared) const {
-  Snapshots snapshots;
+void Evictor::take_snapshots(std::span<Victim> victims, uint32_t max_spared, uint32_t salt) const {
   std::vector<PageNo> idle;
-  for (const PageRange run : runs_of(sorted)) {
+  for (const Victim& victim : victims) idle.push_back(victim.page);
+  for (const PageRange run : runs_of(std::exchange(idle, {}))) {
     const std::vector<bool> mapped = memory_.mapped(run);
     for (uint32_t i = 0; i < run.count; ++i) {
-      const bool spared = mapped[i] && snapshots.touched.size() < max_spared;
-      (spared ? snapshots.touched : idle).push_back(run.first + i);
+      if (mapped[i] && max_spared > 0) {
+        --max_spared;
+      } else {
+        idle.push_back(run.first + i);
+      }
     }
   }
   for (const PageRange run : runs_of(idle)) {
+    const std::span in_run(std::ranges::lower_bound(victims, run.first, {}, &Victim::page),
+                           run.count);
     if (!memory_.protect(run)) {
-      for (PageNo page = run.first; page < run.end(); ++page) snapshots.failed.push_back(page);
+      for (Victim& victim : in_run) victim.outcome = Victim::Outcome::unprotected;
       continue;
     }
     const Bytes bytes = memory_.read(run);
-    const auto effort =
-        efforts.begin() + (std::ranges::lower_bound(sorted, run.first) - sorted.begin());
     for (uint32_t i = 0; i < run.count; ++i) {
-      const ByteView page = ByteView(bytes).substr(i * kPageSize, kPageSize);
-      snapshots.taken.push_back({run.first + i, pack(page, effort[i]), fingerprinter_.of(page)});
+      take_snapshot(in_run[i], ByteView(bytes).substr(i * kPageSize, kPageSize), salt);
     }
   }
-  return snapshots;
 }
 
-Task<> Evictor::save(Snapshot snapshot, Time chosen) {
-  const PageNo page = snapshot.page;
-  const bool zeros = snapshot.contents.is_zero();
-  const Deferred ended([this] { unsaved_.finish_one(loop_.now()); });
-  const bool safe = zeros || co_await store(std::move(snapshot), chosen);
-  if (!safe || frames_.state(page) != PageState::outgoing) co_return cancel(page);
-  frames_.begin_leaving(page, !zeros);
-  to_discard_.push_back(page);
-  saved_.notify();
-}
-
-Task<bool> Evictor::store(Snapshot snapshot, Time chosen) {
-  const PageNo page = snapshot.page;
-  if (frames_.state(page) != PageState::outgoing) co_return false;
-  const Origin& origin = frames_.origin(page);
-  if (frames_.has_origin(page) && origin.fingerprint == snapshot.fingerprint &&
-      cache_.swap_out_unchanged(page, origin.version, snapshot.contents)) {
-    co_return true;
+void Evictor::take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const {
+  PackedPage contents = pack(bytes, victim.effort);
+  if (contents.is_zero()) {
+    victim.outcome = Victim::Outcome::zeros;
+  } else if (victim.origin.version != Version::none &&
+             victim.origin.fingerprint == fingerprinter_.of(bytes)) {
+    victim.outcome = Victim::Outcome::unchanged;
+    victim.sealed.contents = std::move(contents);
+  } else {
+    victim.outcome = Victim::Outcome::changed;
+    victim.sealed = writer_.seal(victim.page, std::move(contents), salt);
   }
+}
+
+// If not, it takes the page's eviction to its next state.
+bool Evictor::needs_write(Victim& victim) {
+  using enum Victim::Outcome;
+  const PageNo page = victim.page;
+  if (frames_.state(page) != PageState::outgoing || victim.outcome == unprotected) {
+    cancel(page);
+  } else if (victim.outcome == touched) {
+    frames_.spare(page);
+    end_eviction(page);
+  } else if (victim.outcome == zeros) {
+    on_saved(page, false);
+  } else if (victim.outcome == unchanged &&
+             cache_.swap_out_unchanged(page, victim.origin.version, victim.sealed.contents)) {
+    on_saved(page, true);
+  } else if (backpressure_.is_unreachable(page)) {
+    cancel(page);
+  } else {
+    if (victim.outcome == unchanged) {
+      victim.sealed = writer_.seal(page, std::move(victim.sealed.contents), loop_.random());
+    }
+    return true;
+  }
+  return false;
+}
+
+void Evictor::start_write(std::vector<SealedPage> pages, Time chosen) {
+  // A task cannot destroy its own scope, so those of finished writes are removed here.
+  writes_.remove_if([](const Write& write) { return write.task.size() == 0; });
+  if (pages.empty()) return;
+  Write& write = writes_.emplace_back(std::move(pages));
+  write.task.spawn(store(write.pages, chosen));
+  write_began_.notify();
+}
+
+Task<> Evictor::store(std::vector<SealedPage>& pages, Time chosen) {
   const Time deadline = loop_.now() + tuning::kPagerWriteTimeout;
   Retry retry(loop_, tuning::kEvictionRetry);
-  while (is_at_quota(page)) {
-    rare_path<"pager: at the quota">();
-    if (loop_.now() >= deadline) co_return false;
-    collector_.drop_swap_cache_copies();
-    co_await retry.wait();
-  }
-  if (backpressure_.is_unreachable(page)) co_return false;
-  ++writes_;
-  const Deferred ended([this] { --writes_; });
-  const Result<> stored = co_await space_.swap_out(page, std::move(snapshot.contents), deadline);
-  const Duration took = loop_.now() - chosen;
-  swap_out_latency_.record(took);
-  throttle_.on_swap_out(took);
-  co_return stored.has_value();
-}
-
-// Cancels the evictions that wait for an unreachable pool. A task cannot destroy its own scope, so
-// the scopes of finished evictions are removed here too.
-Task<> Evictor::cancel_blocked_loop() {
-  for (;;) {
-    while (saving_.empty()) co_await saving_began_.wait();
-    co_await loop_.sleep(tuning::kBlockedEvictionPollInterval);
-    for (auto next = saving_.begin(); next != saving_.end();) {
-      const PageNo page = next->first;
-      const bool ended = next->second.size() == 0;
-      const bool blocked = !ended && backpressure_.is_unreachable(page);
-      next = ended || blocked ? saving_.erase(next) : std::next(next);
-      if (blocked) cancel(page);
+  while (!pages.empty()) {
+    const Result<size_t> stored = co_await writer_.swap_out(pages, deadline);
+    if (failed_with(stored, Code::over_quota) && loop_.now() < deadline) {
+      rare_path<"pager: at the quota">();
+      co_await retry.wait();
+      continue;
     }
+    const size_t ended = stored.value_or(pages.size());
+    const Duration took = loop_.now() - chosen;
+    throttle_.on_swap_out(ended, took);
+    for (const SealedPage& one : std::span(pages).first(ended)) {
+      swap_out_latency_.record(took);
+      stored ? on_saved(one.page, true) : cancel(one.page);
+    }
+    pages.erase(pages.begin(), pages.begin() + static_cast<ptrdiff_t>(ended));
   }
 }
 
-bool Evictor::is_at_quota(PageNo page) const {
-  const uint64_t quota = space_.spec().quota_bytes() / kPageSize;
-  return quota * kPageSize < space_.spec().size_bytes() && !space_.is_stored(page) &&
-         space_.used_pages() + writes_ >= quota;
+// Cancels the writes that wait for an unreachable pool.
+Task<> Evictor::cancel_blocked_loop() {
+  const auto is_blocked = [this](const SealedPage& one) {
+    return backpressure_.is_unreachable(one.page);
+  };
+  for (;;) {
+    while (writes_.empty()) co_await write_began_.wait();
+    co_await loop_.sleep(tuning::kBlockedEvictionPollInterval);
+    std::vector<PageNo> cancelled;
+    writes_.remove_if([&](const Write& write) {
+      if (std::ranges::none_of(write.pages, is_blocked)) return write.pages.empty();
+      for (const SealedPage& one : write.pages) cancelled.push_back(one.page);
+      return true;
+    });
+    for (const PageNo page : cancelled) cancel(page);
+  }
+}
+
+void Evictor::on_saved(PageNo page, bool is_stored) {
+  if (frames_.state(page) != PageState::outgoing) return cancel(page);
+  frames_.begin_leaving(page, is_stored);
+  to_discard_.push_back(page);
+  saved_.notify();
 }
 
 void Evictor::cancel(PageNo page) {

@@ -1,13 +1,13 @@
 // Keeps some of a guest's frames vacant ahead of need. It write-protects each victim, saves it,
 // waits for the acknowledgement, and only then discards it. It belongs to one pager, on that
-// pager's loop; copying, compressing and discarding run on workers.
+// pager's loop; copying, compressing, encrypting and discarding run on workers, in batches.
 //
 // A victim stays claimed until its eviction ends, in whatever way. So a victim that is outgoing
 // after a wait has been outgoing and protected all along, and its snapshot is still current.
 #pragma once
 
 #include <functional>
-#include <map>
+#include <list>
 
 #include "host/pager/eviction_throttle.h"
 #include "host/pager/stale_copy_collector.h"
@@ -35,32 +35,37 @@ class Evictor {
   Task<> discard(std::vector<PageNo> pages);
 
  private:
-  struct Snapshot {
-    PageNo page;
-    PackedPage contents;
-    Fingerprint fingerprint;
-  };
-  struct Snapshots {
-    std::vector<Snapshot> taken;
-    std::vector<PageNo> touched;  // The guest has used them since they were last scanned.
-    std::vector<PageNo> failed;   // They could not be protected.
-  };
+  struct Victim {
+    enum class Outcome : uint8_t { touched, unprotected, zeros, unchanged, changed };
 
-  Snapshots take_snapshots(std::span<const PageNo> sorted, std::span<const Effort> efforts,
-                           uint32_t max_spared) const;
+    PageNo page;
+    Origin origin;
+    Effort effort;
+    // The rest is its snapshot. A touched page has been used since it was last scanned, and stays.
+    Outcome outcome = Outcome::touched;
+    SealedPage sealed;  // An unchanged page has only its contents here.
+  };
+  // A swap-out of several pages, which can be cancelled as a whole.
+  struct Write {
+    std::vector<SealedPage> pages;  // Those that are still to be stored.
+    Scope task;
+  };
 
   Task<> choose_loop();
-  Task<> evict(std::vector<PageNo> victims);
-  Task<> save(Snapshot snapshot, Time chosen);
-  Task<bool> store(Snapshot snapshot, Time chosen);
+  Task<> evict(std::vector<PageNo> pages);
+  void take_snapshots(std::span<Victim> victims, uint32_t max_spared, uint32_t salt) const;
+  void take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const;
+  bool needs_write(Victim& victim);
+  void start_write(std::vector<SealedPage> pages, Time chosen);
+  Task<> store(std::vector<SealedPage>& pages, Time chosen);
   Task<> cancel_blocked_loop();
-  bool is_at_quota(PageNo page) const;
+  void on_saved(PageNo page, bool is_stored);
   void cancel(PageNo page);
   void end_eviction(PageNo page);
   Task<> discard_loop();
 
   Loop& loop_;
-  SwapSpace& space_;
+  BatchWriter& writer_;
   SwapCache& cache_;
   const Backpressure& backpressure_;
   Histogram& swap_out_latency_;
@@ -71,19 +76,17 @@ class Evictor {
   StaleCopyCollector& collector_;
   std::function<void()> on_frames_changed_;
   EvictionThrottle throttle_;
-  EvictionBacklog::Share unsaved_;
 
   uint32_t victims_ = 0;
-  uint32_t writes_ = 0;  // Swap-outs in flight.
-  uint32_t spare_credit_ = tuning::kMaxSpareCredit;
+  int64_t spare_credit_ = tuning::kMaxSpareCredit;
   Duration snapshots_took_{};
   Time last_progress_;
   Time resume_at_;
   std::vector<PageNo> to_discard_;
   Signal shortage_;
   Signal saved_;
-  Signal saving_began_;
-  std::map<PageNo, Scope> saving_;
+  Signal write_began_;
+  std::list<Write> writes_;
   Scope tasks_;
 };
 

@@ -10,7 +10,7 @@
 
 namespace tierswap {
 
-class FakeSpace final : public SwapSpace, DirectReader, SwapCache, Backpressure {
+class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, Backpressure {
  public:
   // While it is closed, the operations that pass through it wait.
   struct Gate {
@@ -71,10 +71,28 @@ class FakeSpace final : public SwapSpace, DirectReader, SwapCache, Backpressure 
       co_return fail(Code::no_space);
     }
     co_await writes.pass(page);
-    ensure(is_stored(page) || (stored.size() + 1) * kPageSize <= vm.quota_bytes(), "within quota");
     const std::scoped_lock lock(mutex);
+    const auto is_at_quota = [&] {
+      return !is_stored(page) && stored.size() * kPageSize >= vm.quota_bytes();
+    };
+    for (const PageNo cached : resident) {
+      if (is_at_quota()) stored.erase(cached);
+    }
+    if (is_at_quota()) co_return fail(Code::over_quota);
     stored[page] = {Version{++written}, std::move(contents)};
     co_return {};
+  }
+
+  SealedPage seal(PageNo page, PackedPage contents, uint32_t) override {
+    return {.page = page, .contents = std::move(contents)};
+  }
+  Task<Result<size_t>> swap_out(std::span<const SealedPage> pages, Time deadline) override {
+    for (const SealedPage& one : pages) {
+      if (slow.contains(one.page)) unreachable_.insert(one.page);
+    }
+    const Result<> first = co_await swap_out(pages[0].page, pages[0].contents, deadline);
+    if (!first) co_return fail(first);
+    co_return 1;
   }
 
   Task<Result<>> free(PageRange pages, Time) override {
@@ -87,6 +105,7 @@ class FakeSpace final : public SwapSpace, DirectReader, SwapCache, Backpressure 
   bool is_stored(PageNo page) const override { return stored.contains(page); }
   bool is_zero(PageNo page) const override { return !is_stored(page); }
   bool is_unreachable(PageNo page) const override { return unreachable_.contains(page); }
+  bool is_in_pool(PageNo page) const override { return slow.contains(page); }
   bool is_out_of_space() const override { return false; }
 
   void record_as_memory() override { vm.set_is_memory(true); }
@@ -102,8 +121,8 @@ class FakeSpace final : public SwapSpace, DirectReader, SwapCache, Backpressure 
   }
 
   MemoryBackend backend() {
-    return {*this,    *this,   *this,      *this,
-            backlog_, budget_, *placement, {swap_out_latency_, prefetches, guest_wait_}};
+    return {*this, *this,   *this,      *this,
+            *this, budget_, *placement, {swap_out_latency_, prefetches, guest_wait_}};
   }
 
   pb::VmSpec vm;
@@ -124,7 +143,6 @@ class FakeSpace final : public SwapSpace, DirectReader, SwapCache, Backpressure 
 
  private:
   Loop& loop_;
-  EvictionBacklog backlog_;
   MemoryBudget budget_{loop_, Sharing::none};
   Histogram swap_out_latency_;
   Duration guest_wait_{};

@@ -121,7 +121,7 @@ class Pager::Parts {
     if (in.need != Need::prefetch) backend_.metrics.guest_wait += in.took;
     frames_.arrive(in.page, in.need, in.origin, in.took);
     evictor_.on_frame_taken(in.began);
-    collector_.on_arrival(in.page);
+    collector_.check_page(in.page);
   }
 
   void on_report(const HandedOver& over) {
@@ -165,7 +165,7 @@ class Pager::Parts {
 
   void on_fetched(PageNo page) {
     evictor_.on_frame_taken(loop_.now());
-    collector_.on_arrival(page);
+    collector_.check_page(page);
     check_headroom();
   }
 

@@ -20,6 +20,13 @@ class PagerTest : public EndpointFixture {
     return in_daemon([&] { return *space_.writes.held.begin(); });
   }
 
+  // Without one, a fault is left to the loop.
+  void await_vacant_frames() {
+    ASSERT_TRUE(eventually([&] { return guest_->resident_bytes() < (kLimit - 4) * kPageSize; }));
+    in_daemon([] {});  // The loop has now also heard that those frames are vacant.
+    std::this_thread::sleep_for(200ms);
+  }
+
   // Stores 1 in page 0, and loads it again on another thread, whose swap-in cannot end.
   std::future<uint64_t> hold_a_fault() {
     word(0) = 1;
@@ -96,6 +103,7 @@ TEST_F(PagerTest, AFreeWaitsForADirectReadAndThenUndoesIt) {
   attach();
   word(0) = 1;
   push_out_all_below(1);
+  await_vacant_frames();
   const std::jthread load([&] { std::ignore = uint64_t{word(0)}; });
   reading.wait();
   auto freed = std::async(std::launch::async, [&] { guest_->free({0, 1}); });
@@ -109,9 +117,7 @@ TEST_F(PagerTest, ALocalPageIsServedWhileTheLoopIsBusy) {
   attach();
   word(0) = 1;
   push_out_all_below(1);
-  ASSERT_TRUE(eventually([&] { return guest_->resident_bytes() < (kLimit - 4) * kPageSize; }));
-  in_daemon([] {});  // The loop has now also heard that those frames are vacant.
-  std::this_thread::sleep_for(200ms);
+  await_vacant_frames();
   EXPECT_EQ(in_daemon([&] { return uint64_t{word(0)}; }), 1);
 }
 

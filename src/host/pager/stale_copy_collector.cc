@@ -39,33 +39,6 @@ Task<> StaleCopyCollector::free_beyond_guest() {
   co_await free_until_done(loop_, space_, {memory_.pages(), end - memory_.pages()});
 }
 
-void StaleCopyCollector::on_arrival(PageNo page) {
-  const uint64_t quota = space_.spec().quota_bytes() / kPageSize;
-  const bool is_near_quota =
-      quota < memory_.pages() && space_.used_pages() + tuning::kSwapCacheDropPages >= quota;
-  if (is_near_quota && !backpressure_.is_unreachable(page)) frames_.forget_origin(page);
-  check_page(page);
-}
-
-// Each victim that waits for the quota calls this often, and there may be nothing to drop. So the
-// search is bounded in length and in rate, whatever the guest's size.
-void StaleCopyCollector::drop_swap_cache_copies() {
-  if (loop_.now() < next_drop_) return;
-  next_drop_ = loop_.now() + tuning::kEvictionRetry.delay;
-  const uint32_t pages = memory_.pages();
-  const uint32_t reach = std::min(pages, tuning::kSwapCacheSearchPages);
-  for (uint32_t seen = 0, dropped = 0; seen < reach && dropped < tuning::kSwapCacheDropPages;
-       ++seen) {
-    const PageNo page = drop_cursor_;
-    drop_cursor_ = (page + 1) % pages;
-    if (frames_.state(page) != PageState::resident || !frames_.has_origin(page)) continue;
-    if (!space_.is_stored(page) || backpressure_.is_unreachable(page)) continue;
-    frames_.forget_origin(page);
-    check({page, 1});
-    ++dropped;
-  }
-}
-
 // Skipping a claimed page is safe: a task that releases its claim calls check() if it must. So is
 // skipping an arriving page, whose copy may be being read: it is checked once it has arrived.
 bool StaleCopyCollector::has_stale_copy(PageNo page) const {

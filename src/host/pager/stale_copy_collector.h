@@ -27,12 +27,6 @@ class StaleCopyCollector {
   // For a new pager. An earlier guest may have been larger, so this includes pages beyond this one.
   void check_all();
 
-  // Call it when a page has become resident. Near the quota, its swap-cache copy is dropped.
-  void on_arrival(PageNo page);
-
-  // Drops the swap-cache copies of some resident pages, to free space within the quota.
-  void drop_swap_cache_copies();
-
  private:
   bool has_stale_copy(PageNo page) const;
   Task<> run();
@@ -47,8 +41,6 @@ class StaleCopyCollector {
   Frames& frames_;
   std::set<uint32_t> chunks_;     // Waiting to be scanned.
   std::set<uint32_t> postponed_;  // Have stale copies that need an unreachable pool.
-  PageNo drop_cursor_ = 0;
-  Time next_drop_{};
   Signal work_;
   Scope tasks_;
 };

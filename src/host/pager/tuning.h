@@ -76,7 +76,7 @@ constexpr Duration kLongWaitCountInterval = 250ms;
 
 // Eviction.
 
-// The pause after an eviction could not go ahead: no victim, or a full quota. It is
+// The pause after an eviction could not go ahead: no victim, or no room. It is
 // short because a fault may be waiting for the frame.
 constexpr RetryPolicy kEvictionRetry{.delay = 1ms};
 // A batch of snapshots that took this long has queued for a worker, so the next one uses
@@ -84,12 +84,10 @@ constexpr RetryPolicy kEvictionRetry{.delay = 1ms};
 constexpr Duration kSlowSnapshotTime = 5ms;
 // A victim that the guest has touched lately is spared. Each eviction allows this many more to be,
 // up to a limit.
-constexpr uint32_t kSparesPerEviction = 4;
-constexpr uint32_t kMaxSpareCredit = 1024;
+constexpr int64_t kSparesPerEviction = 4;
+constexpr int64_t kMaxSpareCredit = 1024;
 // Punching a short run of pages takes less time than handing it to a worker.
 constexpr size_t kMaxPagesDiscardedOnLoop = 16;
-// How often a throttled evictor looks at the shard's backlog, which signals nobody.
-constexpr Duration kEvictionBacklogPollInterval = 5ms;
 // How often evictions in flight are checked for an unreachable pool, and cancelled. One timer for
 // each guest replaced one for each swap-out, which overloaded the loop.
 constexpr Duration kBlockedEvictionPollInterval = 100ms;
@@ -100,12 +98,6 @@ constexpr Duration kBlockedEvictionPollInterval = 100ms;
 constexpr uint32_t kMaxSpareFrames = 4096;
 // Each vacant frame is one more stored page, so a guest's quota must allow for this many.
 constexpr uint32_t kMinQuotaSlackPages = 16;
-// While the shard's backlog is full, a guest with fewer vacant frames than this may still evict
-// kUrgentEvictionPages, because its faults are about to wait. Other guests evict nothing.
-constexpr int64_t kUrgentVacantFrames = 5;
-constexpr uint32_t kUrgentEvictionPages = 8;
-// While the backlog has any room, a guest may evict this many pages, so that batches stay useful.
-constexpr uint32_t kMinAdmittedEvictionPages = 16;
 // Victims that take this much longer than usual may be waiting for the pool, so others are tried.
 constexpr Duration kEvictionStallTime = 40ms;
 // The same while the shard is out of space. It is long because other victims would mostly wait too,
@@ -123,10 +115,15 @@ constexpr Duration kMaxFaultBurstTime = 3s;
 // guests waited twice as long for frames.
 constexpr Duration kFaultBurstDecayTime = 10s;
 
-// The bounds on one guest's evictions in flight. Without an upper one, thirty guests that filled at
-// once queued tens of thousands of swap-outs. The lower one is two batches of two.
+// A larger batch would keep a worker from other guests' prefetches for over a millisecond.
+constexpr uint32_t kMaxEvictionBatchPages = 64;
+// The bounds on one guest's evictions in flight. The lower one is two batches of two.
 constexpr double kMinEvictionWindowPages = 4;
-constexpr double kMaxEvictionWindowPages = 64;
+constexpr double kMaxEvictionWindowPages = 1024;
+// A window starts at this, and returns to it once it has not been full for a while. Thirty guests
+// that begin a storm with wide windows would queue tens of thousands of swap-outs.
+constexpr double kFirstEvictionWindowPages = 64;
+constexpr Duration kEvictionWindowLifetime = 2s;
 // A slower swap-out narrows the window, and a faster one widens it.
 constexpr Duration kSlowSwapOutTime = 25ms;
 // Timeouts scale with the average swap-out, so an outage counts as no more than this.
@@ -158,10 +155,6 @@ constexpr size_t kMaxStaleCopyFreesInFlight = 256;
 constexpr Duration kStaleCopyBatchDelay = 2ms;
 // The wait before chunks that needed an unreachable pool are scanned again. No guest waits for it.
 constexpr Duration kStaleCopyRetryDelay = 250ms;
-// The swap-cache copies that are dropped at a time at the quota. Each may cost a write later.
-constexpr uint32_t kSwapCacheDropPages = 32;
-// One search for them looks at this many pages, which takes some tens of microseconds.
-constexpr uint32_t kSwapCacheSearchPages = 4096;
 
 // The guest's frees.
 

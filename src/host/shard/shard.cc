@@ -42,7 +42,6 @@ struct Shard::Parts {
   Callbacks callbacks;
   StartWait wait{machine.loop};
   ShardStats stats;
-  EvictionBacklog backlog{options.min_backlog};
   std::unique_ptr<Policy> policy = make_policy(options.policy);
   Index index{machine.loop, options.secret, *policy};
   Journal journal{machine, index, journal_options(options, machine.nvm.size())};
@@ -246,7 +245,7 @@ void Shard::Parts::serve() {
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
   auto vm = std::make_unique<Vm>(machine.loop, state, index_writer, dram, *reader, *writer,
                                  *promoter, stats.swaps);
-  callbacks.on_open(vm->backends(*policy, backlog, budget));
+  callbacks.on_open(vm->backends(*policy, budget));
   return vm;
 }
 

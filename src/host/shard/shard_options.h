@@ -6,7 +6,6 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "host/placement/policy.h"
-#include "host/swap/eviction_backlog.h"
 #include "host/swap/memory_budget.h"
 #include "registry/disk_check.h"
 
@@ -23,7 +22,6 @@ struct ShardOptions {
   std::string policy = kDefaultPolicy;
   double overbook = 1;  // Quotas may add up to this many times the space that backs them.
   uint64_t promotion_bytes_per_second = 4 * kMiB;
-  uint32_t min_backlog = tuning::kMinEvictionBacklogPages;
 };
 
 }  // namespace tierswap

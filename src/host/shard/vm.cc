@@ -23,10 +23,10 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
   if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
 }
 
-VmBackends Vm::backends(Policy& policy, EvictionBacklog& backlog, MemoryBudget& budget) {
+VmBackends Vm::backends(Policy& policy, MemoryBudget& budget) {
   const FrontEndMetrics metrics{stats_.swap_out_latency, stats_.prefetches, waited_};
   return {.disk = {*this, *this, policy, metrics},
-          .memory = {*this, *this, *this, *this, backlog, budget, policy, metrics}};
+          .memory = {*this, *this, *this, *this, *this, budget, policy, metrics}};
 }
 
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
@@ -75,18 +75,39 @@ void Vm::note_swap_in(PageNo page, Need need, Tier from, Duration took) {
 
 Task<Result<>> Vm::swap_out(PageNo page, PackedPage contents, Time deadline) {
   if (contents.is_zero()) co_return co_await free({page, 1}, deadline);
+  const SealedPage sealed = seal(page, std::move(contents), loop_.random());
+  const Result<size_t> stored = co_await swap_out({&sealed, 1}, deadline);
+  if (!stored) co_return fail(stored);
+  co_return {};
+}
+
+SealedPage Vm::seal(PageNo page, PackedPage contents, uint32_t salt) {
   const Version version{++last_version_};
-  Result<> stored;
+  Bytes record = state_.cipher.seal(page, version, salt, contents);
+  return {page, version, std::move(contents), std::move(record)};
+}
+
+Task<Result<size_t>> Vm::swap_out(std::span<const SealedPage> pages, Time deadline) {
+  Result<size_t> stored;
   for (;;) {
-    Bytes record = state_.cipher.seal(page, version, loop_.random(), contents);
-    stored = co_await writer_.store(state_, page, version, std::move(record), deadline);
+    stored = co_await writer_.store(state_, pages, deadline);
     // Swap-cache copies count against the quota only until their room is wanted.
     if (!failed_with(stored, Code::over_quota) || state_.cached_pages == 0) break;
     co_await shed_copies(state_.spec.quota_bytes() / kPageSize - 1);
     if (state_.at_quota()) break;
   }
-  if (stored && state_.table.get(page).version == version) note_swap_out(page, contents);
-  co_return count_if_refused(stored);
+  // A memory guest is admitted only if its quota suffices. So it meets the quota only while stale
+  // copies are being freed, and its pager tries again. That is a refusal only if it lasts.
+  const bool is_retried = failed_with(stored, Code::over_quota) && spec().is_memory();
+  retried_since_ = is_retried ? std::min(retried_since_, loop_.now()) : kNever;
+  if (!stored && (!is_retried || loop_.now() - retried_since_ >= tuning::kBlockedAfter)) {
+    note_refusal(stored.error());
+    retried_since_ = kNever;
+  }
+  for (const SealedPage& one : pages.first(stored.value_or(0))) {
+    if (state_.table.get(one.page).version == one.version) note_swap_out(one.page, one.contents);
+  }
+  co_return stored;
 }
 
 bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) {
@@ -117,7 +138,10 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
     if (page < ahead.end()) {
       const PageRange slice{page, std::min(tuning::kFreeSlicePages, pages.end() - page)};
       const auto submitted = co_await writer_.submit_free(state_, slice, deadline);
-      if (!submitted) co_return count_if_refused(submitted);
+      if (!submitted) {
+        note_refusal(submitted.error());
+        co_return submitted;
+      }
       state_.table.for_each(slice, [&, now = loop_.now()](PageNo freed, PageEntry) {
         state_.forget_heat(freed, now);
       });
@@ -130,12 +154,10 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
   co_return {};
 }
 
-Result<> Vm::count_if_refused(Result<> result) {
-  if (result) return result;
+void Vm::note_refusal(const Error& error) {
   ++stats_.refused;
   refused_at_ = loop_.now();
-  was_refused_for_quota_ = failed_with(result, Code::over_quota);
-  return result;
+  was_refused_for_quota_ = error.code == Code::over_quota;
 }
 
 pb::Shortage Vm::shortage() const {

@@ -13,7 +13,7 @@
 
 namespace tierswap {
 
-class Vm final : public SwapSpace, ReadHints, DirectReader, SwapCache, Backpressure {
+class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCache, Backpressure {
  public:
   Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
      PageWriter& writer, Promoter& promoter, SwapStats& stats);
@@ -30,6 +30,10 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, SwapCache, Backpress
   void read_here(std::span<PageCopy> copies) override { reader_.read_here(state_, copies); }
   void note_swap_in(PageNo page, Need need, Tier from, Duration took) override;
 
+  SealedPage seal(PageNo page, PackedPage contents, uint32_t salt) override;
+  Task<Result<size_t>> swap_out(std::span<const SealedPage> pages, Time deadline) override;
+
+  bool is_in_pool(PageNo page) const override { return location_of(page).in_pool(); }
   bool is_stored(PageNo page) const override { return location_of(page).is_stored(); }
   bool is_zero(PageNo page) const override;
   bool is_unreachable(PageNo page) const override;
@@ -45,8 +49,8 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, SwapCache, Backpress
   // Drops swap-cache copies until at most this many pages are stored, as far as it can.
   Task<> shed_copies(uint64_t max_pages);
 
-  // The shard's policy, backlog and budget are only passed on to the front ends.
-  VmBackends backends(Policy& policy, EvictionBacklog& backlog, MemoryBudget& budget);
+  // The shard's policy and budget are only passed on to the front ends.
+  VmBackends backends(Policy& policy, MemoryBudget& budget);
   pb::VmStatus status() const;
   pb::PageMap map(const std::function<bool(PageNo)>& in_guest) const;
 
@@ -59,7 +63,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, SwapCache, Backpress
   void consider_promoting(PageNo page, const PackedPage& contents);
   Task<> fetch_into_dram(PageNo page);
   Task<> drop_unwanted_copies();
-  Result<> count_if_refused(Result<> result);
+  void note_refusal(const Error& error);
   pb::Shortage shortage() const;
 
   Loop& loop_;
@@ -70,12 +74,13 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, SwapCache, Backpress
   PageWriter& writer_;
   Promoter& promoter_;
   SwapStats& stats_;
-  uint64_t last_version_;
+  std::atomic<uint64_t> last_version_;
   uint32_t pool_reads_ = 0;
   Signal pool_read_ended_{loop_};
   Time pool_awaited_since_;  // While there are pool reads: since when none has ended.
   Time refused_at_ = Time::min();
   bool was_refused_for_quota_ = false;
+  Time retried_since_ = kNever;
   std::vector<PageRef> unwanted_copies_;
   PageNo shed_cursor_ = 0;
   bool is_shedding_ = false;

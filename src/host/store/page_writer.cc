@@ -9,8 +9,8 @@ namespace {
 // A client takes a refusal to mean that its page is as safe as before, so the refusal waits until a
 // recovery would find the page again. A memory guest still has the page itself, and background work
 // has no client, so those do not wait.
-Task<Result<>> refuse(const VmState& vm, Withholding& withheld, bool in_background,
-                      Result<> refusal) {
+Task<std::unexpected<Error>> refuse(const VmState& vm, Withholding& withheld, bool in_background,
+                                    std::unexpected<Error> refusal) {
   if (!in_background && !vm.spec.is_memory()) co_await withheld.undo();
   co_return refusal;
 }
@@ -21,17 +21,19 @@ bool exceeds_quota(const VmState& vm, PageNo page) {
 
 }  // namespace
 
-// Returns when no page in the range is busy, the catalog lists none of them, and the next commit
+// Returns when no page in the ranges is busy, the catalog lists none of them, and the next commit
 // has room for more changes.
-Task<Result<>> PageWriter::await_changeable(VmState& vm, PageRange pages, Withholding& withheld,
-                                            Deadline timeout) {
+Task<Result<>> PageWriter::await_changeable(VmState& vm, std::span<const PageRange> ranges,
+                                            Withholding& withheld, Deadline timeout) {
   for (;;) {
     bool busy = index_writer_.next_commit_is_full();
     bool listed = false;
-    vm.table.for_each(pages, [&](PageNo page, PageEntry entry) {
-      busy |= vm.table.is_busy(page);
-      listed |= entry.location.in_pool() && withheld.add(page);
-    });
+    for (const PageRange pages : ranges) {
+      vm.table.for_each(pages, [&](PageNo page, PageEntry entry) {
+        busy |= vm.table.is_busy(page);
+        listed |= entry.location.in_pool() && withheld.add(page);
+      });
+    }
     if (listed) {
       if (co_await catalog_.publish(timeout)) continue;
       rare_path<"host: a change to a pool page is refused">();
@@ -43,34 +45,51 @@ Task<Result<>> PageWriter::await_changeable(VmState& vm, PageRange pages, Withho
   }
 }
 
-Task<Result<>> PageWriter::store(VmState& vm, PageNo page, Version version, Bytes record,
-                                 Time deadline, StillWanted wanted) {
+Task<Result<size_t>> PageWriter::store(VmState& vm, std::span<const SealedPage> pages,
+                                       Time deadline, StillWanted wanted) {
   const Deadline timeout{loop_.now(), deadline};
-  if (wanted && on_background_change) on_background_change(vm.id(), page);
+  if (wanted && on_background_change) on_background_change(vm.id(), pages[0].page);
+  std::vector<PageRange> ranges;
+  for (const SealedPage& one : pages) ranges.push_back({one.page, 1});
   Withholding withheld = catalog_.withhold(index_, vm.id());
+  size_t stored = 0;
   for (bool has_queued = false;; has_queued = true) {
-    const auto cleared = co_await await_changeable(vm, {page, 1}, withheld, timeout);
-    if (!cleared) co_return co_await refuse(vm, withheld, bool(wanted), cleared);
+    const auto cleared = co_await await_changeable(vm, ranges, withheld, timeout);
+    if (!cleared) co_return co_await refuse(vm, withheld, bool(wanted), fail(cleared));
     if (wanted && !wanted()) co_return fail(Code::cancelled);
-    if (exceeds_quota(vm, page)) co_return fail(Code::over_quota, "the VM is at its swap quota");
+    if (exceeds_quota(vm, pages[0].page)) {
+      co_return fail(Code::over_quota, "the VM is at its swap quota");
+    }
     // A new write must queue behind waiting ones, or it could starve them.
-    const bool may_append = has_queued || !local_.has_waiting_writers();
-    if (may_append && local_.append(LocalLog::Writer::guest, vm, page, version, record)) break;
+    if (has_queued || !local_.has_waiting_writers()) stored = append(vm, pages);
+    if (stored > 0) break;
     if (!co_await local_.wait_for_room(vm.id(), timeout)) {
       co_return co_await refuse(vm, withheld, bool(wanted),
                                 fail(Code::no_space, "every reachable tier is full"));
     }
   }
-  Bytes().swap(record);  // The journal has its own copy.
   co_await index_writer_.durable();
   co_await loop_.yield();  // One commit completes many writes. Let faults run in between.
-  co_return {};
+  co_return stored;
+}
+
+size_t PageWriter::append(VmState& vm, std::span<const SealedPage> pages) {
+  size_t count = 0;
+  for (const SealedPage& one : pages) {
+    if (exceeds_quota(vm, one.page) || (count > 0 && index_writer_.next_commit_is_full()) ||
+        !local_.append(LocalLog::Writer::guest, vm, one.page, one.version, one.record)) {
+      break;
+    }
+    ++count;
+  }
+  return count;
 }
 
 Task<Result<>> PageWriter::submit_free(VmState& vm, PageRange pages, Time deadline) {
   Withholding withheld = catalog_.withhold(index_, vm.id());
-  const auto cleared = co_await await_changeable(vm, pages, withheld, {loop_.now(), deadline});
-  if (!cleared) co_return co_await refuse(vm, withheld, false, cleared);
+  const auto cleared =
+      co_await await_changeable(vm, {&pages, 1}, withheld, {loop_.now(), deadline});
+  if (!cleared) co_return co_await refuse(vm, withheld, false, fail(cleared));
 
   index_writer_.clear(vm, pages);
   co_return {};

@@ -8,6 +8,7 @@
 
 #include "host/pool_client/catalog_publisher.h"
 #include "host/store/local_log.h"
+#include "host/swap/sealed_page.h"
 
 namespace tierswap {
 
@@ -21,9 +22,10 @@ class PageWriter {
              CatalogPublisher& catalog)
       : loop_(loop), index_(index), index_writer_(index_writer), local_(local), catalog_(catalog) {}
 
-  // Returns once the record is durable on local NVM, and the page points to it.
-  Task<Result<>> store(VmState& vm, PageNo page, Version version, Bytes record, Time deadline,
-                       StillWanted wanted = {});
+  // Waits until the first of the pages can be stored, and stores as many as then can. Returns their
+  // number once the records are durable on local NVM, and the pages point to them.
+  Task<Result<size_t>> store(VmState& vm, std::span<const SealedPage> pages, Time deadline,
+                             StillWanted wanted = {});
 
   // Returns once the free is in the journal's next commit, which orders it. It is not durable yet.
   Task<Result<>> submit_free(VmState& vm, PageRange pages, Time deadline);
@@ -41,8 +43,9 @@ class PageWriter {
   std::function<void(VmId, PageNo)> on_background_change;
 
  private:
-  Task<Result<>> await_changeable(VmState& vm, PageRange pages, Withholding& withheld,
-                                  Deadline timeout);
+  Task<Result<>> await_changeable(VmState& vm, std::span<const PageRange> ranges,
+                                  Withholding& withheld, Deadline timeout);
+  size_t append(VmState& vm, std::span<const SealedPage> pages);
 
   Loop& loop_;
   Index& index_;

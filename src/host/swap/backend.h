@@ -4,9 +4,9 @@
 #pragma once
 
 #include "base/histogram.h"
-#include "host/swap/eviction_backlog.h"
 #include "host/swap/memory_budget.h"
 #include "host/swap/page_copy.h"
+#include "host/swap/sealed_page.h"
 #include "host/swap/swap_space.h"
 
 namespace tierswap {
@@ -37,6 +37,18 @@ class DirectReader {
   virtual void note_swap_in(PageNo page, Need need, Tier from, Duration took) = 0;
 };
 
+// Swaps out many pages at a time, and leaves the shard's loop little to do for each.
+class BatchWriter {
+ public:
+  virtual ~BatchWriter() = default;
+
+  // Any thread may call it. The contents are not zeros, and the salt is random.
+  virtual SealedPage seal(PageNo page, PackedPage contents, uint32_t salt) = 0;
+  // As SwapSpace::swap_out() for the first of these distinct pages. It also stores those after it
+  // for which there is room at once. Returns how many are durable; the rest are unchanged.
+  virtual Task<Result<size_t>> swap_out(std::span<const SealedPage> pages, Time deadline) = 0;
+};
+
 // The stored copies of the pages that are resident in a memory guest. As in the kernel's swap
 // cache, keeping such a copy saves a write if the page is evicted unchanged. Between
 // note_resident() and note_evicting() the shard may drop the copy, which then reads as zeros.
@@ -60,6 +72,8 @@ class Backpressure {
  public:
   virtual ~Backpressure() = default;
 
+  // Whether changing the page takes a round trip to the pool.
+  virtual bool is_in_pool(PageNo page) const = 0;
   // Whether reading or changing the page would now wait for the pool. This is an estimate.
   virtual bool is_unreachable(PageNo page) const = 0;
   // Whether swap-outs, of any VM of the shard, are waiting for free space.
@@ -86,9 +100,9 @@ struct DiskBackend {
 struct MemoryBackend {
   SwapSpace& space;
   DirectReader& direct;
+  BatchWriter& batches;
   SwapCache& cache;
   Backpressure& backpressure;
-  EvictionBacklog& backlog;
   MemoryBudget& budget;
   Policy& policy;
   FrontEndMetrics metrics;

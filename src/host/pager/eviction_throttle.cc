@@ -34,13 +34,17 @@ uint32_t Headroom::high(uint32_t max_frames) const {
 void EvictionWindow::on_victims_chosen(Time now, uint32_t in_flight) {
   if (now > last_full_ + tuning::kEvictionWindowLifetime) {
     pages_ = std::min(pages_, tuning::kFirstEvictionWindowPages);
+    was_slow_ = false;
   }
   is_full_ = in_flight + batch() > pages();
   if (is_full_) last_full_ = now;
 }
 
 void EvictionWindow::on_swap_out(size_t pages, Duration took) {
-  const double step = took > tuning::kSlowSwapOutTime ? -0.5 : is_full_ ? 0.25 : 0;
+  const bool is_slow = took > tuning::kSlowSwapOutTime;
+  was_slow_ |= is_slow;
+  const double growth = was_slow_ ? tuning::kEvictionWindowStepPages / pages_ : 0.25;
+  const double step = is_slow ? -0.5 : is_full_ ? growth : 0;
   pages_ = std::clamp(pages_ + step * static_cast<double>(pages), tuning::kMinEvictionWindowPages,
                       tuning::kMaxEvictionWindowPages);
   typical_ += (std::min(took, tuning::kMaxSwapOutSample) - typical_) / 4;

@@ -25,9 +25,10 @@ class Headroom {
   Time last_;
 };
 
-// How many of one guest's evictions may be in flight. Like TCP's congestion window it starts small,
-// widens while it is full and swap-outs are quick, and narrows while they are slow. So under
-// overload guests are slowed evenly, and no swap-out waits long.
+// How many of one guest's evictions may be in flight. It works like TCP's congestion window. While
+// it is full it widens, at first in proportion to its size, and by a fixed step once a swap-out has
+// been slow. Slow swap-outs halve it. So under overload the guests' windows become equal, and no
+// swap-out waits long.
 class EvictionWindow {
  public:
   void on_victims_chosen(Time now, uint32_t in_flight);
@@ -41,6 +42,7 @@ class EvictionWindow {
  private:
   double pages_ = tuning::kFirstEvictionWindowPages;
   bool is_full_ = false;
+  bool was_slow_ = false;
   Time last_full_;
   Duration typical_{};  // A moving average.
 };

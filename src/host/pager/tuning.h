@@ -124,6 +124,8 @@ constexpr double kMaxEvictionWindowPages = 1024;
 // that begin a storm with wide windows would queue tens of thousands of swap-outs.
 constexpr double kFirstEvictionWindowPages = 64;
 constexpr Duration kEvictionWindowLifetime = 2s;
+// What a window gains for each windowful of quick swap-outs, once one has been slow.
+constexpr double kEvictionWindowStepPages = 4;
 // A slower swap-out narrows the window, and a faster one widens it.
 constexpr Duration kSlowSwapOutTime = 25ms;
 // Timeouts scale with the average swap-out, so an outage counts as no more than this.

@@ -1,5 +1,7 @@
 # Faults are served by the shard's own thread, which polls while it pays
 
+[260](260-a-thread-for-each-guest.md) has since replaced this choice.
+
 ## The problem
 
 Waking a sleeping core costs more than all the work of a fault. `tierswap bench --primitives` on a quiet 8-core VM:

@@ -1,5 +1,7 @@
 # Telling a free from an unmapping
 
+[262](262-freeing-by-request.md) has since replaced this choice.
+
 ## The problem
 
 On shared memory `MADV_DONTNEED` drops only the mappings, and `MADV_REMOVE` drops the contents. A userfaultfd reports both

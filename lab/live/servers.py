@@ -37,6 +37,7 @@ class Setup:
     keys: int
     programs: Path  # The folder of live-client and the others.
     host_cores: list
+    daemon_cores: list
     client_cores: list
 
     @property
@@ -181,7 +182,7 @@ class TierswapServer(Server):
         options = {"--hosts": 1, "--pool-nodes": 2, "--etcd-nodes": 1, "--host-nvm": 2 * heap, "--pool-node-nvm": 256 * MIB,
                    "--host-dram": f"{int(self.budget.heap * DRAM_TIER_SHARE) // MIB}MiB", **self.options}
         words = [name if value == "" else f"{name}={value}" for name, value in options.items()]
-        up = start(self, [self.tierswap, "up", "--dir", cluster, *words], self.setup.host_cores, stdout=self.log, stderr=self.log)
+        up = start(self, [self.tierswap, "up", "--dir", cluster, *words], self.setup.daemon_cores, stdout=self.log, stderr=self.log)
         self.wait_until((cluster / "cluster.json").exists, up)
         self.nodes = json.loads((cluster / "cluster.json").read_text())["nodes"]
         self.host = next(node for node in self.nodes if node["name"] == "host/0")

@@ -69,10 +69,16 @@ void Frames::give_up(int64_t frames) {
   }
 }
 
-void Frames::adopt(PageNo page) {
-  --vacant_;
-  memory_.set_saved(page, false);
-  make_resident(page, Need::write);
+void Frames::adopt(PageRange pages) {
+  vacant_ -= pages.count;
+  for (PageNo page = pages.first; page < pages.end(); ++page) {
+    memory_.set_saved(page, false);
+    states_[page].store(PageState::resident, std::memory_order_relaxed);
+  }
+}
+
+void Frames::rank_adopted(PageNo page) {
+  if (state(page) == PageState::resident) resident_->insert(page, Need::write);
 }
 
 bool Frames::try_begin_fetching(PageNo page) { return try_leave_absent(page, PageState::fetching); }

@@ -57,6 +57,10 @@ class Frames {
   // Takes an absent page and a frame for it, if more than `reserve` frames are vacant.
   bool try_begin_arriving(PageNo page, int64_t reserve);
 
+  // Takes over the pages that an earlier pager left, before any other change. They may have
+  // changed, so they have no origin. They cannot be victims until they have been ranked.
+  void adopt(PageRange pages);
+
   // ---- For the loop.
 
   ResidentSet& resident_set() { return *resident_; }
@@ -67,8 +71,7 @@ class Frames {
   // Lowers the limit by up to `frames` that are vacant, so that no fault has to wait for that.
   void give_up(int64_t frames);
 
-  // Takes over a page that an earlier pager left. It may have changed, so it has no origin.
-  void adopt(PageNo page);
+  void rank_adopted(PageNo page);
   bool try_begin_fetching(PageNo page);
   void fetch_instead(PageNo arriving);
   void cancel_fetching(PageNo page);

@@ -48,7 +48,12 @@ class Pager::Parts {
 
  private:
   Task<> run() {
-    co_await adopt_present_pages();
+    std::vector<PageRange> present;
+    co_await workers_.offload([&] {
+      present = memory_.present();
+      for (const PageRange run : present) frames_.adopt(run);
+    });
+    tasks_.spawn(rank_adopted(std::move(present)));
     collector_.check_all();
     evictor_.start();
     limit_keeper_.emplace(backend_, memory_, frames_, evictor_, limits_,
@@ -70,13 +75,12 @@ class Pager::Parts {
     }
   }
 
-  Task<> adopt_present_pages() {
-    std::vector<PageRange> present;
-    co_await workers_.offload([&] { present = memory_.present(); });
+  // For a large guest this takes a good part of a second, so faults are served meanwhile.
+  Task<> rank_adopted(std::vector<PageRange> present) {
     uint32_t adopted = 0;
     for (const PageRange run : present) {
       for (PageNo page = run.first; page < run.end(); ++page) {
-        frames_.adopt(page);
+        frames_.rank_adopted(page);
         if (++adopted % tuning::kAdoptedPagesPerTurn == 0) co_await loop_.yield();
       }
     }

@@ -28,7 +28,7 @@ constexpr size_t kMaxSkippedVictims = 256;
 constexpr int64_t kMaxShrinkCredits = 128;
 
 // A new pager lets the loop's other guests have a turn after this many of the pages that it finds.
-constexpr uint32_t kAdoptedPagesPerTurn = 16384;
+constexpr uint32_t kAdoptedPagesPerTurn = 4096;
 
 // The fault thread.
 

@@ -48,6 +48,7 @@ class ResidentSet {
  public:
   virtual ~ResidentSet() = default;
 
+  // A page may be inserted although it is in the set, and erased although it is not.
   virtual void insert(PageNo page, Need need) = 0;
   virtual void erase(PageNo page) = 0;
   // Removes and returns the page that is least likely to be missed.

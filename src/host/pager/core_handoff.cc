@@ -83,7 +83,6 @@ void CoreHandoff::end() {
 
 // Without the privilege this fails, and the thread keeps the daemon's priority.
 void CoreHandoff::set_real_time(bool on) {
-  on = on && is_following();
   if (std::exchange(is_real_time_, on) == on) return;
   const sched_param lowest{.sched_priority = on ? 1 : 0};
   ::sched_setscheduler(0, on ? SCHED_FIFO : SCHED_OTHER, &lowest);

@@ -43,7 +43,6 @@ class CoreHandoff {
   // Call these around the work that wakes a thread of the guest.
   void begin(pid_t thread);
   void end();
-  bool is_following() const { return own_core_ != kNoCore; }
 
  private:
   static constexpr int kNoCore = -1;

@@ -27,13 +27,7 @@ Result<> FaultThread::run() {
   std::array<uffd_msg, tuning::kMaxFaultsAtOnce> buffer;
   for (;;) {
     std::array<pollfd, 2> waits{{{closing_.get(), POLLIN, 0}, {faults_.fd(), POLLIN, 0}}};
-    // A thread that cannot share the guest's core polls for a while, to save waking its own.
-    const Time until = std::chrono::steady_clock::now() + tuning::kFaultPollTime;
-    while (!handoff_.is_following() && std::chrono::steady_clock::now() < until &&
-           ::poll(waits.data(), waits.size(), 0) == 0) {
-      ::sched_yield();
-    }
-    if (waits[1].revents == 0) TEMP_FAILURE_RETRY(::poll(waits.data(), waits.size(), -1));
+    TEMP_FAILURE_RETRY(::poll(waits.data(), waits.size(), -1));
     if (waits[0].revents != 0) return {};
     // A userfaultfd in blocking mode always polls with an error, which would make this loop spin.
     if ((waits[1].revents & POLLERR) != 0) {

@@ -43,7 +43,6 @@ constexpr Duration kCoreCheckInterval = 4ms;
 // The thread is real-time for one period if it was busy for less than this share of the last.
 constexpr Duration kRealTimePeriod = 20ms;
 constexpr double kMaxRealTimeShare = 0.5;
-constexpr Duration kFaultPollTime = 300us;
 // Each takes a file descriptor.
 constexpr size_t kMaxFollowedThreads = 8;
 

@@ -46,7 +46,10 @@ void CoreHandoff::start() {
 
 void CoreHandoff::begin(pid_t thread) {
   began_ = std::chrono::steady_clock::now();
-  if (!is_permitted_) return;
+  if (!is_permitted_ || !is_real_time_) {
+    next_core_ = kNoCore;
+    return;
+  }
   repeats_ = std::exchange(last_thread_, thread) == thread ? repeats_ + 1 : 0;
   // The affinity is read each time, so that an operator's change to it is not undone.
   cpu_set_t& affinity = to_release_.affinity;
@@ -83,9 +86,9 @@ void CoreHandoff::end() {
 
 // Without the privilege this fails, and the thread keeps the daemon's priority.
 void CoreHandoff::set_real_time(bool on) {
-  if (std::exchange(is_real_time_, on) == on) return;
+  if (is_real_time_ == on) return;
   const sched_param lowest{.sched_priority = on ? 1 : 0};
-  ::sched_setscheduler(0, on ? SCHED_FIFO : SCHED_OTHER, &lowest);
+  if (::sched_setscheduler(0, on ? SCHED_FIFO : SCHED_OTHER, &lowest) == 0) is_real_time_ = on;
 }
 
 // An affinity that someone else has set in the meantime stays.

@@ -5,9 +5,10 @@
 // being woken. Afterwards the scheduler may move the guest's thread as before, and this one
 // follows.
 //
-// Where it may, the fault thread runs at the lowest real-time priority. It then starts at once on a
-// busy core, and has released the guest's thread before that runs. It gives up the priority while
-// it is busy for most of the time, so that a guest cannot use it to take a core from others.
+// The fault thread runs at the lowest real-time priority. It then starts at once on a busy core,
+// and has released the guest's thread before that runs. It gives up the priority while it is busy
+// for most of the time, so that a guest cannot use it to take a core from others. Without the
+// priority it binds nothing, since a thread that the guest started while bound would stay so.
 //
 // Neither thread ever leaves the cores that its operator allows it. Linux cannot compare and swap
 // an affinity, so binding a thread could undo a change that an operator makes in the same

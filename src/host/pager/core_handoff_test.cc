@@ -53,6 +53,10 @@ TEST_F(CoreHandoffTest, AGuestThreadKeepsItsAffinity) {
 
 TEST_F(CoreHandoffTest, APinningThatIsMadeDuringAFaultStays) {
   if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";
+  const sched_param lowest{.sched_priority = 1};
+  if (std::async(std::launch::async, ::sched_setscheduler, 0, SCHED_FIFO, &lowest).get() != 0) {
+    GTEST_SKIP() << "it takes the right to real-time priority";
+  }
   Cores pinned = all_;
   std::atomic<bool> is_pinned = false;
   const auto pin_elsewhere = [&](pid_t thread) {

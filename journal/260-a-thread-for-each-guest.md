@@ -54,11 +54,27 @@ About a quarter of those guests' faults find them on a core other than the last.
 
 ## The choice
 
-The handoff, at the lowest real-time priority where the daemon may have it. Without that priority the woken guest can take the core before the handler has given it back its affinity.
+The handoff, at the lowest real-time priority. Without that priority the woken guest took the core, after 70% of its faults, before the handler had given it back its affinity. A thread that it
+started then would keep one core for life, so a handler without the priority binds nothing.
 The thread gives up the priority while it is busy for over half of the time, so a guest cannot use it to starve others. Neither thread leaves the cores that its operator allows it.
 The guest's own affinity is noted in memory that outlives the daemon, so that the next daemon can restore it after a crash.
 
 Only this design is in the history. The others were settings of one uncommitted build.
+
+## Two later trials
+
+**Polling, where the handoff is impossible.** With the daemons confined to two cores that Redis could not use, the fault thread polled for 300 µs after each fault. Redis lost 34.3% in place of 39.1% on idle cores,
+and 26.6% in place of 29.4% on busy ones, while the daemon's CPU went from 0.45 cores to 0.99. Thirty guests' threads would compete for such cores, so we removed it again (POLLHASH).
+
+**How often to ask `/proc` for the guest's core.** A guest that sleeps between faults finds every cache cold, and the question then costs 5.5 µs. Between two questions, a guest that has moved is woken on the handler's core.
+Four intervals took turns of 370 ms within one run of `servers`, on one host. These are the guests' waits, in ms, on two machines.
+
+| Asked at most every | Fault | 4 ms | **30 ms** | 150 ms |
+|---|---|---|---|---|
+| Waits of 10 to 200 µs | 3,437; 3,527 | 3,298; 3,317 | 2,988; 3,027 | 2,910; 2,894 |
+| Waits of 0.2 to 2 ms | 2,817; 2,408 | 2,790; 2,337 | 2,867; 2,530 | 2,991; 2,768 |
+
+With long intervals a guest is more often woken on a core that has become busy.
 
 ## Wrong guesses
 

@@ -37,9 +37,9 @@ constexpr size_t kMaxFaultsAtOnce = 8;
 // The thread moves to a guest thread's core once that has faulted this many times more in a row.
 // Moving costs as much as a fault, so it does not follow threads that take turns.
 constexpr uint32_t kFaultsBeforeFollowing = 2;
-// Asking which core a thread is on adds 3 to 5 us to a fault. A thread that the scheduler has moved
+// Asking which core a thread is on adds 3 to 6 us to a fault. A thread that the scheduler has moved
 // is woken on its old core for at most this long.
-constexpr Duration kCoreCheckInterval = 4ms;
+constexpr Duration kCoreCheckInterval = 30ms;
 // The thread is real-time for one period if it was busy for less than this share of the last.
 constexpr Duration kRealTimePeriod = 20ms;
 constexpr double kMaxRealTimeShare = 0.5;

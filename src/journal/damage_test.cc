@@ -282,6 +282,23 @@ TEST_P(DamagedJournal, ABlankDiskWithABadBlockIsBlank) {
   }
 }
 
+TEST_P(DamagedJournal, ABlankDiskInAPassingOutageIsNotCalledDamaged) {
+  for (const int failing_reads : {7, 20, 50, 300}) {
+    for (int good_reads = 0, reads = 1; good_reads < reads; ++good_reads) {
+      node.computer.lose_power();
+      disk.restore({});
+      reads = 0;
+      disk.on_read = [&](uint64_t, uint64_t) {
+        disk.reads_fail = reads >= good_reads && reads - good_reads < failing_reads;
+        ++reads;
+      };
+      const Result<> opened = node.open();
+      disk.on_read = nullptr;
+      ASSERT_TRUE(opened || failed_with(opened, Code::io)) << opened.error().message;
+    }
+  }
+}
+
 TEST_P(DamagedJournal, BadDataInASealedCommitDoesNotUndoIt) {
   const uint64_t data = commit_a_block_of_data();
   seal_and_cut_power();

@@ -55,13 +55,19 @@ Result<> compare(const pb::Superblock& found, const pb::Superblock& expected) {
 // A new disk is all zeros, though it too may have one bad block. Extents are first used in order,
 // and are never zeroed, so a sample at each power of two meets what a used disk holds, however
 // little that is and however much of its start has been wiped.
-Task<bool> looks_blank(Nvm& nvm, std::set<uint64_t> odd_blocks) {
+//
+// The blocks that it cannot read are added to `unreadable_blocks`.
+Task<bool> looks_blank(Nvm& nvm, std::set<uint64_t>& unreadable_blocks) {
+  std::set<uint64_t> odd_blocks = unreadable_blocks;
   constexpr uint64_t kSampleBytes = 64 * kKiB;
   const uint64_t end = offsets_on(nvm.size()).back();
   for (uint64_t start = 0; start < end && odd_blocks.size() <= 1;
        start = std::max(2 * start, kSampleBytes)) {
     const Salvaged sample = co_await salvage(nvm, start, std::min(kSampleBytes, end - start));
-    for (const uint64_t sector : sample.unreadable) odd_blocks.insert(sector / kBlockSize);
+    for (const uint64_t sector : sample.unreadable) {
+      odd_blocks.insert(sector / kBlockSize);
+      unreadable_blocks.insert(sector / kBlockSize);
+    }
     for (uint64_t at = 0; at < sample.bytes.size(); at += kBlockSize) {
       if (ByteView(sample.bytes).substr(at, kBlockSize).find_first_not_of('\0') != Bytes::npos) {
         odd_blocks.insert((start + at) / kBlockSize);

@@ -64,7 +64,7 @@ Only this design is in the history. The others were settings of one uncommitted 
 ## Two later trials
 
 **Polling, where the handoff is impossible.** With the daemons confined to two cores that Redis could not use, the fault thread polled for 300 µs after each fault. Redis lost 34.3% in place of 39.1% on idle cores,
-and 26.6% in place of 29.4% on busy ones, while the daemon's CPU went from 0.45 cores to 0.99. Thirty guests' threads would compete for such cores, so we removed it again (POLLHASH).
+and 26.6% in place of 29.4% on busy ones, while the daemon's CPU went from 0.45 cores to 0.99. Thirty guests' threads would compete for such cores, so we removed it again (it is in `5e00789`, and went in `1b91e80`).
 
 **How often to ask `/proc` for the guest's core.** A guest that sleeps between faults finds every cache cold, and the question then costs 5.5 µs. Between two questions, a guest that has moved is woken on the handler's core.
 Four intervals took turns of 370 ms within one run of `servers`, on one host. These are the guests' waits, in ms, on two machines.

@@ -74,6 +74,10 @@ void DirectLoader::prefetch(std::span<const PageNo> pages, Batch& beside) {
     for (const PageNo page : pages) try_add(beside, page, Need::prefetch);
     return;
   }
+  queue_prefetches(pages);
+}
+
+void DirectLoader::queue_prefetches(std::span<const PageNo> pages) {
   {
     const std::scoped_lock lock(mutex_);
     to_prefetch_.insert(to_prefetch_.end(), pages.begin(), pages.end());

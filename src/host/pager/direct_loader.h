@@ -24,6 +24,7 @@ class DirectLoader final : public GuestMemory::Observer {
   void set_low_watermark(int64_t frames);
 
   // Any thread may call these.
+  void queue_prefetches(std::span<const PageNo> pages);
   void resume_prefetching();  // Call it after frames have been vacated.
   uint32_t queued_prefetches() const;
   PrefetchCounts take_prefetch_counts();

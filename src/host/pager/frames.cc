@@ -55,6 +55,11 @@ bool Frames::try_begin_arriving(PageNo page, int64_t reserve) {
   return taken;
 }
 
+int64_t Frames::most_held() const {
+  const int64_t excess = -vacant_;
+  return limit_ + (excess > 0 ? excess + std::max<int64_t>(shrink_credits_, 0) / 2 : 0);
+}
+
 void Frames::set_limit(uint32_t limit) {
   vacant_ += int64_t{limit} - std::exchange(limit_, limit);
   shrink_credits_ = -int64_t{leaving_};  // Those pages may have gone before the change.
@@ -106,9 +111,10 @@ void Frames::arrive(PageNo page, Need need, const Origin& origin, Duration took)
          "only a page that was being loaded arrives");
   if (state(page) == PageState::arriving) --arriving_;
   origins_[page] = origin;
-  refaults_.on_arrival(page, need == Need::prefetch
-                                 ? tuning::kPrefetchCost
-                                 : tuning::kFaultOverhead + std::min(took, tuning::kMaxFaultCost));
+  refaults_.on_arrival(page, need,
+                       need == Need::prefetch
+                           ? tuning::kPrefetchCost
+                           : tuning::kFaultOverhead + std::min(took, tuning::kMaxFaultCost));
   memory_.set_saved(page, false);
   make_resident(page, need);
 }

@@ -67,6 +67,8 @@ class Frames {
   RefaultMeter& refaults() { return refaults_; }
   uint32_t limit() const { return limit_; }
   uint32_t held() const { return limit_ - vacant_; }
+  // The limit, or for a guest above it, what it holds and what it has earned back by shrinking.
+  int64_t most_held() const;
   void set_limit(uint32_t limit);
   // Lowers the limit by up to `frames` that are vacant, so that no fault has to wait for that.
   void give_up(int64_t frames);

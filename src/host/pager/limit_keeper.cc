@@ -5,16 +5,16 @@
 namespace tierswap {
 
 LimitKeeper::LimitKeeper(const MemoryBackend& backend, GuestMemory& memory, Frames& frames,
-                         const Evictor& evictor, ResidentLimits limits,
+                         const Evictor& evictor, DirectLoader& loader, ResidentLimits limits,
                          std::function<void()> on_changed)
     : space_(backend.space),
       sharing_(backend.budget.sharing()),
       memory_(memory),
       frames_(frames),
       evictor_(evictor),
+      loader_(loader),
       on_changed_(std::move(on_changed)),
       limits_(limits) {
-  if (sharing_ == Sharing::none) return;
   const std::optional<uint32_t> last = memory.noted_limit();
   set_limit(last.value_or(0));
   membership_.emplace(backend.budget, static_cast<User&>(*this), last.has_value());
@@ -24,9 +24,8 @@ void LimitKeeper::set_limits(ResidentLimits limits) {
   limits_ = limits;
   MemoryShare share;
   describe(share);
-  if (!membership_ || frames_.limit() > share.maximum) set_limit(share.maximum);
-  if (membership_) membership_->update();
-  on_changed_();
+  if (frames_.limit() > share.maximum) set_limit(share.maximum);
+  membership_->update();
 }
 
 void LimitKeeper::set_limit(uint32_t pages) {
@@ -39,10 +38,10 @@ void LimitKeeper::describe(MemoryShare& share) const {
   const int64_t pages = frames_.pages();
   const int64_t entitlement = std::min<int64_t>(limits_.entitlement, pages);
   const auto quota = static_cast<int64_t>(space_.spec().quota_bytes() / kPageSize);
+  const int64_t slack = tuning::kMinQuotaSlackPages + pages / tuning::kPagesPerLenderQuotaSlack;
   const int64_t least = std::max<int64_t>(
       {limits_.minimum != 0 ? limits_.minimum : entitlement / tuning::kEntitlementPerMinimum,
-       quota < pages ? pages - quota + tuning::kLenderQuotaSlackPages : 0,
-       tuning::kMinResidentPages});
+       quota < pages ? pages - quota + slack : 0, tuning::kMinResidentPages});
   const int64_t most = limits_.maximum != 0 ? limits_.maximum : pages;
   share.entitlement = entitlement;
   share.minimum = sharing_ == Sharing::all ? std::min(least, entitlement) : entitlement;
@@ -50,18 +49,54 @@ void LimitKeeper::describe(MemoryShare& share) const {
   share.weight = limits_.weight > 0 ? limits_.weight : 1;
 }
 
+pb::GuestMemoryStatus LimitKeeper::status() const {
+  MemoryShare share;
+  describe(share);
+  pb::GuestMemoryStatus status;
+  status.set_held_bytes(held() * kPageSize);
+  status.set_working_set_bytes(std::min<int64_t>(held() + reading_.missing_pages, frames_.pages()) *
+                               kPageSize);
+  status.set_minimum_bytes(share.minimum * kPageSize);
+  status.set_maximum_bytes(share.maximum * kPageSize);
+  status.set_weight(share.weight);
+  return status;
+}
+
 void LimitKeeper::measure(MemoryShare& share, Duration elapsed) {
+  // A debt that has lasted a round is too small to start evictions, so it comes out of the
+  // headroom.
+  vacant_at_last_repayment_ = 0;
+  repay();
+  share.limit = limit();
   const auto deficit = std::max<int64_t>(share.entitlement - frames_.limit(), 0);
-  const RefaultMeter::Reading reading = frames_.refaults().read(elapsed, deficit);
-  const double soon = reading.arrivals_per_second * seconds(tuning::kGrowthHorizon);
-  share.unmet = evictor_.headroom() + static_cast<int64_t>(soon) - frames_.vacant();
-  share.gain = reading.gain;
-  share.harm = reading.harm;
+  reading_ = frames_.refaults().read(elapsed, deficit);
+  const double prepaging =
+      share.should_prepage ? tuning::kPrepagedPagesPerRefault * reading_.refaults_per_second : 0;
+  const double growth = reading_.arrivals_per_second + prepaging;
+  share.unmet = static_cast<int64_t>(growth * seconds(tuning::kGrowthHorizon)) - frames_to_spare();
+  share.swaps = frames_.limit() < frames_.pages() && space_.used_pages() > 0;
+  share.stall = reading_.stall;
+  share.gain = reading_.gain;
+  share.harm = reading_.harm;
+  prepage(prepaging, elapsed);
+}
+
+// It leaves the frames that faults will take before the next round, so it causes no eviction.
+void LimitKeeper::prepage(double pages_per_second, Duration elapsed) {
+  const auto in_a_round = [&](double rate) {
+    return static_cast<int64_t>(rate * seconds(elapsed));
+  };
+  const int64_t room = frames_to_spare() - in_a_round(reading_.arrivals_per_second) - owed() -
+                       loader_.queued_prefetches();
+  const int64_t count =
+      std::min({in_a_round(pages_per_second), room, tuning::kMaxPrepagedPagesPerRound});
+  if (count > 0) loader_.queue_prefetches(frames_.refaults().choose_for_prepaging(count));
 }
 
 void LimitKeeper::move_limit_to(int64_t pages) {
-  // A guest that is above a lowered limit is shrinking already, and keeps that limit.
-  if (pages > limit() || (pages > frames_.limit() && pages < limit())) set_limit(pages);
+  if (pages > frames_.limit()) set_limit(pages);
+  // A guest whose limit holds all of its memory evicts nothing, and so would never repay.
+  if (pages < frames_.pages() && frames_.limit() >= frames_.pages()) set_limit(frames_.pages() - 1);
   target_ = pages;
   on_changed_();
 }
@@ -69,10 +104,9 @@ void LimitKeeper::move_limit_to(int64_t pages) {
 // A guest that faults as fast as it can would never have frames to spare. So it also repays half of
 // those that have just been vacated.
 void LimitKeeper::repay() {
-  const int64_t vacant = frames_.vacant();
   if (owed() > 0) {
-    const int64_t vacated = vacant - vacant_at_last_repayment_;
-    frames_.give_up(std::min<int64_t>(owed(), std::max(vacant - evictor_.headroom(), vacated / 2)));
+    const int64_t vacated = frames_.vacant() - vacant_at_last_repayment_;
+    frames_.give_up(std::min<int64_t>(owed(), std::max(frames_to_spare(), vacated / 2)));
     memory_.note_limit(frames_.limit());
   }
   vacant_at_last_repayment_ = frames_.vacant();

@@ -40,6 +40,9 @@ class Pager::Parts {
   }
 
   uint32_t held_pages() const { return frames_.held(); }
+  pb::GuestMemoryStatus status() const {
+    return limit_keeper_ ? limit_keeper_->status() : pb::GuestMemoryStatus();
+  }
 
   bool is_resident(PageNo page) const {
     return page < memory_.pages() && frames_.state(page) != PageState::absent &&
@@ -56,7 +59,7 @@ class Pager::Parts {
     tasks_.spawn(rank_adopted(std::move(present)));
     collector_.check_all();
     evictor_.start();
-    limit_keeper_.emplace(backend_, memory_, frames_, evictor_, limits_,
+    limit_keeper_.emplace(backend_, memory_, frames_, evictor_, direct_, limits_,
                           [this] { on_frames_changed(); });
     absent_.reset();
     limit_keeper_->set_limits(limits_);
@@ -124,7 +127,7 @@ class Pager::Parts {
     }
     if (in.need != Need::prefetch) backend_.metrics.guest_wait += in.took;
     frames_.arrive(in.page, in.need, in.origin, in.took);
-    evictor_.on_frame_taken(in.began);
+    on_frame_taken(in.page, in.began);
     collector_.check_page(in.page);
   }
 
@@ -168,9 +171,14 @@ class Pager::Parts {
   }
 
   void on_fetched(PageNo page) {
-    evictor_.on_frame_taken(loop_.now());
+    on_frame_taken(page, loop_.now());
     collector_.check_page(page);
     check_headroom();
+  }
+
+  // Prepaging takes only frames that are to spare, so it calls for no more headroom.
+  void on_frame_taken(PageNo page, Time when) {
+    if (!frames_.refaults().was_prepaged(page)) evictor_.on_frame_taken(when);
   }
 
   void on_frames_changed() {
@@ -247,6 +255,8 @@ Pager::~Pager() = default;
 void Pager::set_limits(ResidentLimits limits) { parts_->set_limits(limits); }
 
 uint32_t Pager::held_pages() const { return parts_->held_pages(); }
+
+pb::GuestMemoryStatus Pager::status() const { return parts_->status(); }
 
 bool Pager::is_resident(PageNo page) const { return parts_->is_resident(page); }
 

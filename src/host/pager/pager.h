@@ -7,6 +7,7 @@
 
 #include <memory>
 
+#include "format/status.pb.h"
 #include "host/swap/backend.h"
 #include "io/guest_memory.h"
 #include "io/loop.h"
@@ -36,6 +37,7 @@ class Pager {
   void set_limits(ResidentLimits limits);
 
   uint32_t held_pages() const;
+  pb::GuestMemoryStatus status() const;
   // Whether the page takes up host memory now.
   bool is_resident(PageNo page) const;
 

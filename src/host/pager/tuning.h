@@ -139,11 +139,16 @@ constexpr Duration kMaxFaultCost = 500us;
 constexpr Duration kFaultOverhead = 30us;
 constexpr Duration kPrefetchCost = 5us;
 // A guest that gains from memory is given the frames that it would fill in this time.
-constexpr Duration kGrowthHorizon = 400ms;
+constexpr Duration kGrowthHorizon = 300ms;
+// Tying the pace of prepaging to a guest's misses bounds the waste when a burst of them soon ends.
+constexpr double kPrepagedPagesPerRefault = 8;
+// The most pages that are prepaged for one guest in a round. Its prefetches need room in the queue.
+constexpr int64_t kMaxPrepagedPagesPerRound = kMaxQueuedPrefetchPages * 3 / 4;
 // Unless an operator sets its minimum, a guest keeps one part in this many of its entitlement.
 constexpr uint32_t kEntitlementPerMinimum = 8;
-// A lender keeps this much of its swap quota free, for the frames that it keeps vacant.
-constexpr uint32_t kLenderQuotaSlackPages = 512;
+// A lender keeps some of its swap quota free, for the frames that it keeps vacant: one page for
+// this many of its memory, besides the least that any guest needs.
+constexpr uint32_t kPagesPerLenderQuotaSlack = 256;
 
 // Stale copies.
 

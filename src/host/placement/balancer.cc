@@ -1,6 +1,7 @@
 #include "host/placement/balancer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <vector>
 
@@ -10,11 +11,23 @@ namespace {
 // A lender may stall for this much more of its time than it would with its entitlement.
 constexpr double kMaxHarm = 0.002;
 // A receiver must gain this many times what the lender loses, so that noise moves nothing.
-constexpr double kMinGainOverLoss = 1.5;
+constexpr double kMinGainOverLoss = 2;
 // In one round, a guest lends at most one part in this many of its entitlement.
 constexpr int64_t kStepsPerEntitlement = 128;
-// Its protection fades several times more slowly, so that a harmed guest is not soon harmed again.
-constexpr int64_t kStepsPerFade = 4;
+// Its protection fades more slowly, so that a harmed guest is not soon harmed again.
+constexpr int64_t kStepsPerFade = 2;
+// Faults pick a guest's hottest absent pages, which prepaging cannot tell from the rest. So it pays
+// only for a guest that gains this many times what the median one does.
+constexpr double kMinGainOverMedianToPrepage = 4;
+// Moving a page out of one guest and another in takes about 10 us. At this gain, that is repaid
+// within 10 s.
+constexpr double kMinGainToPrepage = 1e-6;
+
+// A guest's misses say little about limits far below its own. So the estimate of spare memory takes
+// at most a quarter of the limit, in this many slices.
+constexpr int kSpareSlices = 16;
+constexpr int64_t kSlicesPerLimit = 64;
+constexpr double kWorstOverMeanStall = 5;
 
 int64_t step_of(const MemoryShare& share) { return share.entitlement / kStepsPerEntitlement + 1; }
 int64_t floor_of(const MemoryShare& share) {
@@ -24,7 +37,7 @@ double loss_of(const MemoryShare* share) {
   return share->unmet < -step_of(*share) ? 0 : share->gain * share->weight;
 }
 
-std::vector<MemoryShare*> by_loss(std::span<MemoryShare* const> shares) {
+std::vector<MemoryShare*> by_loss(MemoryShares shares) {
   std::vector<MemoryShare*> sorted(shares.begin(), shares.end());
   std::ranges::sort(sorted, {}, loss_of);
   return sorted;
@@ -54,14 +67,35 @@ int64_t lend(MemoryShare& lender, int64_t wanted) {
   return lower_target(lender, wanted, std::max(floor_of(lender), lender.limit - step_of(lender)));
 }
 
-int64_t spare_of(std::span<MemoryShare* const> shares, int64_t budget) {
+int64_t spare_of(MemoryShares shares, int64_t budget) {
   for (const MemoryShare* share : shares) budget -= share->target;
   return budget;
 }
 
+// As on the recorded programs, each frame less is taken to multiply the stall by the same factor.
+double stall_without(const MemoryShare& guest, int64_t frames) {
+  if (guest.stall <= 0) return 0;
+  return guest.stall * std::exp(guest.gain * static_cast<double>(frames) / guest.stall);
+}
+
 }  // namespace
 
-void fit_to_budget(std::span<MemoryShare* const> shares, int64_t budget) {
+void scale_entitlements(MemoryShares shares, int64_t budget) {
+  int64_t minimums = 0;
+  int64_t entitlements = 0;
+  for (const MemoryShare* share : shares) {
+    minimums += share->minimum;
+    entitlements += share->entitlement;
+  }
+  if (entitlements <= std::max(budget, minimums)) return;
+  const int64_t room = std::max<int64_t>(budget - minimums, 0);
+  for (MemoryShare* share : shares) {
+    const int64_t above = share->entitlement - share->minimum;
+    share->entitlement = share->minimum + above * room / (entitlements - minimums);
+  }
+}
+
+void fit_to_budget(MemoryShares shares, int64_t budget) {
   for (MemoryShare* share : shares) {
     share->target = std::clamp(share->target, floor_of(*share), share->maximum);
   }
@@ -78,10 +112,15 @@ void fit_to_budget(std::span<MemoryShare* const> shares, int64_t budget) {
   }
 }
 
-void rebalance(std::span<MemoryShare* const> shares, int64_t budget) {
+void rebalance(MemoryShares shares, int64_t budget) {
   for (MemoryShare* share : shares) protect(*share);
   fit_to_budget(shares, budget);
   const std::vector<MemoryShare*> sorted = by_loss(shares);
+  for (MemoryShare* share : shares) {
+    const double median = loss_of(sorted[(sorted.size() - 1) / 2]);
+    share->should_prepage = share->gain >= kMinGainToPrepage &&
+                            share->gain * share->weight >= kMinGainOverMedianToPrepage * median;
+  }
   auto lender = sorted.begin();
   for (MemoryShare* receiver : sorted | std::views::reverse) {
     const int64_t goal = std::min(receiver->limit + receiver->unmet, receiver->maximum);
@@ -91,6 +130,38 @@ void rebalance(std::span<MemoryShare* const> shares, int64_t budget) {
       if (receiver->target >= goal) break;
     }
   }
+}
+
+int64_t estimate_spare(std::span<const MemoryShare> guests, double stall_target) {
+  struct Slice {
+    int64_t frames;
+    double stall;  // That taking it would add.
+  };
+  std::vector<Slice> slices;
+  int64_t spare = 0;
+  double allowed = 0;
+  for (const MemoryShare& guest : guests) {
+    allowed += stall_target - guest.stall;
+    const int64_t vacant = std::clamp<int64_t>(-guest.unmet, 0, guest.limit);
+    int64_t lendable = std::max<int64_t>(guest.limit - guest.minimum, 0);
+    spare += std::min(vacant, lendable);
+    lendable = guest.swaps ? lendable - vacant : 0;
+    const int64_t frames = guest.limit / kSlicesPerLimit + 1;
+    for (int taken = 1; taken <= kSpareSlices && taken * frames <= lendable; ++taken) {
+      const double stall = stall_without(guest, taken * frames);
+      if (stall > kWorstOverMeanStall * stall_target) break;
+      slices.push_back({frames, stall - stall_without(guest, (taken - 1) * frames)});
+    }
+  }
+  std::ranges::sort(slices, {}, [](const Slice& slice) {
+    return slice.stall / static_cast<double>(slice.frames);
+  });
+  if (allowed < 0) return 0;
+  for (const Slice& slice : slices) {
+    allowed -= slice.stall;
+    if (allowed >= 0) spare += slice.frames;
+  }
+  return spare;
 }
 
 }  // namespace tierswap

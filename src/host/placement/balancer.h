@@ -18,22 +18,36 @@ struct MemoryShare {
   int64_t maximum = 0;
   double weight = 1;
 
-  // Measured before each round. RefaultMeter explains the last two.
+  // Measured before each round.
   int64_t limit = 0;
   int64_t unmet =
       0;  // The further frames that it would soon use. Negative if it has some to spare.
+  bool swaps = false;  // It is a guest that does not fit its limit.
+  // As in RefaultMeter::Reading.
+  double stall = 0;
   double gain = 0;
   double harm = 0;
 
   // Kept by the balancer.
   int64_t target = 0;
   int64_t protected_level = 0;  // It lends nothing below this.
+  bool should_prepage = false;  // It gains so much that it should not wait for its faults to grow.
 };
 
+using MemoryShares = std::span<MemoryShare* const>;
+
+// If the entitlements do not fit the budget, each loses the same part of what it has above its
+// minimum. The other functions rely on that.
+void scale_entitlements(MemoryShares shares, int64_t budget);
+
 // Moves the targets into their bounds and within the budget, and hands out what is left of that.
-void fit_to_budget(std::span<MemoryShare* const> shares, int64_t budget);
+void fit_to_budget(MemoryShares shares, int64_t budget);
 
 // One round. The sizes of its steps suit about ten rounds a second.
-void rebalance(std::span<MemoryShare* const> shares, int64_t budget);
+void rebalance(MemoryShares shares, int64_t budget);
+
+// Estimates how many frames the guests could do without, before their mean stall passes the target
+// or the stall of one passes five times that.
+int64_t estimate_spare(std::span<const MemoryShare> guests, double stall_target);
 
 }  // namespace tierswap

@@ -3,81 +3,177 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <ranges>
 
 namespace tierswap {
 namespace {
 
+// The marks that a page may have in place of an epoch.
+constexpr uint16_t kNotEvicted = 0;
+constexpr uint16_t kPrepaged = 1;
+constexpr uint16_t kFirstEpoch = 2;
+
 constexpr uint32_t kEpochsPerMemory = 256;
 // Over a shorter distance, a quiet guest has too few misses to measure.
-constexpr uint32_t kEpochsInFirstClass = 4;
-// The times over which readings are averaged. A guest that is being harmed must be noticed soon.
-constexpr Duration kGainTime = 4s;
-constexpr Duration kHarmTime = 1s;
+constexpr uint32_t kEpochsInFirstClass = 16;
 
-void average(double& mean, double sample, Duration elapsed, Duration over) {
-  mean -= (sample - mean) * std::expm1(-seconds(elapsed) / seconds(over));
+// More memory saves a guest the misses on pages that have just left, and those are seldom in the
+// pool. Without this bound, memory went to whichever guest had lately been unlucky there.
+constexpr Duration kMaxMissCost = 150us;
+// Evidence fades over this time, or as misses of this total cost are seen or were expected. So the
+// gain of a quiet guest is steady, and that of a busy one follows it within a few rounds.
+constexpr Duration kEvidenceTime = 4s;
+constexpr Duration kEvidenceCost = 20ms;
+// Keeps a miss on one of very few absent pages from showing as a large gain.
+constexpr double kPriorPageSeconds = 50;
+// The times over which readings are averaged. A guest that is being harmed must be noticed soon.
+constexpr Duration kStallTime = 4s;
+constexpr Duration kHarmTime = 1s;
+constexpr Duration kRefaultRateTime = 300ms;
+// The absent pages that cause only this much stall between them are not in the working set.
+constexpr double kNegligibleStall = 0.001;
+
+// The search for each page to prepage passes over at most this many other pages.
+constexpr uint32_t kPrepagingSearchPages = 64;
+
+void average(double& mean, double amount, Duration elapsed, Duration over) {
+  mean -= (amount / seconds(elapsed) - mean) * std::expm1(-seconds(elapsed) / seconds(over));
 }
 
 }  // namespace
 
 RefaultMeter::RefaultMeter(uint32_t pages)
-    : epoch_pages_(divide_up(pages, kEpochsPerMemory)), left_in_(pages) {}
+    : pages_(pages),
+      epoch_pages_(divide_up(pages, kEpochsPerMemory)),
+      left_in_(pages),
+      epoch_(kFirstEpoch) {}
+
+uint32_t RefaultMeter::first_class_pages() const { return kEpochsInFirstClass * epoch_pages_; }
 
 void RefaultMeter::on_eviction(PageNo page) {
   if (evicted_in_epoch_++ == epoch_pages_) {
     evicted_in_epoch_ = 1;
     do {
       epochs_[++epoch_ % kEpochs] = {};
-    } while (epoch_ == 0);
+    } while (epoch_ < kFirstEpoch);
   }
   left_in_[page] = epoch_;
   ++epochs_[epoch_ % kEpochs].absent;
 }
 
-// Null if the page was not evicted, or so long ago that its epoch is forgotten.
+// Null if the page has a mark, or left so long ago that its epoch is forgotten.
 RefaultMeter::Epoch* RefaultMeter::take(PageNo page) {
-  if (left_in_[page] == 0) return nullptr;
-  const uint16_t number = std::exchange(left_in_[page], 0);
-  Epoch& epoch = epochs_[number % kEpochs];
-  if (static_cast<uint16_t>(epoch_ - number) >= kEpochs || epoch.absent == 0) return nullptr;
+  if (left_in_[page] == kNotEvicted) return nullptr;
+  const bool is_known = left_in_[page] >= kFirstEpoch && age_of(page) < kEpochs;
+  Epoch& epoch = epochs_[std::exchange(left_in_[page], kNotEvicted) % kEpochs];
+  if (!is_known || epoch.absent == 0) return nullptr;
   --epoch.absent;
   return &epoch;
 }
 
-void RefaultMeter::on_arrival(PageNo page, Duration cost) {
+void RefaultMeter::on_arrival(PageNo page, Need need, Duration wait) {
+  if (was_prepaged(page) && need == Need::prefetch) return;
   ++arrivals_;
-  if (left_in_[page] == 0) first_touch_cost_ += seconds(cost);
-  if (Epoch* epoch = take(page)) epoch->cost += static_cast<float>(seconds(cost));
+  waited_ += wait;
+  if (left_in_[page] == kNotEvicted) waited_for_first_touches_ += wait;
+  Epoch* epoch = take(page);
+  if (epoch == nullptr) return;
+  if (need != Need::prefetch) ++refaults_;
+  epoch->wait += static_cast<float>(seconds(wait));
+  epoch->cost += static_cast<float>(seconds(std::min(wait, kMaxMissCost)));
 }
+
+bool RefaultMeter::was_prepaged(PageNo page) const { return left_in_[page] == kPrepaged; }
 
 void RefaultMeter::on_free(PageNo page) { take(page); }
 
 RefaultMeter::Reading RefaultMeter::read(Duration elapsed, uint32_t deficit) {
-  const uint64_t first_class = uint64_t{kEpochsInFirstClass} * epoch_pages_;
-  std::array<double, kDistanceClasses> costs{};
   // A guest that grows while it is below its entitlement pushes out pages that it could have kept.
-  double harm = std::exchange(first_touch_cost_, 0) * (deficit > 0 ? 1 : 0);
+  double harm = seconds(std::exchange(waited_for_first_touches_, {})) * (deficit > 0 ? 1 : 0);
+  EvidenceByClass latest{};
   uint64_t distance = 0;
   for (uint32_t age = 0; age < kEpochs; ++age) {
     Epoch& epoch = epochs_[(epoch_ - age) % kEpochs];
-    const float cost = std::exchange(epoch.cost, 0);
-    costs[std::min<int>(std::bit_width(distance / first_class), kDistanceClasses - 1)] += cost;
-    if (distance < deficit) harm += cost;
+    Evidence& in_class =
+        latest[std::min<int>(std::bit_width(distance / first_class_pages()), kDistanceClasses - 1)];
+    in_class.cost += epoch.cost;
+    in_class.pages += epoch.absent;
+    if (distance < deficit) harm += epoch.wait;
     distance += epoch.absent;
+    epoch.wait = epoch.cost = 0;
   }
+  add_evidence(latest, elapsed);
 
-  reading_.gain = 0;
-  double stall = 0;
-  for (int distance_class = 0; distance_class < kDistanceClasses; ++distance_class) {
-    double& in_class = stall_by_distance_[distance_class];
-    average(in_class, costs[distance_class] / seconds(elapsed), elapsed, kGainTime);
-    stall += in_class;
-    const uint64_t frames = std::clamp(distance, first_class, first_class << distance_class);
-    reading_.gain = std::max(reading_.gain, stall / static_cast<double>(frames));
-  }
-  average(reading_.harm, harm / seconds(elapsed), elapsed, kHarmTime);
+  average(reading_.stall, seconds(std::exchange(waited_, {})), elapsed, kStallTime);
+  average(reading_.harm, harm, elapsed, kHarmTime);
+  average(reading_.refaults_per_second, std::exchange(refaults_, 0), elapsed, kRefaultRateTime);
+  reading_.gain = best_average_gain();
+  reading_.missing_pages = missing_pages();
   reading_.arrivals_per_second = std::exchange(arrivals_, 0) / seconds(elapsed);
   return reading_;
+}
+
+void RefaultMeter::add_evidence(const EvidenceByClass& latest, Duration elapsed) {
+  double seen = 0;
+  double expected = 0;
+  for (int i = 0; i < kDistanceClasses; ++i) {
+    seen += latest[i].cost;
+    expected += evidence_[i].cost_per_page_second() * latest[i].pages * seconds(elapsed);
+  }
+  const double kept = std::exp(-seconds(elapsed) / seconds(kEvidenceTime) -
+                               std::max(seen, expected) / seconds(kEvidenceCost));
+  for (int i = 0; i < kDistanceClasses; ++i) {
+    Evidence& known = evidence_[i];
+    known = {.cost = known.cost * kept + latest[i].cost,
+             .page_seconds = known.page_seconds * kept + latest[i].pages * seconds(elapsed),
+             .pages = latest[i].pages};
+  }
+}
+
+double RefaultMeter::best_average_gain() const {
+  double best = 0;
+  double cost = 0;
+  double page_seconds = kPriorPageSeconds;
+  for (const Evidence& in_class : evidence_) {
+    cost += in_class.cost;
+    page_seconds += in_class.page_seconds;
+    best = std::max(best, cost / page_seconds);
+  }
+  return best;
+}
+
+// It leaves out the farthest pages, until they would cause more than a negligible stall.
+uint32_t RefaultMeter::missing_pages() const {
+  double missing = 0;
+  double allowed = kNegligibleStall;
+  for (const Evidence& in_class : evidence_ | std::views::reverse) {
+    const double stall = in_class.cost_per_page_second() * in_class.pages;
+    if (allowed == 0) {
+      missing += in_class.pages;
+    } else if (stall > allowed) {
+      missing += in_class.pages * (1 - allowed / stall);
+    }
+    allowed = std::max(allowed - stall, 0.0);
+  }
+  return static_cast<uint32_t>(missing);
+}
+
+// A hand goes round in address order, and takes the pages of the first class of distances.
+std::vector<PageNo> RefaultMeter::choose_for_prepaging(uint32_t count) {
+  uint32_t ages = 0;
+  for (uint32_t absent = 0; ages < kEpochs && absent < first_class_pages(); ++ages) {
+    absent += epochs_[(epoch_ - ages) % kEpochs].absent;
+  }
+  std::vector<PageNo> chosen;
+  for (uint32_t left = std::min(count * kPrepagingSearchPages, pages_);
+       left > 0 && chosen.size() < count; --left) {
+    const PageNo page = std::exchange(prepaging_hand_, (prepaging_hand_ + 1) % pages_);
+    if (left_in_[page] < kFirstEpoch || age_of(page) >= ages) continue;
+    take(page);
+    left_in_[page] = kPrepaged;
+    chosen.push_back(page);
+  }
+  return chosen;
 }
 
 }  // namespace tierswap

@@ -7,54 +7,88 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
-#include "base/ids.h"
-#include "base/units.h"
 #include "base/zeroed_array.h"
+#include "host/placement/policy.h"
 
 namespace tierswap {
 
 class RefaultMeter {
  public:
+  // Stall is in seconds a second.
   struct Reading {
-    // The seconds of stall a second that one more frame would save. It is the best average over any
-    // number of further frames, so a loop that almost fits shows before it does.
+    double stall = 0;
+    // The stall that one more frame would save. It is the best average over any number of further
+    // frames, so a loop that almost fits shows before it does.
     double gain = 0;
-    // The seconds of stall a second that the guest's full entitlement would have saved.
+    // The stall that the guest's full entitlement would have saved.
     double harm = 0;
+    // The absent pages that it is still using.
+    uint32_t missing_pages = 0;
     double arrivals_per_second = 0;
+    double refaults_per_second = 0;  // The arrivals of evicted pages that it waited for.
   };
 
   explicit RefaultMeter(uint32_t pages);
 
   void on_eviction(PageNo page);
-  void on_arrival(PageNo page, Duration cost);
+  // `wait` is the stall that the page has caused.
+  void on_arrival(PageNo page, Need need, Duration wait);
   void on_free(PageNo page);
 
   // `deficit` is the number of frames by which the guest is below its entitlement.
   Reading read(Duration elapsed, uint32_t deficit);
 
+  // Up to `count` of the absent pages that left last. Their arrival will not count as demand.
+  std::vector<PageNo> choose_for_prepaging(uint32_t count);
+  bool was_prepaged(PageNo page) const;  // For a page that has just arrived.
+
  private:
   static constexpr uint32_t kEpochs = 1024;
-  static constexpr int kDistanceClasses = 8;
+  // Each class reaches twice as far as the one before it.
+  static constexpr int kDistanceClasses = 5;
 
   struct Epoch {
     uint32_t absent = 0;
-    float cost = 0;  // In seconds, of the misses since the last reading.
+    // In seconds, of the misses since the last reading. A miss's cost is its wait, up to a bound.
+    float wait = 0;
+    float cost = 0;
   };
 
-  Epoch* take(PageNo page);
+  // What has been seen of the absent pages at one class of distances.
+  struct Evidence {
+    double cost = 0;
+    double page_seconds = 0;
+    uint32_t pages = 0;  // At the last reading.
 
+    double cost_per_page_second() const { return cost / (page_seconds + 1); }
+  };
+  using EvidenceByClass = std::array<Evidence, kDistanceClasses>;
+
+  uint32_t first_class_pages() const;
+  uint16_t age_of(PageNo page) const { return epoch_ - left_in_[page]; }
+  Epoch* take(PageNo page);
+  void add_evidence(const EvidenceByClass& latest, Duration elapsed);
+  double best_average_gain() const;
+  uint32_t missing_pages() const;
+
+  const uint32_t pages_;
   const uint32_t epoch_pages_;
-  // For an evicted page, its epoch's number, which wraps round but is never zero.
+  // For an evicted page, the number of its epoch. The numbers wrap round, and skip two marks.
   ZeroedArray<uint16_t> left_in_;
   std::array<Epoch, kEpochs> epochs_{};
-  uint16_t epoch_ = 1;
+  uint16_t epoch_;
   uint32_t evicted_in_epoch_ = 0;
+  PageNo prepaging_hand_ = 0;
+
+  // Since the last reading.
   uint32_t arrivals_ = 0;
-  double first_touch_cost_ = 0;
-  // Seconds of stall a second. Each class reaches twice as far as the last.
-  std::array<double, kDistanceClasses> stall_by_distance_{};
+  uint32_t refaults_ = 0;
+  Duration waited_{};
+  Duration waited_for_first_touches_{};
+
+  EvidenceByClass evidence_{};
   Reading reading_;
 };
 

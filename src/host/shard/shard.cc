@@ -49,6 +49,8 @@ struct Shard::Parts {
   IndexWriter index_writer{journal, index};
   SecretCheck secret_check{machine, options, index, index_writer};
   MemoryBudget budget{machine.loop, options.sharing};
+  // Stands for the guests of the last daemon, until their VMs are open.
+  std::optional<MemoryBudget::Absentee> earlier_guests{std::in_place, budget};
   DramTier dram{machine.loop, budget, options.dram_bytes};
   LocalLog local{machine, journal, index, index_writer};
   Reporter reporter{machine, stats, journal, index, dram, local};
@@ -240,6 +242,7 @@ void Shard::Parts::serve() {
       machine, options, journal.counter().incarnation, index, index_writer, pool->credit,
       pool->catalog,
       Admission::Callbacks{std::bind_front(&Parts::open_vm, this), callbacks.on_close});
+  earlier_guests.reset();
 }
 
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
@@ -273,6 +276,7 @@ Future<> Shard::Parts::record_start_state(pb::HostChange::StartState start_state
 Shard::Shard(Machine machine, ShardOptions options, Callbacks callbacks) {
   ensure(make_policy(options.policy) != nullptr, "the policy's name has been checked");
   parts_.reset(new Parts{machine, std::move(options), std::move(callbacks)});
+  set_memory_cap(parts_->options.memory_cap_bytes);
   parts_->wait.set("its journal to be read");
   parts_->index.on_version_gone = [this](Version version) { parts_->dram.erase(version); };
 }
@@ -323,10 +327,16 @@ pb::PageMap Shard::map_of(const std::string& vm,
   return parts_->admission->vms().at(vm)->map(in_guest);
 }
 
+void Shard::set_memory_cap(uint64_t bytes) { parts_->budget.set_cap(bytes / kPageSize); }
+
+uint64_t Shard::dram_tier_bytes() const { return parts_->dram.used_bytes(); }
+
 pb::ShardStatus Shard::status() const {
   Parts& parts = *parts_;
-  if (parts.admission) return parts.reporter.status(*parts.links, *parts.admission);
-  return parts.wait.status();
+  if (!parts.admission) return parts.wait.status();
+  pb::ShardStatus status = parts.reporter.status(*parts.links, *parts.admission);
+  *status.mutable_memory() = parts.budget.status(parts.options.stall_target);
+  return status;
 }
 
 Result<> Shard::override_start(pb::Remedy remedy) {

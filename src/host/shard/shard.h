@@ -39,10 +39,13 @@ class Shard {
   // Refuses a quota below what the VM has stored.
   Task<Result<>> set_quota(std::string name, uint64_t quota_bytes);
 
+  void set_memory_cap(uint64_t bytes);  // See MemoryBudget::set_cap().
+
   pb::ShardStatus status() const;
   // Of an open VM. `in_guest` says which pages a memory guest holds.
   pb::PageMap map_of(const std::string& vm, const std::function<bool(PageNo)>& in_guest) const;
   PageLocation location_of(VmId vm, PageNo page) const;  // Of an open VM. For the simulator.
+  uint64_t dram_tier_bytes() const;                      // What it holds. For the simulator.
 
  private:
   struct Parts;

@@ -13,16 +13,15 @@ constexpr uint64_t kMapBytes = 48;  // An estimate of what an item costs in the 
 DramTier::DramTier(Loop& loop, MemoryBudget& budget, uint64_t max_bytes)
     : loop_(loop),
       max_pages_(static_cast<int64_t>(max_bytes / kPageSize)),
-      capacity_bytes_(max_bytes),
-      random_(loop.random()) {
-  if (budget.sharing() == Sharing::none) return;
-  capacity_bytes_ = max_pages_ / tuning::kDramTierPerMinimum * kPageSize;
-  membership_.emplace(budget, static_cast<User&>(*this), true);
-}
+      min_pages_(max_pages_ /
+                 (budget.sharing() == Sharing::none ? 1 : tuning::kDramTierPerMinimum)),
+      capacity_bytes_(min_pages_ * kPageSize),
+      random_(loop.random()),
+      membership_(budget, *this, true) {}
 
 void DramTier::describe(MemoryShare& share) const {
   share.entitlement = share.maximum = max_pages_;
-  share.minimum = max_pages_ / tuning::kDramTierPerMinimum;
+  share.minimum = min_pages_;
 }
 
 void DramTier::note_swap_in(Tier from, Tier home, Duration took) {

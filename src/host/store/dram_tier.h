@@ -39,8 +39,10 @@ class DramTier final : MemoryBudget::User {
     std::vector<char> packed;  // As a string, a whole page would need the next size class.
   };
 
+  bool is_guest() const override { return false; }
   void describe(MemoryShare& share) const override;
   void measure(MemoryShare& share, Duration elapsed) override;
+  int64_t held() const override { return static_cast<int64_t>(divide_up(used_bytes_, kPageSize)); }
   int64_t limit() const override { return static_cast<int64_t>(capacity_bytes_ / kPageSize); }
   void move_limit_to(int64_t pages) override;
 
@@ -49,6 +51,7 @@ class DramTier final : MemoryBudget::User {
 
   Loop& loop_;
   const int64_t max_pages_;
+  const int64_t min_pages_;
   uint64_t capacity_bytes_;
   uint64_t used_bytes_ = 0;
   // The loop holds it to change the next two members, and other threads to read them.
@@ -58,7 +61,7 @@ class DramTier final : MemoryBudget::User {
   std::minstd_rand random_;
   std::array<Duration, 3> typical_latency_{};  // By tier.
   Duration saved_{};                           // By hits since the last measurement.
-  std::optional<MemoryBudget::Membership> membership_;
+  MemoryBudget::Membership membership_;
 };
 
 }  // namespace tierswap

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "host/swap/tuning.h"
 
 namespace tierswap {
@@ -9,36 +10,91 @@ namespace tierswap {
 MemoryBudget::Membership::Membership(MemoryBudget& budget, User& user, bool returns)
     : budget_(budget), user_(user) {
   user.describe(share_);
-  brought_ = returns ? user.limit() : share_.entitlement;
-  share_.target = share_.protected_level = brought_;
+  share_.target = share_.protected_level = returns ? user.limit() : share_.entitlement;
+  if (returns) {
+    budget_.allowance_ += user.limit();
+    budget_.last_return_ = budget_.loop_.now();
+    entitlement_ = share_.entitlement;
+  }
   budget_.members_.push_back(this);
-  budget_.joined_.notify();
+  budget_.changed_.notify();
 }
 
-MemoryBudget::Membership::~Membership() { budget_.members_.remove(this); }
+// If the user's guest lives on, an Absentee takes its place before the loop's next turn.
+MemoryBudget::Membership::~Membership() {
+  budget_.allowance_ -= user_.limit();
+  budget_.members_.remove(this);
+}
 
-MemoryBudget::MemoryBudget(Loop& loop, Sharing sharing)
-    : loop_(loop), sharing_(sharing), joined_(loop) {
-  tasks_.spawn(balancing_loop());
+// A new or larger entitlement brings memory with it, unless there is a cap.
+void MemoryBudget::Membership::update() {
+  const int64_t before = std::exchange(entitlement_, described(*this).entitlement);
+  if (budget_.cap_ == 0) budget_.allowance_ += entitlement_ - before;
+  budget_.fit();
+}
+
+void MemoryBudget::set_cap(uint64_t pages) {
+  cap_ = static_cast<int64_t>(pages);
+  fit();
+  changed_.notify();
+}
+
+pb::MemoryBudgetStatus MemoryBudget::status(double stall_target) const {
+  int64_t entitled = 0;
+  int64_t granted = 0;
+  int64_t held = 0;
+  std::vector<MemoryShare> guests;
+  for (const Membership* member : members_) {
+    const MemoryShare share = described(*member);
+    entitled += share.entitlement;
+    granted += share.limit;
+    held += member->user_.held();
+    if (member->user_.is_guest()) guests.push_back(share);
+  }
+  const int64_t owed = std::max<int64_t>(granted - total(), 0);
+  pb::MemoryBudgetStatus status;
+  status.set_entitled_bytes(entitled * kPageSize);
+  status.set_cap_bytes(cap_ * kPageSize);
+  status.set_budget_bytes(total() * kPageSize);
+  status.set_owed_bytes(owed * kPageSize);
+  status.set_held_bytes(held * kPageSize);
+  status.set_spare_bytes(std::max<int64_t>(estimate_spare(guests, stall_target) - owed, 0) *
+                         kPageSize);
+  return status;
+}
+
+MemoryShare MemoryBudget::described(const Membership& member) {
+  MemoryShare share = member.share_;
+  member.user_.describe(share);
+  share.limit = member.user_.limit();
+  return share;
 }
 
 int64_t MemoryBudget::total() const {
-  int64_t entitled = 0;
-  int64_t brought = 0;
+  int64_t entitlements = 0;
+  int64_t minimums = 0;
   for (const Membership* member : members_) {
-    entitled += member->share_.entitlement;
-    brought += member->brought_;
+    const MemoryShare share = described(*member);
+    entitlements += share.entitlement;
+    minimums += share.minimum;
   }
-  return absentees_ > 0 ? std::min(entitled, brought) : entitled;
+  int64_t total = entitlements;
+  if (absentees_ > 0) {
+    // A borrower that returns before its lenders keeps its loans while they may be about to.
+    const bool is_early = loop_.now() < last_return_ + tuning::kLenderReturnTimeout;
+    total = is_early ? allowance_ : std::min(entitlements, allowance_);
+  }
+  return cap_ > 0 ? std::min(total, std::max(cap_, minimums)) : total;
 }
 
 std::vector<MemoryShare*> MemoryBudget::describe_all() {
+  if (absentees_ == 0) allowance_ = total();
   std::vector<MemoryShare*> shares;
   for (Membership* member : members_) {
-    member->user_.describe(member->share_);
-    member->share_.limit = member->user_.limit();
+    member->share_ = described(*member);
     shares.push_back(&member->share_);
   }
+  scale_entitlements(shares, total());
   return shares;
 }
 
@@ -69,14 +125,12 @@ void MemoryBudget::move_limits() {
 }
 
 Task<> MemoryBudget::balancing_loop() {
+  // The DRAM tier alone has nobody to share with.
+  const auto is_settled = [this](const Membership* member) {
+    return !member->user_.is_guest() && absentees_ == 0 && member->user_.limit() == total();
+  };
   for (;;) {
-    // The DRAM tier alone has nobody to share with.
-    const auto is_settled = [](const Membership* member) {
-      return member->user_.limit() == member->share_.entitlement;
-    };
-    while (members_.size() <= 1 && std::ranges::all_of(members_, is_settled)) {
-      co_await joined_.wait();
-    }
+    while (std::ranges::all_of(members_, is_settled)) co_await changed_.wait();
     const Time start = loop_.now();
     co_await loop_.sleep(tuning::kBalancingInterval);
     const std::vector<MemoryShare*> shares = describe_all();

@@ -64,6 +64,7 @@ void Cluster::add_host() {
                              .owner = OwnerId{id},
                              .secret = Bytes(32, static_cast<char>('a' + id)),
                              .dram_bytes = plan.dram_bytes,
+                             .sharing = plan.sharing,
                              .policy = plan.policy,
                              .overbook = id > 0 || plan.first_host_overbooks ? plan.overbook : 1,
                              .promotion_bytes_per_second = plan.promotion_bytes_per_second};
@@ -103,6 +104,7 @@ void Cluster::order_vm(Host& host, uint32_t pages, Activity activity, std::strin
   spec.set_quota_bytes(pages * kPageSize);
   GuestBehavior behavior = plan.behavior;
   behavior.activity = activity;
+  behavior.borrows = plan.sharing != Sharing::none;
   if (plan.first_host_needs_little && &host == &hosts.front()) behavior.fullness = 0.03;
   if (random.chance(plan.memory_guests)) {
     behavior.resident_pages = random.between(pages / 16, pages / 3);

@@ -20,9 +20,18 @@ struct GuestBehavior {
   double fullness = 1;          // The share of pages that a fill writes.
   double writes = 0.5;          // The share of accesses that change a page.
   Duration pause = 50ms;        // Between bursts.
-  uint32_t resident_pages = 0;  // A memory guest's limit; 0 for a guest with a swap disk.
+  uint32_t resident_pages = 0;  // A memory guest's entitlement; 0 for a guest with a swap disk.
+  bool borrows = false;         // Its host shares memory. Only then do the next three matter.
+  uint32_t min_pages = 0;
+  uint32_t max_pages = 0;
+  float weight = 0;
   // A thin disk is this many times larger, and its guest writes only pages that lie so far apart.
   uint32_t stride = 1;
+
+  uint32_t most_pages_held() const {
+    if (!borrows) return resident_pages;
+    return max_pages == 0 ? UINT32_MAX : std::max(max_pages, resident_pages);
+  }
 };
 
 // The pages of one burst: a scan, a crowd on a few pages, or a scatter over all.

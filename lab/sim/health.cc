@@ -39,6 +39,7 @@ void audit_host(Host& host, const Plan& plan) {
   host.max_charged_journal_bytes =
       std::max(host.max_charged_journal_bytes, status.charged_journal_bytes());
   audit_index(host, status, plan);
+  host.budget_audit.note_status(status.memory());
   expect_within(host.name(), "the DRAM tier's size", status.dram().used_bytes(), plan.dram_bytes);
   expect_within(host.name(), "the NVM's size", status.local().used_bytes(), plan.host_nvm_bytes);
   for (const pb::VmStatus& vm : status.vms()) {
@@ -68,6 +69,13 @@ std::string outage(Cluster& cluster) {
   for (Host& host : cluster.hosts) {
     if (!host.serving()) return host.name() + " does not serve: " + host.waiting_for();
     if (host.has_orders()) return host.name() + " has not done as its operator said";
+  }
+  return {};
+}
+
+std::string unpaid_memory(Cluster& cluster) {
+  for (Host& host : cluster.hosts) {
+    if (!host.budget_audit.is_within_budget()) return host.name() + " is over its memory budget";
   }
   return {};
 }
@@ -118,7 +126,8 @@ void audit_bounds(Cluster& cluster) {
 std::string health_problem(Cluster& cluster) {
   std::string found = outage(cluster);
   if (found.empty()) found = remains_of_retired_nodes(cluster);
-  return found.empty() ? missing_copies(cluster) : found;
+  if (found.empty()) found = missing_copies(cluster);
+  return found.empty() ? unpaid_memory(cluster) : found;
 }
 
 bool pool_is_full(Cluster& cluster) {

@@ -126,6 +126,13 @@ void Host::order_vm(pb::VmSpec spec, GuestBehavior behavior) {
   orders_.emplace_back(std::move(spec), behavior);
 }
 
+void Host::set_memory_cap(uint64_t bytes) {
+  spdlog::debug("fault: {} gets a memory cap of {} pages", name(), bytes / kPageSize);
+  budget_audit.check();
+  options_.memory_cap_bytes = bytes;
+  if (daemon_) daemon_->shard.set_memory_cap(bytes);
+}
+
 Task<> Host::carry_out_orders() {
   for (;; co_await daemon_->loop.sleep(100ms)) {
     for (const std::string& name : std::set(unwanted_)) co_await remove_vm(name);
@@ -157,6 +164,7 @@ Task<> Host::add_vm(pb::VmSpec spec, GuestBehavior behavior) {
   tenant.model.on_access = [this, vm = tenant.model.id()](PageNo page, Access access) {
     moves().on_access(vm, page, access);
   };
+  tenant.audit_memory = [this] { budget_audit.check(); };
   tenant.attach(daemon_->loop, opened);
 }
 

@@ -2,6 +2,7 @@
 // and removes them.
 #pragma once
 
+#include "sim/budget_audit.h"
 #include "sim/move_tracker.h"
 #include "sim/node.h"
 #include "sim/tenant.h"
@@ -17,6 +18,7 @@ class Host final : public Node {
   ~Host() override;
 
   uint32_t id() const { return host_of(options_.owner); }
+  uint64_t dram_tier_bytes() const { return daemon_ ? daemon_->shard.dram_tier_bytes() : 0; }
   Shard& shard() { return daemon_->shard; }  // While it is serving.
 
   MoveTracker& moves() { return daemon_->moves; }  // Likewise.
@@ -35,6 +37,8 @@ class Host final : public Node {
   void order_quota(const std::string& name, uint64_t pages) { quotas_[name] = pages; }
   bool has_orders() const { return !orders_.empty() || !unwanted_.empty() || !quotas_.empty(); }
 
+  void set_memory_cap(uint64_t bytes);  // It outlives the daemon.
+
   // Makes a duplicate daemon: pauses the running one and returns its computer, so that a successor
   // can start on a copy of its disk. When the old one is resumed, it overwrites and frees pages as
   // fast as it can.
@@ -43,6 +47,7 @@ class Host final : public Node {
   AllowedFailures allowed_failures;
   uint64_t max_charged_journal_bytes = 0;  // So far. A log outlasts the VMs that made it long.
   std::map<std::string, Tenant> tenants;
+  BudgetAudit budget_audit{*this};
 
  private:
   struct Daemon {

@@ -45,6 +45,7 @@ Result<> Memory::install(PageNo first, ByteView contents) {
     frame.is_protected = false;
     if (++resident_ > binding_limit_) violation("over the resident limit of {}", binding_limit_);
   }
+  audit();
   wake({first, count});
   return {};
 }
@@ -77,6 +78,7 @@ Bytes Memory::read(PageRange pages) const {
 }
 
 void Memory::discard(PageRange pages) {
+  audit();
   for (Frame& frame : frames(pages)) {
     if (std::exchange(frame.present, false)) --resident_;
     frame.content = kZeros;

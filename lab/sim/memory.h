@@ -44,6 +44,11 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   // A lower limit binds from the moment that the guest first comes within it.
   void set_resident_limit(uint32_t pages);
   const std::optional<Error>& stopped() const { return stopped_; }
+  uint32_t held_pages() const { return resident_; }
+
+  // Called whenever it holds the most that it will for a while: after an install, and before a
+  // discard.
+  std::function<void()> audit = [] {};
 
  private:
   struct Frame {

@@ -9,7 +9,7 @@ namespace tierswap::sim {
 MemoryGuest::MemoryGuest(World& world, Loop& daemon, uint32_t pages, GuestBehavior& behavior)
     : world_(world),
       behavior_(behavior),
-      memory_(std::make_shared<Memory>(world, daemon, pages, behavior.resident_pages,
+      memory_(std::make_shared<Memory>(world, daemon, pages, behavior.most_pages_held(),
                                        world.random().chance(0.8))),
       pages_(pages) {
   for (uint64_t i = world.random().between(1, 3); i > 0; --i) processors_.spawn(run(i == 1));

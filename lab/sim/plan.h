@@ -2,6 +2,7 @@
 // requests fill them.
 #pragma once
 
+#include "host/swap/memory_budget.h"
 #include "sim/guest_behavior.h"
 
 namespace tierswap::sim {
@@ -16,6 +17,7 @@ struct Plan {
   uint64_t host_nvm_bytes = kMiB;
   uint64_t pool_nvm_bytes = 2 * kMiB;
   std::string policy = "naive";
+  Sharing sharing = Sharing::none;
   double overbook = 1;               // Above 1 the pool can run out.
   bool first_host_overbooks = true;  // Otherwise only the others do.
   uint64_t promotion_bytes_per_second = 4 * kMiB;

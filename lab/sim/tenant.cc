@@ -30,29 +30,48 @@ bool Tenant::admits(uint64_t quota_pages, uint32_t resident_pages) const {
   return behavior.resident_pages == 0 || Pager::admit(spec, model.pages.size(), resident_pages);
 }
 
-void Tenant::set_resident_limit(uint32_t pages) {
+ResidentLimits Tenant::limits() const {
+  return {behavior.resident_pages, behavior.min_pages, behavior.max_pages, behavior.weight};
+}
+
+bool Tenant::is_counted() const {
+  return !guest_ || (front_ && front_->pager && front_->pager->status().maximum_bytes() > 0);
+}
+
+uint32_t Tenant::minimum_pages() {
+  if (!guest_) return 0;
+  if (is_counted()) stated_minimum_ = front_->pager->status().minimum_bytes() / kPageSize;
+  return stated_minimum_;
+}
+
+void Tenant::set_limits(ResidentLimits limits) {
+  const uint32_t pages = limits.entitlement;
   if (!front_ || !front_->pager || !admits(model.min_quota, pages)) return;
+  audit_memory();
   spdlog::debug("fault: {} may keep {} pages", model.spec.name(), pages);
   behavior.resident_pages = pages;
-  guest_->memory()->set_resident_limit(pages);
+  behavior.min_pages = limits.minimum;
+  behavior.max_pages = limits.maximum;
+  behavior.weight = limits.weight;
+  guest_->memory()->set_resident_limit(behavior.most_pages_held());
   apply_limits();
 }
 
 // Sometimes a new pager takes over instead, as when the guest attaches again.
 void Tenant::apply_limits() {
   if (!front_ || !front_->pager || guest_->memory()->stopped()) return;
-  if (world_.random().chance(0.7)) return front_->pager->set_limits({behavior.resident_pages});
+  if (world_.random().chance(0.7)) return front_->pager->set_limits(limits());
   front_->pager.emplace(front_->daemon, front_->space.memory_backend(), *guest_->memory(),
-                        ResidentLimits{behavior.resident_pages});
+                        limits());
 }
 
 Task<> Tenant::page_guests(Front& front) {
   for (;;) {
     if (!guest_) guest_.emplace(world_, front.daemon, model.pages.size(), behavior);
     const std::shared_ptr<Memory> memory = guest_->memory();
+    memory->audit = [this] { audit_memory(); };
     if (!memory->stopped()) {
-      front.pager.emplace(front.daemon, front.space.memory_backend(), *memory,
-                          ResidentLimits{behavior.resident_pages});
+      front.pager.emplace(front.daemon, front.space.memory_backend(), *memory, limits());
     }
     while (!memory->stopped() && !std::exchange(front.guest_exits, false)) {
       co_await front.daemon.sleep(100ms);
@@ -63,6 +82,7 @@ Task<> Tenant::page_guests(Front& front) {
       rare_path<"sim: a guest is stopped at a lost page">();
     }
     spdlog::debug("{} gets a new guest", model.spec.name());
+    audit_memory();
     front.pager.reset();
     guest_.reset();
     Scope release;

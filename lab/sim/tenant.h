@@ -26,11 +26,22 @@ class Tenant {
 
   // Whether a memory guest could go on under this quota. A disk always can.
   bool admits_quota(uint64_t pages) const { return admits(pages, behavior.resident_pages); }
-  // Does nothing unless a pager runs, and every quota that the VM may have allows the limit.
-  void set_resident_limit(uint32_t pages);
+  // Does nothing unless a pager runs, and every quota that the VM may have allows the entitlement.
+  void set_limits(ResidentLimits limits);
   // Tells the pager of a change to the resident limit or the quota.
   void apply_limits();
 
+  Memory& memory() { return *guest_->memory(); }  // While it has a memory guest.
+  // All are zero without a memory guest. The minimum is the last that a pager has stated.
+  uint32_t entitled_pages() const {
+    return guest_ ? std::min<uint32_t>(behavior.resident_pages, model.pages.size()) : 0;
+  }
+  uint32_t held_pages() const { return guest_ ? guest_->memory()->held_pages() : 0; }
+  uint32_t minimum_pages();
+  // Whether its memory guest, if it has one, is a member of the daemon's budget.
+  bool is_counted() const;
+
+  std::function<void()> audit_memory = [] {};  // See Memory::audit.
   VmModel model;
   GuestBehavior behavior;
 
@@ -45,10 +56,12 @@ class Tenant {
   };
 
   bool admits(uint64_t quota_pages, uint32_t resident_pages) const;
+  ResidentLimits limits() const;
   Task<> page_guests(Front& front);
 
   World& world_;
   std::optional<MemoryGuest> guest_;
+  uint32_t stated_minimum_ = 0;
   std::unique_ptr<Front> front_;
 };
 

@@ -52,6 +52,7 @@ Task<> replace_vm(Cluster& cluster);
 Task<> reuse_name(Cluster& cluster);
 Task<> change_quota(Cluster& cluster);
 Task<> change_resident_limit(Cluster& cluster);
+Task<> change_memory_cap(Cluster& cluster);
 Task<> replace_guest(Cluster& cluster);
 Task<> replace_pool_node(Cluster& cluster);
 Task<> restore_etcd(Cluster& cluster);

@@ -72,7 +72,18 @@ Task<> change_resident_limit(Cluster& cluster) {
   if (tenants.empty()) co_return;
   Tenant& tenant = *random.pick(tenants);
   const uint64_t size = tenant.model.pages.size();
-  tenant.set_resident_limit(random.between(size / 16, size / 2));
+  ResidentLimits limits{.entitlement = static_cast<uint32_t>(random.between(size / 16, size / 2))};
+  if (random.chance(0.3)) limits.minimum = random.below(limits.entitlement + 1);
+  if (random.chance(0.3)) limits.maximum = random.between(limits.entitlement, size);
+  if (random.chance(0.3)) limits.weight = random.one_of({0.1F, 10.0F});
+  tenant.set_limits(limits);
+}
+
+Task<> change_memory_cap(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  Host& host = random.pick(cluster.hosts);
+  host.set_memory_cap(random.chance(0.3) ? 0 : random.spread(64 * kKiB, 2 * kMiB));
+  co_return;
 }
 
 Task<> replace_guest(Cluster& cluster) {

@@ -27,6 +27,7 @@ FaultSchedule::FaultSchedule(Cluster& cluster) : cluster_(cluster) {
       {replace_pool_node, 1},
       {change_quota, 3},
       {change_resident_limit, 2},
+      {change_memory_cap, 1},
       {fail_reads, 2},
       {damage_block, 4},
       {damage_end_of_journal, 3},

@@ -23,7 +23,7 @@ TEST(ResidentLimit, AGuestThatHasShrunkWithinItNeverPassesItAgain) {
   // A slow daemon serves faults between a discard and its news.
   sim.cluster.hosts.front().computer().process.callback_cost = 50us;
   for (int round = 0; round < 2000; ++round) {
-    tenant.set_resident_limit(least + random.below(64));
+    tenant.set_limits({static_cast<uint32_t>(least + random.below(64))});
     sim.world.run_for(random.spread(5ms, 50ms));
   }
 }

@@ -1,0 +1,33 @@
+// Holds a simulated host to its memory budget, by counting the pages that its guests really hold.
+// The host owns it.
+//
+// A budget that has fallen takes time to reach. So the check is against a ceiling, which rises with
+// the budget at once, and falls to it as the daemon says that it has been repaid. The daemon's word
+// can only make the check stricter.
+#pragma once
+
+#include "format/status.pb.h"
+
+namespace tierswap::sim {
+
+class Host;
+
+class BudgetAudit {
+ public:
+  explicit BudgetAudit(Host& host) : host_(host) {}
+
+  // Ends the simulation if the host is above the ceiling. Also call it before the budget falls.
+  void check();
+  void note_status(const pb::MemoryBudgetStatus& status);
+  // It must be, once the cluster has healed.
+  bool is_within_budget() const { return held_pages() <= budget_pages(); }
+
+ private:
+  uint64_t budget_pages() const;
+  uint64_t held_pages() const;
+
+  Host& host_;
+  uint64_t ceiling_pages_ = 0;
+};
+
+}  // namespace tierswap::sim

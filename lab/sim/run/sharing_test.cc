@@ -1,0 +1,217 @@
+// The balancer's promises, on a simulated host with real pagers. Its budget is audited throughout.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/health.h"
+#include "sim/run/simulation.h"
+
+namespace tierswap::sim {
+namespace {
+
+constexpr uint32_t kPages = 2048;
+constexpr uint32_t kEntitlement = 1024;
+
+enum class Order : uint8_t { random, sequential };
+
+// Every guest has written all of its pages, and rests until it is told to read some.
+class SharedHost : public Simulation {
+ public:
+  explicit SharedHost(uint32_t guests, Sharing sharing = Sharing::all, uint32_t quota = kPages)
+      : Simulation(1, {.dram_bytes = 256 * kKiB,
+                       .host_nvm_bytes = 32 * kMiB,
+                       .pool_nvm_bytes = 16 * kMiB,
+                       .policy = "heat",
+                       .sharing = sharing}),
+        readers_(guests),
+        waited_(guests) {
+    spdlog::set_level(spdlog::level::critical);
+    host.computer().process.callback_cost = 1us;
+    host.computer().disk.read_latency = 20us;
+    host.computer().disk.write_latency = 200us;
+    for (Node* node : cluster.nodes()) node->start();
+    heal();
+    for (uint32_t i = 0; i < guests; ++i) {
+      pb::VmSpec spec;
+      spec.set_name(std::to_string(i));
+      spec.set_size_bytes(kPages * kPageSize);
+      spec.set_quota_bytes(quota * kPageSize);
+      host.order_vm(spec, {.dense = 0, .resident_pages = kEntitlement, .borrows = true});
+    }
+    heal();
+    fill();
+  }
+
+  Tenant& guest(uint32_t number) { return host.tenants.at(std::to_string(number)); }
+  uint32_t held(uint32_t number) { return guest(number).held_pages(); }
+  pb::MemoryBudgetStatus budget() { return host.shard().status().memory(); }
+
+  // The guest reads its first `pages`, with this pause between reads.
+  void read(uint32_t number, uint32_t pages, Duration pause, Order order = Order::random) {
+    readers_[number].emplace().spawn(read_loop(number, pages, pause, order));
+  }
+  void rest(uint32_t number) { readers_[number].reset(); }
+
+  void run_audited(Duration time) {
+    for (const Time end = world.now() + time; world.now() < end; world.run_for(100ms)) {
+      audit_bounds(cluster);
+    }
+  }
+  std::vector<double> stalls_over(Duration time) {
+    std::ranges::fill(waited_, 0s);
+    run_audited(time);
+    std::vector<double> stalls;
+    for (const Duration waited : waited_) stalls.push_back(seconds(waited) / seconds(time));
+    return stalls;
+  }
+
+  Host& host = cluster.hosts.front();
+
+ private:
+  Task<> read_loop(uint32_t number, uint32_t pages, Duration pause, Order order) {
+    for (uint64_t count = 0;; ++count) {
+      const PageNo page = order == Order::random ? world.random().below(pages) : count % pages;
+      const Time start = world.now();
+      co_await guest(number).memory().access(page, std::nullopt);
+      waited_[number] += world.now() - start;
+      co_await world.loop.sleep(pause);
+    }
+  }
+
+  std::vector<std::optional<Scope>> readers_;
+  std::vector<Duration> waited_;
+};
+
+TEST(Sharing, IdleGuestsLendUntilABusyOneFits) {
+  SharedHost sim(3);
+  sim.read(0, kPages, 1ms);
+  EXPECT_GT(sim.stalls_over(1s)[0], 0.01);
+  sim.run_audited(40s);
+  EXPECT_GT(sim.held(0), kPages * 0.98);
+  EXPECT_LT(sim.stalls_over(5s)[0], 0.001);
+}
+
+TEST(Sharing, GuestsBorrowOnlyFromTheDramTierIfTheHostSaysSo) {
+  SharedHost sim(2, Sharing::dram_tier);
+  sim.read(0, kPages, 1ms);
+  sim.run_audited(40s);
+  EXPECT_LE(sim.held(0), kEntitlement + 64);
+  EXPECT_GT(sim.held(1), kEntitlement * 0.8);
+}
+
+TEST(Sharing, AGuestThatWakesUpHasItsEntitlementBackWithinTwoSeconds) {
+  SharedHost sim(2);
+  sim.read(0, kPages, 1ms);
+  sim.run_audited(50s);
+  ASSERT_LT(sim.held(1), kEntitlement / 4);
+  sim.read(1, kPages, 1ms);
+  sim.run_audited(2s);
+  EXPECT_GT(sim.held(1), kEntitlement * 0.9);
+}
+
+TEST(Sharing, NeitherAScannerNorAHostileGuestTakesAWorkingSet) {
+  for (const Order order : {Order::sequential, Order::random}) {
+    SharedHost sim(2);
+    sim.guest(0).set_limits({.entitlement = kEntitlement, .weight = 100});
+    sim.read(0, kPages, 200us, order);
+    sim.read(1, 700, 1ms);
+    sim.run_audited(10s);
+    // With a fixed limit it would not stall at all.
+    for (int period = 0; period < 4; ++period) EXPECT_LT(sim.stalls_over(5s)[1], 0.005);
+    EXPECT_GT(sim.held(1), 650);
+    EXPECT_LT(sim.held(1), 850);
+  }
+}
+
+TEST(Sharing, MemoryDoesNotOscillateBetweenEqualGuests) {
+  SharedHost sim(3);
+  sim.read(0, kPages, 2ms);
+  sim.read(1, kPages, 2ms);
+  sim.run_audited(50s);
+  std::vector<uint32_t> held;
+  for (int second = 0; second < 30; ++second, sim.run_audited(1s)) held.push_back(sim.held(0));
+  const auto [least, most] = std::ranges::minmax(held);
+  EXPECT_LT(most - least, kEntitlement / 10);
+}
+
+TEST(Sharing, MemoryFollowsTheLoadFromOneGuestToAnother) {
+  SharedHost sim(3);
+  sim.read(0, kPages, 1ms);
+  sim.run_audited(50s);
+  sim.rest(0);
+  sim.read(1, kPages, 1ms);
+  sim.run_audited(20s);
+  EXPECT_GT(sim.held(1), kPages * 0.9);
+}
+
+TEST(Sharing, AMinimumAndAMaximumHold) {
+  SharedHost sim(3);
+  sim.guest(0).set_limits({.entitlement = kEntitlement, .maximum = 1800});
+  sim.guest(1).set_limits({.entitlement = kEntitlement, .minimum = 900});
+  sim.read(0, kPages, 1ms);
+  sim.run_audited(50s);
+  EXPECT_GT(sim.held(0), 1700);        // Its memory ends the simulation above the maximum.
+  EXPECT_GT(sim.held(1), 900 * 0.85);  // Some of its frames are vacant.
+  EXPECT_LT(sim.held(2), 500);
+}
+
+TEST(Sharing, TheHeavierOfTwoEqualGuestsGetsWhatIsLent) {
+  SharedHost sim(3);
+  sim.guest(1).set_limits({.entitlement = kEntitlement, .weight = 10});
+  sim.read(0, kPages, 2ms);
+  sim.read(1, kPages, 2ms);
+  sim.run_audited(50s);
+  EXPECT_GT(sim.held(1), sim.held(0) + kEntitlement / 2);
+  EXPECT_GT(sim.held(0), kEntitlement * 0.8);
+}
+
+TEST(Sharing, AGuestLendsNoMoreThanItsQuotaHasRoomFor) {
+  SharedHost sim(2, Sharing::all, 1400);
+  sim.read(0, kPages, 1ms);
+  sim.run_audited(50s);
+  EXPECT_GE(sim.held(1), kPages - 1400);
+  EXPECT_LT(sim.held(1), kPages - 1400 + 100);
+}
+
+TEST(Sharing, LoansSurviveARestartWithinTheBudget) {
+  SharedHost sim(2);
+  sim.read(0, kPages, 1ms);
+  sim.run_audited(50s);
+  sim.read(1, kPages, 100ms);
+  sim.host.kill();
+  sim.host.start();
+  sim.run_audited(3s);
+  EXPECT_GT(sim.held(0), kEntitlement * 1.5);
+}
+
+TEST(Sharing, ACapIsReachedSoonEvenFromAGuestThatHoldsAllOfItsMemory) {
+  SharedHost sim(3);
+  sim.read(0, kPages, 1ms);
+  sim.run_audited(50s);
+  sim.host.set_memory_cap(kEntitlement * kPageSize);
+  sim.run_audited(1s);
+  EXPECT_LE(sim.held(0) + sim.held(1) + sim.held(2), kEntitlement);
+  EXPECT_EQ(sim.budget().owed_bytes(), 0);
+  sim.host.set_memory_cap(0);
+  sim.run_audited(20s);
+  EXPECT_GT(sim.held(0), kPages * 0.9);
+}
+
+TEST(Sharing, TheSpareMemoryCanBeTakenWithinTheStallTarget) {
+  SharedHost sim(3);
+  sim.read(0, 900, 1ms);
+  sim.read(1, kPages, 50ms);
+  sim.run_audited(10s);
+  const pb::MemoryBudgetStatus before = sim.budget();
+  EXPECT_GT(before.spare_bytes(), kEntitlement / 2 * kPageSize);
+  sim.host.set_memory_cap(before.budget_bytes() - before.spare_bytes());
+  sim.run_audited(10s);
+  const std::vector<double> stalls = sim.stalls_over(10s);
+  EXPECT_LT((stalls[0] + stalls[1] + stalls[2]) / 3, 0.01);
+
+  for (uint32_t number = 0; number < 3; ++number) sim.read(number, kPages, 1ms);
+  sim.run_audited(5s);
+  EXPECT_EQ(sim.budget().spare_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace tierswap::sim

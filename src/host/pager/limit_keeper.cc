@@ -76,9 +76,7 @@ void LimitKeeper::measure(MemoryShare& share, Duration elapsed) {
   share.unmet = static_cast<int64_t>(growth * seconds(tuning::kGrowthHorizon)) - frames_to_spare();
   share.swaps = frames_.limit() < frames_.pages() && space_.used_pages() > 0;
   share.stall = reading_.stall;
-  // The average frame's worth, in place of the next frame's. Making it equal for all guests gives
-  // the host about one eviction age.
-  share.gain = reading_.stall / static_cast<double>(held() + 1);
+  share.gain = reading_.gain;
   share.harm = reading_.harm;
   prepage(prepaging, elapsed);
 }

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "bench/local/benchmark.h"
+#include "bench/local/pool_intake.h"
 #include "bench/parts/merge.h"
 #include "bench/parts/part.h"
 #include "bench/primitives.h"
@@ -115,7 +116,7 @@ Result<> init_for_scenario(const std::string& file, const Variation& variation,
   return init_cluster(options, plan);
 }
 
-const CLI::App& add_init_command(CLI::App& bench) {
+void add_init_command(CLI::App& bench) {
   CLI::App& command =
       add_command(bench, "init", "Like `tierswap init`, with the nodes sized for a scenario",
                   "tierswap bench init workloads/demo.toml --dir ./cluster --etcd 10.0.0.1 \\\n"
@@ -127,7 +128,27 @@ const CLI::App& add_init_command(CLI::App& bench) {
   add_variation_options(command, *variation);
   add_init_options(command, *options);
   on_run(command, [=] { return init_for_scenario(*scenario, *variation, *options); });
-  return command;
+}
+
+void add_intake_command(CLI::App& bench) {
+  CLI::App& command = add_command(bench, "intake", "Measure how much pool nodes can store a second",
+                                  "tierswap bench intake --threads 4");
+  const auto options = std::make_shared<IntakeOptions>();
+  add_number_option(command, "--nodes", options->nodes, {2, 20}, "Pool nodes, all on one disk");
+  add_number_option(command, "--threads", options->threads, {0, 64},
+                    "Of each node; 0 for its default");
+  add_number_option(command, "--senders", options->senders, {1, 32}, "Threads that act as hosts");
+  add_size_option(command, "--segment", options->segment_bytes, "The size of each segment");
+  add_number_option(command, "--seconds", options->seconds, {1, 600}, "How long to send");
+  command.add_flag("--direct", options->direct, "Let the nodes bypass the page cache");
+  command.add_option("--dir", options->directory, "Put the data under this folder")
+      ->type_name("DIR");
+  on_run(command, [options]() -> Result<> {
+    const Result<std::string> report = measure_pool_intake(*options);
+    if (!report) return fail(report);
+    fmt::print("{}", *report);
+    return {};
+  });
 }
 
 void add_part_options(CLI::App& command, Arguments& arguments) {
@@ -183,8 +204,11 @@ const Command kBench([](CLI::App& program) {
       ->type_name("DIR");
   command.add_flag("--keep", arguments->options.keep_data, "Leave the data and the nodes' logs");
   add_part_options(command, *arguments);
-  const CLI::App& init = add_init_command(command);
-  on_run(command, [arguments, &init] { return init.parsed() ? Result<>() : bench(*arguments); });
+  add_init_command(command);
+  add_intake_command(command);
+  on_run(command, [arguments, &command] {
+    return command.get_subcommands().empty() ? bench(*arguments) : Result<>();
+  });
 });
 
 }  // namespace

@@ -49,7 +49,7 @@ struct SimulatedNetwork : testing::Test {
       accepted->start({[&](const Bytes& message) { heard.push_back(message); },
                        [&] { heard.emplace_back("closed"); }});
     });
-    connected = *world.run(client.port.connect("there"));
+    connected = *world.run(client.port.connect("there", Traffic::urgent));
   }
 
   World world;
@@ -88,7 +88,8 @@ TEST_F(SimulatedNetwork, APowerLossIsNoticedOnlyBySending) {
 
 TEST_F(SimulatedNetwork, APausedListenerIsSilent) {
   server.process.pause();
-  EXPECT_TRUE(failed_with(world.run(client.port.connect("there")), Code::unreachable));
+  EXPECT_TRUE(
+      failed_with(world.run(client.port.connect("there", Traffic::urgent)), Code::unreachable));
 }
 
 TEST(SimulatedEtcd, AnUnansweredChangeMayStillBeMade) {

@@ -33,7 +33,8 @@ Result<std::unique_ptr<Listener>> Port::listen(const std::string& address, Accep
   return std::make_unique<StopListening>([this, address] { fabric_.listening_.erase(address); });
 }
 
-Future<Result<std::unique_ptr<Connection>>> Port::connect(const std::string& address) {
+Future<Result<std::unique_ptr<Connection>>> Port::connect(const std::string& address,
+                                                          Traffic /*traffic*/) {
   const Connected connected;
   const Time now = process_.now();
   process_.at(now + kConnectTimeout,

@@ -51,7 +51,8 @@ class Port final : public Network {
   ~Port() override;
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address, Acceptor acceptor) override;
-  Future<Result<std::unique_ptr<Connection>>> connect(const std::string& address) override;
+  Future<Result<std::unique_ptr<Connection>>> connect(const std::string& address,
+                                                      Traffic traffic) override;
 
   const std::string& name() const { return process_.name(); }
   size_t connections() { return live_sockets().size(); }

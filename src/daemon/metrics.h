@@ -26,6 +26,13 @@ class MetricSet {
   void histogram(const std::string& name, const char* help, const Labels& labels,
                  const pb::Histogram& encoded);
 
+  // Adds a gauge for one of the process's event loops; see LinuxLoop::longest_turn().
+  void loop_turn(const std::string& loop, Duration longest) {
+    number("loop_longest_turn_seconds",
+           "The longest that the event loop kept new requests waiting, in the last 1 to 2 minutes.",
+           {{"loop", loop}}, seconds(longest));
+  }
+
   // Adds the gauge "serving", which is 1 if `problem` is empty, and renders the set.
   HealthReport report(std::string problem);
 

@@ -38,8 +38,8 @@ MachineId this_machine(const StorageConfig& config) {
 }
 
 Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& config,
-                                      const std::string& node_name) {
-  auto network = make_tls_network(loop, config.tls);
+                                      const std::string& node_name, size_t io_threads) {
+  auto network = make_tls_network(loop, config.tls, {.io_threads = io_threads});
   if (!network) return fail(network);
   auto etcd = EtcdGateway::make(loop, config.node_etcd_options(node_name));
   if (!etcd) return fail(etcd);

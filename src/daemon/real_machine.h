@@ -20,7 +20,7 @@ class RealMachine {
  public:
   // It blocks while it creates a new NVM file.
   static Result<RealMachine> open(LinuxLoop& loop, const StorageConfig& config,
-                                  const std::string& node_name);
+                                  const std::string& node_name, size_t io_threads);
 
   Machine machine() const { return {*loop_, *nvm_, *rollback_marker_, *network_, *etcd_}; }
 

@@ -41,6 +41,9 @@ class Listener {
   virtual ~Listener() = default;
 };
 
+// Guests wait for urgent traffic, so both ends keep it ahead of bulk traffic.
+enum class Traffic : uint8_t { urgent, bulk };
+
 class Network {
  public:
   using Acceptor = std::function<void(std::unique_ptr<Connection>)>;
@@ -51,7 +54,8 @@ class Network {
                                                    Acceptor acceptor) = 0;
 
   // Gives up by itself, within about half a second if the address is silent.
-  virtual Future<Result<std::unique_ptr<Connection>>> connect(const std::string& address) = 0;
+  virtual Future<Result<std::unique_ptr<Connection>>> connect(const std::string& address,
+                                                              Traffic traffic) = 0;
 };
 
 }  // namespace tierswap

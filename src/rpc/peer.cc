@@ -46,11 +46,12 @@ Result<> outcome(const pb::Reply& reply) {
 }
 
 Peer::Peer(Loop& loop, Network& network, std::string name, std::string address,
-           std::function<void()> on_change)
+           std::function<void()> on_change, Traffic traffic)
     : loop_(loop),
       network_(network),
       name_(std::move(name)),
       address_(std::move(address)),
+      traffic_(traffic),
       on_change_(std::move(on_change)),
       reconnect_(loop, tuning::kReconnectRetry),
       ping_timeout_(tuning::kMinPingTimeout, tuning::kMaxPingTimeout),
@@ -120,7 +121,7 @@ Task<> Peer::monitor_connection() {
 
 Task<> Peer::connect() {
   if (responsive()) co_return;
-  auto connected = co_await network_.connect(address_);
+  auto connected = co_await network_.connect(address_, traffic_);
   if (responsive()) co_return;
   if (connected && (*connected)->peer() != name_) {
     connected = fail(Code::invalid, "the certificate there names " + (*connected)->peer());

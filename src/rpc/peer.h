@@ -26,7 +26,7 @@ class Peer {
   // `name` is what the node's certificate must say. `on_change` is called from the loop whenever
   // responsive() or connections() has changed.
   Peer(Loop& loop, Network& network, std::string name, std::string address,
-       std::function<void()> on_change = {});
+       std::function<void()> on_change = {}, Traffic traffic = Traffic::urgent);
   ~Peer();
 
   // Sends at once, or as soon as the next attempt to connect succeeds. No answer in time, a failed
@@ -71,6 +71,7 @@ class Peer {
   Network& network_;
   const std::string name_;
   const std::string address_;
+  const Traffic traffic_;
   const std::function<void()> on_change_;
 
   std::unique_ptr<Connection> connection_;

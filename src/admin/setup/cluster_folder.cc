@@ -48,6 +48,7 @@ PoolNodeConfig pool_node_config(const ClusterPlan& plan) {
   PoolNodeConfig config;
   apply_nvm_plan(plan, config);
   config.nvm = plan.pool_node_nvm;
+  config.threads = plan.pool_node_threads;
   return config;
 }
 

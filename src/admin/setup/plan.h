@@ -20,6 +20,7 @@ struct ClusterPlan {
   Duration nvm_read_latency = 10us;
   Duration nvm_write_latency = 20us;
   bool nvm_direct = false;
+  uint32_t pool_node_threads = 0;
 
   // Empty: the host's defaults.
   std::string policy;

@@ -41,8 +41,12 @@ ShardOptions shard_options(const HostConfig& config, const Bytes& secret, HostMa
           .overbook = config.overbook};
 }
 
-Task<HealthReport> report_health(HostControl& control, const KeyUpdater& keys, bool each_vm) {
-  co_return health_report(co_await control.status(), each_vm, keys.metrics());
+Task<HealthReport> report_health(const LinuxLoop& loop, const ShardThread& shard,
+                                 HostControl& control, const KeyUpdater& keys, bool each_vm) {
+  MetricSet metrics = keys.metrics();
+  metrics.loop_turn("control", loop.longest_turn());
+  metrics.loop_turn("shard", shard.longest_turn());
+  co_return health_report(co_await control.status(), each_vm, std::move(metrics));
 }
 
 Task<> announce_when_serving(const ShardThread& shard, std::string name) {
@@ -76,13 +80,14 @@ Result<> run_host(const HostConfig& config, bool take_over) {
   HostControl control(loop, config, registration, shard);
   HostApi api(config.id, control);
   HttpsServer api_server(loop, std::bind_front(&HostApi::handle, &api));
-  const auto network =
-      make_tls_network(loop, config.tls, std::bind_front(&HttpsServer::accept, &api_server));
+  const auto network = make_tls_network(
+      loop, config.tls, {.accept_http = std::bind_front(&HttpsServer::accept, &api_server)});
   if (!network) return fail(network);
   Server server(loop, **network, std::bind_front(&HostControl::handle, &control));
   if (Result<> listening = server.listen(config.listen); !listening) return listening;
-  const auto metrics_server = MetricsServer::open(
-      loop, config.metrics, [&] { return report_health(control, keys, config.vm_metrics); });
+  const auto metrics_server = MetricsServer::open(loop, config.metrics, [&] {
+    return report_health(loop, shard, control, keys, config.vm_metrics);
+  });
   if (!metrics_server) return fail(metrics_server);
   auto launch_socket = listen_for_launches(loop, config.socket_folder(), *guests);
   if (!launch_socket) return fail(launch_socket);

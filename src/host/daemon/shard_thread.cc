@@ -5,6 +5,7 @@
 #include "base/size.h"
 #include "daemon/real_machine.h"
 #include "host/daemon/tuning.h"
+#include "io/linux/cores.h"
 #include "registry/names.h"
 
 namespace tierswap {
@@ -16,6 +17,9 @@ pb::ShardStatus busy_status() {
   return status;
 }
 
+// One thread can send all that a host ever uploads. With a single core it would only add switches.
+size_t io_threads() { return allowed_cores() >= 2 ? 1 : 0; }
+
 }  // namespace
 
 ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, GuestGroup guests)
@@ -23,7 +27,7 @@ ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, GuestGrou
 
 // Nothing posted to the loop runs before the shard exists.
 void ShardThread::run(ShardOptions options) {
-  const auto real = RealMachine::open(loop_, config_, host_name(config_.id));
+  const auto real = RealMachine::open(loop_, config_, host_name(config_.id), io_threads());
   if (!real) {
     std::ignore = loop_.halt(real.error().message);
     return;

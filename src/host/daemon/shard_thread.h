@@ -21,6 +21,7 @@ class ShardThread {
 
   // Answers soon even if the thread is stuck.
   Task<pb::ShardStatus> status();
+  Duration longest_turn() const { return loop_.longest_turn(); }
 
   Future<Result<pb::VmSockets>> add_vm(pb::VmSpec spec);
   // `stored_bytes` is what the VM has swapped out, for the messages.

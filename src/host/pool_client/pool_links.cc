@@ -27,7 +27,8 @@ PoolLink::PoolLink(Machine machine, const pb::PoolMember& node,
                    const std::function<void()>& on_change)
     : member(node),
       reads(machine.loop, machine.network, node_name(id()), node.address(), on_change),
-      writes(machine.loop, machine.network, node_name(id()), node.address(), on_change) {}
+      writes(machine.loop, machine.network, node_name(id()), node.address(), on_change,
+             Traffic::bulk) {}
 
 PoolLinks::PoolLinks(Machine machine, Index& index, IndexWriter& index_writer, OwnerId owner,
                      Epoch epoch, std::function<void(Epoch)> on_fenced)

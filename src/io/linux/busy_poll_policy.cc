@@ -1,9 +1,11 @@
 #include "io/linux/busy_poll_policy.h"
 
-#include <sys/sysinfo.h>
+#include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
+#include <sstream>
 
 #include "io/linux/cores.h"
 #include "io/linux/tuning.h"
@@ -20,13 +22,22 @@ double usable_cores() {
   return limited ? std::min(cores, quota / period) : cores;
 }
 
-// The count of runnable threads would be simpler, but includes many that have just gone to sleep.
+// Only the cores that this thread may use count. The number of runnable threads would be simpler,
+// but includes many that have just gone to sleep.
 Duration idle_time() {
-  static const auto cores = static_cast<double>(::get_nprocs());
-  double up = 0;
-  double idle = 0;
-  std::ifstream("/proc/uptime") >> up >> idle;
-  return std::chrono::round<Duration>(std::chrono::duration<double>(idle / cores));
+  cpu_set_t allowed{};
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  std::ifstream stat("/proc/stat");
+  int64_t ticks = 0;
+  // After the line of totals, each core has one: "cpu7 user nice system idle iowait ...".
+  std::string line;
+  for (std::getline(stat, line); std::getline(stat, line) && line.starts_with("cpu");) {
+    std::istringstream fields(line.substr(3));
+    int64_t core = 0, busy = 0, idle = 0, io_wait = 0;  // NOLINT(readability-isolate-declaration)
+    fields >> core >> busy >> busy >> busy >> idle >> io_wait;
+    if (CPU_ISSET(core, &allowed)) ticks += idle + io_wait;
+  }
+  return Duration(1s) / ::sysconf(_SC_CLK_TCK) * ticks / CPU_COUNT(&allowed);
 }
 
 }  // namespace

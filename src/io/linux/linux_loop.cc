@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "io/linux/busy_poll_policy.h"
+#include "io/linux/longest_turn.h"
 #include "io/linux/thread_pool.h"
 #include "io/linux/tuning.h"
 
@@ -20,6 +21,12 @@ namespace tierswap {
 namespace {
 
 namespace asio = boost::asio;
+
+Duration thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
 
 }  // namespace
 
@@ -35,18 +42,28 @@ struct LinuxLoop::State {
   // Timers are checked between callbacks, so one is late by at most one callback. While requests
   // from guests are expected, I/O is polled between callbacks too.
   void turn() {
+    Time began = std::chrono::steady_clock::now();
     const size_t ready = posted.size();
     for (int i = 0; i < tuning::kIoHandlersPerTurn && context.poll_one() > 0; ++i) fire_timers();
-    const bool polls_between_callbacks =
-        ready > 1 && busy_poll.expects_requests(std::chrono::steady_clock::now());
+    const bool polls_between_callbacks = busy_poll.expects_requests(began);
     for (size_t i = 0; i < ready; ++i) {
-      if (polls_between_callbacks && i > 0) context.poll_one();
+      if (polls_between_callbacks && i > 0) {
+        began = end_turn(began);
+        context.poll_one();
+      }
       Callback callback = std::move(posted.front());
       posted.pop_front();
       callback();
       fire_timers();
     }
     fire_timers();
+    end_turn(began);
+  }
+
+  Time end_turn(Time began) {
+    const Time now = std::chrono::steady_clock::now();
+    longest_turn.record(now, now - began);
+    return now;
   }
 
   // The alarm is only ever brought forward. Most timers are cancelled, and waking once for nothing
@@ -59,7 +76,10 @@ struct LinuxLoop::State {
         if (!cancelled) alarm_due = kNever;
       });
     }
+    // Asio does not say when the sleep ended, so the handler that ends it is timed in CPU time.
+    const Duration before = thread_cpu_time();
     context.run_one();
+    longest_turn.record(std::chrono::steady_clock::now(), thread_cpu_time() - before);
   }
 
   asio::io_context context{1};
@@ -71,6 +91,7 @@ struct LinuxLoop::State {
   std::deque<Callback> posted;
   std::vector<uint64_t> random_numbers;
   BusyPollPolicy busy_poll;
+  LongestTurn longest_turn;
   bool stopped = false;
   size_t worker_count = 0;
   std::optional<ThreadPool> workers;
@@ -110,6 +131,8 @@ void LinuxLoop::post_from_any_thread(Callback callback) {
 void LinuxLoop::expect_requests() { state_->busy_poll.on_request(now()); }
 
 bool LinuxLoop::is_polling() { return state_->busy_poll.should_poll(now()); }
+
+Duration LinuxLoop::longest_turn() const { return state_->longest_turn.recent(now()); }
 
 asio::io_context& LinuxLoop::context() { return state_->context; }
 

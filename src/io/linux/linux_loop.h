@@ -44,6 +44,10 @@ class LinuxLoop final : public Loop {
   // Whether it is busy polling for such requests, which it does only while cores are idle.
   bool is_polling();
 
+  // The longest that it has gone without looking for I/O, in the last minute or two. Any thread may
+  // ask.
+  Duration longest_turn() const;
+
   // For other Linux-side code. Only this loop may run it.
   boost::asio::io_context& context();
 

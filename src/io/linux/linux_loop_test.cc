@@ -9,6 +9,8 @@
 #include "io/linux/fd.h"
 #include "io/linux/watch.h"
 
+#include "io/linux/longest_turn.h"
+
 namespace tierswap {
 namespace {
 
@@ -76,6 +78,24 @@ TEST(LinuxLoop, IsStoppedFromAnotherThread) {
   LinuxLoop loop;
   const std::jthread stopper([&] { loop.stop(); });
   loop.run();
+}
+
+TEST(LongestTurn, IsThatOfTheSlowestCallback) {
+  LinuxLoop loop;
+  loop.post([] { std::this_thread::sleep_for(30ms); });
+  loop.run(loop.sleep(1ms));
+  EXPECT_GE(loop.longest_turn(), 30ms);
+}
+
+TEST(LongestTurn, IsForgottenAfterTwoWindows) {
+  LongestTurn turns;
+  const Time start(1h);
+  turns.record(start, 5ms);
+  turns.record(start + 1s, 2ms);
+  turns.record(start + tuning::kLongestTurnWindow, 1ms);
+  EXPECT_EQ(turns.recent(start + tuning::kLongestTurnWindow), 5ms);
+  EXPECT_EQ(turns.recent(start + 2 * tuning::kLongestTurnWindow), 1ms);
+  EXPECT_EQ(turns.recent(start + 3 * tuning::kLongestTurnWindow), 0ms);
 }
 
 }  // namespace

@@ -21,10 +21,12 @@ using Length = boost::endian::big_uint32_buf_t;
 
 constexpr uint64_t kRecordBytes = 16 * kKiB;  // The most that TLS carries at once.
 
+}  // namespace
+
 // The part of a connection that lives until its last handler has run.
-class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
+class TlsConnection::State : public std::enable_shared_from_this<State> {
  public:
-  ConnectionState(TlsStream stream, Framing framing, std::shared_ptr<TlsKeys> keys)
+  State(TlsStream stream, Framing framing, std::shared_ptr<TlsKeys> keys)
       : stream_(std::move(stream)), framing_(framing), keys_(std::move(keys)) {}
 
   Certificate peer() { return Certificate(SSL_get0_peer_certificate(stream_.session())); }
@@ -45,6 +47,13 @@ class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
     enqueue(Bytes(reinterpret_cast<const char*>(length.data()), header_bytes));
     enqueue(std::move(message));
     if (!sending_) write();
+  }
+
+  void pause() { paused_ = true; }
+
+  void resume() {
+    paused_ = false;
+    if (std::exchange(awaits_resume_, false)) read({});
   }
 
   void abandon() {
@@ -96,6 +105,8 @@ class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
 
   void read(error_code error) {
     if (!error && !keys_->has_revoked_peer(stream_.session()) && take_records()) {
+      awaits_resume_ = paused_;
+      if (paused_) return;
       return stream_.receive([self = shared_from_this()](error_code end) { self->read(end); });
     }
     disconnect();
@@ -145,6 +156,8 @@ class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
   std::shared_ptr<TlsKeys> keys_;
   Connection::Callbacks callbacks_;
   bool abandoned_ = false;
+  bool paused_ = false;
+  bool awaits_resume_ = false;  // No read is in progress.
 
   Bytes header_;
   Bytes message_;
@@ -155,33 +168,28 @@ class ConnectionState : public std::enable_shared_from_this<ConnectionState> {
   uint64_t unsent_bytes_ = 0;
 };
 
-class TlsConnection final : public Connection {
- public:
-  TlsConnection(std::shared_ptr<ConnectionState> state, std::string peer)
-      : state_(std::move(state)), peer_(std::move(peer)) {}
-  ~TlsConnection() override { state_->abandon(); }
+TlsConnection::TlsConnection(TlsStream stream, Framing framing, std::shared_ptr<TlsKeys> keys,
+                             std::string peer)
+    : state_(std::make_shared<State>(std::move(stream), framing, std::move(keys))),
+      peer_(std::move(peer)) {}
 
-  const std::string& peer() const override { return peer_; }
-  std::optional<std::chrono::sys_seconds> peer_expiry() const override {
-    return state_->peer().expiry();
-  }
-  void start(Callbacks callbacks) override { state_->start(std::move(callbacks)); }
-  void send(Bytes message) override { state_->send(std::move(message)); }
+TlsConnection::~TlsConnection() { state_->abandon(); }
 
- private:
-  std::shared_ptr<ConnectionState> state_;
-  std::string peer_;
-};
+std::optional<std::chrono::sys_seconds> TlsConnection::peer_expiry() const {
+  return state_->peer().expiry();
+}
 
-}  // namespace
+void TlsConnection::start(Callbacks callbacks) { state_->start(std::move(callbacks)); }
+void TlsConnection::send(Bytes message) { state_->send(std::move(message)); }
+void TlsConnection::pause() { state_->pause(); }
+void TlsConnection::resume() { state_->resume(); }
 
 Result<std::unique_ptr<Connection>> make_tls_connection(TlsStream stream, Framing framing,
                                                         std::shared_ptr<TlsKeys> keys) {
   Result<std::string> peer = certified_peer(stream.session(), *keys);
   if (!peer) return fail(peer);
-  return std::make_unique<TlsConnection>(
-      std::make_shared<ConnectionState>(std::move(stream), framing, std::move(keys)),
-      std::move(*peer));
+  return std::make_unique<TlsConnection>(std::move(stream), framing, std::move(keys),
+                                         std::move(*peer));
 }
 
 }  // namespace tierswap

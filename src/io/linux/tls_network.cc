@@ -1,11 +1,13 @@
 #include "io/linux/tls_network.h"
 
+#include <linux/pkt_sched.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/io_context.hpp>
 #include <map>
 
 #include "base/address.h"
+#include "io/linux/io_threads.h"
 #include "io/linux/listening_socket.h"
 #include "io/linux/tls_connection.h"
 #include "io/linux/tls_context.h"
@@ -30,18 +32,36 @@ Result<Fd> listen_on(const Tcp::endpoint& endpoint, const std::string& address) 
   return socket;
 }
 
-Connected node_connection(Result<TlsStream> stream, std::shared_ptr<TlsKeys> keys) {
+// A caller asks for bulk service by this server name. A node that does not know it ignores it.
+constexpr const char* kBulkServerName = "bulk";
+
+bool is_bulk(const SSL* session) {
+  const char* name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
+  return name != nullptr && std::string_view(name) == kBulkServerName;
+}
+
+Connected node_connection(Result<TlsStream> stream, std::shared_ptr<TlsKeys> keys,
+                          IoThreads& threads) {
   if (!stream) return fail(stream);
   if (const Result<> shared = check_protocol(stream->session()); !shared) return fail(shared);
+  if (!is_bulk(stream->session())) {
+    // The kernel's queues then send its packets before those of bulk connections.
+    const int priority = TC_PRIO_INTERACTIVE;
+    ::setsockopt(stream->socket().native_handle(), SOL_SOCKET, SO_PRIORITY, &priority,
+                 sizeof priority);
+  } else if (!threads.empty()) {
+    return threads.adopt(std::move(*stream), *keys);
+  }
   return make_tls_connection(std::move(*stream), Framing::messages, std::move(keys));
 }
 
 class TlsListener final : public Listener {
  public:
-  TlsListener(LinuxLoop& loop, std::shared_ptr<TlsKeys> keys, Fd socket, Tcp protocol,
-              Network::Acceptor acceptor, Network::Acceptor accept_http)
+  TlsListener(LinuxLoop& loop, std::shared_ptr<TlsKeys> keys, IoThreads threads, Fd socket,
+              Tcp protocol, Network::Acceptor acceptor, Network::Acceptor accept_http)
       : loop_(loop),
         keys_(std::move(keys)),
+        threads_(std::move(threads)),
         protocol_(protocol),
         acceptor_(std::make_shared<Network::Acceptor>(std::move(acceptor))),
         accept_http_(std::move(accept_http)),
@@ -79,7 +99,7 @@ class TlsListener final : public Listener {
   void hand_over(Result<TlsStream> stream, const Network::Acceptor& accept_node) {
     const bool is_http = stream && accept_http_ && !check_protocol(stream->session());
     Connected connected = is_http ? make_tls_connection(std::move(*stream), Framing::none, keys_)
-                                  : node_connection(std::move(stream), keys_);
+                                  : node_connection(std::move(stream), keys_, threads_);
     if (!connected) return log_refusal(connected.error());
     (is_http ? accept_http_ : accept_node)(std::move(*connected));
   }
@@ -92,6 +112,7 @@ class TlsListener final : public Listener {
 
   LinuxLoop& loop_;
   std::shared_ptr<TlsKeys> keys_;
+  IoThreads threads_;
   Tcp protocol_;
   std::shared_ptr<Network::Acceptor>
       acceptor_;  // Its expiry tells a handshake that the listener is gone.
@@ -104,8 +125,12 @@ class TlsListener final : public Listener {
 
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(LinuxLoop& loop, std::shared_ptr<TlsKeys> keys, Acceptor accept_http)
-      : loop_(loop), keys_(std::move(keys)), accept_http_(std::move(accept_http)) {}
+  TlsNetwork(LinuxLoop& loop, std::shared_ptr<TlsKeys> keys, IoThreads threads,
+             Acceptor accept_http)
+      : loop_(loop),
+        keys_(std::move(keys)),
+        threads_(std::move(threads)),
+        accept_http_(std::move(accept_http)) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address, Acceptor acceptor) override {
     const Result<Address> parts = parse_address(address);
@@ -118,21 +143,22 @@ class TlsNetwork final : public Network {
     const Tcp::endpoint endpoint = *found.begin();
     Result<Fd> socket = listen_on(endpoint, address);
     if (!socket) return fail(socket);
-    return std::make_unique<TlsListener>(loop_, keys_, std::move(*socket), endpoint.protocol(),
-                                         std::move(acceptor), accept_http_);
+    return std::make_unique<TlsListener>(loop_, keys_, threads_, std::move(*socket),
+                                         endpoint.protocol(), std::move(acceptor), accept_http_);
   }
 
-  Future<Connected> connect(const std::string& address) override {
+  Future<Connected> connect(const std::string& address, Traffic traffic) override {
     const Promise<Connected> promise;
-    const auto answer = [promise, address, keys = keys_](Result<TlsStream> stream) {
-      Connected connected = node_connection(std::move(stream), keys);
+    auto answer = [promise, address, keys = keys_,
+                   threads = threads_](Result<TlsStream> stream) mutable {
+      Connected connected = node_connection(std::move(stream), keys, threads);
       if (!connected) connected.error().message.insert(0, "cannot reach " + address + ": ");
       promise.set(std::move(connected));
     };
     if (const Result<Address> parts = parse_address(address)) {
-      std::make_shared<TlsHandshake>(
-          TlsStream(Tcp::socket(loop_.context()), keys_->context().native_handle()), answer)
-          ->dial(*parts);
+      TlsStream stream(Tcp::socket(loop_.context()), keys_->context().native_handle());
+      if (traffic == Traffic::bulk) SSL_set_tlsext_host_name(stream.session(), kBulkServerName);
+      std::make_shared<TlsHandshake>(std::move(stream), std::move(answer))->dial(*parts);
     } else {
       promise.set(fail(parts));
     }
@@ -142,20 +168,25 @@ class TlsNetwork final : public Network {
  private:
   LinuxLoop& loop_;
   std::shared_ptr<TlsKeys> keys_;
+  IoThreads threads_;
   Acceptor accept_http_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Network>> make_tls_network(LinuxLoop& loop, const TlsFiles& files,
-                                                  Network::Acceptor accept_http) {
-  auto keys = TlsKeys::load(files, [serves_http = bool(accept_http)](const TlsFiles& changed) {
-    Result<asio::ssl::context> context = make_tls_context(changed);
-    if (context && serves_http) allow_http(context->native_handle());
-    return context;
-  });
+                                                  TlsNetworkOptions options) {
+  auto keys =
+      TlsKeys::load(files, [serves_http = bool(options.accept_http)](const TlsFiles& changed) {
+        Result<asio::ssl::context> context = make_tls_context(changed);
+        if (context && serves_http) allow_http(context->native_handle());
+        return context;
+      });
   if (!keys) return fail(keys);
-  return std::make_unique<TlsNetwork>(loop, std::move(*keys), std::move(accept_http));
+  auto threads = IoThreads::start(loop, files, options.io_threads);
+  if (!threads) return fail(threads);
+  return std::make_unique<TlsNetwork>(loop, std::move(*keys), std::move(*threads),
+                                      std::move(options.accept_http));
 }
 
 }  // namespace tierswap

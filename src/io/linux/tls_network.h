@@ -20,9 +20,15 @@ struct TlsFiles {
 // certificate, so they would refuse a node whose config gives it another name.
 Result<> check_identity(const TlsFiles& files, const std::string& name);
 
-// With `accept_http`, its listeners also take callers that speak HTTP, and hand them to that. Their
-// connections carry a stream of bytes, not messages.
+struct TlsNetworkOptions {
+  // Threads for bulk connections. With none, the loop serves those too.
+  size_t io_threads = 0;
+  // With this, listeners also take callers that speak HTTP, and hand them to it. Their connections
+  // carry a stream of bytes, not messages.
+  Network::Acceptor accept_http;
+};
+
 Result<std::unique_ptr<Network>> make_tls_network(LinuxLoop& loop, const TlsFiles& files,
-                                                  Network::Acceptor accept_http = {});
+                                                  TlsNetworkOptions options = {});
 
 }  // namespace tierswap

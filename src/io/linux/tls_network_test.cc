@@ -5,6 +5,8 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "base/limits.h"
 #include "io/linux/fd.h"
 #include "io/linux/scratch_folder.h"
@@ -42,7 +44,7 @@ struct End {
   bool closed = false;
 };
 
-class TlsNetworkTest : public testing::Test {
+class TlsNetworkTest : public testing::TestWithParam<Traffic> {
  protected:
   TlsNetworkTest() {
     certify("ca", "ca", "");
@@ -66,12 +68,13 @@ class TlsNetworkTest : public testing::Test {
     certify(file, name, fmt::format("-CA {0}.pem -CAkey {0}.key", signer));
     const TlsFiles files{folder / (trusted + ".pem"), folder / (file + ".pem"),
                          folder / (file + ".key")};
-    return make_tls_network(loop, files).value();
+    return make_tls_network(loop, files, {.io_threads = 2}).value();
   }
 
   void connect(Network& network) {
     client.start(
-        loop.run(network.connect("localhost" + address.substr(address.find(':')))).value());
+        loop.run(network.connect("localhost" + address.substr(address.find(':')), GetParam()))
+            .value());
     run_until([&] { return accepted || client.closed; });
   }
 
@@ -93,7 +96,7 @@ class TlsNetworkTest : public testing::Test {
   End server;
 };
 
-TEST_F(TlsNetworkTest, NamesPeersAndCarriesWholeMessagesInOrder) {
+TEST_P(TlsNetworkTest, NamesPeersAndCarriesWholeMessagesInOrder) {
   connect(*host);
   EXPECT_EQ(client.connection->peer(), "pool/0");
   EXPECT_EQ(accepted->peer(), "host/3");
@@ -105,7 +108,7 @@ TEST_F(TlsNetworkTest, NamesPeersAndCarriesWholeMessagesInOrder) {
   EXPECT_TRUE(server.messages == sent);
 }
 
-TEST_F(TlsNetworkTest, MayBeDestroyedInsideItsCallback) {
+TEST_P(TlsNetworkTest, MayBeDestroyedInsideItsCallback) {
   connect(*host);
   for (int i = 0; i < 3; ++i) client.connection->send("hello");
   int heard = 0;
@@ -114,38 +117,52 @@ TEST_F(TlsNetworkTest, MayBeDestroyedInsideItsCallback) {
   EXPECT_EQ(heard, 1);
 }
 
-TEST_F(TlsNetworkTest, DropsAPeerThatDoesNotRead) {
+TEST_P(TlsNetworkTest, DropsAPeerThatDoesNotRead) {
   connect(*host);
   for (int i = 0; i < 100; ++i) client.connection->send(Bytes(kMiB, 'x'));
   run_until([&] { return client.closed; });
 }
 
-TEST_F(TlsNetworkTest, RefusesACallerOfAnotherCluster) {
+// The loop is kept busy, so an I/O thread has to stop reading, and to start again.
+TEST_P(TlsNetworkTest, CarriesMoreThanASlowLoopCanTake) {
+  connect(*host);
+  server.start(std::move(accepted));
+  constexpr int kMessages = 40;
+  for (int i = 0; i < kMessages; ++i) client.connection->send(Bytes(kMiB, static_cast<char>(i)));
+  std::this_thread::sleep_for(200ms);
+  run_until([&] { return server.messages.size() == kMessages; });
+  for (int i = 0; i < kMessages; ++i) EXPECT_EQ(server.messages[i].back(), i);
+}
+
+TEST_P(TlsNetworkTest, RefusesACallerOfAnotherCluster) {
   connect(*join("admin", "other-ca"));
   EXPECT_FALSE(accepted);
 }
 
-TEST_F(TlsNetworkTest, RefusesAListenerOfAnotherCluster) {
+TEST_P(TlsNetworkTest, RefusesAListenerOfAnotherCluster) {
   const auto stranger = join("admin", "other-ca", "other-ca");
-  EXPECT_THAT(loop.run(stranger->connect(address)).error().message, HasSubstr("another cluster"));
+  EXPECT_THAT(loop.run(stranger->connect(address, GetParam())).error().message,
+              HasSubstr("another cluster"));
 }
 
-TEST_F(TlsNetworkTest, GivesUpOnClosedAndMutePorts) {
+TEST_P(TlsNetworkTest, GivesUpOnClosedAndMutePorts) {
   listener.reset();
-  EXPECT_EQ(loop.run(host->connect(address)).error().code, Code::unreachable);
+  EXPECT_EQ(loop.run(host->connect(address, GetParam())).error().code, Code::unreachable);
   const MutePort mute;
-  EXPECT_EQ(loop.run(host->connect("127.0.0.1:" + mute.port)).error().code, Code::unreachable);
+  EXPECT_EQ(loop.run(host->connect("127.0.0.1:" + mute.port, GetParam())).error().code,
+            Code::unreachable);
 }
 
-TEST_F(TlsNetworkTest, ExplainsBadAddressesAndFiles) {
-  EXPECT_THAT(loop.run(host->connect("nowhere")).error().message, HasSubstr("not an address"));
+TEST_P(TlsNetworkTest, ExplainsBadAddressesAndFiles) {
+  EXPECT_THAT(loop.run(host->connect("nowhere", GetParam())).error().message,
+              HasSubstr("not an address"));
   EXPECT_THAT(host->listen(address, {}).error().message, HasSubstr("in use"));
   const TlsFiles mismatched{folder / "ca.pem", folder / "node0.pem", folder / "ca.key"};
   EXPECT_THAT(make_tls_network(loop, mismatched).error().message, HasSubstr("ca.key"));
 }
 
-TEST_F(TlsNetworkTest, AcceptsAgainAfterRunningOutOfDescriptors) {
-  auto connecting = host->connect(address);
+TEST_P(TlsNetworkTest, AcceptsAgainAfterRunningOutOfDescriptors) {
+  auto connecting = host->connect(address, GetParam());
   rlimit before{};
   ::getrlimit(RLIMIT_NOFILE, &before);
   const rlimit none{0, before.rlim_max};
@@ -153,6 +170,8 @@ TEST_F(TlsNetworkTest, AcceptsAgainAfterRunningOutOfDescriptors) {
   loop.at(loop.now() + 20ms, [&] { ::setrlimit(RLIMIT_NOFILE, &before); });
   EXPECT_TRUE(loop.run(std::move(connecting)));
 }
+
+INSTANTIATE_TEST_SUITE_P(Both, TlsNetworkTest, testing::Values(Traffic::urgent, Traffic::bulk));
 
 }  // namespace
 }  // namespace tierswap

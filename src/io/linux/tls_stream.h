@@ -59,6 +59,15 @@ class TlsStream {
                              });
   }
 
+  // Lets another loop run it. No transfer may be in progress.
+  Result<> move_to(boost::asio::io_context& context) {
+    boost::system::error_code error;
+    const auto protocol = socket_.local_endpoint(error).protocol();
+    if (error) return fail(Code::unreachable, error.message());
+    socket_ = boost::asio::ip::tcp::socket(context, protocol, socket_.release());
+    return {};
+  }
+
   void close() {
     boost::system::error_code ignored;
     socket_.close(ignored);  // NOLINT(bugprone-unused-return-value)

@@ -20,6 +20,8 @@ constexpr Duration kWorkerSpinTime = 80us;
 // need not wait for a long one. Eight can pack more pages than one loop can store.
 constexpr size_t kMinWorkers = 2;
 constexpr size_t kMaxWorkers = 8;
+// A loop reports its longest turn of the last one to two of these, which spans a usual scrape.
+constexpr Duration kLongestTurnWindow = 1min;
 
 // ---- Busy polling.
 
@@ -68,6 +70,10 @@ constexpr uint64_t kMaxUnsentBytesPerConnection = 2 * kMaxMessageBytes;
 // A message's buffer is at most this many times what has arrived of it. A smaller factor copies
 // more; a larger one lets a peer claim more memory with a few bytes.
 constexpr uint64_t kReceiveBufferGrowthFactor = 16;
+// An I/O thread stops reading a connection while the loop has this much of it still to take. Each
+// message counts as somewhat longer than it is, for the callback that carries it.
+constexpr uint64_t kMaxUndeliveredBytes = 4 * kMiB;
+constexpr uint64_t kUndeliveredMessageOverhead = 256;
 
 // ---- The etcd client.
 

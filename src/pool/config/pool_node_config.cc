@@ -3,7 +3,11 @@
 namespace tierswap {
 
 Settings settings_of(PoolNodeConfig& config) {
-  return node_settings(config) + storage_settings(config);
+  return node_settings(config) +
+         Settings{{"threads", &config.threads,
+                   "One serves reads and keeps the metadata, and the others send and receive "
+                   "segments. 0: one more than half of the cores, and at most 9."}} +
+         storage_settings(config);
 }
 
 }  // namespace tierswap

@@ -6,7 +6,9 @@
 
 namespace tierswap {
 
-struct PoolNodeConfig : StorageConfig {};
+struct PoolNodeConfig : StorageConfig {
+  uint32_t threads = 0;
+};
 
 Settings settings_of(PoolNodeConfig& config);
 

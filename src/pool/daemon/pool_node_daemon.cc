@@ -5,6 +5,7 @@
 #include "daemon/mount_note.h"
 #include "daemon/process.h"
 #include "daemon/real_machine.h"
+#include "io/linux/cores.h"
 #include "pool/daemon/tuning.h"
 #include "pool/manager/pool_node.h"
 #include "registry/registry.h"
@@ -30,8 +31,17 @@ HealthReport health_report(const pb::PoolNodeStatus& node, MetricSet metrics) {
   return metrics.report(node.caught_up() ? "" : "waiting for " + node.waiting_for());
 }
 
-Task<HealthReport> report_health(const PoolNode& node, const KeyUpdater& keys) {
-  co_return health_report(node.status(), keys.metrics());
+Task<HealthReport> report_health(const LinuxLoop& loop, const PoolNode& node,
+                                 const KeyUpdater& keys) {
+  MetricSet metrics = keys.metrics();
+  metrics.loop_turn("pool", loop.longest_turn());
+  co_return health_report(node.status(), std::move(metrics));
+}
+
+// The loop and the NVM file's writer each keep a core busy, and the kernel needs some too.
+size_t io_threads(const PoolNodeConfig& config) {
+  if (config.threads > 0) return config.threads - 1;
+  return std::min(size_t{allowed_cores()} / 2, tuning::kMaxDefaultIoThreads);
 }
 
 }  // namespace
@@ -46,7 +56,8 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
   raise_priority(tuning::kPoolNodeNice);
 
   LinuxLoop loop;
-  const Result<RealMachine> real = RealMachine::open(loop, config, node_name(id));
+  const Result<RealMachine> real =
+      RealMachine::open(loop, config, node_name(id), io_threads(config));
   if (!real) return fail(real);
 
   PoolNode node(real->machine(), {.cluster = config.cluster,
@@ -55,7 +66,7 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
                                   .advertise = config.address()});
   KeyUpdater keys(loop, real->machine().etcd, config.tls, node_name(id));
   const auto metrics_server =
-      MetricsServer::open(loop, config.metrics, [&] { return report_health(node, keys); });
+      MetricsServer::open(loop, config.metrics, [&] { return report_health(loop, node, keys); });
   if (!metrics_server) return fail(metrics_server);
   Scope background;
   background.spawn(feed_watchdog(loop));

@@ -88,8 +88,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::vector<std::unique_ptr<Connection>> connections;
   for (int sent = 0; sent < kMaxMessages && input.remaining_bytes() > 0; ++sent) {
     sim::Computer& caller = input.ConsumeBool() ? pool.nodes[2].computer : host;
-    auto connection =
-        pool.world.run(caller.port.connect(input.ConsumeBool() ? "pool/1" : "pool/0"));
+    auto connection = pool.world.run(
+        caller.port.connect(input.ConsumeBool() ? "pool/1" : "pool/0", Traffic::urgent));
     connections.push_back(std::move(connection).value());
     connections.back()->start({.on_message = [](const Bytes&) {}, .on_close = [] {}});
     connections.back()->send(next_message(input));

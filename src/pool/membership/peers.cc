@@ -12,7 +12,9 @@ namespace tierswap {
 Peers::Link::Link(Machine machine, PoolNodeId node, const std::string& address)
     : heard_at(machine.loop.now()),
       wake(machine.loop),
-      peer(machine.loop, machine.network, node_name(node), address, [this] { wake.notify(); }) {}
+      peer(
+          machine.loop, machine.network, node_name(node), address, [this] { wake.notify(); },
+          Traffic::bulk) {}
 
 Peers::Peers(Machine machine, PoolNodeId self, Duration absent_after,
              std::function<uint64_t()> own_room)

@@ -1,0 +1,128 @@
+#include "io/linux/io_threads.h"
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+
+#include "io/linux/tls_context.h"
+#include "io/linux/tuning.h"
+
+namespace tierswap {
+
+struct IoThreads::Thread {
+  explicit Thread(std::shared_ptr<TlsKeys> keys) : keys(std::move(keys)) {}
+  ~Thread() { loop.stop(); }
+
+  std::shared_ptr<TlsKeys> keys;
+  LinuxLoop loop;
+  std::jthread thread{[this] {
+    ::pthread_setname_np(::pthread_self(), "bulk");
+    loop.run();
+  }};
+};
+
+// The loop's end of a connection that runs on another thread. The real connection is destroyed by
+// the last callback that the proxy posts there, so the earlier ones can use it.
+class IoThreads::Proxy final : public Connection {
+ public:
+  Proxy(LinuxLoop& loop, std::shared_ptr<Thread> thread, std::unique_ptr<TlsConnection> real)
+      : loop_(loop),
+        thread_(std::move(thread)),
+        real_(std::move(real)),
+        peer_expiry_(real_->peer_expiry()) {}
+
+  ~Proxy() override {
+    inbox_->proxy = nullptr;
+    thread_->loop.post_from_any_thread([real = std::move(real_)] {});
+  }
+
+  const std::string& peer() const override { return real_->peer(); }
+  std::optional<std::chrono::sys_seconds> peer_expiry() const override { return peer_expiry_; }
+
+  void start(Callbacks callbacks) override {
+    inbox_->callbacks = std::move(callbacks);
+    const auto on_message = [&loop = loop_, &real = *real_, inbox = inbox_](Bytes message) {
+      if ((inbox->bytes += cost_of(message)) > tuning::kMaxUndeliveredBytes) real.pause();
+      post_behind_io(loop, [inbox, message = std::move(message)]() mutable {
+        inbox->deliver(std::move(message));
+      });
+    };
+    const auto on_close = [&loop = loop_, inbox = inbox_] {
+      post_behind_io(loop, [inbox] {
+        if (inbox->proxy) inbox->callbacks.on_close();
+      });
+    };
+    on_thread([on_message, on_close](TlsConnection& real) { real.start({on_message, on_close}); });
+  }
+
+  void send(Bytes message) override {
+    on_thread([message = std::move(message)](TlsConnection& real) mutable {
+      real.send(std::move(message));
+    });
+  }
+
+ private:
+  struct Inbox {
+    void deliver(Bytes message) {
+      if (!proxy) return;
+      const uint64_t cost = cost_of(message);
+      if (bytes.fetch_sub(cost) > tuning::kMaxUndeliveredBytes) proxy->resume_if_drained();
+      callbacks.on_message(std::move(message));
+    }
+
+    Proxy* proxy;                     // Null once it has been destroyed.
+    Callbacks callbacks;              // Only the loop uses these two.
+    std::atomic<uint64_t> bytes = 0;  // Received, and not yet delivered.
+  };
+
+  static uint64_t cost_of(const Bytes& message) {
+    return message.size() + tuning::kUndeliveredMessageOverhead;
+  }
+
+  // The loop looks at its own sockets between posted callbacks, so demand reads pass the queue.
+  static void post_behind_io(LinuxLoop& loop, Callback callback) {
+    loop.post_from_any_thread(
+        [&loop, callback = std::move(callback)]() mutable { loop.post(std::move(callback)); });
+  }
+
+  // The thread pauses only while the inbox is over its bound, and every delivery from such an inbox
+  // is followed by this check, so the last one resumes it.
+  void resume_if_drained() {
+    on_thread([inbox = inbox_](TlsConnection& real) {
+      if (inbox->bytes <= tuning::kMaxUndeliveredBytes) real.resume();
+    });
+  }
+
+  void on_thread(auto action) {
+    thread_->loop.post_from_any_thread(
+        [&real = *real_, action = std::move(action)]() mutable { action(real); });
+  }
+
+  LinuxLoop& loop_;
+  std::shared_ptr<Thread> thread_;
+  std::unique_ptr<TlsConnection> real_;
+  const std::optional<std::chrono::sys_seconds> peer_expiry_;
+  std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>(this);
+};
+
+Result<IoThreads> IoThreads::start(LinuxLoop& loop, const TlsFiles& files, size_t count) {
+  IoThreads started(loop);
+  while (started.threads_.size() < count) {
+    auto keys = TlsKeys::load(files, make_tls_context);
+    if (!keys) return fail(keys);
+    started.threads_.push_back(std::make_shared<Thread>(std::move(*keys)));
+  }
+  return started;
+}
+
+Result<std::unique_ptr<Connection>> IoThreads::adopt(TlsStream stream, TlsKeys& keys) {
+  Result<std::string> peer = certified_peer(stream.session(), keys);
+  if (!peer) return fail(peer);
+  const auto thread = *std::ranges::min_element(threads_, {}, &std::shared_ptr<Thread>::use_count);
+  if (const Result<> moved = stream.move_to(thread->loop.context()); !moved) return fail(moved);
+  return std::make_unique<Proxy>(
+      *loop_, thread,
+      std::make_unique<TlsConnection>(std::move(stream), Framing::messages, thread->keys, *peer));
+}
+
+}  // namespace tierswap

@@ -54,6 +54,16 @@ PageCopy CheckedSpace::locate(PageNo page) {
   return copy;
 }
 
+AwaitRecord CheckedSpace::ask_pool(const PageCopy& copy) {
+  PageCopy in_vm = copy;
+  in_vm.page = model_.in_vm(copy.page);
+  return vm_.memory.direct.ask_pool(in_vm);
+}
+
+void CheckedSpace::consider_promoting(PageNo page, const PackedPage& contents) {
+  vm_.memory.direct.consider_promoting(model_.in_vm(page), contents);
+}
+
 void CheckedSpace::read_here(std::span<PageCopy> copies) {
   for (PageCopy& copy : copies) copy.page = model_.in_vm(copy.page);
   vm_.memory.direct.read_here(copies);

@@ -37,6 +37,8 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   void prefetch(PageNo page);
   bool is_zero(PageNo page) const override;
   PageCopy locate(PageNo page) override;
+  AwaitRecord ask_pool(const PageCopy& copy) override;
+  void consider_promoting(PageNo page, const PackedPage& contents) override;
   void read_here(std::span<PageCopy> copies) override;
   void note_swap_in(PageNo page, Need need, Tier from, Duration took) override;
   void note_detached() override;

@@ -1,5 +1,6 @@
 #include "sim/fabric.h"
 
+#include "sim/blocking_socket.h"
 #include "sim/socket.h"
 
 namespace tierswap::sim {
@@ -42,6 +43,12 @@ Future<Result<std::unique_ptr<Connection>>> Port::connect(const std::string& add
   process_.at(now + fabric_.random_.stretch(3 * fabric_.latency) + extra_latency,
               [=, this] { try_connect(address, connected); });
   return connected.future();
+}
+
+Task<Result<std::unique_ptr<BlockingConnection>>> Port::connect_blocking(std::string address) {
+  auto connected = co_await connect(address, Traffic::urgent);
+  if (!connected) co_return fail(connected);
+  co_return std::make_unique<BlockingSocket>(process_, std::move(*connected));
 }
 
 void Port::try_connect(const std::string& address, const Connected& connected) {

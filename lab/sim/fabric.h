@@ -53,6 +53,7 @@ class Port final : public Network {
   Result<std::unique_ptr<Listener>> listen(const std::string& address, Acceptor acceptor) override;
   Future<Result<std::unique_ptr<Connection>>> connect(const std::string& address,
                                                       Traffic traffic) override;
+  Task<Result<std::unique_ptr<BlockingConnection>>> connect_blocking(std::string address) override;
 
   const std::string& name() const { return process_.name(); }
   size_t connections() { return live_sockets().size(); }

@@ -1,5 +1,5 @@
 // The interface to the network: authenticated connections that carry whole messages in order. Only
-// the node's loop calls it.
+// the node's loop calls it, except where noted.
 #pragma once
 
 #include <functional>
@@ -8,6 +8,7 @@
 
 #include "base/future.h"
 #include "base/result.h"
+#include "base/task.h"
 #include "base/units.h"
 
 namespace tierswap {
@@ -35,6 +36,22 @@ class Connection {
   virtual void send(Bytes message) = 0;
 };
 
+// A connection for short messages that needs no loop. Any thread may use it, but one at a time.
+class BlockingConnection {
+ public:
+  static constexpr uint64_t kMaxBytes = 16 * kKiB;  // Of a message. A longer one closes it.
+  using OnMessage = std::move_only_function<void(std::optional<Bytes>)>;
+
+  virtual ~BlockingConnection() = default;
+
+  virtual const std::string& peer() const = 0;
+  virtual bool is_open() const = 0;
+  virtual void send(ByteView message) = 0;
+  // Gives `then` the next message, or nothing at the deadline or once it is closed. A real thread
+  // blocks, and the simulator runs `then` later. `then` may destroy the connection.
+  virtual void receive(Time deadline, OnMessage then) = 0;
+};
+
 // Destroying a listener stops it.
 class Listener {
  public:
@@ -56,6 +73,9 @@ class Network {
   // Gives up by itself, within about half a second if the address is silent.
   virtual Future<Result<std::unique_ptr<Connection>>> connect(const std::string& address,
                                                               Traffic traffic) = 0;
+  // The same, for urgent traffic. The other end cannot tell it from any other connection.
+  virtual Task<Result<std::unique_ptr<BlockingConnection>>> connect_blocking(
+      std::string address) = 0;
 };
 
 }  // namespace tierswap

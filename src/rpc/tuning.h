@@ -27,6 +27,16 @@ constexpr RetryPolicy kReconnectRetry{.delay = 20ms, .max_delay = 300ms};
 // Bounds the memory of calls to a node that does not answer. The server would refuse more anyway.
 constexpr size_t kMaxOpenCallsPerPeer = 4096;
 
+// ---- Direct calls.
+
+// The calling thread serves no other fault meanwhile, so it waits no longer than a fault from the
+// pool should ever take.
+constexpr Duration kDirectCallTimeout = 1ms;
+// For each node. At Kestrel's steady load, a host has 0.01 reads in flight to each.
+constexpr size_t kMaxDirectConnections = 4;
+// Timeouts in a row make more and more calls skip the node, up to half this many for each try.
+constexpr uint32_t kMaxDirectCallsSkipped = 128;
+
 // ---- The server. The first three bound what the holder of one certificate can tie up.
 
 // A certificate may serve many commands at once. Beyond this the oldest connection is closed.

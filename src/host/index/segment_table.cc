@@ -1,5 +1,7 @@
 #include "host/index/segment_table.h"
 
+#include <algorithm>
+
 #include "format/bitmap.h"
 
 namespace tierswap {
@@ -18,6 +20,7 @@ void SegmentTable::add(SegmentHandle handle, Segment segment) {
     return;
   }
   bytes_ += segment.bytes;
+  const std::scoped_lock lock(mutex_);
   ensure(segments_.emplace(handle, std::move(segment)).second, "a handle names one segment");
   change(handle);
 }
@@ -27,6 +30,7 @@ void SegmentTable::erase(SegmentHandle handle) {
   ensure(segment.live_bytes == 0, "no page points into a retired segment");
   bytes_ -= segment.bytes;
   by_name_.erase(segment.name);
+  const std::scoped_lock lock(mutex_);
   segments_.erase(handle);
 }
 
@@ -37,6 +41,24 @@ void SegmentTable::clear() {
 Segment* SegmentTable::find(Serial name) {
   const auto found = by_name_.find(name);
   return found == by_name_.end() ? nullptr : &at(found->second);
+}
+
+void SegmentTable::set_holders(Segment& segment, std::vector<PoolNodeId> holders) {
+  const std::scoped_lock lock(mutex_);
+  segment.holders = std::move(holders);
+}
+
+void SegmentTable::set_holder(Segment& segment, PoolNodeId node, bool holds) {
+  std::vector<PoolNodeId>& holders = segment.holders;
+  if (holds == (std::ranges::count(holders, node) > 0)) return;
+  const std::scoped_lock lock(mutex_);
+  if (std::erase(holders, node) == 0) holders.push_back(node);
+}
+
+SegmentTable::Address SegmentTable::address_from_any_thread(SegmentHandle handle) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = segments_.find(handle);
+  return found == segments_.end() ? Address() : Address{found->second.name, found->second.holders};
 }
 
 void SegmentTable::add_live_bytes(PageLocation location) {

@@ -1,8 +1,9 @@
 // A shard's segments in the pool, and which of their slots the next catalog may list as current.
-// The index owns it, and only the shard's loop may use it.
+// The index owns it, and only the shard's loop may use it, except where noted.
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <set>
 
 #include "host/index/page_location.h"
@@ -53,6 +54,15 @@ class SegmentTable {
   uint64_t cached_bytes() const { return cached_bytes_; }
   void add_cached_bytes(SegmentHandle handle, int bytes);
 
+  // Other threads read a listed segment's holders, so only these two may change them.
+  void set_holders(Segment& segment, std::vector<PoolNodeId> holders);
+  void set_holder(Segment& segment, PoolNodeId node, bool holds);
+  struct Address {
+    Serial name;
+    std::vector<PoolNodeId> holders;  // None if the segment has been erased.
+  };
+  Address address_from_any_thread(SegmentHandle handle) const;
+
   // A segment is kept for as long as it has live bytes.
   void add_live_bytes(PageLocation location);
   void remove_live_bytes(PageLocation location);
@@ -75,6 +85,7 @@ class SegmentTable {
  private:
   Segment& change(SegmentHandle handle);
 
+  mutable std::mutex mutex_;  // The loop holds it to add or erase a segment, or change its holders.
   std::map<SegmentHandle, Segment> segments_;
   std::map<Serial, SegmentHandle> by_name_;
   uint32_t last_handle_ = 0;

@@ -79,7 +79,7 @@ Task<Result<>> BatchUploader::upload(std::span<const MovedRecord> records, Time 
     switch_pages(chunk, *segment);
     co_await index_writer_.durable();
     Segment& added = *index_.segments().find(segment->name);
-    added.holders = segment->holders;
+    index_.segments().set_holders(added, segment->holders);
     added.demoted_at = demoted_at;
     uploader_.settle(segment->name);
   }

@@ -1,5 +1,6 @@
 #include "host/pager/direct_loader.h"
 
+#include "base/rare_path.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
@@ -40,8 +41,31 @@ void DirectLoader::on_faults(std::span<const Fault> faults) {
     counts_.fetched += wanted.size();
     counts_.used += used;
   }
+  // The pool's answers are on their way while the other pages are loaded.
+  std::vector<PoolRead> pool_reads = ask_pool(batch);
   prefetch(wanted, batch);
   load(std::move(batch), [] {});
+  for (auto& [one, await] : pool_reads) {
+    await(workers_.guarded([this, one = std::move(one)](Bytes record) mutable {
+      if (record.empty()) rare_path<"pager: a direct read from the pool is not answered">();
+      one.copies[0].record = std::move(record);
+      load(std::move(one), [] {});
+    }));
+  }
+}
+
+// Takes the pages for which it has sent a request out of the batch.
+std::vector<DirectLoader::PoolRead> DirectLoader::ask_pool(Batch& batch) {
+  std::vector<PoolRead> reads;
+  for (auto i = std::ssize(batch.copies) - 1; i >= 0; --i) {
+    if (batch.copies[i].tier != Tier::pool) continue;
+    AwaitRecord await = reader_.ask_pool(batch.copies[i]);
+    if (!await) continue;
+    reads.push_back({{batch.began, {batch.needs[i]}, {batch.copies[i]}}, std::move(await)});
+    batch.needs.erase(batch.needs.begin() + i);
+    batch.copies.erase(batch.copies.begin() + i);
+  }
+  return reads;
 }
 
 // Installing wakes a page, but a thread can also go to sleep on it afterwards, if it has been
@@ -178,8 +202,10 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
     Origin origin{copy.version};
     if (copy.version != Version::none)
       origin.fingerprint = fingerprinter_.of(ByteView(page_at(at)));
-    reports.emplace_back(
-        Installed{copy.page, batch.needs[readable[at]], origin, copy.tier, batch.began, took});
+    const Need need = batch.needs[readable[at]];
+    const bool is_promotable = copy.tier == Tier::pool && need == Need::read;
+    reports.emplace_back(Installed{copy.page, need, origin, copy.tier, batch.began, took,
+                                   is_promotable ? copy.contents : std::nullopt});
   }
 }
 

@@ -1,6 +1,7 @@
-// Brings a guest's absent pages in without its pager's loop: zeros, and pages in the DRAM tier or
-// on local NVM. Faults are served on the guest's fault thread, and prefetches mostly on workers. It
-// tells the loop afterwards what it has done, and leaves it whatever it cannot do at once.
+// Brings a guest's absent pages in without its pager's loop: zeros, pages in the DRAM tier or
+// on local NVM, and faulting pages that the pool sends promptly. Faults are served on the guest's
+// fault thread, and prefetches mostly on workers. It tells the loop afterwards what it has done,
+// and leaves it whatever it cannot do at once.
 //
 // A page is taken, as arriving, before its saved bit is read, and the loop changes the stored copy
 // of no such page. A free clears the bit before it looks at the state, and waits for an arriving
@@ -36,6 +37,12 @@ class DirectLoader final : public GuestMemory::Observer {
     std::vector<PageCopy> copies;  // One for each need.
   };
 
+  struct PoolRead {
+    Batch page;
+    AwaitRecord await;
+  };
+
+  std::vector<PoolRead> ask_pool(Batch& batch);
   bool will_be_installed(PageNo page) const;
   bool try_add(Batch& batch, PageNo page, Need need);
   void prefetch(std::span<const PageNo> pages, Batch& beside);

@@ -59,6 +59,8 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
     if (reads.closed || lost.contains(page) || !is_stored(page)) return {.page = page};
     return {.page = page, .version = stored.at(page).version, .contents = stored.at(page).contents};
   }
+  AwaitRecord ask_pool(const PageCopy&) override { return nullptr; }
+  void consider_promoting(PageNo, const PackedPage&) override {}
   void read_here(std::span<PageCopy> copies) override {
     if (on_direct_read) on_direct_read(copies);
   }

@@ -21,6 +21,7 @@ struct Installed {
   Tier from = Tier::dram;
   Time began;
   Duration took{};
+  std::optional<PackedPage> promotable;  // If the guest read it from the pool.
 };
 
 // An arriving page could not be read directly, and is now the loop's to fetch.

@@ -125,6 +125,7 @@ class Pager::Parts {
     if (in.origin.version != Version::none) {
       backend_.direct.note_swap_in(in.page, in.need, in.from, in.took);
     }
+    if (in.promotable) backend_.direct.consider_promoting(in.page, *in.promotable);
     if (in.need != Need::prefetch) backend_.metrics.guest_wait += in.took;
     frames_.arrive(in.page, in.need, in.origin, in.took);
     on_frame_taken(in.page, in.began);

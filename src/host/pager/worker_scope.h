@@ -15,6 +15,17 @@ class WorkerScope {
   explicit WorkerScope(Loop& loop) : loop_(loop) {}
   WorkerScope(const WorkerScope&) = delete;
 
+  // For a callback that something else will run. Any thread may call this.
+  //
+  // Each side writes its own variable before it reads the other's, so one of them sees the other.
+  auto guarded(auto work) const {
+    return [state = state_, work = std::move(work)](auto... arguments) mutable {
+      ++state->running;
+      if (!state->closed) work(std::move(arguments)...);
+      if (--state->running == 0 && state->closed) state->running.notify_all();
+    };
+  }
+
   // Only the loop may call these two.
   void close() {
     state_->closed = true;
@@ -34,15 +45,6 @@ class WorkerScope {
     std::atomic<int> running = 0;
     std::atomic<bool> closed = false;
   };
-
-  // Each side writes its own variable before it reads the other's, so one of them sees the other.
-  Callback guarded(Callback work) const {
-    return [state = state_, work = std::move(work)]() mutable {
-      ++state->running;
-      if (!state->closed) work();
-      if (--state->running == 0 && state->closed) state->running.notify_all();
-    };
-  }
 
   Loop& loop_;
   std::shared_ptr<State> state_ = std::make_shared<State>();

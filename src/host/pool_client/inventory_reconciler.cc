@@ -67,12 +67,7 @@ void InventoryReconciler::update_hints(PoolNodeId node, const std::set<Serial>& 
                                        Serial horizon) {
   for (const auto& [name, handle] : segments_.by_name()) {
     if (name >= horizon) break;  // Uploaded after the request was sent.
-    std::vector<PoolNodeId>& holders = segments_.at(handle).holders;
-    if (!held.contains(name)) {
-      std::erase(holders, node);
-    } else if (std::ranges::find(holders, node) == holders.end()) {
-      holders.push_back(node);
-    }
+    segments_.set_holder(segments_.at(handle), node, held.contains(name));
   }
 }
 

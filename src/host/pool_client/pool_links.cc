@@ -23,12 +23,18 @@ bool is_nearly_full(const Link& link) {
 
 }  // namespace
 
-PoolLink::PoolLink(Machine machine, const pb::PoolMember& node,
+PoolLink::PoolLink(Machine machine, const pb::PoolMember& member,
                    const std::function<void()>& on_change)
-    : member(node),
-      reads(machine.loop, machine.network, node_name(id()), node.address(), on_change),
-      writes(machine.loop, machine.network, node_name(id()), node.address(), on_change,
-             Traffic::bulk) {}
+    : node(PoolNodeId{member.id()}),
+      member(member),
+      reads(machine.loop, machine.network, node_name(node), member.address(),
+            [this, on_change] {
+              direct.reset();
+              on_change();
+            }),
+      writes(machine.loop, machine.network, node_name(node), member.address(), on_change,
+             Traffic::bulk),
+      direct(machine.loop, machine.network, node_name(node), member.address()) {}
 
 PoolLinks::PoolLinks(Machine machine, Index& index, IndexWriter& index_writer, OwnerId owner,
                      Epoch epoch, std::function<void(Epoch)> on_fenced)
@@ -120,8 +126,23 @@ void PoolLinks::adopt(const pb::HostChange::Members& members) {
     link->member = member;
     links.push_back(link);
   }
-  links_ = std::move(links);
   changed_.notify();
+  const std::scoped_lock lock(mutex_);
+  links_.swap(links);
+}
+
+// A link must be destroyed on the loop, so this holds the lock instead of a reference to it.
+DirectPeer::Wait PoolLinks::start_direct_call(std::span<const PoolNodeId> nodes,
+                                              pb::Request request) const {
+  request.set_owner(std::to_underlying(owner_));
+  request.set_epoch(std::to_underlying(epoch_));
+  const std::shared_lock lock(mutex_);
+  for (const PoolNodeId node : nodes) {
+    const auto link = std::ranges::find(links_, node, &PoolLink::node);
+    if (link == links_.end()) continue;
+    if (DirectPeer::Wait wait = (*link)->direct.start(request)) return wait;
+  }
+  return nullptr;
 }
 
 Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* connection, pb::Request request,

@@ -1,25 +1,32 @@
 // A shard's connections to the pool's members, which it learns from etcd and from each other,
 // and remembers in its journal, so that a restart needs no etcd. Every request carries the shard's
-// epoch. The links belong to the shard's loop.
+// epoch. The links belong to the shard's loop, except where noted.
 #pragma once
+
+#include <shared_mutex>
 
 #include "host/index/index_writer.h"
 #include "registry/registry.h"
+#include "rpc/direct_peer.h"
 #include "rpc/peer.h"
 
 namespace tierswap {
 
 // Shared with the calls in flight, which may outlast the node's membership.
 struct PoolLink {
-  PoolLink(Machine machine, const pb::PoolMember& node, const std::function<void()>& on_change);
+  PoolLink(Machine machine, const pb::PoolMember& member, const std::function<void()>& on_change);
 
-  PoolNodeId id() const { return PoolNodeId{member.id()}; }
+  PoolNodeId id() const { return node; }
   bool is_up() const { return writes.responsive() && !is_starting; }
   bool takes_writes() const { return member.state() == pb::PoolMember::ACTIVE && is_up(); }
 
+  const PoolNodeId node;
   pb::PoolMember member;
   Peer reads;  // A connection of its own, so that a fault never queues behind a segment.
   Peer writes;
+  // For reads by fault threads. It is reset whenever `reads` changes, so it never outlasts the
+  // node's responsiveness or its certificate.
+  DirectPeer direct;
   pb::Credit credit;
   // The node serves only reads so far. CreditManager keeps this current, since it asks for a grant
   // on each new connection until it gets one.
@@ -64,6 +71,8 @@ class PoolLinks {
   // For a request that `primary` forwards. It pings `partner` meanwhile, so that a failure of
   // either node shows in responsive().
   Task<pb::Reply> call_pair(Link primary, Link partner, pb::Request request, Duration timeout);
+  // Any thread may call this. It calls the first of the nodes that it can, or returns null.
+  DirectPeer::Wait start_direct_call(std::span<const PoolNodeId> nodes, pb::Request request) const;
 
  private:
   Task<> save_members();
@@ -80,6 +89,7 @@ class PoolLinks {
   std::function<void(Epoch)> on_fenced_;
   Signal changed_;
   std::map<uint32_t, pb::PoolMember> members_;  // Like the index's, with the pending changes.
+  mutable std::shared_mutex mutex_;             // The loop holds it to replace `links_`.
   std::vector<Link> links_;
   std::map<uint32_t, uint32_t> incarnations_ = index_.incarnations();
   Scope scope_;

@@ -11,6 +11,15 @@ namespace {
 
 constexpr int kFailuresBeforeLost = tuning::kMissesBeforePageIsLost * tuning::kReadErrorsPerMiss;
 
+pb::Request read_request(Serial segment, uint32_t offset, uint32_t length) {
+  pb::Request request;
+  auto& read = *request.mutable_read_segment();
+  *read.mutable_name() = encode(segment);
+  read.set_offset(offset);
+  read.set_length(length);
+  return request;
+}
+
 Task<> report_suspect(PoolLinks& links, Link link, Serial name) {
   pb::Request request;
   *request.mutable_suspect_segments()->add_names() = encode(name);
@@ -48,6 +57,12 @@ Task<Result<>> PoolReader::read(Wanted wanted, Time deadline) {
   co_return {};
 }
 
+DirectPeer::Wait PoolReader::start_direct_read(PageLocation location) const {
+  const auto [name, holders] = segments_.address_from_any_thread(location.segment());
+  return links_.start_direct_call(holders,
+                                  read_request(name, location.offset(), location.length()));
+}
+
 bool PoolReader::is_reachable(const Segment& segment) const {
   // A holder that has left will never answer, and must not keep the page cut off for ever.
   if (std::ranges::none_of(segment.holders,
@@ -76,12 +91,9 @@ void PoolReader::ask(Search& search, const Link& link) {
 }
 
 Task<> PoolReader::ask_loop(Search& search, Link link) {
-  pb::Request request;
-  auto& read = *request.mutable_read_segment();
-  *read.mutable_name() = encode(search.wanted.segment);
-  read.set_offset(search.wanted.offset);
-  read.set_length(search.wanted.length);
-  const auto connection = read.length() <= kMaxRecordBytes ? &PoolLink::reads : &PoolLink::writes;
+  const Wanted& wanted = search.wanted;
+  const pb::Request request = read_request(wanted.segment, wanted.offset, wanted.length);
+  const auto connection = wanted.length <= kMaxRecordBytes ? &PoolLink::reads : &PoolLink::writes;
 
   Retry retry(loop_, tuning::kPoolReadRetry);
   for (const PoolNodeId id = link->id(); link && !search.found; link = links_.find(id)) {
@@ -92,6 +104,7 @@ Task<> PoolReader::ask_loop(Search& search, Link link) {
       hedge_delay_.note_answer(loop_.now() - asked);
     search.found = search.found || verify(search, link, reply);
     search.changed.notify();
+    if (search.found) link->direct.grow();
     if (!search.found) co_await retry.wait();
   }
 }
@@ -110,7 +123,8 @@ bool PoolReader::verify(Search& search, const Link& link, const pb::Reply& reply
     rare_path<"host: a node that has not checked its disk lacks a record">();
     failed = 0;
     Segment* segment = segments_.find(search.wanted.segment);
-    if (segment && failed_with(answered, Code::not_found)) std::erase(segment->holders, link->id());
+    if (segment && failed_with(answered, Code::not_found))
+      segments_.set_holder(*segment, link->id(), false);
     return false;
   }
   if (answered || failed_with(answered, Code::not_found)) {

@@ -1,6 +1,6 @@
 // Reads bytes of a segment from whichever node has them. It asks one likely holder, then the other
 // after a hedge delay, and then every node. It takes the first answer that the caller can verify.
-// The reader belongs to the shard's loop.
+// The reader belongs to the shard's loop, except where noted.
 #pragma once
 
 #include "host/pool_client/pool_links.h"
@@ -28,6 +28,9 @@ class PoolReader {
   // than once; with `unreachable` at the deadline; and with `not_found` if the segment is retired,
   // or the record dies, meanwhile.
   Task<Result<>> read(Wanted wanted, Time deadline);
+
+  // Any thread may call this. It asks one holder, once, and the caller must verify the answer.
+  DirectPeer::Wait start_direct_read(PageLocation location) const;
 
   bool is_reachable(const Segment& segment) const;
 

@@ -38,7 +38,7 @@ Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
 
 // Nothing has waited since the read, so its contents are still the page's.
 void Vm::note_read(PageNo page, const FetchedPage& read) {
-  if (location_of(page).in_pool()) consider_promoting(page, read.contents);
+  consider_promoting(page, read.contents);
   if (read.tier != Tier::dram && state_.ranking->caches_read(state_.table.heat(page))) {
     dram_.offer(state_, page, read.contents);
   }
@@ -116,7 +116,7 @@ bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& cont
     return false;
   if (entry.location.is_zero()) return contents.is_zero();
   note_swap_out(page, contents);
-  if (entry.location.in_pool()) consider_promoting(page, contents);
+  consider_promoting(page, contents);
   return true;
 }
 
@@ -252,6 +252,7 @@ Task<> Vm::shed_copies(uint64_t max_pages) {
 }
 
 void Vm::consider_promoting(PageNo page, const PackedPage& contents) {
+  if (!location_of(page).in_pool()) return;
   if (!state_.ranking->promotes(state_.table.heat(page), loop_.now())) return;
   promotions_.spawn(promoter_.promote(state_, page, contents));
 }

@@ -27,8 +27,12 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void prefetch(PageNo page) override;
 
   PageCopy locate(PageNo page) override { return reader_.locate(state_, page); }
+  AwaitRecord ask_pool(const PageCopy& copy) override {
+    return reader_.ask_pool(state_, copy.page);
+  }
   void read_here(std::span<PageCopy> copies) override { reader_.read_here(state_, copies); }
   void note_swap_in(PageNo page, Need need, Tier from, Duration took) override;
+  void consider_promoting(PageNo page, const PackedPage& contents) override;
 
   SealedPage seal(PageNo page, PackedPage contents, uint32_t salt) override;
   Task<Result<size_t>> swap_out(std::span<const SealedPage> pages, Time deadline) override;
@@ -60,7 +64,6 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   Task<Result<FetchedPage>> fetch(PageNo page, Need need);
   void note_read(PageNo page, const FetchedPage& read);
   void note_swap_out(PageNo page, const PackedPage& contents);
-  void consider_promoting(PageNo page, const PackedPage& contents);
   Task<> fetch_into_dram(PageNo page);
   Task<> drop_unwanted_copies();
   void note_refusal(const Error& error);

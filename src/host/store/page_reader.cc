@@ -70,11 +70,23 @@ PageCopy PageReader::locate(const VmState& vm, PageNo page) const {
   PageCopy copy{.page = page, .version = version};
   if (!location.is_stored() || doubts_.may_have_doubts()) return copy;
   copy.contents = dram_.copy_of(version);
-  if (copy.contents || !location.is_local()) return copy;
-  copy.tier = Tier::local;
+  if (copy.contents) return copy;
+  copy.tier = location.is_local() ? Tier::local : Tier::pool;
+  if (!location.is_local()) return copy;
   copy.offset = local_.offset_of(location);
   copy.length = location.length();
   return copy;
+}
+
+AwaitRecord PageReader::ask_pool(const VmState& vm, PageNo page) const {
+  const PageLocation location = vm.table.get_from_any_thread(page).location;
+  DirectPeer::Wait wait = location.in_pool() ? pool_.start_direct_read(location) : nullptr;
+  if (!wait) return nullptr;
+  return [wait = std::move(wait)](auto then) mutable {
+    wait([then = std::move(then)](std::optional<pb::Reply> reply) mutable {
+      then(reply ? std::move(*reply->mutable_data()) : Bytes());
+    });
+  };
 }
 
 // Nothing keeps the space from being reused after locate(). Whatever is there then fails to
@@ -84,11 +96,11 @@ void PageReader::read_here(const VmState& vm, std::span<PageCopy> copies) const 
   for (const PageCopy& copy : copies) {
     if (copy.length > 0) reads.push_back({copy.offset, copy.length});
   }
-  if (reads.empty()) return;
-  local_.read_here(reads);
+  if (!reads.empty()) local_.read_here(reads);
   for (auto read = reads.begin(); PageCopy & copy : copies) {
-    if (copy.length == 0) continue;
-    copy.contents = vm.cipher.open(copy.page, copy.version, read++->data);
+    if (copy.length == 0 && copy.record.empty()) continue;
+    copy.contents =
+        vm.cipher.open(copy.page, copy.version, copy.length > 0 ? read++->data : copy.record);
     if (!copy.contents) rare_path<"host: a direct read fails">();
   }
 }

@@ -32,8 +32,9 @@ class PageReader {
   // fails only with `lost`.
   Task<Result<FetchedPage>> fetch(VmState& vm, PageNo page);
 
-  // These two implement DirectReader, for any thread.
+  // These three implement DirectReader, for any thread.
   PageCopy locate(const VmState& vm, PageNo page) const;
+  AwaitRecord ask_pool(const VmState& vm, PageNo page) const;
   void read_here(const VmState& vm, std::span<PageCopy> copies) const;
 
   // Whether a fetch would go to the pool.

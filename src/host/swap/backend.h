@@ -22,19 +22,24 @@ class ReadHints {
   virtual bool is_readable(PageNo page) const = 0;
 };
 
-// Reads pages from DRAM or local NVM on the caller's own thread, without waiting for the shard's
+// Reads pages from any tier on the caller's own thread, without waiting for the shard's
 // loop. The caller must keep each page from being swapped out or freed meanwhile, or it may get the
 // earlier contents. A page that cannot be read this way is left to SwapSpace::swap_in().
 class DirectReader {
  public:
   virtual ~DirectReader() = default;
 
-  // Any thread may call these two. The second fills in the contents that it can read.
+  // Any thread may call these three.
   virtual PageCopy locate(PageNo page) = 0;
+  // For a copy in the pool: sends a request for its record. Null if that cannot be done at once.
+  virtual AwaitRecord ask_pool(const PageCopy& copy) = 0;
+  // Fills in the contents that it can read locally, or can take from a copy's record.
   virtual void read_here(std::span<PageCopy> copies) = 0;
 
   // Counts such a read afterwards, for the page's heat and for the metrics.
   virtual void note_swap_in(PageNo page, Need need, Tier from, Duration took) = 0;
+  // Offers what was read from the pool for promotion. The page must not have changed since.
+  virtual void consider_promoting(PageNo page, const PackedPage& contents) = 0;
 };
 
 // Swaps out many pages at a time, and leaves the shard's loop little to do for each.

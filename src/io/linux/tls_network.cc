@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/address.h"
+#include "io/linux/blocking_tls_connection.h"
 #include "io/linux/io_threads.h"
 #include "io/linux/listening_socket.h"
 #include "io/linux/tls_connection.h"
@@ -40,15 +41,19 @@ bool is_bulk(const SSL* session) {
   return name != nullptr && std::string_view(name) == kBulkServerName;
 }
 
+// The kernel's queues then send its packets before those of bulk connections.
+void prioritize(TlsStream& stream) {
+  const int priority = TC_PRIO_INTERACTIVE;
+  ::setsockopt(stream.socket().native_handle(), SOL_SOCKET, SO_PRIORITY, &priority,
+               sizeof priority);
+}
+
 Connected node_connection(Result<TlsStream> stream, std::shared_ptr<TlsKeys> keys,
                           IoThreads& threads) {
   if (!stream) return fail(stream);
   if (const Result<> shared = check_protocol(stream->session()); !shared) return fail(shared);
   if (!is_bulk(stream->session())) {
-    // The kernel's queues then send its packets before those of bulk connections.
-    const int priority = TC_PRIO_INTERACTIVE;
-    ::setsockopt(stream->socket().native_handle(), SOL_SOCKET, SO_PRIORITY, &priority,
-                 sizeof priority);
+    prioritize(*stream);
   } else if (!threads.empty()) {
     return threads.adopt(std::move(*stream), *keys);
   }
@@ -155,21 +160,37 @@ class TlsNetwork final : public Network {
       if (!connected) connected.error().message.insert(0, "cannot reach " + address + ": ");
       promise.set(std::move(connected));
     };
-    if (const Result<Address> parts = parse_address(address)) {
-      TlsStream stream(Tcp::socket(loop_.context()), keys_->context().native_handle());
-      if (traffic == Traffic::bulk) SSL_set_tlsext_host_name(stream.session(), kBulkServerName);
-      std::make_shared<TlsHandshake>(std::move(stream), std::move(answer))->dial(*parts);
-    } else {
-      promise.set(fail(parts));
-    }
+    dial(address, traffic, std::move(answer));
     return promise.future();
   }
 
+  Task<Result<std::unique_ptr<BlockingConnection>>> connect_blocking(std::string address) override {
+    const Promise<Result<TlsStream>> dialled;
+    dial(address, Traffic::urgent,
+         [dialled](Result<TlsStream> stream) { dialled.set(std::move(stream)); });
+    Result<TlsStream> stream = co_await dialled.future();
+    if (!stream) co_return fail(stream);
+    if (const Result<> shared = check_protocol(stream->session()); !shared) co_return fail(shared);
+    Result<std::string> peer = certified_peer(stream->session(), *keys_);
+    if (!peer) co_return fail(peer);
+    prioritize(*stream);
+    co_return make_blocking_tls_connection(std::move(*stream), std::move(*peer), busy_poll_);
+  }
+
  private:
+  void dial(const std::string& address, Traffic traffic, TlsHandshake::Answer answer) {
+    const Result<Address> parts = parse_address(address);
+    if (!parts) return answer(fail(parts));
+    TlsStream stream(Tcp::socket(loop_.context()), keys_->context().native_handle());
+    if (traffic == Traffic::bulk) SSL_set_tlsext_host_name(stream.session(), kBulkServerName);
+    std::make_shared<TlsHandshake>(std::move(stream), std::move(answer))->dial(*parts);
+  }
+
   LinuxLoop& loop_;
   std::shared_ptr<TlsKeys> keys_;
   IoThreads threads_;
   Acceptor accept_http_;
+  std::shared_ptr<SharedBusyPoll> busy_poll_ = std::make_shared<SharedBusyPoll>();
 };
 
 }  // namespace

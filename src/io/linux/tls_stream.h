@@ -7,19 +7,20 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
+#include <span>
 
 #include "base/result.h"
 #include "base/units.h"
 
 namespace tierswap {
 
-class TlsStream {
+// A session, and its two buffers of encrypted bytes.
+class TlsSession {
  public:
   // What may be written to the session between sends. More would hold up the loop's other work.
   static constexpr uint64_t kBatchBytes = 64 * kKiB;
 
-  TlsStream(boost::asio::ip::tcp::socket socket, SSL_CTX* context)
-      : socket_(std::move(socket)), session_(SSL_new(context), SSL_free) {
+  explicit TlsSession(SSL_CTX* context) : session_(SSL_new(context), SSL_free) {
     constexpr uint64_t kBufferBytes = kBatchBytes + 4 * kKiB;  // Records have headers.
     BIO* inner = nullptr;
     BIO* outer = nullptr;
@@ -29,32 +30,56 @@ class TlsStream {
     network_bio_.reset(outer);
   }
 
-  boost::asio::ip::tcp::socket& socket() { return socket_; }
   SSL* session() { return session_.get(); }
-  bool has_output() const { return BIO_ctrl_pending(network_bio_.get()) > 0; }
 
   // Only when the session wants to read, and so has emptied its buffer.
+  std::span<char> room() { return span_from(BIO_nwrite0); }
+  void note_received(size_t bytes) { advance(BIO_nwrite, bytes); }
+
+  bool has_output() const { return BIO_ctrl_pending(network_bio_.get()) > 0; }
+  // Only when it has output. This may not be all of it.
+  std::span<char> output() { return span_from(BIO_nread0); }
+  void note_sent(size_t bytes) { advance(BIO_nread, bytes); }
+
+ private:
+  std::span<char> span_from(int (*peek)(BIO*, char**)) {
+    char* start = nullptr;
+    const int size = peek(network_bio_.get(), &start);
+    return {start, static_cast<size_t>(std::max(size, 0))};
+  }
+
+  void advance(int (*take)(BIO*, char**, int), size_t bytes) {
+    char* start = nullptr;
+    if (bytes > 0) take(network_bio_.get(), &start, static_cast<int>(bytes));
+  }
+
+  std::unique_ptr<SSL, void (*)(SSL*)> session_;
+  std::unique_ptr<BIO, int (*)(BIO*)> network_bio_{nullptr, BIO_free};
+};
+
+class TlsStream : public TlsSession {
+ public:
+  TlsStream(boost::asio::ip::tcp::socket socket, SSL_CTX* context)
+      : TlsSession(context), socket_(std::move(socket)) {}
+
+  boost::asio::ip::tcp::socket& socket() { return socket_; }
+
+  // Fills some of room().
   void receive(auto on_end) {
-    char* room = nullptr;
-    const int size = BIO_nwrite0(network_bio_.get(), &room);
-    socket_.async_read_some(boost::asio::buffer(room, size),
+    const std::span<char> into = room();
+    socket_.async_read_some(boost::asio::buffer(into.data(), into.size()),
                             [this, on_end](boost::system::error_code error, size_t moved) {
-                              char* filled = nullptr;
-                              if (moved > 0)
-                                BIO_nwrite(network_bio_.get(), &filled, static_cast<int>(moved));
+                              note_received(moved);
                               on_end(error);
                             });
   }
 
-  // Only when it has output. One call may not send all of it.
+  // Sends output().
   void send(auto on_end) {
-    char* output = nullptr;
-    const int size = BIO_nread0(network_bio_.get(), &output);
-    boost::asio::async_write(socket_, boost::asio::buffer(output, size),
+    const std::span<char> from = output();
+    boost::asio::async_write(socket_, boost::asio::buffer(from.data(), from.size()),
                              [this, on_end](boost::system::error_code error, size_t moved) {
-                               char* sent = nullptr;
-                               if (moved > 0)
-                                 BIO_nread(network_bio_.get(), &sent, static_cast<int>(moved));
+                               note_sent(moved);
                                on_end(error);
                              });
   }
@@ -75,8 +100,6 @@ class TlsStream {
 
  private:
   boost::asio::ip::tcp::socket socket_;
-  std::unique_ptr<SSL, void (*)(SSL*)> session_;
-  std::unique_ptr<BIO, int (*)(BIO*)> network_bio_{nullptr, BIO_free};
 };
 
 }  // namespace tierswap

@@ -34,6 +34,9 @@ constexpr Duration kIdleTimeSampleInterval = 100ms;
 // With fewer cores, or less idle time than this share, polling would take a core from the guests.
 constexpr double kMinCoresForBusyPoll = 4;
 constexpr double kMinIdleShareForBusyPoll = 0.2;
+// A thread polls this long for the answer on a blocking connection before it sleeps. That covers a
+// read from a pool node in the same data centre, and the guest that waits leaves the core idle.
+constexpr Duration kMaxAnswerSpin = 200us;
 
 // ---- The NVM file.
 

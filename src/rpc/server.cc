@@ -61,7 +61,6 @@ void Server::receive(Caller& caller, uint64_t session_id, Bytes message) {
     return send(caller, session_id, request.id(),
                 error_reply({Code::unreachable, "too many requests in progress; send fewer"}));
   }
-  if (request.has_read_segment()) loop_.expect_requests();
   scope_.spawn(serve(caller, session_id, std::move(request), bytes));
 }
 

@@ -6,7 +6,6 @@
 #include <boost/endian/conversion.hpp>
 
 #include "io/linux/fd.h"
-#include "io/linux/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -18,12 +17,10 @@ Time now() { return std::chrono::steady_clock::now(); }
 class BlockingTlsConnection final : public BlockingConnection {
  public:
   // The socket leaves the loop, which every answer would otherwise wake.
-  BlockingTlsConnection(TlsStream stream, std::string peer,
-                        std::shared_ptr<SharedBusyPoll> busy_poll)
+  BlockingTlsConnection(TlsStream stream, std::string peer)
       : socket_(stream.socket().release()),
         session_(std::move(stream)),
-        peer_(std::move(peer)),
-        busy_poll_(std::move(busy_poll)) {}
+        peer_(std::move(peer)) {}
 
   const std::string& peer() const override { return peer_; }
   bool is_open() const override { return bool(socket_); }
@@ -44,17 +41,13 @@ class BlockingTlsConnection final : public BlockingConnection {
     }
   }
 
+  // It sleeps rather than polls, which was slower whenever cores were shared (journal/301).
   void receive(Time deadline, OnMessage then) override {
-    const Time start = now();
-    const Time poll_until = busy_poll_->should_poll(start) ? start + tuning::kMaxAnswerSpin : start;
     std::optional<Bytes> message = take_message();
-    for (Time time = start; !message && is_open(); time = now()) {
-      if (time >= poll_until) sleep(std::max<Duration>(deadline - time, 0s));
-      if (read_socket()) {
-        message = take_message();
-      } else if (now() >= deadline) {
-        break;
-      }
+    for (bool is_late = false; !message && is_open() && !is_late; is_late = now() >= deadline) {
+      sleep(std::max<Duration>(deadline - now(), 0s));
+      read_socket();
+      message = take_message();
     }
     then(std::move(message));
   }
@@ -68,19 +61,17 @@ class BlockingTlsConnection final : public BlockingConnection {
     ::ppoll(&readable, 1, &timeout, nullptr);
   }
 
-  // False if nothing has come.
-  bool read_socket() {
+  void read_socket() {
     const std::span<char> room = session_.room();
     const ssize_t got = ::recv(socket_.get(), room.data(), room.size(), MSG_DONTWAIT);
     if (got == 0 || (got < 0 && errno != EAGAIN && errno != EINTR)) close();
-    if (got <= 0) return false;
+    if (got <= 0) return;
     session_.note_received(got);
     std::array<char, kMaxBytes> record;  // NOLINT(*-member-init)
     int size = 0;
     for (ERR_clear_error(); (size = SSL_read(session_.session(), record.data(), kMaxBytes)) > 0;)
       received_.append(record.data(), size);
     if (SSL_get_error(session_.session(), size) != SSL_ERROR_WANT_READ) close();
-    return true;
   }
 
   std::optional<Bytes> take_message() {
@@ -88,7 +79,7 @@ class BlockingTlsConnection final : public BlockingConnection {
     const size_t length =
         boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(received_.data()));
     if (length > kMaxBytes) close();
-    if (received_.size() < kLengthBytes + length) return {};
+    if (length > kMaxBytes || received_.size() < kLengthBytes + length) return {};
     Bytes message = received_.substr(kLengthBytes, length);
     received_.erase(0, kLengthBytes + length);
     return message;
@@ -97,24 +88,13 @@ class BlockingTlsConnection final : public BlockingConnection {
   Fd socket_;
   TlsSession session_;
   const std::string peer_;
-  const std::shared_ptr<SharedBusyPoll> busy_poll_;
   Bytes received_;
 };
 
 }  // namespace
 
-// A thread that finds another one asking does not wait for it.
-bool SharedBusyPoll::should_poll(Time now) {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock) return false;
-  policy_.on_request(now);
-  return policy_.should_poll(now);
-}
-
-std::unique_ptr<BlockingConnection> make_blocking_tls_connection(
-    TlsStream stream, std::string peer, std::shared_ptr<SharedBusyPoll> busy_poll) {
-  return std::make_unique<BlockingTlsConnection>(std::move(stream), std::move(peer),
-                                                 std::move(busy_poll));
+std::unique_ptr<BlockingConnection> make_blocking_tls_connection(TlsStream stream, std::string peer) {
+  return std::make_unique<BlockingTlsConnection>(std::move(stream), std::move(peer));
 }
 
 }  // namespace tierswap

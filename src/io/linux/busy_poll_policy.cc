@@ -50,7 +50,7 @@ void BusyPollPolicy::on_request(Time now) {
 }
 
 bool BusyPollPolicy::should_poll(Time now) {
-  if (!expects_requests(now) || cores_.usable < tuning::kMinCoresForBusyPoll) return false;
+  if (now >= until_ || cores_.usable < tuning::kMinCoresForBusyPoll) return false;
   if (now >= sampled_at_ + tuning::kIdleTimeSampleInterval) {
     const Duration idled = cores_.idled();
     has_idle_cores_ = idled - idled_ >= tuning::kMinIdleShareForBusyPoll * (now - sampled_at_);

@@ -21,7 +21,6 @@ class BusyPollPolicy {
   explicit BusyPollPolicy(Cores cores = this_machine()) : cores_(std::move(cores)) {}
 
   void on_request(Time now);
-  bool expects_requests(Time now) const { return now < until_; }
   bool should_poll(Time now);
 
  private:

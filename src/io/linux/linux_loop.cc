@@ -39,25 +39,27 @@ struct LinuxLoop::State {
     while (next_due() <= now) timers.extract(timers.begin()).mapped()();
   }
 
-  // Timers are checked between callbacks, so one is late by at most one callback. While requests
-  // from guests are expected, I/O is polled between callbacks too.
+  // Timers and I/O are checked between callbacks, so neither is late by much more than one.
   void turn() {
-    Time began = std::chrono::steady_clock::now();
     const size_t ready = posted.size();
-    for (int i = 0; i < tuning::kIoHandlersPerTurn && context.poll_one() > 0; ++i) fire_timers();
-    const bool polls_between_callbacks = busy_poll.expects_requests(began);
+    Time began = std::chrono::steady_clock::now();
+    poll_io();
     for (size_t i = 0; i < ready; ++i) {
-      if (polls_between_callbacks && i > 0) {
-        began = end_turn(began);
-        context.poll_one();
-      }
       Callback callback = std::move(posted.front());
       posted.pop_front();
       callback();
       fire_timers();
+      if (i + 1 < ready && std::chrono::steady_clock::now() >= began + tuning::kIoPollInterval) {
+        began = end_turn(began);
+        poll_io();
+      }
     }
     fire_timers();
     end_turn(began);
+  }
+
+  void poll_io() {
+    for (int i = 0; i < tuning::kIoHandlersPerTurn && context.poll_one() > 0; ++i) fire_timers();
   }
 
   Time end_turn(Time began) {

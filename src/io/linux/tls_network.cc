@@ -174,7 +174,7 @@ class TlsNetwork final : public Network {
     Result<std::string> peer = certified_peer(stream->session(), *keys_);
     if (!peer) co_return fail(peer);
     prioritize(*stream);
-    co_return make_blocking_tls_connection(std::move(*stream), std::move(*peer), busy_poll_);
+    co_return make_blocking_tls_connection(std::move(*stream), std::move(*peer));
   }
 
  private:
@@ -190,7 +190,6 @@ class TlsNetwork final : public Network {
   std::shared_ptr<TlsKeys> keys_;
   IoThreads threads_;
   Acceptor accept_http_;
-  std::shared_ptr<SharedBusyPoll> busy_poll_ = std::make_shared<SharedBusyPoll>();
 };
 
 }  // namespace

@@ -134,6 +134,29 @@ TEST_P(TlsNetworkTest, CarriesMoreThanASlowLoopCanTake) {
   for (int i = 0; i < kMessages; ++i) EXPECT_EQ(server.messages[i].back(), i);
 }
 
+TEST_P(TlsNetworkTest, ABlockingConnectionTalksToAnOrdinaryOne) {
+  const auto blocking = loop.run(host->connect_blocking(address)).value();
+  const auto receive = [&](Duration limit) {
+    std::optional<Bytes> received;
+    blocking->receive(loop.now() + limit, [&](auto message) { received = std::move(message); });
+    return received;
+  };
+  EXPECT_EQ(blocking->peer(), "pool/0");
+  blocking->send("question");
+  run_until([&] { return accepted != nullptr; });
+  server.start(std::move(accepted));
+  run_until([&] { return server.messages == std::vector<Bytes>{"question"}; });
+  EXPECT_EQ(receive(1ms), std::nullopt);
+
+  const Bytes longest(BlockingConnection::kMaxBytes, 'x');
+  for (const Bytes& message : {Bytes(), longest, longest + "x"}) server.connection->send(message);
+  loop.run(loop.sleep(10ms));
+  EXPECT_EQ(receive(60s), "");
+  EXPECT_EQ(receive(60s), longest);
+  EXPECT_EQ(receive(60s), std::nullopt);
+  EXPECT_FALSE(blocking->is_open());
+}
+
 TEST_P(TlsNetworkTest, RefusesACallerOfAnotherCluster) {
   connect(*join("admin", "other-ca"));
   EXPECT_FALSE(accepted);

@@ -9,6 +9,9 @@ namespace tierswap::tuning {
 
 // The loop polls for a timer that is due this soon, since sleeping and waking takes about as long.
 constexpr Duration kTimerSpinThreshold = 30us;
+// Between posted callbacks it looks for I/O this often, so that a demand read passes a queue of
+// other work. Each look is a system call.
+constexpr Duration kIoPollInterval = 20us;
 // A socket that is always ready must not keep posted callbacks waiting.
 constexpr int kIoHandlersPerTurn = 32;
 // Every swap-out draws a random number, and OpenSSL's cost is mostly for the call, not the bytes.
@@ -34,10 +37,6 @@ constexpr Duration kIdleTimeSampleInterval = 100ms;
 // With fewer cores, or less idle time than this share, polling would take a core from the guests.
 constexpr double kMinCoresForBusyPoll = 4;
 constexpr double kMinIdleShareForBusyPoll = 0.2;
-// A thread polls this long for the answer on a blocking connection before it sleeps. That covers a
-// read from a pool node in the same data centre, and the guest that waits leaves the core idle.
-constexpr Duration kMaxAnswerSpin = 200us;
-
 // ---- The NVM file.
 
 // Longer reads go to a thread, because copying them would delay the page faults on the loop.

@@ -57,6 +57,12 @@ Task<Result<>> put(KeyValue& etcd, std::string key, std::string value) {
   return update(etcd, std::move(key), [value](const Value& /*present*/) { return value; });
 }
 
+// For a key that is seldom there. Assuming so saves a read.
+Task<Result<>> put_new(KeyValue& etcd, std::string key, std::string value) {
+  if (co_await etcd.swap(key, {}, value)) co_return {};
+  co_return co_await put(etcd, std::move(key), std::move(value));
+}
+
 std::string vm_key(const std::string& name) { return "vms/" + name; }
 std::string owned_prefix(OwnerId owner) { return "owned/" + host_name(owner) + "/"; }
 std::string refusals_prefix(OwnerId owner) { return "refusals/" + host_name(owner) + "/"; }
@@ -256,8 +262,14 @@ Task<Result<pb::VmSpec>> Registry::find_vm(std::string name) {
                  fmt::format("there is no VM named {}; `tierswap vm ls` lists them", name));
 }
 
-// The record that this replaces may be that of a removed VM whose pages are still in the pool.
+// The name is nearly always free. If it is not, the record that this replaces may be that of a
+// removed VM whose pages are still in the pool.
 Task<Result<>> Registry::add_vm(pb::VmSpec vm) {
+  const Result<> indexed = co_await put_new(etcd_, owned_key(vm), std::to_string(vm.id()));
+  if (!indexed) co_return indexed;
+  const std::string key = vm_key(vm.name());
+  if (co_await etcd_.swap(key, {}, *to_json(key, vm, {}))) co_return {};
+
   const Result<pb::VmSpec> former = co_await find_vm(vm.name());
   if (!former && !failed_with(former, Code::not_found)) co_return fail(former);
   if (former && former->owner() == vm.owner() && former->id() != vm.id()) {
@@ -265,11 +277,13 @@ Task<Result<>> Registry::add_vm(pb::VmSpec vm) {
   }
   co_return co_await write_vm(std::move(vm), /*is_new=*/true);
 }
-Task<Result<>> Registry::put_vm(pb::VmSpec vm) { return write_vm(std::move(vm), false); }
+
+Task<Result<>> Registry::put_vm(pb::VmSpec vm) {
+  const Result<> indexed = co_await put(etcd_, owned_key(vm), std::to_string(vm.id()));
+  co_return indexed ? co_await write_vm(std::move(vm), /*is_new=*/false) : indexed;
+}
 
 Task<Result<>> Registry::write_vm(pb::VmSpec vm, bool is_new) {
-  const Result<> indexed = co_await put(etcd_, owned_key(vm), std::to_string(vm.id()));
-  if (!indexed) co_return indexed;
   co_return co_await update(etcd_, vm_key(vm.name()), [&](const Value& present) -> Result<Value> {
     if (!present) return to_json(vm_key(vm.name()), vm, {});
     const auto holder = own_vm_named_like(vm, *present);
@@ -296,7 +310,7 @@ Task<Result<>> Registry::erase_tombstone(OwnerId owner, VmId vm) {
 }
 
 Task<Result<>> Registry::put_tombstone(const pb::VmSpec& vm) {
-  return put(etcd_, tombstone_prefix(OwnerId{vm.owner()}) + std::to_string(vm.id()), vm.name());
+  return put_new(etcd_, tombstone_prefix(OwnerId{vm.owner()}) + std::to_string(vm.id()), vm.name());
 }
 
 Task<Result<>> Registry::erase_vm(pb::VmSpec vm) {

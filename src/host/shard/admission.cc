@@ -213,12 +213,13 @@ uint64_t Admission::backing() const {
 
 void Admission::release_unneeded_backing() {
   credit_.lower_reservation(backing());
-  registry_may_differ_ = true;
+  reservation_may_differ_ = true;
 }
 
 void Admission::open(VmState& state) { vms_.emplace(state.spec.name(), callbacks_.open(state)); }
 
 // Copies the list of VMs to the registry whenever the two may differ, and now and then regardless.
+// That takes a request for each VM, so after a mere change of the reservation only that is copied.
 Task<> Admission::registry_sync_loop() {
   const auto is_memory = [](const auto& named) { return named.second->spec().is_memory(); };
   for (int64_t round = 1, memory_vms = 0;; ++round) {
@@ -226,6 +227,8 @@ Task<> Admission::registry_sync_loop() {
     registry_may_differ_ |= memory_vms != before;
     if (std::exchange(registry_may_differ_, false) || round % tuning::kRegistrySyncRounds == 0) {
       std::ignore = co_await one_at_a_time(sync_registry());
+    } else if (std::exchange(reservation_may_differ_, false)) {
+      std::ignore = co_await one_at_a_time(sync_reservation());
     }
     co_await loop_.sleep(loop_.jitter(tuning::kRegistrySyncRetryDelay));
   }
@@ -247,11 +250,8 @@ Task<> Admission::tombstone_sweep_loop() {
 Task<Result<>> Admission::sync_registry() {
   const auto listed = co_await registry_.vms_of(options_.owner);
   if (!listed) co_return fail(listed);
-  // A successor takes its incarnation before it changes a VM. If there is none yet, none of the
-  // differences in the list are its work.
-  const auto disk = co_await registry_.disk(host_name(options_.owner));
-  if (!disk) co_return fail(disk);
-  if (disk->issued() > incarnation_) co_return fail(Code::fenced);
+  // If there is no successor yet, none of the differences in the list are its work.
+  if (const auto current = co_await check_no_successor(); !current) co_return current;
   std::set<uint64_t> in_sync;
   for (const pb::VmSpec& spec : *listed) {
     const VmState* vm = index_.find(VmId{spec.id()});
@@ -266,7 +266,24 @@ Task<Result<>> Admission::sync_registry() {
     if (!put && !failed_with(put, Code::conflict)) co_return put;
     registry_may_differ_ |= !put;
   }
-  co_return co_await registry_.put_reservation(options_.owner, credit_.guaranteed_bytes());
+  co_return co_await put_reservation();
+}
+
+Task<Result<>> Admission::sync_reservation() {
+  const Result<> current = co_await check_no_successor();
+  co_return current ? co_await put_reservation() : current;
+}
+
+Task<Result<>> Admission::put_reservation() {
+  return registry_.put_reservation(options_.owner, credit_.guaranteed_bytes());
+}
+
+// A successor takes its incarnation before it changes anything else.
+Task<Result<>> Admission::check_no_successor() {
+  const auto disk = co_await registry_.disk(host_name(options_.owner));
+  if (!disk) co_return fail(disk);
+  if (disk->issued() > incarnation_) co_return fail(Code::fenced);
+  co_return {};
 }
 
 }  // namespace tierswap

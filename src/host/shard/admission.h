@@ -46,6 +46,9 @@ class Admission {
   void open(VmState& state);
   Task<> registry_sync_loop();
   Task<Result<>> sync_registry();
+  Task<Result<>> sync_reservation();
+  Task<Result<>> put_reservation();
+  Task<Result<>> check_no_successor();
   Task<> tombstone_sweep_loop();
 
   Loop& loop_;
@@ -61,6 +64,7 @@ class Admission {
   Vms vms_;
   bool busy_ = false;
   bool registry_may_differ_ = true;
+  bool reservation_may_differ_ = false;
   Signal idle_;
   Scope scope_;
 };

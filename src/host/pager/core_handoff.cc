@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "host/pager/tuning.h"
+#include "io/linux/cores.h"
 
 namespace tierswap {
 namespace {
@@ -78,9 +79,11 @@ void CoreHandoff::end() {
   release();
   if (next_core_ != own_core_) move_to(next_core_);
   const Time now = std::chrono::steady_clock::now();
-  busy_ += now - began_;
   if (now < period_began_ + tuning::kRealTimePeriod) return;
-  set_real_time(std::exchange(busy_, {}) < (now - period_began_) * tuning::kMaxRealTimeShare);
+  // A wait for the pool takes no core from anyone, so only CPU time counts.
+  const Duration busy = thread_cpu_time() - cpu_time_;
+  cpu_time_ += busy;
+  set_real_time(busy < (now - period_began_) * tuning::kMaxRealTimeShare);
   period_began_ = now;
 }
 

@@ -75,7 +75,7 @@ class CoreHandoff {
   bool is_real_time_ = false;
   Time began_;
   Time period_began_;
-  Duration busy_{};  // In this period.
+  Duration cpu_time_{};  // This thread's, when the period began.
 };
 
 }  // namespace tierswap

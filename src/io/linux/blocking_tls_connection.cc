@@ -18,9 +18,7 @@ class BlockingTlsConnection final : public BlockingConnection {
  public:
   // The socket leaves the loop, which every answer would otherwise wake.
   BlockingTlsConnection(TlsStream stream, std::string peer)
-      : socket_(stream.socket().release()),
-        session_(std::move(stream)),
-        peer_(std::move(peer)) {}
+      : socket_(stream.socket().release()), session_(std::move(stream)), peer_(std::move(peer)) {}
 
   const std::string& peer() const override { return peer_; }
   bool is_open() const override { return bool(socket_); }
@@ -93,7 +91,8 @@ class BlockingTlsConnection final : public BlockingConnection {
 
 }  // namespace
 
-std::unique_ptr<BlockingConnection> make_blocking_tls_connection(TlsStream stream, std::string peer) {
+std::unique_ptr<BlockingConnection> make_blocking_tls_connection(TlsStream stream,
+                                                                 std::string peer) {
   return std::make_unique<BlockingTlsConnection>(std::move(stream), std::move(peer));
 }
 

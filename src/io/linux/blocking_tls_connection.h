@@ -7,6 +7,7 @@
 
 namespace tierswap {
 
-std::unique_ptr<BlockingConnection> make_blocking_tls_connection(TlsStream stream, std::string peer);
+std::unique_ptr<BlockingConnection> make_blocking_tls_connection(TlsStream stream,
+                                                                 std::string peer);
 
 }  // namespace tierswap

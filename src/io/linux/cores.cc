@@ -14,4 +14,10 @@ uint32_t allowed_cores() {
   return CPU_COUNT(&allowed);
 }
 
+Duration thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 }  // namespace tierswap

@@ -3,9 +3,14 @@
 
 #include <cstdint>
 
+#include "base/units.h"
+
 namespace tierswap {
 
 // The number of cores in the calling thread's affinity mask.
 uint32_t allowed_cores();
+
+// For how long the calling thread has run on them. It takes a system call.
+Duration thread_cpu_time();
 
 }  // namespace tierswap

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "io/linux/busy_poll_policy.h"
+#include "io/linux/cores.h"
 #include "io/linux/longest_turn.h"
 #include "io/linux/thread_pool.h"
 #include "io/linux/tuning.h"
@@ -21,12 +22,6 @@ namespace tierswap {
 namespace {
 
 namespace asio = boost::asio;
-
-Duration thread_cpu_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 }  // namespace
 

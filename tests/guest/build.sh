@@ -23,5 +23,6 @@ find "$work/debian" -name 'virtio*.ko' -exec cp {} "$root/modules" \;
 clang++-19 -std=c++23 -O2 -Wall -Wextra -Werror -static -s "$here/churn.cc" -o "$root/bin/churn"
 
 cp "$work"/debian/boot/vmlinuz-* vmlinuz
+cp "$root/bin/busybox" busybox  # For tests that add to the initrd.
 (cd "$root" && find . | bin/busybox cpio -o -H newc 2>/dev/null) >"$work/initrd"
 mv "$work/initrd" initrd

@@ -74,6 +74,37 @@ TEST_F(PagerTest, AStoreToAnOutgoingPageNeitherWaitsNorIsLost) {
   EXPECT_EQ(uint64_t{word(page)}, 1);
 }
 
+// The kernel has to remember the protection where the page table has no entry for the page.
+TEST_F(PagerTest, AnOutgoingPageStaysProtectedWhileItIsUnmapped) {
+  attach();
+  const PageNo page = hold_an_eviction();
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(::madvise(guest_->bytes().data(), kPages * kPageSize, MADV_DONTNEED), 0);
+    ASSERT_EQ(uint64_t{word(page)}, 100 + page);
+  }
+  word(page) = 1;
+  in_daemon([&] { space_.writes.open(); });
+  push_out_all_below(kLimit);
+  EXPECT_EQ(uint64_t{word(page)}, 1);
+}
+
+// Without tracking, each page in use would be evicted once for every kLimit that pass through.
+TEST_F(PagerTest, PagesInUseStayWhileOthersPassThrough) {
+  constexpr uint32_t kInUse = 8;
+  constexpr uint32_t kPassing = 64 * kLimit;
+  attach();
+  uint32_t evictions = 0;
+  fill({0, kInUse}, 100);
+  for (uint32_t passed = 0; passed < kPassing; ++passed) {
+    word(kInUse + passed % (kPages - kInUse)) = 1;
+    in_daemon([&] {
+      for (PageNo page = 0; page < kInUse; ++page) evictions += !endpoint_->is_resident(page);
+    });
+    expect_filled({0, kInUse}, 100);
+  }
+  EXPECT_LT(evictions, kInUse * kPassing / kLimit / 2);
+}
+
 TEST_F(PagerTest, AFreeBeatsAnEviction) {
   attach();
   const PageNo page = hold_an_eviction();

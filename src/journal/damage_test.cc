@@ -161,12 +161,16 @@ TEST_P(DamagedJournal, ABadBlockAndAPassingOutageLoseNothingAndAreNotCalledDamag
   node.world.run_for(200ms);
   const auto unsealed = commit_one_change();
   cut_power();
+  std::set<uint64_t> starts;  // The damage takes a frame's whole block, or spares earlier frames.
   for (const uint64_t copy : {sealed[0], sealed[1], unsealed[0], unsealed[1]}) {
+    starts.insert({copy, copy - copy % kBlockSize});
+  }
+  for (const uint64_t start : starts) {
     for (const int failing_reads : {1, 7, 20, 50, 100, INT_MAX}) {
       for (int good_reads = 0, reads = 1; good_reads < reads; ++good_reads) {
         node.computer.lose_power();
         disk.restore(image);
-        disk.spoil(copy, kBlockSize - copy % kBlockSize, Damage::garbage);
+        disk.spoil(start, kBlockSize - start % kBlockSize, Damage::garbage);
         reads = 0;
         disk.on_read = [&](uint64_t, uint64_t) {
           disk.reads_fail = reads >= good_reads && reads - good_reads < failing_reads;

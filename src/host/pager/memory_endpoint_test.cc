@@ -290,6 +290,18 @@ TEST_F(LimitsTest, AGuestGrowsToItsWholeMemoryAndShrinksBackWhileIdle) {
   expect_filled({0, kPages}, 100);
 }
 
+// A new pager would have to look at every page, and would take each resident one for changed.
+TEST_F(LimitsTest, AChangeOfLimitsKeepsThePager) {
+  attach();
+  fill({0, kPages}, 100);
+  ASSERT_TRUE(set_limits(kPages, kPages));
+  for (PageNo page = 0; page < kPages; ++page) ASSERT_EQ(uint64_t{word(page)}, 100 + page);
+  const auto unchanged_pages = [&] { return space_.resident.size(); };
+  ASSERT_TRUE(eventually([&] { return unchanged_pages() >= kPages - kLimit; }));
+  ASSERT_TRUE(set_limits(kPages / 2, kPages));
+  EXPECT_GE(in_daemon(unchanged_pages), kPages - kLimit);
+}
+
 TEST_F(LimitsTest, ANewLimitOutlivesTheDaemonButNotTheGuest) {
   attach();
   ASSERT_TRUE(set_limits(kPages, kPages));

@@ -46,6 +46,9 @@ constexpr size_t kMaxSwapCacheDropsPerVm = 4096;
 // A VM at its quota drops this many copies more than it must, so that later swap-outs need not
 // wait.
 constexpr uint64_t kSpareQuotaPages = 256;
+// A search for such copies that finds none is followed by a pause, of this many times its length.
+constexpr int kPausePerVainSearch = 16;
+constexpr Duration kMaxPauseAfterVainSearch = 1s;
 // A guest counts as blocked once it has waited this long for room or for the pool, and for this
 // long after a refusal. A blocked guest makes the cluster unhealthy, so both are short.
 constexpr Duration kBlockedAfter = 1s;

@@ -238,6 +238,7 @@ Task<> Vm::shed_copies(uint64_t max_pages) {
   std::vector<PageRef> copies;
   YieldBudget yield_budget(loop_);
   for (uint64_t seen = 0; seen < table.pages() && used() > max_pages && state_.cached_pages > 0;) {
+    const Time began = loop_.now();
     const uint64_t wanted = std::min(
         {used() + spare - max_pages, state_.cached_pages, tuning::kMaxSwapCacheDropsPerVm});
     for (; seen < table.pages() && copies.size() < wanted; ++seen) {
@@ -245,6 +246,12 @@ Task<> Vm::shed_copies(uint64_t max_pages) {
       if (table.is_in_guest(page) && is_stored(page) && !is_unreachable(page))
         copies.push_back({state_.id(), page});
       if (seen % PageTable::kChunkPages == 0) co_await yield_budget.step();
+    }
+    // Those that are left need the pool, and the pager would ask for the same search again at once.
+    if (copies.empty()) {
+      co_await loop_.sleep(std::min((loop_.now() - began) * tuning::kPausePerVainSearch,
+                                    tuning::kMaxPauseAfterVainSearch));
+      break;
     }
     rare_path<"host: swap-cache copies make way within a quota">();
     co_await writer_.drop_copies(std::exchange(copies, {}));

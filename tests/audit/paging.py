@@ -20,7 +20,7 @@ def await_filled(rig, *names):
 def start_hammering(rig, habits=None, **cluster):
     """Guests that never rest, in so few frames that any page is soon leaving or arriving."""
     rig.start(**cluster)
-    guests = ("tiny", 0, 1, 16), ("small", 0, 1, 128), ("wide", 0, 8, 512), ("half", 1, 2, 256)
+    guests = ("tiny", 0, 1, 16), ("small", 0, 1, 128), ("wide", 0, 16, 512), ("half", 1, 2, 256)
     for guest in guests:
         rig.add_guest(*guest, **(habits or {}))
     await_filled(rig, *(name for name, *_ in guests))

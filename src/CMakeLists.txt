@@ -27,7 +27,7 @@ layer(host/mover USES host/store)
 layer(host/recovery USES host/store)
 layer(host/shard USES host/mover host/recovery host/swap)
 layer(host/pager USES attach host/swap)
-layer(host/nbd USES host/swap)
+layer(host/nbd USES attach host/swap)
 layer(host/config USES daemon host/swap)
 layer(host/daemon USES api host/config host/nbd host/pager host/shard launch)
 

@@ -28,6 +28,10 @@ class LibvirtTest(unittest.TestCase):
         self.libvirt = self.machines[0]
         self.emulator = f"<emulator>{self.public}/tierswap-qemu</emulator>"
 
+    def require_userfaultfd(self):
+        if not os.path.exists("/dev/userfaultfd"):
+            self.skipTest("an unprivileged QEMU needs /dev/userfaultfd, which came with Linux 6.1")
+
     def vms(self):
         return {vm["name"]: vm for vm in json.loads(self.cluster.command("vm", "ls", "--json").stdout)}
 
@@ -79,8 +83,7 @@ class SwapDiskTest(LibvirtTest):
 class PagedRamTest(LibvirtTest):
     def setUp(self):
         super().setUp()
-        if not os.path.exists("/dev/userfaultfd"):
-            self.skipTest("an unprivileged QEMU needs /dev/userfaultfd, which came with Linux 6.1")
+        self.require_userfaultfd()
 
 
 class DomainLifeTest(PagedRamTest):

@@ -30,6 +30,14 @@ RW 1 FLAT "{}" 0
   return fail_errno("cannot write " + path.string());
 }
 
+// QEMU's own locks on an image start at byte 100.
+Result<> hold_swap_disk(const std::string& nbd_socket) {
+  const flock first_byte{.l_type = F_RDLCK, .l_len = 1};
+  const int kept_open = ::open(blocker_path(nbd_socket).c_str(), O_RDONLY);  // NOLINT(*-cloexec-*)
+  if (kept_open >= 0 && ::fcntl(kept_open, F_OFD_SETLK, &first_byte) == 0) return {};
+  return fail_errno("cannot lock " + blocker_path(nbd_socket));
+}
+
 std::string blocker_option(const std::string& nbd_socket) {
   return fmt::format(
       "driver=vmdk,node-name=tierswap-no-migration,read-only=on,file.driver=file,file.filename={}",

@@ -1,6 +1,6 @@
 // What a QEMU needs in order to use a swap disk safely.
 //
-// The disk's pages cannot follow a guest to another host, and QEMU has no option that forbids
+// The disk's pages do not follow a guest by themselves, and QEMU has no option that forbids
 // migration. It does refuse to migrate while a VMDK image is open. So the daemon keeps a tiny one
 // beside each disk's socket, and QEMU opens it without attaching it to a device. The guest cannot
 // see it, and so cannot remove it.
@@ -23,6 +23,10 @@ bool is_swap_disk(const std::string& nbd_socket);
 
 // Never truncates the file, since a QEMU may be reading it.
 Result<> write_blocker(const std::string& nbd_socket);
+
+// Locks that file for as long as this process lives, through any exec(). The daemon can then tell
+// that the disk has a guest, even while QEMU is not connected.
+Result<> hold_swap_disk(const std::string& nbd_socket);
 
 // The argument of the `-blockdev` option that opens it. QEMU's refusal quotes the node's name.
 std::string blocker_option(const std::string& nbd_socket);

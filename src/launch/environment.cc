@@ -44,7 +44,7 @@ Result<> prepare_environment(const QemuCommand& command, Vm vm, uint64_t residen
   const char* others = std::getenv("LD_PRELOAD");
   set_variable("LD_PRELOAD",
                library->string() + (others == nullptr ? "" : fmt::format(":{}", others)));
-  set_variable(preload::kSocket, vm.memory_socket);
+  set_variable(preload::kSocket, vm.socket);
   set_variable(preload::kResidentBytes, resident_bytes);
   set_variable(preload::kBlocks, preload::format_blocks(command.memory_blocks()));
   set_variable(preload::kMinRamBytes, std::clamp(resident_bytes, kPageSize, vm.size_bytes));

@@ -11,13 +11,14 @@ namespace {
 
 // Both directions use this layout. The text is a VM's name, a socket's path or an error.
 struct Message {
-  static constexpr std::array<char, 8> kMagic{'t', 's', 'w', 'p', 'r', 'u', 'n', '1'};
+  static constexpr std::array<char, 8> kMagic{'t', 's', 'w', 'p', 'r', 'u', 'n', '2'};
 
   std::array<char, 8> magic = kMagic;  // It ends in the version.
   uint64_t size_bytes = 0;
-  uint64_t resident_bytes = 0;
+  uint64_t limit_bytes = 0;
+  Use use = Use::ram;
   uint8_t code = 0;  // Zero for success, or else a Code.
-  std::array<char, 511> padded_text{};
+  std::array<char, 510> padded_text{};
 
   std::string text() const { return {padded_text.begin(), std::ranges::find(padded_text, '\0')}; }
 };
@@ -71,20 +72,21 @@ Result<Message> receive(const Fd& socket, Fd* descriptor = nullptr) {
 }  // namespace
 
 void send_request(const Fd& socket, const Request& request) {
-  send(socket, {.size_bytes = request.ram_bytes, .resident_bytes = request.resident_bytes},
+  send(socket,
+       {.size_bytes = request.size_bytes, .limit_bytes = request.limit_bytes, .use = request.use},
        request.name);
 }
 
 Result<Request> receive_request(const Fd& socket) {
   const Result<Message> message = receive(socket);
   if (!message) return fail(message);
-  return Request{message->text(), message->size_bytes, message->resident_bytes};
+  return Request{message->text(), message->size_bytes, message->limit_bytes, message->use};
 }
 
 void send_answer(const Fd& socket, const Result<Vm>& answer) {
   if (answer) {
-    send(socket, {.size_bytes = answer->size_bytes, .resident_bytes = answer->resident_bytes},
-         answer->memory_socket, answer->userfaultfd_device.get());
+    send(socket, {.size_bytes = answer->size_bytes, .limit_bytes = answer->resident_bytes},
+         answer->socket, answer->userfaultfd_device.get());
   } else {
     send(socket, {.code = std::to_underlying(answer.error().code)}, answer.error().message);
   }
@@ -94,7 +96,7 @@ Result<Vm> receive_answer(const Fd& socket) {
   Fd device;
   const Result<Message> message = receive(socket, &device);
   if (!message) return fail(message);
-  return Vm{message->text(), message->size_bytes, message->resident_bytes, std::move(device)};
+  return Vm{message->text(), message->size_bytes, message->limit_bytes, std::move(device)};
 }
 
 }  // namespace tierswap::launch

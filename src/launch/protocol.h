@@ -9,15 +9,19 @@
 
 namespace tierswap::launch {
 
+// What the VM is for. A swap disk always gets a new, transient VM.
+enum class Use : uint8_t { ram, disk, incoming_disk };
+
 struct Request {
   std::string name;
-  // If it is given, and the host has no VM of that name, the host admits one for this guest alone.
-  uint64_t ram_bytes = 0;
-  uint64_t resident_bytes = 0;  // Zero leaves it to the host.
+  // For RAM: if it is given, and the host has no VM of that name, the host admits a transient one.
+  uint64_t size_bytes = 0;
+  uint64_t limit_bytes = 0;  // A disk's quota, or the resident RAM. Zero leaves that to the host.
+  Use use = Use::ram;
 };
 
 struct Vm {
-  std::string memory_socket;
+  std::string socket;  // The memory socket, or the disk's.
   uint64_t size_bytes = 0;
   uint64_t resident_bytes = 0;
   // /dev/userfaultfd, if the daemon may open it. Whoever holds it needs no privilege to page RAM.

@@ -8,8 +8,10 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "attach/copy_guard.h"
 #include "attach/swap_disk.h"
 #include "base/limits.h"
+#include "base/size.h"
 
 namespace tierswap::launch {
 namespace {
@@ -100,6 +102,10 @@ std::unexpected<Error> refuse(std::string_view what, std::string_view reason) {
 
 }  // namespace
 
+std::string export_name_for_libvirt(const SwapDisk& disk) {
+  return fmt::format("tierswap={},size={},quota={}", disk.vm, disk.size_bytes, disk.quota_bytes);
+}
+
 QemuCommand::QemuCommand(std::vector<std::string> words)
     : words_(std::move(words)), program_(std::ranges::find_if(words_, is_qemu) - words_.begin()) {}
 
@@ -181,21 +187,45 @@ Result<> QemuCommand::check_pageable() const {
   return {};
 }
 
-bool QemuCommand::complete_swap_disks() {
-  std::optional<std::string> found;
+Result<std::vector<SwapDisk>> QemuCommand::swap_disks() const {
+  std::vector<SwapDisk> disks;
   for (const size_t at : arguments_of("blockdev")) {
     Json node = Json::parse(words_[at], nullptr, false);
-    const Json::json_pointer socket("/server/path");
-    if (!node.is_object() || node["driver"] != "nbd" || !node.contains(socket) ||
-        !node[socket].is_string() || !attach::is_swap_disk(node[socket])) {
+    const Json::json_pointer path("/server/path");
+    if (!node.is_object() || node["driver"] != "nbd" || !node.contains(path) ||
+        !node[path].is_string()) {
       continue;
     }
-    found = node[socket];
-    node["reconnect-delay"] = attach::kDiskReconnectSeconds;
-    words_[at] = node.dump();
+    const std::string socket = node[path];
+    Properties name = parse_properties(node["export"].is_string() ? node["export"] : "", "");
+    const Result<uint64_t> size = parse_size(name["size"]);
+    const Result<uint64_t> quota = parse_size(name["quota"]);
+    if (name.contains("tierswap") && size && quota) {
+      disks.push_back({name["tierswap"], *size, *quota, socket, at});
+    } else if (attach::is_swap_disk(socket)) {
+      return fail(
+          Code::invalid,
+          fmt::format("take the XML for the swap disk at {} from `tierswap vm show --libvirt`",
+                      socket));
+    }
   }
-  if (found) words_.insert(words_.end(), {"-blockdev", attach::blocker_option(*found)});
-  return found.has_value();
+  return disks;
+}
+
+void QemuCommand::complete_swap_disks(const std::vector<SwapDisk>& disks) {
+  if (disks.empty()) return;
+  std::vector<std::string> added{"-blockdev", attach::blocker_option(disks.front().socket)};
+  for (const SwapDisk& disk : disks) {
+    Json node = Json::parse(words_[disk.position]);
+    node["server"]["path"] = disk.socket;
+    node.erase("export");  // The socket has only one.
+    node["reconnect-delay"] = attach::kDiskReconnectSeconds;
+    words_[disk.position] = node.dump();
+    if (is_incoming())
+      added.insert(added.end(), {"-blockdev", attach::guard_option(disk.socket, disk.position)});
+  }
+  // QEMU opens its block nodes in order, and the guards must come before the disks.
+  words_.insert(words_.begin() + static_cast<ptrdiff_t>(program_) + 1, added.begin(), added.end());
 }
 
 }  // namespace tierswap::launch

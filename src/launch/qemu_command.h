@@ -12,6 +12,17 @@
 
 namespace tierswap::launch {
 
+struct SwapDisk {
+  std::string vm;
+  uint64_t size_bytes = 0;
+  uint64_t quota_bytes = 0;
+  std::string socket;
+  size_t position = 0;  // Of its `-blockdev` option's argument.
+};
+
+// The name of the export in a domain's XML. It has all that another host needs to make such a disk.
+std::string export_name_for_libvirt(const SwapDisk& disk);
+
 class QemuCommand {
  public:
   // QEMU may come after another program, such as numactl.
@@ -27,9 +38,15 @@ class QemuCommand {
   // Fails if the guest has something that cannot be safe with paged RAM, and names it.
   Result<> check_pageable() const;
 
-  // Adds what libvirt's XML cannot express to each tierswap swap disk; see attach/swap_disk.h.
-  // Returns whether there is one.
-  bool complete_swap_disks();
+  // Whether the guest comes from a migration or from a saved state, instead of booting.
+  bool is_incoming() const { return !arguments_of("incoming").empty(); }
+
+  // Fails for a tierswap disk that is not named as export_name_for_libvirt() names it.
+  Result<std::vector<SwapDisk>> swap_disks() const;
+
+  // Gives those disks these sockets, and adds what libvirt's XML cannot express; see
+  // attach/swap_disk.h and attach/copy_guard.h.
+  void complete_swap_disks(const std::vector<SwapDisk>& disks);
 
  private:
   using Properties = std::map<std::string, std::string>;

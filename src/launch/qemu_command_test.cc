@@ -10,8 +10,11 @@ namespace tierswap::launch {
 namespace {
 
 using preload::Block;
+using testing::AllOf;
 using testing::ElementsAre;
+using testing::FieldsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
 
 QemuCommand qemu(std::vector<std::string> options) {
   options.insert(options.begin(), {"numactl", "-m", "0", "/usr/bin/qemu-system-x86_64"});
@@ -44,21 +47,34 @@ TEST(QemuCommand, FindsTheGuestsName) {
   EXPECT_EQ(qemu({"-machine", "none"}).guest_name(), std::nullopt);
 }
 
-TEST(QemuCommand, CompletesOnlyTierswapsDisks) {
+std::string nbd_node(const std::string& socket, const std::string& name) {
+  return R"({"driver":"nbd","server":{"path":")" + socket + R"("},"export":")" + name + "\"}";
+}
+
+TEST(QemuCommand, FindsOnlyTierswapsDisks) {
   const ScratchFolder folder;
   const std::string ours = folder / "ours";
   ASSERT_TRUE(attach::write_blocker(ours));
-  const auto disk_at = [](const std::string& socket) {
-    return qemu({"-blockdev", R"({"driver":"nbd","server":{"path":")" + socket + "\"}}"});
-  };
-  QemuCommand other = disk_at(folder / "other");
-  EXPECT_FALSE(other.complete_swap_disks());
-  EXPECT_EQ(other.words(), disk_at(folder / "other").words());
+  EXPECT_THAT(qemu({"-blockdev", nbd_node(folder / "other", "swap")}).swap_disks().value(),
+              IsEmpty());
+  EXPECT_THAT(qemu({"-blockdev", nbd_node(ours, "swap")}).swap_disks().error().message,
+              HasSubstr("vm show"));
 
-  QemuCommand command = disk_at(ours);
-  EXPECT_TRUE(command.complete_swap_disks());
-  EXPECT_THAT(std::vector(command.words().end() - 3, command.words().end()),
-              ElementsAre(HasSubstr("reconnect-delay"), "-blockdev", attach::blocker_option(ours)));
+  const std::string name = export_name_for_libvirt({"swap", kGiB, kMiB});
+  EXPECT_THAT(qemu({"-blockdev", nbd_node("/elsewhere", name)}).swap_disks().value(),
+              ElementsAre(FieldsAre("swap", kGiB, kMiB, "/elsewhere", 5)));
+}
+
+TEST(QemuCommand, OpensTheGuardOfAnIncomingDiskBeforeTheDisk) {
+  const std::string name = export_name_for_libvirt({"swap", kGiB, kMiB});
+  QemuCommand command({"kvm", "-blockdev", nbd_node("/old", name), "-incoming", "defer"});
+  std::vector<SwapDisk> disks = command.swap_disks().value();
+  disks.at(0).socket = "/new";
+  command.complete_swap_disks(disks);
+  EXPECT_THAT(command.words(), ElementsAre("kvm", "-blockdev", attach::blocker_option("/new"),
+                                           "-blockdev", HasSubstr("/new.qcow2"), "-blockdev",
+                                           AllOf(HasSubstr("/new"), HasSubstr("reconnect-delay")),
+                                           "-incoming", "defer"));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "cli/commands/vm_list.h"
 #include "cli/commands/vm_map.h"
 #include "daemon/process.h"
+#include "launch/qemu_command.h"
 #include "registry/registry.h"
 
 namespace tierswap {
@@ -88,6 +89,11 @@ void print_qemu_options(const pb::VmStatus& vm) {
 // Debian 12's libvirt can express neither the reconnection nor the blocker, so tierswap-qemu adds
 // them.
 void print_libvirt_devices(const pb::VmStatus& vm) {
+  const pb::VmSpec& spec = vm.spec();
+  const std::string name =
+      launch::export_name_for_libvirt({.vm = spec.name().substr(0, spec.name().find('@')),
+                                       .size_bytes = spec.size_bytes(),
+                                       .quota_bytes = spec.quota_bytes()});
   fmt::print(R"(<emulator>{}</emulator>
 <disk type='network' device='disk'>
   <driver name='qemu' type='raw' discard='unmap' error_policy='stop' rerror_policy='stop'/>
@@ -98,7 +104,7 @@ void print_libvirt_devices(const pb::VmStatus& vm) {
   <serial>tierswap</serial>
 </disk>
 )",
-             (program_folder() / "tierswap-qemu").string(), vm.spec().name(), vm.sockets().nbd());
+             (program_folder() / "tierswap-qemu").string(), name, vm.sockets().nbd());
 }
 
 Result<> describe(Admin& admin, const PlacedVm& vm, bool as_json) {

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 
+#include "attach/copy_guard.h"
 #include "base/deferred.h"
 #include "host/daemon/tuning.h"
 
@@ -21,10 +22,11 @@ Result<std::unique_ptr<UnixListener>> listen_for_launches(LinuxLoop& loop,
 }
 
 LaunchServer::LaunchServer(LinuxLoop& loop, const HostConfig& config, HostControl& control,
-                           std::unique_ptr<UnixListener> listener)
+                           GuestGroup guests, std::unique_ptr<UnixListener> listener)
     : loop_(loop),
       config_(config),
       control_(control),
+      guests_(guests),
       transient_vms_(loop, config, control),
       listener_(std::move(listener)) {
   for (int i = 0; i < tuning::kConcurrentLaunches; ++i) tasks_.spawn(serve_clients());
@@ -48,18 +50,40 @@ Task<Result<launch::Request>> LaunchServer::receive(const Fd& socket) {
 }
 
 Task<Result<launch::Vm>> LaunchServer::answer(launch::Request request) {
-  if (request.ram_bytes > kMaxVmBytes)
+  if (request.size_bytes > kMaxVmBytes)
     co_return fail(Code::invalid, "a guest may have 8 TiB at most");
-  const auto share =
-      static_cast<uint64_t>(static_cast<double>(request.ram_bytes) / config_.overcommit);
+  co_return co_await (request.use == launch::Use::ram ? provide_ram(request)
+                                                      : provide_disk(request));
+}
+
+Task<Result<launch::Vm>> LaunchServer::provide_disk(launch::Request request) {
+  const Result<pb::VmSockets> sockets =
+      co_await transient_vms_.admit(request.name, request.size_bytes, request.limit_bytes);
+  if (!sockets) co_return fail(sockets);
+  if (request.use == launch::Use::incoming_disk) {
+    Result<> guarded = attach::write_guard(sockets->nbd(), attach::CopyState::awaited);
+    if (guarded)
+      guarded =
+          guests_.share(attach::guard_path(sockets->nbd()), std::filesystem::perms::group_read);
+    if (!guarded) co_return fail(guarded);
+  }
+  co_return launch::Vm{sockets->nbd(), request.size_bytes};
+}
+
+Task<Result<launch::Vm>> LaunchServer::provide_ram(launch::Request request) {
+  const uint64_t ram_bytes = request.size_bytes;
+  const auto share = static_cast<uint64_t>(static_cast<double>(ram_bytes) / config_.overcommit);
   const uint64_t resident_bytes =
-      (request.resident_bytes > 0 ? request.resident_bytes : share) / kPageSize * kPageSize;
+      (request.limit_bytes > 0 ? request.limit_bytes : share) / kPageSize * kPageSize;
   Result<launch::Vm> vm = co_await find(request.name);
-  if (failed_with(vm, Code::not_found) && request.ram_bytes > 0) {
-    const Result<std::string> socket =
-        co_await transient_vms_.admit(request.name, request.ram_bytes, resident_bytes);
-    if (!socket) co_return fail(socket);
-    vm = launch::Vm{*socket, request.ram_bytes};
+  if (failed_with(vm, Code::not_found) && ram_bytes > 0) {
+    const uint64_t swapped_bytes = ram_bytes - std::min(ram_bytes, resident_bytes);
+    const uint64_t spare_bytes = ram_bytes / tuning::kTransientSpareQuotaDivisor;
+    const Result<pb::VmSockets> sockets = co_await transient_vms_.admit(
+        request.name, ram_bytes,
+        std::min(ram_bytes, round_up(swapped_bytes + spare_bytes, kPageSize)));
+    if (!sockets) co_return fail(sockets);
+    vm = launch::Vm{sockets->memory(), ram_bytes};
   }
   if (!vm) co_return vm;
   vm->resident_bytes = resident_bytes;

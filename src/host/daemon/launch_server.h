@@ -15,18 +15,21 @@ Result<std::unique_ptr<UnixListener>> listen_for_launches(LinuxLoop& loop,
 
 class LaunchServer {
  public:
-  LaunchServer(LinuxLoop& loop, const HostConfig& config, HostControl& control,
+  LaunchServer(LinuxLoop& loop, const HostConfig& config, HostControl& control, GuestGroup guests,
                std::unique_ptr<UnixListener> listener);
 
  private:
   Task<> serve_clients();
   Task<Result<launch::Request>> receive(const Fd& socket);
   Task<Result<launch::Vm>> answer(launch::Request request);
+  Task<Result<launch::Vm>> provide_ram(launch::Request request);
+  Task<Result<launch::Vm>> provide_disk(launch::Request request);
   Task<Result<launch::Vm>> find(std::string name);
 
   LinuxLoop& loop_;
   const HostConfig& config_;
   HostControl& control_;
+  GuestGroup guests_;
   TransientVms transient_vms_;
   std::unique_ptr<UnixListener> listener_;
   Scope tasks_;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "attach/protocol.h"
+#include "attach/swap_disk.h"
 #include "host/daemon/tuning.h"
 
 namespace tierswap {
@@ -23,8 +24,12 @@ std::vector<pb::VmStatus> transient_vms_in(const pb::HostStatus& host) {
 // A removal loses the guest's memory, so any doubt counts as a guest. `in_use` alone would not do:
 // it is false for a VM whose sockets this daemon has failed to open.
 bool may_have_guest(const pb::VmStatus& vm) {
-  const Fd lock(::open(attach::lock_path(vm.sockets().memory()).c_str(), O_RDWR | O_CLOEXEC));
-  return lock ? attach::is_locked(lock) : errno != ENOENT;
+  const std::array files{attach::lock_path(vm.sockets().memory()),
+                         attach::blocker_path(vm.sockets().nbd())};
+  return std::ranges::any_of(files, [](const std::string& file) {
+    const Fd lock(::open(file.c_str(), O_RDWR | O_CLOEXEC));
+    return lock ? attach::is_locked(lock) : errno != ENOENT;
+  });
 }
 
 }  // namespace
@@ -34,8 +39,8 @@ TransientVms::TransientVms(Loop& loop, const HostConfig& config, HostControl& co
   tasks_.spawn(remove_abandoned());
 }
 
-Task<Result<std::string>> TransientVms::admit(std::string guest, uint64_t ram_bytes,
-                                              uint64_t resident_bytes) {
+Task<Result<pb::VmSockets>> TransientVms::admit(std::string guest, uint64_t size_bytes,
+                                                uint64_t quota_bytes) {
   if (const Result<> plain = check_vm_name(guest); !plain) co_return fail(plain);
   const std::string name = fmt::format("{}{}{}", guest, kHostSeparator, config_.id);
   for (const pb::VmStatus& earlier : transient_vms_in(co_await control_.status())) {
@@ -46,39 +51,37 @@ Task<Result<std::string>> TransientVms::admit(std::string guest, uint64_t ram_by
     if (const Result<> removed = co_await remove(earlier.spec()); !removed) co_return fail(removed);
   }
 
-  const uint64_t swapped_bytes = ram_bytes - std::min(ram_bytes, resident_bytes);
-  const uint64_t spare_bytes = ram_bytes / tuning::kTransientSpareQuotaDivisor;
   pb::Request request;
   request.mutable_add_vm()->set_name(name);
-  request.mutable_add_vm()->set_size_bytes(ram_bytes);
-  request.mutable_add_vm()->set_quota_bytes(
-      std::min(ram_bytes, round_up(swapped_bytes + spare_bytes, kPageSize)));
+  request.mutable_add_vm()->set_size_bytes(size_bytes);
+  request.mutable_add_vm()->set_quota_bytes(quota_bytes);
   const Result<pb::Reply> added = co_await control_.change(std::move(request));
   ++admissions_;
   admitted_.notify();
   if (!added) co_return fail(added);
-  co_return added->vm_sockets().memory();
+  co_return added->vm_sockets();
 }
 
-// A VM is memory from the moment that a guest attaches. Until then its guest may still be starting.
+// A VM's guest may still be starting until it has been seen, or has attached as memory.
 Task<> TransientVms::remove_abandoned() {
-  for (std::map<uint64_t, Time> first_seen;;) {
+  for (std::map<uint64_t, Time> start_deadlines;;) {
     co_await loop_.sleep(tuning::kTransientVmPollInterval);
     const uint64_t admissions = admissions_;
     const pb::HostStatus now = co_await control_.status();
-    std::map<uint64_t, Time> seen;
+    const std::map<uint64_t, Time> earlier = std::exchange(start_deadlines, {});
     for (const pb::VmStatus& vm : transient_vms_in(now)) {
-      const Time since = first_seen.try_emplace(vm.spec().id(), loop_.now()).first->second;
-      seen[vm.spec().id()] = since;
-      const bool may_be_starting =
-          !vm.spec().is_memory() && loop_.now() < since + tuning::kTransientVmStartTimeout;
-      if (may_be_starting || may_have_guest(vm)) continue;
+      const uint64_t id = vm.spec().id();
+      Time& deadline = start_deadlines[id];
+      deadline =
+          earlier.contains(id) ? earlier.at(id) : loop_.now() + tuning::kTransientVmStartTimeout;
+      const bool has_guest = may_have_guest(vm);
+      if (has_guest || vm.spec().is_memory()) deadline = Time::min();
+      if (has_guest || loop_.now() < deadline) continue;
       if (co_await remove(vm.spec())) {
         spdlog::info("removed VM {}, whose guest has ended", vm.spec().name());
       }
     }
-    first_seen = std::move(seen);
-    if (!first_seen.empty() || !now.shard().serving()) continue;
+    if (!start_deadlines.empty() || !now.shard().serving()) continue;
     while (admissions_ == admissions) co_await admitted_.wait();
   }
 }

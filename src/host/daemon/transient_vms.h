@@ -16,9 +16,8 @@ class TransientVms {
  public:
   TransientVms(Loop& loop, const HostConfig& config, HostControl& control);
 
-  // Replaces the VM of an earlier guest of that name, unless that guest still runs. Returns the
-  // path of the memory socket.
-  Task<Result<std::string>> admit(std::string guest, uint64_t ram_bytes, uint64_t resident_bytes);
+  // Replaces the VM of an earlier guest of that name, unless that guest still runs.
+  Task<Result<pb::VmSockets>> admit(std::string guest, uint64_t size_bytes, uint64_t quota_bytes);
 
  private:
   Task<> remove_abandoned();

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "attach/copy_guard.h"
 #include "attach/protocol.h"
 #include "attach/swap_disk.h"
 
@@ -75,6 +76,7 @@ void VmSockets::close(const std::string& vm) {
   if (entry.front_ends) entry.front_ends->memory->stop_guest("its VM was removed");
   ::unlink(clients_path(entry.paths).c_str());
   ::unlink(attach::blocker_path(entry.paths.nbd()).c_str());
+  ::unlink(attach::guard_path(entry.paths.nbd()).c_str());
 }
 
 // Removing its lock file would stop a guest, which is for an operator to decide.

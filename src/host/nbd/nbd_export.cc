@@ -16,11 +16,12 @@ static_assert(NbdExport::kMaxSessions * kSessionBytes + tuning::kNbdReservedChan
 class Export final : public NbdExport {
  public:
   Export(LinuxLoop& loop, DiskBackend backend, VmMode& mode, nbd::BorrowedBytes& borrowed,
-         Duration write_timeout, std::unique_ptr<UnixListener> listener)
+         const std::string& socket, Duration write_timeout, std::unique_ptr<UnixListener> listener)
       : loop_(loop),
         shared_{
             .disk{loop, backend, write_timeout},
             .mode = mode,
+            .copy{socket, backend.space.spec().size_bytes()},
             .changes{loop, borrowed, tuning::kNbdReservedChangeBytes, tuning::kNbdMaxBudgetBytes},
             .reads{
                 .ready{loop, borrowed, tuning::kNbdReservedReadBytes, tuning::kNbdMaxBudgetBytes},
@@ -70,7 +71,7 @@ Result<std::unique_ptr<NbdExport>> NbdExport::open(LinuxLoop& loop, DiskBackend 
                                                    Duration write_timeout) {
   Result<std::unique_ptr<UnixListener>> listener = UnixListener::open(loop, socket);
   if (!listener) return fail(listener);
-  return std::make_unique<Export>(loop, backend, mode, borrowed, write_timeout,
+  return std::make_unique<Export>(loop, backend, mode, borrowed, socket, write_timeout,
                                   std::move(*listener));
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "attach/copy_guard.h"
 #include "base/deferred.h"
 #include "io/linux/scratch_folder.h"
 #include "io/signal.h"
@@ -194,6 +195,28 @@ TEST_F(NbdExportTest, ALostPageFailsUntilItIsWrittenWhole) {
   EXPECT_EQ(client.write(2000 * kPageSize, "part"), EIO);
   EXPECT_EQ(client.write(2000 * kPageSize, Bytes(kPageSize, 'a')), 0);
   EXPECT_EQ(client.read(2000 * kPageSize, 2), "aa");
+}
+
+TEST_F(NbdExportTest, AnIncomingDiskIsUnreadableUntilAllOfItIsCopied) {
+  ASSERT_TRUE(attach::write_guard(socket, attach::CopyState::awaited));
+  Client target(loop, socket);
+  EXPECT_EQ(target.write(0, Bytes(kMiB, 'a')), 0);
+  EXPECT_EQ(target.finish(nbd_aio_zero(target.nbd(), 63 * kMiB - 1, kMiB + 1, {}, 0)), 0);
+  EXPECT_EQ(target.finish(target.send_read(kMiB, 1)), EIO);
+  EXPECT_EQ(attach::read_guard(socket), attach::CopyState::incomplete);
+
+  EXPECT_EQ(target.write(kMiB, "b"), 0);
+  EXPECT_EQ(attach::read_guard(socket), attach::CopyState::complete);
+  EXPECT_EQ(Client(loop, socket).read(kMiB - 1, 2), "ab");
+}
+
+TEST_F(NbdExportTest, AnIncompleteCopyStaysUnreadableAfterARestart) {
+  ASSERT_TRUE(attach::write_guard(socket, attach::CopyState::awaited));
+  EXPECT_EQ(Client(loop, socket).write(0, "a"), 0);
+  served.reset();
+  served = NbdExport::open(loop, space.backend(), mode, borrowed, socket, 1h).value();
+  Client target(loop, socket);
+  EXPECT_EQ(target.finish(target.send_read(kMiB, 1)), EIO);
 }
 
 TEST_F(NbdExportTest, CarriesOnAfterRequestsOutOfRange) {

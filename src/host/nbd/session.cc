@@ -46,7 +46,7 @@ Task<> Session::run() {
 }
 
 Task<> Session::serve_connection() {
-  if (co_await negotiate()) co_await request_loop();
+  if (shared_.copy.refresh() && co_await negotiate()) co_await request_loop();
   co_await finish_requests();
   hang_up();
 }
@@ -91,8 +91,9 @@ Task<> Session::request_loop() {
       bytes_this_turn = 0;
       continue;
     }
-    const Chunk& chunk = **next;
+    Chunk chunk = **next;
     const Request& request = chunk.request;
+    if (is_valid_read(chunk) && shared_.copy.is_incomplete()) chunk.validity = Status::io;
     if (request.command == Command::disconnect) break;
     if (bytes_this_turn >= tuning::kNbdBytesPerTurn) {
       co_await loop_.yield();
@@ -132,6 +133,7 @@ Task<> Session::serve(Chunk chunk, Charge charge) {
     socket_.send(reply_header(request.cookie, chunk.validity), std::move(charge));
   } else {
     const Result<> result = co_await shared_.disk.zero(request.offset, request.length);
+    if (result) shared_.copy.record(request.offset, request.length);
     socket_.send(reply_header(request.cookie, status_of(result)), std::move(charge));
   }
 }
@@ -145,7 +147,11 @@ Task<> Session::write(const Chunk& chunk, Charge charge) {
   if (whole->status == Status::ok && !chunk.data.empty()) {
     ++whole->running;
     const Result<> result = co_await shared_.disk.write(chunk.offset, chunk.data);
-    if (!result) whole->status = status_of(result);
+    if (result) {
+      shared_.copy.record(chunk.offset, chunk.data.size());
+    } else {
+      whole->status = status_of(result);
+    }
     --whole->running;
   }
   if (whole->all_arrived && whole->running == 0) {

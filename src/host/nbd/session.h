@@ -5,6 +5,7 @@
 // request does not fit its budget. Destroying a session drops all its unfinished work.
 #pragma once
 
+#include "host/nbd/incoming_copy.h"
 #include "host/nbd/read_queue.h"
 #include "host/swap/vm_mode.h"
 
@@ -16,6 +17,7 @@ class Session {
   struct Shared {
     SwapDisk disk;
     VmMode& mode;
+    IncomingCopy copy;
     Budget changes;
     ReadQueue::Shared reads;
     uint64_t sessions_begun = 0;

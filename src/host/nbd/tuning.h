@@ -66,4 +66,8 @@ constexpr Duration kNbdParkedRetryTimeout = 10s;
 // Bounds the time that checking parked reads holds the loop.
 constexpr size_t kNbdParkedChecksPerTurn = 256;
 
+// How many separate ranges of an incoming copy are remembered. QEMU copies a disk in order, with 16
+// requests in flight. A range that is forgotten counts as not copied.
+constexpr size_t kNbdMaxCopiedRanges = 1024;
+
 }  // namespace tierswap::tuning

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "attach/swap_disk.h"
 #include "base/size.h"
 #include "daemon/process.h"
 #include "launch/client.h"
@@ -12,6 +13,8 @@
 
 namespace tierswap::launch {
 namespace {
+
+namespace fs = std::filesystem;
 
 constexpr const char* kResidentVariable = "TIERSWAP_RESIDENT";
 
@@ -22,16 +25,34 @@ std::string vm_name_for(std::string guest) {
   return guest;
 }
 
-Result<> page_ram(const QemuCommand& command, const std::string& guest) {
+// A trial cluster has no default folder, so the one that a domain's disk names may stand in.
+fs::path socket_folder(const std::vector<SwapDisk>& disks) {
+  if (const char* folder = std::getenv(kSocketFolderVariable)) return folder;
+  std::error_code unknown;
+  if (disks.empty() || fs::exists(kDefaultSocketFolder, unknown)) return kDefaultSocketFolder;
+  return fs::path(disks.front().socket).parent_path();
+}
+
+// A guest that boots keeps the VM that its XML names, if that is on this host. One that arrives
+// with pages swapped out never does: only a new VM can tell whether all of them were copied.
+Result<> provide(SwapDisk& disk, bool is_incoming, const fs::path& folder) {
+  if (is_incoming || !attach::is_swap_disk(disk.socket)) {
+    const Result<Vm> vm = ask_host({folder}, {disk.vm, disk.size_bytes, disk.quota_bytes,
+                                              is_incoming ? Use::incoming_disk : Use::disk});
+    if (!vm) return fail(vm);
+    disk.socket = vm->socket;
+  }
+  return attach::hold_swap_disk(disk.socket);
+}
+
+Result<> page_ram(const QemuCommand& command, const std::string& guest, const fs::path& folder) {
   if (const Result<> safe = command.check_pageable(); !safe) return safe;
   const char* setting = std::getenv(kResidentVariable);
   const Result<uint64_t> resident = setting == nullptr ? 0 : parse_size(setting);
   if (!resident) {
     return fail(Code::invalid, fmt::format("{}: {}", kResidentVariable, resident.error().message));
   }
-  const char* folder = std::getenv(kSocketFolderVariable);
-  Result<Vm> vm = ask_host({folder == nullptr ? kDefaultSocketFolder : folder},
-                           {vm_name_for(guest), command.ram_bytes(), *resident});
+  Result<Vm> vm = ask_host({folder}, {vm_name_for(guest), command.ram_bytes(), *resident});
   if (!vm) return fail(vm);
   const uint64_t resident_bytes = vm->resident_bytes;
   return prepare_environment(command, std::move(*vm), resident_bytes);
@@ -43,11 +64,17 @@ Result<> become_qemu(std::vector<std::string> words) {
   ::uname(&system);
   words.front() = fmt::format("qemu-system-{}", system.machine);
   QemuCommand command(std::move(words));
-  const bool has_swap_disk = command.complete_swap_disks();
+  Result<std::vector<SwapDisk>> disks = command.swap_disks();
+  if (!disks) return fail(disks);
+  const fs::path folder = socket_folder(*disks);
+  for (SwapDisk& disk : *disks) {
+    if (const Result<> ready = provide(disk, command.is_incoming(), folder); !ready) return ready;
+  }
+  command.complete_swap_disks(*disks);
   // There is no guest when libvirt only asks what QEMU can do.
   const std::optional<std::string> guest = command.guest_name();
-  if (guest && (!has_swap_disk || std::getenv(kResidentVariable) != nullptr)) {
-    if (const Result<> paged = page_ram(command, *guest); !paged) return paged;
+  if (guest && (disks->empty() || std::getenv(kResidentVariable) != nullptr)) {
+    if (const Result<> paged = page_ram(command, *guest, folder); !paged) return paged;
   }
   return exec_program(command.words());
 }

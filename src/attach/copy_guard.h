@@ -1,0 +1,37 @@
+// Keeps a guest that has migrated from running before its swap disk has been copied too.
+//
+// The guard is an empty qcow2 image beside the disk's socket, which the target's QEMU opens without
+// attaching it to a device. QEMU reads the header of each image again before it resumes a migrated
+// guest. While the disk is incomplete, the header demands a feature that no QEMU has. The target
+// then fails with that feature's name as the reason, and libvirt resumes the source.
+//
+// The header must be acceptable when QEMU first opens it. So QEMU opens the guard before the disk,
+// and the daemon marks it when the disk's first client connects. The file outlives the daemon. It
+// is never synced, because a reboot ends the guest too.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/result.h"
+
+namespace tierswap::attach {
+
+enum class CopyState : uint8_t {
+  awaited,     // No client has connected yet.
+  incomplete,  // QEMU rejects the image.
+  complete,
+};
+
+inline std::string guard_path(const std::string& nbd_socket) { return nbd_socket + ".qcow2"; }
+
+Result<> write_guard(const std::string& nbd_socket, CopyState state);
+
+// A disk that has no guard never needed a copy, and counts as complete.
+Result<CopyState> read_guard(const std::string& nbd_socket);
+
+// The argument of the `-blockdev` option that opens it. Each of a guest's disks needs another
+// number.
+std::string guard_option(const std::string& nbd_socket, size_t number);
+
+}  // namespace tierswap::attach

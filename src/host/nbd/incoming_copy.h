@@ -1,0 +1,39 @@
+// Follows the copy of a swap disk whose guest is migrating to this host; see attach/copy_guard.h.
+// The VM's export owns it, on the shard's loop.
+//
+// Such a disk starts empty, and its zeros are not what the guest wrote. So it answers every read
+// with an error until each of its bytes has been written or zeroed. Only that end is recorded. If
+// the daemon restarts sooner, the copy never counts as complete, and the migration fails.
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+
+#include "base/result.h"
+
+namespace tierswap::nbd {
+
+class IncomingCopy {
+ public:
+  IncomingCopy(std::string socket, uint64_t disk_bytes)
+      : socket_(std::move(socket)), disk_bytes_(disk_bytes) {}
+
+  // Call it for each new client, and turn that client away if it fails.
+  Result<> refresh();
+
+  bool is_incomplete() const { return incomplete_; }
+
+  // Call it once a change is durable, and before it is acknowledged.
+  void record(uint64_t offset, uint64_t length) {
+    if (incomplete_) add(offset, length);
+  }
+
+ private:
+  void add(uint64_t offset, uint64_t length);
+
+  std::string socket_;
+  uint64_t disk_bytes_;
+  bool incomplete_ = false;
+  boost::icl::interval_set<uint64_t> copied_;
+};
+
+}  // namespace tierswap::nbd

@@ -1,0 +1,187 @@
+"""Faults in each phase of `virsh migrate`. At most one guest is left, and its memory is right."""
+
+import contextlib
+import os
+import signal
+import socket
+import threading
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import PATIENCE_S, wait_until
+from libvirt_test import MIB, RESIDENT, LibvirtTest
+
+LIFT_BLOCKER = "qemu-monitor-command", "web", "blockdev-del", '{"node-name": "tierswap-no-migration"}'
+
+
+class Relay:
+    """Carries a migration's stream between the two machines, and can hold it up. Each machine has its own /run."""
+
+    PATH = "consoles/stream"
+
+    def __init__(self, source, target):
+        self._paths = [machine.run_folder / self.PATH for machine in (source, target)]
+        for path in self._paths:
+            path.unlink(missing_ok=True)
+        self._listener = socket.create_server(str(self._paths[0]), family=socket.AF_UNIX)
+        self._listener.settimeout(PATIENCE_S)
+        self._paths[0].chmod(0o777)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self._listener.close()
+
+    def connect(self):
+        self._from, self._to = self._listener.accept()[0], socket.socket(socket.AF_UNIX)
+        self._to.connect(str(self._paths[1]))
+
+    def forward(self, size):
+        """Returns early if the source pauses or ends its stream."""
+        self._from.settimeout(0.2)
+        with contextlib.suppress(TimeoutError):
+            while size > 0 and (data := self._from.recv(1 << 16)):
+                self._to.sendall(data)
+                size -= len(data)
+
+    def has_answer(self):
+        """The target's last message says that it has loaded everything. Its first is the answer to a ping."""
+        with contextlib.suppress(BlockingIOError):
+            return self._to.recv(64, socket.MSG_PEEK | socket.MSG_DONTWAIT).endswith(b"\0\1\0\4\0\0\0\0")
+
+    def release(self):
+        def pump(reader, writer):
+            with contextlib.suppress(OSError):
+                while data := reader.recv(1 << 16):
+                    writer.sendall(data)
+            with contextlib.suppress(OSError):
+                writer.shutdown(socket.SHUT_RDWR)
+
+        with self._from, self._to:
+            self._from.settimeout(None)
+            answers = threading.Thread(target=pump, args=(self._to, self._from))
+            answers.start()
+            pump(self._from, self._to)
+            answers.join()
+
+
+class PhaseTest(LibvirtTest):
+    hosts = 2
+
+    def at_start(self, relay):
+        """The target is ready, and has received nothing."""
+
+    def at_switch_over(self, relay):
+        """The source has stopped its guest, and is sending the rest."""
+        self.source.virsh("migrate-setmaxdowntime", "web", 2_000_000)
+        wait_until(lambda: relay.forward(MIB) or "paused" in self.source.virsh("domstate", "web").stdout, "the guest to pause")
+
+    def at_end(self, relay):
+        """The target has everything, but the source has not heard so."""
+        wait_until(lambda: relay.forward(1 << 40) or relay.has_answer(), "the target to load the guest")
+
+    def kill_qemu(self, machine):
+        process = os.open(machine.process_of("web"), os.O_DIRECTORY)
+        signal.pidfd_send_signal(process, signal.SIGKILL)
+        os.close(process)
+
+    def kill_target(self):
+        self.kill_qemu(self.target)
+
+    def kill_source(self):
+        self.kill_qemu(self.source)
+
+    def kill_daemons(self):
+        self.cluster.kill("host/0", "host/1")
+        return "host/0", "host/1"
+
+    def migrate_through(self, phase, fault, *options):
+        """Daemons that the fault names stay down while the migration goes on. Returns whether it succeeded."""
+        with ThreadPoolExecutor() as pool, Relay(self.source, self.target) as relay:
+            migration = pool.submit(self.source.virsh, "migrate", "--live", "web", self.target.uri, f"unix:///run/{Relay.PATH}", *options, check=False)
+            relay.connect()
+            phase(relay)
+            down = fault() or ()
+            pool.submit(relay.release)
+            time.sleep(0.5)
+            self.cluster.restart(*down)
+            return migration.result().returncode == 0
+
+    def expect_running(self, *machines):
+        running = lambda: [machine for machine in self.machines if machine.virsh("list", "--name").stdout.strip()]
+        wait_until(lambda: running() == list(machines), "the other QEMU to end")
+
+    def expect_vms(self, *names):
+        self.cluster.wait_healthy()
+        wait_until(lambda: list(self.vms()) == list(names), lambda: f"only {names} to remain: {self.vms()}")
+
+    def turn_around(self):
+        """Returns the console of the guest that has just arrived."""
+        self.source, self.target = self.target, self.source
+        self.expect_running(self.source)
+        return self.source.console("web")
+
+
+class PagedRamPhases(PhaseTest):
+    """libvirt_test.py has the faults while memory is being copied."""
+
+    def test_a_fault_at_the_start_the_switch_over_or_the_end(self):
+        self.require_userfaultfd()
+        self.source, self.target = self.machines
+        self.source.define("web", 192, self.emulator, RESIDENT)
+        guest = self.source.boot("web")
+        self.fill(guest, 100)
+        for phase in self.at_start, self.at_switch_over, self.at_end:
+            self.assertFalse(self.migrate_through(phase, self.kill_target), phase)
+            self.check_round(guest)
+            self.expect_running(self.source)
+            self.assertTrue(self.migrate_through(phase, self.kill_daemons), phase)
+            guest = self.turn_around()
+            self.check_round(guest)
+            self.expect_vms(f"web@{self.machines.index(self.source)}")
+
+        self.assertFalse(self.migrate_through(self.at_switch_over, self.kill_source))
+        self.expect_running()
+        self.expect_vms()
+
+
+class SwapDiskPhases(PhaseTest):
+    pool_node_nvm = "512MiB"  # In the end the first host has two disks.
+
+    def test_a_domain_moves_only_with_a_whole_copy_of_its_disk(self):
+        self.source, self.target = self.machines
+        self.source.define("web", 160, self.swap_disk("swap"))
+        guest = self.source.boot("web")
+        guest.shell("mkswap /dev/vda && swapon -d /dev/vda")
+        self.fill(guest, 160)
+        copy = "--copy-storage-all", "--migrate-disks", "vdz", "--disks-uri", f"unix://{self.cluster.scratch}/streams/disks"
+        self.assertIn("tierswap-no-migration", self.migrate(self.source, self.target, *copy, check=False).stderr)
+
+        self.source.virsh(*LIFT_BLOCKER)
+        self.assertIn("swap disk was not copied", self.migrate(self.source, self.target, check=False).stderr)
+        self.assertFalse(self.migrate_through(self.at_switch_over, self.kill_target, *copy))
+        self.check_round(guest)
+        self.expect_running(self.source)
+        self.expect_vms("swap")
+
+        guest.type("round")
+        self.assertTrue(self.migrate_through(self.at_start, self.kill_daemons, *copy))
+        guest = self.turn_around()
+        self.cluster.crash("host/0", lambda _: self.check_round(guest))
+        self.expect_vms("swap", "swap@1")
+        self.assertIn("tierswap-no-migration", self.source.virsh("save", "web", "/run/saved", check=False).stderr)
+
+        # The first disk is still there, and its pages are stale by now.
+        self.source.virsh(*LIFT_BLOCKER)
+        self.assertIn("swap disk was not copied", self.migrate(self.source, self.target, check=False).stderr)
+        self.migrate(self.source, self.target, *copy)
+        self.check_round(self.turn_around())
+        self.expect_vms("swap", "swap@0")
+        self.source.virsh("destroy", "web")
+        self.expect_vms("swap")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "Guests of {{ $labels.instance }} lack {{ $labels.resource }}. See OUT_OF_QUOTA, OUT_OF_ROOM or WAITING_FOR_POOL."
 
+      - alert: TierswapGuestCutOff
+        expr: tierswap_cut_off_guests > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "A guest of {{ $labels.instance }} cannot reach its daemon. See GUEST_CUT_OFF."
+
       - alert: TierswapGuestsStall
         expr: rate(tierswap_wait_seconds_total[5m]) / tierswap_vms > 0.05
         for: 5m

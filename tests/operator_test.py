@@ -1,19 +1,22 @@
 """What an operator uses beyond the basics: metrics, top, init, and the pool's size."""
 
 import json
+import os
+import pty
 import re
 import shutil
 import signal
 import socket
 import subprocess
 import tempfile
+import termios
 import unittest
 import urllib.error
 import urllib.parse
 import urllib.request
 from pathlib import Path
 
-from cluster import ROOT, TIERSWAP, Cluster, run, tierswap, wait_until
+from cluster import PATIENCE_S, ROOT, TIERSWAP, Cluster, run, tierswap, wait_until
 from memory_guest import PAGE, MemoryGuest
 
 ALERTS = ROOT / "packaging" / "alerts.yml"
@@ -84,6 +87,10 @@ class Watching(OperatorTest):
         wait_until(lambda: value_of("sum(up)") == [len(targets)], "every node to be scraped")
         self.assertEqual(value_of('sum(tierswap_vm_stored_bytes{vm="busy", tier!="dram"})'), [4 << 20])
 
+        for panel in json.loads((ROOT / "packaging/dashboard.json").read_text())["panels"]:
+            query = re.sub(r"\$__(rate_interval|range)", "5m", panel["targets"][0]["expr"]).replace("$node", ".*")
+            wait_until(lambda: value_of(query), f"data for the panel {panel['title']}")
+
     def test_health_says_what_a_recovering_host_waits_for(self):
         health = lambda name: fetch(self.cluster.nodes[name]["metrics"], "/health")
         self.cluster.kill("host/1", "etcd/0")
@@ -96,6 +103,34 @@ class Watching(OperatorTest):
 
     def test_top_shows_each_vm(self):
         self.assertRegex(self.cluster.command("top", "--count=1", "--interval=0.1").stdout, r"busy +host/0 +0.0%")
+
+    def test_top_explains_its_sizes_and_quits_on_q(self):
+        keyboard, terminal = pty.openpty()
+        self.addCleanup(os.close, keyboard)
+        self.addCleanup(os.close, terminal)
+        before = termios.tcgetattr(terminal)
+        with subprocess.Popen(["setsid", "--ctty", TIERSWAP, "top", "--interval=0.1", "--cluster", self.cluster.dir],
+                              stdin=terminal, stdout=subprocess.PIPE, text=True) as top:
+            self.addCleanup(top.kill)
+            self.assertTrue(any("uncompressed" in line for line in top.stdout))
+            os.write(keyboard, b"q")
+            self.assertEqual(top.wait(PATIENCE_S), 0)
+        self.assertEqual(termios.tcgetattr(terminal), before)
+
+    def test_a_guest_that_cannot_attach_again_makes_the_cluster_unhealthy(self):
+        self.cluster.add_vm("paged", host=1)
+        self.addCleanup(self.cluster.command, "vm", "rm", "paged")
+        guest = MemoryGuest(self.cluster.vm("paged")["memory_socket"], 1024, 256)
+        self.addCleanup(guest.close)
+        guest.write(0, b"x" * PAGE)
+        path, guest.path = guest.path, "/nowhere"
+        self.cluster.kill("host/1")
+        self.cluster.restart("host/1")
+        wait_until(lambda: "GUEST_CUT_OFF" in self.cluster.command("status").stdout, "the problem")
+        self.assertFalse(self.cluster.status()["healthy"])
+        self.assertRegex(fetch(self.cluster.nodes["host/1"]["metrics"], "/metrics")[1], r"\ntierswap_cut_off_guests\S* 1\n")
+        guest.path = path
+        self.cluster.wait_healthy()
 
     def test_disk_settings_name_the_vms_socket(self):
         path = self.cluster.vm("busy")["uri"].split("socket=")[1]

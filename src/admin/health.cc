@@ -44,6 +44,9 @@ constexpr ProblemKind kOutOfRoom{
     true};
 constexpr ProblemKind kWaitingForPool{"WAITING_FOR_POOL",
                                       "Bring back the pool nodes, or the network to them.", true};
+constexpr ProblemKind kGuestCutOff{
+    "GUEST_CUT_OFF", "Let its hypervisor run, and reach the VM's socket. It waits until then.",
+    true};
 constexpr ProblemKind kPoolUnreachable{"POOL_UNREACHABLE",
                                        "Repair the network between the host and the pool."};
 constexpr ProblemKind kSingleCopies{"SINGLE_COPIES",
@@ -145,6 +148,9 @@ class ProblemFinder {
     report_blocked(shard, pb::QUOTA, kOutOfQuota);
     report_blocked(shard, pb::ROOM, kOutOfRoom);
     report_blocked(shard, pb::POOL_ACCESS, kWaitingForPool);
+    for (const pb::VmStatus& vm : shard.vms()) {
+      if (vm.cut_off()) report(kGuestCutOff, vm.spec().name() + " is not attached to the daemon");
+    }
     const auto stalling = std::ranges::count_if(
         shard.vms(), [](double stall) { return stall > tuning::kStallingShare; }, recent_stall);
     if (stalling == 0) return;
@@ -218,7 +224,7 @@ bool is_healthy(const std::vector<Problem>& problems) {
 std::vector<std::string> not_ready(const ClusterView& view) {
   std::vector<std::string> nodes;
   for (const Problem& problem : ProblemFinder(view).problems) {
-    const bool is_a_guests = problem.code == kOutOfQuota.code || problem.code == kOutOfRoom.code;
+    const bool is_a_guests = problem.code == kOutOfQuota.code || problem.code == kOutOfRoom.code || problem.code == kGuestCutOff.code;
     const bool blocks_readiness =
         (problem.critical && !is_a_guests) || problem.code == kPoolUnreachable.code;
     if (blocks_readiness && (nodes.empty() || nodes.back() != problem.node))

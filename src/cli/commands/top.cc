@@ -2,18 +2,21 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
-#include <thread>
-
 #include "admin/health.h"
 #include "base/limits.h"
 #include "base/size.h"
 #include "cli/command.h"
+#include "cli/commands/keyboard.h"
 #include "registry/registry.h"
 
 namespace tierswap {
 namespace {
 
-constexpr size_t kHeadingLines = 4;
+constexpr auto kLegend =
+    "STALL is the share of time spent waiting; IN/s and OUT/s count pages of 4 KiB.\n"
+    "Sizes are swapped-out pages, uncompressed: each is in LOCAL NVM or in the POOL,\n"
+    "and DRAM caches some of those. Press q to quit.\n";
+constexpr size_t kHeadingLines = 7;
 
 struct Options {
   std::string cluster;
@@ -68,8 +71,8 @@ void draw(const Sample& before, const Sample& now) {
     fmt::print("\033[H\033[2J");
   }
   static constexpr auto kRow = "{:<14} {:<8} {:>6} {:>7} {:>7} {:>10} {:>10} {:>10}\n";
-  fmt::print("{} VM{}; {}\n\n", now.vms.size(), now.vms.size() == 1 ? "" : "s",
-             now.healthy ? "healthy" : "UNHEALTHY, see `tierswap status`");
+  fmt::print("{} VM{}; {}\n{}\n", now.vms.size(), now.vms.size() == 1 ? "" : "s",
+             now.healthy ? "healthy" : "UNHEALTHY, see `tierswap status`", kLegend);
   fmt::print(kRow, "VM", "HOST", "STALL", "IN/s", "OUT/s", "DRAM", "LOCAL", "POOL");
   for (const Row& row : rows) {
     const pb::VmStatus& vm = row.vm->status;
@@ -89,10 +92,11 @@ void draw(const Sample& before, const Sample& now) {
 Result<> top(const Options& options) {
   const auto admin = Admin::open_with_any_key(options.cluster);
   if (!admin) return fail(admin);
+  const Keyboard keyboard;
   Sample before(**admin);
   for (uint32_t drawn = 0; !std::ferror(stdout) && (options.count == 0 || drawn < options.count);
        ++drawn) {
-    std::this_thread::sleep_for(std::chrono::duration<double>(options.interval_s));
+    if (keyboard.quits_within(std::chrono::duration_cast<Duration>(options.interval_s * 1s))) break;
     Sample now(**admin);
     draw(before, now);
     before = std::move(now);

@@ -81,6 +81,8 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
   Duration waited{};
   for (const pb::VmStatus& vm : shard.vms()) waited += Duration(vm.wait_ns());
   metrics.number("vms", "VMs served.", labels, shard.vms_size());
+  metrics.number("cut_off_guests", "Guests that are not attached to the daemon.", labels,
+                 std::ranges::count_if(shard.vms(), &pb::VmStatus::cut_off));
   metrics.number("wait_seconds_total", "Time that the present guests were seen waiting.", labels,
                  seconds(waited));
 }

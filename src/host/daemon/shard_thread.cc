@@ -86,6 +86,7 @@ pb::ShardStatus ShardThread::status_on_shard() {
   pb::ShardStatus status = shard_->status();
   for (pb::VmStatus& vm : *status.mutable_vms()) {
     const std::string& name = vm.spec().name();
+    vm.set_cut_off(sockets_.is_cut_off(name));
     if (!sockets_.check_open(name)) continue;
     vm.set_resident_limit_bytes(sockets_.memory(name).resident_limit_bytes());
     vm.set_in_use(sockets_.user_of(name).has_value());

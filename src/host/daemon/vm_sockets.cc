@@ -103,6 +103,13 @@ Result<> VmSockets::check_open(const std::string& vm) const {
   return {};
 }
 
+bool VmSockets::is_cut_off(const std::string& vm) const {
+  if (!check_open(vm)) return vms_.contains(vm);
+  const FrontEnds& front_ends = *vms_.at(vm).front_ends;
+  const bool is_attached = front_ends.memory->resident_limit_bytes() > 0;
+  return front_ends.mode->is_memory() && !is_attached && front_ends.memory->has_guest();
+}
+
 std::optional<std::string> VmSockets::user_of(const std::string& vm) const {
   if (!check_open(vm)) return std::nullopt;
   const FrontEnds& front_ends = *vms_.at(vm).front_ends;

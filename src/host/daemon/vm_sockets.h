@@ -37,6 +37,8 @@ class VmSockets {
   Result<> check_open(const std::string& vm) const;
   // Describes what uses the VM, for an error message. Empty if nothing does.
   std::optional<std::string> user_of(const std::string& vm) const;
+  // Whether the VM has no sockets, or a memory guest that has yet to attach again.
+  bool is_cut_off(const std::string& vm) const;
 
   const pb::VmSockets& paths(const std::string& opened_vm) { return vms_.at(opened_vm).paths; }
   MemoryEndpoint& memory(const std::string& opened_vm) {

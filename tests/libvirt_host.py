@@ -1,35 +1,17 @@
-"""A private libvirtd, set up as Debian's is: it runs as root, and starts a sandboxed QEMU as an unprivileged user.
+"""A private libvirtd, which changes nothing on the machine. See packaging/trial-libvirtd."""
 
-It has namespaces of its own, without cgroups or a network, so it changes nothing on the machine.
-"""
-
-import grp
 import os
 import shutil
 import socket
 import subprocess
 import unittest
-import uuid
 from pathlib import Path
 
-from cluster import PATIENCE_S, TIERSWAP, run, wait_until
+from cluster import PATIENCE_S, ROOT, TIERSWAP, run, wait_until
 from linux_guest import FILES, KERNEL_OPTIONS, Console, make_guest
 
 NOBODY = 65534  # Within the namespaces, this is libvirt-qemu.
 UNSHARE = ["unshare", "--mount", "--net", "--uts", "--pid", "--mount-proc", "--kill-child"]
-BOOT = """set -e
-hostname $(basename $PWD)
-umount --recursive --lazy /sys/fs/cgroup || true
-for path in run var/cache var/lib var/log etc/libvirt etc/passwd etc/group; do mount --bind $path /$path; done
-# If only root may use KVM, libvirt probes QEMU again for each command, which takes seconds.
-[ ! -e /dev/kvm ] || { install -m 600 /dev/null no-kvm; mount --bind no-kvm /dev/kvm; }
-virtlogd &
-libvirtd &
-wait"""
-QEMU_CONF = """security_driver = "none"
-cgroup_controllers = []
-cgroup_device_acl = ["/dev/null", "/dev/full", "/dev/zero", "/dev/random", "/dev/urandom", "/dev/ptmx"]
-"""
 
 
 def require_libvirt():
@@ -40,19 +22,15 @@ def require_libvirt():
 
 
 def open_to_nobody(cluster):
-    """Lets an unprivileged QEMU use the cluster's hosts. Returns a folder from which it can run and read tierswap and the guest."""
+    """Returns a folder from which an unprivileged QEMU can run and read tierswap and the guest."""
     make_guest()
     public = cluster.scratch / "public"
     public.mkdir()
     build = Path(TIERSWAP).parent
     for file in TIERSWAP, build / "tierswap-qemu", build / "libtierswap-preload.so", FILES / "vmlinuz", FILES / "initrd":
         os.chmod(shutil.copy(file, public), 0o755)
-    for folder in cluster.scratch, public, cluster.dir, cluster.dir / "run":
+    for folder in cluster.scratch, public:
         folder.chmod(0o755)
-    for name in (name for name in cluster.nodes if name.startswith("host/")):
-        config = cluster.config(name)
-        config.write_text(config.read_text().replace('guest_group = ""', f'guest_group = "{grp.getgrgid(NOBODY).gr_name}"'))
-        cluster.crash(name)
     return public
 
 
@@ -68,19 +46,13 @@ class LibvirtHost:
         self.uri = f"qemu+unix:///system?socket={self.run_folder}/libvirt/libvirt-sock"
 
     def __enter__(self):
-        for folder in "run/tierswap", "run/consoles", "var/cache", "var/lib", "var/log", "etc/libvirt":
-            (self._root / folder).mkdir(parents=True)
-        (self.run_folder / "consoles").chmod(0o777)
-        (self.run_folder / "tierswap/host").symlink_to(self._sockets)
-        for file, text in {"passwd": f"root:x:0:0::/:\nlibvirt-qemu:x:{NOBODY}:{NOBODY}::/:\n",
-                           "group": f"root:x:0:\nlibvirt-qemu:x:{NOBODY}:\n",
-                           "libvirt/libvirtd.conf": f'auth_unix_rw = "none"\nhost_uuid = "{uuid.uuid4()}"\n',
-                           "libvirt/qemu.conf": QEMU_CONF}.items():
-            (self._root / "etc" / file).write_text(text)
+        self._root.mkdir()
         with open(self._root / "log", "w") as log:
-            self._process = subprocess.Popen([*UNSHARE, "sh", "-c", BOOT], cwd=self._root, stdout=log, stderr=log)
+            self._process = subprocess.Popen([ROOT / "packaging/trial-libvirtd", self._root, self._sockets], stdout=log, stderr=log)
         try:
             wait_until(lambda: self.virsh("list", check=False).returncode == 0, (self._root / "log").read_text)
+            (self.run_folder / "consoles").mkdir()
+            (self.run_folder / "consoles").chmod(0o777)
         except BaseException:
             self.__exit__()
             raise

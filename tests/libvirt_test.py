@@ -1,5 +1,6 @@
 """Ordinary libvirt domains, with a swap disk and with paged RAM, under a real libvirtd."""
 
+import grp
 import hashlib
 import json
 import os
@@ -19,10 +20,12 @@ RESIDENT = "<qemu:commandline><qemu:env name='TIERSWAP_RESIDENT' value='96MiB'/>
 
 class LibvirtTest(unittest.TestCase):
     hosts = 1
+    pool_node_nvm = "256MiB"
 
     def setUp(self):
         require_libvirt()
-        self.cluster = self.enterContext(Cluster(hosts=self.hosts, etcd_nodes=1, host_nvm="256MiB", pool_node_nvm="256MiB"))
+        self.cluster = self.enterContext(Cluster(hosts=self.hosts, etcd_nodes=1, host_nvm="256MiB", pool_node_nvm=self.pool_node_nvm,
+                                                 guest_group=grp.getgrgid(NOBODY).gr_name))
         self.public = open_to_nobody(self.cluster)
         self.machines = [self.enterContext(LibvirtHost(self.cluster, n, self.public)) for n in range(self.hosts)]
         self.libvirt = self.machines[0]
@@ -134,6 +137,29 @@ class DomainLifeTest(PagedRamTest):
         self.libvirt.define("shared", 256, self.emulator + switch, "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>")
         self.assertIn("vhost-user cannot be used with paged RAM", self.refusal_to_start("shared"))
         self.assertEqual(self.vms(), {})
+
+
+class HotPlugTest(PagedRamTest):
+    def test_a_direct_disk_and_a_dimm_are_plugged_into_a_running_domain(self):
+        contents = random.Random(2).randbytes(32 * MIB)
+        image = self.enterContext(tempfile.NamedTemporaryFile(dir="/var/tmp"))
+        image.write(contents)
+        image.flush()
+        node = "<maxMemory slots='1' unit='GiB'>1</maxMemory><cpu><numa><cell id='0' cpus='0-1' memory='256' unit='MiB'/></numa></cpu>"
+        self.libvirt.define("web", 256, self.emulator, node + RESIDENT)
+        guest = self.libvirt.boot("web")
+        dimm = "<memory model='dimm'><target><size unit='MiB'>128</size><node>0</node></target></memory>"
+        self.libvirt.virsh("attach-device", "web", "/dev/stdin", input=dimm)
+        self.libvirt.virsh("attach-disk", "web", image.name, "vda", "--cache", "none", "--io", "native")
+        guest.shell("until [ -b /dev/vda ]; do sleep 1; done")
+        guest.shell("until grep -q offline /sys/devices/system/memory/*/state; do sleep 1; done; "
+                    "echo online_movable >$(grep -l offline /sys/devices/system/memory/*/state)")
+
+        self.fill(guest, 260)
+        self.check_round(guest, self.crash_host)
+        guest.type("quit")
+        guest.type("dd if=/dev/vda bs=32M iflag=direct 2>/dev/null | md5sum")
+        self.assertIn(hashlib.md5(contents).hexdigest(), guest.expect("  -"))
 
 
 class MigrationTest(PagedRamTest):

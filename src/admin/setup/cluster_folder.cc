@@ -39,6 +39,7 @@ HostConfig host_config(const ClusterPlan& plan) {
   config.dram = plan.host_dram;
   config.overbook = plan.overbook;
   config.threads = plan.threads;
+  config.guest_group = plan.guest_group;
   if (!plan.sharing.empty()) config.sharing = plan.sharing;
   if (!plan.policy.empty()) config.policy = plan.policy;
   return config;

@@ -25,6 +25,7 @@ struct ClusterPlan {
   // Empty: the host's defaults.
   std::string policy;
   std::string sharing;
+  std::string guest_group;
   double overbook = 1;
   uint32_t threads = 0;
 

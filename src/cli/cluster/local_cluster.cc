@@ -49,6 +49,9 @@ Result<> LocalCluster::Parts::lay_out(const ClusterPlan& plan) {
   if (!folder.holds_cluster()) {
     if (Result<> created = create_local_configs(directory, plan, ports); !created) return created;
   }
+  // Each node's own runtime folder still decides who may enter it.
+  if (std::error_code ignored; !plan.guest_group.empty())
+    fs::permissions(directory / "run", fs::perms::others_exec, fs::perm_options::add, ignored);
   const Result<AdminConfig> admin = folder.read_admin();
   if (!admin) return fail(admin);
   cluster = admin->cluster;

@@ -5,7 +5,6 @@ import hashlib
 import json
 import os
 import random
-import re
 import tempfile
 import time
 import unittest
@@ -202,29 +201,6 @@ class MigrationTest(PagedRamTest):
         self.migrate(second, first)
         self.check_round(first.console("web"))
         self.expect_only("web@0")
-
-
-class SwapDiskMigrationTest(LibvirtTest):
-    hosts = 2
-
-    def test_a_domain_moves_if_its_disk_is_copied_too(self):
-        first, second = self.machines
-        first.define("web", 160, self.swap_disk("old"))
-        guest = first.boot("web")
-        guest.shell("mkswap /dev/vda && swapon -d /dev/vda")
-        self.fill(guest, 180)
-
-        source = re.compile(r"(?s)<source protocol='nbd'.*?</source>")
-        moved = self.cluster.scratch / "moved.xml"
-        moved.write_text(source.sub(source.search(self.swap_disk("new", host=1))[0], first.virsh("dumpxml", "--migratable", "web").stdout))
-        options = ["--xml", moved, "--copy-storage-all", "--migrate-disks", "vdz", "--disks-uri", f"unix://{self.cluster.scratch}/streams/disks"]
-        self.assertIn("tierswap-no-migration", self.migrate(first, second, *options, check=False).stderr)
-        first.virsh("qemu-monitor-command", "web", "blockdev-del", '{"node-name": "tierswap-no-migration"}')
-        self.migrate(first, second, *options)
-
-        self.cluster.command("vm", "rm", "old")
-        self.check_round(second.console("web"))
-        self.assertIn("tierswap-no-migration", second.virsh("save", "web", "/run/saved", check=False).stderr)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-
                -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
-.PHONY: all demo demo-vm bench-live live-programs test audit fuzz format fingerprints deb clean guest packages guest-packages test-packages
+.PHONY: all demo demo-vm bench-live live-programs test upgrade-test audit fuzz format fingerprints deb clean guest packages guest-packages test-packages
 
 all: $(BUILD)/build.ninja
 	$(NINJA) -C $(BUILD) tierswap tierswap-lab
@@ -32,6 +32,14 @@ test: all guest $(SANITIZED)/build.ninja
 	$(NINJA) -C $(BUILD) unit_tests live-programs
 	$(NINJA) -C $(SANITIZED) tierswap tierswap-lab unit_tests fuzzers
 	@BUILD=$(BUILD) tools/run-tests $(ONLY)
+
+# A rolling upgrade under load, to this build from that of the Git revision FROM.
+upgrade-test: all test-packages
+	rm -rf $(BUILD)/earlier && mkdir $(BUILD)/earlier
+	git archive $(or $(FROM),$(error name a revision, as in FROM=HEAD~10)) | tar -x -C $(BUILD)/earlier
+	$(MAKE) -C $(BUILD)/earlier BUILD=build
+	cd tests && TIERSWAP=$(abspath $(BUILD))/tierswap TIERSWAP_EARLIER=$(abspath $(BUILD))/earlier/build/tierswap \
+	  python3 -m unittest -v upgrade_test.RollingRestart
 
 audit: all test-packages
 	TIERSWAP=$(abspath $(BUILD))/tierswap tests/audit/run.py $(ONLY)

@@ -52,7 +52,8 @@ class Cluster:
     Use it in a `with` block, or pass it to a test's enterContext() or enterClassContext().
     """
 
-    def __init__(self, folder="cluster", **options):
+    def __init__(self, folder="cluster", program=TIERSWAP, **options):
+        self._program = program
         self.scratch = Path(tempfile.mkdtemp(prefix="tierswap-"))
         self.dir = self.scratch / folder
         options = {"hosts": 1, "host_dram": "8MiB", "host_nvm": "32MiB", "pool_node_nvm": "128MiB", **options}
@@ -77,7 +78,7 @@ class Cluster:
         manifest, log = self.dir / "cluster.json", self.scratch / "up.log"
         manifest.unlink(missing_ok=True)
         with log.open("a") as output:
-            self._up = subprocess.Popen([TIERSWAP, "up", "--dir", self.dir, *self.options], stderr=output)
+            self._up = subprocess.Popen([self._program, "up", "--dir", self.dir, *self.options], stderr=output)
         wait_until(lambda: manifest.exists() or self._up.poll() is not None, self.logs)
         assert manifest.exists(), log.read_text()
         self.read_manifest()

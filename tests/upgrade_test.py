@@ -1,6 +1,7 @@
 """Changing releases: daemons restart in turn under load, and an unknown version is refused."""
 
 import ctypes
+import os
 import random
 import signal
 import socket
@@ -11,7 +12,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import PATIENCE_S, Cluster, is_running, run, wait_until
+from cluster import PATIENCE_S, TIERSWAP, Cluster, is_running, run, wait_until
 from memory_guest import PAGE, MemoryGuest
 from nbd_client import NbdClient
 
@@ -71,8 +72,10 @@ class Load:
 
 
 class RollingRestart(unittest.TestCase):
+    """`make upgrade-test` starts the cluster from another build, so that each restart is an upgrade."""
+
     def test_guests_notice_only_a_pause(self):
-        cluster = self.enterContext(Cluster(hosts=2, pool_node_nvm="256MiB"))
+        cluster = self.enterContext(Cluster(program=os.environ.get("TIERSWAP_EARLIER", TIERSWAP), hosts=2, pool_node_nvm="256MiB"))
         disk = WaitingDisk(cluster.add_vm("disk", size=PAGES * PAGE, host=0))
         self.addCleanup(disk.close)
         cluster.add_vm("memory", size=PAGES * PAGE, host=1)
@@ -95,6 +98,7 @@ class RollingRestart(unittest.TestCase):
             wait_until(lambda: not is_running(node["pid"]), f"{name} to stop")
             if not name.startswith("host"):
                 let_guests_work()
+            node["argv"][0] = TIERSWAP
             cluster.restart(name)
             wait_until(lambda: (now := cluster.status())["healthy"] and now["pool"]["single_copy_bytes"] == 0, cluster.logs)
             let_guests_work()

@@ -34,6 +34,11 @@ Read errors alone would leave the guest paused on the target, after the source h
 The daemon marks the image when the disk's first client connects, and the image comes first on the command line. The file is also the only state that a restart needs.
 qcow2 lets an image name its unknown features, so the operator reads "Unsupported qcow2 feature(s): the tierswap swap disk was not copied".
 
+## What we got wrong
+
+With QEMU 10 the first version did not stop the guest, and only the read errors were left. That release activates a node without a device only if it was opened after the disks, which is too late for the image.
+So a second node, at the end of the command line, now refers to the image.
+
 ## What is left
 
 The blocker stays, and the operator still deletes it for a move. Without it `virsh save` would succeed, and the saved guest could never be restored. libvirt asks for blockers before it starts a copy, so the copy cannot lift it.

@@ -148,7 +148,7 @@ class PagedRamPhases(PhaseTest):
 
 
 class SwapDiskPhases(PhaseTest):
-    pool_node_nvm = "512MiB"  # In the end the first host has two disks.
+    options = {"pool_node_nvm": "512MiB"}  # In the end the first host has two disks.
 
     def test_a_domain_moves_only_with_a_whole_copy_of_its_disk(self):
         self.source, self.target = self.machines

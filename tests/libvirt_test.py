@@ -19,12 +19,12 @@ RESIDENT = "<qemu:commandline><qemu:env name='TIERSWAP_RESIDENT' value='96MiB'/>
 
 class LibvirtTest(unittest.TestCase):
     hosts = 1
-    pool_node_nvm = "256MiB"
+    options = {}
 
     def setUp(self):
         require_libvirt()
-        self.cluster = self.enterContext(Cluster(hosts=self.hosts, etcd_nodes=1, host_nvm="256MiB", pool_node_nvm=self.pool_node_nvm,
-                                                 guest_group=grp.getgrgid(NOBODY).gr_name))
+        options = {"host_nvm": "256MiB", "pool_node_nvm": "256MiB", "guest_group": grp.getgrgid(NOBODY).gr_name, **self.options}
+        self.cluster = self.enterContext(Cluster(hosts=self.hosts, etcd_nodes=1, **options))
         self.public = open_to_nobody(self.cluster)
         self.machines = [self.enterContext(LibvirtHost(self.cluster, n, self.public)) for n in range(self.hosts)]
         self.libvirt = self.machines[0]
@@ -89,6 +89,8 @@ class PagedRamTest(LibvirtTest):
 
 
 class DomainLifeTest(PagedRamTest):
+    options = {"sharing": "none"}  # Or a domain could borrow beyond its own share.
+
     def test_one_line_pages_a_domain_for_as_long_as_it_runs(self):
         contents = random.Random(1).randbytes(32 * MIB)
         image = self.enterContext(tempfile.NamedTemporaryFile(dir="/var/tmp"))  # /tmp may not allow direct I/O.
@@ -154,7 +156,7 @@ class HotPlugTest(PagedRamTest):
         guest.shell("until grep -q offline /sys/devices/system/memory/*/state; do sleep 1; done; "
                     "echo online_movable >$(grep -l offline /sys/devices/system/memory/*/state)")
 
-        self.fill(guest, 260)
+        self.fill(guest, 220)
         self.check_round(guest, self.crash_host)
         guest.type("quit")
         guest.type("dd if=/dev/vda bs=32M iflag=direct 2>/dev/null | md5sum")

@@ -65,10 +65,11 @@ Result<CopyState> read_guard(const std::string& nbd_socket) {
   return header.compatible_features != 0 ? CopyState::awaited : CopyState::complete;
 }
 
-std::string guard_option(const std::string& nbd_socket, size_t number) {
-  return fmt::format(
-      "driver=qcow2,node-name=tierswap-guard{},read-only=on,file.driver=file,file.filename={}",
-      number, guard_path(nbd_socket));
+GuardOptions guard_options(const std::string& nbd_socket, size_t number) {
+  const std::string node = fmt::format("tierswap-guard{}", number);
+  return {fmt::format("driver=qcow2,node-name={},read-only=on,file.driver=file,file.filename={}",
+                      node, guard_path(nbd_socket)),
+          fmt::format("driver=raw,node-name={0}-user,read-only=on,file={0}", node)};
 }
 
 }  // namespace tierswap::attach

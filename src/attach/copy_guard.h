@@ -30,8 +30,13 @@ Result<> write_guard(const std::string& nbd_socket, CopyState state);
 // A disk that has no guard never needed a copy, and counts as complete.
 Result<CopyState> read_guard(const std::string& nbd_socket);
 
-// The argument of the `-blockdev` option that opens it. Each of a guest's disks needs another
-// number.
-std::string guard_option(const std::string& nbd_socket, size_t number);
+// The arguments of two `-blockdev` options. Each of a guest's disks needs another number.
+struct GuardOptions {
+  std::string first;  // It opens the image, and goes before every disk.
+  // It refers to the first, and goes after every disk. QEMU 10 activates only those nodes without a
+  // device that come there.
+  std::string last;
+};
+GuardOptions guard_options(const std::string& nbd_socket, size_t number);
 
 }  // namespace tierswap::attach

@@ -221,10 +221,11 @@ void QemuCommand::complete_swap_disks(const std::vector<SwapDisk>& disks) {
     node.erase("export");  // The socket has only one.
     node["reconnect-delay"] = attach::kDiskReconnectSeconds;
     words_[disk.position] = node.dump();
-    if (is_incoming())
-      added.insert(added.end(), {"-blockdev", attach::guard_option(disk.socket, disk.position)});
+    if (!is_incoming()) continue;
+    const attach::GuardOptions guard = attach::guard_options(disk.socket, disk.position);
+    added.insert(added.end(), {"-blockdev", guard.first});
+    words_.insert(words_.end(), {"-blockdev", guard.last});
   }
-  // QEMU opens its block nodes in order, and the guards must come before the disks.
   words_.insert(words_.begin() + static_cast<ptrdiff_t>(program_) + 1, added.begin(), added.end());
 }
 

@@ -71,10 +71,11 @@ TEST(QemuCommand, OpensTheGuardOfAnIncomingDiskBeforeTheDisk) {
   std::vector<SwapDisk> disks = command.swap_disks().value();
   disks.at(0).socket = "/new";
   command.complete_swap_disks(disks);
-  EXPECT_THAT(command.words(), ElementsAre("kvm", "-blockdev", attach::blocker_option("/new"),
-                                           "-blockdev", HasSubstr("/new.qcow2"), "-blockdev",
-                                           AllOf(HasSubstr("/new"), HasSubstr("reconnect-delay")),
-                                           "-incoming", "defer"));
+  EXPECT_THAT(command.words(),
+              ElementsAre("kvm", "-blockdev", attach::blocker_option("/new"), "-blockdev",
+                          HasSubstr("/new.qcow2"), "-blockdev",
+                          AllOf(HasSubstr("/new"), HasSubstr("reconnect-delay")), "-incoming",
+                          "defer", "-blockdev", HasSubstr("file=tierswap-guard")));
 }
 
 }  // namespace

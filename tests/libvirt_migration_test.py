@@ -155,7 +155,8 @@ class SwapDiskPhases(PhaseTest):
         self.source.define("web", 160, self.swap_disk("swap"))
         guest = self.source.boot("web")
         guest.shell("mkswap /dev/vda && swapon -d /dev/vda")
-        self.fill(guest, 160)
+        self.fill(guest, 180)
+        self.assertGreater(self.vms()["swap"]["used_bytes"], 16 * MIB)
         copy = "--copy-storage-all", "--migrate-disks", "vdz", "--disks-uri", f"unix://{self.cluster.scratch}/streams/disks"
         self.assertIn("tierswap-no-migration", self.migrate(self.source, self.target, *copy, check=False).stderr)
 

@@ -12,6 +12,7 @@ Result<> IncomingCopy::refresh() {
   if (!state) return fail(state);
   incomplete_ = *state != CopyState::complete;
   if (*state != CopyState::awaited) return {};
+  copied_.clear();
   return attach::write_guard(socket_, CopyState::incomplete);
 }
 

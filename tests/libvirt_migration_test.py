@@ -19,6 +19,7 @@ class Relay:
     """Carries a migration's stream between the two machines, and can hold it up. Each machine has its own /run."""
 
     PATH = "consoles/stream"
+    LOADED = b"\0\1\0\4\0\0\0\0"  # QEMU's MIG_RP_MSG_SHUT, without an error.
 
     def __init__(self, source, target):
         self._paths = [machine.run_folder / self.PATH for machine in (source, target)]
@@ -27,29 +28,31 @@ class Relay:
         self._listener = socket.create_server(str(self._paths[0]), family=socket.AF_UNIX)
         self._listener.settimeout(PATIENCE_S)
         self._paths[0].chmod(0o777)
+        self._from = self._to = self._listener
 
     def __enter__(self):
         return self
 
     def __exit__(self, *_):
-        self._listener.close()
+        for each in self._listener, self._from, self._to:
+            each.close()
 
     def connect(self):
         self._from, self._to = self._listener.accept()[0], socket.socket(socket.AF_UNIX)
         self._to.connect(str(self._paths[1]))
 
     def forward(self, size):
-        """Returns early if the source pauses or ends its stream."""
+        """Returns early if the source pauses. Returns whether the target has said that it has loaded everything, which is held back."""
         self._from.settimeout(0.2)
         with contextlib.suppress(TimeoutError):
             while size > 0 and (data := self._from.recv(1 << 16)):
                 self._to.sendall(data)
                 size -= len(data)
-
-    def has_answer(self):
-        """The target's last message says that it has loaded everything. Its first is the answer to a ping."""
         with contextlib.suppress(BlockingIOError):
-            return self._to.recv(64, socket.MSG_PEEK | socket.MSG_DONTWAIT).endswith(b"\0\1\0\4\0\0\0\0")
+            answers = self._to.recv(1 << 16, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+            if answers.endswith(self.LOADED):
+                return True
+            self._from.sendall(self._to.recv(len(answers)))
 
     def release(self):
         def pump(reader, writer):
@@ -59,12 +62,9 @@ class Relay:
             with contextlib.suppress(OSError):
                 writer.shutdown(socket.SHUT_RDWR)
 
-        with self._from, self._to:
-            self._from.settimeout(None)
-            answers = threading.Thread(target=pump, args=(self._to, self._from))
-            answers.start()
-            pump(self._from, self._to)
-            answers.join()
+        self._from.settimeout(None)
+        for ends in (self._from, self._to), (self._to, self._from):
+            threading.Thread(target=pump, args=ends, daemon=True).start()
 
 
 class PhaseTest(LibvirtTest):
@@ -80,7 +80,7 @@ class PhaseTest(LibvirtTest):
 
     def at_end(self, relay):
         """The target has everything, but the source has not heard so."""
-        wait_until(lambda: relay.forward(1 << 40) or relay.has_answer(), "the target to load the guest")
+        wait_until(lambda: relay.forward(1 << 40), "the target to load the guest")
 
     def kill_qemu(self, machine):
         process = os.open(machine.process_of("web"), os.O_DIRECTORY)
@@ -104,7 +104,7 @@ class PhaseTest(LibvirtTest):
             relay.connect()
             phase(relay)
             down = fault() or ()
-            pool.submit(relay.release)
+            relay.release()
             time.sleep(0.5)
             self.cluster.restart(*down)
             return migration.result().returncode == 0

@@ -141,6 +141,14 @@ std::optional<std::string> QemuCommand::guest_name() const {
   return names.empty() ? std::nullopt : std::optional(names.back());
 }
 
+int QemuCommand::monitor_socket() const {
+  for (Properties& device : options("chardev", "backend")) {
+    if (device["id"] == "charmonitor" && device.contains("fd"))
+      return static_cast<int>(std::strtol(device["fd"].c_str(), nullptr, 10));
+  }
+  return -1;
+}
+
 std::vector<preload::Block> QemuCommand::memory_blocks() const {
   if (program_ == words_.size()) return {};
   std::set<std::string> ram;

@@ -30,6 +30,8 @@ class QemuCommand {
 
   const std::vector<std::string>& words() const { return words_; }
   std::optional<std::string> guest_name() const;
+  // The listening socket that libvirt has passed for the monitor, or -1.
+  int monitor_socket() const;
 
   // The blocks of memory that QEMU maps as it starts, in that order. Empty if it is not QEMU.
   std::vector<preload::Block> memory_blocks() const;

@@ -16,4 +16,7 @@ constexpr int kMaxLaunchDenials = 8;
 // A wait that is longer than this is explained on stderr. A boot storm's waits are shorter.
 constexpr Duration kLaunchPatience = 10s;
 
+// How long a refused start waits for libvirt to connect, which it does within milliseconds.
+constexpr Duration kMonitorConnectTimeout = 10s;
+
 }  // namespace tierswap::tuning

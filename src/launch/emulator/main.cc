@@ -1,6 +1,7 @@
 // tierswap-qemu, which a libvirt domain names as its <emulator>. It takes QEMU's options and then
 // becomes QEMU, so libvirt goes on tracking, confining and signalling the same process.
 #include <fmt/core.h>
+#include <poll.h>
 #include <sys/utsname.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include "daemon/process.h"
 #include "launch/client.h"
 #include "launch/environment.h"
+#include "launch/tuning.h"
 
 namespace tierswap::launch {
 namespace {
@@ -59,11 +61,7 @@ Result<> page_ram(const QemuCommand& command, const std::string& guest, const fs
 }
 
 // Returns only on failure.
-Result<> become_qemu(std::vector<std::string> words) {
-  utsname system{};
-  ::uname(&system);
-  words.front() = fmt::format("qemu-system-{}", system.machine);
-  QemuCommand command(std::move(words));
+Result<> become_qemu(QemuCommand& command) {
   Result<std::vector<SwapDisk>> disks = command.swap_disks();
   if (!disks) return fail(disks);
   const fs::path folder = socket_folder(*disks);
@@ -79,11 +77,25 @@ Result<> become_qemu(std::vector<std::string> words) {
   return exec_program(command.words());
 }
 
+// libvirt quotes the message of an emulator that has ended only if it had connected by then.
+void await_libvirt(const QemuCommand& command) {
+  pollfd monitor{command.monitor_socket(), POLLIN, 0};
+  if (monitor.fd >= 0) ::poll(&monitor, 1, tuning::kMonitorConnectTimeout / 1ms);
+}
+
+int run(std::vector<std::string> words) {
+  utsname system{};
+  ::uname(&system);
+  words.front() = fmt::format("qemu-system-{}", system.machine);
+  QemuCommand command(std::move(words));
+  fmt::print(stderr, "tierswap: {}\n", become_qemu(command).error().message);
+  await_libvirt(command);
+  return EXIT_FAILURE;
+}
+
 }  // namespace
 }  // namespace tierswap::launch
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
-  const tierswap::Result<> failed = tierswap::launch::become_qemu({argv, argv + argc});
-  fmt::print(stderr, "tierswap: {}\n", failed.error().message);
-  return EXIT_FAILURE;
+  return tierswap::launch::run({argv, argv + argc});
 }

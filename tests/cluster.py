@@ -115,6 +115,11 @@ class Cluster:
     def wait_healthy(self, patience_s=PATIENCE_S):
         wait_until(lambda: self.status()["healthy"], lambda: f"health:\n{self.command('status').stdout}{self.logs()}", patience_s)
 
+    def wait_cut_off(self):
+        """Waits until every node serves, although a guest is kept from its daemon."""
+        unhealthy = {"HOST_DOWN", "HOST_RECOVERING", "POOL_NODE_DOWN", "POOL_NODE_CATCHING_UP", "ETCD_DOWN", "GUEST_CUT_OFF"}
+        wait_until(lambda: {problem["code"] for problem in self.status()["problems"]} & unhealthy == {"GUEST_CUT_OFF"}, self.logs)
+
     def config(self, name):
         return Path(self.nodes[name]["argv"][-1])
 

@@ -126,7 +126,7 @@ class Watching(OperatorTest):
         path, guest.path = guest.path, "/nowhere"
         self.cluster.kill("host/1")
         self.cluster.restart("host/1")
-        wait_until(lambda: "GUEST_CUT_OFF" in self.cluster.command("status").stdout, "the problem")
+        self.cluster.wait_cut_off()
         self.assertFalse(self.cluster.status()["healthy"])
         self.assertRegex(fetch(self.cluster.nodes["host/1"]["metrics"], "/metrics")[1], r"\ntierswap_cut_off_guests\S* 1\n")
         guest.path = path

@@ -45,7 +45,9 @@ class TenancyTest(unittest.TestCase):
         self.fill_guest()
         self.assert_no_disk()
         self.guest.path = "/nowhere"
-        self.cluster.crash("host/0")
+        self.cluster.kill("host/0")
+        self.cluster.restart("host/0")
+        self.cluster.wait_cut_off()
         self.assert_no_disk()
         self.guest.path = self.socket
         self.assertTrue([self.guest.read(page) for page in range(PAGES)] == self.contents)
@@ -58,7 +60,7 @@ class TenancyTest(unittest.TestCase):
         self.cluster.kill("host/0")
         self.cluster.roll_back("host/0", before)
         self.cluster.restart("etcd/0", "host/0")
-        self.cluster.wait_healthy()
+        self.cluster.wait_cut_off()
         self.assert_no_disk()
 
     def test_a_guest_that_died_in_a_reboot_leaves_its_vm_to_the_next(self):

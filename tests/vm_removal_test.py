@@ -142,7 +142,9 @@ class InUse(RemovalTest):
             guest.write(page, os.urandom(PAGE))
         self.assert_kept("a guest runs")
         guest.path = "/nowhere"
-        self.cluster.crash("host/0")
+        self.cluster.kill("host/0")
+        self.cluster.restart("host/0")
+        self.cluster.wait_cut_off()
         self.assert_kept("a guest runs")
         self.assertIn("is lost", self.remove("--force").stderr)
         self.assertEqual(os.fstat(guest.lock).st_nlink, 0)  # Which tells a guest to stop.

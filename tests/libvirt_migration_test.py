@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import signal
 import socket
 import threading
@@ -43,16 +44,13 @@ class Relay:
 
     def forward(self, size):
         """Returns early if the source pauses. Returns whether the target has said that it has loaded everything, which is held back."""
-        self._from.settimeout(0.2)
-        with contextlib.suppress(TimeoutError):
-            while size > 0 and (data := self._from.recv(1 << 16)):
-                self._to.sendall(data)
-                size -= len(data)
-        with contextlib.suppress(BlockingIOError):
-            answers = self._to.recv(1 << 16, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-            if answers.endswith(self.LOADED):
+        while size > 0 and (ready := select.select([self._to, self._from], [], [], 0.2)[0]):
+            if ready[0] is self._to and self._to.recv(1 << 16, socket.MSG_PEEK).endswith(self.LOADED):
                 return True
-            self._from.sendall(self._to.recv(len(answers)))
+            data = ready[0].recv(1 << 16)
+            assert data, "the migration has ended too soon"
+            (self._from if ready[0] is self._to else self._to).sendall(data)
+            size -= len(data)
 
     def release(self):
         def pump(reader, writer):
@@ -62,7 +60,6 @@ class Relay:
             with contextlib.suppress(OSError):
                 writer.shutdown(socket.SHUT_RDWR)
 
-        self._from.settimeout(None)
         for ends in (self._from, self._to), (self._to, self._from):
             threading.Thread(target=pump, args=ends, daemon=True).start()
 

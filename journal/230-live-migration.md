@@ -10,7 +10,17 @@ It moved between two libvirtds of one overloaded machine, under software emulati
 | Unpaged | 3.3, 5.4, 3.2 s | 808, 407, 179 ms |
 | Paged on both sides | 25.9, 20.9, 16.1 s | 268, 227, 324 ms |
 
-The downtime is no worse, since the last round sends pages that were just written, and those are resident. The time is five times as long: the source swaps in every page that it sends, and the target swaps out as much. We did not count the swap-ins.
+The downtime is no worse, since the last round sends pages that were just written, and those are resident. The time is five times as long: the source swaps in every page that it sends, and the target swaps out as much.
+
+We counted the swap-ins later, with the same guest and a newer pager, and moved it back and forth four times. Unpaged, that took 1.5 to 4.2 s, with 260 to 830 ms of downtime.
+
+| Move | Swapped out before | Time | Downtime | The source's swap-ins | Its swap-outs | The target's swap-outs |
+|---|---|---|---|---|---|---|
+| The first | 71,000 pages | 17 s | 276 ms | 104,000 | 45,000 | 95,000 |
+| The next three | 95,000 pages | 31 to 33 s | 288 to 868 ms | 236,000 | 222,000 | 96,000 |
+
+In the later moves nearly the whole guest was swapped in, 2.5 times what had been out. The likely reason is that a guest which has just arrived has its last pages resident, and the next migration
+reads from the start, and so evicts them before it reaches them. Swap-ins on the target were below 100.
 
 | While memory was being copied, we ended | Outcome |
 |---|---|
@@ -24,6 +34,7 @@ We injected no fault during the switch-over itself, which libvirt and QEMU carry
 
 QEMU can copy a disk while it migrates, and to QEMU a swap disk is a disk like any other. So with `--copy-storage-all`, and a new VM on the target, the guest arrived with the right memory.
 The same command without that option would be accepted too, and would give the guest an empty disk. QEMU cannot make [the blocker](225-a-blocker-that-the-guest-cannot-eject.md) depend on a copy, so it stays, and the operator deletes it for the move.
+[Journal 293](293-guarding-the-copy-of-a-swap-disk.md) later made the target insist on the copy.
 
 ## Moving cold pages without swapping them in
 

@@ -224,7 +224,8 @@ bool is_healthy(const std::vector<Problem>& problems) {
 std::vector<std::string> not_ready(const ClusterView& view) {
   std::vector<std::string> nodes;
   for (const Problem& problem : ProblemFinder(view).problems) {
-    const bool is_a_guests = problem.code == kOutOfQuota.code || problem.code == kOutOfRoom.code || problem.code == kGuestCutOff.code;
+    const bool is_a_guests = problem.code == kOutOfQuota.code || problem.code == kOutOfRoom.code ||
+                             problem.code == kGuestCutOff.code;
     const bool blocks_readiness =
         (problem.critical && !is_a_guests) || problem.code == kPoolUnreachable.code;
     if (blocks_readiness && (nodes.empty() || nodes.back() != problem.node))

@@ -67,6 +67,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [230 Live migration](230-live-migration.md) | Paged RAM moves with plain `virsh migrate`, five times as slowly; a swap disk moves if it is copied |
 | [293 Guarding the copy of a swap disk](293-guarding-the-copy-of-a-swap-disk.md) | The target's disk is always new and unreadable until it is whole, and QEMU itself refuses to resume before then |
 | [294 The cost of small pages](294-the-cost-of-small-pages.md) | Without huge pages, pointer chasing takes 1.5 times the CPU; a scan and SQLite show no difference |
+| [295 Growing a host's NVM](295-growing-a-hosts-nvm.md) | A restart extends the file, which keeps the size of its extents |
 | [162 Telling a free from an unmapping](162-telling-a-free-from-an-unmapping.md) | Frees go through a second mapping, so the event's address says which it is |
 | [163 A hostile hypervisor](163-a-hostile-hypervisor.md) | Work that a guest can ask for is sliced or paced; kernel locks are left to its confinement |
 | [051 Changing limits](051-changing-limits.md) | A new pager takes over, and a shrinking guest gets one frame back for every two |

@@ -3,6 +3,7 @@
 import ctypes
 import os
 import random
+import re
 import signal
 import socket
 import ssl
@@ -107,6 +108,39 @@ class RollingRestart(unittest.TestCase):
             work.result(5 * PATIENCE_S)
         self.assertIsNone(memory.stopped)
         self.assertFalse({"REFUSALS", "PAGES_LOST", "CORRUPTION"} & {p["code"] for p in cluster.status()["problems"]})
+
+
+class GrowingNvm(unittest.TestCase):
+    def test_a_loaded_host_keeps_its_pages_and_uses_the_new_room(self):
+        cluster = self.enterContext(Cluster(etcd_nodes=1))
+        disk = WaitingDisk(cluster.add_vm("disk", size=PAGES * PAGE))
+        self.addCleanup(disk.close)
+        load = Load(disk)
+        work = ThreadPoolExecutor().submit(load.run)
+        self.addCleanup(load.ending.set)
+        config, file = cluster.config("host/0"), Path(cluster.nodes["host/0"]["data"]) / "nvm0"
+        resize = lambda size: config.write_text(re.sub(r"(?m)^nvm = .*", f'nvm = "{size}"', config.read_text()))
+        larger = "vm", "add", "larger", "--host", 0, "--size", "256MiB", "--quota", "256MiB"
+        wait_until(lambda: work.result() if work.done() else load.steps, cluster.logs, 5 * PATIENCE_S)
+        self.assertIn("cannot reserve", cluster.command(*larger, check=False).stderr)
+
+        cluster.kill("host/0")
+        for size, refusal in ("16MiB", "cannot shrink"), ("512MiB", "grow this far"):
+            resize(size)
+            self.assertIn(refusal, run(*cluster.nodes["host/0"]["argv"], check=False).stderr)
+        os.truncate(file, (40 << 20) + 1)  # As a crash during the growth could leave it.
+        resize("256MiB")
+        cluster.restart("host/0")
+        cluster.wait_healthy()
+
+        uri = cluster.command(*larger).stdout.strip()
+        (image := cluster.scratch / "image").write_bytes(random.Random(2).randbytes(48 << 20))
+        run("qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", image, uri)
+        self.assertGreater(cluster.vm("larger")["local_bytes"], 32 << 20)
+        cluster.crash("host/0", cluster.forget_uptime)
+        run("qemu-img", "compare", "-f", "raw", "-F", "raw", image, uri)
+        load.ending.set()
+        work.result(5 * PATIENCE_S)
 
 
 def relabel(file, disk_format):

@@ -50,7 +50,9 @@ Settings storage_settings(StorageConfig& config) {
              {"advertise", &config.advertise, "The address that others connect to, if it differs."},
              {"mount_note", &config.mount_note,
               "A file that records which mount `data` is on, so as not to start without it."},
-             {"nvm", &config.nvm, "The size of all this node's NVM files. Fixed once they exist.",
+             {"nvm", &config.nvm,
+              "The size of this node's NVM file. A host's can be raised later; a pool node's "
+              "cannot.",
               kRequired},
              {"nvm_read_us", &config.nvm_read_us, "Latency added to each read. Use 0 on real NVM."},
              {"nvm_write_us", &config.nvm_write_us, "Latency added to each durable write."},

@@ -13,12 +13,13 @@
 namespace tierswap {
 namespace {
 
-NvmFileOptions nvm_options(const StorageConfig& config) {
+NvmFileOptions nvm_options(const StorageConfig& config, bool may_grow) {
   return {.path = nvm_path(config),
           .size = config.nvm / kPageSize * kPageSize,
           .read_latency = std::chrono::microseconds(config.nvm_read_us),
           .write_latency = std::chrono::microseconds(config.nvm_write_us),
-          .direct = config.nvm_direct};
+          .direct = config.nvm_direct,
+          .may_grow = may_grow};
 }
 
 }  // namespace
@@ -38,12 +39,12 @@ MachineId this_machine(const StorageConfig& config) {
 }
 
 Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& config,
-                                      const std::string& node_name, size_t io_threads) {
+                                      const std::string& node_name, size_t io_threads, bool nvm_may_grow) {
   auto network = make_tls_network(loop, config.tls, {.io_threads = io_threads});
   if (!network) return fail(network);
   auto etcd = EtcdGateway::make(loop, config.node_etcd_options(node_name));
   if (!etcd) return fail(etcd);
-  auto nvm = open_nvm_file(loop, nvm_options(config));
+  auto nvm = open_nvm_file(loop, nvm_options(config, nvm_may_grow));
   if (!nvm) return fail(nvm);
   auto rollback_marker = open_rollback_marker(config.runtime / "witness0");
   if (!rollback_marker) return fail(rollback_marker);

@@ -10,6 +10,7 @@ Journal::Journal(Machine machine, Journaled& state, Options options)
     : machine_(machine),
       state_(state),
       max_spare_bytes_(options.max_spare_bytes),
+      may_grow_(options.may_grow),
       extents_(machine.nvm.size(), options.extent_bytes),
       log_(machine.nvm, extents_),
       wake_(machine.loop) {

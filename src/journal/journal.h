@@ -53,6 +53,9 @@ class Journal {
     // Limits the space that the log takes beyond two checkpoints, at the price of checkpointing a
     // large state more often. The owner must then keep each commit within this size.
     uint64_t max_spare_bytes = UINT64_MAX;
+    // Accept a disk that has become larger. It keeps the size of its extents, so the owner must
+    // read extent_bytes() only after open().
+    bool may_grow = false;
   };
 
   Journal(Machine machine, Journaled& state, Options options);
@@ -155,6 +158,7 @@ class Journal {
   Machine machine_;
   Journaled& state_;
   uint64_t max_spare_bytes_;
+  bool may_grow_;
   Extents extents_;
   FrameLog log_;
   pb::Superblock superblock_;

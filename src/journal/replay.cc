@@ -46,9 +46,13 @@ Task<Result<>> Journal::open() {
   }
   superblock_.set_frame_key(machine_.loop.random());
   set_log_start(log_.origin());
-  const auto found = co_await read_superblock(machine_.nvm, superblock_);
+  const auto found = co_await read_superblock(machine_.nvm, superblock_, may_grow_);
   if (!found) co_return fail(found);
   superblock_ = found->value_or(superblock_);
+  // On a disk that has grown, the new extents are free. start() writes the new size to every copy
+  // of the superblock before any of them is used.
+  superblock_.set_disk_bytes(machine_.nvm.size());
+  extents_ = Extents(machine_.nvm.size(), superblock_.extent_bytes());
   if (const auto replayed = co_await replay(); !replayed) co_return replayed;
   co_return note_synced(machine_.rollback_marker.read().value_or(CommitCounter{}));
 }

@@ -7,6 +7,7 @@
 #include "format/checksum.h"
 #include "format/plain.h"
 #include "journal/extents.h"
+#include "journal/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -32,7 +33,7 @@ std::optional<pb::Superblock> decode(ByteView sector) {
   return superblock;
 }
 
-Result<> compare(const pb::Superblock& found, const pb::Superblock& expected) {
+Result<> compare(const pb::Superblock& found, const pb::Superblock& expected, bool may_grow) {
   if (found.format() != expected.format()) {
     return fail(Code::invalid,
                 fmt::format("the data is in format {} and this version reads format {}; run the "
@@ -43,6 +44,13 @@ Result<> compare(const pb::Superblock& found, const pb::Superblock& expected) {
     return fail(Code::conflict,
                 fmt::format("the data belongs to {}, not to {}; give this node a folder of its own",
                             found.label(), expected.label()));
+  }
+  if (may_grow && found.disk_bytes() <= expected.disk_bytes()) {
+    if (expected.extent_bytes() <= tuning::kMaxExtentShortfall * found.extent_bytes()) return {};
+    return fail(Code::invalid,
+                fmt::format("the NVM's extents are too small for it to grow this far; choose a "
+                            "size nearer to its {} bytes, and cut the file to that with `truncate`",
+                            found.disk_bytes()));
   }
   if (found.disk_bytes() != expected.disk_bytes() ||
       found.extent_bytes() != expected.extent_bytes()) {
@@ -79,7 +87,8 @@ Task<bool> looks_blank(Nvm& nvm, std::set<uint64_t>& unreadable_blocks) {
 
 }  // namespace
 
-Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected) {
+Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected,
+                                                            bool may_grow) {
   std::optional<pb::Superblock> newest;
   std::set<uint64_t> unreadable_blocks;
   for (const uint64_t offset : offsets_on(nvm.size())) {
@@ -87,7 +96,7 @@ Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superb
     if (!sector.unreadable.empty()) unreadable_blocks.insert(offset / kBlockSize);
     const auto copy = decode(sector.bytes);
     if (!copy) continue;
-    if (const auto same = compare(*copy, expected); !same) co_return fail(same);
+    if (const auto same = compare(*copy, expected, may_grow); !same) co_return fail(same);
     if (!newest || copy->generation() > newest->generation()) newest = copy;
   }
   if (newest || co_await looks_blank(nvm, unreadable_blocks)) co_return newest;

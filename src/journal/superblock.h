@@ -13,8 +13,10 @@ namespace tierswap {
 inline constexpr uint32_t kDiskFormat = 4;
 
 // Empty for a blank disk. Fails unless the disk's format, label and sizes are those expected, and
-// for a disk that has been used but has no superblock left.
-Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected);
+// for a disk that has been used but has no superblock left. With `may_grow`, the sizes may be
+// smaller.
+Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected,
+                                                            bool may_grow);
 
 // Whether any superblock can be read. It tells an offline device from one with a bad block.
 Task<bool> answers_reads(Nvm& nvm);

@@ -46,4 +46,8 @@ constexpr uint64_t kMinCheckpointBytesPerCommit = 32 * kKiB;
 // The same while a commit waits for the checkpoint to free space.
 constexpr uint64_t kUrgentCheckpointBytesPerCommit = 4 * kMiB;
 
+// A disk that has grown may have extents this many times smaller than a new one of its size.
+// Smaller ones would waste more at their ends than admission allows for.
+constexpr uint64_t kMaxExtentShortfall = 8;
+
 }  // namespace tierswap::tuning

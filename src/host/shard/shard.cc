@@ -29,7 +29,8 @@ constexpr auto kCostOfTrust =
 Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes) {
   return {.label = fmt::format("{} of cluster {}", host_name(options.owner), options.cluster),
           .extent_bytes = host_extent_bytes(nvm_bytes),
-          .max_spare_bytes = host_spare_log_bytes(nvm_bytes)};
+          .max_spare_bytes = host_spare_log_bytes(nvm_bytes),
+          .may_grow = true};
 }
 
 }  // namespace

@@ -41,20 +41,33 @@ Result<> sync_name(const fs::path& path) {
 }
 
 // Zero or an errno.
-int write_zeros(int file, uint64_t size) {
-  if (::ftruncate(file, 0) != 0) return errno;
+int write_zeros(int file, uint64_t from, uint64_t size) {
+  if (::ftruncate(file, static_cast<off_t>(from)) != 0) return errno;
   // Allocating first fails early, without filling a file system that others use too.
   struct statvfs disk{};
-  if (::fstatvfs(file, &disk) == 0 && disk.f_bavail * disk.f_frsize < size) return ENOSPC;
+  if (::fstatvfs(file, &disk) == 0 && disk.f_bavail * disk.f_frsize < size - from) return ENOSPC;
   if (::fallocate(file, 0, 0, static_cast<off_t>(size)) != 0 && errno != EOPNOTSUPP) return errno;
   const Bytes zeros(tuning::kZeroFillWriteBytes, '\0');
-  for (uint64_t done = 0; done < size;) {
+  for (uint64_t done = from; done < size;) {
     const ssize_t written =
-        ::write(file, zeros.data(), std::min(tuning::kZeroFillWriteBytes, size - done));
+        ::pwrite(file, zeros.data(), std::min(tuning::kZeroFillWriteBytes, size - done),
+                 static_cast<off_t>(done));
     if (written < 0) return errno;
     done += written;
   }
   return ::fsync(file) == 0 ? 0 : errno;
+}
+
+// Keeps the first `from` bytes. After a failure, the file has only those.
+Result<> extend(const Fd& file, const fs::path& path, uint64_t from, uint64_t size) {
+  const int error = write_zeros(file.get(), from, size);
+  if (error == 0) return {};
+  std::ignore = ::ftruncate(file.get(), static_cast<off_t>(from));
+  if (error != ENOSPC && error != EDQUOT) return fail_errno("cannot write " + path.native(), error);
+  return fail(Code::no_space,
+              fmt::format("the disk is too full for the {} of {}; free some space, or lower the "
+                          "NVM size",
+                          format_size(size), path.native()));
 }
 
 Result<> create(const fs::path& path, uint64_t size) {
@@ -68,15 +81,9 @@ Result<> create(const fs::path& path, uint64_t size) {
     fs::remove(draft, ignored);
     return {};
   }
-  if (const int error = write_zeros(file->get(), size)) {
+  if (const Result<> written = extend(*file, path, 0, size); !written) {
     fs::remove(draft, ignored);
-    if (error != ENOSPC && error != EDQUOT) {
-      return fail_errno("cannot write " + draft.native(), error);
-    }
-    return fail(Code::no_space,
-                fmt::format("the disk is too full for the {} of {}; free some space, or lower the "
-                            "NVM size",
-                            format_size(size), path.native()));
+    return written;
   }
   if (::rename(draft.c_str(), path.c_str()) != 0) return fail_errno("cannot name " + path.native());
   return {};
@@ -84,7 +91,7 @@ Result<> create(const fs::path& path, uint64_t size) {
 
 }  // namespace
 
-Result<Fd> open_fixed_file(const fs::path& path, uint64_t size) {
+Result<Fd> open_fixed_file(const fs::path& path, uint64_t size, bool may_grow) {
   std::error_code ignored;
   const fs::path full = fs::absolute(path, ignored);
   if (!fs::exists(full, ignored)) {
@@ -92,11 +99,15 @@ Result<Fd> open_fixed_file(const fs::path& path, uint64_t size) {
   }
   Result<Fd> file = open_locked(full, 0);
   if (!file) return file;
-  if (const uint64_t found = fs::file_size(full, ignored); found != size) {
-    return fail(Code::invalid,
-                fmt::format("{} holds {} bytes, not the {} asked for; set the NVM size back, or "
-                            "choose another folder",
-                            full.native(), found, size));
+  if (const uint64_t found = fs::file_size(full, ignored); found < size && may_grow) {
+    if (const Result<> grown = extend(*file, full, found, size); !grown) return fail(grown);
+  } else if (found != size) {
+    return fail(
+        Code::invalid,
+        fmt::format(
+            "{} holds {} bytes, not the {} asked for, and cannot {}; set the NVM size back, or "
+            "choose another folder",
+            full.native(), found, size, found < size ? "grow" : "shrink"));
   }
   // A predecessor may have died between a write, or the renaming, and its sync.
   if (::fdatasync(file->get()) != 0) return fail_errno("cannot sync " + full.native());

@@ -9,6 +9,7 @@
 
 namespace tierswap {
 
-Result<Fd> open_fixed_file(const std::filesystem::path& path, uint64_t size);
+// A file of another size is refused, except that `may_grow` has zeros added to a smaller one.
+Result<Fd> open_fixed_file(const std::filesystem::path& path, uint64_t size, bool may_grow = false);
 
 }  // namespace tierswap

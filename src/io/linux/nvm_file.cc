@@ -171,7 +171,7 @@ Result<> bypass_cache(int file, const std::filesystem::path& path) {
 }  // namespace
 
 Result<std::unique_ptr<Nvm>> open_nvm_file(LinuxLoop& loop, const NvmFileOptions& options) {
-  Result<Fd> file = open_fixed_file(options.path, options.size);
+  Result<Fd> file = open_fixed_file(options.path, options.size, options.may_grow);
   if (!file) return fail(file);
   // Updating the access time would make a read wait for the file system's own journal.
   ::fcntl(file->get(), F_SETFL, O_NOATIME);

@@ -17,8 +17,9 @@ struct NvmFileOptions {
   uint64_t size = 0;  // Whole sectors.
   Duration read_latency = 10us;
   Duration write_latency = 20us;
-  bool direct = false;   // Bypass the page cache.
-  bool io_uring = true;  // For short reads. Threads do them if this is off, or is refused.
+  bool direct = false;    // Bypass the page cache.
+  bool io_uring = true;   // For short reads. Threads do them if this is off, or is refused.
+  bool may_grow = false;  // Extend a smaller file, instead of refusing it.
 };
 
 // Blocks while it writes out a file that is not there yet, folder included. Fails on a full disk,

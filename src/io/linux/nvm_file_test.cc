@@ -87,6 +87,19 @@ TEST_F(NvmFileTest, RefusesAnotherSizeAndLeavesTheFile) {
   EXPECT_EQ(std::filesystem::file_size(options.path), 4 * kMiB);
 }
 
+TEST_F(NvmFileTest, GrowsOnlyIfThereIsRoomAndNeverShrinks) {
+  options.may_grow = true;
+  ASSERT_TRUE(open());
+  options.size = uint64_t{1} << 60;
+  EXPECT_EQ(open().error().code, Code::no_space);
+  EXPECT_EQ(std::filesystem::file_size(options.path), 4 * kMiB);
+  options.size = 8 * kMiB;
+  ASSERT_TRUE(open());
+  options.size = 4 * kMiB;
+  EXPECT_THAT(open().error().message, HasSubstr("cannot shrink"));
+  EXPECT_EQ(std::filesystem::file_size(options.path), 8 * kMiB);
+}
+
 TEST_F(NvmFileTest, LeavesNothingOnAFullDisk) {
   options.size = uint64_t{1} << 60;
   EXPECT_EQ(open().error().code, Code::no_space);

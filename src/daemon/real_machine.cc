@@ -39,7 +39,8 @@ MachineId this_machine(const StorageConfig& config) {
 }
 
 Result<RealMachine> RealMachine::open(LinuxLoop& loop, const StorageConfig& config,
-                                      const std::string& node_name, size_t io_threads, bool nvm_may_grow) {
+                                      const std::string& node_name, size_t io_threads,
+                                      bool nvm_may_grow) {
   auto network = make_tls_network(loop, config.tls, {.io_threads = io_threads});
   if (!network) return fail(network);
   auto etcd = EtcdGateway::make(loop, config.node_etcd_options(node_name));

@@ -27,7 +27,8 @@ ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, GuestGrou
 
 // Nothing posted to the loop runs before the shard exists.
 void ShardThread::run(ShardOptions options) {
-  const auto real = RealMachine::open(loop_, config_, host_name(config_.id), io_threads(), /*nvm_may_grow=*/true);
+  const auto real =
+      RealMachine::open(loop_, config_, host_name(config_.id), io_threads(), /*nvm_may_grow=*/true);
   if (!real) {
     std::ignore = loop_.halt(real.error().message);
     return;

@@ -59,7 +59,7 @@ def losses_while_a_node_is_away(rig):
         rig.each_page("cold", "read")
 
 
-def refuse_and_lose_disk(rig, outage, recover_s):
+def refuse_and_lose_disk(rig, outage, recover_s, must_refuse=True):
     """An outage begins while pool pages are being overwritten and freed. The host loses its disk `recover_s` after its end,
     or before its end if that is None. Every page whose change was refused must come back."""
     rewrite_into_pool(rig, "cold")
@@ -83,7 +83,7 @@ def refuse_and_lose_disk(rig, outage, recover_s):
         if recover_s is not None:
             time.sleep(recover_s)
             crash.enter_context(rig.down("host/0", "wipe"))
-    rig.expect(any(error == ENOSPC for error, _ in answers.values()), "no change was refused")
+    rig.expect(not must_refuse or any(error == ENOSPC for error, _ in answers.values()), "no change was refused")
     lost = sorted(set(range(1024)) - set(saved(answers)) - set(saved(rig.each_page("cold", "read"))))
     rig.expect(not lost, f"unchanged pages were lost: {lost[:20]}, of which refused: {[page for page in lost if page in answers]}")
     rig.heal()
@@ -98,8 +98,10 @@ def refused_without_the_pool(rig):
 def refused_across_a_cut(rig):
     """If only the answers are cut off, the pool takes changes that the host never hears of."""
     populate(rig)
-    for these, those, one_way, recover_s in ("pool/*", "host/0", True, None), ("pool/*", "host/0", True, 0.5), ("host/0", "pool/[123]", False, None):
+    for these, those, one_way, recover_s in ("pool/*", "host/0", True, None), ("pool/*", "host/0", True, 0.5), ("host/0 pool/0", "pool/[123]", False, None):
         refuse_and_lose_disk(rig, rig.cut(these, those, one_way), recover_s)
+    # Here pool/0 can forward catalogs to a second node, so every change may be saved before the host notices the cut.
+    refuse_and_lose_disk(rig, rig.cut("host/0", "pool/[123]"), None, must_refuse=False)
 
 
 @contextmanager

@@ -34,7 +34,20 @@ The same seeds of nine rounds, under the load described above. The first round i
 
 `SlowAnswers` in `tests/etcd_availability_test.py` needs no load. It lets the member and its peers run in turns, so that a query takes 1.4 s. The earlier build never catches up in it.
 
+## Other failures under load
+
+We ran the audit beside other work that kept 32 cores busy and made a sync take 50 to 250 ms. No check of a promise failed, but some scenarios ran out of time.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `many_disks` did not read 4,096 pages in 120 s | Each read of a lost page listed the pool's members in etcd by itself | Such reads share a listing. 360 of them make 30 calls to etcd, where they made 737 |
+| `vm add` failed while a sole member paused for 2 s | A read gave up after one second, to try a next member that does not exist | A sole member gets 3 s, as three members do together |
+| Four scenarios did not push a VM into the pool in 120 s | The disk allowed only 30 to 50 writes a second in three of them, and 100 to 330 in the fourth | None. They pass where a sync takes a millisecond |
+
+`without_etcd` had failed once on such a machine, and its logs were lost. It passed four times on the earlier build beside 16 or 40 busy loops on two cores, so we do not know the cause.
+It makes a member catch up four times, so the fault above is likely. But it also writes 4,096 pages within 120 s, which that disk only just allowed.
+
 ## What remains
 
-Hosts, pool nodes and commands still give a read from etcd a fixed second, and `tierswap status` has 1.5 s for all of its questions.
-When we left a whole cluster about a hundredth of a core, `tierswap up` never saw it ready. Running guests do not depend on those reads.
+Hosts, pool nodes and commands still give a read a fixed second on each of several members, and `tierswap status` has 1.5 s for all of its questions.
+With two clusters and 30 busy loops on one core, the status called the members down, and `without_etcd` failed before its first fault. Running guests do not depend on those reads.

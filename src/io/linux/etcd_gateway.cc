@@ -30,12 +30,13 @@ Result<std::unique_ptr<EtcdGateway>> EtcdGateway::make(LinuxLoop& loop,
 
 Task<Result<json>> EtcdGateway::call(std::string method, json request, Kind kind) {
   std::string last_error;
+  const Duration timeout = kind == Kind::read && members_.size() > 1 ? tuning::kEtcdReadTimeout
+                                                                     : tuning::kEtcdSlowCallTimeout;
   const size_t first = preferred_member_;
   for (size_t tried = 0; tried < members_.size(); ++tried) {
     const size_t index = (first + tried) % members_.size();
-    const HttpAnswer answer = co_await members_[index].client->post(
-        "/v3/" + method, request.dump(),
-        kind == Kind::read ? tuning::kEtcdReadTimeout : tuning::kEtcdSlowCallTimeout);
+    const HttpAnswer answer =
+        co_await members_[index].client->post("/v3/" + method, request.dump(), timeout);
     json reply = json::parse(answer.body, nullptr, /*allow_exceptions=*/false);
     if (answer.status == kHttpOk && reply.is_object()) {
       preferred_member_ = index;

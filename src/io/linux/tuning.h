@@ -81,7 +81,8 @@ constexpr uint64_t kUndeliveredMessageOverhead = 256;
 
 // After this long a read of one key is sent to the next member.
 constexpr Duration kEtcdReadTimeout = 1s;
-// For listing a prefix, which may be large, and for a change, which waits for a quorum's sync.
+// For listing a prefix, which may be large, for a change, which waits for a quorum's sync, and for
+// a read from the only member, since there is no next one to try.
 constexpr Duration kEtcdSlowCallTimeout = 3s;
 // Connections to one server that are kept open. More would save handshakes only in bursts.
 constexpr size_t kMaxIdleHttpsConnections = 2;

@@ -1,5 +1,6 @@
 BUILD ?= build
 SANITIZED := $(BUILD)-sanitized
+THREADS := $(BUILD)-threads
 FUZZED := $(BUILD)-fuzz
 FUZZ_SECONDS ?= 60
 CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-19 \
@@ -28,9 +29,10 @@ live-programs: $(BUILD)/build.ninja
 	javac -d $(BUILD)/live lab/live/Cache.java
 	ln -sf /usr/bin/redis-check-rdb $(BUILD)/live/redis-server
 
-test: all guest $(SANITIZED)/build.ninja
+test: all guest $(SANITIZED)/build.ninja $(THREADS)/build.ninja
 	$(NINJA) -C $(BUILD) unit_tests live-programs
 	$(NINJA) -C $(SANITIZED) tierswap tierswap-lab unit_tests fuzzers
+	$(NINJA) -C $(THREADS) tierswap
 	@BUILD=$(BUILD) tools/run-tests $(ONLY)
 
 # A rolling upgrade under load, to this build from that of the Git revision FROM.
@@ -62,7 +64,7 @@ fingerprints: $(BUILD)/build.ninja
 	FINGERPRINTS=$(if $(UNRELEASED),replace,add) $(BUILD)/unit_tests --gtest_filter='Formats.*'
 
 clean:
-	rm -rf $(BUILD) $(SANITIZED) $(FUZZED)
+	rm -rf $(BUILD) $(SANITIZED) $(THREADS) $(FUZZED)
 
 packages:
 	@tools/install-packages packages.txt
@@ -78,6 +80,9 @@ $(BUILD)/build.ninja: | packages
 
 $(SANITIZED)/build.ninja: | test-packages
 	$(CMAKE) -B $(SANITIZED) -DSANITIZE=address,undefined
+
+$(THREADS)/build.ninja: | test-packages
+	$(CMAKE) -B $(THREADS) -DSANITIZE=thread
 
 $(FUZZED)/build.ninja: | test-packages
 	$(CMAKE) -B $(FUZZED) -DSANITIZE=address,undefined,fuzzer-no-link

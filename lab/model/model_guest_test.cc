@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 
 namespace tierswap {
@@ -54,6 +55,26 @@ TEST_F(HeatPatterns, KeepsAPartOfALoopThatItCannotPredict) {
   for (PageNo page = 0; page < kPages; ++page)
     std::swap(order[page] = page, order[random() % (page + 1)]);
   EXPECT_LT(faults_over_naive(reading([&](uint32_t step) { return order[step % kPages]; })), 0.7);
+}
+
+TEST_F(HeatPatterns, FollowsAnOrderThatRepeatsWhereverItsPagesLie) {
+  std::vector<PageNo> order(kPages);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::shuffle(order, random);
+  EXPECT_LT(faults_over_naive(reading([&](uint32_t step) { return order[step % kPages]; })), 0.3);
+}
+
+TEST_F(HeatPatterns, LeavesAnArrayThatFitsInMemory) {
+  const AccessSchedule schedule = reading([&](uint32_t step) {
+    return step % 16 == 0 ? kPages / 2 + random() % (kPages / 2)
+                          : (step - step / 16) % (kPages / 2);
+  });
+  const auto swap_ins = [&](const char* policy) {
+    return std::ranges::count_if(page_guest(schedule, *make_policy(policy)), [](const Swap& swap) {
+      return swap.kind == Swap::Kind::demand || swap.kind == Swap::Kind::prefetch;
+    });
+  };
+  EXPECT_LT(swap_ins("heat"), 1.25 * swap_ins("naive"));
 }
 
 TEST_F(HeatPatterns, StopsPrefetchingWhereAccessesAreRandom) {

@@ -105,9 +105,10 @@ class ModelHost {
         break;
       case out_changed:
         drop_copy(page);
-        [[fallthrough]];
+        swap_out(page, Change::dirty);
+        break;
       case out_unchanged:
-        swap_out(page);
+        swap_out(page, Change::clean);
         break;
       case free:
         drop_copy(page);
@@ -139,10 +140,10 @@ class ModelHost {
     }
   }
 
-  void swap_out(Page& page) {
+  void swap_out(Page& page, Change change) {
     page.resident_in_guest = false;
     Ranking* ranking = ranking_of(page);
-    if (ranking != nullptr) ranking->on_swap_out(page.heat, now_);
+    if (ranking != nullptr) ranking->on_swap_out(page.heat, change, now_);
     if (page.in_pool && (ranking == nullptr || ranking->promotes(page.heat, now_))) drop_copy(page);
     if (!page.in_pool && !local_.holds(page)) {
       local_.add(page);

@@ -11,7 +11,7 @@
 namespace tierswap {
 namespace {
 
-constexpr float kHalfLifeTurnovers = 3;
+constexpr float kHalfLifeTurnovers = 1;
 
 // A miss that no stream of addresses explains goes to the other two prefetchers.
 class GuestPrefetcher final : public Prefetcher {

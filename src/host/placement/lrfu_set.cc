@@ -13,12 +13,19 @@ constexpr uint32_t kMinBlocks = 32;
 // Victims come from this share of the resident pages. A smaller share means a longer search.
 constexpr uint32_t kResidentPerCandidate = 32;
 constexpr uint32_t kTicksPerTurnover = 64;
-// A prefetched page is ranked as if it had been used this long ago.
-constexpr uint32_t kPrefetchAgeTicks = kTicksPerTurnover / 2;
-// Resident pages that are scanned for each that comes in. Each of them may cost a minor fault.
-constexpr float kScansPerArrival = 2;
+// A prefetched page is cheap to fetch again, so it is ranked as if it had been used this long ago.
+constexpr float kPrefetchAgeTurnovers = 0.5;
+// But if it was last used this recently, the prefetch counts as a use. Otherwise an array that
+// would fit, and is read in order, could be evicted and prefetched without end.
+constexpr float kRefaultTurnovers = 2;
+// Resident pages that are scanned for each that comes in. Each may cost a minor fault, which only a
+// saved miss repays. At less than one, pages could not all be scanned before they must leave.
+constexpr float kScansPerMiss = 2;
+constexpr float kScansPerPrefetch = 1;
 // The clock starts so late that a key of zero stands for no use at all.
 constexpr uint32_t kFirstTick = 1 << 16;
+
+uint32_t ticks(float turnovers) { return std::lround(turnovers * kTicksPerTurnover); }
 
 }  // namespace
 
@@ -33,16 +40,19 @@ LrfuSet::LrfuSet(uint32_t pages, float half_life)
 void LrfuSet::insert(PageNo page, Need need) {
   if (pages_[page].state != State::absent) return;
   advance_clock();
-  // A prefetch is no proof of a use, so it adds nothing to an earlier score.
-  const uint32_t key = pages_[page].key;
-  pages_[page] = {need == Need::prefetch ? std::max(key, now_ - kPrefetchAgeTicks) : with_use(key),
-                  State::arrived};
+  pages_[page] = {key_on_arrival(pages_[page].key, need), State::arrived};
   ++resident_;
   ++resident_in_block_[page / block_pages_];
   ++resident_by_key_[pages_[page].rank()];
   // Scans that were not done in time are not made up for: in quick succession they show nothing.
   const uint32_t max_credit = resident_ / 8 + block_pages_;
-  scan_credit_ = std::min(scan_credit_ + kScansPerArrival, static_cast<float>(max_credit));
+  const float earned = need == Need::prefetch ? kScansPerPrefetch : kScansPerMiss;
+  scan_credit_ = std::min(scan_credit_ + earned, static_cast<float>(max_credit));
+}
+
+uint32_t LrfuSet::key_on_arrival(uint32_t key, Need need) const {
+  if (need != Need::prefetch || key >= now_ - ticks(kRefaultTurnovers)) return with_use(key);
+  return now_ - ticks(kPrefetchAgeTurnovers);
 }
 
 void LrfuSet::advance_clock() {

@@ -42,6 +42,7 @@ class LrfuSet final : public ResidentSet {
     uint32_t rank() const { return state == State::scanned ? key : UINT32_MAX; }
   };
 
+  uint32_t key_on_arrival(uint32_t key, Need need) const;
   void advance_clock();
   uint32_t with_use(uint32_t key) const;
   void uncount(uint32_t key);

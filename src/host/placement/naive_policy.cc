@@ -8,7 +8,7 @@ namespace {
 // Heat is the time of the last use, in milliseconds. It wraps after 49 days.
 class RecencyRanking final : public Ranking {
  public:
-  void on_swap_out(Heat& heat, Time now) override { heat.bits = stamp(now); }
+  void on_swap_out(Heat& heat, Change, Time now) override { heat.bits = stamp(now); }
   void on_swap_in(Heat& heat, Need, Time now) override { heat.bits = stamp(now); }
   void on_free(Heat& heat, Time) override { heat = {}; }
 

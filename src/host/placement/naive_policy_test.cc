@@ -11,8 +11,8 @@ TEST(NaivePolicy, RecentIsWarmerAcrossTheClocksWrap) {
   const Time wrap{std::chrono::milliseconds{1LL << 32}};
   Heat older;
   Heat newer;
-  ranking->on_swap_out(older, wrap - 1s);
-  ranking->on_swap_out(newer, wrap + 1s);
+  ranking->on_swap_out(older, Change::dirty, wrap - 1s);
+  ranking->on_swap_out(newer, Change::dirty, wrap + 1s);
   EXPECT_GT(ranking->warmth(newer, 1, wrap + 2s), ranking->warmth(older, 1, wrap + 2s));
   EXPECT_GT(ranking->warmth(older, 1, wrap + 2s), ranking->warmth(Heat{}, 1, wrap + 2s));
 }

@@ -22,12 +22,15 @@ struct Heat {
 // Why a page is swapped in.
 enum class Need : uint8_t { read, write, prefetch };
 
+// Whether a page that is swapped out differs from its stored copy, and so must be written.
+enum class Change : uint8_t { clean, dirty };
+
 // Ranks one VM's stored pages.
 class Ranking {
  public:
   virtual ~Ranking() = default;
 
-  virtual void on_swap_out(Heat& heat, Time now) = 0;  // Unchanged pages too.
+  virtual void on_swap_out(Heat& heat, Change change, Time now) = 0;
   virtual void on_swap_in(Heat& heat, Need need, Time now) = 0;
   virtual void on_free(Heat& heat, Time now) = 0;
 

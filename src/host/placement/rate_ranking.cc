@@ -8,6 +8,10 @@ namespace tierswap {
 namespace {
 
 constexpr float kPrefetchCost = 0.05;  // In faults. It takes a read, but nobody waits.
+// Demoting a page takes two writes, which are wasted if it is then changed or freed. This keeps
+// the pages of a VM that rewrites its memory in order out of the pool, cheap as they are to read.
+constexpr float kWastedDemotionCost = 0.5;
+constexpr float kChangedShareSamples = 256;
 constexpr float kMemorySeconds = 4;
 // A VM starts as if it had had this many faults at the shard's rate. Otherwise, of guests that
 // have only filled their memory so far, the first to start would lose all its pages to the pool.
@@ -18,6 +22,10 @@ constexpr uint32_t kMinBytes = 256;  // Keeping track of a page takes room too.
 // long of the last. Such a page will be read several times more before its minimum stay is over.
 constexpr uint32_t kStreakTicks = 8s / RateRanking::kTick;
 constexpr uint32_t kStreakToPromote = 2;
+// A busy VM's unchanged pages would otherwise stay in the pool for ever. They are also promoted if
+// pages like them are read this often a second, and this many times as often as the shard's are.
+constexpr float kRateToPromote = 0.1;
+constexpr float kRateOverShardToPromote = 8;
 
 }  // namespace
 
@@ -28,9 +36,10 @@ void SwapInRate::advance(Time now) {
   page_seconds += (static_cast<float>(pages) * kMemorySeconds - page_seconds) * forgotten;
 }
 
-void RateRanking::on_swap_out(Heat& heat, Time now) {
+void RateRanking::on_swap_out(Heat& heat, Change change, Time now) {
   advance(now);
   const auto history = std::bit_cast<History>(heat);
+  if (history.was_read()) count_outcome(change);
   const bool soon = ticks_between(history.tick, tick_) <= kStreakTicks / 2;
   record(heat, Event::written, soon ? history.streak : 0);
 }
@@ -39,11 +48,8 @@ void RateRanking::on_swap_in(Heat& heat, Need need, Time now) {
   advance(now);
   const auto history = std::bit_cast<History>(heat);
   const Event before = history.event();
-  const float cost = need == Need::prefetch ? kPrefetchCost : 1;
-  if (before != Event::none) cohorts_[history.last_event].charge(history.tick, cost);
-  cost_in_tick_ += cost;
-  vm_.cost += cost;
-  shard_.cost += cost;
+  charge(history,
+         (need == Need::prefetch ? kPrefetchCost : 1) + changed_share_ * kWastedDemotionCost);
 
   // A disk's page is first prefetched and then read, for one use.
   uint32_t streak = history.streak;
@@ -57,18 +63,36 @@ void RateRanking::on_swap_in(Heat& heat, Need need, Time now) {
 void RateRanking::on_free(Heat& heat, Time now) {
   if (heat.bits == 0) return;
   advance(now);
+  const auto history = std::bit_cast<History>(heat);
+  if (history.was_read()) {
+    count_outcome(Change::dirty);
+  } else {
+    charge(history, kWastedDemotionCost);
+  }
   record(heat, Event::none, 0);
+}
+
+// Notes what became of a page after its swap-in.
+void RateRanking::count_outcome(Change change) {
+  changed_share_ += ((change == Change::dirty ? 1.F : 0.F) - changed_share_) / kChangedShareSamples;
+}
+
+void RateRanking::charge(History history, float cost) {
+  if (history.event() != Event::none) risks_[history.last_event].charge(history.tick, cost);
+  cost_in_tick_ += cost;
+  vm_.cost += cost;
+  shard_.cost += cost;
 }
 
 void RateRanking::record(Heat& heat, Event event, uint32_t streak) {
   const auto history = std::bit_cast<History>(std::exchange(heat, {}));
   if (history.event() != Event::none) {
-    cohorts_[history.last_event].remove(history.tick);
+    risks_[history.last_event].remove(history.tick);
     --vm_.pages;
     --shard_.pages;
   }
   if (event == Event::none) return;
-  cohorts_[std::to_underlying(event)].add();
+  risks_[std::to_underlying(event)].add();
   ++vm_.pages;
   ++shard_.pages;
   heat = std::bit_cast<Heat>(History{tick_, std::to_underlying(event), streak});
@@ -80,18 +104,19 @@ void RateRanking::advance(Time now) {
   tick_ = tick;
   vm_.advance(now);
   shard_.advance(now);
-  const float shard_rate = (shard_.cost + 1) / (shard_.page_seconds + 1);
-  rate_ = (vm_.cost + kPriorCost) / (vm_.page_seconds + kPriorCost / shard_rate);
-  for (Cohorts& cohorts : cohorts_) cohorts.advance(tick, cost_in_tick_, vm_.pages);
+  rate_ = (vm_.cost + kPriorCost) / (vm_.page_seconds + kPriorCost / shard_.per_page());
+  for (AgeRisks& risks : risks_) risks.advance(tick, cost_in_tick_, vm_.pages);
   cost_in_tick_ = 0;
 }
 
 float RateRanking::warmth(Heat heat, uint32_t bytes, Time now) {
   if (heat.bits == 0) return 0;
   advance(now);
-  const auto history = std::bit_cast<History>(heat);
-  return rate_ * cohorts_[history.last_event].risk(history.tick) /
-         static_cast<float>(std::max(bytes, kMinBytes));
+  return rate_of(std::bit_cast<History>(heat)) / static_cast<float>(std::max(bytes, kMinBytes));
+}
+
+float RateRanking::rate_of(History history) const {
+  return rate_ * risks_[history.last_event].risk(history.tick);
 }
 
 // The cleaner drops swap-cache copies first, at no cost, so there is no reason to drop one earlier.
@@ -99,11 +124,14 @@ bool RateRanking::keeps_copy(Heat, Need, Tier) const { return true; }
 
 // Only a swap disk's pages are ever read twice with no swap-out between.
 bool RateRanking::caches_read(Heat heat) const {
-  return cohorts_[std::bit_cast<History>(heat).last_event].has_recent_swap_ins();
+  return risks_[std::bit_cast<History>(heat).last_event].has_recent_swap_ins();
 }
 
 bool RateRanking::promotes(Heat heat, Time) const {
-  return std::bit_cast<History>(heat).streak >= kStreakToPromote;
+  const auto history = std::bit_cast<History>(heat);
+  const float high_rate = std::max(kRateToPromote, kRateOverShardToPromote * shard_.per_page());
+  return history.streak >= kStreakToPromote ||
+         (history.event() == Event::written && rate_of(history) > high_rate);
 }
 
 }  // namespace tierswap

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
 #include <random>
 
 #include "base/limits.h"
@@ -11,14 +12,14 @@ namespace {
 
 struct StoredPages {
   StoredPages(SwapInRate& shard, Time now) : ranking(shard) {
-    for (Heat& page : heat) ranking.on_swap_out(page, now);
+    for (Heat& page : heat) ranking.on_swap_out(page, Change::clean, now);
   }
 
   // One of the first `among` pages comes in, and goes out again.
-  void cycle(Need need, Time now, size_t among = 1000) {
+  void cycle(Need need, Time now, size_t among = 1000, Change change = Change::clean) {
     Heat& page = heat[random() % among];
     ranking.on_swap_in(page, need, now);
-    ranking.on_swap_out(page, now);
+    ranking.on_swap_out(page, change, now);
   }
 
   float warmth(Time now, PageRange pages = {0, 1000}) {
@@ -71,7 +72,7 @@ TEST_F(RateRankingTest, ALoopsYoungestPagesAreWarmerThanAnIdleVms) {
   for_a_while(30s, 5ms, [&] {
     next = (next + 1) % 1000;
     first.ranking.on_swap_in(first.heat[next], Need::read, now);
-    first.ranking.on_swap_out(first.heat[next], now);
+    first.ranking.on_swap_out(first.heat[next], Change::clean, now);
   });
   EXPECT_GT(first.warmth(now, {next, 1}), 10 * second.warmth(now));
 }
@@ -82,6 +83,28 @@ TEST_F(RateRankingTest, VmsThatHaveOnlyFilledTheirMemoryAreAlike) {
   const float ratio = third.warmth(now + 100ms) / first.warmth(now + 100ms);
   EXPECT_GT(ratio, 0.5);
   EXPECT_LT(ratio, 2);
+}
+
+TEST_F(RateRankingTest, AScanThatChangesItsPagesIsWarmerThanOneThatReadsThem) {
+  for_a_while(20s, 5ms, [&] {
+    first.cycle(Need::prefetch, now, 1000, Change::dirty);
+    second.cycle(Need::prefetch, now);
+  });
+  EXPECT_GT(first.warmth(now), 5 * second.warmth(now));
+}
+
+TEST_F(RateRankingTest, PromotesTheUnchangedPagesOfAVmThatIsFarBusierThanTheRest) {
+  const auto promotes_a_fresh_page = [&] {
+    Heat page;
+    first.ranking.on_swap_out(page, Change::clean, now);
+    return first.ranking.promotes(page, now);
+  };
+  for_a_while(20s, 5ms, [&] { first.cycle(Need::read, now); });
+  EXPECT_FALSE(promotes_a_fresh_page());
+  std::list<StoredPages> idle;
+  while (idle.size() < 20) idle.emplace_back(shard, now);
+  for_a_while(20s, 5ms, [&] { first.cycle(Need::read, now); });
+  EXPECT_TRUE(promotes_a_fresh_page());
 }
 
 TEST_F(RateRankingTest, PromotesOnlyAPageThatKeepsBeingRead) {

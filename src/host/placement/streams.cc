@@ -13,7 +13,7 @@ constexpr uint32_t kProvenLength = 4;  // A shorter stream may be chance.
 
 // In pages. A smaller window has no marker, which would be too large a part of it.
 constexpr uint32_t kMinMarkedWindow = 16;
-constexpr uint32_t kMaxWindow = 128;
+constexpr uint32_t kMaxWindow = 256;
 
 // In strides: how far a stream may jump over resident pages, and how many absent ones it may skip.
 constexpr int kMaxLeap = 32;

@@ -105,7 +105,8 @@ Task<Result<size_t>> Vm::swap_out(std::span<const SealedPage> pages, Time deadli
     retried_since_ = kNever;
   }
   for (const SealedPage& one : pages.first(stored.value_or(0))) {
-    if (state_.table.get(one.page).version == one.version) note_swap_out(one.page, one.contents);
+    if (state_.table.get(one.page).version == one.version)
+      note_swap_out(one.page, one.contents, Change::dirty);
   }
   co_return stored;
 }
@@ -115,14 +116,14 @@ bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& cont
   if (entry.version != version || entry.location.is_lost() || state_.table.is_busy(page))
     return false;
   if (entry.location.is_zero()) return contents.is_zero();
-  note_swap_out(page, contents);
+  note_swap_out(page, contents, Change::clean);
   consider_promoting(page, contents);
   return true;
 }
 
-void Vm::note_swap_out(PageNo page, const PackedPage& contents) {
+void Vm::note_swap_out(PageNo page, const PackedPage& contents, Change change) {
   ++swap_outs_;
-  state_.ranking->on_swap_out(state_.table.heat(page), loop_.now());
+  state_.ranking->on_swap_out(state_.table.heat(page), change, loop_.now());
   // While swap-outs wait for room, spend no time caching for a VM that has never read a page back.
   if (swap_ins_ > 0 || !writer_.has_waiting_writers()) dram_.offer(state_, page, contents);
 }

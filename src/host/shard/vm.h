@@ -63,7 +63,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   bool needs_pool(PageNo page) const { return reader_.needs_pool(state_, page); }
   Task<Result<FetchedPage>> fetch(PageNo page, Need need);
   void note_read(PageNo page, const FetchedPage& read);
-  void note_swap_out(PageNo page, const PackedPage& contents);
+  void note_swap_out(PageNo page, const PackedPage& contents, Change change);
   Task<> fetch_into_dram(PageNo page);
   Task<> drop_unwanted_copies();
   void note_refusal(const Error& error);

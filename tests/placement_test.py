@@ -40,9 +40,12 @@ class Traces(unittest.TestCase):
                 self.assertLessEqual(rates[2], most)
 
     def test_heat_beats_naive_on_the_model(self):
-        table = tierswap("evaluate", ROOT / "workloads/pingpong.toml").stdout
-        naive, heat = (float(rows(table)[policy][0].rstrip("%")) for policy in ("naive", "heat"))
-        self.assertLess(heat, naive / 2)
+        table = rows(tierswap("evaluate", ROOT / "workloads/pingpong.toml").stdout)
+        counts = {name: dict(zip(table["policy"], table[name])) for name in ("naive", "heat")}
+        for column in "faults", "pool":
+            self.assertLess(int(counts["heat"][column]), int(counts["naive"][column]) / 4)
+        self.assertLess(int(counts["heat"]["minor"]), int(counts["naive"]["minor"]))
+        self.assertGreater(int(counts["heat"]["used"]), 0.8 * int(counts["heat"]["prefetched"]))
 
     def test_records_an_unmodified_program(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))

@@ -64,10 +64,6 @@ Evaluation evaluate_one(const Scenario& scenario, const std::vector<GuestSpec>& 
   Evaluation result{.policy = policy_name, .groups = std::vector<Score>(scenario.groups.size())};
   for (const GuestSpec& guest : guests) {
     const Score& score = scores[guest.index];
-    const Duration ran = scenario.duration - std::max(scenario.warmup, guest.replay.start);
-    const double stall = ran > 0s ? seconds(score.stall()) / seconds(ran + score.stall()) : 0;
-    result.mean_stall += stall / static_cast<double>(guests.size());
-    result.worst_stall = std::max(result.worst_stall, stall);
     result.total += score;
     result.groups[guest.group_index] += score;
   }
@@ -109,15 +105,14 @@ Result<std::vector<Evaluation>> evaluate(const Scenario& scenario,
 std::string describe(const Scenario& scenario, const std::vector<Evaluation>& evaluations) {
   std::string text = fmt::format(
       "{}, on a model. Faults after the warm-up, by where the page came from:\n\n"
-      "policy          stall   worst     minor     zeros      dram     local      pool prefetched"
-      "      used    written\n",
+      "policy        faults     zeros      dram     local      pool     minor prefetched      used"
+      "    written\n",
       scenario.name);
-  for (const auto& [policy, total, groups, mean, worst] : evaluations) {
-    text += fmt::format(
-        "{:<13} {:>6.3f}% {:>6.2f}% {:>9} {:>9} {:>9} {:>9} {:>9} {:>10} {:>9} {:>10}\n", policy,
-        100 * mean, 100 * worst, total.minor_faults, total.first_touches, total.demanded[0],
-        total.demanded[1], total.demanded[2], total.prefetched, total.prefetches_used,
-        format_size(total.written_bytes));
+  for (const auto& [policy, total, groups] : evaluations) {
+    text += fmt::format("{:<10} {:>9} {:>9} {:>9} {:>9} {:>9} {:>9} {:>10} {:>9} {:>10}\n", policy,
+                        total.faults(), total.first_touches, total.demanded[0], total.demanded[1],
+                        total.demanded[2], total.minor_faults, total.prefetched,
+                        total.prefetches_used, format_size(total.written_bytes));
   }
   return text + describe_groups(scenario, evaluations);
 }

@@ -1,5 +1,5 @@
 // Judges policies on a scenario's memory guests in seconds, on a model, beside the offline optimum.
-// It counts faults and puts a fixed price on each; queues, syncs and failures are not modelled.
+// It counts faults and bytes. It gives no stall, since queues, syncs and failures are not modelled.
 #pragma once
 
 #include <string>
@@ -16,8 +16,6 @@ struct Evaluation {
   std::string policy;
   Score total;
   std::vector<Score> groups;
-  double mean_stall = 0;
-  double worst_stall = 0;
 };
 
 Result<std::vector<Evaluation>> evaluate(const Scenario& scenario,

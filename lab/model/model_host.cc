@@ -7,9 +7,6 @@
 namespace tierswap {
 namespace {
 
-constexpr Duration kMinorFaultTime = 4us;
-constexpr Duration kFirstTouchTime = 30us;
-constexpr std::array<Duration, 3> kFaultTimes{40us, 55us, 250us};
 constexpr double kLiveShareOfNvm = 0.75;  // The rest is the journal, headroom and garbage.
 constexpr int kSampleSize = 16;
 constexpr uint32_t kNowhere = UINT32_MAX;
@@ -196,12 +193,6 @@ std::vector<Step> interleave(std::span<const PagedGuest> guests) {
 }
 
 }  // namespace
-
-Duration Score::stall() const {
-  Duration stall = minor_faults * kMinorFaultTime + first_touches * kFirstTouchTime;
-  for (size_t tier = 0; tier < demanded.size(); ++tier) stall += demanded[tier] * kFaultTimes[tier];
-  return stall;
-}
 
 Score& Score::operator+=(const Score& other) {
   minor_faults += other.minor_faults;

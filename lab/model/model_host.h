@@ -30,8 +30,6 @@ struct Score {
   uint64_t written_bytes = 0;  // Both copies, for the pool.
 
   uint64_t faults() const { return first_touches + demanded[0] + demanded[1] + demanded[2]; }
-  // At a fixed price for a fault from each tier.
-  Duration stall() const;
   Score& operator+=(const Score& other);
 };
 

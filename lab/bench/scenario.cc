@@ -221,7 +221,7 @@ void overcommit(Scenario& scenario, double ratio) {
   double swapped_before = 0;
   double swapped_after = 0;
   for (GuestGroup& group : scenario.groups) {
-    const auto pages = static_cast<uint64_t>(static_cast<double>(group.memory / kPageSize) / ratio);
+    const auto pages = static_cast<uint64_t>(static_cast<double>(group.memory) / kPageSize / ratio);
     const uint64_t resident = std::max(pages * kPageSize, kMinResident);
     const uint64_t guests = group.hosts.size() * group.per_host;
     swapped_before += static_cast<double>(guests * (group.memory - group.resident));

@@ -34,7 +34,7 @@ void DramTier::note_swap_in(Tier from, Tier home, Duration took) {
 // The coldest of its pages, which are what it would give up, save less than the average one.
 void DramTier::measure(MemoryShare& share, Duration elapsed) {
   const double average = seconds(std::exchange(saved_, {})) / seconds(elapsed) /
-                         static_cast<double>(used_bytes_ / kPageSize + 1);
+                         (static_cast<double>(used_bytes_) / kPageSize + 1);
   share.gain += (average * tuning::kDramTierMarginalShare - share.gain) / 32;
   share.unmet = limit() / 64 - static_cast<int64_t>((capacity_bytes_ - used_bytes_) / kPageSize);
 }

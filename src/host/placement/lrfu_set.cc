@@ -34,7 +34,7 @@ LrfuSet::LrfuSet(uint32_t pages, float half_life)
       block_pages_(std::clamp(std::bit_floor(pages / kMinBlocks), 1U, kMaxBlockPages)),
       half_life_ticks_(half_life * kTicksPerTurnover),
       pages_(pages),
-      resident_in_block_(divide_up(pages, block_pages_)),
+      blocks_(divide_up(pages, block_pages_)),
       now_(kFirstTick) {}
 
 void LrfuSet::insert(PageNo page, Need need) {
@@ -42,7 +42,7 @@ void LrfuSet::insert(PageNo page, Need need) {
   advance_clock();
   pages_[page] = {key_on_arrival(pages_[page].key, need), State::arrived};
   ++resident_;
-  ++resident_in_block_[page / block_pages_];
+  ++blocks_[page / block_pages_].resident;
   ++resident_by_key_[pages_[page].rank()];
   // Scans that were not done in time are not made up for: in quick succession they show nothing.
   const uint32_t max_credit = resident_ / 8 + block_pages_;
@@ -64,6 +64,7 @@ void LrfuSet::advance_clock() {
   for (PageNo page = 0; page < page_count_; ++page) {
     pages_[page] = {0, pages_[page].state == State::absent ? State::absent : State::scanned};
   }
+  for (Block& block : blocks_) block.lowest_rank = 0;
   resident_by_key_.clear();
   if (resident_ > 0) resident_by_key_[0] = resident_;
 }
@@ -87,7 +88,7 @@ void LrfuSet::uncount(uint32_t key) {
 
 void LrfuSet::remove(PageNo page) {
   --resident_;
-  --resident_in_block_[page / block_pages_];
+  --blocks_[page / block_pages_].resident;
   uncount(pages_[page].rank());
   pages_[page].state = State::absent;
 }
@@ -96,8 +97,10 @@ std::optional<PageNo> LrfuSet::evict() {
   if (resident_ == 0) return std::nullopt;
   const uint32_t highest = highest_key_to_evict();
   for (PageNo page = eviction_hand_;; ++page) {
-    if (page >= page_count_) page = 0;
-    if (page % block_pages_ == 0) page = next_occupied(page / block_pages_) * block_pages_;
+    if (page == page_count_ || page % block_pages_ == 0) {
+      if (page > 0) update_lowest_rank((page - 1) / block_pages_);
+      page = next_block(divide_up(page, block_pages_), highest) * block_pages_;
+    }
     if (pages_[page].state == State::absent || pages_[page].rank() > highest) continue;
     remove(page);
     eviction_hand_ = page + 1;
@@ -114,19 +117,29 @@ uint32_t LrfuSet::highest_key_to_evict() const {
   return count->first;
 }
 
-// There must be a resident page.
-uint32_t LrfuSet::next_occupied(uint32_t block) const {
-  block %= resident_in_block_.size();
-  while (resident_in_block_[block] == 0) block = (block + 1) % resident_in_block_.size();
-  return block;
+// The next that may have a resident page of at most that rank. There must be such a page. A large
+// guest's hot memory is thus passed over by the block, and not page by page.
+uint32_t LrfuSet::next_block(uint32_t first, uint32_t highest_rank) const {
+  for (uint32_t block = first;; ++block) {
+    if (block == blocks_.size()) block = 0;
+    if (blocks_[block].resident > 0 && blocks_[block].lowest_rank <= highest_rank) return block;
+  }
+}
+
+void LrfuSet::update_lowest_rank(uint32_t block) {
+  uint32_t lowest = UINT32_MAX;
+  const PageNo first = block * block_pages_;
+  for (PageNo page = first; page < std::min(first + block_pages_, page_count_); ++page) {
+    lowest = std::min(lowest, pages_[page].rank());
+  }
+  blocks_[block].lowest_rank = lowest;
 }
 
 PageRange LrfuSet::next_scan() {
-  const uint32_t block = next_occupied(scan_block_);
+  const uint32_t block = next_block(scan_block_, UINT32_MAX);
   scan_block_ = block + 1;
   // A block that is nearly empty still takes time to scan.
-  scan_credit_ -=
-      static_cast<float>(std::max<uint32_t>(resident_in_block_[block], block_pages_ / 4));
+  scan_credit_ -= static_cast<float>(std::max<uint32_t>(blocks_[block].resident, block_pages_ / 4));
   const PageNo first = block * block_pages_;
   return {first, std::min(block_pages_, page_count_ - first)};
 }
@@ -141,6 +154,7 @@ void LrfuSet::on_scanned(PageRange pages, const std::vector<bool>& touched) {
     ++resident_by_key_[page.key];
     page.state = State::scanned;
   }
+  update_lowest_rank(pages.first / block_pages_);
 }
 
 }  // namespace tierswap

@@ -41,6 +41,10 @@ class LrfuSet final : public ResidentSet {
 
     uint32_t rank() const { return state == State::scanned ? key : UINT32_MAX; }
   };
+  struct Block {
+    uint32_t resident = 0;
+    uint32_t lowest_rank = UINT32_MAX;  // No resident page's is lower.
+  };
 
   uint32_t key_on_arrival(uint32_t key, Need need) const;
   void advance_clock();
@@ -48,13 +52,14 @@ class LrfuSet final : public ResidentSet {
   void uncount(uint32_t key);
   void remove(PageNo page);
   uint32_t highest_key_to_evict() const;
-  uint32_t next_occupied(uint32_t block) const;
+  uint32_t next_block(uint32_t first, uint32_t highest_rank) const;
+  void update_lowest_rank(uint32_t block);
 
   const uint32_t page_count_;
   const uint32_t block_pages_;
   const float half_life_ticks_;
   ZeroedArray<Page> pages_;
-  std::vector<uint16_t> resident_in_block_;
+  std::vector<Block> blocks_;
   std::map<uint32_t, uint32_t> resident_by_key_;
   uint32_t resident_ = 0;
 

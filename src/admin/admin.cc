@@ -251,9 +251,9 @@ Result<api::Json> Admin::list_vms(uint32_t host) {
   return client ? parts_->loop.run(client->vms()) : fail(client);
 }
 
-Result<> Admin::set_draining(uint32_t host, bool draining) {
+Result<> Admin::set_host(uint32_t host, const api::Json& changes) {
   Result<HostClient> client = parts_->loop.run(parts_->api_of(host));
-  return client ? parts_->loop.run(client->set_draining(draining)) : fail(client);
+  return client ? parts_->loop.run(client->set_host(changes)) : fail(client);
 }
 
 Result<pb::HostStatus> Admin::status_of(uint32_t host) {

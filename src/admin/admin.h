@@ -63,8 +63,8 @@ class Admin {
   // Each host as its API shows it. One that does not answer has only a name and an `error`.
   api::Json list_hosts();
   Result<api::Json> list_vms(uint32_t host);
-  // A host that is draining admits no VM.
-  Result<> set_draining(uint32_t host, bool draining);
+  // `changes` has fields of the API's PATCH /v1/host.
+  Result<> set_host(uint32_t host, const api::Json& changes);
   // Both need no etcd if admin.toml lists the host.
   Result<pb::HostStatus> status_of(uint32_t host);
   Result<> override_start(uint32_t host, pb::Remedy remedy);

@@ -36,9 +36,9 @@ Task<Result<Json>> HostClient::host() {
   return call("GET", "/v1/host", {}, tuning::kAdminConnectTimeout);
 }
 
-Task<Result<>> HostClient::set_draining(bool draining) {
+Task<Result<>> HostClient::set_host(Json changes) {
   const Result<Json> set =
-      co_await call("PATCH", "/v1/host", {{"draining", draining}}, tuning::kAdminChangeTimeout);
+      co_await call("PATCH", "/v1/host", std::move(changes), tuning::kAdminChangeTimeout);
   co_return set ? Result<>() : fail(set);
 }
 
@@ -63,6 +63,9 @@ Task<Result<>> HostClient::set_vm(pb::VmLimits limits) {
   Json changes = Json::object();
   if (limits.quota_bytes() > 0) changes["quota_bytes"] = limits.quota_bytes();
   if (limits.resident_bytes() > 0) changes["resident_limit_bytes"] = limits.resident_bytes();
+  if (limits.minimum_bytes() > 0) changes["resident_min_bytes"] = limits.minimum_bytes();
+  if (limits.maximum_bytes() > 0) changes["resident_max_bytes"] = limits.maximum_bytes();
+  if (limits.weight() > 0) changes["weight"] = limits.weight();
   const Result<Json> set = co_await call("PATCH", vm_target(limits.name(), limits.id()), changes,
                                          tuning::kAdminChangeTimeout);
   co_return set ? Result<>() : fail(set);

@@ -13,7 +13,7 @@ class HostClient {
                                           TlsFiles files);
 
   Task<Result<api::Json>> host();
-  Task<Result<>> set_draining(bool draining);
+  Task<Result<>> set_host(api::Json changes);
   Task<Result<api::Json>> vms();  // An array.
   Task<Result<pb::VmSockets>> add_vm(std::string name, uint64_t size_bytes, uint64_t quota_bytes);
   Task<Result<>> set_vm(pb::VmLimits limits);

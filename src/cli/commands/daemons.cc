@@ -3,6 +3,7 @@
 #include "cli/commands/list_hosts.h"
 #include "cli/commands/override_start.h"
 #include "cli/commands/remove_node.h"
+#include "cli/commands/set_host.h"
 #include "cli/daemon_command.h"
 #include "etcd/cli/member_command.h"
 #include "host/daemon/host_daemon.h"
@@ -20,6 +21,7 @@ const Command kDaemons([](CLI::App& program) {
                 "Serve on a machine that was replaced, and give up the replacement's local pages");
   define_host_add(host).group("Subcommands");
   define_host_ls(host).group("Subcommands");
+  define_host_set(host).group("Subcommands");
   define_host_drain(host).group("Subcommands");
   define_host_rm(host).group("Subcommands");
   define_start_overrides(host);

@@ -29,7 +29,8 @@ void print_table(const api::Json& vms) {
 Result<> drain(const Options& options) {
   const auto admin = Admin::open_with_any_key(options.cluster);
   if (!admin) return fail(admin);
-  if (Result<> set = (*admin)->set_draining(options.host, !options.cancel); !set) return set;
+  const Result<> set = (*admin)->set_host(options.host, {{"draining", !options.cancel}});
+  if (!set) return set;
   const std::string name = host_name(options.host);
   fmt::print(stderr, "{} admits {}.\n", name, options.cancel ? "VMs again" : "no more VMs");
   if (options.cancel) return {};

@@ -130,7 +130,7 @@ const Command kRun([](CLI::App& program) {
       ->envname(launch::kSocketFolderVariable)
       ->default_str(launch::kDefaultSocketFolder);
   add_size_option(command, "--resident", options->resident_bytes,
-                  "The most of the RAM that may be in host memory")
+                  "The host memory that it can always claim. It may lend some, or borrow more")
       ->required();
   on_run(command, [options] { return run(*options); });
 });

@@ -14,9 +14,10 @@ namespace {
 
 constexpr auto kLegend =
     "STALL is the share of time spent waiting; IN/s and OUT/s count pages of 4 KiB.\n"
-    "Sizes are swapped-out pages, uncompressed: each is in LOCAL NVM or in the POOL,\n"
+    "A paged guest is ENTITLED to some host memory, HOLDS some, and NEEDS its working set.\n"
+    "The other sizes are swapped-out pages, uncompressed: each is in LOCAL NVM or in the POOL,\n"
     "and DRAM caches some of those. Press q to quit.\n";
-constexpr size_t kHeadingLines = 7;
+constexpr size_t kHeadingLines = 8;
 
 struct Options {
   std::string cluster;
@@ -70,21 +71,28 @@ void draw(const Sample& before, const Sample& now) {
     rows.resize(std::min(rows.size(), screen.ws_row - kHeadingLines));
     fmt::print("\033[H\033[2J");
   }
-  static constexpr auto kRow = "{:<14} {:<8} {:>6} {:>7} {:>7} {:>10} {:>10} {:>10}\n";
+  static constexpr auto kRow =
+      "{:<14} {:<8} {:>6} {:>7} {:>7} {:>9} {:>9} {:>9} {:>9} {:>9} {:>9}\n";
   fmt::print("{} VM{}; {}\n{}\n", now.vms.size(), now.vms.size() == 1 ? "" : "s",
              now.healthy ? "healthy" : "UNHEALTHY, see `tierswap status`", kLegend);
-  fmt::print(kRow, "VM", "HOST", "STALL", "IN/s", "OUT/s", "DRAM", "LOCAL", "POOL");
+  fmt::print(kRow, "VM", "HOST", "STALL", "IN/s", "OUT/s", "ENTITLED", "HOLDS", "NEEDS", "DRAM",
+             "LOCAL", "POOL");
   for (const Row& row : rows) {
     const pb::VmStatus& vm = row.vm->status;
     if (row.vm->unserved) {
-      fmt::print(kRow, vm.spec().name(), host_name(row.vm->host), "silent", "?", "?", "?", "?",
-                 "?");
+      fmt::print(kRow, vm.spec().name(), host_name(row.vm->host), "silent", "?", "?", "?", "?", "?",
+                 "?", "?", "?");
       continue;
     }
+    const auto if_paged = [&](uint64_t bytes) {
+      return vm.resident_limit_bytes() > 0 ? format_size(bytes) : "-";
+    };
     fmt::print(kRow, vm.spec().name(), host_name(row.vm->host),
                fmt::format("{:.1f}%", 100 * row.stall), std::lround(row.swap_ins),
-               std::lround(row.swap_outs), format_size(vm.dram_pages() * kPageSize),
-               format_size(vm.local_pages() * kPageSize), format_size(vm.pool_pages() * kPageSize));
+               std::lround(row.swap_outs), if_paged(vm.resident_limit_bytes()),
+               if_paged(vm.memory().held_bytes()), if_paged(vm.memory().working_set_bytes()),
+               format_size(vm.dram_pages() * kPageSize), format_size(vm.local_pages() * kPageSize),
+               format_size(vm.pool_pages() * kPageSize));
   }
   std::fflush(stdout);
 }

@@ -17,6 +17,9 @@ struct Options {
   NewVm vm;
   std::optional<uint32_t> host;
   uint64_t resident_bytes = 0;
+  uint64_t minimum_bytes = 0;
+  uint64_t maximum_bytes = 0;
+  double weight = 0;
   uint64_t id = 0;
   bool force = false;
   bool json = false;
@@ -50,14 +53,18 @@ Result<> remove(Admin& admin, const Options& options) {
 }
 
 Result<> set(Admin& admin, const Options& options) {
-  if (options.vm.quota_bytes == 0 && options.resident_bytes == 0) {
-    return fail(Code::invalid, "say what to change, with --quota or --resident");
-  }
   pb::VmLimits limits;
-  limits.set_name(options.vm.name);
-  limits.set_id(options.id);
   limits.set_quota_bytes(options.vm.quota_bytes);
   limits.set_resident_bytes(options.resident_bytes);
+  limits.set_minimum_bytes(options.minimum_bytes);
+  limits.set_maximum_bytes(options.maximum_bytes);
+  limits.set_weight(options.weight);
+  if (limits.ByteSizeLong() == 0) {
+    return fail(Code::invalid,
+                "say what to change, with --quota, --resident, --min, --max or --weight");
+  }
+  limits.set_name(options.vm.name);
+  limits.set_id(options.id);
   return admin.set_vm(limits);
 }
 
@@ -122,8 +129,13 @@ Result<> describe(Admin& admin, const PlacedVm& vm, bool as_json) {
   print_map(*map, status.spec().size_bytes());
   fmt::print("\nswap disk  {}\nmemory     {}\n",
              nbd_uri(status.spec().name(), status.sockets().nbd()), status.sockets().memory());
-  if (status.resident_limit_bytes() > 0)
-    fmt::print("resident   {} at most\n", format_size(status.resident_limit_bytes()));
+  if (status.resident_limit_bytes() == 0) return {};
+  const pb::GuestMemoryStatus& memory = status.memory();
+  fmt::print("resident   {} now, with a working set of {}\n", format_size(memory.held_bytes()),
+             format_size(memory.working_set_bytes()));
+  fmt::print("entitled   to {}; {} at least, {} at most, weight {:g}\n",
+             format_size(status.resident_limit_bytes()), format_size(memory.minimum_bytes()),
+             format_size(memory.maximum_bytes()), memory.weight());
   return {};
 }
 
@@ -190,8 +202,18 @@ const Command kVm([](CLI::App& program) {
                   "The most that it may have swapped out")
       ->check(not_zero);
   add_size_option(setting, "--resident", options->resident_bytes,
-                  "The most host memory that its paged guest may hold, for the rest of its life")
+                  "The host memory that its paged guest can always claim. This and the next three "
+                  "last as long as the guest")
       ->check(not_zero);
+  add_size_option(setting, "--min", options->minimum_bytes, "The host memory that it never lends")
+      ->check(not_zero);
+  add_size_option(setting, "--max", options->maximum_bytes,
+                  "The most host memory that it may hold, loans included")
+      ->check(not_zero);
+  setting
+      .add_option("--weight", options->weight,
+                  "What its stall counts for when guests compete for a loan; 1 is usual")
+      ->check(CLI::PositiveNumber);
   add_id_option(setting, options->id);
 
   CLI::App& removing =

@@ -35,6 +35,8 @@ Settings settings_of(HostConfig& config) {
              {"sharing", &config.sharing,
               "What paged guests may borrow: all (each other's memory and the DRAM tier's), "
               "dram-tier or none."},
+             {"stall_target", &config.stall_target,
+              "The guests' mean stall, from 0 to 1, for which spare memory is estimated."},
              {"overbook", &config.overbook,
               "Quotas may add up to this many times the space behind them."},
              {"index_memory", &config.index_memory,
@@ -61,6 +63,9 @@ Result<> check(const HostConfig& config) {
     return fail(Code::invalid, fmt::format("`threads` must be at most {}", kMaxThreads));
   if (!(config.overbook >= 1)) return fail(Code::invalid, "`overbook` must be 1 or more");
   if (!(config.overcommit >= 1)) return fail(Code::invalid, "`overcommit` must be 1 or more");
+  if (!(config.stall_target > 0 && config.stall_target < 1)) {
+    return fail(Code::invalid, "`stall_target` must be above 0 and below 1");
+  }
   if (!parse_sharing(config.sharing)) {
     return fail(Code::invalid, "`sharing` must be all, dram-tier or none");
   }

@@ -18,6 +18,7 @@ struct HostConfig : StorageConfig {
   double overcommit = 1.6;
   std::string policy = kDefaultPolicy;
   std::string sharing = "all";
+  double stall_target = 0.01;
   double overbook = 1;
   uint64_t index_memory = 0;
   uint32_t threads = 0;

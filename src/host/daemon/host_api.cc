@@ -33,10 +33,18 @@ class HostApi::Arguments {
     return value.is_string() ? value.get<std::string>() : "";
   }
 
-  bool flag(const char* field) {
+  std::optional<bool> flag(const char* field) {
     const Json value = take(field);
-    if (!value.is_boolean()) refuse(fmt::format("`{}` must be true or false", field));
-    return value == true;
+    if (value.is_boolean()) return value.get<bool>();
+    if (!value.is_null()) refuse(fmt::format("`{}` must be true or false", field));
+    return std::nullopt;
+  }
+
+  std::optional<uint64_t> bytes_or_zero(const char* field) {
+    const Json value = take(field);
+    if (value.is_number_unsigned()) return value.get<uint64_t>();
+    if (!value.is_null()) refuse(fmt::format("`{}` must be a size in bytes, or zero", field));
+    return std::nullopt;
   }
 
   // Zero if it is absent.
@@ -44,6 +52,14 @@ class HostApi::Arguments {
     const Json value = take(field);
     if (value.is_number_unsigned() && value != 0) return value.get<uint64_t>();
     if (!value.is_null()) refuse(fmt::format("`{}` must be a size in bytes, above zero", field));
+    return 0;
+  }
+
+  // Likewise.
+  double number(const char* field) {
+    const Json value = take(field);
+    if (value.is_number() && value > 0) return value.get<double>();
+    if (!value.is_null()) refuse(fmt::format("`{}` must be a number above zero", field));
     return 0;
   }
 
@@ -123,9 +139,14 @@ Task<Result<Json>> HostApi::show_host(Arguments arguments) {
 }
 
 Task<Result<Json>> HostApi::set_host(Arguments arguments) {
-  const bool draining = arguments.flag("draining");
-  if (const Result<> valid = arguments.check(); !valid) co_return fail(valid);
-  if (const Result<> set = co_await control_.set_draining(draining); !set) co_return fail(set);
+  const std::optional<bool> draining = arguments.flag("draining");
+  const std::optional<uint64_t> cap = arguments.bytes_or_zero("memory_cap_bytes");
+  Result<> done = arguments.check();
+  if (done && !draining && !cap)
+    done = fail(Code::invalid, "give `draining` or `memory_cap_bytes`");
+  if (done && cap) done = control_.set_memory_cap(*cap);
+  if (done && draining) done = co_await control_.set_draining(*draining);
+  if (!done) co_return fail(done);
   co_return Json::object();
 }
 
@@ -173,6 +194,9 @@ Task<Result<Json>> HostApi::set_vm(std::string name, Arguments arguments) {
   limits.set_id(arguments.id());
   limits.set_quota_bytes(arguments.bytes("quota_bytes"));
   limits.set_resident_bytes(arguments.bytes("resident_limit_bytes"));
+  limits.set_minimum_bytes(arguments.bytes("resident_min_bytes"));
+  limits.set_maximum_bytes(arguments.bytes("resident_max_bytes"));
+  limits.set_weight(arguments.number("weight"));
   if (const Result<> valid = arguments.check(); !valid) co_return fail(valid);
   const Result<pb::Reply> reply = co_await control_.change(request);
   if (!reply) co_return fail(reply);

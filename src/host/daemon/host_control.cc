@@ -4,8 +4,10 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/size.h"
+#include "daemon/files.h"
 #include "host/daemon/tuning.h"
 #include "registry/registry.h"
 #include "rpc/server.h"
@@ -15,7 +17,17 @@ namespace {
 
 constexpr size_t kMaxNameLength = 64;
 
+std::filesystem::path memory_cap_file(const HostConfig& config) {
+  return config.runtime / "memory-cap";
+}
+
 }  // namespace
+
+uint64_t saved_memory_cap(const HostConfig& config) {
+  uint64_t bytes = 0;
+  std::ifstream(memory_cap_file(config)) >> bytes;
+  return bytes;
+}
 
 // A name appears in a URI and in QEMU's options, so it may hold nothing that needs quoting.
 Result<> check_vm_name(const std::string& name) {
@@ -62,6 +74,13 @@ Task<Result<>> HostControl::set_draining(bool draining) {
   const Result<> recorded = co_await registration_.set_draining(draining);
   if (changing_) co_await change_ended_.wait();  // That change may be past the check.
   co_return recorded;
+}
+
+Result<> HostControl::set_memory_cap(uint64_t bytes) {
+  if (bytes != 0 && bytes < kMiB) return fail(Code::invalid, "a memory cap must be at least 1MiB");
+  const Result<> saved = write_file(memory_cap_file(config_), std::to_string(bytes));
+  if (saved) shard_.set_memory_cap(bytes);
+  return saved;
 }
 
 Task<pb::HostStatus> HostControl::status() {

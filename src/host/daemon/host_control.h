@@ -10,6 +10,9 @@ namespace tierswap {
 // Whether an operator or a guest may choose this name.
 Result<> check_vm_name(const std::string& name);
 
+// What HostControl::set_memory_cap() last set, in this daemon or an earlier one.
+uint64_t saved_memory_cap(const HostConfig& config);
+
 class HostControl {
  public:
   HostControl(Loop& loop, const HostConfig& config, Registration& registration, ShardThread& shard)
@@ -23,6 +26,8 @@ class HostControl {
   Task<Result<pb::Reply>> change(pb::Request request);
   // Once a drain has begun and this has returned, no VM is added.
   Task<Result<>> set_draining(bool draining);
+  // Zero lifts the cap. It needs neither etcd nor the pool, and lasts until the machine reboots.
+  Result<> set_memory_cap(uint64_t bytes);
   Result<> check_serving(const pb::HostStatus& now) const;
 
  private:

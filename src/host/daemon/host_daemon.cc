@@ -36,6 +36,8 @@ ShardOptions shard_options(const HostConfig& config, const Bytes& secret, HostMa
           .secret = secret,
           .dram_bytes = config.dram,
           .sharing = parse_sharing(config.sharing).value_or(Sharing::none),
+          .memory_cap_bytes = saved_memory_cap(config),
+          .stall_target = config.stall_target,
           .index_memory = config.index_memory,
           .policy = config.policy,
           .overbook = config.overbook};

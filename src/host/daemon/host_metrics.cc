@@ -25,6 +25,12 @@ void add_vm(MetricSet& metrics, const pb::VmStatus& vm) {
   const Labels labels = {{"vm", vm.spec().name()}};
   metrics.number("vm_quota_bytes", "The most that the VM may have swapped out.", labels,
                  vm.spec().quota_bytes());
+  metrics.number("vm_entitlement_bytes", "The host memory that its paged guest can always claim.",
+                 labels, vm.resident_limit_bytes());
+  metrics.number("vm_resident_bytes", "The host memory that its paged guest holds.", labels,
+                 vm.memory().held_bytes());
+  metrics.number("vm_working_set_bytes", "The same, and the swapped-out pages that are in use.",
+                 labels, vm.memory().working_set_bytes());
   metrics.number("vm_swap_ins_total", "The VM's swap-ins.", labels, vm.swap_ins());
   metrics.number("vm_swap_outs_total", "The VM's swap-outs.", labels, vm.swap_outs());
   metrics.number("vm_wait_seconds_total", "Time that the guest was seen waiting.", labels,
@@ -37,10 +43,21 @@ void add_vm(MetricSet& metrics, const pb::VmStatus& vm) {
   }
 }
 
+void add_memory(MetricSet& metrics, const Labels& labels, const pb::MemoryBudgetStatus& memory) {
+  metrics.number("memory_budget_bytes", "The DRAM for paged guests and the DRAM tier.", labels,
+                 memory.budget_bytes());
+  metrics.number("memory_held_bytes", "What they hold of it.", labels, memory.held_bytes());
+  metrics.number("memory_owed_bytes", "What they have yet to give back, since the budget fell.",
+                 labels, memory.owed_bytes());
+  metrics.number("memory_spare_bytes", "What they could do without, within the stall target.",
+                 labels, memory.spare_bytes());
+}
+
 void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& shard) {
   add_tier(metrics, with(labels, {"tier", "dram"}), shard.dram());
   add_tier(metrics, with(labels, {"tier", "local"}), shard.local());
   add_tier(metrics, with(labels, {"tier", "pool"}), shard.pool());
+  add_memory(metrics, labels, shard.memory());
   metrics.number("local_record_bytes", "Local NVM that live pages occupy.", labels,
                  shard.local_record_bytes());
   metrics.number("local_room_bytes", "Local NVM for pages, after the journal and the reserves.",

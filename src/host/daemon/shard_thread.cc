@@ -90,6 +90,7 @@ pb::ShardStatus ShardThread::status_on_shard() {
     vm.set_cut_off(sockets_.is_cut_off(name));
     if (!sockets_.check_open(name)) continue;
     vm.set_resident_limit_bytes(sockets_.memory(name).resident_limit_bytes());
+    *vm.mutable_memory() = sockets_.memory(name).status();
     vm.set_in_use(sockets_.user_of(name).has_value());
   }
   return status;
@@ -101,6 +102,10 @@ Future<Result<>> ShardThread::override_start(pb::Remedy remedy) {
 
 Task<Result<>> ShardThread::override_start_on_shard(pb::Remedy remedy) {
   co_return shard_->override_start(remedy);
+}
+
+void ShardThread::set_memory_cap(uint64_t bytes) {
+  loop_.post_from_any_thread([this, bytes] { shard_->set_memory_cap(bytes); });
 }
 
 Future<Result<pb::PageMap>> ShardThread::map_vm(std::string name) {
@@ -128,8 +133,7 @@ Task<Result<pb::PageMap>> ShardThread::map_vm_on_shard(std::string name) {
 Task<Result<>> ShardThread::set_vm_on_shard(pb::VmLimits limits) {
   if (const Result<> open = sockets_.check_open(limits.name()); !open) co_return open;
   co_return co_await sockets_.memory(limits.name())
-      .set_limits(limits.quota_bytes(), limits.resident_bytes(),
-                  shard_->set_quota(limits.name(), limits.quota_bytes()));
+      .set_limits(limits, shard_->set_quota(limits.name(), limits.quota_bytes()));
 }
 
 Task<Result<pb::VmSockets>> ShardThread::add_vm_on_shard(pb::VmSpec spec) {

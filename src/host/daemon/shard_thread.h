@@ -30,6 +30,7 @@ class ShardThread {
   Future<Result<>> set_vm(pb::VmLimits limits);
   Future<Result<pb::PageMap>> map_vm(std::string name);
   Future<Result<>> override_start(pb::Remedy remedy);
+  void set_memory_cap(uint64_t bytes);
 
  private:
   void run(ShardOptions options);

@@ -48,9 +48,20 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
   owner = VmId{vm.id()};
   std::unique_ptr<LinuxGuestMemory> memory(new LinuxGuestMemory(
       link, vm.name(), std::move(fds[attach::kMemory]), std::move(*faults), std::move(*state)));
-  const uint32_t changed_limit = memory->state().resident_limit;
-  memory->set_resident_limit(changed_limit != 0 ? changed_limit : request.hello.resident_limit);
+  const PagerState& noted = memory->state();
+  ResidentLimits limits{noted.entitlement, noted.minimum, noted.maximum, noted.weight};
+  if (limits.entitlement == 0) limits.entitlement = request.hello.resident_limit;
+  if (!ResidentLimits::is_weight(limits.weight)) limits.weight = 0;
+  memory->set_limits(limits);
   return memory;
+}
+
+void LinuxGuestMemory::set_limits(ResidentLimits limits) {
+  limits_ = limits;
+  state().entitlement = limits.entitlement;
+  state().minimum = limits.minimum;
+  state().maximum = limits.maximum;
+  state().weight = limits.weight;
 }
 
 LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, Fd memory, Userfaultfd faults,

@@ -14,6 +14,7 @@
 #include "attach/userfaultfd.h"
 #include "format/common.pb.h"
 #include "host/pager/fault_thread.h"
+#include "host/pager/pager.h"
 #include "io/guest_memory.h"
 #include "io/linux/watch.h"
 
@@ -55,17 +56,21 @@ class LinuxGuestMemory final : public GuestMemory {
   void unmap(PageRange pages) override;
   void stop(Error reason) override;
 
-  // The limit in the guest's hello, unless it has been changed. A change outlives the daemon.
-  uint32_t resident_limit() const { return resident_limit_; }
-  void set_resident_limit(uint32_t pages) { state().resident_limit = resident_limit_ = pages; }
+  // The entitlement in the guest's hello, unless they have been changed. A change outlives the
+  // daemon.
+  ResidentLimits limits() const { return limits_; }
+  void set_limits(ResidentLimits limits);
 
  private:
   // The first page of the state memfd. The saved bits follow it.
   struct PagerState {
     VmId vm;
-    uint32_t resident_limit;
+    uint32_t entitlement;
     uint32_t noted_limit_plus_one;
     CoreHandoff::Pinned pinned;
+    uint32_t minimum;
+    uint32_t maximum;
+    float weight;
   };
 
   LinuxGuestMemory(Link link, std::string name, Fd memory, Userfaultfd faults, Mapping state);
@@ -80,7 +85,7 @@ class LinuxGuestMemory final : public GuestMemory {
   Mapping state_;
   Fd process_;  // The guest's folder in /proc.
   Fd pagemap_;
-  uint32_t resident_limit_ = 0;  // A copy that the guest cannot change once it is admitted.
+  ResidentLimits limits_;  // A copy that the guest cannot change once it is admitted.
   std::atomic<bool> stopped_ = false;
   std::optional<FaultThread> fault_thread_;
 };

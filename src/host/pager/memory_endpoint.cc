@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "base/deferred.h"
+#include "base/size.h"
 #include "host/pager/linux_guest_memory.h"
 #include "host/pager/pager.h"
 #include "host/pager/tuning.h"
@@ -12,6 +13,33 @@
 
 namespace tierswap {
 namespace {
+
+bool concerns_guest(const pb::VmLimits& changes) {
+  return changes.resident_bytes() != 0 || changes.minimum_bytes() != 0 ||
+         changes.maximum_bytes() != 0 || changes.weight() != 0;
+}
+
+Result<ResidentLimits> changed(ResidentLimits limits, const pb::VmLimits& changes, uint32_t pages) {
+  const auto change = [&](uint32_t& limit, uint64_t bytes) {
+    if (bytes != 0) limit = std::clamp<uint64_t>(bytes / kPageSize, 1, pages);
+  };
+  change(limits.entitlement, changes.resident_bytes());
+  change(limits.minimum, changes.minimum_bytes());
+  change(limits.maximum, changes.maximum_bytes());
+  if (changes.weight() != 0) {
+    if (!ResidentLimits::is_weight(changes.weight())) {
+      return fail(Code::invalid, "the weight must be from 0.01 to 100");
+    }
+    limits.weight = static_cast<float>(changes.weight());
+  }
+  if (limits.minimum > limits.entitlement ||
+      (limits.maximum != 0 && limits.maximum < limits.entitlement)) {
+    return fail(Code::invalid,
+                "the guest's entitlement of " + format_size(limits.entitlement * kPageSize) +
+                    " must lie between its minimum and its maximum; change them together");
+  }
+  return limits;
+}
 
 // The lock file is empty unless the swap space may hold a guest's pages. So while a guest lives, a
 // non-empty file shows that the VM is memory, even if `is_memory` was lost with the host's disk.
@@ -40,25 +68,29 @@ class Endpoint final : public MemoryEndpoint {
     ::unlink(lock_path_.c_str());
   }
 
-  Task<Result<>> set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
-                            Task<Result<>> set_quota) override {
-    const Result<uint32_t> limit = check_limits(quota_bytes, resident_bytes);
-    if (!limit) co_return fail(limit);
-    // A crash may leave the old quota or the new one. The higher resident limit works with both.
-    const uint32_t before = resident_limit();
-    if (guest_ != nullptr) guest_->memory.set_resident_limit(std::max(before, *limit));
+  Task<Result<>> set_limits(pb::VmLimits changes, Task<Result<>> set_quota) override {
+    const Result<ResidentLimits> wanted = check_limits(changes);
+    if (!wanted) co_return fail(wanted);
+    // A crash may leave the old quota or the new one. The higher entitlement works with both.
+    const ResidentLimits before = limits();
+    if (guest_ != nullptr && wanted->entitlement > before.entitlement) {
+      guest_->memory.set_limits(*wanted);
+    }
     changing_limits_ = true;
     const Result<> result = co_await set_quota;
     changing_limits_ = false;
     changed_.notify();
     if (guest_ == nullptr) co_return result;
-    guest_->memory.set_resident_limit(result ? *limit : before);
-    if (result) guest_->pager.set_limits({*limit});
+    guest_->memory.set_limits(result ? *wanted : before);
+    if (result) guest_->pager.set_limits(*wanted);
     co_return result;
   }
 
   bool has_guest() const override { return guest_ != nullptr || attach::is_locked(lock_); }
-  uint64_t resident_limit_bytes() const override { return resident_limit() * kPageSize; }
+  uint64_t resident_limit_bytes() const override { return limits().entitlement * kPageSize; }
+  pb::GuestMemoryStatus status() const override {
+    return guest_ != nullptr ? guest_->pager.status() : pb::GuestMemoryStatus();
+  }
   bool is_resident(PageNo page) const override {
     return guest_ != nullptr && guest_->pager.is_resident(page);
   }
@@ -70,27 +102,26 @@ class Endpoint final : public MemoryEndpoint {
     Pager pager;
   };
 
-  uint32_t resident_limit() const {
-    return guest_ != nullptr ? guest_->memory.resident_limit() : 0;
+  ResidentLimits limits() const {
+    return guest_ != nullptr ? guest_->memory.limits() : ResidentLimits();
   }
 
-  // Returns the guest's new resident limit, if it can work within the new limits.
-  Result<uint32_t> check_limits(uint64_t quota_bytes, uint64_t resident_bytes) const {
+  // Returns the guest's new limits, if it can work within them.
+  Result<ResidentLimits> check_limits(const pb::VmLimits& changes) const {
     if (guest_ == nullptr) {
       if (attach::is_locked(lock_)) {
         return fail(Code::unreachable, "the guest of " + name() + " is attaching; try again");
       }
-      if (resident_bytes == 0) return 0;
+      if (!concerns_guest(changes)) return ResidentLimits();
       return fail(Code::not_found, name() + " has no paged guest; start one with `tierswap run`");
     }
     const uint32_t pages = guest_->memory.pages();
-    const uint32_t limit = resident_bytes == 0
-                               ? guest_->memory.resident_limit()
-                               : std::min<uint64_t>(resident_bytes / kPageSize, pages);
-    pb::VmSpec changed = backend_.space.spec();
-    changed.set_quota_bytes(quota_bytes);
-    if (const Result<> fits = Pager::admit(changed, pages, limit); !fits) return fail(fits);
-    return limit;
+    const Result<ResidentLimits> wanted = changed(limits(), changes, pages);
+    if (!wanted) return wanted;
+    pb::VmSpec spec = backend_.space.spec();
+    spec.set_quota_bytes(changes.quota_bytes());
+    const Result<> fits = Pager::admit(spec, pages, wanted->entitlement);
+    return fits ? wanted : fail(fits);
   }
 
   Task<> accept_loop() {
@@ -121,7 +152,7 @@ class Endpoint final : public MemoryEndpoint {
         LinuxGuestMemory::adopt({socket, watch}, std::move(*request), backend_.space.spec());
     if (!memory) co_return fail(memory);
     const Result<> admitted =
-        Pager::admit(backend_.space.spec(), (*memory)->pages(), (*memory)->resident_limit());
+        Pager::admit(backend_.space.spec(), (*memory)->pages(), (*memory)->limits().entitlement);
     if (!admitted) co_return admitted;
 
     mode_.take_as_memory();
@@ -129,7 +160,7 @@ class Endpoint final : public MemoryEndpoint {
     std::ignore = ::ftruncate(lock_.get(), 1);
     attach::send_notice(socket, attach::Notice{});
     {
-      Guest guest{socket, **memory, {loop_, backend_, **memory, {(*memory)->resident_limit()}}};
+      Guest guest{socket, **memory, {loop_, backend_, **memory, (*memory)->limits()}};
       guest_ = &guest;
       co_await watch.hung_up();
     }

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "attach/protocol.h"
+#include "format/messages.pb.h"
 #include "host/pager/tuning.h"
 #include "host/swap/backend.h"
 #include "host/swap/vm_mode.h"
@@ -37,16 +38,16 @@ class MemoryEndpoint {
   virtual void stop_guest(std::string reason) = 0;
 
   // Runs `set_quota`, and then holds the guest to the new limits, unless it could not work within
-  // them. A `resident_bytes` of zero keeps the present limit. No guest can attach meanwhile. The
-  // endpoint must outlive the task.
-  virtual Task<Result<>> set_limits(uint64_t quota_bytes, uint64_t resident_bytes,
-                                    Task<Result<>> set_quota) = 0;
+  // them. `changes` always has a quota. No guest can attach meanwhile. The endpoint must outlive
+  // the task.
+  virtual Task<Result<>> set_limits(pb::VmLimits changes, Task<Result<>> set_quota) = 0;
 
   // Also true of a guest that is about to attach, or to attach again.
   virtual bool has_guest() const = 0;
 
-  // Zero and false while no guest is attached.
-  virtual uint64_t resident_limit_bytes() const = 0;
+  // Zero, empty and false while no guest is attached.
+  virtual uint64_t resident_limit_bytes() const = 0;  // Its entitlement.
+  virtual pb::GuestMemoryStatus status() const = 0;
   virtual bool is_resident(PageNo page) const = 0;
 };
 

@@ -256,8 +256,7 @@ class LimitsTest : public EndpointFixture {
     in_daemon([&] {
       const Promise<Result<>> never;
       Scope dying;
-      dying.spawn(ignore(
-          endpoint_->set_limits(quota * kPageSize, resident * kPageSize, await(never.future()))));
+      dying.spawn(ignore(endpoint_->set_limits(in_bytes(quota, resident), await(never.future()))));
       if (durable) space_.vm.set_quota_bytes(quota * kPageSize);
     });
     stop_daemon();
@@ -266,9 +265,14 @@ class LimitsTest : public EndpointFixture {
   std::optional<Error> refusal_;
 
  private:
+  static pb::VmLimits in_bytes(uint32_t quota, uint32_t resident) {
+    pb::VmLimits limits;
+    limits.set_quota_bytes(quota * kPageSize);
+    limits.set_resident_bytes(resident * kPageSize);
+    return limits;
+  }
   Task<> change(uint32_t quota, uint32_t resident, std::promise<Result<>>& done) {
-    done.set_value(
-        co_await endpoint_->set_limits(quota * kPageSize, resident * kPageSize, answer()));
+    done.set_value(co_await endpoint_->set_limits(in_bytes(quota, resident), answer()));
   }
   Task<Result<>> answer() {
     if (refusal_) co_return std::unexpected(*refusal_);

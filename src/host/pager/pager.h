@@ -16,6 +16,8 @@ namespace tierswap {
 
 // What an operator grants a guest, in pages.
 struct ResidentLimits {
+  static bool is_weight(double weight) { return weight >= 0.01F && weight <= 100; }
+
   uint32_t entitlement = 0;
   // These three matter only where memory is shared. Zero stands for the default.
   uint32_t minimum = 0;

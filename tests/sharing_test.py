@@ -1,0 +1,99 @@
+"""Guests that lend each other memory, measured from outside the daemon, and an operator's controls over that."""
+
+import json
+import random
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import PATIENCE_S, Cluster, wait_until
+from memory_guest import PAGE, MemoryGuest
+
+PAGES, ENTITLEMENT = 2048, 1024
+
+
+def contents(stamp):
+    return random.Random(stamp).randbytes(PAGE)
+
+
+class SharingTest(unittest.TestCase):
+    """The DRAM tier is empty, so the guests' entitlements are the whole budget."""
+
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(etcd_nodes=1, host_dram="0"))
+        self.busy, self.idle = self.guests = [self.start_guest(name) for name in ("busy", "idle")]
+        self.budget, self.reader, done = 2 * ENTITLEMENT, self.busy, threading.Event()
+        self.work = self.enterContext(ThreadPoolExecutor()).submit(self.read_until, done)
+        self.addCleanup(self.work.result, PATIENCE_S)
+        self.addCleanup(done.set)
+
+    def start_guest(self, name):
+        self.cluster.add_vm(name, size=PAGES * PAGE)
+        guest = MemoryGuest(self.cluster.vm(name)["memory_socket"], PAGES, ENTITLEMENT)
+        self.addCleanup(guest.close)
+        for page in range(PAGES):
+            guest.write(page, contents(page))
+        return guest
+
+    def held(self):
+        """A frame may pass from one guest to the other between two readings, so each guest counts with the least of several."""
+        readings = [[guest.resident_pages() for guest in self.guests] for _ in range(3)]
+        return sum(map(min, zip(*readings)))
+
+    def read_until(self, done):
+        dice = random.Random(1)
+        while not done.is_set():
+            page, budget = dice.randrange(PAGES), self.budget
+            assert self.reader.read(page) == contents(page), f"page {page} is wrong"
+            assert self.held() <= max(budget, self.budget)
+
+    def wait_until(self, condition, what):
+        wait_until(lambda: self.work.done() or condition(), what)
+        self.assertFalse(self.work.done() and self.work.result())
+
+    def restart_host(self):
+        self.cluster.kill("host/0")
+        self.cluster.restart("host/0")
+        self.cluster.wait_healthy()
+
+    def host(self):
+        return json.loads(self.cluster.command("host", "ls", "--json").stdout)[0]
+
+    def test_a_loan_is_shown_outlives_the_daemon_and_is_called_in(self):
+        self.wait_until(lambda: self.busy.resident_pages() > 1.3 * ENTITLEMENT, "a loan")
+        self.restart_host()
+        self.wait_until(lambda: self.cluster.vm("busy")["resident_bytes"] > 1.3 * ENTITLEMENT * PAGE, "the loan to show")
+        self.wait_until(lambda: self.cluster.vm("busy")["working_set_bytes"] > 0.8 * PAGES * PAGE, "the working set to show")
+        self.assertEqual(self.host()["memory_budget_bytes"], self.budget * PAGE)
+        self.assertIn("entitled   to 4.0 MiB; 512 KiB at least, 8.0 MiB at most, weight 1", self.cluster.command("vm", "show", "idle").stdout)
+        self.assertRegex(self.cluster.command("top", "--count=1", "--interval=0.1").stdout, r"busy +host/0 .* 4\.0 MiB +[5-8]\.\d MiB")
+        self.reader = self.idle
+        self.wait_until(lambda: self.idle.resident_pages() > 0.8 * ENTITLEMENT, "the lender to get its memory back")
+
+    def test_bounds_and_a_weight_outlive_the_daemon(self):
+        for options in ["--min", "5MiB"], ["--max", "3MiB"], ["--weight", "1000"]:
+            self.assertIn("must", self.cluster.command("vm", "set", "busy", *options, check=False).stderr)
+        self.cluster.command("vm", "set", "busy", "--resident", "2MiB", "--min", "1MiB", "--max", "3MiB", "--weight", "2.5")
+        self.wait_until(lambda: self.busy.resident_pages() <= 768, "the maximum to bind")
+        self.restart_host()
+        self.wait_until(lambda: self.cluster.vm("busy")["weight"] > 0, "the guest to attach")
+        fields = "resident_limit_bytes", "resident_min_bytes", "resident_max_bytes", "weight"
+        self.assertEqual([self.cluster.vm("busy")[field] for field in fields], [2 << 20, 1 << 20, 3 << 20, 2.5])
+        self.assertLessEqual(self.busy.resident_pages(), 768)
+
+    def test_a_cap_binds_without_etcd_and_outlives_the_daemon(self):
+        self.cluster.kill("etcd/0")
+        self.cluster.command("host", "set", "0", "--memory-cap", "4MiB")
+        self.cluster.restart("etcd/0")
+        repaid = {"memory_budget_bytes": 4 << 20, "memory_owed_bytes": 0}
+        self.wait_until(lambda: repaid.items() <= self.host().items(), "the cap to bind")
+        self.budget = 1024
+        self.restart_host()
+        self.assertEqual(self.host()["memory_cap_bytes"], 4 << 20)
+        self.budget = 2 * ENTITLEMENT
+        self.cluster.command("host", "set", "0", "--memory-cap", "0")
+        self.wait_until(lambda: self.held() > 1200, "the guests to grow")
+
+
+if __name__ == "__main__":
+    unittest.main()

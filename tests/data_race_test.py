@@ -58,8 +58,9 @@ class DataRaces(unittest.TestCase):
             workers = [threads.submit(self.work, guest, range(first, first + share)) for guest in guests for first in range(0, PAGES, share)]
             try:
                 for change in changes:
-                    goal = self.accesses + 3 * PAGES
-                    wait_until(lambda: self.accesses > goal or any(worker.done() for worker in workers), self.cluster.logs)
+                    for _ in range(12):
+                        goal = self.accesses + PAGES // 4
+                        wait_until(lambda: self.accesses > goal or any(worker.done() for worker in workers), self.cluster.logs)
                     change()
             finally:
                 self.done.set()

@@ -10,6 +10,11 @@ namespace {
 
 // A lender may stall for this much more of its time than it would with its entitlement.
 constexpr double kMaxHarm = 0.002;
+// A guest that works in bursts looks idle between them, and would pay for its loan in each. So its
+// protection lasts until the harm, but for a small allowance, has been spread this thinly over
+// time.
+constexpr double kHarmForgivenPerSecond = 0.003;
+constexpr Duration kHarmAllowance = 200ms;
 // A receiver must gain this many times what the lender loses, so that noise moves nothing.
 constexpr double kMinGainOverLoss = 2;
 // In one round, a guest lends at most one part in this many of its entitlement.
@@ -50,13 +55,15 @@ int64_t lower_target(MemoryShare& share, int64_t wanted, int64_t floor) {
   return pages;
 }
 
-void protect(MemoryShare& share) {
+void protect(MemoryShare& share, Duration elapsed) {
+  share.unforgiven_harm += (share.harm - kHarmForgivenPerSecond) * seconds(elapsed);
+  share.unforgiven_harm = std::max(share.unforgiven_harm, 0.0);
   int64_t& level = share.protected_level;
   if (share.harm > kMaxHarm) {
     level = std::max(level, share.limit + std::max<int64_t>(share.unmet, 0));
   } else if (share.harm > kMaxHarm / 2) {
     level = std::max(level, std::min(share.limit, share.target));
-  } else {
+  } else if (share.unforgiven_harm <= seconds(kHarmAllowance)) {
     level -= step_of(share) / kStepsPerFade + 1;
   }
   level = floor_of(share);
@@ -112,8 +119,8 @@ void fit_to_budget(MemoryShares shares, int64_t budget) {
   }
 }
 
-void rebalance(MemoryShares shares, int64_t budget) {
-  for (MemoryShare* share : shares) protect(*share);
+void rebalance(MemoryShares shares, int64_t budget, Duration elapsed) {
+  for (MemoryShare* share : shares) protect(*share, elapsed);
   fit_to_budget(shares, budget);
   const std::vector<MemoryShare*> sorted = by_loss(shares);
   for (MemoryShare* share : shares) {

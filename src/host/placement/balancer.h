@@ -9,6 +9,8 @@
 #include <cstdint>
 #include <span>
 
+#include "base/units.h"
+
 namespace tierswap {
 
 struct MemoryShare {
@@ -31,6 +33,7 @@ struct MemoryShare {
   // Kept by the balancer.
   int64_t target = 0;
   int64_t protected_level = 0;  // It lends nothing below this.
+  double unforgiven_harm = 0;   // In seconds of stall.
   bool should_prepage = false;  // It gains so much that it should not wait for its faults to grow.
 };
 
@@ -44,7 +47,7 @@ void scale_entitlements(MemoryShares shares, int64_t budget);
 void fit_to_budget(MemoryShares shares, int64_t budget);
 
 // One round. The sizes of its steps suit about ten rounds a second.
-void rebalance(MemoryShares shares, int64_t budget);
+void rebalance(MemoryShares shares, int64_t budget, Duration elapsed);
 
 // Estimates how many frames the guests could do without, before their mean stall passes the target
 // or the stall of one passes five times that.

@@ -134,8 +134,9 @@ Task<> MemoryBudget::balancing_loop() {
     const Time start = loop_.now();
     co_await loop_.sleep(tuning::kBalancingInterval);
     const std::vector<MemoryShare*> shares = describe_all();
-    for (Membership* member : members_) member->user_.measure(member->share_, loop_.now() - start);
-    rebalance(shares, total());
+    const Duration elapsed = loop_.now() - start;
+    for (Membership* member : members_) member->user_.measure(member->share_, elapsed);
+    rebalance(shares, total(), elapsed);
     move_limits();
   }
 }

@@ -33,6 +33,8 @@ constexpr double kMinGainToPrepage = 1e-6;
 constexpr int kSpareSlices = 16;
 constexpr int64_t kSlicesPerLimit = 64;
 constexpr double kWorstOverMeanStall = 5;
+// A guest's misses explain only about this much of its stall. Most of the rest is minor faults.
+constexpr double kMeasuredShareOfStall = 0.65;
 
 int64_t step_of(const MemoryShare& share) { return share.entitlement / kStepsPerEntitlement + 1; }
 int64_t floor_of(const MemoryShare& share) {
@@ -144,11 +146,12 @@ int64_t estimate_spare(std::span<const MemoryShare> guests, double stall_target)
     int64_t frames;
     double stall;  // That taking it would add.
   };
+  const double target = stall_target * kMeasuredShareOfStall;
   std::vector<Slice> slices;
   int64_t spare = 0;
   double allowed = 0;
   for (const MemoryShare& guest : guests) {
-    allowed += stall_target - guest.stall;
+    allowed += target - guest.stall;
     const int64_t vacant = std::clamp<int64_t>(-guest.unmet, 0, guest.limit);
     int64_t lendable = std::max<int64_t>(guest.limit - guest.minimum, 0);
     spare += std::min(vacant, lendable);
@@ -156,7 +159,7 @@ int64_t estimate_spare(std::span<const MemoryShare> guests, double stall_target)
     const int64_t frames = guest.limit / kSlicesPerLimit + 1;
     for (int taken = 1; taken <= kSpareSlices && taken * frames <= lendable; ++taken) {
       const double stall = stall_without(guest, taken * frames);
-      if (stall > kWorstOverMeanStall * stall_target) break;
+      if (stall > kWorstOverMeanStall * target) break;
       slices.push_back({frames, stall - stall_without(guest, (taken - 1) * frames)});
     }
   }

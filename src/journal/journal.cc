@@ -97,6 +97,10 @@ Task<> Journal::commit(Batch batch) {
   const ExtentPair extents_before = log_.end().extents;
   const auto framed = log_.append(batch.commit, batch.writes);
   if (!framed) co_await machine_.loop.halt(framed.error().message);
+  // On an old disk, this commit overwrites the end marker. If it were torn before its superblock
+  // was written, nothing would show any more that the disk is old and not damaged.
+  if (counter_.commits > 0 && counter.incarnation != superblock_.incarnation())
+    co_await persist(seal());
   // A replay looks past damage only to the end of the extents that it is in, so the first
   // commit after the log has moved to other extents carries a seal.
   if (log_has_moved_ || !superblock_allows(counter) ||

@@ -9,7 +9,7 @@ namespace tierswap {
 
 Compactor::Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolReader& reader,
                      CatalogPublisher& catalog, PageWriter& writer, BatchUploader& uploader,
-                     SourceChooser::Limits limits, MoverStats& stats)
+                     const Demoter& demoter, SourceChooser::Limits limits, MoverStats& stats)
     : loop_(loop),
       index_(index),
       pool_room_(pool_room),
@@ -17,6 +17,7 @@ Compactor::Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolRe
       catalog_(catalog),
       writer_(writer),
       uploader_(uploader),
+      demoter_(demoter),
       stats_(stats),
       chooser_(loop, index.segments(), pool_room, reader, limits) {
   scope_.spawn(compaction_loop());
@@ -27,6 +28,8 @@ Task<> Compactor::compaction_loop() {
   for (;;) {
     const uint32_t refusals_before = consecutive_refusals_;
     const bool is_due = catalog_.is_reachable() && chooser_.is_worthwhile();
+    const uint64_t room = is_due ? demoter_.room_to_take_back() : 0;
+    if (room > 0 && co_await take_back(chooser_.choose_to_take_back(room))) continue;
     if (is_due && co_await compact(chooser_.choose())) continue;
     const bool may_soon_fit = consecutive_refusals_ > refusals_before &&
                               consecutive_refusals_ < tuning::kMaxCompactorRefusals;
@@ -45,7 +48,7 @@ Task<> Compactor::probing_loop() {
   }
 }
 
-Task<bool> Compactor::compact(std::vector<Serial> names) {
+Task<MoveBatch> Compactor::collect_all(std::vector<Serial> names) {
   MoveBatch batch;
   std::vector<Task<Result<>>> collecting;
   for (const Serial name : names) collecting.push_back(collect(name, batch));
@@ -58,6 +61,21 @@ Task<bool> Compactor::compact(std::vector<Serial> names) {
       chooser_.note_unreadable(names[i]);
     }
   }
+  co_return batch;
+}
+
+Task<bool> Compactor::take_back(std::vector<Serial> names) {
+  const MoveBatch batch = co_await collect_all(std::move(names));
+  co_await writer_.drop_copies(batch.copies);
+  const uint64_t written = co_await writer_.take_back(batch.records);
+  if (written > 0) rare_path<"mover: pages return from a pool that is short of room">();
+  stats_.promoted_bytes += written;
+  if (batch.demoted_at > loop_.now() - tuning::kPingPongWindow) stats_.pingpong_bytes += written;
+  co_return written > 0 && co_await publish();
+}
+
+Task<bool> Compactor::compact(std::vector<Serial> names) {
+  MoveBatch batch = co_await collect_all(std::move(names));
   if (batch.records.empty()) co_return false;
   co_await writer_.drop_copies(batch.copies);
   std::erase_if(batch.records, [this](const MovedRecord& it) { return !if_unchanged(index_, it); });

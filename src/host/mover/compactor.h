@@ -1,11 +1,12 @@
-// Reclaims pool space, by copying the live records of several segments into a new one. The shard
-// owns one, which works in the background on the shard's loop.
+// Reclaims pool space, by copying the live records of several segments into a new one, or back to
+// local NVM if that has room to spare and the pool has none. The shard owns one, which works in the
+// background on the shard's loop.
 //
 // The emptied segments are freed by the next catalog. A segment is left as it is for as long as no
 // node has a good copy of one of its live records.
 #pragma once
 
-#include "host/mover/move_batch.h"
+#include "host/mover/demoter.h"
 #include "host/mover/source_chooser.h"
 #include "host/store/page_writer.h"
 
@@ -15,11 +16,13 @@ class Compactor {
  public:
   Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolReader& reader,
             CatalogPublisher& catalog, PageWriter& writer, BatchUploader& uploader,
-            SourceChooser::Limits limits, MoverStats& stats);
+            const Demoter& demoter, SourceChooser::Limits limits, MoverStats& stats);
 
  private:
   Task<> compaction_loop();
   Task<> probing_loop();
+  Task<MoveBatch> collect_all(std::vector<Serial> names);
+  Task<bool> take_back(std::vector<Serial> names);
   Task<bool> compact(std::vector<Serial> names);
   Task<bool> publish();
   Task<Result<>> collect(Serial name, MoveBatch& batch);
@@ -33,6 +36,7 @@ class Compactor {
   CatalogPublisher& catalog_;
   PageWriter& writer_;
   BatchUploader& uploader_;
+  const Demoter& demoter_;
   MoverStats& stats_;
   SourceChooser chooser_;
   uint32_t consecutive_refusals_ = 0;

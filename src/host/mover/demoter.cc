@@ -18,9 +18,9 @@ double ramp(double value, double from, double to) {
   return std::clamp((value - from) / (to - from), 0.0, 1.0);
 }
 
-int64_t wanted_spare_bytes(const LocalLog& local, const PoolRoom& pool_room) {
+int64_t wanted_spare_bytes(const LocalLog& local, double pool_free_share) {
   const double share = std::lerp(tuning::kMinLocalSpareShare, tuning::kMaxLocalSpareShare,
-                                 ramp(pool_room.slack(), 0, tuning::kRoomyPoolFreeShare));
+                                 ramp(pool_free_share, 0, tuning::kRoomyPoolFreeShare));
   return std::max(std::llround(share * static_cast<double>(local.capacity_bytes())),
                   2 * static_cast<long long>(local.headroom_bytes()));
 }
@@ -48,6 +48,14 @@ Demoter::Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool
   scope_.spawn(demotion_loop());
 }
 
+// Pages come back only while the pool is very short, and only into room that would be spare even
+// if it had twice as much free. So they are not demoted again as soon as it has recovered.
+uint64_t Demoter::room_to_take_back() const {
+  if (pool_room_.slack() >= tuning::kTakeBackBelowFreeShare) return 0;
+  const int64_t wanted = wanted_spare_bytes(local_, 2 * tuning::kTakeBackBelowFreeShare);
+  return std::max<int64_t>(0, local_.spare_bytes() - wanted);
+}
+
 void Demoter::hurry() {
   if (leaving_bytes_ == 0 && can_demote() && !std::exchange(is_hurried_, true))
     local_.filled().notify();
@@ -57,7 +65,7 @@ void Demoter::hurry() {
 // then written in order.
 Task<> Demoter::demotion_loop() {
   for (;;) {
-    const int64_t wanted = wanted_spare_bytes(local_, pool_room_);
+    const int64_t wanted = wanted_spare_bytes(local_, pool_room_.slack());
     const int64_t lacking = wanted - local_.spare_bytes();
     const bool is_hurried = std::exchange(is_hurried_, false);
     const bool is_due = is_hurried || std::cmp_greater(lacking, leaving_bytes_);

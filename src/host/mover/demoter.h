@@ -22,6 +22,8 @@ class Demoter {
   // Swap-outs wait, and the cleaner finds no room. Whole extents are then demoted, however many
   // bytes seem to be spare.
   void hurry();
+  // How many bytes should return from the pool, because others need its room more.
+  uint64_t room_to_take_back() const;
 
  private:
   // The extents to take pages from, and how warm a page must be to stay.

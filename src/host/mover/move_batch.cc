@@ -24,12 +24,6 @@ uint64_t bytes_of(std::span<const MovedRecord> records) {
   return bytes;
 }
 
-VmState* if_unchanged(Index& index, const MovedRecord& record) {
-  VmState* vm = index.find(record.ref.vm);
-  const PageNo page = record.ref.page;
-  return vm && vm->table.get(page) == record.from && !vm->table.is_busy(page) ? vm : nullptr;
-}
-
 void switch_page(Index& index, IndexWriter& index_writer, const MovedRecord& record,
                  PageLocation to) {
   if (VmState* vm = if_unchanged(index, record)) {

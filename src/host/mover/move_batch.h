@@ -9,6 +9,7 @@
 
 #include "host/index/index_writer.h"
 #include "host/pool_client/uploader.h"
+#include "host/store/page_writer.h"
 
 namespace tierswap {
 
@@ -20,12 +21,6 @@ struct MoverStats {
   uint64_t compacted_bytes = 0;
   uint64_t pingpong_bytes = 0;
   uint64_t corrupt_records = 0;  // Local ones, counted each time that the cleaner finds them.
-};
-
-struct MovedRecord {
-  PageRef ref;
-  PageEntry from;
-  ByteView bytes;
 };
 
 // The records that one move has read, and the buffers that they point into.
@@ -40,9 +35,6 @@ struct MoveBatch {
 };
 
 uint64_t bytes_of(std::span<const MovedRecord> records);
-
-// The page's VM, if the page is still where the move found it and may be switched now. Else null.
-VmState* if_unchanged(Index& index, const MovedRecord& record);
 
 // Points the page to its durable copy, unless the page has changed or begun to.
 void switch_page(Index& index, IndexWriter& index_writer, const MovedRecord& record,

@@ -69,7 +69,6 @@ std::vector<Serial> SourceChooser::choose() {
 
 std::vector<Serial> SourceChooser::choose_for(
     const std::function<bool(const Segment&)>& must_move) {
-  std::erase_if(unreadable_until_, [&](const auto& entry) { return entry.second <= loop_.now(); });
   const double threshold = garbage_threshold();
   const bool tight = room_.is_tight();
   const uint64_t max_bytes = room_.for_compaction();
@@ -80,9 +79,7 @@ std::vector<Serial> SourceChooser::choose_for(
     if (kept_bytes(segment) > std::min(freed, max_bytes)) continue;
     const double garbage = garbage_share(kept_bytes(segment), freed);
     const bool qualifies = must_move ? must_move(segment) : garbage >= threshold;
-    if (segment.live_bytes == 0 || segment.is_being_refilled || !qualifies) continue;
-    if (unreadable_until_.contains(name) || damaged_.contains(name)) continue;
-    if (!reader_.is_reachable(segment)) continue;
+    if (!qualifies || !can_be_emptied(segment)) continue;
     emptiest.emplace(garbage, &segment);
     if (emptiest.size() > tuning::kMaxCompactionSources) emptiest.erase(std::prev(emptiest.end()));
   }
@@ -92,6 +89,30 @@ std::vector<Serial> SourceChooser::choose_for(
     if (!names.empty()) return names;
   }
   return {};
+}
+
+std::vector<Serial> SourceChooser::choose_to_take_back(uint64_t max_bytes) {
+  Candidates emptiest;
+  for (const auto& [name, handle] : segments_.by_name()) {
+    const Segment& segment = segments_.at(handle);
+    if (kept_bytes(segment) > max_bytes || !can_be_emptied(segment)) continue;
+    emptiest.emplace(garbage_share(kept_bytes(segment), segment.bytes), &segment);
+    if (emptiest.size() > tuning::kMaxCompactionSources) emptiest.erase(std::prev(emptiest.end()));
+  }
+  std::vector<Serial> names;
+  for (uint64_t kept = 0; const auto& [garbage, segment] : emptiest) {
+    kept += kept_bytes(*segment);
+    if (!names.empty() && kept > std::min(max_bytes, target_batch_bytes())) break;
+    names.push_back(segment->name);
+  }
+  return names;
+}
+
+bool SourceChooser::can_be_emptied(const Segment& segment) const {
+  const auto unreadable = unreadable_until_.find(segment.name);
+  return segment.live_bytes > 0 && !segment.is_being_refilled && !damaged_.contains(segment.name) &&
+         (unreadable == unreadable_until_.end() || unreadable->second <= loop_.now()) &&
+         reader_.is_reachable(segment);
 }
 
 // The space that compacting the segment frees, for each copy. A compaction borrows from the nodes'
@@ -123,6 +144,7 @@ std::vector<Serial> SourceChooser::first_batch(const Candidates& emptiest, bool 
 }
 
 void SourceChooser::note_unreadable(Serial name) {
+  std::erase_if(unreadable_until_, [&](const auto& entry) { return entry.second <= loop_.now(); });
   unreadable_until_[name] = loop_.now() + tuning::kUnreachableSegmentRetryDelay;
 }
 

@@ -25,6 +25,8 @@ class SourceChooser {
   // A cheap test of whether to call choose(), which scans all segments.
   bool is_worthwhile() const;
   std::vector<Serial> choose();
+  // The emptiest segments whose records come to at most this many bytes, and to one batch.
+  std::vector<Serial> choose_to_take_back(uint64_t max_bytes);
   // The segment is skipped for a while.
   void note_unreadable(Serial name);
   // Segments with bytes that no node could supply. They are skipped for as long as they are listed.
@@ -40,6 +42,7 @@ class SourceChooser {
   double garbage_threshold() const;
   // If `must_move` is given, it selects the segments in place of their garbage.
   std::vector<Serial> choose_for(const std::function<bool(const Segment&)>& must_move);
+  bool can_be_emptied(const Segment& segment) const;
   uint64_t freed_bytes(const Segment& segment, bool tight) const;
   std::vector<Serial> first_batch(const Candidates& emptiest, bool rebalances) const;
 

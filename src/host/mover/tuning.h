@@ -35,6 +35,8 @@ constexpr Duration kDamagedExtentRetryDelay = 2s;
 constexpr double kMinLocalSpareShare = 0.04;
 constexpr double kMaxLocalSpareShare = 0.15;
 constexpr double kRoomyPoolFreeShare = 0.4;
+// With less than this share of the pool free, a host that has room takes its pages back.
+constexpr double kTakeBackBelowFreeShare = 0.1;
 // Pages are demoted from among this share of the local ones, the coldest. A smaller share would
 // choose better, and read more extents for each batch.
 constexpr double kColdPageShare = 0.25;

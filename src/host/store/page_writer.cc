@@ -21,6 +21,12 @@ bool exceeds_quota(const VmState& vm, PageNo page) {
 
 }  // namespace
 
+VmState* if_unchanged(Index& index, const MovedRecord& record) {
+  VmState* vm = index.find(record.ref.vm);
+  const PageNo page = record.ref.page;
+  return vm && vm->table.get(page) == record.from && !vm->table.is_busy(page) ? vm : nullptr;
+}
+
 // Returns when no page in the ranges is busy, the catalog lists none of them, and the next commit
 // has room for more changes.
 Task<Result<>> PageWriter::await_changeable(VmState& vm, std::span<const PageRange> ranges,
@@ -97,37 +103,52 @@ Task<Result<>> PageWriter::submit_free(VmState& vm, PageRange pages, Time deadli
 
 // If a page's eviction starts first, its copy may be needed, and stays.
 Task<> PageWriter::drop_copies(std::vector<PageRef> pages) {
-  const auto vm_with_copy = [this](PageRef ref) {
-    VmState* vm = index_.find(ref.vm);
-    const bool has_copy = vm && vm->table.is_in_guest(ref.page) && !vm->table.is_busy(ref.page) &&
-                          vm->table.get(ref.page).location.is_stored();
-    return has_copy ? vm : nullptr;
-  };
-  std::map<VmId, std::unique_ptr<Withholding>> withheld;
-  std::vector<std::pair<PageRef, PageEntry>> copies;
+  std::vector<MovedRecord> copies;
   for (const PageRef ref : pages) {
-    const VmState* vm = vm_with_copy(ref);
-    if (!vm) continue;
-    const PageEntry entry = vm->table.get(ref.page);
-    if (entry.location.in_pool()) {
+    const VmState* vm = index_.find(ref.vm);
+    if (vm && vm->table.is_in_guest(ref.page) && vm->table.get(ref.page).location.is_stored())
+      copies.push_back({ref, vm->table.get(ref.page)});
+  }
+  co_await change_in_background(copies, [this](VmState& vm, const MovedRecord& copy) {
+    if (vm.table.is_in_guest(copy.ref.page)) index_writer_.clear(vm, {copy.ref.page, 1});
+  });
+}
+
+Task<uint64_t> PageWriter::take_back(std::span<const MovedRecord> records) {
+  uint64_t written = 0;
+  co_await change_in_background(records, [&](VmState& vm, const MovedRecord& record) {
+    if (!local_.has_waiting_writers() && local_.append(LocalLog::Writer::guest, vm, record.ref.page,
+                                                       record.from.version, record.bytes))
+      written += record.bytes.size();
+  });
+  co_return written;
+}
+
+// Calls `change` for each page that is still as it was found, once no catalog lists it.
+Task<> PageWriter::change_in_background(std::span<const MovedRecord> records,
+                                        std::function<void(VmState&, const MovedRecord&)> change) {
+  std::map<VmId, std::unique_ptr<Withholding>> withheld;
+  std::vector<MovedRecord> due;
+  for (const MovedRecord& record : records) {
+    if (!if_unchanged(index_, record)) continue;
+    if (const auto [vm, page] = record.ref; record.from.location.in_pool()) {
       if (!catalog_.is_reachable()) continue;
-      if (on_background_change) on_background_change(ref.vm, ref.page);
-      auto& slots = withheld[ref.vm];
-      if (!slots) slots.reset(new Withholding(catalog_.withhold(index_, ref.vm)));
-      slots->add(ref.page);
+      if (on_background_change) on_background_change(vm, page);
+      auto& slots = withheld[vm];
+      if (!slots) slots.reset(new Withholding(catalog_.withhold(index_, vm)));
+      slots->add(page);
     }
-    copies.emplace_back(ref, entry);
+    due.push_back(record);
   }
   const bool is_unlisted =
-      withheld.empty() || co_await catalog_.publish(loop_.now() + tuning::kSwapCacheDropTimeout);
-  for (const auto& [ref, entry] : copies) {
+      withheld.empty() || co_await catalog_.publish(loop_.now() + tuning::kBackgroundChangeTimeout);
+  for (const MovedRecord& record : due) {
     while (index_writer_.next_commit_is_full()) co_await index_writer_.durable();
-    VmState* vm = vm_with_copy(ref);
-    if (vm && vm->table.get(ref.page) == entry && (is_unlisted || entry.location.is_local()))
-      index_writer_.clear(*vm, {ref.page, 1});
+    VmState* vm = if_unchanged(index_, record);
+    if (vm && (is_unlisted || record.from.location.is_local())) change(*vm, record);
   }
   withheld.clear();
-  if (!copies.empty()) co_await index_writer_.durable();
+  if (!due.empty()) co_await index_writer_.durable();
 }
 
 }  // namespace tierswap

@@ -16,6 +16,16 @@ namespace tierswap {
 // change fails with `cancelled`.
 using StillWanted = std::function<bool()>;
 
+// A page's record as a move has found it.
+struct MovedRecord {
+  PageRef ref;
+  PageEntry from;
+  ByteView bytes;
+};
+
+// The page's VM, if the page is still where the move found it and may be switched now. Else null.
+VmState* if_unchanged(Index& index, const MovedRecord& record);
+
 class PageWriter {
  public:
   PageWriter(Loop& loop, Index& index, IndexWriter& index_writer, LocalLog& local,
@@ -33,18 +43,24 @@ class PageWriter {
   // Frees the swap-cache copies of those of the pages that stay resident, with one catalog for all.
   // It returns when that is durable, or soon if the pool does not answer. It outlives any VM.
   Task<> drop_copies(std::vector<PageRef> pages);
+  // Likewise, it moves records from the pool to local NVM, as far as there is room that no swap-out
+  // is waiting for. Returns the bytes that it wrote.
+  Task<uint64_t> take_back(std::span<const MovedRecord> records);
 
   bool has_waiting_writers() const { return local_.has_waiting_writers(); }
   Duration longest_wait_for_room(VmId vm) const { return local_.longest_wait(vm); }
   // Otherwise a change to a page that is in the pool would have to wait.
   bool can_change_pool_pages() const { return catalog_.is_reachable(); }
 
-  // Called as a promotion, or the dropping of a swap-cache copy, begins. For the simulator.
+  // Called as a move out of the pool, or the dropping of a swap-cache copy, begins. For the
+  // simulator.
   std::function<void(VmId, PageNo)> on_background_change;
 
  private:
   Task<Result<>> await_changeable(VmState& vm, std::span<const PageRange> ranges,
                                   Withholding& withheld, Deadline timeout);
+  Task<> change_in_background(std::span<const MovedRecord> records,
+                              std::function<void(VmState&, const MovedRecord&)> change);
   size_t append(VmState& vm, std::span<const SealedPage> pages);
 
   Loop& loop_;

@@ -30,10 +30,11 @@ constexpr double kMinGapDivisor = 4;
 // sample gives a better estimate, and costs 16 bytes of memory a page.
 constexpr size_t kExtentSamplePages = 24;
 
-// ---- Swap-cache copies ----
+// ---- Changes in the background ----
 
-// Dropping them is optional, so it soon gives up waiting for the catalog.
-constexpr Duration kSwapCacheDropTimeout = 1s;
+// Dropping a swap-cache copy and taking a page back from the pool are optional, so they soon give
+// up waiting for the catalog.
+constexpr Duration kBackgroundChangeTimeout = 1s;
 
 // ---- The DRAM tier ----
 

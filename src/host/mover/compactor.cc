@@ -103,9 +103,17 @@ Task<Result<>> Compactor::collect(Serial name, MoveBatch& batch) {
   if (index_.has_fallback_in(segments.by_name().at(name))) co_return fail(Code::lost);
   const Segment segment = *segments.find(name);
   batch.demoted_at = std::max(batch.demoted_at, segment.demoted_at);
+  // If both copies have gone back in time, this frees the segment once its lost pages have died.
+  const auto has_all_live = [&](const Summary& summary) {
+    uint64_t live_bytes = 0;
+    for (const auto& [ref, entry] : summary.owners) {
+      if (if_unchanged(index_, {ref, entry})) live_bytes += entry.location.length();
+    }
+    return segments.find(name) && segments.find(name)->live_bytes == live_bytes;
+  };
   const auto summary =
       co_await read_summary(reader_, segments.by_name().at(name), segment, segment.current,
-                            loop_.now() + tuning::kCompactorRequestTimeout);
+                            loop_.now() + tuning::kCompactorRequestTimeout, has_all_live);
   if (!summary) co_return fail(summary);
   auto whole = co_await read(name, 0, segment.bytes, nullptr, batch);
   // If no node has the whole segment, use zeros. Every record then fails below, and is read alone.

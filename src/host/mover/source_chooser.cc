@@ -127,7 +127,8 @@ uint64_t SourceChooser::freed_bytes(const Segment& segment, bool tight) const {
 // rebalances, since a small segment would otherwise be moved again and again.
 std::vector<Serial> SourceChooser::first_batch(const Candidates& emptiest, bool rebalances) const {
   const uint64_t block = room_.block_bytes();
-  const uint64_t max_bytes = std::min(target_batch_bytes(), room_.for_compaction());
+  // With the margin, two segments that are just over half of the target can still be merged.
+  const uint64_t max_bytes = std::min(target_batch_bytes() * 5 / 4, room_.for_compaction());
   const bool tight = room_.is_tight();
   std::vector<Serial> names;
   uint64_t kept = 0;

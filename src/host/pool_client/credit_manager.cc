@@ -31,6 +31,7 @@ CreditManager::CreditManager(Loop& loop, PoolLinks& links, Histogram& grant_late
       overbooks_(overbooks) {
   scope_.spawn(request_loop());
   scope_.spawn(review_loop());
+  scope_.spawn(watch_loop());
 }
 
 Task<Result<>> CreditManager::raise_reservation(uint64_t bytes) {
@@ -118,6 +119,24 @@ Task<> CreditManager::review_loop() {
           (falls_short(*link) && reservation_held() < 2 * reservation_bytes_)) {
         requested_[link->id()].connection = 0;
       }
+    }
+    links_.changed().notify();
+  }
+}
+
+// Another host's burst can fill a small node between two reviews, and then waits until this one
+// has learnt of that and given up its garbage.
+Task<> CreditManager::watch_loop() {
+  const auto may_soon_fill = [](const Link& link) {
+    const pb::Credit& it = link->credit;
+    return it.used_bytes() > 0 &&
+           it.room_bytes() < std::min(tuning::kPoolBytesInOneBurst, 3 * it.all_used_bytes());
+  };
+  for (;;) {
+    while (std::ranges::none_of(links_.all(), may_soon_fill)) co_await links_.changed().wait();
+    co_await loop_.sleep(loop_.jitter(tuning::kSmallNodePollInterval));
+    for (const Link& link : links_.all()) {
+      if (may_soon_fill(link)) requested_[link->id()].connection = 0;
     }
     links_.changed().notify();
   }

@@ -40,6 +40,7 @@ class CreditManager {
 
   Task<> request_loop();
   Task<> review_loop();
+  Task<> watch_loop();
   uint64_t reservation_share() const;
   uint64_t advance_share() const;
   uint64_t reservation_held() const;

@@ -75,6 +75,9 @@ constexpr uint64_t kCreditReviewsPerRenewal = 10;
 // Other hosts could fill this much of a node between two renewals. A shard compacts its garbage
 // only once it knows that room is short, so it asks a node that has less at every review.
 constexpr uint64_t kPoolBytesThatCanFillUnseen = 8 * kGiB;
+// A node that is over a quarter full, and has less room than this, is asked more often still.
+constexpr uint64_t kPoolBytesInOneBurst = 256 * kMiB;
+constexpr Duration kSmallNodePollInterval = 150ms;
 // Also how long `vm add` waits for two nodes to respond.
 constexpr Duration kGrantTimeout = 3s;
 constexpr RetryPolicy kGrantRetry{.delay = 200ms};

@@ -81,7 +81,7 @@ void Host::on_close(Daemon& daemon, SwapSpace& space) {
 
 // A promotion, or the dropping of a copy that the guest has, first takes the page out of the
 // catalog. Only a read gives the host a reason for either.
-void Host::on_background_change(VmId vm, PageNo page) {
+void Host::on_background_change(VmId vm, PageNo page, BackgroundChange) {
   for (auto& [name, tenant] : tenants) {
     if (tenant.model.id() != vm) continue;
     VmModel::Page& model = tenant.model.pages.at(page / tenant.model.stride);

@@ -42,6 +42,22 @@ struct UnevenPool : Simulation {
   Host& second = cluster.hosts.back();
 };
 
+TEST(UnevenHosts, AHostThatHasRoomAgainLeavesThePoolToOneThatHasNone) {
+  UnevenPool pool({.hosts = 2, .host_nvm_bytes = 4 * kMiB, .overbook = 4});
+  pool.add_vm(pool.first, 1100);
+  pool.add_vm(pool.second, 1250);
+  ASSERT_EQ(pool.write_from(pool.first, 0), 1100);
+  pool.world.run_for(2s);
+  Tenant& idle = pool.first.tenants.begin()->second;
+  for (PageNo page = 0; page < 1100; ++page) {
+    if (!pool.first.shard().location_of(idle.model.id(), page).is_local()) continue;
+    ASSERT_TRUE(pool.world.run(idle.space()->free({page, 1}, kNever)));
+  }
+  EXPECT_EQ(pool.write_from(pool.second, 0), 1250);
+  EXPECT_GT(pool.first.shard().status().promoted_bytes(), 0);
+  pool.read_everything();
+}
+
 // Found by seed 204928 of commit a895e45.
 TEST(RoomOnOneNode, ANodeThatJoinsANearlyFullPoolIsUsedInTime) {
   UnevenPool pool({.hosts = 2, .pool_nvm_bytes = 1856 * kKiB, .overbook = 3});

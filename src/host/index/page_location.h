@@ -15,6 +15,9 @@ namespace tierswap {
 // This shard's short name for a pool segment. Handles are reused; segment names are not.
 enum class SegmentHandle : uint32_t {};
 
+// Why the host takes a page out of the pool although its guest has not changed it.
+enum class BackgroundChange : uint8_t { promotion, copy_dropped, taken_back };
+
 class PageLocation {
  public:
   static constexpr uint32_t kMaxContainers = 1 << 23;

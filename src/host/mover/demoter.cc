@@ -48,10 +48,13 @@ Demoter::Demoter(Loop& loop, Index& index, LocalLog& local, const PoolRoom& pool
   scope_.spawn(demotion_loop());
 }
 
-// Pages come back only while the pool is very short, and only into room that would be spare even
-// if it had twice as much free. So they are not demoted again as soon as it has recovered.
+// A page that comes back has one copy again. So that happens only for another host's sake, and not
+// while a node is away. It uses only room that would be spare even if the pool had twice as much
+// free, so that the page is not demoted again as soon as the pool has recovered.
 uint64_t Demoter::room_to_take_back() const {
-  if (pool_room_.slack() >= tuning::kTakeBackBelowFreeShare) return 0;
+  if (pool_room_.slack() >= tuning::kTakeBackBelowFreeShare || !pool_room_.is_shared() ||
+      !pool_room_.is_whole())
+    return 0;
   const int64_t wanted = wanted_spare_bytes(local_, 2 * tuning::kTakeBackBelowFreeShare);
   return std::max<int64_t>(0, local_.spare_bytes() - wanted);
 }

@@ -36,6 +36,12 @@ bool PoolRoom::reserves_are_owed() const {
   return room < in_flight + reserves * 3 / 4;
 }
 
+bool PoolRoom::is_shared() const {
+  return std::ranges::any_of(links_.writable(), [](const Link& link) {
+    return link->credit.all_used_bytes() > link->credit.used_bytes();
+  });
+}
+
 bool PoolRoom::is_tight() const { return slack() < tuning::kTightPoolFreeShare; }
 
 double PoolRoom::slack() const {

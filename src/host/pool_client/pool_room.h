@@ -22,6 +22,9 @@ class PoolRoom {
   // The share of the pool that is free, or of what is kept for this shard alone if that is more.
   // None if it has lately refused an upload. All hosts that share room see the same figure.
   double slack() const;
+  // Whether another host has pages in the pool too.
+  bool is_shared() const;
+  bool is_whole() const { return links_.writable().size() == links_.all().size(); }
   // Whether compactions have used up a quarter of the nodes' reserves. New data must then wait.
   bool reserves_are_owed() const;
   // The most that two nodes would take from a demotion, and from a compaction.

@@ -20,7 +20,7 @@ class Shard {
   struct Callbacks {
     std::function<void(const VmBackends&)> on_open;
     std::function<void(SwapSpace&)> on_close;
-    std::function<void(VmId, PageNo)> on_background_change;  // Optional; see PageWriter.
+    std::function<void(VmId, PageNo, BackgroundChange)> on_background_change;  // Optional.
   };
 
   Shard(Machine machine, ShardOptions options, Callbacks callbacks);

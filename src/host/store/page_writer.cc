@@ -54,7 +54,8 @@ Task<Result<>> PageWriter::await_changeable(VmState& vm, std::span<const PageRan
 Task<Result<size_t>> PageWriter::store(VmState& vm, std::span<const SealedPage> pages,
                                        Time deadline, StillWanted wanted) {
   const Deadline timeout{loop_.now(), deadline};
-  if (wanted && on_background_change) on_background_change(vm.id(), pages[0].page);
+  if (wanted && on_background_change)
+    on_background_change(vm.id(), pages[0].page, BackgroundChange::promotion);
   std::vector<PageRange> ranges;
   for (const SealedPage& one : pages) ranges.push_back({one.page, 1});
   Withholding withheld = catalog_.withhold(index_, vm.id());
@@ -109,23 +110,27 @@ Task<> PageWriter::drop_copies(std::vector<PageRef> pages) {
     if (vm && vm->table.is_in_guest(ref.page) && vm->table.get(ref.page).location.is_stored())
       copies.push_back({ref, vm->table.get(ref.page)});
   }
-  co_await change_in_background(copies, [this](VmState& vm, const MovedRecord& copy) {
-    if (vm.table.is_in_guest(copy.ref.page)) index_writer_.clear(vm, {copy.ref.page, 1});
-  });
+  co_await change_in_background(BackgroundChange::copy_dropped, copies,
+                                [this](VmState& vm, const MovedRecord& copy) {
+                                  if (vm.table.is_in_guest(copy.ref.page))
+                                    index_writer_.clear(vm, {copy.ref.page, 1});
+                                });
 }
 
 Task<uint64_t> PageWriter::take_back(std::span<const MovedRecord> records) {
   uint64_t written = 0;
-  co_await change_in_background(records, [&](VmState& vm, const MovedRecord& record) {
-    if (!local_.has_waiting_writers() && local_.append(LocalLog::Writer::guest, vm, record.ref.page,
-                                                       record.from.version, record.bytes))
-      written += record.bytes.size();
-  });
+  co_await change_in_background(BackgroundChange::taken_back, records,
+                                [&](VmState& vm, const MovedRecord& record) {
+                                  if (!local_.has_waiting_writers() &&
+                                      local_.append(LocalLog::Writer::guest, vm, record.ref.page,
+                                                    record.from.version, record.bytes))
+                                    written += record.bytes.size();
+                                });
   co_return written;
 }
 
 // Calls `change` for each page that is still as it was found, once no catalog lists it.
-Task<> PageWriter::change_in_background(std::span<const MovedRecord> records,
+Task<> PageWriter::change_in_background(BackgroundChange kind, std::span<const MovedRecord> records,
                                         std::function<void(VmState&, const MovedRecord&)> change) {
   std::map<VmId, std::unique_ptr<Withholding>> withheld;
   std::vector<MovedRecord> due;
@@ -133,7 +138,7 @@ Task<> PageWriter::change_in_background(std::span<const MovedRecord> records,
     if (!if_unchanged(index_, record)) continue;
     if (const auto [vm, page] = record.ref; record.from.location.in_pool()) {
       if (!catalog_.is_reachable()) continue;
-      if (on_background_change) on_background_change(vm, page);
+      if (on_background_change) on_background_change(vm, page, kind);
       auto& slots = withheld[vm];
       if (!slots) slots.reset(new Withholding(catalog_.withhold(index_, vm)));
       slots->add(page);

@@ -54,12 +54,12 @@ class PageWriter {
 
   // Called as a move out of the pool, or the dropping of a swap-cache copy, begins. For the
   // simulator.
-  std::function<void(VmId, PageNo)> on_background_change;
+  std::function<void(VmId, PageNo, BackgroundChange)> on_background_change;
 
  private:
   Task<Result<>> await_changeable(VmState& vm, std::span<const PageRange> ranges,
                                   Withholding& withheld, Deadline timeout);
-  Task<> change_in_background(std::span<const MovedRecord> records,
+  Task<> change_in_background(BackgroundChange kind, std::span<const MovedRecord> records,
                               std::function<void(VmState&, const MovedRecord&)> change);
   size_t append(VmState& vm, std::span<const SealedPage> pages);
 

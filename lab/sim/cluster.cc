@@ -84,6 +84,7 @@ void Cluster::add_host() {
                                          record.length());
   };
   added.allowed_failures.may_refuse = [this, &added] { return may_refuse(added); };
+  added.allowed_failures.may_take_back = [this] { return hosts.size() + retired_hosts.size() > 1; };
 }
 
 Host& Cluster::replace_host(Host& old) {

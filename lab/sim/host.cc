@@ -80,12 +80,14 @@ void Host::on_close(Daemon& daemon, SwapSpace& space) {
 }
 
 // A promotion, or the dropping of a copy that the guest has, first takes the page out of the
-// catalog. Only a read gives the host a reason for either.
-void Host::on_background_change(VmId vm, PageNo page, BackgroundChange) {
+// catalog. Only a read gives the host a reason for either. Any page may be taken back to make way
+// for another host.
+void Host::on_background_change(VmId vm, PageNo page, BackgroundChange kind) {
+  const bool makes_way = kind == BackgroundChange::taken_back && allowed_failures.may_take_back();
   for (auto& [name, tenant] : tenants) {
     if (tenant.model.id() != vm) continue;
     VmModel::Page& model = tenant.model.pages.at(page / tenant.model.stride);
-    if (!model.was_read) return;
+    if (!model.was_read && !makes_way) return;
     model.settled_in_pool = false;
     ++model.changes;
   }

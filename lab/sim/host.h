@@ -65,7 +65,7 @@ class Host final : public Node {
   void on_machine_lost() override;
   void on_open(Daemon& daemon, const VmBackends& vm);
   void on_close(Daemon& daemon, SwapSpace& space);
-  void on_background_change(VmId vm, PageNo page, BackgroundChange);
+  void on_background_change(VmId vm, PageNo page, BackgroundChange kind);
   void detach_tenants();
   Task<> carry_out_orders();
   Task<> add_vm(pb::VmSpec spec, GuestBehavior behavior);

@@ -29,6 +29,8 @@ struct AllowedFailures {
   std::function<bool(PageLocation)> was_torn_over_bad_sector;
   // Whether a change that has waited until now, for at least kJudgedWait, may be refused.
   std::function<bool()> may_refuse;
+  // Whether a page that nobody has touched may leave the pool, and so have only one copy again.
+  std::function<bool()> may_take_back;
 };
 
 inline constexpr Duration kJudgedWait = 3s;

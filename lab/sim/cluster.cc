@@ -84,7 +84,7 @@ void Cluster::add_host() {
                                          record.length());
   };
   added.allowed_failures.may_refuse = [this, &added] { return may_refuse(added); };
-  added.allowed_failures.may_take_back = [this] { return hosts.size() + retired_hosts.size() > 1; };
+  added.allowed_failures.may_take_back = [this] { return may_take_back(); };
 }
 
 Host& Cluster::replace_host(Host& old) {
@@ -227,6 +227,18 @@ bool Cluster::may_refuse(Host& host) {
   spdlog::info("{} stores at most {} bytes in {}", host.name(), stored, room_for(host));
   log_statuses();
   return false;
+}
+
+// The line is far below the host's own, since its figures may be some seconds old.
+bool Cluster::may_take_back() {
+  if (hosts.size() + retired_hosts.size() == 1) return false;
+  if (fault_free_since_ > world.now() - kJudgedWait) return true;
+  uint64_t taken = 0;
+  for (Host& host : hosts) {
+    const uint64_t used = host.serving() ? host.shard().status().pool().used_bytes() / 2 : 0;
+    taken += std::max(used, guarantee_of(host, plan));
+  }
+  return 2 * taken > pool_room();
 }
 
 // Quotas that are not overbooked are backed in full while every pool node serves. The one exception

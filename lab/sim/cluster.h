@@ -60,6 +60,7 @@ class Cluster {
   void add_host();
   void note_pool_harm(PoolServer& server, HarmLedger::Harm kind);
   bool may_refuse(Host& host);
+  bool may_take_back();
   bool is_backed(const Host& host);
   uint64_t pool_room();
   uint64_t room_for(Host& host);

@@ -1,4 +1,4 @@
-/* The rules for catalogs, fences and the reuse of holes in pool segments. See README.md.
+/* The rules for catalogs, fences and the reuse of gaps in pool segments. See README.md.
  *
  * One host has two pages. The pool has three nodes, and each starts with a copy of two segments of
  * one slot. The host's daemon may be succeeded, by one that recovers from the pool or by one that
@@ -82,7 +82,7 @@ byte d, p, s, a, b, i, n, base;
 bool reaches_both, is_changed;
 
 #define ME daemon[d]
-#define IS_HOLE(slot) (ME.disk.place[0] != slot && ME.disk.place[1] != slot)
+#define IS_GAP(slot) (ME.disk.place[0] != slot && ME.disk.place[1] != slot)
 #define ADMITS(at, epoch) OBEYS(NODES_REFUSE_EARLIER_EPOCHS, epoch >= node[at].fence)
 #define HAS_RECORD(at) (node[at].copy[daemon[newest].disk.place[p]].page == p && \
                         node[at].copy[daemon[newest].disk.place[p]].version == acknowledged[p])
@@ -140,7 +140,7 @@ inline store_catalog(at) {
      :: SERIAL(d, catalogs) > node[at].catalog.number ->
         node[at].catalog.number = SERIAL(d, catalogs);
         for (i : 0 .. 1) {
-          node[at].catalog.lists[i] = !IS_HOLE(i) && i != s;
+          node[at].catalog.lists[i] = !IS_GAP(i) && i != s;
           node[at].catalog.generation[i] = ME.disk.generation[i]
         }
      :: else
@@ -153,7 +153,7 @@ inline store_catalog(at) {
 inline publish() {
   catalogs++;
   choose_daemon(); choose_node(a); b = (a + 1) % 3; choose_bit(reaches_both);
-  if :: s = LOCAL :: !IS_HOLE(0) -> s = 0 :: !IS_HOLE(1) -> s = 1 fi;
+  if :: s = LOCAL :: !IS_GAP(0) -> s = 0 :: !IS_GAP(1) -> s = 1 fi;
   d_step {
     printf("daemon %d sends a catalog to %d nodes from node %d on, withholding %d\n",
            d, 1 + reaches_both, a, s);
@@ -162,7 +162,7 @@ inline publish() {
     reaches_both = n > 0 && OBEYS(CATALOG_ON_TWO_NODES, n == 2);
     ME.serves = ME.serves || reaches_both;
     for (i : 0 .. 1) {
-      ME.is_unlisted[i] = (IS_HOLE(i) || i == s) && (ME.is_unlisted[i] || reaches_both);
+      ME.is_unlisted[i] = (IS_GAP(i) || i == s) && (ME.is_unlisted[i] || reaches_both);
       if
       :: ME.disk.place[i] < LOCAL && ME.disk.place[i] == s -> is_settled[i] = false
       :: ME.disk.place[i] < LOCAL && ME.disk.place[i] != s && reaches_both && d == newest ->
@@ -179,7 +179,7 @@ inline record_counter() {
   if
   :: ADMITS(0, d) + ADMITS(1, d) + ADMITS(2, d) >= 2 ->
      printf("daemon %d records its counter\n", d);
-     ME.is_on_record[0] = IS_HOLE(0); ME.is_on_record[1] = IS_HOLE(1);
+     ME.is_on_record[0] = IS_GAP(0); ME.is_on_record[1] = IS_GAP(1);
      if :: is_disk_copy_old -> forget_disk_copy() :: else fi
   :: else
   fi
@@ -202,12 +202,12 @@ inline forget_late_refill() {
   late.contents.generation = 0; late.contents.page = 0; late.contents.version = 0
 }
 
-/* Moves a page into a hole: a demotion, or a compaction if it is in the other slot. */
+/* Moves a page into a gap: a demotion, or a compaction if it is in the other slot. */
 inline refill() {
   choose_daemon(); choose_bit(p); choose_bit(s); choose_node(a); b = (a + 1) % 3;
   base = node[a].copy[s].generation;
   if
-  :: ME.serves && ME.disk.place[p] != LOST && IS_HOLE(s) && base >= ME.disk.generation[s] &&
+  :: ME.serves && ME.disk.place[p] != LOST && IS_GAP(s) && base >= ME.disk.generation[s] &&
      OBEYS(CATALOG_BEFORE_REUSE, ME.is_unlisted[s]) &&
      OBEYS(COUNTER_BEFORE_REUSE, ME.is_on_record[s]) ->
      refills++;
@@ -324,7 +324,7 @@ inline check_promises() {
   }
 }
 
-/* Page 0 has settled in slot 0. Page 1 is local, and slot 1 is a hole that may be filled. */
+/* Page 0 has settled in slot 0. Page 1 is local, and slot 1 is a gap that may be filled. */
 inline set_up() {
   for (n : 0 .. 2) {
     node[n].copy[1].page = NO_PAGE;

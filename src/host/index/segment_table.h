@@ -29,7 +29,7 @@ struct Segment {
   std::map<uint32_t, Withheld> withheld;  // Slots that a waiting change wants out of the catalog.
   std::vector<PoolNodeId> holders;        // A hint: repairs move copies unseen.
   Time demoted_at = Time::min();
-  uint32_t wasted_bytes = 0;       // In holes that its last refill could not use.
+  uint32_t wasted_bytes = 0;       // In gaps that its last refill could not use.
   bool is_being_refilled = false;  // It is not retired meanwhile, even if it is empty.
   Time refill_after = Time::min();
 };

@@ -187,7 +187,7 @@ Task<> Demoter::demote(Choice choice) {
   for (const ExtentId extent : choice.extents) excluded_.erase(extent);
 }
 
-// Returns the bytes of one copy. If the holes take most of the records, the rest stay local for
+// Returns the bytes of one copy. If the gaps take most of the records, the rest stay local for
 // now. So do those that would make a new segment waste most of a block.
 Task<uint64_t> Demoter::store_in_pool(std::vector<MovedRecord> records) {
   uint64_t written = 0;

@@ -17,7 +17,7 @@ class Demoter {
           BatchUploader& uploader, Refiller& refiller, const Promoter& promoter, MoverStats& stats);
 
   bool can_demote() const {
-    return pool_room_.takes_uploads() || (pool_room_.is_reachable() && refiller_.has_holes());
+    return pool_room_.takes_uploads() || (pool_room_.is_reachable() && refiller_.has_gaps());
   }
   // Swap-outs wait, and the cleaner finds no room. Whole extents are then demoted, however many
   // bytes seem to be spare.

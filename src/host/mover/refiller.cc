@@ -16,12 +16,12 @@ uint32_t record_room(const Segment& segment) {
   return segment.bytes - summary_bytes(segment.slots);
 }
 
-uint32_t hole_bytes(const Segment& segment) {
+uint32_t gap_bytes(const Segment& segment) {
   const uint32_t free = record_room(segment) - segment.live_bytes;
   return free - std::min(free, segment.wasted_bytes) + segment.cached_bytes;
 }
 
-struct Hole {
+struct SegmentGap {
   uint32_t offset = 0;
   uint32_t length = 0;
 };
@@ -47,12 +47,12 @@ struct Refiller::Target {
     PageLocation location;
   };
 
-  // Largest first, each into the smallest hole that it fits. Returns the records that find none.
+  // Largest first, each into the smallest gap that it fits. Returns the records that find none.
   static std::vector<MovedRecord> assign(std::vector<MovedRecord> records,
                                          std::vector<Target>& targets) {
-    std::multimap<uint32_t, std::pair<Target*, Hole*>> by_length;
+    std::multimap<uint32_t, std::pair<Target*, SegmentGap*>> by_length;
     for (Target& target : targets) {
-      for (Hole& hole : target.holes) by_length.emplace(hole.length, std::pair(&target, &hole));
+      for (SegmentGap& gap : target.gaps) by_length.emplace(gap.length, std::pair(&target, &gap));
     }
     std::ranges::sort(records, std::greater(), [](const auto& it) { return it.bytes.size(); });
     std::erase_if(records, [&](const MovedRecord& record) {
@@ -61,52 +61,51 @@ struct Refiller::Target {
       while (best != by_length.end() && best->second.first->free_slots.empty())
         best = by_length.erase(best);
       if (best == by_length.end()) return false;
-      const auto [target, hole] = by_length.extract(best).mapped();
-      target->place(record, *hole);
-      by_length.emplace(hole->length, std::pair(target, hole));
+      const auto [target, gap] = by_length.extract(best).mapped();
+      target->place(record, *gap);
+      by_length.emplace(gap->length, std::pair(target, gap));
       return true;
     });
     return records;
   }
 
-  void place(const MovedRecord& record, Hole& hole) {
+  void place(const MovedRecord& record, SegmentGap& gap) {
     const uint32_t length = record.bytes.size();
-    placed.push_back({record, PageLocation::pool(handle, free_slots.back(), hole.offset, length)});
+    placed.push_back({record, PageLocation::pool(handle, free_slots.back(), gap.offset, length)});
     free_slots.pop_back();
-    hole = {hole.offset + length, hole.length - length};
+    gap = {gap.offset + length, gap.length - length};
   }
 
   SegmentHandle handle{};
   std::optional<Summary> summary;
-  std::vector<Hole> holes;
+  std::vector<SegmentGap> gaps;
   std::vector<uint32_t> free_slots;
   std::vector<Placed> placed;
 };
 
 // While the pool has room, a new segment is cheaper, and one that is losing records often empties
 // by itself.
-double Refiller::min_hole_share() const {
-  return std::clamp(tuning::kHoleSharePerFreeShare * pool_.room.slack(), tuning::kMinHoleShare,
-                    1.0);
+double Refiller::min_gap_share() const {
+  return std::clamp(tuning::kGapSharePerFreeShare * pool_.room.slack(), tuning::kMinGapShare, 1.0);
 }
 
-bool Refiller::has_holes() const {
+bool Refiller::has_gaps() const {
   const SegmentTable& segments = index_.segments();
   return segments.bytes() - segments.live_bytes() + segments.cached_bytes() >
-         static_cast<uint64_t>(tuning::kMinHoleShare / 2 * static_cast<double>(segments.bytes()));
+         static_cast<uint64_t>(tuning::kMinGapShare / 2 * static_cast<double>(segments.bytes()));
 }
 
-// An empty segment may be on its way to retirement. A fallback has no slot in the summary.
+// An empty segment may be on its way to retirement.
 bool Refiller::is_worth_filling(const Segment& segment) const {
   return segment.live_bytes > 0 && !segment.is_being_refilled &&
-         loop_.now() >= segment.refill_after && hole_bytes(segment) >= kMaxRecordBytes &&
+         loop_.now() >= segment.refill_after && gap_bytes(segment) >= kMaxRecordBytes &&
          pool_.room.writable_among(segment.holders) >= 2;
 }
 
 // It goes round the segments a bounded number at a time, so its work does not grow with them.
 std::vector<Refiller::Target> Refiller::choose(uint64_t bytes) {
   SegmentTable& segments = index_.segments();
-  const double min_share = min_hole_share();
+  const double min_share = min_gap_share();
   std::multimap<double, SegmentHandle, std::greater<>> emptiest;
   auto next = segments.by_name().upper_bound(last_considered_);
   for (uint64_t left = std::min(tuning::kRefillCandidates, segments.count()); left > 0; --left) {
@@ -114,15 +113,15 @@ std::vector<Refiller::Target> Refiller::choose(uint64_t bytes) {
     const auto [name, handle] = *next++;
     last_considered_ = name;
     const Segment& segment = segments.at(handle);
-    const double share = static_cast<double>(hole_bytes(segment)) / segment.bytes;
+    const double share = static_cast<double>(gap_bytes(segment)) / segment.bytes;
     if (share >= min_share && is_worth_filling(segment)) emptiest.emplace(share, handle);
   }
   std::vector<Target> targets;
   for (uint64_t found = 0; const auto& [share, handle] : emptiest) {
     Segment& segment = segments.at(handle);
     if (targets.size() == tuning::kMaxRefillTargets) break;
-    if (!targets.empty() && found + hole_bytes(segment) / 2 > bytes) break;
-    found += hole_bytes(segment);
+    if (!targets.empty() && found + gap_bytes(segment) / 2 > bytes) break;
+    found += gap_bytes(segment);
     segment.is_being_refilled = true;
     targets.push_back({handle});
   }
@@ -138,8 +137,8 @@ Task<std::vector<MovedRecord>> Refiller::refill(std::vector<MovedRecord> records
   co_await gather(std::move(reading));
   co_await drop_copies(targets);
 
-  for (Target& target : targets) find_holes(target);
-  if (co_await make_holes_final()) {
+  for (Target& target : targets) find_gaps(target);
+  if (co_await make_gaps_final()) {
     std::erase_if(records, [this](const MovedRecord& it) { return !if_unchanged(index_, it); });
     records = Target::assign(std::move(records), targets);
   }
@@ -176,7 +175,7 @@ Task<> Refiller::drop_copies(const std::vector<Target>& targets) {
 
 // A slot that a waiting change withholds stays too, even if its page has moved on. If that change
 // is given up, the refusal log tells a recovery that the slot is current.
-void Refiller::find_holes(Target& target) {
+void Refiller::find_gaps(Target& target) {
   if (!target.summary) return;
   const Segment& segment = index_.segments().at(target.handle);
   std::map<uint32_t, uint32_t> staying = {{record_room(segment), 0}};
@@ -194,7 +193,7 @@ void Refiller::find_holes(Target& target) {
   if (live_bytes != segment.live_bytes) return;
 
   for (uint32_t begin = 0; const auto [offset, length] : staying) {
-    if (begin < offset) target.holes.push_back({begin, offset - begin});
+    if (begin < offset) target.gaps.push_back({begin, offset - begin});
     begin = std::max(begin, offset + length);
   }
   for (uint32_t slot = segment.slots; slot-- > 0;) {
@@ -203,7 +202,7 @@ void Refiller::find_holes(Target& target) {
   }
 }
 
-Task<bool> Refiller::make_holes_final() {
+Task<bool> Refiller::make_gaps_final() {
   const Time deadline = loop_.now() + tuning::kRefillStepTimeout;
   Future<> later_commit = index_writer_.durable();
   if (!co_await pool_.catalog.publish(deadline)) co_return false;
@@ -254,8 +253,8 @@ void Refiller::release(const Target& target, bool was_filled) {
   }
   segment.demoted_at = loop_.now();
   segment.wasted_bytes = 0;
-  for (const Hole hole : target.holes) {
-    segment.wasted_bytes += target.free_slots.empty() ? hole.length : hole.length % kMaxRecordBytes;
+  for (const SegmentGap gap : target.gaps) {
+    segment.wasted_bytes += target.free_slots.empty() ? gap.length : gap.length % kMaxRecordBytes;
   }
 }
 

@@ -1,10 +1,10 @@
-// Demotes pages into the holes of segments that are in the pool already: the slots and the bytes of
+// Demotes pages into the gaps of segments that are in the pool already: the slots and the bytes of
 // records that have died. The live records stay where they are, so this reclaims pool space without
 // the writes of a compaction. The shard owns one, and only the shard's loop may use it.
 //
-// A hole is filled only when nobody can ever look for its former record again. That takes all that
+// A gap is filled only when nobody can ever look for its former record again. That takes all that
 // the dropping of an empty segment does: a later commit, a later catalog on two nodes, and the
-// disk's commit counter on record. journal/240 says what each of these prevents.
+// disk's commit counter on record. lab/spec/README.md says what each of these prevents.
 #pragma once
 
 #include "host/mover/move_batch.h"
@@ -24,23 +24,23 @@ class Refiller {
         pool_(pool),
         progress_(progress) {}
 
-  // Whether there may be holes that are worth filling.
-  bool has_holes() const;
+  // Whether there may be gaps that are worth filling.
+  bool has_gaps() const;
 
-  // Moves as many of the records as the holes that are worth filling take, and returns the others.
+  // Moves as many of the records as the gaps that are worth filling take, and returns the others.
   // The bytes of one copy are added to `written`.
   Task<std::vector<MovedRecord>> refill(std::vector<MovedRecord> records, uint64_t& written);
 
  private:
   struct Target;
 
-  double min_hole_share() const;
+  double min_gap_share() const;
   bool is_worth_filling(const Segment& segment) const;
   std::vector<Target> choose(uint64_t bytes);
   Task<Done> read_owners(Target& target);
   Task<> drop_copies(const std::vector<Target>& targets);
-  void find_holes(Target& target);
-  Task<bool> make_holes_final();
+  void find_gaps(Target& target);
+  Task<bool> make_gaps_final();
   Task<bool> fill(Target& target);
   void release(const Target& target, bool was_filled);
 

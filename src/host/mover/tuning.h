@@ -59,14 +59,14 @@ constexpr Duration kDemoterRetryDelay = 20ms;
 
 // ---- The refiller ----
 
-// A segment is refilled once its share of holes reaches this factor times the pool's free share,
+// A segment is refilled once its share of gaps reaches this factor times the pool's free share,
 // and the minimum. That is well before it would be compacted.
-constexpr double kHoleSharePerFreeShare = 2.5;
-constexpr double kMinHoleShare = 0.04;
+constexpr double kGapSharePerFreeShare = 2.5;
+constexpr double kMinGapShare = 0.04;
 // A batch goes into the emptiest of this many segments, and into so many at most.
 constexpr uint64_t kRefillCandidates = 512;
 constexpr size_t kMaxRefillTargets = 16;
-// For reading the summaries, and for making the holes final. The pages then go into a new segment.
+// For reading the summaries, and for making the gaps final. The pages then go into a new segment.
 constexpr Duration kRefillStepTimeout = 300ms;
 // A segment that could not be refilled is skipped for this long, in which repair may mend it.
 constexpr Duration kRefillRetryDelay = 2s;

@@ -76,7 +76,7 @@ constexpr double kLargeNvmReserveBytes = 24 * kMiB;
 // Extents that hold no pages: the journal's log, the cleaner's reserve and the open extents.
 constexpr uint64_t kExtentsWithoutPages = 16;
 // The share of a pool reservation that backs quotas. The rest is lost to rounding segments up to
-// whole blocks, and to the holes that refills need.
+// whole blocks, and to the gaps that refills need.
 constexpr double kUsableShareOfPool = 0.92;
 // The stored size of an incompressible page over its own size, rounded up.
 constexpr double kRecordOverheadFactor = 1.02;

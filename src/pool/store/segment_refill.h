@@ -1,7 +1,7 @@
-// Writes an owner's new records into the holes of a segment, in place.
+// Writes an owner's new records into the gaps of a segment, in place.
 //
 // A power loss may tear such a write, and its blocks would then pass for damaged. So a refill takes
-// two commits, and each gives the segment a new generation. The first *masks* the holes: from then
+// two commits, and each gives the segment a new generation. The first *masks* the gaps: from then
 // on they read as zeros, whatever the disk holds. The second writes the records, and lifts the
 // mask. A torn second commit leaves the segment masked, with every live record and checksum right.
 #pragma once

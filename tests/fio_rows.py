@@ -1,6 +1,6 @@
 """Times 4 KiB durable writes and reads with fio, on tierswap and on its peers, turn about.
 
-    python3 tests/fio_rows.py [--rounds 3] [--seconds 2] [--threads 1 4 8]
+    python3 tests/fio_rows.py [--rounds 3] [--seconds 2] [--threads 2 8]
 
 It prints every run, and then the ratios, each taken within one round. That takes about four minutes.
 It needs nbdkit and qemu-nbd. TMPDIR must be on a real disk. No latency is added to NVM, as the peers have none.
@@ -105,7 +105,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=2)
-    parser.add_argument("--threads", type=int, nargs="+", default=[1, 4, 8])
+    parser.add_argument("--threads", type=int, nargs="+", default=[8])
     options = parser.parse_args()
 
     print_headings("A second; p50/p99 µs; CPU µs each")
@@ -119,10 +119,6 @@ def main():
     for threads in options.threads:
         for name, figure in (("rate", "rate"), ("p99", "p99_us"), ("CPU", "cpu_us")):
             print_ratios(f"threads = {threads}, {name}", rounds, threads, PEERS, figure)
-    fewest, *more = options.threads
-    print_headings(f"Rate over that with threads = {fewest}")
-    for threads in more:
-        print_ratios(f"threads = {threads}", rounds, threads, [fewest], "rate")
 
 
 if __name__ == "__main__":

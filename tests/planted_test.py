@@ -33,14 +33,14 @@ def writing_to(command, output):
     return argv
 
 
-def build(bug, folder):
-    source, changed, program = folder / "bug.cc", folder / "bug.o", folder / "tierswap-lab"
+def build(bug, folder, target):
+    source, changed, program = folder / "bug.cc", folder / "bug.o", folder / target
     source.write_text(with_bug(bug))
     commands = json.loads((BUILD / "compile_commands.json").read_text())
     compiling = next(entry["command"] for entry in commands if entry["file"].endswith("/" + bug["file"]))
     run(*writing_to(compiling, changed)[:-1], source, "-w", cwd=BUILD)
 
-    steps = run("ninja", "-t", "commands", "-s", "tierswap-lab", cwd=BUILD).stdout.split("&&")
+    steps = run("ninja", "-t", "commands", "-s", target, cwd=BUILD).stdout.split("&&")
     linker, *arguments = writing_to(next(step for step in steps if " -o " in step), program)
     run(linker, changed, *arguments, cwd=BUILD)
     return program
@@ -67,7 +67,11 @@ class PlantedBugs(unittest.TestCase):
         expected = BUGS[name]["caught_as"]
         others = []
         with tempfile.TemporaryDirectory() as folder:
-            for seed, complaint in complaints(build(BUGS[name], Path(folder))):
+            if script := BUGS[name].get("caught_by"):
+                done = run(build(BUGS[name], Path(folder), "unit_tests"), f"--gtest_filter={script}", check=False)
+                self.assertNotEqual(done.returncode, 0)
+                return self.assertRegex(done.stdout + done.stderr, expected)
+            for seed, complaint in complaints(build(BUGS[name], Path(folder), "tierswap-lab")):
                 if re.search(expected, complaint):
                     print(f"{name}: seed {seed}: {complaint}")
                     return

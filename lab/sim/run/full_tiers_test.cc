@@ -48,6 +48,37 @@ TEST(FullTiers, AVmSaysWhatItLacksUntilThePressureEnds) {
   EXPECT_EQ(shortage(), pb::NO_SHORTAGE);
 }
 
+// The node with the old disk answers first, and its summaries name the slots' former pages.
+TEST(FullTiers, ARecoveryPassesOverACopyThatMissedARefill) {
+  Script script(1, 4);
+  const auto place_of = [&](PageNo page) {
+    return script.host.shard().location_of(script.vm().model.id(), page);
+  };
+  const Image old_disk = script.node(0).computer().disk.durable();
+  const std::vector<PageNo> local = script.pages_where(&PageLocation::is_local);
+  const std::vector<PageNo> unwritten = script.pages_where(&PageLocation::is_zero);
+  std::set<SegmentHandle> segments;
+  for (const PageNo page : script.pages_where(&PageLocation::in_pool)) {
+    if (!segments.insert(place_of(page).segment()).second) continue;
+    ASSERT_TRUE(script.free(page));
+    std::ignore = script.world.run(script.write(unwritten.at(segments.size())));
+  }
+  script.note_pages_settled_in_pool();
+  ASSERT_TRUE(std::ranges::any_of(local, [&](PageNo page) {
+    return place_of(page).in_pool() && segments.contains(place_of(page).segment());
+  }));
+
+  for (const size_t other : {1, 2}) {
+    script.world.fabric.cut(script.node(other).computer().port, script.node(0).computer().port);
+    script.node(other).computer().disk.read_latency = 2ms;
+  }
+  script.replace_disk(script.node(0), old_disk);
+  script.world.run_for(1s);
+  script.replace_disk(script.host);
+  ASSERT_TRUE(script.host_comes_back());
+  script.read_everything();
+}
+
 TEST(FullTiers, OverwritesThatWaitForRoomDoNotKeepCompactionFromMakingIt) {
   Script script(1, 4);
   std::map<SegmentHandle, std::vector<PageNo>> by_segment;

@@ -188,15 +188,17 @@ Task<> Demoter::demote(Choice choice) {
 }
 
 // Returns the bytes of one copy. If the gaps take most of the records, the rest stay local for
-// now. So do those that would make a new segment waste most of a block.
+// now. So do those that would make a new segment waste most of a block, or much larger than a
+// batch, since a large one is hard to place in a full pool.
 Task<uint64_t> Demoter::store_in_pool(std::vector<MovedRecord> records) {
   uint64_t written = 0;
   records = co_await refiller_.refill(std::move(records), written);
   uint64_t bytes = bytes_of(records) + summary_bytes(records.size());
   if (bytes <= written || !pool_room_.takes_uploads()) co_return written;
   const uint64_t block = pool_room_.block_bytes();
+  const uint64_t wanted = std::min(bytes, batch_bytes() * 5 / 4);
   const uint64_t whole_blocks =
-      bytes >= tuning::kMinBlocksToTrim * block ? bytes - bytes % block : bytes;
+      wanted >= tuning::kMinBlocksToTrim * block ? wanted - wanted % block : wanted;
   for (; bytes > whole_blocks; records.pop_back())
     bytes -= records.back().bytes.size() + summary_bytes(1);
   std::ignore = co_await uploader_.upload(records, loop_.now(), false, written);

@@ -110,6 +110,9 @@ void Index::apply(ByteView encoded) {
   for (const uint64_t id : change.vms_made_memory()) {
     if (VmState* vm = find(VmId{id})) vm->spec.set_is_memory(true);
   }
+  for (const uint64_t id : change.vms_being_removed()) {
+    if (VmState* vm = find(VmId{id})) vm->is_being_removed = true;
+  }
 }
 
 void Index::add_vm(const pb::HostChange::VmAdded& added) {
@@ -268,7 +271,10 @@ pb::HostChange Index::checkpoint_all_but_pages() {
   change.set_secret_check(secret_check_);
   *change.mutable_members() = members_;
   change.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
-  for (const auto& [id, vm] : vms_) tierswap::add_vm(change, vm.spec, vm.table.untouched());
+  for (const auto& [id, vm] : vms_) {
+    tierswap::add_vm(change, vm.spec, vm.table.untouched());
+    if (vm.is_being_removed) change.add_vms_being_removed(vm.spec.id());
+  }
   for (const auto& [name, handle] : segments_.by_name()) {
     add_segment(change, handle, segments_.at(handle));
   }

@@ -37,6 +37,7 @@ struct VmState {
   PageTable table;
   RecordCipher cipher;
   std::unique_ptr<Ranking> ranking;
+  bool is_being_removed = false;
 
   uint64_t local_pages = 0;
   uint64_t pool_pages = 0;

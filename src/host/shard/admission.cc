@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "base/deferred.h"
+#include "base/rare_path.h"
 #include "base/size.h"
 #include "host/index/changes.h"
 #include "host/shard/tuning.h"
@@ -39,7 +42,10 @@ Admission::Admission(Machine machine, const ShardOptions& options, uint32_t inca
       catalog_(catalog),
       callbacks_(std::move(callbacks)),
       idle_(machine.loop) {
-  for (auto& [id, state] : index_.vms()) open(state);
+  for (auto& [id, state] : index_.vms()) {
+    if (!state.is_being_removed) open(state);
+  }
+  scope_.spawn(finish_removal());
   scope_.spawn(registry_sync_loop());
   scope_.spawn(tombstone_sweep_loop());
 }
@@ -95,10 +101,10 @@ Task<Result<>> Admission::remove_now(std::string name) {
   callbacks_.on_close(*found->second);
   vms_.erase(found);
   pb::HostChange change;
-  change.add_vms_removed(spec.id());
+  change.add_vms_being_removed(spec.id());
   index_writer_.append(change);
   co_await index_writer_.durable();
-  release_unneeded_backing();
+  std::ignore = co_await discard(VmId{spec.id()});
 
   // The name is given up last, so a crash cannot leave this VM alive while another host takes it.
   const Result<> erased = co_await registry_.erase_vm(spec);
@@ -106,6 +112,41 @@ Task<Result<>> Admission::remove_now(std::string name) {
   co_return fail(erased.error().code,
                  fmt::format("VM {} is removed, but etcd still lists it ({}); repeat the command",
                              name, erased.error().message));
+}
+
+// Forgetting millions of pages in one commit would hold up the loop for most of a second. A slice
+// in which a page is being moved is left to the last commit.
+Task<Result<>> Admission::discard(VmId id) {
+  VmState& vm = *index_.find(id);
+  const PageTable& table = vm.table;
+  Time turn_end = loop_.now() + tuning::kRemovalTimePerCommit;
+  for (PageNo page = 0;
+       (page = table.first_in_use({page, table.pages() - page})) < table.pages();) {
+    const PageRange slice{page, std::min(tuning::kFreeSlicePages, table.pages() - page)};
+    const auto is_busy = [&](PageNo one) { return table.is_busy(one); };
+    if (std::ranges::none_of(std::views::iota(slice.first, slice.end()), is_busy))
+      index_writer_.clear(vm, slice);
+    page = slice.end();
+    if (!loop_.is_past(turn_end)) continue;
+    co_await index_writer_.durable();
+    turn_end = loop_.now() + tuning::kRemovalTimePerCommit;
+  }
+  pb::HostChange change;
+  change.add_vms_removed(vm.spec.id());
+  index_writer_.append(change);
+  co_await index_writer_.durable();
+  release_unneeded_backing();
+  co_return {};
+}
+
+// Only one can be unfinished, since removals take turns, and this one goes first.
+Task<> Admission::finish_removal() {
+  for (const auto& [id, vm] : index_.vms()) {
+    if (!vm.is_being_removed) continue;
+    rare_path<"host: a removal is finished after a restart">();
+    std::ignore = co_await one_at_a_time(discard(id));
+    co_return;
+  }
 }
 
 // Only `unreachable` leaves in doubt which quota the registry has. An unchanged quota is written

@@ -45,6 +45,8 @@ class Admission {
   void release_unneeded_backing();
   void open(VmState& state);
   Task<> registry_sync_loop();
+  Task<Result<>> discard(VmId id);
+  Task<> finish_removal();
   Task<Result<>> sync_registry();
   Task<Result<>> sync_reservation();
   Task<Result<>> put_reservation();

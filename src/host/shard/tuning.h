@@ -29,6 +29,9 @@ constexpr int kRegistrySyncRounds = 30;
 constexpr Duration kTombstoneSweepInterval = 30s;
 // How long adding a VM waits for the cleaner to make room for the journal, and how often it looks.
 constexpr RetryPolicy kJournalRoomRetry{.delay = 30ms, .timeout = 3s};
+// A removal submits frees for this long, and then waits for their commit, which takes a few times
+// as long to apply.
+constexpr Duration kRemovalTimePerCommit = 300us;
 
 // ---- Each VM ----
 

@@ -8,6 +8,7 @@
 #include "commands/sim_storm.h"
 #include "io/linux/cores.h"
 #include "sim/run/seeds.h"
+#include "sim/scale/full_node.h"
 
 namespace tierswap {
 namespace {
@@ -77,6 +78,24 @@ Result<> simulate(const Options& options) {
   return judge(tally, options);
 }
 
+void add_full_node_command(CLI::App& sim) {
+  CLI::App& command =
+      add_command(sim, "full-node", "Time a pool node that has millions of segments",
+                  "tierswap sim full-node --segments 300000");
+  const auto size = std::make_shared<std::pair<uint32_t, uint64_t>>(400, 3'000'000);
+  add_number_option(command, "--hosts", size->first, {1, 10'000}, "Among which they are divided");
+  add_number_option(command, "--segments", size->second, {1, 40e6}, "On each of two nodes");
+  on_run(command, [size] {
+    fmt::print("| | CPU seconds | Longest callback, ms | Peak memory, MiB |\n|---|---|---|---|\n");
+    sim::measure_full_node(size->first, size->second, [](const sim::FullNodePhase& phase) {
+      fmt::print("| {} | {:.1f} | {:.0f} | {} |\n", phase.title, seconds(phase.cpu),
+                 1000 * seconds(phase.longest_callback), phase.peak_bytes / kMiB);
+      std::fflush(stdout);
+    });
+    return Result<>();
+  });
+}
+
 const Command kSim([](CLI::App& program) {
   CLI::App& command =
       add_command(program, "sim", "Check the promises in simulated clusters, under faults",
@@ -91,6 +110,7 @@ const Command kSim([](CLI::App& program) {
   command.add_flag("--paths", options->show_paths, "Show how many seeds reached each rare path");
   add_storm_command(command);
   add_space_command(command);
+  add_full_node_command(command);
   on_run(command, [options, &command] {
     return command.get_subcommands().empty() ? simulate(*options) : Result<>();
   });

@@ -17,6 +17,10 @@ Bytes Image::read(uint64_t offset, uint64_t length) const {
 }
 
 void Image::write(uint64_t offset, ByteView data) {
+  // Zeros take no memory where nothing has been written.
+  const auto next = blocks_.lower_bound(offset - offset % kBlockBytes);
+  const bool is_blank = next == blocks_.end() || next->first >= offset + data.size();
+  if (is_blank && data.find_first_not_of('\0') == ByteView::npos) return;
   while (!data.empty()) {
     const uint64_t within = offset % kBlockBytes;
     std::shared_ptr<Block>& block = blocks_[offset - within];

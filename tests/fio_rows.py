@@ -1,8 +1,8 @@
 """Times 4 KiB durable writes and reads with fio, on tierswap and on its peers, turn about.
 
-    python3 tests/fio_rows.py [--rounds 3] [--seconds 2] [--threads 2 8]
+    python3 tests/fio_rows.py [--rounds 3] [--seconds 2]
 
-It prints every run, and then the ratios, each taken within one round. That takes about four minutes.
+It prints every run, and then the ratios, each taken within one round. That takes about two minutes.
 It needs nbdkit and qemu-nbd. TMPDIR must be on a real disk. No latency is added to NVM, as the peers have none.
 """
 
@@ -36,9 +36,9 @@ class Run(NamedTuple):
 
 
 @contextlib.contextmanager
-def ours(threads):
+def ours():
     sizes = {"host_nvm": "2GiB", "host_dram": "64MiB"}
-    with Cluster(etcd_nodes=1, threads=threads, nvm_read_us=0, nvm_write_us=0, **sizes) as cluster:
+    with Cluster(etcd_nodes=1, nvm_read_us=0, nvm_write_us=0, **sizes) as cluster:
         yield [cluster.add_vm(f"vm{i}", size=f"{VM_MIB}MiB") for i in range(VMS)], [cluster.nodes["host/0"]["pid"]]
 
 
@@ -91,12 +91,12 @@ def print_headings(corner):
     print("|---" * (len(ROWS) + 1) + "|")
 
 
-def print_ratios(name, rounds, server, others, figure):
-    """One server's figure over that of the fastest of the others, in each row and round."""
+def print_ratios(name, rounds, figure):
+    """Our figure over that of the faster peer, in each row and round."""
 
     def ratio(runs, row):
-        fastest = max((runs[other][row] for other in others), key=lambda run: run.rate)
-        return f"{getattr(runs[server][row], figure) / getattr(fastest, figure):.2f}"
+        fastest = max((runs[other][row] for other in PEERS), key=lambda run: run.rate)
+        return f"{getattr(runs['tierswap'][row], figure) / getattr(fastest, figure):.2f}"
 
     print_row(name, *(", ".join(ratio(runs, row) for runs in rounds) for row in range(len(ROWS))))
 
@@ -105,20 +105,18 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=2)
-    parser.add_argument("--threads", type=int, nargs="+", default=[8])
     options = parser.parse_args()
 
     print_headings("A second; p50/p99 µs; CPU µs each")
     rounds = [{} for _ in range(options.rounds)]
     for runs in rounds:
-        for server in (*options.threads, *PEERS):
-            runs[server] = list(measure(peer(server) if server in PEERS else ours(server), options.seconds))
-            print_row(server if server in PEERS else f"tierswap, threads = {server}", *runs[server])
+        for server in ("tierswap", *PEERS):
+            runs[server] = list(measure(peer(server) if server in PEERS else ours(), options.seconds))
+            print_row(server, *runs[server])
 
     print_headings("Over the best peer")
-    for threads in options.threads:
-        for name, figure in (("rate", "rate"), ("p99", "p99_us"), ("CPU", "cpu_us")):
-            print_ratios(f"threads = {threads}, {name}", rounds, threads, PEERS, figure)
+    for name, figure in (("Rate", "rate"), ("p99", "p99_us"), ("CPU", "cpu_us")):
+        print_ratios(name, rounds, figure)
 
 
 if __name__ == "__main__":

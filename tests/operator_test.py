@@ -85,6 +85,7 @@ class Watching(OperatorTest):
             return [float(row["value"][1]) for row in json.loads(body)["data"]["result"]] if status == 200 else []
 
         wait_until(lambda: value_of("sum(up)") == [len(targets)], "every node to be scraped")
+        self.assertEqual(value_of("count(count by (loop) (tierswap_loop_longest_turn_seconds > 0))"), [3])
         self.assertEqual(value_of('sum(tierswap_vm_stored_bytes{vm="busy", tier!="dram"})'), [4 << 20])
 
         for panel in json.loads((ROOT / "packaging/dashboard.json").read_text())["panels"]:

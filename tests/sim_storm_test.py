@@ -42,6 +42,10 @@ class SimStorm(unittest.TestCase):
         self.assertLess(many["calm_host_memory_kib"], 1.2 * few["calm_host_memory_kib"])
         self.assertLess(many["etcd_calls_per_second"], 4 * few["etcd_calls_per_second"])
 
+    def test_a_node_with_many_segments_restarts_and_finds_their_second_copies(self):
+        report = tierswap("sim", "full-node", "--hosts", 10, "--segments", 10_000).stdout
+        self.assertIn("Finding each second copy again", report)
+
     def test_an_impossible_storm_says_what_to_change(self):
         done = tierswap("sim", "storm", "--storm-vms", 3001, check=False)
         self.assertNotEqual(done.returncode, 0)

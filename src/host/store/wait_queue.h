@@ -1,8 +1,8 @@
 // The swap-outs that wait for free space. The local tier owns it, and only the shard's loop may use
 // it.
 //
-// They are resumed round-robin by VM, so a VM that sends thousands at once delays a neighbour's
-// single one by only one of them. Within a VM, the oldest goes first.
+// The VM that was served longest ago goes next. So busy VMs take turns, and a neighbour that seldom
+// writes goes before all of them. Within a VM, the oldest write goes first.
 //
 // One task resumes them all, one after another, for as long as there is room. A queue that passed
 // only one write in each turn of the loop would be the shard's bottleneck once turns grow long, and
@@ -67,17 +67,22 @@ class WaitQueue {
   // A VM whose write finds no room keeps its turn. Otherwise, whenever room came in portions of one
   // write fewer than there are VMs, the same VM would miss out every time.
   void resume_next() {
-    auto next = waiters_.upper_bound({last_served_, kNever});
-    if (next == waiters_.end()) next = waiters_.begin();
+    auto next = waiters_.begin();
+    for (auto at = next; at != waiters_.end();
+         at = waiters_.upper_bound({at->first.first, kNever})) {
+      if (last_turns_[at->first.first] < last_turns_[next->first.first]) next = at;
+    }
     const VmId vm = next->first.first;
     Promise<>(next->second).set();  // The write runs, and leaves the queue, within this call.
-    if (has_room_()) last_served_ = vm;
+    if (has_room_()) last_turns_[vm] = ++turns_;
+    if (waiters_.empty()) last_turns_.clear();
   }
 
   Loop& loop_;
   std::function<bool()> has_room_;
   std::multimap<std::pair<VmId, Time>, Promise<>> waiters_;
-  VmId last_served_{};
+  uint64_t turns_ = 0;
+  std::map<VmId, uint64_t> last_turns_;  // Since the queue was last empty.
   Signal changed_;
   Scope scope_;
 };

@@ -53,6 +53,16 @@ TEST_F(WaitQueueTest, VmsShareRoomEquallyInWhateverPortionsItComes) {
   }
 }
 
+TEST_F(WaitQueueTest, AVmThatSeldomWritesGoesFirst) {
+  for (uint32_t vm = 2; vm <= 9; ++vm) send(vm, 10);
+  make_room(10);
+  world.run_for(1ms);
+  send(1, 1);
+  make_room(1);
+  world.run_for(1ms);
+  EXPECT_EQ(written[1], 1U);
+}
+
 TEST_F(WaitQueueTest, ManyWritesPassInOneTurnOfTheLoop) {
   computer.process.callback_cost = 1ms;
   send(1, 100);

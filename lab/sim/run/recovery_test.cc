@@ -2,6 +2,7 @@
 // does under random faults.
 #include <gtest/gtest.h>
 
+#include "sim/faults/faults.h"
 #include "sim/health.h"
 #include "sim/run/test_script.h"
 
@@ -78,6 +79,28 @@ TEST(Recovery, PagesThatCannotBeProvedCurrentStayUntilAnOperatorDiscardsThem) {
   ASSERT_TRUE(script.host_comes_back());
   EXPECT_TRUE(script.pages_where(&PageLocation::in_pool).empty());
   script.heal_and_read();
+}
+
+// In some of these runs, the two nodes that lose their disks had the only catalog there ever was.
+TEST(Recovery, ADrainDoesNotHideThatTwoNodesLostTheirDisksTogether) {
+  for (size_t first = 0; first < 3; ++first) {
+    Script script;
+    PoolServer& leaver = script.node(first);
+    PoolServer& partner = script.node(first + 1);
+    script.host.kill();
+    leaver.kill();
+    script.replace_disk(partner);
+    script.replace_disk(leaver);
+    script.cluster.add_pool_node().start();
+    script.world.run(order_drain(script.cluster, leaver));
+    script.world.run_for(30s);
+    EXPECT_NE(leaver.status().state(), pb::PoolMember::LEFT);
+
+    script.replace_disk(script.host);
+    EXPECT_FALSE(script.host_comes_back());
+    ASSERT_TRUE(script.host.discard_pages());
+    script.heal_and_read();
+  }
 }
 
 TEST(Recovery, ARecoveryWaitsForSegmentsThatNoNodeCanReadJustNow) {

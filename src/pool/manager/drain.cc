@@ -44,13 +44,22 @@ Task<Result<>> Drain::try_to_leave() {
 
 // If this node and another lost a catalog together, a recovering owner must go on seeing two nodes
 // that may have lost one. So this one stays until every owner has written a newer catalog.
+// That includes an owner of which no node in reach has a catalog left, so the registry lists them.
 Task<Result<>> Drain::check_nothing_was_lost() {
   if (state_.complete_since() == 0) co_return {};
   for (const PoolNodeId peer : peers_.reachable()) {
     if (const auto learnt = co_await catch_up_.learn_from(peer); !learnt) co_return learnt;
   }
-  for (const auto& [owner, catalog] : state_.catalogs()) {
-    const auto& known = catalog.head().incarnations();
+  const auto disks = co_await registry_.disks();
+  if (!disks) co_return fail(disks);
+  std::set<OwnerId> owners;
+  for (const auto& [owner, catalog] : state_.catalogs()) owners.insert(owner);
+  for (const auto& [name, record] : *disks) {
+    const std::optional<uint32_t> host = host_named(name);
+    if (host && !state_.is_retired(OwnerId{*host})) owners.insert(OwnerId{*host});
+  }
+  for (const OwnerId owner : owners) {
+    const auto& known = state_.catalog_of(owner).head().incarnations();
     const auto own = known.find(std::to_underlying(membership_.self()));
     if (own == known.end() || own->second < state_.complete_since()) {
       co_return fail(Code::conflict, "a new catalog from " + host_name(owner) +

@@ -14,9 +14,10 @@ namespace tierswap {
 
 class Drain {
  public:
-  Drain(Loop& loop, Journal& journal, const PoolState& state, const SegmentStore& store,
+  Drain(Machine machine, Journal& journal, const PoolState& state, const SegmentStore& store,
         Membership& membership, Peers& peers, CatchUp& catch_up, const Scrub& scrub)
-      : loop_(loop),
+      : loop_(machine.loop),
+        registry_(machine.etcd),
         journal_(journal),
         state_(state),
         store_(store),
@@ -36,6 +37,7 @@ class Drain {
   Task<Result<>> hand_over(OwnerId owner);
 
   Loop& loop_;
+  Registry registry_;
   Journal& journal_;
   const PoolState& state_;
   const SegmentStore& store_;

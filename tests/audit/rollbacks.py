@@ -251,6 +251,8 @@ def hide_newest_catalog(rig, do, and_then):
             last.enter_context(rig.down("pool/1"))
             crash.enter_context(rig.down("pool/0", do))
         and_then(node)
+        if node not in rig.nodes:  # It was retired, so the pool has one node left until pool/1 is back.
+            last.enter_context(rig.fault("kill", [node]))
         crash.close()
         if serves(rig.uris["cold"], 15):
             rig.each_page("cold", "read", range(64))

@@ -134,8 +134,8 @@ constexpr Duration kMaxSwapOutSample = 1s;
 // Sharing memory.
 
 // The stall that a miss is taken to cause: the time that the daemon saw, up to a bound that keeps
-// an outage from moving memory, and the time that the kernel takes around that.
-constexpr Duration kMaxFaultCost = 500us;
+// an outage from counting as harm, and the time that the kernel takes around that.
+constexpr Duration kMaxFaultCost = 5ms;
 constexpr Duration kFaultOverhead = 30us;
 constexpr Duration kPrefetchCost = 5us;
 // A guest that gains from memory is given the frames that it would fill in this time.

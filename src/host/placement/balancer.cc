@@ -10,17 +10,15 @@ namespace {
 
 // A lender may stall for this much more of its time than it would with its entitlement.
 constexpr double kMaxHarm = 0.002;
-// A guest that works in bursts looks idle between them, and would pay for its loan in each. So its
-// protection lasts until the harm, but for a small allowance, has been spread this thinly over
-// time.
-constexpr double kHarmForgivenPerSecond = 0.003;
-constexpr Duration kHarmAllowance = 200ms;
+// A guest that works in bursts looks idle between them, and would pay for its loan in each. So once
+// it has paid this much too much, it is protected until its average harm is back within the bound.
+constexpr Duration kHarmAllowance = 20ms;
 // A receiver must gain this many times what the lender loses, so that noise moves nothing.
 constexpr double kMinGainOverLoss = 2;
 // In one round, a guest lends at most one part in this many of its entitlement.
 constexpr int64_t kStepsPerEntitlement = 128;
-// Its protection fades more slowly, so that a harmed guest is not soon harmed again.
-constexpr int64_t kStepsPerFade = 2;
+// Its protection fades more slowly, since the misses that show harm may come seconds later.
+constexpr int64_t kStepsPerFade = 4;
 // Faults pick a guest's hottest absent pages, which prepaging cannot tell from the rest. So it pays
 // only for a guest that gains this many times what the median one does.
 constexpr double kMinGainOverMedianToPrepage = 4;
@@ -58,14 +56,15 @@ int64_t lower_target(MemoryShare& share, int64_t wanted, int64_t floor) {
 }
 
 void protect(MemoryShare& share, Duration elapsed) {
-  share.unforgiven_harm += (share.harm - kHarmForgivenPerSecond) * seconds(elapsed);
+  share.unforgiven_harm += (share.harm - kMaxHarm) * seconds(elapsed);
   share.unforgiven_harm = std::max(share.unforgiven_harm, 0.0);
+  const bool has_paid_enough = share.unforgiven_harm > seconds(kHarmAllowance);
   int64_t& level = share.protected_level;
   if (share.harm > kMaxHarm) {
     level = std::max(level, share.limit + std::max<int64_t>(share.unmet, 0));
-  } else if (share.harm > kMaxHarm / 2) {
+  } else if (share.harm > kMaxHarm / 2 || has_paid_enough) {
     level = std::max(level, std::min(share.limit, share.target));
-  } else if (share.unforgiven_harm <= seconds(kHarmAllowance)) {
+  } else {
     level -= step_of(share) / kStepsPerFade + 1;
   }
   level = floor_of(share);

@@ -72,6 +72,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [163 A hostile hypervisor](163-a-hostile-hypervisor.md) | Work that a guest can ask for is sliced or paced; kernel locks are left to its confinement |
 | [051 Changing limits](051-changing-limits.md) | A new pager takes over, and a shrinking guest gets one frame back for every two |
 | [098 Disk or memory](098-disk-or-memory.md) | A first memory guest takes an unused VM for good; `vm set` loosens before it tightens |
+| [301 A fault from the pool](301-a-fault-from-the-pool.md) | The fault thread reads it over a borrowed connection, which halves the tail; polling lost |
 
 ## Placement
 
@@ -101,6 +102,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [156 Pages carry their VM's kind](156-pages-carry-their-kind.md) | One bit of each version says that a page is memory, so no recovery takes it for a disk's |
 | [157 Request buffers for each VM](157-request-buffers-for-each-vm.md) | Replaces 083's bound for each connection; a read that waits for the pool holds no buffer |
 | [158 A share of each turn of the loop](158-a-share-of-each-turn.md) | A flood slowed its neighbours through the loop, not the queue for room; a VM now starts 16 reads and 16 writes in a turn |
+| [302 Long turns](302-long-turns.md) | A metric for each loop, two tests at full size, and a VM that is removed in slices |
 
 ## Bounds on a tenant
 
@@ -109,6 +111,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [150 What a thin VM costs](150-what-a-thin-vm-costs.md) | The page table follows the pages in use, a freed page takes a bit, and admission charges the worst case |
 | [151 Room for the journal](151-room-for-the-journal.md) | A checkpoint always fits: frees are paid for in advance, commits are bounded, and an oversized one waits for a checkpoint |
 | [152 A failed change of quota](152-a-failed-change-of-quota.md) | A refusal is undone in etcd first; only an unanswered request is in doubt, and the command says so |
+| [303 Admission, and waiting for room](303-admission-and-waiting-for-room.md) | Fewer requests to etcd for each VM; room goes to the VM that was served longest ago |
 
 ## The pool
 
@@ -123,6 +126,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [171 Refusals beside free room](171-refusals-beside-free-room.md) | Why 7 of 20,000 seeds failed: stale or false figures of room, a healthy node taken for late, and a check that ignored a forced removal |
 | [056 An overloaded pool](056-an-overloaded-pool.md) | A second holder is asked only after the time that answers now take, and fewer victims queue |
 | [103 A rival for a late write](103-a-rival-for-a-late-write.md) | A late upload is tried elsewhere too, and the first to end wins; nobody waits for a verdict on the node |
+| [300 Threads for a pool node](300-threads-for-a-pool-node.md) | One loop keeps the state and serves reads; other threads do the TLS of bulk connections |
 
 ## Old and wrong disks
 

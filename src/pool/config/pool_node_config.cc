@@ -10,4 +10,9 @@ Settings settings_of(PoolNodeConfig& config) {
          storage_settings(config);
 }
 
+Result<> check(const PoolNodeConfig& config) {
+  if (config.threads > 64) return fail(Code::invalid, "`threads` must be at most 64");
+  return check(static_cast<const StorageConfig&>(config));
+}
+
 }  // namespace tierswap

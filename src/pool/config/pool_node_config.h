@@ -11,5 +11,6 @@ struct PoolNodeConfig : StorageConfig {
 };
 
 Settings settings_of(PoolNodeConfig& config);
+Result<> check(const PoolNodeConfig& config);
 
 }  // namespace tierswap

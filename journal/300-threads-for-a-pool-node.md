@@ -29,6 +29,7 @@ Segments of 1 MiB, with all nodes and senders on one machine and one disk. Each 
 | The same, 4 nodes | 303 | 537 | 1.8 | 77% |
 
 With the default of nine threads, two nodes reached 78% of the bare writers on both 32-core machines. We aimed for 3 times or 80%, and only one run reached either.
+In `surge` with four pool nodes on 8 cores, a pool fault's median fell from 4 to 5 ms to 0.4 ms, and the storming guests' stall from 45 or 50% to 39%. That later build also has [journal 301](301-a-fault-from-the-pool.md) and other changes.
 An idle node uses 0.4% of a core, on heartbeats.
 
 At 1.07 GB/s, a node's 2.06 cores went to the I/O threads (63%), the loop (20%) and the file's writer (17%). The loop still parses, checksums and copies each segment, which would limit a node to about 2.4 GB/s.

@@ -84,6 +84,8 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [122 Packing harder](122-packing-harder.md) | zstd while there is time: it halves the faults from the pool |
 | [082 Wear with swap disks](082-wear-with-swap-disks.md) | Compaction goes only as hard as the pool is short, and warmth looks ahead to later ages |
 | [191 Why nearly full tiers collapse](191-why-full-tiers-collapse.md) | The pool fills with copies of resident pages that nothing drops; without them, free space still ends up in the wrong tier |
+| [280 Dividing a host's memory](280-dividing-a-hosts-memory.md) | By refault distance, not by average gain; prepaging only far from a balance; a lender's harm is remembered |
+| [281 A budget that holds](281-a-budget-that-holds.md) | A limit rises only with frames that were given up, and absent guests keep theirs |
 
 ## Disks, sockets and the loop
 

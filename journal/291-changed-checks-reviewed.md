@@ -25,6 +25,9 @@ is the check as strict as before, or was the old one wrong? The same reader comp
 | Three tests wait for a guest to be reported as cut off, not for health; the audit's "healthy" ignores blocked guests | Right. They ask of the nodes what they asked before |
 | The test of a swap disk's migration is replaced | Stricter |
 | The audit demands a refusal across another cut, and a hammered guest has twice the memory | Right. Both were a scenario's proof that it reaches its case, and both proofs remain |
+| The simulator accepts a page that is taken back from the pool unread | **Too wide** at first: it did so at any time with two hosts. It now does only while the pool is short, or just after a fault (0696ffa) |
+| 7d54d17: the Spin model no longer recovers a host that started on a copy of its disk and never served | **A case was lost.** The old expectation was wrong, since either disk's contents are right there, but the path was removed instead. [The models' page](../lab/spec/README.md) says so |
+| The audit no longer counts a retired pool node as having come back | Right. Its record of faults was wrong |
 | The pager's unit tests wait until a page is out (ed8c9ff) | Right, by another reader, since the reviewer wrote it |
 
 ## Promises
@@ -33,6 +36,7 @@ is the check as strict as before, or was the old one wrong? The same reader comp
 |---|---|
 | A broken-into hypervisor can reach other VMs' sockets, and have VMs admitted | **It was already so.** A hypervisor had to run as the daemon's user, which owns every socket, the host's key and its secret. It may now run as another user, and can then do less |
 | An operator can lift a swap disk's migration blocker | **An exception, and the system is mended.** A guest could then arrive without its disk, and read zeros. The target now does not resume it until the whole disk has been copied |
+| Nothing is refused while every NVM file would be 85% full | It puts a figure on "space remains", where the simulator had drawn that line all along |
 | A retired host that is cut off goes on serving | Not new: a895e45 has the same words |
 | A page is an error while a torn write to it cannot be read | Narrower than before, when the page stayed lost |
 | A rebooted pool node takes writes as soon as it reaches etcd | **It was already so, but the old words promised more.** They said that it serves at once, while in fact it served nothing without etcd. It now serves reads. So while etcd is down, a rebooted node is no room for swap-outs; [journal 206](206-reads-before-the-disk-is-checked.md) says why |

@@ -215,4 +215,4 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [236 Measuring live programs](236-measuring-live-programs.md) | Redis, SQLite and a JVM run natively and take turns, beside Linux at equal DRAM |
 | [237 A guest behind KVM's MMU](237-a-guest-behind-kvms-mmu.md) | The replayer stays on the host, and a virtual processor copies each page in and out |
 | [290 A review of the new fault path](290-reviewing-the-fault-thread.md) | A lost page, a hang and an undone pinning; ThreadSanitizer and Linux 6.1 are now part of the tests |
-| [291 Changed checks, reviewed again](291-changed-checks-reviewed.md) | Two checks had lost a case, and the default of sharing had no test under faults |
+| [291 Changed checks, reviewed again](291-changed-checks-reviewed.md) | Five changes were too wide, lost a case, or left a default untested; one new exception to a promise was mended |

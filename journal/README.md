@@ -81,6 +81,10 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [040 Choosing victims](040-choosing-victims.md) | Each guest learns what a resident page saves in the next lap |
 | [041 Prefetching](041-prefetching.md) | Streams and regions; no replay of earlier misses |
 | [042 Ranking and moving](042-ranking-and-moving.md) | Warmth is a learnt rate for each byte; demote when cleaning is dear, promote after three quick returns |
+| [270 Choosing victims by LRFU](270-victims-by-lrfu.md) | It replaces 040. A prefetch earns half the scanning of a miss, and counts as a use if the page had only just left |
+| [271 Three prefetchers](271-three-prefetchers.md) | Addresses, the order of an earlier visit, and regions with probes; looped traces flatter the second |
+| [272 Ranking by the rank of age](272-ranking-by-age-rank.md) | A VM's rate times a learnt risk; wasted demotions have a price; the model gives no stall |
+| [273 Heat against naive, again](273-heat-against-naive-again.md) | The figures on real processes, and the targets that are missed |
 | [122 Packing harder](122-packing-harder.md) | zstd while there is time: it halves the faults from the pool |
 | [082 Wear with swap disks](082-wear-with-swap-disks.md) | Compaction goes only as hard as the pool is short, and warmth looks ahead to later ages |
 | [191 Why nearly full tiers collapse](191-why-full-tiers-collapse.md) | The pool fills with copies of resident pages that nothing drops; without them, free space still ends up in the wrong tier |

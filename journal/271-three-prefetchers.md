@@ -45,6 +45,18 @@ So on `servers` the whole gain of 8% is due to the loop, and we expect the same 
 The old regions watched accessed bits. Without them the use of a prefetched page cannot be seen, so one page is left out as a probe, and a miss on it stands for the rest. Probes are also placed while nothing is fetched, which lets the prefetcher switch itself on again.
 We tried a separate accuracy for each of eight levels of a region's recent misses, with 8 bytes a page for the probes. It stalled 0.79% on `pingpong` and 0.78% on `steady`. One threshold gave 0.91% and 0.79%, and needs only a fixed table, so we took that.
 
+An independent review then found that heat wrote 1.37 times `naive`'s bytes on `workloads/hostile/drift.toml`. The model showed the cause: regions fetched the rarely used pages of a skewed working set, which pushed out others.
+A probe could be missed up to 2,039 misses later, and that is long enough for most such pages. The table above is from before this change.
+
+| Longest wait for a probe, and the accuracy required | `drift`: swap-ins | Written | Faults | `pingpong`: faults |
+|---|---|---|---|---|
+| `naive` | 544,000 | 1.3 GiB | 544,000 | 378,000 |
+| 2,039 misses, 70% | 707,000 | 1.7 GiB | 72,000 | 37,000 |
+| 2,039 misses, 90% | 572,000 | 1.5 GiB | 146,000 | 41,000 |
+| **509 misses, 80%** | 524,000 | 1.3 GiB | 167,000 | 45,000 |
+
+We gave up faults to keep the bound on wear. The constants were chosen on `drift`, so it is no longer an unseen test.
+
 ## A live JVM
 
 Our first run had heat losing 64% of a JVM's throughput where `naive` lost 40%, with six times the swap-ins. A log of the misses showed that nearly all prefetches came in bursts of long runs, about ten seconds apart under load, which we take to be the collector's cycles.

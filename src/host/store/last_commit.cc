@@ -38,10 +38,14 @@ Task<Result<std::set<ExtentId>>> keep_former_records(Nvm& nvm, const Journal& jo
     if (!is_move && (!journal.last_commit_is_in_doubt() || from.location.is_lost())) continue;
     VmState* vm = index.find(page.vm);
     if (!vm || vm->table.get(page.page) != to) continue;
-    if (co_await check(index, local, page, to) == Record::right) continue;
+    const Record written = co_await check(index, local, page, to);
+    if (written == Record::right) continue;
     if (!is_still_there(index, from)) continue;
 
-    if (!is_move) {
+    const bool can_return = is_move && (from.location.in_pool() ||
+                                        co_await check(index, local, page, from) == Record::right);
+    // If neither record of a move can be read just now, either may be the only good one.
+    if (!is_move || (!can_return && written == Record::unreadable)) {
       spdlog::warn("the last write of a page cannot be read, and may not have finished");
       pb::HostChange change;
       add_fallback(change, page, from);
@@ -51,8 +55,7 @@ Task<Result<std::set<ExtentId>>> keep_former_records(Nvm& nvm, const Journal& jo
         if (earlier.location.is_local()) extents.insert(earlier.location.extent());
       }
       index_writer.append(change);
-    } else if (from.location.in_pool() ||
-               co_await check(index, local, page, from) == Record::right) {
+    } else if (can_return) {
       spdlog::warn("the last commit moved a page to a bad record; it returns to its former place");
       index_writer.set_entry(*vm, page.page, from);
     } else {

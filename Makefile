@@ -1,13 +1,14 @@
 BUILD ?= build
 SANITIZED := $(BUILD)-sanitized
 THREADS := $(BUILD)-threads
+RACE_CHECKED := $(BUILD)-tsan
 FUZZED := $(BUILD)-fuzz
 FUZZ_SECONDS ?= 60
 CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-19 \
                -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
-.PHONY: all demo demo-vm bench-live live-programs test upgrade-test audit fuzz format fingerprints deb clean guest packages guest-packages test-packages
+.PHONY: all demo demo-vm bench-live live-programs test upgrade-test audit tsan fuzz format fingerprints deb clean guest packages guest-packages test-packages
 
 all: $(BUILD)/build.ninja
 	$(NINJA) -C $(BUILD) tierswap tierswap-lab
@@ -46,6 +47,10 @@ upgrade-test: all test-packages
 audit: all test-packages
 	TIERSWAP=$(abspath $(BUILD))/tierswap tests/audit/run.py $(ONLY)
 
+tsan: $(RACE_CHECKED)/build.ninja
+	$(NINJA) -C $(RACE_CHECKED) tierswap tierswap-lab unit_tests
+	tools/find-races $(RACE_CHECKED)
+
 fuzz: $(FUZZED)/build.ninja
 	$(NINJA) -C $(FUZZED) fuzzers
 	tools/fuzz $(FUZZED) $(FUZZ_SECONDS) $(ONLY)
@@ -64,7 +69,7 @@ fingerprints: $(BUILD)/build.ninja
 	FINGERPRINTS=$(if $(UNRELEASED),replace,add) $(BUILD)/unit_tests --gtest_filter='Formats.*'
 
 clean:
-	rm -rf $(BUILD) $(SANITIZED) $(THREADS) $(FUZZED)
+	rm -rf $(BUILD) $(SANITIZED) $(RACE_CHECKED) $(THREADS) $(FUZZED)
 
 packages:
 	@tools/install-packages packages.txt
@@ -83,6 +88,9 @@ $(SANITIZED)/build.ninja: | test-packages
 
 $(THREADS)/build.ninja: | test-packages
 	$(CMAKE) -B $(THREADS) -DSANITIZE=thread
+
+$(RACE_CHECKED)/build.ninja: | test-packages
+	$(CMAKE) -B $(RACE_CHECKED) -DSANITIZE=thread
 
 $(FUZZED)/build.ninja: | test-packages
 	$(CMAKE) -B $(FUZZED) -DSANITIZE=address,undefined,fuzzer-no-link

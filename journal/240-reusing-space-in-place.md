@@ -63,9 +63,10 @@ Single runs of b99aa04 on a quiet 32-core machine, with `tierswap bench workload
 | A demotion of one extent is large enough | On tiny tiers its segment lost a quarter to rounding, and a backed quota was refused | At least 16 pool blocks |
 | A copy that missed a refill finds out | A third copy still had its partner, and stayed for good | A replica query carries the generation |
 | Writing a neighbour's bytes again is harmless | A start could write back a misread neighbour. And a torn move could leave both of its records unreadable, and lose the former | Edges have a checksum, and both records are kept |
+| Scattered writes cost no more than their bytes | With `nvm_direct` each was a system call that waited for the device, and a host reached only 6,300 swap-outs a second | A commit's direct writes start together. In two pairs of runs on a busy machine, that gave 2.4 and 3.8 times the swap-outs |
 
 ## What is not known
 
-- The two designs were not compared on `surge`, nor with direct I/O, where small scattered writes may cost most. One host with direct I/O at 2x overcommit reached only 6,300 swap-outs a second, and gaps are the suspect.
-- Three runs of one scenario with equal traffic wrote from 1.6 to 3.4 GiB, most when the machine was fastest. Catalogs go out as fast as the pool answers, and are the suspect.
+- The two designs were not compared on `surge`.
+- Three runs of one lopsided scenario with equal traffic wrote from 1.6 to 3.4 GiB, most when the machine was fastest. A quarter of that was compaction, and we do not know why it ran.
 - A few seeds in 10,000 still end with a refusal, or a missing second copy, on pool nodes of under 2 MiB that faults have left full.

@@ -1,5 +1,6 @@
 #include "io/linux/disk_calls.h"
 
+#include <liburing.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -7,6 +8,7 @@
 #include <climits>
 
 #include "base/limits.h"
+#include "io/linux/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -29,6 +31,63 @@ int transfer(auto system_call, int file, uint64_t offset, std::span<iovec> parts
   return 0;
 }
 
+// Adjacent writes, which take one system call.
+struct Run {
+  uint64_t start = 0;
+  uint64_t end = 0;
+  std::vector<iovec> parts;
+  bool is_written = false;
+};
+
+bool any_overlap(const std::vector<Run>& runs) {
+  std::vector<std::pair<uint64_t, uint64_t>> ranges;
+  for (const Run& run : runs) ranges.emplace_back(run.start, run.end);
+  std::ranges::sort(ranges);
+  return std::ranges::adjacent_find(ranges, [](auto a, auto b) { return a.second > b.first; }) !=
+         ranges.end();
+}
+
+// A direct write returns only once the device has it, and a commit that fills gaps has one for each
+// page. This starts them together. A run that it leaves unwritten, for any reason, is the caller's.
+class WriteRing {
+ public:
+  WriteRing() : is_open_(::io_uring_queue_init(tuning::kConcurrentDirectWrites, &ring_, 0) == 0) {}
+  WriteRing(const WriteRing&) = delete;
+  ~WriteRing() { close(); }
+
+  void write(int file, std::span<Run> runs) {
+    while (is_open_ && !runs.empty()) {
+      const size_t count = std::min<size_t>(runs.size(), tuning::kConcurrentDirectWrites);
+      for (Run& run : runs.first(count)) {
+        io_uring_sqe* entry = ::io_uring_get_sqe(&ring_);
+        ::io_uring_prep_writev(entry, file, run.parts.data(), run.parts.size(), run.start);
+        ::io_uring_sqe_set_data(entry, &run);
+      }
+      const int submitted = ::io_uring_submit(&ring_);
+      for (int i = 0; i < submitted; ++i) await_one();
+      if (std::cmp_not_equal(submitted, count)) close();  // The rest must never start.
+      runs = runs.subspan(count);
+    }
+  }
+
+ private:
+  void await_one() {
+    io_uring_cqe* done = nullptr;
+    for (int error = 0; (error = ::io_uring_wait_cqe(&ring_, &done)) != 0;) {
+      ensure(error == -EINTR, "a write that was submitted can be awaited");
+    }
+    Run& run = *static_cast<Run*>(::io_uring_cqe_get_data(done));
+    run.is_written = std::cmp_equal(done->res, run.end - run.start);
+    ::io_uring_cqe_seen(&ring_, done);
+  }
+  void close() {
+    if (std::exchange(is_open_, false)) ::io_uring_queue_exit(&ring_);
+  }
+
+  io_uring ring_{};
+  bool is_open_;
+};
+
 }  // namespace
 
 SectorBuffer::SectorBuffer(uint64_t offset, uint64_t length)
@@ -50,21 +109,26 @@ int read_fully(int file, uint64_t offset, std::span<char> into) {
 }
 
 int write_and_sync(int file, std::span<NvmWrite> writes, bool direct) {
-  while (!writes.empty()) {
-    const uint64_t start = writes.front().offset;
-    std::vector<iovec> parts;
-    std::vector<SectorBuffer> copies;
-    for (uint64_t end = start; !writes.empty() && writes.front().offset == end;
-         writes = writes.subspan(1)) {
-      std::span<char> bytes = writes.front().data;
-      if (direct) {
-        bytes = copies.emplace_back(end, bytes.size()).all();
-        std::ranges::copy(writes.front().data, bytes.begin());
-      }
-      parts.push_back({bytes.data(), bytes.size()});
-      end += bytes.size();
+  std::vector<Run> runs;
+  std::vector<SectorBuffer> copies;
+  for (NvmWrite& write : writes) {
+    if (runs.empty() || runs.back().end != write.offset)
+      runs.push_back({write.offset, write.offset});
+    std::span<char> bytes = write.data;
+    if (direct) {
+      bytes = copies.emplace_back(write.offset, bytes.size()).all();
+      std::ranges::copy(write.data, bytes.begin());
     }
-    if (const int error = transfer(::pwritev, file, start, parts)) return error;
+    runs.back().parts.push_back({bytes.data(), bytes.size()});
+    runs.back().end += bytes.size();
+  }
+  if (direct && !any_overlap(runs)) {
+    thread_local WriteRing ring;
+    ring.write(file, runs);
+  }
+  for (Run& run : runs) {
+    if (run.is_written) continue;
+    if (const int error = transfer(::pwritev, file, run.start, run.parts)) return error;
   }
   return ::fdatasync(file) == 0 ? 0 : errno;
 }

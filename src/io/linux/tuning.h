@@ -26,6 +26,11 @@ constexpr size_t kMaxWorkers = 8;
 // A loop reports its longest turn of the last one to two of these, which spans a usual scrape.
 constexpr Duration kLongestTurnWindow = 1min;
 
+// ---- Direct I/O.
+
+// So many writes of one commit are with the device at once.
+constexpr unsigned kConcurrentDirectWrites = 64;
+
 // ---- Busy polling.
 
 // Each request extends polling by this much, so from 1,000 requests a second the loop never sleeps.

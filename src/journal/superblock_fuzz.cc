@@ -20,7 +20,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   pb::Superblock expected;
   expected.set_format(kDiskFormat);
   expected.set_label("a");
-  const auto found = world.run(read_superblock(computer.disk, expected)).value_or(std::nullopt);
+  const auto found =
+      world.run(read_superblock(computer.disk, expected, false)).value_or(std::nullopt);
   ensure(!found || (found->format() == kDiskFormat && found->label() == "a"), "it is this node's");
   return 0;
 }

@@ -109,5 +109,26 @@ TEST(RefusedChange, APromotionThatIsGivenUpCostsNothingThoughTheDiskIsLostNext) 
   EXPECT_TRUE(given_up > 2 && given_up < 60) << "the cuts must span the whole promotion";
 }
 
+// The host reaches every node, but a catalog can be stored only within one half. In two of the
+// three splits, the pair that it was using lies across the cut.
+TEST(SplitPool, NoOverwriteIsRefusedWhileEachHalfHasTwoNodes) {
+  for (size_t with_first = 1; with_first < 4; ++with_first) {
+    Script script;
+    script.cluster.add_pool_node().start();
+    script.heal();
+    script.world.run_for(10s);  // For the host to hear of it.
+    const std::vector<PageNo> in_pool = script.pages_where(&PageLocation::in_pool);
+    const std::vector<PoolServer*> pool = script.cluster.pool();
+    for (size_t a = 0; a < pool.size(); ++a) {
+      for (size_t b = 0; b < pool.size(); ++b) {
+        if ((a == 0 || a == with_first) != (b == 0 || b == with_first))
+          script.world.fabric.cut(pool[a]->computer().port, pool[b]->computer().port);
+      }
+    }
+    EXPECT_TRUE(script.world.run(script.write(in_pool.front(), 5s))) << with_first;
+    script.heal_and_read();
+  }
+}
+
 }  // namespace
 }  // namespace tierswap::sim

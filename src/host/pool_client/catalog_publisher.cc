@@ -71,6 +71,7 @@ Task<> CatalogPublisher::publish_loop() {
     is_publish_due_ = !may_omit;
     const bool stored = (co_await send(make_update(may_omit, emptied))).has_value();
     replicas_have_last_ = stored;
+    failures_in_a_row_ = stored ? 0 : failures_in_a_row_ + 1;
     if (stored) {
       acknowledged_ = made_;
       if (may_omit) acknowledged_in_full_ = made_;
@@ -104,16 +105,20 @@ Task<Result<>> CatalogPublisher::send(pb::CatalogUpdate update) {
 }
 
 // Keeps the same pair of nodes while it works, because a new pair needs the whole catalog. A new
-// pair avoids both nodes of the old one if it can, since either may be the one that failed.
+// pair avoids both nodes of the old one if it can, since either may be the one that failed. With
+// four nodes that alone would alternate between two pairs, and a split of the pool can part both.
 bool CatalogPublisher::choose_replicas() {
   const auto is_fit = [this](const Link& it) {
     return it->takes_writes() && links_.find(it->id()) == it;
   };
   if (replicas_have_last_ && std::ranges::all_of(replicas_, is_fit)) return true;
   replicas_have_last_ = false;
+  const bool is_free_choice =
+      failures_in_a_row_ > 0 && failures_in_a_row_ % tuning::kCatalogFailuresPerRandomPair == 0;
   std::multimap<std::pair<bool, uint64_t>, Link> ranked;
   for (const Link& link : links_.writable()) {
-    ranked.emplace(std::pair(link == replicas_[0] || link == replicas_[1], loop_.random()), link);
+    const bool is_avoided = !is_free_choice && (link == replicas_[0] || link == replicas_[1]);
+    ranked.emplace(std::pair(is_avoided, loop_.random()), link);
   }
   if (ranked.size() < 2) return false;
   replicas_ = {ranked.begin()->second, std::next(ranked.begin())->second};

@@ -57,6 +57,7 @@ class CatalogPublisher {
   bool is_publish_due_ = true;
   std::map<uint32_t, uint32_t> incarnations_;
   std::set<Serial> retiring_;
+  uint64_t failures_in_a_row_ = 0;
   AdaptiveTimeout timeout_{tuning::kMinPoolWriteHedgeDelay, tuning::kPoolWriteTimeout};
   NoProgressTimer no_progress_timer_;
   Signal published_;

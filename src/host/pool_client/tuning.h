@@ -36,6 +36,9 @@ constexpr Duration kUploadCheckInterval = 50ms;
 constexpr Duration kPartnerPingInterval = 100ms;
 // Overwrites of pool pages wait for the catalog, so a failed one is tried again almost at once.
 constexpr RetryPolicy kCatalogRetry{.delay = 20ms};
+// After every so many failures in a row, a catalog's nodes are drawn from all. The other attempts
+// avoid the last pair, which gets past one dead node sooner.
+constexpr uint64_t kCatalogFailuresPerRandomPair = 3;
 // A catalog's timeout allows for sending it this slowly, since a whole one can be megabytes long.
 constexpr uint64_t kMinCatalogBytesPerSecond = 16 * kMiB;
 // For this long after one catalog was stored, the next may omit slots without a trial catalog

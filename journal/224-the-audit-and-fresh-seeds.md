@@ -1,0 +1,34 @@
+# What repeated audits and fresh seeds found
+
+The pager, the reuse of space and the threads of both daemons changed within hours of each other. So we ran the whole audit on four builds, and fresh seeds beside it,
+with three scenarios at a time on each of four machines of four cores. That load is part of the test. An audit with 20,000 seeds took 19 minutes there.
+
+## A split pool refused overwrites
+
+In `partitions`, the four pool nodes were cut into two halves, and the hosts reached all of them. One host refused overwrites of pool pages for 10 s.
+After a failed catalog it chose a pair that avoided both nodes of the last one. With four nodes that is always the other two, and if one pair lies across the cut, so does the other.
+
+| Option | Trouble |
+|---|---|
+| Always draw the pair at random (on paper) | After one node dies, half of the next attempts among four nodes would name it again, where now none does |
+| Remember every pair that failed (on paper) | More state, and a rule for when to forget it |
+| **Draw at random after every third failure in a row. Chosen** | In such a split, one draw in three succeeds |
+
+`SplitPool` in `lab/sim/run/refused_change_test.cc` plays all three splits, and fails without the change. A drain that hid a double loss has [an entry of its own](223-a-drain-after-two-lost-disks.md).
+
+## Two checks were wrong
+
+An independent review accepted both changes. `refused_across_a_cut` demanded a refusal although the one node in reach could forward each catalog, so that demand moved to a cut that no catalog can pass.
+`newest_catalog_is_away` recorded a retired node as having come back, and then forbade a refusal while one node was left.
+
+## Still open
+
+About one seed in 10,000 fails in one of these ways. None of them lost a page or returned a wrong one.
+
+| Verdict | What we know |
+|---|---|
+| A segment keeps one copy | Among three nodes, one has an intact copy from before a refill, and two have the later one with the same bad block. Each kind may hold the only good copy of a record, and a node holds one copy of a segment. A fourth node should end it, as in [210](210-good-records-beside-a-bad-one.md) |
+| The same | One of two nodes was 93% full, and the other came back empty. The last segment was not copied. We suppose that it lacked room |
+| A write is refused without cause | Three seeds with hosts that overbook. In two the pool was full to its reserve. In the third a third of it was free, and we have not found the cause |
+
+`witnesses_are_replaced` failed once, because no pool node answered `pool drain` in time and the command refused. We suppose that the loaded machine stalled.

@@ -78,6 +78,7 @@ void LimitKeeper::measure(MemoryShare& share, Duration elapsed) {
   share.stall = reading_.stall;
   share.gain = reading_.gain;
   share.harm = reading_.harm;
+  share.growth_stall = reading_.growth_stall;
   prepage(prepaging, elapsed);
 }
 

@@ -60,7 +60,10 @@ void protect(MemoryShare& share, Duration elapsed) {
   share.unforgiven_harm = std::max(share.unforgiven_harm, 0.0);
   const bool has_paid_enough = share.unforgiven_harm > seconds(kHarmAllowance);
   int64_t& level = share.protected_level;
-  if (share.harm > kMaxHarm) {
+  // A lender that grows pushes out pages that it could have kept, so it has a claim. But it would
+  // have waited for its new pages anyway, so that is no harm to be remembered.
+  const double growth_stall = share.limit < share.entitlement ? share.growth_stall : 0;
+  if (share.harm + growth_stall > kMaxHarm) {
     level = std::max(level, share.limit + std::max<int64_t>(share.unmet, 0));
   } else if (share.harm > kMaxHarm / 2 || has_paid_enough) {
     level = std::max(level, std::min(share.limit, share.target));

@@ -29,6 +29,7 @@ struct MemoryShare {
   double stall = 0;
   double gain = 0;
   double harm = 0;
+  double growth_stall = 0;
 
   // Kept by the balancer.
   int64_t target = 0;

@@ -49,6 +49,18 @@ TEST_F(Balancing, AGuestThatWorksInBurstsLosesUnderHalfAPointInTheLongRun) {
   EXPECT_LT(waited / (kMinutes * 60), 0.005);
 }
 
+TEST_F(Balancing, ALenderThatGrowsGetsItsFramesBackAndLendsAgainAfterwards) {
+  for (int i = 0; i < 100; ++i) round();
+  lender.growth_stall = 1;
+  lender.unmet = kEntitlement / 100;
+  for (int i = 0; i < 200; ++i) round();
+  EXPECT_GT(lender.limit, kEntitlement * 0.99);
+  lender.growth_stall = 0;
+  lender.unmet = 0;
+  for (int i = 0; i < 200; ++i) round();
+  EXPECT_LT(lender.limit, kEntitlement * 0.7);
+}
+
 TEST_F(Balancing, ALenderThatCannotEvictIsNotAskedForMore) {
   for (int i = 0; i < 100; ++i) rebalance(shares, 2 * kEntitlement, 100ms);
   EXPECT_GT(lender.target, kEntitlement * 0.99);

@@ -88,8 +88,7 @@ bool RefaultMeter::was_prepaged(PageNo page) const { return left_in_[page] == kP
 void RefaultMeter::on_free(PageNo page) { take(page); }
 
 RefaultMeter::Reading RefaultMeter::read(Duration elapsed, uint32_t deficit) {
-  // A guest that grows while it is below its entitlement pushes out pages that it could have kept.
-  double harm = seconds(std::exchange(waited_for_first_touches_, {})) * (deficit > 0 ? 1 : 0);
+  double harm = 0;
   EvidenceByClass latest{};
   uint64_t distance = 0;
   for (uint32_t age = 0; age < kEpochs; ++age) {
@@ -105,6 +104,7 @@ RefaultMeter::Reading RefaultMeter::read(Duration elapsed, uint32_t deficit) {
   add_evidence(latest, elapsed);
 
   average(reading_.stall, seconds(std::exchange(waited_, {})), elapsed, kStallTime);
+  reading_.growth_stall = seconds(std::exchange(waited_for_first_touches_, {})) / seconds(elapsed);
   average(reading_.harm, harm, elapsed, kHarmTime);
   average(reading_.refaults_per_second, std::exchange(refaults_, 0), elapsed, kRefaultRateTime);
   reading_.gain = best_average_gain();

@@ -24,6 +24,8 @@ class RefaultMeter {
     double gain = 0;
     // The stall that the guest's full entitlement would have saved.
     double harm = 0;
+    // The stall on pages that are new to it, since the last reading.
+    double growth_stall = 0;
     // The absent pages that it is still using.
     uint32_t missing_pages = 0;
     double arrivals_per_second = 0;

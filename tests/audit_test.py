@@ -247,3 +247,14 @@ class DoctoredLives(unittest.TestCase):
         shrinking, lower = [(7, 8, 9, 10), (8, 9, 4, 9)], [Limit("vm", 4, 5, 6)]
         self.assertEqual(self.verdict(frames=shrinking + [(9, 10, 4, 4)], limits=lower), "")
         self.assertEqual(self.verdict(frames=shrinking + [(9, 10, 4, 5)], limits=lower), "over the limit")
+
+    def test_budgets(self):
+        def verdict(*holdings, faults=()):
+            history = History([write(1, 1, 2), read(1, 3, 4)], holdings=[(at, "host/0", *held) for at, *held in holdings])
+            return " ".join(kind for kind, _ in check(history, list(faults)))
+
+        self.assertEqual(verdict((1, 10, 10)), "")
+        self.assertEqual(verdict((1, 11, 10), faults=[fault("kill", "host/0", 0, 2)]), "over budget")
+        self.assertEqual(verdict((1, 10, 10), (2, 9, 6), (9, 6, 6)), "")
+        self.assertEqual(verdict((1, 10, 10), (2, 11, 6)), "over budget")
+        self.assertEqual(verdict((1, 10, 10), (9, 7, 6)), "over budget")

@@ -14,6 +14,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from errno import EIO, ENOSPC
 
+from budget import check_budgets
 from excuses import LONGEST_WAIT_S, Excuses
 from history import assemble, read_events
 from lives import check_lives
@@ -147,7 +148,8 @@ def check(history, faults):
         for page in request.pages:
             by_page[request.vm, page].append(request)
     complaints = [*check_contents(by_page), *check_answers(history, by_page, excuses), *check_lives(history, excuses),
-                  *check_spared(history, faults), *check_pool_pages_return(history, excuses), *check_status(history, faults)]
+                  *check_spared(history, faults), *check_pool_pages_return(history, excuses), *check_status(history, faults),
+                  *check_budgets(history, excuses)]
     disks = history.requests or not history.lives
     if disks and not any(request.op == "read" and request.error == 0 for request in history.requests):
         complaints.append(("no progress", "nothing was ever read"))

@@ -1,10 +1,9 @@
 """A client that notes each request before it is sent, and each answer after it came."""
 
 import json
-import secrets
 import threading
 import time
-from urllib.parse import urlparse
+from urllib.parse import parse_qsl, urlparse
 
 import stamps
 from stamps import PAGE, PER_PAGE, SECTOR
@@ -28,8 +27,9 @@ class Client:
     """One connection, made anew when needed. A request is (op, first sector, sectors)."""
 
     def __init__(self, uri, log):
-        """A fragment in the URI names the VM in the history, which keeps two VMs of one name apart."""
+        """A fragment in the URI names the VM in the history, which keeps two VMs of one name apart. `&contents=` names a kind of stamps."""
         self.uri, self.vm, self.log, self.wire = uri, urlparse(uri).fragment or export_name(uri), log, None
+        self.kind = dict(parse_qsl(urlparse(uri).query)).get("contents", "mixed")
 
     def connect(self, give_up=lambda: False):
         """Returns the disk's size in pages, or 0 on giving up."""
@@ -62,7 +62,7 @@ class Client:
 
     def _send(self, request, sent):
         op, first, count = request
-        cookie = secrets.randbits(62) + 1
+        cookie = stamps.new_id(self.kind)
         payload = stamps.contents(cookie, first, count) if op == "write" else bytes(count * SECTOR * (op == "zero"))
         sent[cookie] = request
         self.log.note("request", id=cookie, vm=self.vm, op=op, first=first, count=count)

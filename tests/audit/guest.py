@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """One life of a memory guest: it attaches, writes every page, races with its pager, and on SIGTERM reads every page.
 
-    guest.py HISTORY 'memory:///VM?socket=PATH&pages=N&resident=N[&pause_ms=MEAN][&idle=1][&freeing=1][&unmapping=1]'
+    guest.py HISTORY 'memory:///VM?socket=PATH&pages=N&resident=N[&pause_ms=MEAN][&idle=1][&freeing=1][&unmapping=1][&thrashing=1][&reading=1]'
+
+With &borrows=1 it may hold more than `resident`, and only its host's budget binds it. With &busy_s=N it works for N seconds and rests for as many, in turns.
 """
 
 import itertools
@@ -97,15 +99,48 @@ class UnmappingHabits(Habits):
         return super().choose()
 
 
+class ThrashingHabits(Habits):
+    """Threads that go through hundreds of pages in each act, so that all of them fault at once, and victims leave in full batches."""
+
+    def near(self, longest):
+        return super().near(longest * random.choice([1, 8, 48]))
+
+    def unwanted(self):
+        return super().near(random.choice([1, 4, 16, 100]))
+
+    def scattered(self):
+        return random.sample(range(self.quiet), min(self.quiet, 128))
+
+    def load(self, lane):
+        lane.load(self.scattered())
+
+    def hammer_near(self, lane):
+        lane.hammer(random.choice([self.near(8), self.scattered()]), 0.02)
+
+
+class ReadingHabits(Habits):
+    """Threads that only read, from the first page to the last, so that every stored copy stays valid."""
+
+    def choose(self):
+        return self.scan
+
+    def scan(self, lane):
+        first, self.cursor = self.cursor, self.cursor + 64
+        lane.load([page % self.memory.pages for page in range(first, first + 64)])
+
+
+HABITS = {"reading": ReadingHabits, "freeing": FreeingHabits, "unmapping": UnmappingHabits, "thrashing": ThrashingHabits}
+
+
 class Life:
     def __init__(self, log, uri):
         self.settings = settings = dict(parse_qsl(urlparse(uri).query))
         self.log, self.salt, self.ids = log, secrets.randbits(64), itertools.count(3)
         self.name, self.native, limit = secrets.token_hex(4), compile_accesses(), int(settings["resident"])
         self.memory = Memory(settings["socket"], int(settings["pages"]), limit, unmaps=random.random() < 0.5)
-        self.habits = (FreeingHabits if "freeing" in settings else UnmappingHabits if "unmapping" in settings else Habits)(self.memory)
+        self.habits = next((habits for name, habits in HABITS.items() if name in settings), Habits)(self.memory)
         self.attached, self.ending, self.counts = threading.Event(), False, []
-        self.note("born", vm=export_name(uri), limit=limit)
+        self.note("born", vm=export_name(uri), limit=self.memory.pages if "borrows" in settings else limit)
 
     def note(self, event, **fields):
         self.log.note(event, life=self.name, **fields)
@@ -124,6 +159,10 @@ class Life:
             self.note("attached")
             self.attached.set()
 
+    def rests(self):
+        """A negative `busy_s` takes the other turns."""
+        return "idle" in self.settings or "busy_s" in self.settings and time.time() // float(self.settings["busy_s"]) % 2
+
     def work(self, lane):
         batches = [range(first, min(first + 32, self.memory.pages)) for first in range(0, self.memory.pages, 32)]
         self.attached.wait()
@@ -132,7 +171,7 @@ class Life:
             lane.store([page for page in pages if page < self.habits.quiet or lane.number == 0])
         self.note("filled")
         while not self.ending:
-            if "idle" in self.settings:
+            if self.rests():
                 time.sleep(0.1)
                 continue
             for _ in range(8):

@@ -92,6 +92,7 @@ class History:
     vms: dict = field(default_factory=dict)  # What the status last said of the first VM of each name.
     lives: dict = field(default_factory=dict)
     limits: list = field(default_factory=list)
+    holdings: list = field(default_factory=list)  # (when, host, pages held, budget), as budget.py measures them.
     deaths: list = field(default_factory=list)  # (when, VM, exit status) of guests that ended unasked and untold.
 
 
@@ -112,6 +113,8 @@ def assemble(events):
             history.lives[event["life"]].add(kind, at, event)
         elif kind == "died":
             history.deaths.append((at, event["vm"], event["status"]))
+        elif kind == "holding":
+            history.holdings.append((at, event["host"], event["pages"], event["budget"]))
         elif kind == "limit":
             history.limits.append(Limit(event["vm"], event["pages"], event["began"], at))
         elif kind == "request":

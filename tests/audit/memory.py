@@ -20,6 +20,8 @@ from stamps import PAGE
 sys.path.append(str(Path(__file__).resolve().parent.parent))
 from memory_guest import ADMITTED, NOTICE, UNMAP, Frees
 
+MEMFD = "audit-memory"
+
 libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -44,8 +46,8 @@ def can_page():
     return fd >= 0
 
 
-def shared(pages):
-    fd = os.memfd_create("audit", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+def shared(name, pages):
+    fd = os.memfd_create(name, os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
     os.truncate(fd, pages * PAGE)
     fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_GROW | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_SEAL)
     return fd
@@ -57,7 +59,7 @@ class Memory:
     def __init__(self, path, pages, limit, unmaps):
         """Unless it `unmaps` pages when the daemon asks, all of them seem to be in use, and any may be evicted."""
         bitmap_pages = -(-pages // (8 * PAGE))
-        self.path, self.pages, self.descriptors = path, pages, [shared(pages), userfaultfd(), shared(1 + bitmap_pages)]
+        self.path, self.pages, self.descriptors = path, pages, [shared(MEMFD, pages), userfaultfd(), shared("notes", 1 + bitmap_pages)]
         self.view, self.unmaps, self.frees = mmap.mmap(self.descriptors[0], 0), unmaps, Frees()
         self.base = ctypes.addressof(c_char.from_buffer(self.view))
         self.hello = b"tswpmem3" + struct.pack("=QII", self.base, pages, limit)

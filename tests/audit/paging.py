@@ -53,6 +53,18 @@ def unmapped_pages(rig):
         during(rig.down("host/*"), 0.05, random.random())
 
 
+def thrashing_through_crashes(rig):
+    """Most faults are served from the pool, while its segments are refilled and its nodes and the daemons die."""
+    rig.start(host_nvm="4MiB", pool_nvm="16MiB")
+    for guest in ("wide", 0, 12, 512), ("narrow", 0, 4, 24), ("half", 1, 8, 1024):
+        rig.add_guest(*guest, thrashing=1)
+    await_filled(rig, "wide", "narrow", "half")
+    rig.expect(rig.vm("wide")["pool_bytes"], "no page of a guest reached the pool")
+    for turn in range(48):
+        victims = "host/*" if turn % 2 else f"pool/{random.randrange(4)}"
+        during(random.choice([rig.down, rig.down, rig.paused])(victims), random.random() / 2, 1.5 * random.random())
+
+
 def dead_daemon(rig):
     """Guests wait for longer than any timeout that the documents name, and then carry on."""
     populate(rig)
@@ -85,12 +97,16 @@ def refusal(rig, name, resident):
     return next(memory.verdicts())
 
 
+def admit_with_least_quota(rig, name, host, mib, resident):
+    rig.admit(name, host, mib, 1)
+    needed = re.search(r"needs a quota of ([\d.]+ ?\w+)", refusal(rig, name, resident))[1].replace(" ", "")
+    rig.expect(rig.command("vm", "set", name, f"--quota={needed}").returncode == 0, f"{needed} was refused")
+
+
 def least_quota(rig):
     """A guest is refused a quota that it cannot work in. It works in the least that is asked of it, and keeps out others."""
     populate(rig)
-    rig.admit("exact", 0, 4, 1)
-    needed = re.search(r"needs a quota of ([\d.]+ ?\w+)", refusal(rig, "exact", 128))[1].replace(" ", "")
-    rig.expect(rig.command("vm", "set", "exact", f"--quota={needed}").returncode == 0, f"{needed} was refused")
+    admit_with_least_quota(rig, "exact", 0, 4, 128)
     rig.run_guest("exact", 128)
     await_filled(rig, "exact")
     for fault in rig.down("host/0"), rig.paused("pool/*"), rig.down("*"):

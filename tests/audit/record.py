@@ -17,6 +17,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from budget import Meter
 from client import Client, Log
 from stamps import PER_PAGE
 from tenant import Tenant
@@ -47,9 +48,18 @@ def choose_request(pages, whole_pages):
     return op, first, min(count, pages * PER_PAGE - first)
 
 
-def load(client, stop, pause_s, whole_pages):
+def choose_overwrite(pages):
+    """Any page is as likely as any other, and none is freed, so that garbage lies evenly among live records."""
+    return random.choice(["read", "write", "write"]), random.randrange(pages) * PER_PAGE, PER_PAGE
+
+
+def load(client, stop, pause_s, options):
     while not stop.is_set() and (pages := client.connect(stop.is_set)):
-        requests, whim = [choose_request(pages, whole_pages) for _ in range(random.randint(1, 4))], random.random()
+        if options.overwrites:
+            requests = [choose_overwrite(pages) for _ in range(random.randint(1, 16))]
+        else:
+            requests = [choose_request(pages, options.whole_pages) for _ in range(random.randint(1, 4))]
+        whim = random.random()
         if whim < 0.003:
             client.perform([request for request in requests if request[0] == "write"], walk_away=True)
         elif whim < 0.01:
@@ -82,10 +92,12 @@ def record(options):
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     disks = [uri for uri in options.uris if uri.startswith("nbd")]
     tenants = [Tenant(options.out, uri) for uri in options.uris if uri not in disks]
+    if options.host_config:
+        Meter(options.host_config, lambda: tenants, log)
     with ThreadPoolExecutor(len(disks) * options.connections + 1) as threads:
         if options.fill:
             list(threads.map(lambda uri: Client(uri, log).each_page("write"), disks))
-        jobs = [threads.submit(load, Client(uri, log), stop, options.pause_ms / 1000 * (1 + n), options.whole_pages)
+        jobs = [threads.submit(load, Client(uri, log), stop, options.pause_ms / 1000 * (1 + n), options)
                 for uri in disks for n in range(options.connections)]
         jobs += [threads.submit(watch, options, log, stop)] if options.cluster else []
         stop.wait(options.seconds)
@@ -107,6 +119,8 @@ if __name__ == "__main__":
     parser.add_argument("--connections", type=int, default=4, help="to each VM")
     parser.add_argument("--pause-ms", type=float, default=2, help="the busiest connection's mean rest between bursts")
     parser.add_argument("--whole-pages", action="store_true", help="never send part of a page")
+    parser.add_argument("--overwrites", action="store_true", help="only read and write single pages, drawn evenly")
+    parser.add_argument("--host-config", help="also measure the memory of the guests, which must be all of this host's")
     parser.add_argument("--fill", action="store_true", help="first write every page")
     parser.add_argument("--sweep", action="store_true", help="at the end, read every page")
     parser.add_argument("--cluster", help="also sample this cluster's status")

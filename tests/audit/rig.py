@@ -29,8 +29,8 @@ class Rig:
         self.log, self.nodes, self.uris = Log(folder / "rig.jsonl"), [], {}
         self.faults, self.complaints, self.cuts, self.recorders, self.up = [], [], [], [], None
 
-    def start(self, pool_nodes=4, pool_nvm="64MiB", host_nvm="8MiB", options=()):
-        self.up = subprocess.Popen([TIERSWAP, "up", "--dir", self.cluster, "--hosts", "2", "--host-dram", "1MiB", "--sharing", "none",
+    def start(self, pool_nodes=4, pool_nvm="64MiB", host_nvm="8MiB", sharing="none", options=()):
+        self.up = subprocess.Popen([TIERSWAP, "up", "--dir", self.cluster, "--hosts", "2", "--host-dram", "1MiB", "--sharing", sharing,
                                     "--host-nvm", host_nvm, "--pool-nodes", str(pool_nodes), "--pool-node-nvm", pool_nvm,
                                     *options], stdout=subprocess.DEVNULL, stderr=open(self.folder / "up.log", "a"))
         listing = Path(self.cluster, "cluster.json")

@@ -22,6 +22,7 @@ from pathlib import Path
 
 import changes
 import damage
+import fullness
 import limits
 import losses
 import members
@@ -32,6 +33,7 @@ import paging
 import recoveries
 import retirements
 import rollbacks
+import sharing
 import starts
 from check import check, report
 from history import assemble, read_events
@@ -39,12 +41,13 @@ from memory import can_page
 from rig import Rig
 from stages import conclude
 
-SUBJECTS = losses, recoveries, rollbacks, damage, neighbours, retirements, members, outages, limits, changes, paging, starts
+SUBJECTS = losses, recoveries, rollbacks, damage, neighbours, retirements, members, outages, limits, changes, paging, starts, fullness, sharing
 SCENARIOS = {name: function for module in SUBJECTS
              for name, function in vars(module).items()
              if inspect.isfunction(function) and function.__module__ == module.__name__
              and list(inspect.signature(function).parameters) == ["rig"]}
-NEED_ROOT = ("partitions", "broken_link", "missing_mount", "refused_across_a_cut", "retired_while_cut_off")
+NEED_ROOT = ("partitions", "broken_link", "missing_mount", "refused_across_a_cut", "retired_while_cut_off", "full_and_cut_off")
+NEED_GUESTS = ("copies_make_way", "copies_make_way_for_another_host")
 CUT_IF_ROOT = ("storm", "long_storm", "short")
 PASSED, FAILED, SKIPPED = 0, 1, 77
 
@@ -53,7 +56,7 @@ def play(name):
     if name in NEED_ROOT and not network.can_cut():
         print(f"skipped {name}: it needs root, nft and namespaces")
         return SKIPPED
-    if SCENARIOS[name].__module__ == "paging" and not can_page():
+    if (SCENARIOS[name].__module__ in ("paging", "sharing") or name in NEED_GUESTS) and not can_page():
         print(f"skipped {name}: it needs userfaultfd")
         return SKIPPED
     left_out = [] if can_page() else ["memory guests, which need userfaultfd"]

@@ -1,6 +1,7 @@
 """How scenarios begin and end."""
 
 import time
+from errno import ENOSPC
 
 from client import Client
 from excuses import pool_is_whole
@@ -89,6 +90,12 @@ def retire(rig, name):
     (retired,) = rig.find(name)
     retired.kill()
     rig.nodes.remove(retired)
+
+
+def expect_no_refusal(rig):
+    """The checker excuses a refusal if two pool nodes were away during the wait. This is for outages that were all too short to cause one."""
+    refused = [event for vm in ("rig", *rig.uris) for event in rig.noted(vm, "answer") if event["error"] == ENOSPC]
+    rig.expect(not refused, f"{len(refused)} writes were refused, the first at {refused and refused[0]['at']}")
 
 
 def sweep(rig, patience_s=120):

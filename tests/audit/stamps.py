@@ -2,15 +2,28 @@
 
 import hashlib
 import itertools
+import secrets
 import struct
 
 SECTOR, PER_PAGE, PAGE = 512, 8, 4096
 MARKER = b"audit-plaintext:"
 ZEROS, GARBAGE = 0, -1
+DENSE = 1 << 63  # In a write's id: no byte of it repeats, so that it takes a whole page on NVM.
+
+
+def new_id(kind):
+    """`kind` says how the write is to compress: dense (not at all), sparse (to an eighth) or mixed."""
+    return secrets.randbits(62) + 1 | {"dense": DENSE, "sparse": 3, "mixed": 0}[kind]
+
+
+def mask(sector):
+    return int.from_bytes(hashlib.shake_128(b"%d" % sector).digest(8), "little")
 
 
 def fill(write, sector):
-    """A write's id also chooses how well it compresses. Half of all writes do not."""
+    """A write's id also chooses how well it compresses. Half of all writes hardly do."""
+    if write & DENSE:
+        return struct.pack("<Q", write ^ mask(sector)) + hashlib.shake_128(struct.pack("<QQ", write, sector)).digest(SECTOR - 8)
     head = MARKER + struct.pack("<QQ", write, sector)
     noise = (480, 480, 240, 24)[write % 4]
     return head + hashlib.shake_128(head).digest(noise) * (480 // noise)
@@ -23,7 +36,7 @@ def contents(write, first, count):
 def author(data, sector):
     if data == bytes(SECTOR):
         return ZEROS
-    write = int.from_bytes(data[16:24], "little")
+    write = int.from_bytes(data[16:24], "little") if data.startswith(MARKER) else int.from_bytes(data[:8], "little") ^ mask(sector)
     return write if data == fill(write, sector) else GARBAGE
 
 

@@ -14,7 +14,7 @@ from wire import export_name
 class Tenant:
     def __init__(self, history, uri):
         self.command, self.log = [sys.executable, Path(__file__).with_name("guest.py"), history, uri], Log(history)
-        self.vm, self.leaving, self.lock = export_name(uri), False, threading.Lock()
+        self.uri, self.vm, self.leaving, self.lock = uri, export_name(uri), False, threading.Lock()
         self._start()
         self.minder = threading.Thread(target=self._revive, daemon=True)
         self.minder.start()

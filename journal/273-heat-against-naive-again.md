@@ -7,7 +7,7 @@ Its stall varied by a factor of two between runs of the same command, while its 
 |---|---|---|---|---|---|---|
 | `servers` | 2 | 2.4 and 4.0%; 2.7 and 3.1% | 217; 277 | 17; 31 | 323; 305 | 690; 704 |
 | `servers-scattered` | 2 | 3.9 and 2.0%; 5.0 and 4.4% | 212; 267 | 14; 28 | 290; 291 | 617; 673 |
-| `servers-backup` | 1 | 3.9%; 4.2% | 253; 464 | 17; 45 | 573; 522 | 1,186; 1,323 |
+| `servers-backup` | 2 | 3.9 and 4.3%; 4.2 and 5.9% | 257; 447 | 18; 43 | 586; 502 | 1,219; 1,272 |
 | `steady` | 1 | 2.0%; 4.4% | 131; 330 | 13; 41 | 430; 405 | 1,150; 1,283 |
 | `columns` | 1 | 2.3%; 3.8% | 98; 272 | 26; 19 | 355; 298 | 1,306; 1,492 |
 | `pingpong` | 1 | 2.2%; 13.2% | 38; 290 | 18; 146 | 419; 292 | 2,504; 2,649 |
@@ -31,7 +31,7 @@ On 96 of them it stayed within 1.1 times naive's stall plus a tenth of a point, 
 
 - **0.8 of naive's stall on `servers`, and 0.6 on its scattered variant.** Faults are 0.78 and 0.79 of naive's, and those from the pool about half. The stall is too noisy here to say, and one run of `servers` had heat at 1.3 times naive.
   Four of the six programs miss at random, and no policy that we know of does much for them.
-- **80% of prefetches used.** The daemon counts 65% on `servers`, 68% on the scattered variant, 79% on `columns` and 83 to 99% on the rest. It counts a page only once a later miss shows it to have been used, so the last window of each run is never counted.
+- **80% of prefetches used.** The daemon counts 65% on `servers`, 68% on the scattered variant, 79% on `columns` and 80 to 99% on the rest. It counts a page only once a later miss shows it to have been used, so the last window of each run is never counted.
   The model sees every access, and gives 90 to 94% on `servers` and its scattered variant. We have not measured how much of the difference is real.
 - **At most 1.25 times naive's swap-ins.** `pingpong` and `squeezed` are at 1.4 and 1.5. The model gives 1.03 for `pingpong`. Naive's guests stall so much there that they may do less work, but we have not checked that.
 - **Memory.** The log of the temporal prefetcher and the scores take 14 bytes for each page of a guest. That alone is 0.9% of the bytes that a guest swaps out at 1.6x, and the aim was 1% with the index.

@@ -79,6 +79,9 @@ That gave up about two thirds of what sharing had gained on `servers`, and we ch
 The daemon sees only about a third of it. The rest is minor faults, since a guest that evicts is also scanned, and probably waits for a core. Halving the bound on harm hardly helped them (0.83% against 0.90%),
 and in the model it took away all of the gain on `servers`. So this target is missed.
 
+Remembering harm also brought a fault that the model did not show. A lender's first touches counted as harm, so a slow warm-up protected every guest for minutes. On an 8-core machine, `steady` went from 0.67% to 2.15%, and at 2.2x from 1.6% to 8.5%.
+First touches now give a lender its claim, but are not remembered.
+
 ## Spare memory
 
 The estimate takes each guest's stall to grow exponentially as it loses frames, from its present stall and gain. At first it promised up to three times too much, because the meter sees only about 65% of a guest's stall.

@@ -62,6 +62,8 @@ With the whole pool away and forty threads waiting for it, no fault on a local p
 | d03d44d | Five separate machines, with direct I/O, slow disks and 0.5% of packets lost | 69 power losses | 772,948 | 3,228,177 | Passed |
 | 4a1ddfa | Five separate machines | 47 power losses, 9 empty or old disks, 4 partitions | 834,861 | 4,497,514 | Passed |
 | 4a1ddfa | All 21 scenarios, each on one machine | | 3,538,930 | 17,819,299 | 19 passed, and two failed for finding 4 |
+| 915cfbd | Five separate machines, with direct I/O | 26 power losses, 4 empty or old disks, 4 partitions | 474,376 | 2,078,102 | Passed |
+| 915cfbd | `full_and_cut_off`, `uneven_hosts` and `loans_through_crashes`, each on one machine | | 547,241 | 4,439,711 | Passed |
 
 The five machines ran two hosts, four pool nodes and three etcd members. Their data was sized to fill 85% of every file with nothing set aside, which is more than is promised, and `status` showed 82% of the pool and 86% of local NVM in use.
 Each host had three swap disks, and two memory guests that borrowed from each other. Many of the power losses hit all five machines at once. From each machine's second power loss on, a control write that was not synced was checked, and was gone every time.

@@ -23,13 +23,14 @@ An independent review accepted both changes. `refused_across_a_cut` demanded a r
 
 ## Still open
 
-Seven seeds of the last 60,000 failed in one of these ways. None of them lost a page or returned a wrong one.
+Eight seeds of the last 60,000 failed in one of these ways. None of them lost a page or returned a wrong one.
 
 | Verdict | What we know |
 |---|---|
 | A segment keeps one copy | Among three nodes, one has an intact copy from before a refill, and two have the later one with the same bad block. Each kind may hold the only good copy of a record, and a node holds one copy of a segment. A fourth node should end it, as in [210](210-good-records-beside-a-bad-one.md) |
 | The same | One of two nodes was 93% full, and the other came back empty. The last segment was not copied. We suppose that it lacked room |
 | A write is refused without cause | Four seeds with hosts that overbook. In three the pool was full to its reserve. In the other a third of it was free, and we have not found the cause |
+| A host does not serve | After four of its blocks went bad, two superblocks among them, it stopped at every start, and the simulated operator never emptied its disk. We have not examined why |
 
 `witnesses_are_replaced` failed once, because no pool node answered `pool drain` in time and the command refused. We suppose that the loaded machine stalled.
 

@@ -225,3 +225,4 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [237 A guest behind KVM's MMU](237-a-guest-behind-kvms-mmu.md) | The replayer stays on the host, and a virtual processor copies each page in and out |
 | [290 A review of the new fault path](290-reviewing-the-fault-thread.md) | A lost page, a hang and an undone pinning; ThreadSanitizer and Linux 6.1 are now part of the tests |
 | [291 Changed checks, reviewed again](291-changed-checks-reviewed.md) | Five changes were too wide, lost a case, or left a default untested; one new exception to a promise was mended |
+| [311 Hostile and held-out workloads](311-hostile-and-held-out-workloads.md) | The held-out programs meet every bound; one prefetcher was mended; lenders can still lose more than half a point |

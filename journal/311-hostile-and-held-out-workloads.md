@@ -18,23 +18,23 @@ Compare figures only within a row. Bytes are steadier, but a guest that stalls d
 
 ## Verdict on e6cce7e
 
-- **Nothing was wrong, lost or refused** in any run of any round, no host exceeded its budget, and no wait lasted 0.3 s.
+- **Nothing was wrong, lost or refused** in any of the 261 runs, no host exceeded its budget, and no wait lasted 0.3 s.
 - **The held-out scenarios meet all the bounds.** `heat` stalls 0.67 to 0.74 times as much as `naive`, for the same NVM bytes.
 - **`heat` breaks the bound on stall on `wakers`,** at 1.22 times `naive`'s. It did so on 1dc02dd too (1.15), and not on b801854 (0.99). The ranges overlap, so noise may be the cause.
   The guests that stall read uniformly at random, so there is nothing to learn, and `heat` swaps in 9% more pages than `naive`.
 - **Sharing costs some guests more than half a point.** On `wakers` and `greedy` they are the lenders, which hardly stall with fixed limits, so that is not noise.
-  Elsewhere they are guests that stall about 10% anyway, and whose stall varies by more than half a point between equal runs.
+  On `decoys` and `handover` they are guests that stall about 10% anyway, and whose stall varies by more than half a point between equal runs, so these machines cannot settle it.
 - **Targets that are missed:** on the held-out scenarios, mean stall is 1.2 to 1.8%, not 0.6%; shared limits give 0.8 times the stall of fixed ones, not 0.33; and 53 to 77% of prefetches are used, not 80% (47% on `decoys`).
   `held-out-scattered` has 0.70 times `naive`'s stall, not 0.6. With tiers 80% full, NVM takes 3.2 bytes for each dirty byte on `handover`, 5.0 on `lopsided` and 6.0 on `greedy`; the aim for such scenarios is 2.5.
 
 | Scenario | Stall %: `heat` | `naive` | shared | Ratio | NVM MiB: `heat` | `naive` | shared | Ratio | Largest loss by sharing (guests over 0.5) |
 |---|---|---|---|---|---|---|---|---|---|
-| `decoys` | 7.82 8.89 | 13.80 10.02 | 7.72 8.62 | 0.70 | 1127 1107 | 1772 1861 | 1123 1103 | 0.61 | **1.48 (2 of 16)** |
+| `decoys` | 7.82 8.89 7.97 | 13.80 10.02 10.91 | 7.72 8.62 7.45 | 0.73 | 1127 1107 1100 | 1772 1861 1835 | 1123 1103 1137 | 0.60 | **0.80 (3 of 16)** |
 | `drift` | 3.01 3.01 3.52 | 8.00 12.07 7.76 | 2.86 2.52 2.49 | 0.38 | 1478 1484 1437 | 1423 1428 1472 | 1491 1425 1490 | 1.04 | 0.33 (0 of 16) |
 | `lopsided` | 1.88 1.75 1.85 | 9.71 15.15 11.39 | 0.52 0.70 0.60 | 0.16 | 3809 4032 3879 | 3296 3622 3272 | 2617 2792 2543 | 1.18 | 0.01 (0 of 23) |
-| `handover` | 4.91 4.86 | 7.42 7.18 | 4.98 4.90 | 0.67 | 2491 2440 | 2524 2549 | 2319 2329 | 0.97 | **0.71 (3 of 28)** |
+| `handover` | 4.91 4.86 5.66 | 7.42 7.18 9.77 | 4.98 4.90 6.48 | 0.66 | 2491 2440 2446 | 2524 2549 2439 | 2319 2329 2324 | 0.97 | **1.17 (9 of 28)** |
 | `wakers` | 3.60 4.43 4.22 | 5.05 3.00 3.47 | 3.45 3.18 3.25 | **1.22** | 663 658 658 | 596 649 645 | 549 556 538 | 1.02 | **0.75 (4 of 16)** |
-| `greedy` | 2.44 1.63 | 8.71 8.90 | 0.56 0.68 | 0.23 | 3037 3042 | 2677 2662 | 2063 2043 | 1.14 | **0.56 (3 of 16)** |
+| `greedy` | 2.44 1.63 1.76 | 8.71 8.90 8.10 | 0.56 0.68 0.98 | 0.20 | 3037 3042 3091 | 2677 2662 2805 | 2063 2043 2032 | 1.14 | **0.75 (10 of 16)** |
 | `held-out` | 1.23 1.55 1.24 | 1.67 1.51 1.73 | 0.98 1.03 1.21 | 0.74 | 560 538 602 | 597 557 554 | 464 465 483 | 1.01 | 0.49 (0 of 60) |
 | `held-out-scattered` | 1.79 1.42 1.30 | 2.03 2.27 1.60 | 1.32 1.03 1.17 | 0.70 | 582 589 597 | 610 592 606 | 478 484 490 | 0.97 | 0.38 (0 of 60) |
 | `held-out-backup` | 2.84 1.79 1.55 | 4.46 2.69 2.44 | 1.67 1.39 1.41 | 0.67 | 1126 1149 1044 | 1273 1176 1158 | 810 805 787 | 0.96 | 0.41 (0 of 60) |
@@ -43,7 +43,7 @@ Compare figures only within a row. Bytes are steadier, but a guest that stalls d
 
 - **`drift` found a real fault.** `heat` swapped in 1.49 times as many pages as `naive`, and wrote 1.3 to 1.4 times the bytes. The cause was the region prefetcher, mended by 073f223.
   That change was tuned on `drift`, which is therefore no longer unseen. The held-out scenarios still are.
-- **Lenders lost up to 1.3 points on `wakers` and 0.9 on `greedy`.** c53305b and 1dc02dd protect them sooner. 1dc02dd also kept guests that had just started from lending, which e16fbf8 mended; its shared figures are too high for that reason.
+- **Lenders lost up to 1.3 points on `wakers` and 0.9 on `greedy`.** 28dcc54 and 1dc02dd protect them sooner. 1dc02dd also kept guests that had just started from lending, which e16fbf8 mended; its shared figures are too high for that reason.
 - **Two runs were not enough.** After two runs `handover` seemed to break the bound on bytes, and after three it did not.
 
 On 1dc02dd, where each held-out scenario ran on two machines:

@@ -145,7 +145,7 @@ class Watching(OperatorTest):
 
 class Mapping(OperatorTest):
     def setUp(self):
-        self.cluster = self.enterContext(Cluster(etcd_nodes=1))
+        self.cluster = self.enterContext(Cluster(sharing="none", etcd_nodes=1))  # Or a guest could borrow beyond its limit.
 
     def test_a_swap_disk(self):
         uri = self.cluster.add_vm("vm0", size="128MiB", quota="64MiB")

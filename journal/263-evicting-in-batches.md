@@ -31,3 +31,11 @@ The storm's tail may be the price of removing the backlog. We accept it, because
 
 The first window grew and shrank in proportion to its size. That keeps whatever inequality it starts with: in `surge` some guests stalled 97% while the mean was 55%. The old window had hidden this behind its
 cap of 64 pages. Growing by a fixed step after the first slow swap-out, as TCP does, brought the worst guest of a whole run from 66% to 52%.
+
+## The smallest window
+
+An independent check found a guest that crawled while each durable write took 100 ms. The window narrows whenever swap-outs are slow, but if the disk is slow whatever its load, that only lowers the guest's rate.
+We raised the smallest window from 4 pages to 16. With 50 ms added to each durable write, `smoke` then made 7,700 swap-outs in place of 2,050, and stalled 67% in place of 93%. A fifth of `storm` did not change:
+its p99.9 was 183 and 178 ms, against 205 and 154 ms.
+
+This eases the problem and does not remove it. The window should tell queueing from the disk's own time, as TCP Vegas does for a network. We have not built that.

@@ -117,8 +117,9 @@ constexpr Duration kFaultBurstDecayTime = 10s;
 
 // A larger batch would keep a worker from other guests' prefetches for over a millisecond.
 constexpr uint32_t kMaxEvictionBatchPages = 64;
-// The bounds on one guest's evictions in flight. The lower one is two batches of two.
-constexpr double kMinEvictionWindowPages = 4;
+// The bounds on one guest's evictions in flight. Where every commit is slow, the lower one is all
+// that a guest can evict in two commits.
+constexpr double kMinEvictionWindowPages = 16;
 constexpr double kMaxEvictionWindowPages = 1024;
 // A window starts at this, and returns to it once it has not been full for a while. Thirty guests
 // that begin a storm with wide windows would queue tens of thousands of swap-outs.

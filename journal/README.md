@@ -181,6 +181,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [085 A fixed wait before a commit](085-a-fixed-wait-before-a-commit.md) | None: it saves little, and a lone writer pays all of it |
 | [086 When to compress](086-when-to-compress.md) | On the way in; raw pages send nearly twice as many faults to the pool |
 | [087 The floor, and Linux](087-the-floor-and-linux.md) | Background work takes smaller turns, and a guest of the Linux peer waits instead of dying |
+| [264 The figures before the new pager](264-figures-before-the-new-pager.md) | The former page on performance, kept for comparison |
 | [190 What the correctness fixes cost](190-what-the-fixes-cost.md) | The same mean stall, 5 to 11% more wear, and NBD writes 6 to 30% slower |
 
 ## Checking

@@ -16,6 +16,17 @@ After a failed catalog it chose a pair that avoided both nodes of the last one. 
 
 `SplitPool` in `lab/sim/run/refused_change_test.cc` plays all three splits, and fails without the change. A drain that hid a double loss has [an entry of its own](223-a-drain-after-two-lost-disks.md).
 
+## A second seed found the drain that hid a double loss
+
+Seed 6495 lost a page that had a surviving copy, on a build from before 9b65201. The system was wrong and the checker was right.
+pool/1 was told to drain. It and pool/0 then lost their disks, and with them every catalog of the host. pool/2 still had segments.
+The host lost its disk too, saw that two nodes might have lost a catalog, and rightly waited for an operator. But no catalog named that host any more, so pool/1 did not wait for it, and left.
+The host's next recovery saw only one node in doubt, took "no catalog" for the truth, and gave up its pool pages. We read this from the evidence that each recovery passed to `prove_catalog`.
+
+That is the fault of [223](223-a-drain-after-two-lost-disks.md), so nothing more was changed. At 22d4e3e the seed passes: pool/1 stays, and the host waits until the operator discards its pages.
+With only 9b65201 undone, the seed fails again with the same log, and `Recovery.ADrainDoesNotHideThatTwoNodesLostTheirDisksTogether` fails too.
+The fix shifts the seed's later faults, so it is that test which guards the case.
+
 ## Two checks were wrong
 
 An independent review accepted both changes. `refused_across_a_cut` demanded a refusal although the one node in reach could forward each catalog, so that demand moved to a cut that no catalog can pass.

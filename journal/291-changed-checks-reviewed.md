@@ -30,6 +30,14 @@ is the check as strict as before, or was the old one wrong? The same reader comp
 | The audit no longer counts a retired pool node as having come back | Right. Its record of faults was wrong |
 | The pager's unit tests wait until a page is out (ed8c9ff) | Right, by another reader, since the reviewer wrote it |
 
+Three later changes were reviewed only after they had been committed, or lack the verdict in their message.
+
+| Change | Verdict |
+|---|---|
+| The simulator accepts a page that is taken back from the pool (a1ae4ca) | It was too wide, and was accepted once 0696ffa had narrowed it |
+| Two planted bugs must fail a named test, in place of any seed (b99aa04) | Right. It shows that random seeds seldom reach those two rules |
+| The test of data races waits for progress in twelve steps (38e0b8d) | As strict. It makes as many accesses, and a stall still fails it. The old form asserted a speed |
+
 ## Promises
 
 | New sentence | Verdict |

@@ -1,5 +1,6 @@
 """Scenarios in which a node cannot read what it stored, and must give up no more than is really gone."""
 
+import io
 import random
 import struct
 import time
@@ -21,6 +22,26 @@ def frames(disk):
         if 0 < commit < 2**32 and 0 < length <= SECTOR - 32 and ends_commit < 2:
             places[commit, disk[start:start + SECTOR]].append(start)
     return [copies for _, copies in sorted(places.items()) if len(copies) > 1]
+
+
+def commit_of(disk, frame):
+    return struct.unpack_from("<8xQ", disk, frame[0])[0]
+
+
+def sealed_commits(disk):
+    """The superblock's `durable_commits`, which is field 11 of its Protocol Buffers message."""
+    message = io.BytesIO(disk[24:SECTOR])
+
+    def varint():
+        (byte,) = message.read(1)
+        return byte if byte < 128 else byte - 128 + (varint() << 7)
+
+    while (tag := varint()) != 11 << 3:
+        if tag & 7 == 0:
+            varint()
+        else:
+            message.read(8 if tag & 7 == 1 else varint())
+    return varint()
 
 
 class Disk:
@@ -90,6 +111,16 @@ def expect_no_start(rig, node, why):
     rig.expect([file.read_bytes() for file in node.files()] == before, f"{node.name} changed its disk, given {why}")
 
 
+def earlier_frame(rig, disk, do, half_a_second_before):
+    """The blocks of the third newest frame. A node that was still committing has not sealed its last 0.1 s, and after a reboot
+    damage to those commits looks like a torn write. The newest sealed frame is then taken, if it is older."""
+    sealed = sealed_commits(disk.contents)
+    overdue = commit_of(half_a_second_before, frames(half_a_second_before)[-1])
+    rig.expect(sealed >= overdue, f"commit {overdue} was not sealed within half a second; {sealed} was")
+    known = sum(do == "kill" or commit_of(disk.contents, frame) <= sealed for frame in frames(disk.contents))
+    return disk.journal[min(len(disk.journal) - 3, known - 1)]
+
+
 def journal_beyond_repair(rig):
     """With both copies of a frame or all superblocks bad, a node does not start. When the damage is undone, nothing is lost."""
     populate(rig)
@@ -97,11 +128,14 @@ def journal_beyond_repair(rig):
         for do, what in ("kill", "superblocks"), ("kill", "an earlier frame"), ("reboot", "an earlier frame"):
             with ExitStack() as outage:
                 rig.each_page("a", "write", range(1024))
-                with rig.down("pool/[123]" if name == "host/0" else "host/*"):  # With nothing more to write, the node seals its journal.
-                    time.sleep(1)
-                    (node,) = outage.enter_context(rig.down(name, do))
+                (node,) = rig.find(name)
+                with rig.down("pool/[123]" if name == "host/0" else "host/*"):  # Most often the node then has nothing more to write.
+                    time.sleep(0.5)
+                    before = (node.data / "nvm0").read_bytes()
+                    time.sleep(0.5)
+                    outage.enter_context(rig.down(name, do))
                 disk = Disk(node)
-                disk.damage(disk.superblocks if what == "superblocks" else disk.journal[-3])
+                disk.damage(disk.superblocks if what == "superblocks" else earlier_frame(rig, disk, do, before))
                 expect_no_start(rig, node, f"{what} damaged after a {do}")
                 disk.undo()
             rig.heal()

@@ -10,6 +10,7 @@ import socket
 import subprocess
 import tempfile
 import termios
+import threading
 import unittest
 import urllib.error
 import urllib.parse
@@ -219,6 +220,16 @@ class Resizing(OperatorTest):
         cluster.wait_healthy()
         cluster.kill("pool/1")
         fio(uri, "64M", "--verify_only")
+
+    def test_a_drain_waits_for_nodes_that_are_slow_to_say_how_much_room_they_have(self):
+        cluster = self.enterContext(Cluster(pool_nodes=3, etcd_nodes=1, host_nvm="8MiB"))
+        cluster.add_vm("reserved", size="16MiB")
+        for node in "pool/1", "pool/2":
+            cluster.signal(node, signal.SIGSTOP)
+            resume = threading.Timer(3, cluster.signal, (node, signal.SIGCONT))
+            resume.start()
+            self.addCleanup(resume.join)
+        cluster.command("pool", "drain", 0)
 
     def test_a_drain_that_would_leave_reservations_unbacked_needs_force(self):
         cluster = self.enterContext(Cluster(pool_nodes=3, etcd_nodes=1, host_nvm="8MiB", pool_node_nvm="32MiB"))

@@ -280,7 +280,15 @@ Result<> Admin::drain(PoolNodeId node) { return parts_->loop.run(parts_->drain(n
 Result<> Admin::check_drain_fits(PoolNodeId node) {
   Registry registry(*parts_->etcd);
   const auto disks = parts_->loop.run(registry.disks());
-  return disks ? check_drain(node, view(), *disks) : fail(disks);
+  if (!disks) return fail(disks);
+  // A node that does not answer counts as having no room, but it may only be slow.
+  for (Retry retry(parts_->loop, tuning::kDrainCheckRetry);; parts_->loop.run(retry.wait())) {
+    const ClusterView seen = view();
+    const Result<> fits = check_drain(node, seen, *disks);
+    const auto has_answered = [](const auto& member) { return member.second.has_value(); };
+    if (fits || std::ranges::all_of(seen.pool_nodes, has_answered) || retry.is_exhausted())
+      return fits;
+  }
 }
 
 Result<Removal::Report> Admin::remove_host(uint32_t id, bool force) {

@@ -28,6 +28,9 @@ constexpr RetryPolicy kAdminLookupRetry{.max_attempts = 3};
 constexpr Duration kStatusPollBaseTimeout = 1500ms;
 constexpr Duration kStatusPollTimeoutPerHost = 20ms;
 
+// Before `pool drain` refuses for lack of room, it gives silent nodes this long to answer.
+constexpr RetryPolicy kDrainCheckRetry{.delay = kAdminRetryDelay, .timeout = 10s};
+
 // To `host rm` and `pool rm`, a node that does not answer for this long counts as down. A shorter
 // time would mistake a restart for death.
 constexpr RetryPolicy kRemovalAnswerRetry{.delay = kAdminRetryDelay, .timeout = 2s};

@@ -5,8 +5,8 @@
 #pragma once
 
 #include "host/pager/frames.h"
-#include "host/pager/worker_scope.h"
 #include "io/signal.h"
+#include "io/worker_scope.h"
 
 namespace tierswap {
 

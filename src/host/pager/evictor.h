@@ -11,7 +11,7 @@
 
 #include "host/pager/eviction_throttle.h"
 #include "host/pager/stale_copy_collector.h"
-#include "host/pager/worker_scope.h"
+#include "io/worker_scope.h"
 
 namespace tierswap {
 

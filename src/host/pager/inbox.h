@@ -8,8 +8,8 @@
 #include <variant>
 
 #include "host/pager/frames.h"
-#include "host/pager/worker_scope.h"
 #include "io/signal.h"
+#include "io/worker_scope.h"
 
 namespace tierswap {
 

@@ -1,6 +1,6 @@
-// Ties a pager's work on other threads to the pager's life, as a Scope does for its coroutines.
-// Closing it waits for the work that has begun, and drops the rest. So such work may use the
-// pager's parts, and none of it can touch the guest's memory once a later pager has taken over.
+// Ties an object's work on other threads to that object's life, as a Scope does for its coroutines.
+// Closing it waits for the work that has begun, and drops the rest. So such work may use its
+// owner's parts, and none of it can touch a guest's pages once a later owner has taken over.
 #pragma once
 
 #include <atomic>

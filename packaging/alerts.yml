@@ -37,12 +37,19 @@ groups:
         annotations:
           summary: "A guest of {{ $labels.instance }} cannot reach its daemon. See GUEST_CUT_OFF."
 
-      - alert: TierswapGuestsStall
+      - alert: TierswapGuestsStalled
+        expr: max_over_time(tierswap_stalled_vms[1m]) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Guests of {{ $labels.instance }} keep waiting for lack of {{ $labels.resource }}. See STALLED."
+
+      - alert: TierswapMeanStall
         expr: rate(tierswap_wait_seconds_total[5m]) / tierswap_vms > 0.05
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "The guests of {{ $labels.instance }} wait {{ $value | humanizePercentage }} of the time. Run `tierswap top`."
+          summary: "The guests of {{ $labels.instance }} wait {{ $value | humanizePercentage }} of the time. See STALLING."
 
       - alert: TierswapPagesLost
         expr: increase(tierswap_lost_reads_total[5m]) > 0

@@ -3,6 +3,7 @@
 import json
 import os
 import pty
+import random
 import re
 import shutil
 import signal
@@ -133,6 +134,28 @@ class Watching(OperatorTest):
         self.assertRegex(fetch(self.cluster.nodes["host/1"]["metrics"], "/metrics")[1], r"\ntierswap_cut_off_guests\S* 1\n")
         guest.path = path
         self.cluster.wait_healthy()
+
+    def test_a_guest_that_keeps_waiting_makes_the_cluster_unhealthy_until_it_stops(self):
+        self.cluster.add_vm("cramped", "64MiB", host=1)
+        self.addCleanup(self.cluster.command, "vm", "rm", "cramped")
+        guest = MemoryGuest(self.cluster.vm("cramped")["memory_socket"], 16384, 128)
+        self.addCleanup(guest.close)
+        has_been_seen = threading.Event()
+
+        def thrash():
+            while not has_been_seen.is_set():
+                guest.write(random.randrange(16384), b"x" * PAGE)
+
+        thread = threading.Thread(target=thrash)
+        thread.start()
+        self.addCleanup(lambda: (has_been_seen.set(), thread.join()))
+        status = wait_until(lambda: not (it := self.cluster.status())["healthy"] and it, self.cluster.logs)
+        self.assertEqual([problem["code"] for problem in status["problems"] if problem["critical"]], ["STALLED"])
+        self.assertRegex(status["problems"][0]["detail"], "short of (memory|host speed), such as cramped")
+        metrics = lambda: fetch(self.cluster.nodes["host/1"]["metrics"], "/metrics")[1]
+        wait_until(lambda: re.search(r'\ntierswap_stalled_vms{\S*resource="(memory|host_speed)"\S* 1\n', metrics()), metrics)
+        has_been_seen.set()
+        wait_until(lambda: self.cluster.status()["healthy"], self.cluster.logs)
 
     def test_disk_settings_name_the_vms_socket(self):
         path = self.cluster.vm("busy")["uri"].split("socket=")[1]

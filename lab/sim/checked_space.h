@@ -56,6 +56,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
     return vm_.memory.backpressure.is_in_pool(model_.in_vm(page));
   }
   bool is_out_of_space() const override { return vm_.memory.backpressure.is_out_of_space(); }
+  bool is_overloaded() const override { return vm_.memory.backpressure.is_overloaded(); }
   void record_as_memory() override { space_.record_as_memory(); }
 
  private:

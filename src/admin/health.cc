@@ -47,6 +47,8 @@ constexpr ProblemKind kWaitingForPool{"WAITING_FOR_POOL",
 constexpr ProblemKind kGuestCutOff{
     "GUEST_CUT_OFF", "Let its hypervisor run, and reach the VM's socket. It waits until then.",
     true};
+constexpr ProblemKind kStalled{"STALLED", "Fix any other problem first; then add what is short.",
+                               true};
 constexpr ProblemKind kPoolUnreachable{"POOL_UNREACHABLE",
                                        "Repair the network between the host and the pool."};
 constexpr ProblemKind kSingleCopies{"SINGLE_COPIES",
@@ -70,6 +72,20 @@ constexpr ProblemKind kStalling{"STALLING",
 constexpr ProblemKind kWear{"WEAR", "Give the host more NVM, or its busiest guests more memory."};
 constexpr ProblemKind kCertificateExpiring{"CERTIFICATE_EXPIRING",
                                            "Run `tierswap keys renew`. No guest has to stop."};
+
+struct StallAdvice {
+  pb::StallCause cause;
+  const char* resource;
+  const char* remedy;
+};
+
+constexpr std::array<StallAdvice, 5> kStallCauses{{
+    {pb::MEMORY, "memory", "see `tierswap vm set --resident`"},
+    {pb::LOCAL_NVM, "local NVM", "pages that they use are in the pool"},
+    {pb::FREE_SPACE, "free space", "the pool is full, or takes pages too slowly"},
+    {pb::HOST_SPEED, "host speed", "its disk or its cores are too busy"},
+    {pb::POOL_SPEED, "pool speed", "the pool's disks, cores or links are too busy"},
+}};
 
 bool exceeds(uint64_t part, double share, uint64_t whole) {
   return static_cast<double>(part) > share * static_cast<double>(whole);
@@ -151,6 +167,15 @@ class ProblemFinder {
     for (const pb::VmStatus& vm : shard.vms()) {
       if (vm.cut_off()) report(kGuestCutOff, vm.spec().name() + " is not attached to the daemon");
     }
+    for (const auto& [cause, resource, remedy] : kStallCauses) {
+      const auto first = std::ranges::find(shard.vms(), cause, &pb::VmStatus::stall_cause);
+      if (first == shard.vms().end()) continue;
+      report(kStalled,
+             fmt::format("{} of its guests short of {}, such as {}; {}",
+                         std::ranges::count(shard.vms(), cause, &pb::VmStatus::stall_cause),
+                         resource, first->spec().name(), remedy));
+    }
+    if (std::ranges::any_of(shard.vms(), &pb::VmStatus::stall_cause)) return;
     const auto stalling = std::ranges::count_if(
         shard.vms(), [](double stall) { return stall > tuning::kStallingShare; }, recent_stall);
     if (stalling == 0) return;
@@ -225,7 +250,7 @@ std::vector<std::string> not_ready(const ClusterView& view) {
   std::vector<std::string> nodes;
   for (const Problem& problem : ProblemFinder(view).problems) {
     const bool is_a_guests = problem.code == kOutOfQuota.code || problem.code == kOutOfRoom.code ||
-                             problem.code == kGuestCutOff.code;
+                             problem.code == kGuestCutOff.code || problem.code == kStalled.code;
     const bool blocks_readiness =
         (problem.critical && !is_a_guests) || problem.code == kPoolUnreachable.code;
     if (blocks_readiness && (nodes.empty() || nodes.back() != problem.node))

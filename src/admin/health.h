@@ -11,7 +11,7 @@ struct Problem {
   std::string node;
   std::string detail;
   std::string advice;
-  bool critical = false;  // The node is down or catching up, or its guests are blocked.
+  bool critical = false;  // The node is down or catching up, or its guests are blocked or stalled.
 };
 
 // The critical ones come first.

@@ -71,6 +71,14 @@ TEST_F(HealthTest, BlockedGuestsAreUnhealthyAndNameWhatTheyLack) {
   EXPECT_THAT(codes(), ElementsAre("OUT_OF_QUOTA", "OUT_OF_ROOM", "WAITING_FOR_POOL"));
 }
 
+TEST_F(HealthTest, StalledGuestsAreUnhealthyAndNameWhatIsShort) {
+  shard.add_vms()->set_stall_cause(pb::LOCAL_NVM);
+  EXPECT_THAT(codes(), ElementsAre("STALLED"));
+  EXPECT_THAT(find_problems(view)[0].detail, testing::HasSubstr("short of local NVM"));
+  EXPECT_FALSE(healthy());
+  EXPECT_THAT(not_ready(view), IsEmpty());
+}
+
 TEST_F(HealthTest, AHostIsFullWhenItsPagesHaveNoRoomThoughItsNvmHasSome) {
   shard.mutable_local()->set_capacity_bytes(100 * kMiB);
   shard.mutable_local()->set_used_bytes(70 * kMiB);

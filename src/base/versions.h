@@ -9,8 +9,8 @@ namespace tierswap {
 
 // Messages between nodes. A node offers every version in this range, and the newest that both ends
 // know is used.
-inline constexpr uint32_t kProtocolVersion = 3;
-inline constexpr uint32_t kOldestProtocolVersion = 3;
+inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kOldestProtocolVersion = 4;
 
 // Records in etcd. Each one carries the version that wrote it, and the oldest that may read it.
 inline constexpr uint32_t kRegistryVersion = 2;

@@ -29,6 +29,7 @@ void print_json(const ClusterView& view, const std::vector<Problem>& problems) {
                                    {"vms", vms_as_json(vms_in(view))}};
   for (const Problem& problem : problems) {
     status["problems"].push_back({{"code", problem.code},
+                                  {"critical", problem.critical},
                                   {"node", problem.node},
                                   {"detail", problem.detail},
                                   {"advice", problem.advice}});

@@ -95,6 +95,15 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
                    with(labels, {"resource", resource}),
                    std::ranges::count(shard.vms(), shortage, &pb::VmStatus::shortage));
   }
+  for (const auto& [resource, cause] : {std::pair{"memory", pb::MEMORY},
+                                        {"local_nvm", pb::LOCAL_NVM},
+                                        {"free_space", pb::FREE_SPACE},
+                                        {"host_speed", pb::HOST_SPEED},
+                                        {"pool_speed", pb::POOL_SPEED}}) {
+    metrics.number("stalled_vms", "VMs that keep waiting, mostly for lack of this.",
+                   with(labels, {"resource", resource}),
+                   std::ranges::count(shard.vms(), cause, &pb::VmStatus::stall_cause));
+  }
   Duration waited{};
   for (const pb::VmStatus& vm : shard.vms()) waited += Duration(vm.wait_ns());
   metrics.number("vms", "VMs served.", labels, shard.vms_size());

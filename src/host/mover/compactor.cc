@@ -27,7 +27,9 @@ Compactor::Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolRe
 Task<> Compactor::compaction_loop() {
   for (;;) {
     const uint32_t refusals_before = consecutive_refusals_;
-    const bool is_due = catalog_.is_reachable() && chooser_.is_worthwhile();
+    const bool is_due =
+        catalog_.is_reachable() &&
+        (chooser_.is_needed() || (chooser_.is_useful() && !writer_.is_overloaded()));
     const uint64_t room = is_due ? demoter_.room_to_take_back() : 0;
     if (room > 0 && co_await take_back(chooser_.choose_to_take_back(room))) continue;
     if (is_due && co_await compact(chooser_.choose())) continue;

@@ -19,7 +19,7 @@ Task<> Promoter::promote(VmState& vm, PageNo page, PackedPage contents) {
   const Time demoted_at = segments_.at(entry.location.segment()).demoted_at;
   const auto wanted = [&] {
     return vm.table.get(page) == entry && !vm.table.is_in_guest(page) &&
-           !writer_.has_waiting_writers();
+           !writer_.has_waiting_writers() && !writer_.is_overloaded();
   };
   // Let the swap-in finish first. It may make the page resident in a guest, which needs no
   // promotion.

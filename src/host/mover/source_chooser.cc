@@ -23,11 +23,12 @@ bool is_on(const Segment& segment, PoolNodeId node) {
 
 }  // namespace
 
-bool SourceChooser::is_worthwhile() const {
-  if (segments_.bytes() == 0) return false;
-  return room_.is_tight() || room_.underused_node() || is_mostly_garbage() ||
-         has_too_many_segments();
+bool SourceChooser::is_needed() const {
+  return segments_.bytes() > 0 &&
+         (room_.is_tight() || room_.underused_node() || has_too_many_segments());
 }
+
+bool SourceChooser::is_useful() const { return segments_.bytes() > 0 && is_mostly_garbage(); }
 
 // Merging starts at half of the limit, so that demotions seldom have to wait for it.
 bool SourceChooser::has_too_many_segments() const {

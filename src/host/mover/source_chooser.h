@@ -22,8 +22,10 @@ class SourceChooser {
                 Limits limits)
       : loop_(loop), segments_(segments), room_(room), reader_(reader), limits_(limits) {}
 
-  // A cheap test of whether to call choose(), which scans all segments.
-  bool is_worthwhile() const;
+  // Cheap tests of whether to call choose(), which scans all segments. Compaction is needed if
+  // demotion may soon depend on it, and is otherwise optional.
+  bool is_needed() const;
+  bool is_useful() const;
   std::vector<Serial> choose();
   // The emptiest segments whose records come to at most this many bytes, and to one batch.
   std::vector<Serial> choose_to_take_back(uint64_t max_bytes);

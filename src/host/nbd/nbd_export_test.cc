@@ -58,7 +58,7 @@ struct MapSpace final : SwapSpace, ReadHints {
   void record_as_memory() override {}
 
   DiskBackend backend() {
-    return {*this, *this, *naive, {swap_out_latency, prefetches, guest_wait}};
+    return {*this, *this, *naive, {swap_out_latency, prefetches, guest_wait, stall}};
   }
 
   Loop& loop;
@@ -73,6 +73,7 @@ struct MapSpace final : SwapSpace, ReadHints {
   Histogram swap_out_latency;
   PrefetchCounts prefetches;
   Duration guest_wait{};
+  StallMeter stall;
 };
 
 // libnbd, driven from the server's own thread, so that a test decides when each client moves.

@@ -36,6 +36,7 @@ void DirectLoader::on_faults(std::span<const Fault> faults) {
     }
     if (is_hole) used += prefetcher_->on_miss(fault.page, wanted);
   }
+  std::erase_if(wanted, [this](PageNo page) { return !may_prefetch(page); });
   if (used > 0 || !wanted.empty()) {
     const std::scoped_lock lock(mutex_);
     counts_.fetched += wanted.size();
@@ -91,6 +92,11 @@ void DirectLoader::set_low_watermark(int64_t frames) {
       all_fit ? 0 : std::min(tuning::kFramesReservedForFaults, frames_.limit() / 32 + 1);
 }
 
+// A page that was never saved costs no read, and saves a fault when faults are dearest.
+bool DirectLoader::may_prefetch(PageNo page) const {
+  return !is_overloaded_ || !memory_.is_saved(page);
+}
+
 // A few pages cost the guest less time here, where they share the fault's read, than waking a
 // worker would.
 void DirectLoader::prefetch(std::span<const PageNo> pages, Batch& beside) {
@@ -143,7 +149,9 @@ void DirectLoader::prefetch_next_batch() {
   if (is_out_of_frames) inbox_.post({}, true);
   if (pages.empty()) return;
   resume_prefetching();
-  for (const PageNo page : pages) try_add(batch, page, Need::prefetch);
+  for (const PageNo page : pages) {
+    if (may_prefetch(page)) try_add(batch, page, Need::prefetch);
+  }
   load(std::move(batch), [this] { workers_.post_to_worker([this] { prefetch_next_batch(); }); });
 }
 

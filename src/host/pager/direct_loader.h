@@ -23,6 +23,8 @@ class DirectLoader final : public GuestMemory::Observer {
 
   // For the loop. It is woken at once when fewer frames than this are vacant, so that it can evict.
   void set_low_watermark(int64_t frames);
+  // Likewise for the loop. No stored page is prefetched while the shard is overloaded.
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
   // Any thread may call these.
   void queue_prefetches(std::span<const PageNo> pages);
@@ -44,6 +46,7 @@ class DirectLoader final : public GuestMemory::Observer {
 
   std::vector<PoolRead> ask_pool(Batch& batch);
   bool will_be_installed(PageNo page) const;
+  bool may_prefetch(PageNo page) const;
   bool try_add(Batch& batch, PageNo page, Need need);
   void prefetch(std::span<const PageNo> pages, Batch& beside);
   void prefetch_next_batch();
@@ -59,6 +62,7 @@ class DirectLoader final : public GuestMemory::Observer {
   Frames& frames_;
   Inbox& inbox_;
   std::unique_ptr<Prefetcher> prefetcher_;  // Only the fault thread uses it.
+  std::atomic<bool> is_overloaded_ = false;
   std::atomic<int64_t> low_watermark_ = 0;
   std::atomic<int64_t> reserved_frames_ = 0;  // For faults: prefetches leave them vacant.
 

@@ -109,6 +109,7 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   bool is_unreachable(PageNo page) const override { return unreachable_.contains(page); }
   bool is_in_pool(PageNo page) const override { return slow.contains(page); }
   bool is_out_of_space() const override { return false; }
+  bool is_overloaded() const override { return overloaded; }
 
   void record_as_memory() override { vm.set_is_memory(true); }
   void note_resident(PageNo page, Need) override {
@@ -124,7 +125,7 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
 
   MemoryBackend backend() {
     return {*this, *this,   *this,      *this,
-            *this, budget_, *placement, {swap_out_latency_, prefetches, guest_wait_}};
+            *this, budget_, *placement, {swap_out_latency_, prefetches, guest_wait_, stall}};
   }
 
   pb::VmSpec vm;
@@ -135,9 +136,11 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   std::set<PageNo> lost;
   std::set<PageNo> slow;  // Unreachable, which shows only once a swap-out is waiting.
   bool drops_swap_cache_copies = false;
+  bool overloaded = false;
   uint64_t written = 0;
   uint64_t direct_reads = 0;
   PrefetchCounts prefetches;
+  StallMeter stall;
   std::function<void(std::span<const PageCopy>)> on_direct_read;  // Set it before a guest attaches.
   Gate reads;
   Gate writes;

@@ -14,7 +14,7 @@ Fetcher::Fetcher(Loop& loop, GuestMemory& memory, const MemoryBackend& backend,
       memory_(memory),
       space_(backend.space),
       backpressure_(backend.backpressure),
-      guest_wait_(backend.metrics.guest_wait),
+      metrics_(backend.metrics),
       fingerprinter_(fingerprinter),
       frames_(frames),
       on_installed_(std::move(on_installed)),
@@ -31,7 +31,7 @@ void Fetcher::fetch(PageNo page, Need need, Time wanted_since) {
   }
   if (load.need != Need::prefetch) return;
   load.need = need;
-  load.counted_until = wanted_since;
+  load.counted_until = load.frame_awaited_since = wanted_since;
   load_began_.notify();
   if (!load.started) return start(page, load);
   if (std::erase(prefetched_, page) > 0) demanded_.push_back(page);
@@ -62,6 +62,7 @@ Task<> Fetcher::read(PageNo page, Need need) {
   if (memory_.is_saved(page)) read = (co_await space_.swap_in(page, need)).value_or(SwappedIn());
   Load& load = loads_.at(page);
   load.read = std::move(read);
+  load.frame_awaited_since = loop_.now();
   if (load.need == Need::prefetch) {
     prefetched_.push_back(page);
     co_await loop_.yield();  // Many reads end together, and a fault should not wait for them all.
@@ -125,7 +126,10 @@ void Fetcher::drop(PageNo page) {
 void Fetcher::count_wait(Load& load) {
   if (load.need == Need::prefetch) return;
   const Time now = loop_.now();
-  guest_wait_ += now - std::exchange(load.counted_until, now);
+  metrics_.guest_wait += now - std::exchange(load.counted_until, now);
+  if (!load.read) return;
+  metrics_.stall.add(backpressure_.is_overloaded() ? pb::FREE_SPACE : pb::HOST_SPEED,
+                     now - std::exchange(load.frame_awaited_since, now), now);
 }
 
 // A guest that is stuck must show as stalled while it waits, and not only afterwards.

@@ -31,7 +31,8 @@ class Fetcher {
  private:
   struct Load {
     Need need;
-    Time counted_until;  // The guest's wait for it has been counted up to here.
+    Time counted_until;        // The guest's wait for it has been counted up to here.
+    Time frame_awaited_since;  // Likewise, once it has been read.
     bool started = false;
     std::optional<SwappedIn> read;  // A lost page has no version.
   };
@@ -49,7 +50,7 @@ class Fetcher {
   GuestMemory& memory_;
   SwapSpace& space_;
   const Backpressure& backpressure_;
-  Duration& guest_wait_;
+  const FrontEndMetrics metrics_;
   const Fingerprinter& fingerprinter_;
   Frames& frames_;
   std::function<void(PageNo)> on_installed_;

@@ -191,6 +191,7 @@ class Pager::Parts {
   }
 
   void check_headroom() {
+    direct_.set_overloaded(backend_.backpressure.is_overloaded());
     evictor_.set_frames_awaited(direct_.queued_prefetches() + fetcher_.frames_wanted() +
                                 (limit_keeper_ ? limit_keeper_->owed() : 0));
     direct_.set_low_watermark(evictor_.low_watermark());

@@ -175,6 +175,21 @@ TEST_F(PagerTest, ALatePrefetchDoesNotUndoAFree) {
   EXPECT_EQ(uint64_t{word(freed)}, 0);
 }
 
+TEST_F(PagerTest, NoStoredPageIsPrefetchedWhileTheShardIsOverloaded) {
+  use_policy("heat");
+  in_daemon([&] { space_.overloaded = true; });
+  attach();
+  fill({0, kPages}, 100);
+  const auto prefetched_after_scan = [&] {
+    for (PageNo page = 0; page < kPages; ++page) EXPECT_EQ(uint64_t{word(page)}, 100 + page);
+    return in_daemon([&] { return std::exchange(space_.prefetches.fetched, 0); });
+  };
+  prefetched_after_scan();  // This one also counts the first touches.
+  EXPECT_EQ(prefetched_after_scan(), 0);
+  in_daemon([&] { space_.overloaded = false; });
+  EXPECT_GT(prefetched_after_scan(), 0);
+}
+
 // Advice or a NUMA policy for a part of the memory splits its mapping, and one call of the kernel's
 // can fill pages in only one mapping.
 TEST_F(PagerTest, ARunOfPagesIsInstalledAcrossMappings) {

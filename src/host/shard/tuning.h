@@ -56,6 +56,8 @@ constexpr Duration kMaxPauseAfterVainSearch = 1s;
 // long after a refusal. A blocked guest makes the cluster unhealthy, so both are short.
 constexpr Duration kBlockedAfter = 1s;
 constexpr Duration kRefusalShowsFor = 5s;
+// A read that takes this long, twice the target for the pool's slowest, shows a slow tier.
+constexpr Duration kSlowReadTime = 2ms;
 // A large free works in slices: it clears so many pages or skips so many unused ones, and yields
 // after so many slices. Larger values make it faster, and other VMs' faults wait longer.
 constexpr uint32_t kFreeSlicePages = 512;

@@ -24,7 +24,7 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
 }
 
 VmBackends Vm::backends(Policy& policy, MemoryBudget& budget) {
-  const FrontEndMetrics metrics{stats_.swap_out_latency, stats_.prefetches, waited_};
+  const FrontEndMetrics metrics{stats_.swap_out_latency, stats_.prefetches, waited_, stall_};
   return {.disk = {*this, *this, policy, metrics},
           .memory = {*this, *this, *this, *this, *this, budget, policy, metrics}};
 }
@@ -71,12 +71,24 @@ void Vm::note_swap_in(PageNo page, Need need, Tier from, Duration took) {
   reads.demand_latency.record(took);
   dram_.note_swap_in(from, location_of(page).in_pool() ? Tier::pool : Tier::local, took);
   index_writer_.note_read();
+  note_wait_for_read(from, took);
+}
+
+// A swap disk's prompt reads may be read-ahead or a copy of the disk, for which no guest waits.
+void Vm::note_wait_for_read(Tier from, Duration took) {
+  if (took >= tuning::kSlowReadTime) {
+    stall_.add(from == Tier::pool ? pb::POOL_SPEED : pb::HOST_SPEED, took, loop_.now());
+  } else if (spec().is_memory()) {
+    stall_.add(from == Tier::pool ? pb::LOCAL_NVM : pb::MEMORY, took, loop_.now());
+  }
 }
 
 Task<Result<>> Vm::swap_out(PageNo page, PackedPage contents, Time deadline) {
   if (contents.is_zero()) co_return co_await free({page, 1}, deadline);
   const SealedPage sealed = seal(page, std::move(contents), loop_.random());
+  const Time start = loop_.now();
   const Result<size_t> stored = co_await swap_out({&sealed, 1}, deadline);
+  if (is_overloaded()) stall_.add(pb::FREE_SPACE, loop_.now() - start, loop_.now());
   if (!stored) co_return fail(stored);
   co_return {};
 }
@@ -173,7 +185,7 @@ pb::Shortage Vm::shortage() const {
 
 void Vm::prefetch(PageNo page) {
   const PageEntry entry = state_.table.get(page);
-  if (!entry.location.is_stored() || dram_.find(entry.version)) return;
+  if (is_overloaded() || !entry.location.is_stored() || dram_.find(entry.version)) return;
   if (prefetches_.size() < tuning::kMaxPrefetchesPerVm) prefetches_.spawn(fetch_into_dram(page));
 }
 
@@ -274,6 +286,7 @@ pb::VmStatus Vm::status() const {
   status.set_swap_ins(swap_ins_);
   status.set_swap_outs(swap_outs_);
   status.set_shortage(shortage());
+  status.set_stall_cause(stall_.verdict(loop_.now()));
   status.set_wait_ns(waited_.count());
   status.set_recent_wait_ns(recent_wait_ns_.recent());
   return status;

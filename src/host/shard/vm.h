@@ -43,6 +43,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   bool is_unreachable(PageNo page) const override;
   bool is_readable(PageNo page) const override;
   bool is_out_of_space() const override { return writer_.has_waiting_writers(); }
+  bool is_overloaded() const override { return writer_.is_overloaded(); }
 
   void record_as_memory() override;
   void note_resident(PageNo page, Need need) override;
@@ -66,6 +67,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void note_swap_out(PageNo page, const PackedPage& contents, Change change);
   Task<> fetch_into_dram(PageNo page);
   Task<> drop_unwanted_copies();
+  void note_wait_for_read(Tier from, Duration took);
   void note_refusal(const Error& error);
   pb::Shortage shortage() const;
 
@@ -91,6 +93,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   uint64_t swap_ins_ = 0;
   uint64_t swap_outs_ = 0;
   Duration waited_{};
+  StallMeter stall_;
   WindowedCounter recent_wait_ns_{loop_, kStallWindow, [this] { return waited_.count(); }};
   Scope prefetches_;
   Scope drops_;

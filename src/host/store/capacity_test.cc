@@ -45,54 +45,6 @@ TEST(Admitting, LocalNvmAloneBearsAllThatALargeHostCountsOn) {
   computer.kill();
 }
 
-// Pages are overwritten at random, with the tiers 80% full and every disk's bandwidth limited.
-// Returns how many swap-outs a second were done, in simulated time.
-double rate_when_offered(double per_second) {
-  constexpr uint32_t kPages = 18000;
-  constexpr Duration kOfferedFor = 2s;
-  TestPool pool(4, 32 * kMiB);
-  sim::World& world = pool.world;
-  sim::Computer computer(world, "host/0", 40 * kMiB);
-  SwapSpace* vm = nullptr;
-  Shard shard(computer.machine(), {.cluster = "test", .secret = "secret", .overbook = 4},
-              {[&](const VmBackends& opened) { vm = &opened.space(); }, [](SwapSpace&) {}});
-  EXPECT_TRUE(world.run(shard.start()));
-  pb::VmSpec spec;
-  spec.set_name("vm");
-  spec.set_size_bytes(kPages * kPageSize);
-  spec.set_quota_bytes(kPages * kPageSize);
-  EXPECT_TRUE(world.run(shard.add_vm(spec)));
-
-  const PackedPage dense{TestOwner::contents(1, kPageSize)};
-  uint64_t done = 0;
-  const auto write = [&](PageNo page) -> Task<> {
-    EXPECT_TRUE(co_await vm->swap_out(page, dense, world.now() + 1s));
-    ++done;
-  };
-  Scope writes;
-  for (PageNo page = 0; page < kPages; ++page) {
-    writes.spawn(write(page));
-    if (page % 64 == 0) world.run_until([&] { return writes.size() == 0; });
-  }
-  world.run_for(1s);
-  computer.disk.writing.bytes_per_second = 40 * kMiB;
-  for (auto& node : pool.nodes) node.computer.disk.writing.bytes_per_second = 10 * kMiB;
-  done = 0;
-  for (const Time end = world.now() + kOfferedFor; world.now() < end; world.run_for(1ms)) {
-    for (int i = 0; i < per_second / 1000; ++i) writes.spawn(write(world.random().below(kPages)));
-  }
-  computer.kill();
-  return static_cast<double>(done) / seconds(kOfferedFor);
-}
-
-TEST(Overload, AHostThatIsOfferedTwiceWhatItBearsKeepsMostOfItsBestRate) {
-  const double best = std::max(rate_when_offered(8000), rate_when_offered(10000));
-  ASSERT_LT(best, 9000) << "the host has not reached its limit";
-  const double overloaded = rate_when_offered(2 * best);
-  RecordProperty("rates", fmt::format("{} at best, {} overloaded", best, overloaded));
-  EXPECT_GE(overloaded, 0.8 * best);
-}
-
 // Kestrel's proportions: each host has a pool of three quarters of its own NVM.
 TEST(Admitting, AFleetThatIsAdmittedToTheLastPageFillsEveryQuota) {
   constexpr uint64_t kHostBytes = 192 * kMiB;

@@ -61,6 +61,8 @@ class LocalLog {
   // Returns false once the write timeout has expired. Otherwise there may be room now.
   Task<bool> wait_for_room(VmId vm, Deadline timeout);
   bool has_waiting_writers() const { return !writers_.empty(); }
+  // Whether room comes more slowly than swap-outs do. Optional work then stops.
+  bool is_overloaded() const { return writers_.is_standing(); }
   Duration longest_wait(VmId vm) const { return writers_.longest_wait(vm); }
   // The write timeout runs only while this does. The movers report their successes and failures.
   NoProgressTimer& no_progress_timer() { return no_progress_timer_; }

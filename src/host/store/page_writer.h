@@ -48,6 +48,7 @@ class PageWriter {
   Task<uint64_t> take_back(std::span<const MovedRecord> records);
 
   bool has_waiting_writers() const { return local_.has_waiting_writers(); }
+  bool is_overloaded() const { return local_.is_overloaded(); }
   Duration longest_wait_for_room(VmId vm) const { return local_.longest_wait(vm); }
   // Otherwise a change to a page that is in the pool would have to wait.
   bool can_change_pool_pages() const { return catalog_.is_reachable(); }

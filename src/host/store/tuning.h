@@ -30,6 +30,11 @@ constexpr double kMinGapDivisor = 4;
 // sample gives a better estimate, and costs 16 bytes of memory a page.
 constexpr size_t kExtentSamplePages = 24;
 
+// A shard is overloaded once swap-outs have been waiting for room for the first time, with no break
+// as long as the second. Room comes in batches, so the queue empties briefly even then.
+constexpr Duration kOverloadedAfter = 200ms;
+constexpr Duration kOverloadEndsAfter = 50ms;
+
 // ---- Changes in the background ----
 
 // Dropping a swap-cache copy and taking a page back from the pool are optional, so they soon give

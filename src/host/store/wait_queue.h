@@ -13,6 +13,7 @@
 
 #include "base/deferred.h"
 #include "base/ids.h"
+#include "host/store/tuning.h"
 #include "io/signal.h"
 #include "io/yield_budget.h"
 
@@ -31,10 +32,12 @@ class WaitQueue {
   // same `arrived`.
   Task<> wait(VmId vm, Time arrived, Time deadline) {
     const Promise<> turn;
+    if (!has_had_waiters_lately()) busy_since_ = loop_.now();
     const auto entry = waiters_.emplace(std::pair(vm, arrived), turn);
     const TimerId timer = loop_.at(deadline, [turn] { turn.set(); });
     const Deferred leave([&] {
       waiters_.erase(entry);
+      last_left_ = loop_.now();
       loop_.cancel(timer);
     });
     check_room();
@@ -52,8 +55,16 @@ class WaitQueue {
     return waits ? loop_.now() - oldest->first.second : 0s;
   }
   bool empty() const { return waiters_.empty(); }
+  // Whether writes have been waiting for longer than a burst explains.
+  bool is_standing() const {
+    const Time end = empty() ? last_left_ : loop_.now();
+    return has_had_waiters_lately() && end - busy_since_ >= tuning::kOverloadedAfter;
+  }
 
  private:
+  bool has_had_waiters_lately() const {
+    return !empty() || last_left_ > loop_.now() - tuning::kOverloadEndsAfter;
+  }
   bool can_resume() const { return !waiters_.empty() && has_room_(); }
 
   Task<> resume_loop() {
@@ -81,6 +92,8 @@ class WaitQueue {
   Loop& loop_;
   std::function<bool()> has_room_;
   std::multimap<std::pair<VmId, Time>, Promise<>> waiters_;
+  Time busy_since_;
+  Time last_left_ = Time::min();
   uint64_t turns_ = 0;
   std::map<VmId, uint64_t> last_turns_;  // Since the queue was last empty.
   Signal changed_;

@@ -7,6 +7,7 @@
 #include "host/swap/memory_budget.h"
 #include "host/swap/page_copy.h"
 #include "host/swap/sealed_page.h"
+#include "host/swap/stall_meter.h"
 #include "host/swap/swap_space.h"
 
 namespace tierswap {
@@ -83,6 +84,8 @@ class Backpressure {
   virtual bool is_unreachable(PageNo page) const = 0;
   // Whether swap-outs, of any VM of the shard, are waiting for free space.
   virtual bool is_out_of_space() const = 0;
+  // Whether they have been waiting for so long that optional work must stop.
+  virtual bool is_overloaded() const = 0;
 };
 
 // The measurements that only a front end can take.
@@ -91,6 +94,7 @@ struct FrontEndMetrics {
       swap_out_latency;  // From a write's arrival, or a victim's choice, until it is durable.
   PrefetchCounts& prefetches;
   Duration& guest_wait;  // The total time that the guest has waited for swap-ins.
+  StallMeter& stall;     // For the waits for a frame. The shard adds the other waits itself.
 };
 
 // For the NBD export.

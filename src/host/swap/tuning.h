@@ -10,4 +10,16 @@ constexpr Duration kBalancingInterval = 100ms;
 // After a restart, guests attach again within this time of each other, unless they are stopped.
 constexpr Duration kLenderReturnTimeout = 5s;
 
+// A guest is stalled while its waits exceed both of these shares, each averaged over the time
+// beside it. The first is Kestrel's bound for the 99th-percentile VM, which a sound fleet has
+// guests beyond. So the second is higher, and its short time lets the verdict end within 5 s.
+constexpr double kSustainedStallShare = 0.05;
+constexpr Duration kSustainedStallTime = 30s;
+constexpr double kRecentStallShare = 0.1;
+constexpr Duration kRecentStallTime = 2s;
+// A longer wait shows as a blocked guest while it lasts, and must not linger as a stall.
+constexpr Duration kMaxCountedWait = 1s;
+// The averages fade in steps of at least this length, so that most faults pay nothing for it.
+constexpr Duration kStallMeterStep = 10ms;
+
 }  // namespace tierswap::tuning

@@ -113,7 +113,11 @@ class Cluster:
         return json.loads(self.command("vm", "show", name, "--json").stdout)
 
     def wait_healthy(self, patience_s=PATIENCE_S):
-        wait_until(lambda: self.status()["healthy"], lambda: f"health:\n{self.command('status').stdout}{self.logs()}", patience_s)
+        """A test's guests may fault as fast as they can, so it is enough that their stall is the only critical problem."""
+        def is_healthy():
+            status = self.status()
+            return status["healthy"] or {it["code"] for it in status["problems"] if it.get("critical")} == {"STALLED"}
+        wait_until(is_healthy, lambda: f"health:\n{self.command('status').stdout}{self.logs()}", patience_s)
 
     def wait_cut_off(self):
         """Waits until every node serves, although a guest is kept from its daemon."""

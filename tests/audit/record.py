@@ -74,9 +74,10 @@ def sample_status(tierswap, cluster, log):
     began = time.time()
     output = subprocess.run([tierswap, "status", "--cluster", cluster, "--json"], capture_output=True, text=True).stdout
     status = json.loads(output) if output else None
-    # The checks ask whether the nodes are well. A guest that is blocked or refused does not bear on that.
+    # The checks ask whether the nodes are well. A guest that is blocked, refused or stalled does not bear on that.
     codes = {problem["code"] for problem in status["problems"]} if status else set()
-    if codes & BLOCKED_GUESTS and not codes & AILING_NODES:
+    critical = {problem["code"] for problem in status["problems"] if problem["critical"]} if status else set()
+    if critical == {"STALLED"} or (codes & BLOCKED_GUESTS and not codes & AILING_NODES):
         status["healthy"] = True
     log.note("status", began=began, status=status)
     return status

@@ -100,10 +100,19 @@ TEST(DamagedDisk, AnOverwriteThatAKillCutsShortOverAnUnreadableSectorCostsNothin
   }
 }
 
-// Runs `load` until a commit has moved one of the pages to local NVM. Then the power fails and the
-// page's new record is unreadable, which is also what a torn write to a bad sector leaves.
-void expect_a_failed_move_to_be_undone(Script& script, const std::vector<PageNo>& pages,
-                                       Task<> load) {
+struct Move {
+  PageNo page = 0;
+  PageLocation from;
+  PageLocation to;
+};
+
+uint64_t middle_of(PageLocation record) {
+  const Extents extents(kMiB, host_extent_bytes(kMiB));
+  return extents.offset_of(record.extent()) + record.offset() + record.length() / 2;
+}
+
+// Runs `load` until a commit has moved one of the pages to local NVM. Then the power fails.
+Move lose_power_after_a_move(Script& script, const std::vector<PageNo>& pages, Task<> load) {
   const auto location_of = [&](PageNo page) {
     return script.host.shard().location_of(script.vm().model.id(), page);
   };
@@ -122,32 +131,35 @@ void expect_a_failed_move_to_be_undone(Script& script, const std::vector<PageNo>
     Scope loading;
     loading.spawn(std::move(load));
     while (std::ranges::none_of(pages, has_moved)) {
-      ASSERT_LT(script.world.now(), deadline);
+      ensure(script.world.now() < deadline, "the load moves a page");
       script.world.run_for(100us);
     }
   }
   const PageNo page = *std::ranges::find_if(pages, has_moved);
-  const PageLocation bad = location_of(page);
+  const Move move{page, before[page], location_of(page)};
   Image synced = disk.durable();
   script.host.lose_power();
   disk.restore(std::move(synced));  // Nothing of a commit that was under way survives.
-  const Extents extents(kMiB, host_extent_bytes(kMiB));
-  disk.make_unreadable(extents.offset_of(bad.extent()) + bad.offset() + bad.length() / 2);
+  return move;
+}
+
+// The page's new record is unreadable, which is also what a torn write to a bad sector leaves.
+void expect_a_failed_move_to_be_undone(Script& script, Move move) {
+  script.host.computer().disk.make_unreadable(middle_of(move.to));
   script.host.start();
   ASSERT_TRUE(script.host_comes_back());
-  EXPECT_NE(location_of(page), bad);
+  EXPECT_NE(script.host.shard().location_of(script.vm().model.id(), move.page), move.to);
   script.host.lose_power();  // The page's return is durable.
   script.heal_and_read();
 }
 
-TEST(DamagedDisk, APageThatTheLastCommitMovedToABadSectorKeepsItsFormerRecord) {
-  Script script;
+Move lose_power_after_an_evacuation(Script& script) {
   // Half-sized pages with gaps between them, which whole pages do not fit. So some have to move.
   const std::vector<PageNo> stored = script.pages_where(&PageLocation::is_stored);
-  for (const PageNo page : stored) ASSERT_TRUE(script.free(page));
+  for (const PageNo page : stored) EXPECT_TRUE(script.free(page));
   for (const PageNo page : stored) {
     const ContentId half = draw_content_of_size(script.world.random(), kPageSize / 2);
-    ASSERT_TRUE(
+    EXPECT_TRUE(
         script.world.run(script.vm().space()->swap_out(page, pack(contents_of(half)), kNever)));
   }
   std::vector<PageNo> kept;
@@ -157,14 +169,36 @@ TEST(DamagedDisk, APageThatTheLastCommitMovedToABadSectorKeepsItsFormerRecord) {
     if (is_local && page % 2 == 0) {
       kept.push_back(page);
     } else {
-      ASSERT_TRUE(script.free(page));
+      EXPECT_TRUE(script.free(page));
       rewritten.push_back(page);
     }
   }
   const auto rewrite = [](Script& run, std::vector<PageNo> pages) -> Task<> {
     for (;;) co_await run.write(run.world.random().pick(pages));
   };
-  expect_a_failed_move_to_be_undone(script, kept, rewrite(script, rewritten));
+  return lose_power_after_a_move(script, kept, rewrite(script, rewritten));
+}
+
+TEST(DamagedDisk, APageThatTheLastCommitMovedToABadSectorKeepsItsFormerRecord) {
+  Script script;
+  expect_a_failed_move_to_be_undone(script, lose_power_after_an_evacuation(script));
+}
+
+// The start can read neither record, so it cannot know which of them is the good one.
+TEST(DamagedDisk, AMoveWhoseRecordsAreBothUnreadableAtTheStartKeepsTheGoodOne) {
+  for (const bool is_torn : {true, false}) {
+    Script script;
+    const Move move = lose_power_after_an_evacuation(script);
+    Disk& disk = script.host.computer().disk;
+    disk.flip_bit(middle_of(is_torn ? move.to : move.from));
+    for (const PageLocation record : {move.from, move.to})
+      disk.misread(middle_of(record), Disk::Misread::fails);
+    script.host.start();
+    ASSERT_TRUE(script.host_comes_back());
+    script.world.run_for(5s);
+    for (const PageLocation record : {move.from, move.to}) disk.read_right_again(middle_of(record));
+    script.heal_and_read();
+  }
 }
 
 TEST(DamagedDisk, APageThatTheLastCommitPromotedToABadSectorReturnsToThePool) {
@@ -174,7 +208,8 @@ TEST(DamagedDisk, APageThatTheLastCommitPromotedToABadSectorReturnsToThePool) {
   const auto read = [](Script& run, PageNo hot) -> Task<> {
     for (;;) co_await run.vm().space()->swap_in(hot, Need::read);
   };
-  expect_a_failed_move_to_be_undone(script, {page}, read(script, page));
+  expect_a_failed_move_to_be_undone(script,
+                                    lose_power_after_a_move(script, {page}, read(script, page)));
 }
 
 TEST(DamagedDisk, ACleanerThatCannotReadGivesNothingUp) {

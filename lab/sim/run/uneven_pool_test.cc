@@ -58,6 +58,31 @@ TEST(UnevenHosts, AHostThatHasRoomAgainLeavesThePoolToOneThatHasNone) {
   pool.read_everything();
 }
 
+// The idle host last heard from the new node while that was empty, and repair has filled it since.
+TEST(UnevenHosts, AnIdleHostGivesUpItsGarbageOnceRepairHasFilledAnEmptyNode) {
+  UnevenPool pool({.hosts = 2, .overbook = 4});
+  pool.add_vm(pool.first, 740);
+  pool.add_vm(pool.second, 300);
+  ASSERT_EQ(pool.write_from(pool.first, 0), 740);
+
+  pool.cluster.end_fault_free_period();
+  PoolServer& emptied = *pool.cluster.pool().back();
+  wipe(pool.cluster, emptied);
+  for (PoolServer* other : pool.cluster.pool())
+    pool.world.fabric.cut(other->computer().port, emptied.computer().port);
+  emptied.start();
+  pool.first.kill();
+  pool.first.start();
+  pool.world.run_for(1500ms);
+  pool.world.fabric.mend_all();
+  pool.heal();
+
+  Tenant& idle = pool.first.tenants.begin()->second;
+  for (PageNo page = 0; page < 740; page += 3)
+    ASSERT_TRUE(pool.world.run(idle.space()->free({page, 1}, kNever)));
+  EXPECT_EQ(pool.write_from(pool.second, 0), 300);
+}
+
 // Found by seed 204928 of commit a895e45.
 TEST(RoomOnOneNode, ANodeThatJoinsANearlyFullPoolIsUsedInTime) {
   UnevenPool pool({.hosts = 2, .pool_nvm_bytes = 1856 * kKiB, .overbook = 3});

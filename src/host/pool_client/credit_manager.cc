@@ -110,11 +110,14 @@ Task<> CreditManager::review_loop() {
   for (uint64_t review = 1;; ++review) {
     co_await loop_.sleep(loop_.jitter(tuning::kCreditReviewInterval));
     recent_upload_bytes_ /= 2;
+    // Repair may put this shard's segments on a node that had none of them when it was last asked.
+    const bool uses_pool = std::ranges::any_of(
+        links_.all(), [](const Link& link) { return link->credit.used_bytes() > 0; });
     for (const Link& link : links_.all()) {
       const bool spent =
           link->credit.granted_bytes() < link->credit.used_bytes() + advance_share() / 2;
-      const bool may_fill = link->credit.used_bytes() > 0 &&
-                            link->credit.room_bytes() < tuning::kPoolBytesThatCanFillUnseen;
+      const bool may_fill =
+          uses_pool && link->credit.room_bytes() < tuning::kPoolBytesThatCanFillUnseen;
       if (spent || may_fill || review % tuning::kCreditReviewsPerRenewal == 0 ||
           (falls_short(*link) && reservation_held() < 2 * reservation_bytes_)) {
         requested_[link->id()].connection = 0;

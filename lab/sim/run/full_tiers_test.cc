@@ -99,6 +99,23 @@ TEST(FullTiers, OverwritesThatWaitForRoomDoNotKeepCompactionFromMakingIt) {
   script.heal_and_read();
 }
 
+// A compaction borrows from the nodes' reserves, which a repair needs too. It repays them only if
+// its sources become empty, although their gaps are just the ones that a refill would choose.
+TEST(FullTiers, CompactionsBesideRefillsLeaveRoomToRepairALostDisk) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    Script script(seed, 1.55);
+    for (PoolServer* server : script.cluster.pool()) server->computer().disk.write_latency = 2ms;
+    script.vm().behavior.pause = 5ms;
+    script.vm().behavior.activity = Activity::work;
+    script.world.run_for(5s);
+    script.vm().behavior.activity = Activity::rest;
+    script.world.run_for(2s);
+    script.replace_disk(script.node(0));
+    script.world.run_for(10s);
+    EXPECT_EQ(health_problem(script.cluster), "") << seed;
+  }
+}
+
 TEST(FullTiers, ANewNodeIsFoundBeforeAFullPoolRefusesAWrite) {
   for (uint64_t seed = 0; seed < 24; ++seed) {
     Simulation sim(seed, {.dram_bytes = 0, .overbook = 4});

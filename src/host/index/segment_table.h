@@ -31,6 +31,7 @@ struct Segment {
   Time demoted_at = Time::min();
   uint32_t wasted_bytes = 0;       // In gaps that its last refill could not use.
   bool is_being_refilled = false;  // It is not retired meanwhile, even if it is empty.
+  bool is_being_emptied = false;   // By the compactor. It is not refilled meanwhile.
   Time refill_after = Time::min();
 };
 

@@ -1,11 +1,27 @@
 #include "host/mover/compactor.h"
 
+#include "base/deferred.h"
 #include "base/rare_path.h"
 #include "host/mover/tuning.h"
 #include "host/pool_client/summary.h"
 #include "io/gather.h"
 
 namespace tierswap {
+namespace {
+
+// The refiller prefers the same segments as the compactor. If it put pages into a source, that
+// would not be freed, and the compaction could not repay what it borrows from the nodes' reserves.
+[[nodiscard]] auto keep_from_refills(SegmentTable& segments, const std::vector<Serial>& names) {
+  const auto mark = [&segments, names](bool is_being_emptied) {
+    for (const Serial name : names) {
+      if (Segment* segment = segments.find(name)) segment->is_being_emptied = is_being_emptied;
+    }
+  };
+  mark(true);
+  return Deferred([mark] { mark(false); });
+}
+
+}  // namespace
 
 Compactor::Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolReader& reader,
                      CatalogPublisher& catalog, PageWriter& writer, BatchUploader& uploader,
@@ -67,6 +83,7 @@ Task<MoveBatch> Compactor::collect_all(std::vector<Serial> names) {
 }
 
 Task<bool> Compactor::take_back(std::vector<Serial> names) {
+  const auto kept = keep_from_refills(index_.segments(), names);
   const MoveBatch batch = co_await collect_all(std::move(names));
   co_await writer_.drop_copies(batch.copies);
   const uint64_t written = co_await writer_.take_back(batch.records);
@@ -77,6 +94,7 @@ Task<bool> Compactor::take_back(std::vector<Serial> names) {
 }
 
 Task<bool> Compactor::compact(std::vector<Serial> names) {
+  const auto kept = keep_from_refills(index_.segments(), names);
   MoveBatch batch = co_await collect_all(std::move(names));
   if (batch.records.empty()) co_return false;
   co_await writer_.drop_copies(batch.copies);

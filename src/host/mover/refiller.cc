@@ -97,7 +97,7 @@ bool Refiller::has_gaps() const {
 
 // An empty segment may be on its way to retirement.
 bool Refiller::is_worth_filling(const Segment& segment) const {
-  return segment.live_bytes > 0 && !segment.is_being_refilled &&
+  return segment.live_bytes > 0 && !segment.is_being_refilled && !segment.is_being_emptied &&
          loop_.now() >= segment.refill_after && gap_bytes(segment) >= kMaxRecordBytes &&
          pool_.room.writable_among(segment.holders) >= 2;
 }

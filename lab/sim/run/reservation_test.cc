@@ -15,14 +15,19 @@ struct Reservations : testing::Test {
     sim.heal();
   }
 
-  bool admits(Host& host, uint32_t pages) {
+  std::string order(Host& host, uint32_t pages) {
     pb::VmSpec spec;
     spec.set_name(fmt::format("vm{}", ++orders));
     spec.set_size_bytes(pages * kPageSize);
     spec.set_quota_bytes(pages * kPageSize);
     host.order_vm(spec, {});
+    return spec.name();
+  }
+
+  bool admits(Host& host, uint32_t pages) {
+    const std::string name = order(host, pages);
     sim.world.run_for(5s);
-    return host.tenants.contains(spec.name());
+    return host.tenants.contains(name);
   }
 
   // Gives the host a VM with as large a quota as it admits, up to `pages`.
@@ -64,6 +69,18 @@ TEST_F(Reservations, ARefusedVmLeavesThePoolToOthers) {
   ASSERT_TRUE(admits(first, 620));
   ASSERT_FALSE(admits(first, 1000));
   EXPECT_TRUE(admits(second, 190));
+}
+
+// The host gives up its silent connections, but TCP still delivers what it sent on them.
+TEST_F(Reservations, ARequestThatArrivesLateDoesNotUndoALaterOne) {
+  for (PoolServer* server : sim.cluster.pool())
+    sim.world.fabric.cut(first.computer().port, server->computer().port);
+  order(first, 1000);
+  sim.world.run_for(1700ms);
+  sim.world.fabric.mend_all();
+  sim.world.run_for(2s);
+  ASSERT_TRUE(first.tenants.empty());
+  EXPECT_TRUE(admits(second, 620));
 }
 
 TEST_F(Reservations, AnAbsentHostsRoomOutlastsEveryPoolDisk) {

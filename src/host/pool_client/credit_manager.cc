@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/size.h"
+#include "format/serial.h"
 #include "host/pool_client/tuning.h"
 #include "io/gather.h"
 
@@ -214,6 +215,7 @@ Task<Done> CreditManager::ask(Link link, uint64_t reservation_bytes) {
   const Requested asking{link->writes.connections(), reservation_bytes, advance_share()};
   requested_[link->id()].in_flight = true;
   pb::Request request;
+  *request.mutable_grant()->mutable_number() = encode(Serial{links_.epoch(), ++requests_made_});
   request.mutable_grant()->set_reservation_bytes(asking.reservation_bytes);
   request.mutable_grant()->set_advance_bytes(asking.advance_bytes);
   request.mutable_grant()->set_overbooked(overbooks_);

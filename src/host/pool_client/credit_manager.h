@@ -56,6 +56,7 @@ class CreditManager {
   uint64_t reservation_bytes_;
   bool overbooks_;
   uint64_t recent_upload_bytes_ = 0;  // Halves every second.
+  uint64_t requests_made_ = 0;
   std::map<PoolNodeId, Requested> requested_;
   Scope scope_;
 };

@@ -29,7 +29,8 @@ Grants::Grants(Journal& journal, const PoolState& state, SegmentStore& store)
 }
 
 Task<> Grants::request(OwnerId owner, pb::GrantRequest wanted) {
-  asked_.insert(owner);
+  if (decode(wanted.number()) < asked_[owner]) co_return;
+  asked_[owner] = decode(wanted.number());
   accounts_[owner].expected_use =
       store_.used_by(owner) + std::min(wanted.advance_bytes(), capacity());
   set_reservation(owner, {.bytes = wanted.reservation_bytes(), .overbooked = wanted.overbooked()});

@@ -42,7 +42,8 @@ class Grants {
  public:
   Grants(Journal& journal, const PoolState& state, SegmentStore& store);
 
-  // Gives as much of the reservation as it can, and returns once that is durable.
+  // Gives as much of the reservation as it can, and returns once that is durable. A request that a
+  // later one has overtaken changes nothing.
   Task<> request(OwnerId owner, pb::GrantRequest wanted);
 
   // After this node lost its grants: keeps a reservation for an owner that has yet to ask again.
@@ -108,7 +109,7 @@ class Grants {
   // What a compaction takes from the reserve is not counted: an owner could otherwise take over
   // others' reservations by compacting into them, one reserve after another.
   uint64_t shortfall_ = 0;
-  std::set<OwnerId> asked_;  // Since this process started.
+  std::map<OwnerId, Serial> asked_;  // The number of its latest request since this process started.
 };
 
 }  // namespace tierswap

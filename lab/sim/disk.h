@@ -55,6 +55,7 @@ class Disk final : public Nvm {
   enum class Misread : uint8_t { fails, wrong_bytes };
   void misread(uint64_t offset, Misread how);
   void read_right_again(uint64_t offset);
+  bool has_misread_sectors() const { return !misread_.empty(); }
 
   // Each access takes from its latency to twice that.
   Duration read_latency = 10us;

@@ -336,7 +336,9 @@ Task<> damage_many_blocks(Cluster& cluster) {
   node.may_refuse_disk = true;
   const uint64_t refusals = node.refusals;
   node.start();
-  for (const Time end = cluster.world.now() + 20s; node.refusals == refusals;) {
+  for (Time end = cluster.world.now() + 20s; node.refusals == refusals;) {
+    // While some reads fail, the node says to try again, and not yet that the disk is damaged.
+    if (node.computer().disk.has_misread_sectors()) end = cluster.world.now() + 20s;
     if (node.serving() || cluster.world.now() > end) break;
     // Damage can take all that a new host has written. What is left then is an empty disk.
     if (dynamic_cast<Host*>(&node) && node.computer().disk.is_all_zeros()) {

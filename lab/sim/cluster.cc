@@ -242,27 +242,33 @@ bool Cluster::may_take_back() {
 }
 
 // Quotas that are not overbooked are backed in full while every pool node serves. The one exception
-// is a node that is removed by force. It takes its share of each reservation with it, and by then a
-// host that overbooks may have filled the rest of a pool that was larger. Those pages cannot be
-// evicted, but their garbage and padding can, so only the pages count.
+// is a node that is retired or drained by force. It takes its share of each reservation with it,
+// and by then a host that overbooks may have filled the rest of a pool that was larger. Those pages
+// cannot be evicted, but their garbage and padding can, so only the pages count.
 bool Cluster::is_backed(const Host& host) {
   if (host.options().overbook > 1 || !std::ranges::all_of(pool(), &Node::serving)) return false;
-  if (std::ranges::none_of(pool_servers, &Node::retired_by_force)) return true;
+  const auto was_forced = [](const PoolServer& server) {
+    return server.retired_by_force() || server.drained_by_force;
+  };
+  return std::ranges::none_of(pool_servers, was_forced) || reservations_fit(pool().size());
+}
 
+bool Cluster::reservations_fit(uint64_t nodes) {
   uint64_t guaranteed = 0;
   uint64_t overbooked = 0;
   for (Host& other : hosts) {
     guaranteed += guarantee_of(other, plan);
     if (other.options().overbook > 1 && other.serving()) overbooked += other.max_bytes_in_pool();
   }
-  return overbooked == 0 || (overbooked + guaranteed) * 16 / 15 <= pool_room();
+  return overbooked == 0 || (overbooked + guaranteed) * 16 / 15 <= room_on(nodes);
 }
 
 // For one copy of everything, the nodes' reserves included.
-uint64_t Cluster::pool_room() {
-  const uint64_t nodes = std::ranges::count_if(pool(), &Node::serving);
+uint64_t Cluster::room_on(uint64_t nodes) const {
   return nodes * (plan.pool_nvm_bytes - kPoolJournalBytes) / 2;
 }
+
+uint64_t Cluster::pool_room() { return room_on(std::ranges::count_if(pool(), &Node::serving)); }
 
 // Tiers this small lose much to whole pages not filling an extent, and to the journals. On tiers of
 // a real size neither allowance matters. Another host may have all its pages in the pool. What it

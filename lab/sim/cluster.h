@@ -33,6 +33,9 @@ class Cluster {
   // may be gone, and a segment may be beyond repair.
   bool pool_may_have_lost_pages() const { return pool_may_have_lost_pages_; }
 
+  // Whether so many pool nodes hold what is guaranteed, beside the pages of hosts that overbook.
+  bool reservations_fit(uint64_t nodes);
+
   void log_statuses();
 
   // A fault-free period lasts from when the cluster is seen healthy until the next fault. During
@@ -62,6 +65,7 @@ class Cluster {
   bool may_refuse(Host& host);
   bool may_take_back();
   bool is_backed(const Host& host);
+  uint64_t room_on(uint64_t nodes) const;
   uint64_t pool_room();
   uint64_t room_for(Host& host);
 

@@ -108,6 +108,8 @@ Task<> replace_pool_node(Cluster& cluster) {
   cluster.drain_is_coming = true;
   add_pool_node(cluster);
   co_await random_pause(cluster);
+  // A host that overbooks may have spread into the larger pool by now.
+  leaver.drained_by_force = !cluster.reservations_fit(cluster.pool().size() - 1);
   co_await order_drain(cluster, leaver);
   cluster.drain_is_coming = false;
 }

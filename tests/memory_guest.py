@@ -109,6 +109,8 @@ class MemoryGuest:
             self._link = socket.socket(socket.AF_UNIX)
 
     def close(self):
+        if self._closing:
+            return
         self._closing = True
         while self._keeper.is_alive():
             try:

@@ -94,6 +94,46 @@ class SharingTest(unittest.TestCase):
         self.cluster.command("host", "set", "0", "--memory-cap", "0")
         self.wait_until(lambda: self.held() > 1200, "the guests to grow")
 
+    def test_a_command_that_lowers_the_budget_returns_once_the_host_is_within_it(self):
+        for pages in 1536, 1024, 512:
+            self.cluster.command("host", "set", "0", "--memory-cap", pages * PAGE)
+            self.assertLessEqual(self.held(), pages)
+            self.budget = pages
+        self.budget = 2 * ENTITLEMENT
+        self.cluster.command("host", "set", "0", "--memory-cap", "0")
+        self.wait_until(lambda: self.held() > 1400, "the guests to grow")
+        self.cluster.command("vm", "set", "idle", "--resident", "1MiB")
+        self.assertLessEqual(self.held(), ENTITLEMENT + 256)
+
+    def test_the_published_budget_holds_while_a_lender_exits_and_the_daemon_restarts(self):
+        def is_published(pages):
+            """The budget only falls here, so what is held after it has been read must be within it."""
+            host = self.host()
+            if host.get("serving"):
+                self.assertLessEqual(self.held() * PAGE, host["memory_budget_bytes"])
+            return host.get("memory_budget_bytes") == pages * PAGE
+
+        self.wait_until(lambda: self.busy.resident_pages() > 1.3 * ENTITLEMENT, "a loan")
+        self.cluster.kill("host/0")
+        self.cluster.restart("host/0")
+        self.wait_until(lambda: is_published(2 * ENTITLEMENT), "the budget to be published again")
+        self.guests = [self.busy]
+        self.idle.close()
+        self.wait_until(lambda: is_published(ENTITLEMENT), "the budget to fall")
+
+    def test_a_cap_is_not_in_force_while_a_guest_that_may_exceed_it_is_away(self):
+        self.idle.path = "/nonexistent"
+        self.cluster.kill("host/0")
+        self.cluster.restart("host/0")
+        self.wait_until(lambda: self.host().get("serving"), "the host to serve")
+        refusal = self.cluster.command("host", "set", "0", "--memory-cap", "2MiB", check=False)
+        self.assertNotEqual(refusal.returncode, 0)
+        self.assertIn("not in force yet", refusal.stderr)
+        self.assertEqual(self.host()["memory_budget_bytes"], 2 * ENTITLEMENT * PAGE)
+        self.idle.path = self.cluster.vm("idle")["memory_socket"]
+        self.cluster.command("host", "set", "0", "--memory-cap", "2MiB")
+        self.assertLessEqual(self.held(), 512)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -26,9 +26,9 @@ uint64_t BudgetAudit::held_pages() const {
 
 void BudgetAudit::check() {
   ceiling_pages_ = std::max(ceiling_pages_, budget_pages());
-  if (held_pages() > ceiling_pages_) {
-    violation("over the memory budget: {} holds {} pages of {}", host_.name(), held_pages(),
-              ceiling_pages_);
+  const uint64_t most = std::min(ceiling_pages_, host_.options().memory_budget_bytes / kPageSize);
+  if (held_pages() > most) {
+    violation("over the memory budget: {} holds {} pages of {}", host_.name(), held_pages(), most);
   }
 }
 

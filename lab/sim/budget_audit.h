@@ -1,9 +1,10 @@
 // Holds a simulated host to its memory budget, by counting the pages that its guests really hold.
 // The host owns it.
 //
-// A budget that has fallen takes time to reach. So the check is against a ceiling, which rises with
-// the budget at once, and falls to it as the daemon says that it has been repaid. The daemon's word
-// can only make the check stricter.
+// The host must be within the budget that its daemon last put in force, also while no daemon runs.
+// Lest the daemon name too large a budget, it must also be within a ceiling. That rises with the
+// entitlements and the cap at once, and falls to them as the daemon says that it has been repaid.
+// So the daemon's word can only make the check stricter.
 #pragma once
 
 #include "format/status.pb.h"

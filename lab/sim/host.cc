@@ -17,7 +17,15 @@ Host::Daemon::Daemon(Host& host, Machine machine)
       shard(machine, host.options_for_this_start(),
             {.on_open = [this, &host](const VmBackends& vm) { host.on_open(*this, vm); },
              .on_close = [this, &host](SwapSpace& space) { host.on_close(*this, space); },
-             .on_background_change = std::bind_front(&Host::on_background_change, &host)}) {}
+             .on_background_change = std::bind_front(&Host::on_background_change, &host),
+             .on_memory_budget =
+                 [&host, number = ++host.daemons_started_](uint64_t bytes) {
+                   if (number != host.daemons_started_)
+                     return;  // It is a former daemon, elsewhere.
+
+                   host.options_.memory_budget_bytes = bytes;
+                   host.budget_audit.check();
+                 }}) {}
 
 ShardOptions Host::options_for_this_start() const {
   ShardOptions options = options_;

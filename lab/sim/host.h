@@ -82,6 +82,7 @@ class Host final : public Node {
   std::set<VmId> removed_;
   std::vector<std::unique_ptr<Daemon>> duplicates_;
   std::unique_ptr<Daemon> daemon_;
+  uint32_t daemons_started_ = 0;
 };
 
 }  // namespace tierswap::sim

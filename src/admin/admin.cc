@@ -10,6 +10,7 @@
 #include "admin/host_client.h"
 #include "admin/status_poll.h"
 #include "admin/tuning.h"
+#include "base/size.h"
 #include "daemon/process.h"
 #include "io/gather.h"
 #include "registry/registry.h"
@@ -36,7 +37,8 @@ struct Admin::Parts {
   Task<Result<pb::Reply>> call_host(uint32_t host, pb::Request request);
   Task<Result<pb::PageMap>> map_of(pb::VmSpec vm);
   Task<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm removal);
-  Task<Result<>> set_vm(pb::VmLimits limits);
+  Task<Result<uint32_t>> set_vm(pb::VmLimits limits);
+  Task<Result<>> await_memory_budget(uint32_t host);
   Task<Result<>> drain(PoolNodeId node);
 };
 
@@ -145,18 +147,44 @@ Task<Result<pb::PageMap>> Admin::Parts::map_of(pb::VmSpec vm) {
   co_return reply.page_map();
 }
 
-Task<Result<>> Admin::Parts::set_vm(pb::VmLimits limits) {
+Task<Result<uint32_t>> Admin::Parts::set_vm(pb::VmLimits limits) {
   const Result<pb::VmSpec> vm = co_await find_vm(limits.name(), limits.id());
   if (!vm) co_return fail(vm);
   limits.set_id(vm->id());
   Result<HostClient> client = co_await api_of(vm->owner());
   if (!client) co_return fail(client);
   const Result<> set = co_await client->set_vm(std::move(limits));
-  if (!failed_with(set, Code::unreachable)) co_return set;
+  if (set) co_return vm->owner();
+  if (!failed_with(set, Code::unreachable)) co_return fail(set);
   co_return fail(Code::unreachable,
                  set.error().message +
                      ". The change may have taken effect, or may yet; repeat "
                      "`vm set`, with the old limits or the new, until it succeeds");
+}
+
+Task<Result<>> Admin::Parts::await_memory_budget(uint32_t host) {
+  uint64_t least_owed = UINT64_MAX;
+  std::string obstacle;
+  for (Time progressed = loop.now(); loop.now() < progressed + tuning::kAdminShrinkTimeout;
+       co_await loop.sleep(tuning::kAdminRetryDelay)) {
+    Result<HostClient> client = co_await api_of(host);
+    const Result<api::Json> now = client ? co_await client->host() : fail(client);
+    if (!now || !now->value("serving", false)) {
+      obstacle = now ? "it is not serving" : now.error().message;
+      continue;
+    }
+    const auto bytes = [&](const char* field) { return now->value(field, uint64_t{0}); };
+    const uint64_t owed = bytes("memory_owed_bytes");
+    if (owed == 0) co_return {};
+    if (owed < least_owed) progressed = loop.now();
+    least_owed = std::min(least_owed, owed);
+    obstacle = fmt::format("its budget is still {}, because guests have not given back {}",
+                           format_size(bytes("memory_budget_bytes")), format_size(owed));
+  }
+  co_return fail(Code::unreachable,
+                 fmt::format("{} has recorded the change, but it is not in force yet: {}. See "
+                             "`tierswap status`, and repeat the command to wait again",
+                             host_name(host), obstacle));
 }
 
 Task<Result<pb::VmRemoved>> Admin::Parts::remove_vm(pb::RemoveVm removal) {
@@ -240,7 +268,7 @@ Result<pb::VmRemoved> Admin::remove_vm(const pb::RemoveVm& request) {
   return parts_->loop.run(parts_->remove_vm(request));
 }
 
-Result<> Admin::set_vm(const pb::VmLimits& limits) {
+Result<uint32_t> Admin::set_vm(const pb::VmLimits& limits) {
   return parts_->loop.run(parts_->set_vm(limits));
 }
 
@@ -254,6 +282,10 @@ Result<api::Json> Admin::list_vms(uint32_t host) {
 Result<> Admin::set_host(uint32_t host, const api::Json& changes) {
   Result<HostClient> client = parts_->loop.run(parts_->api_of(host));
   return client ? parts_->loop.run(client->set_host(changes)) : fail(client);
+}
+
+Result<> Admin::await_memory_budget(uint32_t host) {
+  return parts_->loop.run(parts_->await_memory_budget(host));
 }
 
 Result<pb::HostStatus> Admin::status_of(uint32_t host) {

@@ -58,13 +58,15 @@ class Admin {
   std::vector<Result<pb::VmSockets>> add_vms(const std::vector<NewVm>& vms);
   // Without an id in the request, these two mean the VM that has the name when they begin.
   Result<pb::VmRemoved> remove_vm(const pb::RemoveVm& request);
-  Result<> set_vm(const pb::VmLimits& limits);
+  Result<uint32_t> set_vm(const pb::VmLimits& limits);  // Returns the number of its host.
   Result<pb::PageMap> map_of(const pb::VmSpec& vm);
   // Each host as its API shows it. One that does not answer has only a name and an `error`.
   api::Json list_hosts();
   Result<api::Json> list_vms(uint32_t host);
   // `changes` has fields of the API's PATCH /v1/host.
   Result<> set_host(uint32_t host, const api::Json& changes);
+  // Waits until no lower memory budget is pending on the host, for as long as its guests shrink.
+  Result<> await_memory_budget(uint32_t host);
   // Both need no etcd if admin.toml lists the host.
   Result<pb::HostStatus> status_of(uint32_t host);
   Result<> override_start(uint32_t host, pb::Remedy remedy);

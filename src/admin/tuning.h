@@ -20,6 +20,10 @@ constexpr Duration kAdminRetryDelay = 100ms;
 constexpr RetryPolicy kAdminConnectRetry{.delay = kAdminRetryDelay,
                                          .timeout = kAdminConnectTimeout};
 
+// A command that lowers a memory budget gives up once the host has not shrunk for this long. That
+// is longer than a swap-out waits for room before it is tried again.
+constexpr Duration kAdminShrinkTimeout = 15s;
+
 // How often a VM is looked up in etcd before giving up, since a busy etcd may miss one deadline.
 constexpr RetryPolicy kAdminLookupRetry{.max_attempts = 3};
 

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <fstream>
 #include <thread>
 
 #include "daemon/tuning.h"
@@ -33,6 +34,20 @@ Result<> write_file(const std::filesystem::path& file, ByteView contents) {
     return fail_errno("cannot write " + file.string());
   }
   return {};
+}
+
+uint64_t NumberFile::read() const {
+  uint64_t number = 0;
+  std::ifstream(path_) >> number;
+  return number;
+}
+
+// Every number takes the same room, so a single write replaces the last one.
+Result<> NumberFile::write(uint64_t number) const {
+  const std::string line = fmt::format("{:20}\n", number);
+  const Fd fd(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (fd && ::write(fd.get(), line.data(), line.size()) == std::ssize(line)) return {};
+  return fail_errno("cannot write " + path_.string());
 }
 
 Result<Fd> take_lock(const std::filesystem::path& file) {

@@ -15,6 +15,19 @@ Result<> make_private_folder(const std::filesystem::path& folder);
 // Replaces the file atomically, after syncing the new contents. Only its owner may read it.
 Result<> write_file(const std::filesystem::path& file, ByteView contents);
 
+// A number that must outlive the process, but not the machine. It is overwritten in place and never
+// synced, so an event loop can afford to change it.
+class NumberFile {
+ public:
+  explicit NumberFile(std::filesystem::path path) : path_(std::move(path)) {}
+
+  uint64_t read() const;  // Zero if there is none.
+  Result<> write(uint64_t number) const;
+
+ private:
+  std::filesystem::path path_;
+};
+
 // Locks the file, in a private folder that it makes if need be. The kernel releases the lock
 // only when the process has exited, so nothing ever takes over from a paused process. Waits a few
 // seconds for a holder that is exiting.

@@ -150,7 +150,7 @@ def changed_limit(rig):
     start_hammering(rig, host_nvm="4MiB")
     for pages in 64, 1024, 256, 32, 1536, 16:
         began = time.time()
-        rig.expect(rig.command("vm", "set", "wide", f"--resident={pages * PAGE}").returncode == 0, f"{pages} pages were refused")
+        rig.expect(rig.command("vm", "set", "wide", f"--resident={pages * PAGE}", "--no-wait").returncode == 0, f"{pages} pages were refused")
         rig.log.note("limit", vm="wide", pages=pages, began=began)
         during(rig.down("host/0"), 0, 1)
         rig.wait_for("the guest to shrink", lambda: rig.noted("wide", "frames")[-1]["most"] <= pages, patience_s=20)

@@ -79,7 +79,7 @@ def changed_caps(rig):
         rig.order("vm", "set", "day", f"--max={maximum * PAGE}")
         rig.log.note("limit", vm="day", pages=maximum, began=began)
         with rig.down("etcd/* pool/*" if cap == 600 else ""):
-            rig.order("host", "set", "0", f"--memory-cap={0 if cap == math.inf else cap * PAGE}")
+            rig.order("host", "set", "0", f"--memory-cap={0 if cap == math.inf else cap * PAGE}", "--no-wait")
         meter.cap = cap
         during(rig.down("host/0"), 0, 12)
         rig.find("host/0")[0].tenants["night"].cut_short()

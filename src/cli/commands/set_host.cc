@@ -11,12 +11,15 @@ struct Options {
   std::string cluster;
   uint32_t host = 0;
   uint64_t cap_bytes = 0;
+  bool no_wait = false;
 };
 
 Result<> set(const Options& options) {
   const auto admin = Admin::open_with_any_key(options.cluster);
   if (!admin) return fail(admin);
-  return (*admin)->set_host(options.host, {{"memory_cap_bytes", options.cap_bytes}});
+  const Result<> set = (*admin)->set_host(options.host, {{"memory_cap_bytes", options.cap_bytes}});
+  if (!set || options.cap_bytes == 0 || options.no_wait) return set;
+  return (*admin)->await_memory_budget(options.host);
 }
 
 }  // namespace
@@ -30,6 +33,7 @@ CLI::App& define_host_set(CLI::App& host) {
   add_size_option(command, "--memory-cap", options->cap_bytes,
                   "The most DRAM for its paged guests and its DRAM tier together. 0 lifts the cap")
       ->required();
+  command.add_flag("--no-wait", options->no_wait, "Return before the host has shrunk to the cap");
   on_run(command, [options] { return set(*options); });
   return command;
 }

@@ -22,6 +22,7 @@ struct Options {
   double weight = 0;
   uint64_t id = 0;
   bool force = false;
+  bool no_wait = false;
   bool json = false;
   bool qemu = false;
   bool libvirt = false;
@@ -65,7 +66,10 @@ Result<> set(Admin& admin, const Options& options) {
   }
   limits.set_name(options.vm.name);
   limits.set_id(options.id);
-  return admin.set_vm(limits);
+  const Result<uint32_t> host = admin.set_vm(limits);
+  if (!host) return fail(host);
+  return options.resident_bytes == 0 || options.no_wait ? Result<>()
+                                                        : admin.await_memory_budget(*host);
 }
 
 std::vector<PlacedVm> find_vms(Admin& admin) {
@@ -214,6 +218,8 @@ const Command kVm([](CLI::App& program) {
       .add_option("--weight", options->weight,
                   "What its stall counts for when guests compete for a loan; 1 is usual")
       ->check(CLI::PositiveNumber);
+  setting.add_flag("--no-wait", options->no_wait,
+                   "Return before the host has shrunk to a lower --resident");
   add_id_option(setting, options->id);
 
   CLI::App& removing =

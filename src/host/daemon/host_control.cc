@@ -4,7 +4,6 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "base/size.h"
 #include "daemon/files.h"
@@ -17,17 +16,13 @@ namespace {
 
 constexpr size_t kMaxNameLength = 64;
 
-std::filesystem::path memory_cap_file(const HostConfig& config) {
-  return config.runtime / "memory-cap";
+NumberFile memory_cap_file(const HostConfig& config) {
+  return NumberFile(config.runtime / "memory-cap");
 }
 
 }  // namespace
 
-uint64_t saved_memory_cap(const HostConfig& config) {
-  uint64_t bytes = 0;
-  std::ifstream(memory_cap_file(config)) >> bytes;
-  return bytes;
-}
+uint64_t saved_memory_cap(const HostConfig& config) { return memory_cap_file(config).read(); }
 
 // A name appears in a URI and in QEMU's options, so it may hold nothing that needs quoting.
 Result<> check_vm_name(const std::string& name) {
@@ -78,7 +73,7 @@ Task<Result<>> HostControl::set_draining(bool draining) {
 
 Result<> HostControl::set_memory_cap(uint64_t bytes) {
   if (bytes != 0 && bytes < kMiB) return fail(Code::invalid, "a memory cap must be at least 1MiB");
-  const Result<> saved = write_file(memory_cap_file(config_), std::to_string(bytes));
+  const Result<> saved = memory_cap_file(config_).write(bytes);
   if (saved) shard_.set_memory_cap(bytes);
   return saved;
 }

@@ -44,10 +44,10 @@ void add_vm(MetricSet& metrics, const pb::VmStatus& vm) {
 }
 
 void add_memory(MetricSet& metrics, const Labels& labels, const pb::MemoryBudgetStatus& memory) {
-  metrics.number("memory_budget_bytes", "The DRAM for paged guests and the DRAM tier.", labels,
-                 memory.budget_bytes());
+  metrics.number("memory_budget_bytes", "The most DRAM that paged guests and the DRAM tier hold.",
+                 labels, memory.budget_bytes());
   metrics.number("memory_held_bytes", "What they hold of it.", labels, memory.held_bytes());
-  metrics.number("memory_owed_bytes", "What they have yet to give back, since the budget fell.",
+  metrics.number("memory_owed_bytes", "What they must give back before a lower budget is in force.",
                  labels, memory.owed_bytes());
   metrics.number("memory_spare_bytes", "What they could do without, within the stall target.",
                  labels, memory.spare_bytes());

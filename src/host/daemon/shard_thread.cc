@@ -1,6 +1,7 @@
 #include "host/daemon/shard_thread.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "base/size.h"
 #include "daemon/real_machine.h"
@@ -23,7 +24,10 @@ size_t io_threads() { return allowed_cores() >= 2 ? 1 : 0; }
 }  // namespace
 
 ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, GuestGroup guests)
-    : control_(control), config_(config), sockets_(loop_, config, guests) {}
+    : control_(control),
+      config_(config),
+      sockets_(loop_, config, guests),
+      budget_file_(config.runtime / "memory-budget") {}
 
 // Nothing posted to the loop runs before the shard exists.
 void ShardThread::run(ShardOptions options) {
@@ -35,11 +39,16 @@ void ShardThread::run(ShardOptions options) {
   }
   loop_.set_workers(config_.threads);
   const OwnerId owner = options.owner;
-  shard_.emplace(
-      real->machine(), std::move(options),
-      Shard::Callbacks{
-          .on_open = [this](const VmBackends& vm) { sockets_.open(vm); },
-          .on_close = [this](SwapSpace& space) { sockets_.close(space.spec().name()); }});
+  options.memory_budget_bytes = budget_file_.read();
+  shard_.emplace(real->machine(), std::move(options),
+                 Shard::Callbacks{
+                     .on_open = [this](const VmBackends& vm) { sockets_.open(vm); },
+                     .on_close = [this](SwapSpace& space) { sockets_.close(space.spec().name()); },
+                     .on_memory_budget =
+                         [this](uint64_t bytes) {
+                           if (const Result<> saved = budget_file_.write(bytes); !saved)
+                             spdlog::warn(saved.error().message);
+                         }});
   jobs_.spawn(serve(owner));
   loop_.run();
 }

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "daemon/files.h"
 #include "host/daemon/vm_sockets.h"
 #include "host/shard/shard.h"
 
@@ -55,6 +56,7 @@ class ShardThread {
   // Used only by the shard's thread.
   LinuxLoop loop_;
   VmSockets sockets_;
+  NumberFile budget_file_;
   std::optional<Shard> shard_;
   Scope jobs_;
 

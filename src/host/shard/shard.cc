@@ -49,7 +49,8 @@ struct Shard::Parts {
   DiskCheck disk_check{machine, journal, host_name(options.owner), options.host_machine};
   IndexWriter index_writer{journal, index};
   SecretCheck secret_check{machine, options, index, index_writer};
-  MemoryBudget budget{machine.loop, options.sharing};
+  MemoryBudget budget{machine.loop, options.sharing, options.memory_budget_bytes,
+                      callbacks.on_memory_budget};
   // Stands for the guests of the last daemon, until their VMs are open.
   std::optional<MemoryBudget::Absentee> earlier_guests{std::in_place, budget};
   DramTier dram{machine.loop, budget, options.dram_bytes};

@@ -21,6 +21,8 @@ class Shard {
     std::function<void(const VmBackends&)> on_open;
     std::function<void(SwapSpace&)> on_close;
     std::function<void(VmId, PageNo, BackgroundChange)> on_background_change;  // Optional.
+    // Optional. It is told each memory budget that comes into force, for the next daemon's options.
+    std::function<void(uint64_t bytes)> on_memory_budget;
   };
 
   Shard(Machine machine, ShardOptions options, Callbacks callbacks);

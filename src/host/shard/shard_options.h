@@ -18,8 +18,9 @@ struct ShardOptions {
   Bytes secret;  // The host's; each VM's key is derived from it. It must outlive the disk.
   uint64_t dram_bytes = 0;
   Sharing sharing = Sharing::none;
-  uint64_t memory_cap_bytes = 0;  // At the start; see MemoryBudget::set_cap().
-  double stall_target = 0.01;     // The mean stall for which spare memory is estimated.
+  uint64_t memory_cap_bytes = 0;     // At the start; see MemoryBudget::set_cap().
+  uint64_t memory_budget_bytes = 0;  // What `on_memory_budget` was last told, by an earlier daemon.
+  double stall_target = 0.01;        // The mean stall for which spare memory is estimated.
   uint64_t index_memory = 0;  // The most that VMs may be charged. Zero: a default; see capacity.h.
   std::string policy = kDefaultPolicy;
   double overbook = 1;  // Quotas may add up to this many times the space that backs them.

@@ -29,8 +29,21 @@ MemoryBudget::Membership::~Membership() {
 // A new or larger entitlement brings memory with it, unless there is a cap.
 void MemoryBudget::Membership::update() {
   const int64_t before = std::exchange(entitlement_, described(*this).entitlement);
-  if (budget_.cap_ == 0) budget_.allowance_ += entitlement_ - before;
+  const int64_t brought = budget_.cap_ == 0 ? entitlement_ - before : 0;
+  budget_.allowance_ += brought;
+  // The budget in force includes what absentees hold, and total() does not.
+  if (budget_.absentees_ > 0 && brought > 0) budget_.put_in_force(budget_.in_force_ + brought);
   budget_.fit();
+}
+
+MemoryBudget::MemoryBudget(Loop& loop, Sharing sharing, uint64_t in_force_bytes,
+                           std::function<void(uint64_t)> save)
+    : loop_(loop),
+      sharing_(sharing),
+      in_force_(static_cast<int64_t>(in_force_bytes / kPageSize)),
+      save_(std::move(save)),
+      changed_(loop) {
+  tasks_.spawn(balancing_loop());
 }
 
 void MemoryBudget::set_cap(uint64_t pages) {
@@ -39,23 +52,22 @@ void MemoryBudget::set_cap(uint64_t pages) {
   changed_.notify();
 }
 
-pb::MemoryBudgetStatus MemoryBudget::status(double stall_target) const {
+pb::MemoryBudgetStatus MemoryBudget::status(double stall_target) {
+  update_in_force();
   int64_t entitled = 0;
-  int64_t granted = 0;
   int64_t held = 0;
   std::vector<MemoryShare> guests;
   for (const Membership* member : members_) {
     const MemoryShare share = described(*member);
     entitled += share.entitlement;
-    granted += share.limit;
     held += member->user_.held();
     if (member->user_.is_guest()) guests.push_back(share);
   }
-  const int64_t owed = std::max<int64_t>(granted - total(), 0);
+  const int64_t owed = std::max<int64_t>((absentees_ > 0 ? in_force_ : granted()) - total(), 0);
   pb::MemoryBudgetStatus status;
   status.set_entitled_bytes(entitled * kPageSize);
   status.set_cap_bytes(cap_ * kPageSize);
-  status.set_budget_bytes(total() * kPageSize);
+  status.set_budget_bytes(in_force_ * kPageSize);
   status.set_owed_bytes(owed * kPageSize);
   status.set_held_bytes(held * kPageSize);
   status.set_spare_bytes(std::max<int64_t>(estimate_spare(guests, stall_target) - owed, 0) *
@@ -87,6 +99,21 @@ int64_t MemoryBudget::total() const {
   return cap_ > 0 ? std::min(total, std::max(cap_, minimums)) : total;
 }
 
+int64_t MemoryBudget::granted() const {
+  int64_t granted = 0;
+  for (const Membership* member : members_) granted += member->user_.limit();
+  return granted;
+}
+
+void MemoryBudget::put_in_force(int64_t pages) {
+  if (std::exchange(in_force_, pages) != pages && save_) save_(pages * kPageSize);
+}
+
+void MemoryBudget::update_in_force() {
+  const int64_t wanted = total();
+  if (wanted > in_force_ || (absentees_ == 0 && granted() <= wanted)) put_in_force(wanted);
+}
+
 std::vector<MemoryShare*> MemoryBudget::describe_all() {
   if (absentees_ == 0) allowance_ = total();
   std::vector<MemoryShare*> shares;
@@ -106,11 +133,11 @@ void MemoryBudget::fit() {
 
 // If frames are short, they go first to the users that are below a minimum or a protected level.
 void MemoryBudget::move_limits() {
-  int64_t unused = total();
   for (const Membership* member : members_) {
     member->user_.move_limit_to(std::min(member->share_.target, member->user_.limit()));
-    unused -= member->user_.limit();
   }
+  update_in_force();
+  int64_t unused = total() - granted();
   for (const auto level :
        {&MemoryShare::minimum, &MemoryShare::protected_level, &MemoryShare::target}) {
     for (const Membership* member : members_) {

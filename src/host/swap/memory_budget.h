@@ -2,11 +2,13 @@
 // the operator's cap if that is less. It asks the balancer for targets, and carries them out. The
 // shard owns it, and only its loop may use it.
 //
-// A limit is raised only with frames that another user has really given up. So the users never take
-// more than the budget. If the budget falls, as when a guest that had lent memory exits, nobody
-// grows until the borrowers have shrunk.
+// Invariant: the users and the absentees never hold more than the budget in force. A limit is
+// raised only with frames that another user has really given up. A higher budget comes into force
+// before any of it is granted. A lower one, as when a lender exits, comes into force once the users
+// are within it, and nobody grows meanwhile.
 #pragma once
 
+#include <functional>
 #include <list>
 
 #include "format/status.pb.h"
@@ -72,18 +74,22 @@ class MemoryBudget {
     MemoryBudget& budget_;
   };
 
-  MemoryBudget(Loop& loop, Sharing sharing) : loop_(loop), sharing_(sharing), changed_(loop) {
-    tasks_.spawn(balancing_loop());
-  }
+  // Guests outlive the daemon, so the budget in force must too. `in_force_bytes` is the last one
+  // that an earlier daemon passed to `save`, which may be empty.
+  MemoryBudget(Loop& loop, Sharing sharing, uint64_t in_force_bytes = 0,
+               std::function<void(uint64_t bytes)> save = {});
 
   Sharing sharing() const { return sharing_; }
   // Zero lifts the cap. The users' minimums hold even if they add up to more.
   void set_cap(uint64_t pages);
-  pb::MemoryBudgetStatus status(double stall_target) const;
+  pb::MemoryBudgetStatus status(double stall_target);
 
  private:
   static MemoryShare described(const Membership& member);
-  int64_t total() const;
+  int64_t total() const;  // What the members are to hold between them.
+  int64_t granted() const;
+  void put_in_force(int64_t pages);
+  void update_in_force();
   std::vector<MemoryShare*> describe_all();
   void fit();
   void move_limits();
@@ -91,6 +97,8 @@ class MemoryBudget {
 
   Loop& loop_;
   Sharing sharing_;
+  int64_t in_force_;
+  std::function<void(uint64_t)> save_;
   int64_t cap_ = 0;
   std::list<Membership*> members_;
   uint32_t absentees_ = 0;

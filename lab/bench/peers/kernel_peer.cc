@@ -188,19 +188,24 @@ class KernelPeer final : public Service {
     return {};
   }
 
-  // The kernel charges a cgroup for its page tables and its part of zswap too, so both are added.
+  // The kernel charges a cgroup for its page tables, so those are added. Linux gets as much DRAM in
+  // all as tierswap: the DRAM tier's size is divided among the guests by what they swap, less any
+  // of zswap's pool that is outside their limits.
   uint64_t limit_of(const GuestSpec& guest) const {
     const auto swapped = [](const GuestSpec& any) {
-      return any.group->memory - any.group->resident;
+      return static_cast<double>(any.group->memory - any.group->resident);
     };
     const uint64_t limit = guest.group->resident + guest.group->memory / 512 + 64 * kKiB;
-    if (!zswap_ || v1_ || swapped(guest) == 0) return limit;
-    uint64_t by_host = 0;
+    if (swapped(guest) == 0) return limit;
+    double by_host = 0;
     for (const GuestSpec& other : context_.guests)
       by_host += other.host == guest.host ? swapped(other) : 0;
-    const double share = static_cast<double>(swapped(guest)) / static_cast<double>(by_host);
-    return limit +
-           static_cast<uint64_t>(share * static_cast<double>(context_.scenario.cluster.host_dram));
+    const auto& cluster = context_.scenario.cluster;
+    const double more = static_cast<double>(cluster.host_dram) -
+                        static_cast<double>(uncharged_zswap_bytes_) / cluster.hosts;
+    return static_cast<uint64_t>(
+        std::max(static_cast<double>(limit) + more * swapped(guest) / by_host,
+                 static_cast<double>(limit) / 2));
   }
 
   Result<> set_zswap() {
@@ -209,12 +214,13 @@ class KernelPeer final : public Service {
     return set && zswap_ && v1_ ? cap_zswap_as_a_whole() : set;
   }
 
-  // Version 1 has only this limit, in whole percent of RAM. It is rounded in zswap's favour.
+  // Version 1 has only this limit, in whole percent of RAM.
   Result<> cap_zswap_as_a_whole() {
     const uint64_t one_percent = sysconf(_SC_PHYS_PAGES) * kPageSize / 100;
     const auto& cluster = context_.scenario.cluster;
     const uint64_t percent = divide_up(cluster.hosts * cluster.host_dram, one_percent);
-    spdlog::info("zswap may use {}", format_size(percent * one_percent));
+    uncharged_zswap_bytes_ = percent * one_percent;
+    spdlog::info("zswap may use {}", format_size(uncharged_zswap_bytes_));
     return changes_.set(kZswap / "max_pool_percent", std::to_string(percent));
   }
 
@@ -233,6 +239,7 @@ class KernelPeer final : public Service {
   const std::optional<fs::path> v1_ = own_v1_cgroup();
   const fs::path top_ = v1_.value_or(kCgroups) / context_.directory.filename();
   Changes changes_;
+  uint64_t uncharged_zswap_bytes_ = 0;
   Time next_look_;
   std::map<fs::path, uint64_t> limits_;  // By cgroup, as is the next.
   std::map<fs::path, uint64_t> extra_bytes_;

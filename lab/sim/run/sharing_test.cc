@@ -108,6 +108,19 @@ TEST(Sharing, AGuestThatWakesUpHasItsEntitlementBackWithinTwoSeconds) {
   EXPECT_GT(sim.held(1), kEntitlement * 0.9);
 }
 
+TEST(Sharing, ALenderThatWakesUpGetsItsPagesBackWithoutFaultingOnEach) {
+  SharedHost sim(2);
+  sim.read(0, kPages, 1ms);
+  sim.read(1, 800, 200us);
+  sim.run_audited(3s);
+  sim.rest(1);
+  sim.run_audited(60s);
+  ASSERT_LT(sim.held(1), kEntitlement / 4);
+  sim.read(1, 800, 1ms);
+  sim.run_audited(400ms);  // Too short to touch half of them.
+  EXPECT_GT(sim.held(1), 750);
+}
+
 TEST(Sharing, NeitherAScannerNorAHostileGuestTakesAWorkingSet) {
   for (const Order order : {Order::sequential, Order::random}) {
     SharedHost sim(2);

@@ -4,10 +4,10 @@
 
 namespace tierswap {
 
-// A guest that is far from having to evict is spared the minor faults.
+// A guest that is far from having to evict, or is growing into a loan, is spared the minor faults.
 bool AccessTracker::is_due() const {
   return frames_.limit() < frames_.pages() && frames_.held() > frames_.limit() / 2 &&
-         frames_.resident_set().wants_scan();
+         !frames_.refaults().is_growing() && frames_.resident_set().wants_scan();
 }
 
 // Reading a page table takes a lock of the guest's, so it is left to a worker.
@@ -17,7 +17,9 @@ Task<> AccessTracker::scan_loop() {
     const PageRange pages = frames_.resident_set().next_scan();
     std::vector<bool> mapped;
     co_await workers_.offload([&] { mapped = memory_.mapped(pages); });
-    if (std::ranges::count(mapped, true) > 0) memory_.unmap(pages);
+    const auto mapped_pages = static_cast<uint32_t>(std::ranges::count(mapped, true));
+    if (mapped_pages > 0) memory_.unmap(pages);
+    frames_.refaults().on_scan(mapped_pages);
     frames_.resident_set().on_scanned(pages, mapped);
   }
 }

@@ -1,6 +1,7 @@
 #include "host/pager/limit_keeper.h"
 
 #include "host/pager/tuning.h"
+#include "host/swap/tuning.h"
 
 namespace tierswap {
 
@@ -73,25 +74,33 @@ void LimitKeeper::measure(MemoryShare& share, Duration elapsed) {
   const double prepaging =
       share.should_prepage ? tuning::kPrepagedPagesPerRefault * reading_.refaults_per_second : 0;
   const double growth = reading_.arrivals_per_second + prepaging;
-  share.unmet = static_cast<int64_t>(growth * seconds(tuning::kGrowthHorizon)) - frames_to_spare();
+  to_prepage_ = static_cast<int64_t>(prepaging * seconds(elapsed));
+  to_recall_ = std::min(to_recall_ / 2 + reading_.recalled_pages,
+                        deficit + std::max<int64_t>(frames_to_spare(), 0));
+  share.unmet = static_cast<int64_t>(growth * seconds(tuning::kGrowthHorizon)) + to_recall_ -
+                frames_to_spare();
   share.swaps = frames_.limit() < frames_.pages() && space_.used_pages() > 0;
   share.stall = reading_.stall;
   share.gain = reading_.gain;
   share.harm = reading_.harm;
   share.growth_stall = reading_.growth_stall;
-  prepage(prepaging, elapsed);
 }
 
 // It leaves the frames that faults will take before the next round, so it causes no eviction.
-void LimitKeeper::prepage(double pages_per_second, Duration elapsed) {
-  const auto in_a_round = [&](double rate) {
-    return static_cast<int64_t>(rate * seconds(elapsed));
-  };
-  const int64_t room = frames_to_spare() - in_a_round(reading_.arrivals_per_second) - owed() -
-                       loader_.queued_prefetches();
-  const int64_t count =
-      std::min({in_a_round(pages_per_second), room, tuning::kMaxPrepagedPagesPerRound});
-  if (count > 0) loader_.queue_prefetches(frames_.refaults().choose_for_prepaging(count));
+void LimitKeeper::prepage() {
+  if (to_prepage_ + to_recall_ == 0) return;
+  const int64_t queued = loader_.queued_prefetches();
+  if (queued > tuning::kMaxQueuedPrepagedPages / 2) return;  // Small searches cost more a page.
+  const auto for_faults =
+      static_cast<int64_t>(reading_.arrivals_per_second * seconds(tuning::kBalancingInterval));
+  const int64_t room =
+      std::min(frames_to_spare() - for_faults - owed(), tuning::kMaxQueuedPrepagedPages);
+  const int64_t count = std::min(to_prepage_ + to_recall_, room - queued);
+  if (count <= 0) return;
+  const int64_t recalled = std::min(count, to_recall_);
+  to_recall_ -= recalled;
+  to_prepage_ -= count - recalled;
+  loader_.queue_prefetches(frames_.refaults().choose_for_prepaging(count));
 }
 
 void LimitKeeper::move_limit_to(int64_t pages) {

@@ -3,7 +3,7 @@
 //
 // A maximum that an operator lowers binds at once. Frames that the budget wants back are only owed,
 // and are repaid as evictions vacate them, so that the guest's faults do not wait. Frames that the
-// budget grants are prepaged while the guest gains much from them.
+// budget grants are prepaged while the guest gains much from them, or has recalled its loan.
 #pragma once
 
 #include <functional>
@@ -23,7 +23,9 @@ class LimitKeeper final : MemoryBudget::User {
 
   void set_limits(ResidentLimits limits);
   uint32_t owed() const { return std::max<int64_t>(frames_.limit() - target_, 0); }
-  void repay();  // Call it after frames have been vacated.
+  // Call both after frames have been vacated or taken.
+  void repay();
+  void prepage();
   pb::GuestMemoryStatus status() const;
 
  private:
@@ -35,7 +37,6 @@ class LimitKeeper final : MemoryBudget::User {
   void move_limit_to(int64_t pages) override;
   void set_limit(uint32_t pages);
   int64_t frames_to_spare() const { return frames_.vacant() - evictor_.headroom(); }
-  void prepage(double pages_per_second, Duration elapsed);
 
   const SwapSpace& space_;
   const Sharing sharing_;
@@ -47,6 +48,9 @@ class LimitKeeper final : MemoryBudget::User {
   ResidentLimits limits_;
   RefaultMeter::Reading reading_;
   int64_t target_ = 0;
+  // Pages to fetch ahead of the guest's faults. Recalled ones remain wanted for a few rounds.
+  int64_t to_prepage_ = 0;
+  int64_t to_recall_ = 0;
   int64_t vacant_at_last_repayment_ = 0;
   std::optional<MemoryBudget::Membership> membership_;
 };

@@ -186,6 +186,7 @@ class Pager::Parts {
     if (!limit_keeper_) return;
     limit_keeper_->repay();
     fetcher_.on_frames_vacated();
+    limit_keeper_->prepage();
     check_headroom();
     direct_.resume_prefetching();
   }

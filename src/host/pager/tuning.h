@@ -143,8 +143,8 @@ constexpr Duration kPrefetchCost = 5us;
 constexpr Duration kGrowthHorizon = 300ms;
 // Tying the pace of prepaging to a guest's misses bounds the waste when a burst of them soon ends.
 constexpr double kPrepagedPagesPerRefault = 8;
-// The most pages that are prepaged for one guest in a round. Its prefetches need room in the queue.
-constexpr int64_t kMaxPrepagedPagesPerRound = kMaxQueuedPrefetchPages * 3 / 4;
+// Prepaging fills a guest's queue of prefetches only this far, so that the others have room.
+constexpr int64_t kMaxQueuedPrepagedPages = kMaxQueuedPrefetchPages * 3 / 4;
 // Unless an operator sets its minimum, a guest keeps one part in this many of its entitlement.
 constexpr uint32_t kEntitlementPerMinimum = 8;
 // A lender keeps some of its swap quota free, for the frames that it keeps vacant: one page for

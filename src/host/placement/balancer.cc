@@ -12,7 +12,7 @@ namespace {
 constexpr double kMaxHarm = 0.002;
 // A guest that works in bursts looks idle between them, and would pay for its loan in each. So once
 // it has paid this much too much, it is protected until its average harm is back within the bound.
-constexpr Duration kHarmAllowance = 20ms;
+constexpr Duration kHarmAllowance = 5ms;
 // A receiver must gain this many times what the lender loses, so that noise moves nothing.
 constexpr double kMinGainOverLoss = 2;
 // In one round, a guest lends at most one part in this many of its entitlement.

@@ -33,6 +33,16 @@ constexpr Duration kRefaultRateTime = 300ms;
 // The absent pages that cause only this much stall between them are not in the working set.
 constexpr double kNegligibleStall = 0.001;
 
+// What a guest waits to map a page again that a scan has unmapped. Its caches are often cold.
+constexpr Duration kMinorFaultCost = 8us;
+// A lender has woken up if its harm since the last reading exceeds this share of its time. One page
+// is then recalled for each so much of that harm, which is about 32 for each miss.
+constexpr double kWakingHarm = 0.02;
+constexpr Duration kHarmPerRecalledPage = 2500ns;
+
+// A guest that stays at its limit evicts again before this many pages have come in.
+constexpr uint64_t kMaxArrivalsBetweenEvictions = 512;
+
 // The search for each page to prepage passes over at most this many other pages.
 constexpr uint32_t kPrepagingSearchPages = 64;
 
@@ -57,6 +67,8 @@ void RefaultMeter::on_eviction(PageNo page) {
       epochs_[++epoch_ % kEpochs] = {};
     } while (epoch_ < kFirstEpoch);
   }
+  ++evictions_;
+  arrivals_since_eviction_ = 0;
   left_in_[page] = epoch_;
   ++epochs_[epoch_ % kEpochs].absent;
 }
@@ -72,6 +84,8 @@ RefaultMeter::Epoch* RefaultMeter::take(PageNo page) {
 }
 
 void RefaultMeter::on_arrival(PageNo page, Need need, Duration wait) {
+  if (arrivals_since_eviction_) ++*arrivals_since_eviction_;
+  unscanned_arrivals_ = std::min(unscanned_arrivals_ + 1, pages_);
   if (was_prepaged(page) && need == Need::prefetch) return;
   ++arrivals_;
   waited_ += wait;
@@ -79,6 +93,7 @@ void RefaultMeter::on_arrival(PageNo page, Need need, Duration wait) {
   Epoch* epoch = take(page);
   if (epoch == nullptr) return;
   if (need != Need::prefetch) ++refaults_;
+  ++epoch->misses;
   epoch->wait += static_cast<float>(seconds(wait));
   epoch->cost += static_cast<float>(seconds(std::min(wait, kMaxMissCost)));
 }
@@ -87,8 +102,19 @@ bool RefaultMeter::was_prepaged(PageNo page) const { return left_in_[page] == kP
 
 void RefaultMeter::on_free(PageNo page) { take(page); }
 
+bool RefaultMeter::is_growing() const {
+  return arrivals_since_eviction_ > kMaxArrivalsBetweenEvictions;
+}
+
+// A page is mapped because it has arrived since its last scan, or else because of a minor fault.
+void RefaultMeter::on_scan(uint32_t mapped_pages) {
+  const uint32_t arrived = std::min(mapped_pages, unscanned_arrivals_);
+  unscanned_arrivals_ -= arrived;
+  minor_faults_ += mapped_pages - arrived;
+}
+
 RefaultMeter::Reading RefaultMeter::read(Duration elapsed, uint32_t deficit) {
-  double harm = 0;
+  Epoch avoidable;  // The sum of those that the deficit would have kept resident.
   EvidenceByClass latest{};
   uint64_t distance = 0;
   for (uint32_t age = 0; age < kEpochs; ++age) {
@@ -97,20 +123,38 @@ RefaultMeter::Reading RefaultMeter::read(Duration elapsed, uint32_t deficit) {
         latest[std::min<int>(std::bit_width(distance / first_class_pages()), kDistanceClasses - 1)];
     in_class.cost += epoch.cost;
     in_class.pages += epoch.absent;
-    if (distance < deficit) harm += epoch.wait;
+    if (distance < deficit) {
+      avoidable.misses += epoch.misses;
+      avoidable.wait += epoch.wait;
+      avoidable.cost += epoch.cost;
+    }
     distance += epoch.absent;
-    epoch.wait = epoch.cost = 0;
+    epoch = {.absent = epoch.absent};
   }
   add_evidence(latest, elapsed);
 
   average(reading_.stall, seconds(std::exchange(waited_, {})), elapsed, kStallTime);
   reading_.growth_stall = seconds(std::exchange(waited_for_first_touches_, {})) / seconds(elapsed);
-  average(reading_.harm, harm, elapsed, kHarmTime);
+  const double minor_stall = seconds(kMinorFaultCost) * std::exchange(minor_faults_, 0);
+  const double minor_harm = minor_stall * lending_share_of_scans(avoidable.misses, elapsed);
+  average(reading_.harm, avoidable.wait + (deficit > 0 ? minor_harm : 0), elapsed, kHarmTime);
+  const bool has_woken = avoidable.cost > kWakingHarm * seconds(elapsed);
+  reading_.recalled_pages =
+      has_woken ? static_cast<uint32_t>(avoidable.cost / seconds(kHarmPerRecalledPage)) : 0;
   average(reading_.refaults_per_second, std::exchange(refaults_, 0), elapsed, kRefaultRateTime);
   reading_.gain = best_average_gain();
   reading_.missing_pages = missing_pages();
   reading_.arrivals_per_second = std::exchange(arrivals_, 0) / seconds(elapsed);
   return reading_;
+}
+
+// A guest is scanned as fast as its pages come in or go out. With its whole entitlement, only the
+// unavoidable arrivals would have been left of that.
+double RefaultMeter::lending_share_of_scans(uint32_t avoidable_arrivals, Duration elapsed) {
+  average(arrival_rate_, arrivals_, elapsed, kHarmTime);
+  average(unavoidable_arrival_rate_, arrivals_ - avoidable_arrivals, elapsed, kHarmTime);
+  average(eviction_rate_, std::exchange(evictions_, 0), elapsed, kHarmTime);
+  return 1 - unavoidable_arrival_rate_ / (std::max(arrival_rate_, eviction_rate_) + 1);
 }
 
 void RefaultMeter::add_evidence(const EvidenceByClass& latest, Duration elapsed) {
@@ -158,10 +202,12 @@ uint32_t RefaultMeter::missing_pages() const {
   return static_cast<uint32_t>(missing);
 }
 
-// A hand goes round in address order, and takes the pages of the first class of distances.
+// A hand goes round in address order, and takes the pages of the first class of distances, or as
+// many more as are asked for.
 std::vector<PageNo> RefaultMeter::choose_for_prepaging(uint32_t count) {
   uint32_t ages = 0;
-  for (uint32_t absent = 0; ages < kEpochs && absent < first_class_pages(); ++ages) {
+  for (uint32_t absent = 0; ages < kEpochs && absent < std::max(first_class_pages(), count);
+       ++ages) {
     absent += epochs_[(epoch_ - ages) % kEpochs].absent;
   }
   std::vector<PageNo> chosen;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "base/zeroed_array.h"
@@ -22,8 +23,10 @@ class RefaultMeter {
     // The stall that one more frame would save. It is the best average over any number of further
     // frames, so a loop that almost fits shows before it does.
     double gain = 0;
-    // The stall that the guest's full entitlement would have saved.
+    // The stall that the guest's full entitlement would have saved, on misses and minor faults.
     double harm = 0;
+    // The pages that a lender should get back ahead of its faults, since it has just woken up.
+    uint32_t recalled_pages = 0;
     // The stall on pages that are new to it, since the last reading.
     double growth_stall = 0;
     // The absent pages that it is still using.
@@ -38,6 +41,10 @@ class RefaultMeter {
   // `wait` is the stall that the page has caused.
   void on_arrival(PageNo page, Need need, Duration wait);
   void on_free(PageNo page);
+  void on_scan(uint32_t mapped_pages);
+
+  // Whether a guest that has had to evict pages is now taking in many without that.
+  bool is_growing() const;
 
   // `deficit` is the number of frames by which the guest is below its entitlement.
   Reading read(Duration elapsed, uint32_t deficit);
@@ -53,7 +60,8 @@ class RefaultMeter {
 
   struct Epoch {
     uint32_t absent = 0;
-    // In seconds, of the misses since the last reading. A miss's cost is its wait, up to a bound.
+    // Of the misses since the last reading. A miss's cost is its wait in seconds, up to a bound.
+    uint32_t misses = 0;
     float wait = 0;
     float cost = 0;
   };
@@ -71,6 +79,7 @@ class RefaultMeter {
   uint32_t first_class_pages() const;
   uint16_t age_of(PageNo page) const { return epoch_ - left_in_[page]; }
   Epoch* take(PageNo page);
+  double lending_share_of_scans(uint32_t avoidable_arrivals, Duration elapsed);
   void add_evidence(const EvidenceByClass& latest, Duration elapsed);
   double best_average_gain() const;
   uint32_t missing_pages() const;
@@ -83,10 +92,18 @@ class RefaultMeter {
   uint16_t epoch_;
   uint32_t evicted_in_epoch_ = 0;
   PageNo prepaging_hand_ = 0;
+  std::optional<uint64_t> arrivals_since_eviction_;
+  uint32_t unscanned_arrivals_ = 0;
+  // Averages, in pages a second.
+  double arrival_rate_ = 0;
+  double unavoidable_arrival_rate_ = 0;
+  double eviction_rate_ = 0;
 
   // Since the last reading.
   uint32_t arrivals_ = 0;
   uint32_t refaults_ = 0;
+  uint32_t evictions_ = 0;
+  uint32_t minor_faults_ = 0;
   Duration waited_{};
   Duration waited_for_first_touches_{};
 

@@ -37,6 +37,35 @@ TEST_F(Refaults, HarmAGuestOnlyIfItsEntitlementWouldHaveKeptThePages) {
   EXPECT_GT(meter.read(1s, kAbsent / 2).harm, 0.005);
 }
 
+TEST_F(Refaults, OfALenderThatWakesUpRecallItsPagesButASlowOneRecallsNone) {
+  miss({kAbsent - 5, 5});
+  EXPECT_EQ(meter.read(100ms, kAbsent).recalled_pages, 0);
+  miss({kAbsent - 105, 100});
+  EXPECT_GT(meter.read(100ms, kAbsent).recalled_pages, 2000);
+  miss({kAbsent - 205, 100});
+  EXPECT_EQ(meter.read(100ms, 0).recalled_pages, 0);  // It has lent nothing.
+}
+
+TEST_F(Refaults, AreNotTheOnlyHarmSinceALenderIsScannedMore) {
+  meter.on_scan(1000);
+  EXPECT_EQ(meter.read(1s, 0).harm, 0);
+  meter.on_scan(1000);
+  EXPECT_GT(meter.read(1s, 100).harm, 0.002);
+}
+
+TEST_F(Refaults, LeavePagesMappedThatHaveCostNoMinorFault) {
+  miss({0, 1000});
+  meter.on_scan(1000);
+  EXPECT_EQ(meter.read(1s, 100).harm, 0);
+}
+
+TEST_F(Refaults, WithoutEvictionsShowThatAGuestIsGrowing) {
+  miss({0, 1000});
+  EXPECT_TRUE(meter.is_growing());
+  meter.on_eviction(0);
+  EXPECT_FALSE(meter.is_growing());
+}
+
 TEST_F(Refaults, OfABusyGuestAreSoonForgottenOnceItRests) {
   miss({kAbsent - 500, 500});
   const RefaultMeter::Reading busy = meter.read(100ms, 0);

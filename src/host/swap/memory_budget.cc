@@ -156,10 +156,19 @@ Task<> MemoryBudget::balancing_loop() {
   const auto is_settled = [this](const Membership* member) {
     return !member->user_.is_guest() && absentees_ == 0 && member->user_.limit() == total();
   };
+  const auto awaits_frames = [](const Membership* member) {
+    return member->user_.limit() < std::min(member->share_.target, member->share_.protected_level);
+  };
   for (;;) {
     while (std::ranges::all_of(members_, is_settled)) co_await changed_.wait();
     const Time start = loop_.now();
-    co_await loop_.sleep(tuning::kBalancingInterval);
+    const Time end = start + tuning::kBalancingInterval;
+    while (std::ranges::any_of(members_, awaits_frames) &&
+           loop_.now() + tuning::kGrantInterval < end) {
+      co_await loop_.sleep(tuning::kGrantInterval);
+      move_limits();
+    }
+    co_await loop_.sleep(end - loop_.now());
     const std::vector<MemoryShare*> shares = describe_all();
     const Duration elapsed = loop_.now() - start;
     for (Membership* member : members_) member->user_.measure(member->share_, elapsed);

@@ -5,8 +5,10 @@
 
 namespace tierswap::tuning {
 
-// How often memory is divided again. A guest that wakes up waits about two rounds for more frames.
+// How often memory is divided again. A guest that wakes up waits about one round for more frames.
 constexpr Duration kBalancingInterval = 100ms;
+// While a claim waits, the frames that borrowers have given up are passed on this often.
+constexpr Duration kGrantInterval = 15ms;
 // After a restart, guests attach again within this time of each other, unless they are stopped.
 constexpr Duration kLenderReturnTimeout = 5s;
 

@@ -38,8 +38,14 @@ int64_t step_of(const MemoryShare& share) { return share.entitlement / kStepsPer
 int64_t floor_of(const MemoryShare& share) {
   return std::clamp(share.protected_level, share.minimum, share.entitlement);
 }
+
+// A borrower's gain counts for less as its loan grows. Otherwise, of equal guests whose gain does
+// not fall with more memory, one would get all that the others and the DRAM tier can lend.
 double loss_of(const MemoryShare* share) {
-  return share->unmet < -step_of(*share) ? 0 : share->gain * share->weight;
+  if (share->unmet < -step_of(*share)) return 0;
+  const double gain = share->gain * share->weight;
+  if (share->limit <= share->entitlement) return gain;
+  return gain * static_cast<double>(share->entitlement) / static_cast<double>(share->limit);
 }
 
 std::vector<MemoryShare*> by_loss(MemoryShares shares) {

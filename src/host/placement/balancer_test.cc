@@ -61,6 +61,17 @@ TEST_F(Balancing, ALenderThatGrowsGetsItsFramesBackAndLendsAgainAfterwards) {
   EXPECT_LT(lender.limit, kEntitlement * 0.7);
 }
 
+TEST_F(Balancing, EqualGuestsShareALoanEvenIfOneSeemsToGainALittleMore) {
+  MemoryShare rival = greedy;
+  rival.gain *= 0.95;
+  const std::array all{&greedy, &rival, &lender};
+  for (int i = 0; i < 600; ++i) {
+    rebalance(all, 3 * kEntitlement, 100ms);
+    for (MemoryShare* share : all) share->limit = share->target;
+  }
+  EXPECT_GT(rival.limit, kEntitlement * 1.3);
+}
+
 TEST_F(Balancing, ALenderThatCannotEvictIsNotAskedForMore) {
   for (int i = 0; i < 100; ++i) rebalance(shares, 2 * kEntitlement, 100ms);
   EXPECT_GT(lender.target, kEntitlement * 0.99);

@@ -148,7 +148,10 @@ Task<> Cleaner::check_records(Sweep& sweep) {
   const ExtentId id = sweep.victim.id;
   std::vector<MovedRecord> live = co_await live_by_headers(loop_, index_, id, sweep.image);
   if (!has_stayed_closed(sweep.victim)) co_return;
-  if (bytes_of(live) < index_.live_bytes(id)) live = live_by_tables(index_, id, sweep.image);
+  if (bytes_of(live) < index_.live_bytes(id)) {
+    live = co_await live_by_tables(loop_, index_, id, sweep.image);
+    if (!has_stayed_closed(sweep.victim)) co_return;
+  }
   const std::vector<bool> authentic = co_await are_authentic(loop_, index_, live);
   for (size_t i = 0; MovedRecord & record : live) {
     if (authentic[i++]) {

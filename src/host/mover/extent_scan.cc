@@ -2,6 +2,7 @@
 
 #include "base/rare_path.h"
 #include "format/plain.h"
+#include "host/mover/tuning.h"
 #include "io/yield_budget.h"
 
 namespace tierswap {
@@ -29,17 +30,27 @@ Task<std::vector<MovedRecord>> live_by_headers(Loop& loop, Index& index, ExtentI
   co_return live;
 }
 
-std::vector<MovedRecord> live_by_tables(Index& index, ExtentId extent, ByteView image) {
+Task<std::vector<MovedRecord>> live_by_tables(Loop& loop, Index& index, ExtentId extent,
+                                              ByteView image) {
   rare_path<"mover: an extent's headers are damaged">();
   std::vector<MovedRecord> live;
-  for (const auto& [id, vm] : index.vms()) {
-    vm.table.for_each([&](PageNo page, PageEntry entry) {
-      const PageLocation location = entry.location;
-      if (!location.is_local() || location.extent() != extent) return;
-      live.push_back({{id, page}, entry, image.substr(location.offset(), location.length())});
-    });
+  YieldBudget yield_budget(loop);
+  std::vector<VmId> ids;
+  for (const auto& [id, vm] : index.vms()) ids.push_back(id);
+  for (const VmId id : ids) {
+    for (PageNo first = 0; const VmState* vm = index.find(id);
+         first += tuning::kTableSearchSlicePages) {
+      if (first >= vm->table.pages()) break;
+      vm->table.for_each(
+          {first, tuning::kTableSearchSlicePages}, [&](PageNo page, PageEntry entry) {
+            const PageLocation location = entry.location;
+            if (!location.is_local() || location.extent() != extent) return;
+            live.push_back({{id, page}, entry, image.substr(location.offset(), location.length())});
+          });
+      co_await yield_budget.step();
+    }
   }
-  return live;
+  co_return live;
 }
 
 }  // namespace tierswap

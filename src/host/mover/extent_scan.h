@@ -12,7 +12,8 @@ namespace tierswap {
 // This misses a record whose header is damaged, or that was written after the read.
 Task<std::vector<MovedRecord>> live_by_headers(Loop& loop, Index& index, ExtentId extent,
                                                ByteView image);
-// This misses none, but scans every page table without yielding.
-std::vector<MovedRecord> live_by_tables(Index& index, ExtentId extent, ByteView image);
+// This misses none that is live throughout, but searches every page table.
+Task<std::vector<MovedRecord>> live_by_tables(Loop& loop, Index& index, ExtentId extent,
+                                              ByteView image);
 
 }  // namespace tierswap

@@ -3,6 +3,7 @@
 #include "base/rare_path.h"
 #include "format/segment.h"
 #include "host/mover/tuning.h"
+#include "io/yield_budget.h"
 
 namespace tierswap {
 namespace {
@@ -51,62 +52,83 @@ double SourceChooser::garbage_threshold() const {
       is_mostly_garbage() ? tuning::kMaxPoolGarbageShare : tuning::kMaxGarbageThreshold);
 }
 
-std::vector<Serial> SourceChooser::choose() {
+Task<std::vector<Serial>> SourceChooser::choose() {
   if (has_too_many_segments()) {
     // Any two of these fit one segment, so each batch lowers the count.
-    auto names = choose_for([half = target_batch_bytes() / 2](const Segment& it) {
+    auto names = co_await choose_for([half = target_batch_bytes() / 2](const Segment& it) {
       return kept_bytes(it) <= half && it.slots <= kMaxSegmentSlots / 2;
     });
-    if (names.size() > 1) return names;
+    if (names.size() > 1) co_return names;
   }
   // After a node's outage, the others may be full and it empty. Whatever is moved gets a copy
   // there.
   if (const auto underused = room_.underused_node()) {
-    auto names = choose_for([&](const Segment& it) { return !is_on(it, *underused); });
-    if (!names.empty()) return names;
+    auto names = co_await choose_for([&](const Segment& it) { return !is_on(it, *underused); });
+    if (!names.empty()) co_return names;
   }
-  return choose_for(nullptr);
+  co_return co_await choose_for(nullptr);
 }
 
-std::vector<Serial> SourceChooser::choose_for(
-    const std::function<bool(const Segment&)>& must_move) {
+Task<std::vector<Serial>> SourceChooser::choose_for(std::function<bool(const Segment&)> must_move) {
   const double threshold = garbage_threshold();
   const bool tight = room_.is_tight();
   const uint64_t max_bytes = room_.for_compaction();
-  Candidates emptiest;
-  for (const auto& [name, handle] : segments_.by_name()) {
-    const Segment& segment = segments_.at(handle);
-    const uint64_t freed = freed_bytes(segment, tight);
-    if (kept_bytes(segment) > std::min(freed, max_bytes)) continue;
-    const double garbage = garbage_share(kept_bytes(segment), freed);
-    const bool qualifies = must_move ? must_move(segment) : garbage >= threshold;
-    if (!qualifies || !can_be_emptied(segment)) continue;
-    emptiest.emplace(garbage, &segment);
-    if (emptiest.size() > tuning::kMaxCompactionSources) emptiest.erase(std::prev(emptiest.end()));
-  }
+  Candidates emptiest =
+      co_await find_emptiest([&](const Segment& segment) -> std::optional<double> {
+        const uint64_t freed = freed_bytes(segment, tight);
+        if (kept_bytes(segment) > std::min(freed, max_bytes)) return {};
+        const double garbage = garbage_share(kept_bytes(segment), freed);
+        if (must_move ? !must_move(segment) : garbage < threshold) return {};
+        return garbage;
+      });
   // The emptiest may be a tiny segment that fits with no other, and must not hold up the rest.
   for (; !emptiest.empty(); emptiest.erase(emptiest.begin())) {
     auto names = first_batch(emptiest, must_move != nullptr);
-    if (!names.empty()) return names;
+    if (!names.empty()) co_return names;
   }
-  return {};
+  co_return {};
 }
 
-std::vector<Serial> SourceChooser::choose_to_take_back(uint64_t max_bytes) {
-  Candidates emptiest;
-  for (const auto& [name, handle] : segments_.by_name()) {
-    const Segment& segment = segments_.at(handle);
-    if (kept_bytes(segment) > max_bytes || !can_be_emptied(segment)) continue;
-    emptiest.emplace(garbage_share(kept_bytes(segment), segment.bytes), &segment);
-    if (emptiest.size() > tuning::kMaxCompactionSources) emptiest.erase(std::prev(emptiest.end()));
+// Segments come and go while this yields, so it keeps names, and judges the best ones again.
+Task<SourceChooser::Candidates> SourceChooser::find_emptiest(
+    std::function<std::optional<double>(const Segment&)> garbage_of) {
+  const auto judge = [&](const Segment* segment) {
+    const std::optional<double> garbage = segment ? garbage_of(*segment) : std::nullopt;
+    return garbage && can_be_emptied(*segment) ? garbage : std::nullopt;
+  };
+  const auto& by_name = segments_.by_name();
+  std::multimap<double, Serial, std::greater<>> best;
+  YieldBudget yield_budget(loop_);
+  uint32_t seen = 0;
+  for (auto at = by_name.begin(); at != by_name.end();) {
+    const auto [name, handle] = *at++;
+    if (const auto garbage = judge(&segments_.at(handle))) best.emplace(*garbage, name);
+    if (best.size() > tuning::kMaxCompactionSources) best.erase(std::prev(best.end()));
+    if (++seen % tuning::kSegmentSearchSlice != 0) continue;
+    co_await yield_budget.step();
+    at = by_name.upper_bound(name);
   }
+  Candidates emptiest;
+  for (const auto& [former, name] : best) {
+    const Segment* segment = segments_.find(name);
+    if (const auto garbage = judge(segment)) emptiest.emplace(*garbage, segment);
+  }
+  co_return emptiest;
+}
+
+Task<std::vector<Serial>> SourceChooser::choose_to_take_back(uint64_t max_bytes) {
+  const Candidates emptiest =
+      co_await find_emptiest([&](const Segment& segment) -> std::optional<double> {
+        if (kept_bytes(segment) > max_bytes) return {};
+        return garbage_share(kept_bytes(segment), segment.bytes);
+      });
   std::vector<Serial> names;
   for (uint64_t kept = 0; const auto& [garbage, segment] : emptiest) {
     kept += kept_bytes(*segment);
     if (!names.empty() && kept > std::min(max_bytes, target_batch_bytes())) break;
     names.push_back(segment->name);
   }
-  return names;
+  co_return names;
 }
 
 bool SourceChooser::can_be_emptied(const Segment& segment) const {

@@ -26,9 +26,9 @@ class SourceChooser {
   // demotion may soon depend on it, and is otherwise optional.
   bool is_needed() const;
   bool is_useful() const;
-  std::vector<Serial> choose();
+  Task<std::vector<Serial>> choose();
   // The emptiest segments whose records come to at most this many bytes, and to one batch.
-  std::vector<Serial> choose_to_take_back(uint64_t max_bytes);
+  Task<std::vector<Serial>> choose_to_take_back(uint64_t max_bytes);
   // The segment is skipped for a while.
   void note_unreadable(Serial name);
   // Segments with bytes that no node could supply. They are skipped for as long as they are listed.
@@ -43,7 +43,9 @@ class SourceChooser {
   uint64_t target_batch_bytes() const;
   double garbage_threshold() const;
   // If `must_move` is given, it selects the segments in place of their garbage.
-  std::vector<Serial> choose_for(const std::function<bool(const Segment&)>& must_move);
+  Task<std::vector<Serial>> choose_for(std::function<bool(const Segment&)> must_move);
+  // `garbage_of` gives a segment's share of garbage, or nothing if it does not qualify.
+  Task<Candidates> find_emptiest(std::function<std::optional<double>(const Segment&)> garbage_of);
   bool can_be_emptied(const Segment& segment) const;
   uint64_t freed_bytes(const Segment& segment, bool tight) const;
   std::vector<Serial> first_batch(const Candidates& emptiest, bool rebalances) const;

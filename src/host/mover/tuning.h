@@ -24,6 +24,8 @@ constexpr uint32_t kMaxFragmentation = 3;
 constexpr Duration kCleanerRetryDelay = 10ms;
 // The same while nobody waits. A shorter delay would spend more time on sampling in vain.
 constexpr Duration kCleanerIdleDelay = 250ms;
+// A search of the page tables may yield after this many pages.
+constexpr uint32_t kTableSearchSlicePages = 4096;
 // An extent that is full of damaged records is skipped for this long, so that others are tried.
 constexpr Duration kDamagedExtentRetryDelay = 2s;
 
@@ -90,6 +92,8 @@ constexpr Duration kUnreachableSegmentRetryDelay = 10s;
 
 // The sources of one batch are all held in memory.
 constexpr size_t kMaxCompactionSources = 16;
+// The search for them may yield after this many segments.
+constexpr uint32_t kSegmentSearchSlice = 128;
 // A batch aims for at least this many pool blocks. Rounding that up to whole blocks wastes 3%.
 constexpr uint64_t kCompactedSegmentBlocks = 16;
 // A segment is compacted once its share of garbage reaches this factor times the pool's free share.

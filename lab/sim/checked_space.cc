@@ -248,6 +248,10 @@ void CheckedSpace::note_detached() {
     model_.pages[page].abandon(ticket);
 }
 
+Version CheckedSpace::version_of(PageNo page) const {
+  return vm_.memory.cache.version_of(model_.in_vm(page));
+}
+
 bool CheckedSpace::swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) {
   if (!vm_.memory.cache.swap_out_unchanged(model_.in_vm(page), version, contents)) return false;
   const ContentId content = content_id_of(contents);

@@ -42,6 +42,8 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   void read_here(std::span<PageCopy> copies) override;
   void note_swap_in(PageNo page, Need need, Tier from, Duration took) override;
   void note_detached() override;
+  Task<> await_detached() override { return vm_.memory.cache.await_detached(); }
+  Version version_of(PageNo page) const override;
   void note_resident(PageNo page, Need need) override;
   void note_evicting(PageNo page) override;
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;

@@ -11,6 +11,10 @@ namespace {
 
 uint64_t block_of(uint64_t offset) { return offset - offset % kBlockSize; }
 
+ExtentPair next_extents_of(const Frame& frame) {
+  return {ExtentId{frame.next_extents[0]}, ExtentId{frame.next_extents[1]}};
+}
+
 // It carries the number of the commit before `end`, so no replay takes it for part of the next one.
 Frame end_marker_at(LogPosition end) {
   return {.commit = end.commit - 1, .previous = end.previous};
@@ -36,7 +40,7 @@ void FrameLog::place(const Frame& frame, ByteView encoded, LogPosition& position
   position.previous = link_to(encoded);
   position.commit += frame.ends_commit ? 1 : 0;
   if (position.offset == region_bytes()) {
-    position.extents = {ExtentId{frame.next_extents[0]}, ExtentId{frame.next_extents[1]}};
+    position.extents = next_extents_of(frame);
     position.offset = 0;
   }
 }
@@ -68,11 +72,12 @@ Task<Result<std::optional<FrameLog::Entry>>> FrameLog::read(LogPosition position
 std::optional<Frame> FrameLog::read_frame(Entry& entry) {
   const uint64_t offset = last_sought_ = entry.end.offset;
   for (const Region& source : regions_) {
-    const Bytes encoded = source.read.bytes.substr(offset, kSectorSize);
+    const ByteView encoded = ByteView(source.read.bytes).substr(offset, kSectorSize);
     auto frame = decode_frame(encoded, key_);
     if (!frame || !belongs_at(*frame, entry.end)) continue;
     for (Region& region : regions_) {
-      if (region.read.bytes.compare(offset, kSectorSize, encoded) == 0) continue;
+      if (&region == &source || region.read.bytes.compare(offset, kSectorSize, encoded) == 0)
+        continue;
       region.read.bytes.replace(offset, kSectorSize, encoded);
       region.bad_blocks.insert(block_of(offset));
     }
@@ -104,7 +109,7 @@ Task<Result<>> FrameLog::load(ExtentPair extents) {
   for (const size_t copy : {0, 1}) {
     Region& region = regions_[copy];
     region.offset = region_offset(extents, copy);
-    auto read = co_await salvage_twice(nvm_, region.offset, region_bytes());
+    auto read = co_await read_region(region.offset);
     if (!read) co_return fail(read);
     region.read = std::move(*read);
     for (const uint64_t sector : region.read.unreadable) {
@@ -112,7 +117,29 @@ Task<Result<>> FrameLog::load(ExtentPair extents) {
     }
   }
   loaded_ = extents;
+  read_ahead();
   co_return {};
+}
+
+Task<Result<Salvaged>> FrameLog::read_region(uint64_t offset) {
+  if (auto ahead = reads_ahead_.extract(offset)) {
+    if (auto bytes = co_await std::move(ahead.mapped())) co_return Salvaged{std::move(*bytes)};
+  }
+  co_return co_await salvage_twice(nvm_, offset, region_bytes());
+}
+
+// The last frame of a region names the next extents. If it is a stale one, a read is wasted.
+void FrameLog::read_ahead() {
+  reads_ahead_.clear();
+  const ByteView sector = ByteView(regions_[0].read.bytes).substr(region_bytes() - kSectorSize);
+  const auto frame = decode_frame(sector, key_);
+  if (!frame || frame->commit < last_commit_seen_ ||
+      std::ranges::max(frame->next_extents) >= extents_.count())
+    return;
+  for (const size_t copy : {0, 1}) {
+    const uint64_t offset = region_offset(next_extents_of(*frame), copy);
+    reads_ahead_.emplace(offset, nvm_.read(offset, region_bytes()));
+  }
 }
 
 void FrameLog::unload() {
@@ -138,6 +165,7 @@ uint64_t FrameLog::commits_proved_durable() const {
 
 std::vector<NvmWrite> FrameLog::end_reading() {
   unload();
+  reads_ahead_.clear();
   return std::exchange(repairs_, {});
 }
 

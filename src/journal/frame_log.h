@@ -9,6 +9,7 @@
 // Damage cannot bring a marker back, so a log that ends in one has never been longer on this disk.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/task.h"
@@ -96,6 +97,8 @@ class FrameLog {
   void extend_to(ExtentPair extents);
   std::optional<ExtentPair> take_extents();
   Task<Result<>> load(ExtentPair extents);
+  Task<Result<Salvaged>> read_region(uint64_t offset);
+  void read_ahead();
   void unload();
   std::optional<Frame> read_frame(Entry& entry);
 
@@ -108,6 +111,7 @@ class FrameLog {
   // While reading.
   std::optional<ExtentPair> loaded_;
   std::array<Region, 2> regions_;
+  std::map<uint64_t, Future<Result<Bytes>>> reads_ahead_;  // By their offsets.
   uint64_t last_sought_ = 0;
   uint64_t last_commit_seen_ = 0;
   int unreadable_copies_at_end_ = 0;

@@ -30,7 +30,15 @@ class Journaled {
   virtual ~Journaled() = default;
 
   virtual void apply(ByteView change) = 0;
-  // Called during a replay, before the changes of each commit.
+
+  // A replay begins with loading, during which the state may put changes off and nobody reads it.
+  virtual void begin_loading() {}
+  // Returns once the changes that are put off come to about this many bytes, or to exactly none.
+  // checkpoint_bytes() need not count those.
+  virtual Task<> await_loading(uint64_t /*max_bytes*/) { co_return; }
+  // By then the checkpoint that the replay started at is complete.
+  virtual Task<> end_loading() { co_return; }
+  // Called after that, before the changes of each commit. The replay has two such commits at most.
   virtual void begin_replayed_commit() {}
 
   // A checkpoint is a series of changes that rebuild the state from nothing. It is written a piece
@@ -128,7 +136,10 @@ class Journal {
   Task<Result<>> rewrite_what_was_read();
   enum class Data : uint8_t { whole, torn, unreadable };
   Task<Result<Data>> check_data(const pb::Commit& commit, std::vector<NvmWrite>& writes);
+  Task<> load(const FrameLog::Entry& entry, bool ends_loading);
   void accept(const FrameLog::Entry& entry);
+  void accept_pieces(const FrameLog::Entry& entry);
+  void accept_changes(const pb::Commit& commit);
   void follow_checkpoint(const pb::Commit& commit);
 
   // journal.cc

@@ -8,6 +8,7 @@
 #include "format/checksum.h"
 #include "journal/journal.h"
 #include "journal/superblock.h"
+#include "journal/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -89,13 +90,17 @@ std::unexpected<Error> Journal::refuse_broken_log(std::string_view finding) cons
 
 Task<Result<>> Journal::replay() {
   log_.start_at(decode(superblock_.log_start()), superblock_.frame_key());
+  state_.begin_loading();
+  // A successor proves that a commit was synced. The last may be torn, so either of two may be the
+  // last that is kept.
+  std::optional<FrameLog::Entry> previous;
   std::optional<FrameLog::Entry> last;
   for (;;) {
     auto next = co_await log_.read(last ? last->end : log_.end());
     if (!next) co_return fail(next);
     if (!next->has_value()) break;
-    if (last) accept(*last);  // A successor proves that it was synced.
-    last = std::move(*next);
+    if (previous) co_await load(*previous, false);
+    previous = std::exchange(last, std::move(*next));
   }
   if (log_.unreadable_copies_at_end() == 2) co_return refuse_unreadable_disk();
 
@@ -108,11 +113,20 @@ Task<Result<>> Journal::replay() {
                     (last ? last->end : log_.end()).commit, durable));
   }
   rewrites_ = log_.end_reading();
+  // The log's start moves to a checkpoint only with a seal that counts its last piece as durable.
+  const bool may_be_torn = found > durable;
+  if (previous) co_await load(*previous, may_be_torn);
+  if (last && !may_be_torn) {
+    co_await load(*last, true);
+    std::ranges::move(last->frames, std::back_inserter(rewrites_));
+    co_return {};
+  }
+  if (!previous) co_await state_.end_loading();
   if (!last) co_return {};
 
   // Bad data in a commit that is known to have been synced is damage, and costs only its records.
   std::vector<NvmWrite> writes = last->frames;
-  if (found > durable && machine_.rollback_marker.read() < counter_of(last->commit)) {
+  if (machine_.rollback_marker.read() < counter_of(last->commit)) {
     const Result<Data> data = co_await check_data(last->commit, writes);
     if (!data) co_return fail(data);
     // A rollback marker that stopped at the commit before proves that it was not acknowledged.
@@ -158,16 +172,36 @@ Task<Result<Journal::Data>> Journal::check_data(const pb::Commit& commit,
   co_return found;
 }
 
+Task<> Journal::load(const FrameLog::Entry& entry, bool ends_loading) {
+  // A checkpoint that is resumed goes by the size that the state had when it began.
+  co_await state_.await_loading(entry.commit.begins_checkpoint() ? 0
+                                                                 : tuning::kMaxLoadingBacklogBytes);
+  accept_pieces(entry);
+  if (ends_loading) {
+    co_await state_.end_loading();
+    state_.begin_replayed_commit();
+  }
+  accept_changes(entry.commit);
+}
+
 void Journal::accept(const FrameLog::Entry& entry) {
+  accept_pieces(entry);
+  state_.begin_replayed_commit();
+  accept_changes(entry.commit);
+}
+
+void Journal::accept_pieces(const FrameLog::Entry& entry) {
   follow_checkpoint(entry.commit);
   log_.accept(entry);
   for (const Bytes& piece : entry.commit.checkpoint()) state_.apply(piece);
-  state_.begin_replayed_commit();
-  apply_changes(entry.commit);
-  counter_ = counter_of(entry.commit);
+}
+
+void Journal::accept_changes(const pb::Commit& commit) {
+  apply_changes(commit);
+  counter_ = counter_of(commit);
 
   last_written_.clear();
-  for (const auto& data : entry.commit.data()) {
+  for (const auto& data : commit.data()) {
     for (uint64_t at = data.offset(); at < data.offset() + data.length();
          at += extents_.room_after(at)) {
       last_written_.push_back(extents_.at(at));

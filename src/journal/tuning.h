@@ -46,6 +46,9 @@ constexpr uint64_t kMinCheckpointBytesPerCommit = 32 * kKiB;
 // The same while a commit waits for the checkpoint to free space.
 constexpr uint64_t kUrgentCheckpointBytesPerCommit = 4 * kMiB;
 
+// A replay stops reading while its state has put off more changes than this.
+constexpr uint64_t kMaxLoadingBacklogBytes = 16 * kMiB;
+
 // A disk that has grown may have extents this many times smaller than a new one of its size.
 // Smaller ones would waste more at their ends than admission allows for.
 constexpr uint64_t kMaxExtentShortfall = 8;

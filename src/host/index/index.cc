@@ -33,14 +33,6 @@ void Index::set_in_guest(VmState& vm, PageNo page, bool in_guest) {
   count_as_cached(vm, vm.table.get(page).location, in_guest ? 1 : -1);
 }
 
-void Index::clear_in_guest(VmState& vm) {
-  for (PageNo page = 0; vm.cached_pages > 0; ++page) {
-    page = vm.table.first_copy_from(page);
-    set_in_guest(vm, page, false);
-  }
-  vm.table.clear_in_guest();
-}
-
 void Index::count_as_cached(VmState& vm, PageLocation location, int sign) {
   if (!location.is_stored()) return;
   const int bytes = sign * static_cast<int>(location.length());
@@ -76,7 +68,37 @@ std::vector<Index::LocalWrite> Index::end_replay() {
   return std::exchange(replayed_writes_, std::nullopt).value_or(std::vector<LocalWrite>{});
 }
 
+Task<> Index::await_loading(uint64_t max_bytes) {
+  if (loader_) co_await loader_->await_backlog(max_bytes);
+  checkpoint_bytes_.reset();
+}
+
+Task<> Index::end_loading() {
+  if (!loader_) co_return;
+  auto loaded_vms = co_await loader_->finish(segments_);
+  loader_.reset();
+  checkpoint_bytes_.reset();
+  for (auto& [id, loaded] : loaded_vms) adopt(vms_.at(id), std::move(loaded));
+}
+
+void Index::adopt(VmState& vm, LoadedVm loaded) {
+  vm.table = std::move(loaded.table);
+  vm.local_pages = loaded.local_pages;
+  vm.pool_pages = loaded.pool_pages;
+  if (loaded.is_memory) vm.spec.set_is_memory(true);
+  extents_.resize(std::max(extents_.size(), loaded.bytes_by_extent.size()));
+  for (size_t extent = 0; const uint32_t bytes : loaded.bytes_by_extent) {
+    extents_[extent++].live_bytes += bytes;
+    local_live_bytes_ += bytes;
+  }
+  for (const auto& [page, former] : loaded.fallbacks) {
+    fallbacks_.emplace(PageRef{vm.id(), page}, former);
+    add_live_bytes(former.location);
+  }
+}
+
 void Index::apply(ByteView encoded) {
+  if (loader_ && loader_->try_queue(encoded)) return;
   pb::HostChange change;
   ensure(change.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())),
          "a journal entry with a good checksum parses");
@@ -96,13 +118,11 @@ void Index::apply(ByteView encoded) {
     segments_.add(SegmentHandle{added.handle()},
                   {decode(added.name()), added.bytes(), added.slots(), decode(added.generation())});
   }
-  if (change.has_placed()) apply_placed(change.placed());
-  for (const auto& fallback : change.fallbacks()) keep_fallback(fallback);
-  if (change.has_cleared()) apply_cleared(change.cleared());
-  if (VmState* vm = change.has_freed() ? find(VmId{change.freed().vm()}) : nullptr) {
-    vm->table.mark_freed(change.freed().first(), change.freed().mask());
+  loader_ ? loader_->queue(change) : apply_pages(change);
+  // A replay that starts at a checkpoint may never have known the segment.
+  for (const uint32_t handle : change.segments_retired()) {
+    if (segments_.contains(SegmentHandle{handle})) segments_.erase(SegmentHandle{handle});
   }
-  for (const uint32_t handle : change.segments_retired()) segments_.erase(SegmentHandle{handle});
   for (const uint64_t id : change.vms_removed()) remove_vm(VmId{id});
   for (const pb::VmSpec& spec : change.quotas_changed()) {
     if (VmState* vm = find(VmId{spec.id()})) vm->spec.set_quota_bytes(spec.quota_bytes());
@@ -118,14 +138,26 @@ void Index::apply(ByteView encoded) {
 void Index::add_vm(const pb::HostChange::VmAdded& added) {
   const PageLocation untouched =
       added.lost_by_default() ? PageLocation::lost() : PageLocation::zero();
-  vms_.try_emplace(VmId{added.spec().id()}, added.spec(), untouched, host_secret_, policy_);
+  const VmId id{added.spec().id()};
+  vms_.try_emplace(id, added.spec(), untouched, host_secret_, policy_);
+  if (loader_) loader_->add_vm(vms_.at(id));
 }
 
 void Index::remove_vm(VmId id) {
   VmState* vm = find(id);
   if (!vm) return;
   vm->table.for_each([&](PageNo page, PageEntry) { set_page(*vm, page, {}); });
+  if (loader_) loader_->remove_vm(id);
   vms_.erase(id);
+}
+
+void Index::apply_pages(const pb::HostChange& change) {
+  if (change.has_placed()) apply_placed(change.placed());
+  for (const auto& fallback : change.fallbacks()) keep_fallback(fallback);
+  if (change.has_cleared()) apply_cleared(change.cleared());
+  if (VmState* vm = change.has_freed() ? find(VmId{change.freed().vm()}) : nullptr) {
+    vm->table.mark_freed(change.freed().first(), change.freed().mask());
+  }
 }
 
 void Index::apply_placed(const pb::HostChange::Placed& placed) {
@@ -170,12 +202,10 @@ void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
   drop_fallbacks({vm.id(), page});
   if (entry == old) return;
   if (old.location.is_stored() && old.version != entry.version) on_version_gone(old.version);
-  // A read may have warmed the page since its free was submitted, and heat would keep its leaf
-  // allocated.
+  // A read may have warmed the page since its free was submitted, and heat takes memory.
   if (entry.location.is_zero() && !vm.table.is_in_guest(page)) vm.forget_heat(page, loop_.now());
 }
 
-// A replay that starts at a checkpoint may not know the page yet. Its piece then has the fallback.
 void Index::keep_fallback(const pb::HostChange::Fallback& fallback) {
   const PageRef page{VmId{fallback.vm()}, fallback.page()};
   const PageEntry former{Version{fallback.version()}, PageLocation::from_bits(fallback.location())};
@@ -232,15 +262,21 @@ void Index::remove_from_counts(VmState& vm, PageLocation location) {
   remove_live_bytes(location);
 }
 
-// A checkpoint is the index as a series of changes, called pieces. The first piece has every VM and
-// segment, so that whatever follows it in the journal refers only to what a replay already knows.
-// Then come, VM by VM, the bitmaps of its freed pages and its page entries, with their fallbacks.
+// A checkpoint is the index as a series of changes, called pieces. The first piece has every VM.
+// Then come the segments, and then, VM by VM, the bitmaps of its freed pages and its page entries,
+// with their fallbacks.
 void Index::begin_checkpoint() { checkpoint_cursor_.reset(); }
 
 std::optional<Bytes> Index::next_checkpoint_piece() {
   if (!checkpoint_cursor_) {
-    checkpoint_cursor_ = Cursor{};
-    return checkpoint_all_but_pages().SerializeAsString();
+    checkpoint_cursor_ = Cursor{.last_segment = Serial{}};
+    return checkpoint_start().SerializeAsString();
+  }
+  if (const std::optional<Serial> last = checkpoint_cursor_->last_segment) {
+    if (const pb::HostChange piece = checkpoint_segments(*last); !piece.segments_added().empty()) {
+      checkpoint_cursor_ = Cursor::after(piece);
+      return piece.SerializeAsString();
+    }
   }
   for (auto at = vms_.lower_bound(checkpoint_cursor_->vm); at != vms_.end(); ++at) {
     const auto& [id, vm] = *at;
@@ -260,12 +296,17 @@ void Index::resume_checkpoint(ByteView piece) {
 }
 
 Index::Cursor Index::Cursor::after(const pb::HostChange& piece) {
-  if (piece.has_freed()) return {VmId{piece.freed().vm()}, piece.freed().first() + 1, 0};
-  if (!piece.has_placed()) return {};
-  return {VmId{piece.placed().vm()}, UINT32_MAX, *piece.placed().pages().rbegin() + 1};
+  if (piece.has_freed()) return {{}, VmId{piece.freed().vm()}, piece.freed().first() + 1, 0};
+  if (piece.has_placed()) {
+    return {{}, VmId{piece.placed().vm()}, UINT32_MAX, *piece.placed().pages().rbegin() + 1};
+  }
+  if (piece.has_start_state()) return {.last_segment = Serial{}};
+  // Later segments are in the log as changes, and following them might never end.
+  if (piece.segments_added_size() < tuning::kCheckpointPieceEntries) return {};
+  return {.last_segment = decode(piece.segments_added().rbegin()->name())};
 }
 
-pb::HostChange Index::checkpoint_all_but_pages() {
+pb::HostChange Index::checkpoint_start() {
   pb::HostChange change;
   *change.mutable_start_state() = start_state_;
   change.set_secret_check(secret_check_);
@@ -275,8 +316,16 @@ pb::HostChange Index::checkpoint_all_but_pages() {
     tierswap::add_vm(change, vm.spec, vm.table.untouched());
     if (vm.is_being_removed) change.add_vms_being_removed(vm.spec.id());
   }
-  for (const auto& [name, handle] : segments_.by_name()) {
-    add_segment(change, handle, segments_.at(handle));
+  return change;
+}
+
+pb::HostChange Index::checkpoint_segments(Serial after) {
+  pb::HostChange change;
+  for (auto at = segments_.by_name().upper_bound(after);
+       at != segments_.by_name().end() &&
+       change.segments_added_size() < tuning::kCheckpointPieceEntries;
+       ++at) {
+    add_segment(change, at->second, segments_.at(at->second));
   }
   return change;
 }
@@ -320,8 +369,8 @@ uint64_t Index::checkpoint_bytes() const {
                         segments_.count() * kCheckpointBytesPerSegment +
                         fallbacks_.size() * kBytesPerFallback;
     for (const auto& [id, vm] : vms_) {
-      *checkpoint_bytes_ +=
-          vm_checkpoint_bytes(vm.table.pages(), vm.used_pages(), vm.table.untouched());
+      const uint64_t entries = loader_ ? loader_->entries(id) : vm.used_pages();
+      *checkpoint_bytes_ += vm_checkpoint_bytes(vm.table.pages(), entries, vm.table.untouched());
     }
   }
   return *checkpoint_bytes_;

@@ -7,6 +7,7 @@
 
 #include "format/host.pb.h"
 #include "host/index/segment_table.h"
+#include "host/index/table_loader.h"
 #include "host/index/vm_state.h"
 #include "journal/journal.h"
 
@@ -47,7 +48,6 @@ class Index final : public Journaled {
 
   // Marks a page as resident in its memory guest, or as no longer so. This is not journalled.
   void set_in_guest(VmState& vm, PageNo page, bool in_guest);
-  void clear_in_guest(VmState& vm);
 
   // The cached bytes are those of swap-cache copies, and are a part of the live ones.
   uint32_t live_bytes(ExtentId extent) const { return use_of(extent).live_bytes; }
@@ -63,6 +63,9 @@ class Index final : public Journaled {
   std::vector<LocalWrite> end_replay();
 
   void apply(ByteView encoded) override;
+  void begin_loading() override { loader_.emplace(loop_); }
+  Task<> await_loading(uint64_t max_bytes) override;
+  Task<> end_loading() override;
   void begin_replayed_commit() override { replayed_writes_.emplace(); }
   void begin_checkpoint() override;
   std::optional<Bytes> next_checkpoint_piece() override;
@@ -74,6 +77,7 @@ class Index final : public Journaled {
  private:
   // Where a checkpoint continues.
   struct Cursor {
+    std::optional<Serial> last_segment;  // Empty once all segments have been written.
     VmId vm{};
     PageNo mask = 0;
     PageNo page = 0;
@@ -90,6 +94,8 @@ class Index final : public Journaled {
   void count_as_cached(VmState& vm, PageLocation location, int sign);
   void add_vm(const pb::HostChange::VmAdded& added);
   void remove_vm(VmId id);
+  void adopt(VmState& vm, LoadedVm loaded);
+  void apply_pages(const pb::HostChange& change);
   void apply_placed(const pb::HostChange::Placed& placed);
   void apply_cleared(const pb::HostChange::Cleared& cleared);
   void set_page(VmState& vm, PageNo page, PageEntry entry);
@@ -100,7 +106,8 @@ class Index final : public Journaled {
   void add_to_counts(VmState& vm, PageLocation location);
   void remove_from_counts(VmState& vm, PageLocation location);
 
-  pb::HostChange checkpoint_all_but_pages();
+  pb::HostChange checkpoint_start();
+  pb::HostChange checkpoint_segments(Serial after);
   pb::HostChange checkpoint_pages(const VmState& vm, Cursor from) const;
 
   Loop& loop_;
@@ -117,7 +124,8 @@ class Index final : public Journaled {
   std::vector<ExtentUse> extents_;
   uint64_t local_cached_bytes_ = 0;
   uint64_t local_live_bytes_ = 0;
-  std::optional<std::vector<LocalWrite>> replayed_writes_;  // Empty once the replay has ended.
+  std::optional<TableLoader> loader_;  // While there is one, the VMs here have no pages.
+  std::optional<std::vector<LocalWrite>> replayed_writes_;  // Only at the end of a replay.
 
   mutable std::optional<uint64_t> checkpoint_bytes_;  // A cache: every allocation asks for it.
   std::optional<Cursor> checkpoint_cursor_;           // Empty until the first piece has been taken.

@@ -24,7 +24,6 @@ class IndexWriter {
   void set_in_guest(VmState& vm, PageNo page, bool in_guest) {
     index_.set_in_guest(vm, page, in_guest);
   }
-  void clear_in_guest(VmState& vm) { index_.clear_in_guest(vm); }
 
   // For changes that are not to pages.
   void append(const pb::HostChange& change);

@@ -14,35 +14,75 @@ constexpr uint64_t kBytesPerMask = 640;  // With its node in the map, as the all
 PageTable::PageTable(uint32_t pages, PageLocation untouched)
     : pages_(pages), untouched_(untouched), chunks_(divide_up(pages, kChunkPages)) {}
 
-uint64_t PageTable::bytes_of(uint64_t pages, uint64_t chunks, uint64_t leaves, uint64_t masks) {
+uint64_t PageTable::bytes_without_values(uint64_t pages, uint64_t chunks, uint64_t masks) {
   return divide_up(pages, kChunkPages) * sizeof(std::unique_ptr<Chunk>) + chunks * sizeof(Chunk) +
-         leaves * sizeof(Leaf) + masks * kBytesPerMask;
+         masks * kBytesPerMask;
 }
 
 uint64_t PageTable::max_memory_bytes(uint64_t pages, uint64_t in_use) {
-  return bytes_of(pages, std::min(in_use, divide_up(pages, kChunkPages)),
-                  std::min(in_use, divide_up(pages, kLeafPages)), divide_up(pages, kMaskPages));
+  const uint64_t groups = divide_up(pages, kGroupSlots);
+  return bytes_without_values(pages, std::min(in_use, divide_up(pages, kChunkPages)),
+                              divide_up(pages, kMaskPages)) +
+         SparseGroup<PageEntry>::max_allocated_bytes(in_use, groups) +
+         SparseGroup<Heat>::max_allocated_bytes(in_use, groups);
 }
 
 uint64_t PageTable::memory_bytes() const {
-  return bytes_of(pages_, chunk_count_, leaf_count_, freed_.size());
+  return bytes_without_values(pages_, chunk_count_, freed_.size()) + value_bytes_;
+}
+
+// The former values are freed after the lock has been released.
+template <class T>
+void PageTable::replace(SparseGroup<T>& values, SparseGroup<T> replacement) {
+  value_bytes_ += replacement.allocated_bytes() - values.allocated_bytes();
+  std::unique_lock lock(mutex_, std::defer_lock);
+  if (std::is_same_v<T, PageEntry>) {
+    entry_count_ += uint64_t{replacement.size()} - values.size();
+    lock.lock();
+  }
+  std::swap(values, replacement);
 }
 
 void PageTable::set(PageNo page, PageEntry entry) {
-  if (!entry.location.is_zero()) {
-    Leaf& leaf = make_leaf(page);
-    const std::scoped_lock lock(*mutex_);
-    leaf.entries[page % kLeafPages] = entry;
-    return;
+  const uint32_t slot = page % kGroupSlots;
+  if (entry.location.is_zero()) {
+    mark_freed({page, 1});
+    if (!has_entry(page)) return;
+    SparseGroup<PageEntry>& entries = find_group(page)->entries;
+    replace(entries, entries.without(slot));
+    return drop_chunk_if_empty(page);
   }
-  mark_freed({page, 1});
-  if (Leaf* leaf = find_leaf(page)) {
-    {
-      const std::scoped_lock lock(*mutex_);
-      leaf->entries[page % kLeafPages] = {};
+  SparseGroup<PageEntry>& entries = make_group(page).entries;
+  PageEntry* present = entries.find(slot);
+  if (!present) return replace(entries, entries.with(slot, entry));
+  const std::scoped_lock lock(mutex_);
+  *present = entry;
+}
+
+void PageTable::set_all(std::span<const PageNo> pages, std::span<const PageEntry> entries) {
+  for (size_t first = 0, end = 1; first < pages.size(); first = end++) {
+    while (end < pages.size() && pages[end] / kGroupSlots == pages[first] / kGroupSlots) ++end;
+    if (end - first == 1) {
+      set(pages[first], entries[first]);
+    } else {
+      set_in_one_group(pages.subspan(first, end - first), entries.subspan(first, end - first));
     }
-    drop_leaf_if_empty(page);
   }
+}
+
+void PageTable::set_in_one_group(std::span<const PageNo> pages,
+                                 std::span<const PageEntry> entries) {
+  SparseGroup<PageEntry>& group = make_group(pages[0]).entries;
+  std::array<PageEntry, kGroupSlots> slots = group.unpacked();
+  uint64_t used = group.used();
+  for (size_t i = 0; i < pages.size(); ++i) {
+    const uint64_t bit = uint64_t{1} << pages[i] % kGroupSlots;
+    slots[pages[i] % kGroupSlots] = entries[i];
+    used = entries[i].location.is_zero() ? used & ~bit : used | bit;
+    if (entries[i].location.is_zero()) mark_freed({pages[i], 1});
+  }
+  replace(group, {used, slots});
+  drop_chunk_if_empty(pages[0]);
 }
 
 void PageTable::mark_freed(PageRange pages) {
@@ -74,90 +114,70 @@ PageNo PageTable::first_to_free(PageRange pages) const {
   return first_in_use({pages.first, page - pages.first});
 }
 
-PageNo PageTable::first_in_use(PageRange pages) const {
-  for (PageNo page = pages.first; page < pages.end(); ++page) {
-    const Leaf* leaf = find_leaf(page);
-    if (is_busy(page) || (leaf && leaf->uses(page % kLeafPages))) return page;
-    if (!find_chunk(page)) page |= kChunkPages - 1;
+PageNo PageTable::first_set(PageRange pages, auto bits_of) const {
+  for (PageNo page = pages.first; page < pages.end();) {
+    const Group* group = find_group(page);
+    const uint64_t ahead = group ? std::invoke(bits_of, group) >> page % kGroupSlots : 0;
+    if (ahead != 0) return std::min<PageNo>(page + std::countr_zero(ahead), pages.end());
+    page = round_up(page + 1, group ? kGroupSlots : kChunkPages);
   }
   return pages.end();
 }
 
+PageNo PageTable::first_in_use(PageRange pages) const { return first_set(pages, &Group::in_use); }
+
+PageNo PageTable::first_in_guest(PageNo page) const {
+  return first_set({page, pages_ - page}, &Group::in_guest);
+}
+
 Heat& PageTable::heat(PageNo page) {
   ensure(has_entry(page), "only a stored page gains heat");
-  return find_leaf(page)->heat[page % kLeafPages];
+  SparseGroup<Heat>& heat = find_group(page)->heat;
+  const uint32_t slot = page % kGroupSlots;
+  if (!heat.find(slot)) replace(heat, heat.with(slot, {}));
+  return *heat.find(slot);
 }
 
 Heat PageTable::heat_or_none(PageNo page) const {
-  const Leaf* leaf = find_leaf(page);
-  return leaf ? leaf->heat[page % kLeafPages] : Heat{};
+  const Group* group = find_group(page);
+  const Heat* heat = group ? group->heat.find(page % kGroupSlots) : nullptr;
+  return heat ? *heat : Heat{};
 }
 
 Heat PageTable::take_heat(PageNo page) {
-  Leaf* leaf = find_leaf(page);
-  if (!leaf) return {};
-  const Heat heat = std::exchange(leaf->heat[page % kLeafPages], {});
-  drop_leaf_if_empty(page);
+  Group* group = find_group(page);
+  const uint32_t slot = page % kGroupSlots;
+  if (!group || !group->heat.find(slot)) return {};
+  const Heat heat = *group->heat.find(slot);
+  replace(group->heat, group->heat.without(slot));
+  drop_chunk_if_empty(page);
   return heat;
 }
 
-PageNo PageTable::first_copy_from(PageNo page) const {
-  for (; page < pages_; ++page) {
-    const Leaf* leaf = find_leaf(page);
-    if (leaf && is_in_guest(page) && leaf->entries[page % kLeafPages].location.is_stored()) break;
-    if (!leaf) page |= find_chunk(page) ? kLeafPages - 1 : kChunkPages - 1;
-  }
-  return std::min(page, pages_);
-}
-
-void PageTable::clear_in_guest() {
-  for (size_t number = 0; number < chunks_.size(); ++number) {
-    if (!chunks_[number]) continue;
-    chunks_[number]->in_guest.reset();
-    drop_chunk_if_empty(number * kChunkPages);
-  }
-}
-
-void PageTable::assign(Flags Chunk::* flags, PageNo page, bool value) {
+void PageTable::assign(uint64_t Group::* flags, PageNo page, bool value) {
   if (test(flags, page) == value) return;
-  (make_chunk(page).*flags)[page % kChunkPages] = value;
+  make_group(page).*flags ^= uint64_t{1} << page % kGroupSlots;
   if (!value) drop_chunk_if_empty(page);
 }
 
-PageTable::Chunk& PageTable::make_chunk(PageNo page) {
-  if (!find_chunk(page)) {
-    replace(chunks_[page / kChunkPages], std::make_unique<Chunk>());
+PageTable::Group& PageTable::make_group(PageNo page) {
+  if (!find_group(page)) {
+    auto chunk = std::make_unique<Chunk>();
     ++chunk_count_;
+    const std::scoped_lock lock(mutex_);
+    chunks_[page / kChunkPages] = std::move(chunk);
   }
-  return *find_chunk(page);
-}
-
-PageTable::Leaf& PageTable::make_leaf(PageNo page) {
-  std::unique_ptr<Leaf>& leaf = make_chunk(page).leaves[page % kChunkPages / kLeafPages];
-  if (!leaf) {
-    replace(leaf, std::make_unique<Leaf>());
-    ++leaf_count_;
-  }
-  return *leaf;
-}
-
-void PageTable::drop_leaf_if_empty(PageNo page) {
-  std::unique_ptr<Leaf>& leaf = find_chunk(page)->leaves[page % kChunkPages / kLeafPages];
-  for (uint32_t slot = 0; slot < kLeafPages; ++slot) {
-    if (leaf->uses(slot)) return;
-  }
-  replace(leaf, {});
-  --leaf_count_;
-  drop_chunk_if_empty(page);
+  return *find_group(page);
 }
 
 void PageTable::drop_chunk_if_empty(PageNo page) {
+  const auto is_empty = [](const Group& group) { return (group.in_use() | group.in_guest) == 0; };
   std::unique_ptr<Chunk>& chunk = chunks_[page / kChunkPages];
-  const auto exists = [](const std::unique_ptr<Leaf>& leaf) { return leaf != nullptr; };
-  if (std::ranges::any_of(chunk->leaves, exists) || chunk->busy.any() || chunk->in_guest.any())
-    return;
-  replace(chunk, {});
+  if (!is_empty(*find_group(page)) || !std::ranges::all_of(*chunk, is_empty)) return;
   --chunk_count_;
+  std::unique_ptr<Chunk> dropped;
+  const std::scoped_lock lock(mutex_);
+  chunk.swap(dropped);
 }
 
 }  // namespace tierswap

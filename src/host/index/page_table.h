@@ -1,18 +1,18 @@
 // The version, location and heat of each of one VM's pages. The VM's VmState owns it, and only the
 // shard's loop may use it, except for get_from_any_thread().
 //
-// It is a radix tree whose memory follows the pages in use and not the VM's size. A node exists
-// only while it holds an entry, some heat or a flag. A page costs 20.5 bytes if its neighbours are
-// in use too, and 896 bytes if it is alone.
+// Its memory follows the pages in use and not the VM's size. Entries and heat are packed in sparse
+// groups, so a stored page costs 20 to 26 bytes however the pages that stay in the guest lie
+// between them. A page that is alone in its chunk costs 416.
 //
 // A page without an entry reads as zeros, except in a VM that was recovered after the loss of a
 // disk. There it is lost until it is freed, and one bit a page records which have been.
 #pragma once
 
-#include <bitset>
 #include <map>
 #include <mutex>
 
+#include "base/sparse_group.h"
 #include "host/index/page_location.h"
 #include "host/placement/policy.h"
 
@@ -42,21 +42,22 @@ class PageTable {
   PageLocation untouched() const { return untouched_; }
 
   PageEntry get(PageNo page) const {
-    if (has_entry(page)) return find_leaf(page)->entries[page % kLeafPages];
+    if (const PageEntry* entry = find_entry(page)) return *entry;
     return {.location = untouched_.is_lost() && !was_freed(page) ? PageLocation::lost()
                                                                  : PageLocation::zero()};
   }
   // The entry of a stored page, or else an empty one.
   PageEntry get_from_any_thread(PageNo page) const {
-    const std::scoped_lock lock(*mutex_);
-    return has_entry(page) ? get(page) : PageEntry{};
+    const std::scoped_lock lock(mutex_);
+    const PageEntry* entry = find_entry(page);
+    return entry ? *entry : PageEntry{};
   }
   // Whether the page is stored, or was lost by itself and not with the whole disk.
-  bool has_entry(PageNo page) const {
-    const Leaf* leaf = find_leaf(page);
-    return leaf && !leaf->entries[page % kLeafPages].location.is_zero();
-  }
+  bool has_entry(PageNo page) const { return find_entry(page) != nullptr; }
   void set(PageNo page, PageEntry entry);
+  // As set() for each in turn, but quicker where neighbours follow each other.
+  void set_all(std::span<const PageNo> pages, std::span<const PageEntry> entries);
+  uint64_t entry_count() const { return entry_count_; }
 
   // From now on these pages read as zeros while they have no entry.
   void mark_freed(PageRange pages);
@@ -65,22 +66,21 @@ class PageTable {
   // The first page of the range that is busy, has heat or does not read as zeros; or its end.
   PageNo first_to_free(PageRange pages) const;
 
-  // The page must be stored. The reference is valid for as long as the page stays stored.
+  // The page must be stored. The reference is valid until the table next changes.
   Heat& heat(PageNo page);
   Heat heat_or_none(PageNo page) const;
   // Returns the heat that the page had.
   Heat take_heat(PageNo page);
 
   // Whether a change to the page is pending in the journal. There is never more than one.
-  bool is_busy(PageNo page) const { return test(&Chunk::busy, page); }
-  void set_busy(PageNo page, bool busy) { assign(&Chunk::busy, page, busy); }
+  bool is_busy(PageNo page) const { return test(&Group::busy, page); }
+  void set_busy(PageNo page, bool busy) { assign(&Group::busy, page, busy); }
 
   // Whether the page is resident in a memory guest, which makes its record a swap-cache copy.
-  bool is_in_guest(PageNo page) const { return test(&Chunk::in_guest, page); }
-  void set_in_guest(PageNo page, bool in_guest) { assign(&Chunk::in_guest, page, in_guest); }
-  void clear_in_guest();
-  // The first page from this one on that has a swap-cache copy, or the number of pages.
-  PageNo first_copy_from(PageNo page) const;
+  bool is_in_guest(PageNo page) const { return test(&Group::in_guest, page); }
+  void set_in_guest(PageNo page, bool in_guest) { assign(&Group::in_guest, page, in_guest); }
+  // The first such page from this one on, or the number of pages.
+  PageNo first_in_guest(PageNo page) const;
 
   // The first page of the range that has an entry, has heat or is busy; or the range's end.
   PageNo first_in_use(PageRange pages) const;
@@ -93,59 +93,64 @@ class PageTable {
     }
   }
   void for_each(auto visit) const { for_each({0, pages_}, visit); }
+  // Several times quicker, but `visit` is not told the page, and must not change the table.
+  void for_each_entry(auto visit) const {
+    for (const std::unique_ptr<Chunk>& chunk : chunks_) {
+      if (!chunk) continue;
+      for (const Group& group : *chunk) std::ranges::for_each(group.entries.values(), visit);
+    }
+  }
 
  private:
-  static constexpr uint32_t kLeafPages = 32;
+  struct Group {
+    SparseGroup<PageEntry> entries;
+    SparseGroup<Heat> heat;
+    uint64_t busy = 0;
+    uint64_t in_guest = 0;
 
-  struct Leaf {
-    std::array<PageEntry, kLeafPages> entries;
-    std::array<Heat, kLeafPages> heat;
-
-    bool uses(uint32_t slot) const {
-      return !entries[slot].location.is_zero() || heat[slot].bits != 0;
-    }
+    uint64_t in_use() const { return entries.used() | heat.used() | busy; }
   };
-  using Flags = std::bitset<kChunkPages>;
-  struct Chunk {
-    std::array<std::unique_ptr<Leaf>, kChunkPages / kLeafPages> leaves;
-    Flags busy;
-    Flags in_guest;
+  // It lies in the table, to save a fault a cache miss. A table moves only before it is shared.
+  struct Mutex : std::mutex {
+    Mutex() = default;
+    Mutex(Mutex&&) noexcept {}
+    Mutex& operator=(Mutex&&) noexcept { return *this; }
   };
+  using Chunk = std::array<Group, kChunkPages / kGroupSlots>;
 
-  static uint64_t bytes_of(uint64_t pages, uint64_t chunks, uint64_t leaves, uint64_t masks);
+  static uint64_t bytes_without_values(uint64_t pages, uint64_t chunks, uint64_t masks);
 
-  Chunk* find_chunk(PageNo page) const {
+  Group* find_group(PageNo page) const {
     ensure(page < pages_, "a page is within its VM");
-    return chunks_[page / kChunkPages].get();
+    Chunk* chunk = chunks_[page / kChunkPages].get();
+    return chunk ? &(*chunk)[page % kChunkPages / kGroupSlots] : nullptr;
   }
-  Leaf* find_leaf(PageNo page) const {
-    const Chunk* chunk = find_chunk(page);
-    return chunk ? chunk->leaves[page % kChunkPages / kLeafPages].get() : nullptr;
+  const PageEntry* find_entry(PageNo page) const {
+    const Group* group = find_group(page);
+    return group ? group->entries.find(page % kGroupSlots) : nullptr;
   }
-  bool test(Flags Chunk::* flags, PageNo page) const {
-    const Chunk* chunk = find_chunk(page);
-    return chunk && (chunk->*flags)[page % kChunkPages];
+  bool test(uint64_t Group::* flags, PageNo page) const {
+    const Group* group = find_group(page);
+    return group && (group->*flags >> page % kGroupSlots & 1) != 0;
   }
-  void assign(Flags Chunk::* flags, PageNo page, bool value);
-  template <class Node>
-  void replace(std::unique_ptr<Node>& node, std::unique_ptr<Node> replacement) {
-    const std::scoped_lock lock(*mutex_);
-    node.swap(replacement);
-  }
+  void assign(uint64_t Group::* flags, PageNo page, bool value);
+  PageNo first_set(PageRange pages, auto bits_of) const;
+  template <class T>
+  void replace(SparseGroup<T>& values, SparseGroup<T> replacement);
+  void set_in_one_group(std::span<const PageNo> pages, std::span<const PageEntry> entries);
   bool was_freed(PageNo page) const;
-  Chunk& make_chunk(PageNo page);
-  Leaf& make_leaf(PageNo page);
-  void drop_leaf_if_empty(PageNo page);
+  Group& make_group(PageNo page);
   void drop_chunk_if_empty(PageNo page);
 
   uint32_t pages_;
   PageLocation untouched_;
   std::vector<std::unique_ptr<Chunk>> chunks_;
-  // The loop holds it to change an entry or a pointer to a node, and other threads to read them.
-  std::unique_ptr<std::mutex> mutex_ = std::make_unique<std::mutex>();
+  // The loop holds it to change an entry or a pointer, and other threads to read them.
+  mutable Mutex mutex_;
   Masks freed_;
   uint32_t chunk_count_ = 0;
-  uint32_t leaf_count_ = 0;
+  uint64_t entry_count_ = 0;
+  uint64_t value_bytes_ = 0;  // Of entries and heat.
 };
 
 }  // namespace tierswap

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace tierswap {
 namespace {
 
@@ -13,6 +15,42 @@ TEST(PageTable, TakesUnder21BytesAPageAndAlmostNothingWhenUnused) {
   PageTable table(kMany, PageLocation::zero());
   for (PageNo page = 0; page < kMany; ++page) table.set(page, kStored);
   EXPECT_LT(table.memory_bytes(), 21ULL * kMany);
+}
+
+TEST(PageTable, TakesUnder26BytesAPageWhenOthersLieBetweenThem) {
+  constexpr uint32_t kPages = 1 << 20;
+  PageTable table(kPages, PageLocation::zero());
+  std::minstd_rand random;
+  for (PageNo page = 0; page < kPages; ++page) {
+    if (random() % 16 >= 6) continue;
+    table.set(page, kStored);
+    table.heat(page).bits = 1;
+  }
+  EXPECT_LT(table.memory_bytes(), 26 * table.entry_count());
+  EXPECT_LE(table.memory_bytes(), PageTable::max_memory_bytes(kPages, table.entry_count()));
+}
+
+TEST(PageTable, AgreesWithAMapWhetherPagesAreSetSinglyOrTogether) {
+  constexpr uint32_t kPages = 700;
+  PageTable table(kPages, PageLocation::zero());
+  std::map<PageNo, PageEntry> expected;
+  std::minstd_rand random;
+  for (uint64_t round = 1; round < 2000; ++round) {
+    std::vector<PageNo> pages(random() % 12);
+    std::vector<PageEntry> entries;
+    for (const PageNo near = random(); PageNo & page : pages) {
+      page = (near + random() % 40) % kPages;
+      entries.push_back(random() % 2 ? PageEntry{Version{random()}, kStored.location}
+                                     : PageEntry{});
+      expected[page] = entries.back();
+    }
+    table.set_all(pages, entries);
+    std::erase_if(expected, [](const auto& one) { return one.second.location.is_zero(); });
+    std::map<PageNo, PageEntry> found;
+    table.for_each([&](PageNo page, PageEntry entry) { found[page] = entry; });
+    ASSERT_EQ(found, expected);
+    ASSERT_EQ(table.entry_count(), expected.size());
+  }
 }
 
 TEST(PageTable, GivesBackTheMemoryOfScatteredPages) {

@@ -20,6 +20,7 @@ void SegmentTable::add(SegmentHandle handle, Segment segment) {
     return;
   }
   bytes_ += segment.bytes;
+  segment.holders_live_bytes = &by_holders_[segment.holders];
   const std::scoped_lock lock(mutex_);
   ensure(segments_.emplace(handle, std::move(segment)).second, "a handle names one segment");
   change(handle);
@@ -35,7 +36,7 @@ void SegmentTable::erase(SegmentHandle handle) {
 }
 
 void SegmentTable::clear() {
-  while (!segments_.empty()) erase(segments_.begin()->first);
+  while (!by_name_.empty()) erase(by_name_.begin()->second);
 }
 
 Segment* SegmentTable::find(Serial name) {
@@ -44,15 +45,18 @@ Segment* SegmentTable::find(Serial name) {
 }
 
 void SegmentTable::set_holders(Segment& segment, std::vector<PoolNodeId> holders) {
+  *segment.holders_live_bytes -= segment.live_bytes;
+  segment.holders_live_bytes = &by_holders_[holders];
+  *segment.holders_live_bytes += segment.live_bytes;
   const std::scoped_lock lock(mutex_);
   segment.holders = std::move(holders);
 }
 
 void SegmentTable::set_holder(Segment& segment, PoolNodeId node, bool holds) {
-  std::vector<PoolNodeId>& holders = segment.holders;
-  if (holds == (std::ranges::count(holders, node) > 0)) return;
-  const std::scoped_lock lock(mutex_);
+  if (holds == (std::ranges::count(segment.holders, node) > 0)) return;
+  std::vector<PoolNodeId> holders = segment.holders;
   if (std::erase(holders, node) == 0) holders.push_back(node);
+  set_holders(segment, std::move(holders));
 }
 
 SegmentTable::Address SegmentTable::address_from_any_thread(SegmentHandle handle) const {
@@ -61,13 +65,25 @@ SegmentTable::Address SegmentTable::address_from_any_thread(SegmentHandle handle
   return found == segments_.end() ? Address() : Address{found->second.name, found->second.holders};
 }
 
+void SegmentTable::set_use(SegmentHandle handle, Use use) {
+  Segment& segment = change(handle);
+  segment.current = std::move(use.current);
+  segment.live_bytes = use.live_bytes;
+  *segment.holders_live_bytes += use.live_bytes;
+  live_bytes_ += use.live_bytes;
+}
+
 void SegmentTable::add_live_bytes(PageLocation location) {
-  at(location.segment()).live_bytes += location.length();
+  Segment& segment = at(location.segment());
+  segment.live_bytes += location.length();
+  *segment.holders_live_bytes += location.length();
   live_bytes_ += location.length();
 }
 
 void SegmentTable::remove_live_bytes(PageLocation location) {
-  if ((at(location.segment()).live_bytes -= location.length()) == 0) change(location.segment());
+  Segment& segment = at(location.segment());
+  if ((segment.live_bytes -= location.length()) == 0) change(location.segment());
+  *segment.holders_live_bytes -= location.length();
   live_bytes_ -= location.length();
 }
 
@@ -106,9 +122,14 @@ bool SegmentTable::stop_withholding(Serial name, uint32_t slot) {
   return was_omitted;
 }
 
+std::set<Serial> SegmentTable::take_changes() {
+  ++round_;
+  return std::exchange(changes_, {});
+}
+
 Segment& SegmentTable::change(SegmentHandle handle) {
   Segment& segment = at(handle);
-  changes_.insert(segment.name);
+  if (std::exchange(segment.changed_in_round, round_) != round_) changes_.insert(segment.name);
   changed_.notify();
   return segment;
 }

@@ -2,6 +2,7 @@
 // The index owns it, and only the shard's loop may use it, except where noted.
 #pragma once
 
+#include <boost/unordered/unordered_map.hpp>
 #include <map>
 #include <mutex>
 #include <set>
@@ -33,6 +34,10 @@ struct Segment {
   bool is_being_refilled = false;  // It is not retired meanwhile, even if it is empty.
   bool is_being_emptied = false;   // By the compactor. It is not refilled meanwhile.
   Time refill_after = Time::min();
+
+  // The table's own.
+  uint64_t changed_in_round = 0;
+  uint64_t* holders_live_bytes = nullptr;  // In live_bytes_by_holders().
 };
 
 class SegmentTable {
@@ -52,6 +57,8 @@ class SegmentTable {
   uint64_t count() const { return segments_.size(); }
   uint64_t bytes() const { return bytes_; }
   uint64_t live_bytes() const { return live_bytes_; }
+  using BytesByHolders = std::map<std::vector<PoolNodeId>, uint64_t>;
+  const BytesByHolders& live_bytes_by_holders() const { return by_holders_; }
   uint64_t cached_bytes() const { return cached_bytes_; }
   void add_cached_bytes(SegmentHandle handle, int bytes);
 
@@ -63,6 +70,13 @@ class SegmentTable {
     std::vector<PoolNodeId> holders;  // None if the segment has been erased.
   };
   Address address_from_any_thread(SegmentHandle handle) const;
+
+  // Gives a segment that had no pages the totals of all that it has.
+  struct Use {
+    uint32_t live_bytes = 0;
+    Bytes current;
+  };
+  void set_use(SegmentHandle handle, Use use);
 
   // A segment is kept for as long as it has live bytes.
   void add_live_bytes(PageLocation location);
@@ -78,7 +92,7 @@ class SegmentTable {
   bool withholds_any() const { return withholdings_ > 0; }
 
   // The names of segments that were added, changed or erased since the last call.
-  std::set<Serial> take_changes() { return std::exchange(changes_, {}); }
+  std::set<Serial> take_changes();
   bool has_changes() const { return !changes_.empty(); }
   void mark_changed(Serial name) { change(by_name_.at(name)); }
   Signal& changed() { return changed_; }
@@ -87,14 +101,16 @@ class SegmentTable {
   Segment& change(SegmentHandle handle);
 
   mutable std::mutex mutex_;  // The loop holds it to add or erase a segment, or change its holders.
-  std::map<SegmentHandle, Segment> segments_;
+  boost::unordered_map<SegmentHandle, Segment> segments_;
   std::map<Serial, SegmentHandle> by_name_;
   uint32_t last_handle_ = 0;
   uint64_t withholdings_ = 0;
   uint64_t bytes_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t cached_bytes_ = 0;
+  BytesByHolders by_holders_;
   std::set<Serial> changes_;
+  uint64_t round_ = 1;  // Counts the calls of take_changes().
   Signal changed_;
 };
 

@@ -9,8 +9,12 @@ namespace tierswap::tuning {
 // cannot count them against its commit's size until then, so the batch must be small.
 constexpr uint32_t kMaxBatchedPageUpdates = 256;
 
-// The page entries in one piece of a checkpoint. A larger piece wastes less on its header, and
-// makes the commit that carries it longer.
+// The page entries or segments in one piece of a checkpoint. A larger piece wastes less on its
+// header, and makes the commit that carries it longer.
 constexpr int kCheckpointPieceEntries = 512;
+
+// A replay gives a VM's changes to a worker once they come to this many bytes. More would save
+// wake-ups, and no longer fit the worker's cache.
+constexpr uint64_t kLoaderJobBytes = 128 << 10;
 
 }  // namespace tierswap::tuning

@@ -119,6 +119,10 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   }
   void note_evicting(PageNo page) override { ensure(resident.erase(page) == 1, "it was resident"); }
   void note_detached() override { resident.clear(); }
+  Task<> await_detached() override { co_return; }
+  Version version_of(PageNo page) const override {
+    return is_stored(page) ? stored.at(page).version : Version::none;
+  }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage&) override {
     return is_stored(page) && stored[page].version == version;
   }

@@ -25,7 +25,7 @@ Frames::Frames(GuestMemory& memory, SwapCache& cache, const Backpressure& backpr
       states_(pages_),
       vacant_(limit),
       limit_(limit),
-      origins_(pages_),
+      origins_(cache, pages_),
       claimed_(pages_),
       resident_(std::move(resident)) {}
 
@@ -110,7 +110,7 @@ void Frames::arrive(PageNo page, Need need, const Origin& origin, Duration took)
   ensure(state(page) == PageState::arriving || state(page) == PageState::fetching,
          "only a page that was being loaded arrives");
   if (state(page) == PageState::arriving) --arriving_;
-  origins_[page] = origin;
+  origins_.set(page, origin);
   refaults_.on_arrival(page, need,
                        need == Need::prefetch
                            ? tuning::kPrefetchCost
@@ -183,7 +183,7 @@ void Frames::vacate(PageNo page) {
 void Frames::forget_origin(PageNo page) {
   if (!has_origin(page)) return;
   if (state(page) == PageState::resident) cache_.note_evicting(page);
-  origins_[page].version = Version::none;
+  origins_.erase(page);
 }
 
 }  // namespace tierswap

@@ -24,7 +24,7 @@
 #include <vector>
 
 #include "base/zeroed_array.h"
-#include "host/pager/fingerprint.h"
+#include "host/pager/origins.h"
 #include "host/placement/refault_meter.h"
 #include "host/swap/backend.h"
 #include "io/guest_memory.h"
@@ -35,12 +35,6 @@ namespace tierswap {
 std::vector<PageRange> runs_of(std::span<const PageNo> sorted);
 
 enum class PageState : uint8_t { absent, arriving, fetching, resident, outgoing, leaving };
-
-// The stored copy that a page was installed from.
-struct Origin {
-  Version version = Version::none;
-  Fingerprint fingerprint{};
-};
 
 class Frames {
  public:
@@ -95,8 +89,8 @@ class Frames {
   void wake_when_left(PageNo page) { to_wake_.insert(page); }
   void vacate(PageNo page);
 
-  const Origin& origin(PageNo page) const { return origins_[page]; }
-  bool has_origin(PageNo page) const { return origins_[page].version != Version::none; }
+  Origin origin(PageNo page) const { return origins_.get(page); }
+  bool has_origin(PageNo page) const { return origins_.contains(page); }
   void forget_origin(PageNo page);
 
   // Overlapping changes to a stored page have no order, so a task claims the page before it makes
@@ -119,7 +113,7 @@ class Frames {
   std::atomic<uint32_t> arriving_ = 0;
 
   uint32_t limit_;
-  ZeroedArray<Origin> origins_;
+  Origins origins_;
   std::vector<bool> claimed_;
   std::unique_ptr<ResidentSet> resident_;
   RefaultMeter refaults_{pages_};

@@ -51,6 +51,7 @@ class Pager::Parts {
 
  private:
   Task<> run() {
+    co_await backend_.cache.await_detached();
     std::vector<PageRange> present;
     co_await workers_.offload([&] {
       present = memory_.present();

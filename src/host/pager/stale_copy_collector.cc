@@ -29,8 +29,16 @@ void StaleCopyCollector::check_page(PageNo page) {
 }
 
 void StaleCopyCollector::check_all() {
-  check({0, memory_.pages()});
+  tasks_.spawn(check_in_slices());
   tasks_.spawn(free_beyond_guest());
+}
+
+Task<> StaleCopyCollector::check_in_slices() {
+  constexpr uint32_t kSlice = tuning::kStaleCopyChunksPerRound * tuning::kStaleCopyChunkPages;
+  for (PageNo first = 0; first < memory_.pages(); first += kSlice) {
+    if (first > 0) co_await loop_.sleep(tuning::kStaleCopyBatchDelay);
+    check({first, std::min(kSlice, memory_.pages() - first)});
+  }
 }
 
 Task<> StaleCopyCollector::free_beyond_guest() {

@@ -30,6 +30,7 @@ class StaleCopyCollector {
  private:
   bool has_stale_copy(PageNo page) const;
   Task<> run();
+  Task<> check_in_slices();
   Task<> free_beyond_guest();
   void scan(uint32_t chunk);
   Task<> free(PageRange pages);

@@ -27,6 +27,10 @@ constexpr size_t kMaxSkippedVictims = 256;
 // cap keeps a guest that was idle from growing back by more than 64 frames.
 constexpr int64_t kMaxShrinkCredits = 128;
 
+// For each page that comes in, this many are checked for a fingerprint whose copy has been dropped.
+// About a tenth of the resident pages then have such a fingerprint, at most.
+constexpr uint32_t kOriginsCheckedPerArrival = 8;
+
 // A new pager lets the loop's other guests have a turn after this many of the pages that it finds.
 constexpr uint32_t kAdoptedPagesPerTurn = 4096;
 

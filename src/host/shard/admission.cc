@@ -126,6 +126,8 @@ Task<Result<>> Admission::discard(VmId id) {
     const auto is_busy = [&](PageNo one) { return table.is_busy(one); };
     if (std::ranges::none_of(std::views::iota(slice.first, slice.end()), is_busy))
       index_writer_.clear(vm, slice);
+    table.for_each(slice,
+                   [&, now = loop_.now()](PageNo one, PageEntry) { vm.forget_heat(one, now); });
     page = slice.end();
     if (!loop_.is_past(turn_end)) continue;
     co_await index_writer_.durable();

@@ -24,9 +24,8 @@ uint64_t unreachable_bytes(SegmentTable& segments, const PoolLinks& links) {
     return link && link->is_up();
   };
   uint64_t bytes = 0;
-  for (const auto& [name, handle] : segments.by_name()) {
-    const Segment& segment = segments.at(handle);
-    if (std::ranges::none_of(segment.holders, answers)) bytes += segment.live_bytes;
+  for (const auto& [holders, live_bytes] : segments.live_bytes_by_holders()) {
+    if (std::ranges::none_of(holders, answers)) bytes += live_bytes;
   }
   return bytes;
 }

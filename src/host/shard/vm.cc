@@ -39,7 +39,7 @@ Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
 // Nothing has waited since the read, so its contents are still the page's.
 void Vm::note_read(PageNo page, const FetchedPage& read) {
   consider_promoting(page, read.contents);
-  if (read.tier != Tier::dram && state_.ranking->caches_read(state_.table.heat(page))) {
+  if (read.tier != Tier::dram && state_.ranking->caches_read(state_.table.heat_or_none(page))) {
     dram_.offer(state_, page, read.contents);
   }
 }
@@ -64,6 +64,7 @@ Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
 void Vm::note_swap_in(PageNo page, Need need, Tier from, Duration took) {
   if (!location_of(page).is_stored()) return;
   state_.ranking->on_swap_in(state_.table.heat(page), need, loop_.now());
+  dram_.update_heat(state_, page);
   SwapStats::Reads& reads = stats_.reads(from);
   ++swap_ins_;
   ++reads.swap_ins;
@@ -161,7 +162,9 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
       page = slice.end();
       submitted_any = true;
     }
-    if (slices % tuning::kFreeSlicesPerTurn == 0) co_await loop_.yield();
+    // A commit is applied in one turn, so it must not gather the frees of many.
+    if (slices % tuning::kFreeSlicesPerTurn == 0)
+      co_await (submitted_any ? index_writer_.durable() : loop_.yield());
   }
   co_await (submitted_any ? index_writer_.durable() : loop_.yield());
   co_return {};
@@ -222,11 +225,32 @@ void Vm::note_resident(PageNo page, Need need) {
   const Tier tier = entry.location.in_pool() ? Tier::pool : Tier::local;
   // A later overwrite would wait for a catalog of its own, so a pool copy that is sure to be stale
   // goes now, with others.
-  const bool keeps_copy = state_.ranking->keeps_copy(state_.table.heat(page), need, tier) &&
+  const bool keeps_copy = state_.ranking->keeps_copy(state_.table.heat_or_none(page), need, tier) &&
                           (tier == Tier::local || need != Need::write);
   if (keeps_copy || unwanted_copies_.size() == tuning::kMaxSwapCacheDropsPerVm) return;
   unwanted_copies_.push_back({state_.id(), page});
   if (drops_.size() == 0) drops_.spawn(drop_unwanted_copies());
+}
+
+void Vm::note_detached() {
+  if (!std::exchange(is_detaching_, true)) detaching_.spawn(unmark_resident_pages());
+}
+
+Task<> Vm::await_detached() {
+  while (is_detaching_) co_await detached_.wait();
+}
+
+// A mark that is still there may cost its page the stored copy. That is harmless, since the guest
+// has the page or is gone, and the next pager waits for the last mark.
+Task<> Vm::unmark_resident_pages() {
+  const PageTable& table = state_.table;
+  YieldBudget yield_budget(loop_);
+  for (PageNo page = 0, done = 1; (page = table.first_in_guest(page)) < table.pages(); ++done) {
+    index_writer_.set_in_guest(state_, page, false);
+    if (done % PageTable::kChunkPages == 0) co_await yield_budget.step();
+  }
+  is_detaching_ = false;
+  detached_.notify();
 }
 
 Task<> Vm::drop_unwanted_copies() {
@@ -273,7 +297,7 @@ Task<> Vm::shed_copies(uint64_t max_pages) {
 
 void Vm::consider_promoting(PageNo page, const PackedPage& contents) {
   if (!location_of(page).in_pool()) return;
-  if (!state_.ranking->promotes(state_.table.heat(page), loop_.now())) return;
+  if (!state_.ranking->promotes(state_.table.heat_or_none(page), loop_.now())) return;
   promotions_.spawn(promoter_.promote(state_, page, contents));
 }
 

@@ -48,7 +48,9 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void record_as_memory() override;
   void note_resident(PageNo page, Need need) override;
   void note_evicting(PageNo page) override { index_writer_.set_in_guest(state_, page, false); }
-  void note_detached() override { index_writer_.clear_in_guest(state_); }
+  void note_detached() override;
+  Task<> await_detached() override;
+  Version version_of(PageNo page) const override { return state_.table.get(page).version; }
   bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) override;
 
   // Drops swap-cache copies until at most this many pages are stored, as far as it can.
@@ -68,6 +70,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   Task<> fetch_into_dram(PageNo page);
   Task<> drop_unwanted_copies();
   void note_wait_for_read(Tier from, Duration took);
+  Task<> unmark_resident_pages();
   void note_refusal(const Error& error);
   pb::Shortage shortage() const;
 
@@ -90,6 +93,8 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   PageNo shed_cursor_ = 0;
   bool is_shedding_ = false;
   Signal shed_{loop_};
+  bool is_detaching_ = false;
+  Signal detached_{loop_};
   uint64_t swap_ins_ = 0;
   uint64_t swap_outs_ = 0;
   Duration waited_{};
@@ -98,6 +103,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   Scope prefetches_;
   Scope drops_;
   Scope promotions_;
+  Scope detaching_;
 };
 
 }  // namespace tierswap

@@ -10,8 +10,8 @@ namespace tierswap {
 namespace {
 
 // Upper bounds on a VM's memory, beside its page table. Its ranking, cipher and front ends are a
-// fixed amount. A pager takes 28 bytes for each page's state, and up to 12 for its lists of
-// victims.
+// fixed amount. A pager takes up to 18 bytes for each page's state and fingerprint, and the rest is
+// for its policy's tables.
 constexpr uint64_t kMemoryPerVm = 64 * kKiB;
 constexpr uint64_t kPagerBytesPerPage = 40;
 

@@ -16,6 +16,7 @@ DramTier::DramTier(Loop& loop, MemoryBudget& budget, uint64_t max_bytes)
       min_pages_(max_pages_ /
                  (budget.sharing() == Sharing::none ? 1 : tuning::kDramTierPerMinimum)),
       capacity_bytes_(min_pages_ * kPageSize),
+      positions_(std::bit_ceil(max_bytes / tuning::kDramBytesPerHashTable)),
       random_(loop.random()),
       membership_(budget, *this, true) {}
 
@@ -50,8 +51,9 @@ void DramTier::move_limit_to(int64_t pages) {
 }
 
 std::optional<ByteView> DramTier::find(Version version) const {
-  const auto found = positions_.find(version);
-  if (found == positions_.end()) return {};
+  const Positions& positions = positions_[table_of(version)];
+  const auto found = positions.find(version);
+  if (found == positions.end()) return {};
   return ByteView(items_[found->second].packed);
 }
 
@@ -62,7 +64,8 @@ std::optional<PackedPage> DramTier::copy_of(Version version) const {
 
 void DramTier::offer(VmState& vm, PageNo page, const PackedPage& contents) {
   const Version version = vm.table.get(page).version;
-  if (version == Version::none || positions_.contains(version)) return;
+  if (version == Version::none) return;
+  if (find(version)) return update_heat(vm, page);
   const Time now = loop_.now();
   while (used_bytes_ + cost(contents.bytes.size()) > capacity_bytes_) {
     if (items_.empty()) return;
@@ -72,23 +75,32 @@ void DramTier::offer(VmState& vm, PageNo page, const PackedPage& contents) {
   }
   used_bytes_ += cost(contents.bytes.size());
   ++vm.dram_pages;
-  Item item{version, &vm, &vm.table.heat(page), {contents.bytes.begin(), contents.bytes.end()}};
+  Item item{
+      version, &vm, vm.table.heat_or_none(page), {contents.bytes.begin(), contents.bytes.end()}};
   const std::scoped_lock lock(mutex_);
-  positions_[version] = items_.size();
+  positions_[table_of(version)][version] = items_.size();
   items_.push_back(std::move(item));
 }
 
+void DramTier::update_heat(const VmState& vm, PageNo page) {
+  const Version version = vm.table.get(page).version;
+  const Positions& positions = positions_[table_of(version)];
+  const auto found = positions.find(version);
+  if (found != positions.end()) items_[found->second].heat = vm.table.heat_or_none(page);
+}
+
 void DramTier::erase(Version version) {
-  const auto found = positions_.find(version);
-  if (found == positions_.end()) return;
+  Positions& positions = positions_[table_of(version)];
+  const auto found = positions.find(version);
+  if (found == positions.end()) return;
   Item& item = items_[found->second];
   used_bytes_ -= cost(item.packed.size());
   --item.vm->dram_pages;
   const std::scoped_lock lock(mutex_);
-  positions_.at(items_.back().version) = found->second;
+  positions_[table_of(items_.back().version)].at(items_.back().version) = found->second;
   std::swap(item, items_.back());
   items_.pop_back();
-  positions_.erase(found);
+  positions.erase(found);
 }
 
 // The allocator rounds odd sizes up, by a sixteenth on average.
@@ -101,11 +113,11 @@ std::pair<Version, float> DramTier::coldest_of_a_sample(Time now) {
   // Three separate passes let the CPU's cache misses overlap.
   std::array<const Item*, tuning::kDramEvictionSamplePages> sample;
   for (const Item*& item : sample) item = &items_[random_() % items_.size()];
-  for (const Item* item : sample) __builtin_prefetch(item->heat);
+  for (const Item* item : sample) __builtin_prefetch(item);
   std::pair<Version, float> coldest{Version::none, 0};
   for (const Item* item : sample) {
     const float warmth =
-        item->vm->ranking->warmth(*item->heat, record_bytes(item->packed.size()), now);
+        item->vm->ranking->warmth(item->heat, record_bytes(item->packed.size()), now);
     if (coldest.first == Version::none || warmth < coldest.second)
       coldest = {item->version, warmth};
   }

@@ -25,6 +25,8 @@ class DramTier final : MemoryBudget::User {
   // Takes the page's present contents, unless that would push out a warmer page.
   void offer(VmState& vm, PageNo page, const PackedPage& contents);
   void erase(Version version);
+  // Call it when a page's heat has changed, unless the page is then offered.
+  void update_heat(const VmState& vm, PageNo page);
   // For each swap-in that a guest waited for. `home` is where the page is stored.
   void note_swap_in(Tier from, Tier home, Duration took);
 
@@ -35,7 +37,7 @@ class DramTier final : MemoryBudget::User {
   struct Item {
     Version version;
     VmState* vm;               // All of a VM's versions are erased before the VM is.
-    const Heat* heat;          // In its page table.
+    Heat heat;                 // A copy of its page's.
     std::vector<char> packed;  // As a string, a whole page would need the next size class.
   };
 
@@ -46,6 +48,11 @@ class DramTier final : MemoryBudget::User {
   int64_t limit() const override { return static_cast<int64_t>(capacity_bytes_ / kPageSize); }
   void move_limit_to(int64_t pages) override;
 
+  // A hash table is rebuilt in one go when it grows, so there are many small ones.
+  using Positions = boost::unordered_flat_map<Version, uint32_t>;
+  size_t table_of(Version version) const {
+    return std::to_underlying(version) & (positions_.size() - 1);
+  }
   static uint64_t cost(uint64_t packed_bytes);
   std::pair<Version, float> coldest_of_a_sample(Time now);
 
@@ -57,7 +64,7 @@ class DramTier final : MemoryBudget::User {
   // The loop holds it to change the next two members, and other threads to read them.
   mutable std::mutex mutex_;
   std::deque<Item> items_;
-  boost::unordered_flat_map<Version, uint32_t> positions_;
+  std::vector<Positions> positions_;
   std::minstd_rand random_;
   std::array<Duration, 3> typical_latency_{};  // By tier.
   Duration saved_{};                           // By hits since the last measurement.

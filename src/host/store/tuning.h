@@ -45,6 +45,8 @@ constexpr Duration kBackgroundChangeTimeout = 1s;
 
 // An eviction takes the coldest of this many random pages. Each costs a CPU cache miss.
 constexpr int kDramEvictionSamplePages = 8;
+// It has a hash table for each so many bytes. Growing one then holds the loop for under 1 ms.
+constexpr uint64_t kDramBytesPerHashTable = 16 * kMiB;
 // It keeps one part in this many of its memory, however much guests would gain, so that it can
 // measure its own gain.
 constexpr int64_t kDramTierPerMinimum = 16;

@@ -66,8 +66,12 @@ class SwapCache {
   virtual void note_resident(PageNo page, Need need) = 0;
   // Call it before the page's eviction starts.
   virtual void note_evicting(PageNo page) = 0;
-  // As note_evicting() for every page, when the guest detaches.
+  // Begins to do as note_evicting() for every page, when the guest detaches.
   virtual void note_detached() = 0;
+  // Returns once that is done. Until then, nothing may be swapped out or noted as resident.
+  virtual Task<> await_detached() = 0;
+  // The version of the page's stored copy, if it has one.
+  virtual Version version_of(PageNo page) const = 0;
   // Swaps out a page that still equals `version`, without a write. Returns false if that copy has
   // been dropped, and a real swap-out is needed.
   virtual bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) = 0;

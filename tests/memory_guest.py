@@ -108,6 +108,10 @@ class MemoryGuest:
             self._link.close()
             self._link = socket.socket(socket.AF_UNIX)
 
+    def hang_up(self):
+        """It attaches again by itself."""
+        self._link.shutdown(socket.SHUT_RDWR)
+
     def close(self):
         if self._closing:
             return

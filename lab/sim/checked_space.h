@@ -25,6 +25,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
             *this,
             *this,
             vm_.memory.budget,
+            vm_.memory.window,
             vm_.memory.policy,
             vm_.memory.metrics};
   }

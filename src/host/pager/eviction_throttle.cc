@@ -31,23 +31,18 @@ uint32_t Headroom::high(uint32_t max_frames) const {
   return std::min(start + std::max(tuning::kMinEvictionBatchPages, start / 4), max_frames);
 }
 
-void EvictionWindow::on_victims_chosen(Time now, uint32_t in_flight) {
-  if (now > last_full_ + tuning::kEvictionWindowLifetime) {
-    pages_ = std::min(pages_, tuning::kFirstEvictionWindowPages);
-    was_slow_ = false;
-  }
-  is_full_ = in_flight + batch() > pages();
-  if (is_full_) last_full_ = now;
+void EvictionThrottle::on_victims_chosen(uint32_t pages) {
+  victims_ += pages;
+  window_.on_begun(pages);
 }
 
-void EvictionWindow::on_swap_out(size_t pages, Duration took) {
-  const bool is_slow = took > tuning::kSlowSwapOutTime;
-  was_slow_ |= is_slow;
-  const double growth = was_slow_ ? tuning::kEvictionWindowStepPages / pages_ : 0.25;
-  const double step = is_slow ? -0.5 : is_full_ ? growth : 0;
-  pages_ = std::clamp(pages_ + step * static_cast<double>(pages), tuning::kMinEvictionWindowPages,
-                      tuning::kMaxEvictionWindowPages);
-  typical_ += (std::min(took, tuning::kMaxSwapOutSample) - typical_) / 4;
+void EvictionThrottle::on_swap_out(Duration took) {
+  typical_swap_out_ += (std::min(took, tuning::kMaxSwapOutSample) - typical_swap_out_) / 4;
+}
+
+void EvictionThrottle::on_eviction_ended() {
+  --victims_;
+  window_.on_ended(1);
 }
 
 uint64_t EvictionThrottle::min_quota(uint32_t pages, uint32_t resident_limit) {
@@ -64,25 +59,25 @@ uint32_t EvictionThrottle::max_spare() const {
   return std::clamp<int64_t>(quota + frames_.limit() - frames_.pages(), 0, unconstrained);
 }
 
-int64_t EvictionThrottle::low_watermark(uint32_t victims) const {
+int64_t EvictionThrottle::low_watermark() const {
   if (frames_.limit() >= frames_.pages()) return 0;  // Everything fits.
   // The margin lets the loop's timer start the evictions of a guest that faults slowly.
   const uint32_t low = headroom_.low(max_spare() / 2);
-  return int64_t{low} - std::min(low / 2, tuning::kMinHeadroomFrames / 2) - victims;
+  return int64_t{low} - std::min(low / 2, tuning::kMinHeadroomFrames / 2) - victims_;
 }
 
-uint32_t EvictionThrottle::victims_wanted(uint32_t victims, bool stalled) const {
+uint32_t EvictionThrottle::victims_wanted(bool stalled) const {
   if (frames_.limit() >= frames_.pages()) return 0;
   const int64_t most = max_spare();
-  const int64_t spare = frames_.vacant() + victims;
+  const int64_t spare = frames_.vacant() + victims_;
   const int64_t awaited = std::min<int64_t>(awaited_, most / 2);
-  const int64_t max_victims = std::min<int64_t>(most, (stalled ? 2 : 1) * window_.pages());
+  const int64_t max_victims = std::min<int64_t>(most, (stalled ? 2 : 1) * window_.share());
   if (!stalled &&
-      (spare - awaited >= headroom_.low(most / 2) || victims + window_.batch() > window_.pages())) {
+      (spare - awaited >= headroom_.low(most / 2) || victims_ + batch() > window_.share())) {
     return 0;
   }
   const int64_t goal = stalled ? most : headroom_.high(most / 2) + awaited;
-  return std::clamp<int64_t>(std::min(goal - spare, max_victims - victims), 0, window_.batch());
+  return std::clamp<int64_t>(std::min(goal - spare, max_victims - victims_), 0, batch());
 }
 
 Duration EvictionThrottle::stall_timeout() const {

@@ -1,6 +1,6 @@
 // Decides how many victims one guest's evictor should choose now. It belongs to that evictor, and
-// does no I/O. The Headroom says how many frames should be vacant, and the EvictionWindow how many
-// evictions may be in flight.
+// does no I/O. The Headroom says how many frames should be vacant, and the host's EvictionWindow
+// how many evictions may be in flight.
 #pragma once
 
 #include "host/pager/frames.h"
@@ -25,51 +25,37 @@ class Headroom {
   Time last_;
 };
 
-// How many of one guest's evictions may be in flight. It works like TCP's congestion window. While
-// it is full it widens, at first in proportion to its size, and by a fixed step once a swap-out has
-// been slow. Slow swap-outs halve it. So under overload the guests' windows become equal, and no
-// swap-out waits long.
-class EvictionWindow {
- public:
-  void on_victims_chosen(Time now, uint32_t in_flight);
-  void on_swap_out(size_t pages, Duration took);
-
-  uint32_t pages() const { return static_cast<uint32_t>(pages_); }
-  // At least two batches take turns, so that one is saved while another is prepared.
-  uint32_t batch() const { return std::min(pages() / 2, tuning::kMaxEvictionBatchPages); }
-  Duration typical_swap_out() const { return typical_; }
-
- private:
-  double pages_ = tuning::kFirstEvictionWindowPages;
-  bool is_full_ = false;
-  bool was_slow_ = false;
-  Time last_full_;
-  Duration typical_{};  // A moving average.
-};
-
 class EvictionThrottle {
  public:
   // The smallest quota, in pages, that lets a guest of this size be held to this limit.
   static uint64_t min_quota(uint32_t pages, uint32_t resident_limit);
 
-  EvictionThrottle(const Frames& frames, const Backpressure& backpressure, const SwapSpace& space)
-      : frames_(frames), backpressure_(backpressure), space_(space) {}
+  EvictionThrottle(const Frames& frames, const MemoryBackend& backend)
+      : frames_(frames),
+        backpressure_(backend.backpressure),
+        space_(backend.space),
+        window_(backend.window) {}
+  EvictionThrottle(const EvictionThrottle&) = delete;
+  ~EvictionThrottle() { window_.on_ended(victims_); }
 
   void on_frame_taken(Time when) { headroom_.on_frame_taken(when, typical_swap_out()); }
   void set_frames_awaited(uint32_t pages) { awaited_ = pages; }
-  void on_victims_chosen(Time now, uint32_t victims) { window_.on_victims_chosen(now, victims); }
-  void on_swap_out(size_t pages, Duration took) { window_.on_swap_out(pages, took); }
+  void on_victims_chosen(uint32_t pages);
+  void on_swap_out(Duration took);
+  void on_eviction_ended();
 
-  // How many to choose in addition to the `victims` that are in flight, and perhaps stalled.
-  uint32_t victims_wanted(uint32_t victims, bool stalled) const;
+  uint32_t victims() const { return victims_; }  // Those in flight.
+  // How many to choose in addition to those in flight, which are perhaps stalled.
+  uint32_t victims_wanted(bool stalled) const;
   // More are wanted urgently once fewer frames than this are vacant.
-  int64_t low_watermark(uint32_t victims) const;
+  int64_t low_watermark() const;
   // Evictions count as stalled once none has vacated a frame for this long.
   Duration stall_timeout() const;
 
   int64_t headroom() const { return headroom_.high(max_spare() / 2); }
-  uint32_t batch() const { return window_.batch(); }
-  Duration typical_swap_out() const { return window_.typical_swap_out(); }
+  // At least two batches take turns, so that one is saved while another is prepared.
+  uint32_t batch() const { return std::min(window_.share() / 2, tuning::kMaxEvictionBatchPages); }
+  Duration typical_swap_out() const { return typical_swap_out_; }
 
  private:
   uint32_t max_spare() const;  // Vacant frames and victims together.
@@ -77,9 +63,11 @@ class EvictionThrottle {
   const Frames& frames_;
   const Backpressure& backpressure_;
   const SwapSpace& space_;
+  EvictionWindow& window_;
+  uint32_t victims_ = 0;
   uint32_t awaited_ = 0;
   Headroom headroom_;
-  EvictionWindow window_;
+  Duration typical_swap_out_{};  // A moving average.
 };
 
 }  // namespace tierswap

@@ -19,7 +19,7 @@ Evictor::Evictor(Loop& loop, WorkerScope& workers, GuestMemory& memory,
       frames_(frames),
       collector_(collector),
       on_frames_changed_(std::move(on_frames_changed)),
-      throttle_(frames, backpressure_, backend.space),
+      throttle_(frames, backend),
       shortage_(loop),
       saved_(loop),
       write_began_(loop) {}
@@ -32,16 +32,16 @@ void Evictor::start() {
 
 void Evictor::set_frames_awaited(uint32_t pages) {
   throttle_.set_frames_awaited(pages);
-  if (frames_.vacant() <= 0 || throttle_.victims_wanted(victims_, false) > 0) shortage_.notify();
+  if (frames_.vacant() <= 0 || throttle_.victims_wanted(false) > 0) shortage_.notify();
 }
 
 Task<> Evictor::choose_loop() {
   for (;;) {
     if (loop_.now() < resume_at_) co_await loop_.sleep(resume_at_ - loop_.now());
-    const bool full = frames_.vacant() <= 0 && victims_ > 0;
+    const bool full = frames_.vacant() <= 0 && throttle_.victims() > 0;
     const Duration timeout = throttle_.stall_timeout();
     const bool stalled = full && loop_.now() - last_progress_ >= timeout;
-    const uint32_t wanted = throttle_.victims_wanted(victims_, stalled);
+    const uint32_t wanted = throttle_.victims_wanted(stalled);
     if (wanted == 0) {
       co_await shortage_.wait(full ? loop_.now() + timeout : kNever);
       continue;
@@ -59,8 +59,7 @@ Task<> Evictor::choose_loop() {
 
 Task<> Evictor::evict(std::vector<PageNo> pages) {
   const Time chosen = loop_.now();
-  victims_ += pages.size();
-  throttle_.on_victims_chosen(chosen, victims_);
+  throttle_.on_victims_chosen(pages.size());
   on_frames_changed_();
   std::vector<Victim> victims;
   for (const PageNo page : pages) {
@@ -180,7 +179,7 @@ Task<> Evictor::store(std::vector<SealedPage>& pages, Time chosen) {
     }
     const size_t ended = stored.value_or(pages.size());
     const Duration took = loop_.now() - chosen;
-    throttle_.on_swap_out(ended, took);
+    throttle_.on_swap_out(took);
     for (const SealedPage& one : std::span(pages).first(ended)) {
       swap_out_latency_.record(took);
       stored ? on_saved(one.page, true) : cancel(one.page);
@@ -226,7 +225,7 @@ void Evictor::cancel(PageNo page) {
 
 void Evictor::end_eviction(PageNo page) {
   frames_.set_claimed(page, false);
-  --victims_;
+  throttle_.on_eviction_ended();
   collector_.check_page(page);
   shortage_.notify();
   saved_.notify();  // A batch may have been waiting for this page.
@@ -237,7 +236,8 @@ Task<> Evictor::discard_loop() {
     while (to_discard_.empty()) co_await saved_.wait();
     // Wait for a batch: a guest that is out of frames would fault once for each single frame.
     const Time latest = loop_.now() + throttle_.typical_swap_out();
-    while (to_discard_.size() < std::min(victims_, throttle_.batch()) && loop_.now() < latest) {
+    while (to_discard_.size() < std::min(throttle_.victims(), throttle_.batch()) &&
+           loop_.now() < latest) {
       co_await saved_.wait(latest);
     }
     std::vector<PageNo> pages = std::exchange(to_discard_, {});

@@ -26,7 +26,7 @@ class Evictor {
   // How many pages are waiting for a frame. Call it whenever that or the vacant frames may differ.
   void set_frames_awaited(uint32_t pages);
   // It has more to do once fewer frames than this are vacant.
-  int64_t low_watermark() const { return throttle_.low_watermark(victims_); }
+  int64_t low_watermark() const { return throttle_.low_watermark(); }
 
   // The frames that it tries to keep vacant.
   int64_t headroom() const { return throttle_.headroom(); }
@@ -77,7 +77,6 @@ class Evictor {
   std::function<void()> on_frames_changed_;
   EvictionThrottle throttle_;
 
-  uint32_t victims_ = 0;
   int64_t spare_credit_ = tuning::kMaxSpareCredit;
   Duration snapshots_took_{};
   Time last_progress_;

@@ -128,8 +128,9 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   }
 
   MemoryBackend backend() {
-    return {*this, *this,   *this,      *this,
-            *this, budget_, *placement, {swap_out_latency_, prefetches, guest_wait_, stall}};
+    return {*this,  *this,      *this,
+            *this,  *this,      budget_,
+            window, *placement, {swap_out_latency_, prefetches, guest_wait_, stall}};
   }
 
   pb::VmSpec vm;
@@ -146,6 +147,7 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   PrefetchCounts prefetches;
   StallMeter stall;
   std::function<void(std::span<const PageCopy>)> on_direct_read;  // Set it before a guest attaches.
+  EvictionWindow window;
   Gate reads;
   Gate writes;
   Gate frees;

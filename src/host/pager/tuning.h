@@ -121,18 +121,6 @@ constexpr Duration kFaultBurstDecayTime = 10s;
 
 // A larger batch would keep a worker from other guests' prefetches for over a millisecond.
 constexpr uint32_t kMaxEvictionBatchPages = 64;
-// The bounds on one guest's evictions in flight. Where every commit is slow, the lower one is all
-// that a guest can evict in two commits.
-constexpr double kMinEvictionWindowPages = 16;
-constexpr double kMaxEvictionWindowPages = 1024;
-// A window starts at this, and returns to it once it has not been full for a while. Thirty guests
-// that begin a storm with wide windows would queue tens of thousands of swap-outs.
-constexpr double kFirstEvictionWindowPages = 64;
-constexpr Duration kEvictionWindowLifetime = 2s;
-// What a window gains for each windowful of quick swap-outs, once one has been slow.
-constexpr double kEvictionWindowStepPages = 4;
-// A slower swap-out narrows the window, and a faster one widens it.
-constexpr Duration kSlowSwapOutTime = 25ms;
 // Timeouts scale with the average swap-out, so an outage counts as no more than this.
 constexpr Duration kMaxSwapOutSample = 1s;
 

@@ -53,6 +53,7 @@ struct Shard::Parts {
                       callbacks.on_memory_budget};
   // Stands for the guests of the last daemon, until their VMs are open.
   std::optional<MemoryBudget::Absentee> earlier_guests{std::in_place, budget};
+  EvictionWindow eviction_window;
   DramTier dram{machine.loop, budget, options.dram_bytes};
   LocalLog local{machine, journal, index, index_writer};
   Reporter reporter{machine, stats, journal, index, dram, local};
@@ -250,7 +251,7 @@ void Shard::Parts::serve() {
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
   auto vm = std::make_unique<Vm>(machine.loop, state, index_writer, dram, *reader, *writer,
                                  *promoter, stats.swaps);
-  callbacks.on_open(vm->backends(*policy, budget));
+  callbacks.on_open(vm->backends(*policy, budget, eviction_window));
   return vm;
 }
 

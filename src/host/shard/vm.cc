@@ -23,10 +23,10 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
   if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
 }
 
-VmBackends Vm::backends(Policy& policy, MemoryBudget& budget) {
+VmBackends Vm::backends(Policy& policy, MemoryBudget& budget, EvictionWindow& window) {
   const FrontEndMetrics metrics{stats_.swap_out_latency, stats_.prefetches, waited_, stall_};
   return {.disk = {*this, *this, policy, metrics},
-          .memory = {*this, *this, *this, *this, *this, budget, policy, metrics}};
+          .memory = {*this, *this, *this, *this, *this, budget, window, policy, metrics}};
 }
 
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {

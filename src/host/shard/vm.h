@@ -56,8 +56,8 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   // Drops swap-cache copies until at most this many pages are stored, as far as it can.
   Task<> shed_copies(uint64_t max_pages);
 
-  // The shard's policy and budget are only passed on to the front ends.
-  VmBackends backends(Policy& policy, MemoryBudget& budget);
+  // The shard's policy, budget and window are only passed on to the front ends.
+  VmBackends backends(Policy& policy, MemoryBudget& budget, EvictionWindow& window);
   pb::VmStatus status() const;
   pb::PageMap map(const std::function<bool(PageNo)>& in_guest) const;
 

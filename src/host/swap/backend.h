@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/histogram.h"
+#include "host/swap/eviction_window.h"
 #include "host/swap/memory_budget.h"
 #include "host/swap/page_copy.h"
 #include "host/swap/sealed_page.h"
@@ -117,6 +118,7 @@ struct MemoryBackend {
   SwapCache& cache;
   Backpressure& backpressure;
   MemoryBudget& budget;
+  EvictionWindow& window;
   Policy& policy;
   FrontEndMetrics metrics;
 };

@@ -24,4 +24,10 @@ constexpr Duration kMaxCountedWait = 1s;
 // The averages fade in steps of at least this length, so that most faults pay nothing for it.
 constexpr Duration kStallMeterStep = 10ms;
 
+// The evictions that a host has in flight. At 131,000 swap-outs a second this many take 31 ms, and
+// on a disk whose syncs take 100 ms they allow about 20,000 a second.
+constexpr int64_t kEvictionWindowPages = 4096;
+// A guest may have this many in flight even when the window is full.
+constexpr int64_t kMinEvictionSharePages = 16;
+
 }  // namespace tierswap::tuning

@@ -81,7 +81,10 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
     const bool was_spared = victim.outcome == Victim::Outcome::touched;
     spare_credit_ = std::min(spare_credit_ + (was_spared ? -1 : tuning::kSparesPerEviction),
                              tuning::kMaxSpareCredit);
-    if (!needs_write(victim)) continue;
+    if (try_settle_without_write(victim)) continue;
+    if (victim.outcome == Victim::Outcome::unchanged) {  // Its stored copy has been dropped.
+      victim.sealed = writer_.seal(victim.page, std::move(victim.sealed.contents), loop_.random());
+    }
     (backpressure_.is_in_pool(victim.page) ? in_pool : local).push_back(std::move(victim.sealed));
   }
   start_write(std::move(local), chosen);
@@ -133,8 +136,8 @@ void Evictor::take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const
   }
 }
 
-// If not, it takes the page's eviction to its next state.
-bool Evictor::needs_write(Victim& victim) {
+// Cancels the eviction, or takes the page as saved. False, with nothing done, if neither applies.
+bool Evictor::try_settle_without_write(const Victim& victim) {
   using enum Victim::Outcome;
   const PageNo page = victim.page;
   if (frames_.state(page) != PageState::outgoing || victim.outcome == unprotected) {
@@ -150,12 +153,9 @@ bool Evictor::needs_write(Victim& victim) {
   } else if (backpressure_.is_unreachable(page)) {
     cancel(page);
   } else {
-    if (victim.outcome == unchanged) {
-      victim.sealed = writer_.seal(page, std::move(victim.sealed.contents), loop_.random());
-    }
-    return true;
+    return false;
   }
-  return false;
+  return true;
 }
 
 void Evictor::start_write(std::vector<SealedPage> pages, Time chosen) {

@@ -55,7 +55,7 @@ class Evictor {
   Task<> evict(std::vector<PageNo> pages);
   void take_snapshots(std::span<Victim> victims, uint32_t max_spared, uint32_t salt) const;
   void take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const;
-  bool needs_write(Victim& victim);
+  bool try_settle_without_write(const Victim& victim);
   void start_write(std::vector<SealedPage> pages, Time chosen);
   Task<> store(std::vector<SealedPage>& pages, Time chosen);
   Task<> cancel_blocked_loop();

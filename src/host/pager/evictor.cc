@@ -71,7 +71,7 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
   // A guest could touch every victim in time, so sparing is bounded by the evictions that succeed.
   const uint32_t max_spared = frames_.vacant() > 0 ? std::max<int64_t>(spare_credit_, 0) : 0;
   const uint32_t salt = loop_.random();
-  co_await workers_.offload([&] { take_snapshots(victims, max_spared, salt); });
+  co_await workers_.offload([&] { take_snapshots(victims, untouched(pages, max_spared), salt); });
   snapshots_took_ = loop_.now() - chosen;
 
   // The pages that must wait for the pool are written apart, so that the others do not wait too.
@@ -92,13 +92,10 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
   on_frames_changed_();
 }
 
-// The slow half of an eviction, which runs on a worker. Each page is protected before it is read,
-// so its snapshot stays current until it is unprotected. Passing over the pages that are mapped
-// also spares the guest's cores a TLB shootdown for each.
-void Evictor::take_snapshots(std::span<Victim> victims, uint32_t max_spared, uint32_t salt) const {
+// Passing over the pages that are mapped also spares the guest's cores a TLB shootdown for each.
+std::vector<PageNo> Evictor::untouched(std::span<const PageNo> pages, uint32_t max_spared) const {
   std::vector<PageNo> idle;
-  for (const Victim& victim : victims) idle.push_back(victim.page);
-  for (const PageRange run : runs_of(std::exchange(idle, {}))) {
+  for (const PageRange run : runs_of(pages)) {
     const std::vector<bool> mapped = memory_.mapped(run);
     for (uint32_t i = 0; i < run.count; ++i) {
       if (mapped[i] && max_spared > 0) {
@@ -108,6 +105,13 @@ void Evictor::take_snapshots(std::span<Victim> victims, uint32_t max_spared, uin
       }
     }
   }
+  return idle;
+}
+
+// The slow half of an eviction, which runs on a worker. Each page is protected before it is read,
+// so its snapshot stays current until it is unprotected.
+void Evictor::take_snapshots(std::span<Victim> victims, std::span<const PageNo> idle,
+                             uint32_t salt) const {
   for (const PageRange run : runs_of(idle)) {
     const std::span in_run(std::ranges::lower_bound(victims, run.first, {}, &Victim::page),
                            run.count);

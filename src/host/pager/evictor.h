@@ -53,7 +53,8 @@ class Evictor {
 
   Task<> choose_loop();
   Task<> evict(std::vector<PageNo> pages);
-  void take_snapshots(std::span<Victim> victims, uint32_t max_spared, uint32_t salt) const;
+  std::vector<PageNo> untouched(std::span<const PageNo> pages, uint32_t max_spared) const;
+  void take_snapshots(std::span<Victim> victims, std::span<const PageNo> idle, uint32_t salt) const;
   void take_snapshot(Victim& victim, ByteView bytes, uint32_t salt) const;
   bool try_settle_without_write(const Victim& victim);
   void start_write(std::vector<SealedPage> pages, Time chosen);

@@ -50,7 +50,7 @@ Task<> Evictor::choose_loop() {
     last_progress_ = loop_.now();
     std::vector<PageNo> victims = frames_.choose_victims(wanted);
     if (victims.empty()) {
-      resume_at_ = loop_.now() + tuning::kEvictionRetry.delay;
+      resume_at_ = loop_.now() + tuning::kEvictionRetryDelay;
     } else {
       tasks_.spawn(evict(std::move(victims)));
     }
@@ -173,14 +173,8 @@ void Evictor::start_write(std::vector<SealedPage> pages, Time chosen) {
 
 Task<> Evictor::store(std::vector<SealedPage>& pages, Time chosen) {
   const Time deadline = loop_.now() + tuning::kPagerWriteTimeout;
-  Retry retry(loop_, tuning::kEvictionRetry);
   while (!pages.empty()) {
     const Result<size_t> stored = co_await writer_.swap_out(pages, deadline);
-    if (failed_with(stored, Code::over_quota) && loop_.now() < deadline) {
-      rare_path<"pager: at the quota">();
-      co_await retry.wait();
-      continue;
-    }
     const size_t ended = stored.value_or(pages.size());
     const Duration took = loop_.now() - chosen;
     throttle_.on_swap_out(took);
@@ -222,7 +216,7 @@ void Evictor::cancel(PageNo page) {
     rare_path<"pager: blocked eviction cancelled">();
     frames_.keep(page);
     memory_.unprotect({page, 1});
-    resume_at_ = loop_.now() + tuning::kEvictionRetry.delay;
+    resume_at_ = loop_.now() + tuning::kEvictionRetryDelay;
   }
   end_eviction(page);
 }

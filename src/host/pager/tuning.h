@@ -82,7 +82,7 @@ constexpr Duration kLongWaitCountInterval = 250ms;
 
 // The pause after an eviction could not go ahead: no victim, or no room. It is
 // short because a fault may be waiting for the frame.
-constexpr RetryPolicy kEvictionRetry{.delay = 1ms};
+constexpr Duration kEvictionRetryDelay = 1ms;
 // A batch of snapshots that took this long has queued for a worker, so the next one uses
 // the faster compression.
 constexpr Duration kSlowSnapshotTime = 5ms;

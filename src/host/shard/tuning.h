@@ -49,7 +49,10 @@ constexpr size_t kMaxSwapCacheDropsPerVm = 4096;
 // A VM at its quota drops this many copies more than it must, so that later swap-outs need not
 // wait.
 constexpr uint64_t kSpareQuotaPages = 256;
-// A search for such copies that finds none is followed by a pause, of this many times its length.
+// A memory guest's swap-out waits at the quota for about a second in all. Attempts are counted
+// instead of timed, so that the time which a slow disk takes to drop copies is no reason to refuse.
+constexpr RetryPolicy kQuotaRetry{.delay = 1ms, .max_delay = 8ms, .max_attempts = 128};
+// After a search for such copies that finds none, the next waits for this many times its length.
 constexpr int kPausePerVainSearch = 16;
 constexpr Duration kMaxPauseAfterVainSearch = 1s;
 // A guest counts as blocked once it has waited this long for room or for the pool, and for this

@@ -100,23 +100,20 @@ SealedPage Vm::seal(PageNo page, PackedPage contents, uint32_t salt) {
   return {page, version, std::move(contents), std::move(record)};
 }
 
+// A memory guest is admitted only if its quota suffices. So it meets the quota only until its stale
+// copies have been freed, or its swap-cache copies dropped, and is refused only if that lasts.
 Task<Result<size_t>> Vm::swap_out(std::span<const SealedPage> pages, Time deadline) {
   Result<size_t> stored;
-  for (;;) {
+  for (Retry retry(loop_, tuning::kQuotaRetry);;) {
     stored = co_await writer_.store(state_, pages, deadline);
-    // Swap-cache copies count against the quota only until their room is wanted.
-    if (!failed_with(stored, Code::over_quota) || state_.cached_pages == 0) break;
+    if (!failed_with(stored, Code::over_quota) || !spec().is_memory() || retry.is_exhausted())
+      break;
     co_await shed_copies(state_.spec.quota_bytes() / kPageSize - 1);
-    if (state_.at_quota()) break;
+    if (!state_.at_quota()) continue;
+    rare_path<"host: a memory guest waits at its quota">();
+    co_await retry.wait();
   }
-  // A memory guest is admitted only if its quota suffices. So it meets the quota only while stale
-  // copies are being freed, and its pager tries again. That is a refusal only if it lasts.
-  const bool is_retried = failed_with(stored, Code::over_quota) && spec().is_memory();
-  retried_since_ = is_retried ? std::min(retried_since_, loop_.now()) : kNever;
-  if (!stored && (!is_retried || loop_.now() - retried_since_ >= tuning::kBlockedAfter)) {
-    note_refusal(stored.error());
-    retried_since_ = kNever;
-  }
+  if (!stored) note_refusal(stored.error());
   for (const SealedPage& one : pages.first(stored.value_or(0))) {
     if (state_.table.get(one.page).version == one.version)
       note_swap_out(one.page, one.contents, Change::dirty);
@@ -264,6 +261,7 @@ Task<> Vm::drop_unwanted_copies() {
 // copy that is passed over once is not looked at again soon.
 Task<> Vm::shed_copies(uint64_t max_pages) {
   while (is_shedding_) co_await shed_.wait();
+  if (loop_.now() < next_search_) co_return;
   is_shedding_ = true;
   const Deferred next([this] {
     is_shedding_ = false;
@@ -284,10 +282,10 @@ Task<> Vm::shed_copies(uint64_t max_pages) {
         copies.push_back({state_.id(), page});
       if (seen % PageTable::kChunkPages == 0) co_await yield_budget.step();
     }
-    // Those that are left need the pool, and the pager would ask for the same search again at once.
+    // Those that are left need the pool, and searching again at once would take all of the loop.
     if (copies.empty()) {
-      co_await loop_.sleep(std::min((loop_.now() - began) * tuning::kPausePerVainSearch,
-                                    tuning::kMaxPauseAfterVainSearch));
+      next_search_ = loop_.now() + std::min((loop_.now() - began) * tuning::kPausePerVainSearch,
+                                            tuning::kMaxPauseAfterVainSearch);
       break;
     }
     rare_path<"host: swap-cache copies make way within a quota">();

@@ -88,9 +88,9 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   Time pool_awaited_since_;  // While there are pool reads: since when none has ended.
   Time refused_at_ = Time::min();
   bool was_refused_for_quota_ = false;
-  Time retried_since_ = kNever;
   std::vector<PageRef> unwanted_copies_;
   PageNo shed_cursor_ = 0;
+  Time next_search_;
   bool is_shedding_ = false;
   Signal shed_{loop_};
   bool is_detaching_ = false;

@@ -53,6 +53,7 @@ class BatchWriter {
   virtual SealedPage seal(PageNo page, PackedPage contents, uint32_t salt) = 0;
   // As SwapSpace::swap_out() for the first of these distinct pages. It also stores those after it
   // for which there is room at once. Returns how many are durable; the rest are unchanged.
+  // At the quota, a memory guest first waits about a second for room.
   virtual Task<Result<size_t>> swap_out(std::span<const SealedPage> pages, Time deadline) = 0;
 };
 

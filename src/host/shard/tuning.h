@@ -46,6 +46,9 @@ constexpr Duration kPoolReadLimitPollInterval = 100ms;
 // so many. Each batch costs a commit, and a catalog if one of them is in the pool.
 constexpr Duration kSwapCacheDropDelay = 50ms;
 constexpr size_t kMaxSwapCacheDropsPerVm = 4096;
+// Each swap-in lets so many of the VM's swap-outs be offered to a full DRAM tier, up to a limit.
+constexpr uint32_t kDramOffersPerSwapIn = 8;
+constexpr uint32_t kMaxDramOffers = 16384;
 // A VM at its quota drops this many copies more than it must, so that later swap-outs need not
 // wait.
 constexpr uint64_t kSpareQuotaPages = 256;

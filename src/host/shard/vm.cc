@@ -67,6 +67,7 @@ void Vm::note_swap_in(PageNo page, Need need, Tier from, Duration took) {
   dram_.update_heat(state_, page);
   SwapStats::Reads& reads = stats_.reads(from);
   ++swap_ins_;
+  dram_offers_ = std::min(dram_offers_ + tuning::kDramOffersPerSwapIn, tuning::kMaxDramOffers);
   ++reads.swap_ins;
   if (need == Need::prefetch) return;
   reads.demand_latency.record(took);
@@ -134,8 +135,13 @@ bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& cont
 void Vm::note_swap_out(PageNo page, const PackedPage& contents, Change change) {
   ++swap_outs_;
   state_.ranking->on_swap_out(state_.table.heat(page), change, loop_.now());
-  // While swap-outs wait for room, spend no time caching for a VM that has never read a page back.
-  if (swap_ins_ > 0 || !writer_.has_waiting_writers()) dram_.offer(state_, page, contents);
+  // Replacing a page of the DRAM tier costs the loop more than storing one does. That is wasted on
+  // a VM which only writes, as in a storm, so replacements are earned by swap-ins.
+  if (!dram_.has_room_for(contents)) {
+    if (dram_offers_ == 0) return;
+    --dram_offers_;
+  }
+  dram_.offer(state_, page, contents);
 }
 
 // Works in slices, so that other VMs get their turn, and skips pages that are already free.

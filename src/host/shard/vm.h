@@ -97,6 +97,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   Signal detached_{loop_};
   uint64_t swap_ins_ = 0;
   uint64_t swap_outs_ = 0;
+  uint32_t dram_offers_ = 0;
   Duration waited_{};
   StallMeter stall_;
   WindowedCounter recent_wait_ns_{loop_, kStallWindow, [this] { return waited_.count(); }};

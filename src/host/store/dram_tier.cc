@@ -67,7 +67,7 @@ void DramTier::offer(VmState& vm, PageNo page, const PackedPage& contents) {
   if (version == Version::none) return;
   if (find(version)) return update_heat(vm, page);
   const Time now = loop_.now();
-  while (used_bytes_ + cost(contents.bytes.size()) > capacity_bytes_) {
+  while (!has_room_for(contents)) {
     if (items_.empty()) return;
     const auto [victim, warmth] = coldest_of_a_sample(now);
     if (warmth > vm.warmth(page, now)) return;

@@ -24,6 +24,9 @@ class DramTier final : MemoryBudget::User {
   std::optional<PackedPage> copy_of(Version version) const;  // Any thread.
   // Takes the page's present contents, unless that would push out a warmer page.
   void offer(VmState& vm, PageNo page, const PackedPage& contents);
+  bool has_room_for(const PackedPage& contents) const {
+    return used_bytes_ + cost(contents.bytes.size()) <= capacity_bytes_;
+  }
   void erase(Version version);
   // Call it when a page's heat has changed, unless the page is then offered.
   void update_heat(const VmState& vm, PageNo page);

@@ -110,6 +110,7 @@ Task<> Journal::commit(Batch batch) {
   log_has_moved_ = log_.end().extents != extents_before;
   const Time began = machine_.loop.now();
   co_await persist(std::move(batch.writes));
+  last_commit_time_ = machine_.loop.now() - began;
   commit_delay_.note_commit(began, batch.waiters.size() + next_.waiters.size());
 
   counter_ = counter;

@@ -105,6 +105,7 @@ class Journal {
   // A guest waits for a read, so small commits should be delayed; see GroupCommitDelay.
   void note_read() { commit_delay_.note_read(machine_.loop.now()); }
   uint64_t commits_begun() const { return commits_begun_; }
+  Duration last_commit_time() const { return last_commit_time_; }  // Of its writes and its sync.
 
   // While this holds, callers that can wait should not append. No change is refused, but a commit
   // that does not fit the log's reserve waits for a whole checkpoint.
@@ -180,6 +181,7 @@ class Journal {
   Callback append_pending_;
   bool has_work_ = false;
   uint64_t commits_begun_ = 0;
+  Duration last_commit_time_{};
   GroupCommitDelay commit_delay_;
   std::optional<Time> unsealed_since_;  // When the oldest commit that is not sealed ended.
   bool log_has_moved_ = false;          // To other extents, since the last seal.

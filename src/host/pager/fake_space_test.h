@@ -147,7 +147,7 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   PrefetchCounts prefetches;
   StallMeter stall;
   std::function<void(std::span<const PageCopy>)> on_direct_read;  // Set it before a guest attaches.
-  EvictionWindow window;
+  EvictionWindow window{[] { return Duration(); }};
   Gate reads;
   Gate writes;
   Gate frees;

@@ -53,7 +53,7 @@ struct Shard::Parts {
                       callbacks.on_memory_budget};
   // Stands for the guests of the last daemon, until their VMs are open.
   std::optional<MemoryBudget::Absentee> earlier_guests{std::in_place, budget};
-  EvictionWindow eviction_window;
+  EvictionWindow eviction_window{[this] { return journal.last_commit_time(); }};
   DramTier dram{machine.loop, budget, options.dram_bytes};
   LocalLog local{machine, journal, index, index_writer};
   Reporter reporter{machine, stats, journal, index, dram, local};

@@ -2,12 +2,17 @@
 // that they take and the time for which each one queues. The shard owns it, and only the shard's
 // loop may use it.
 //
-// A guest may have as many in flight as the host has room left for, which is the dynamic threshold
-// of a switch's shared buffer. So busy guests end up with equal shares, and one more share stays
-// free for a guest that has been calm. No time is measured, so a slow disk narrows nothing.
+// It narrows while swap-outs queue for a core or for room, since more of them would only wait too.
+// As in TCP Vegas, the time that the disk itself takes does not count, so a slow disk keeps a wide
+// window.
+//
+// A guest may have as many in flight as the window has room left for, which is the dynamic
+// threshold of a switch's shared buffer. So busy guests end up with equal shares, and one more
+// share stays free for a guest that has been calm.
 #pragma once
 
 #include <algorithm>
+#include <functional>
 
 #include "host/swap/tuning.h"
 
@@ -15,15 +20,31 @@ namespace tierswap {
 
 class EvictionWindow {
  public:
-  void on_begun(uint32_t pages) { room_ -= pages; }
-  void on_ended(uint32_t pages) { room_ += pages; }
+  // `commit_time` says how long the disk took over the last commit.
+  explicit EvictionWindow(std::function<Duration()> commit_time)
+      : commit_time_(std::move(commit_time)) {}
+
+  void on_begun(uint32_t pages) { in_flight_ += pages; }
+  void on_ended(uint32_t pages) { in_flight_ -= pages; }
+
+  // Even with no queue, a swap-out waits for the commit under way and then for its own.
+  void on_stored(size_t pages, Duration took) {
+    const bool has_queued = took - 2 * commit_time_() > tuning::kMaxEvictionQueueTime;
+    const double step = has_queued ? -0.5 : 0.125;
+    pages_ = std::clamp(pages_ + step * static_cast<double>(pages), tuning::kMinEvictionWindowPages,
+                        tuning::kMaxEvictionWindowPages);
+  }
 
   // The most that one guest may have in flight now. It is never zero, so no guest depends on the
   // end of another's evictions.
-  uint32_t share() const { return std::max(room_, tuning::kMinEvictionSharePages); }
+  uint32_t share() const {
+    return static_cast<uint32_t>(std::max(pages_ - in_flight_, tuning::kMinEvictionSharePages));
+  }
 
  private:
-  int64_t room_ = tuning::kEvictionWindowPages;
+  std::function<Duration()> commit_time_;
+  double pages_ = tuning::kMaxEvictionWindowPages;
+  uint32_t in_flight_ = 0;
 };
 
 }  // namespace tierswap

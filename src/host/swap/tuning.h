@@ -24,10 +24,13 @@ constexpr Duration kMaxCountedWait = 1s;
 // The averages fade in steps of at least this length, so that most faults pay nothing for it.
 constexpr Duration kStallMeterStep = 10ms;
 
-// The evictions that a host has in flight. At 131,000 swap-outs a second this many take 31 ms, and
-// on a disk whose syncs take 100 ms they allow about 20,000 a second.
-constexpr int64_t kEvictionWindowPages = 4096;
+// The bounds on the evictions that a host has in flight. At 131,000 swap-outs a second the upper
+// one is 31 ms of them, and on a disk whose syncs take 100 ms it allows about 20,000 a second.
+constexpr double kMinEvictionWindowPages = 256;
+constexpr double kMaxEvictionWindowPages = 4096;
 // A guest may have this many in flight even when the window is full.
-constexpr int64_t kMinEvictionSharePages = 16;
+constexpr double kMinEvictionSharePages = 16;
+// A swap-out that has queued for longer narrows the window, and any other widens it.
+constexpr Duration kMaxEvictionQueueTime = 20ms;
 
 }  // namespace tierswap::tuning

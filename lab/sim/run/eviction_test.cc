@@ -1,0 +1,107 @@
+// How real pagers fare on a simulated host whose disks are slow, or cannot bear its guests' writes.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+#include "sim/run/simulation.h"
+
+namespace tierswap::sim {
+namespace {
+
+constexpr uint32_t kGuests = 4;
+constexpr uint32_t kPages = 4096;
+constexpr uint32_t kResidentPages = 2048;
+
+// Each guest overwrites its memory in order, so every store needs a swap-in and a swap-out.
+class WritingHost : public Simulation {
+ public:
+  explicit WritingHost(uint64_t nvm_bytes)
+      : Simulation(1, {.dram_bytes = 256 * kKiB,
+                       .host_nvm_bytes = nvm_bytes,
+                       .pool_nvm_bytes = 64 * kMiB,
+                       .policy = "naive",
+                       .sharing = Sharing::none}) {
+    spdlog::set_level(spdlog::level::critical);
+    host.computer().process.callback_cost = 1us;
+    host.computer().disk.read_latency = 20us;
+    host.computer().disk.write_latency = 200us;
+    for (Node* node : cluster.nodes()) node->start();
+    heal();
+    for (uint32_t i = 0; i < kGuests; ++i) {
+      pb::VmSpec spec;
+      spec.set_name(std::to_string(i));
+      spec.set_size_bytes(kPages * kPageSize);
+      spec.set_quota_bytes(kPages * kPageSize);
+      host.order_vm(spec, {.dense = 1, .resident_pages = kResidentPages});
+    }
+    heal();
+    fill();
+  }
+
+  // Each guest tries to store so many pages a second. Returns the rates that they settle at.
+  std::vector<double> offer(std::vector<double> rates) {
+    constexpr Duration kTime = 2s;
+    std::vector<double> done(kGuests);
+    Scope guests;
+    for (uint32_t i = 0; i < kGuests; ++i) guests.spawn(write_loop(i, rates[i], done[i]));
+    world.run_for(kTime);
+    std::ranges::fill(done, 0);
+    world.run_for(kTime);
+    for (double& pages : done) pages /= seconds(kTime);
+    return done;
+  }
+  double total_when_offered(double rate) {
+    const std::vector<double> done = offer(std::vector(kGuests, rate / kGuests));
+    return std::accumulate(done.begin(), done.end(), 0.0);
+  }
+
+  Host& host = cluster.hosts.front();
+
+ private:
+  // A guest makes up for a wait of a few milliseconds, but not for a longer one.
+  Task<> write_loop(uint32_t number, double rate, double& done) {
+    Memory& memory = host.tenants.at(std::to_string(number)).memory();
+    for (Time due = world.now();; ++done) {
+      const PageNo page = next_pages_[number]++ % kPages;
+      co_await memory.access(page, draw_content(world.random(), 1));
+      due = std::max(due + std::chrono::round<Duration>(1s / rate), world.now() - 5ms);
+      co_await world.loop.sleep(due - world.now());
+    }
+  }
+
+  std::array<uint32_t, kGuests> next_pages_{};
+};
+
+TEST(Eviction, GuestsKeepTheirPaceOnADiskWithSlowSyncs) {
+  WritingHost sim(256 * kMiB);
+  sim.host.computer().disk.write_latency = 50ms;
+  EXPECT_GT(sim.total_when_offered(2000), 1800);
+}
+
+TEST(Eviction, GuestsThatOfferTwiceWhatFullTiersBearGetMostOfTheBestRate) {
+  WritingHost sim(24 * kMiB);
+  sim.host.computer().disk.writing.bytes_per_second = 20 * kMiB;
+  for (PoolServer& node : sim.cluster.pool_servers)
+    node.computer().disk.writing.bytes_per_second = 8 * kMiB;
+  double best = 0;
+  for (const double offered : {2000, 3000, 4000})
+    best = std::max(best, sim.total_when_offered(offered));
+  ASSERT_LT(best, 3600) << "the host has not reached its limit";
+  const double overloaded = sim.total_when_offered(2 * best);
+  RecordProperty("rates", fmt::format("{} at best, {} overloaded", best, overloaded));
+  EXPECT_GE(overloaded, 0.8 * best);
+}
+
+TEST(Eviction, BusyGuestsShareAnOverloadedDiskEquallyAndACalmOneKeepsItsPace) {
+  WritingHost sim(256 * kMiB);
+  sim.host.computer().disk.writing.bytes_per_second = 20 * kMiB;
+  const std::vector<double> done = sim.offer({200, 4000, 8000, 16000});
+  RecordProperty("rates", fmt::format("{} {} {} {}", done[0], done[1], done[2], done[3]));
+  EXPECT_GT(done[0], 190);
+  const auto [least, most] = std::ranges::minmax(std::span(done).subspan(1));
+  EXPECT_GT(least, 0.7 * most);
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -1,5 +1,7 @@
 #include "sim/checked_space.h"
 
+#include <list>
+
 #include "base/deferred.h"
 #include "base/rare_path.h"
 #include "sim/violation.h"
@@ -111,34 +113,58 @@ void CheckedSpace::judge_loss(PageNo page, const Error& error) {
   violation("lost data: {} had a surviving copy: {}", name_of(page), error.message);
 }
 
-Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time deadline) {
-  const ContentId content = content_id_of(contents);
-  const Duration timeout = deadline - loop_.now();
-  model_.on_access(model_.in_vm(page), content == kZeros ? Access::free : Access::overwrite);
-  VmModel::Page& model = model_.pages.at(page);
-  const bool was_settled = model.settled_in_pool;
-  const PageModel::Ticket ticket = begin_change(page, content);
-  const uint64_t changes = model.changes;
-  bool stays_settled = false;
-  const Deferred end([&] {
-    model_.pages[page].abandon(ticket);
-    model.settled_in_pool = stays_settled;
-  });
-  spdlog::trace("{} page {} is sent {:x}", model_.spec.name(), page, content);
+// One page of a swap-out, from its sending to its answer. Without an answer it stays in doubt.
+class CheckedSpace::Write {
+ public:
+  Write(CheckedSpace& space, PageNo page, const PackedPage& contents)
+      : space_(space),
+        page_(page),
+        model_(space.model_.pages.at(page)),
+        content_(content_id_of(contents)) {
+    space.model_.on_access(space.model_.in_vm(page), is_free() ? Access::free : Access::overwrite);
+    was_settled_ = model_.settled_in_pool;
+    ticket_ = space.begin_change(page, content_);
+    changes_ = model_.changes;
+    spdlog::trace("{} is sent {:x}", space.name_of(page), content_);
+  }
+  Write(const Write&) = delete;
+  ~Write() { model_.abandon(ticket_); }
 
+  bool is_free() const { return content_ == kZeros; }
+
+  void on_answer(bool took) {
+    spdlog::trace("{} {} {:x}", space_.name_of(page_), took ? "took" : "refused", content_);
+    model_.settled_in_pool =
+        !took && was_settled_ && model_.changes == changes_ && !space_.spec().is_memory();
+    if (took) {
+      model_.acknowledge(ticket_);
+    } else if (!is_free() && !model_.refuse(ticket_)) {
+      violation("{}: a refused write was read", space_.name_of(page_));
+    }
+  }
+
+ private:
+  CheckedSpace& space_;
+  PageNo page_;
+  VmModel::Page& model_;
+  ContentId content_;
+  bool was_settled_ = false;
+  PageModel::Ticket ticket_{};
+  uint64_t changes_ = 0;
+};
+
+void CheckedSpace::judge_quota() const {
+  if (used_pages() > quota_pages()) violation("over quota: {}", model_.spec.name());
+}
+
+Task<Result<>> CheckedSpace::swap_out(PageNo page, PackedPage contents, Time deadline) {
+  const Duration timeout = deadline - loop_.now();
+  Write write(*this, page, contents);
   const Result<> answer =
       co_await space_.swap_out(model_.in_vm(page), std::move(contents), deadline);
-  spdlog::trace("{} page {} {} {:x}", model_.spec.name(), page, answer ? "took" : "refused",
-                content);
-  stays_settled = !answer && was_settled && model.changes == changes && !spec().is_memory();
-  if (answer) {
-    model_.pages[page].acknowledge(ticket);
-  } else if (content != kZeros) {
-    if (!model_.pages[page].refuse(ticket))
-      violation("{}: a refused write was read", name_of(page));
-    judge_refusal(page, answer.error(), timeout);
-  }
-  if (used_pages() > quota_pages()) violation("over quota: {}", model_.spec.name());
+  write.on_answer(answer.has_value());
+  if (!answer && !write.is_free()) judge_refusal(page, answer.error(), timeout);
+  judge_quota();
   co_return answer;
 }
 
@@ -151,30 +177,15 @@ SealedPage CheckedSpace::seal(PageNo page, PackedPage contents, uint32_t salt) {
 Task<Result<size_t>> CheckedSpace::swap_out(std::span<const SealedPage> pages, Time deadline) {
   const Duration timeout = deadline - loop_.now();
   std::vector<SealedPage> in_vm(pages.begin(), pages.end());
-  std::vector<std::pair<PageNo, PageModel::Ticket>> tickets;
-  const Deferred end([&] {
-    for (const auto& [page, ticket] : tickets) model_.pages[page].abandon(ticket);
-  });
+  std::list<Write> writes;
   for (SealedPage& one : in_vm) {
-    const ContentId content = content_id_of(one.contents);
-    const PageNo page = std::exchange(one.page, model_.in_vm(one.page));
-    model_.on_access(one.page, Access::overwrite);
-    tickets.emplace_back(page, begin_change(page, content));
-    spdlog::trace("{} page {} is sent {:x}", model_.spec.name(), page, content);
+    writes.emplace_back(*this, one.page, one.contents);
+    one.page = model_.in_vm(one.page);
   }
-
   const Result<size_t> stored = co_await vm_.memory.batches.swap_out(in_vm, deadline);
-  for (size_t i = 0; const auto& [page, ticket] : tickets) {
-    const bool took = i++ < stored.value_or(0);
-    spdlog::trace("{} page {} is {}", model_.spec.name(), page, took ? "taken" : "left");
-    if (took) {
-      model_.pages[page].acknowledge(ticket);
-    } else if (!model_.pages[page].refuse(ticket)) {
-      violation("{}: a refused write was read", name_of(page));
-    }
-  }
-  if (!stored) judge_refusal(tickets[0].first, stored.error(), timeout);
-  if (used_pages() > quota_pages()) violation("over quota: {}", model_.spec.name());
+  for (size_t i = 0; Write & write : writes) write.on_answer(i++ < stored.value_or(0));
+  if (!stored) judge_refusal(pages[0].page, stored.error(), timeout);
+  judge_quota();
   co_return stored;
 }
 

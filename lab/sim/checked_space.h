@@ -63,9 +63,12 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   void record_as_memory() override { space_.record_as_memory(); }
 
  private:
+  class Write;
+
   PageModel::Ticket begin_change(PageNo page, ContentId content);
   std::string name_of(PageNo page) const;
   uint64_t quota_pages() const;  // The one in force, which must be one that the model allows.
+  void judge_quota() const;
   void judge_read(PageNo page, const PackedPage& contents);
   bool was_misread(PageNo page, Misreads before) const;
   void judge_loss(PageNo page, const Error& error);

@@ -1,5 +1,6 @@
 #include "io/linux/disk_calls.h"
 
+#include <fcntl.h>
 #include <liburing.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -129,6 +130,11 @@ int write_and_sync(int file, std::span<NvmWrite> writes, bool direct) {
   for (Run& run : runs) {
     if (run.is_written) continue;
     if (const int error = transfer(::pwritev, file, run.start, run.parts)) return error;
+    // The device works on a long run while the next is copied. Only the sync below is relied on.
+    if (!direct && run.end - run.start >= tuning::kMinEarlyWritebackBytes) {
+      ::sync_file_range(file, static_cast<off_t>(run.start),
+                        static_cast<off_t>(run.end - run.start), SYNC_FILE_RANGE_WRITE);
+    }
   }
   return ::fdatasync(file) == 0 ? 0 : errno;
 }

@@ -46,6 +46,8 @@ constexpr double kMinIdleShareForBusyPoll = 0.2;
 
 // Longer reads go to a thread, because copying them would delay the page faults on the loop.
 constexpr uint64_t kMaxInlineReadBytes = 32 * kKiB;
+// A run of writes that is this long is sent to the device at once, and not only by the sync.
+constexpr uint64_t kMinEarlyWritebackBytes = 256 * kKiB;
 // A thread waits out a shorter added latency by spinning, since sleeping would take longer.
 constexpr Duration kMaxLatencySpin = 60us;
 // How many of those longer reads can run at once.

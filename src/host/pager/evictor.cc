@@ -184,7 +184,9 @@ Task<> Evictor::store(std::vector<SealedPage>& pages, Time chosen) {
       swap_out_latency_.record(took);
       stored ? on_saved(one.page, true) : cancel(one.page);
     }
-    pages.erase(pages.begin(), pages.begin() + static_cast<ptrdiff_t>(ended));
+    const auto end = pages.begin() + static_cast<ptrdiff_t>(ended);
+    if (!to_discard_.empty()) std::move(pages.begin(), end, std::back_inserter(to_free_));
+    pages.erase(pages.begin(), end);
   }
 }
 
@@ -251,8 +253,10 @@ Task<> Evictor::discard_loop() {
 Task<> Evictor::discard(std::vector<PageNo> pages) {
   if (pages.empty()) co_return;
   const std::vector<PageRange> runs = runs_of(pages);
+  std::vector<SealedPage> snapshots = std::exchange(to_free_, {});
   const auto punch = [&] {
     for (const PageRange run : runs) memory_.discard(run);
+    snapshots.clear();
   };
   if (runs.size() == 1 && pages.size() <= tuning::kMaxPagesDiscardedOnLoop) {
     punch();

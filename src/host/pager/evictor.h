@@ -83,6 +83,8 @@ class Evictor {
   Time last_progress_;
   Time resume_at_;
   std::vector<PageNo> to_discard_;
+  // Their snapshots. Freeing those took a sixth of a busy loop, so the next discard's worker does.
+  std::vector<SealedPage> to_free_;
   Signal shortage_;
   Signal saved_;
   Signal write_began_;

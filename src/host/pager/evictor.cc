@@ -20,6 +20,7 @@ Evictor::Evictor(Loop& loop, WorkerScope& workers, GuestMemory& memory,
       collector_(collector),
       on_frames_changed_(std::move(on_frames_changed)),
       throttle_(frames, backend),
+      snapshots_taken_(loop),
       shortage_(loop),
       saved_(loop),
       write_began_(loop) {}
@@ -37,6 +38,7 @@ void Evictor::set_frames_awaited(uint32_t pages) {
 
 Task<> Evictor::choose_loop() {
   for (;;) {
+    while (batches_on_workers_ == tuning::kMaxSnapshotJobs) co_await snapshots_taken_.wait();
     if (loop_.now() < resume_at_) co_await loop_.sleep(resume_at_ - loop_.now());
     const bool full = frames_.vacant() <= 0 && throttle_.victims() > 0;
     const Duration timeout = throttle_.stall_timeout();
@@ -71,7 +73,10 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
   // A guest could touch every victim in time, so sparing is bounded by the evictions that succeed.
   const uint32_t max_spared = frames_.vacant() > 0 ? std::max<int64_t>(spare_credit_, 0) : 0;
   const uint32_t salt = loop_.random();
+  ++batches_on_workers_;
   co_await workers_.offload([&] { take_snapshots(victims, untouched(pages, max_spared), salt); });
+  --batches_on_workers_;
+  snapshots_taken_.notify();
   snapshots_took_ = loop_.now() - chosen;
 
   // The pages that must wait for the pool are written apart, so that the others do not wait too.

@@ -79,12 +79,14 @@ class Evictor {
   EvictionThrottle throttle_;
 
   int64_t spare_credit_ = tuning::kMaxSpareCredit;
+  uint32_t batches_on_workers_ = 0;
   Duration snapshots_took_{};
   Time last_progress_;
   Time resume_at_;
   std::vector<PageNo> to_discard_;
   // Their snapshots. Freeing those took a sixth of a busy loop, so the next discard's worker does.
   std::vector<SealedPage> to_free_;
+  Signal snapshots_taken_;
   Signal shortage_;
   Signal saved_;
   Signal write_began_;

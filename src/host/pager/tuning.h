@@ -86,6 +86,8 @@ constexpr Duration kEvictionRetryDelay = 1ms;
 // A batch of snapshots that took this long has queued for a worker, so the next one uses
 // the faster compression.
 constexpr Duration kSlowSnapshotTime = 5ms;
+// One guest's burst of evictions takes no more workers than this, so other guests keep their cores.
+constexpr uint32_t kMaxSnapshotJobs = 2;
 // A victim that the guest has touched lately is spared. Each eviction allows this many more to be,
 // up to a limit.
 constexpr int64_t kSparesPerEviction = 4;

@@ -67,17 +67,21 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
   for (const PageNo page : pages) {
     // A page that has come back once is likely to again, and LZ4 is several times quicker to
     // unpack.
-    const bool hurries = snapshots_took_ >= tuning::kSlowSnapshotTime || frames_.has_origin(page);
-    victims.push_back({page, frames_.origin(page), hurries ? Effort::quick : Effort::thorough});
+    victims.push_back(
+        {page, frames_.origin(page), frames_.has_origin(page) ? Effort::quick : Effort::thorough});
   }
   // A guest could touch every victim in time, so sparing is bounded by the evictions that succeed.
   const uint32_t max_spared = frames_.vacant() > 0 ? std::max<int64_t>(spare_credit_, 0) : 0;
   const uint32_t salt = loop_.random();
   ++batches_on_workers_;
-  co_await workers_.offload([&] { take_snapshots(victims, untouched(pages, max_spared), salt); });
+  co_await workers_.offload([&] {
+    if (loop_.now() - chosen >= tuning::kLongWaitForWorker) {
+      for (Victim& victim : victims) victim.effort = Effort::quick;
+    }
+    take_snapshots(victims, untouched(pages, max_spared), salt);
+  });
   --batches_on_workers_;
   snapshots_taken_.notify();
-  snapshots_took_ = loop_.now() - chosen;
 
   // The pages that must wait for the pool are written apart, so that the others do not wait too.
   std::vector<SealedPage> local;

@@ -80,7 +80,6 @@ class Evictor {
 
   int64_t spare_credit_ = tuning::kMaxSpareCredit;
   uint32_t batches_on_workers_ = 0;
-  Duration snapshots_took_{};
   Time last_progress_;
   Time resume_at_;
   std::vector<PageNo> to_discard_;

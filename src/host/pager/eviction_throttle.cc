@@ -71,13 +71,10 @@ uint32_t EvictionThrottle::victims_wanted(bool stalled) const {
   const int64_t most = max_spare();
   const int64_t spare = frames_.vacant() + victims_;
   const int64_t awaited = std::min<int64_t>(awaited_, most / 2);
-  const int64_t max_victims = std::min<int64_t>(most, (stalled ? 2 : 1) * window_.share());
-  if (!stalled &&
-      (spare - awaited >= headroom_.low(most / 2) || victims_ + batch() > window_.share())) {
-    return 0;
-  }
+  if (victims_ >= window_.share() + (stalled ? 2 * batch() : 0)) return 0;
+  if (!stalled && spare - awaited >= headroom_.low(most / 2)) return 0;
   const int64_t goal = stalled ? most : headroom_.high(most / 2) + awaited;
-  return std::clamp<int64_t>(std::min(goal - spare, max_victims - victims_), 0, batch());
+  return std::clamp<int64_t>(std::min(goal - spare, most - victims_), 0, batch());
 }
 
 Duration EvictionThrottle::stall_timeout() const {

@@ -55,8 +55,12 @@ class EvictionThrottle {
   Duration stall_timeout() const;
 
   int64_t headroom() const { return headroom_.high(max_spare() / 2); }
-  // At least two batches take turns, so that one is saved while another is prepared.
-  uint32_t batch() const { return std::min(window_.share() / 2, tuning::kMaxEvictionBatchPages); }
+  // A batch may overshoot the guest's share. Smaller ones would cost most just when cores are
+  // short.
+  uint32_t batch() const {
+    return std::clamp(window_.share(), tuning::kMinEvictionBatchPages,
+                      tuning::kMaxEvictionBatchPages);
+  }
   Duration typical_swap_out() const { return typical_swap_out_; }
 
  private:

@@ -35,8 +35,8 @@ class EvictionWindow {
                         tuning::kMaxEvictionWindowPages);
   }
 
-  // The most that one guest may have in flight now. It is never zero, so no guest depends on the
-  // end of another's evictions.
+  // A guest may begin more evictions while it has fewer than this in flight. It is never zero, so
+  // no guest depends on the end of another's.
   uint32_t share() const {
     return static_cast<uint32_t>(std::max(pages_ - in_flight_, tuning::kMinEvictionSharePages));
   }

@@ -28,7 +28,7 @@ constexpr Duration kStallMeterStep = 10ms;
 // one is 31 ms of them, and on a disk whose syncs take 100 ms it allows about 20,000 a second.
 constexpr double kMinEvictionWindowPages = 256;
 constexpr double kMaxEvictionWindowPages = 4096;
-// A guest may have this many in flight even when the window is full.
+// A guest's share when the window is full.
 constexpr double kMinEvictionSharePages = 16;
 // A swap-out that has queued for longer narrows the window, and any other widens it.
 constexpr Duration kMaxEvictionQueueTime = 20ms;

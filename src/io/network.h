@@ -34,6 +34,8 @@ class Connection {
 
   // Never blocks or calls back. A peer that leaves too much unread is disconnected.
   virtual void send(Bytes message) = 0;
+  // The same, but the message is encoded on the connection's own thread, if it has one.
+  virtual void encode_and_send(std::move_only_function<Bytes()> encode) { send(encode()); }
 };
 
 // A connection for short messages that needs no loop. Any thread may use it, but one at a time.

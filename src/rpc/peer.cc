@@ -76,10 +76,15 @@ Future<pb::Reply> Peer::call(pb::Request request, Duration timeout) {
   const uint64_t id = ++last_id_;
   request.set_id(id);
   const auto give_up = [this, id] { answer(id, no_answer("did not answer in time")); };
-  Call call{answered, loop_.at(loop_.now() + timeout, give_up), request.SerializeAsString()};
-  if (connection_) connection_->send(std::exchange(call.unsent, {}));
+  Call call{answered, loop_.at(loop_.now() + timeout, give_up), std::move(request)};
+  if (connection_) send(call);
   calls_.emplace(id, std::move(call));
   return answered.future();
+}
+
+void Peer::send(Call& call) {
+  connection_->encode_and_send(
+      [request = std::move(call.unsent)] { return request.SerializeAsString(); });
 }
 
 // After a partition, TCP may wait many seconds before it tries again, so a new connection is
@@ -145,7 +150,7 @@ void Peer::adopt(std::unique_ptr<Connection> connection) {
   overdue_ = false;
   connection_->start({.on_message = [this](const Bytes& message) { receive(message); },
                       .on_close = [this] { disconnect("closed the connection"); }});
-  for (auto& [id, call] : calls_) connection_->send(std::exchange(call.unsent, {}));
+  for (auto& [id, call] : calls_) send(call);
   announce_change();
 }
 

@@ -52,9 +52,10 @@ class Peer {
   struct Call {
     Promise<pb::Reply> answered;
     TimerId timeout;
-    Bytes unsent;
+    pb::Request unsent;
   };
 
+  void send(Call& call);
   Task<> connection_loop();
   Task<> monitor_connection();
   Task<> connect();

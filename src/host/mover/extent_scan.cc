@@ -7,24 +7,37 @@
 
 namespace tierswap {
 
-// Between live records lie the remains of any number of dead ones, so every aligned offset there is
-// tried as a header. The page table confirms a real one.
-Task<std::vector<MovedRecord>> live_by_headers(Loop& loop, Index& index, ExtentId extent,
-                                               ByteView image) {
-  std::vector<MovedRecord> live;
-  YieldBudget yield_budget(loop);
+namespace {
+
+// Between live records lie the remains of any number of dead ones, so every aligned offset is
+// tried.
+std::vector<std::pair<uint32_t, RecordHeader>> possible_headers(ByteView image) {
+  std::vector<std::pair<uint32_t, RecordHeader>> found;
   for (size_t offset = 0; offset + sizeof(RecordHeader) <= image.size();
        offset += kRecordAlignment) {
     const auto packed_bytes = load<uint32_t>(image.substr(offset));
-    if (packed_bytes == 0 || packed_bytes > kPageSize) continue;
+    if (packed_bytes > 0 && packed_bytes <= kPageSize)
+      found.emplace_back(offset, load<RecordHeader>(image.substr(offset)));
+  }
+  return found;
+}
+
+}  // namespace
+
+// A worker finds what may be headers, and the page table confirms the real ones.
+Task<std::vector<MovedRecord>> live_by_headers(Loop& loop, Index& index, ExtentId extent,
+                                               ByteView image) {
+  std::vector<std::pair<uint32_t, RecordHeader>> headers;
+  co_await loop.offload([&] { headers = possible_headers(image); });
+  std::vector<MovedRecord> live;
+  YieldBudget yield_budget(loop);
+  for (const auto& [offset, header] : headers) {
     co_await yield_budget.step();
-    const auto header = load<RecordHeader>(image.substr(offset));
-    const uint32_t length = record_bytes(packed_bytes);
+    const uint32_t length = record_bytes(header.packed_bytes);
     const PageEntry entry{header.version, PageLocation::local(extent, offset, length)};
     const VmState* vm = index.find(header.vm);
     if (vm && header.page < vm->table.pages() && vm->table.get(header.page) == entry) {
       live.push_back({{header.vm, header.page}, entry, image.substr(offset, length)});
-      offset += length - kRecordAlignment;
     }
   }
   co_return live;

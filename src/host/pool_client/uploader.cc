@@ -37,7 +37,17 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
       // A name is never tried twice, so a late copy of a failed attempt is plain garbage.
       const Segment segment{.name = {links_.epoch(), next_count_++},
                             .slots = static_cast<uint32_t>(records.size())};
-      scope_.spawn(attempt(upload, segment, encode_segment(segment.name, records), frees_space));
+      unsettled_.insert(segment.name);
+      pb::PutSegment put;
+      co_await loop_.offload([&] {
+        put.set_data(encode_segment(segment.name, records));
+        put.set_checksum(checksum(put.data()));
+      });
+      if (upload->result || links_.writable().size() < 2) {
+        settle(segment.name);
+        break;
+      }
+      scope_.spawn(attempt(upload, segment, std::move(put), frees_space));
       began = loop_.now();
     } else if (upload->responsive_attempts() == 0) {
       if (upload->attempts < tuning::kMaxUploadAttempts)
@@ -54,13 +64,13 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
   co_return upload->result;
 }
 
-Task<> Uploader::attempt(std::shared_ptr<Upload> upload, Segment segment, Bytes data,
+Task<> Uploader::attempt(std::shared_ptr<Upload> upload, Segment segment, pb::PutSegment contents,
                          bool frees_space) {
-  unsettled_.insert(segment.name);
+  segment.bytes = contents.data().size();
   Claim claim = frees_space ? Claim::compaction : Claim::own_room;
-  if (!frees_space && needs_last_resort(data.size())) claim = Claim::last_resort;
+  if (!frees_space && needs_last_resort(segment.bytes)) claim = Claim::last_resort;
   std::vector<Link> nodes =
-      best_first(data.size(), claim, failed_with(upload->result, Code::no_space));
+      best_first(segment.bytes, claim, failed_with(upload->result, Code::no_space));
   // In a tight pool a compaction goes to the nodes with most reserve left. Otherwise one node's
   // reserve could run out while the space came free on others.
   if (upload->attempts++ == 0 && frees_space && room_.is_tight()) {
@@ -70,7 +80,7 @@ Task<> Uploader::attempt(std::shared_ptr<Upload> upload, Segment segment, Bytes 
   }
   if (!upload->under_way.empty()) rare_path<"host: a late upload is hedged">();
   const auto pair = upload->under_way.emplace(upload->under_way.end(), nodes[0], nodes[1]);
-  const Result<> stored = co_await put(nodes[0], nodes[1], segment, std::move(data), claim);
+  const Result<> stored = co_await put(nodes[0], nodes[1], segment, std::move(contents), claim);
   upload->under_way.erase(pair);
   upload->changed.notify();
   if (!upload->is_over) {
@@ -132,15 +142,12 @@ std::vector<Link> Uploader::best_first(uint64_t bytes, Claim claim, bool was_ref
   return nodes;
 }
 
-Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, Bytes data,
+Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, pb::PutSegment contents,
                              Claim claim) {
-  segment.bytes = data.size();
   segment.holders = {primary->id(), partner->id()};
   pb::Request request;
-  auto& put = *request.mutable_put_segment();
+  auto& put = *request.mutable_put_segment() = std::move(contents);
   *put.mutable_name() = encode(segment.name);
-  put.set_checksum(checksum(data));
-  put.set_data(std::move(data));
   put.set_partner(partner->member.id());
   put.set_frees_space(claim == Claim::compaction);
   put.set_last_resort(claim == Claim::last_resort);

@@ -20,7 +20,8 @@ class Uploader {
            const SegmentTable& segments)
       : loop_(loop), links_(links), credit_(credit), room_(room), segments_(segments) {}
 
-  // No catalog declares the segment dead until settle() is called with its name.
+  // No catalog declares the segment dead until settle() is called with its name. A worker reads the
+  // records in place, so the caller must not be destroyed while its loop runs.
   Task<Result<Segment>> upload(const std::vector<ByteView>& records, bool frees_space);
   // The segment is in the index now, or never will be.
   void settle(Serial name) { unsettled_.erase(name); }
@@ -37,10 +38,12 @@ class Uploader {
   struct Upload;
   enum class Claim : uint8_t { own_room, compaction, last_resort };
 
-  Task<> attempt(std::shared_ptr<Upload> upload, Segment segment, Bytes data, bool frees_space);
+  Task<> attempt(std::shared_ptr<Upload> upload, Segment segment, pb::PutSegment contents,
+                 bool frees_space);
   bool needs_last_resort(uint64_t bytes) const;
   std::vector<Link> best_first(uint64_t bytes, Claim claim, bool was_refused);
-  Task<Result<>> put(Link primary, Link partner, Segment& segment, Bytes data, Claim claim);
+  Task<Result<>> put(Link primary, Link partner, Segment& segment, pb::PutSegment contents,
+                     Claim claim);
   Task<> drop_on(Link link, pb::Request request);
 
   Loop& loop_;

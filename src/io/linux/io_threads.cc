@@ -61,6 +61,10 @@ class IoThreads::Proxy final : public Connection {
     });
   }
 
+  void encode_and_send(std::move_only_function<Bytes()> encode) override {
+    on_thread([encode = std::move(encode)](TlsConnection& real) mutable { real.send(encode()); });
+  }
+
  private:
   struct Inbox {
     void deliver(Bytes message) {

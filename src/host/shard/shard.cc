@@ -233,7 +233,7 @@ void Shard::Parts::serve() {
   writer.emplace(loop, index, index_writer, local, pool->catalog);
   writer->on_background_change = callbacks.on_background_change;
   batch_uploader.emplace(index, index_writer, pool->uploader, limits.max_segments);
-  promoter.emplace(loop, index.segments(), *writer, options.promotion_bytes_per_second,
+  promoter.emplace(loop, index.segments(), *writer, journal, options.promotion_bytes_per_second,
                    stats.mover);
   refiller.emplace(loop, index, index_writer, *writer, *pool, *progress);
   demoter.emplace(loop, index, local, pool->room, *batch_uploader, *refiller, *promoter,

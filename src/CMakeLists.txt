@@ -44,7 +44,7 @@ layer(pool/daemon USES pool/config pool/manager)
 # The operator's side: a client for a running cluster, its keys and configs, and its sizing.
 layer(admin USES api host/config rpc)
 layer(admin/setup USES admin pool/config)
-layer(admin/forecast USES host/store pool/repair)
+layer(admin/forecast USES host/mover pool/repair)
 
 # The optional supervisor of an etcd member. Only the command line may use it.
 layer(etcd USES daemon)

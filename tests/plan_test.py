@@ -21,6 +21,11 @@ class Plan(unittest.TestCase):
         self.assertEqual(found["pool"]["grantable_bytes"], 45 * TIB)
         self.assertRegex(tierswap("plan").stdout, "^FITS")
 
+    def test_kestrel_survives_the_loss_of_a_pool_node_even_if_no_page_compresses(self):
+        found = plan("--compression", 1)
+        self.assertTrue(found["rebuilds"] and found["backed_after_loss"])
+        self.assertLess(found["pool"]["used_bytes"], found["pool"]["grantable_bytes"] * 7 / 8)
+
     def test_pages_that_do_not_compress_cost_their_headers_and_two_copies(self):
         found = plan("--compression", 1, "--host-nvm", "200GiB")
         in_pool = (180 * 4144 / 4096 - 160) * 4176 / 4144 * GIB

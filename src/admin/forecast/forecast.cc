@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "format/segment.h"
+#include "host/mover/tuning.h"
 #include "host/store/capacity.h"
 #include "host/store/local_log.h"
 #include "pool/owners/grants.h"
@@ -12,7 +13,7 @@ namespace tierswap {
 namespace {
 
 // These four are from `sim space`, with uniform overwrites, which are the worst case.
-constexpr double kTypicalOccupancy = 0.8;       // Of local NVM, once pages are leaving it.
+constexpr double kMinOccupancy = 0.8;           // Of local NVM, while pages leave for a roomy pool.
 constexpr double kMaxOccupancy = 0.92;          // When the pool is full.
 constexpr double kLocalWritesPerSwapOut = 1.3;  // With the journal, and rounding to sectors.
 constexpr double kPoolWritesPerDemotion = 2.6;  // Likewise, for two copies.
@@ -60,6 +61,16 @@ void add_admission(const Deployment& deployment, Forecast& it) {
   it.least_overbook = real(percent) / 100;
 }
 
+// The demoter keeps more on local NVM as the pool fills, and the two settle where they agree.
+double local_occupancy(double stored, double host_nvm, double pool_share) {
+  for (double occupancy = kMinOccupancy; occupancy < kMaxOccupancy; occupancy += 0.001) {
+    const double pool_free_share = 1 - (stored - occupancy * host_nvm) / pool_share;
+    const double roominess = std::min(pool_free_share / tuning::kRoomyPoolFreeShare, 1.0);
+    if (occupancy >= std::lerp(kMaxOccupancy, kMinOccupancy, roominess)) return occupancy;
+  }
+  return kMaxOccupancy;
+}
+
 // Pool pages are taken to be as hot as any, which overstates the traffic.
 void add_placement(const Deployment& deployment, Forecast& it) {
   const double record = stored_bytes_per_page(deployment);
@@ -67,9 +78,10 @@ void add_placement(const Deployment& deployment, Forecast& it) {
   const double stored = it.host_swapped / kPageSize * record;
   it.host_in_dram = std::min(stored, real(deployment.host_dram));
   const double pool_share = it.pool_grantable / 2 / growth / deployment.hosts;
+  const double nvm = real(deployment.host_nvm);
   it.host_in_nvm =
-      std::clamp(kTypicalOccupancy * real(deployment.host_nvm), stored - pool_share, stored);
-  it.overflows = it.host_in_nvm > kMaxOccupancy * real(deployment.host_nvm);
+      std::clamp(local_occupancy(stored, nvm, pool_share) * nvm, stored - pool_share, stored);
+  it.overflows = it.host_in_nvm > kMaxOccupancy * nvm;
   it.pool_used = 2 * growth * (stored - it.host_in_nvm) * deployment.hosts;
 
   const double flow = deployment.swaps_per_second * record;

@@ -45,53 +45,87 @@ TEST(Admitting, LocalNvmAloneBearsAllThatALargeHostCountsOn) {
   computer.kill();
 }
 
-// Kestrel's proportions: each host has a pool of three quarters of its own NVM.
-TEST(Admitting, AFleetThatIsAdmittedToTheLastPageFillsEveryQuota) {
-  constexpr uint64_t kHostBytes = 192 * kMiB;
-  constexpr uint32_t kHosts = 2;
-  TestPool pool(4, kHosts * kHostBytes * 3 / 4 / 4);
-  sim::World& world = pool.world;
-  std::list<sim::Computer> computers;
-  std::list<Shard> shards;
-  std::vector<SwapSpace*> vms;
-  for (uint32_t host = 0; host < kHosts; ++host) {
-    sim::Computer& computer = computers.emplace_back(world, host_name(host), kHostBytes);
-    const auto on_open = [&](const VmBackends& opened) { vms.push_back(&opened.space()); };
-    Shard& shard = shards.emplace_back(
-        computer.machine(),
-        ShardOptions{.cluster = "test", .owner = OwnerId{host}, .secret = "secret"},
-        Shard::Callbacks{on_open, [](SwapSpace&) {}});
-    ASSERT_TRUE(world.run(shard.start()));
+// Kestrel's proportions: each host has a pool of three quarters of its own NVM. VMs are admitted
+// until no more fit.
+class Fleet {
+ public:
+  static constexpr uint64_t kHostBytes = 192 * kMiB;
+  static constexpr uint32_t kHosts = 2;
+
+  explicit Fleet(uint32_t pool_nodes) : pool(pool_nodes, kHosts * kHostBytes * 3 / 4 / pool_nodes) {
+    const auto on_open = [this](const VmBackends& opened) {
+      for (PageNo page = 0; page < opened.space().spec().size_bytes() / kPageSize; ++page)
+        pages.emplace_back(&opened.space(), page);
+    };
+    for (uint32_t host = 0; host < kHosts; ++host) {
+      sim::Computer& computer = computers_.emplace_back(world, host_name(host), kHostBytes);
+      const ShardOptions options{.cluster = "test", .owner = OwnerId{host}, .secret = "secret"};
+      Shard& shard = shards_.emplace_back(computer.machine(), options,
+                                          Shard::Callbacks{on_open, [](SwapSpace&) {}});
+      EXPECT_TRUE(world.run(shard.start()));
+    }
+    for (uint64_t bytes = kHostBytes / 2; bytes >= 64 * kKiB; bytes /= 2) {
+      while (admit_on_each_host(bytes)) continue;
+    }
   }
-  const auto admit = [&](Shard& shard, uint64_t bytes) {
-    pb::VmSpec spec;
-    spec.set_name(fmt::format("vm{}", vms.size()));
-    spec.set_size_bytes(bytes);
-    spec.set_quota_bytes(bytes);
-    return world.run(shard.add_vm(spec)).has_value();
-  };
-  for (uint64_t bytes = kHostBytes / 2; bytes >= 64 * kKiB; bytes /= 2) {
-    while (admit(shards.front(), bytes) && admit(shards.back(), bytes)) continue;
+  ~Fleet() {
+    for (sim::Computer& computer : computers_) computer.kill();
   }
 
-  const PackedPage dense{TestOwner::contents(1, kPageSize)};
-  std::vector<std::pair<SwapSpace*, PageNo>> pages;
-  for (SwapSpace* vm : vms) {
-    for (PageNo page = 0; page < vm->spec().size_bytes() / kPageSize; ++page)
-      pages.emplace_back(vm, page);
-  }
-  EXPECT_GT(pages.size() * kPageSize, kHosts * kHostBytes);
-  uint64_t refused = 0;
-  for (size_t written = 0; written < pages.size() * 5 / 4;) {
-    std::vector<Task<Result<>>> writes;
-    for (; writes.size() < 32; ++written) {
-      const auto [vm, page] = written < pages.size() ? pages[written] : world.random().pick(pages);
-      writes.push_back(vm->swap_out(page, dense, world.now() + 1s));
+  // Writes every page once, and after that pages at random. None compresses. Returns the refusals.
+  uint64_t write(size_t count) {
+    uint64_t refused = 0;
+    for (const size_t end = written_ + count; written_ < end;) {
+      std::vector<Task<Result<>>> writes;
+      for (; writes.size() < 32; ++written_) {
+        const auto [vm, page] =
+            written_ < pages.size() ? pages[written_] : world.random().pick(pages);
+        writes.push_back(vm->swap_out(page, dense_, world.now() + 1s));
+      }
+      for (const Result<>& result : world.run(gather(std::move(writes)))) refused += !result;
     }
-    for (const Result<>& result : world.run(gather(std::move(writes)))) refused += !result;
+    return refused;
   }
-  EXPECT_EQ(refused, 0);
-  for (sim::Computer& computer : computers) computer.kill();
+
+  TestPool pool;
+  sim::World& world = pool.world;
+  std::vector<std::pair<SwapSpace*, PageNo>> pages;
+
+ private:
+  bool admit_on_each_host(uint64_t bytes) {
+    return std::ranges::all_of(shards_, [&](Shard& shard) {
+      pb::VmSpec spec;
+      spec.set_name(fmt::format("vm{}", pages.size()));
+      spec.set_size_bytes(bytes);
+      spec.set_quota_bytes(bytes);
+      return world.run(shard.add_vm(spec)).has_value();
+    });
+  }
+
+  std::list<sim::Computer> computers_;
+  std::list<Shard> shards_;
+  const PackedPage dense_{TestOwner::contents(1, kPageSize)};
+  size_t written_ = 0;
+};
+
+TEST(Admitting, AFleetThatIsAdmittedToTheLastPageFillsEveryQuota) {
+  Fleet fleet(4);
+  EXPECT_GT(fleet.pages.size() * kPageSize, Fleet::kHosts * Fleet::kHostBytes);
+  EXPECT_EQ(fleet.write(fleet.pages.size() * 5 / 4), 0);
+}
+
+// Kestrel's quotas reserve as much as seven of its eight pool nodes can grant.
+TEST(Admitting, QuotasThatSevenNodesBackSurviveTheLossOfOneOfEight) {
+  Fleet fleet(7);
+  fleet.pool.add_node();
+  fleet.world.run_for(10s);
+  EXPECT_EQ(fleet.write(fleet.pages.size()), 0);
+  fleet.pool.kill(0);
+  for (int second = 0; second < 30; ++second) {
+    EXPECT_EQ(fleet.write(1000), 0);
+    fleet.world.run_for(1s);
+  }
+  EXPECT_EQ(fleet.pool.single_copy_bytes(), 0);
 }
 
 }  // namespace

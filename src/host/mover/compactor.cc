@@ -48,7 +48,7 @@ Task<> Compactor::compaction_loop() {
         (chooser_.is_needed() || (chooser_.is_useful() && !writer_.is_overloaded()));
     const uint64_t room = is_due ? demoter_.room_to_take_back() : 0;
     if (room > 0 && co_await take_back(co_await chooser_.choose_to_take_back(room))) continue;
-    if (is_due && co_await compact(co_await chooser_.choose())) continue;
+    if (is_due && co_await compact(co_await chooser_.choose(demoter_.is_refilling()))) continue;
     const bool may_soon_fit = consecutive_refusals_ > refusals_before &&
                               consecutive_refusals_ < tuning::kMaxCompactorRefusals;
     co_await loop_.sleep(

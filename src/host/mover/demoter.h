@@ -19,6 +19,7 @@ class Demoter {
   bool can_demote() const {
     return pool_room_.takes_uploads() || (pool_room_.is_reachable() && refiller_.has_gaps());
   }
+  bool is_refilling() const { return refiller_.is_active(); }
   // Swap-outs wait, and the cleaner finds no room. Whole extents are then demoted, however many
   // bytes seem to be spare.
   void hurry();

@@ -95,6 +95,8 @@ bool Refiller::has_gaps() const {
          static_cast<uint64_t>(tuning::kMinGapShare / 2 * static_cast<double>(segments.bytes()));
 }
 
+bool Refiller::is_active() const { return last_filled_ > loop_.now() - tuning::kRefillActiveTime; }
+
 // An empty segment may be on its way to retirement.
 bool Refiller::is_worth_filling(const Segment& segment) const {
   return segment.live_bytes > 0 && !segment.is_being_refilled && !segment.is_being_emptied &&
@@ -251,7 +253,7 @@ void Refiller::release(const Target& target, bool was_filled) {
     segment.refill_after = loop_.now() + tuning::kRefillRetryDelay;
     return;
   }
-  segment.demoted_at = loop_.now();
+  last_filled_ = segment.demoted_at = loop_.now();
   segment.wasted_bytes = 0;
   for (const SegmentGap gap : target.gaps) {
     segment.wasted_bytes += target.free_slots.empty() ? gap.length : gap.length % kMaxRecordBytes;

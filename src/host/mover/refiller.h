@@ -26,6 +26,8 @@ class Refiller {
 
   // Whether there may be gaps that are worth filling.
   bool has_gaps() const;
+  // Whether it has filled some lately.
+  bool is_active() const;
 
   // Moves as many of the records as the gaps that are worth filling take, and returns the others.
   // The bytes of one copy are added to `written`.
@@ -51,6 +53,7 @@ class Refiller {
   PoolClient& pool_;
   ProgressRecorder& progress_;
   Serial last_considered_;
+  Time last_filled_ = Time::min();
 };
 
 }  // namespace tierswap

@@ -52,7 +52,7 @@ double SourceChooser::garbage_threshold() const {
       is_mostly_garbage() ? tuning::kMaxPoolGarbageShare : tuning::kMaxGarbageThreshold);
 }
 
-Task<std::vector<Serial>> SourceChooser::choose() {
+Task<std::vector<Serial>> SourceChooser::choose(bool is_refilling) {
   if (has_too_many_segments()) {
     // Any two of these fit one segment, so each batch lowers the count.
     auto names = co_await choose_for([half = target_batch_bytes() / 2](const Segment& it) {
@@ -66,6 +66,11 @@ Task<std::vector<Serial>> SourceChooser::choose() {
     auto names = co_await choose_for([&](const Segment& it) { return !is_on(it, *underused); });
     if (!names.empty()) co_return names;
   }
+  // A scan empties single segments all the time, and refills use those gaps without copying
+  // anything.
+  if (is_refilling &&
+      garbage_share(segments_.live_bytes(), segments_.bytes()) < garbage_threshold())
+    co_return {};
   co_return co_await choose_for(nullptr);
 }
 

@@ -26,7 +26,7 @@ class SourceChooser {
   // demotion may soon depend on it, and is otherwise optional.
   bool is_needed() const;
   bool is_useful() const;
-  Task<std::vector<Serial>> choose();
+  Task<std::vector<Serial>> choose(bool is_refilling);
   // The emptiest segments whose records come to at most this many bytes, and to one batch.
   Task<std::vector<Serial>> choose_to_take_back(uint64_t max_bytes);
   // The segment is skipped for a while.

@@ -72,6 +72,9 @@ constexpr size_t kMaxRefillTargets = 16;
 constexpr Duration kRefillStepTimeout = 300ms;
 // A segment that could not be refilled is skipped for this long, in which repair may mend it.
 constexpr Duration kRefillRetryDelay = 2s;
+// For this long after a refill, the compactor leaves the gaps to further ones. It must be well
+// under the second for which another host may wait for that room.
+constexpr Duration kRefillActiveTime = 500ms;
 
 // ---- The compactor ----
 

@@ -94,6 +94,8 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [240 Reusing space in place](240-reusing-space-in-place.md) | New records fill the gaps between live ones, in both tiers; at 85% full that writes 2.6 bytes where a log wrote 11.8 |
 | [241 One owner for each host](241-one-owner-for-each-host.md) | One shard has all of a host's room, and threads only work for it |
 | [242 A model of reuse](242-a-model-of-reuse.md) | Spin explores twenty rules, and finds a fault without any one |
+| [343 The moment after a move](343-the-moment-after-a-move.md) | Closing it would mean refusing writes to local pages during a partition, so it stays |
+| [344 Kestrel after losing a pool node](344-kestrel-after-losing-a-pool-node.md) | It fits with almost no margin, even if no page compresses; `plan` had overstated the pool's use |
 
 ## Disks, sockets and the loop
 

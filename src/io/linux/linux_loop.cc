@@ -38,23 +38,27 @@ struct LinuxLoop::State {
   void turn() {
     const size_t ready = posted.size();
     Time began = std::chrono::steady_clock::now();
-    poll_io();
+    Time next_poll = poll_io(began);
     for (size_t i = 0; i < ready; ++i) {
       Callback callback = std::move(posted.front());
       posted.pop_front();
       callback();
       fire_timers();
-      if (i + 1 < ready && std::chrono::steady_clock::now() >= began + tuning::kIoPollInterval) {
+      if (i + 1 < ready && std::chrono::steady_clock::now() >= next_poll) {
         began = end_turn(began);
-        poll_io();
+        next_poll = poll_io(began);
       }
     }
     fire_timers();
     end_turn(began);
   }
 
-  void poll_io() {
+  // Returns when to look again. Posted callbacks get as long as the input took, or endless input
+  // would let only one of them run between two looks, and their queue could be seconds long.
+  Time poll_io(Time began) {
     for (int i = 0; i < tuning::kIoHandlersPerTurn && context.poll_one() > 0; ++i) fire_timers();
+    return began +
+           std::max(tuning::kIoPollInterval, 2 * (std::chrono::steady_clock::now() - began));
   }
 
   Time end_turn(Time began) {

@@ -44,6 +44,21 @@ TEST(LinuxLoop, SleepsWhenIdle) {
   EXPECT_LT(thread_cpu() - before, 40ms);
 }
 
+TEST(LinuxLoop, PostedCallbacksGetTheirShareBesideEndlessInput) {
+  constexpr int kCallbacks = 1000;
+  LinuxLoop loop;
+  int handled = 0;
+  std::function<void()> handle_input = [&] {
+    ++handled;
+    for (const Time end = loop.now() + 50us; loop.now() < end;) continue;
+    loop.post_from_any_thread(handle_input);
+  };
+  loop.post_from_any_thread(handle_input);
+  for (int i = 0; i < kCallbacks; ++i) loop.post([] {});
+  loop.run(loop.yield());
+  EXPECT_LT(handled, kCallbacks);
+}
+
 Task<> yield_for_ever(Loop& loop) {
   while (true) co_await loop.yield();
 }

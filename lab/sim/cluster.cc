@@ -46,15 +46,16 @@ void Cluster::inspect_message(const Port& from, const Port& to, ByteView message
 PoolServer& Cluster::add_pool_node() {
   const auto id = PoolNodeId(pool_servers.size());
   const std::string address = node_name(id) + ":1";
-  PoolServer& added =
-      pool_servers.emplace_back(world,
-                                PoolNodeOptions{.cluster = kClusterName,
-                                                .id = id,
-                                                .listen = address,
-                                                .advertise = address,
-                                                .repair_after = plan.repair_after,
-                                                .scrub_interval = plan.scrub_interval},
-                                plan.pool_nvm_bytes);
+  PoolServer& added = pool_servers.emplace_back(
+      world,
+      PoolNodeOptions{.cluster = kClusterName,
+                      .id = id,
+                      .listen = address,
+                      .advertise = address,
+                      .repair_after = plan.repair_after,
+                      .scrub_interval = plan.scrub_interval,
+                      .catalog_part_segments = plan.catalog_part_segments},
+      plan.pool_nvm_bytes);
   return added;
 }
 
@@ -67,7 +68,8 @@ void Cluster::add_host() {
                              .sharing = plan.sharing,
                              .policy = plan.policy,
                              .overbook = id > 0 || plan.first_host_overbooks ? plan.overbook : 1,
-                             .promotion_bytes_per_second = plan.promotion_bytes_per_second};
+                             .promotion_bytes_per_second = plan.promotion_bytes_per_second,
+                             .catalog_part_segments = plan.catalog_part_segments};
   Host& added = hosts.emplace_back(world, options, plan.host_nvm_bytes);
   added.allowed_failures.misreads = [this, &added] {
     Misreads count{.local = added.computer().disk.misreads};

@@ -2,6 +2,7 @@
 // requests fill them.
 #pragma once
 
+#include "format/catalog_update.h"
 #include "host/swap/memory_budget.h"
 #include "sim/guest_behavior.h"
 
@@ -23,6 +24,7 @@ struct Plan {
   uint64_t promotion_bytes_per_second = 4 * kMiB;
   Duration repair_after = 10s;
   Duration scrub_interval = 60s;
+  uint32_t catalog_part_segments = kSegmentsPerCatalogPart;
 
   uint32_t vms_per_host = 1;
   double memory_guests = 0;  // Their share of the VMs.

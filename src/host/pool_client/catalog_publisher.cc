@@ -9,7 +9,7 @@ namespace tierswap {
 
 CatalogPublisher::CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploader,
                                    SegmentTable& segments, IndexWriter& index_writer,
-                                   ProgressRecorder& progress)
+                                   ProgressRecorder& progress, uint32_t part_segments)
     : loop_(loop),
       links_(links),
       uploader_(uploader),
@@ -17,6 +17,8 @@ CatalogPublisher::CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploa
       index_writer_(index_writer),
       progress_(progress),
       refusals_(loop, links.registry(), links.owner()),
+      part_segments_(part_segments),
+      history_(kMaxPartsPerDifference * part_segments),
       no_progress_timer_(loop),
       published_(loop) {
   scope_.spawn(watch_incarnations());
@@ -60,40 +62,55 @@ Task<> CatalogPublisher::publish_loop() {
       co_await links_.changed().wait();
     }
 
-    std::vector<Serial> emptied;
     const Time began = loop_.now();
     // Once a catalog has omitted a slot, the change cannot be refused until the pool or etcd has
-    // heard of the refusal. So unless these nodes have just stored a catalog, they first get one
+    // heard of the refusal. So unless these nodes have just stored an update, they first get one
     // that omits nothing new.
     const bool may_omit =
         !segments_.withholds_any() ||
-        (replicas_have_last_ && began <= acknowledged_at_ + tuning::kCatalogTrustTime);
-    is_publish_due_ = !may_omit;
-    const bool stored = (co_await send(make_update(may_omit, emptied))).has_value();
-    replicas_have_last_ = stored;
-    failures_in_a_row_ = stored ? 0 : failures_in_a_row_ + 1;
-    if (stored) {
-      acknowledged_ = made_;
-      if (may_omit) acknowledged_in_full_ = made_;
-      acknowledged_at_ = loop_.now();
-      refusals_.note_acknowledged({links_.epoch(), made_});
-      no_progress_timer_.note_progress();
-      published_.notify();
-      if (!emptied.empty()) scope_.spawn(retire(std::move(emptied)));
-    } else {
-      rare_path<"host: a catalog goes unacknowledged">();
-      no_progress_timer_.note_failure();
-      is_publish_due_ = true;
+        (replicas_have_last_ && began <= answered_at_ + tuning::kCatalogTrustTime);
+    pb::CatalogUpdate update = make_update(may_omit);
+    cursor_ = cursor_after(update);
+    is_publish_due_ = !may_omit || is_unfinished(update);
+    const Result<> stored = co_await send(std::move(update));
+    replicas_have_last_ = stored.has_value();
+    answered_at_ = loop_.now();
+    if (!stored) {
+      note_failed(stored.error());
       co_await Retry(loop_, tuning::kCatalogRetry).wait(loop_.now() - began);
+    } else if (cursor_.after == Serial{}) {
+      note_stored(may_omit);
     }
   }
 }
 
+void CatalogPublisher::note_stored(bool may_omit) {
+  failures_in_a_row_ = 0;
+  acknowledged_ = made_;
+  if (may_omit) acknowledged_in_full_ = made_;
+  for (const Link& link : replicas_) last_stored_on_[link->id()] = cursor_.base;
+  refusals_.note_acknowledged(cursor_.base);
+  no_progress_timer_.note_progress();
+  published_.notify();
+  if (!emptied_.empty()) scope_.spawn(retire(std::exchange(emptied_, {})));
+}
+
+void CatalogPublisher::note_failed(const Error& error) {
+  rare_path<"host: a catalog goes unacknowledged">();
+  ++failures_in_a_row_;
+  no_progress_timer_.note_failure();
+  is_publish_due_ = true;
+  emptied_.clear();
+  if (error.code != Code::conflict) return;
+  for (const Link& link : replicas_) last_stored_on_.erase(link->id());  // One has lost data.
+}
+
 // Overwrites wait for the catalog, so the call times out as soon as it is later than usual, well
-// before a node is known to be down. Each such timeout makes the next one longer.
+// before a node is known to be down. Each such timeout makes the next one longer. A later part gets
+// the longest timeout, or a catalog of many parts might never get through.
 Task<Result<>> CatalogPublisher::send(pb::CatalogUpdate update) {
-  const Duration timeout =
-      timeout_.get() + time_to_move(update.ByteSizeLong(), tuning::kMinCatalogBytesPerSecond);
+  const Duration timeout = (continues_draft(update) ? tuning::kPoolWriteTimeout : timeout_.get()) +
+                           time_to_move(update.ByteSizeLong(), tuning::kMinCatalogBytesPerSecond);
   pb::Request request;
   *request.mutable_put_catalog()->mutable_update() = std::move(update);
   request.mutable_put_catalog()->set_partner(replicas_[1]->member.id());
@@ -104,9 +121,10 @@ Task<Result<>> CatalogPublisher::send(pb::CatalogUpdate update) {
   co_return outcome(reply);
 }
 
-// Keeps the same pair of nodes while it works, because a new pair needs the whole catalog. A new
-// pair avoids both nodes of the old one if it can, since either may be the one that failed. With
-// four nodes that alone would alternate between two pairs, and a split of the pool can part both.
+// Keeps the same pair of nodes while it works, because its differences are the smallest. A new
+// pair avoids both nodes of the old one if it can, since either may be the one that failed, and
+// prefers nodes that have a recent catalog. That alone would alternate between two pairs, and a
+// split of the pool can part both.
 bool CatalogPublisher::choose_replicas() {
   const auto is_fit = [this](const Link& it) {
     return it->takes_writes() && links_.find(it->id()) == it;
@@ -115,42 +133,36 @@ bool CatalogPublisher::choose_replicas() {
   replicas_have_last_ = false;
   const bool is_free_choice =
       failures_in_a_row_ > 0 && failures_in_a_row_ % tuning::kCatalogFailuresPerRandomPair == 0;
-  std::multimap<std::pair<bool, uint64_t>, Link> ranked;
+  std::multimap<std::tuple<bool, bool, uint64_t>, Link> ranked;
   for (const Link& link : links_.writable()) {
     const bool is_avoided = !is_free_choice && (link == replicas_[0] || link == replicas_[1]);
-    ranked.emplace(std::pair(is_avoided, loop_.random()), link);
+    const bool needs_all = !is_free_choice && !history_.reaches(last_stored_on_[link->id()]);
+    ranked.emplace(std::tuple(is_avoided, needs_all, loop_.random()), link);
   }
   if (ranked.size() < 2) return false;
   replicas_ = {ranked.begin()->second, std::next(ranked.begin())->second};
+  cursor_ = {std::min(last_stored_on_[replicas_[0]->id()], last_stored_on_[replicas_[1]->id()])};
+  if (history_.reaches(cursor_.base)) rare_path<"host: another pair gets only a difference">();
   return true;
 }
 
-pb::CatalogUpdate CatalogPublisher::make_update(bool may_omit, std::vector<Serial>& emptied) {
-  pb::CatalogUpdate update;
-  std::set<Serial> names = segments_.take_changes();
-  if (replicas_have_last_) {
-    *update.mutable_base() = encode(Serial{links_.epoch(), made_});
-  } else {
-    names.clear();
-    for (const auto& [name, handle] : segments_.by_name()) names.insert(names.end(), name);
-  }
+pb::CatalogUpdate CatalogPublisher::make_update(bool may_omit) {
+  const Serial number{links_.epoch(), ++made_};
+  std::set<Serial> changes = segments_.take_changes();
+  if (may_omit) changes.merge(std::exchange(yet_to_omit_, {}));
+  history_.note(number, {changes.begin(), changes.end()});
+  refusals_.note_made(number);
 
-  pb::Catalog& catalog = *update.mutable_catalog();
-  *catalog.mutable_number() = encode(Serial{links_.epoch(), ++made_});
-  refusals_.note_made({links_.epoch(), made_});
+  pb::Catalog head;
+  *head.mutable_number() = encode(number);
   // Until two nodes have a catalog of this epoch, a recovery might still use one of an earlier
   // epoch. So the first catalog has no horizon, and declares no segment dead.
-  if (has_published()) *catalog.mutable_horizon() = encode(uploader_.horizon());
-  catalog.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
-  for (const Serial name : names) {
-    if (Segment* segment = segments_.find(name)) {
-      describe(*segment, may_omit, *catalog.add_segments());
-      if (segment->live_bytes == 0 && !segment->is_being_refilled) emptied.push_back(name);
-    } else {
-      *update.add_removed() = encode(name);
-    }
-  }
-  return update;
+  if (has_published()) *head.mutable_horizon() = encode(uploader_.horizon());
+  head.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
+  return next_update(std::move(head), segments_.by_name(), history_, cursor_, part_segments_,
+                     [&](SegmentHandle handle, pb::Catalog::Segment& entry) {
+                       describe(segments_.at(handle), may_omit, entry);
+                     });
 }
 
 void CatalogPublisher::describe(Segment& segment, bool may_omit, pb::Catalog::Segment& entry) {
@@ -164,9 +176,10 @@ void CatalogPublisher::describe(Segment& segment, bool may_omit, pb::Catalog::Se
     if (withheld.was_omitted) {
       set_bit(*entry.mutable_current(), slot, false);
     } else {
-      segments_.mark_changed(segment.name);  // The next catalog must omit it.
+      yet_to_omit_.insert(segment.name);
     }
   }
+  if (segment.live_bytes == 0 && !segment.is_being_refilled) emptied_.push_back(segment.name);
 }
 
 // No refill begins on an empty segment, so it is still empty. An earlier copy of this

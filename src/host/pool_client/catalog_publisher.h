@@ -4,7 +4,7 @@
 // shard's loop.
 #pragma once
 
-#include "format/catalog.pb.h"
+#include "format/catalog_update.h"
 #include "host/pool_client/progress_recorder.h"
 #include "host/pool_client/tuning.h"
 #include "host/pool_client/uploader.h"
@@ -16,7 +16,7 @@ namespace tierswap {
 class CatalogPublisher {
  public:
   CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploader, SegmentTable& segments,
-                   IndexWriter& index_writer, ProgressRecorder& progress);
+                   IndexWriter& index_writer, ProgressRecorder& progress, uint32_t part_segments);
 
   // Returns true once two nodes have a catalog made after this call that omits every withheld slot,
   // or false if no catalog could be stored by the deadline.
@@ -36,7 +36,9 @@ class CatalogPublisher {
   Task<> watch_incarnations();
   bool choose_replicas();
   Task<Result<>> send(pb::CatalogUpdate update);
-  pb::CatalogUpdate make_update(bool may_omit, std::vector<Serial>& emptied);
+  void note_stored(bool may_omit);
+  void note_failed(const Error& error);
+  pb::CatalogUpdate make_update(bool may_omit);
   void describe(Segment& segment, bool may_omit, pb::Catalog::Segment& entry);
   Task<> retire(std::vector<Serial> emptied);
 
@@ -47,13 +49,19 @@ class CatalogPublisher {
   IndexWriter& index_writer_;
   ProgressRecorder& progress_;
   RefusalLog refusals_;
+  const uint32_t part_segments_;
+  CatalogHistory history_;
 
-  uint64_t made_ = 0;
+  uint64_t made_ = 0;  // Each part takes a number, and the catalog has that of its last part.
   uint64_t acknowledged_ = 0;
   uint64_t acknowledged_in_full_ = 0;  // The last that omitted every withheld slot.
-  Time acknowledged_at_;
+  Time answered_at_;
   std::array<Link, 2> replicas_;
-  bool replicas_have_last_ = false;
+  bool replicas_have_last_ = false;  // They stored the last update.
+  CatalogCursor cursor_;             // What both of them have.
+  std::map<PoolNodeId, Serial> last_stored_on_;
+  std::set<Serial> yet_to_omit_;  // Segments with a withheld slot that is still listed.
+  std::vector<Serial> emptied_;   // Those that the catalog on its way shows to be empty.
   bool is_publish_due_ = true;
   std::map<uint32_t, uint32_t> incarnations_;
   std::set<Serial> retiring_;

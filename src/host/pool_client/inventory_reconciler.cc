@@ -38,37 +38,41 @@ Task<> InventoryReconciler::reconcile_loop() {
 Task<> InventoryReconciler::reconcile(Link link) {
   Round& round = rounds_[link->id()];
   round = {.connection = link->writes.connections(), .began = loop_.now(), .under_way = true};
-  const Serial horizon = uploader_.horizon();
+  bool complete = catalog_.has_published();
   pb::Request request;
-  request.mutable_list_segments();
-  const pb::Reply reply =
-      co_await links_.call(link, &PoolLink::writes, request, tuning::kReconcileInterval);
-  const bool complete = outcome(reply) && catalog_.has_published();
+  for (pb::ListSegments& list = *request.mutable_list_segments();;) {
+    const Serial horizon = uploader_.horizon();
+    const pb::Reply reply =
+        co_await links_.call(link, &PoolLink::writes, request, tuning::kReconcileInterval);
+    complete &= outcome(reply).has_value();
+    if (outcome(reply)) compare(link->id(), decode(list.after()), reply.segments(), horizon);
+    if (!reply.segments().has_more() || reply.segments().names().empty()) break;
+    *list.mutable_after() = *reply.segments().names().rbegin();
+  }
   round.under_way = false;
   round.next = loop_.now() +
                loop_.jitter(complete ? tuning::kReconcileInterval : tuning::kReconcileRetryDelay);
-  if (!outcome(reply)) co_return;
+}
 
+// A segment at or above the horizon was uploaded after the request was sent.
+void InventoryReconciler::compare(PoolNodeId node, Serial after, const pb::Segments& list,
+                                  Serial horizon) {
   std::set<Serial> held;
-  for (const auto& name : reply.segments().names()) held.insert(decode(name));
-  update_hints(link->id(), held, horizon);
+  for (const auto& name : list.names()) held.insert(held.end(), decode(name));
+  const auto& table = segments_.by_name();
+  for (auto at = table.upper_bound(after); at != table.end() && at->first < horizon; ++at) {
+    if (list.has_more() && (held.empty() || at->first > *held.rbegin())) break;
+    segments_.set_holder(segments_.at(at->second), node, held.contains(at->first));
+  }
 
   // Until this epoch has published a catalog, a recovery could still need segments that the table
   // lacks.
-  if (!complete) co_return;
+  if (!catalog_.has_published()) return;
   std::vector<Serial> garbage;
   std::ranges::copy_if(held, std::back_inserter(garbage),
                        [&](Serial name) { return name < horizon && !segments_.find(name); });
   if (!garbage.empty()) rare_path<"host: reconciliation finds garbage">();
   uploader_.drop(garbage);
-}
-
-void InventoryReconciler::update_hints(PoolNodeId node, const std::set<Serial>& held,
-                                       Serial horizon) {
-  for (const auto& [name, handle] : segments_.by_name()) {
-    if (name >= horizon) break;  // Uploaded after the request was sent.
-    segments_.set_holder(segments_.at(handle), node, held.contains(name));
-  }
 }
 
 }  // namespace tierswap

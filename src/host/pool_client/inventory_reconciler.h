@@ -23,7 +23,7 @@ class InventoryReconciler {
 
   Task<> reconcile_loop();
   Task<> reconcile(Link link);
-  void update_hints(PoolNodeId node, const std::set<Serial>& held, Serial horizon);
+  void compare(PoolNodeId node, Serial after, const pb::Segments& list, Serial horizon);
 
   Loop& loop_;
   PoolLinks& links_;

@@ -11,11 +11,13 @@ namespace tierswap {
 struct PoolClient {
   PoolClient(Loop& loop, PoolLinks& links, ProgressRecorder& progress, Index& index,
              IndexWriter& index_writer, Histogram& grant_latency, uint64_t& corrupt_reads,
-             uint64_t segment_bytes, uint64_t reservation_bytes, bool overbooks)
+             uint64_t segment_bytes, uint64_t reservation_bytes, bool overbooks,
+             uint32_t catalog_part_segments)
       : credit(loop, links, grant_latency, segment_bytes, reservation_bytes, overbooks),
         room(loop, links),
         uploader(loop, links, credit, room, index.segments()),
-        catalog(loop, links, uploader, index.segments(), index_writer, progress),
+        catalog(loop, links, uploader, index.segments(), index_writer, progress,
+                catalog_part_segments),
         reconciler(loop, links, room, uploader, catalog, index.segments()),
         reader(loop, links, index.segments(), corrupt_reads) {}
 

@@ -39,7 +39,7 @@ constexpr RetryPolicy kCatalogRetry{.delay = 20ms};
 // After every so many failures in a row, a catalog's nodes are drawn from all. The other attempts
 // avoid the last pair, which gets past one dead node sooner.
 constexpr uint64_t kCatalogFailuresPerRandomPair = 3;
-// A catalog's timeout allows for sending it this slowly, since a whole one can be megabytes long.
+// A catalog's timeout allows for sending it this slowly, since a difference can be megabytes long.
 constexpr uint64_t kMinCatalogBytesPerSecond = 16 * kMiB;
 // For this long after one catalog was stored, the next may omit slots without a trial catalog
 // first. A longer time saves round trips, but puts more writes in doubt when the pool fails

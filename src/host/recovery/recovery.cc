@@ -6,6 +6,7 @@
 #include "base/rare_path.h"
 #include "base/size.h"
 #include "format/bitmap.h"
+#include "format/catalog_update.h"
 #include "host/index/changes.h"
 #include "host/pool_client/refusal_log.h"
 #include "host/pool_client/summary.h"
@@ -77,6 +78,9 @@ Task<> Recovery::run() {
     add_segment(
         change, index_.segments().reserve_handle(),
         {decode(listed.name()), listed.bytes(), listed.slots(), decode(listed.generation())});
+    if (change.segments_added_size() < tuning::kRecoveredSegmentsPerCommit) continue;
+    index_writer_.append(std::exchange(change, {}));
+    co_await index_writer_.durable();
   }
   index_writer_.append(change);
   co_await index_writer_.durable();
@@ -137,6 +141,8 @@ Task<pb::Catalog> Recovery::find_catalog() {
     if (proof.verdict == CatalogProof::Verdict::needs_more_answers) {
       wait_.set(names_of(proof.obstacles) +
                 " to answer and catch up, to recover after losing its disk");
+    } else if (!co_await read_other_parts(*nodes, proof.highest)) {
+      continue;
     } else if (proof.verdict == CatalogProof::Verdict::newest) {
       const auto refusals = co_await registry_.refusals(links_.owner());
       if (!refusals) continue;
@@ -197,11 +203,37 @@ Task<std::optional<std::vector<NodeEvidence>>> Recovery::poll_nodes() {
   co_return nodes;
 }
 
+// A fence's answer has only the first part. A number stands for one catalog, so the parts that are
+// read under it belong together.
+Task<bool> Recovery::read_other_parts(const std::vector<NodeEvidence>& nodes,
+                                      pb::Catalog& catalog) {
+  const Serial number = decode(catalog.number());
+  const auto source = std::ranges::find_if(nodes, [&](const NodeEvidence& it) {
+    return it.reply && decode(it.reply->catalog().number()) == number;
+  });
+  if (source == nodes.end()) co_return true;  // No node has a catalog.
+  for (Serial after = decode(source->reply->up_to()); after != Serial{};) {
+    rare_path<"recovery: a catalog comes in parts">();
+    const Link link = links_.find(source->id);
+    if (!link) co_return false;
+    pb::Request request;
+    *request.mutable_fence() = encode(CatalogCursor{number, after});
+    const pb::Reply reply = co_await ask(link, std::move(request));
+    if (decode(reply.fence().catalog().number()) != number) co_return false;
+    catalog.mutable_segments()->MergeFrom(reply.fence().catalog().segments());
+    after = decode(reply.fence().up_to());
+  }
+  co_return true;
+}
+
+Task<pb::Reply> Recovery::ask(Link link, pb::Request request) {
+  return links_.call(std::move(link), &PoolLink::writes, std::move(request),
+                     tuning::kRecoveryCallTimeout);
+}
+
 Task<std::vector<pb::Reply>> Recovery::ask_all(pb::Request request) {
   std::vector<Task<pb::Reply>> calls;
-  for (const Link& link : links_.all()) {
-    calls.push_back(links_.call(link, &PoolLink::writes, request, tuning::kRecoveryCallTimeout));
-  }
+  for (const Link& link : links_.all()) calls.push_back(ask(link, request));
   return gather(std::move(calls));
 }
 
@@ -256,12 +288,18 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
 
 // Removes the segments of which no node has any copy, so that there is nothing to wait for.
 Task<> Recovery::forget_absent(Listed& segments) {
-  pb::Request request;
-  request.mutable_list_segments();
   std::set<Serial> held;
-  for (const pb::Reply& reply : co_await ask_all(request)) {
-    if (!outcome(reply)) co_return;
-    for (const auto& name : reply.segments().names()) held.insert(decode(name));
+  for (const Link& link : std::vector(links_.all())) {
+    pb::Request request;
+    for (pb::ListSegments& list = *request.mutable_list_segments();;) {
+      const pb::Reply reply = co_await ask(link, request);
+      if (!outcome(reply)) co_return;
+      for (const auto& name : reply.segments().names()) {
+        held.insert(decode(name));
+        *list.mutable_after() = name;
+      }
+      if (!reply.segments().has_more()) break;
+    }
   }
   if (std::erase_if(segments, [&](const auto& listed) {
         return !held.contains(decode(listed.name()));

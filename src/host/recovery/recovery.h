@@ -25,6 +25,8 @@ class Recovery {
   Task<std::vector<pb::VmSpec>> read_vms();
   Task<pb::Catalog> find_catalog();
   Task<std::optional<std::vector<NodeEvidence>>> poll_nodes();
+  Task<bool> read_other_parts(const std::vector<NodeEvidence>& nodes, pb::Catalog& catalog);
+  Task<pb::Reply> ask(Link link, pb::Request request);
   Task<std::vector<pb::Reply>> ask_all(pb::Request request);
   Task<> adopt_all(Listed segments);
   Task<bool> adopt(const pb::Catalog::Segment& listed);

@@ -13,5 +13,7 @@ constexpr RetryPolicy kRecoveryRetry{.delay = 200ms};
 constexpr Duration kRecoveryCallTimeout = 2s;
 // Enough reads in flight to keep the pool's nodes busy, and few enough to bound each commit.
 constexpr size_t kSummariesPerBatch = 16;
+// So many take some 100 KiB of a commit.
+constexpr int kRecoveredSegmentsPerCommit = 4096;
 
 }  // namespace tierswap::tuning

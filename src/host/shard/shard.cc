@@ -203,7 +203,7 @@ Task<> Shard::Parts::join_pool() {
   pool.emplace(machine.loop, *links, *progress, index, index_writer, stats.grant_latency,
                stats.corrupt_reads, journal.extent_bytes(),
                pool_backing(total_footprint(index), machine.nvm.size(), options.overbook),
-               options.overbook > 1);
+               options.overbook > 1, options.catalog_part_segments);
   if (!recovering && !rebooted) co_return;
 
   // Otherwise a later recovery could go by a catalog that this one did not see, or that an earlier

@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "format/catalog_update.h"
 #include "host/placement/policy.h"
 #include "host/swap/memory_budget.h"
 #include "registry/disk_check.h"
@@ -25,6 +26,7 @@ struct ShardOptions {
   std::string policy = kDefaultPolicy;
   double overbook = 1;  // Quotas may add up to this many times the space that backs them.
   uint64_t promotion_bytes_per_second = 4 * kMiB;
+  uint32_t catalog_part_segments = kSegmentsPerCatalogPart;
 };
 
 }  // namespace tierswap

@@ -15,6 +15,10 @@ namespace {
 constexpr uint64_t kMemoryPerVm = 64 * kKiB;
 constexpr uint64_t kPagerBytesPerPage = 40;
 
+// A page's location names its segment by a handle. Half of them stay free, for compactions and so
+// that a free one is soon found.
+constexpr uint64_t kMaxSegments = PageLocation::kMaxContainers / 2;
+
 // The local NVM that backs quotas and the journal. Where extents are small, whole pages leave much
 // of each one empty.
 double usable_bytes(uint64_t nvm_bytes) {
@@ -53,7 +57,7 @@ Footprint& Footprint::operator+=(const Footprint& other) {
 // every seven pages that can be admitted, and the compactor can always merge segments so small.
 uint64_t max_segments(uint64_t nvm_bytes) {
   const uint64_t per_thousand = 2 * log_bytes_for(1000 * Index::kCheckpointBytesPerSegment);
-  return std::min(tuning::kMaxShardSegments, nvm_bytes / 6 * 1000 / per_thousand);
+  return std::min(kMaxSegments, nvm_bytes / 6 * 1000 / per_thousand);
 }
 
 Footprint total_footprint(Index& index) {
@@ -103,11 +107,6 @@ Result<> check_index_fits(const Footprint& vms, uint64_t nvm_bytes, uint64_t ind
                 fmt::format("{} of memory cannot index the VMs: their tables could take {}; lower "
                             "a size or a quota, or raise the host's `index_memory`",
                             format_size(index_memory), format_size(vms.memory_bytes)));
-  }
-  if (pool_backing(vms, nvm_bytes, 1) > tuning::kMaxShardPoolBytes) {
-    return fail(Code::no_space, fmt::format("one host cannot keep {} of quotas in the pool; lower "
-                                            "a quota, or give the host more NVM",
-                                            format_size(vms.quota_bytes)));
   }
   return {};
 }

@@ -87,11 +87,6 @@ constexpr uint64_t kExtentsWithoutPages = 16;
 constexpr double kUsableShareOfPool = 0.92;
 // The stored size of an incompressible page over its own size, rounded up.
 constexpr double kRecordOverheadFactor = 1.02;
-// The most that one shard may need of the pool. Its catalog must fit one message of 31 MiB, which
-// lists about 700 GiB of whole segments, and half of those may be garbage.
-constexpr uint64_t kMaxShardPoolBytes = 320 * kGiB;
-// The most segments of one shard, for the same reason.
-constexpr uint64_t kMaxShardSegments = 1 << 19;
 // Unless `index_memory` is set, VMs may be charged this much memory plus a quarter of the NVM.
 constexpr uint64_t kBaseIndexMemoryBytes = 256 * kMiB;
 

@@ -108,14 +108,17 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request) {
     case pb::Request::kDropSegments:
       for (const auto& name : request.drop_segments().names()) store_.drop({owner, decode(name)});
       co_return co_await commit_with_credit(owner);
-    case pb::Request::kListSegments:
-      co_return list_segments(owner);
+    case pb::Request::kListSegments: {
+      pb::Reply reply;
+      *reply.mutable_segments() = store_.list(owner, decode(request.list_segments().after()));
+      co_return reply;
+    }
     case pb::Request::kSuspectSegments:
       for (const auto& name : request.suspect_segments().names())
         scrub_.suspect({owner, decode(name)});
       co_return {};
     case pb::Request::kFence:
-      co_return co_await fence(owner);
+      co_return co_await fence(owner, decode(request.fence()));
     case pb::Request::kRecordProgress:
       co_return co_await host_counters_.record(owner, Epoch{request.epoch()},
                                                decode(request.record_progress()));
@@ -129,12 +132,14 @@ Task<pb::Reply> OwnerDispatcher::commit_with_credit(OwnerId owner) {
   co_return with_credit(owner, {});
 }
 
-Task<pb::Reply> OwnerDispatcher::fence(OwnerId owner) {
+Task<pb::Reply> OwnerDispatcher::fence(OwnerId owner, CatalogCursor cursor) {
   co_await journal_.durable();
   pb::Reply reply;
   pb::FenceReply& fence = *reply.mutable_fence();
   if (state_.catalogs().contains(owner)) {
-    *fence.mutable_catalog() = state_.catalog_of(owner).whole();
+    pb::CatalogUpdate part = state_.catalog_of(owner).update_for(cursor);
+    *fence.mutable_catalog() = std::move(*part.mutable_catalog());
+    *fence.mutable_up_to() = part.up_to();
   }
   fence.set_incarnation(journal_.counter().incarnation);
   fence.set_complete_since(state_.complete_since());
@@ -144,13 +149,6 @@ Task<pb::Reply> OwnerDispatcher::fence(OwnerId owner) {
     fence.add_peers(std::to_underlying(id));
   }
   co_return reply;
-}
-
-pb::Reply OwnerDispatcher::list_segments(OwnerId owner) const {
-  pb::Reply reply;
-  pb::Segments& segments = *reply.mutable_segments();
-  for (const Serial name : store_.names_of(owner)) *segments.add_names() = encode(name);
-  return reply;
 }
 
 pb::Reply OwnerDispatcher::with_credit(OwnerId owner, pb::Reply reply) const {
@@ -200,7 +198,8 @@ Task<pb::Reply> PeerDispatcher::dispatch(PoolNodeId caller, pb::Request request)
       co_return co_await rollback_check_.record(caller, request.record_counter());
     case pb::Request::kGetCatalog: {
       pb::Reply reply;
-      *reply.mutable_catalog() = state_.catalog_of(owner).whole();
+      *reply.mutable_catalog_part() =
+          state_.catalog_of(owner).update_for(decode(request.get_catalog()));
       co_return reply;
     }
     default:

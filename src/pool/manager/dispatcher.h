@@ -50,8 +50,7 @@ class OwnerDispatcher {
  private:
   Task<pb::Reply> dispatch(pb::Request request);
   Task<pb::Reply> commit_with_credit(OwnerId owner);
-  Task<pb::Reply> fence(OwnerId owner);
-  pb::Reply list_segments(OwnerId owner) const;
+  Task<pb::Reply> fence(OwnerId owner, CatalogCursor cursor);
   pb::Reply with_credit(OwnerId owner, pb::Reply reply) const;
 
   Journal& journal_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "pool/manager/tuning.h"
+#include "pool/recovery/catalog_repair.h"
 
 namespace tierswap {
 
@@ -76,13 +77,8 @@ Task<Result<>> Drain::hand_over(OwnerId owner) {
   });
   if (staying.size() < 2) co_return fail(Code::unreachable, "two other pool nodes to take over");
   const size_t first = loop_.random() % staying.size();
-
-  pb::Request request;
-  request.set_owner(std::to_underlying(owner));
-  pb::PutCatalog& put = *request.mutable_hand_over_catalog();
-  *put.mutable_update() = state_.catalog_of(owner).as_update();
-  put.set_partner(std::to_underlying(staying[(first + 1) % staying.size()]));
-  co_return outcome(co_await peers_.call(staying[first], std::move(request)));
+  co_return co_await hand_over_catalog(peers_, state_, owner, staying[first],
+                                       staying[(first + 1) % staying.size()]);
 }
 
 }  // namespace tierswap

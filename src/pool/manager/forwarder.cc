@@ -158,12 +158,21 @@ Task<pb::Reply> CatalogForwarder::put(PoolNodeId sender, pb::Request request) {
                                 : check_term(partner, peers_.term_of(partner));
   if (!paired) co_return error_reply(paired.error());
   if (const auto open = check_not_leaving(membership_); !open) co_return error_reply(open.error());
-  const auto added = catalogs_.add(OwnerId{request.owner()}, put.update());
+  const OwnerId owner{request.owner()};
+  const auto added = catalogs_.add(owner, put.update());
   if (!added) co_return error_reply(added.error());
-  if (!is_second)
-    co_return co_await relay_and_commit(journal_, peers_, partner, std::move(request));
-  co_await journal_.durable();
-  co_return {};
+  Serial on_both = catalogs_.highest(owner);
+  if (!is_second) {
+    const pb::Reply reply =
+        co_await relay_and_commit(journal_, peers_, partner, std::move(request));
+    if (!outcome(reply)) co_return reply;
+    on_both = std::min(on_both, decode(reply.catalog_number()));
+  } else {
+    co_await journal_.durable();
+  }
+  pb::Reply reply;
+  *reply.mutable_catalog_number() = encode(on_both);
+  co_return reply;
 }
 
 Result<> CatalogForwarder::check_term(PoolNodeId other, uint64_t term) const {

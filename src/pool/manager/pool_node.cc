@@ -34,7 +34,7 @@ struct Manager {
         store(store),
         fences(journal, state),
         grants(journal, state, store),
-        catalogs(journal, state, fences, grants),
+        catalogs(loop, journal, state, fences, grants),
         retired_hosts(journal, state, store, fences, grants, catalogs),
         peers(machine, options.id, options.repair_after, [this] { return grants.room(); }),
         membership(machine, journal, state, options.id, options.advertise),
@@ -146,6 +146,7 @@ struct PoolNode::Parts {
   Parts(Machine machine, PoolNodeOptions given)
       : machine(machine),
         options(std::move(given)),
+        state(options.catalog_part_segments),
         journal(machine, state, journal_options(options, machine.nvm.size())),
         store(machine.nvm, journal, state),
         disk_check(machine, journal, node_name(options.id)) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "base/task.h"
+#include "format/catalog_update.h"
 #include "format/messages.pb.h"
 #include "io/machine.h"
 #include "journal/journal.h"
@@ -21,6 +22,7 @@ struct PoolNodeOptions {
   Duration repair_after = tuning::kRepairAfter;
   Duration scrub_interval = tuning::kScrubInterval;
   uint64_t min_copy_bytes_per_second = tuning::kMinCopyBytesPerSecond;
+  uint32_t catalog_part_segments = kSegmentsPerCatalogPart;
 };
 
 // What it takes to open the node's disk.

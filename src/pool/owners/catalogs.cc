@@ -1,60 +1,107 @@
 #include "pool/owners/catalogs.h"
 
-#include "base/limits.h"
 #include "base/rare_path.h"
 #include "pool/owners/tuning.h"
+#include "pool/store/changes.h"
 
 namespace tierswap {
-namespace {
 
-// A whole catalog must fit one message, with room for what surrounds it.
-constexpr uint64_t kMaxCatalogBytes = kMaxMessageBytes - kMiB;
-
-}  // namespace
-
-Catalogs::Catalogs(Journal& journal, const PoolState& state, Fences& fences, const Grants& grants)
-    : journal_(journal), state_(state), fences_(fences), grants_(grants) {}
+Catalogs::Catalogs(Loop& loop, Journal& journal, const PoolState& state, Fences& fences,
+                   const Grants& grants)
+    : loop_(loop), journal_(journal), state_(state), fences_(fences), grants_(grants) {
+  for (const auto& [owner, draft] : state.drafts().all()) drafts_[owner].extended_at = Time::min();
+}
 
 Result<> Catalogs::add(OwnerId owner, const pb::CatalogUpdate& update) {
-  const Serial number = decode(update.catalog().number());
-  if (number <= highest(owner)) return {};
-  if (has_base(update) && decode(update.base()) != highest(owner)) {
-    rare_path<"catalogs: update without its base">();
-    return fail(Code::conflict, "this node lacks the catalog's base; send the whole catalog");
-  }
+  if (number_of(update) <= highest(owner)) return {};
+  discard_abandoned_drafts();
   std::erase_if(pending_, [this](const auto& entry) {
     return entry.second.number <= state_.catalog_of(entry.first).number();
   });
-  if (const auto found = find_room(owner, update); !found) return found;
-  fences_.raise(owner, number.epoch);
+  if (continues_draft(update) || is_unfinished(update)) return add_part(owner, update);
+
+  // A difference names all that has changed since its base, so it fits any catalog in between.
+  if (has_base(update) && decode(update.base()) > highest(owner)) {
+    rare_path<"catalogs: update without its base">();
+    return fail(Code::conflict, "this node lacks the catalog's base; send the whole catalog");
+  }
+  if (const auto found = find_room(owner, state_.catalog_of(owner), update); !found) return found;
+  note_pending(owner, update);
   journal_.append(pool_change::catalog(owner, update));
-  pending_[owner].number = number;
-  pending_[owner].bytes += update.ByteSizeLong();
   return {};
 }
 
-Result<> Catalogs::find_room(OwnerId owner, const pb::CatalogUpdate& update) {
+// Several nodes may send the same owner's catalog at once. If each could displace the draft, none
+// would finish.
+Result<> Catalogs::add_part(OwnerId owner, const pb::CatalogUpdate& update) {
+  const auto draft = drafts_.find(owner);
+  if (continues_draft(update) || has_base(update)) {
+    if (draft == drafts_.end() || !has_base(update) ||
+        draft->second.cursor != CatalogCursor{decode(update.base()), decode(update.after())}) {
+      rare_path<"catalogs: a part without its draft">();
+      return fail(Code::conflict, "this node lacks the catalog's earlier parts; send them again");
+    }
+  } else if (draft != drafts_.end() && number_of(update) <= draft->second.cursor.base &&
+             loop_.now() < draft->second.extended_at + tuning::kDraftPriorityTime) {
+    return fail(Code::conflict, "this node is receiving that catalog, or a later one");
+  }
+  if (const auto found = find_room(owner, state_.drafts().of(owner), update); !found) return found;
+  if (is_unfinished(update)) {
+    drafts_[owner] = {cursor_after(update), loop_.now()};
+  } else {
+    rare_path<"catalogs: a draft is completed">();
+    drafts_.erase(owner);
+    note_pending(owner, update);
+  }
+  journal_.append(pool_change::draft(owner, update));
+  if (!is_unfinished(update)) journal_.append(pool_change::adopt_draft(owner));
+  return {};
+}
+
+void Catalogs::discard_abandoned_drafts() {
+  std::erase_if(drafts_, [this](const auto& entry) {
+    if (loop_.now() < entry.second.extended_at + tuning::kAbandonedDraftTime) return false;
+    journal_.append(pool_change::discard_draft(entry.first));
+    return true;
+  });
+}
+
+// A host must be able to replace its catalog on a full node, or it could not start. The log's spare
+// room, which follows the size of the state, holds the draft meanwhile.
+Result<> Catalogs::find_room(OwnerId owner, const HeldCatalog& target,
+                             const pb::CatalogUpdate& update) {
   const HeldCatalog& held = state_.catalog_of(owner);
-  uint64_t growth = held.growth(update);
-  uint64_t bytes = held.encoded_bytes() + growth;
+  const bool is_draft = continues_draft(update) || is_unfinished(update);
+  uint64_t growth = target.growth(update);
+  uint64_t bytes =
+      (has_base(update) || !is_draft ? target.encoded_bytes() + growth : update.ByteSizeLong());
   for (const auto& [other, pending] : pending_) {
     growth += pending.bytes;
-    if (other == owner) bytes += pending.bytes;
-  }
-  if (bytes > kMaxCatalogBytes) {
-    return fail(Code::no_space, "the catalog would not fit a message; give the host more NVM");
+    if (other == owner && !is_draft) bytes += pending.bytes;
   }
   uint64_t& fitted = fitted_bytes_.try_emplace(owner, held.encoded_bytes()).first->second;
   if (Journal::room_for_state(growth) <= grants_.room_for_catalog(owner)) {
-    fitted = growth > 0 ? bytes : std::min(fitted, bytes);
-  } else if (bytes > fitted + tuning::kCatalogOverdraftBytes) {
+    if (!is_unfinished(update)) fitted = growth > 0 ? bytes : std::min(fitted, bytes);
+    return {};
+  }
+  const uint64_t in_drafts = is_draft ? state_.drafts().checkpoint_bytes() + growth : 0;
+  if (bytes > fitted + tuning::kCatalogOverdraftBytes ||
+      in_drafts > tuning::kCatalogOverdraftBytes +
+                      state_.checkpoint_bytes() / tuning::kDraftOverdraftDivisor) {
     return fail(Code::no_space, "the pool node has no room for the catalog; add a pool node");
   }
   return {};
 }
 
+void Catalogs::note_pending(OwnerId owner, const pb::CatalogUpdate& update) {
+  fences_.raise(owner, number_of(update).epoch);
+  pending_[owner].number = number_of(update);
+  pending_[owner].bytes += update.ByteSizeLong();
+}
+
 void Catalogs::forget(OwnerId retired) {
   pending_.erase(retired);
+  drafts_.erase(retired);
   fitted_bytes_.erase(retired);
 }
 

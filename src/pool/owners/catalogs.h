@@ -1,8 +1,11 @@
 // Accepts the owners' catalogs, which list their current pool pages. Only each owner's highest
 // catalog is kept, until its host is retired.
 //
+// A catalog that comes in parts is put together in a *draft*, which replaces the catalog when the
+// last part has come. Nothing else ever reads a draft, so it may be discarded at any time.
+//
 // A catalog is stored in the journal, outside any grant. Invariant: it grows only into space that
-// nobody uses and no other owner has reserved, except for kCatalogOverdraftBytes.
+// nobody uses and no other owner has reserved, except for kCatalogOverdraftBytes and a draft.
 #pragma once
 
 #include "pool/owners/fences.h"
@@ -12,10 +15,11 @@ namespace tierswap {
 
 class Catalogs {
  public:
-  Catalogs(Journal& journal, const PoolState& state, Fences& fences, const Grants& grants);
+  Catalogs(Loop& loop, Journal& journal, const PoolState& state, Fences& fences,
+           const Grants& grants);
 
-  // On success, this catalog or a higher one is durable with the next commit. `conflict`: the
-  // update's base is not what this node has.
+  // On success, this catalog or a higher one is durable with the next commit, unless more parts
+  // follow. `conflict`: the update builds on something that this node does not have.
   Result<> add(OwnerId owner, const pb::CatalogUpdate& update);
 
   // Pending or durable. For a retired host it is above every number, so none of its catalogs is
@@ -29,14 +33,23 @@ class Catalogs {
     Serial number;
     uint64_t bytes = 0;  // Of all the owner's updates that the state does not show yet.
   };
+  struct Draft {
+    CatalogCursor cursor;  // Zero for one from before a restart, which nobody can continue.
+    Time extended_at;
+  };
 
-  Result<> find_room(OwnerId owner, const pb::CatalogUpdate& update);
+  Result<> add_part(OwnerId owner, const pb::CatalogUpdate& update);
+  void discard_abandoned_drafts();
+  Result<> find_room(OwnerId owner, const HeldCatalog& target, const pb::CatalogUpdate& update);
+  void note_pending(OwnerId owner, const pb::CatalogUpdate& update);
 
+  Loop& loop_;
   Journal& journal_;
   const PoolState& state_;
   Fences& fences_;
   const Grants& grants_;
   std::map<OwnerId, Pending> pending_;
+  std::map<OwnerId, Draft> drafts_;
   std::map<OwnerId, uint64_t> fitted_bytes_;  // The size of each catalog when it last had room.
 };
 

@@ -17,6 +17,13 @@ constexpr uint64_t kMinHeadroomAfterCompactionBytes = 16 * kKiB;
 // A catalog may grow by this much beyond the room that there is, so that an owner can still free
 // pages on a full node.
 constexpr uint64_t kCatalogOverdraftBytes = 1 * kKiB;
+// On a full node, drafts may be a third of the journal's state, themselves included. The log's
+// spare room would allow three sevenths.
+constexpr uint64_t kDraftOverdraftDivisor = 3;
+// For this long after its last part, a draft gives way only to a later catalog.
+constexpr Duration kDraftPriorityTime = 1s;
+// By this time its sender has given up, however slow the disks are.
+constexpr Duration kAbandonedDraftTime = 20s;
 // A retired host's segments are dropped in commits of this many. More would delay other owners'
 // puts.
 constexpr size_t kRetiredSegmentsPerCommit = 1024;

@@ -5,6 +5,22 @@
 
 namespace tierswap {
 
+Task<Result<>> hand_over_catalog(Peers& peers, const PoolState& state, OwnerId owner,
+                                 PoolNodeId node, PoolNodeId partner) {
+  const Serial needed = state.catalog_of(owner).number();
+  for (CatalogCursor cursor;;) {
+    pb::Request request;
+    request.set_owner(std::to_underlying(owner));
+    pb::PutCatalog& put = *request.mutable_hand_over_catalog();
+    *put.mutable_update() = state.catalog_of(owner).update_for(cursor);
+    put.set_partner(std::to_underlying(partner));
+    cursor = cursor_after(put.update());
+    const pb::Reply reply = co_await peers.call(node, std::move(request));
+    if (!outcome(reply) || cursor.after == Serial{} || decode(reply.catalog_number()) >= needed)
+      co_return outcome(reply);
+  }
+}
+
 void CatalogRepair::start() {
   peers_.set_own_term(pairings_.term());
   scope_.spawn(term_loop());
@@ -83,17 +99,20 @@ Task<bool> CatalogRepair::copy_catalogs() {
   std::vector<OwnerId> owners;
   for (const auto& [owner, catalog] : state_.catalogs()) owners.push_back(owner);
   for (const OwnerId owner : owners) {
-    const std::vector<PoolNodeId> nodes = substitutes();
-    if (nodes.empty()) co_return false;
-    const PoolNodeId target = nodes[loop_.random() % nodes.size()];
-    pb::Request request;
-    request.set_owner(std::to_underlying(owner));
-    pb::PutCatalog& put = *request.mutable_hand_over_catalog();
-    *put.mutable_update() = state_.catalog_of(owner).as_update();
-    put.set_partner(std::to_underlying(target));
-    if (!outcome(co_await peers_.call(target, std::move(request)))) co_return false;
+    if (!co_await copy_catalog(owner)) co_return false;
   }
   co_return true;
+}
+
+// A node may be busy receiving the same catalog from another, so each substitute is tried in turn.
+Task<bool> CatalogRepair::copy_catalog(OwnerId owner) {
+  const uint64_t first = loop_.random() >> 1;
+  for (size_t tried = 0; tried < substitutes().size(); ++tried) {
+    const std::vector<PoolNodeId> nodes = substitutes();
+    const PoolNodeId target = nodes[(first + tried) % nodes.size()];
+    if (co_await hand_over_catalog(peers_, state_, owner, target, target)) co_return true;
+  }
+  co_return false;
 }
 
 }  // namespace tierswap

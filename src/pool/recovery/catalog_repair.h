@@ -11,6 +11,11 @@
 
 namespace tierswap {
 
+// Returns once `node` and `partner` have the catalog that this node has now, or a higher one. The
+// two may be the same node.
+Task<Result<>> hand_over_catalog(Peers& peers, const PoolState& state, OwnerId owner,
+                                 PoolNodeId node, PoolNodeId partner);
+
 class CatalogRepair {
  public:
   CatalogRepair(Loop& loop, Journal& journal, const PoolState& state, const Membership& membership,
@@ -32,6 +37,7 @@ class CatalogRepair {
   Task<> replace(PoolNodeId partner, bool is_retired);
   std::vector<PoolNodeId> substitutes() const;
   Task<bool> copy_catalogs();
+  Task<bool> copy_catalog(OwnerId owner);
 
   Loop& loop_;
   Journal& journal_;

@@ -113,13 +113,16 @@ Task<Result<>> CatchUp::learn_from(PoolNodeId peer) {
 Task<Result<>> CatchUp::fetch(PoolNodeId peer, OwnerId owner) {
   pb::Request request;
   request.set_owner(std::to_underlying(owner));
-  request.mutable_get_catalog();
-  pb::Reply reply = co_await peers_.call(peer, request);
-  if (const auto got = outcome(reply); !got) co_return got;
-  rare_path<"catch-up: a catalog was taken back">();
-  pb::CatalogUpdate update;
-  update.mutable_catalog()->Swap(reply.mutable_catalog());
-  co_return catalogs_.add(owner, update);
+  for (CatalogCursor cursor;; co_await journal_.durable()) {
+    *request.mutable_get_catalog() = encode(cursor);
+    const pb::Reply reply = co_await peers_.call(peer, request);
+    if (const auto got = outcome(reply); !got) co_return got;
+    rare_path<"catch-up: a catalog was taken back">();
+    const Result<> added = catalogs_.add(owner, reply.catalog_part());
+    cursor = cursor_after(reply.catalog_part());
+    if (!added || cursor.after == Serial{} || cursor.base <= catalogs_.highest(owner))
+      co_return added;
+  }
 }
 
 // Of two nodes that have both lost data, the first to finish would look whole to the other. So the

@@ -26,6 +26,21 @@ Bytes catalog(OwnerId owner, const pb::CatalogUpdate& update) {
   });
 }
 
+Bytes draft(OwnerId owner, const pb::CatalogUpdate& update) {
+  return encoded([&](auto& change) {
+    change.mutable_draft()->set_owner(std::to_underlying(owner));
+    *change.mutable_draft()->mutable_update() = update;
+  });
+}
+
+Bytes adopt_draft(OwnerId owner) {
+  return encoded([&](auto& change) { change.set_adopt_draft(std::to_underlying(owner)); });
+}
+
+Bytes discard_draft(OwnerId owner) {
+  return encoded([&](auto& change) { change.set_discard_draft(std::to_underlying(owner)); });
+}
+
 Bytes reservation(OwnerId owner, Reservation reservation) {
   return encoded([&](auto& change) {
     change.mutable_reservation()->set_owner(std::to_underlying(owner));

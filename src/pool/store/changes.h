@@ -8,6 +8,9 @@ namespace tierswap::pool_change {
 Bytes add_segment(SegmentKey key, const StoredSegment& segment);
 Bytes drop_segment(SegmentKey key);
 Bytes catalog(OwnerId owner, const pb::CatalogUpdate& update);
+Bytes draft(OwnerId owner, const pb::CatalogUpdate& update);
+Bytes adopt_draft(OwnerId owner);
+Bytes discard_draft(OwnerId owner);
 Bytes reservation(OwnerId owner, Reservation reservation);
 Bytes fence(OwnerId owner, Epoch epoch);
 Bytes progress(OwnerId owner, CommitCounter counter);

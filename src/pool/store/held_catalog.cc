@@ -10,37 +10,43 @@ uint64_t bytes_in_list(const pb::Catalog::Segment& segment) { return segment.Byt
 }  // namespace
 
 void HeldCatalog::apply(const pb::CatalogUpdate& update) {
-  if (decode(update.catalog().number()) <= number()) return;
-  if (!has_base(update)) {
-    *this = {};
-  } else if (decode(update.base()) != number()) {
-    return;
-  }
-  for (const pb::Serial& name : update.removed()) erase(decode(name));
+  std::vector<Serial> names;
+  for (const pb::Serial& name : update.removed()) erase(names.emplace_back(decode(name)));
   for (const pb::Catalog::Segment& segment : update.catalog().segments()) {
-    erase(decode(segment.name()));
-    segments_.emplace(decode(segment.name()), segment);
+    erase(names.emplace_back(decode(segment.name())));
+    segments_.emplace(names.back(), segment);
     segment_bytes_ += bytes_in_list(segment);
   }
-  pb::Catalog head = update.catalog();
-  head.clear_segments();
-  head_ = pb::Catalog(head);  // A fresh copy: clearing does not give memory back.
+  if (number_of(update) <= number() && !continues_draft(update)) return;  // A checkpoint's piece.
+  *head_.mutable_number() = update.catalog().number();
+  *head_.mutable_horizon() = update.catalog().horizon();
+  *head_.mutable_incarnations() = update.catalog().incarnations();
+  if (continues_draft(update)) {
+    history_.begin_at(number());
+  } else {
+    history_.note(number(), std::move(names));
+  }
 }
 
 void HeldCatalog::erase(Serial name) {
   if (const auto gone = segments_.extract(name)) segment_bytes_ -= bytes_in_list(gone.mapped());
 }
 
-pb::Catalog HeldCatalog::whole() const {
-  pb::Catalog catalog = head_;
-  for (const auto& [name, segment] : segments_) *catalog.add_segments() = segment;
-  return catalog;
+pb::CatalogUpdate HeldCatalog::update_for(CatalogCursor receiver) const {
+  return next_update(head_, segments_, history_, receiver, part_segments_,
+                     [](const auto& held, auto& entry) { entry = held; });
 }
 
-pb::CatalogUpdate HeldCatalog::as_update() const {
-  pb::CatalogUpdate update;
-  *update.mutable_catalog() = whole();
-  return update;
+pb::CatalogUpdate HeldCatalog::piece(Serial after) const {
+  pb::CatalogUpdate piece = update_for({after == Serial{} ? Serial{} : number(), after});
+  *piece.mutable_base() = head_.number();
+  piece.clear_after();
+  if (after != Serial{}) {
+    piece.mutable_catalog()->clear_number();
+    piece.mutable_catalog()->clear_horizon();
+    piece.mutable_catalog()->clear_incarnations();
+  }
+  return piece;
 }
 
 bool HeldCatalog::proves_dead(Serial name) const {
@@ -62,6 +68,13 @@ uint64_t HeldCatalog::growth(const pb::CatalogUpdate& update) const {
   uint64_t added = update.ByteSizeLong();
   added += 2 * update.catalog().segments_size();  // What bytes_in_list() adds to the encoding.
   return added - std::min(added, replaced);
+}
+
+bool HeldCatalog::free_some() {
+  for (size_t i = 0; i < tuning::kCatalogSegmentsFreedPerChange && !segments_.empty(); ++i) {
+    segments_.erase(segments_.begin());
+  }
+  return segments_.empty();
 }
 
 }  // namespace tierswap

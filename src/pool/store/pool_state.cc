@@ -31,12 +31,6 @@ const std::pair<const Key, Value>* step(const std::map<Key, Value>& map,
 
 }  // namespace
 
-const HeldCatalog& PoolState::catalog_of(OwnerId owner) const {
-  static const HeldCatalog none;
-  const auto found = catalogs_.find(owner);
-  return found == catalogs_.end() ? none : found->second;
-}
-
 CommitCounter PoolState::progress_of(OwnerId owner) const {
   const auto found = progress_.find(owner);
   return found == progress_.end() ? CommitCounter{} : found->second;
@@ -52,13 +46,23 @@ void PoolState::apply(ByteView encoded) {
   ensure(change.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())),
          "the journal returns the changes that it was given");
   if (!change.has_peer_counter()) ++own_changes_;
+  catalogs_.free_some_of_the_erased();
+  drafts_.free_some_of_the_erased();
   switch (change.body_case()) {
     case pb::PoolChange::kAddSegment:
       return add_segment(change.add_segment());
     case pb::PoolChange::kDropSegment:
       return drop_segment(decode(change.drop_segment()));
     case pb::PoolChange::kCatalog:
-      return update_catalog(change.catalog());
+      if (is_retired(OwnerId{change.catalog().owner()})) return;
+      return catalogs_.apply(change.catalog());
+    case pb::PoolChange::kDraft:
+      if (is_retired(OwnerId{change.draft().owner()})) return;
+      return drafts_.apply(change.draft());
+    case pb::PoolChange::kAdoptDraft:
+      return catalogs_.take_from(drafts_, OwnerId{change.adopt_draft()});
+    case pb::PoolChange::kDiscardDraft:
+      return drafts_.erase(OwnerId{change.discard_draft()});
     case pb::PoolChange::kReservation:
       if (is_retired(OwnerId{change.reservation().owner()})) return;
       reservations_[OwnerId{change.reservation().owner()}] = {
@@ -117,28 +121,22 @@ void PoolState::drop_segment(SegmentKey key) {
   if (on_drop_) on_drop_(key, gone.mapped());
 }
 
-void PoolState::update_catalog(const pb::PoolChange::Catalog& change) {
-  const OwnerId owner{change.owner()};
-  if (is_retired(owner)) return;
-  if (has_base(change.update()) && !catalogs_.contains(owner))
-    return;  // The checkpoint will bring it.
-  HeldCatalog& catalog = catalogs_[owner];
-  catalog_bytes_ -= catalog.encoded_bytes();
-  catalog.apply(change.update());
-  catalog_bytes_ += catalog.encoded_bytes();
-}
-
 // Its segments are dropped one by one afterwards, since the store has to release their blocks.
 void PoolState::retire_host(uint32_t host) {
   retired_hosts_.insert(host);
   const OwnerId owner{host};
-  if (const auto gone = catalogs_.extract(owner)) catalog_bytes_ -= gone.mapped().encoded_bytes();
+  catalogs_.erase(owner);
+  drafts_.erase(owner);
   reservations_.erase(owner);
   fences_.erase(owner);
   progress_.erase(owner);
 }
 
-void PoolState::begin_checkpoint() { checkpointed_ = {}; }
+void PoolState::begin_checkpoint() {
+  checkpointed_ = {};
+  drafts_.begin_checkpoint();
+  catalogs_.begin_checkpoint();
+}
 
 std::optional<Bytes> PoolState::next_checkpoint_piece() {
   if (!std::exchange(checkpointed_.recovery_phase, true))
@@ -170,22 +168,28 @@ std::optional<Bytes> PoolState::next_checkpoint_piece() {
   if (const auto* next = step(reservations_, checkpointed_.reservation)) {
     return pool_change::reservation(next->first, next->second);
   }
-  if (const auto* next = step(catalogs_, checkpointed_.catalog)) {
-    return pool_change::catalog(next->first, next->second.as_update());
-  }
+  // The drafts go first. One that is adopted before all its pieces are written is then written as a
+  // catalog.
+  if (const auto piece = drafts_.next_checkpoint_piece())
+    return pool_change::draft(OwnerId{piece->owner()}, piece->update());
+  drafts_.skip_checkpoint();
+  if (const auto piece = catalogs_.next_checkpoint_piece())
+    return pool_change::catalog(OwnerId{piece->owner()}, piece->update());
   if (const auto* next = step(segments_, checkpointed_.segment)) {
     return pool_change::add_segment(next->first, next->second);
   }
   return std::nullopt;
 }
 
-// What comes before the catalogs is little, and is simply written again.
+// What comes before the drafts is little, and is simply written again.
 void PoolState::resume_checkpoint(ByteView piece) {
   pb::PoolChange change;
   change.ParseFromArray(piece.data(), static_cast<int>(piece.size()));
-  if (change.has_catalog()) checkpointed_.catalog = OwnerId{change.catalog().owner()};
+  if (change.has_draft()) drafts_.resume_checkpoint(change.draft());
+  if (change.has_catalog() || change.has_add_segment()) drafts_.skip_checkpoint();
+  if (change.has_catalog()) catalogs_.resume_checkpoint(change.catalog());
   if (change.has_add_segment()) {
-    checkpointed_.catalog = OwnerId{UINT32_MAX};
+    catalogs_.skip_checkpoint();
     checkpointed_.segment = decode(change.add_segment().key());
   }
 }
@@ -195,11 +199,12 @@ uint64_t PoolState::checkpoint_bytes_for(uint64_t segments, uint64_t blocks) {
 }
 
 uint64_t PoolState::checkpoint_bytes() const {
-  const uint64_t entries = 2 + catalogs_.size() + reservations_.size() + fences_.size() +
-                           retired_hosts_.size() + progress_.size() + peer_counters_.size() +
-                           reboot_gaps_.gaps_size() + counter_sync_.heard_directly_size();
+  const uint64_t entries = 2 + reservations_.size() + fences_.size() + retired_hosts_.size() +
+                           progress_.size() + peer_counters_.size() + reboot_gaps_.gaps_size() +
+                           counter_sync_.heard_directly_size();
   return entries * kBytesPerEntry + checkpoint_bytes_for(segments_.size(), blocks_) +
-         refill_bytes_ + catalog_bytes_ + members_.size() * kBytesPerMember;
+         refill_bytes_ + catalogs_.checkpoint_bytes() + drafts_.checkpoint_bytes() +
+         members_.size() * kBytesPerMember;
 }
 
 }  // namespace tierswap

@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "pool/store/held_catalog.h"
+#include "pool/store/catalog_table.h"
 #include "pool/store/stored_segment.h"
 
 namespace tierswap {
@@ -24,8 +24,12 @@ class PoolState : public Journaled {
   using Segments = std::map<SegmentKey, StoredSegment>;
   using DropHandler = std::function<void(SegmentKey, const StoredSegment&)>;
 
+  explicit PoolState(uint32_t catalog_part_segments = kSegmentsPerCatalogPart)
+      : catalogs_(catalog_part_segments), drafts_(catalog_part_segments) {}
+
   const Segments& segments() const { return segments_; }
-  const std::map<OwnerId, HeldCatalog>& catalogs() const { return catalogs_; }
+  const std::map<OwnerId, HeldCatalog>& catalogs() const { return catalogs_.all(); }
+  const CatalogTable& drafts() const { return drafts_; }
   const std::map<OwnerId, Reservation>& reservations() const { return reservations_; }
   const std::map<OwnerId, Epoch>& fences() const { return fences_; }
   const std::map<OwnerId, CommitCounter>& progress() const { return progress_; }
@@ -35,6 +39,7 @@ class PoolState : public Journaled {
   const pb::Pairings& pairings() const { return pairings_; }
   const std::map<PoolNodeId, pb::PoolMember>& members() const { return members_; }
   const std::set<uint32_t>& retired_hosts() const { return retired_hosts_; }
+  uint32_t catalog_part_segments() const { return catalogs_.part_segments(); }
   pb::RecoveryPhase recovery_phase() const { return recovery_phase_; }
   bool catching_up() const { return recovery_phase_ == pb::CATCHING_UP; }
   uint32_t complete_since() const { return complete_since_; }
@@ -48,7 +53,7 @@ class PoolState : public Journaled {
   // record each other's counters for ever.
   uint64_t own_changes() const { return own_changes_; }
 
-  const HeldCatalog& catalog_of(OwnerId owner) const;  // An empty one if there is none.
+  const HeldCatalog& catalog_of(OwnerId owner) const { return catalogs_.of(owner); }
   bool is_retired(OwnerId owner) const { return retired_hosts_.contains(host_of(owner)); }
   CommitCounter progress_of(OwnerId owner) const;
   bool proves_dead(SegmentKey key) const { return catalog_of(key.owner).proves_dead(key.name); }
@@ -67,11 +72,11 @@ class PoolState : public Journaled {
  private:
   void add_segment(const pb::StoredSegment& encoded);
   void drop_segment(SegmentKey key);
-  void update_catalog(const pb::PoolChange::Catalog& change);
   void retire_host(uint32_t host);
 
   Segments segments_;
-  std::map<OwnerId, HeldCatalog> catalogs_;
+  CatalogTable catalogs_;
+  CatalogTable drafts_;
   std::map<OwnerId, Reservation> reservations_;
   std::map<OwnerId, Epoch> fences_;
   std::map<OwnerId, CommitCounter> progress_;
@@ -87,7 +92,6 @@ class PoolState : public Journaled {
   uint64_t own_changes_ = 0;
   uint64_t blocks_ = 0;
   uint64_t refill_bytes_ = 0;  // What generations and masks add to a checkpoint.
-  uint64_t catalog_bytes_ = 0;
   DropHandler on_drop_;
 
   // How far the checkpoint has come.
@@ -103,7 +107,6 @@ class PoolState : public Journaled {
     std::optional<OwnerId> fence;
     std::optional<OwnerId> progress;
     std::optional<OwnerId> reservation;
-    std::optional<OwnerId> catalog;
     std::optional<SegmentKey> segment;
   } checkpointed_;
 };

@@ -103,14 +103,16 @@ void SegmentStore::set_changing(SegmentKey key, bool changing) {
   changing ? void(changing_.insert(key)) : void(changing_.erase(key));
 }
 
-std::vector<Serial> SegmentStore::names_of(OwnerId owner) const {
-  std::vector<Serial> names;
+pb::Segments SegmentStore::list(OwnerId owner, Serial after) const {
+  const int limit = tuning::kPartsPerSegmentList * state_.catalog_part_segments();
+  pb::Segments list;
   const auto& segments = state_.segments();
-  for (auto at = segments.lower_bound({.owner = owner});
-       at != segments.end() && at->first.owner == owner; ++at) {
-    if (!dropping_.contains(at->first)) names.push_back(at->first.name);
+  for (auto at = segments.upper_bound({owner, after});
+       at != segments.end() && at->first.owner == owner && !list.has_more(); ++at) {
+    if (!dropping_.contains(at->first)) *list.add_names() = encode(at->first.name);
+    list.set_has_more(list.names_size() == limit);
   }
-  return names;
+  return list;
 }
 
 std::optional<SegmentKey> SegmentStore::first_after(std::optional<SegmentKey> key) const {

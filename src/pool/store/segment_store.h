@@ -38,8 +38,8 @@ class SegmentStore {
   bool is_pending(SegmentKey key) const;
   // Whether it is found with this generation, and no refill is about to change that.
   bool is_at_rest(SegmentKey key, Serial generation) const;
-  void set_changing(SegmentKey key, bool changing);  // For SegmentRefill.
-  std::vector<Serial> names_of(OwnerId owner) const;
+  void set_changing(SegmentKey key, bool changing);      // For SegmentRefill.
+  pb::Segments list(OwnerId owner, Serial after) const;  // The next few.
   std::optional<SegmentKey> first_after(std::optional<SegmentKey> key) const;
 
   // Does not verify the bytes, and never waits for a commit. `corrupt`: the disk cannot read it.

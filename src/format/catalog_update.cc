@@ -1,0 +1,36 @@
+#include "format/catalog_update.h"
+
+#include <ranges>
+
+namespace tierswap {
+
+void CatalogHistory::note(Serial number, std::vector<Serial> names) {
+  if (newest_ == Serial{}) return begin_at(number);
+  newest_ = number;
+  if (names.empty()) return;
+  changes_ += names.size();
+  catalogs_.emplace_back(number, std::move(names));
+  for (; changes_ > kept_changes_ && catalogs_.size() > 1; catalogs_.pop_front()) {
+    oldest_base_ = catalogs_.front().first;
+    changes_ -= catalogs_.front().second.size();
+  }
+}
+
+void CatalogHistory::begin_at(Serial number) {
+  oldest_base_ = newest_ = number;
+  catalogs_.clear();
+  changes_ = 0;
+}
+
+std::optional<std::set<Serial>> CatalogHistory::changes_since(Serial base, size_t limit) const {
+  if (!reaches(base)) return {};
+  std::set<Serial> changes;
+  for (const auto& [number, names] : std::views::reverse(catalogs_)) {
+    if (number <= base) break;
+    if (changes.size() + names.size() > limit) return {};
+    changes.insert(names.begin(), names.end());
+  }
+  return changes;
+}
+
+}  // namespace tierswap

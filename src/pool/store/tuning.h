@@ -1,0 +1,17 @@
+// The tuning constants of a pool node's store.
+#pragma once
+
+#include "base/units.h"
+
+namespace tierswap::tuning {
+
+// A node remembers this many parts' worth of changes to each catalog. That must cover the time
+// between two parts that it sends, or it has to start again.
+constexpr size_t kHeldHistoryParts = 1;
+// Of a catalog that is no longer needed, this many segments are freed with each change to the
+// state.
+constexpr size_t kCatalogSegmentsFreedPerChange = 32;
+// An answer to `list_segments` has this many parts' worth of names. A name is a tenth of an entry.
+constexpr size_t kPartsPerSegmentList = 2;
+
+}  // namespace tierswap::tuning

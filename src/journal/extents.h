@@ -38,8 +38,8 @@ class Extents {
     claimed_[std::to_underlying(id)] = true;
     return !was_claimed;
   }
-  void free_unclaimed() {
-    for (uint32_t i = 0; i < count(); ++i) {
+  void free_unclaimed(uint32_t first, uint32_t limit) {
+    for (uint32_t i = first; i < count() && i - first < limit; ++i) {
       if (!claimed_[i]) give_back(ExtentId{i});
     }
   }

@@ -255,7 +255,10 @@ Task<Result<>> Journal::start() {
   for (const ExtentId extent : std::exchange(last_written_, {})) {
     if (extents_.claim(extent)) release(extent);
   }
-  extents_.free_unclaimed();
+  for (uint32_t first = 0; first < extents_.count(); first += tuning::kFreedExtentsPerYield) {
+    if (first > 0) co_await machine_.loop.yield();
+    extents_.free_unclaimed(first, tuning::kFreedExtentsPerYield);
+  }
   co_return {};
 }
 

@@ -49,6 +49,9 @@ constexpr uint64_t kUrgentCheckpointBytesPerCommit = 4 * kMiB;
 // A replay stops reading while its state has put off more changes than this.
 constexpr uint64_t kMaxLoadingBacklogBytes = 16 * kMiB;
 
+// How many extents a start sorts into used and free before waiting reads get their turn.
+constexpr uint32_t kFreedExtentsPerYield = 1 << 17;
+
 // A disk that has grown may have extents this many times smaller than a new one of its size.
 // Smaller ones would waste more at their ends than admission allows for.
 constexpr uint64_t kMaxExtentShortfall = 8;

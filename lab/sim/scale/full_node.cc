@@ -35,43 +35,56 @@ class Host {
     co_return Done{};
   }
 
+  // The whole catalog, as after the host's start.
   Task<Done> publish() {
-    pb::Request request;
-    request.mutable_put_catalog()->set_partner(1);
-    pb::Catalog& catalog = *request.mutable_put_catalog()->mutable_update()->mutable_catalog();
-    *catalog.mutable_number() = encode(TestOwner::name(1));
-    for (uint64_t count = 1; count <= segments_; ++count) {
-      pb::Catalog::Segment& segment = *catalog.add_segments();
-      *segment.mutable_name() = encode(TestOwner::name(count));
-      segment.set_slots(kSlots);
-      segment.set_current(Bytes(kSlots / 8, '\xff'));
+    for (uint64_t sent = 0; sent < segments_;) {
+      pb::Request request;
+      request.mutable_put_catalog()->set_partner(1);
+      pb::CatalogUpdate& part = *request.mutable_put_catalog()->mutable_update();
+      if (sent > 0) {
+        *part.mutable_base() = encode(TestOwner::name(catalogs_));
+        *part.mutable_after() = encode(TestOwner::name(sent));
+      }
+      *part.mutable_catalog()->mutable_number() = encode(TestOwner::name(++catalogs_));
+      for (const uint64_t end = std::min(sent + kSegmentsPerCatalogPart, segments_); sent < end;) {
+        pb::Catalog::Segment& segment = *part.mutable_catalog()->add_segments();
+        *segment.mutable_name() = encode(TestOwner::name(++sent));
+        segment.set_slots(kSlots);
+        segment.set_current(Bytes(kSlots / 8, '\xff'));
+      }
+      if (sent < segments_) *part.mutable_up_to() = encode(TestOwner::name(sent));
+      co_await call(std::move(request));
     }
-    return call(std::move(request));
+    co_return Done{};
   }
 
   Task<Done> list_for(Duration time) {
     Loop& loop = owner_.computer.process;
-    pb::Request request;
-    request.mutable_list_segments();
     for (const Time end = loop.now() + time; loop.now() < end;) {
       co_await loop.sleep(loop.jitter(kListInterval));
-      co_await call(request);
+      pb::Request request;
+      for (pb::ListSegments& list = *request.mutable_list_segments();;) {
+        const pb::Reply reply = co_await call(request);
+        if (!reply.segments().has_more()) break;
+        *list.mutable_after() = *reply.segments().names().rbegin();
+      }
     }
     co_return Done{};
   }
 
  private:
-  Task<Done> call(pb::Request request) {
+  Task<pb::Reply> call(pb::Request request) {
     request.set_owner(std::to_underlying(owner_.id));
     request.set_epoch(std::to_underlying(owner_.epoch));
-    const Result<> answered = outcome(co_await peer_.call(std::move(request), kCallTimeout));
-    if (!answered) broken(answered.error().message.c_str());
-    co_return Done{};
+    pb::Reply reply = co_await peer_.call(std::move(request), kCallTimeout);
+    if (!outcome(reply)) broken(reply.error_message().c_str());
+    co_return reply;
   }
 
   TestOwner owner_;
   Peer peer_;
   const uint64_t segments_;
+  uint64_t catalogs_ = 0;
 };
 
 class Run {
@@ -136,6 +149,7 @@ void measure_full_node(uint32_t hosts, uint64_t segments,
   Run run(hosts, segments);
   report(run.measure("Storing the segments", &Run::fill));
   report(run.measure("Storing the catalogs", &Run::publish));
+  report(run.measure("Replacing the catalogs", &Run::publish));
   report(run.measure("A quiet minute", &Run::idle));
   run.kill_partner();
   report(run.measure("Restarting a node", &Run::restart_partner));

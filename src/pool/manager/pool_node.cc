@@ -215,7 +215,7 @@ Task<Result<>> PoolNode::start() {
   if (const auto listening = server->listen(options.listen); !listening) co_return listening;
 
   if (const auto intact = co_await disk_check.consult_registry(); !intact) co_return intact;
-  store.claim_extents();
+  co_await store.claim_extents(machine.loop);
   manager = std::make_unique<Manager>(machine, journal, state, store, options);
   if (const auto started = co_await journal.start(); !started) co_return started;
   co_await parts_->check_disk();

@@ -22,7 +22,7 @@ Grants::Grants(Journal& journal, const PoolState& state, SegmentStore& store)
     : journal_(journal), state_(state), store_(store) {
   for (const auto& [owner, reservation] : state.reservations())
     accounts_[owner].reservation = reservation;
-  for (const auto& [key, segment] : state.segments()) accounts_.try_emplace(key.owner);
+  for (const OwnerId owner : store.owners()) accounts_.try_emplace(owner);
   for (const auto& [owner, account] : accounts_) recount(owner);
   shortfall_ = std::min(overdraft(), total_.guaranteed);
   store.on_use_changed([this](OwnerId owner) { recount(owner); });

@@ -3,10 +3,8 @@
 namespace tierswap {
 
 ReplicaTracker::ReplicaTracker(const PoolState& state, SegmentStore& store, const Peers& peers)
-    : peers_(peers) {
-  for (const auto& [key, segment] : state.segments()) {
-    add(key, store.space_for(segment.bytes), kPartnerUnknown);
-  }
+    : state_(state), store_(store), peers_(peers) {
+  if (store.used() > 0) bytes_by_version_[kPartnerUnknown] = store.used();
   store.on_drop([this](SegmentKey key) { erase(key); });
 }
 
@@ -16,18 +14,18 @@ void ReplicaTracker::add(SegmentKey key, uint64_t bytes, InventoryVersion partne
 }
 
 void ReplicaTracker::update(SegmentKey key, InventoryVersion partner) {
-  const auto found = entries_.find(key);
-  if (found == entries_.end() || found->second.partner == partner) return;
-  const uint64_t bytes = found->second.bytes;
-  erase(key);
-  add(key, bytes, partner);
+  if (of(key) == partner || (!entries_.contains(key) && !store_.find(key))) return;
+  add(key, erase(key).bytes, partner);
 }
 
-void ReplicaTracker::erase(SegmentKey key) {
+ReplicaTracker::Entry ReplicaTracker::erase(SegmentKey key) {
   const auto gone = entries_.extract(key);
-  if (!gone) return;
-  const auto [partner, bytes] = gone.mapped();
-  if ((bytes_by_version_[partner] -= bytes) == 0) bytes_by_version_.erase(partner);
+  const Entry entry =
+      gone ? gone.mapped()
+           : Entry{kPartnerUnknown, store_.space_for(state_.segments().at(key).bytes)};
+  if ((bytes_by_version_[entry.partner] -= entry.bytes) == 0)
+    bytes_by_version_.erase(entry.partner);
+  return entry;
 }
 
 InventoryVersion ReplicaTracker::of(SegmentKey key) const {

@@ -36,10 +36,12 @@ class ReplicaTracker {
     uint64_t bytes = 0;
   };
 
-  void erase(SegmentKey key);
+  Entry erase(SegmentKey key);
 
+  const PoolState& state_;
+  const SegmentStore& store_;
   const Peers& peers_;
-  std::map<SegmentKey, Entry> entries_;
+  std::map<SegmentKey, Entry> entries_;  // A segment from before the start has none at first.
   std::map<InventoryVersion, uint64_t> bytes_by_version_;
 };
 

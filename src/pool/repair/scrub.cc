@@ -30,9 +30,7 @@ uint32_t damage_of(const pb::PutSegment& copy) {
 }
 
 void Scrub::start() {
-  for (const auto& [key, segment] : state_.segments()) {
-    if (segment.had_holes) suspect(key);
-  }
+  for (const SegmentKey key : state_.segments_that_had_holes()) suspect(key);
   scope_.spawn(scrub_loop());
   scope_.spawn(suspect_loop());
 }

@@ -109,6 +109,8 @@ void PoolState::apply(ByteView encoded) {
 void PoolState::add_segment(const pb::StoredSegment& encoded) {
   StoredSegment& segment = segments_[decode(encoded.key())];
   const StoredSegment former = std::exchange(segment, decode(encoded));
+  if (segment.had_holes) had_holes_.insert(decode(encoded.key()));
+  if (former.had_holes && !segment.had_holes) had_holes_.erase(decode(encoded.key()));
   blocks_ += segment.blocks.size() - former.blocks.size();
   refill_bytes_ += bytes_from_refills(segment) - bytes_from_refills(former);
 }
@@ -116,6 +118,7 @@ void PoolState::add_segment(const pb::StoredSegment& encoded) {
 void PoolState::drop_segment(SegmentKey key) {
   const auto gone = segments_.extract(key);
   if (!gone) return;
+  had_holes_.erase(key);
   blocks_ -= gone.mapped().blocks.size();
   refill_bytes_ -= bytes_from_refills(gone.mapped());
   if (on_drop_) on_drop_(key, gone.mapped());

@@ -28,6 +28,7 @@ class PoolState : public Journaled {
       : catalogs_(catalog_part_segments), drafts_(catalog_part_segments) {}
 
   const Segments& segments() const { return segments_; }
+  const std::set<SegmentKey>& segments_that_had_holes() const { return had_holes_; }
   const std::map<OwnerId, HeldCatalog>& catalogs() const { return catalogs_.all(); }
   const CatalogTable& drafts() const { return drafts_; }
   const std::map<OwnerId, Reservation>& reservations() const { return reservations_; }
@@ -75,6 +76,7 @@ class PoolState : public Journaled {
   void retire_host(uint32_t host);
 
   Segments segments_;
+  std::set<SegmentKey> had_holes_;
   CatalogTable catalogs_;
   CatalogTable drafts_;
   std::map<OwnerId, Reservation> reservations_;

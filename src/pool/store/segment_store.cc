@@ -13,11 +13,13 @@ uint64_t pool_extent_bytes(uint64_t disk_bytes) {
   return std::clamp(std::bit_floor(disk_bytes >> 22), 16 * kKiB, 128 * kKiB);
 }
 
-void SegmentStore::claim_extents() {
+// The state does not change before the journal has started.
+Task<> SegmentStore::claim_extents(Loop& loop) {
   for (const auto& [key, segment] : state_.segments()) {
     for (const StoredSegment::Block& block : segment.blocks) journal_.claim(block.extent);
     present_.insert(present_.end(), key);
     count_in(key.owner, segment.bytes);
+    if (present_.size() % tuning::kClaimedSegmentsPerYield == 0) co_await loop.yield();
   }
   state_.on_drop([this](SegmentKey key, const StoredSegment& segment) { forget(key, segment); });
 }
@@ -189,6 +191,12 @@ void SegmentStore::rewrite(const StoredSegment& segment, size_t block, ByteView 
 uint64_t SegmentStore::used_by(OwnerId owner) const {
   const auto found = usage_.find(owner);
   return found == usage_.end() ? 0 : found->second.bytes;
+}
+
+std::vector<OwnerId> SegmentStore::owners() const {
+  std::vector<OwnerId> owners;
+  for (const auto& [owner, usage] : usage_) owners.push_back(owner);
+  return owners;
 }
 
 uint64_t SegmentStore::segments_of(OwnerId owner) const {

@@ -21,7 +21,7 @@ class SegmentStore {
       : nvm_(nvm), journal_(journal), state_(state) {}
 
   // Called just before the journal starts. Until then only read() may be used.
-  void claim_extents();
+  Task<> claim_extents(Loop& loop);
 
   // `conflict`: it is here already, if only pending or being dropped. But a copy without holes
   // replaces one of a lower generation, in the same commit.
@@ -59,6 +59,7 @@ class SegmentStore {
   uint64_t space_for(uint64_t bytes) const { return round_up(bytes, journal_.extent_bytes()); }
   uint64_t used_by(OwnerId owner) const;
   uint64_t segments_of(OwnerId owner) const;  // How many make up used_by().
+  std::vector<OwnerId> owners() const;
   uint64_t used() const { return used_; }
 
  private:

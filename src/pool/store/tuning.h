@@ -5,6 +5,8 @@
 
 namespace tierswap::tuning {
 
+// How many segments a starting node takes stock of before waiting reads get their turn.
+constexpr size_t kClaimedSegmentsPerYield = 1024;
 // A node remembers this many parts' worth of changes to each catalog. That must cover the time
 // between two parts that it sends, or it has to start again.
 constexpr size_t kHeldHistoryParts = 1;

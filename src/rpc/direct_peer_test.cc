@@ -2,24 +2,16 @@
 
 #include <gtest/gtest.h>
 
-#include "rpc/server.h"
+#include "rpc/test_server.h"
 #include "rpc/tuning.h"
-#include "sim/computer.h"
 
 namespace tierswap {
 namespace {
 
-struct DirectCalls : testing::Test {
-  DirectCalls() { EXPECT_TRUE(server.listen("there")); }
-
-  // It answers with the request's owner.
-  Task<pb::Reply> handle(std::string /*caller*/, pb::Request request) {
-    ++handled;
-    co_await callee.process.sleep(work);
-    pb::Reply reply;
-    reply.set_data(std::to_string(request.owner()));
-    co_return reply;
-  }
+struct DirectCalls : TestServer {
+  DirectCalls()
+      : TestServer(
+            [](const std::string&, const pb::Request& it) { return std::to_string(it.owner()); }) {}
 
   std::string call(uint32_t owner = 1) {
     pb::Request request;
@@ -37,12 +29,6 @@ struct DirectCalls : testing::Test {
     world.run_for(10ms);
   }
 
-  sim::World world;
-  sim::Computer caller{world, "host/0"};
-  sim::Computer callee{world, "pool/0"};
-  Duration work{};
-  int handled = 0;
-  Server server{callee.process, callee.port, std::bind_front(&DirectCalls::handle, this)};
   std::optional<DirectPeer> peer{std::in_place, caller.process, caller.port, "pool/0", "there"};
 };
 

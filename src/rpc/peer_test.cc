@@ -2,33 +2,18 @@
 
 #include <gtest/gtest.h>
 
-#include "rpc/server.h"
-#include "sim/computer.h"
+#include "rpc/test_server.h"
 
 namespace tierswap {
 namespace {
 
-struct Calling : testing::Test {
-  Calling() {
-    EXPECT_TRUE(server.listen("there"));
+struct Calling : TestServer {
+  Calling() : TestServer([](const std::string& name, const pb::Request&) { return name; }) {
     EXPECT_TRUE(call());
   }
 
-  Task<pb::Reply> handle(std::string caller, pb::Request /*request*/) {
-    ++handled;
-    co_await callee.process.sleep(work);
-    pb::Reply reply;
-    reply.set_data(caller);
-    co_return reply;
-  }
   Result<> call(Duration timeout = 5s) { return outcome(world.run(peer->call({}, timeout))); }
 
-  sim::World world;
-  sim::Computer caller{world, "host/0"};
-  sim::Computer callee{world, "pool/0"};
-  Duration work{};
-  int handled = 0;
-  Server server{callee.process, callee.port, std::bind_front(&Calling::handle, this)};
   std::optional<Peer> peer{std::in_place, caller.process, caller.port, "pool/0", "there"};
 };
 

@@ -36,10 +36,13 @@ class Models(unittest.TestCase):
     def test_pool_reuse_serves_no_stale_page_and_loses_no_settled_one(self):
         self.expect_no_fault("pool_reuse.pml")
 
+    def test_a_catalog_that_comes_in_parts_is_the_one_that_was_made(self):
+        self.expect_no_fault("catalog_parts.pml")
+
 
 class Rules(unittest.TestCase):
     def test_each_rule_is_needed(self):
-        for model in "local_reuse.pml", "pool_reuse.pml":
+        for model in "catalog_parts.pml", "local_reuse.pml", "pool_reuse.pml":
             self.assertTrue(rules_of(model))
             for rule in rules_of(model):
                 with self.subTest(rule):

@@ -167,9 +167,9 @@ class TestOwner {
     return outcome(call(node, request));
   }
 
-  pb::FenceReply fence(uint32_t node) {
+  pb::FenceReply fence(uint32_t node, CatalogCursor cursor = {}) {
     pb::Request request;
-    request.mutable_fence();
+    *request.mutable_fence() = encode(cursor);
     return call(node, request).fence();
   }
 

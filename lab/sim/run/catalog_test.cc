@@ -1,0 +1,46 @@
+// What a host sends when its catalog moves to other nodes.
+#include <gtest/gtest.h>
+
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+TEST(MovingCatalog, NodesThatHaveHadItGetOnlyTheDifference) {
+  Script script;
+  std::vector<PageNo> in_pool = script.pages_where(&PageLocation::in_pool);
+  const auto stop_each_node_in_turn = [&] {
+    for (size_t i = 0; i < 3; ++i) {
+      script.node(i).kill();
+      EXPECT_TRUE(script.world.run(script.write(in_pool.back(), 5s)));
+      in_pool.pop_back();
+      script.node(i).start();
+      script.heal();
+    }
+  };
+  stop_each_node_in_turn();
+
+  int differences = 0;
+  const auto observer = script.world.fabric.on_send;
+  script.world.fabric.on_send = [&](const Port& from, const Port& to, ByteView message) {
+    if (observer) observer(from, to, message);
+    pb::Request request;
+    if (&from != &script.host.computer().port ||
+        !request.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
+        !request.has_put_catalog()) {
+      return;
+    }
+    EXPECT_TRUE(has_base(request.put_catalog().update()));
+    ++differences;
+  };
+  stop_each_node_in_turn();
+  script.world.fabric.on_send = observer;
+  EXPECT_GE(differences, 3);
+
+  script.replace_disk(script.host);
+  ASSERT_TRUE(script.host_comes_back());
+  script.heal_and_read();
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -139,6 +139,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [056 An overloaded pool](056-an-overloaded-pool.md) | A second holder is asked only after the time that answers now take, and fewer victims queue |
 | [103 A rival for a late write](103-a-rival-for-a-late-write.md) | A late upload is tried elsewhere too, and the first to end wins; nobody waits for a verdict on the node |
 | [300 Threads for a pool node](300-threads-for-a-pool-node.md) | One loop keeps the state and serves reads; other threads do the TLS of bulk connections |
+| [350 Catalogs in parts](350-catalogs-in-parts.md) | A new pair of nodes gets only what it lacks, and a large catalog is gathered in a draft, so its size has no cap |
 
 ## Old and wrong disks
 

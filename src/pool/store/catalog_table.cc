@@ -48,8 +48,8 @@ std::optional<HeldCatalog> CatalogTable::take(OwnerId owner) {
   return std::move(taken.mapped());
 }
 
-void CatalogTable::free_some_of_the_erased() {
-  if (!erased_.empty() && erased_.back().free_some()) erased_.pop_back();
+void CatalogTable::free_erased(size_t segments) {
+  if (!erased_.empty() && erased_.back().free(segments)) erased_.pop_back();
 }
 
 std::optional<pb::PoolChange::Catalog> CatalogTable::next_checkpoint_piece() {

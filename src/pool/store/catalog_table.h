@@ -19,7 +19,7 @@ class CatalogTable {
   void apply(const pb::PoolChange::Catalog& change);
   void take_from(CatalogTable& other, OwnerId owner);
   void erase(OwnerId owner);
-  void free_some_of_the_erased();
+  void free_erased(size_t segments);  // At most so many.
 
   void begin_checkpoint() { checkpointed_.reset(); }
   std::optional<pb::PoolChange::Catalog> next_checkpoint_piece();
@@ -32,7 +32,7 @@ class CatalogTable {
 
   uint32_t part_segments_;
   std::map<OwnerId, HeldCatalog> catalogs_;
-  std::vector<HeldCatalog> erased_;
+  std::deque<HeldCatalog> erased_;
   uint64_t checkpoint_bytes_ = 0;
   // The owner and the `up_to` of the checkpoint's last piece.
   std::optional<std::pair<OwnerId, Serial>> checkpointed_;

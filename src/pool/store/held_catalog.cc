@@ -70,10 +70,8 @@ uint64_t HeldCatalog::growth(const pb::CatalogUpdate& update) const {
   return added - std::min(added, replaced);
 }
 
-bool HeldCatalog::free_some() {
-  for (size_t i = 0; i < tuning::kCatalogSegmentsFreedPerChange && !segments_.empty(); ++i) {
-    segments_.erase(segments_.begin());
-  }
+bool HeldCatalog::free(size_t segments) {
+  for (; segments > 0 && !segments_.empty(); --segments) segments_.erase(segments_.begin());
   return segments_.empty();
 }
 

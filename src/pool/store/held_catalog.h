@@ -31,7 +31,7 @@ class HeldCatalog {
   uint64_t growth(const pb::CatalogUpdate& update) const;
 
   // Frees a catalog a little at a time. Returns whether that is done.
-  bool free_some();
+  bool free(size_t segments);
 
  private:
   void erase(Serial name);

@@ -46,8 +46,11 @@ void PoolState::apply(ByteView encoded) {
   ensure(change.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())),
          "the journal returns the changes that it was given");
   if (!change.has_peer_counter()) ++own_changes_;
-  catalogs_.free_some_of_the_erased();
-  drafts_.free_some_of_the_erased();
+  const size_t segments_to_free = tuning::kCatalogSegmentsFreedPerChange +
+                                  change.catalog().update().catalog().segments_size() +
+                                  change.draft().update().catalog().segments_size();
+  catalogs_.free_erased(segments_to_free);
+  drafts_.free_erased(segments_to_free);
   switch (change.body_case()) {
     case pb::PoolChange::kAddSegment:
       return add_segment(change.add_segment());

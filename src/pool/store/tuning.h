@@ -11,9 +11,9 @@ constexpr size_t kClaimedSegmentsPerYield = 1024;
 // between two parts that it sends, or it has to start again.
 constexpr size_t kHeldHistoryParts = 1;
 // Of a catalog that is no longer needed, this many segments are freed with each change to the
-// state.
+// state, and as many more as that change brings.
 constexpr size_t kCatalogSegmentsFreedPerChange = 32;
-// An answer to `list_segments` has this many parts' worth of names. A name is a tenth of an entry.
+// An answer to `list_segments` has this many parts' worth of names. That is quicker than one part.
 constexpr size_t kPartsPerSegmentList = 2;
 
 }  // namespace tierswap::tuning

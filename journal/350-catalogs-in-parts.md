@@ -36,6 +36,11 @@ Lists of segments come in pages too. The bound that is left is the 23 bits by wh
 - **Two senders.** When a node is absent, all others hand their catalogs over at once. A draft gives way only to a later catalog, or after a second without a part.
 - **A large free.** Segments that waited to be omitted used to count as changed in every catalog. More of them than a difference holds would have restarted the parts for ever, so they now count once.
 
+## A wrong guess
+
+At first each part waited for a commit, and a difference was limited to 16 parts, whatever their size. One seed in 5,000 then failed: with parts of one segment, a burst of reads made the host send
+its whole catalog to the same nodes, which took 0.6 s, and the check counted a page as settled that was waiting to be promoted. Now only the last part waits for the disk, and a difference is limited only by the size of a message.
+
 ## How it is checked
 
 [The model](../lab/spec/README.md) shows that a node's catalog is always the one that the host made under that number, and fails without any of six rules.

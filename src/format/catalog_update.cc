@@ -22,12 +22,12 @@ void CatalogHistory::begin_at(Serial number) {
   changes_ = 0;
 }
 
-std::optional<std::set<Serial>> CatalogHistory::changes_since(Serial base, size_t limit) const {
+std::optional<std::set<Serial>> CatalogHistory::changes_since(Serial base) const {
   if (!reaches(base)) return {};
   std::set<Serial> changes;
   for (const auto& [number, names] : std::views::reverse(catalogs_)) {
     if (number <= base) break;
-    if (changes.size() + names.size() > limit) return {};
+    if (changes.size() + names.size() > kMaxSegmentsPerDifference) return {};
     changes.insert(names.begin(), names.end());
   }
   return changes;

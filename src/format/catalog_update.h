@@ -19,8 +19,8 @@ namespace tierswap {
 
 // A part of this many segments is about 300 KiB, and holds a loop for about a millisecond.
 inline constexpr uint32_t kSegmentsPerCatalogPart = 2048;
-// A difference of this many parts still fits a message, even if every segment has the most slots.
-inline constexpr uint32_t kMaxPartsPerDifference = 16;
+// A difference of this many segments still fits a message, even if each has the most slots.
+inline constexpr size_t kMaxSegmentsPerDifference = 32'768;
 
 // What the receiver has so far: catalog `base`, up to the segment `after` or else all of it.
 struct CatalogCursor {
@@ -61,8 +61,9 @@ class CatalogHistory {
   bool reaches(Serial base) const {
     return base != Serial{} && oldest_base_ <= base && base <= newest_;
   }
-  // Nothing if it does not reach back to that catalog, or if there are more than `limit` changes.
-  std::optional<std::set<Serial>> changes_since(Serial base, size_t limit) const;
+  // Nothing if it does not reach back to that catalog, or if the changes would not fit a
+  // difference.
+  std::optional<std::set<Serial>> changes_since(Serial base) const;
 
  private:
   size_t kept_changes_;
@@ -81,7 +82,7 @@ pb::CatalogUpdate next_update(pb::Catalog head, const std::map<Serial, Value>& s
                               size_t part_segments, const auto& describe) {
   pb::CatalogUpdate update;
   pb::Catalog& catalog = *update.mutable_catalog() = std::move(head);
-  const auto changes = history.changes_since(cursor.base, kMaxPartsPerDifference * part_segments);
+  const auto changes = history.changes_since(cursor.base);
   if (changes) {
     const bool is_difference = cursor.after == Serial{};
     *update.mutable_base() = encode(cursor.base);

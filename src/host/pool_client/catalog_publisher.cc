@@ -18,7 +18,7 @@ CatalogPublisher::CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploa
       progress_(progress),
       refusals_(loop, links.registry(), links.owner()),
       part_segments_(part_segments),
-      history_(kMaxPartsPerDifference * part_segments),
+      history_(tuning::kCatalogHistoryParts * part_segments),
       no_progress_timer_(loop),
       published_(loop) {
   scope_.spawn(watch_incarnations());

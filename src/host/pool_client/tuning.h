@@ -41,6 +41,9 @@ constexpr RetryPolicy kCatalogRetry{.delay = 20ms};
 constexpr uint64_t kCatalogFailuresPerRandomPair = 3;
 // A catalog's timeout allows for sending it this slowly, since a difference can be megabytes long.
 constexpr uint64_t kMinCatalogBytesPerSecond = 16 * kMiB;
+// A host remembers this many parts' worth of changes. A node that has missed more gets every
+// segment.
+constexpr size_t kCatalogHistoryParts = 16;
 // For this long after one catalog was stored, the next may omit slots without a trial catalog
 // first. A longer time saves round trips, but puts more writes in doubt when the pool fails
 // (journal/132).

@@ -161,17 +161,16 @@ Task<pb::Reply> CatalogForwarder::put(PoolNodeId sender, pb::Request request) {
   const OwnerId owner{request.owner()};
   const auto added = catalogs_.add(owner, put.update());
   if (!added) co_return error_reply(added.error());
-  Serial on_both = catalogs_.highest(owner);
-  if (!is_second) {
-    const pb::Reply reply =
-        co_await relay_and_commit(journal_, peers_, partner, std::move(request));
-    if (!outcome(reply)) co_return reply;
-    on_both = std::min(on_both, decode(reply.catalog_number()));
-  } else {
-    co_await journal_.durable();
-  }
+  // A draft promises nothing, so its parts wait for the disk only if they come faster than that.
+  std::optional<Future<>> committed;
+  if (!is_unfinished(put.update()) || journal_.next_commit_is_full())
+    committed.emplace(journal_.durable());
   pb::Reply reply;
-  *reply.mutable_catalog_number() = encode(on_both);
+  if (!is_second) reply = co_await peers_.call(partner, std::move(request));
+  if (committed) co_await *committed;
+  if (outcome(reply) &&
+      (is_second || catalogs_.highest_durable(owner) < decode(reply.catalog_number())))
+    *reply.mutable_catalog_number() = encode(catalogs_.highest_durable(owner));
   co_return reply;
 }
 

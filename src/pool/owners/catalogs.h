@@ -26,6 +26,8 @@ class Catalogs {
   // taken in or looked for.
   Serial highest(OwnerId owner) const;
 
+  Serial highest_durable(OwnerId owner) const { return state_.catalog_of(owner).number(); }
+
   void forget(OwnerId retired);
 
  private:

@@ -32,7 +32,9 @@ struct PoolLink {
   // on each new connection until it gets one.
   bool is_starting = false;
   uint32_t uploads = 0;
-  uint64_t upload_bytes = 0;  // The space that those will take, which `credit` may not show yet.
+  // The space for both copies of those that were sent to this node, which the credits may not show
+  // yet. If the node falls silent, they stay open for seconds, but take no room on their partners.
+  uint64_t upload_bytes = 0;
   Time awaited_since;  // While there are uploads: the last end of one, or the start of the first.
 };
 using Link = std::shared_ptr<PoolLink>;

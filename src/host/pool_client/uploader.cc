@@ -157,14 +157,14 @@ Task<Result<>> Uploader::put(Link primary, Link partner, Segment& segment, pb::P
   const Time start = loop_.now();
   for (const Link& link : {primary, partner}) {
     if (link->uploads++ == 0) link->awaited_since = start;
-    link->upload_bytes += space;
   }
+  primary->upload_bytes += 2 * space;
   const Result<> stored = outcome(
       co_await links_.call_pair(primary, partner, std::move(request), tuning::kPoolWriteTimeout));
   if (stored) hedge_delay_.note_answer(loop_.now() - start);
+  primary->upload_bytes -= 2 * space;
   for (const Link& link : {primary, partner}) {
     --link->uploads;
-    link->upload_bytes -= space;
     if (stored) link->awaited_since = loop_.now();
   }
   // Only the primary answers, so the partner's figure is an estimate until it next does.

@@ -7,7 +7,7 @@ namespace {
 constexpr uint64_t kBytesPerPiece = 64;
 
 uint64_t bytes_in_checkpoint(const HeldCatalog& catalog) {
-  return catalog.encoded_bytes() + catalog.max_parts() * kBytesPerPiece;
+  return catalog.encoded_bytes() + catalog.max_pieces() * kBytesPerPiece;
 }
 
 }  // namespace

@@ -7,6 +7,8 @@ namespace {
 
 uint64_t bytes_in_list(const pb::Catalog::Segment& segment) { return segment.ByteSizeLong() + 4; }
 
+void copy_entry(const pb::Catalog::Segment& held, pb::Catalog::Segment& entry) { entry = held; }
+
 }  // namespace
 
 void HeldCatalog::apply(const pb::CatalogUpdate& update) {
@@ -33,12 +35,13 @@ void HeldCatalog::erase(Serial name) {
 }
 
 pb::CatalogUpdate HeldCatalog::update_for(CatalogCursor receiver) const {
-  return next_update(head_, segments_, history_, receiver, part_segments_,
-                     [](const auto& held, auto& entry) { entry = held; });
+  return next_update(head_, segments_, history_, receiver, part_segments_, copy_entry);
 }
 
 pb::CatalogUpdate HeldCatalog::piece(Serial after) const {
-  pb::CatalogUpdate piece = update_for({after == Serial{} ? Serial{} : number(), after});
+  const CatalogCursor cursor{after == Serial{} ? Serial{} : number(), after};
+  pb::CatalogUpdate piece =
+      next_update(head_, segments_, history_, cursor, piece_segments(), copy_entry);
   *piece.mutable_base() = head_.number();
   piece.clear_after();
   if (after != Serial{}) {

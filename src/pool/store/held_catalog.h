@@ -18,7 +18,7 @@ class HeldCatalog {
   Serial number() const { return decode(head_.number()); }  // Zero before the first update.
   const pb::Catalog& head() const { return head_; }         // All but the segments.
   uint64_t encoded_bytes() const { return head_.ByteSizeLong() + segment_bytes_; }
-  uint64_t max_parts() const { return 1 + segments_.size() / part_segments_; }
+  uint64_t max_pieces() const { return 1 + segments_.size() / piece_segments(); }
 
   pb::CatalogUpdate update_for(CatalogCursor receiver) const;
   // For a checkpoint: an update that only adds the next segments, and the head if they are the
@@ -35,6 +35,7 @@ class HeldCatalog {
 
  private:
   void erase(Serial name);
+  size_t piece_segments() const { return std::max(part_segments_, tuning::kMinSegmentsPerPiece); }
 
   uint32_t part_segments_;
   pb::Catalog head_;

@@ -10,6 +10,9 @@ constexpr size_t kClaimedSegmentsPerYield = 1024;
 // A node remembers this many parts' worth of changes to each catalog. That must cover the time
 // between two parts that it sends, or it has to start again.
 constexpr size_t kHeldHistoryParts = 1;
+// A checkpoint's piece of a catalog is as large as a part, but no smaller than this, or the pieces'
+// framing would take more of the log than their segments.
+constexpr uint32_t kMinSegmentsPerPiece = 24;
 // Of a catalog that is no longer needed, this many segments are freed with each change to the
 // state, and as many more as that change brings.
 constexpr size_t kCatalogSegmentsFreedPerChange = 32;

@@ -10,6 +10,11 @@ namespace {
 
 TEST(FullTiers, FreeingNeedsNoSpaceAndCleaningNoPool) {
   Script script(1, 4);
+  // A compaction may have freed room since the guest stopped writing.
+  for (const PageNo page : script.pages_where(&PageLocation::is_zero)) {
+    if (pool_is_full(script.cluster)) break;
+    std::ignore = script.world.run(script.write(page));
+  }
   ASSERT_TRUE(pool_is_full(script.cluster));
   ASSERT_FALSE(script.pages_where(&PageLocation::is_zero).empty());
   EXPECT_TRUE(script.free(script.pages_where(&PageLocation::in_pool).front()));

@@ -25,7 +25,8 @@ namespace {
 
 Compactor::Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolReader& reader,
                      CatalogPublisher& catalog, PageWriter& writer, BatchUploader& uploader,
-                     const Demoter& demoter, SourceChooser::Limits limits, MoverStats& stats)
+                     Refiller& refiller, const Demoter& demoter, SourceChooser::Limits limits,
+                     MoverStats& stats)
     : loop_(loop),
       index_(index),
       pool_room_(pool_room),
@@ -33,6 +34,7 @@ Compactor::Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolRe
       catalog_(catalog),
       writer_(writer),
       uploader_(uploader),
+      refiller_(refiller),
       demoter_(demoter),
       stats_(stats),
       chooser_(loop, index.segments(), pool_room, reader, limits) {
@@ -61,8 +63,14 @@ Task<> Compactor::probing_loop() {
   for (;; co_await loop_.sleep(tuning::kDamagedSegmentProbeInterval)) {
     for (const Serial name : std::set(chooser_.damaged())) {
       MoveBatch unused;
-      if (co_await collect(name, unused)) chooser_.damaged().erase(name);
+      if (co_await collect(name, unused)) {
+        chooser_.damaged().erase(name);
+      } else {
+        co_await empty_outdated_copy(name);
+      }
     }
+    for (const auto& [name, missed] : pool_room_.outdated_segments())
+      co_await empty_outdated_copy(name, missed);
   }
 }
 
@@ -75,6 +83,7 @@ Task<MoveBatch> Compactor::collect_all(std::vector<Serial> names) {
     if (failed_with(collected[i], Code::lost)) {
       rare_path<"mover: a damaged segment stays">();
       chooser_.damaged().insert(names[i]);
+      co_await empty_outdated_copy(names[i]);
     } else if (!collected[i]) {
       chooser_.note_unreadable(names[i]);
     }
@@ -96,7 +105,30 @@ Task<bool> Compactor::take_back(std::vector<Serial> names) {
 Task<bool> Compactor::compact(std::vector<Serial> names) {
   const auto kept = keep_from_refills(index_.segments(), names);
   MoveBatch batch = co_await collect_all(std::move(names));
-  if (batch.records.empty()) co_return false;
+  co_return !batch.records.empty() && co_await upload(batch);
+}
+
+// Repair replaces a copy that has missed a refill, unless the later copies are damaged or gone. It
+// may then have the only good copy of a record, but it can be neither refilled nor paired with
+// them. So the records that it shares with them move to a new segment, and it is dropped.
+Task<> Compactor::empty_outdated_copy(Serial name, Serial missed_generation) {
+  SegmentTable& segments = index_.segments();
+  if (!segments.find(name) || index_.has_fallback_in(segments.by_name().at(name))) co_return;
+  const Segment segment = *segments.find(name);
+  // The index knows nothing of a refill that reached only one node.
+  const Serial latest = std::max(segment.generation, missed_generation);
+  if (latest == Serial{}) co_return;
+  const auto is_outdated = [&](const Summary& it) { return it.generation < latest; };
+  const auto summary =
+      co_await read_summary(reader_, segments.by_name().at(name), segment, segment.current,
+                            loop_.now() + tuning::kCompactorRequestTimeout, is_outdated);
+  MoveBatch batch;
+  if (!summary || !co_await collect(segment, *summary, batch)) co_return;
+  if (batch.records.empty() || co_await upload(batch))
+    co_await refiller_.drop_outdated_copies(name, *summary);
+}
+
+Task<bool> Compactor::upload(MoveBatch& batch) {
   co_await writer_.drop_copies(batch.copies);
   std::erase_if(batch.records, [this](const MovedRecord& it) { return !if_unchanged(index_, it); });
   // Only a new catalog frees the sources. If the catalog must move to another node, it needs room
@@ -122,19 +154,17 @@ Task<Result<>> Compactor::collect(Serial name, MoveBatch& batch) {
   // A fallback cannot move, so it keeps its segment in place as a damaged record does.
   if (index_.has_fallback_in(segments.by_name().at(name))) co_return fail(Code::lost);
   const Segment segment = *segments.find(name);
-  batch.demoted_at = std::max(batch.demoted_at, segment.demoted_at);
-  // If both copies have gone back in time, this frees the segment once its lost pages have died.
-  const auto has_all_live = [&](const Summary& summary) {
-    uint64_t live_bytes = 0;
-    for (const auto& [ref, entry] : summary.owners) {
-      if (if_unchanged(index_, {ref, entry})) live_bytes += entry.location.length();
-    }
-    return segments.find(name) && segments.find(name)->live_bytes == live_bytes;
-  };
   const auto summary =
       co_await read_summary(reader_, segments.by_name().at(name), segment, segment.current,
-                            loop_.now() + tuning::kCompactorRequestTimeout, has_all_live);
+                            loop_.now() + tuning::kCompactorRequestTimeout);
   if (!summary) co_return fail(summary);
+  co_return co_await collect(segment, *summary, batch);
+}
+
+Task<Result<>> Compactor::collect(const Segment& segment, const Summary& summary,
+                                  MoveBatch& batch) {
+  const Serial name = segment.name;
+  batch.demoted_at = std::max(batch.demoted_at, segment.demoted_at);
   auto whole = co_await read(name, 0, segment.bytes, nullptr, batch);
   // If no node has the whole segment, use zeros. Every record then fails below, and is read alone.
   if (failed_with(whole, Code::lost)) whole = batch.keep(Bytes(segment.bytes, '\0'));
@@ -143,7 +173,7 @@ Task<Result<>> Compactor::collect(Serial name, MoveBatch& batch) {
   // All of the segment's live records move, or none. Moving some would spend the pool's reserve and
   // free nothing to repay it with.
   std::vector<MovedRecord> live;
-  for (const auto& [ref, entry] : summary->owners) {
+  for (const auto& [ref, entry] : summary.owners) {
     const MovedRecord record{ref, entry,
                              whole->substr(entry.location.offset(), entry.location.length())};
     const VmState* vm = if_unchanged(index_, record);

@@ -6,7 +6,6 @@
 #include "format/serial.h"
 #include "host/index/changes.h"
 #include "host/mover/tuning.h"
-#include "host/pool_client/summary.h"
 #include "io/gather.h"
 
 namespace tierswap {
@@ -202,6 +201,21 @@ void Refiller::find_gaps(Target& target) {
     if (!test_bit(used_slots, slot) && !segment.withheld.contains(slot))
       target.free_slots.push_back(slot);
   }
+}
+
+// To drop a copy is to make gaps of all its records, so the rules of find_gaps() apply.
+Task<> Refiller::drop_outdated_copies(Serial name, const Summary& summary) {
+  const Segment* segment = index_.segments().find(name);
+  const auto stays = [&](const SlotOwner& it) {
+    const VmState* vm = index_.find(it.ref.vm);
+    const PageEntry now = vm ? vm->table.get(it.ref.page) : PageEntry{};
+    return now.version == it.entry.version &&
+           (now == it.entry || segment->withheld.contains(it.entry.location.slot()));
+  };
+  if (!segment || std::ranges::any_of(summary.owners, stays) || !co_await make_gaps_final())
+    co_return;
+  rare_path<"mover: an outdated copy is emptied and dropped">();
+  pool_.uploader.drop({name}, summary.generation);
 }
 
 Task<bool> Refiller::make_gaps_final() {

@@ -9,6 +9,7 @@
 
 #include "host/mover/move_batch.h"
 #include "host/pool_client/pool_client.h"
+#include "host/pool_client/summary.h"
 #include "host/store/page_writer.h"
 
 namespace tierswap {
@@ -32,6 +33,10 @@ class Refiller {
   // Moves as many of the records as the gaps that are worth filling take, and returns the others.
   // The bytes of one copy are added to `written`.
   Task<std::vector<MovedRecord>> refill(std::vector<MovedRecord> records, uint64_t& written);
+
+  // Has the nodes drop their copies of the summary's generation or an earlier one, unless a record
+  // that it lists is still needed.
+  Task<> drop_outdated_copies(Serial name, const Summary& summary);
 
  private:
   struct Target;

@@ -1,5 +1,6 @@
 #include "host/pool_client/pool_room.h"
 
+#include "format/serial.h"
 #include "host/pool_client/tuning.h"
 
 #include <algorithm>
@@ -86,6 +87,16 @@ uint64_t PoolRoom::on_two_nodes(uint64_t (pb::Credit::*room)() const) const {
   for (const Link& link : links_.writable()) rooms.push_back((link->credit.*room)());
   std::ranges::sort(rooms, std::greater());
   return rooms[1] - rooms[1] % block_bytes();
+}
+
+std::map<Serial, Serial> PoolRoom::outdated_segments() const {
+  std::map<Serial, Serial> segments;
+  for (const Link& link : links_.all()) {
+    if (!link->is_up()) continue;
+    for (const auto& it : link->credit.outdated())
+      segments[decode(it.name())] = decode(it.later_generation());
+  }
+  return segments;
 }
 
 size_t PoolRoom::writable_among(const std::vector<PoolNodeId>& nodes) const {

@@ -35,6 +35,10 @@ class PoolRoom {
   // second copies, if there is one.
   std::optional<PoolNodeId> underused_node() const;
 
+  // The segments of which a node says that its copy has missed a refill, and cannot be replaced.
+  // Each comes with the generation that it has missed.
+  std::map<Serial, Serial> outdated_segments() const;
+
   size_t writable_among(const std::vector<PoolNodeId>& nodes) const;
   // The nodes round a segment up to a multiple of this, or of less.
   uint64_t block_bytes() const;

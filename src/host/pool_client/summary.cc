@@ -7,7 +7,7 @@ namespace tierswap {
 
 Task<Result<Summary>> read_summary(PoolReader& reader, SegmentHandle handle, const Segment& segment,
                                    Bytes needed, Time deadline,
-                                   std::function<bool(const Summary&)> suffices) {
+                                   std::function<bool(const Summary&)> is_wanted) {
   const uint32_t slots = segment.slots;
   const Serial name = segment.name;
   const Serial earliest = segment.generation;
@@ -22,7 +22,7 @@ Task<Result<Summary>> read_summary(PoolReader& reader, SegmentHandle handle, con
         return false;
       }
     }
-    return generation >= earliest || (suffices && suffices(summary));
+    return is_wanted ? is_wanted(summary) : generation >= earliest;
   };
   const uint32_t length = summary_bytes(slots);
   const auto read = co_await reader.read({name, segment.bytes - length, length, accept}, deadline);

@@ -17,10 +17,10 @@ struct Summary {
 };
 
 // It accepts only a copy that has every refill that the index knows of, since an earlier one has
-// other pages in some slots, unless the caller says that it `suffices`. The slots that are set in
-// `needed` must be intact.
+// other pages in some slots. A caller that wants another says so with `is_wanted`. The slots that
+// are set in `needed` must be intact.
 Task<Result<Summary>> read_summary(PoolReader& reader, SegmentHandle handle, const Segment& segment,
                                    Bytes needed, Time deadline,
-                                   std::function<bool(const Summary&)> suffices = {});
+                                   std::function<bool(const Summary&)> is_wanted = {});
 
 }  // namespace tierswap

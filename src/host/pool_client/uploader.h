@@ -32,7 +32,8 @@ class Uploader {
   // failure either node may have either generation. `refill` needs its base, ranges and data.
   Task<Result<Serial>> refill(const Segment& segment, pb::RefillSegment refill);
 
-  void drop(const std::vector<Serial>& names);
+  // With a generation, copies of a later one stay.
+  void drop(const std::vector<Serial>& names, std::optional<Serial> up_to_generation = {});
 
  private:
   struct Upload;

@@ -240,7 +240,7 @@ void Shard::Parts::serve() {
                   stats.mover);
   cleaner.emplace(loop, index, index_writer, dram, local, *demoter, stats.mover);
   compactor.emplace(loop, index, pool->room, pool->reader, pool->catalog, *writer, *batch_uploader,
-                    *demoter, limits, stats.mover);
+                    *refiller, *demoter, limits, stats.mover);
   admission.emplace(
       machine, options, journal.counter().incarnation, index, index_writer, pool->credit,
       pool->catalog,

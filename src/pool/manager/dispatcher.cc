@@ -106,7 +106,7 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request) {
       }
       co_return co_await catalog_forwarder_.put({}, std::move(request));
     case pb::Request::kDropSegments:
-      for (const auto& name : request.drop_segments().names()) store_.drop({owner, decode(name)});
+      drop_segments(owner, request.drop_segments());
       co_return co_await commit_with_credit(owner);
     case pb::Request::kListSegments: {
       pb::Reply reply;
@@ -124,6 +124,16 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request) {
                                                decode(request.record_progress()));
     default:
       co_return invalid("a pool node takes no such request from a host");
+  }
+}
+
+void OwnerDispatcher::drop_segments(OwnerId owner, const pb::DropSegments& drop) {
+  for (const auto& name : drop.names()) {
+    const SegmentKey key{owner, decode(name)};
+    const StoredSegment* segment = store_.find(key);
+    if (!drop.has_up_to_generation() ||
+        (segment && segment->generation <= decode(drop.up_to_generation())))
+      store_.drop(key);
   }
 }
 
@@ -154,6 +164,7 @@ Task<pb::Reply> OwnerDispatcher::fence(OwnerId owner, CatalogCursor cursor) {
 pb::Reply OwnerDispatcher::with_credit(OwnerId owner, pb::Reply reply) const {
   *reply.mutable_credit() = grants_.credit(owner);
   reply.mutable_credit()->set_leaving(membership_.leaving());
+  replicas_.report_outdated(owner, *reply.mutable_credit());
   return reply;
 }
 

@@ -31,7 +31,7 @@ class OwnerDispatcher {
  public:
   OwnerDispatcher(Journal& journal, const PoolState& state, SegmentStore& store, Fences& fences,
                   Grants& grants, const Membership& membership, HostCounters& host_counters,
-                  Scrub& scrub, SegmentForwarder& segment_forwarder,
+                  const ReplicaTracker& replicas, Scrub& scrub, SegmentForwarder& segment_forwarder,
                   CatalogForwarder& catalog_forwarder)
       : journal_(journal),
         state_(state),
@@ -40,6 +40,7 @@ class OwnerDispatcher {
         grants_(grants),
         membership_(membership),
         host_counters_(host_counters),
+        replicas_(replicas),
         scrub_(scrub),
         segment_forwarder_(segment_forwarder),
         catalog_forwarder_(catalog_forwarder) {}
@@ -49,6 +50,7 @@ class OwnerDispatcher {
 
  private:
   Task<pb::Reply> dispatch(pb::Request request);
+  void drop_segments(OwnerId owner, const pb::DropSegments& drop);
   Task<pb::Reply> commit_with_credit(OwnerId owner);
   Task<pb::Reply> fence(OwnerId owner, CatalogCursor cursor);
   pb::Reply with_credit(OwnerId owner, pb::Reply reply) const;
@@ -60,6 +62,7 @@ class OwnerDispatcher {
   Grants& grants_;
   const Membership& membership_;
   HostCounters& host_counters_;
+  const ReplicaTracker& replicas_;
   Scrub& scrub_;
   SegmentForwarder& segment_forwarder_;
   CatalogForwarder& catalog_forwarder_;

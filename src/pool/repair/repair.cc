@@ -88,6 +88,7 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
   std::vector<CopyOrder> orders;
   for (const Finding& finding : found.findings) {
     if (!store_.find(finding.key)) continue;
+    if (finding.damaged_ahead) replicas_.note_outdated(finding.key, *finding.damaged_ahead);
     if (finding.dead) {
       rare_path<"repair: a dead segment was dropped">();
       store_.drop(finding.key);

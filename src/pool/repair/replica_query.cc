@@ -24,6 +24,8 @@ void add_reply(QueryResult& result, const Scrub& scrub, PoolNodeId peer, const p
     } else if (answer.damage() == 0 || answer.damage() == scrub.damage(finding.key)) {
       finding.holders.push_back({decode(peer, reply.inventory_version()), generation,
                                  answer.original(), answer.outgoing(), answer.damage() == 0});
+    } else if (generation > finding.generation) {
+      finding.damaged_ahead = generation;
     }
   }
 }

@@ -27,7 +27,8 @@ struct Finding {
   bool dead = false;  // Some catalog, here or elsewhere, proves it.
   // Of a copy of no lower generation that is whole, or has just the same holes as ours.
   std::vector<Holder> holders;
-  std::optional<PoolNodeId> behind;  // A node whose copy has missed a refill.
+  std::optional<PoolNodeId> behind;     // A node whose copy has missed a refill.
+  std::optional<Serial> damaged_ahead;  // The generation of a later copy that is damaged.
 };
 
 struct QueryResult {

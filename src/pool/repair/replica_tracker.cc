@@ -5,7 +5,10 @@ namespace tierswap {
 ReplicaTracker::ReplicaTracker(const PoolState& state, SegmentStore& store, const Peers& peers)
     : state_(state), store_(store), peers_(peers) {
   if (store.used() > 0) bytes_by_version_[kPartnerUnknown] = store.used();
-  store.on_drop([this](SegmentKey key) { erase(key); });
+  store.on_drop([this](SegmentKey key) {
+    erase(key);
+    outdated_.erase(key);
+  });
 }
 
 void ReplicaTracker::add(SegmentKey key, uint64_t bytes, InventoryVersion partner) {
@@ -26,6 +29,15 @@ ReplicaTracker::Entry ReplicaTracker::erase(SegmentKey key) {
   if ((bytes_by_version_[entry.partner] -= entry.bytes) == 0)
     bytes_by_version_.erase(entry.partner);
   return entry;
+}
+
+void ReplicaTracker::report_outdated(OwnerId owner, pb::Credit& credit) const {
+  for (auto it = outdated_.lower_bound({.owner = owner});
+       it != outdated_.end() && it->first.owner == owner; ++it) {
+    pb::Credit::Outdated& entry = *credit.add_outdated();
+    *entry.mutable_name() = encode(it->first.name);
+    *entry.mutable_later_generation() = encode(it->second);
+  }
 }
 
 InventoryVersion ReplicaTracker::of(SegmentKey key) const {

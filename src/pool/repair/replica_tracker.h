@@ -22,6 +22,11 @@ class ReplicaTracker {
   void add(SegmentKey key, uint64_t bytes, InventoryVersion partner);
   void update(SegmentKey key, InventoryVersion partner);  // Ignores a segment that has gone.
 
+  // The copy has missed a refill, but may have a record that the later copies have lost. Only its
+  // owner can tell, and is told until the copy has gone.
+  void note_outdated(SegmentKey key, Serial later_generation) { outdated_[key] = later_generation; }
+  void report_outdated(OwnerId owner, pb::Credit& credit) const;
+
   InventoryVersion of(SegmentKey key) const;
   std::vector<InventoryVersion> versions_in_use() const;
 
@@ -43,6 +48,7 @@ class ReplicaTracker {
   const Peers& peers_;
   std::map<SegmentKey, Entry> entries_;  // A segment from before the start has none at first.
   std::map<InventoryVersion, uint64_t> bytes_by_version_;
+  std::map<SegmentKey, Serial> outdated_;
 };
 
 }  // namespace tierswap

@@ -47,6 +47,7 @@ uint32_t Tenant::minimum_pages() {
 void Tenant::set_limits(ResidentLimits limits) {
   const uint32_t pages = limits.entitlement;
   if (!front_ || !front_->pager || !admits(model.min_quota, pages)) return;
+  if (guest_->memory()->stopped()) return;  // Its daemon would not be told.
   audit_memory();
   spdlog::debug("fault: {} may keep {} pages", model.spec.name(), pages);
   behavior.resident_pages = pages;

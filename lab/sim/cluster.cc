@@ -10,6 +10,8 @@ namespace {
 
 constexpr auto kClusterName = "simulated";
 constexpr double kMaxWorkingFullness = 0.85;  // Tiers this full must still work.
+// From a guest's free until another host can use the room: a catalog, a drop and a new grant.
+constexpr Duration kTimeToReclaim = 1s;
 constexpr uint64_t kPoolJournalBytes = 128 * kKiB;
 
 // The pool space that the host is guaranteed, counting one copy.
@@ -218,15 +220,25 @@ void Cluster::begin_fault_free_period() {
   for (Node* node : nodes()) node->disk_was_swapped = false;
 }
 
+void Cluster::note_who_lacks_room() {
+  for (Host& host : hosts) {
+    if (host.serving() && lacks_room(host)) host.last_lacked_room = world.now();
+  }
+}
+
 // A host whose quotas are backed may refuse nothing. Any other may once its tiers are full.
+bool Cluster::lacks_room(Host& host) {
+  return !is_backed(host) && host.max_bytes_stored() > kMaxWorkingFullness * room_for(host);
+}
+
 bool Cluster::may_refuse(Host& host) {
   if (fault_free_since_ > world.now() - kJudgedWait) return true;
-  const uint64_t stored = host.max_bytes_stored();
-  if (!is_backed(host) && stored > kMaxWorkingFullness * room_for(host)) {
+  if (lacks_room(host) || host.last_lacked_room > world.now() - kTimeToReclaim) {
     rare_path<"sim: the pool is exhausted">();
     return true;
   }
-  spdlog::info("{} stores at most {} bytes in {}", host.name(), stored, room_for(host));
+  spdlog::info("{} stores at most {} bytes in {}", host.name(), host.max_bytes_stored(),
+               room_for(host));
   log_statuses();
   return false;
 }

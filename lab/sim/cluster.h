@@ -36,6 +36,9 @@ class Cluster {
   // Whether so many pool nodes hold what is guaranteed, beside the pages of hosts that overbook.
   bool reservations_fit(uint64_t nodes);
 
+  // Called a few times a second, since a refusal ends a wait during which room may come free.
+  void note_who_lacks_room();
+
   void log_statuses();
 
   // A fault-free period lasts from when the cluster is seen healthy until the next fault. During
@@ -62,6 +65,7 @@ class Cluster {
   void inspect_message(const Port& from, const Port& to, ByteView message);
   void add_host();
   void note_pool_harm(PoolServer& server, HarmLedger::Harm kind);
+  bool lacks_room(Host& host);
   bool may_refuse(Host& host);
   bool may_take_back();
   bool is_backed(const Host& host);

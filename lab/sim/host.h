@@ -45,6 +45,7 @@ class Host final : public Node {
   Computer& leave_duplicate();
 
   AllowedFailures allowed_failures;
+  Time last_lacked_room = Time::min();
   uint64_t max_charged_journal_bytes = 0;  // So far. A log outlasts the VMs that made it long.
   std::map<std::string, Tenant> tenants;
   BudgetAudit budget_audit{*this};

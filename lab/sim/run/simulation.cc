@@ -273,6 +273,7 @@ Task<> Simulation::audit_loop() {
   for (;;) {
     co_await world.loop.sleep(world.loop.jitter(300ms));
     audit_bounds(cluster);
+    cluster.note_who_lacks_room();
   }
 }
 

@@ -11,8 +11,8 @@ constexpr float kEntriesPerPage = 1.5;
 TemporalStreams::TemporalStreams(uint32_t pages, IsAbsent is_absent)
     : capacity_(static_cast<uint32_t>(kEntriesPerPage * static_cast<float>(pages))),
       is_absent_(std::move(is_absent)),
-      log_(capacity_),
-      positions_(pages),
+      log_(capacity_, pages - 1),
+      positions_(pages, capacity_),
       streams_(capacity_, [this](uint32_t position) {
         return is_latest_entry(position) && is_absent_(log_[position]);
       }) {}
@@ -26,8 +26,8 @@ uint32_t TemporalStreams::on_miss(PageNo page, std::vector<PageNo>& wanted) {
 }
 
 void TemporalStreams::log(PageNo page) {
-  log_[head_] = page;
-  positions_[page] = head_ + 1;
+  log_.set(head_, page);
+  positions_.set(page, head_ + 1);
   head_ = (head_ + 1) % capacity_;
 }
 

@@ -6,7 +6,7 @@
 // stream of positions, so the stream prefetcher is run on positions in place of page numbers.
 #pragma once
 
-#include "base/zeroed_array.h"
+#include "base/packed_array.h"
 #include "host/placement/streams.h"
 
 namespace tierswap {
@@ -26,8 +26,8 @@ class TemporalStreams final : public Prefetcher {
 
   const uint32_t capacity_;
   IsAbsent is_absent_;
-  ZeroedArray<PageNo> log_;
-  ZeroedArray<uint32_t> positions_;  // One more than the position of each page's latest entry.
+  PackedArray log_;
+  PackedArray positions_;  // One more than the position of each page's latest entry.
   uint32_t head_ = 0;
   Streams streams_;
 };

@@ -5,7 +5,7 @@
 Each guest keeps ten sixteenths of its memory. Its pages pack to 350 bytes, so that 11 GiB of TMPDIR are enough; that
 must be on a real disk. The longest turn is the daemon's own metric, and covers the last minute or two.
 
-With --churn the guests read all their pages at random and flat out. Small ones are soon as they would be after a long
+With --churn the guests use all their pages at random and flat out. Small ones are soon as they would be after a long
 time: most pages have been out, and those that are out lie among the others.
 
 With --neighbour the daemon is not killed. A further guest of 10 GiB is changed, attached again and removed instead.
@@ -38,10 +38,12 @@ def write_scenario(folder, options):
     size = f'"{options.gib}GiB"'
     changes = {"contents": f'"{sample}"', "per_host": options.guests, "memory": size, "quota": size,
                "resident": f'"{options.gib * 640}MiB"', "pool_node_nvm": '"1GiB"\noverbook = 1000'}
-    if options.churn:
+    if options.churn or options.gib < 16:  # The scenario's own trace needs 16 GiB.
         pages, trace = options.gib * GIB // PAGE, folder / "uniform.csv"
-        trace.write_text("".join(f"{at},R,{random.randrange(pages)}\n" for at in range(4 * pages)))
-        changes |= {"trace": f'"{trace}"', "speed": 0}
+        accesses = range(4 * pages if options.churn else 100_000)
+        trace.write_text("time_us,op,page\n" + "".join(
+            f"{at * 1000},{'RRRW'[at % 4]},{random.randrange(pages)}\n" for at in accesses))
+        changes |= {"trace": f'"{trace}"', "speed": 0 if options.churn else 1}
     for key, value in changes.items():
         text = re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", text)
     (folder / "scenario.toml").write_text(text.partition("[[faults]]")[0] if options.neighbour else text)

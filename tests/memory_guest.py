@@ -71,7 +71,7 @@ class MemoryGuest:
             raise unittest.SkipTest("userfaultfd is not allowed")
         self.path, self.pages, self.resident = path, pages, resident
         self.memory = sealed_memfd(pages * PAGE)
-        self.notes = sealed_memfd(PAGE * (2 + (pages - 1) // (8 * PAGE)))
+        self.notes = sealed_memfd(PAGE * (3 + 2 * ((pages - 1) // (8 * PAGE))))
         fcntl.ioctl(self.faults, UFFDIO_API, struct.pack("3Q", 0xAA, FEATURES, 0))
         self._mapping = mmap.mmap(self.memory, pages * PAGE)
         self._mapping.madvise(mmap.MADV_DONTFORK)
@@ -88,7 +88,7 @@ class MemoryGuest:
         self._keeper.start()
 
     def _stay_attached(self):
-        hello = struct.pack("8sQII", b"tswpmem3", self.address, self.pages, self.resident)
+        hello = struct.pack("8sQII", b"tswpmem4", self.address, self.pages, self.resident)
         while not self._closing and self.stopped is None:
             try:
                 self._link.connect(self.path)

@@ -18,7 +18,7 @@
 namespace tierswap::attach {
 
 struct Hello {
-  static constexpr std::array<char, 8> kMagic{'t', 's', 'w', 'p', 'm', 'e', 'm', '3'};
+  static constexpr std::array<char, 8> kMagic{'t', 's', 'w', 'p', 'm', 'e', 'm', '4'};
 
   std::array<char, 8> magic = kMagic;  // It ends in the version.
   uint64_t address = 0;
@@ -31,7 +31,7 @@ struct Hello {
 enum Descriptor : uint8_t { kMemory, kUserfaultfd, kPagerState, kMaxDescriptors };
 
 constexpr uint64_t bitmap_bytes(uint32_t pages) { return round_up(divide_up(pages, 8), kPageSize); }
-constexpr uint64_t pager_state_bytes(uint32_t pages) { return kPageSize + bitmap_bytes(pages); }
+constexpr uint64_t pager_state_bytes(uint32_t pages) { return kPageSize + 2 * bitmap_bytes(pages); }
 
 struct Request {
   Hello hello;

@@ -59,10 +59,10 @@ class Memory:
     def __init__(self, path, pages, limit, unmaps):
         """Unless it `unmaps` pages when the daemon asks, all of them seem to be in use, and any may be evicted."""
         bitmap_pages = -(-pages // (8 * PAGE))
-        self.path, self.pages, self.descriptors = path, pages, [shared(MEMFD, pages), userfaultfd(), shared("notes", 1 + bitmap_pages)]
+        self.path, self.pages, self.descriptors = path, pages, [shared(MEMFD, pages), userfaultfd(), shared("notes", 1 + 2 * bitmap_pages)]
         self.view, self.unmaps, self.frees = mmap.mmap(self.descriptors[0], 0), unmaps, Frees()
         self.base = ctypes.addressof(c_char.from_buffer(self.view))
-        self.hello = b"tswpmem3" + struct.pack("=QII", self.base, pages, limit)
+        self.hello = b"tswpmem4" + struct.pack("=QII", self.base, pages, limit)
         fcntl.ioctl(self.descriptors[1], 0xC018AA3F, struct.pack("=QQQ", 0xAA, 0x1120, 0))  # UFFDIO_API
         fcntl.ioctl(self.descriptors[1], 0xC020AA00, struct.pack("=QQQQ", self.base, len(self.view), 3, 0))  # UFFDIO_REGISTER
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <atomic>
@@ -110,6 +111,39 @@ void LinuxGuestMemory::finish_free() {
 }
 
 std::vector<PageRange> LinuxGuestMemory::present() const {
+  if (auto runs = present_by_flags()) return std::move(*runs);
+  std::vector<PageRange> runs = present_by_search();
+  set_may_be_present({0, pages()}, false);
+  for (const PageRange run : runs) set_may_be_present(run, true);
+  return runs;
+}
+
+// Every present page has its flag, and so may a hole that the last pager was filling or making when
+// it died. The few flagged pages that are also saved are looked up, since a mistake would lose
+// them. If the kernel then counts as many pages as are flagged, no other hole is among them.
+std::optional<std::vector<PageRange>> LinuxGuestMemory::present_by_flags() const {
+  std::vector<PageRange> runs;
+  uint64_t count = 0;
+  for (PageNo first = 0; first < pages(); first += 64) {
+    for (uint64_t bits = word(&Flags::may_be_present, first); bits != 0; bits &= bits - 1) {
+      const PageNo page = first + std::countr_zero(bits);
+      if (page >= pages() || (is_saved(page) && !is_present(page))) {
+        set_may_be_present({page, 1}, false);
+        continue;
+      }
+      if (runs.empty() || runs.back().end() != page) runs.push_back({page, 0});
+      ++runs.back().count;
+      ++count;
+    }
+  }
+  struct stat about{};
+  ::fstat(memory_.get(), &about);
+  if (std::cmp_not_equal(about.st_blocks * S_BLKSIZE, count * kPageSize)) return std::nullopt;
+  return runs;
+}
+
+// The kernel visits every page, which takes a quarter of a second for 10 GiB.
+std::vector<PageRange> LinuxGuestMemory::present_by_search() const {
   std::vector<PageRange> runs;
   for (off_t end = 0;;) {
     const off_t start = ::lseek(memory_.get(), end, SEEK_DATA);
@@ -128,6 +162,11 @@ bool LinuxGuestMemory::is_present(PageNo page) const {
   return ::lseek(memory_.get(), offset_of(page), SEEK_DATA) == offset_of(page);
 }
 
+Result<> LinuxGuestMemory::install(PageNo first, ByteView contents) {
+  set_may_be_present({first, static_cast<uint32_t>(contents.size() / kPageSize)}, true);
+  return faults_.copy(first, contents);
+}
+
 // If that fails, a store faults again, and so has it tried again.
 void LinuxGuestMemory::unprotect(PageRange pages) {
   if (!faults_.set_protected(pages, false)) faults_.wake(pages);
@@ -143,18 +182,29 @@ Bytes LinuxGuestMemory::read(PageRange pages) const {
 void LinuxGuestMemory::discard(PageRange pages) {
   ::fallocate(memory_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(pages.first),
               offset_of(pages.count));
+  set_may_be_present(pages, false);
 }
 
-std::atomic_ref<uint64_t> LinuxGuestMemory::saved_word(PageNo page) const {
-  return std::atomic_ref(state_.as<uint64_t>(kPageSize)[page / 64]);
+std::atomic_ref<uint64_t> LinuxGuestMemory::word(uint64_t Flags::* flag, PageNo page) const {
+  return std::atomic_ref(state_.as<Flags>(kPageSize)[page / 64].*flag);
+}
+
+void LinuxGuestMemory::set_may_be_present(PageRange pages, bool value) const {
+  for (PageNo page = pages.first; page < pages.end();) {
+    const uint32_t count = std::min(64 - page % 64, pages.end() - page);
+    const uint64_t bits = UINT64_MAX >> (64 - count) << page % 64;
+    const std::atomic_ref flags = word(&Flags::may_be_present, page);
+    value ? flags.fetch_or(bits) : flags.fetch_and(~bits);
+    page += count;
+  }
 }
 
 bool LinuxGuestMemory::is_saved(PageNo page) const {
-  return (saved_word(page) & bit_of(page)) != 0;
+  return (word(&Flags::saved, page) & bit_of(page)) != 0;
 }
 
 void LinuxGuestMemory::set_saved(PageNo page, bool saved) {
-  if (is_saved(page) != saved) saved_word(page) ^= bit_of(page);
+  if (is_saved(page) != saved) word(&Flags::saved, page) ^= bit_of(page);
 }
 
 std::optional<uint32_t> LinuxGuestMemory::noted_limit() const {

@@ -40,9 +40,7 @@ class LinuxGuestMemory final : public GuestMemory {
   void finish_free() override;
   std::vector<PageRange> present() const override;
   bool is_present(PageNo page) const override;
-  Result<> install(PageNo first, ByteView contents) override {
-    return faults_.copy(first, contents);
-  }
+  Result<> install(PageNo first, ByteView contents) override;
   bool protect(PageRange pages) override { return faults_.set_protected(pages, true); }
   void unprotect(PageRange pages) override;
   void wake(PageRange pages) override { faults_.wake(pages); }
@@ -62,7 +60,7 @@ class LinuxGuestMemory final : public GuestMemory {
   void set_limits(ResidentLimits limits);
 
  private:
-  // The first page of the state memfd. The saved bits follow it.
+  // The first page of the state memfd. The flags follow it.
   struct PagerState {
     VmId vm;
     uint32_t entitlement;
@@ -73,9 +71,19 @@ class LinuxGuestMemory final : public GuestMemory {
     float weight;
   };
 
+  // Of 64 pages. A fault uses both words, so they share a cache line.
+  struct Flags {
+    uint64_t saved;
+    // Set before a page is installed, and cleared after it has been discarded.
+    uint64_t may_be_present;
+  };
+
   LinuxGuestMemory(Link link, std::string name, Fd memory, Userfaultfd faults, Mapping state);
   PagerState& state() const { return *state_.as<PagerState>(); }
-  std::atomic_ref<uint64_t> saved_word(PageNo page) const;
+  std::atomic_ref<uint64_t> word(uint64_t Flags::* flag, PageNo page) const;
+  void set_may_be_present(PageRange pages, bool value) const;
+  std::optional<std::vector<PageRange>> present_by_flags() const;
+  std::vector<PageRange> present_by_search() const;
   void tell_guest_to_stop(const Error& reason);
 
   Link link_;

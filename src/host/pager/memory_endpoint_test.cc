@@ -157,6 +157,29 @@ TEST_F(MemoryEndpointTest, AHoleFilledBehindThePagersBackStopsTheGuest) {
   EXPECT_EQ(expect_stop(guest, 3).code, Code::corrupt);
 }
 
+// A daemon may die between flagging a page as present and installing it.
+TEST_F(MemoryEndpointTest, AHoleThatIsFlaggedAsPresentIsServedByTheNextDaemon) {
+  constexpr PageNo kSaved = 3;
+  constexpr PageNo kUntouched = 5;
+  RawGuest guest(kPages);
+  const Fd lock(::open(attach::lock_path(socket_).c_str(), O_RDWR | O_CLOEXEC));
+  ASSERT_TRUE(attach::take_lock(lock));
+  ASSERT_TRUE(guest.attach(socket_));
+  guest.byte(kSaved) = 7;
+  const auto offset = static_cast<off_t>(kSaved * kPageSize);
+  const Mapping notes = Mapping::of(guest.pager_state, 2 * kPageSize).value();
+  for (const PageNo flagged : {kSaved, kUntouched}) {
+    while (::lseek(guest.memory.get(), offset, SEEK_DATA) == offset) {
+      for (PageNo page = kUntouched + 1; page < kPages; ++page) guest.byte(page) = 1;
+    }
+    stop_daemon();
+    notes.as<uint64_t>(kPageSize)[1] |= 1U << flagged;
+    start_daemon();
+    ASSERT_TRUE(guest.attach(socket_));
+    EXPECT_EQ(char{guest.byte(flagged)}, flagged == kSaved ? 7 : 0);
+  }
+}
+
 TEST_F(MemoryEndpointTest, AFreeIsRepeatedUntilADaemonHasAnsweredIt) {
   attach();
   fill({0, kPages}, 100);

@@ -5,7 +5,7 @@
 namespace tierswap {
 namespace {
 
-constexpr uint64_t kMapBytes = 48;  // An estimate of what an item costs in the hash table.
+constexpr uint64_t kMapBytes = 32;  // An estimate of what a page costs in the hash table.
 
 }  // namespace
 
@@ -50,11 +50,15 @@ void DramTier::move_limit_to(int64_t pages) {
   capacity_bytes_ = std::max(wanted, round_up(used_bytes_, kPageSize));
 }
 
-std::optional<ByteView> DramTier::find(Version version) const {
+CachedPage* DramTier::find_page(Version version) const {
   const Positions& positions = positions_[table_of(version)];
   const auto found = positions.find(version);
-  if (found == positions.end()) return {};
-  return ByteView(items_[found->second].packed);
+  return found == positions.end() ? nullptr : found->second;
+}
+
+std::optional<ByteView> DramTier::find(Version version) const {
+  const CachedPage* page = find_page(version);
+  return page ? std::optional(page->packed()) : std::nullopt;
 }
 
 std::optional<PackedPage> DramTier::copy_of(Version version) const {
@@ -68,58 +72,61 @@ void DramTier::offer(VmState& vm, PageNo page, const PackedPage& contents) {
   if (find(version)) return update_heat(vm, page);
   const Time now = loop_.now();
   while (!has_room_for(contents)) {
-    if (items_.empty()) return;
+    if (slots_.count() == 0) return;
     const auto [victim, warmth] = coldest_of_a_sample(now);
     if (warmth > vm.warmth(page, now)) return;
     erase(victim);
   }
   used_bytes_ += cost(contents.bytes.size());
   ++vm.dram_pages;
-  Item item{
-      version, &vm, vm.table.heat_or_none(page), {contents.bytes.begin(), contents.bytes.end()}};
+  const auto length = static_cast<uint32_t>(contents.bytes.size());
+  CachedPage& added =
+      slots_.push({version, &vm, vm.table.heat_or_none(page), length}, contents.bytes);
   const std::scoped_lock lock(mutex_);
-  positions_[table_of(version)][version] = items_.size();
-  items_.push_back(std::move(item));
+  positions_[table_of(version)][version] = &added;
 }
 
 void DramTier::update_heat(const VmState& vm, PageNo page) {
-  const Version version = vm.table.get(page).version;
-  const Positions& positions = positions_[table_of(version)];
-  const auto found = positions.find(version);
-  if (found != positions.end()) items_[found->second].heat = vm.table.heat_or_none(page);
+  if (CachedPage* cached = find_page(vm.table.get(page).version))
+    cached->heat = vm.table.heat_or_none(page);
 }
 
 void DramTier::erase(Version version) {
-  Positions& positions = positions_[table_of(version)];
-  const auto found = positions.find(version);
-  if (found == positions.end()) return;
-  Item& item = items_[found->second];
-  used_bytes_ -= cost(item.packed.size());
-  --item.vm->dram_pages;
-  const std::scoped_lock lock(mutex_);
-  positions_[table_of(items_.back().version)].at(items_.back().version) = found->second;
-  std::swap(item, items_.back());
-  items_.pop_back();
-  positions.erase(found);
+  CachedPage* hole = find_page(version);
+  if (!hole) return;
+  const uint32_t length = hole->length;
+  used_bytes_ -= cost(length);
+  --hole->vm->dram_pages;
+  {
+    const std::scoped_lock lock(mutex_);
+    Positions& positions = positions_[table_of(version)];
+    positions.erase(version);
+    if (positions.bucket_count() > 4 * positions.size() + 64) positions.rehash(0);
+  }
+  if (const CachedPage& last = slots_.last_of(length); &last != hole) {
+    CacheSlots::copy(last, *hole);
+    const std::scoped_lock lock(mutex_);
+    positions_[table_of(last.version)].at(last.version) = hole;
+  }
+  slots_.pop(length);
 }
 
-// The allocator rounds odd sizes up, by a sixteenth on average.
 uint64_t DramTier::cost(uint64_t packed_bytes) {
-  const uint64_t rounding = packed_bytes == kPageSize ? 0 : packed_bytes / 16;
-  return packed_bytes + rounding + sizeof(Item) + kMapBytes;
+  return CacheSlots::bytes_for(packed_bytes) + kMapBytes;
 }
 
 std::pair<Version, float> DramTier::coldest_of_a_sample(Time now) {
-  // Three separate passes let the CPU's cache misses overlap.
-  std::array<const Item*, tuning::kDramEvictionSamplePages> sample;
-  for (const Item*& item : sample) item = &items_[random_() % items_.size()];
-  for (const Item* item : sample) __builtin_prefetch(item);
+  // Two separate passes let the CPU's cache misses overlap.
+  std::array<const CachedPage*, tuning::kDramEvictionSamplePages> sample;
+  for (const CachedPage*& page : sample) {
+    page = &slots_.at(random_() % slots_.count());
+    __builtin_prefetch(page);
+  }
   std::pair<Version, float> coldest{Version::none, 0};
-  for (const Item* item : sample) {
-    const float warmth =
-        item->vm->ranking->warmth(item->heat, record_bytes(item->packed.size()), now);
+  for (const CachedPage* page : sample) {
+    const float warmth = page->vm->ranking->warmth(page->heat, record_bytes(page->length), now);
     if (coldest.first == Version::none || warmth < coldest.second)
-      coldest = {item->version, warmth};
+      coldest = {page->version, warmth};
   }
   return coldest;
 }

@@ -10,7 +10,7 @@
 #include <mutex>
 #include <random>
 
-#include "host/index/vm_state.h"
+#include "host/store/cache_slots.h"
 #include "host/swap/memory_budget.h"
 
 namespace tierswap {
@@ -37,13 +37,6 @@ class DramTier final : MemoryBudget::User {
   uint64_t used_bytes() const { return used_bytes_; }
 
  private:
-  struct Item {
-    Version version;
-    VmState* vm;               // All of a VM's versions are erased before the VM is.
-    Heat heat;                 // A copy of its page's.
-    std::vector<char> packed;  // As a string, a whole page would need the next size class.
-  };
-
   bool is_guest() const override { return false; }
   void describe(MemoryShare& share) const override;
   void measure(MemoryShare& share, Duration elapsed) override;
@@ -52,10 +45,11 @@ class DramTier final : MemoryBudget::User {
   void move_limit_to(int64_t pages) override;
 
   // A hash table is rebuilt in one go when it grows, so there are many small ones.
-  using Positions = boost::unordered_flat_map<Version, uint32_t>;
+  using Positions = boost::unordered_flat_map<Version, CachedPage*>;
   size_t table_of(Version version) const {
     return std::to_underlying(version) & (positions_.size() - 1);
   }
+  CachedPage* find_page(Version version) const;
   static uint64_t cost(uint64_t packed_bytes);
   std::pair<Version, float> coldest_of_a_sample(Time now);
 
@@ -64,9 +58,10 @@ class DramTier final : MemoryBudget::User {
   const int64_t min_pages_;
   uint64_t capacity_bytes_;
   uint64_t used_bytes_ = 0;
-  // The loop holds it to change the next two members, and other threads to read them.
+  CacheSlots slots_;
+  // The loop holds it to change the next member. Other threads hold it to read that, and the page
+  // that it leads to. The loop overwrites a slot only while no position leads there.
   mutable std::mutex mutex_;
-  std::deque<Item> items_;
   std::vector<Positions> positions_;
   std::minstd_rand random_;
   std::array<Duration, 3> typical_latency_{};  // By tier.

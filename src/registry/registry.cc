@@ -318,16 +318,20 @@ Task<Result<>> Registry::erase_vm(pb::VmSpec vm) {
   co_return co_await erase_vm_record(std::move(vm));
 }
 
+// The record is nearly always as this build would write it. Assuming so saves a read.
 Task<Result<>> Registry::erase_vm_record(pb::VmSpec vm) {
+  const std::string key = vm_key(vm.name());
   bool name_is_free = true;
-  const Result<> erased =
-      co_await update(etcd_, vm_key(vm.name()), [&](const Value& present) -> Result<Value> {
-        if (!present) return present;
-        const auto holder = own_vm_named_like(vm, *present);
-        if (!holder) return fail(holder);
-        name_is_free = holder->id() == vm.id();
-        return name_is_free ? Value() : present;
-      });
+  Result<> erased = co_await etcd_.swap(key, *to_json(key, vm, {}), {});
+  if (!erased) {
+    erased = co_await update(etcd_, key, [&](const Value& present) -> Result<Value> {
+      if (!present) return present;
+      const auto holder = own_vm_named_like(vm, *present);
+      if (!holder) return fail(holder);
+      name_is_free = holder->id() == vm.id();
+      return name_is_free ? Value() : present;
+    });
+  }
   if (erased && name_is_free) {
     std::ignore = co_await etcd_.swap(owned_key(vm), std::to_string(vm.id()), {});
   }

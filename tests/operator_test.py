@@ -88,6 +88,7 @@ class Watching(OperatorTest):
 
         wait_until(lambda: value_of("sum(up)") == [len(targets)], "every node to be scraped")
         self.assertEqual(value_of("count(count by (loop) (tierswap_loop_longest_turn_seconds > 0))"), [3])
+        self.assertEqual(value_of("count(tierswap_io_thread_longest_turn_seconds)"), value_of('count(tierswap_loop_longest_turn_seconds{loop=~"shard|pool"})'))
         self.assertEqual(value_of('sum(tierswap_vm_stored_bytes{vm="busy", tier!="dram"})'), [4 << 20])
 
         for panel in json.loads((ROOT / "packaging/dashboard.json").read_text())["panels"]:

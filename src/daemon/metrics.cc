@@ -6,6 +6,7 @@
 
 #include "daemon/tuning.h"
 #include "format/histogram.h"
+#include "io/linux/io_threads.h"
 
 namespace tierswap {
 
@@ -18,6 +19,12 @@ void MetricSet::histogram(const std::string& name, const char* help, const Label
   for (const Duration bound : tuning::kLatencyBucketBounds)
     histogram.bucket.push_back({times.count_within(bound), seconds(bound)});
   histogram.bucket.push_back({times.count(), std::numeric_limits<double>::infinity()});
+}
+
+void MetricSet::io_thread_turn() {
+  number("io_thread_longest_turn_seconds",
+         "The longest that an I/O thread kept bulk traffic waiting, in the last 1 to 2 minutes.",
+         {}, seconds(IoThreads::longest_turn()));
 }
 
 HealthReport MetricSet::report(std::string problem) {

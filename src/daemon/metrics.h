@@ -33,6 +33,8 @@ class MetricSet {
            {{"loop", loop}}, seconds(longest));
   }
 
+  void io_thread_turn();  // The same, for the slowest of the process's I/O threads.
+
   // Adds the gauge "serving", which is 1 if `problem` is empty, and renders the set.
   HealthReport report(std::string problem);
 

@@ -48,6 +48,7 @@ Task<HealthReport> report_health(const LinuxLoop& loop, const ShardThread& shard
   MetricSet metrics = keys.metrics();
   metrics.loop_turn("control", loop.longest_turn());
   metrics.loop_turn("shard", shard.longest_turn());
+  metrics.io_thread_turn();
   co_return health_report(co_await control.status(), each_vm, std::move(metrics));
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
+#include <set>
 #include <thread>
 
 #include "io/linux/tls_context.h"
@@ -10,8 +12,18 @@
 namespace tierswap {
 
 struct IoThreads::Thread {
-  explicit Thread(std::shared_ptr<TlsKeys> keys) : keys(std::move(keys)) {}
-  ~Thread() { loop.stop(); }
+  explicit Thread(std::shared_ptr<TlsKeys> keys) : keys(std::move(keys)) {
+    const std::scoped_lock lock(all_mutex);
+    all.insert(this);
+  }
+  ~Thread() {
+    loop.stop();
+    const std::scoped_lock lock(all_mutex);
+    all.erase(this);
+  }
+
+  static inline std::mutex all_mutex;
+  static inline std::set<const Thread*> all;
 
   std::shared_ptr<TlsKeys> keys;
   LinuxLoop loop;
@@ -117,6 +129,13 @@ Result<IoThreads> IoThreads::start(LinuxLoop& loop, const TlsFiles& files, size_
     started.threads_.push_back(std::make_shared<Thread>(std::move(*keys)));
   }
   return started;
+}
+
+Duration IoThreads::longest_turn() {
+  const std::scoped_lock lock(Thread::all_mutex);
+  Duration longest{};
+  for (const Thread* thread : Thread::all) longest = std::max(longest, thread->loop.longest_turn());
+  return longest;
 }
 
 Result<std::unique_ptr<Connection>> IoThreads::adopt(TlsStream stream, TlsKeys& keys) {

@@ -14,6 +14,9 @@ class IoThreads {
   // Each thread follows the key files for itself, to learn of revocations.
   static Result<IoThreads> start(LinuxLoop& loop, const TlsFiles& files, size_t count);
 
+  // Of all I/O threads of this process; see LinuxLoop::longest_turn(). Any thread may ask.
+  static Duration longest_turn();
+
   bool empty() const { return threads_.empty(); }
   // Gives the stream to the thread that has the fewest. It must have no transfer in progress.
   Result<std::unique_ptr<Connection>> adopt(TlsStream stream, TlsKeys& keys);

@@ -35,6 +35,7 @@ Task<HealthReport> report_health(const LinuxLoop& loop, const PoolNode& node,
                                  const KeyUpdater& keys) {
   MetricSet metrics = keys.metrics();
   metrics.loop_turn("pool", loop.longest_turn());
+  metrics.io_thread_turn();
   co_return health_report(node.status(), std::move(metrics));
 }
 

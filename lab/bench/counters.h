@@ -33,6 +33,10 @@ struct Counters {
   std::array<uint64_t, kCounts> counts{};
   std::array<Histogram, kLatencies> latencies;
 
+  uint64_t prefetches_from(size_t tier) const {
+    return counts[tier] - std::min(counts[tier], latencies[tier].count());
+  }
+
   Counters& operator+=(const Counters& other);
   // What was counted after `earlier`, a former state of these counters.
   Counters since(const Counters& earlier) const;

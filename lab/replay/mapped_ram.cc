@@ -11,20 +11,22 @@ namespace tierswap {
 namespace {
 
 // Counts dirty swap-outs independently of the pager: a page that was stored to has been swapped out
-// if a mincore() scan misses it, or if the guest has to wait for it.
+// if a mincore() scan misses it, or if the guest has to wait for it. A page that one scan has
+// missed was prefetched if another finds it, or if the guest then uses it without any fault.
 class MappedRam : public Ram {
  public:
   MappedRam(std::span<char> memory, Recorder& recorder)
-      : memory_(memory), recorder_(recorder), present_(memory), dirty_(memory.size() / kPageSize) {}
+      : memory_(memory), recorder_(recorder), present_(memory), pages_(memory.size() / kPageSize) {}
 
   Page open(PageNo page, Op op) override {
-    opened_ = {.page = page, .written = op == Op::write, .was_dirty = dirty_[page] != 0};
-    if (opened_.written) dirty_[page] = true;
+    opened_ = {.page = page, .written = op == Op::write, .before = pages_[page]};
+    if (opened_.written) pages_[page].is_dirty = true;
+    if (opened_.written || pages_[page].seen != Seen::empty) pages_[page].seen = Seen::used;
     return {.bytes = &memory_[page * kPageSize]};
   }
 
   void free(PageRange pages) final {
-    std::fill_n(&dirty_[pages.first], pages.count, false);
+    std::fill_n(&pages_[pages.first], pages.count, Known{});
     opened_ = {};
     discard(pages);
     freed_ = true;
@@ -32,9 +34,10 @@ class MappedRam : public Ram {
 
   bool waited() final {
     const FaultCounter::Faults faults = faults_.since_last_call();
+    if (faults.any() && opened_.before.seen == Seen::absent) opened_.before.seen = Seen::used;
     if (!std::exchange(freed_, false) && !shows_swap_in(faults)) return faults.minor;
-    if (std::exchange(opened_.was_dirty, false)) {
-      dirty_[opened_.page] = opened_.written;
+    if (std::exchange(opened_.before, {}).is_dirty) {
+      pages_[opened_.page].is_dirty = opened_.written;
       recorder_.count_dirty_pages(1);
     }
     after_wait();
@@ -42,6 +45,8 @@ class MappedRam : public Ram {
   }
 
   void idle_until(Time now, Time until) final {
+    const Seen before = std::exchange(opened_.before.seen, Seen::used);
+    if (before == Seen::absent || before == Seen::prefetched) recorder_.count_used_prefetch();
     if (now >= next_scan_) {
       refresh();
       next_scan_ = now + kResidencyScanInterval;
@@ -61,23 +66,35 @@ class MappedRam : public Ram {
   Recorder& recorder_;
 
  private:
+  enum class Seen : uint8_t { empty, used, absent, prefetched };
+  struct Known {
+    Seen seen = Seen::empty;
+    bool is_dirty = false;
+  };
   struct Opened {
     PageNo page = 0;
     bool written = false;
-    bool was_dirty = false;
+    Known before;
   };
 
   void refresh() {
     recorder_.count_resident(resident_bytes(present_.refresh()));
+    const bool measures = recorder_.clock().measures(real_now());
     uint64_t gone = 0;
-    for (size_t page = 0; page < dirty_.size(); ++page) {
-      if (!present_.has(page)) gone += std::exchange(dirty_[page], false);
+    for (size_t page = 0; page < pages_.size(); ++page) {
+      Known& known = pages_[page];
+      if (present_.has(page)) {
+        if (known.seen == Seen::absent) known.seen = measures ? Seen::prefetched : Seen::used;
+      } else if (known.seen != Seen::empty) {
+        if (known.is_dirty) ++gone;
+        known = {Seen::absent};
+      }
     }
     recorder_.count_dirty_pages(gone);
   }
 
   PresentPages present_;
-  std::vector<uint8_t> dirty_;
+  std::vector<Known> pages_;
   Opened opened_;
   FaultCounter faults_;
   bool freed_ = false;

@@ -35,6 +35,10 @@ void Recorder::count_dirty_pages(uint64_t pages) {
   if (clock_.measures(real_now())) tally_.dirty_pages += pages;
 }
 
+void Recorder::count_used_prefetch() {
+  if (clock_.measures(real_now())) ++tally_.used_prefetches;
+}
+
 void Recorder::count_refusal() {
   ++tally_.all_refusals;
   if (clock_.measures(real_now())) ++tally_.refusals;

@@ -33,6 +33,7 @@ class Recorder {
   void count_open_wait(Time from) { count_stall(from, clock_.end()); }
   void count_swap_out(Time chosen);
   void count_dirty_pages(uint64_t pages);
+  void count_used_prefetch();
   void count_refusal();
   void count_resident(uint64_t bytes);
 

@@ -56,6 +56,7 @@ struct Tally {
   Duration trace_replayed{};  // In the time that it would take with no stall.
   uint64_t refusals = 0;
   uint64_t dirty_pages = 0;
+  uint64_t used_prefetches = 0;
   FlatHistogram faults;
   FlatHistogram swap_outs;
 };

@@ -100,11 +100,15 @@ Report compile_report(const Scenario& scenario, const GuestProcesses& guests,
     add_to(report.all, report.guests.back());
     report.swap_outs += tally.swap_outs.to_histogram();
     report.dirty_bytes += tally.dirty_pages * kPageSize;
+    report.used_prefetches += tally.used_prefetches;
     report.refused += tally.refusals;
     all_refusals += tally.all_refusals;
     judge(guest, guests, report);
   }
 
+  for (size_t tier = 0; tier < kTierNames.size(); ++tier) {
+    report.prefetched_pages += report.service.measured.prefetches_from(tier);
+  }
   // Only the daemon sees a memory guest's swap-outs, and their refusals.
   if (report.swap_outs.count() == 0) {
     report.swap_outs = report.service.measured.latencies[Counters::swap_out];

@@ -61,6 +61,9 @@ struct Report {
   Histogram swap_outs;
   ServiceRecord service;
   uint64_t dirty_bytes = 0;
+  // The stored pages that were read ahead of need, and those that memory guests then found ready.
+  uint64_t prefetched_pages = 0;
+  uint64_t used_prefetches = 0;
 
   uint64_t wrong = 0;
   uint64_t lost = 0;  // With a copy that should have survived, or never verified.

@@ -27,9 +27,8 @@ Table latency_table(const Report& report) {
   table[0].emplace_back("prefetched");
   for (size_t tier = 0; tier < kTierNames.size(); ++tier) {
     const Histogram& demand = counters.latencies[tier];
-    const uint64_t all = std::max(counters.counts[tier], demand.count());
     table.push_back(latency_row(fmt::format("Swap-ins, {}", kTierNames[tier]), demand));
-    table.back().push_back(std::to_string(all - demand.count()));
+    table.back().push_back(std::to_string(counters.prefetches_from(tier)));
   }
   return table;
 }

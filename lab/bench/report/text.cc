@@ -55,6 +55,12 @@ std::string writes(const Report& report) {
       100 * ratio(report.count(Counters::pingpong), written), fmt::join(causes, ", "));
 }
 
+std::string prefetches(const Report& report) {
+  return fmt::format("  Prefetch {} stored pages, of which guests used at least {:.0f}%\n",
+                     report.prefetched_pages,
+                     100 * ratio(report.used_prefetches, report.prefetched_pages));
+}
+
 // A cell's width is in characters, and "µ" takes two bytes.
 size_t width_of(const std::string& cell) { return cell.size() - std::ranges::count(cell, '\xb5'); }
 
@@ -89,6 +95,7 @@ std::string broken_promises_text(const std::vector<std::string>& all) {
 std::string as_text(const Report& report) {
   std::string text = verdict(report) + memory(report);
   if (report.has_tiers) text += writes(report);
+  if (report.has_tiers && report.used_prefetches > 0) text += prefetches(report);
   text += laid_out(latency_table(report)) + laid_out(group_table(report));
   if (!report.faults.empty()) text += faults(report);
   if (!report.broken_promises.empty()) text += broken_promises_text(report.broken_promises);

@@ -29,7 +29,8 @@ void DramTier::note_swap_in(Tier from, Tier home, Duration took) {
   Duration& typical = typical_latency_[std::to_underlying(from)];
   typical += (std::min(took, tuning::kMaxSwapInLatencySample) - typical) / 64;
   if (from != Tier::dram) return;
-  saved_ += std::max(typical_latency_[std::to_underlying(home)] - typical, Duration::zero());
+  const Duration quicker_by = typical_latency_[std::to_underlying(home)] - typical;
+  saved_ += std::max(quicker_by - tuning::kDramTierHitPrice, Duration::zero());
 }
 
 // The coldest of its pages, which are what it would give up, save less than the average one.

@@ -52,6 +52,9 @@ constexpr uint64_t kDramBytesPerHashTable = 16 * kMiB;
 constexpr int64_t kDramTierPerMinimum = 16;
 // What its coldest pages are taken to save, against its average page.
 constexpr double kDramTierMarginalShare = 0.5;
+// A page that the tier serves has still been evicted and written, as it would not have been if the
+// memory had been its guest's. That work is charged against what the hit has saved.
+constexpr Duration kDramTierHitPrice = 20us;
 // An outage counts as no longer than this in the typical latency of a tier.
 constexpr Duration kMaxSwapInLatencySample = 1ms;
 // Bounds the time for which shrinking holds the loop, to about 2 ms.

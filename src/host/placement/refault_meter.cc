@@ -20,6 +20,9 @@ constexpr uint32_t kEpochsInFirstClass = 16;
 // More memory saves a guest the misses on pages that have just left, and those are seldom in the
 // pool. Without this bound, memory went to whichever guest had lately been unlucky there.
 constexpr Duration kMaxMissCost = 150us;
+// A page that is prefetched makes nobody wait, but it has still been evicted, written and read.
+// Without this bound, a loop that would fit in the memory at hand was prefetched without end.
+constexpr Duration kMinMissCost = 30us;
 // Evidence fades over this time, or as misses of this total cost are seen or were expected. So the
 // gain of a quiet guest is steady, and that of a busy one follows it within a few rounds.
 constexpr Duration kEvidenceTime = 4s;
@@ -95,7 +98,7 @@ void RefaultMeter::on_arrival(PageNo page, Need need, Duration wait) {
   if (need != Need::prefetch) ++refaults_;
   ++epoch->misses;
   epoch->wait += static_cast<float>(seconds(wait));
-  epoch->cost += static_cast<float>(seconds(std::min(wait, kMaxMissCost)));
+  epoch->cost += static_cast<float>(seconds(std::clamp(wait, kMinMissCost, kMaxMissCost)));
 }
 
 bool RefaultMeter::was_prepaged(PageNo page) const { return left_in_[page] == kPrepaged; }

@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "host/pager/tuning.h"
+#include "host/placement/prefetch_price.h"
 
 namespace tierswap {
 namespace {
@@ -115,7 +116,7 @@ class ModelGuest {
     stalled_ += kFaultTime;
     std::vector<PageNo> wanted;
     install(access.page, access.op == Op::write ? Need::write : Need::read);
-    prefetcher_->on_miss(access.page, wanted);
+    prefetcher_->on_miss(access.page, PrefetchPrice::kLowest, wanted);
     for (const PageNo page : wanted) {
       if (memory_.holds(page) || loading_[page] || loads_.size() >= limit_ / 4) continue;
       if (wanted.size() <= tuning::kMaxPrefetchPagesWithFault) {

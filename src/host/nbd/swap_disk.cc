@@ -54,7 +54,9 @@ Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
   const Result<> result = co_await for_each_page(
       offset, into.size(),
       [&](uint64_t at, uint64_t size) { return read_page(offset + at, into.subspan(at, size)); });
-  if (result) metrics_.guest_wait += loop_.now() - arrived;
+  const Duration took = loop_.now() - arrived;
+  if (result) metrics_.guest_wait += took;
+  prefetch_price_.note_work(1, took);
   co_return result;
 }
 
@@ -165,7 +167,7 @@ void SwapDisk::read_ahead(uint64_t offset, uint64_t length) {
   const PageRange read = pages_touched(offset, length);
   std::vector<PageNo> wanted;
   for (PageNo page = read.first; page < read.end(); ++page) {
-    metrics_.prefetches.used += prefetcher_->on_miss(page, wanted);
+    metrics_.prefetches.used += prefetcher_->on_miss(page, prefetch_price_.get(), wanted);
   }
   metrics_.prefetches.fetched += wanted.size();
   for (const PageNo page : wanted) {

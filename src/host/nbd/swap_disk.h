@@ -11,6 +11,7 @@
 #include <span>
 
 #include "host/nbd/turn_quota.h"
+#include "host/placement/prefetch_price.h"
 #include "host/swap/backend.h"
 #include "io/signal.h"
 
@@ -94,6 +95,7 @@ class SwapDisk {
   TurnQuota read_quota_;
   TurnQuota write_quota_;
   std::unique_ptr<Prefetcher> prefetcher_;
+  PrefetchPrice prefetch_price_;
   std::deque<PageNo> to_prefetch_;
   Scope prefetching_;  // Empty unless pages are queued.
 };

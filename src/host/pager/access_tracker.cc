@@ -16,7 +16,9 @@ Task<> AccessTracker::scan_loop() {
     while (!is_due()) co_await due_.wait();
     const PageRange pages = frames_.resident_set().next_scan();
     std::vector<bool> mapped;
+    const Time began = loop_.now();
     co_await workers_.offload([&] { mapped = memory_.mapped(pages); });
+    prefetch_price_.note_work(pages.count, loop_.now() - began);
     const auto mapped_pages = static_cast<uint32_t>(std::ranges::count(mapped, true));
     if (mapped_pages > 0) memory_.unmap(pages);
     frames_.refaults().on_scan(mapped_pages);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "host/pager/frames.h"
+#include "host/placement/prefetch_price.h"
 #include "io/signal.h"
 #include "io/worker_scope.h"
 
@@ -12,8 +13,14 @@ namespace tierswap {
 
 class AccessTracker {
  public:
-  AccessTracker(Loop& loop, WorkerScope& workers, GuestMemory& memory, Frames& frames)
-      : workers_(workers), memory_(memory), frames_(frames), due_(loop) {
+  AccessTracker(Loop& loop, WorkerScope& workers, GuestMemory& memory, Frames& frames,
+                PrefetchPrice& prefetch_price)
+      : loop_(loop),
+        workers_(workers),
+        memory_(memory),
+        frames_(frames),
+        prefetch_price_(prefetch_price),
+        due_(loop) {
     tasks_.spawn(scan_loop());
   }
 
@@ -26,9 +33,11 @@ class AccessTracker {
   bool is_due() const;
   Task<> scan_loop();
 
+  Loop& loop_;
   WorkerScope& workers_;
   GuestMemory& memory_;
   Frames& frames_;
+  PrefetchPrice& prefetch_price_;
   Signal due_;
   Scope tasks_;
 };

@@ -7,7 +7,7 @@ namespace tierswap {
 
 DirectLoader::DirectLoader(Loop& loop, WorkerScope& workers, GuestMemory& memory,
                            const MemoryBackend& backend, const Fingerprinter& fingerprinter,
-                           Frames& frames, Inbox& inbox)
+                           Frames& frames, Inbox& inbox, PrefetchPrice& prefetch_price)
     : loop_(loop),
       workers_(workers),
       memory_(memory),
@@ -15,6 +15,7 @@ DirectLoader::DirectLoader(Loop& loop, WorkerScope& workers, GuestMemory& memory
       fingerprinter_(fingerprinter),
       frames_(frames),
       inbox_(inbox),
+      prefetch_price_(prefetch_price),
       prefetcher_(backend.policy.make_prefetcher(memory.pages(), [&frames](PageNo page) {
         return frames.state(page) == PageState::absent;
       })) {}
@@ -34,7 +35,7 @@ void DirectLoader::on_faults(std::span<const Fault> faults) {
         inbox_.post(std::array<Inbox::Report, 1>{fault}, true);
       }
     }
-    if (is_hole) used += prefetcher_->on_miss(fault.page, wanted);
+    if (is_hole) used += prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
   }
   std::erase_if(wanted, [this](PageNo page) { return !may_prefetch(page); });
   if (used > 0 || !wanted.empty()) {
@@ -205,6 +206,7 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
     run_start = at + 1;
   }
   const Duration took = loop_.now() - batch.began;
+  prefetch_price_.note_work(readable.size(), took);
   for (size_t at = 0; at < readable.size(); ++at) {
     const PageCopy& copy = batch.copies[readable[at]];
     Origin origin{copy.version};

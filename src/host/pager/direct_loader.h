@@ -11,13 +11,15 @@
 #include <deque>
 
 #include "host/pager/inbox.h"
+#include "host/placement/prefetch_price.h"
 
 namespace tierswap {
 
 class DirectLoader final : public GuestMemory::Observer {
  public:
   DirectLoader(Loop& loop, WorkerScope& workers, GuestMemory& memory, const MemoryBackend& backend,
-               const Fingerprinter& fingerprinter, Frames& frames, Inbox& inbox);
+               const Fingerprinter& fingerprinter, Frames& frames, Inbox& inbox,
+               PrefetchPrice& prefetch_price);
 
   void on_faults(std::span<const Fault> faults) override;
 
@@ -61,6 +63,7 @@ class DirectLoader final : public GuestMemory::Observer {
   const Fingerprinter& fingerprinter_;
   Frames& frames_;
   Inbox& inbox_;
+  PrefetchPrice& prefetch_price_;
   std::unique_ptr<Prefetcher> prefetcher_;  // Only the fault thread uses it.
   std::atomic<bool> is_overloaded_ = false;
   std::atomic<int64_t> low_watermark_ = 0;

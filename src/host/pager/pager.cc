@@ -208,12 +208,14 @@ class Pager::Parts {
   ResidentLimits limits_;
   // Until it knows what the guest holds.
   std::optional<MemoryBudget::Absentee> absent_{std::in_place, backend_.budget};
+  PrefetchPrice prefetch_price_;
   WorkerScope workers_{loop_};
   Inbox inbox_{loop_, workers_, [this](auto reports) { on_reports(reports); }};
-  DirectLoader direct_{loop_, workers_, memory_, backend_, fingerprinter_, frames_, inbox_};
+  DirectLoader direct_{loop_,          workers_, memory_, backend_,
+                       fingerprinter_, frames_,  inbox_,  prefetch_price_};
   Fetcher fetcher_{loop_,          memory_, backend_,
                    fingerprinter_, frames_, [this](PageNo page) { on_fetched(page); }};
-  AccessTracker tracker_{loop_, workers_, memory_, frames_};
+  AccessTracker tracker_{loop_, workers_, memory_, frames_, prefetch_price_};
   StaleCopyCollector collector_{loop_, memory_, backend_.space, backend_.backpressure, frames_};
   Evictor evictor_{loop_,          workers_, memory_,    backend_,
                    fingerprinter_, frames_,  collector_, [this] { on_frames_changed(); }};

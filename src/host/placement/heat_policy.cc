@@ -24,12 +24,12 @@ class GuestPrefetcher final : public Prefetcher {
           return temporal_.was_ever_logged(page) && is_absent(page);
         }) {}
 
-  uint32_t on_miss(PageNo page, std::vector<PageNo>& wanted) override {
+  uint32_t on_miss(PageNo page, float price, std::vector<PageNo>& wanted) override {
     const size_t first = wanted.size();
-    uint32_t used = streams_.on_miss(page, wanted);
+    uint32_t used = streams_.on_miss(page, price, wanted);
     if (used == 0 && wanted.size() == first && temporal_.was_ever_logged(page)) {
-      used += regions_.on_miss(page, wanted);
-      used += temporal_.on_miss(page, wanted);
+      used += regions_.on_miss(page, price, wanted);
+      used += temporal_.on_miss(page, price, wanted);
     }
     temporal_.log(page);
     for (const PageNo ahead : wanted | std::views::drop(first)) temporal_.log(ahead);

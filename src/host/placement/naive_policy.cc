@@ -33,7 +33,7 @@ constexpr float kHalfLifeTurnovers = 0.5;
 
 class NoPrefetcher final : public Prefetcher {
  public:
-  uint32_t on_miss(PageNo, std::vector<PageNo>&) override { return 0; }
+  uint32_t on_miss(PageNo, float, std::vector<PageNo>&) override { return 0; }
 };
 
 class NaivePolicy final : public Policy {

@@ -68,9 +68,9 @@ class Prefetcher {
  public:
   virtual ~Prefetcher() = default;
 
-  // Appends pages to fetch, most urgent first. Returns how many earlier guesses this miss shows to
-  // have been used.
-  virtual uint32_t on_miss(PageNo page, std::vector<PageNo>& wanted) = 0;
+  // Appends pages to fetch, most urgent first. Each has a better chance of being used than `price`,
+  // which is a PrefetchPrice. Returns how many earlier guesses this miss shows to have been used.
+  virtual uint32_t on_miss(PageNo page, float price, std::vector<PageNo>& wanted) = 0;
 };
 
 struct PrefetchCounts {

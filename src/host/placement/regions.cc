@@ -26,7 +26,7 @@ Regions::Regions(uint32_t pages, IsAbsent is_absent)
       regions_(divide_up(pages, kRegionPages)),
       probes_(kProbeSlots) {}
 
-uint32_t Regions::on_miss(PageNo page, std::vector<PageNo>& wanted) {
+uint32_t Regions::on_miss(PageNo page, float price, std::vector<PageNo>& wanted) {
   ++misses_;
   const auto sample = static_cast<float>(is_absent_(random_() % pages_) ? pages_ : 0);
   absent_pages_ +=
@@ -37,7 +37,7 @@ uint32_t Regions::on_miss(PageNo page, std::vector<PageNo>& wanted) {
     probes_missed_ += 1;
     used = std::exchange(slot_of(page), {}).fetched;
   }
-  if (count_miss(regions_[page / kRegionPages])) fetch_rest(page, wanted);
+  if (count_miss(regions_[page / kRegionPages])) fetch_rest(page, price, wanted);
   return used;
 }
 
@@ -62,7 +62,7 @@ bool Regions::count_miss(Region& region) const {
   return region.recent_misses >= kMissesInUse;
 }
 
-void Regions::fetch_rest(PageNo page, std::vector<PageNo>& wanted) {
+void Regions::fetch_rest(PageNo page, float price, std::vector<PageNo>& wanted) {
   const PageNo first = page - page % kRegionPages;
   std::vector<PageNo> rest;
   for (PageNo other = first; other < std::min(first + kRegionPages, pages_); ++other) {
@@ -70,7 +70,8 @@ void Regions::fetch_rest(PageNo page, std::vector<PageNo>& wanted) {
   }
   if (rest.size() < 2) return;
 
-  const bool pays = probes_missed_ > kMinAccuracy * (probes_placed_ + kPriorFailedProbes);
+  const bool pays =
+      probes_missed_ > std::max(price, kMinAccuracy) * (probes_placed_ + kPriorFailedProbes);
   const PageNo probe = rest[random_() % rest.size()];
   if (Probe& slot = slot_of(probe); !is_pending(slot)) {
     std::erase(rest, probe);

@@ -16,7 +16,7 @@ class Regions final : public Prefetcher {
  public:
   Regions(uint32_t pages, IsAbsent is_absent);
 
-  uint32_t on_miss(PageNo page, std::vector<PageNo>& wanted) override;
+  uint32_t on_miss(PageNo page, float price, std::vector<PageNo>& wanted) override;
 
  private:
   // All times are counts of misses.
@@ -36,7 +36,7 @@ class Regions final : public Prefetcher {
   Probe& slot_of(PageNo page);
   bool is_probe(PageNo page);
   bool count_miss(Region& region) const;
-  void fetch_rest(PageNo page, std::vector<PageNo>& wanted);
+  void fetch_rest(PageNo page, float price, std::vector<PageNo>& wanted);
 
   const uint32_t pages_;
   IsAbsent is_absent_;

@@ -17,19 +17,22 @@ class RunLengths {
     }
   }
 
-  // How many more pages a run of `length` is likely enough to use, up to `most`.
-  uint32_t likely_rest(uint32_t length, uint32_t most) const {
+  // How many more pages a run of `length` will use with at least this chance. Whatever earlier runs
+  // did, this one may end at any time, so the answer is also bounded by the odds against that.
+  uint32_t likely_rest(uint32_t length, float chance) const {
+    const auto most =
+        static_cast<uint32_t>(static_cast<float>(length) * kGrowthAtEvenOdds * (1 / chance - 1));
     for (uint32_t next = length + 1; next < reached_.size() && next <= length + most; ++next) {
-      if (reached_[next] + 1 < kLikelyEnough * (reached_[length] + 1)) return next - length - 1;
+      if (reached_[next] + 1 < chance * (reached_[length] + 1)) return next - length - 1;
     }
     return most;
   }
 
  private:
-  static constexpr float kLikelyEnough = 0.5F;
+  static constexpr float kGrowthAtEvenOdds = 1.5;
   static constexpr uint32_t kRunsPerHalving = 64;
 
-  std::array<float, 64> reached_{};  // A longer run is taken to go on.
+  std::array<float, 64> reached_{};
   uint32_t runs_ = 0;
 };
 

@@ -29,13 +29,13 @@ Streams::Streams(uint32_t pages, IsAbsent is_absent)
       is_absent_(std::move(is_absent)),
       max_window_(std::clamp(pages / 64, 4U, kMaxWindow)) {}
 
-uint32_t Streams::on_miss(PageNo page, std::vector<PageNo>& wanted) {
+uint32_t Streams::on_miss(PageNo page, float price, std::vector<PageNo>& wanted) {
   ++misses_;
   const auto known = std::ranges::find_if(streams_, [&](auto& s) { return continues(s, page); });
   Stream* stream = known != streams_.end() ? &*known : start_stream(page);
   if (stream == nullptr) return 0;
   const uint32_t used = advance(*stream, page);
-  if (!stream->marker) refill(*stream, wanted);
+  if (!stream->marker) refill(*stream, price, wanted);
   return used;
 }
 
@@ -101,9 +101,8 @@ uint32_t Streams::advance(Stream& stream, PageNo page) {
   return used;
 }
 
-void Streams::refill(Stream& stream, std::vector<PageNo>& wanted) {
-  const uint32_t window =
-      lengths_.likely_rest(stream.length, std::min(stream.length + stream.length / 2, max_window_));
+void Streams::refill(Stream& stream, float price, std::vector<PageNo>& wanted) {
+  const uint32_t window = std::min(lengths_.likely_rest(stream.length, price), max_window_);
   const size_t first = stream.ahead.size();
   if (first > 0 && window < kMinMarkedWindow) return;
   for (int leapt = 0; stream.ahead.size() < first + window && leapt < kMaxLeap; ++leapt) {

@@ -15,7 +15,7 @@ class Streams final : public Prefetcher {
  public:
   Streams(uint32_t pages, IsAbsent is_absent);
 
-  uint32_t on_miss(PageNo page, std::vector<PageNo>& wanted) override;
+  uint32_t on_miss(PageNo page, float price, std::vector<PageNo>& wanted) override;
 
  private:
   struct Stream {
@@ -36,7 +36,7 @@ class Streams final : public Prefetcher {
   Stream* start_stream(PageNo page);
   Stream& add_stream(PageNo head, int64_t stride);
   uint32_t advance(Stream& stream, PageNo page);
-  void refill(Stream& stream, std::vector<PageNo>& wanted);
+  void refill(Stream& stream, float price, std::vector<PageNo>& wanted);
 
   uint32_t pages_;
   IsAbsent is_absent_;

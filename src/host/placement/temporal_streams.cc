@@ -17,10 +17,10 @@ TemporalStreams::TemporalStreams(uint32_t pages, IsAbsent is_absent)
         return is_latest_entry(position) && is_absent_(log_[position]);
       }) {}
 
-uint32_t TemporalStreams::on_miss(PageNo page, std::vector<PageNo>& wanted) {
+uint32_t TemporalStreams::on_miss(PageNo page, float price, std::vector<PageNo>& wanted) {
   if (!was_ever_logged(page) || log_[positions_[page] - 1] != page) return 0;
   const size_t first = wanted.size();
-  const uint32_t used = streams_.on_miss(positions_[page] - 1, wanted);
+  const uint32_t used = streams_.on_miss(positions_[page] - 1, price, wanted);
   for (size_t i = first; i < wanted.size(); ++i) wanted[i] = log_[wanted[i]];
   return used;
 }

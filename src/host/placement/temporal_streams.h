@@ -16,7 +16,7 @@ class TemporalStreams final : public Prefetcher {
   TemporalStreams(uint32_t pages, IsAbsent is_absent);
 
   // Call it before the page is logged again.
-  uint32_t on_miss(PageNo page, std::vector<PageNo>& wanted) override;
+  uint32_t on_miss(PageNo page, float price, std::vector<PageNo>& wanted) override;
 
   void log(PageNo page);
   bool was_ever_logged(PageNo page) const { return positions_[page] != 0; }

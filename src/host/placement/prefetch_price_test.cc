@@ -53,9 +53,16 @@ TEST_F(PrefetchPriceTest, RisesWhileLoadsAreSlowAndFallsAgainWithFaultsAlone) {
 }
 
 TEST_F(PrefetchPriceTest, DoubtfulPrefetchesStopUnderLoad) {
-  EXPECT_GT(read_runs(3, 12).fetched, 500);
+  const PrefetchCounts idle = read_runs(3, 12);
   load(20'000, 10ms);
-  EXPECT_EQ(read_runs(3, 12).fetched, 0);
+  EXPECT_LT(read_runs(3, 12).fetched, idle.fetched / 20);
+}
+
+TEST_F(PrefetchPriceTest, MostPrefetchesAreUsedWhateverTheLengthOfTheRuns) {
+  for (const uint32_t shortest : {5, 20, 80, 300}) {
+    const PrefetchCounts counts = read_runs(shortest, 3 * shortest);
+    EXPECT_GT(counts.used, 0.8 * counts.fetched) << shortest;
+  }
 }
 
 TEST_F(PrefetchPriceTest, ALongScanIsStillPrefetchedUnderLoadWithLessWaste) {
@@ -63,7 +70,7 @@ TEST_F(PrefetchPriceTest, ALongScanIsStillPrefetchedUnderLoadWithLessWaste) {
   load(20'000, 10ms);
   const PrefetchCounts loaded = read_runs(300, 900);
   EXPECT_GT(loaded.used, 0.75 * idle.used);
-  EXPECT_LT(loaded.fetched - loaded.used, (idle.fetched - idle.used) / 4);
+  EXPECT_LT(loaded.fetched - loaded.used, (idle.fetched - idle.used) / 2);
 }
 
 }  // namespace

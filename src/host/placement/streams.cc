@@ -102,8 +102,9 @@ uint32_t Streams::advance(Stream& stream, PageNo page) {
 }
 
 void Streams::refill(Stream& stream, float price, std::vector<PageNo>& wanted) {
-  const uint32_t window = std::min(lengths_.likely_rest(stream.length, price), max_window_);
   const size_t first = stream.ahead.size();
+  const size_t likely = lengths_.likely_rest(stream.length, price);
+  const size_t window = std::min<size_t>(likely - std::min(likely, first), max_window_);
   if (first > 0 && window < kMinMarkedWindow) return;
   for (int leapt = 0; stream.ahead.size() < first + window && leapt < kMaxLeap; ++leapt) {
     const int64_t page = stream.frontier + stream.stride;

@@ -142,7 +142,7 @@ class ModelGuest {
       const std::optional<PageNo> victim = resident_->evict();
       if (!victim || !memory_.holds(*victim)) broken("a full guest has a resident victim");
       if (mapped_[*victim] && spare_credit_ > 0) {
-        resident_->insert(*victim, Need::read);
+        resident_->restore(*victim);
         continue;
       }
       spare_credit_ = std::min(spare_credit_ + tuning::kSparesPerEviction, tuning::kMaxSpareCredit);

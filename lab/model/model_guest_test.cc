@@ -13,9 +13,9 @@ constexpr uint32_t kPages = 8192;
 constexpr uint32_t kAccesses = 60'000;
 
 // Every page is written, and then page_at(0), page_at(1)... are read.
-AccessSchedule reading(auto page_at) {
+AccessSchedule reading(auto page_at, uint32_t accesses = kAccesses) {
   AccessSchedule schedule{.pages = kPages, .resident_limit = kPages * 5 / 8};
-  for (uint32_t step = 0; step < kPages + kAccesses; ++step) {
+  for (uint32_t step = 0; step < kPages + accesses; ++step) {
     const bool filling = step < kPages;
     const PageNo page = filling ? step : page_at(step - kPages) % kPages;
     schedule.accesses.push_back({step * 100us, page, filling ? Op::write : Op::read});
@@ -82,6 +82,25 @@ TEST_F(HeatPatterns, StopsPrefetchingWhereAccessesAreRandom) {
   const SwapLog log = page_guest(schedule, *make_policy("heat"));
   EXPECT_LT(std::ranges::count(log, Swap::Kind::prefetch, &Swap::kind), count_faults(log) / 10);
   EXPECT_LT(faults_over_naive(schedule), 1);
+}
+
+TEST_F(HeatPatterns, KeepsUpWithLruWhereTheWorkingSetMoves) {
+  std::vector<PageNo> order(kPages);
+  std::iota(order.begin(), order.end(), 0);
+  const auto page_at = [&](uint32_t step) {
+    if (step % 20'000 == 0) std::ranges::shuffle(order, random);
+    return order[random() % (kPages / 2)];
+  };
+  EXPECT_LT(faults_over_naive(reading(page_at, 10 * kAccesses)), 1.06);
+}
+
+TEST_F(HeatPatterns, KeepsThePagesThatStayPopular) {
+  std::vector<double> weights;
+  for (PageNo rank = 1; rank <= kPages; ++rank) weights.push_back(1.0 / rank);
+  std::ranges::shuffle(weights, random);
+  std::discrete_distribution<PageNo> zipf(weights.begin(), weights.end());
+  EXPECT_LT(faults_over_naive(reading([&](uint32_t) { return zipf(random); }, 10 * kAccesses)),
+            0.93);
 }
 
 TEST(Optimum, MissesOnlyWhatCannotFitOfALoop) {

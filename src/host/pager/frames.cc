@@ -120,8 +120,8 @@ void Frames::arrive(PageNo page, Need need, const Origin& origin, Duration took)
 }
 
 void Frames::make_resident(PageNo page, Need need) {
+  state(page) == PageState::outgoing ? resident_->restore(page) : resident_->insert(page, need);
   states_[page].store(PageState::resident, std::memory_order_release);
-  resident_->insert(page, need);
   if (has_origin(page)) cache_.note_resident(page, need);
 }
 
@@ -141,7 +141,7 @@ std::vector<PageNo> Frames::choose_victims(uint32_t count) {
     if (last_resort && victims.size() < count && has_origin(page) && !is_claimed(page)) {
       victims.push_back(page);
     } else {
-      resident_->insert(page, Need::read);
+      resident_->restore(page);
     }
   }
   std::ranges::sort(victims);

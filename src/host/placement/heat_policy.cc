@@ -11,7 +11,8 @@
 namespace tierswap {
 namespace {
 
-constexpr float kHalfLifeTurnovers = 1;
+// The shorter bound orders pages as LRU does. Beyond the longer, little more is gained.
+constexpr HalfLife::Bounds kHalfLifeTurnovers{0.5, 2};
 
 // A miss that no stream of addresses explains goes to the other two prefetchers.
 class GuestPrefetcher final : public Prefetcher {

@@ -12,7 +12,6 @@ constexpr uint32_t kMaxBlockPages = 512;
 constexpr uint32_t kMinBlocks = 32;
 // Victims come from this share of the resident pages. A smaller share means a longer search.
 constexpr uint32_t kResidentPerCandidate = 32;
-constexpr uint32_t kTicksPerTurnover = 64;
 // A prefetched page is cheap to fetch again, so it is ranked as if it had been used this long ago.
 constexpr float kPrefetchAgeTurnovers = 0.5;
 // But if it was last used this recently, the prefetch counts as a use. Otherwise an array that
@@ -23,24 +22,43 @@ constexpr float kRefaultTurnovers = 2;
 constexpr float kScansPerMiss = 2;
 constexpr float kScansPerPrefetch = 1;
 // The clock starts so late that a key of zero stands for no use at all.
-constexpr uint32_t kFirstTick = 1 << 16;
+constexpr uint32_t kFirstTick = 1 << 12;
 
-uint32_t ticks(float turnovers) { return std::lround(turnovers * kTicksPerTurnover); }
+int32_t ticks(float turnovers) { return static_cast<int32_t>(turnovers * kTicksPerTurnover); }
 
 }  // namespace
 
-LrfuSet::LrfuSet(uint32_t pages, float half_life)
+LrfuSet::LrfuSet(uint32_t pages, HalfLife::Bounds half_life)
     : page_count_(pages),
       block_pages_(std::clamp(std::bit_floor(pages / kMinBlocks), 1U, kMaxBlockPages)),
-      half_life_ticks_(half_life * kTicksPerTurnover),
+      half_life_bounds_(half_life),
       pages_(pages),
       blocks_(divide_up(pages, block_pages_)),
-      now_(kFirstTick) {}
+      now_(kFirstTick),
+      half_life_(half_life, now_) {}
 
 void LrfuSet::insert(PageNo page, Need need) {
   if (pages_[page].state != State::absent) return;
   advance_clock();
-  pages_[page] = {key_on_arrival(pages_[page].key, need), State::arrived};
+  const uint32_t last_use = pages_[page].last_use;
+  need == Need::prefetch ? half_life_.on_use(last_use) : half_life_.on_miss(last_use);
+  add(page, need);
+}
+
+void LrfuSet::restore(PageNo page) {
+  if (pages_[page].state != State::absent) return;
+  advance_clock();
+  half_life_.on_hit(pages_[page].last_use);
+  add(page, Need::read);
+}
+
+void LrfuSet::add(PageNo page, Need need) {
+  if (need != Need::prefetch || pages_[page].key() >= now_ - ticks(kRefaultTurnovers)) {
+    count_use(pages_[page]);
+  } else {
+    pages_[page] = {.last_use = now_, .lead = -ticks(kPrefetchAgeTurnovers)};
+  }
+  pages_[page].state = State::arrived;
   ++resident_;
   ++blocks_[page / block_pages_].resident;
   ++resident_by_key_[pages_[page].rank()];
@@ -50,35 +68,34 @@ void LrfuSet::insert(PageNo page, Need need) {
   scan_credit_ = std::min(scan_credit_ + earned, static_cast<float>(max_credit));
 }
 
-uint32_t LrfuSet::key_on_arrival(uint32_t key, Need need) const {
-  if (need != Need::prefetch || key >= now_ - ticks(kRefaultTurnovers)) return with_use(key);
-  return now_ - ticks(kPrefetchAgeTurnovers);
-}
-
 void LrfuSet::advance_clock() {
   if (++arrivals_in_tick_ < resident_ / kTicksPerTurnover) return;
   arrivals_in_tick_ = 0;
-  if (++now_ < (1U << kKeyBits) - kFirstTick) return;
-  // The keys have run out. That takes 16 million turnovers, so only a small guest ever gets here.
+  if (++now_ < 1U << kTimeBits) return half_life_.next_tick(resident_);
+  // The clock has run out. That takes 16,000 turnovers, or three months for a busy guest of 16 GiB.
   now_ = kFirstTick;
+  half_life_ = HalfLife(half_life_bounds_, now_);
   for (PageNo page = 0; page < page_count_; ++page) {
-    pages_[page] = {0, pages_[page].state == State::absent ? State::absent : State::scanned};
+    pages_[page] = {.state = pages_[page].state == State::absent ? State::absent : State::scanned};
   }
   for (Block& block : blocks_) block.lowest_rank = 0;
   resident_by_key_.clear();
   if (resident_ > 0) resident_by_key_[0] = resident_;
 }
 
-uint32_t LrfuSet::with_use(uint32_t key) const {
-  const auto [earlier, later] = std::minmax(key, now_);
-  const float weight_of_earlier =
-      std::exp2(-static_cast<float>(later - earlier) / half_life_ticks_);
-  return later + std::lround(half_life_ticks_ * std::log2(1 + weight_of_earlier));
+void LrfuSet::count_use(Page& page) const {
+  constexpr long kMaxLead = (1 << (kLeadBits - 1)) - 1;
+  const auto ahead = static_cast<float>(int64_t{page.key()} - now_);
+  const float score = 1 + std::exp2(ahead / half_life_.ticks());
+  page.last_use = now_;
+  page.lead =
+      static_cast<int32_t>(std::min(std::lround(half_life_.ticks() * std::log2(score)), kMaxLead));
 }
 
 void LrfuSet::erase(PageNo page) {
   if (pages_[page].state != State::absent) remove(page);
-  pages_[page].key = 0;
+  half_life_.on_free(pages_[page].last_use);
+  pages_[page] = {};
 }
 
 void LrfuSet::uncount(uint32_t key) {
@@ -150,8 +167,11 @@ void LrfuSet::on_scanned(PageRange pages, const std::vector<bool>& touched) {
     if (page.state == State::absent) continue;
     if (page.state == State::scanned && !touched[i]) continue;
     uncount(page.rank());
-    if (page.state == State::scanned) page.key = with_use(page.key);
-    ++resident_by_key_[page.key];
+    if (page.state == State::scanned) {
+      half_life_.on_hit(page.last_use);
+      count_use(page);
+    }
+    ++resident_by_key_[page.key()];
     page.state = State::scanned;
   }
   update_lowest_rank(pages.first / block_pages_);

@@ -1,8 +1,9 @@
 // Chooses victims by LRFU (Lee and others, 2001), which weighs how recently and how often a page
 // was used. Each use counts for less as it ages, and a page's score is the sum over its uses.
 //
-// Time is counted in pages that come in. All scores decay alike, so a page stores only its key: the
-// time at which one use would have given it its score. An absent page keeps its key.
+// Time is counted in pages that come in. All scores decay alike, so a page needs only a key: the
+// time at which one use would have given it its score. An absent page keeps its key. The time of
+// its last use is kept too, for adapting the half-life.
 //
 // Misses give the exact time of a use. Other uses are found by a scan, which goes round the guest's
 // memory in address order. A second hand, also in address order, takes the pages whose keys are
@@ -12,43 +13,47 @@
 #include <map>
 
 #include "base/zeroed_array.h"
+#include "host/placement/half_life.h"
 #include "host/placement/policy.h"
 
 namespace tierswap {
 
 class LrfuSet final : public ResidentSet {
  public:
-  // A use loses half of its weight in `half_life` turnovers. In one turnover, as many pages come in
-  // as are resident.
-  LrfuSet(uint32_t pages, float half_life);
+  // A use loses half of its weight in each half-life.
+  LrfuSet(uint32_t pages, HalfLife::Bounds half_life);
 
   void insert(PageNo page, Need need) override;
   void erase(PageNo page) override;
   std::optional<PageNo> evict() override;
+  void restore(PageNo page) override;
 
   bool wants_scan() const override { return scan_credit_ > 0 && resident_ > 0; }
   PageRange next_scan() override;
   void on_scanned(PageRange pages, const std::vector<bool>& touched) override;
 
  private:
-  static constexpr int kKeyBits = 30;
+  static constexpr int kTimeBits = 20;
+  static constexpr int kLeadBits = 10;
 
   // A page that has `arrived` since its last scan is mapped whether or not it was used again.
   enum class State : uint8_t { absent, arrived, scanned };
   struct Page {
-    uint32_t key : kKeyBits;  // In ticks.
+    uint32_t last_use : kTimeBits;  // In ticks. Zero stands for no use at all.
+    int32_t lead : kLeadBits;       // Of its key over its last use.
     State state : 2;
 
-    uint32_t rank() const { return state == State::scanned ? key : UINT32_MAX; }
+    uint32_t key() const { return last_use + lead; }
+    uint32_t rank() const { return state == State::scanned ? key() : UINT32_MAX; }
   };
   struct Block {
     uint32_t resident = 0;
     uint32_t lowest_rank = UINT32_MAX;  // No resident page's is lower.
   };
 
-  uint32_t key_on_arrival(uint32_t key, Need need) const;
+  void add(PageNo page, Need need);
   void advance_clock();
-  uint32_t with_use(uint32_t key) const;
+  void count_use(Page& page) const;
   void uncount(uint32_t key);
   void remove(PageNo page);
   uint32_t highest_key_to_evict() const;
@@ -57,13 +62,14 @@ class LrfuSet final : public ResidentSet {
 
   const uint32_t page_count_;
   const uint32_t block_pages_;
-  const float half_life_ticks_;
+  const HalfLife::Bounds half_life_bounds_;
   ZeroedArray<Page> pages_;
   std::vector<Block> blocks_;
   std::map<uint32_t, uint32_t> resident_by_key_;
   uint32_t resident_ = 0;
 
   uint32_t now_;
+  HalfLife half_life_;
   uint32_t arrivals_in_tick_ = 0;
   float scan_credit_ = 0;  // In resident pages.
   uint32_t scan_block_ = 0;

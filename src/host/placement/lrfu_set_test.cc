@@ -8,7 +8,7 @@
 namespace tierswap {
 namespace {
 
-constexpr float kLru = 0.5;
+constexpr HalfLife::Bounds kLru{0.5, 0.5};
 
 void scan(LrfuSet& set, const auto& is_touched) {
   const PageRange pages = set.next_scan();
@@ -56,6 +56,18 @@ TEST(LrfuSet, EvictsThePageThatWasUsedLongestAgoAndANewcomerLast) {
   set.erase(2);
   for (const PageNo page : {1, 3, 0, 5}) EXPECT_EQ(set.evict(), page);
   EXPECT_EQ(set.evict(), std::nullopt);
+}
+
+TEST(LrfuSet, KeepsItsPagesWhenItsClockRunsOut) {
+  LrfuSet set(8, {0.5, 2});
+  for (PageNo step = 0; step < 1'100'000; ++step) {
+    set.insert(step % 8, Need::read);
+    if (step >= 3) set.insert(set.evict().value_or(8), Need::prefetch);
+    if (set.wants_scan()) scan(set, [](PageNo page) { return page == 0; });
+  }
+  std::set<PageNo> left;
+  while (const std::optional<PageNo> victim = set.evict()) EXPECT_TRUE(left.insert(*victim).second);
+  EXPECT_EQ(left.size(), 8);
 }
 
 }  // namespace

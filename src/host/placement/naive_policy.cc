@@ -29,7 +29,7 @@ class RecencyRanking final : public Ranking {
 
 // A page is scanned twice in a turnover. When each scan outweighs all earlier ones together, pages
 // are ordered by their last use, as by LRU.
-constexpr float kHalfLifeTurnovers = 0.5;
+constexpr HalfLife::Bounds kHalfLifeTurnovers{0.5, 0.5};
 
 class NoPrefetcher final : public Prefetcher {
  public:

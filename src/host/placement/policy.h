@@ -56,6 +56,8 @@ class ResidentSet {
   virtual void erase(PageNo page) = 0;
   // Removes and returns the page that is least likely to be missed.
   virtual std::optional<PageNo> evict() = 0;
+  // Takes back such a page, as if it had just been used, because it has not left after all.
+  virtual void restore(PageNo page) = 0;
 
   // A scan tells which pages of a range were touched since its last scan, or since they came in.
   virtual bool wants_scan() const = 0;

@@ -66,9 +66,9 @@ void CheckedSpace::consider_promoting(PageNo page, const PackedPage& contents) {
   vm_.memory.direct.consider_promoting(model_.in_vm(page), contents);
 }
 
-void CheckedSpace::read_here(std::span<PageCopy> copies) {
+void CheckedSpace::read_here(std::span<PageCopy> copies, Callback meanwhile) {
   for (PageCopy& copy : copies) copy.page = model_.in_vm(copy.page);
-  vm_.memory.direct.read_here(copies);
+  vm_.memory.direct.read_here(copies, std::move(meanwhile));
   for (PageCopy& copy : copies) {
     copy.page /= model_.stride;
     if (copy.version != Version::none && copy.contents) judge_read(copy.page, *copy.contents);

@@ -40,7 +40,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   PageCopy locate(PageNo page) override;
   AwaitRecord ask_pool(const PageCopy& copy) override;
   void consider_promoting(PageNo page, const PackedPage& contents) override;
-  void read_here(std::span<PageCopy> copies) override;
+  void read_here(std::span<PageCopy> copies, Callback meanwhile) override;
   void note_swap_in(PageNo page, Need need, Tier from, Duration took) override;
   void note_detached() override;
   Task<> await_detached() override { return vm_.memory.cache.await_detached(); }

@@ -41,7 +41,8 @@ Future<Result<Bytes>> Disk::read(uint64_t offset, uint64_t length) {
   return done.future();
 }
 
-void Disk::read_here(std::span<NvmRead> reads) {
+void Disk::read_here(std::span<NvmRead> reads, Callback meanwhile) {
+  meanwhile();
   for (NvmRead& read : reads) {
     ensure(read.offset + read.length <= size_, "a read stays within the disk");
     if (random_.chance(0.1)) continue;

@@ -22,7 +22,7 @@ class Disk final : public Nvm {
 
   uint64_t size() const override { return size_; }
   Future<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
-  void read_here(std::span<NvmRead> reads) override;
+  void read_here(std::span<NvmRead> reads, Callback meanwhile) override;
   Future<Result<>> persist(std::vector<NvmWrite> writes) override;
 
   // What is being written and synced at this instant.

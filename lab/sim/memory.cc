@@ -152,7 +152,7 @@ void Memory::deliver() {
       unread_.begin() + static_cast<int64_t>(world_.random().between(1, unread_.size()));
   const std::vector<Fault> faults(unread_.begin(), end);
   unread_.erase(unread_.begin(), end);
-  observer_->on_faults(faults);
+  observer_->on_faults(faults, [] {});
 }
 
 }  // namespace tierswap::sim

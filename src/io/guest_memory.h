@@ -14,6 +14,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "base/units.h"
+#include "io/loop.h"
 
 namespace tierswap {
 
@@ -32,8 +33,9 @@ class GuestMemory {
     virtual ~Observer() = default;
 
     // Called on the guest's own fault thread, never on two threads at once. Each wait is reported
-    // once, so not again to a later observer until the page is woken.
-    virtual void on_faults(std::span<const Fault> faults) = 0;
+    // once, so not again to a later observer until the page is woken. The observer runs `prepare`
+    // before it installs a page. That takes microseconds, so it is best run during the page's read.
+    virtual void on_faults(std::span<const Fault> faults, Callback prepare) = 0;
   };
 
   virtual ~GuestMemory() = default;

@@ -8,6 +8,7 @@
 #include "base/future.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "io/loop.h"
 
 namespace tierswap {
 
@@ -34,7 +35,8 @@ class Nvm {
 
   // Reads on the caller's thread, which may be any. The reads are issued together, and the call
   // takes about as long as one of them. It leaves out those that fail or would make it take longer.
-  virtual void read_here(std::span<NvmRead> reads) = 0;
+  // It runs `meanwhile` before it returns, and if it can, while the device works.
+  virtual void read_here(std::span<NvmRead> reads, Callback meanwhile) = 0;
 
   // Writes and syncs. Until it succeeds, a power loss keeps any subset of the sectors. After a
   // failure or a crash, they may read as written and still not be durable.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cmath>
 #include <ranges>
 
 #include "host/pager/tuning.h"
@@ -25,10 +26,10 @@ bool includes(const cpu_set_t& all, const cpu_set_t& some) {
 }
 
 // By its number in proc(5). The second field is a name that may hold anything but ends in ')'.
-int stat_field(std::string_view stat, int number) {
+int64_t stat_field(std::string_view stat, int number) {
   auto fields =
       stat.substr(stat.rfind(')') + 1) | std::views::split(' ') | std::views::drop(number - 2);
-  int value = -1;
+  int64_t value = -1;
   if (fields.begin() == fields.end()) return value;
   const std::string_view field(*fields.begin());
   std::from_chars(field.data(), field.data() + field.size(), value);
@@ -38,7 +39,7 @@ int stat_field(std::string_view stat, int number) {
 }  // namespace
 
 void CoreHandoff::start() {
-  set_real_time(true);
+  update_priority();
   move_to(kNoCore);
   to_release_ = pinned_;
   if (to_release_.thread > 0 && open_stat(to_release_.thread)) release();
@@ -46,52 +47,65 @@ void CoreHandoff::start() {
 }
 
 void CoreHandoff::begin(pid_t thread) {
-  began_ = std::chrono::steady_clock::now();
-  if (!is_permitted_ || !is_real_time_) {
-    next_core_ = kNoCore;
-    return;
-  }
-  repeats_ = std::exchange(last_thread_, thread) == thread ? repeats_ + 1 : 0;
-  // The affinity is read each time, so that an operator's change to it is not undone.
-  cpu_set_t& affinity = to_release_.affinity;
-  int core = core_of(thread);
-  if (core != kNoCore && ::sched_getaffinity(thread, sizeof affinity, &affinity) != 0) {
-    core = kNoCore;
-  }
-  const bool is_bound_already = CPU_COUNT(&affinity) == 1;
-  if (!is_bound_already && !includes(affinity, allowed_)) core = kNoCore;
-  next_core_ = repeats_ >= tuning::kFaultsBeforeFollowing ? core : own_core_;
-  if (core != own_core_ || core == kNoCore || is_bound_already || !CPU_ISSET(core, &affinity)) {
-    return;
-  }
-  to_release_.thread = thread;
-  to_release_.core = core;
-  pinned_ = to_release_;
-  const cpu_set_t here = only(core);
-  if (::sched_setaffinity(thread, sizeof here, &here) != 0 && errno == EPERM) {
-    is_permitted_ = false;
-    next_core_ = kNoCore;
+  core_to_follow_ = kNoCore;
+  if (!may_bind_ || !may_be_real_time_) return;
+  const FaultingThread& faulting = look_up(thread);
+  const int core = faulting.core;
+  const bool is_other_thread = std::exchange(last_thread_, thread) != thread;
+  const bool is_other_core = std::exchange(last_core_, core) != core;
+  turn_taking_ =
+      std::lerp(turn_taking_, is_other_thread && is_other_core ? 1 : 0, tuning::kTurnTakingWeight);
+  if (core == kNoCore || (faulting.is_guests && !bind(thread, core))) return;
+  if (turn_taking_ < tuning::kMaxTurnTakingToFollow && CPU_ISSET(core, &allowed_)) {
+    core_to_follow_ = core;
   }
 }
 
 // Moving takes longer than waking the guest from here, so it is done afterwards.
 void CoreHandoff::end() {
   release();
-  if (next_core_ != own_core_) move_to(next_core_);
   const Time now = std::chrono::steady_clock::now();
-  if (now < period_began_ + tuning::kRealTimePeriod) return;
-  // A wait for the pool takes no core from anyone, so only CPU time counts.
-  const Duration busy = thread_cpu_time() - cpu_time_;
-  cpu_time_ += busy;
-  set_real_time(busy < (now - period_began_) * tuning::kMaxRealTimeShare);
-  period_began_ = now;
+  const bool period_ends = now >= period_began_ + tuning::kRealTimePeriod;
+  if (period_ends) {
+    // A wait for the pool takes no core from anyone, so only CPU time counts.
+    const Duration busy = thread_cpu_time() - cpu_time_;
+    cpu_time_ += busy;
+    is_too_busy_ = busy >= (now - std::exchange(period_began_, now)) * tuning::kMaxRealTimeShare;
+    update_priority();
+  }
+  const int core = is_real_time_ ? core_to_follow_ : kNoCore;
+  if (core != own_core_ || period_ends) move_to(core);
+}
+
+void CoreHandoff::set_polling(bool is_polling) {
+  is_polling_ = is_polling;
+  update_priority();
 }
 
 // Without the privilege this fails, and the thread keeps the daemon's priority.
-void CoreHandoff::set_real_time(bool on) {
+void CoreHandoff::update_priority() {
+  const bool on = may_be_real_time_ && !is_polling_ && !is_too_busy_;
   if (is_real_time_ == on) return;
   const sched_param lowest{.sched_priority = on ? 1 : 0};
-  if (::sched_setscheduler(0, on ? SCHED_FIFO : SCHED_OTHER, &lowest) == 0) is_real_time_ = on;
+  may_be_real_time_ = ::sched_setscheduler(0, on ? SCHED_FIFO : SCHED_OTHER, &lowest) == 0;
+  if (may_be_real_time_) is_real_time_ = on;
+}
+
+// Returns whether a real-time fault thread can make the guest's thread resume on `core`. The
+// affinity is read each time, so that an operator's change to it is not undone.
+bool CoreHandoff::bind(pid_t thread, int core) {
+  cpu_set_t& affinity = to_release_.affinity;
+  if (::sched_getaffinity(thread, sizeof affinity, &affinity) != 0) return false;
+  if (!CPU_ISSET(core, &affinity)) return false;
+  if (CPU_COUNT(&affinity) == 1) return true;
+  if (!includes(affinity, allowed_)) return false;
+  if (!is_real_time_) return true;
+  to_release_.thread = thread;
+  to_release_.core = core;
+  pinned_ = to_release_;
+  const cpu_set_t there = only(core);
+  if (::sched_setaffinity(thread, sizeof there, &there) != 0 && errno == EPERM) may_bind_ = false;
+  return may_bind_;
 }
 
 // An affinity that someone else has set in the meantime stays.
@@ -111,24 +125,37 @@ Fd CoreHandoff::open_stat(pid_t thread) const {
   return Fd(::openat(process_.get(), path.c_str(), O_RDONLY | O_CLOEXEC));
 }
 
-// A real-time thread counts as having no core, since it could keep this thread from running there.
-int CoreHandoff::core_of(pid_t thread) {
+// KVM leaves most faults to a worker of the kernel, which runs on the virtual processor's core. A
+// real-time thread counts as having no core, since it could keep this thread from running there.
+const CoreHandoff::FaultingThread& CoreHandoff::look_up(pid_t thread) {
+  constexpr int kFlagsField = 9;
+  constexpr int kKernelThreadFlag = 0x00200000;
   constexpr int kProcessorField = 39;
   constexpr int kRealTimePriorityField = 40;
   if (threads_.size() >= tuning::kMaxFollowedThreads && !threads_.contains(thread)) {
     threads_.erase(std::ranges::min_element(
         threads_, {}, [](const auto& known) { return known.second.seen_at; }));
   }
-  GuestThread& known = threads_[thread];
-  if (began_ < known.seen_at + tuning::kCoreCheckInterval) return known.core;
-  if (!known.stat) known.stat = open_stat(thread);
+  FaultingThread& known = threads_[thread];
+  const Time now = std::chrono::steady_clock::now();
+  if (now < known.seen_at + tuning::kCoreCheckInterval) return known;
+  if (!known.stat) {
+    known.stat = open_stat(thread);
+    known.is_guests = bool(known.stat);
+  }
+  if (!known.stat) {
+    known.stat = Fd(::open(fmt::format("/proc/{}/stat", thread).c_str(), O_RDONLY | O_CLOEXEC));
+  }
   std::array<char, 1024> buffer;
   const ssize_t length = ::pread(known.stat.get(), buffer.data(), buffer.size(), 0);
   const std::string_view stat(buffer.data(), std::max<ssize_t>(length, 0));
-  known.seen_at = began_;
-  known.core =
-      stat_field(stat, kRealTimePriorityField) == 0 ? stat_field(stat, kProcessorField) : kNoCore;
-  return known.core;
+  const bool is_relevant =
+      known.is_guests || (stat_field(stat, kFlagsField) & kKernelThreadFlag) != 0;
+  known.seen_at = now;
+  known.core = is_relevant && stat_field(stat, kRealTimePriorityField) == 0
+                   ? static_cast<int>(stat_field(stat, kProcessorField))
+                   : kNoCore;
+  return known;
 }
 
 // The daemon's main thread has the affinity that the operator gave the daemon.

@@ -1,21 +1,21 @@
-// Serves a fault on the core that took it. Waking a sleeping core costs more than all the work of a
-// fault, and left to itself the scheduler does that twice: once for the fault thread, and once for
-// the guest's thread. So the fault thread binds itself to the core of the guest thread that faults
-// most, and binds that thread there too, but only for the microseconds in which it is asleep and
-// being woken. Afterwards the scheduler may move the guest's thread as before, and this one
-// follows.
+// Chooses the cores on which a fault is served and on which the guest resumes. Waking a sleeping
+// core costs more than all the work of a fault, and left to itself the scheduler does that twice:
+// once for the fault thread, and once for the guest's thread, which it may even queue behind
+// another. So the fault thread follows the guest: it binds itself to the core that the faults come
+// from. It also binds the guest's thread to the core on which that faulted, but only for the
+// microseconds in which it is asleep and being woken.
 //
 // The fault thread runs at the lowest real-time priority. It then starts at once on a busy core,
-// and has released the guest's thread before that runs. It gives up the priority while it is busy
-// for most of the time, so that a guest cannot use it to take a core from others. Without the
-// priority it binds nothing, since a thread that the guest started while bound would stay so.
+// and releases the guest's thread before that runs there, or within microseconds if it runs on
+// another core. Without the priority it binds nothing, since a thread that the guest started while
+// bound would stay so. It gives up the priority while it is busy for most of the time, so that a
+// guest cannot use it to take a core from others.
 //
 // Neither thread ever leaves the cores that its operator allows it. Linux cannot compare and swap
 // an affinity, so binding a thread could undo a change that an operator makes in the same
 // microsecond. Therefore a thread that has been kept from any of the daemon's cores is never bound.
-// For such a thread, unless it has just one core, or where the daemon may not set the guest's
-// affinity, faults are served wherever the scheduler chooses. One fault thread owns it, and makes
-// every call.
+// Such a thread, unless it has just one core, is not followed either. One fault thread owns this,
+// and makes every call.
 #pragma once
 
 #include <sched.h>
@@ -45,35 +45,45 @@ class CoreHandoff {
   void begin(pid_t thread);
   void end();
 
+  // False if faults come from several cores in turn, or from one that the daemon cannot use.
+  bool can_follow() const { return core_to_follow_ != kNoCore; }
+  // The thread has no priority while it polls.
+  void set_polling(bool is_polling);
+
  private:
   static constexpr int kNoCore = -1;
 
-  struct GuestThread {
-    Fd stat;  // Its file in /proc, which exists only if it is the guest's.
+  struct FaultingThread {
+    Fd stat;  // Its file in /proc.
+    bool is_guests = false;
     int core = kNoCore;
     Time seen_at{};
   };
 
   Fd open_stat(pid_t thread) const;
-  void set_real_time(bool on);
+  const FaultingThread& look_up(pid_t thread);
+  bool bind(pid_t thread, int core);
   void release();
-  int core_of(pid_t thread);
+  void update_priority();
   void move_to(int core);
 
   const Fd& process_;
   Pinned& pinned_;
-  std::map<pid_t, GuestThread> threads_;
+  std::map<pid_t, FaultingThread> threads_;
   cpu_set_t allowed_{};  // The daemon's cores.
   int own_core_ = kNoCore;
-  int next_core_ = kNoCore;
+  int core_to_follow_ = kNoCore;
   pid_t last_thread_ = 0;
-  uint32_t repeats_ = 0;  // Of faults by the last thread.
+  int last_core_ = kNoCore;
+  double turn_taking_ = 0;  // The share of faults whose thread and core differ from the last one's.
   // What `pinned_` should hold. The guest can overwrite that, so it is read only at the start.
   Pinned to_release_{};
-  bool is_permitted_ = true;
+  bool may_bind_ = true;
 
+  bool may_be_real_time_ = true;
   bool is_real_time_ = false;
-  Time began_;
+  bool is_polling_ = false;
+  bool is_too_busy_ = false;
   Time period_began_;
   Duration cpu_time_{};  // This thread's, when the period began.
 };

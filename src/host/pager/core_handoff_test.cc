@@ -51,6 +51,28 @@ TEST_F(CoreHandoffTest, AGuestThreadKeepsItsAffinity) {
   EXPECT_EQ(run_guest(all_, [](pid_t) {}, [](int laps) { return laps == 4; }), all_);
 }
 
+// The fault thread follows none of them, and polls if it can.
+TEST_F(CoreHandoffTest, ThreadsThatTakeTurnsKeepTheirAffinity) {
+  constexpr uint32_t kThreads = 4;
+  attach();
+  const auto run = [&](PageRange own) {
+    for (int lap = 0; lap < 4; ++lap) {
+      fill(own, lap);
+      expect_filled(own, lap);
+    }
+    // The fault thread may not yet have released this one, if that resumed on another core.
+    const Time deadline = std::chrono::steady_clock::now() + 10s;
+    while (cores_of(0) != all_ && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::yield();
+    }
+    EXPECT_EQ(cores_of(0), all_);
+  };
+  std::vector<std::jthread> threads;
+  for (uint32_t i = 0; i < kThreads; ++i) {
+    threads.emplace_back(run, PageRange{i * kPages / kThreads, kPages / kThreads});
+  }
+}
+
 TEST_F(CoreHandoffTest, APinningThatIsMadeDuringAFaultStays) {
   if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";
   const sched_param lowest{.sched_priority = 1};

@@ -20,7 +20,7 @@ DirectLoader::DirectLoader(Loop& loop, WorkerScope& workers, GuestMemory& memory
         return frames.state(page) == PageState::absent;
       })) {}
 
-void DirectLoader::on_faults(std::span<const Fault> faults) {
+void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
   Batch batch{.began = loop_.now()};
   std::vector<PageNo> wanted;
   uint32_t used = 0;
@@ -46,12 +46,12 @@ void DirectLoader::on_faults(std::span<const Fault> faults) {
   // The pool's answers are on their way while the other pages are loaded.
   std::vector<PoolRead> pool_reads = ask_pool(batch);
   prefetch(wanted, batch);
-  load(std::move(batch), [] {});
+  load(std::move(batch), std::move(prepare), [] {});
   for (auto& [one, await] : pool_reads) {
     await(workers_.guarded([this, one = std::move(one)](Bytes record) mutable {
       if (record.empty()) rare_path<"pager: a direct read from the pool is not answered">();
       one.copies[0].record = std::move(record);
-      load(std::move(one), [] {});
+      load(std::move(one), [] {}, [] {});
     }));
   }
 }
@@ -153,7 +153,9 @@ void DirectLoader::prefetch_next_batch() {
   for (const PageNo page : pages) {
     if (may_prefetch(page)) try_add(batch, page, Need::prefetch);
   }
-  load(std::move(batch), [this] { workers_.post_to_worker([this] { prefetch_next_batch(); }); });
+  load(
+      std::move(batch), [] {},
+      [this] { workers_.post_to_worker([this] { prefetch_next_batch(); }); });
 }
 
 uint32_t DirectLoader::queued_prefetches() const {
@@ -166,11 +168,15 @@ PrefetchCounts DirectLoader::take_prefetch_counts() {
   return std::exchange(counts_, {});
 }
 
-void DirectLoader::load(Batch batch, Callback then) {
-  if (batch.copies.empty()) return then();
-  workers_.preemption_point([this, batch = std::move(batch), then = std::move(then)]() mutable {
+void DirectLoader::load(Batch batch, Callback meanwhile, Callback then) {
+  if (batch.copies.empty()) {
+    meanwhile();
+    return then();
+  }
+  workers_.preemption_point([this, batch = std::move(batch), meanwhile = std::move(meanwhile),
+                             then = std::move(then)]() mutable {
     // The limit may have been lowered since the frames were taken.
-    if (frames_.vacant() >= 0) reader_.read_here(batch.copies);
+    if (frames_.vacant() >= 0) reader_.read_here(batch.copies, std::move(meanwhile));
     std::vector<Inbox::Report> reports;
     install(batch, reports);
     workers_.preemption_point(

@@ -21,7 +21,7 @@ class DirectLoader final : public GuestMemory::Observer {
                const Fingerprinter& fingerprinter, Frames& frames, Inbox& inbox,
                PrefetchPrice& prefetch_price);
 
-  void on_faults(std::span<const Fault> faults) override;
+  void on_faults(std::span<const Fault> faults, Callback prepare) override;
 
   // For the loop. It is woken at once when fewer frames than this are vacant, so that it can evict.
   void set_low_watermark(int64_t frames);
@@ -52,7 +52,7 @@ class DirectLoader final : public GuestMemory::Observer {
   bool try_add(Batch& batch, PageNo page, Need need);
   void prefetch(std::span<const PageNo> pages, Batch& beside);
   void prefetch_next_batch();
-  void load(Batch batch, Callback then);
+  void load(Batch batch, Callback meanwhile, Callback then);
   void install(const Batch& batch, std::vector<Inbox::Report>& reports);
   void post(std::span<const Inbox::Report> reports);
 

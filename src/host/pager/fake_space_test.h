@@ -61,7 +61,8 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   }
   AwaitRecord ask_pool(const PageCopy&) override { return nullptr; }
   void consider_promoting(PageNo, const PackedPage&) override {}
-  void read_here(std::span<PageCopy> copies) override {
+  void read_here(std::span<PageCopy> copies, Callback meanwhile) override {
+    meanwhile();
     if (on_direct_read) on_direct_read(copies);
   }
   void note_swap_in(PageNo, Need, Tier, Duration) override { ++direct_reads; }

@@ -1,10 +1,10 @@
 #include "host/pager/fault_thread.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/eventfd.h>
 
 #include "host/pager/tuning.h"
+#include "io/linux/spare_cores.h"
 
 namespace tierswap {
 
@@ -26,8 +26,8 @@ Result<> FaultThread::run() {
   handoff_.start();
   std::array<uffd_msg, tuning::kMaxFaultsAtOnce> buffer;
   for (;;) {
-    std::array<pollfd, 2> waits{{{closing_.get(), POLLIN, 0}, {faults_.fd(), POLLIN, 0}}};
-    TEMP_FAILURE_RETRY(::poll(waits.data(), waits.size(), -1));
+    Waits waits{{{closing_.get(), POLLIN, 0}, {faults_.fd(), POLLIN, 0}}};
+    await(waits);
     if (waits[0].revents != 0) return {};
     // A userfaultfd in blocking mode always polls with an error, which would make this loop spin.
     if ((waits[1].revents & POLLERR) != 0) {
@@ -37,6 +37,21 @@ Result<> FaultThread::run() {
     if (!events) return fail(events);
     if (Result<> served = serve(*events); !served) return served;
   }
+}
+
+// A thread that is not on the faulting core has to be woken across cores, which polling avoids.
+void FaultThread::await(Waits& waits) {
+  const Time began = std::chrono::steady_clock::now();
+  const bool polls =
+      !handoff_.can_follow() && last_wait_ < tuning::kFaultPollTime && has_spare_cores();
+  handoff_.set_polling(polls);
+  while (polls && std::chrono::steady_clock::now() < began + tuning::kFaultPollTime) {
+    if (::poll(waits.data(), waits.size(), 0) > 0) return;
+    std::this_thread::yield();
+  }
+  handoff_.set_polling(false);
+  TEMP_FAILURE_RETRY(::poll(waits.data(), waits.size(), -1));
+  last_wait_ = std::chrono::steady_clock::now() - began;
 }
 
 Result<> FaultThread::serve(std::span<const uffd_msg> events) {
@@ -52,8 +67,8 @@ Result<> FaultThread::serve(std::span<const uffd_msg> events) {
     faults[i] = {*page, writes ? Fault::Kind::write_hole : Fault::Kind::read_hole};
     if ((flags & UFFD_PAGEFAULT_FLAG_WP) != 0) faults[i].kind = Fault::Kind::write_protected;
   }
-  handoff_.begin(static_cast<pid_t>(events[0].arg.pagefault.feat.ptid));
-  observer_.on_faults(std::span(faults).first(events.size()));
+  const auto thread = static_cast<pid_t>(events[0].arg.pagefault.feat.ptid);
+  observer_.on_faults(std::span(faults).first(events.size()), [&] { handoff_.begin(thread); });
   handoff_.end();
   return {};
 }

@@ -2,6 +2,8 @@
 // guest has its own, so no fault waits behind another guest's. LinuxGuestMemory owns it.
 #pragma once
 
+#include <poll.h>
+
 #include <functional>
 #include <thread>
 
@@ -21,12 +23,16 @@ class FaultThread {
   ~FaultThread();  // Waits for the thread to end.
 
  private:
+  using Waits = std::array<pollfd, 2>;
+
   Result<> run();
+  void await(Waits& waits);
   Result<> serve(std::span<const uffd_msg> events);
 
   const Userfaultfd& faults_;
   CoreHandoff handoff_;
   GuestMemory::Observer& observer_;
+  Duration last_wait_ = Duration::max();
   Fd closing_;  // An eventfd that tells the thread to end.
   std::jthread thread_;
 };

@@ -38,12 +38,16 @@ constexpr uint32_t kAdoptedPagesPerTurn = 4096;
 
 // The faults that are taken from the kernel, and served, together.
 constexpr size_t kMaxFaultsAtOnce = 8;
-// The thread moves to a guest thread's core once that has faulted this many times more in a row.
-// Moving costs as much as a fault, so it does not follow threads that take turns.
-constexpr uint32_t kFaultsBeforeFollowing = 2;
-// Asking which core a thread is on adds 3 to 6 us to a fault. A thread that the scheduler has moved
-// is woken on its old core for at most this long.
-constexpr Duration kCoreCheckInterval = 30ms;
+// Moving costs as much as a fault, so the thread does not follow guest threads that take turns. The
+// first is the share of faults that may come from another of them, and the second each one's
+// weight.
+constexpr double kMaxTurnTakingToFollow = 0.2;
+constexpr double kTurnTakingWeight = 0.1;
+// Asking which core a thread is on takes 3 to 8 us. A thread that has slept is often on another,
+// and waking it on its old one, which may be busy, can cost milliseconds.
+constexpr Duration kCoreCheckInterval = 500us;
+// A thread that cannot follow polls this long for the next fault, if the last one came as soon.
+constexpr Duration kFaultPollTime = 300us;
 // The thread is real-time for one period if it was busy for less than this share of the last.
 constexpr Duration kRealTimePeriod = 20ms;
 constexpr double kMaxRealTimeShare = 0.5;

@@ -30,7 +30,9 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   AwaitRecord ask_pool(const PageCopy& copy) override {
     return reader_.ask_pool(state_, copy.page);
   }
-  void read_here(std::span<PageCopy> copies) override { reader_.read_here(state_, copies); }
+  void read_here(std::span<PageCopy> copies, Callback meanwhile) override {
+    reader_.read_here(state_, copies, std::move(meanwhile));
+  }
   void note_swap_in(PageNo page, Need need, Tier from, Duration took) override;
   void consider_promoting(PageNo page, const PackedPage& contents) override;
 

@@ -79,7 +79,9 @@ class LocalLog {
   uint64_t offset_of(PageLocation location) const {
     return journal_.offset_of(location.extent()) + location.offset();
   }
-  void read_here(std::span<NvmRead> reads) const { nvm_.read_here(reads); }
+  void read_here(std::span<NvmRead> reads, Callback meanwhile) const {
+    nvm_.read_here(reads, std::move(meanwhile));
+  }
 
   const std::vector<Extent>& closed() const { return closed_; }
   const Extent* find_closed(ExtentId id) const;

@@ -91,12 +91,13 @@ AwaitRecord PageReader::ask_pool(const VmState& vm, PageNo page) const {
 
 // Nothing keeps the space from being reused after locate(). Whatever is there then fails to
 // authenticate as the version that was located, and the copy stays unread.
-void PageReader::read_here(const VmState& vm, std::span<PageCopy> copies) const {
+void PageReader::read_here(const VmState& vm, std::span<PageCopy> copies,
+                           Callback meanwhile) const {
   std::vector<NvmRead> reads;
   for (const PageCopy& copy : copies) {
     if (copy.length > 0) reads.push_back({copy.offset, copy.length});
   }
-  if (!reads.empty()) local_.read_here(reads);
+  reads.empty() ? meanwhile() : local_.read_here(reads, std::move(meanwhile));
   for (auto read = reads.begin(); PageCopy & copy : copies) {
     if (copy.length == 0 && copy.record.empty()) continue;
     copy.contents =

@@ -35,7 +35,7 @@ class PageReader {
   // These three implement DirectReader, for any thread.
   PageCopy locate(const VmState& vm, PageNo page) const;
   AwaitRecord ask_pool(const VmState& vm, PageNo page) const;
-  void read_here(const VmState& vm, std::span<PageCopy> copies) const;
+  void read_here(const VmState& vm, std::span<PageCopy> copies, Callback meanwhile) const;
 
   // Whether a fetch would go to the pool.
   bool needs_pool(const VmState& vm, PageNo page) const;

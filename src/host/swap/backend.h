@@ -35,8 +35,9 @@ class DirectReader {
   virtual PageCopy locate(PageNo page) = 0;
   // For a copy in the pool: sends a request for its record. Null if that cannot be done at once.
   virtual AwaitRecord ask_pool(const PageCopy& copy) = 0;
-  // Fills in the contents that it can read locally, or can take from a copy's record.
-  virtual void read_here(std::span<PageCopy> copies) = 0;
+  // Fills in the contents that it can read locally, or can take from a copy's record. It runs
+  // `meanwhile` as Nvm::read_here() does.
+  virtual void read_here(std::span<PageCopy> copies, Callback meanwhile) = 0;
 
   // Counts such a read afterwards, for the page's heat and for the metrics.
   virtual void note_swap_in(PageNo page, Need need, Tier from, Duration took) = 0;

@@ -4,31 +4,27 @@
 // host that is short of cores. It belongs to its loop.
 #pragma once
 
-#include <functional>
+#include <algorithm>
 
-#include "base/units.h"
+#include "io/linux/spare_cores.h"
+#include "io/linux/tuning.h"
 
 namespace tierswap {
 
 class BusyPollPolicy {
  public:
-  struct Cores {
-    double usable = 0;
-    std::function<Duration()> idled;  // How long one of them has been idle so far, on average.
-  };
+  explicit BusyPollPolicy(SpareCores::Cores cores = SpareCores::this_machine())
+      : spare_cores_(std::move(cores)) {}
 
-  static Cores this_machine();
-  explicit BusyPollPolicy(Cores cores = this_machine()) : cores_(std::move(cores)) {}
-
-  void on_request(Time now);
-  bool should_poll(Time now);
+  void on_request(Time now) {
+    until_ =
+        std::min(std::max(until_, now) + tuning::kBusyPollPerRequest, now + tuning::kMaxBusyPoll);
+  }
+  bool should_poll(Time now) { return now < until_ && spare_cores_.exist(now); }
 
  private:
-  Cores cores_;
+  SpareCores spare_cores_;
   Time until_;
-  Time sampled_at_;
-  Duration idled_{};
-  bool has_idle_cores_ = false;
 };
 
 }  // namespace tierswap

@@ -1,6 +1,7 @@
 #include "io/linux/cores.h"
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -9,7 +10,7 @@ namespace tierswap {
 uint32_t allowed_cores() {
   cpu_set_t allowed{};
   // The call fails on a machine with more cores than the set can hold.
-  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0)
+  if (::sched_getaffinity(::getpid(), sizeof allowed, &allowed) != 0)
     return std::thread::hardware_concurrency();
   return CPU_COUNT(&allowed);
 }

@@ -7,7 +7,7 @@
 
 namespace tierswap {
 
-// The number of cores in the calling thread's affinity mask.
+// The number of cores in the main thread's affinity mask. Other threads may bind themselves.
 uint32_t allowed_cores();
 
 // For how long the calling thread has run on them. It takes a system call.

@@ -9,6 +9,7 @@
 #include <climits>
 
 #include "base/limits.h"
+#include "io/linux/spare_cores.h"
 #include "io/linux/tuning.h"
 
 namespace tierswap {
@@ -32,12 +33,12 @@ int transfer(auto system_call, int file, uint64_t offset, std::span<iovec> parts
   return 0;
 }
 
-// Adjacent writes, which take one system call.
+// Adjacent bytes of a file, which take one system call.
 struct Run {
   uint64_t start = 0;
   uint64_t end = 0;
   std::vector<iovec> parts;
-  bool is_written = false;
+  bool is_done = false;
 };
 
 bool any_overlap(const std::vector<Run>& runs) {
@@ -48,37 +49,53 @@ bool any_overlap(const std::vector<Run>& runs) {
          ranges.end();
 }
 
-// A direct write returns only once the device has it, and a commit that fills gaps has one for each
-// page. This starts them together. A run that it leaves unwritten, for any reason, is the caller's.
-class WriteRing {
+// Starts many transfers together, for a thread that then waits for them all. A run that it leaves
+// undone, for any reason, is the caller's.
+class Ring {
  public:
-  WriteRing() : is_open_(::io_uring_queue_init(tuning::kConcurrentDirectWrites, &ring_, 0) == 0) {}
-  WriteRing(const WriteRing&) = delete;
-  ~WriteRing() { close(); }
+  static Ring& of_this_thread() {
+    thread_local Ring ring;
+    return ring;
+  }
 
-  void write(int file, std::span<Run> runs) {
+  Ring(const Ring&) = delete;
+  ~Ring() { close(); }
+
+  bool is_open() const { return is_open_; }
+
+  // Calls `on_started` each time that it is about to wait.
+  void transfer(auto prepare, int file, std::span<Run> runs, auto on_started) {
     while (is_open_ && !runs.empty()) {
-      const size_t count = std::min<size_t>(runs.size(), tuning::kConcurrentDirectWrites);
+      const size_t count = std::min<size_t>(runs.size(), tuning::kConcurrentTransfers);
       for (Run& run : runs.first(count)) {
         io_uring_sqe* entry = ::io_uring_get_sqe(&ring_);
-        ::io_uring_prep_writev(entry, file, run.parts.data(), run.parts.size(), run.start);
+        prepare(entry, file, run.parts.data(), run.parts.size(), run.start);
         ::io_uring_sqe_set_data(entry, &run);
       }
       const int submitted = ::io_uring_submit(&ring_);
+      on_started();
       for (int i = 0; i < submitted; ++i) await_one();
       if (std::cmp_not_equal(submitted, count)) close();  // The rest must never start.
       runs = runs.subspan(count);
     }
   }
 
+  void poll_for(Duration limit) const {
+    const Time until = std::chrono::steady_clock::now() + limit;
+    while (::io_uring_cq_ready(&ring_) == 0 && std::chrono::steady_clock::now() < until) {
+    }
+  }
+
  private:
+  Ring() : is_open_(::io_uring_queue_init(tuning::kConcurrentTransfers, &ring_, 0) == 0) {}
+
   void await_one() {
     io_uring_cqe* done = nullptr;
     for (int error = 0; (error = ::io_uring_wait_cqe(&ring_, &done)) != 0;) {
-      ensure(error == -EINTR, "a write that was submitted can be awaited");
+      ensure(error == -EINTR, "a transfer that was submitted can be awaited");
     }
     Run& run = *static_cast<Run*>(::io_uring_cqe_get_data(done));
-    run.is_written = std::cmp_equal(done->res, run.end - run.start);
+    run.is_done = std::cmp_equal(done->res, run.end - run.start);
     ::io_uring_cqe_seen(&ring_, done);
   }
   void close() {
@@ -109,6 +126,27 @@ int read_fully(int file, uint64_t offset, std::span<char> into) {
   return transfer(::preadv, file, offset, {&whole, 1});
 }
 
+bool read_together(int file, std::span<NvmRead*> reads, Callback meanwhile) {
+  std::vector<SectorBuffer> buffers;
+  std::vector<Run> runs;
+  for (const NvmRead* read : reads) {
+    const SectorBuffer& buffer = buffers.emplace_back(read->offset, read->length);
+    const std::span<char> all = buffer.all();
+    runs.push_back({buffer.offset(), buffer.offset() + all.size(), {{all.data(), all.size()}}});
+  }
+  Ring& ring = Ring::of_this_thread();
+  ring.transfer(::io_uring_prep_readv, file, runs, [&] {
+    std::exchange(meanwhile, [] {})();
+    // A core that goes to sleep takes a third as long to wake as a fast disk takes to read.
+    if (reads.size() == 1 && has_spare_cores()) ring.poll_for(tuning::kReadPollTime);
+  });
+  meanwhile();
+  for (size_t i = 0; i < reads.size(); ++i) {
+    if (runs[i].is_done) reads[i]->data.assign(buffers[i].range().data(), reads[i]->length);
+  }
+  return ring.is_open();
+}
+
 int write_and_sync(int file, std::span<NvmWrite> writes, bool direct) {
   std::vector<Run> runs;
   std::vector<SectorBuffer> copies;
@@ -123,12 +161,13 @@ int write_and_sync(int file, std::span<NvmWrite> writes, bool direct) {
     runs.back().parts.push_back({bytes.data(), bytes.size()});
     runs.back().end += bytes.size();
   }
+  // A direct write returns only once the device has it, and a commit that fills gaps has one for
+  // each page.
   if (direct && !any_overlap(runs)) {
-    thread_local WriteRing ring;
-    ring.write(file, runs);
+    Ring::of_this_thread().transfer(::io_uring_prep_writev, file, runs, [] {});
   }
   for (Run& run : runs) {
-    if (run.is_written) continue;
+    if (run.is_done) continue;
     if (const int error = transfer(::pwritev, file, run.start, run.parts)) return error;
     // The device works on a long run while the next is copied. Only the sync below is relied on.
     if (!direct && run.end - run.start >= tuning::kMinEarlyWritebackBytes) {

@@ -1,4 +1,4 @@
-// The blocking calls behind an NVM file. They may run on any thread, and return zero or an errno.
+// The blocking calls behind an NVM file. They may run on any thread. An int is zero or an errno.
 #pragma once
 
 #include <memory>
@@ -27,6 +27,9 @@ class SectorBuffer {
 
 // A short read is an error.
 int read_fully(int file, uint64_t offset, std::span<char> into);
+
+// Fills in the data of those that succeed. False if the kernel does not permit io_uring.
+bool read_together(int file, std::span<NvmRead*> reads, Callback meanwhile);
 
 // Writes that follow each other in the file share a system call.
 int write_and_sync(int file, std::span<NvmWrite> writes, bool direct);

@@ -151,7 +151,7 @@ void LinuxLoop::set_workers(size_t count) { state_->worker_count = count; }
 
 Future<> LinuxLoop::offload(Callback work) {
   if (!state_->workers) {
-    const auto cores = static_cast<size_t>(BusyPollPolicy::this_machine().usable);
+    const auto cores = static_cast<size_t>(SpareCores::this_machine().usable);
     const size_t by_cores = std::clamp(cores, tuning::kMinWorkers, tuning::kMaxWorkers);
     state_->workers.emplace(*this, state_->worker_count > 0 ? state_->worker_count : by_cores);
   }

@@ -54,17 +54,21 @@ class NvmFile final : public Nvm {
     return promise.future();
   }
 
-  void read_here(std::span<NvmRead> reads) override {
-    bool has_blocked = false;
+  void read_here(std::span<NvmRead> reads, Callback meanwhile) override {
+    std::vector<NvmRead*> uncached;
     for (NvmRead& read : reads) {
       if (!holds(read.offset, read.length)) continue;
-      if (std::optional<Bytes> cached = read_cached(read.offset, read.length)) {
-        read.data = std::move(*cached);
-      } else if (!std::exchange(has_blocked, true)) {
-        read.data = read_blocking(read.offset, read.length).value_or(Bytes());
-      }
+      read.data = read_cached(read.offset, read.length).value_or(Bytes());
+      if (read.data.empty()) uncached.push_back(&read);
+    }
+    const bool were_read =
+        uncached.empty() || (options_.io_uring &&
+                             read_together(file_.get(), uncached, std::exchange(meanwhile, [] {})));
+    if (!were_read) {
+      uncached[0]->data = read_blocking(uncached[0]->offset, uncached[0]->length).value_or(Bytes());
     }
     const Time done = loop_.now() + options_.read_latency;
+    meanwhile();
     std::this_thread::sleep_until(done - tuning::kMaxLatencySpin);
     while (loop_.now() < done) {
     }

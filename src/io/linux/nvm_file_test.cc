@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <random>
 
 #include "base/limits.h"
 #include "io/linux/scratch_folder.h"
@@ -53,6 +54,23 @@ TEST_P(NvmModeTest, KeepsManyRunsAndReadsAnyRange) {
     ASSERT_EQ(loop.run(std::move(reads[i])).value(), expected.substr(i * 777, i * 5));
   EXPECT_TRUE(read(*nvm, 1, options.size - 1) == expected.substr(1));
   EXPECT_FALSE(loop.run(nvm->read(options.size - 1, 2)));
+}
+
+TEST_P(NvmModeTest, ReadsOnTheCallersThreadAndLeavesOutWhatItCannot) {
+  Bytes written(kMiB, '\0');
+  std::ranges::generate(written, std::minstd_rand());
+  auto nvm = open().value();
+  ASSERT_TRUE(loop.run(nvm->persist({{0, written}})));
+  std::vector<NvmRead> reads{{options.size - 1, 2}};
+  for (uint64_t i = 1; i <= 100; ++i) reads.push_back({i * 7777, i * 40});
+  int calls = 0;
+  nvm->read_here(reads, [&] { ++calls; });
+  EXPECT_EQ(calls, 1);
+  EXPECT_TRUE(reads[0].data.empty());
+  EXPECT_FALSE(reads[1].data.empty());
+  for (const NvmRead& read : reads) {
+    EXPECT_TRUE(read.data.empty() || read.data == written.substr(read.offset, read.length));
+  }
 }
 
 TEST_P(NvmModeTest, MayBeClosedInMidWrite) {

@@ -28,8 +28,10 @@ constexpr Duration kLongestTurnWindow = 1min;
 
 // ---- Direct I/O.
 
-// So many writes of one commit are with the device at once.
-constexpr unsigned kConcurrentDirectWrites = 64;
+// So many of one thread's reads or writes are with the device at once.
+constexpr unsigned kConcurrentTransfers = 64;
+// A thread that waits for one read polls for this long before it sleeps, if cores are spare.
+constexpr Duration kReadPollTime = 200us;
 
 // ---- Busy polling.
 

@@ -1,10 +1,12 @@
-#include "io/linux/busy_poll_policy.h"
+#include "io/linux/spare_cores.h"
 
 #include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <fstream>
+#include <mutex>
 #include <sstream>
 
 #include "io/linux/cores.h"
@@ -22,11 +24,11 @@ double usable_cores() {
   return limited ? std::min(cores, quota / period) : cores;
 }
 
-// Only the cores that this thread may use count. The number of runnable threads would be simpler,
+// Only the cores that this process may use count. The number of runnable threads would be simpler,
 // but includes many that have just gone to sleep.
 Duration idle_time() {
   cpu_set_t allowed{};
-  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  ::sched_getaffinity(::getpid(), sizeof allowed, &allowed);
   std::ifstream stat("/proc/stat");
   int64_t ticks = 0;
   // After the line of totals, each core has one: "cpu7 user nice system idle iowait ...".
@@ -42,22 +44,28 @@ Duration idle_time() {
 
 }  // namespace
 
-BusyPollPolicy::Cores BusyPollPolicy::this_machine() { return {usable_cores(), idle_time}; }
+SpareCores::Cores SpareCores::this_machine() { return {usable_cores(), idle_time}; }
 
-void BusyPollPolicy::on_request(Time now) {
-  until_ =
-      std::min(std::max(until_, now) + tuning::kBusyPollPerRequest, now + tuning::kMaxBusyPoll);
-}
-
-bool BusyPollPolicy::should_poll(Time now) {
-  if (now >= until_ || cores_.usable < tuning::kMinCoresForBusyPoll) return false;
+bool SpareCores::exist(Time now) {
+  if (cores_.usable < tuning::kMinCoresForBusyPoll) return false;
   if (now >= sampled_at_ + tuning::kIdleTimeSampleInterval) {
     const Duration idled = cores_.idled();
-    has_idle_cores_ = idled - idled_ >= tuning::kMinIdleShareForBusyPoll * (now - sampled_at_);
+    exist_ = idled - idled_ >= tuning::kMinIdleShareForBusyPoll * (now - sampled_at_);
     idled_ = idled;
     sampled_at_ = now;
   }
-  return has_idle_cores_;
+  return exist_;
+}
+
+// No thread waits for another to take the sample.
+bool has_spare_cores() {
+  static std::mutex mutex;
+  static std::atomic<bool> answer = false;
+  if (const std::unique_lock lock(mutex, std::try_to_lock); lock) {
+    static SpareCores cores;
+    answer = cores.exist(std::chrono::steady_clock::now());
+  }
+  return answer;
 }
 
 }  // namespace tierswap

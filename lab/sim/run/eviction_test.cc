@@ -1,10 +1,9 @@
 // How real pagers fare on a simulated host whose disks are slow, or cannot bear its guests' writes.
 #include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
 
 #include <numeric>
 
-#include "sim/run/simulation.h"
+#include "sim/run/test_script.h"
 
 namespace tierswap::sim {
 namespace {
@@ -14,30 +13,15 @@ constexpr uint32_t kPages = 4096;
 constexpr uint32_t kResidentPages = 2048;
 
 // Each guest overwrites its memory in order, so every store needs a swap-in and a swap-out.
-class WritingHost : public Simulation {
+class WritingHost : public PagingHost {
  public:
   explicit WritingHost(uint64_t nvm_bytes)
-      : Simulation(1, {.dram_bytes = 256 * kKiB,
-                       .host_nvm_bytes = nvm_bytes,
-                       .pool_nvm_bytes = 64 * kMiB,
-                       .policy = "naive",
-                       .sharing = Sharing::none}) {
-    spdlog::set_level(spdlog::level::critical);
-    host.computer().process.callback_cost = 1us;
-    host.computer().disk.read_latency = 20us;
-    host.computer().disk.write_latency = 200us;
-    for (Node* node : cluster.nodes()) node->start();
-    heal();
-    for (uint32_t i = 0; i < kGuests; ++i) {
-      pb::VmSpec spec;
-      spec.set_name(std::to_string(i));
-      spec.set_size_bytes(kPages * kPageSize);
-      spec.set_quota_bytes(kPages * kPageSize);
-      host.order_vm(spec, {.dense = 1, .resident_pages = kResidentPages});
-    }
-    heal();
-    fill();
-  }
+      : PagingHost({.dram_bytes = 256 * kKiB,
+                    .host_nvm_bytes = nvm_bytes,
+                    .pool_nvm_bytes = 64 * kMiB,
+                    .policy = "naive",
+                    .sharing = Sharing::none},
+                   kGuests, kPages, kPages, {.dense = 1, .resident_pages = kResidentPages}) {}
 
   // Each guest tries to store so many pages a second. Returns the rates that they settle at.
   std::vector<double> offer(std::vector<double> rates) {
@@ -56,12 +40,10 @@ class WritingHost : public Simulation {
     return std::accumulate(done.begin(), done.end(), 0.0);
   }
 
-  Host& host = cluster.hosts.front();
-
  private:
   // A guest makes up for a wait of a few milliseconds, but not for a longer one.
   Task<> write_loop(uint32_t number, double rate, double& done) {
-    Memory& memory = host.tenants.at(std::to_string(number)).memory();
+    Memory& memory = guest(number).memory();
     for (Time due = world.now();; ++done) {
       const PageNo page = next_pages_[number]++ % kPages;
       co_await memory.access(page, draw_content(world.random(), 1));

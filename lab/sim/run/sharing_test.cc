@@ -1,9 +1,8 @@
 // The balancer's promises, on a simulated host with real pagers. Its budget is audited throughout.
 #include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
 
 #include "sim/health.h"
-#include "sim/run/simulation.h"
+#include "sim/run/test_script.h"
 
 namespace tierswap::sim {
 namespace {
@@ -14,34 +13,19 @@ constexpr uint32_t kEntitlement = 1024;
 enum class Order : uint8_t { random, sequential };
 
 // Every guest has written all of its pages, and rests until it is told to read some.
-class SharedHost : public Simulation {
+class SharedHost : public PagingHost {
  public:
   explicit SharedHost(uint32_t guests, Sharing sharing = Sharing::all, uint32_t quota = kPages)
-      : Simulation(1, {.dram_bytes = 256 * kKiB,
-                       .host_nvm_bytes = 32 * kMiB,
-                       .pool_nvm_bytes = 16 * kMiB,
-                       .policy = "heat",
-                       .sharing = sharing}),
+      : PagingHost({.dram_bytes = 256 * kKiB,
+                    .host_nvm_bytes = 32 * kMiB,
+                    .pool_nvm_bytes = 16 * kMiB,
+                    .policy = "heat",
+                    .sharing = sharing},
+                   guests, kPages, quota,
+                   {.dense = 0, .resident_pages = kEntitlement, .borrows = true}),
         readers_(guests),
-        waited_(guests) {
-    spdlog::set_level(spdlog::level::critical);
-    host.computer().process.callback_cost = 1us;
-    host.computer().disk.read_latency = 20us;
-    host.computer().disk.write_latency = 200us;
-    for (Node* node : cluster.nodes()) node->start();
-    heal();
-    for (uint32_t i = 0; i < guests; ++i) {
-      pb::VmSpec spec;
-      spec.set_name(std::to_string(i));
-      spec.set_size_bytes(kPages * kPageSize);
-      spec.set_quota_bytes(quota * kPageSize);
-      host.order_vm(spec, {.dense = 0, .resident_pages = kEntitlement, .borrows = true});
-    }
-    heal();
-    fill();
-  }
+        waited_(guests) {}
 
-  Tenant& guest(uint32_t number) { return host.tenants.at(std::to_string(number)); }
   uint32_t held(uint32_t number) { return guest(number).held_pages(); }
   pb::MemoryBudgetStatus budget() { return host.shard().status().memory(); }
 
@@ -63,8 +47,6 @@ class SharedHost : public Simulation {
     for (const Duration waited : waited_) stalls.push_back(seconds(waited) / seconds(time));
     return stalls;
   }
-
-  Host& host = cluster.hosts.front();
 
  private:
   Task<> read_loop(uint32_t number, uint32_t pages, Duration pause, Order order) {

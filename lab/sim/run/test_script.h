@@ -72,4 +72,31 @@ struct Script : Simulation {
   Host& host = cluster.hosts.front();
 };
 
+// One host with quick hardware, and like memory guests that have written all of their pages.
+struct PagingHost : Simulation {
+  PagingHost(const Plan& plan, uint32_t guests, uint32_t pages, uint32_t quota,
+             const GuestBehavior& behavior)
+      : Simulation(1, plan) {
+    spdlog::set_level(spdlog::level::critical);
+    host.computer().process.callback_cost = 1us;
+    host.computer().disk.read_latency = 20us;
+    host.computer().disk.write_latency = 200us;
+    for (Node* node : cluster.nodes()) node->start();
+    heal();
+    for (uint32_t i = 0; i < guests; ++i) {
+      pb::VmSpec spec;
+      spec.set_name(std::to_string(i));
+      spec.set_size_bytes(pages * kPageSize);
+      spec.set_quota_bytes(quota * kPageSize);
+      host.order_vm(spec, behavior);
+    }
+    heal();
+    fill();
+  }
+
+  Tenant& guest(uint32_t number) { return host.tenants.at(std::to_string(number)); }
+
+  Host& host = cluster.hosts.front();
+};
+
 }  // namespace tierswap::sim

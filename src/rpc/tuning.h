@@ -29,9 +29,9 @@ constexpr size_t kMaxOpenCallsPerPeer = 4096;
 
 // ---- Direct calls.
 
-// The calling thread serves no other fault meanwhile, so it waits no longer than a fault from the
-// pool should ever take.
-constexpr Duration kDirectCallTimeout = 1ms;
+// The calling thread serves no other fault meanwhile. But the loop would only ask the same node
+// again, and give it this long before it tried the other copy.
+constexpr Duration kDirectCallTimeout = 3ms;
 // For each node. At Kestrel's steady load, a host has 0.01 reads in flight to each.
 constexpr size_t kMaxDirectConnections = 4;
 // Timeouts in a row make more and more calls skip the node, up to half this many for each try.

@@ -107,17 +107,16 @@ class Cluster:
         return self.command("vm", "add", name, "--host", host, "--size", size, "--quota", quota or size).stdout.strip()
 
     def status(self):
-        return json.loads(self.command("status", "--json").stdout)
+        """A test's guests may fault as fast as they can, so this calls a cluster healthy if their stall is its only critical problem."""
+        status = json.loads(self.command("status", "--json").stdout)
+        status["healthy"] |= {problem["code"] for problem in status["problems"] if problem.get("critical")} == {"STALLED"}
+        return status
 
     def vm(self, name):
         return json.loads(self.command("vm", "show", name, "--json").stdout)
 
     def wait_healthy(self, patience_s=PATIENCE_S):
-        """A test's guests may fault as fast as they can, so it is enough that their stall is the only critical problem."""
-        def is_healthy():
-            status = self.status()
-            return status["healthy"] or {it["code"] for it in status["problems"] if it.get("critical")} == {"STALLED"}
-        wait_until(is_healthy, lambda: f"health:\n{self.command('status').stdout}{self.logs()}", patience_s)
+        wait_until(lambda: self.status()["healthy"], lambda: f"health:\n{self.command('status').stdout}{self.logs()}", patience_s)
 
     def wait_cut_off(self):
         """Waits until every node serves, although a guest is kept from its daemon."""

@@ -150,13 +150,14 @@ class Watching(OperatorTest):
         thread = threading.Thread(target=thrash)
         thread.start()
         self.addCleanup(lambda: (has_been_seen.set(), thread.join()))
-        status = wait_until(lambda: not (it := self.cluster.status())["healthy"] and it, self.cluster.logs)
+        raw_status = lambda: json.loads(self.cluster.command("status", "--json").stdout)
+        status = wait_until(lambda: not (it := raw_status())["healthy"] and it, self.cluster.logs)
         self.assertEqual([problem["code"] for problem in status["problems"] if problem["critical"]], ["STALLED"])
         self.assertRegex(status["problems"][0]["detail"], "short of (memory|host speed), such as cramped")
         metrics = lambda: fetch(self.cluster.nodes["host/1"]["metrics"], "/metrics")[1]
         wait_until(lambda: re.search(r'\ntierswap_stalled_vms{\S*resource="(memory|host_speed)"\S* 1\n', metrics()), metrics)
         has_been_seen.set()
-        wait_until(lambda: self.cluster.status()["healthy"], self.cluster.logs)
+        wait_until(lambda: raw_status()["healthy"], self.cluster.logs)
 
     def test_disk_settings_name_the_vms_socket(self):
         path = self.cluster.vm("busy")["uri"].split("socket=")[1]

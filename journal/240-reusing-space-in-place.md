@@ -67,6 +67,6 @@ Single runs of b99aa04 on a quiet 32-core machine, with `tierswap bench workload
 
 ## What is not known
 
-- The two designs were not compared on `surge`.
-- Three runs of one lopsided scenario with equal traffic wrote from 1.6 to 3.4 GiB, most when the machine was fastest. A quarter of that was compaction, and we do not know why it ran.
+- The two designs were compared on `surge` only later, in [346](346-three-questions-about-reuse.md).
+- Three runs of one lopsided scenario with equal traffic wrote from 1.6 to 3.4 GiB, most when the machine was fastest. A quarter of that was compaction; [341](341-wear-on-full-tiers.md) found why it ran.
 - A few seeds in 10,000 still end with a refusal, or a missing second copy, on pool nodes of under 2 MiB that faults have left full.

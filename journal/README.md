@@ -94,8 +94,13 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [240 Reusing space in place](240-reusing-space-in-place.md) | New records fill the gaps between live ones, in both tiers; at 85% full that writes 2.6 bytes where a log wrote 11.8 |
 | [241 One owner for each host](241-one-owner-for-each-host.md) | One shard has all of a host's room, and threads only work for it |
 | [242 A model of reuse](242-a-model-of-reuse.md) | Spin explores twenty rules, and finds a fault without any one |
+| [340 Calling a stall unhealthy](340-calling-a-stall-unhealthy.md) | Two moving averages decide, and name one of five resources; optional work stops once swap-outs have queued for 200 ms |
+| [341 Wear on full tiers](341-wear-on-full-tiers.md) | Needless compaction and ping-pong are gone; writing cold pages straight to the pool meets the target, but doubles the stall |
+| [342 Pool faults beside moves](342-pool-faults-beside-moves.md) | A fault thread waits 3 ms, which halves the tail; a reader thread on the node would meet the target |
 | [343 The moment after a move](343-the-moment-after-a-move.md) | Closing it would mean refusing writes to local pages during a partition, so it stays |
 | [344 Kestrel after losing a pool node](344-kestrel-after-losing-a-pool-node.md) | It fits with almost no margin, even if no page compresses; `plan` had overstated the pool's use |
+| [345 A loop that starved its own queue](345-a-loop-that-starved-its-own-queue.md) | Endless input delayed posted callbacks by 12 s, and writes were refused; they now get half of the time |
+| [346 Three questions about reuse](346-three-questions-about-reuse.md) | A log is 19% faster in a storm; small gaps with direct I/O; `uneven` stalls because of its faults, not for room |
 
 ## Disks, sockets and the loop
 

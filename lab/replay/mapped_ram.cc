@@ -7,6 +7,7 @@
 
 #include "replay/anonymous_memory.h"
 
+#include "base/ztrace.h"
 namespace tierswap {
 namespace {
 
@@ -32,6 +33,7 @@ class MappedRam : public Ram {
 
   bool waited() final {
     const FaultCounter::Faults faults = faults_.since_last_call();
+    zcur.v[1] = faults.major;
     if (!std::exchange(freed_, false) && !shows_swap_in(faults)) return faults.minor;
     if (std::exchange(opened_.was_dirty, false)) {
       dirty_[opened_.page] = opened_.written;

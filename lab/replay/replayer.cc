@@ -6,6 +6,7 @@
 
 #include "replay/trace_variants.h"
 
+#include "base/ztrace.h"
 namespace tierswap {
 namespace {
 
@@ -152,12 +153,20 @@ void Replayer::verify() {
 // Returns whether the action waited.
 template <class Action>
 bool Replayer::timed(Action action) {
+  zcur.v[2] = sched_getcpu();
   const Time began = real_now();
   tally_.access_began.store(began, std::memory_order_relaxed);
   action();
   const Time ended = real_now();
   tally_.access_began.store(kNever, std::memory_order_relaxed);
   if (ended - began < kQuickestWait || !ram_.waited()) return false;
+  if (clock_.measures(began)) {
+    zcur.t[0] = began.time_since_epoch().count();
+    zcur.t[1] = ended.time_since_epoch().count();
+    zcur.v[3] = sched_getcpu();
+    zcur.v[0] = gettid();
+    zflush("g");
+  }
   recorder_.count_wait(began, ended);
   due_ += ended - began;
   return true;

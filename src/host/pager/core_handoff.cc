@@ -9,6 +9,7 @@
 #include "host/pager/tuning.h"
 #include "io/linux/cores.h"
 
+#include "base/ztrace.h"
 namespace tierswap {
 namespace {
 
@@ -38,6 +39,7 @@ int stat_field(std::string_view stat, int number) {
 }  // namespace
 
 void CoreHandoff::start() {
+  self_ = gettid();
   set_real_time(true);
   move_to(kNoCore);
   to_release_ = pinned_;
@@ -47,7 +49,14 @@ void CoreHandoff::start() {
 
 void CoreHandoff::begin(pid_t thread) {
   began_ = std::chrono::steady_clock::now();
-  if (!is_permitted_ || !is_real_time_) {
+  {
+    static thread_local int last;
+    static thread_local double mix;
+    mix = mix * .9 + .1 * (std::exchange(last, thread) != thread);
+    remote_ =
+        mix > .2 || (own_core_ == kNoCore && is_real_time_) || (!is_real_time_ && getenv("ZC"));
+  }
+  if (!is_permitted_ || !is_real_time_ || (zmode & 32)) {
     next_core_ = kNoCore;
     return;
   }
@@ -61,7 +70,13 @@ void CoreHandoff::begin(pid_t thread) {
   const bool is_bound_already = CPU_COUNT(&affinity) == 1;
   if (!is_bound_already && !includes(affinity, allowed_)) core = kNoCore;
   next_core_ = repeats_ >= tuning::kFaultsBeforeFollowing ? core : own_core_;
-  if (core != own_core_ || core == kNoCore || is_bound_already || !CPU_ISSET(core, &affinity)) {
+  if (zmode & 16) {
+    static thread_local int last;
+    if (std::exchange(last, core) != core && own_core_ != kNoCore) next_core_ = own_core_;
+  }
+  if ((zmode & 8) && core != own_core_) move_to(core);
+  if ((core != own_core_ && !(zmode & 1024)) || core == kNoCore || is_bound_already ||
+      !CPU_ISSET(core, &affinity)) {
     return;
   }
   to_release_.thread = thread;
@@ -74,6 +89,12 @@ void CoreHandoff::begin(pid_t thread) {
   }
 }
 
+void CoreHandoff::follow(pid_t thread) {
+  began_ = std::chrono::steady_clock::now();
+  threads_[thread].seen_at = {};
+  int c = core_of(thread);
+  if (c != own_core_) move_to(c);
+}
 // Moving takes longer than waking the guest from here, so it is done afterwards.
 void CoreHandoff::end() {
   release();
@@ -120,7 +141,7 @@ int CoreHandoff::core_of(pid_t thread) {
         threads_, {}, [](const auto& known) { return known.second.seen_at; }));
   }
   GuestThread& known = threads_[thread];
-  if (began_ < known.seen_at + tuning::kCoreCheckInterval) return known.core;
+  if (began_ < known.seen_at + (zmode & 1 ? 0ms : tuning::kCoreCheckInterval)) return known.core;
   if (!known.stat) known.stat = open_stat(thread);
   std::array<char, 1024> buffer;
   const ssize_t length = ::pread(known.stat.get(), buffer.data(), buffer.size(), 0);
@@ -137,7 +158,7 @@ void CoreHandoff::move_to(int core) {
   if (core != kNoCore && !CPU_ISSET(core, &allowed_)) core = kNoCore;
   if (std::exchange(own_core_, core) == core) return;
   const cpu_set_t cores = core == kNoCore ? allowed_ : only(core);
-  ::sched_setaffinity(0, sizeof cores, &cores);
+  ::sched_setaffinity(self_, sizeof cores, &cores);
 }
 
 }  // namespace tierswap

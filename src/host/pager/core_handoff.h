@@ -44,6 +44,10 @@ class CoreHandoff {
   // Call these around the work that wakes a thread of the guest.
   void begin(pid_t thread);
   void end();
+  void follow(pid_t thread);
+  pid_t self_ = 0;
+  bool remote_ = false;
+  void rt(bool on) { set_real_time(on); }
 
  private:
   static constexpr int kNoCore = -1;

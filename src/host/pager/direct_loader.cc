@@ -3,6 +3,7 @@
 #include "base/rare_path.h"
 #include "host/pager/tuning.h"
 
+#include "base/ztrace.h"
 namespace tierswap {
 
 DirectLoader::DirectLoader(Loop& loop, WorkerScope& workers, GuestMemory& memory,
@@ -34,8 +35,10 @@ void DirectLoader::on_faults(std::span<const Fault> faults) {
         inbox_.post(std::array<Inbox::Report, 1>{fault}, true);
       }
     }
+    zmark(10);
     if (is_hole) used += prefetcher_->on_miss(fault.page, wanted);
   }
+  zmark(11);
   if (used > 0 || !wanted.empty()) {
     const std::scoped_lock lock(mutex_);
     counts_.fetched += wanted.size();
@@ -45,6 +48,7 @@ void DirectLoader::on_faults(std::span<const Fault> faults) {
   std::vector<PoolRead> pool_reads = ask_pool(batch);
   prefetch(wanted, batch);
   load(std::move(batch), [] {});
+  zrun();
   for (auto& [one, await] : pool_reads) {
     await(workers_.guarded([this, one = std::move(one)](Bytes record) mutable {
       if (record.empty()) rare_path<"pager: a direct read from the pool is not answered">();
@@ -161,7 +165,12 @@ void DirectLoader::load(Batch batch, Callback then) {
   if (batch.copies.empty()) return then();
   workers_.preemption_point([this, batch = std::move(batch), then = std::move(then)]() mutable {
     // The limit may have been lowered since the frames were taken.
+    zmark(3);
+    zcur.v[1] = (int)batch.copies[0].tier;
+    zcur.v[3] = batch.copies.size();
     if (frames_.vacant() >= 0) reader_.read_here(batch.copies);
+    zrun();
+    zmark(5);
     std::vector<Inbox::Report> reports;
     install(batch, reports);
     workers_.preemption_point(
@@ -191,11 +200,13 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
     // NOLINTNEXTLINE(*-optional-access)
     ensure(unpack(copy.contents->bytes, page_at(at)), "a packed page unpacks");
     if (at + 1 < readable.size() && batch.copies[readable[at + 1]].page == copy.page + 1) continue;
+    zmark(6);
     const ByteView run(page_at(run_start).data(), (at + 1 - run_start) * kPageSize);
     const Result<> installed = memory_.install(batch.copies[readable[run_start]].page, run);
     if (!installed) return reports.push_back(installed.error());
     run_start = at + 1;
   }
+  zmark(7);
   const Duration took = loop_.now() - batch.began;
   for (size_t at = 0; at < readable.size(); ++at) {
     const PageCopy& copy = batch.copies[readable[at]];

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 #include <thread>
 
 #include "attach/userfaultfd.h"
@@ -19,6 +20,10 @@ class FaultThread {
   FaultThread(const Userfaultfd& faults, CoreHandoff handoff, GuestMemory::Observer& observer,
               OnError on_error);
   ~FaultThread();  // Waits for the thread to end.
+
+ public:
+  std::mutex m_;
+  void once();
 
  private:
   Result<> run();

@@ -3,6 +3,7 @@
 #include "base/rare_path.h"
 #include "host/store/tuning.h"
 
+#include "base/ztrace.h"
 namespace tierswap {
 
 Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEntry entry) {
@@ -97,6 +98,7 @@ void PageReader::read_here(const VmState& vm, std::span<PageCopy> copies) const 
     if (copy.length > 0) reads.push_back({copy.offset, copy.length});
   }
   if (!reads.empty()) local_.read_here(reads);
+  zmark(4);
   for (auto read = reads.begin(); PageCopy & copy : copies) {
     if (copy.length == 0 && copy.record.empty()) continue;
     copy.contents =

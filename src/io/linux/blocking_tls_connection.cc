@@ -7,6 +7,7 @@
 
 #include "io/linux/fd.h"
 
+#include "base/ztrace.h"
 namespace tierswap {
 namespace {
 
@@ -42,6 +43,20 @@ class BlockingTlsConnection final : public BlockingConnection {
   // It sleeps rather than polls, which was slower whenever cores were shared (journal/301).
   void receive(Time deadline, OnMessage then) override {
     std::optional<Bytes> message = take_message();
+    if (zmode & (8192 | 16384)) {
+      sched_param p{};
+      if (zmode & 16384) sched_setscheduler(0, SCHED_OTHER, &p);
+      for (auto until = znow() + 400000; !message && is_open() && znow() < until;) {
+        if (zmode & 16384) sched_yield();
+        pollfd r{socket_.get(), POLLIN, 0};
+        if (::poll(&r, 1, 0) > 0) {
+          read_socket();
+          message = take_message();
+        }
+      }
+      p.sched_priority = 1;
+      if (zmode & 16384) sched_setscheduler(0, SCHED_FIFO, &p);
+    }
     for (bool is_late = false; !message && is_open() && !is_late; is_late = now() >= deadline) {
       sleep(std::max<Duration>(deadline - now(), 0s));
       read_socket();

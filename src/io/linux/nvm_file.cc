@@ -1,6 +1,7 @@
 #include "io/linux/nvm_file.h"
 
 #include <fcntl.h>
+#include <liburing.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
@@ -12,6 +13,7 @@
 #include "io/linux/thread_pool.h"
 #include "io/linux/tuning.h"
 
+#include "base/ztrace.h"
 namespace tierswap {
 namespace {
 
@@ -55,6 +57,31 @@ class NvmFile final : public Nvm {
   }
 
   void read_here(std::span<NvmRead> reads) override {
+    if (options_.direct && (zmode & (2048 | 4096))) {
+      static thread_local io_uring ring;
+      static thread_local int opened = io_uring_queue_init(32, &ring, 0);
+      (void)opened;
+      std::vector<SectorBuffer> b;
+      b.reserve(reads.size());
+      for (NvmRead& r : reads) {
+        auto& s = b.emplace_back(r.offset, r.length);
+        auto* e = io_uring_get_sqe(&ring);
+        io_uring_prep_read(e, file_.get(), s.all().data(), s.all().size(), s.offset());
+        e->user_data = b.size() - 1;
+      }
+      io_uring_submit(&ring);
+      zrun();
+      const auto until = znow() + (zmode & 2048 ? 300000 : 0);
+      for (size_t i = 0; i < reads.size(); ++i) {
+        io_uring_cqe* c;
+        while (!io_uring_cq_ready(&ring) && znow() < until) __builtin_ia32_pause();
+        while (io_uring_wait_cqe(&ring, &c)) {
+        }
+        reads[c->user_data].data = *contents(b[c->user_data], 0);
+        io_uring_cqe_seen(&ring, c);
+      }
+      return;
+    }
     bool has_blocked = false;
     for (NvmRead& read : reads) {
       if (!holds(read.offset, read.length)) continue;
@@ -65,6 +92,7 @@ class NvmFile final : public Nvm {
       }
     }
     const Time done = loop_.now() + options_.read_latency;
+    zrun();
     std::this_thread::sleep_until(done - tuning::kMaxLatencySpin);
     while (loop_.now() < done) {
     }

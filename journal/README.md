@@ -120,6 +120,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [157 Request buffers for each VM](157-request-buffers-for-each-vm.md) | Replaces 083's bound for each connection; a read that waits for the pool holds no buffer |
 | [158 A share of each turn of the loop](158-a-share-of-each-turn.md) | A flood slowed its neighbours through the loop, not the queue for room; a VM now starts 16 reads and 16 writes in a turn |
 | [302 Long turns](302-long-turns.md) | A metric for each loop, two tests at full size, and a VM that is removed in slices |
+| [351 A pool node's long turns](351-a-pool-nodes-long-turns.md) | Three passes over all segments are removed from its start, and the rest of its work is sliced |
 
 ## Bounds on a tenant
 
@@ -145,6 +146,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [103 A rival for a late write](103-a-rival-for-a-late-write.md) | A late upload is tried elsewhere too, and the first to end wins; nobody waits for a verdict on the node |
 | [300 Threads for a pool node](300-threads-for-a-pool-node.md) | One loop keeps the state and serves reads; other threads do the TLS of bulk connections |
 | [350 Catalogs in parts](350-catalogs-in-parts.md) | A new pair of nodes gets only what it lacks, and a large catalog is gathered in a draft, so its size has no cap |
+| [352 What limits a pool node's intake](352-intake-again.md) | It reaches 84% of bare writers; larger batches, early writeback and not relaying store no more |
 
 ## Old and wrong disks
 

@@ -44,4 +44,4 @@ its whole catalog to the same nodes, which took 0.6 s, and the check counted a p
 ## How it is checked
 
 [The model](../lab/spec/README.md) shows that a node's catalog is always the one that the host made under that number, and fails without any of six rules.
-Three of four seeds of the simulator use parts of one, two or five segments. Two planted bugs are caught: a draft that shows early, and a difference that leaves out what a node missed.
+Three of four seeds of the simulator use parts of one, two or five segments. Three planted bugs are caught: a draft that shows early, a difference that leaves out what a node missed, and a checkpoint without the drafts.

@@ -91,11 +91,19 @@ TEST_F(CatalogParts, OfAnEarlierCatalogWaitForThoseOfALaterOne) {
   EXPECT_TRUE(earlier.send(owner));
 }
 
-// The size varies, so that checkpoints begin and end at different points of a draft.
+// Another host writes more and more in the middle of each draft, so that checkpoints begin and end
+// at different points of it.
 TEST_F(CatalogParts, SurviveCheckpointsAndPowerLoss) {
+  TestOwner other(pool, 1);
+  Catalog filler{.segments = 1, .bytes = 16 * kKiB};
   for (uint64_t number = 1; number <= 24; ++number) {
     const Catalog catalog{.number = number, .segments = 2100 + 97 * number, .part_segments = 100};
-    ASSERT_TRUE(catalog.send(owner));
+    ASSERT_TRUE(catalog.send(owner, 0, 21));
+    for (uint64_t i = 0; i < number; ++i) {
+      ++filler.number;
+      ASSERT_TRUE(filler.send(other));
+    }
+    ASSERT_TRUE(catalog.send(owner, 21));
     reboot(pool, number % 2);
     ASSERT_TRUE(catalog.is_on(owner, number % 2)) << number;
   }

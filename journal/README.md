@@ -121,6 +121,9 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [158 A share of each turn of the loop](158-a-share-of-each-turn.md) | A flood slowed its neighbours through the loop, not the queue for room; a VM now starts 16 reads and 16 writes in a turn |
 | [302 Long turns](302-long-turns.md) | A metric for each loop, two tests at full size, and a VM that is removed in slices |
 | [351 A pool node's long turns](351-a-pool-nodes-long-turns.md) | Three passes over all segments are removed from its start, and the rest of its work is sliced |
+| [360 Restarting a large host](360-restarting-a-large-host.md) | Workers rebuild the page tables, and a pager finds its resident pages in a bitmap |
+| [361 The daemon's memory](361-the-daemons-memory.md) | Sparse tables halve it, and the DRAM tier now returns what it lends; 1% is still missed |
+| [362 Long turns on a host](362-long-turns-on-a-host.md) | Eight kinds of work that grew with pages or segments now go in slices |
 
 ## Bounds on a tenant
 

@@ -1,9 +1,9 @@
 """Runs workloads/full-size.toml, and reports from outside what its large guests cost the host daemon.
 
-    python3 tests/full_size_rows.py [--guests 4] [--gib 16] [--churn] [--neighbour]
+    python3 tests/full_size_rows.py [--guests 4] [--gib 16] [--resident-mib N] [--churn] [--neighbour]
 
-Each guest keeps ten sixteenths of its memory. Its pages pack to 350 bytes, so that 11 GiB of TMPDIR are enough; that
-must be on a real disk. The longest turn is the daemon's own metric, and covers the last minute or two.
+By default each guest keeps ten sixteenths of its memory. Its pages pack to 350 bytes, so that 11 GiB of TMPDIR are
+enough; that must be on a real disk. The longest turn is the daemon's own metric, of the last minute or two.
 
 With --churn the guests use all their pages at random and flat out. Small ones are soon as they would be after a long
 time: most pages have been out, and those that are out lie among the others.
@@ -37,7 +37,7 @@ def write_scenario(folder, options):
     text = (ROOT / "workloads" / "full-size.toml").read_text().replace('"traces/', f'"{ROOT}/workloads/traces/')
     size = f'"{options.gib}GiB"'
     changes = {"contents": f'"{sample}"', "per_host": options.guests, "memory": size, "quota": size,
-               "resident": f'"{options.gib * 640}MiB"', "pool_node_nvm": '"1GiB"\noverbook = 1000'}
+               "resident": f'"{options.resident_mib or options.gib * 640}MiB"', "pool_node_nvm": '"1GiB"\noverbook = 1000'}
     if options.churn or options.gib < 16:  # The scenario's own trace needs 16 GiB.
         pages, trace = options.gib * GIB // PAGE, folder / "uniform.csv"
         accesses = range(4 * pages if options.churn else 100_000)
@@ -104,6 +104,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--guests", type=int, default=4)
     parser.add_argument("--gib", type=int, default=16)
+    parser.add_argument("--resident-mib", type=int)
     parser.add_argument("--churn", action="store_true")
     parser.add_argument("--neighbour", action="store_true")
     options = parser.parse_args()

@@ -91,6 +91,9 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [191 Why nearly full tiers collapse](191-why-full-tiers-collapse.md) | The pool fills with copies of resident pages that nothing drops; without them, free space still ends up in the wrong tier |
 | [280 Dividing a host's memory](280-dividing-a-hosts-memory.md) | By refault distance, not by average gain; prepaging only far from a balance; a lender's harm is remembered |
 | [281 A budget that holds](281-a-budget-that-holds.md) | A limit rises only with frames that were given up, and absent guests keep theirs |
+| [370 A budget in force](370-a-budget-in-force.md) | A lower budget is published, and its command returns, only once the host is within it |
+| [371 What lenders lose](371-what-lenders-lose.md) | Mostly minor faults, which now count as harm; a waking lender's pages are recalled; equal guests share a loan |
+| [372 Why sharing gains little on busy hosts](372-why-sharing-gains-little-on-busy-hosts.md) | Twelve variants of five approaches; only pausing the scans of a growing guest pays |
 | [240 Reusing space in place](240-reusing-space-in-place.md) | New records fill the gaps between live ones, in both tiers; at 85% full that writes 2.6 bytes where a log wrote 11.8 |
 | [241 One owner for each host](241-one-owner-for-each-host.md) | One shard has all of a host's room, and threads only work for it |
 | [242 A model of reuse](242-a-model-of-reuse.md) | Spin explores twenty rules, and finds a fault without any one |

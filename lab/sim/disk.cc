@@ -71,6 +71,8 @@ Result<Bytes> Disk::read_now(uint64_t offset, uint64_t length) {
     if (it->second == Misread::fails) return fail(Code::io, "unreadable sector");
     overlay(data, offset, Bytes(kSectorSize, '?'), it->first);
   }
+  torn_and_unread_.erase(torn_and_unread_.lower_bound(sector_of(offset)),
+                         torn_and_unread_.lower_bound(end));
   return data;
 }
 
@@ -103,8 +105,8 @@ Result<> Disk::finish(const Writes& writes) {
     durable_.write(write.offset, write.data);
     erase_range(unsynced_, write);
     erase_range(unreadable_, write);
-    erase_range(unreadable_unfinished_, write);
-    erase_range(unreadable_torn_, write);
+    erase_range(unfinished_, write);
+    erase_range(torn_and_unread_, write);
     erase_range(misread_, write);
   }
   return {};
@@ -114,7 +116,7 @@ void Disk::leave_unsynced(const Writes& writes) {
   const double share = draw_share();
   for (const NvmWrite& write : writes) {
     for (uint64_t at = 0; at < write.data.size(); at += kSectorSize) {
-      if (unreadable_.contains(write.offset + at)) unreadable_unfinished_.insert(write.offset + at);
+      unfinished_.insert(write.offset + at);
       if (random_.chance(share)) unsynced_[write.offset + at] = write.data.substr(at, kSectorSize);
     }
   }
@@ -127,7 +129,7 @@ void Disk::abandon_writes() {
 
 void Disk::lose_power() {
   abandon_writes();
-  unreadable_torn_.merge(std::exchange(unreadable_unfinished_, {}));
+  torn_and_unread_.merge(std::exchange(unfinished_, {}));
   const double share = draw_share();
   for (const auto& [offset, sector] : std::exchange(unsynced_, {})) {
     if (random_.chance(share)) durable_.write(offset, sector);
@@ -149,8 +151,8 @@ void Disk::restore(Image image) {
   durable_ = std::move(image);
   unsynced_.clear();
   unreadable_.clear();
-  unreadable_unfinished_.clear();
-  unreadable_torn_.clear();
+  unfinished_.clear();
+  torn_and_unread_.clear();
   misread_.clear();
 }
 
@@ -166,7 +168,10 @@ void Disk::make_unreadable(uint64_t offset) {
 }
 
 bool Disk::was_torn_over_bad_sector(uint64_t offset, uint64_t length) const {
-  return has_sector_in(unreadable_torn_, offset, length);
+  for (uint64_t sector = sector_of(offset); sector < offset + length; sector += kSectorSize) {
+    if (unreadable_.contains(sector) && torn_and_unread_.contains(sector)) return true;
+  }
+  return false;
 }
 
 void Disk::spoil(uint64_t offset, uint64_t length, Damage damage) {

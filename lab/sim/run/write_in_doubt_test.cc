@@ -137,6 +137,35 @@ TEST_F(WriteInDoubt, AnAcknowledgedWriteNeverGoesBackOnceItsRecordHasBeenReadabl
   heal_and_read();
 }
 
+// The host does not look in the moment between, so it can never know whether the write was torn.
+// The power loss itself decides what reaches the disk, so this takes several seeds.
+TEST(WriteInDoubtForGood, ASectorThatGoesBadBeforeItIsReadAgainCostsOnlyThatPage) {
+  size_t errors = 0;
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    Script script(seed);
+    script.world.run_for(15s);
+    Disk& disk = script.host.computer().disk;
+    disk.write_latency = 10ms;
+    const PageNo page = script.pages_where(&PageLocation::is_local).front();
+    {
+      Scope writing;
+      writing.spawn(
+          [](Task<Result<>> write) -> Task<> { co_await std::move(write); }(script.write(page)));
+      script.world.run_for(5ms);
+    }
+    const uint64_t sector = disk.in_flight().front().front().offset + kSectorSize;
+    disk.misread(sector, Disk::Misread::fails);
+    script.host.lose_power();
+    script.host.start();
+    ASSERT_TRUE(script.host_comes_back());
+    disk.read_right_again(sector);
+    disk.make_unreadable(sector);
+    script.heal_and_read();
+    errors += script.world.run(script.vm().space()->swap_in(page, Need::read)) ? 0 : 1;
+  }
+  EXPECT_GT(errors, 0);
+}
+
 // The model objects if the page returns with the contents that the pool still has.
 TEST_F(WriteInDoubt, ARecoveryDoesNotReturnTheFormerPoolRecord) {
   const PageNo page = pages_where(&PageLocation::in_pool).front();

@@ -182,6 +182,11 @@ void Cluster::note_lost_disk(Node& node) {
   }
 }
 
+void Cluster::note_old_disk(Node& node) {
+  lost_pages_may_be_back_ |=
+      pool_may_have_lost_pages_ && dynamic_cast<PoolServer*>(&node) != nullptr;
+}
+
 void Cluster::note_bad_sector(Node& node) {
   if (auto* server = dynamic_cast<PoolServer*>(&node)) {
     server->has_unrepaired_damage = true;
@@ -264,7 +269,10 @@ bool Cluster::is_backed(const Host& host) {
   const auto was_forced = [](const PoolServer& server) {
     return server.retired_by_force() || server.drained_by_force;
   };
-  return std::ranges::none_of(pool_servers, was_forced) || reservations_fit(pool().size());
+  // Old disks may also bring back such a host's lost pages, after it has filled their room again.
+  const bool may_be_too_small =
+      lost_pages_may_be_back_ || std::ranges::any_of(pool_servers, was_forced);
+  return !may_be_too_small || reservations_fit(pool().size());
 }
 
 bool Cluster::reservations_fit(uint64_t nodes) {

@@ -28,6 +28,7 @@ class Cluster {
   // Every fault that harms a disk reports it here, at once. Losing a host's disk may lose any of
   // its pages that had not settled in the pool. The HarmLedger knows what any other harm may lose.
   void note_lost_disk(Node& node);
+  void note_old_disk(Node& node);  // Just before note_lost_disk(), unless the disk is empty.
   void note_bad_sector(Node& node);
   // Two pool disks were harmed with no repair in between. That excuses no lost page, but a catalog
   // may be gone, and a segment may be beyond repair.
@@ -75,6 +76,7 @@ class Cluster {
 
   Time fault_free_since_ = kNever;
   bool pool_may_have_lost_pages_ = false;
+  bool lost_pages_may_be_back_ = false;
   uint32_t vms_ordered_ = 0;
 };
 

@@ -29,6 +29,7 @@ Task<> lose_disk(Cluster& cluster, Node& node) {
   node.needs_rollback_marker |= !registry_can_tell;
   random.chance(0.5) ? node.lose_power() : node.kill();
   node.computer().disk.restore(std::move(snapshot.image));
+  if (snapshot.bound != CommitCounter{}) cluster.note_old_disk(node);
   cluster.note_lost_disk(node);
   co_await random_pause(cluster);
   node.start();

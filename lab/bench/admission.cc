@@ -43,7 +43,7 @@ ClusterPlan plan_that_admits(const Scenario& scenario, const std::vector<GuestSp
   return plan;
 }
 
-Result<Admission> admit(Admin& admin, const std::vector<GuestSpec>& guests) {
+Result<AdmittedVms> admit(Admin& admin, const std::vector<GuestSpec>& guests) {
   const Time began = real_now();
   std::vector<pb::VmSockets> sockets;
   std::vector<NewVm> vms;
@@ -57,7 +57,7 @@ Result<Admission> admit(Admin& admin, const std::vector<GuestSpec>& guests) {
     }
     sockets.push_back(*added);
   }
-  return Admission{std::move(sockets), real_now() - began};
+  return AdmittedVms{std::move(sockets), real_now() - began};
 }
 
 Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& sockets,

@@ -16,7 +16,7 @@ std::string_view name_of(GuestKind kind);
 // Whether this process may run such guests, and if not, what to change.
 Result<> probe(GuestKind kind);
 
-struct Admission {
+struct AdmittedVms {
   std::vector<pb::VmSockets> sockets;  // By GuestSpec::index.
   Duration took{};
 };
@@ -26,7 +26,7 @@ struct Admission {
 ClusterPlan plan_that_admits(const Scenario& scenario, const std::vector<GuestSpec>& guests);
 
 // Adds a VM for each guest.
-Result<Admission> admit(Admin& admin, const std::vector<GuestSpec>& guests);
+Result<AdmittedVms> admit(Admin& admin, const std::vector<GuestSpec>& guests);
 
 // Call it in the guest's own process.
 Result<std::unique_ptr<Ram>> attach_guest(GuestKind kind, const pb::VmSockets& sockets,

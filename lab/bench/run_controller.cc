@@ -89,7 +89,7 @@ Result<> RunController::run_until(Duration scenario_time) {
 // False if some have hung.
 Result<bool> RunController::await_guests(const std::string& doing, const IsPending& is_pending) {
   Duration timeout = kHangTimeout;
-  for (const Fault& fault : scenario_.faults)
+  for (const PlannedFault& fault : scenario_.faults)
     timeout = std::max(timeout, kHangTimeout + fault.lasts);
 
   uint64_t last_accesses = 0;

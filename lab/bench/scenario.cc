@@ -178,7 +178,7 @@ class Reader {
   }
 
   Result<> read_fault(const toml::table& table) {
-    Fault& fault = scenario_.faults.emplace_back();
+    PlannedFault& fault = scenario_.faults.emplace_back();
     std::string kind;
     double at = 0;
     double lasts = 0;
@@ -188,7 +188,7 @@ class Reader {
                             {"for_s", &lasts, "How long it lasts.", kRequired}};
     if (auto read = read_table(table, file_, settings); !read) return read;
     const auto* named = std::ranges::find(kFaultNames, kind);
-    fault.kind = static_cast<Fault::Kind>(named - kFaultNames.begin());
+    fault.kind = static_cast<PlannedFault::Kind>(named - kFaultNames.begin());
     fault.nodes = nodes_meant_by(fault.target);
     fault.at = from_seconds(at);
     fault.lasts = from_seconds(lasts);
@@ -238,7 +238,9 @@ void overcommit(Scenario& scenario, double ratio) {
 
 }  // namespace
 
-std::string_view name_of(Fault::Kind kind) { return kFaultNames.at(std::to_underlying(kind)); }
+std::string_view name_of(PlannedFault::Kind kind) {
+  return kFaultNames.at(std::to_underlying(kind));
+}
 
 Result<Scenario> load_scenario(const fs::path& path, const Variation& variation) {
   const auto top = parse_toml(path);

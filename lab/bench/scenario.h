@@ -32,7 +32,7 @@ struct GuestGroup {
   bool accessed_bits = true;  // Older scenarios set it. It has no effect.
 };
 
-struct Fault {
+struct PlannedFault {
   enum class Kind : uint8_t { kill, pause, cut, wipe, rollback };
 
   Kind kind{};
@@ -45,7 +45,7 @@ struct Fault {
   bool kills() const { return kind == Kind::kill || loses_disk(); }
 };
 
-std::string_view name_of(Fault::Kind kind);
+std::string_view name_of(PlannedFault::Kind kind);
 
 struct Scenario {
   std::string name;
@@ -54,7 +54,7 @@ struct Scenario {
   Duration warmup{};
   ClusterPlan cluster;  // Its `overbook` is zero unless the file sets it.
   std::vector<GuestGroup> groups;
-  std::vector<Fault> faults;
+  std::vector<PlannedFault> faults;
 
   bool shares_memory() const { return cluster.sharing == "all"; }
 };

@@ -16,6 +16,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const GuestGroup& group : scenario->groups) {
     ensure(std::ranges::max(group.hosts) < scenario->cluster.hosts, "its guests have hosts");
   }
-  for (const Fault& fault : scenario->faults) ensure(!fault.nodes.empty(), "a fault has a target");
+  for (const PlannedFault& fault : scenario->faults)
+    ensure(!fault.nodes.empty(), "a fault has a target");
   return 0;
 }

@@ -22,7 +22,7 @@ struct StatusSample {
 };
 
 struct AppliedFault {
-  Fault fault;
+  PlannedFault fault;
   Time began;
   Time ended = kNever;
 };

@@ -239,7 +239,7 @@ TEST_P(DamagedJournal, AnImageFromOneCommitAgoIsProvedOld) {
     disk.spoil(copies.at(i % 2), kSectorSize, Damage::garbage);  // One end marker is enough.
     ASSERT_TRUE(opens_whole()) << i;
     node.restart();
-    node.world.run_for(50ms);  // Finishes any checkpoint, which Counters cannot resume.
+    node.world.run_for(50ms);  // Finishes any checkpoint, which TestCounters cannot resume.
     node.commit();
   }
 }

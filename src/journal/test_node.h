@@ -10,7 +10,7 @@
 namespace tierswap {
 
 // A change sets one of some counters.
-class Counters final : public Journaled {
+class TestCounters final : public Journaled {
  public:
   struct Change {
     uint64_t counter;
@@ -54,14 +54,14 @@ struct JournalNode {
     journal->set_incarnation(1);
   }
   void set(uint64_t counter, uint64_t value) {
-    journal->append(view_of(Counters::Change{counter, value}));
+    journal->append(view_of(TestCounters::Change{counter, value}));
   }
   void commit() { world.run(journal->durable()); }
 
   sim::World world;
   sim::Computer computer;
   uint64_t extent_bytes;
-  Counters state;
+  TestCounters state;
   std::optional<Journal> journal;
 };
 

@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kRollbackAge = 10s;
 
 template <class Action>
-Result<> for_each_node(const Fault& fault, Action action) {
+Result<> for_each_node(const PlannedFault& fault, Action action) {
   for (const std::string& node : fault.nodes) {
     if (Result<> done = action(node); !done) return done;
   }
@@ -23,11 +23,11 @@ Result<> for_each_node(const Fault& fault, Action action) {
 
 }  // namespace
 
-FaultInjector::FaultInjector(const std::vector<Fault>& faults, LocalCluster& cluster,
+FaultInjector::FaultInjector(const std::vector<PlannedFault>& faults, LocalCluster& cluster,
                              Observer& observer, const PartitionNetwork* network,
                              std::filesystem::path images)
     : cluster_(cluster), observer_(observer), network_(network), images_(std::move(images)) {
-  for (const Fault& fault : faults) plan_.push_back({{.fault = fault, .began = kNever}});
+  for (const PlannedFault& fault : faults) plan_.push_back({{.fault = fault, .began = kNever}});
 }
 
 std::filesystem::path FaultInjector::image_of(const std::string& node,
@@ -38,7 +38,7 @@ std::filesystem::path FaultInjector::image_of(const std::string& node,
 
 Result<> FaultInjector::prepare() {
   for (Planned& planned : plan_) {
-    if (planned.fault.kind != Fault::Kind::rollback) continue;
+    if (planned.fault.kind != PlannedFault::Kind::rollback) continue;
     if (auto kept = copy_disks(planned); !kept) return kept;
     planned.has_old_disk = planned.fault.at <= kRollbackAge;
     const Fd folder(open(images_.c_str(), O_RDONLY | O_CLOEXEC));
@@ -63,8 +63,8 @@ Result<> FaultInjector::copy_disks(Planned& planned) {
 Result<> FaultInjector::act(Duration scenario_time) {
   Result<> acted;
   for (Planned& planned : plan_) {
-    const Fault& fault = planned.fault;
-    const bool needs_old_disk = fault.kind == Fault::Kind::rollback && !planned.has_old_disk;
+    const PlannedFault& fault = planned.fault;
+    const bool needs_old_disk = fault.kind == PlannedFault::Kind::rollback && !planned.has_old_disk;
     if (needs_old_disk && scenario_time >= fault.at - kRollbackAge) {
       acted = copy_disks(planned);
     } else if (planned.began == kNever && scenario_time >= fault.at) {
@@ -86,7 +86,7 @@ Result<> FaultInjector::end_all() {
 }
 
 Result<> FaultInjector::begin(Planned& planned) {
-  const Fault& fault = planned.fault;
+  const PlannedFault& fault = planned.fault;
   if (fault.kills()) observer_.sample(Observer::kShortTimeout);  // Its counters go with it.
   planned.began = real_now();
   auto begun = for_each_node(fault, [&](const std::string& node) { return enforce(node); });
@@ -94,8 +94,8 @@ Result<> FaultInjector::begin(Planned& planned) {
   return for_each_node(fault, [&](const std::string& node) {
     note_disk_loss(node, planned);
     const std::filesystem::path disk = cluster_.find(node)->data;
-    return fault.kind == Fault::Kind::wipe ? empty_disk(disk)
-                                           : restore_disk(disk, image_of(node, planned));
+    return fault.kind == PlannedFault::Kind::wipe ? empty_disk(disk)
+                                                  : restore_disk(disk, image_of(node, planned));
   });
 }
 
@@ -107,11 +107,11 @@ Result<> FaultInjector::end(Planned& planned) {
 FaultInjector::Condition FaultInjector::condition_of(const std::string& node) const {
   Condition condition;
   for (const Planned& planned : plan_) {
-    const Fault& fault = planned.fault;
+    const PlannedFault& fault = planned.fault;
     if (!planned.is_active() || std::ranges::count(fault.nodes, node) == 0) continue;
     condition.down |= fault.kills();
-    condition.paused |= fault.kind == Fault::Kind::pause;
-    condition.cut |= fault.kind == Fault::Kind::cut;
+    condition.paused |= fault.kind == PlannedFault::Kind::pause;
+    condition.cut |= fault.kind == PlannedFault::Kind::cut;
   }
   return condition;
 }

@@ -13,7 +13,7 @@ namespace tierswap {
 class FaultInjector {
  public:
   // `network` may be null if no fault is a cut. The disk copies for rollbacks go under `images`.
-  FaultInjector(const std::vector<Fault>& faults, LocalCluster& cluster, Observer& observer,
+  FaultInjector(const std::vector<PlannedFault>& faults, LocalCluster& cluster, Observer& observer,
                 const PartitionNetwork* network, std::filesystem::path images);
 
   // Does the bulk of the copying for rollbacks. Call it before the clock starts.

@@ -61,11 +61,11 @@ class ClusterService final : public Service {
   }
 
  private:
-  const std::vector<Fault>& faults() const { return context_.scenario.faults; }
+  const std::vector<PlannedFault>& faults() const { return context_.scenario.faults; }
   std::filesystem::path directory() const { return context_.directory / "cluster"; }
 
   Result<> create_network() {
-    if (std::ranges::count(faults(), Fault::Kind::cut, &Fault::kind) == 0) return {};
+    if (std::ranges::count(faults(), PlannedFault::Kind::cut, &PlannedFault::kind) == 0) return {};
     auto network = PartitionNetwork::create(node_names(plan_));
     if (!network) return fail(network);
     network_ = std::make_unique<PartitionNetwork>(std::move(*network));
@@ -112,7 +112,7 @@ class ClusterService final : public Service {
   std::unique_ptr<Observer> observer_;
   std::unique_ptr<FaultInjector> injector_;
 
-  Admission admission_;
+  AdmittedVms admission_;
   Counters measured_;  // While measuring, the totals at its start.
 };
 

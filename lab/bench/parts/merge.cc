@@ -79,7 +79,7 @@ ServiceRecord merge_services(const Scenario& scenario, const Parts& parts, Time 
     }
     for (StatusSample& sample : all.samples) add_host(sample, part, start, scenario.cluster.hosts);
   }
-  for (const Fault& fault : scenario.faults) {
+  for (const PlannedFault& fault : scenario.faults) {
     all.faults.push_back({fault, start + fault.at, start + fault.at + fault.lasts});
   }
   std::ranges::sort(all.faults, {}, &AppliedFault::began);

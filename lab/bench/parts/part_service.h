@@ -42,7 +42,7 @@ class PartService final : public Service {
   pid_t daemon_ = 0;
   std::unique_ptr<Admin> admin_;
   std::unique_ptr<Observer> observer_;
-  Admission admission_;
+  AdmittedVms admission_;
   std::vector<PlacedVm> vms_found_;  // As the host listed them when it first served.
   Counters measured_;                // While measuring, the totals at its start.
 };

@@ -35,7 +35,7 @@ struct GroupReport {
 // What guests and status showed of one fault. Times after it count from its end; one that is
 // missing never came, or does not apply.
 struct FaultReport {
-  Fault fault;
+  PlannedFault fault;
   Duration began{};  // In scenario time.
   Duration lasted{};
   Duration

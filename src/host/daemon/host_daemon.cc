@@ -65,7 +65,7 @@ Result<> run_host(const HostConfig& config, bool take_over) {
   if (!lock) return fail(lock);
   if (Result<> mounted = check_mount(config); !mounted) return mounted;
   if (Result<> made = make_private_folder(config.socket_folder()); !made) return made;
-  const Result<GuestGroup> guests = GuestGroup::named(config.guest_group);
+  const Result<HypervisorGroup> guests = HypervisorGroup::named(config.guest_group);
   if (!guests) return fail(guests);
   const Result<Bytes> secret = read_secret(config.secret);
   if (!secret) return fail(secret);

@@ -12,17 +12,17 @@ namespace tierswap {
 
 Result<std::unique_ptr<UnixListener>> listen_for_launches(LinuxLoop& loop,
                                                           const std::filesystem::path& folder,
-                                                          const GuestGroup& guests) {
+                                                          const HypervisorGroup& guests) {
   auto listener = UnixListener::open(loop, launch::socket_in(folder));
   if (!listener) return listener;
-  Result<> shared = guests.share(launch::socket_in(folder), GuestGroup::kReadWrite);
+  Result<> shared = guests.share(launch::socket_in(folder), HypervisorGroup::kReadWrite);
   if (shared) shared = guests.share(folder, std::filesystem::perms::group_exec);
   if (!shared) return fail(shared);
   return listener;
 }
 
 LaunchServer::LaunchServer(LinuxLoop& loop, const HostConfig& config, HostControl& control,
-                           GuestGroup guests, std::unique_ptr<UnixListener> listener)
+                           HypervisorGroup guests, std::unique_ptr<UnixListener> listener)
     : loop_(loop),
       config_(config),
       control_(control),

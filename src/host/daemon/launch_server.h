@@ -11,12 +11,12 @@ namespace tierswap {
 // Also lets the group into the folder.
 Result<std::unique_ptr<UnixListener>> listen_for_launches(LinuxLoop& loop,
                                                           const std::filesystem::path& folder,
-                                                          const GuestGroup& guests);
+                                                          const HypervisorGroup& guests);
 
 class LaunchServer {
  public:
-  LaunchServer(LinuxLoop& loop, const HostConfig& config, HostControl& control, GuestGroup guests,
-               std::unique_ptr<UnixListener> listener);
+  LaunchServer(LinuxLoop& loop, const HostConfig& config, HostControl& control,
+               HypervisorGroup guests, std::unique_ptr<UnixListener> listener);
 
  private:
   Task<> serve_clients();
@@ -29,7 +29,7 @@ class LaunchServer {
   LinuxLoop& loop_;
   const HostConfig& config_;
   HostControl& control_;
-  GuestGroup guests_;
+  HypervisorGroup guests_;
   TransientVms transient_vms_;
   std::unique_ptr<UnixListener> listener_;
   Scope tasks_;

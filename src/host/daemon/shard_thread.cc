@@ -23,7 +23,7 @@ size_t io_threads() { return allowed_cores() >= 2 ? 1 : 0; }
 
 }  // namespace
 
-ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, GuestGroup guests)
+ShardThread::ShardThread(LinuxLoop& control, const HostConfig& config, HypervisorGroup guests)
     : control_(control),
       config_(config),
       sockets_(loop_, config, guests),

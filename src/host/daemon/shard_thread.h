@@ -12,7 +12,7 @@ namespace tierswap {
 
 class ShardThread {
  public:
-  ShardThread(LinuxLoop& control, const HostConfig& config, GuestGroup guests);
+  ShardThread(LinuxLoop& control, const HostConfig& config, HypervisorGroup guests);
   void start(ShardOptions options) {
     thread_ = std::thread(&ShardThread::run, this, std::move(options));
   }

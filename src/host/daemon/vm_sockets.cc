@@ -63,7 +63,7 @@ Result<VmSockets::FrontEnds> VmSockets::open_front_ends(const VmBackends& vm,
   if (!memory) return fail(memory);
   Result<> shared = guests_.share(attach::blocker_path(paths.nbd()), fs::perms::group_read);
   for (const std::string& file : {paths.nbd(), paths.memory(), attach::lock_path(paths.memory())}) {
-    if (shared) shared = guests_.share(file, GuestGroup::kReadWrite);
+    if (shared) shared = guests_.share(file, HypervisorGroup::kReadWrite);
   }
   if (!shared) return fail(shared);
   return FrontEnds{std::move(mode), std::move(*disk), std::move(*memory)};

@@ -9,7 +9,7 @@
 
 #include "format/messages.pb.h"
 #include "host/config/host_config.h"
-#include "host/daemon/guest_group.h"
+#include "host/daemon/hypervisor_group.h"
 #include "host/nbd/nbd_export.h"
 #include "host/pager/memory_endpoint.h"
 
@@ -24,7 +24,7 @@ class VmSockets {
   static constexpr uint64_t kMaxDescriptors =
       NbdExport::kMaxDescriptors + MemoryEndpoint::kMaxDescriptors;
 
-  VmSockets(LinuxLoop& loop, const HostConfig& config, GuestGroup guests)
+  VmSockets(LinuxLoop& loop, const HostConfig& config, HypervisorGroup guests)
       : loop_(loop), config_(config), guests_(guests) {}
 
   void open(const VmBackends& vm);
@@ -60,7 +60,7 @@ class VmSockets {
 
   LinuxLoop& loop_;
   const HostConfig& config_;
-  GuestGroup guests_;
+  HypervisorGroup guests_;
   nbd::BorrowedBytes borrowed_ = 0;
   std::map<std::string, Entry> vms_;
 };

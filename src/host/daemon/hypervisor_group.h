@@ -11,13 +11,13 @@
 
 namespace tierswap {
 
-class GuestGroup {
+class HypervisorGroup {
  public:
   static constexpr auto kReadWrite =
       std::filesystem::perms::group_read | std::filesystem::perms::group_write;
 
   // With an empty name, nothing is ever shared.
-  static Result<GuestGroup> named(const std::string& name);
+  static Result<HypervisorGroup> named(const std::string& name);
 
   // Makes it the file's group, and adds the permissions.
   Result<> share(const std::filesystem::path& file, std::filesystem::perms permissions) const;

@@ -1,4 +1,4 @@
-#include "host/daemon/guest_group.h"
+#include "host/daemon/hypervisor_group.h"
 
 #include <grp.h>
 
@@ -8,8 +8,8 @@ namespace tierswap {
 
 namespace fs = std::filesystem;
 
-Result<GuestGroup> GuestGroup::named(const std::string& name) {
-  GuestGroup found;
+Result<HypervisorGroup> HypervisorGroup::named(const std::string& name) {
+  HypervisorGroup found;
   if (name.empty()) return found;
   const group* entry = ::getgrnam(name.c_str());
   if (entry == nullptr) return fail(Code::not_found, "`guest_group`: there is no group " + name);
@@ -17,7 +17,7 @@ Result<GuestGroup> GuestGroup::named(const std::string& name) {
   return found;
 }
 
-Result<> GuestGroup::share(const fs::path& file, fs::perms permissions) const {
+Result<> HypervisorGroup::share(const fs::path& file, fs::perms permissions) const {
   if (!id_) return {};
   const std::string what = "cannot give " + file.string() + " to `guest_group`";
   if (::chown(file.c_str(), -1, *id_) != 0) return fail_errno(what);

@@ -15,4 +15,4 @@
 
 While 30 guests filled 45 GiB on 8 cores, the longest turn fell from 815 ms to 59, in one run of each. The guests kept every core busy, and the metric includes the time that the loop waited for one. Other changes to the loop lie between those runs, and we did not find out which did most. On an overloaded 32-core machine, three such runs had 14 to 316 ms.
 
-Making and freeing a pager's tables is still one turn. With a guest of 10 GiB no turn exceeded 16 ms. The two rows about segments have unit or simulated tests, but were not timed with a full host's segments.
+Freeing a pager's tables was the last such turn, at most 16 ms with a guest of 10 GiB, and has since moved to a worker. Making them still clears about half a byte for each page. The two rows about segments have unit or simulated tests, but were not timed with a full host's segments.

@@ -16,9 +16,10 @@ DirectLoader::DirectLoader(Loop& loop, WorkerScope& workers, GuestMemory& memory
       frames_(frames),
       inbox_(inbox),
       prefetch_price_(prefetch_price),
-      prefetcher_(backend.policy.make_prefetcher(memory.pages(), [&frames](PageNo page) {
-        return frames.state(page) == PageState::absent;
-      })) {}
+      prefetcher_(deleted_on_worker(
+          loop, backend.policy.make_prefetcher(memory.pages(), [&frames](PageNo page) {
+            return frames.state(page) == PageState::absent;
+          }))) {}
 
 void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
   Batch batch{.began = loop_.now()};

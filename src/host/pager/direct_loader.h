@@ -12,6 +12,7 @@
 
 #include "host/pager/inbox.h"
 #include "host/placement/prefetch_price.h"
+#include "io/worker_deleter.h"
 
 namespace tierswap {
 
@@ -64,7 +65,7 @@ class DirectLoader final : public GuestMemory::Observer {
   Frames& frames_;
   Inbox& inbox_;
   PrefetchPrice& prefetch_price_;
-  std::unique_ptr<Prefetcher> prefetcher_;  // Only the fault thread uses it.
+  DeletedOnWorker<Prefetcher> prefetcher_;  // Only the fault thread uses it.
   std::atomic<bool> is_overloaded_ = false;
   std::atomic<int64_t> low_watermark_ = 0;
   std::atomic<int64_t> reserved_frames_ = 0;  // For faults: prefetches leave them vacant.

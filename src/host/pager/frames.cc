@@ -29,8 +29,6 @@ Frames::Frames(GuestMemory& memory, SwapCache& cache, const Backpressure& backpr
       claimed_(pages_),
       resident_(std::move(resident)) {}
 
-Frames::~Frames() { cache_.note_detached(); }
-
 bool Frames::try_take_vacant(int64_t reserve) {
   for (int64_t vacant = vacant_; vacant > reserve;) {
     if (vacant_.compare_exchange_weak(vacant, vacant - 1)) return true;

@@ -40,7 +40,6 @@ class Frames {
  public:
   Frames(GuestMemory& memory, SwapCache& cache, const Backpressure& backpressure,
          std::unique_ptr<ResidentSet> resident, uint32_t limit);
-  ~Frames();
 
   // ---- For any thread.
 

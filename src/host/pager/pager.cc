@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "base/deferred.h"
 #include "base/rare_path.h"
 #include "base/size.h"
 #include "host/pager/access_tracker.h"
@@ -23,8 +24,9 @@ class Pager::Parts {
         backend_(backend),
         memory_(memory),
         fingerprinter_({loop.random(), loop.random(), loop.random(), loop.random()}),
-        frames_(memory, backend.cache, backend.backpressure,
-                backend.policy.make_resident_set(memory.pages()), 0),
+        owned_frames_(deleted_on_worker(
+            loop, std::make_unique<Frames>(memory, backend.cache, backend.backpressure,
+                                           backend.policy.make_resident_set(memory.pages()), 0))),
         limits_(limits) {
     tasks_.spawn(run());
   }
@@ -204,7 +206,10 @@ class Pager::Parts {
   MemoryBackend backend_;
   GuestMemory& memory_;
   const Fingerprinter fingerprinter_;
-  Frames frames_;
+  DeletedOnWorker<Frames> owned_frames_;
+  Frames& frames_ = *owned_frames_;
+  // It runs once the parts below it have been destroyed.
+  Deferred<Callback> on_detached_{[this] { backend_.cache.note_detached(); }};
   ResidentLimits limits_;
   // Until it knows what the guest holds.
   std::optional<MemoryBudget::Absentee> absent_{std::in_place, backend_.budget};

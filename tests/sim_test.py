@@ -30,6 +30,9 @@ class Sim(unittest.TestCase):
     def test_drawn_scenarios_refuse_nothing_while_room_remains(self):
         self.assertIn("6 scenarios passed", tierswap("sim", "space", "--seeds", "1..6", "--fullness", "0.85").stdout)
 
+    def test_a_host_that_refills_its_gaps_leaves_room_for_others_in_a_full_pool(self):
+        self.assertRegex(tierswap("sim", "space", "--seeds", "1108").stdout, "95% full, 3 x .*: refused 0,")
+
     def test_a_bad_range_says_how_to_write_one(self):
         for seeds in ("9..1", "1..", "x", "1...4"):
             done = tierswap("sim", "--seeds", seeds, check=False)

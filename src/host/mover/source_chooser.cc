@@ -52,6 +52,13 @@ double SourceChooser::garbage_threshold() const {
       is_mostly_garbage() ? tuning::kMaxPoolGarbageShare : tuning::kMaxGarbageThreshold);
 }
 
+// A scan empties single segments all the time, and refills use those gaps without copying anything.
+// But only this host can refill them, and in a full pool another may be waiting for their room.
+bool SourceChooser::may_keep_gaps() const {
+  if (room_.slack() < tuning::kMinFreeShareToKeepGaps) return false;
+  return garbage_share(segments_.live_bytes(), segments_.bytes()) < garbage_threshold();
+}
+
 Task<std::vector<Serial>> SourceChooser::choose(bool is_refilling) {
   if (has_too_many_segments()) {
     // Any two of these fit one segment, so each batch lowers the count.
@@ -66,11 +73,7 @@ Task<std::vector<Serial>> SourceChooser::choose(bool is_refilling) {
     auto names = co_await choose_for([&](const Segment& it) { return !is_on(it, *underused); });
     if (!names.empty()) co_return names;
   }
-  // A scan empties single segments all the time, and refills use those gaps without copying
-  // anything.
-  if (is_refilling &&
-      garbage_share(segments_.live_bytes(), segments_.bytes()) < garbage_threshold())
-    co_return {};
+  if (is_refilling && may_keep_gaps()) co_return {};
   co_return co_await choose_for(nullptr);
 }
 

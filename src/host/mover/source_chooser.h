@@ -42,6 +42,7 @@ class SourceChooser {
   bool has_too_many_segments() const;
   uint64_t target_batch_bytes() const;
   double garbage_threshold() const;
+  bool may_keep_gaps() const;
   // If `must_move` is given, it selects the segments in place of their garbage.
   Task<std::vector<Serial>> choose_for(std::function<bool(const Segment&)> must_move);
   // `garbage_of` gives a segment's share of garbage, or nothing if it does not qualify.

@@ -105,6 +105,8 @@ constexpr double kGarbageThresholdPerFreeShare = 6;
 // The bounds of that threshold. Below the minimum, 20 bytes would be written to free one.
 constexpr double kMinGarbageThreshold = 0.05;
 constexpr double kMaxGarbageThreshold = 0.8;
+// With less than this share of the pool free, no gaps are left to refills.
+constexpr double kMinFreeShareToKeepGaps = 0.03;
 // Once this share of all the shard's pool bytes is garbage, it compacts even in a roomy pool, and
 // the threshold is no higher than this.
 constexpr double kMaxPoolGarbageShare = 0.5;

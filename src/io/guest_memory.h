@@ -32,7 +32,7 @@ class GuestMemory {
    public:
     virtual ~Observer() = default;
 
-    // Called on the guest's own fault threads, on several at once. Each wait is reported
+    // Called on the guest's own fault thread, never on two threads at once. Each wait is reported
     // once, so not again to a later observer until the page is woken. The observer runs `prepare`
     // before it installs a page. That takes microseconds, so it is best run during the page's read.
     virtual void on_faults(std::span<const Fault> faults, Callback prepare) = 0;
@@ -41,7 +41,7 @@ class GuestMemory {
   virtual ~GuestMemory() = default;
 
   virtual uint32_t pages() const = 0;
-  // For the loop. It returns once the last observer's calls have ended. Null stops the reports.
+  // For the loop. It returns once the last observer's call has ended. Null stops the reports.
   virtual void observe(Observer* observer) = 0;
 
   // For the loop. The guest asks for one range at a time to be freed, and waits until it is told

@@ -38,15 +38,12 @@ int64_t stat_field(std::string_view stat, int number) {
 
 }  // namespace
 
-CoreHandoff::CoreHandoff(const Fd& process, Pinned& pinned)
-    : process_(process), pinned_(pinned), to_release_(pinned) {
-  if (to_release_.thread > 0 && open_stat(to_release_.thread)) release();
-  to_release_.thread = 0;
-}
-
 void CoreHandoff::start() {
   update_priority();
   move_to(kNoCore);
+  to_release_ = pinned_;
+  if (to_release_.thread > 0 && open_stat(to_release_.thread)) release();
+  to_release_.thread = 0;
 }
 
 void CoreHandoff::begin(pid_t thread) {

@@ -15,13 +15,12 @@
 // an affinity, so binding a thread could undo a change that an operator makes in the same
 // microsecond. Therefore a thread that has been kept from any of the daemon's cores is never bound.
 // Such a thread, unless it has just one core, is not followed either. One fault thread owns this,
-// and makes every call after the constructor.
+// and makes every call.
 #pragma once
 
 #include <sched.h>
 
 #include <map>
-#include <optional>
 
 #include "base/units.h"
 #include "io/linux/fd.h"
@@ -38,8 +37,8 @@ class CoreHandoff {
     cpu_set_t affinity;
   };
 
-  // `process` is the guest's folder in /proc. This releases a thread that was left bound.
-  CoreHandoff(const Fd& process, Pinned& pinned);
+  // `process` is the guest's folder in /proc.
+  CoreHandoff(const Fd& process, Pinned& pinned) : process_(process), pinned_(pinned) {}
 
   void start();
   // Call these around the work that wakes a thread of the guest.
@@ -72,7 +71,7 @@ class CoreHandoff {
   Pinned& pinned_;
   std::map<pid_t, FaultingThread> threads_;
   cpu_set_t allowed_{};  // The daemon's cores.
-  std::optional<int> own_core_;
+  int own_core_ = kNoCore;
   int core_to_follow_ = kNoCore;
   pid_t last_thread_ = 0;
   int last_core_ = kNoCore;

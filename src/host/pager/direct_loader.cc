@@ -36,9 +36,7 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
         inbox_.post(std::array<Inbox::Report, 1>{fault}, true);
       }
     }
-    if (!is_hole) continue;
-    const std::scoped_lock lock(prefetcher_mutex_);
-    used += prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
+    if (is_hole) used += prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
   }
   std::erase_if(wanted, [this](PageNo page) { return !may_prefetch(page); });
   if (used > 0 || !wanted.empty()) {

@@ -1,6 +1,6 @@
 // Brings a guest's absent pages in without its pager's loop: zeros, pages in the DRAM tier or
 // on local NVM, and faulting pages that the pool sends promptly. Faults are served on the guest's
-// fault threads, and prefetches mostly on workers. It tells the loop afterwards what it has done,
+// fault thread, and prefetches mostly on workers. It tells the loop afterwards what it has done,
 // and leaves it whatever it cannot do at once.
 //
 // A page is taken, as arriving, before its saved bit is read, and the loop changes the stored copy
@@ -65,8 +65,7 @@ class DirectLoader final : public GuestMemory::Observer {
   Frames& frames_;
   Inbox& inbox_;
   PrefetchPrice& prefetch_price_;
-  std::mutex prefetcher_mutex_;  // For the next member.
-  DeletedOnWorker<Prefetcher> prefetcher_;
+  DeletedOnWorker<Prefetcher> prefetcher_;  // Only the fault thread uses it.
   std::atomic<bool> is_overloaded_ = false;
   std::atomic<int64_t> low_watermark_ = 0;
   std::atomic<int64_t> reserved_frames_ = 0;  // For faults: prefetches leave them vacant.

@@ -87,10 +87,10 @@ LinuxGuestMemory::~LinuxGuestMemory() {
 }
 
 void LinuxGuestMemory::observe(Observer* observer) {
-  fault_threads_.reset();
+  fault_thread_.reset();
   if (observer == nullptr || stopped_) return;
-  fault_threads_.emplace(faults_, process_, state().pinned, *observer,
-                         [this](const Error& reason) { tell_guest_to_stop(reason); });
+  fault_thread_.emplace(faults_, CoreHandoff(process_, state().pinned), *observer,
+                        [this](const Error& reason) { tell_guest_to_stop(reason); });
 }
 
 Task<PageRange> LinuxGuestMemory::next_free() {
@@ -230,7 +230,7 @@ void LinuxGuestMemory::unmap(PageRange pages) {
 }
 
 void LinuxGuestMemory::stop(Error reason) {
-  fault_threads_.reset();
+  fault_thread_.reset();
   tell_guest_to_stop(reason);
 }
 

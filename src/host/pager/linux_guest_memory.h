@@ -13,7 +13,7 @@
 #include "attach/protocol.h"
 #include "attach/userfaultfd.h"
 #include "format/common.pb.h"
-#include "host/pager/fault_threads.h"
+#include "host/pager/fault_thread.h"
 #include "host/pager/pager.h"
 #include "io/guest_memory.h"
 #include "io/linux/watch.h"
@@ -65,10 +65,10 @@ class LinuxGuestMemory final : public GuestMemory {
     VmId vm;
     uint32_t entitlement;
     uint32_t noted_limit_plus_one;
+    CoreHandoff::Pinned pinned;
     uint32_t minimum;
     uint32_t maximum;
     float weight;
-    FaultThreads::Pinned pinned;
   };
 
   // Of 64 pages. A fault uses both words, so they share a cache line.
@@ -95,7 +95,7 @@ class LinuxGuestMemory final : public GuestMemory {
   Fd pagemap_;
   ResidentLimits limits_;  // A copy that the guest cannot change once it is admitted.
   std::atomic<bool> stopped_ = false;
-  std::optional<FaultThreads> fault_threads_;
+  std::optional<FaultThread> fault_thread_;
 };
 
 }  // namespace tierswap

@@ -34,10 +34,8 @@ constexpr uint32_t kOriginsCheckedPerArrival = 8;
 // A new pager lets the loop's other guests have a turn after this many of the pages that it finds.
 constexpr uint32_t kAdoptedPagesPerTurn = 4096;
 
-// The fault threads.
+// The fault thread.
 
-// The most that one guest has. The layout of the pager's notes in the guest depends on it.
-constexpr size_t kMaxFaultThreads = 4;
 // The faults that are taken from the kernel, and served, together.
 constexpr size_t kMaxFaultsAtOnce = 8;
 // Moving costs as much as a fault, so the thread does not follow guest threads that take turns. The

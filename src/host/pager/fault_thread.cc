@@ -1,0 +1,76 @@
+#include "host/pager/fault_thread.h"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+
+#include "host/pager/tuning.h"
+#include "io/linux/spare_cores.h"
+
+namespace tierswap {
+
+FaultThread::FaultThread(const Userfaultfd& faults, CoreHandoff handoff,
+                         GuestMemory::Observer& observer, OnError on_error)
+    : faults_(faults),
+      handoff_(std::move(handoff)),
+      observer_(observer),
+      closing_(::eventfd(0, EFD_CLOEXEC)),
+      thread_([this, on_error = std::move(on_error)] {
+        if (const Result<> ran = run(); !ran) on_error(ran.error());
+      }) {}
+
+FaultThread::~FaultThread() { ::eventfd_write(closing_.get(), 1); }
+
+Result<> FaultThread::run() {
+  if (!closing_) return fail(Code::io, "the host daemon has no file descriptor left");
+  ::pthread_setname_np(::pthread_self(), "faults");
+  handoff_.start();
+  std::array<uffd_msg, tuning::kMaxFaultsAtOnce> buffer;
+  for (;;) {
+    Waits waits{{{closing_.get(), POLLIN, 0}, {faults_.fd(), POLLIN, 0}}};
+    await(waits);
+    if (waits[0].revents != 0) return {};
+    // A userfaultfd in blocking mode always polls with an error, which would make this loop spin.
+    if ((waits[1].revents & POLLERR) != 0) {
+      return fail(Code::invalid, "the guest's userfaultfd must not block");
+    }
+    const Result<std::span<uffd_msg>> events = faults_.read(buffer);
+    if (!events) return fail(events);
+    if (Result<> served = serve(*events); !served) return served;
+  }
+}
+
+// A thread that is not on the faulting core has to be woken across cores, which polling avoids.
+void FaultThread::await(Waits& waits) {
+  const Time began = std::chrono::steady_clock::now();
+  const bool polls =
+      !handoff_.can_follow() && last_wait_ < tuning::kFaultPollTime && has_spare_cores();
+  handoff_.set_polling(polls);
+  while (polls && std::chrono::steady_clock::now() < began + tuning::kFaultPollTime) {
+    if (::poll(waits.data(), waits.size(), 0) > 0) return;
+    std::this_thread::yield();
+  }
+  handoff_.set_polling(false);
+  TEMP_FAILURE_RETRY(::poll(waits.data(), waits.size(), -1));
+  last_wait_ = std::chrono::steady_clock::now() - began;
+}
+
+Result<> FaultThread::serve(std::span<const uffd_msg> events) {
+  if (events.empty()) return {};
+  std::array<Fault, tuning::kMaxFaultsAtOnce> faults;
+  for (size_t i = 0; i < events.size(); ++i) {
+    const std::optional<PageNo> page = faults_.faulted_page(events[i]);
+    if (!page) {
+      return fail(Code::invalid, "the guest's userfaultfd reports more than its memory's faults");
+    }
+    const uint64_t flags = events[i].arg.pagefault.flags;
+    const bool writes = (flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0;
+    faults[i] = {*page, writes ? Fault::Kind::write_hole : Fault::Kind::read_hole};
+    if ((flags & UFFD_PAGEFAULT_FLAG_WP) != 0) faults[i].kind = Fault::Kind::write_protected;
+  }
+  const auto thread = static_cast<pid_t>(events[0].arg.pagefault.feat.ptid);
+  observer_.on_faults(std::span(faults).first(events.size()), [&] { handoff_.begin(thread); });
+  handoff_.end();
+  return {};
+}
+
+}  // namespace tierswap

@@ -1,0 +1,40 @@
+// The thread that takes one guest's faults from its userfaultfd, and hands them to the pager. Each
+// guest has its own, so no fault waits behind another guest's. LinuxGuestMemory owns it.
+#pragma once
+
+#include <poll.h>
+
+#include <functional>
+#include <thread>
+
+#include "attach/userfaultfd.h"
+#include "host/pager/core_handoff.h"
+#include "io/guest_memory.h"
+
+namespace tierswap {
+
+class FaultThread {
+ public:
+  // Called on the thread, which then ends, if the guest has misused its userfaultfd.
+  using OnError = std::function<void(const Error&)>;
+
+  FaultThread(const Userfaultfd& faults, CoreHandoff handoff, GuestMemory::Observer& observer,
+              OnError on_error);
+  ~FaultThread();  // Waits for the thread to end.
+
+ private:
+  using Waits = std::array<pollfd, 2>;
+
+  Result<> run();
+  void await(Waits& waits);
+  Result<> serve(std::span<const uffd_msg> events);
+
+  const Userfaultfd& faults_;
+  CoreHandoff handoff_;
+  GuestMemory::Observer& observer_;
+  Duration last_wait_ = Duration::max();
+  Fd closing_;  // An eventfd that tells the thread to end.
+  std::jthread thread_;
+};
+
+}  // namespace tierswap

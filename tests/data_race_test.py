@@ -1,5 +1,6 @@
-"""Runs the daemons under ThreadSanitizer, while guests race their faults against moves, frees, changes of limits and restarts."""
+"""Runs the daemons under ThreadSanitizer, while guests race their faults and disks their requests against moves, frees, changes of limits and restarts."""
 
+import contextlib
 import random
 import threading
 import unittest
@@ -8,6 +9,7 @@ from pathlib import Path
 
 from cluster import PATIENCE_S, TIERSWAP, Cluster, run, wait_until
 from memory_guest import PAGE, MemoryGuest
+from nbd_client import READ, TRIM, WRITE, NbdClient, header
 
 SANITIZED = Path(f"{Path(TIERSWAP).parent}-threads/tierswap")
 PAGES, RESIDENT, THREADS = 4096, 1024, 2
@@ -67,6 +69,43 @@ class DataRaces(unittest.TestCase):
             for worker in workers:
                 worker.result(PATIENCE_S)
         self.cluster.command("vm", "rm", "vm0", "--force")
+        self.assert_no_report()
+
+    def use_disk(self, uri, seed):
+        """All connections use the same pages, and each hangs up on a last request. Long ones go to the workers."""
+        dice = random.Random(seed)
+        with contextlib.suppress(ConnectionError, FileNotFoundError):
+            while not self.done.is_set():
+                with NbdClient(uri) as client:
+                    for _ in range(20):
+                        length = dice.choice([100, PAGE, PAGE, 64 * PAGE])
+                        offset, data = dice.randrange(PAGES - 64) * PAGE, dice.randbytes(length)
+                        assert client.write(offset, data) == 0
+                        assert len(client.read(dice.randrange(PAGES - 64) * PAGE, length)) == length
+                        self.accesses += 1
+                    assert client.ask(TRIM, offset, 8 * PAGE) == 0
+                    client.socket.sendall(header(READ, offset, 64 * PAGE) + header(WRITE, offset, length) + data)
+
+    def test_swap_disks_have_none(self):
+        uris = [self.cluster.add_vm(name, size=PAGES * PAGE) for name in ("vm0", "vm1")]
+        changes = [
+            lambda: self.cluster.crash("pool/0"),
+            lambda: self.assertGreater(self.cluster.vm("vm0")["pool_bytes"], 0),
+            lambda: self.cluster.command("vm", "rm", "vm0", "--force"),
+        ]
+        with ThreadPoolExecutor(len(uris) * THREADS) as threads:
+            clients = [threads.submit(self.use_disk, uri, seed) for seed, uri in enumerate(uris * THREADS)]
+            try:
+                for change in changes:
+                    for _ in range(4):
+                        goal = self.accesses + 100
+                        wait_until(lambda: self.accesses > goal or any(client.done() for client in clients), self.cluster.logs)
+                    change()
+            finally:
+                self.done.set()
+            for client in clients:
+                client.result(PATIENCE_S)
+        self.cluster.wait_healthy()
         self.assert_no_report()
 
 

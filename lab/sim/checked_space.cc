@@ -232,6 +232,11 @@ void CheckedSpace::judge_refusal(PageNo page, const Error& error, Duration timeo
 
 void CheckedSpace::prefetch(PageNo page) { vm_.disk.hints.prefetch(model_.in_vm(page)); }
 
+void CheckedSpace::consider_keeping(PageCopy read) {
+  read.page = model_.in_vm(read.page);
+  vm_.disk.hints.consider_keeping(read);
+}
+
 bool CheckedSpace::is_zero(PageNo page) const {
   const bool zero = space_.is_zero(model_.in_vm(page));
   if (zero && !model_.pages[page].may_hold(kZeros)) {

@@ -36,6 +36,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   Task<Result<size_t>> swap_out(std::span<const SealedPage> pages, Time deadline) override;
   Task<Result<>> free(PageRange pages, Time deadline) override;
   void prefetch(PageNo page);
+  void consider_keeping(PageCopy read);
   bool is_zero(PageNo page) const override;
   PageCopy locate(PageNo page) override;
   AwaitRecord ask_pool(const PageCopy& copy) override;

@@ -38,6 +38,7 @@ Task<> DiskGuest::request(PageNo page) {
   const Duration timeout = random_.chance(0.3) ? random_.spread(1us, 500ms) : kJudgedWait;
   if (!random_.chance(behavior_.writes)) {
     if (random_.chance(0.1)) co_return space_.prefetch(page);
+    if (random_.chance(0.5) && co_await read_directly(page)) co_return;
     std::ignore = co_await space_.swap_in(page, Need::read);
   } else if (random_.chance(0.9)) {
     std::ignore = co_await write(page, timeout);
@@ -49,6 +50,17 @@ Task<> DiskGuest::request(PageNo page) {
     std::ignore =
         co_await space_.free({page, std::min(count, pages_ - page)}, loop_.now() + timeout);
   }
+}
+
+// As the VM's thread does. By the time the shard's loop hears of it, the page may have changed.
+Task<bool> DiskGuest::read_directly(PageNo page) {
+  PageCopy copy = space_.locate(page);
+  space_.read_here({&copy, 1}, [] {});
+  if (!copy.contents) co_return false;
+  co_await loop_.sleep(random_.spread(1us, 20ms));
+  space_.note_swap_in(page, Need::read, copy.tier, 10us);
+  space_.consider_keeping(std::move(copy));
+  co_return true;
 }
 
 Task<> DiskGuest::give_up_on(Task<> request) {

@@ -18,6 +18,7 @@ class DiskGuest {
   Task<> run();
   Task<> burst();
   Task<> request(PageNo page);
+  Task<bool> read_directly(PageNo page);
   Task<> give_up_on(Task<> request);
   Task<> fill();
   Task<> fill_from(PageNo& next);

@@ -117,7 +117,7 @@ Task<> Peer::monitor_connection() {
     } else if (now < pinged_at_ + ping_timeout_.get()) {
       co_await wake_.wait(pinged_at_ + ping_timeout_.get());
     } else {
-      if (!std::exchange(overdue_, true)) announce_change();
+      if (responsive_.exchange(false)) announce_change();
       if (now >= pinged_at_ + tuning::kSilenceBeforeReconnect) co_return;
       co_await wake_.wait(pinged_at_ + tuning::kSilenceBeforeReconnect);
     }
@@ -147,7 +147,7 @@ void Peer::adopt(std::unique_ptr<Connection> connection) {
   ++connections_;
   quiet_since_ = loop_.now();
   pinged_at_ = kNever;
-  overdue_ = false;
+  responsive_ = true;
   connection_->start({.on_message = [this](const Bytes& message) { receive(message); },
                       .on_close = [this] { disconnect("closed the connection"); }});
   for (auto& [id, call] : calls_) send(call);
@@ -161,7 +161,7 @@ void Peer::receive(const Bytes& message) {
   quiet_since_ = loop_.now();
   pinged_at_ = kNever;
   reconnect_.reset();
-  if (std::exchange(overdue_, false)) {
+  if (!responsive_.exchange(true)) {
     wake_.notify();
     announce_change();
   }
@@ -171,6 +171,7 @@ void Peer::receive(const Bytes& message) {
 
 void Peer::disconnect(const std::string& why) {
   connection_.reset();
+  responsive_ = false;
   fail_calls(why);
   wake_.notify();
   announce_change();

@@ -5,6 +5,7 @@
 // callback.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 
@@ -37,8 +38,8 @@ class Peer {
   void abandon_calls() { fail_calls("does not answer"); }
 
   // Connected, and not overdue with a ping or an answer. A paused node fails this within 0.3 s of a
-  // call, or within 0.9 s if it has recently been slow.
-  bool responsive() const { return connection_ && !overdue_; }
+  // call, or within 0.9 s if it has recently been slow. Any thread may ask.
+  bool responsive() const { return responsive_; }
 
   // Counts the connections made. When it changes, the node may have restarted.
   uint64_t connections() const { return connections_; }
@@ -82,7 +83,7 @@ class Peer {
 
   Time quiet_since_;         // The last message received, or the first call after idling.
   Time pinged_at_ = kNever;  // Only while nothing has been heard since.
-  bool overdue_ = false;
+  std::atomic<bool> responsive_ = false;
   bool monitor_is_idle_ = false;  // monitor_connection() sleeps, and must be woken for a call.
   Retry reconnect_;
   // Taking an overloaded node for a dead one makes its callers send their work again, to others

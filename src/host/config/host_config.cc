@@ -43,7 +43,8 @@ Settings settings_of(HostConfig& config) {
               "The most memory that VMs' page tables and pagers may be promised. 0: a quarter of "
               "`nvm`, and 256MiB."},
              {"threads", &config.threads,
-              "How many may compress and encrypt at once. 0: one for each core, from 2 to 8."},
+              "How many compress and encrypt, besides each VM's own. 0: one for each core, from 2 "
+              "to 8."},
              {.key = "write_timeout_s",
               .target = &config.write_timeout_s,
               .help =

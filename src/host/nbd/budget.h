@@ -1,5 +1,5 @@
 // Bounds the memory that one VM holds for one kind of request. The VM's export owns its budgets,
-// and only the shard's loop may use them.
+// and only the VM's thread may use them.
 //
 // Whatever other VMs do, a budget may use its reserved bytes, and each connection may have one
 // chunk. Beyond that it borrows from an amount that the whole host shares. Borrowing only makes a
@@ -7,6 +7,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 
 #include "host/nbd/tuning.h"
 #include "io/signal.h"
@@ -14,13 +15,15 @@
 namespace tierswap::nbd {
 
 // What all of a host's budgets have borrowed.
-using BorrowedBytes = uint64_t;
+using BorrowedBytes = std::atomic<uint64_t>;
 
 class Budget {
  public:
   // It borrows until it holds `max_bytes`.
   Budget(Loop& loop, BorrowedBytes& borrowed, uint64_t reserved_bytes, uint64_t max_bytes)
       : borrowed_(borrowed), reserved_(reserved_bytes), max_(max_bytes), released_(loop) {}
+  Budget(const Budget&) = delete;
+  ~Budget() { borrowed_ -= own_loan_; }
 
   // One connection's use of a budget.
   class Account {
@@ -28,11 +31,12 @@ class Budget {
     explicit Account(Budget& budget) : budget_(budget) {}
 
     uint64_t held() const { return held_; }
-    bool has_room(uint64_t bytes) const {
+    // If one of these two says yes, what has to be borrowed is set aside for the next Charge.
+    bool has_room(uint64_t bytes) {
       return (held_ == 0 && bytes <= tuning::kNbdChunkBytes) || budget_.has_room(bytes);
     }
     // Whether there is room for it, or at least for a chunk of it at a time.
-    bool can_start(uint64_t bytes) const { return held_ == 0 || budget_.has_room(bytes); }
+    bool can_start(uint64_t bytes) { return held_ == 0 || budget_.has_room(bytes); }
 
     // Returns when this budget has released memory, and periodically in case another VM has.
     Task<> wait_for_change() { return budget_.released_.wait_for(tuning::kNbdBudgetPollInterval); }
@@ -47,11 +51,16 @@ class Budget {
  private:
   friend class Charge;
 
-  bool has_room(uint64_t bytes) const {
-    if (held_ + bytes <= reserved_) return true;
-    return held_ + bytes <= max_ &&
-           borrowed_ + borrowed_part(held_ + bytes) - borrowed_part(held_) <=
-               tuning::kNbdMaxBorrowedBytes;
+  bool has_room(uint64_t bytes) {
+    if (held_ + bytes <= reserved_ + own_loan_) return true;
+    if (held_ + bytes > max_) return false;
+    const uint64_t more = borrowed_part(held_ + bytes) - own_loan_;
+    uint64_t all = borrowed_;
+    do {
+      if (all + more > tuning::kNbdMaxBorrowedBytes) return false;
+    } while (!borrowed_.compare_exchange_weak(all, all + more));
+    own_loan_ += more;
+    return true;
   }
 
   uint64_t borrowed_part(uint64_t held) const {
@@ -59,8 +68,9 @@ class Budget {
   }
 
   void set_held(uint64_t bytes) {
-    const uint64_t more = borrowed_part(bytes) - borrowed_part(held_);  // Modulo 2^64.
-    borrowed_ += more;
+    const uint64_t more = borrowed_part(bytes) - own_loan_;  // Modulo 2^64.
+    if (more != 0) borrowed_ += more;
+    own_loan_ += more;
     if (bytes < held_) released_.notify();
     held_ = bytes;
   }
@@ -69,6 +79,7 @@ class Budget {
   uint64_t reserved_;
   uint64_t max_;
   uint64_t held_ = 0;
+  uint64_t own_loan_ = 0;  // Its part of `borrowed_`.
   Signal released_;
 };
 

@@ -12,18 +12,18 @@ namespace tierswap::nbd {
 
 static_assert(ClientSocket::kInputBytes > Negotiation::kMaxInputBytes);
 
-ClientSocket::ClientSocket(LinuxLoop& loop, Fd socket)
+ClientSocket::ClientSocket(LinuxLoop& loop, int socket, ByteView unused)
     : loop_(loop),
-      socket_(std::move(socket)),
-      watch_(loop, socket_.get()),
+      socket_(socket),
+      watch_(loop, socket_),
       buffer_(std::make_unique_for_overwrite<char[]>(kInputBytes)),
-      input_(buffer_.get(), 0),
+      input_(buffer_.get(), unused.copy(buffer_.get(), kInputBytes)),
       progress_(loop) {}
 
 pid_t ClientSocket::client_process() const {
   ucred client{};
   socklen_t length = sizeof client;
-  ::getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &client, &length);
+  ::getsockopt(socket_, SOL_SOCKET, SO_PEERCRED, &client, &length);
   return client.pid;
 }
 
@@ -33,7 +33,7 @@ Task<bool> ClientSocket::receive() {
   input_ = {buffer_.get(), kept};
   while (true) {
     co_await watch_.readable();
-    const ssize_t got = ::recv(socket_.get(), buffer_.get() + kept, kInputBytes - kept, 0);
+    const ssize_t got = ::recv(socket_, buffer_.get() + kept, kInputBytes - kept, 0);
     if (got > 0) input_ = {buffer_.get(), kept + got};
     if (got >= 0 || errno != EAGAIN) co_return got > 0;
   }
@@ -93,7 +93,7 @@ bool ClientSocket::send_some() {
     const uint64_t skipped = i == 0 ? sent_of_first_ : 0;
     parts[i] = {output_[i].bytes.data() + skipped, output_[i].bytes.size() - skipped};
   }
-  const ssize_t sent = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  const ssize_t sent = ::sendmsg(socket_, &message, MSG_NOSIGNAL);
   if (sent < 0 && errno == EAGAIN) return false;
   if (sent < 0) {
     hang_up();
@@ -109,12 +109,12 @@ bool ClientSocket::send_some() {
 }
 
 bool ClientSocket::has_hung_up() const {
-  pollfd state{.fd = socket_.get()};
+  pollfd state{.fd = socket_};
   while (::poll(&state, 1, 0) < 0 && errno == EINTR) {
   }
   return state.revents != 0;
 }
 
-void ClientSocket::hang_up() { ::shutdown(socket_.get(), SHUT_RDWR); }
+void ClientSocket::hang_up() { ::shutdown(socket_, SHUT_RDWR); }
 
 }  // namespace tierswap::nbd

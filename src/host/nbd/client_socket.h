@@ -1,11 +1,11 @@
 // A client's socket, buffered both ways: one system call brings many requests, and one takes all
-// the replies of a turn of the loop. It belongs to its Session, on the shard's loop.
+// the replies of a turn of the loop. It belongs to the loop that it is given, and its descriptor
+// must outlive it.
 #pragma once
 
 #include <deque>
 
 #include "host/nbd/budget.h"
-#include "io/linux/fd.h"
 #include "io/linux/watch.h"
 
 namespace tierswap::nbd {
@@ -14,7 +14,8 @@ class ClientSocket {
  public:
   static constexpr uint64_t kInputBytes = 2 * tuning::kNbdChunkBytes;
 
-  ClientSocket(LinuxLoop& loop, Fd socket);
+  // `unused` is what another ClientSocket has already received from it.
+  ClientSocket(LinuxLoop& loop, int socket, ByteView unused = {});
 
   pid_t client_process() const;  // 0 if it is unknown.
 
@@ -51,7 +52,7 @@ class ClientSocket {
   bool send_some();
 
   LinuxLoop& loop_;
-  Fd socket_;
+  int socket_;
   Watch watch_;
   std::unique_ptr<char[]> buffer_;
   ByteView input_;

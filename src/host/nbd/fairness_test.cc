@@ -19,7 +19,8 @@ class SmallShard {
   SmallShard() {
     computer_.boot();
     const auto open = [this](const VmBackends& vm) {
-      disks_.emplace_back(computer_.process, vm.disk, 10s);
+      sim::Process& thread = threads_.emplace_back(world_.scheduler, vm.space().spec().name());
+      disks_.emplace_back(thread, computer_.process, vm.disk, 10s);
     };
     shard_.emplace(computer_.machine(), ShardOptions{.cluster = "test", .secret = "secret"},
                    Shard::Callbacks{open, [](SwapSpace&) {}});
@@ -44,6 +45,7 @@ class SmallShard {
   Duration median_write(uint64_t bytes) {
     nbd::SwapDisk& disk = add_vm();
     computer_.process.callback_cost = 20us;
+    for (sim::Process& thread : threads_) thread.callback_cost = 20us;
     for (const auto& start : floods_) start();
     world_.run_for(1s);
     std::vector<Duration> times;
@@ -88,6 +90,7 @@ class SmallShard {
   sim::World& world_ = pool_.world;
   sim::Computer computer_{world_, "host/0", 4 * kMiB};
   std::optional<Shard> shard_;
+  std::list<sim::Process> threads_;
   std::list<nbd::SwapDisk> disks_;
   std::vector<std::function<void()>> floods_;
   Scope clients_;

@@ -1,5 +1,5 @@
 // Follows the copy of a swap disk whose guest is migrating to this host; see attach/copy_guard.h.
-// The VM's export owns it, on the shard's loop.
+// The VM's export owns it, on the VM's thread.
 //
 // Such a disk starts empty, and its zeros are not what the guest wrote. So it answers every read
 // with an error until each of its bytes has been written or zeroed. Only that end is recorded. If

@@ -1,5 +1,7 @@
 #include "host/nbd/nbd_export.h"
 
+#include <thread>
+
 #include "host/nbd/session.h"
 #include "io/linux/unix_listener.h"
 
@@ -15,27 +17,33 @@ static_assert(NbdExport::kMaxSessions * kSessionBytes + tuning::kNbdReservedChan
 
 class Export final : public NbdExport {
  public:
-  Export(LinuxLoop& loop, DiskBackend backend, VmMode& mode, nbd::BorrowedBytes& borrowed,
+  Export(LinuxLoop& shard, DiskBackend backend, VmMode& mode, nbd::BorrowedBytes& borrowed,
          const std::string& socket, Duration write_timeout, std::unique_ptr<UnixListener> listener)
-      : loop_(loop),
+      : shard_(shard),
+        spec_(backend.space.spec()),
+        mode_(mode),
+        listener_(std::move(listener)),
         shared_{
-            .disk{loop, backend, write_timeout},
-            .mode = mode,
-            .copy{socket, backend.space.spec().size_bytes()},
-            .changes{loop, borrowed, tuning::kNbdReservedChangeBytes, tuning::kNbdMaxBudgetBytes},
+            .disk{loop_, shard, backend, write_timeout},
+            .copy{socket, spec_.size_bytes()},
+            .changes{loop_, borrowed, tuning::kNbdReservedChangeBytes, tuning::kNbdMaxBudgetBytes},
             .reads{
-                .ready{loop, borrowed, tuning::kNbdReservedReadBytes, tuning::kNbdMaxBudgetBytes},
-                .retried{loop, borrowed, tuning::kNbdReservedRetryBytes,
-                         tuning::kNbdReservedRetryBytes}}},
-        listener_(std::move(listener)) {
+                .ready{loop_, borrowed, tuning::kNbdReservedReadBytes, tuning::kNbdMaxBudgetBytes},
+                .retried{loop_, borrowed, tuning::kNbdReservedRetryBytes,
+                         tuning::kNbdReservedRetryBytes}}} {
     scope_.spawn(accept_loop());
+  }
+
+  ~Export() override {
+    loop_.stop();
+    thread_.join();
   }
 
  private:
   Task<> accept_loop() {
     while (true) {
       Fd client = co_await listener_->accept();
-      if (sessions_.size() < kMaxSessions || co_await make_room()) {
+      if (connections_ < kMaxSessions || co_await make_room()) {
         scope_.spawn(serve(std::move(client)));
       }
     }
@@ -43,23 +51,72 @@ class Export final : public NbdExport {
 
   // Closes a connection that is still in its handshake, so that idle ones cannot keep clients out.
   Task<bool> make_room() {
-    const auto negotiating = std::ranges::find_if(sessions_, &nbd::Session::is_negotiating);
-    if (negotiating == sessions_.end()) co_return false;
-    negotiating->hang_up();
-    while (sessions_.size() >= kMaxSessions) co_await loop_.yield();
+    if (negotiating_.empty()) co_return false;
+    negotiating_.front()->hang_up();
+    while (connections_ >= kMaxSessions) co_await shard_.yield();
     co_return true;
   }
 
+  // The client leaves the VM's mode only after its session has ended, and the shard's loop has
+  // cancelled all that the session asked of it.
   Task<> serve(Fd client) {
-    const auto session = sessions_.emplace(sessions_.end(), loop_, shared_, std::move(client));
-    co_await session->run();
-    sessions_.erase(session);
+    ++connections_;
+    const Deferred uncount([this] { --connections_; });
+    std::optional<nbd::ClientSocket> socket(std::in_place, shard_, client.get());
+    if (!co_await negotiate(*socket)) co_return;
+    const Deferred leave(
+        [this, process = socket->client_process()] { mode_.disk_clients().remove(process); });
+    co_await socket->all_sent();
+    Bytes unused(socket->input());
+    socket.reset();
+    co_await on_thread_.call(run_session(std::move(client), std::move(unused)));
   }
 
-  LinuxLoop& loop_;
-  nbd::Session::Shared shared_;
+  // There is no wait between the last check of the VM's mode and adding this client to it, so a
+  // memory guest cannot attach in between.
+  Task<bool> negotiate(nbd::ClientSocket& socket) {
+    using Step = nbd::Negotiation::Step;
+    const auto position = negotiating_.insert(negotiating_.end(), &socket);
+    const Deferred leave([&] { negotiating_.erase(position); });
+    if (!co_await on_thread_.call(refresh_copy())) co_return false;
+    nbd::Negotiation negotiation(spec_.name(), spec_.size_bytes());
+    socket.send(nbd::Negotiation::greeting());
+    for (Step step = Step::answered; step != Step::agreed;) {
+      co_await socket.all_sent();
+      if (step == Step::ended) co_return false;
+      if (step == Step::needs_input && !co_await socket.receive()) co_return false;
+      if (mode_.is_memory()) negotiation.withhold_export();
+      Bytes answer;
+      step = negotiation.advance(socket.input(), answer);
+      socket.send(std::move(answer));
+    }
+    mode_.disk_clients().add(socket.client_process());
+    co_return true;
+  }
+
+  // These two run on the VM's thread.
+  Task<Result<>> refresh_copy() { co_return shared_.copy.refresh(); }
+  Task<> run_session(Fd client, Bytes unused) {
+    nbd::Session session(loop_, shared_, client.get(), std::exchange(unused, {}));
+    co_await session.run();
+  }
+
+  LinuxLoop& shard_;
+  const pb::VmSpec& spec_;
+  VmMode& mode_;
   std::unique_ptr<UnixListener> listener_;
-  std::list<nbd::Session> sessions_;
+  size_t connections_ = 0;
+  std::list<nbd::ClientSocket*> negotiating_;
+
+  // The VM's thread, and what only it uses.
+  LinuxLoop loop_;
+  nbd::Session::Shared shared_;
+  RemoteScope on_thread_{shard_, loop_};
+  std::thread thread_{[this] {
+    ::pthread_setname_np(::pthread_self(), "nbd");
+    loop_.run();
+  }};
+
   Scope scope_;
 };
 

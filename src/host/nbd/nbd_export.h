@@ -1,5 +1,7 @@
-// Serves one VM's swap as a disk, over NBD on a Unix socket of its own. It belongs to the VM's
-// loop. Destroying it ends its connections and every task that uses the space.
+// Serves one VM's swap as a disk, over NBD on a Unix socket of its own. It belongs to the shard's
+// loop, which accepts clients and shakes hands with them. Their requests are served by a thread of
+// the VM's own. Destroying it ends its connections, that thread, and every task that uses the
+// space.
 #pragma once
 
 #include <filesystem>
@@ -15,8 +17,9 @@ class NbdExport {
  public:
   // Connections at a time, including those that are still negotiating.
   static constexpr size_t kMaxSessions = 32;
-  // Those, one more that waits for a slot, the listener, and the list of clients.
-  static constexpr size_t kMaxDescriptors = kMaxSessions + 3;
+  // Those, one more that waits for a slot, the listener, the list of clients, and the three of the
+  // thread's loop.
+  static constexpr size_t kMaxDescriptors = kMaxSessions + 6;
   // The most that requests and replies hold, apart from what is borrowed.
   static constexpr uint64_t kMaxRequestBytes = 16 * kMiB;
 

@@ -4,6 +4,7 @@
 #include <libnbd.h>
 
 #include <map>
+#include <mutex>
 #include <set>
 
 #include "attach/copy_guard.h"
@@ -16,7 +17,7 @@ namespace {
 
 // Pages in a map. A test can block swap-outs, and make pages unreachable or lost. Overlapping
 // changes to one page fail the test.
-struct MapSpace final : SwapSpace, ReadHints {
+struct MapSpace final : SwapSpace, DirectReader, BatchWriter, ReadHints {
   explicit MapSpace(Loop& loop) : loop(loop), released(loop) {
     vm.set_name("vm0");
     vm.set_size_bytes(64 * kMiB);
@@ -52,13 +53,36 @@ struct MapSpace final : SwapSpace, ReadHints {
   void prefetch(PageNo) override {}
   bool is_stored(PageNo page) const override { return pages.contains(page); }
   bool is_zero(PageNo page) const override { return !is_stored(page); }
+  void consider_keeping(const PageCopy&) override {}
   bool is_readable(PageNo page) const override {
+    const std::scoped_lock lock(mutex);
     return !reports_unreachable || !unreachable.contains(page);
   }
   void record_as_memory() override {}
 
+  // No page can be read directly, so every read comes to swap_in().
+  PageCopy locate(PageNo page) override { return {.page = page}; }
+  AwaitRecord ask_pool(const PageCopy&) override { return nullptr; }
+  void read_here(std::span<PageCopy>, Callback) override {}
+  void note_swap_in(PageNo, Need, Tier, Duration) override {}
+  void consider_promoting(PageNo, const PackedPage&) override {}
+
+  SealedPage seal(PageNo page, PackedPage contents, uint32_t /*salt*/) override {
+    return {.page = page, .contents = std::move(contents)};
+  }
+  Task<Result<size_t>> swap_out(std::span<const SealedPage> sealed, Time deadline) override {
+    const Result<> stored = co_await swap_out(sealed[0].page, sealed[0].contents, deadline);
+    if (!stored) co_return fail(stored);
+    co_return 1;
+  }
+
+  void set_unreachable(std::set<PageNo> cut_off) {
+    const std::scoped_lock lock(mutex);
+    unreachable = std::move(cut_off);
+  }
+
   DiskBackend backend() {
-    return {*this, *this, *naive, {swap_out_latency, prefetches, guest_wait, stall}};
+    return {*this, *this, *this, *this, *naive, {swap_out_latency, prefetches, guest_wait, stall}};
   }
 
   Loop& loop;
@@ -66,7 +90,8 @@ struct MapSpace final : SwapSpace, ReadHints {
   std::unique_ptr<Policy> naive = make_policy("naive");
   std::map<PageNo, PackedPage> pages;
   std::set<PageNo> changing, held, lost, unreachable;
-  bool reports_unreachable = true;
+  mutable std::mutex mutex;  // The VM's thread reads `unreachable`.
+  std::atomic<bool> reports_unreachable = true;
   Duration verify_time{};
   uint64_t swap_ins = 0;
   Signal released;
@@ -125,7 +150,7 @@ class Client {
 struct NbdExportTest : testing::Test {
   void release() {
     space.held.clear();
-    space.unreachable.clear();
+    space.set_unreachable({});
     space.released.notify();
   }
 
@@ -233,6 +258,9 @@ TEST_F(NbdExportTest, WritesOfAClosedConnectionNeverLandLate) {
     Client old(loop, socket);
     for (int i = 0; i < 526; ++i) old.send_write(0, Bytes(kPageSize, 'o'));
     old.send_write(kPageSize, Bytes(kPageSize, 'o'));
+    while (space.changing.empty() ||
+           borrowed < tuning::kNbdMaxBudgetBytes - tuning::kNbdReservedChangeBytes)
+      old.step();
     for (int i = 0; i < 2000; ++i) old.step();
   }
   EXPECT_EQ(client.write(kPageSize, Bytes(kPageSize, 'n')), 0);
@@ -258,6 +286,10 @@ TEST_F(NbdExportTest, HeldWritesShareOneBoundAndLeaveOthersTheirOwn) {
     for (int i = 0; i < 64; ++i) flood.send_write(0, Bytes(64 * kKiB, 'f'));
     for (int i = 0; i < 500; ++i) flood.step();
   }
+  for (const Time end = loop.now() + 60s;
+       borrowed <= tuning::kNbdMaxBorrowedBytes - kMiB && loop.now() < end;) {
+    for (Client& flood : floods) flood.step();
+  }
   EXPECT_GT(borrowed, tuning::kNbdMaxBorrowedBytes - kMiB);
   EXPECT_LE(borrowed, tuning::kNbdMaxBorrowedBytes);
   EXPECT_EQ(client.write(kMiB, Bytes(kMiB, 'a')), 0);
@@ -282,10 +314,11 @@ TEST_F(NbdExportTest, ServesLongRequestsWithoutBorrowing) {
 TEST_F(NbdExportTest, ReadsGiveUpTheirBuffersWhenThePoolFailsUnderThem) {
   for (const bool is_noticed : {true, false}) {
     EXPECT_EQ(client.write(0, "pool"), 0);
-    space.unreachable = {0};
+    space.set_unreachable({0});
     space.reports_unreachable = false;
     std::vector<int64_t> waiting;
     while (waiting.size() < 6) waiting.push_back(client.send_read(0, kMiB));
+    for (const uint64_t before = space.swap_ins; space.swap_ins == before;) client.step();
     for (int i = 0; i < 100; ++i) client.step();
     space.reports_unreachable = is_noticed;
     EXPECT_EQ(client.write(8 * kMiB, "local"), 0);

@@ -1,5 +1,5 @@
 // Serves one connection's reads, so that those which wait for the pool hold up nothing else. It
-// belongs to the connection's Session, on the shard's loop.
+// belongs to the connection's Session, on the VM's thread.
 //
 // A read that has to wait for an unreachable pool is *parked*: it keeps its header and no buffer.
 // It starts again when its page seems readable. That is only an estimate, so a few parked reads at

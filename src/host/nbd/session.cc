@@ -1,7 +1,19 @@
 #include "host/nbd/session.h"
 
+#include "io/linux/cores.h"
+#include "io/linux/tuning.h"
+
 namespace tierswap::nbd {
 namespace {
+
+std::atomic<uint32_t> sessions_in_process = 0;
+
+// Polling saves the next request a wake-up. But the sessions share the cores that can be spared for
+// it, so the more there are, the sooner each thread goes to sleep.
+Duration poll_time() {
+  static const uint32_t cores = allowed_cores() / tuning::kNbdCoresPerPollingThread;
+  return tuning::kBusyPollPerRequest * cores / std::max<uint32_t>(cores, sessions_in_process);
+}
 
 bool is_valid_read(const Chunk& chunk) {
   return chunk.request.command == Command::read && chunk.validity == Status::ok;
@@ -27,18 +39,18 @@ Status status_of(const Result<>& result) {
 
 }  // namespace
 
-Session::Session(LinuxLoop& loop, Shared& shared, Fd socket)
+Session::Session(LinuxLoop& loop, Shared& shared, int socket, ByteView unused)
     : loop_(loop),
       shared_(shared),
       number_(++shared.sessions_begun),
       changes_(shared.changes),
       read_accounts_{Budget::Account(shared.reads.ready), Budget::Account(shared.reads.retried)},
-      socket_(loop, std::move(socket)),
-      reads_(loop, shared.disk, socket_, shared.reads, read_accounts_) {}
-
-Session::~Session() {
-  if (!negotiating_) shared_.mode.disk_clients().remove(client_);
+      socket_(loop, socket, unused),
+      reads_(loop, shared.disk, socket_, shared.reads, read_accounts_) {
+  ++sessions_in_process;
 }
+
+Session::~Session() { --sessions_in_process; }
 
 Task<> Session::run() {
   scope_.spawn(serve_connection());
@@ -46,9 +58,9 @@ Task<> Session::run() {
 }
 
 Task<> Session::serve_connection() {
-  if (shared_.copy.refresh() && co_await negotiate()) co_await request_loop();
+  co_await request_loop();
   co_await finish_requests();
-  hang_up();
+  socket_.hang_up();
 }
 
 // Every request is either parked, or charged until its reply has been sent.
@@ -59,27 +71,6 @@ Task<> Session::finish_requests() {
     co_await ready.wait_for_change();
   }
   co_await socket_.all_sent();
-}
-
-// There is no wait between the last check of the VM's mode and adding this client to it, so a
-// memory guest cannot attach in between.
-Task<bool> Session::negotiate() {
-  using Step = Negotiation::Step;
-  Negotiation negotiation(shared_.disk.name(), shared_.disk.size());
-  socket_.send(Negotiation::greeting());
-  while (true) {
-    co_await socket_.all_sent();
-    if (shared_.mode.is_memory()) negotiation.withhold_export();
-    Bytes answer;
-    const Step step = negotiation.advance(socket_.input(), answer);
-    if (step == Step::agreed) {
-      negotiating_ = false;
-      shared_.mode.disk_clients().add(client_);
-    }
-    socket_.send(std::move(answer));
-    if (step == Step::agreed || step == Step::ended) co_return step == Step::agreed;
-    if (step == Step::needs_input && !co_await socket_.receive()) co_return false;
-  }
 }
 
 Task<> Session::request_loop() {
@@ -101,7 +92,7 @@ Task<> Session::request_loop() {
     }
     if (is_valid_read(chunk)) {
       co_await reads_.add({request.cookie, request.offset, request.length});
-      loop_.expect_requests();
+      loop_.expect_requests_for(poll_time());
       shared_.disk.read_ahead(request.offset, request.length);
       bytes_this_turn += std::max<uint64_t>(tuning::kNbdMinChargeBytes, request.length);
     } else {
@@ -157,7 +148,7 @@ Task<> Session::write(const Chunk& chunk, Charge charge) {
   if (whole->all_arrived && whole->running == 0) {
     socket_.send(reply_header(chunk.request.cookie, whole->status), std::move(charge));
     // A client that sends one write at a time waits for each, so poll for its next request.
-    if (came_alone && number == writes_begun_) loop_.expect_requests();
+    if (came_alone && number == writes_begun_) loop_.expect_requests_for(poll_time());
   }
 }
 

@@ -1,4 +1,4 @@
-// One client's connection, from the handshake on. The VM's export owns it, on the shard's loop.
+// One client's connection, once its handshake is done. The VM's export owns it, on the VM's thread.
 //
 // Requests run concurrently and are answered as they finish. Reads and changes (writes and trims)
 // are charged to separate budgets of the VM, and a session stops reading its socket while the next
@@ -7,7 +7,6 @@
 
 #include "host/nbd/incoming_copy.h"
 #include "host/nbd/read_queue.h"
-#include "host/swap/vm_mode.h"
 
 namespace tierswap::nbd {
 
@@ -16,7 +15,6 @@ class Session {
   // What the sessions of one export have in common.
   struct Shared {
     SwapDisk disk;
-    VmMode& mode;
     IncomingCopy copy;
     Budget changes;
     ReadQueue::Shared reads;
@@ -24,14 +22,12 @@ class Session {
     uint64_t last_changed_by = 0;  // The number of the session that made the last change.
   };
 
-  Session(LinuxLoop& loop, Shared& shared, Fd socket);
+  // `unused` is what the client sent after its handshake.
+  Session(LinuxLoop& loop, Shared& shared, int socket, ByteView unused);
   ~Session();
 
   // Returns when either side has hung up.
   Task<> run();
-
-  bool is_negotiating() const { return negotiating_; }
-  void hang_up() { socket_.hang_up(); }
 
  private:
   // A write's chunks share one, and the last of them to end sends the reply.
@@ -42,7 +38,6 @@ class Session {
   };
 
   Task<> serve_connection();
-  Task<bool> negotiate();
   Task<> request_loop();
   Task<> finish_requests();
   bool may_change();
@@ -53,14 +48,12 @@ class Session {
   LinuxLoop& loop_;
   Shared& shared_;
   uint64_t number_;
-  bool negotiating_ = true;
   uint64_t writes_begun_ = 0;
 
   std::shared_ptr<Write> arriving_;
   Budget::Account changes_;  // Flushes and invalid requests are charged here too.
   ReadQueue::Accounts read_accounts_;
   ClientSocket socket_;
-  pid_t client_ = socket_.client_process();
   ReadQueue reads_;
   Scope scope_;
 };

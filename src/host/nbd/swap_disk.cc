@@ -1,7 +1,6 @@
 #include "host/nbd/swap_disk.h"
 
 #include "host/nbd/tuning.h"
-#include "io/gather.h"
 
 namespace tierswap::nbd {
 namespace {
@@ -16,75 +15,123 @@ uint64_t head_of(uint64_t offset, uint64_t length, uint64_t unit) {
   return std::min(length, unit - offset % unit);
 }
 
-Task<Result<>> first_failure(std::vector<Task<Result<>>> tasks) {
-  for (Result<>& result : co_await gather(std::move(tasks))) {
-    if (!result) co_return std::move(result);
-  }
-  co_return Result<>();
-}
-
-// Runs `part(start, length)` side by side for each page's share of a range.
-Task<Result<>> for_each_page(uint64_t offset, uint64_t length, auto part) {
-  if (head_of(offset, length, kPageSize) == length) return part(0, length);
-  std::vector<Task<Result<>>> tasks;
-  for (uint64_t start = 0; start < length;) {
-    const uint64_t share = head_of(offset + start, length - start, kPageSize);
-    tasks.push_back(part(start, share));
-    start += share;
-  }
-  return first_failure(std::move(tasks));
-}
-
 }  // namespace
 
-SwapDisk::SwapDisk(Loop& loop, DiskBackend backend, Duration write_timeout)
+SwapDisk::SwapDisk(Loop& loop, Loop& shard, DiskBackend backend, Duration write_timeout)
     : loop_(loop),
-      space_(backend.space),
-      hints_(backend.hints),
-      metrics_(backend.metrics),
-      write_timeout_(write_timeout),
+      backend_(backend),
+      size_(backend.space.spec().size_bytes()),
+      pages_(shard, backend, write_timeout),
+      shard_(loop, shard),
+      workers_(shard),
+      reader_(loop, workers_, std::bind_front(&SwapDisk::read_here, this)),
+      sealer_(loop, workers_, std::bind_front(&SwapDisk::seal, this)),
       changes_(loop),
-      read_quota_(loop),
-      write_quota_(loop),
-      prefetcher_(backend.policy.make_prefetcher(pages_touched(0, size()).count, nullptr)) {}
+      prefetcher_(backend.policy.make_prefetcher(pages_touched(0, size_).count, nullptr)),
+      report_is_due_(loop),
+      reported_(loop) {
+  std::ignore = workers_.offload([] {});  // This starts the workers.
+}
 
 Task<Result<>> SwapDisk::read(uint64_t offset, std::span<char> into) {
   const Time arrived = loop_.now();
-  co_await read_quota_.take(pages_touched(offset, into.size()).count);
-  const Result<> result = co_await for_each_page(
-      offset, into.size(),
-      [&](uint64_t at, uint64_t size) { return read_page(offset + at, into.subspan(at, size)); });
+  const auto reads = co_await read_pages(pages_touched(offset, into.size()));
+  if (!reads) co_return fail(reads);
+  for (uint64_t skipped = offset % kPageSize; const PageRead& read : *reads) {
+    into = into.subspan(read.bytes.copy(into.data(), into.size(), std::exchange(skipped, 0)));
+  }
   const Duration took = loop_.now() - arrived;
-  if (result) metrics_.guest_wait += took;
   prefetch_price_.note_work(1, took);
-  co_return result;
+  report_.waited += took;
+  schedule_report();
+  co_return Result<>();
 }
 
-Task<Result<>> SwapDisk::read_page(uint64_t offset, std::span<char> into) {
-  const Result<SwappedIn> page = co_await space_.swap_in(offset / kPageSize, Need::read);
-  if (!page) co_return fail(page);
-  if (into.size() == kPageSize) {
-    ensure(unpack(page->contents.bytes, into.first<kPageSize>()), "a packed page unpacks");
-  } else {
-    unpacked(page->contents).copy(into.data(), into.size(), offset % kPageSize);
+Task<Result<std::vector<SwapDisk::PageRead>>> SwapDisk::read_pages(PageRange pages) {
+  while (report_.direct.size() >= tuning::kNbdMaxUnreportedReads) co_await reported_.wait();
+  const Time began = loop_.now();
+  std::vector<PageRead> reads;
+  for (PageNo page = pages.first; page < pages.end(); ++page) reads.push_back({{.page = page}});
+  reads = co_await reader_.process(std::move(reads));
+  const Duration took = loop_.now() - began;
+  for (PageRead& read : reads) {
+    if (read.bytes.empty()) continue;
+    if (report_.direct.size() >= tuning::kNbdReportedContentsPages) read.copy.contents.reset();
+    report_.direct.push_back({std::move(read.copy), took});
+    schedule_report();
+  }
+  if (const Result<> fetched = co_await fetch_unread(reads); !fetched) co_return fail(fetched);
+  co_return reads;
+}
+
+// A page may change during this, and then reads as it was when it was located. That is allowed,
+// since the change was not yet answered when the read arrived.
+void SwapDisk::read_here(std::span<PageRead> reads) {
+  std::vector<PageCopy> copies;
+  for (const PageRead& read : reads) copies.push_back(backend_.direct.locate(read.copy.page));
+  backend_.direct.read_here(copies, [] {});
+  for (auto read = reads.begin(); PageCopy & copy : copies) {
+    Bytes bytes = copy.contents ? unpacked(*copy.contents) : Bytes();
+    *read++ = {std::move(copy), std::move(bytes)};
+  }
+}
+
+Task<Result<>> SwapDisk::fetch_unread(std::span<PageRead> reads) {
+  std::vector<PageNo> unread;
+  for (const PageRead& read : reads) {
+    if (read.bytes.empty()) unread.push_back(read.copy.page);
+  }
+  if (unread.empty()) co_return Result<>();
+  const auto fetched = co_await shard_.call(pages_.fetch(std::move(unread), Need::read));
+  if (!fetched) co_return fail(fetched);
+  for (auto contents = fetched->begin(); PageRead & read : reads) {
+    if (read.bytes.empty()) read.bytes = unpacked(*contents++);
   }
   co_return Result<>();
 }
 
-Task<Result<>> SwapDisk::verify(uint64_t offset, uint64_t length) {
-  co_await read_quota_.take(pages_touched(offset, length).count);
-  co_return co_await for_each_page(offset, length, [&](uint64_t at, uint64_t) {
-    return verify_page((offset + at) / kPageSize);
-  });
+void SwapDisk::read_ahead(uint64_t offset, uint64_t length) {
+  if (length <= tuning::kNbdMaxFaultBytes)
+    choosing_.spawn(choose_prefetches(pages_touched(offset, length)));
 }
 
-// Reads as a prefetch, so that the policy does not count two uses. A failure is repeated as a real
-// read, because only those count a lost page in the metrics.
-Task<Result<>> SwapDisk::verify_page(PageNo page) {
-  Result<SwappedIn> read = co_await space_.swap_in(page, Need::prefetch);
-  if (!read) read = co_await space_.swap_in(page, Need::read);
-  if (!read) co_return fail(read);
-  co_return Result<>();
+Task<> SwapDisk::choose_prefetches(PageRange read) {
+  co_await loop_.yield();  // The read itself goes first.
+  std::vector<PageNo> wanted;
+  for (PageNo page = read.first; page < read.end(); ++page) {
+    report_.prefetches.used += prefetcher_->on_miss(page, prefetch_price_.get(), wanted);
+  }
+  report_.prefetches.fetched += wanted.size();
+  for (const PageNo page : wanted) {
+    if (!read.contains(page) && report_.to_prefetch.size() < tuning::kNbdMaxQueuedPrefetchPages)
+      report_.to_prefetch.push_back(page);
+  }
+  schedule_report();
+}
+
+void SwapDisk::schedule_report() {
+  has_news_ = true;
+  if (reporting_.size() == 0) reporting_.spawn(report_loop());
+  if (is_report_due()) report_is_due_.notify();
+}
+
+bool SwapDisk::is_report_due() const {
+  return !report_.to_prefetch.empty() || report_.direct.size() >= tuning::kNbdReportedContentsPages;
+}
+
+// Waking the shard's loop costs more than a read, so most reports wait for others. Only one is
+// under way at a time, so a busy loop gets fewer and longer ones.
+Task<> SwapDisk::report_loop() {
+  while (has_news_) {
+    co_await report_is_due_.wait_for(is_report_due() ? 0s : tuning::kNbdReportDelay);
+    has_news_ = false;
+    reported_.notify();
+    co_await shard_.call(pages_.note_reads(std::exchange(report_, {})));
+  }
+}
+
+Task<Result<>> SwapDisk::verify(uint64_t offset, uint64_t length) {
+  return shard_.call(pages_.verify(pages_touched(offset, length)));
 }
 
 std::optional<PageNo> SwapDisk::first_unreadable(uint64_t offset, uint64_t length) const {
@@ -97,48 +144,61 @@ std::optional<PageNo> SwapDisk::first_unreadable(uint64_t offset, uint64_t lengt
 }
 
 Task<Result<>> SwapDisk::write(uint64_t offset, ByteView data) {
-  const Time arrived = loop_.now();
+  Task<Result<>> writing = write_locked(offset, Bytes(data), loop_.now());
   const RangeLock::Guard lock(changes_, pages_touched(offset, data.size()));
-  Task<Result<>> pages = for_each_page(offset, data.size(), [&](uint64_t at, uint64_t size) {
-    return write_page(offset + at, Bytes(data.substr(at, size)), arrived);
-  });
-  co_await loop_.yield();  // Reads that came with this write go before its compression.
-  co_await write_quota_.take(pages_touched(offset, data.size()).count);
-  if (loop_.now() > arrived + tuning::kNbdOverloadedTurnTime)
-    overloaded_until_ = loop_.now() + tuning::kNbdFastCompressionTime;
   co_await lock.acquired();
-  co_return co_await pages;
+  co_return co_await writing;
 }
 
-// The caller's lock keeps every other change off the page between the read and the write.
-Task<Result<>> SwapDisk::write_page(uint64_t offset, Bytes data, Time arrived) {
-  const auto page = static_cast<PageNo>(offset / kPageSize);
-  if (data.size() < kPageSize) {
-    const Result<SwappedIn> old = co_await space_.swap_in(page, Need::write);
-    if (!old) co_return fail(old);
-    data = unpacked(old->contents).replace(offset % kPageSize, data.size(), data);
+Task<Result<>> SwapDisk::write_locked(uint64_t offset, Bytes data, Time arrived) {
+  const PageRange pages = pages_touched(offset, data.size());
+  if (const Result<> filled = co_await fill_pages(offset, data); !filled) co_return filled;
+  std::vector<PageWrite> writes;
+  for (uint32_t i = 0; i < pages.count; ++i) {
+    writes.push_back({.sealed{.page = pages.first + i},
+                      .bytes = data.substr(uint64_t{i} * kPageSize, kPageSize),
+                      .salt = static_cast<uint32_t>(loop_.random())});
   }
-  PackedPage packed = compress(std::move(data));  // Frees `data` before the wait.
-  Result<> saved = co_await space_.swap_out(page, std::move(packed), deadline_for(arrived));
-  if (failed_with(saved, Code::no_space)) last_refusal_ = loop_.now();
-  if (saved) metrics_.swap_out_latency.record(loop_.now() - arrived);
-  co_return saved;
+  Bytes().swap(data);
+  co_await loop_.yield();  // Reads that came with this write go before its compression.
+  const Time queued = loop_.now();
+  std::vector<SealedPage> sealed;
+  for (PageWrite& write : co_await sealer_.process(std::move(writes))) {
+    sealed.push_back(std::move(write.sealed));
+  }
+  if (loop_.now() > queued + tuning::kNbdOverloadedSealTime)
+    overloaded_until_ = loop_.now() + tuning::kNbdFastCompressionTime;
+  co_return co_await shard_.call(pages_.store(std::move(sealed), arrived));
+}
+
+// Extends the data to whole pages, with what the rest of its first and last page holds now.
+Task<Result<>> SwapDisk::fill_pages(uint64_t offset, Bytes& data) {
+  const PageRange pages = pages_touched(offset, data.size());
+  const uint64_t before = offset % kPageSize;
+  const uint64_t after = uint64_t{pages.count} * kPageSize - before - data.size();
+  std::vector<PageNo> edges;
+  if (before > 0) edges.push_back(pages.first);
+  if (after > 0 && (edges.empty() || pages.count > 1)) edges.push_back(pages.end() - 1);
+  if (edges.empty()) co_return Result<>();
+  const auto old = co_await shard_.call(pages_.fetch(std::move(edges), Need::write));
+  if (!old) co_return fail(old);
+  data = unpacked(old->front()).substr(0, before) + data +
+         unpacked(old->back()).substr(kPageSize - after);
+  co_return Result<>();
 }
 
 // Incompressible pages come in runs, and only the quick compression gives up on them cheaply. So
-// the thorough one is used only after a page that shrank, and only while the loop has time.
-PackedPage SwapDisk::compress(Bytes page) {  // NOLINT(*-value-param): it is freed here.
-  const bool thorough = last_page_shrank_ && loop_.now() >= overloaded_until_;
-  PackedPage packed = pack(page, thorough ? Effort::thorough : Effort::quick);
-  last_page_shrank_ = packed.bytes.size() < kPageSize;
-  return packed;
-}
-
-// The write timeout normally starts now, since an earlier change's swap-in may have delayed this
-// one for any length of time. If a change has been refused since this one arrived, it starts at the
-// arrival instead, or the timeouts of queued changes would add up.
-Time SwapDisk::deadline_for(Time arrived) const {
-  return (last_refusal_ >= arrived ? arrived : loop_.now()) + write_timeout_;
+// the thorough one is used only after a page that shrank, and only while the cores keep up.
+void SwapDisk::seal(std::span<PageWrite> writes) {
+  const bool has_time = loop_.now() >= overloaded_until_.load();
+  bool shrank = last_page_shrank_;
+  for (auto& [sealed, bytes, salt] : writes) {
+    PackedPage packed =
+        pack(std::exchange(bytes, {}), shrank && has_time ? Effort::thorough : Effort::quick);
+    shrank = packed.bytes.size() < kPageSize;
+    if (!packed.is_zero()) sealed = backend_.batches.seal(sealed.page, std::move(packed), salt);
+  }
+  last_page_shrank_ = shrank;
 }
 
 Task<Result<>> SwapDisk::zero(uint64_t offset, uint64_t length) {
@@ -148,41 +208,16 @@ Task<Result<>> SwapDisk::zero(uint64_t offset, uint64_t length) {
   Result<> result;
   for (const uint64_t end = offset + length; result && offset < end;) {
     if (const uint64_t part = head_of(offset, end - offset, kPageSize); part < kPageSize) {
-      result = co_await write_page(offset, Bytes(part, '\0'), arrived);
+      result = co_await write_locked(offset, Bytes(part, '\0'), arrived);
       offset += part;
     } else {
       const uint64_t whole =
           std::min((end - offset) / kPageSize, tuning::kNbdTrimSlicePages) * kPageSize;
-      result = co_await space_.free(pages_touched(offset, whole), deadline_for(arrived));
-      if (failed_with(result, Code::no_space)) last_refusal_ = loop_.now();
+      result = co_await shard_.call(pages_.free(pages_touched(offset, whole), arrived));
       offset += whole;
-      if (offset < end) co_await loop_.yield();
     }
   }
   co_return result;
-}
-
-void SwapDisk::read_ahead(uint64_t offset, uint64_t length) {
-  if (length > tuning::kNbdMaxFaultBytes) return;
-  const PageRange read = pages_touched(offset, length);
-  std::vector<PageNo> wanted;
-  for (PageNo page = read.first; page < read.end(); ++page) {
-    metrics_.prefetches.used += prefetcher_->on_miss(page, prefetch_price_.get(), wanted);
-  }
-  metrics_.prefetches.fetched += wanted.size();
-  for (const PageNo page : wanted) {
-    if (read.contains(page) || !space_.is_stored(page)) continue;
-    if (to_prefetch_.size() < tuning::kNbdMaxQueuedPrefetchPages) to_prefetch_.push_back(page);
-  }
-  if (prefetching_.size() == 0 && !to_prefetch_.empty()) prefetching_.spawn(prefetch_loop());
-}
-
-// One page in each turn of the loop, so that no read waits behind a whole prefetch window.
-Task<> SwapDisk::prefetch_loop() {
-  for (; !to_prefetch_.empty(); to_prefetch_.pop_front()) {
-    co_await loop_.yield();
-    hints_.prefetch(to_prefetch_.front());
-  }
 }
 
 }  // namespace tierswap::nbd

@@ -1,18 +1,22 @@
 // Presents a VM's pages as a disk of bytes. The VM's export owns it, all of its connections share
-// it, and only the shard's loop may call it. Ranges must lie within the disk.
+// it, and only the VM's thread may call it. Ranges must lie within the disk.
+//
+// That thread and the workers compress and encrypt, and read what is in DRAM or on local NVM. The
+// rest is left to DiskPages, on the shard's loop.
 //
 // A change joins the queue of the RangeLock as its task starts, before any wait. Reads take no
 // lock: one that overlaps an unanswered write may see each page from before that write or after it.
 #pragma once
 
 #include <algorithm>
-#include <deque>
+#include <atomic>
 #include <list>
 #include <span>
 
-#include "host/nbd/turn_quota.h"
+#include "host/nbd/batcher.h"
+#include "host/nbd/disk_pages.h"
 #include "host/placement/prefetch_price.h"
-#include "host/swap/backend.h"
+#include "io/remote_scope.h"
 #include "io/signal.h"
 
 namespace tierswap::nbd {
@@ -55,10 +59,11 @@ class RangeLock {
 
 class SwapDisk {
  public:
-  SwapDisk(Loop& loop, DiskBackend backend, Duration write_timeout);
+  // It is made and destroyed on the shard's loop, while the VM's does not run.
+  SwapDisk(Loop& loop, Loop& shard, DiskBackend backend, Duration write_timeout);
+  ~SwapDisk() { workers_.close(); }
 
-  const std::string& name() const { return space_.spec().name(); }
-  uint64_t size() const { return space_.spec().size_bytes(); }
+  uint64_t size() const { return size_; }
 
   // These two take at most one chunk.
   Task<Result<>> read(uint64_t offset, std::span<char> into);
@@ -66,7 +71,7 @@ class SwapDisk {
   Task<Result<>> verify(uint64_t offset, uint64_t length);
   // The first page of a range whose read would have to wait for an unreachable pool.
   std::optional<PageNo> first_unreadable(uint64_t offset, uint64_t length) const;
-  bool is_readable(PageNo page) const { return hints_.is_readable(page); }
+  bool is_readable(PageNo page) const { return backend_.hints.is_readable(page); }
 
   // `data` is at most one chunk. It is copied as the task starts.
   Task<Result<>> write(uint64_t offset, ByteView data);
@@ -76,28 +81,50 @@ class SwapDisk {
   void read_ahead(uint64_t offset, uint64_t length);
 
  private:
-  Task<Result<>> read_page(uint64_t offset, std::span<char> into);
-  Task<Result<>> verify_page(PageNo page);
-  Task<Result<>> write_page(uint64_t offset, Bytes data, Time arrived);
-  PackedPage compress(Bytes page);
-  Time deadline_for(Time arrived) const;
-  Task<> prefetch_loop();
+  // `bytes` is the whole page, once it has been read.
+  struct PageRead {
+    PageCopy copy;
+    Bytes bytes;
+  };
+  // Sealing frees `bytes`.
+  struct PageWrite {
+    SealedPage sealed;
+    Bytes bytes;
+    uint32_t salt = 0;
+  };
+
+  Task<Result<std::vector<PageRead>>> read_pages(PageRange pages);
+  Task<Result<>> fetch_unread(std::span<PageRead> reads);
+  Task<> choose_prefetches(PageRange read);
+  void schedule_report();
+  bool is_report_due() const;
+  Task<> report_loop();
+  Task<Result<>> write_locked(uint64_t offset, Bytes data, Time arrived);
+  Task<Result<>> fill_pages(uint64_t offset, Bytes& data);
+
+  // Any thread may call these two.
+  void read_here(std::span<PageRead> reads);
+  void seal(std::span<PageWrite> writes);
 
   Loop& loop_;
-  SwapSpace& space_;
-  ReadHints& hints_;
-  FrontEndMetrics metrics_;
-  Duration write_timeout_;
-  Time last_refusal_ = Time::min();
-  Time overloaded_until_;
-  bool last_page_shrank_ = false;
+  const DiskBackend backend_;
+  const uint64_t size_;
+  DiskPages pages_;
+  RemoteScope shard_;
+  WorkerScope workers_;
+  Batcher<PageRead> reader_;
+  Batcher<PageWrite> sealer_;
+  std::atomic<Time> overloaded_until_;
+  std::atomic<bool> last_page_shrank_ = false;
   RangeLock changes_;
-  TurnQuota read_quota_;
-  TurnQuota write_quota_;
   std::unique_ptr<Prefetcher> prefetcher_;
   PrefetchPrice prefetch_price_;
-  std::deque<PageNo> to_prefetch_;
-  Scope prefetching_;  // Empty unless pages are queued.
+  ReadReport report_;
+  bool has_news_ = false;
+  Signal report_is_due_;
+  Signal reported_;
+  Scope choosing_;
+  Scope reporting_;  // Empty unless there is something to report.
 };
 
 }  // namespace tierswap::nbd

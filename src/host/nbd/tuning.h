@@ -39,9 +39,25 @@ constexpr uint64_t kNbdTrimCostDivisor = 256;
 constexpr uint64_t kNbdTrimSlicePages = 4096;
 // The replies that go into one sendmsg(). Fewer would mean more system calls.
 constexpr size_t kNbdRepliesPerSend = 64;
-// A write that waits this long for its turn shows that the loop is overloaded. Pages then get the
-// faster compression for the second duration.
-constexpr Duration kNbdOverloadedTurnTime = 10ms;
+
+// Sharing the cores.
+
+// The most pages that a VM's thread compresses, or decompresses, by itself in one turn, and that a
+// worker is given at a time. It is one chunk.
+constexpr size_t kNbdPagesPerBatch = 16;
+// All the VMs' threads together poll on about one in this many cores at most.
+constexpr uint32_t kNbdCoresPerPollingThread = 2;
+// The shard's loop hears of reads after this long, or sooner if they are many or call for a
+// prefetch.
+constexpr Duration kNbdReportDelay = 5ms;
+// Further reads wait until the shard's loop has heard of these, so that it never falls far behind.
+constexpr size_t kNbdMaxUnreportedReads = 256;
+// Only so many of them keep their contents, to be offered to the DRAM tier. That is optional work,
+// and most of what a read costs the loop.
+constexpr size_t kNbdReportedContentsPages = 16;
+// A write that takes this long to be compressed shows that the cores are overloaded. Pages then get
+// the faster compression for the second duration.
+constexpr Duration kNbdOverloadedSealTime = 10ms;
 constexpr Duration kNbdFastCompressionTime = 100ms;
 
 // Reading ahead.

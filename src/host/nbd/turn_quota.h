@@ -1,5 +1,5 @@
 // Bounds the pages that one VM starts to read, or to write, in one turn of the loop. The VM's
-// SwapDisk owns it, and only the shard's loop may use it.
+// DiskPages owns it, and only the shard's loop may use it.
 //
 // The loop runs whatever is ready, so without a bound a turn would grow with all that the busiest
 // VM has in flight. Another VM's swap-out takes many turns, and would grow with it. The

@@ -132,6 +132,17 @@ void PoolLinks::adopt(const pb::HostChange::Members& members) {
 }
 
 // A link must be destroyed on the loop, so this holds the lock instead of a reference to it.
+// Holders that have left will never answer, and must not keep a page cut off for ever. If all have,
+// any member will do.
+bool PoolLinks::can_read(std::span<const PoolNodeId> holders) const {
+  const auto holds = [&](const Link& link) { return std::ranges::count(holders, link->node) > 0; };
+  const std::shared_lock lock(mutex_);
+  const bool all_have_left = std::ranges::none_of(links_, holds);
+  return std::ranges::any_of(links_, [&](const Link& link) {
+    return (all_have_left || holds(link)) && link->reads.responsive();
+  });
+}
+
 DirectPeer::Wait PoolLinks::start_direct_call(std::span<const PoolNodeId> nodes,
                                               pb::Request request) const {
   request.set_owner(std::to_underlying(owner_));

@@ -73,6 +73,8 @@ class PoolLinks {
   // For a request that `primary` forwards. It pings `partner` meanwhile, so that a failure of
   // either node shows in responsive().
   Task<pb::Reply> call_pair(Link primary, Link partner, pb::Request request, Duration timeout);
+  // Any thread may call this. It says whether one of a segment's holders seems to answer reads.
+  bool can_read(std::span<const PoolNodeId> holders) const;
   // Any thread may call this. It calls the first of the nodes that it can, or returns null.
   DirectPeer::Wait start_direct_call(std::span<const PoolNodeId> nodes, pb::Request request) const;
 

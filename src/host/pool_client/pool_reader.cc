@@ -63,18 +63,6 @@ DirectPeer::Wait PoolReader::start_direct_read(PageLocation location) const {
                                   read_request(name, location.offset(), location.length()));
 }
 
-bool PoolReader::is_reachable(const Segment& segment) const {
-  // A holder that has left will never answer, and must not keep the page cut off for ever.
-  if (std::ranges::none_of(segment.holders,
-                           [&](PoolNodeId id) { return links_.find(id) != nullptr; })) {
-    return std::ranges::any_of(links_.all(), [](auto& link) { return link->reads.responsive(); });
-  }
-  return std::ranges::any_of(segment.holders, [&](PoolNodeId id) {
-    const Link link = links_.find(id);
-    return link && link->reads.responsive();
-  });
-}
-
 std::vector<Link> PoolReader::likely_holders(Serial name) {
   std::vector<Link> holders;
   if (const Segment* segment = segments_.find(name)) {

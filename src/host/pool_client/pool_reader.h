@@ -32,7 +32,11 @@ class PoolReader {
   // Any thread may call this. It asks one holder, once, and the caller must verify the answer.
   DirectPeer::Wait start_direct_read(PageLocation location) const;
 
-  bool is_reachable(const Segment& segment) const;
+  // Whether a node that holds it seems to respond. Any thread may call the second.
+  bool is_reachable(const Segment& segment) const { return links_.can_read(segment.holders); }
+  bool is_reachable(PageLocation location) const {
+    return links_.can_read(segments_.address_from_any_thread(location.segment()).holders);
+  }
 
  private:
   struct Search;

@@ -25,22 +25,28 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
 
 VmBackends Vm::backends(Policy& policy, MemoryBudget& budget, EvictionWindow& window) {
   const FrontEndMetrics metrics{stats_.swap_out_latency, stats_.prefetches, waited_, stall_};
-  return {.disk = {*this, *this, policy, metrics},
+  return {.disk = {*this, *this, *this, *this, policy, metrics},
           .memory = {*this, *this, *this, *this, *this, budget, window, policy, metrics}};
 }
 
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
   auto fetched = co_await fetch(page, need);
   if (!fetched) co_return fail(fetched);
-  if (need == Need::read && location_of(page).is_stored()) note_read(page, *fetched);
+  if (need == Need::read && location_of(page).is_stored())
+    note_read(page, fetched->tier, fetched->contents);
   co_return SwappedIn{fetched->version, std::move(fetched->contents)};
 }
 
-// Nothing has waited since the read, so its contents are still the page's.
-void Vm::note_read(PageNo page, const FetchedPage& read) {
-  consider_promoting(page, read.contents);
-  if (read.tier != Tier::dram && state_.ranking->caches_read(state_.table.heat_or_none(page))) {
-    dram_.offer(state_, page, read.contents);
+void Vm::consider_keeping(const PageCopy& read) {
+  if (read.contents && state_.table.get(read.page).version == read.version && is_stored(read.page))
+    note_read(read.page, read.tier, *read.contents);
+}
+
+// The contents must still be the page's.
+void Vm::note_read(PageNo page, Tier from, const PackedPage& contents) {
+  consider_promoting(page, contents);
+  if (from != Tier::dram && state_.ranking->caches_read(state_.table.heat_or_none(page))) {
+    dram_.offer(state_, page, contents);
   }
 }
 
@@ -88,9 +94,7 @@ void Vm::note_wait_for_read(Tier from, Duration took) {
 Task<Result<>> Vm::swap_out(PageNo page, PackedPage contents, Time deadline) {
   if (contents.is_zero()) co_return co_await free({page, 1}, deadline);
   const SealedPage sealed = seal(page, std::move(contents), loop_.random());
-  const Time start = loop_.now();
   const Result<size_t> stored = co_await swap_out({&sealed, 1}, deadline);
-  if (is_overloaded()) stall_.add(pb::FREE_SPACE, loop_.now() - start, loop_.now());
   if (!stored) co_return fail(stored);
   co_return {};
 }
@@ -104,6 +108,7 @@ SealedPage Vm::seal(PageNo page, PackedPage contents, uint32_t salt) {
 // A memory guest is admitted only if its quota suffices. So it meets the quota only until its stale
 // copies have been freed, or its swap-cache copies dropped, and is refused only if that lasts.
 Task<Result<size_t>> Vm::swap_out(std::span<const SealedPage> pages, Time deadline) {
+  const Time start = loop_.now();
   Result<size_t> stored;
   for (Retry retry(loop_, tuning::kQuotaRetry);;) {
     stored = co_await writer_.store(state_, pages, deadline);
@@ -115,6 +120,9 @@ Task<Result<size_t>> Vm::swap_out(std::span<const SealedPage> pages, Time deadli
     co_await retry.wait();
   }
   if (!stored) note_refusal(stored.error());
+  // A memory guest waits only for a frame, which its pager counts.
+  if (!spec().is_memory() && is_overloaded())
+    stall_.add(pb::FREE_SPACE, loop_.now() - start, loop_.now());
   for (const SealedPage& one : pages.first(stored.value_or(0))) {
     if (state_.table.get(one.page).version == one.version)
       note_swap_out(one.page, one.contents, Change::dirty);
@@ -207,10 +215,6 @@ bool Vm::is_zero(PageNo page) const {
 bool Vm::is_unreachable(PageNo page) const {
   const PageLocation location = location_of(page);
   return location.in_pool() && !(writer_.can_change_pool_pages() && reader_.is_reachable(location));
-}
-
-bool Vm::is_readable(PageNo page) const {
-  return !needs_pool(page) || reader_.is_reachable(location_of(page));
 }
 
 void Vm::record_as_memory() {

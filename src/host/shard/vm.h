@@ -25,6 +25,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override;
   Task<Result<>> free(PageRange pages, Time deadline) override;
   void prefetch(PageNo page) override;
+  void consider_keeping(const PageCopy& read) override;
 
   PageCopy locate(PageNo page) override { return reader_.locate(state_, page); }
   AwaitRecord ask_pool(const PageCopy& copy) override {
@@ -43,7 +44,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   bool is_stored(PageNo page) const override { return location_of(page).is_stored(); }
   bool is_zero(PageNo page) const override;
   bool is_unreachable(PageNo page) const override;
-  bool is_readable(PageNo page) const override;
+  bool is_readable(PageNo page) const override { return reader_.is_readable(state_, page); }
   bool is_out_of_space() const override { return writer_.has_waiting_writers(); }
   bool is_overloaded() const override { return writer_.is_overloaded(); }
 
@@ -67,7 +68,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   PageLocation location_of(PageNo page) const { return state_.table.get(page).location; }
   bool needs_pool(PageNo page) const { return reader_.needs_pool(state_, page); }
   Task<Result<FetchedPage>> fetch(PageNo page, Need need);
-  void note_read(PageNo page, const FetchedPage& read);
+  void note_read(PageNo page, Tier from, const PackedPage& contents);
   void note_swap_out(PageNo page, const PackedPage& contents, Change change);
   Task<> fetch_into_dram(PageNo page);
   Task<> drop_unwanted_copies();

@@ -106,6 +106,11 @@ void PageReader::read_here(const VmState& vm, std::span<PageCopy> copies,
   }
 }
 
+bool PageReader::is_readable(const VmState& vm, PageNo page) const {
+  const auto [version, location] = vm.table.get_from_any_thread(page);
+  return !location.in_pool() || pool_.is_reachable(location) || dram_.copy_of(version);
+}
+
 bool PageReader::needs_pool(const VmState& vm, PageNo page) const {
   const PageEntry entry = vm.table.get(page);
   return entry.location.in_pool() && !dram_.find(entry.version);

@@ -37,12 +37,12 @@ class PageReader {
   AwaitRecord ask_pool(const VmState& vm, PageNo page) const;
   void read_here(const VmState& vm, std::span<PageCopy> copies, Callback meanwhile) const;
 
+  // Whether a fetch would not have to wait for an unreachable pool. Any thread may ask.
+  bool is_readable(const VmState& vm, PageNo page) const;
   // Whether a fetch would go to the pool.
   bool needs_pool(const VmState& vm, PageNo page) const;
   // For a location in the pool: whether a node that holds it seems to respond.
-  bool is_reachable(PageLocation location) const {
-    return pool_.is_reachable(segments_.at(location.segment()));
-  }
+  bool is_reachable(PageLocation location) const { return pool_.is_reachable(location); }
 
  private:
   Task<Result<PackedPage>> read_local(VmState& vm, PageNo page, PageEntry entry);

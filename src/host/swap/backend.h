@@ -13,15 +13,18 @@
 
 namespace tierswap {
 
-// Lets the NBD export act before a read: fetch its page early, or see that it would block.
+// Lets the NBD export act around a read: fetch its page early, see that it would block, or keep it.
 class ReadHints {
  public:
   virtual ~ReadHints() = default;
 
   // Brings a stored page into the DRAM tier, in the background.
   virtual void prefetch(PageNo page) = 0;
-  // False if reading the page would now wait for an unreachable pool. This is an estimate.
+  // False if reading the page would now wait for an unreachable pool. This is an estimate, and any
+  // thread may ask for it.
   virtual bool is_readable(PageNo page) const = 0;
+  // Offers the contents of a direct read to the nearer tiers, unless the page has changed since.
+  virtual void consider_keeping(const PageCopy& read) = 0;
 };
 
 // Reads pages from any tier on the caller's own thread, without waiting for the shard's
@@ -107,6 +110,8 @@ struct FrontEndMetrics {
 // For the NBD export.
 struct DiskBackend {
   SwapSpace& space;
+  DirectReader& direct;
+  BatchWriter& batches;
   ReadHints& hints;
   Policy& policy;
   FrontEndMetrics metrics;

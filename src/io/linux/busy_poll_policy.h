@@ -16,9 +16,8 @@ class BusyPollPolicy {
   explicit BusyPollPolicy(SpareCores::Cores cores = SpareCores::this_machine())
       : spare_cores_(std::move(cores)) {}
 
-  void on_request(Time now) {
-    until_ =
-        std::min(std::max(until_, now) + tuning::kBusyPollPerRequest, now + tuning::kMaxBusyPoll);
+  void on_request(Time now, Duration extension = tuning::kBusyPollPerRequest) {
+    until_ = std::min(std::max(until_, now) + extension, now + tuning::kMaxBusyPoll);
   }
   bool should_poll(Time now) { return now < until_ && spare_cores_.exist(now); }
 

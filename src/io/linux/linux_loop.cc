@@ -131,6 +131,8 @@ void LinuxLoop::post_from_any_thread(Callback callback) {
 
 void LinuxLoop::expect_requests() { state_->busy_poll.on_request(now()); }
 
+void LinuxLoop::expect_requests_for(Duration time) { state_->busy_poll.on_request(now(), time); }
+
 bool LinuxLoop::is_polling() { return state_->busy_poll.should_poll(now()); }
 
 Duration LinuxLoop::longest_turn() const { return state_->longest_turn.recent(now()); }

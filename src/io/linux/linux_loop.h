@@ -41,6 +41,8 @@ class LinuxLoop final : public Loop {
   void post_from_any_thread(Callback callback) override;
 
   void expect_requests() override;
+  // As that, for a loop that should poll for less than the usual time after each request.
+  void expect_requests_for(Duration time);
   // Whether it is busy polling for such requests, which it does only while cores are idle.
   bool is_polling();
 

@@ -87,6 +87,12 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [271 Three prefetchers](271-three-prefetchers.md) | Addresses, the order of an earlier visit, and regions with probes; looped traces flatter the second |
 | [272 Ranking by the rank of age](272-ranking-by-age-rank.md) | A VM's rate times a learnt risk; wasted demotions have a price; the model gives no stall |
 | [273 Heat against naive, again](273-heat-against-naive-again.md) | The figures on real processes, and the targets that are missed |
+| [380 The price of a prefetch](380-the-price-of-a-prefetch.md) | Doubtful prefetches stop under load, and the benchmark's guests count those that they use |
+| [381 An adaptive half-life](381-an-adaptive-half-life.md) | No fixed value suits both lasting popularity and a moving working set |
+| [382 Two prices that were too low](382-two-prices-that-were-too-low.md) | Why `heat` faulted more on `wakers`, and wrote twice as much on `scanner` |
+| [383 Fewer faults on `servers`](383-fewer-faults-on-servers.md) | Nine approaches; most of the misses cannot be foreseen |
+| [384 The live JVM](384-the-live-jvm.md) | A steady figure; prefetching covers the collector's sweeps, and the rest is the cost of a fault |
+| [385 Heat against naive on every scenario](385-heat-against-naive-everywhere.md) | Medians of three runs, the generated scenarios, and where hot pages lie |
 | [122 Packing harder](122-packing-harder.md) | zstd while there is time: it halves the faults from the pool |
 | [082 Wear with swap disks](082-wear-with-swap-disks.md) | Compaction goes only as hard as the pool is short, and warmth looks ahead to later ages |
 | [191 Why nearly full tiers collapse](191-why-full-tiers-collapse.md) | The pool fills with copies of resident pages that nothing drops; without them, free space still ends up in the wrong tier |

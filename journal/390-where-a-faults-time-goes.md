@@ -36,8 +36,8 @@ Each cell is the mean wait for a local page or one in DRAM, divided by that of t
 |---|---|---|
 | Plain waking | | 1.03 |
 | Ask for the guest's core at every fault, during the read. A guest on another core is woken wherever the scheduler likes | 1.15 to 1.21 | 0.90 to 0.94 |
-| The same, but first move to the guest's core | 0.93 to 1.00 | 0.96 to 1.04 |
-| **The same, but bind the guest to the core where it faulted, and move afterwards** | | **0.89** |
+| **The same, but first move to the guest's core** | **0.93 to 1.00** | **0.96 to 1.04** |
+| The same, but bind the guest to the core where it faulted, and move afterwards | | 0.89 |
 | One thread polls for all of a host's guests | 1.44 | 0.90 |
 | That thread races each guest's own thread, so that no fault waits behind another guest's | 1.22 to 1.42 | 0.94 to 1.02 |
 
@@ -51,7 +51,7 @@ Two smaller trials gained nothing. Huge pages for the daemon's heap left stall a
 A small program touched random pages of 256 MiB, with 160 MiB resident. Its threads either computed for 100 µs between touches, or slept for 200. These are mean waits in µs, on 8 cores.
 The first three columns took turns in one run, and the last two in another, on another machine. A confined daemon had two cores in the first run, and four in the second.
 
-| Cores | Threads | The design of 260 | Plain waking | A shared poller | The design of 260 | **Now** |
+| Cores | Threads | The design of 260 | Plain waking | A shared poller | The design of 260 | `17415aa` |
 |---|---|---|---|---|---|---|
 | Idle | One | 68 | 123 | 87 | 44 | 39 |
 | | Four | 144 | 150 | 116 | 92 | 67 |
@@ -86,7 +86,11 @@ One read from the disk or the pool holds up a guest's other threads, and we expe
 
 The guess was wrong. One thread already starts the reads of faults that arrive together, and stays awake and warm. Four threads each have to be woken.
 
-## The choice, and its price
+## The choice, and a mistake
 
-`17415aa` has the bold row, polling under the three conditions, and the polled read. The guest can now resume on another core a few microseconds before it is released.
-If the fault thread is held up just then, and the guest starts a thread in that moment, the new thread inherits an affinity of one core. We have not seen it happen.
+We first chose the fastest row, which binds the guest to the core where it faulted (`17415aa`). The guest could then resume a few microseconds before it was released, and a thread that it started
+in that moment would inherit one core for life. We saw that, and judged it too rare to matter. An independent check then wrote a guest that starts a thread after each fault, and up to 67 of 8,000 were bound.
+The design of 260 had a narrower form of the same fault, whenever the fault thread waited for the pool or a lock after waking a thread.
+
+So the fault thread now moves to the guest's core first, and binds the guest only around the one `UFFDIO_COPY` that wakes it. None of 32,000 threads was then bound, and a test does the same.
+That gives up most of the gain for guests that sleep. What remains for them is a shorter tail: on 32 cores the 99th percentile fell from 716 to 582 µs. Polling under the three conditions, following KVM's worker and the polled read all stay.

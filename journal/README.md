@@ -49,7 +49,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [025 What outlives the daemon](025-what-outlives-the-daemon.md) | A bit for each page, kept with the guest, says whether a hole is zeros or stored |
 | [026 Where a fault is served](026-where-a-fault-is-served.md) | On the shard's own thread, which polls while cores are spare |
 | [260 A thread for each guest](260-a-thread-for-each-guest.md) | It reads local pages without the loop, on the core that took the fault |
-| [390 Where a fault's time goes](390-where-a-faults-time-goes.md) | A guest is woken on the core where it faulted; polling pays only where that core cannot be followed; a shared poller and four threads for a guest lost |
+| [390 Where a fault's time goes](390-where-a-faults-time-goes.md) | The fault thread moves to the guest's core first; polling pays only where that core cannot be followed; a shared poller and four threads for a guest lost |
 | [261 Learning of accesses](261-learning-of-accesses.md) | The guest's process unmaps its pages in a sweep, and the daemon reads which are mapped again |
 | [262 Freeing by request](262-freeing-by-request.md) | A free is a message to the daemon, and the userfaultfd reports only faults |
 | [263 Evicting in batches](263-evicting-in-batches.md) | Workers encrypt, the loop stores a batch at a time, and one window replaces two throttles |

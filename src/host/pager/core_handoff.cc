@@ -13,6 +13,8 @@
 namespace tierswap {
 namespace {
 
+thread_local CoreHandoff* of_this_thread = nullptr;
+
 cpu_set_t only(int core) {
   cpu_set_t cores{};
   CPU_SET(core, &cores);
@@ -39,6 +41,7 @@ int64_t stat_field(std::string_view stat, int number) {
 }  // namespace
 
 void CoreHandoff::start() {
+  of_this_thread = this;
   update_priority();
   move_to(kNoCore);
   to_release_ = pinned_;
@@ -46,24 +49,37 @@ void CoreHandoff::start() {
   to_release_.thread = 0;
 }
 
-void CoreHandoff::begin(pid_t thread) {
+void CoreHandoff::begin(pid_t thread, PageNo page) {
   core_to_follow_ = kNoCore;
-  if (!may_bind_ || !may_be_real_time_) return;
+  if (!is_permitted_ || !may_be_real_time_) return;
   const FaultingThread& faulting = look_up(thread);
   const int core = faulting.core;
   const bool is_other_thread = std::exchange(last_thread_, thread) != thread;
   const bool is_other_core = std::exchange(last_core_, core) != core;
   turn_taking_ =
       std::lerp(turn_taking_, is_other_thread && is_other_core ? 1 : 0, tuning::kTurnTakingWeight);
-  if (core == kNoCore || (faulting.is_guests && !bind(thread, core))) return;
-  if (turn_taking_ < tuning::kMaxTurnTakingToFollow && CPU_ISSET(core, &allowed_)) {
-    core_to_follow_ = core;
-  }
+  if (core == kNoCore || !CPU_ISSET(core, &allowed_)) return;
+  if (turn_taking_ >= tuning::kMaxTurnTakingToFollow) return;
+  core_to_follow_ = core;
+  if (!is_real_time_) return;
+  if (core != own_core_) move_to(core);
+  if (core == own_core_ && faulting.is_guests) awaited_ = page;
 }
 
-// Moving takes longer than waking the guest from here, so it is done afterwards.
+CoreHandoff::Binding::Binding(PageRange pages) {
+  CoreHandoff* handoff = of_this_thread;
+  if (handoff == nullptr || handoff->awaited_ < pages.first || handoff->awaited_ >= pages.end())
+    return;
+  handoff->awaited_.reset();
+  handoff->bind(handoff->last_thread_);
+}
+
+CoreHandoff::Binding::~Binding() {
+  if (of_this_thread != nullptr) of_this_thread->release();
+}
+
 void CoreHandoff::end() {
-  release();
+  awaited_.reset();
   const Time now = std::chrono::steady_clock::now();
   const bool period_ends = now >= period_began_ + tuning::kRealTimePeriod;
   if (period_ends) {
@@ -73,7 +89,7 @@ void CoreHandoff::end() {
     is_too_busy_ = busy >= (now - std::exchange(period_began_, now)) * tuning::kMaxRealTimeShare;
     update_priority();
   }
-  const int core = is_real_time_ ? core_to_follow_ : kNoCore;
+  const int core = is_real_time_ && core_to_follow_ != kNoCore ? own_core_ : kNoCore;
   if (core != own_core_ || period_ends) move_to(core);
 }
 
@@ -91,21 +107,22 @@ void CoreHandoff::update_priority() {
   if (may_be_real_time_) is_real_time_ = on;
 }
 
-// Returns whether a real-time fault thread can make the guest's thread resume on `core`. The
-// affinity is read each time, so that an operator's change to it is not undone.
-bool CoreHandoff::bind(pid_t thread, int core) {
+bool CoreHandoff::may_bind(const cpu_set_t& affinity, int core) const {
+  return CPU_ISSET(core, &affinity) && (CPU_COUNT(&affinity) == 1 || includes(affinity, allowed_));
+}
+
+// The affinity is read each time, so that an operator's change to it is not undone. The kernel may
+// have moved this thread too, if its core was taken from the daemon.
+void CoreHandoff::bind(pid_t thread) {
   cpu_set_t& affinity = to_release_.affinity;
-  if (::sched_getaffinity(thread, sizeof affinity, &affinity) != 0) return false;
-  if (!CPU_ISSET(core, &affinity)) return false;
-  if (CPU_COUNT(&affinity) == 1) return true;
-  if (!includes(affinity, allowed_)) return false;
-  if (!is_real_time_) return true;
+  if (::sched_getcpu() != own_core_ || ::sched_getaffinity(thread, sizeof affinity, &affinity) != 0)
+    return;
+  if (!may_bind(affinity, own_core_) || CPU_COUNT(&affinity) == 1) return;
   to_release_.thread = thread;
-  to_release_.core = core;
+  to_release_.core = own_core_;
   pinned_ = to_release_;
-  const cpu_set_t there = only(core);
-  if (::sched_setaffinity(thread, sizeof there, &there) != 0 && errno == EPERM) may_bind_ = false;
-  return may_bind_;
+  const cpu_set_t here = only(own_core_);
+  if (::sched_setaffinity(thread, sizeof here, &here) != 0 && errno == EPERM) is_permitted_ = false;
 }
 
 // An affinity that someone else has set in the meantime stays.
@@ -155,6 +172,9 @@ const CoreHandoff::FaultingThread& CoreHandoff::look_up(pid_t thread) {
   known.core = is_relevant && stat_field(stat, kRealTimePriorityField) == 0
                    ? static_cast<int>(stat_field(stat, kProcessorField))
                    : kNoCore;
+  cpu_set_t affinity{};
+  ::sched_getaffinity(thread, sizeof affinity, &affinity);
+  if (known.core != kNoCore && !may_bind(affinity, known.core)) known.core = kNoCore;
   return known;
 }
 

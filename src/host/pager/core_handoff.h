@@ -1,15 +1,14 @@
-// Chooses the cores on which a fault is served and on which the guest resumes. Waking a sleeping
-// core costs more than all the work of a fault, and left to itself the scheduler does that twice:
-// once for the fault thread, and once for the guest's thread, which it may even queue behind
-// another. So the fault thread follows the guest: it binds itself to the core that the faults come
-// from. It also binds the guest's thread to the core on which that faulted, but only for the
-// microseconds in which it is asleep and being woken.
+// Serves a fault on the core that took it. Waking a sleeping core costs more than all the work of a
+// fault, and left to itself the scheduler does that twice: once for the fault thread, and once for
+// the guest's thread, which it may even queue behind another. So the fault thread follows the
+// guest: it binds itself to the core that the faults come from. It binds the guest's thread there
+// too, but only for the one system call that wakes it.
 //
-// The fault thread runs at the lowest real-time priority. It then starts at once on a busy core,
-// and releases the guest's thread before that runs there, or within microseconds if it runs on
-// another core. Without the priority it binds nothing, since a thread that the guest started while
-// bound would stay so. It gives up the priority while it is busy for most of the time, so that a
-// guest cannot use it to take a core from others.
+// The guest's thread must never run while it is bound, since a thread that it started would stay
+// so. It cannot: before that call its page is missing, and afterwards the fault thread holds the
+// core, at the lowest real-time priority, and waits for nothing until it has released it. Without
+// that priority it binds nothing. It gives the priority up while it is busy for most of the time,
+// so that a guest cannot use it to take a core from others.
 //
 // Neither thread ever leaves the cores that its operator allows it. Linux cannot compare and swap
 // an affinity, so binding a thread could undo a change that an operator makes in the same
@@ -21,7 +20,9 @@
 #include <sched.h>
 
 #include <map>
+#include <optional>
 
+#include "base/ids.h"
 #include "base/units.h"
 #include "io/linux/fd.h"
 
@@ -37,12 +38,21 @@ class CoreHandoff {
     cpu_set_t affinity;
   };
 
+  // Hold one while pages are installed. It does nothing unless this is a fault thread, and the
+  // fault that it is serving is on one of them.
+  class Binding {
+   public:
+    explicit Binding(PageRange pages);
+    Binding(const Binding&) = delete;
+    ~Binding();
+  };
+
   // `process` is the guest's folder in /proc.
   CoreHandoff(const Fd& process, Pinned& pinned) : process_(process), pinned_(pinned) {}
 
   void start();
-  // Call these around the work that wakes a thread of the guest.
-  void begin(pid_t thread);
+  // Call these around the work for a fault of that thread on that page.
+  void begin(pid_t thread, PageNo page);
   void end();
 
   // False if faults come from several cores in turn, or from one that the daemon cannot use.
@@ -62,7 +72,8 @@ class CoreHandoff {
 
   Fd open_stat(pid_t thread) const;
   const FaultingThread& look_up(pid_t thread);
-  bool bind(pid_t thread, int core);
+  bool may_bind(const cpu_set_t& affinity, int core) const;
+  void bind(pid_t thread);
   void release();
   void update_priority();
   void move_to(int core);
@@ -74,11 +85,12 @@ class CoreHandoff {
   int own_core_ = kNoCore;
   int core_to_follow_ = kNoCore;
   pid_t last_thread_ = 0;
+  std::optional<PageNo> awaited_;  // By that thread, if it is to be bound.
   int last_core_ = kNoCore;
   double turn_taking_ = 0;  // The share of faults whose thread and core differ from the last one's.
   // What `pinned_` should hold. The guest can overwrite that, so it is read only at the start.
   Pinned to_release_{};
-  bool may_bind_ = true;
+  bool is_permitted_ = true;
 
   bool may_be_real_time_ = true;
   bool is_real_time_ = false;

@@ -1,6 +1,9 @@
 // What serving a fault on the guest's core does to the affinity of the guest's threads.
+#include <fcntl.h>
+
 #include <set>
 
+#include "host/pager/core_handoff.h"
 #include "host/pager/endpoint_fixture_test.h"
 
 namespace tierswap {
@@ -51,47 +54,59 @@ TEST_F(CoreHandoffTest, AGuestThreadKeepsItsAffinity) {
   EXPECT_EQ(run_guest(all_, [](pid_t) {}, [](int laps) { return laps == 4; }), all_);
 }
 
-// The fault thread follows none of them, and polls if it can.
-TEST_F(CoreHandoffTest, ThreadsThatTakeTurnsKeepTheirAffinity) {
-  constexpr uint32_t kThreads = 4;
+// With several threads the fault thread follows none of them, and polls if it can.
+TEST_F(CoreHandoffTest, AThreadThatIsStartedAfterAFaultHasEveryCore) {
   attach();
-  const auto run = [&](PageRange own) {
+  const auto run = [&](PageNo first, uint32_t step) {
     for (int lap = 0; lap < 4; ++lap) {
-      fill(own, lap);
-      expect_filled(own, lap);
+      for (PageNo page = first; page < kPages; page += step) {
+        fill({page, 1}, lap);
+        ASSERT_EQ(std::async(std::launch::async, cores_of, 0).get(), all_);
+      }
     }
-    // The fault thread may not yet have released this one, if that resumed on another core.
-    const Time deadline = std::chrono::steady_clock::now() + 10s;
-    while (cores_of(0) != all_ && std::chrono::steady_clock::now() < deadline) {
-      std::this_thread::yield();
-    }
-    EXPECT_EQ(cores_of(0), all_);
   };
-  std::vector<std::jthread> threads;
-  for (uint32_t i = 0; i < kThreads; ++i) {
-    threads.emplace_back(run, PageRange{i * kPages / kThreads, kPages / kThreads});
+  for (const uint32_t count : {1, 4}) {
+    std::vector<std::jthread> threads;
+    for (uint32_t i = 0; i < count; ++i) threads.emplace_back(run, i, count);
   }
 }
 
-TEST_F(CoreHandoffTest, APinningThatIsMadeDuringAFaultStays) {
+// One thread stands for the guest's, and sleeps while another acts as its fault thread.
+TEST_F(CoreHandoffTest, APinningThatIsMadeWhileAThreadIsBoundStays) {
   if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";
   const sched_param lowest{.sched_priority = 1};
   if (std::async(std::launch::async, ::sched_setscheduler, 0, SCHED_FIFO, &lowest).get() != 0) {
     GTEST_SKIP() << "it takes the right to real-time priority";
   }
-  Cores pinned = all_;
-  std::atomic<bool> is_pinned = false;
-  const auto pin_elsewhere = [&](pid_t thread) {
-    const Cores bound = cores_of(thread);
-    if (is_pinned || bound.size() > 1) return;
-    pinned.erase(*bound.begin());
-    pin(thread, pinned);
-    is_pinned = true;
+  const Fd process(::open("/proc/self", O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const auto serve_and_pin = [&](pid_t thread) {
+    CoreHandoff::Pinned noted{};
+    CoreHandoff handoff(process, noted);
+    handoff.start();
+    handoff.begin(thread, 7);
+    Cores pinned = all_;
+    {
+      const CoreHandoff::Binding binding({7, 1});
+      const Cores bound = cores_of(thread);
+      EXPECT_EQ(bound, cores_of(0));
+      EXPECT_EQ(bound.size(), 1);
+      pinned.erase(*bound.begin());
+      pin(thread, pinned);
+    }
+    handoff.end();
+    EXPECT_EQ(cores_of(thread), pinned);
   };
-  const Cores found =
-      run_guest(all_, pin_elsewhere, [&](int laps) { return is_pinned || laps == 1000; });
-  ASSERT_TRUE(is_pinned) << "no fault was served on the guest's core";
-  EXPECT_EQ(found, pinned);
+  std::jthread([&] { std::async(std::launch::async, serve_and_pin, ::gettid()).get(); });
+}
+
+TEST_F(CoreHandoffTest, APinningThatIsMadeDuringAFaultStays) {
+  if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";
+  const Cores pinned(++all_.begin(), all_.end());
+  std::atomic<int> reads = 0;
+  const auto pin_once = [&](pid_t thread) {
+    if (++reads == 10) pin(thread, pinned);
+  };
+  EXPECT_EQ(run_guest(all_, pin_once, [&](int) { return reads > 100; }), pinned);
 }
 
 TEST_F(CoreHandoffTest, APinnedThreadIsNeverBound) {

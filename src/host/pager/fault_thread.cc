@@ -68,7 +68,8 @@ Result<> FaultThread::serve(std::span<const uffd_msg> events) {
     if ((flags & UFFD_PAGEFAULT_FLAG_WP) != 0) faults[i].kind = Fault::Kind::write_protected;
   }
   const auto thread = static_cast<pid_t>(events[0].arg.pagefault.feat.ptid);
-  observer_.on_faults(std::span(faults).first(events.size()), [&] { handoff_.begin(thread); });
+  observer_.on_faults(std::span(faults).first(events.size()),
+                      [&] { handoff_.begin(thread, faults[0].page); });
   handoff_.end();
   return {};
 }

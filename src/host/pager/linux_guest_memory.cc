@@ -163,7 +163,9 @@ bool LinuxGuestMemory::is_present(PageNo page) const {
 }
 
 Result<> LinuxGuestMemory::install(PageNo first, ByteView contents) {
-  set_may_be_present({first, static_cast<uint32_t>(contents.size() / kPageSize)}, true);
+  const PageRange pages{first, static_cast<uint32_t>(contents.size() / kPageSize)};
+  set_may_be_present(pages, true);
+  const CoreHandoff::Binding binding(pages);
   return faults_.copy(first, contents);
 }
 

@@ -16,6 +16,7 @@ void Tenant::attach(Loop& daemon, const VmBackends& vm) {
   if (behavior.resident_pages == 0) {
     front_->disk.emplace(daemon, world_.random(), front_->space, behavior);
   } else {
+    if (!front_->space.spec().is_memory()) front_->space.record_as_memory();
     front_->scope.spawn(page_guests(*front_));
   }
 }

@@ -42,5 +42,33 @@ TEST(MovingCatalog, NodesThatHaveHadItGetOnlyTheDifference) {
   script.heal_and_read();
 }
 
+// A machine that loses power resets no connection, so the call itself would last for 10 s.
+TEST(MovingCatalog, ANodeThatDiesBetweenTwoPartsDelaysNoOverwriteForLong) {
+  Script script(1, 1, "naive", 1);
+  const PageNo page = script.pages_where(&PageLocation::in_pool).front();
+  PoolServer* victim = nullptr;
+  const auto observer = script.world.fabric.on_send;
+  script.world.fabric.on_send = [&](const Port& from, const Port& to, ByteView message) {
+    pb::Request request;
+    if (victim || &from != &script.host.computer().port ||
+        !request.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
+        !continues_draft(request.put_catalog().update())) {
+      return;
+    }
+    for (PoolServer* server : script.cluster.pool()) {
+      if (&server->computer().port == &to) victim = server;
+    }
+    script.world.loop.post([victim] { victim->lose_power(); });
+  };
+  script.host.kill();
+  script.host.start();
+  ASSERT_TRUE(script.world.run_until([&] { return victim && script.host.serving(); }, 20s));
+  script.world.fabric.on_send = observer;
+  const Time start = script.world.now();
+  EXPECT_TRUE(script.world.run(script.write(page, 20s)));
+  EXPECT_LT(script.world.now(), start + 2s);
+  script.heal_and_read();
+}
+
 }  // namespace
 }  // namespace tierswap::sim

@@ -9,8 +9,12 @@ namespace tierswap::sim {
 
 // One host, three pool nodes, and a VM that has filled local NVM and spilt into the pool.
 struct Script : Simulation {
-  explicit Script(uint64_t seed = 1, double overbook = 1, std::string policy = "naive")
-      : Simulation(seed, {.dram_bytes = 0, .policy = std::move(policy), .overbook = overbook}) {
+  explicit Script(uint64_t seed = 1, double overbook = 1, std::string policy = "naive",
+                  uint32_t catalog_part_segments = kSegmentsPerCatalogPart)
+      : Simulation(seed, {.dram_bytes = 0,
+                          .policy = std::move(policy),
+                          .overbook = overbook,
+                          .catalog_part_segments = catalog_part_segments}) {
     spdlog::set_level(spdlog::level::critical);
     for (Node* node : cluster.nodes()) node->start();
     heal();

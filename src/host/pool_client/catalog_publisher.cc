@@ -4,6 +4,7 @@
 #include "format/bitmap.h"
 #include "format/serial.h"
 #include "host/pool_client/tuning.h"
+#include "rpc/server.h"
 
 namespace tierswap {
 
@@ -107,18 +108,39 @@ void CatalogPublisher::note_failed(const Error& error) {
 
 // Overwrites wait for the catalog, so the call times out as soon as it is later than usual, well
 // before a node is known to be down. Each such timeout makes the next one longer. A later part gets
-// the longest timeout, or a catalog of many parts might never get through.
+// the longest timeout, or a catalog of many parts might never get through. It is given up only
+// when one of its nodes stops answering pings.
 Task<Result<>> CatalogPublisher::send(pb::CatalogUpdate update) {
-  const Duration timeout = (continues_draft(update) ? tuning::kPoolWriteTimeout : timeout_.get()) +
+  const bool is_later_part = continues_draft(update);
+  const Duration timeout = (is_later_part ? tuning::kPoolWriteTimeout : timeout_.get()) +
                            time_to_move(update.ByteSizeLong(), tuning::kMinCatalogBytesPerSecond);
   pb::Request request;
   *request.mutable_put_catalog()->mutable_update() = std::move(update);
   request.mutable_put_catalog()->set_partner(replicas_[1]->member.id());
   const Time began = loop_.now();
-  const pb::Reply reply =
-      co_await links_.call_pair(replicas_[0], replicas_[1], std::move(request), timeout);
+  Task<pb::Reply> call = links_.call_pair(replicas_[0], replicas_[1], std::move(request), timeout);
+  Task<pb::Reply> answer =
+      is_later_part ? while_replicas_respond(std::move(call)) : std::move(call);
+  const pb::Reply reply = co_await std::move(answer);
   timeout_.note_answer(std::min(loop_.now() - began, timeout));
   co_return outcome(reply);
+}
+
+Task<pb::Reply> CatalogPublisher::while_replicas_respond(Task<pb::Reply> call) {
+  const auto await_reply = [](Task<pb::Reply> task, std::optional<pb::Reply>& result,
+                              Signal& done) -> Task<> {
+    result = co_await std::move(task);
+    done.notify();
+  };
+  std::optional<pb::Reply> reply;
+  Signal answered(loop_);
+  Scope calling;
+  calling.spawn(await_reply(std::move(call), reply, answered));
+  while (!reply && std::ranges::all_of(replicas_, &PoolLink::is_up)) {
+    co_await answered.wait_for(tuning::kUploadCheckInterval);
+  }
+  co_return reply ? std::move(*reply)
+                  : error_reply({Code::unreachable, "a node has stopped responding"});
 }
 
 // Keeps the same pair of nodes while it works, because its differences are the smallest. A new

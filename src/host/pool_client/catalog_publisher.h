@@ -36,6 +36,7 @@ class CatalogPublisher {
   Task<> watch_incarnations();
   bool choose_replicas();
   Task<Result<>> send(pb::CatalogUpdate update);
+  Task<pb::Reply> while_replicas_respond(Task<pb::Reply> call);
   void note_stored(bool may_omit);
   void note_failed(const Error& error);
   pb::CatalogUpdate make_update(bool may_omit);

@@ -86,6 +86,7 @@ bool Repair::is_out_of_date(InventoryVersion partner) const {
 Task<> Repair::settle(std::vector<SegmentKey> keys) {
   const QueryResult found = co_await query_.ask(std::move(keys));
   std::vector<CopyOrder> orders;
+  std::vector<SegmentKey> third_copies;
   for (const Finding& finding : found.findings) {
     if (!store_.find(finding.key)) continue;
     if (finding.damaged_ahead) replicas_.note_outdated(finding.key, *finding.damaged_ahead);
@@ -94,6 +95,8 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
       store_.drop(finding.key);
     } else if (!store_.is_at_rest(finding.key, finding.generation)) {
       continue;  // The answers are about a former generation. The refill has chosen a partner.
+    } else if (!rebalancer_.contains(finding.key) && is_surplus(found, finding)) {
+      third_copies.push_back(finding.key);
     } else if (auto order = rebalancer_.contains(finding.key) ? hand_over(found, finding)
                                                               : keep_paired(found, finding)) {
       if (!order->preferred) order->preferred = rebalancer_.destination(finding.key);
@@ -107,13 +110,25 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
     replicas_.update(orders[i].key, targets[i].front());
     rebalancer_.note_handed_over(orders[i].key);
   }
+  for (const SegmentKey key : third_copies) co_await trim(key);
+}
+
+// The other two copies may have bad blocks that no scrub has found yet, and this one may be what
+// would mend them. So their nodes read them first.
+Task<> Repair::trim(SegmentKey key) {
+  const QueryResult verified = co_await query_.ask(std::vector{key}, true);
+  const Finding& finding = verified.findings.front();
+  if (!store_.is_at_rest(key, finding.generation)) co_return;
+  if (is_surplus(verified, finding)) {
+    rare_path<"repair: a third copy was trimmed">();
+    give_up_copy(finding);
+  } else {
+    std::ignore = keep_paired(verified, finding);  // The next pass makes any copy that is due.
+  }
 }
 
 std::optional<CopyOrder> Repair::keep_paired(const QueryResult& result, const Finding& finding) {
-  if (is_surplus(result, finding)) {
-    rare_path<"repair: a third copy was trimmed">();
-    give_up_copy(finding);
-  } else if (!finding.holders.empty()) {
+  if (!finding.holders.empty()) {
     // A copy that has missed a refill is asked about until it has been replaced, or is a third.
     const auto is_ahead = [&](const Holder& it) { return it.generation > finding.generation; };
     const bool is_behind = std::ranges::any_of(finding.holders, is_ahead);

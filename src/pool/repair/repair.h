@@ -39,6 +39,7 @@ class Repair {
   void have_own_copies_reviewed();
   Task<> pass(bool with_repaired_copies);
   Task<> settle(std::vector<SegmentKey> keys);
+  Task<> trim(SegmentKey key);
   std::optional<CopyOrder> keep_paired(const QueryResult& result, const Finding& finding);
   std::optional<CopyOrder> hand_over(const QueryResult& result, const Finding& finding);
   bool is_surplus(const QueryResult& result, const Finding& finding) const;

@@ -32,9 +32,10 @@ void add_reply(QueryResult& result, const Scrub& scrub, PoolNodeId peer, const p
 
 }  // namespace
 
-Task<QueryResult> ReplicaQuery::ask(std::vector<SegmentKey> keys) {
+Task<QueryResult> ReplicaQuery::ask(std::vector<SegmentKey> keys, bool verify) {
   QueryResult result{.asked_at = loop_.now(), .in_doubt = peers_.present()};
   pb::Request request;
+  request.mutable_replica_query()->set_verify(verify);
   for (const SegmentKey key : keys) {
     *request.mutable_replica_query()->add_keys() = encode(key);
     const auto own = state_.segments().find(key);
@@ -50,6 +51,8 @@ Task<QueryResult> ReplicaQuery::ask(std::vector<SegmentKey> keys) {
 }
 
 Task<pb::Reply> ReplicaReporter::answer(pb::ReplicaQuery query) {
+  for (int i = 0; query.verify() && i < query.keys_size(); ++i)
+    std::ignore = co_await scrub_.read_verified(decode(query.keys(i)));
   // A copy that is about to be durable would otherwise be made a third time.
   const auto is_pending = [&](const auto& key) { return store_.is_pending(decode(key)); };
   if (std::ranges::any_of(query.keys(), is_pending)) co_await journal_.durable();

@@ -43,8 +43,8 @@ class ReplicaQuery {
   ReplicaQuery(Loop& loop, const PoolState& state, Peers& peers, const Scrub& scrub)
       : loop_(loop), state_(state), peers_(peers), scrub_(scrub) {}
 
-  // Asks every reachable peer about the segments.
-  Task<QueryResult> ask(std::vector<SegmentKey> keys);
+  // Asks every reachable peer about the segments. With `verify`, each first reads its copies.
+  Task<QueryResult> ask(std::vector<SegmentKey> keys, bool verify = false);
 
  private:
   Loop& loop_;
@@ -58,7 +58,7 @@ class ReplicaReporter {
  public:
   ReplicaReporter(Journal& journal, const PoolState& state, const SegmentStore& store,
                   const Grants& grants, const Membership& membership, ReplicaTracker& replicas,
-                  const Rebalancer& rebalancer, const Scrub& scrub)
+                  const Rebalancer& rebalancer, Scrub& scrub)
       : journal_(journal),
         state_(state),
         store_(store),
@@ -80,7 +80,7 @@ class ReplicaReporter {
   const Membership& membership_;
   ReplicaTracker& replicas_;
   const Rebalancer& rebalancer_;
-  const Scrub& scrub_;
+  Scrub& scrub_;
 };
 
 }  // namespace tierswap

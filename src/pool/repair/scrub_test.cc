@@ -47,6 +47,16 @@ TEST_F(Scrubbing, TwoCopiesThatAreBadInDifferentBlocksHealUnasked) {
   EXPECT_THAT(owner.holders(1), ElementsAre(0, 1));
 }
 
+TEST_F(Scrubbing, AThirdCopyGoesOnlyOnceTheOtherTwoHaveBeenReadAndMended) {
+  pool.kill(1);
+  pool.world.run_for(15s);
+  spoil(1, 100);
+  pool.start(1);
+  pool.world.run_for(5s);
+  EXPECT_FALSE(has(2, 0, 200));
+  EXPECT_EQ(copies_of(0, 200), 2);
+}
+
 TEST_F(Scrubbing, ARepairCopiesABadBlockAsItReadsAndItCanStillBeMended) {
   spoil(0, 100);
   pool.kill(1);

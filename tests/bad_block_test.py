@@ -133,8 +133,9 @@ class UnmendableSegments(unittest.TestCase):
     PAGES = 8192
 
     def setUp(self):
+        # A DRAM tier would serve some pages that have no copy left, and they would seem to be lost only later.
         self.cluster = self.enterContext(
-            Cluster(etcd_nodes=1, pool_nodes=4, host_dram="1MiB", host_nvm="8MiB", pool_node_nvm="32MiB"))
+            Cluster(etcd_nodes=1, pool_nodes=4, host_dram="0", host_nvm="8MiB", pool_node_nvm="32MiB"))
         self.uri = self.cluster.add_vm("vm0", size=self.PAGES * PAGE)
         self.contents = [os.urandom(PAGE) for _ in range(self.PAGES)]
         with NbdClient(self.uri) as disk:

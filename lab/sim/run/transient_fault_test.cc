@@ -104,5 +104,30 @@ TEST(TransientFaults, ADamagedPoolRecordPinsItsSegmentOnlyUntilItIsFreed) {
   }
 }
 
+// Reads wait for the first two nodes, and hear again and again that the third has no copy. Repair
+// then gives it the only ones that survive, during a short outage of its disk.
+TEST(TransientFaults, ANodesEarlierMissesDoNotCountAgainstACopyThatItGetsLater) {
+  Script script;
+  script.node(1).kill();
+  script.world.fabric.cut(script.host.computer().port, script.node(0).computer().port);
+  Scope readers;
+  for (const PageNo page : script.pages_where(&PageLocation::in_pool)) {
+    readers.spawn([](Script& run, PageNo wanted) -> Task<> {
+      EXPECT_TRUE(co_await run.vm().space()->swap_in(wanted, Need::read));
+    }(script, page));
+  }
+  script.world.run_for(2s);
+  ASSERT_GT(readers.size(), 0);
+  Disk& disk = script.node(2).computer().disk;
+  disk.reads_fail = true;
+  ASSERT_TRUE(script.world.run_until(
+      [&] { return script.node(0).status().single_copy_bytes() == 0; }, 20s));
+  script.world.fabric.mend_all();
+  for (const size_t lost : {0, 1}) script.replace_disk(script.node(lost));
+  script.world.run_for(1200ms);
+  disk.reads_fail = false;
+  EXPECT_TRUE(script.world.run_until([&] { return readers.size() == 0; }, 20s));
+}
+
 }  // namespace
 }  // namespace tierswap::sim

@@ -34,6 +34,7 @@ struct PoolReader::Search {
   bool found = false;
   std::map<PoolNodeId, int>
       failures;  // By node: read errors in a row, with a miss counting as several.
+  std::set<PoolNodeId> had_no_copy;  // At their last answer.
   Scope askers;
 };
 
@@ -114,6 +115,12 @@ bool PoolReader::verify(Search& search, const Link& link, const pb::Reply& reply
     if (segment && failed_with(answered, Code::not_found))
       segments_.set_holder(*segment, link->id(), false);
     return false;
+  }
+  // Repair may have given it a copy since, and that must get its own attempts.
+  if (failed_with(answered, Code::not_found)) {
+    search.had_no_copy.insert(link->id());
+  } else if (search.had_no_copy.erase(link->id()) > 0) {
+    failed = 0;
   }
   if (answered || failed_with(answered, Code::not_found)) {
     failed += tuning::kReadErrorsPerMiss;

@@ -57,8 +57,7 @@ Task<std::vector<bool>> are_authentic(Loop& loop, Index& index,
 }
 
 Task<Result<>> BatchUploader::upload(std::span<const MovedRecord> records, Time demoted_at,
-                                     bool frees_space, uint64_t& written, Switch point_to) {
-  if (!point_to) point_to = std::bind_front(switch_page, std::ref(index_), std::ref(index_writer_));
+                                     bool frees_space, uint64_t& written) {
   while (!records.empty()) {
     if (!frees_space && index_.segments().count() >= max_segments_) {
       co_return fail(Code::no_space, "the index has no room for a segment until others are merged");
@@ -71,7 +70,7 @@ Task<Result<>> BatchUploader::upload(std::span<const MovedRecord> records, Time 
     if (!segment) co_return fail(segment);
     written += segment->bytes;
 
-    switch_pages(chunk, *segment, point_to);
+    switch_pages(chunk, *segment);
     co_await index_writer_.durable();
     Segment& added = *index_.segments().find(segment->name);
     index_.segments().set_holders(added, segment->holders);
@@ -82,8 +81,7 @@ Task<Result<>> BatchUploader::upload(std::span<const MovedRecord> records, Time 
 }
 
 // One commit adds the segment and points the pages to it, so that it is never retired as empty.
-void BatchUploader::switch_pages(std::span<const MovedRecord> records, const Segment& segment,
-                                 const Switch& point_to) {
+void BatchUploader::switch_pages(std::span<const MovedRecord> records, const Segment& segment) {
   const SegmentHandle handle = index_.segments().reserve_handle();
   pb::HostChange change;
   add_segment(change, handle, segment);
@@ -91,7 +89,8 @@ void BatchUploader::switch_pages(std::span<const MovedRecord> records, const Seg
 
   uint32_t offset = 0;
   for (uint32_t slot = 0; slot < records.size(); offset += records[slot++].bytes.size()) {
-    point_to(records[slot], PageLocation::pool(handle, slot, offset, records[slot].bytes.size()));
+    switch_page(index_, index_writer_, records[slot],
+                PageLocation::pool(handle, slot, offset, records[slot].bytes.size()));
   }
 }
 

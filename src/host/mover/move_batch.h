@@ -51,9 +51,6 @@ Task<std::vector<bool>> are_authentic(Loop& loop, Index& index,
 // Moves records into new pool segments. The shard owns one.
 class BatchUploader {
  public:
-  // Takes the place of switch_page().
-  using Switch = std::function<void(const MovedRecord&, PageLocation)>;
-
   // No demotion takes the shard beyond `max_segments`.
   BatchUploader(Index& index, IndexWriter& index_writer, Uploader& uploader, uint64_t max_segments)
       : index_(index),
@@ -65,11 +62,10 @@ class BatchUploader {
   // may use the pool's reserve. The bytes of one copy are added to `written`, also on a failure,
   // since the first of several segments may have succeeded.
   Task<Result<>> upload(std::span<const MovedRecord> records, Time demoted_at, bool frees_space,
-                        uint64_t& written, Switch point_to = {});
+                        uint64_t& written);
 
  private:
-  void switch_pages(std::span<const MovedRecord> records, const Segment& segment,
-                    const Switch& point_to);
+  void switch_pages(std::span<const MovedRecord> records, const Segment& segment);
 
   Index& index_;
   IndexWriter& index_writer_;

@@ -59,14 +59,6 @@ constexpr uint64_t kMaxDemotionBytes = 32 * kMiB;
 // Before the next attempt, while the pool takes no uploads.
 constexpr Duration kDemoterRetryDelay = 20ms;
 
-// ---- The spiller ----
-
-// New pages go straight to the pool while less than this share of local NVM is spare.
-constexpr double kSpillBelowSpareShare = 0.16;
-// A segment is sent once it has this size, or after this long.
-constexpr uint64_t kSpillBytes = 1 * kMiB;
-constexpr Duration kSpillDelay = 5ms;
-
 // ---- The refiller ----
 
 // A segment is refilled once its share of gaps reaches this factor times the pool's free share,

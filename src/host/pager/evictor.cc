@@ -188,8 +188,7 @@ Task<> Evictor::store(std::vector<SealedPage>& pages, Time chosen) {
     const size_t ended = stored.value_or(pages.size());
     const Duration took = loop_.now() - chosen;
     throttle_.on_swap_out(took);
-    if (stored && !waits_for_pool && !backpressure_.is_in_pool(pages[0].page))
-      throttle_.on_stored_locally(ended, took);
+    if (stored && !waits_for_pool) throttle_.on_stored_locally(ended, took);
     for (const SealedPage& one : std::span(pages).first(ended)) {
       swap_out_latency_.record(took);
       stored ? on_saved(one.page, true) : cancel(one.page);

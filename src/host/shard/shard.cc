@@ -65,7 +65,6 @@ struct Shard::Parts {
   std::optional<PageWriter> writer;
   std::optional<BatchUploader> batch_uploader;
   std::optional<Promoter> promoter;
-  std::optional<Spiller> spiller;
   std::optional<Refiller> refiller;
   std::optional<Demoter> demoter;
   std::optional<Cleaner> cleaner;
@@ -236,7 +235,6 @@ void Shard::Parts::serve() {
   batch_uploader.emplace(index, index_writer, pool->uploader, limits.max_segments);
   promoter.emplace(loop, index.segments(), *writer, journal, options.promotion_bytes_per_second,
                    stats.mover);
-  spiller.emplace(loop, index_writer, local, pool->room, *batch_uploader, stats.mover);
   refiller.emplace(loop, index, index_writer, *writer, *pool, *progress);
   demoter.emplace(loop, index, local, pool->room, *batch_uploader, *refiller, *promoter,
                   stats.mover);
@@ -252,7 +250,7 @@ void Shard::Parts::serve() {
 
 std::unique_ptr<Vm> Shard::Parts::open_vm(VmState& state) {
   auto vm = std::make_unique<Vm>(machine.loop, state, index_writer, dram, *reader, *writer,
-                                 *promoter, *spiller, stats.swaps);
+                                 *promoter, stats.swaps);
   callbacks.on_open(vm->backends(*policy, budget, eviction_window));
   return vm;
 }

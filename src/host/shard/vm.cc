@@ -10,7 +10,7 @@ namespace tierswap {
 
 // Versions count on from a random point, so none is reused even if the disk has gone back in time.
 Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
-       PageWriter& writer, Promoter& promoter, Spiller& spiller, SwapStats& stats)
+       PageWriter& writer, Promoter& promoter, SwapStats& stats)
     : loop_(loop),
       state_(state),
       index_writer_(index_writer),
@@ -18,7 +18,6 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
       reader_(reader),
       writer_(writer),
       promoter_(promoter),
-      spiller_(spiller),
       stats_(stats),
       last_version_(loop.random() % (kMemoryVersionBit - (uint64_t{1} << 56))) {
   if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
@@ -110,10 +109,8 @@ SealedPage Vm::seal(PageNo page, PackedPage contents, uint32_t salt) {
 // copies have been freed, or its swap-cache copies dropped, and is refused only if that lasts.
 Task<Result<size_t>> Vm::swap_out(std::span<const SealedPage> pages, Time deadline) {
   const Time start = loop_.now();
-  Result<size_t> stored = 0;
-  if (dram_offers_ == 0 && spiller_.should_take(state_, pages))
-    stored = co_await spiller_.store(state_, pages);
-  for (Retry retry(loop_, tuning::kQuotaRetry); stored.value_or(0) == 0;) {
+  Result<size_t> stored;
+  for (Retry retry(loop_, tuning::kQuotaRetry);;) {
     stored = co_await writer_.store(state_, pages, deadline);
     if (!failed_with(stored, Code::over_quota) || !spec().is_memory() || retry.is_exhausted())
       break;

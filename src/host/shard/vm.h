@@ -6,7 +6,6 @@
 #pragma once
 
 #include "host/mover/promoter.h"
-#include "host/mover/spiller.h"
 #include "host/shard/shard_stats.h"
 #include "host/store/page_reader.h"
 #include "host/swap/backend.h"
@@ -17,7 +16,7 @@ namespace tierswap {
 class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCache, Backpressure {
  public:
   Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, PageReader& reader,
-     PageWriter& writer, Promoter& promoter, Spiller& spiller, SwapStats& stats);
+     PageWriter& writer, Promoter& promoter, SwapStats& stats);
 
   const pb::VmSpec& spec() const override { return state_.spec; }
   uint64_t used_pages() const override { return state_.used_pages(); }
@@ -85,7 +84,6 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   PageReader& reader_;
   PageWriter& writer_;
   Promoter& promoter_;
-  Spiller& spiller_;
   SwapStats& stats_;
   std::atomic<uint64_t> last_version_;
   uint32_t pool_reads_ = 0;

@@ -26,7 +26,7 @@ The model has 29,800 faults from the pool, once its DRAM tier is as small as the
 
 | Approach | Faults from the pool | Why it was not kept |
 |---|---|---|
-| Keeping less of local NVM spare | 19,700, with 10 points less. On real processes, 7% in place of 15% gave 12,000 and 10,000 against 15,800 and 17,700 | With 8%, the generated scenarios stalled 2% more, seven of them over 10% more, and `columns` wrote 10% more |
+| Keeping less of local NVM spare | 19,700, with 10 points less. On real processes, 7% in place of 15% gave 12,000 and 10,000 against 15,800 and 17,700 | With 8%, the generated scenarios stalled 2% more, seven of them over 10% more. `columns` and `burst` wrote 8 to 10% more, and `steady` and `pingpong` 5% less |
 | A change of design: exchanging the warmest pool pages with the coldest local ones in the background | 23,000 | `servers` wrote a fifth more, and `columns` two fifths |
 | A DRAM tier that holds only pages of the pool | 26,900 | It loses 29,000 hits on local pages, which saved about as much |
 | Promoting every page that is warmer than the average | 29,000 | No gain here, and `columns` wrote 30% more |

@@ -25,8 +25,16 @@ No fixed value is good in both of the first two columns. The first adaptive rule
 The second counts what we care about. It keeps each page's last use, and so knows which pages LRU would hold. It needs no more memory, since the time and the key share the former key's 30 bits.
 
 Two details mattered. A victim that is spared at the last moment is a hit: counted as a miss, it drove the half-life to its minimum everywhere.
-And a scan sees a hit late, so a win is given three quarters of the weight of a loss. With full weight, the moving workloads were at 1.08. Subtracting the delay from the page's age instead drove the half-life to its minimum again.
+And a scan sees a hit late, so a win was given three quarters of the weight of a loss. With full weight, the moving workloads were at 1.08. Subtracting the delay from the page's age instead drove the half-life to its minimum again.
+
+## A workload that it still misjudges
+
+An independent review then wrote `sessions`, in `hostile/recency`, where a page is used for a fixed time after it arrives. The half-life rose there, and the model gave 1.15 times `naive`'s faults.
+We believe that the rule overshoots: it stops where LRFU only draws with LRU, and not where it is best. Ignoring wins on pages that had not yet missed a scan made no difference.
+
+So a win now has half the weight of a loss, the half-life starts at its shortest, and its steps are smaller. `sessions` is then at 1.07. With steps a little smaller still, the six moving workloads were at 1.01 at most, and Redis at 0.92.
+Part of that gain comes from rising slowly, so `sessions` may be worse in a run that is much longer. We have not measured one.
 
 ## What it costs
 
-In the model, with the other changes of [380](380-the-price-of-a-prefetch.md), `pingpong` has 55,000 faults in place of 45,000 (`naive` has 378,000), and `hostile/drift` 174,000 in place of 167,000. `servers`, `steady` and `columns` are within 2%.
+In the model, at `1d9377e`, which includes the changes of [380](380-the-price-of-a-prefetch.md), `pingpong` has 55,000 faults in place of 45,000 (`naive` has 378,000), and `hostile/drift` 174,000 in place of 167,000. `servers`, `steady` and `columns` are within 2%.

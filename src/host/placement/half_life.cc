@@ -8,19 +8,16 @@ namespace {
 
 // Each step changes the half-life by at most this power of two.
 constexpr uint32_t kTicksPerStep = kTicksPerTurnover / 8;
-constexpr float kLargestStep = 0.25;
+constexpr float kLargestStep = 0.15;
 // A scan finds a hit some time after it happened, when LRU may still have held the page.
-constexpr float kWeightOfWin = 0.75;
+constexpr float kWeightOfWin = 0.5;
 // A step that rests on fewer wins and losses than this is mostly chance, and is made smaller.
 constexpr float kPriorEvents = 10;
 
 }  // namespace
 
 HalfLife::HalfLife(Bounds bounds, uint32_t now)
-    : bounds_(bounds),
-      turnovers_(std::sqrt(bounds.shortest * bounds.longest)),
-      now_(now),
-      oldest_in_lru_(now) {}
+    : bounds_(bounds), turnovers_(bounds.shortest), now_(now), oldest_in_lru_(now) {}
 
 void HalfLife::on_hit(uint32_t last_use) {
   if (last_use < oldest_in_lru_) wins_ += kWeightOfWin;

@@ -16,7 +16,7 @@ inline constexpr uint32_t kTicksPerTurnover = 64;
 
 class HalfLife {
  public:
-  // In turnovers. It starts at their geometric mean.
+  // In turnovers. It starts at the shortest, so frequency counts only once it has shown its worth.
   struct Bounds {
     float shortest;
     float longest;

@@ -57,8 +57,12 @@ std::string HarmLedger::confirm_repair() {
         if (harm == Harm::bad_sector) unrepaired[record][server] = harm;
       }
     }
+    // A third copy that has missed a refill still has the dead records that the refill replaced.
+    const std::vector<Serial>& generations = copies.of_segment.at(record.segment);
+    const auto is_later = [&](Serial it) { return it > copies.generation.at(record); };
+    if (!harmed_.contains(record) && std::ranges::count_if(generations, is_later) >= 2) continue;
     // A segment that only one node has is being put or dropped just now.
-    if (!unrepaired.contains(record) && copies.of_segment.at(record.segment) >= 2) {
+    if (!unrepaired.contains(record) && generations.size() >= 2) {
       return fmt::format("a record of page {} has one intact copy, but no node says so",
                          record.page);
     }
@@ -85,8 +89,12 @@ HarmLedger::Copies HarmLedger::count_copies() const {
   for (PoolServer& server : pool_) {
     if (server.retired()) continue;
     const DiskContents found = contents_of(server, server.computer().disk.as_it_reads());
-    for (const FoundRecord& record : found.records) ++copies.intact[record];
-    for (const SegmentKey segment : found.segments) ++copies.of_segment[segment];
+    for (const FoundRecord& record : found.records) {
+      ++copies.intact[record];
+      copies.generation[record] = found.segments.at(record.segment);
+    }
+    for (const auto& [segment, generation] : found.segments)
+      copies.of_segment[segment].push_back(generation);
   }
   return copies;
 }

@@ -32,7 +32,8 @@ class HarmLedger {
  private:
   struct Copies {
     std::map<FoundRecord, uint32_t> intact;
-    std::map<SegmentKey, uint32_t> of_segment;
+    std::map<FoundRecord, Serial> generation;              // Of a copy of its segment that has it.
+    std::map<SegmentKey, std::vector<Serial>> of_segment;  // The generation of each.
   };
 
   RecordCensus census() const;

@@ -38,7 +38,7 @@ DiskContents RecordCensus::of_pool_disk(const Image& disk, uint64_t disk_bytes,
   if (!world.run(journal.open())) return found;
   SegmentStore store(computer.disk, journal, state);
   for (const auto& [key, segment] : state.segments()) {
-    found.segments.insert(key);
+    found.segments[key] = segment.generation;
     scan(key, world.run(store.read(key, {.length = segment.bytes})).value(), found);
   }
   return found;

@@ -27,7 +27,7 @@ struct FoundRecord {
 
 struct DiskContents {
   std::set<FoundRecord> records;
-  std::set<SegmentKey> segments;  // Intact or not.
+  std::map<SegmentKey, Serial> segments;  // Intact or not, each with its generation.
 };
 
 class RecordCensus {

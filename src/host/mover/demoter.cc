@@ -125,16 +125,10 @@ Task<Demoter::Choice> Demoter::choose(double cold_share) {
            static_cast<double>(candidate.warmths.size() + 1);
   };
   const float cold = warmth_at(tuning::kColdPageShare);
-  const float coldest = warmths.empty() ? 0 : std::ranges::min(warmths);
   std::multimap<double, const Candidate*, std::greater<>> coldest_first;
   for (const auto& [id, candidate] : candidates) {
-    if (candidate.bytes == 0) continue;
-    // The extent with the very coldest page leads, however little else it has to give. Otherwise an
-    // idle VM's last pages would stay for good, each among busy ones.
-    const bool leads = coldest_first.count(INFINITY) == 0 && cold_share < 1 &&
-                       std::ranges::count(candidate.warmths, coldest) > 0;
-    coldest_first.emplace(leads ? INFINITY : bytes_below(candidate, cold, tuning::kColdPageShare),
-                          &candidate);
+    if (candidate.bytes > 0)
+      coldest_first.emplace(bytes_below(candidate, cold, tuning::kColdPageShare), &candidate);
   }
   Choice choice{.min_warmth_to_stay = warmth_at(cold_share)};
   for (const auto& [cold_bytes, candidate] : coldest_first) {

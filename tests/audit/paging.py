@@ -1,5 +1,6 @@
 """Scenarios about memory guests. Every scenario that populates its cluster has two of them as well."""
 
+import json
 import random
 import re
 import signal
@@ -73,6 +74,14 @@ def dead_daemon(rig):
     rig.expect(len(rig.noted("m0", "born")) == 1, "a guest did not outlast its daemon")
 
 
+def is_all_in_pool(rig, name):
+    """Local bytes include the copies of resident pages, which may stay for any time. The map leaves those out, and counts every page of so small a VM."""
+    if not rig.vm(name)["local_bytes"]:
+        return True
+    strips = json.loads(rig.command("vm", "show", name, "--json").stdout or "{}").get("map")  # A slow host gives none.
+    return strips and not any(strips["local"] + strips["dram"])
+
+
 def lost_memory(rig):
     """A guest that needs a lost page is stopped. One whose swapped pages are all in the pool loses nothing."""
     populate(rig)
@@ -81,7 +90,7 @@ def lost_memory(rig):
         rig.keep_disks("host/0")
         rig.add_guest(idle, 0, 2, resident=64, idle=1)
         await_filled(rig, idle)
-        rig.wait_for("all its pages to reach the pool", lambda: rig.each_page("a", "write") and not rig.vm(idle)["local_bytes"])
+        rig.wait_for("all its pages to reach the pool", lambda: rig.each_page("a", "write") and is_all_in_pool(rig, idle))
         time.sleep(1.5)
         during(rig.down("host/0", do), 0.5)
         rig.wait_for("the busy guest to be stopped", lambda: len(rig.noted("m0", "stopped")) > turn, patience_s=60)

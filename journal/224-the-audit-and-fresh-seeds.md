@@ -46,4 +46,4 @@ Eight seeds of the last 60,000 failed in one of these ways. None of them lost a 
 `witnesses_are_replaced` failed once, because no pool node answered `pool drain` in time and the command refused. We suppose that the loaded machine stalled.
 
 `journal_beyond_repair` failed once, because a rebooted host started although both copies of its third newest frame were bad. No page read wrong or was lost.
-A checkpoint may have just made that frame needless, or the frame may not have been sealed yet. We have not established which.
+A checkpoint may have just made that frame needless, or the frame may not have been sealed yet. We have not established which. [321](321-the-audits-unexplained-failures.md) has since explained both.

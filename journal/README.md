@@ -123,6 +123,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [081 How long a commit waits](081-how-long-a-commit-waits.md) | Small commits keep 1 ms apart while guests read; four times the peers' writes is missed |
 | [110 Commits beside faults](110-commits-beside-faults.md) | A thread writes and makes long reads; a commit costs the loop a third of what it did |
 | [111 Durable writes again](111-durable-writes-again.md) | Loop and writer stay awake for a lone writer; four times the peers is beyond the disk |
+| [320 A thread for each swap disk](320-a-thread-for-each-swap-disk.md) | Reads pass nbdkit's and a burst stalls a third as much; at light load the wake-ups cost some stall |
 | [112 Packing a disk's pages](112-packing-a-disks-pages.md) | zstd on the loop, except in a flood: half the reads from the pool, and the same stall |
 | [083 A bound on memory](083-a-bound-on-memory.md) | A connection owns 128 KiB, and borrows the rest from one bound for the host |
 | [155 A name is not an identity](155-a-name-is-not-an-identity.md) | Sockets and operators' requests go by the VM's id, and `vm rm` knows the clients of an earlier daemon |
@@ -237,6 +238,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [222 Slow answers from etcd's members](222-slow-answers-from-etcd-members.md) | A member that catches up doubles its timeout, since a fixed second kept it out of a busy cluster |
 | [223 A drain after two lost disks](223-a-drain-after-two-lost-disks.md) | A node that may have lost a catalog waits for every host in etcd, not only for those whose catalogs survive |
 | [224 The audit and fresh seeds](224-the-audit-and-fresh-seeds.md) | A host draws the nodes for its catalog at random after three failures, so a split pool refuses no overwrite; three rare failures remain |
+| [321 The audit's unexplained failures](321-the-audits-unexplained-failures.md) | One check damaged commits that were not yet sealed; `pool drain` was impatient; another waited for harmless copies to leave |
 | [180 An external etcd](180-an-external-etcd.md) | A node makes its own writes conditional on not being retired; etcd's roles cannot replace the proxy |
 | [185 One way to retry](185-one-way-to-retry.md) | A small object paces a loop that the caller writes; pings share the adaptive timeout |
 | [189 Checking the stronger promises](189-checking-the-stronger-promises.md) | 33 new scenarios and real power loss; two ways to read stale pages, and four lesser findings |

@@ -19,7 +19,7 @@ But thirty guests may each want 4,096 vacant frames, which is a gigabyte of snap
 | | `smoke`: stall | Its longest swap-out | `surge`: the storming guests' stall | Its swap-out p99.9 |
 |---|---|---|---|---|
 | A window for each guest, halved at 25 ms | 70% | 106 ms | 54% | 49 ms |
-| A fixed window of 4,096 pages for the host | 9.2% | 2,738 ms | 49% | 183 ms |
+| A fixed window of 4,096 pages for the host (f37a739) | 9.2% | 2,738 ms | 49% | 183 ms |
 | **The same, narrowed while swap-outs queue** | 8.8% | 422 ms | 47% | 106 ms |
 
 The fixed window is the simplest, and cures the stall. But when room is short, a whole window waits for the mover, and `status` calls a guest blocked after a second of that.
@@ -27,9 +27,11 @@ The fixed window is the simplest, and cures the stall. But when room is short, a
 The chosen window takes two commits off each swap-out's time, and narrows if the rest is over 20 ms. TCP Vegas needs the shortest round trip for that, which is hard to know under load.
 The last commit's time does as well here. If the disk's bandwidth is the limit, commits grow with the window and it never narrows, but then its upper bound holds the queue to two commits.
 
-Guests divide the window as ports divide a switch's shared buffer (Choudhury and Hahne, 1998): each may have as many in flight as there is room left. That needs one counter and no queue,
+Guests divide the window as ports divide a switch's shared buffer (Choudhury and Hahne, 1998): each may begin evictions while it has fewer in flight than there is room left. That needs one counter and no queue,
 gives busy guests equal shares at once, and keeps one more share free. In simulation, guests that offered 200, 4,000, 8,000 and 16,000 pages a second to a disk that bears 5,100 did 200, 1,581, 1,683 and 1,661.
 
-## A wrong guess
+## Wrong guesses
+
+That a batch should shrink with the guest's share. Under overload batches fell to 8 pages, just when cores were short. A batch may now overshoot the share, and is cut to no less than 32.
 
 That the window explained the tail of `storm`. With a fifth of it on 8 cores, the p99.9 was 218, 274 and 251 ms for the three options.

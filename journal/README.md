@@ -54,6 +54,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [262 Freeing by request](262-freeing-by-request.md) | A free is a message to the daemon, and the userfaultfd reports only faults |
 | [263 Evicting in batches](263-evicting-in-batches.md) | Workers encrypt, the loop stores a batch at a time, and one window replaces two throttles |
 | [330 One eviction window for a host](330-one-eviction-window-for-a-host.md) | It narrows while swap-outs queue, and not because the disk is slow; guests divide it as ports divide a switch's buffer |
+| [331 Where the loop's time went in a storm](331-where-a-storms-loop-went.md) | Four kinds of work leave the loop; writing straight to the pool does better still, but is not ready |
 | [027 Where the waiting went](027-where-the-waiting-went.md) | Background work goes a little each turn, and a fault brings its ready neighbours along |
 | [121 What a wait is made of](121-what-a-wait-is-made-of.md) | The cleaner works in slices, a guest is woken while its page unpacks, and a polling loop gives way to it |
 | [028 Noticing a store](028-noticing-a-store.md) | A keyed fingerprint, in place of write protection, finds unchanged pages |

@@ -45,6 +45,9 @@ The disk is not the limit: one bare writer synced 2,756 MB a second there, and `
 | Eight of jemalloc's arenas in place of one, and a slower release of its memory | None | |
 | Always demoting whole extents | 51% against 54%, within the drift | |
 
+The first row led us to remove the pager's switch to LZ4 altogether, after the figures above were taken. In turn on 8 cores, `flat-out` saved 153,000 and 137,000 pages a second without it, and 155,000 and 135,000 with it.
+`servers` had 7,900 and 6,300 faults from the pool without it, and 8,900 with it.
+
 ## A change of design: straight to the pool
 
 While local NVM is full, each new page is written locally, and another is read back, checked and sent to the pool. 4a7363a instead gathers the new pages of VMs that only write into segments, and uploads those.

@@ -74,12 +74,7 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
   const uint32_t max_spared = frames_.vacant() > 0 ? std::max<int64_t>(spare_credit_, 0) : 0;
   const uint32_t salt = loop_.random();
   ++batches_on_workers_;
-  co_await workers_.offload([&] {
-    if (loop_.now() - chosen >= tuning::kLongWaitForWorker) {
-      for (Victim& victim : victims) victim.effort = Effort::quick;
-    }
-    take_snapshots(victims, untouched(pages, max_spared), salt);
-  });
+  co_await workers_.offload([&] { take_snapshots(victims, untouched(pages, max_spared), salt); });
   --batches_on_workers_;
   snapshots_taken_.notify();
 

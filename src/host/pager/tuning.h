@@ -87,9 +87,6 @@ constexpr Duration kLongWaitCountInterval = 250ms;
 // The pause after an eviction could not go ahead: no victim, or no room. It is
 // short because a fault may be waiting for the frame.
 constexpr Duration kEvictionRetryDelay = 1ms;
-// A batch of victims that has waited this long for a worker gets the faster compression. With
-// 0.3 ms a host saved a tenth more pages a second, but its guests later read more from the pool.
-constexpr Duration kLongWaitForWorker = 5ms;
 // One guest's burst of evictions takes no more workers than this, so other guests keep their cores.
 constexpr uint32_t kMaxSnapshotJobs = 2;
 // A victim that the guest has touched lately is spared. Each eviction allows this many more to be,

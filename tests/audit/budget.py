@@ -58,6 +58,9 @@ class Meter:
         counts = [[os.stat(path).st_blocks // 8 for path in memfds] for _ in range(3)]
         return sum(map(min, zip(*counts))) + min(tier, self._tier())
 
+    def holding(self):
+        return self._holding(dict(self._guests()))
+
     def _watch(self):
         while True:
             try:

@@ -34,6 +34,7 @@ import recoveries
 import retirements
 import rollbacks
 import sharing
+import sizes
 import starts
 from check import check, report
 from history import assemble, read_events
@@ -41,7 +42,7 @@ from memory import can_page
 from rig import Rig
 from stages import conclude
 
-SUBJECTS = losses, recoveries, rollbacks, damage, neighbours, retirements, members, outages, limits, changes, paging, starts, fullness, sharing
+SUBJECTS = losses, recoveries, rollbacks, damage, neighbours, retirements, members, outages, limits, changes, paging, starts, fullness, sharing, sizes
 SCENARIOS = {name: function for module in SUBJECTS
              for name, function in vars(module).items()
              if inspect.isfunction(function) and function.__module__ == module.__name__

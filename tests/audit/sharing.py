@@ -4,6 +4,7 @@ import math
 import random
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from budget import Meter
 from paging import admit_with_least_quota, await_filled
@@ -86,6 +87,33 @@ def changed_caps(rig):
         for _ in range(3):
             during(rig.down("host/0"), 0.1, 1)
         rig.heal()
+
+
+def awaited_budgets(rig):
+    """A command that lowers the budget succeeds only once the host is within it, also if the daemon dies or a guest is away meanwhile."""
+    meter, tenants = start_sharing(rig)[0], rig.find("host/0")[0].tenants
+    for turn, cap in enumerate((1500, 600, 900, 500, 1200, 700, 400, 800)):
+        rig.order("host", "set", "0", "--memory-cap=0")
+        rig.wait_for("the guests to grow", lambda: meter.holding() > cap + 200)
+        absent = tenants[random.choice(["day", "night", "asleep"])].process
+        if turn % 2:
+            absent.send_signal(signal.SIGSTOP)
+            during(rig.down("host/0"), 0, 0.5)
+        with ThreadPoolExecutor(1) as threads:
+            held = threads.submit(holding_after_cap, rig, meter, cap)
+            during(rig.down("host/0"), 0, 2 * random.random()) if turn % 4 > 1 else time.sleep(2)
+            absent.send_signal(signal.SIGCONT)
+        rig.expect(held.result() <= cap, f"a cap of {cap} pages was in force, and the host held {held.result()}")
+
+
+def holding_after_cap(rig, meter, cap):
+    """The most that the host holds in the three seconds after the command has succeeded."""
+    rig.wait_for("the cap to be in force", lambda: not rig.command("host", "set", "0", f"--memory-cap={cap * PAGE}").returncode)
+    deadline, most = time.time() + 3, 0
+    while time.time() < deadline:
+        most = max(most, meter.holding())
+        time.sleep(0.01)
+    return most
 
 
 def loans_without_the_pool(rig):

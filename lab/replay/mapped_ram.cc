@@ -10,6 +10,9 @@
 namespace tierswap {
 namespace {
 
+// At the usual interval, scans would take most of the processor time of a guest of 16 GiB.
+constexpr int kTimePerScanTime = 8;
+
 // Counts dirty swap-outs independently of the pager: a page that was stored to has been swapped out
 // if a mincore() scan misses it, or if the guest has to wait for it. A page that one scan has
 // missed was prefetched if another finds it, or if the guest then uses it without any fault.
@@ -49,7 +52,7 @@ class MappedRam : public Ram {
     if (before == Seen::absent || before == Seen::prefetched) recorder_.count_used_prefetch();
     if (now >= next_scan_) {
       refresh();
-      next_scan_ = now + kResidencyScanInterval;
+      next_scan_ = now + std::max(kResidencyScanInterval, (real_now() - now) * kTimePerScanTime);
     }
     if (until > now) std::this_thread::sleep_until(std::min(until, next_scan_));
   }

@@ -68,6 +68,10 @@ One guest wrote 2 GiB of fresh pages, with frames to spare, on a busy machine. W
 The prefetcher already fills zero pages ahead of a run, on other cores, and a guest's kernel hands out memory in runs. Filling the neighbours of every first touch would mend the last column,
 but would push real pages out for zeros in a guest that uses its memory sparsely. We did not build it.
 
+**Writing all of `full-size` once missed its 60 s.** On the 32-core machine we stopped it after 178 s. In its first seconds the guests stalled only 14 to 18%, so the daemon was not the limit then.
+A profile of two such guests on 8 cores showed that over half of their own processor time went to the benchmark's scans of their memory. Large guests are now scanned less often, and those two wrote their 32 GiB in 51 s in place of 61.
+That may not explain all of the 178 s, and we have not run the four again.
+
 ## Overload
 
 `tests/overload_rows.py` plays `uneven`, whose tiers are 78% full and overwritten at random, faster and faster. On 8 cores nothing was refused, and the rate never fell.

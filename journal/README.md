@@ -162,6 +162,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [300 Threads for a pool node](300-threads-for-a-pool-node.md) | One loop keeps the state and serves reads; other threads do the TLS of bulk connections |
 | [350 Catalogs in parts](350-catalogs-in-parts.md) | A new pair of nodes gets only what it lacks, and a large catalog is gathered in a draft, so its size has no cap |
 | [352 What limits a pool node's intake](352-intake-again.md) | It reaches 84% of bare writers; larger batches, early writeback and not relaying store no more |
+| [353 Storms on separate machines, again](353-storms-on-machines-again.md) | Admitting and removing meet their aims; the network accounts for most of a grant's tail |
 
 ## Old and wrong disks
 

@@ -32,7 +32,7 @@ No order of dropping changes that. `greedy` scans memory that it mostly only rea
 
 **Compaction** ran because a scan frees single segments all the time. Each was compacted as soon as it passed the threshold, and the demoter, finding no gaps, spent the freed blocks on a new segment.
 Now a host that is refilling compacts only if its segments as a whole pass the threshold. Over 60 drawn scenarios in simulation, compaction fell from 0.20 to 0.04 bytes. That includes 78f4384, which keeps refills out of a segment that is being compacted.
-Our first version held back however full the pool was. The 60 scenarios passed, but in 3 of 1,375 more, all 95% full, one host kept its gaps while another waited seconds for room, and in one it was refused. So the rule ends once less than 3% of the pool is free.
+Our first version held back however full the pool was. The 60 scenarios passed, but in 4 of 2,000 more, all 95% full, one host kept its gaps while another waited seconds for room, and in two it was refused. So the rule ends once less than 3% of the pool is free.
 
 **Promotion** exchanged equally hot pages whenever more of them were hot than local NVM holds. A page that left within the last minute now returns only while ping-pong is under 3% of the bytes written.
 

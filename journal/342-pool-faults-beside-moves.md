@@ -34,6 +34,7 @@ We had expected one cause. There are three, and the p99 falls under 1 ms only wh
 ## The choice
 
 The longer wait is kept. Its price is that a guest's other faults may wait 3 ms behind one, where they waited 1.
+On 32 cores the p99 is now 2.4 ms beside demotion and 2.3 ms beside repair, and the median is 1.2 and 1.1 times an idle pool's. Compaction was not timed apart.
 
 Small segments cost a quarter of the demotion rate, and would give Kestrel's nodes eight times as many to keep track of. Yielding gained too little for reordering a connection's requests.
 

@@ -38,4 +38,4 @@ Each guest faults 315 times a second at random, twice Kestrel's rate, and no pre
 | 15% | The other faults, inside the daemon |
 | 39% | Outside the daemon: about 90 µs for each fault to wake two threads on idle virtual cores, and the minor faults of access tracking |
 
-With all 25 guests on those cores, the last part grows to two thirds, since guests then wait for a core. Storage can change only the first part, and the busy host's disk is already kept 93% full of pages.
+With all 25 guests on those cores, the last part grows to two thirds, since guests then wait for a core. Storage can change only the first part, and the busy host's disk is already kept 93% full of pages. On 32 quiet cores the stall is now 7.3%.

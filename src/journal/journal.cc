@@ -1,4 +1,5 @@
 #include "journal/journal.h"
+#include "base/knob.h"
 
 #include "base/rare_path.h"
 #include "journal/superblock.h"
@@ -95,7 +96,12 @@ Task<> Journal::commit(Batch batch) {
   batch.commit.set_number(counter.commits);
   const uint32_t reserved_before = reserved_extents();
   const ExtentPair extents_before = log_.end().extents;
+  const auto total=[&]{double t=0; for(auto&w:batch.writes)t+=w.data.size(); return t;};
+  const double t0=total(); double pl=0; for (auto&d:batch.commit.data()) pl+=d.length();
+  double ck=0; for (auto&d:batch.commit.checkpoint()) ck+=d.size();
+  kcount("pieces",batch.writes.size());
   const auto framed = log_.append(batch.commit, batch.writes);
+  kcount("commits",1);kcount("dataK",pl/1024);kcount("edgeK",(t0-pl)/1024);kcount("frameK",(total()-t0)/1024);kcount("ckptK",ck/1024);kcount("payloadK",batch.commit.ByteSizeLong()/1024.);
   if (!framed) co_await machine_.loop.halt(framed.error().message);
   // On an old disk, this commit overwrites the end marker. If it were torn before its superblock
   // was written, nothing would show any more that the disk is old and not damaged.
@@ -110,6 +116,7 @@ Task<> Journal::commit(Batch batch) {
   log_has_moved_ = log_.end().extents != extents_before;
   const Time began = machine_.loop.now();
   co_await persist(std::move(batch.writes));
+  kcount("commit_ms",1e3*seconds(machine_.loop.now()-began));
   commit_delay_.note_commit(began, batch.waiters.size() + next_.waiters.size());
 
   counter_ = counter;

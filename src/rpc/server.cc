@@ -1,4 +1,5 @@
 #include "rpc/server.h"
+#include "base/knob.h"
 
 #include "rpc/tuning.h"
 
@@ -44,6 +45,7 @@ void Server::accept(std::unique_ptr<Connection> connection) {
 }
 
 void Server::receive(Caller& caller, uint64_t session_id, Bytes message) {
+  struct T{Loop&l;Time t;~T(){double ms=1e3*seconds(l.now()-t); if(ms>.2){kcount("long_n",1);kcount("long_ms",ms);}}} t{loop_,loop_.now()};
   pb::Request request;
   if (!request.ParseFromString(message)) {
     caller.sessions.erase(session_id);

@@ -1,4 +1,5 @@
 #include "host/mover/cleaner.h"
+#include "base/knob.h"
 
 #include "base/rare_path.h"
 #include "host/mover/extent_scan.h"
@@ -83,7 +84,7 @@ std::optional<Cleaner::Victim> Cleaner::choose(uint32_t wanted_length) {
     const uint32_t free = local_.extent_bytes() - index_.live_bytes(extent.id);
     const uint32_t garbage = free - std::min(free, extent.wasted_bytes);
     const uint32_t cached = index_.cached_bytes(extent.id);
-    const uint32_t score = garbage + cached / 2 + (free - garbage) / 4;
+    const uint32_t score = garbage + cached / KNOB("CLW",2) + (free - garbage) / 4;
     if (score <= best_score || free + cached < kMaxRecordBytes || excluded_.contains(extent.id))
       continue;
     best_score = score;
@@ -99,10 +100,11 @@ Task<> Cleaner::clean(Victim victim) {
   excluded_.insert(victim.id);
   Sweep sweep{victim, co_await local_.read(victim.id)};
   co_await check_records(sweep);
+ kcount("sweepK",local_.extent_bytes()/1024);
 
   const uint32_t garbage = local_.extent_bytes() - index_.live_bytes(victim.id);
   bool has_changes =
-      garbage < local_.extent_bytes() / tuning::kKeepCopiesDivisor && drop_copies(sweep);
+      garbage < local_.extent_bytes() / KNOB("KEEPDIV",8) && drop_copies(sweep);
   const bool evacuates = should_evacuate(sweep);
   if (evacuates) {
     rare_path<"mover: an extent is evacuated">();
@@ -212,7 +214,7 @@ bool Cleaner::should_evacuate(const Sweep& sweep) const {
     free += gap.size();
     usable += usable_bytes(gap, sweep.victim.wanted_length);
   }
-  return usable == 0 || (usable + kMaxRecordBytes) * tuning::kMaxFragmentation < free;
+  return KNOB("EVAC",0) || usable == 0 || (usable + kMaxRecordBytes) * tuning::kMaxFragmentation < free;
 }
 
 // Once only the reserve is left, this does not yield. Otherwise concurrent evacuations could each

@@ -1,4 +1,5 @@
 #include "host/mover/demoter.h"
+#include "base/knob.h"
 
 #include <cmath>
 
@@ -19,7 +20,7 @@ double ramp(double value, double from, double to) {
 }
 
 int64_t wanted_spare_bytes(const LocalLog& local, double pool_free_share) {
-  const double share = std::lerp(tuning::kMinLocalSpareShare, tuning::kMaxLocalSpareShare,
+  const double share = std::lerp(tuning::kMinLocalSpareShare, KNOB("SPARE",0.15),
                                  ramp(pool_free_share, 0, tuning::kRoomyPoolFreeShare));
   return std::max(std::llround(share * static_cast<double>(local.capacity_bytes())),
                   2 * static_cast<long long>(local.headroom_bytes()));
@@ -59,6 +60,20 @@ uint64_t Demoter::room_to_take_back() const {
   return std::max<int64_t>(0, local_.spare_bytes() - wanted);
 }
 
+Future<> Demoter::send(std::vector<MovedRecord> records) {
+  if (pending_.done.empty()) scope_.spawn(flush());
+  for (auto& r : records) { r.bytes = pending_.bytes.emplace_back(r.bytes); pending_.records.push_back(r); }
+  return pending_.done.emplace_back().future();
+}
+Task<> Demoter::flush() {
+  co_await loop_.sleep(std::chrono::milliseconds((long)KNOB("DIRECT",0)));
+  Pending batch = std::exchange(pending_, {});
+  const uint64_t written = co_await store_in_pool(batch.records);
+  kcount("directK", written/1024.); kcount("directwantK", bytes_of(batch.records)/1024.);
+  stats_.demoted_bytes += 2 * written;
+  for (auto& d : batch.done) d.set();
+}
+
 void Demoter::hurry() {
   if (leaving_bytes_ == 0 && can_demote() && !std::exchange(is_hurried_, true))
     local_.filled().notify();
@@ -77,7 +92,7 @@ Task<> Demoter::demotion_loop() {
       const double behind = static_cast<double>(lacking) / static_cast<double>(wanted);
       const double haste =
           is_hurried ? 1 : ramp(behind, tuning::kBehindToHasten, tuning::kBehindToDemoteAll);
-      Choice choice = co_await choose(std::lerp(tuning::kColdPageShare, 1, haste));
+      Choice choice = co_await choose(std::lerp(KNOB("COLD",0.25), 1, haste));
       if (!choice.extents.empty()) {
         scope_.spawn(demote(std::move(choice)));
         continue;
@@ -92,7 +107,7 @@ Task<> Demoter::demotion_loop() {
 uint64_t Demoter::batch_bytes() const {
   const uint64_t efficient = std::min(tuning::kCompactedSegmentBlocks * pool_room_.block_bytes(),
                                       pool_room_.for_new_data());
-  const uint64_t wanted = std::max(local_.nvm_bytes() / tuning::kDemotionBatchDivisor, efficient);
+  const uint64_t wanted = std::max(local_.nvm_bytes() / (uint64_t)KNOB("BATCHDIV",128), efficient);
   return std::clamp<uint64_t>(wanted, local_.extent_bytes(), tuning::kMaxDemotionBatchBytes);
 }
 
@@ -124,11 +139,11 @@ Task<Demoter::Choice> Demoter::choose(double cold_share) {
     return candidate.bytes * (static_cast<double>(cold) + prior) /
            static_cast<double>(candidate.warmths.size() + 1);
   };
-  const float cold = warmth_at(tuning::kColdPageShare);
+  const float cold = warmth_at(KNOB("COLD",0.25));
   std::multimap<double, const Candidate*, std::greater<>> coldest_first;
   for (const auto& [id, candidate] : candidates) {
     if (candidate.bytes > 0)
-      coldest_first.emplace(bytes_below(candidate, cold, tuning::kColdPageShare), &candidate);
+      coldest_first.emplace(bytes_below(candidate, cold, KNOB("COLD",0.25)), &candidate);
   }
   Choice choice{.min_warmth_to_stay = warmth_at(cold_share)};
   for (const auto& [cold_bytes, candidate] : coldest_first) {
@@ -153,7 +168,8 @@ Demoter::Candidate Demoter::inspect(const LocalLog::Extent& extent) {
 }
 
 Task<> Demoter::demote(Choice choice) {
-  leaving_bytes_ += choice.bytes;
+  leaving_bytes_ += choice.bytes; on_demote();
+  kcount("demotions",1);kcount("dem_all",choice.min_warmth_to_stay==kDemoteAll);kcount("demscanK",choice.extents.size()*local_.extent_bytes()/1024);kcount("slack%sum",100*pool_room_.slack());
   extents_in_memory_ += choice.extents.size();
   excluded_.insert(choice.extents.begin(), choice.extents.end());
   MoveBatch batch;

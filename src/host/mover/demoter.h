@@ -22,6 +22,10 @@ class Demoter {
   // Swap-outs wait, and the cleaner finds no room. Whole extents are then demoted, however many
   // bytes seem to be spare.
   void hurry();
+  Future<> send(std::vector<MovedRecord> records);
+  Task<> flush();
+  std::function<void()> on_demote;
+  struct Pending { std::vector<MovedRecord> records; std::deque<Bytes> bytes; std::vector<Promise<>> done; } pending_;
   // How many bytes should return from the pool, because others need its room more.
   uint64_t room_to_take_back() const;
 

@@ -1,4 +1,5 @@
 #include "host/mover/move_batch.h"
+#include "base/knob.h"
 
 #include "base/rare_path.h"
 #include "format/segment.h"
@@ -11,7 +12,7 @@ std::span<const MovedRecord> first_segment_of(std::span<const MovedRecord> recor
   size_t count = 0;
   for (uint64_t bytes = 0; count < std::min<size_t>(records.size(), kMaxSegmentSlots); ++count) {
     bytes += records[count].bytes.size();
-    if (bytes + summary_bytes(count + 1) > kMaxSegmentBytes) break;
+    if (bytes + summary_bytes(count + 1) > KNOB("MAXSEG",kMaxSegmentBytes)) break;
   }
   return records.first(count);
 }
@@ -27,7 +28,7 @@ uint64_t bytes_of(std::span<const MovedRecord> records) {
 void switch_page(Index& index, IndexWriter& index_writer, const MovedRecord& record,
                  PageLocation to) {
   if (VmState* vm = if_unchanged(index, record)) {
-    index_writer.set_entry(*vm, record.ref.page, {record.from.version, to});
+    index_writer.set_entry(*vm, record.ref.page, {record.new_version == Version::none ? record.from.version : record.new_version, to});
   } else {
     rare_path<"mover: a page changes during its upload">();
   }
@@ -47,7 +48,7 @@ Task<std::vector<bool>> are_authentic(Loop& loop, Index& index,
   std::vector<bool> authentic;
   if (records.empty()) co_return authentic;
   co_await loop.offload([&] {
-    for (const auto& [ref, from, bytes] : records) {
+    for (const auto& [ref, from, bytes, nv] : records) {
       const auto cipher = ciphers.find(ref.vm);
       authentic.push_back(cipher != ciphers.end() &&
                           cipher->second.open(ref.page, from.version, bytes));

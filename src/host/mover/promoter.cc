@@ -1,15 +1,15 @@
 #include "host/mover/promoter.h"
 
 #include "base/rare_path.h"
-#include "host/mover/tuning.h"
 
 namespace tierswap {
 
-Promoter::Promoter(Loop& loop, SegmentTable& segments, PageWriter& writer,
+Promoter::Promoter(Loop& loop, SegmentTable& segments, PageWriter& writer, const Journal& journal,
                    uint64_t bytes_per_second, MoverStats& stats)
     : loop_(loop),
       segments_(segments),
       writer_(writer),
+      journal_(journal),
       bytes_per_second_(bytes_per_second),
       stats_(stats),
       budget_spent_until_(loop.now()) {}
@@ -25,18 +25,20 @@ Task<> Promoter::promote(VmState& vm, PageNo page, PackedPage contents) {
   // promotion.
   co_await loop_.yield();
   const uint32_t bytes = entry.location.length();
-  if (!wanted() || !writer_.can_change_pool_pages() || !take_from_budget(bytes)) co_return;
+  const bool is_pingpong = demoted_at > loop_.now() - tuning::kPingPongWindow;
+  if (!wanted() || !writer_.can_change_pool_pages() || (is_pingpong && !has_pingpong_allowance()) ||
+      !take_from_budget(bytes))
+    co_return;
 
   const SealedPage sealed{.page = page,
                           .version = entry.version,
                           .record = vm.cipher.seal(page, entry.version, loop_.random(), contents)};
-  const Time start = loop_.now();
-  if (!co_await writer_.store(vm, {&sealed, 1}, start + tuning::kPromotionTimeout, wanted)) {
+  if (!co_await writer_.store(vm, {&sealed, 1}, loop_.now() + tuning::kPromotionTimeout, wanted)) {
     rare_path<"mover: a promotion is given up">();
     co_return;
   }
   stats_.promoted_bytes += bytes;
-  if (demoted_at > start - tuning::kPingPongWindow) stats_.pingpong_bytes += bytes;
+  if (is_pingpong) stats_.pingpong_bytes += bytes;
   remember(entry.version);
 }
 
@@ -48,6 +50,17 @@ bool Promoter::take_from_budget(uint64_t bytes) {
   if (spent_until > now) return false;
   budget_spent_until_ = spent_until;
   return true;
+}
+
+// When more pages are hot than local NVM holds, each promotion only pushes out another such page.
+// The pages that then leave again are charged too.
+bool Promoter::has_pingpong_allowance() {
+  const uint64_t written = journal_.written_bytes() + stats_.demoted_bytes;
+  const double unspent = tuning::kMaxPingPongShare * static_cast<double>(written) -
+                         static_cast<double>(stats_.pingpong_bytes);
+  forfeited_pingpong_bytes_ =
+      std::max(forfeited_pingpong_bytes_, unspent - tuning::kMaxPingPongBurstBytes);
+  return unspent > forfeited_pingpong_bytes_;
 }
 
 void Promoter::remember(Version version) {

@@ -1,4 +1,5 @@
 #include "host/mover/refiller.h"
+#include "base/knob.h"
 
 #include "base/rare_path.h"
 #include "format/bitmap.h"
@@ -18,7 +19,7 @@ uint32_t record_room(const Segment& segment) {
 
 uint32_t gap_bytes(const Segment& segment) {
   const uint32_t free = record_room(segment) - segment.live_bytes;
-  return free - std::min(free, segment.wasted_bytes) + segment.cached_bytes;
+  return free - std::min(free, segment.wasted_bytes) + segment.cached_bytes * KNOB("RCW",1);
 }
 
 struct SegmentGap {
@@ -86,7 +87,7 @@ struct Refiller::Target {
 // While the pool has room, a new segment is cheaper, and one that is losing records often empties
 // by itself.
 double Refiller::min_gap_share() const {
-  return std::clamp(tuning::kGapSharePerFreeShare * pool_.room.slack(), tuning::kMinGapShare, 1.0);
+  return std::clamp(KNOB("GAPF",2.5) * pool_.room.slack(), tuning::kMinGapShare, 1.0);
 }
 
 bool Refiller::has_gaps() const {
@@ -165,6 +166,9 @@ Task<> Refiller::drop_copies(const std::vector<Target>& targets) {
   std::vector<PageRef> copies;
   for (const Target& target : targets) {
     if (!target.summary) continue;
+    const Segment& sg = index_.segments().at(target.handle);
+    const double fr = record_room(sg) - sg.live_bytes;
+    if (fr - std::min<double>(fr, sg.wasted_bytes) > KNOB("RKEEP",9) * min_gap_share() * sg.bytes) continue;
     for (const auto& [ref, entry] : target.summary->owners) {
       const VmState* vm = if_unchanged(index_, {ref, entry});
       if (vm && vm->table.is_in_guest(ref.page)) copies.push_back(ref);
@@ -228,7 +232,7 @@ Task<bool> Refiller::fill(Target& target) {
   add_writes(writes, refill);
   const Result<Serial> generation = co_await pool_.uploader.refill(segment, std::move(refill));
   if (generation) {
-    rare_path<"mover: a segment is refilled">();
+    kcount("refills",1);kcount("refilled",target.placed.size());
     Segment refilled{segment.name, segment.bytes, segment.slots, *generation};
     pb::HostChange change;
     add_segment(change, target.handle, refilled);

@@ -1,4 +1,5 @@
 #include "host/mover/source_chooser.h"
+#include "base/knob.h"
 
 #include "base/rare_path.h"
 #include "format/segment.h"
@@ -63,9 +64,12 @@ std::vector<Serial> SourceChooser::choose() {
   // there.
   if (const auto underused = room_.underused_node()) {
     auto names = choose_for([&](const Segment& it) { return !is_on(it, *underused); });
-    if (!names.empty()) return names;
+    if (!names.empty()) {kcount("cmp_under",1);return names;}
   }
-  return choose_for(nullptr);
+  if (garbage_share(segments_.live_bytes(), segments_.bytes()) < KNOB("CMPF",0) * room_.slack() && !is_mostly_garbage()) return {};
+  auto r = choose_for(nullptr);
+  if (!r.empty()) {kcount("cmp",1);kcount("cmp_slack%",100*room_.slack());kcount("cmp_garb%",100*garbage_share(segments_.live_bytes(), segments_.bytes()));kcount("cmp_cached%",100.*segments_.cached_bytes()/segments_.bytes());}
+  return r;
 }
 
 std::vector<Serial> SourceChooser::choose_for(

@@ -111,5 +111,9 @@ constexpr Duration kPromotionTimeout = 200ms;
 // Unchanged contents that return to a tier within this long count as ping-pong. A promoted page
 // stays local for as long, unless its room is needed.
 constexpr Duration kPingPongWindow = 60s;
+// Promotions may make ping-pong this share of the bytes written. The target is 5%, which leaves a
+// margin for pages that are taken back. Unused allowance accumulates up to the second value.
+constexpr double kMaxPingPongShare = 0.03;
+constexpr double kMaxPingPongBurstBytes = 512 * kKiB;
 
 }  // namespace tierswap::tuning

@@ -1,4 +1,5 @@
 #include "host/pager/eviction_throttle.h"
+#include "base/knob.h"
 
 #include <algorithm>
 #include <cmath>
@@ -41,7 +42,7 @@ void EvictionWindow::on_victims_chosen(Time now, uint32_t in_flight) {
 }
 
 void EvictionWindow::on_swap_out(size_t pages, Duration took) {
-  const bool is_slow = took > tuning::kSlowSwapOutTime;
+  const bool is_slow = took > tuning::kSlowSwapOutTime + std::chrono::milliseconds((long)KNOB("DIRECT",0)*3);
   was_slow_ |= is_slow;
   const double growth = was_slow_ ? tuning::kEvictionWindowStepPages / pages_ : 0.25;
   const double step = is_slow ? -0.5 : is_full_ ? growth : 0;

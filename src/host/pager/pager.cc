@@ -1,4 +1,5 @@
 #include "host/pager/pager.h"
+#include "base/knob.h"
 
 #include <fmt/format.h>
 
@@ -133,7 +134,7 @@ class Pager::Parts {
   }
 
   void on_report(const HandedOver& over) {
-    frames_.fetch_instead(over.page);
+    frames_.fetch_instead(over.page); kcount("f_handed",1);
     // A fault that found the page arriving was not reported, so have it repeated.
     if (over.need == Need::prefetch) memory_.wake({over.page, 1});
     collector_.check_page(over.page);
@@ -143,6 +144,7 @@ class Pager::Parts {
 
   void on_report(const Fault& fault) {
     const PageNo page = fault.page;
+    kcount(frames_.state(page) == PageState::leaving ? "f_leaving" : fault.kind == Fault::Kind::write_protected ? "f_wp":"f_loop",1);
     if (frames_.state(page) == PageState::leaving) {
       rare_path<"pager: fault on a leaving page">();
       return frames_.wake_when_left(page);

@@ -109,5 +109,18 @@ TEST(Overload, OptionalWorkStopsFirstAndAllIsWellFiveSecondsAfterThePressure) {
   EXPECT_GT(host.shard.status().promoted_bytes(), 0);
 }
 
+TEST(PingPong, StaysASmallShareOfTheWritesWhenMorePagesAreHotThanLocalNvmHolds) {
+  LoadedHost host(10 * kMiB);
+  const pb::ShardStatus before = host.shard.status();
+  Scope reads;
+  reads.spawn(host.use({0, LoadedHost::kPages}));
+  while (reads.size() > 0) host.offer(1000, 10ms);
+  const pb::ShardStatus after = host.shard.status();
+  const uint64_t written = after.nvm_written_bytes() - before.nvm_written_bytes() +
+                           after.demoted_bytes() - before.demoted_bytes();
+  EXPECT_GT(after.promoted_bytes(), 0);
+  EXPECT_LT(after.pingpong_bytes(), written / 20);
+}
+
 }  // namespace
 }  // namespace tierswap

@@ -231,11 +231,13 @@ void Shard::Parts::serve() {
   writer.emplace(loop, index, index_writer, local, pool->catalog);
   writer->on_background_change = callbacks.on_background_change;
   batch_uploader.emplace(index, index_writer, pool->uploader, limits.max_segments);
-  promoter.emplace(loop, index.segments(), *writer, options.promotion_bytes_per_second,
+  promoter.emplace(loop, index.segments(), *writer, journal, options.promotion_bytes_per_second,
                    stats.mover);
   refiller.emplace(loop, index, index_writer, *writer, *pool, *progress);
   demoter.emplace(loop, index, local, pool->room, *batch_uploader, *refiller, *promoter,
                   stats.mover);
+  writer->send_to_pool = [this](std::vector<MovedRecord> r) { return demoter->send(std::move(r)); };
+  demoter->on_demote = [this, &loop] { writer->cold_until = loop.now() + 1s; };
   cleaner.emplace(loop, index, index_writer, dram, local, *demoter, stats.mover);
   compactor.emplace(loop, index, pool->room, pool->reader, pool->catalog, *writer, *batch_uploader,
                     *demoter, limits, stats.mover);

@@ -1,4 +1,5 @@
 #include "host/shard/vm.h"
+#include "base/knob.h"
 
 #include "base/deferred.h"
 #include "base/rare_path.h"
@@ -101,6 +102,20 @@ SealedPage Vm::seal(PageNo page, PackedPage contents, uint32_t salt) {
 
 Task<Result<size_t>> Vm::swap_out(std::span<const SealedPage> pages, Time deadline) {
   Result<size_t> stored;
+  if (KNOB("DIRECT",0) && spec().is_memory() && loop_.now() < writer_.cold_until) {
+    double seen = 0, cold = 0;
+    for (int i = 0; i < 64; ++i) {
+      const PageNo p = loop_.random() % state_.table.pages();
+      if (!is_stored(p) || state_.table.is_in_guest(p)) continue;
+      ++seen; cold += is_in_pool(p);
+    }
+    if (seen > 4 && cold / seen > KNOB("DIRECTSHARE",0.5) && (loop_.random() % 100) < 100 * KNOB("DIRECTP",0.9)) {
+      if (const size_t n = co_await writer_.store_cold(state_, pages, deadline)) {
+        for (const SealedPage& one : pages) if (state_.table.get(one.page).version == one.version) note_swap_out(one.page, one.contents, Change::dirty);
+        co_return n;
+      }
+    }
+  }
   for (;;) {
     stored = co_await writer_.store(state_, pages, deadline);
     // Swap-cache copies count against the quota only until their room is wanted.
@@ -223,7 +238,8 @@ void Vm::note_resident(PageNo page, Need need) {
   // A later overwrite would wait for a catalog of its own, so a pool copy that is sure to be stale
   // goes now, with others.
   const bool keeps_copy = state_.ranking->keeps_copy(state_.table.heat(page), need, tier) &&
-                          (tier == Tier::local || need != Need::write);
+                          ((tier == Tier::local && !KNOB("WDROP",0)) || need != Need::write) &&
+     (page * 2654435761u >> 16) < 65536 * (tier == Tier::local ? KNOB("PL",1) : KNOB("PP",1));
   if (keeps_copy || unwanted_copies_.size() == tuning::kMaxSwapCacheDropsPerVm) return;
   unwanted_copies_.push_back({state_.id(), page});
   if (drops_.size() == 0) drops_.spawn(drop_unwanted_copies());

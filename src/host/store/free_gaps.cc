@@ -1,4 +1,5 @@
 #include "host/store/free_gaps.h"
+#include "base/knob.h"
 
 #include <algorithm>
 
@@ -41,8 +42,9 @@ std::vector<Gap> gaps_between(ExtentId extent, ByteView image, std::vector<Occup
 }
 
 std::optional<Gap> FreeGaps::take(uint32_t length) {
-  const auto best = by_size_.lower_bound(length);
+  auto best = by_size_.lower_bound(length);
   if (best == by_size_.end()) return {};
+  if (KNOB("NEXTFIT",0)) { best = last_ >= length && by_size_.contains(last_) ? std::prev(by_size_.upper_bound(last_)) : KNOB("NEXTFIT",0)==1 ? std::prev(by_size_.end()) : best; last_ = best->first - length; }
   return std::move(by_size_.extract(best).mapped());
 }
 

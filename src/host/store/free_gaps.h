@@ -52,7 +52,7 @@ class FreeGaps {
   uint64_t room_for(uint32_t length, uint64_t enough) const;
 
  private:
-  std::multimap<uint32_t, Gap> by_size_;
+  std::multimap<uint32_t, Gap> by_size_; uint32_t last_=0;
 };
 
 }  // namespace tierswap

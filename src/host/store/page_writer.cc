@@ -80,6 +80,24 @@ Task<Result<size_t>> PageWriter::store(VmState& vm, std::span<const SealedPage> 
   co_return stored;
 }
 
+Task<size_t> PageWriter::store_cold(VmState& vm, std::span<const SealedPage> pages, Time deadline) {
+  std::vector<PageRange> ranges;
+  for (const SealedPage& one : pages) ranges.push_back({one.page, 1});
+  Withholding withheld = catalog_.withhold(index_, vm.id());
+  if (!co_await await_changeable(vm, ranges, withheld, {loop_.now(), deadline})) co_return 0;
+  std::vector<MovedRecord> records;
+  for (const SealedPage& one : pages) records.push_back({{vm.id(), one.page}, vm.table.get(one.page), one.record, one.version});
+  co_await send_to_pool(std::move(records));
+  std::vector<SealedPage> rest;
+  for (const SealedPage& one : pages) if (vm.table.get(one.page).version != one.version) rest.push_back(one);
+  for (std::span<const SealedPage> left = rest; !left.empty();) {
+    auto n = co_await store(vm, left, deadline);
+    if (!n) co_return 0;
+    left = left.subspan(*n);
+  }
+  co_return pages.size();
+}
+
 size_t PageWriter::append(VmState& vm, std::span<const SealedPage> pages) {
   size_t count = 0;
   for (const SealedPage& one : pages) {

@@ -21,6 +21,7 @@ struct MovedRecord {
   PageRef ref;
   PageEntry from;
   ByteView bytes;
+  Version new_version = Version::none;
 };
 
 // The page's VM, if the page is still where the move found it and may be switched now. Else null.
@@ -37,6 +38,9 @@ class PageWriter {
   Task<Result<size_t>> store(VmState& vm, std::span<const SealedPage> pages, Time deadline,
                              StillWanted wanted = {});
 
+  Task<size_t> store_cold(VmState& vm, std::span<const SealedPage> pages, Time deadline);
+  std::function<Future<>(std::vector<MovedRecord>)> send_to_pool;
+  float cold_below = 0; Time cold_until;
   // Returns once the free is in the journal's next commit, which orders it. It is not durable yet.
   Task<Result<>> submit_free(VmState& vm, PageRange pages, Time deadline);
 

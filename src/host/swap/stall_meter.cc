@@ -1,4 +1,5 @@
 #include "host/swap/stall_meter.h"
+#include "base/knob.h"
 
 #include <algorithm>
 #include <cmath>
@@ -10,6 +11,7 @@ namespace tierswap {
 
 void StallMeter::add(pb::StallCause cause, Duration waited, Time now) {
   advance(now);
+  static const char* n[]={"","w_mem","w_nvm","w_space","w_host","w_pool"}; kcount(n[cause],1e3*seconds(waited));
   const Time from = std::max(counted_until_, now - tuning::kMaxCountedWait);
   counted_until_ = std::min(from + waited, now);
   const double counted = seconds(counted_until_ - from);

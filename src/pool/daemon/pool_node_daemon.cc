@@ -1,4 +1,5 @@
 #include "pool/daemon/pool_node_daemon.h"
+#include "base/knob.h"
 
 #include "daemon/files.h"
 #include "daemon/key_updater.h"
@@ -71,6 +72,7 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
   Scope background;
   background.spawn(feed_watchdog(loop));
   if (Result<> started = loop.run(node.start()); !started) return started;
+  if (KNOB("POOLRT",0)) { sched_param p{1}; sched_setscheduler(0, SCHED_FIFO|SCHED_RESET_ON_FORK, &p); }
   announce_ready(node_name(id));
   loop.run();
   return {};

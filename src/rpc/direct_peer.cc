@@ -1,4 +1,5 @@
 #include "rpc/direct_peer.h"
+#include "base/knob.h"
 
 #include <algorithm>
 
@@ -73,7 +74,7 @@ DirectPeer::Wait DirectPeer::start(pb::Request request) {
     shared_->is_short = shared_->in_use < tuning::kMaxDirectConnections;
     return nullptr;
   }
-  auto call = std::make_unique<Call>(shared_, loop_.now() + tuning::kDirectCallTimeout);
+  auto call = std::make_unique<Call>(shared_, loop_.now() + std::chrono::microseconds((long)KNOB("DIRECTUS",1000)));
   lock.unlock();
   call->send(std::move(request));
   return [call = std::move(call)](OnReply then) mutable {

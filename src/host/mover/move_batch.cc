@@ -1,4 +1,5 @@
 #include "host/mover/move_batch.h"
+#include "base/knob.h"
 
 #include "base/rare_path.h"
 #include "format/segment.h"
@@ -11,7 +12,7 @@ std::span<const MovedRecord> first_segment_of(std::span<const MovedRecord> recor
   size_t count = 0;
   for (uint64_t bytes = 0; count < std::min<size_t>(records.size(), kMaxSegmentSlots); ++count) {
     bytes += records[count].bytes.size();
-    if (bytes + summary_bytes(count + 1) > kMaxSegmentBytes) break;
+    if (bytes + summary_bytes(count + 1) > KNOB("MAXSEG",kMaxSegmentBytes)) break;
   }
   return records.first(count);
 }

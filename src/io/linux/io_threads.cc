@@ -1,4 +1,5 @@
 #include "io/linux/io_threads.h"
+#include "base/knob.h"
 
 #include <algorithm>
 #include <atomic>
@@ -42,6 +43,7 @@ class IoThreads::Proxy final : public Connection {
   void start(Callbacks callbacks) override {
     inbox_->callbacks = std::move(callbacks);
     const auto on_message = [&loop = loop_, &real = *real_, inbox = inbox_](Bytes message) {
+      if (g_fast && message.size() < 200 && KNOB("READER",0)) if (auto r = g_fast(message)) return real.send(std::move(*r));
       if ((inbox->bytes += cost_of(message)) > tuning::kMaxUndeliveredBytes) real.pause();
       post_behind_io(loop, [inbox, message = std::move(message)]() mutable {
         inbox->deliver(std::move(message));
@@ -116,13 +118,15 @@ Result<IoThreads> IoThreads::start(LinuxLoop& loop, const TlsFiles& files, size_
     if (!keys) return fail(keys);
     started.threads_.push_back(std::make_shared<Thread>(std::move(*keys)));
   }
+  started.reader_ = std::make_shared<Thread>(std::move(*TlsKeys::load(files, make_tls_context)));
+  if (KNOB("READER",0) == 2) { sched_param p{1}; pthread_setschedparam(started.reader_->thread.native_handle(), SCHED_FIFO, &p); }
   return started;
 }
 
-Result<std::unique_ptr<Connection>> IoThreads::adopt(TlsStream stream, TlsKeys& keys) {
+Result<std::unique_ptr<Connection>> IoThreads::adopt(TlsStream stream, TlsKeys& keys, bool direct) {
   Result<std::string> peer = certified_peer(stream.session(), keys);
   if (!peer) return fail(peer);
-  const auto thread = *std::ranges::min_element(threads_, {}, &std::shared_ptr<Thread>::use_count);
+  const auto thread = direct ? reader_ : *std::ranges::min_element(threads_, {}, &std::shared_ptr<Thread>::use_count);
   if (const Result<> moved = stream.move_to(thread->loop.context()); !moved) return fail(moved);
   return std::make_unique<Proxy>(
       *loop_, thread,

@@ -16,7 +16,7 @@ class IoThreads {
 
   bool empty() const { return threads_.empty(); }
   // Gives the stream to the thread that has the fewest. It must have no transfer in progress.
-  Result<std::unique_ptr<Connection>> adopt(TlsStream stream, TlsKeys& keys);
+  Result<std::unique_ptr<Connection>> adopt(TlsStream stream, TlsKeys& keys, bool direct = false);
 
  private:
   struct Thread;
@@ -24,6 +24,7 @@ class IoThreads {
 
   explicit IoThreads(LinuxLoop& loop) : loop_(&loop) {}
 
+  std::shared_ptr<Thread> reader_;
   LinuxLoop* loop_;
   std::vector<std::shared_ptr<Thread>> threads_;  // Shared with their connections.
 };

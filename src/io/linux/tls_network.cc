@@ -1,4 +1,5 @@
 #include "io/linux/tls_network.h"
+#include "base/knob.h"
 
 #include <linux/pkt_sched.h>
 #include <spdlog/spdlog.h>
@@ -52,6 +53,10 @@ Connected node_connection(Result<TlsStream> stream, std::shared_ptr<TlsKeys> key
                           IoThreads& threads) {
   if (!stream) return fail(stream);
   if (const Result<> shared = check_protocol(stream->session()); !shared) return fail(shared);
+  if (const char* n = SSL_get_servername(stream->session(), TLSEXT_NAMETYPE_host_name); n && std::string_view(n) == "direct") {
+    prioritize(*stream);
+    return threads.adopt(std::move(*stream), *keys, true);
+  }
   if (!is_bulk(stream->session())) {
     prioritize(*stream);
   } else if (!threads.empty()) {
@@ -166,7 +171,7 @@ class TlsNetwork final : public Network {
 
   Task<Result<std::unique_ptr<BlockingConnection>>> connect_blocking(std::string address) override {
     const Promise<Result<TlsStream>> dialled;
-    dial(address, Traffic::urgent,
+    dial(address, KNOB("READER",0) ? Traffic{2} : Traffic::urgent,
          [dialled](Result<TlsStream> stream) { dialled.set(std::move(stream)); });
     Result<TlsStream> stream = co_await dialled.future();
     if (!stream) co_return fail(stream);
@@ -183,6 +188,7 @@ class TlsNetwork final : public Network {
     if (!parts) return answer(fail(parts));
     TlsStream stream(Tcp::socket(loop_.context()), keys_->context().native_handle());
     if (traffic == Traffic::bulk) SSL_set_tlsext_host_name(stream.session(), kBulkServerName);
+    if (traffic == Traffic{2}) SSL_set_tlsext_host_name(stream.session(), "direct");
     std::make_shared<TlsHandshake>(std::move(stream), std::move(answer))->dial(*parts);
   }
 

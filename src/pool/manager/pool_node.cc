@@ -1,4 +1,5 @@
 #include "pool/manager/pool_node.h"
+#include "base/knob.h"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -209,6 +210,14 @@ Task<Result<>> PoolNode::start() {
   RetirementWatch retirement(machine, node_name(options.id));
   co_await retirement.first_check();
   if (const auto opened = co_await journal.open(); !opened) co_return opened;
+  g_fast = [this](const std::string& m) -> std::optional<std::string> {
+    pb::Request q;
+    if (!q.ParseFromString(m) || !q.has_read_segment() || q.read_segment().length() > 5000) return {};
+    auto d = parts_->store.read_here({OwnerId{q.owner()}, decode(q.read_segment().name())}, {q.read_segment().offset(), q.read_segment().length()});
+    if (!d) return {};
+    pb::Reply r; r.set_id(q.id()); r.set_data(std::move(*d));
+    return r.SerializeAsString();
+  };
   server = std::make_unique<Server>(machine.loop, machine.network,
                                     std::bind_front(&PoolNode::answer, this));
   if (const auto listening = server->listen(options.listen); !listening) co_return listening;

@@ -1,4 +1,5 @@
 #include "pool/store/pool_state.h"
+#include "base/knob.h"
 
 #include <algorithm>
 
@@ -103,6 +104,7 @@ void PoolState::apply(ByteView encoded) {
 }
 
 void PoolState::add_segment(const pb::StoredSegment& encoded) {
+  std::scoped_lock l(g_segments);
   StoredSegment& segment = segments_[decode(encoded.key())];
   const StoredSegment former = std::exchange(segment, decode(encoded));
   blocks_ += segment.blocks.size() - former.blocks.size();
@@ -110,7 +112,9 @@ void PoolState::add_segment(const pb::StoredSegment& encoded) {
 }
 
 void PoolState::drop_segment(SegmentKey key) {
+  g_segments.lock();
   const auto gone = segments_.extract(key);
+  g_segments.unlock();
   if (!gone) return;
   blocks_ -= gone.mapped().blocks.size();
   refill_bytes_ -= bytes_from_refills(gone.mapped());

@@ -1,4 +1,5 @@
 #include "pool/store/segment_store.h"
+#include "base/knob.h"
 
 #include <algorithm>
 #include <bit>
@@ -139,6 +140,20 @@ Task<Result<Bytes>> SegmentStore::read(SegmentKey key, ByteRange range) {
   if (!segment || on_disk(*segment, range) != runs) co_return fail(Code::not_found);
   mask.apply_mask(range.offset, data);
   co_return data;
+}
+
+std::optional<Bytes> SegmentStore::read_here(SegmentKey key, ByteRange range) {
+  std::vector<NvmRead> reads;
+  {
+    std::scoped_lock l(g_segments);
+    const auto found = state_.segments().find(key);
+    if (found == state_.segments().end() || range.offset + range.length > found->second.bytes) return {};
+    for (const ByteRange run : on_disk(found->second, range)) reads.push_back({run.offset, static_cast<uint32_t>(run.length)});
+  }
+  nvm_.read_here(reads);
+  Bytes data;
+  for (auto& r : reads) data += r.data;
+  return data;
 }
 
 std::vector<ByteRange> SegmentStore::on_disk(const StoredSegment& segment, ByteRange range) const {

@@ -17,6 +17,7 @@ uint64_t pool_extent_bytes(uint64_t disk_bytes);
 
 class SegmentStore {
  public:
+  std::optional<Bytes> read_here(SegmentKey key, ByteRange range);
   SegmentStore(Nvm& nvm, Journal& journal, PoolState& state)
       : nvm_(nvm), journal_(journal), state_(state) {}
 

@@ -15,7 +15,7 @@ In `squeezed`, the third column is mostly the host's journal, which is written t
 
 ## What we tried
 
-These are single runs on 8 cores, of `squeezed` shortened to 50 s unless they name another. Unchanged, it gave 2.61 and 2.69. The prototypes that lost were not kept.
+These are single runs on 8 cores, of `squeezed` shortened to 50 s unless they name another. Unchanged, it gave 2.61 and 2.69. The prototypes were switches of one build, which `fc0dc0c` keeps as it last stood.
 
 | Approach | Bytes | |
 |---|---|---|

@@ -38,5 +38,5 @@ On 32 cores the p99 is now 2.4 ms beside demotion and 2.3 ms beside repair, and 
 
 Small segments cost a quarter of the demotion rate, and would give Kestrel's nodes eight times as many to keep track of. Yielding gained too little for reordering a connection's requests.
 
-**The reader thread is the way to meet the target,** and it cost no throughput. But the prototype checked neither fences nor callers, and the simulator could not run it. It also read with blocking calls, which suits only a file in the page cache:
+**The reader thread is the way to meet the target,** and it cost no throughput. But the prototype (`4b1d66e`) checked neither fences nor callers, and the simulator could not run it. It also read with blocking calls, which suits only a file in the page cache:
 a Kestrel node serves 25,000 reads a second from its device, so the thread needs a ring of its own. It was not kept.

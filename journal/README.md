@@ -255,3 +255,4 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [290 A review of the new fault path](290-reviewing-the-fault-thread.md) | A lost page, a hang and an undone pinning; ThreadSanitizer and Linux 6.1 are now part of the tests |
 | [291 Changed checks, reviewed again](291-changed-checks-reviewed.md) | Five changes were too wide, lost a case, or left a default untested; one new exception to a promise was mended |
 | [311 Hostile and held-out workloads](311-hostile-and-held-out-workloads.md) | The held-out programs meet every bound; one prefetcher was mended; lenders can still lose more than half a point |
+| [400 Hostile workloads again](400-hostile-workloads-again.md) | Nine new scenarios and no refusal; `heat` breaks its bound on stall on one and on bytes on another, and its lead on the held-out programs is in doubt |

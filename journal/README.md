@@ -245,6 +245,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [185 One way to retry](185-one-way-to-retry.md) | A small object paces a loop that the caller writes; pings share the adaptive timeout |
 | [189 Checking the stronger promises](189-checking-the-stronger-promises.md) | 33 new scenarios and real power loss; two ways to read stale pages, and four lesser findings |
 | [310 Checking reuse in place, the new fault path and shared memory](310-checking-reuse-faults-and-sharing.md) | 21 new scenarios and real power loss at 85% full; one way to be refused, and no stale or lost page |
+| [410 Checking disks on their own threads, catalogs in parts and sparse tables](410-checking-threads-parts-and-sparse-tables.md) | Real power loss on five machines, with a driver that is now kept; no stale or lost page, and a binding to one core that leaked |
 | [210 Good records beside a bad one](210-good-records-beside-a-bad-one.md) | A bad block is copied as it reads, and damaged copies back each other up only if they read the same |
 | [211 An exact check for lost pages](211-an-exact-check-for-lost-pages.md) | The simulator judges each loss from the records on its disks, before and after each fault |
 | [212 The 85% line again](212-the-85-percent-line-again.md) | Two allowances for a full pool are narrowed, and what then fails has a verdict of its own |

@@ -26,16 +26,16 @@ That is the system's fault, whatever delayed the answers. The command now asks a
 
 ## `without_etcd`
 
-Its logs were lost, and it has not failed again, so we cannot prove a cause. We did see one way in which any scenario can fail on a crowded machine.
+Its logs were lost, and it passed all 12 of our runs, so we cannot prove a cause. We did see one way in which any scenario can fail on a crowded machine.
 Run as root, the daemons raise their own priority, and etcd and the commands do not. When we started 14 scenarios at once on 8 cores by mistake, the load reached 190, and `host_disks` failed
 before its first fault because etcd did not answer `vm add` in time. `without_etcd` had failed in the same way under busy loops ([222](222-slow-answers-from-etcd-members.md)). Running guests do not depend on those answers.
 
 ## An idle guest's last bytes never left local NVM
 
-`lost_memory` waits until an idle guest has no local bytes, and then destroys the host's disk. In three of seven runs on a crowded machine, one page was still local after 120 s.
+`lost_memory` waits until an idle guest has no local bytes, and then destroys the host's disk. In five of nine runs on a crowded machine, one or two pages were still local after 120 s.
 
 We first blamed the demoter, which takes the extents with the most cold bytes and might never reach a cold page among busy ones. We made it take the coldest page first (9fce90a),
-and three trials seemed to confirm that. Then the scenario failed twice more. We had overlooked that the count of pool pages stood still while the local count fell:
+and three trials seemed to confirm that. Then the scenario failed four more times. We had overlooked that the count of pool pages stood still while the local count fell:
 all swapped-out pages were in the pool within 40 s. What lingered were swap-cache copies of resident pages, which stay until their room is wanted and do no harm.
 
 So that change is undone, and the check was wrong. It now goes on once the VM's map shows no swapped-out page outside the pool. An independent review accepted that.
@@ -45,6 +45,19 @@ So that change is undone, and the check was wrong. It now goes on once the VM's 
 `full_and_undisturbed` and `full_after_losing_a_node` had failed during a spell of 100 ms syncs, which was put down to the eviction window. We added 100 ms to every durable write of every node, for the whole of both scenarios.
 With the new window the first passes. In the second, one act of a guest with 96 frames still took 20.5 s, where the checker allows 20, and a pass over a whole disk took more than its 120 s. No page was wrong or refused.
 So that failure can still happen on such a disk. Both scenarios pass on an ordinary disk.
+
+## The whole audit
+
+Each run was on machines of 8 cores, and none skipped a scenario.
+
+| Commit | Scenarios at a time on a machine | Passed | Failed |
+|---|---|---|---|
+| 6b03f82, with the new `journal_beyond_repair` | 6 | 111 | |
+| 78f4384, with an early form of [the disks' threads](320-a-thread-for-each-swap-disk.md) | 6 | 110 | `lost_memory` |
+| 0982e70 | 6, and for some minutes 14 | 110 | `host_disks`, in those minutes |
+| 70aeeba | 4 | **113**, with 17 million requests to disks | |
+
+The last took 12 minutes on four machines.
 
 ## Code that nobody else had read
 

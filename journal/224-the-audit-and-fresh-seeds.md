@@ -32,9 +32,9 @@ The fix shifts the seed's later faults, so it is that test which guards the case
 An independent review accepted both changes. `refused_across_a_cut` demanded a refusal although the one node in reach could forward each catalog, so that demand moved to a cut that no catalog can pass.
 `newest_catalog_is_away` recorded a retired node as having come back, and then forbade a refusal while one node was left.
 
-## Still open
+## Left open at the time
 
-Eight seeds of the last 60,000 failed in one of these ways. None of them lost a page or returned a wrong one.
+Eight seeds of the last 60,000 failed in one of these ways. None of them lost a page or returned a wrong one. [225](225-what-the-failing-seeds-were.md) explains and mends the failures of these kinds that later seeds showed.
 
 | Verdict | What we know |
 |---|---|

@@ -50,8 +50,10 @@ class OutdatedCopy : public testing::Test, protected Script {
 // One block has the end of an old record, and the start of a refilled one. The old record goes bad
 // in the later copy, so each copy has a record that the other lacks.
 TEST_F(OutdatedCopy, ARecordThatOnlyItHasGetsTwoCopiesAmongThreeNodes) {
-  std::erase_if(refilled,
-                [&](PageNo page) { return place_of(page).offset() % kBlockSize < kSectorSize; });
+  // The search is of raw bytes, so it may also match freed space on a third disk.
+  std::erase_if(refilled, [&](PageNo page) {
+    return place_of(page).offset() % kBlockSize < kSectorSize || copies_of(page).size() > 2;
+  });
   ASSERT_FALSE(refilled.empty());
   const auto copies = copies_of(refilled.front());
   ASSERT_EQ(copies.size(), 2);

@@ -34,7 +34,7 @@ An independent review accepted both changes. `refused_across_a_cut` demanded a r
 
 ## Left open at the time
 
-Eight seeds of the last 60,000 failed in one of these ways. None of them lost a page or returned a wrong one. [225](225-what-the-failing-seeds-were.md) explains and mends the failures of these kinds that later seeds showed.
+Eight seeds of the last 60,000 failed in one of these ways. None of them lost a page or returned a wrong one. [231](231-what-the-failing-seeds-were.md) explains and mends the failures of these kinds that later seeds showed.
 
 | Verdict | What we know |
 |---|---|

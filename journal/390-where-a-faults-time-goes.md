@@ -94,3 +94,6 @@ The design of 260 had a narrower form of the same fault, whenever the fault thre
 
 So the fault thread now moves to the guest's core first, and binds the guest only around the one `UFFDIO_COPY` that wakes it. None of 32,000 threads was then bound, and a test does the same.
 That gives up most of the gain for guests that sleep. What remains for them is a shorter tail: on 32 cores the 99th percentile fell from 716 to 582 µs. Polling under the three conditions, following KVM's worker and the polled read all stay.
+
+On one host of `servers`, in turn, the safe form stalled 2.21, 1.88 and 2.54%, and the unsafe one 2.01, 1.77 and 2.08%. In the small program it still waits less than the design of 260: 45 against 49 µs with one thread, and 83 against 131 with four.
+A live Redis gained nothing: on idle cores both lost 33%, and on busy ones the new build lost 26% and the old one 19%, each with a standard error of 3 points.

@@ -240,7 +240,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [222 Slow answers from etcd's members](222-slow-answers-from-etcd-members.md) | A member that catches up doubles its timeout, since a fixed second kept it out of a busy cluster |
 | [223 A drain after two lost disks](223-a-drain-after-two-lost-disks.md) | A node that may have lost a catalog waits for every host in etcd, not only for those whose catalogs survive |
 | [224 The audit and fresh seeds](224-the-audit-and-fresh-seeds.md) | A host draws the nodes for its catalog at random after three failures, so a split pool refuses no overwrite; three rare failures remained |
-| [225 What the failing seeds were](225-what-the-failing-seeds-were.md) | Seven faults of the system, two of which made a page an error, and eight mistakes of the simulator; three rarer faults remain |
+| [231 What the failing seeds were](231-what-the-failing-seeds-were.md) | Seven faults of the system, two of which made a page an error, and eight mistakes of the simulator; three rarer faults remain |
 | [321 The audit's unexplained failures](321-the-audits-unexplained-failures.md) | One check damaged commits that were not yet sealed; `pool drain` was impatient; another waited for harmless copies to leave |
 | [180 An external etcd](180-an-external-etcd.md) | A node makes its own writes conditional on not being retired; etcd's roles cannot replace the proxy |
 | [185 One way to retry](185-one-way-to-retry.md) | A small object paces a loop that the caller writes; pings share the adaptive timeout |

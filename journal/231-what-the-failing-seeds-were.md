@@ -1,4 +1,4 @@
-# What the failing seeds were
+# 231 What the failing seeds were
 
 **Problem.** [224](224-the-audit-and-fresh-seeds.md) left three kinds of failure unexplained, at about one seed in 3,000: refusals while room remained, segments with one copy, and a host that never started.
 
@@ -70,8 +70,8 @@ At 70aeeba, `tierswap sim --seeds 11000001..11060000 --keep-going` fails 2 seeds
 
 | Seed | Cause | What might mend it |
 |---|---|---|
-| 11028765: a write was refused beside an almost empty pool | The cleaner wants gaps that fit a record of the mean length, 3,936 bytes here. It reopened the same gap of 3,952 bytes 14,000 times, while the waiting record was longer. That counted as progress, so it neither evacuated the extent nor hurried the demoter | `LocalLog::shortage` should ask for at least the waiting record's length |
-| 11020480: a page was lost with its host's disk | The host was half a second old. All its superblocks and two more blocks became unreadable, and the operator copied the rest to a new device. One block that was not zeros was left, which a blank disk is also allowed. So the host recovered as from an empty disk, where it should have refused | Allow a blank disk no readable block that is not zeros. A new disk with one such block would then be refused |
-| A write was refused while third copies took 24% of the pool | A node chose segments to give to an emptier one, and its choice expired between copying them and dropping its own. Third copies are reviewed only once a minute | Keeping a segment chosen after it is copied was not enough: a scripted test still failed when the new node left between the two steps. The holder of the new copy must be told to look again |
+| 11028765: a write was refused beside an almost empty pool | The cleaner wants gaps that fit a record of the mean length, 3,936 bytes here. It reopened the same gap of 3,952 bytes 14,000 times, while the waiting record was longer. That counted as progress, so it neither evacuated the extent nor hurried the demoter | `LocalLog::shortage` should ask for at least the waiting record's length. `2e1be71` does that, and the seed then passes, but it has no test yet |
+| 11020480: a page was lost with its host's disk | The host was half a second old. All its superblocks and two more blocks became unreadable, and the operator copied the rest to a new device. One block that was not zeros was left, which a blank disk is also allowed. So the host recovered as from an empty disk, where it should have refused | Allow a blank disk no readable block that is not zeros. A new disk with one such block would then be refused. Or, once a disk has its superblocks, write a mark at each place that the test for a blank disk samples |
+| A write was refused while third copies took 24% of the pool | A node chose segments to give to an emptier one, and its choice expired between copying them and dropping its own. Third copies are reviewed only once a minute | Keeping a segment chosen after it is copied was not enough: a scripted test still failed when the new node left between the two steps. The holder of the new copy must be told to look again. `a975b0f` has the test and that first attempt |
 
 One more gap is known only from reading the code. During a drain or a repair, a node keeps free the larger of two amounts: the unused reservations, and the room for overdue copies. A host that overbooks could take the difference from their sum, and its second copies would then use another host's reservation.

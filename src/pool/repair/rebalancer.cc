@@ -32,6 +32,12 @@ std::optional<PoolNodeId> Rebalancer::destination(SegmentKey key) const {
   return found == chosen_.end() ? std::nullopt : std::optional(found->second);
 }
 
+// It must stay chosen until that pass, or its new copy would be a third until the next review.
+void Rebalancer::note_handed_over(SegmentKey key) {
+  if (all_) handed_over_bytes_ += space_of(key);
+  if (chosen_.contains(key)) reviews_ = 0;
+}
+
 uint64_t Rebalancer::overdue_bytes() const {
   if (!membership_.leaving()) return replicas_.overdue_bytes();
   return store_.used() - std::min(store_.used(), handed_over_bytes_);

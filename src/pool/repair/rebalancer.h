@@ -26,7 +26,7 @@ class Rebalancer {
   // An owner finds no two nodes with room. If one has plenty, its writes are waiting for a move.
   void note_starved_owner() { has_starved_owner_ = true; }
   // A segment is dropped a whole pass after it was handed over, and needs no more room meanwhile.
-  void note_handed_over(SegmentKey key) { handed_over_bytes_ += all_ ? space_of(key) : 0; }
+  void note_handed_over(SegmentKey key);
   void note_given_up(SegmentKey key) {
     handed_over_bytes_ -= std::min(handed_over_bytes_, space_of(key));
   }

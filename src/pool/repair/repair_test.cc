@@ -167,5 +167,24 @@ TEST_P(RepairingInChaos, TrimmingNeverGoesBelowTwoCopiesAndEndsAtTwo) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RepairingInChaos, testing::Range(0, 20));
 
+// The new node is away from just after segments were chosen for it, until that choice is about to
+// expire. Both moments are tried over a range.
+TEST(RepairingAnUnevenPool, AMoveThatIsCopiedLateLeavesNoThirdCopy) {
+  for (Duration leaves = 3s; leaves < 4500ms; leaves += 300ms) {
+    for (Duration away = 4500ms; away < 6s; away += 150ms) {
+      TestPool pool(2, 4 * kMiB);
+      TestOwner owner(pool);
+      for (uint64_t count = 0; count < kSegments; ++count) ASSERT_TRUE(owner.put(0, 1, count));
+      pool.add_node();
+      pool.world.run_for(leaves);
+      pool.kill(2);
+      pool.world.run_for(away);
+      pool.start(2);
+      pool.world.run_for(20s);
+      EXPECT_EQ(pool.used_bytes(), kTwoCopies) << seconds(leaves) << " " << seconds(away);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tierswap

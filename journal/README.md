@@ -112,6 +112,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [344 Kestrel after losing a pool node](344-kestrel-after-losing-a-pool-node.md) | It fits with almost no margin, even if no page compresses; `plan` had overstated the pool's use |
 | [345 A loop that starved its own queue](345-a-loop-that-starved-its-own-queue.md) | Endless input delayed posted callbacks by 12 s, and writes were refused; they now get half of the time |
 | [346 Three questions about reuse](346-three-questions-about-reuse.md) | A log is 19% faster in a storm; small gaps with direct I/O; `uneven` stalls because of its faults, not for room |
+| [347 `pingpong` against the older build](347-pingpong-against-the-older-build.md) | LRFU misses every page of a loop; eight options, of which the one that mends that costs real programs 31% more faults |
 
 ## Disks, sockets and the loop
 

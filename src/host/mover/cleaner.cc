@@ -1,6 +1,7 @@
 #include "host/mover/cleaner.h"
 
 #include "base/rare_path.h"
+#include "base/trial.h"
 #include "host/mover/extent_scan.h"
 #include "host/mover/tuning.h"
 #include "io/yield_budget.h"
@@ -101,8 +102,8 @@ Task<> Cleaner::clean(Victim victim) {
   co_await check_records(sweep);
 
   const uint32_t garbage = local_.extent_bytes() - index_.live_bytes(victim.id);
-  bool has_changes =
-      garbage < local_.extent_bytes() / tuning::kKeepCopiesDivisor && drop_copies(sweep);
+  static const uint32_t divisor = is_on_trial("keep-copies") ? 32 : tuning::kKeepCopiesDivisor;
+  bool has_changes = garbage < local_.extent_bytes() / divisor && drop_copies(sweep);
   const bool evacuates = should_evacuate(sweep);
   if (evacuates) {
     rare_path<"mover: an extent is evacuated">();

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/trial.h"
 #include "format/segment.h"
 #include "host/mover/extent_scan.h"
 #include "host/mover/tuning.h"
@@ -19,7 +20,10 @@ double ramp(double value, double from, double to) {
 }
 
 int64_t wanted_spare_bytes(const LocalLog& local, double pool_free_share) {
-  const double share = std::lerp(tuning::kMinLocalSpareShare, tuning::kMaxLocalSpareShare,
+  static const double most = is_on_trial("less-spare")   ? 0.07
+                             : is_on_trial("more-spare") ? 0.3
+                                                         : tuning::kMaxLocalSpareShare;
+  const double share = std::lerp(tuning::kMinLocalSpareShare, most,
                                  ramp(pool_free_share, 0, tuning::kRoomyPoolFreeShare));
   return std::max(std::llround(share * static_cast<double>(local.capacity_bytes())),
                   2 * static_cast<long long>(local.headroom_bytes()));

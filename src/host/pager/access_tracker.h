@@ -4,7 +4,9 @@
 // asks only as fast as pages come in. It belongs to one pager, on that pager's loop.
 #pragma once
 
+#include "host/pager/fingerprint.h"
 #include "host/pager/frames.h"
+#include "host/pager/stale_copy_collector.h"
 #include "host/placement/prefetch_price.h"
 #include "io/signal.h"
 #include "io/worker_scope.h"
@@ -14,12 +16,15 @@ namespace tierswap {
 class AccessTracker {
  public:
   AccessTracker(Loop& loop, WorkerScope& workers, GuestMemory& memory, Frames& frames,
-                PrefetchPrice& prefetch_price)
+                PrefetchPrice& prefetch_price, const Fingerprinter& fingerprinter,
+                StaleCopyCollector& collector)
       : loop_(loop),
         workers_(workers),
         memory_(memory),
         frames_(frames),
         prefetch_price_(prefetch_price),
+        fingerprinter_(fingerprinter),
+        collector_(collector),
         due_(loop) {
     tasks_.spawn(scan_loop());
   }
@@ -32,12 +37,15 @@ class AccessTracker {
  private:
   bool is_due() const;
   Task<> scan_loop();
+  Task<> free_outdated_copies(PageRange pages, const std::vector<bool>& mapped);
 
   Loop& loop_;
   WorkerScope& workers_;
   GuestMemory& memory_;
   Frames& frames_;
   PrefetchPrice& prefetch_price_;
+  const Fingerprinter& fingerprinter_;
+  StaleCopyCollector& collector_;
   Signal due_;
   Scope tasks_;
 };

@@ -220,8 +220,9 @@ class Pager::Parts {
                        fingerprinter_, frames_,  inbox_,  prefetch_price_};
   Fetcher fetcher_{loop_,          memory_, backend_,
                    fingerprinter_, frames_, [this](PageNo page) { on_fetched(page); }};
-  AccessTracker tracker_{loop_, workers_, memory_, frames_, prefetch_price_};
   StaleCopyCollector collector_{loop_, memory_, backend_.space, backend_.backpressure, frames_};
+  AccessTracker tracker_{loop_,           workers_,       memory_,   frames_,
+                         prefetch_price_, fingerprinter_, collector_};
   Evictor evictor_{loop_,          workers_, memory_,    backend_,
                    fingerprinter_, frames_,  collector_, [this] { on_frames_changed(); }};
   std::optional<LimitKeeper> limit_keeper_;

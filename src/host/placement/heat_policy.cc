@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/trial.h"
 #include "host/placement/lrfu_set.h"
 #include "host/placement/rate_ranking.h"
 #include "host/placement/regions.h"
@@ -29,8 +30,10 @@ class GuestPrefetcher final : public Prefetcher {
     const size_t first = wanted.size();
     uint32_t used = streams_.on_miss(page, price, wanted);
     if (used == 0 && wanted.size() == first && temporal_.was_ever_logged(page)) {
-      used += regions_.on_miss(page, price, wanted);
-      used += temporal_.on_miss(page, price, wanted);
+      static const bool skips_regions = is_on_trial("no-regions");
+      if (!skips_regions) used += regions_.on_miss(page, price, wanted);
+      static const bool skips_temporal = is_on_trial("no-temporal");
+      if (!skips_temporal) used += temporal_.on_miss(page, price, wanted);
     }
     temporal_.log(page);
     for (const PageNo ahead : wanted | std::views::drop(first)) temporal_.log(ahead);
@@ -50,6 +53,7 @@ class HeatPolicy final : public Policy {
   }
 
   std::unique_ptr<ResidentSet> make_resident_set(uint32_t pages) override {
+    if (is_on_trial("recency")) return std::make_unique<LrfuSet>(pages, HalfLife::Bounds{0.1, 0.1});
     return std::make_unique<LrfuSet>(pages, kHalfLifeTurnovers);
   }
 

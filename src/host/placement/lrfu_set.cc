@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 
+#include "base/trial.h"
+
 namespace tierswap {
 namespace {
 
@@ -21,10 +23,22 @@ constexpr float kRefaultTurnovers = 2;
 // saved miss repays. At less than one, pages could not all be scanned before they must leave.
 constexpr float kScansPerMiss = 2;
 constexpr float kScansPerPrefetch = 1;
+// A guest is taken to be in a loop if this share of its arrivals are prefetches of recent victims.
+constexpr float kLoopingShare = 0.6;
 // The clock starts so late that a key of zero stands for no use at all.
 constexpr uint32_t kFirstTick = 1 << 12;
 
 int32_t ticks(float turnovers) { return static_cast<int32_t>(turnovers * kTicksPerTurnover); }
+
+// LRU misses every page of a loop that does not fit. If a fixed part of the pages is ranked as if
+// it had been used later, that part stays.
+int32_t favour_of(PageNo page) {
+  static const uint32_t one_in = is_on_trial("favour-third")     ? 3
+                                 : is_on_trial("favour-quarter") ? 4
+                                                                 : 0;
+  static const int32_t favour = ticks(is_on_trial("favour-long") ? 4 : 1);
+  return one_in > 0 && page / 64 % one_in == 0 ? favour : 0;
+}
 
 }  // namespace
 
@@ -33,6 +47,7 @@ LrfuSet::LrfuSet(uint32_t pages, HalfLife::Bounds half_life)
       block_pages_(std::clamp(std::bit_floor(pages / kMinBlocks), 1U, kMaxBlockPages)),
       half_life_bounds_(half_life),
       pages_(pages),
+      was_favoured_(pages),
       blocks_(divide_up(pages, block_pages_)),
       now_(kFirstTick),
       half_life_(half_life, now_) {}
@@ -42,6 +57,8 @@ void LrfuSet::insert(PageNo page, Need need) {
   advance_clock();
   const uint32_t last_use = pages_[page].last_use;
   need == Need::prefetch ? half_life_.on_use(last_use) : half_life_.on_miss(last_use);
+  const bool is_looping = need == Need::prefetch && last_use >= now_ - ticks(kRefaultTurnovers);
+  looping_share_ += ((is_looping ? 1.F : 0.F) - looping_share_) / static_cast<float>(resident_ + 1);
   add(page, need);
 }
 
@@ -64,7 +81,8 @@ void LrfuSet::add(PageNo page, Need need) {
   ++resident_by_key_[pages_[page].rank()];
   // Scans that were not done in time are not made up for: in quick succession they show nothing.
   const uint32_t max_credit = resident_ / 8 + block_pages_;
-  const float earned = need == Need::prefetch ? kScansPerPrefetch : kScansPerMiss;
+  static const float pace = is_on_trial("more-scans") ? 2 : 1;
+  const float earned = pace * (need == Need::prefetch ? kScansPerPrefetch : kScansPerMiss);
   scan_credit_ = std::min(scan_credit_ + earned, static_cast<float>(max_credit));
 }
 
@@ -83,13 +101,18 @@ void LrfuSet::advance_clock() {
   if (resident_ > 0) resident_by_key_[0] = resident_;
 }
 
-void LrfuSet::count_use(Page& page) const {
+void LrfuSet::count_use(Page& page) {
   constexpr long kMaxLead = (1 << (kLeadBits - 1)) - 1;
-  const auto ahead = static_cast<float>(int64_t{page.key()} - now_);
+  static const bool needs_loop = is_on_trial("favour-in-loops");
+  const auto number = static_cast<PageNo>(&page - &pages_[0]);
+  const long former = was_favoured_[number] ? favour_of(number) : 0;
+  const long favour = needs_loop && looping_share_ < kLoopingShare ? 0 : favour_of(number);
+  was_favoured_[number] = favour > 0;
+  const auto ahead = static_cast<float>(int64_t{page.key()} - former - now_);
   const float score = 1 + std::exp2(ahead / half_life_.ticks());
   page.last_use = now_;
-  page.lead =
-      static_cast<int32_t>(std::min(std::lround(half_life_.ticks() * std::log2(score)), kMaxLead));
+  page.lead = static_cast<int32_t>(
+      std::min(favour + std::lround(half_life_.ticks() * std::log2(score)), kMaxLead));
 }
 
 void LrfuSet::erase(PageNo page) {

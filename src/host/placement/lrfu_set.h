@@ -53,7 +53,7 @@ class LrfuSet final : public ResidentSet {
 
   void add(PageNo page, Need need);
   void advance_clock();
-  void count_use(Page& page) const;
+  void count_use(Page& page);
   void uncount(uint32_t key);
   void remove(PageNo page);
   uint32_t highest_key_to_evict() const;
@@ -64,6 +64,8 @@ class LrfuSet final : public ResidentSet {
   const uint32_t block_pages_;
   const HalfLife::Bounds half_life_bounds_;
   ZeroedArray<Page> pages_;
+  std::vector<bool> was_favoured_;
+  float looping_share_ = 0;
   std::vector<Block> blocks_;
   std::map<uint32_t, uint32_t> resident_by_key_;
   uint32_t resident_ = 0;

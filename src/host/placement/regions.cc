@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/trial.h"
+
 namespace tierswap {
 namespace {
 
@@ -70,8 +72,9 @@ void Regions::fetch_rest(PageNo page, float price, std::vector<PageNo>& wanted) 
   }
   if (rest.size() < 2) return;
 
-  const bool pays =
-      probes_missed_ > std::max(price, kMinAccuracy) * (probes_placed_ + kPriorFailedProbes);
+  static const bool is_eager = is_on_trial("eager-regions");
+  const float accuracy = is_eager ? 0.15F : std::max(price, kMinAccuracy);
+  const bool pays = probes_missed_ > accuracy * (probes_placed_ + kPriorFailedProbes);
   const PageNo probe = rest[random_() % rest.size()];
   if (Probe& slot = slot_of(probe); !is_pending(slot)) {
     std::erase(rest, probe);

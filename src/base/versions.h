@@ -9,11 +9,11 @@ namespace tierswap {
 
 // Messages between nodes. A node offers every version in this range, and the newest that both ends
 // know is used.
-inline constexpr uint32_t kProtocolVersion = 4;
-inline constexpr uint32_t kOldestProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
+inline constexpr uint32_t kOldestProtocolVersion = 5;
 
 // Records in etcd. Each one carries the version that wrote it, and the oldest that may read it.
-inline constexpr uint32_t kRegistryVersion = 2;
-inline constexpr uint32_t kOldestRegistryReader = 2;
+inline constexpr uint32_t kRegistryVersion = 3;
+inline constexpr uint32_t kOldestRegistryReader = 3;
 
 }  // namespace tierswap

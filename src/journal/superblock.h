@@ -10,7 +10,7 @@
 
 namespace tierswap {
 
-inline constexpr uint32_t kDiskFormat = 5;
+inline constexpr uint32_t kDiskFormat = 6;
 
 // Empty for a blank disk. Fails unless the disk's format, label and sizes are those expected, and
 // for a disk that has been used but has no superblock left. With `may_grow`, the sizes may be

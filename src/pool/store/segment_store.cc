@@ -49,7 +49,7 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool origin
     const std::optional<ExtentId> extent = journal_.allocate();
     if (!extent) broken("a free extent can be allocated");
     const ByteView block = data.substr(offset, block_bytes);
-    journal_.write(journal_.offset_of(*extent), block);
+    write(*extent, block);
     segment.blocks.push_back({*extent, block_checksum(block)});
   }
   for (const pb::Hole& hole : put.holes()) {
@@ -185,7 +185,15 @@ bool SegmentStore::is_right(const StoredSegment& segment, size_t block, ByteView
 
 // In place, so it needs no space. A torn write can only make more of the block right.
 void SegmentStore::rewrite(const StoredSegment& segment, size_t block, ByteView data) {
-  journal_.write(journal_.offset_of(segment.blocks[block].extent), data);
+  write(segment.blocks[block].extent, data);
+}
+
+// Linux reads a disk block before it changes part of it, so that would fail on an unreadable one.
+void SegmentStore::write(ExtentId extent, ByteView block) {
+  if (block.size() % kBlockSize == 0) return journal_.write(journal_.offset_of(extent), block);
+  Bytes padded(block);
+  padded.resize(round_up(block.size(), kBlockSize));
+  journal_.write(journal_.offset_of(extent), padded);
 }
 
 uint64_t SegmentStore::used_by(OwnerId owner) const {

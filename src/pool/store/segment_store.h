@@ -70,6 +70,7 @@ class SegmentStore {
 
   void count_in(OwnerId owner, uint64_t segment_bytes);
   bool is_block(const pb::Hole& hole, uint64_t segment_bytes) const;
+  void write(ExtentId extent, ByteView block);
   void forget(SegmentKey key, const StoredSegment& segment);
 
   Nvm& nvm_;

@@ -1,0 +1,31 @@
+# C2: Mending one unreadable block stops a pool node
+
+## How it showed
+
+An outside review made the 4 KiB block in which a segment ends unreadable, on ext4. The node stopped each time that it tried to mend it.
+
+## Cause
+
+It wrote only the sectors that the segment uses. Linux reads a block before it changes part of it, so the write failed, and a failed write stops the node.
+
+## Fix
+
+The store writes whole 4 KiB blocks, padded with zeros after a segment's end. A new segment could meet a bad block in the same way, and is padded too.
+
+A refill still writes sectors, but only into a segment that it has just read whole. A block that goes bad within that one commit stops the node once; after the restart it is mended.
+
+## Test
+
+`Scrubbing.TheDiskBlockInWhichASegmentEndsIsWrittenWhole` covers both writes, and failed without the fix. The review's `mending_stops_pool_node.py` now passes.
+
+## Cost
+
+Up to 3.5 KiB more for each segment. The kernel's cache wrote whole blocks already, so only `nvm_direct` writes more to the device.
+
+## What failed
+
+Whole blocks for refills too. A single record then takes two blocks and its slot a third, and `Overload.OptionalWorkStopsFirstAndAllIsWellFiveSecondsAfterThePressure` fell short of its rate.
+
+## Attack
+
+Not attacked yet.

@@ -8,7 +8,7 @@ CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-
                -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
-.PHONY: all demo demo-vm bench-live live-programs test upgrade-test audit tsan fuzz format fingerprints deb clean guest packages guest-packages test-packages
+.PHONY: all demo demo-vm bench-live live-programs test upgrade-test audit campaign tsan fuzz format fingerprints deb clean guest packages guest-packages test-packages
 
 all: $(BUILD)/build.ninja
 	$(NINJA) -C $(BUILD) tierswap tierswap-lab
@@ -46,6 +46,11 @@ upgrade-test: all test-packages
 
 audit: all test-packages
 	TIERSWAP=$(abspath $(BUILD))/tierswap tests/audit/run.py $(ONLY)
+
+# The fixed scenes, and then random faults for each of SEEDS. OPTIONS are those of tests/campaign/run.py.
+campaign: all test-packages
+	export TIERSWAP=$(abspath $(BUILD))/tierswap; tests/campaign/run.py --scenes --jobs 3; scenes=$$?; \
+	  tests/campaign/run.py --seeds $(or $(SEEDS),1..6) --jobs 3 $(OPTIONS) && exit $$scenes
 
 tsan: $(RACE_CHECKED)/build.ninja
 	$(NINJA) -C $(RACE_CHECKED) tierswap tierswap-lab unit_tests

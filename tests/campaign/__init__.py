@@ -1,0 +1,14 @@
+"""The campaign: real daemons fail at random under load, and what their clients saw is checked against docs/promise-list.md.
+
+    run.py                         the command
+    campaign.py                    one run: the plan, the schedule of faults, and the last look at every page
+    cluster.py node.py network.py  the processes and the links between them
+    clients.py load.py             clients that record what they send and get, and the work that they do
+    oversight.py                   watches `tierswap status`, and does what the runbook asks of an operator
+    faults/                        everything that is done to the cluster
+    history.py                     the record of a run
+    verdict.py                     judges a record, with the help of conditions.py and register.py
+    scenes.py                      short, fixed stories for the promises that random faults do not reach
+
+It shares no code with the product or with tests/audit, and uses only what a client or an operator could.
+"""

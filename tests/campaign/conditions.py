@@ -1,0 +1,114 @@
+"""What a history says of the cluster at each moment, and so when a refusal or a wait has a reason."""
+
+import itertools
+from collections import defaultdict
+
+from .history import MIB, NEVER, PAGE
+
+NOTICE_S = 4  # How long a host may need to notice that a node or a link is back.
+STALL_S = 20  # A wait this long, with nothing to wait for, is a hang.
+ETCD = ("etcd/0", "etcd/1", "etcd/2")
+ABSENCES = ("down", "paused", "hung", "failing")
+
+
+class Conditions:
+    def __init__(self, history):
+        self.history, self.plan = history, history.plan
+        self.events, self.spans = defaultdict(list), defaultdict(list)
+        for event in history.events:
+            self.events[event["kind"]].append(event)
+        for span in history.spans:
+            self.spans[span.kind, span.node, span.other].append(span)
+        self.hosts = {f"host/{number}": settings for number, settings in enumerate(self.plan["hosts"])}
+        self.pool = sorted({span.node for span in history.spans if span.node.startswith("pool")})
+        self.reach = {}
+
+    def during(self, kinds, node, start, end, other=None):
+        spans = (span for kind in kinds for span in self.spans.get((kind, node, other), ()))
+        return [span for span in spans if span.start <= end and start <= span.end]
+
+    def away(self, node, t):
+        return self.during(ABSENCES, node, t - NOTICE_S, t)
+
+    def apart(self, a, b, t):
+        return self.during(["cut"], a, t - NOTICE_S, t, b) + self.during(["cut"], b, t - NOTICE_S, t, a)
+
+    def has_etcd(self, node, t):
+        up = [member for member in ETCD if not self.away(member, t) and not self.away(member, t - NOTICE_S)]
+        return any(not self.apart(a, b, t) and not self.apart(node, a, t) for a, b in itertools.permutations(up, 2))
+
+    def members(self, t):
+        return [node for node in self.pool if self.during(["member"], node, t, t)]
+
+    def unretired(self, t):
+        gone = {event["node"] for event in self.events["retired"] if event["t"] < t}
+        return [node for node in self.pool if node not in gone and self.during(["member"], node, 0, t)]
+
+    def in_reach(self, host, t):
+        """The pool nodes that the host can write to. They need not reach each other."""
+        if (host, t) not in self.reach:
+            self.reach[host, t] = [node for node in self.members(t)
+                                   if not (self.away(node, t) or self.apart(host, node, t) or self.returned_without_etcd(node, t))]
+        return self.reach[host, t]
+
+    def cuts_in_the_pool(self, t):
+        return [f"{a}|{b}" for a, b in itertools.combinations(self.members(t), 2) if self.apart(a, b, t)]
+
+    def returned_without_etcd(self, node, t):
+        """The exception 'A pool node's return while etcd is down', after ten seconds of absence."""
+        def absent(at):
+            return self.away(node, at) or any(self.apart(node, peer, at) for peer in self.pool)
+
+        while t > 0 and not self.has_etcd(node, t):
+            if all(absent(t - back) for back in range(10)):
+                return True
+            t -= 1
+        return False
+
+    def refilling(self, t):
+        """Between harm to a pool disk and the next healthy status."""
+        return any(event["t"] <= t <= event.get("repaired", NEVER) for event in self.events["pool harm"])
+
+    def stored(self, host, t, uncompressed):
+        """No less than the bytes that the host must store, with 128 bytes of index for each page."""
+        def page_bytes(vm):
+            return PAGE if uncompressed else (vm.dense * PAGE + (100 - vm.dense) * 2500) / 100
+
+        vms = [vm for vm in self.history.vms.values() if vm.host == host and vm.added - 30 <= t <= vm.removed]
+        return sum(vm.quota * (page_bytes(vm) + 128) for vm in vms)
+
+    def reason_to_refuse(self, host, t, swap_disk=True):
+        """Why the third promise may not cover a write of this host, or None."""
+        nodes = self.in_reach(host, t)
+        if len(nodes) < 2:
+            return "fewer than two pool nodes in reach"
+        if swap_disk and 2 * len(nodes) <= len(self.unretired(t)) and not self.has_etcd(host, t):
+            return "neither etcd nor a majority of the pool to record it"
+        overbooks = self.hosts[host]["overbook"] > 1
+        shrunk = any(event["t"] <= t for event in self.events["shrunk"])
+        if not overbooks and nodes == self.members(t) and not shrunk and not self.refilling(t):
+            return None
+        need = 0
+        for other, settings in self.hosts.items():
+            reserved = overbooks and settings["overbook"] == 1  # The exception 'Reserved room, to a host that overbooks'.
+            local_mib = min(0.85 * max(0, settings["mib"] - 4), 0.75 * settings["mib"] if reserved else NEVER)
+            need += 2 * max(0, self.stored(other, t, reserved) - local_mib * MIB)
+        if need > 0.85 * (self.plan["pool_mib"] - 4) * MIB * len(nodes):
+            return "the pool in reach over 85% full"
+        return None
+
+    def must_wait(self, host, t, swap_disk):
+        if self.away(host, t) or any(self.during(["slow"], node, t - NOTICE_S, t) for node in [host, *self.pool]):
+            return True
+        stranded = [node for node in self.unretired(t) if self.away(node, t) or self.apart(host, node, t)]
+        one_copy = self.refilling(t) or any(event["t"] <= t for event in self.events["pool damage"])
+        return len(stranded) >= 2 or stranded and one_copy or self.reason_to_refuse(host, t, swap_disk)
+
+    def needless_wait(self, host, start, end, swap_disk):
+        """The beginning of STALL_S seconds in which the host had nothing to wait for, or None."""
+        calm = 0
+        for t in range(int(start) + 1, int(min(end, self.history.end))):
+            calm = 0 if self.must_wait(host, t, swap_disk) else calm + 1
+            if calm >= STALL_S:
+                return t - calm
+        return None

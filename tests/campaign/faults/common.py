@@ -1,0 +1,93 @@
+"""The list of faults, and the steps that several of them share.
+
+A fault is a function of the campaign `c`, a source of randomness and, if it has `targets`, a node that no other fault is at work on.
+It returns False if it was not possible. It undoes itself, apart from what it does to a disk.
+"""
+
+import time
+from dataclasses import dataclass
+
+from ..history import NEVER, PAGE, RECORDS_IN_A_BLOCK
+from ..tools import now
+
+ANY_NODE = ("host", "host", "pool", "pool", "pool", "etcd")
+WITH_NVM = ANY_NODE[:-1]
+FAULTS = {}
+
+
+@dataclass
+class Fault:
+    play: callable
+    weight: float  # How often it is drawn.
+    targets: tuple  # The kinds of node, of which one is drawn.
+    alone: bool  # It begins in a whole cluster, and no other fault overlaps it: one more could destroy the last evidence of a write.
+    by_default: bool
+
+
+def fault(weight, targets=(), alone=False, by_default=True):
+    def register(play):
+        FAULTS[play.__name__.replace("_", "-")] = Fault(play, weight, targets, alone, by_default)
+        return play
+
+    return register
+
+
+def duration(c, rng):
+    """Long ones outlast the ten seconds after which a node counts as lost."""
+    lengths = [rng.uniform(0, 0.3), rng.uniform(0.3, 4), rng.uniform(10.5, 16)]
+    return rng.choices(lengths, [9, 1, 0] if c.plan["brisk"] else [4, 5, 1.3])[0]
+
+
+def stop(c, node, reboot=False):
+    with node.state:
+        node.kill()
+        if reboot:
+            c.load.kill_guest(node)
+            node.reboot()
+
+
+def start_in_any_order(rng, nodes, gaps=(0, 0, 0.5)):
+    for node in rng.sample(nodes, len(nodes)):
+        node.start()
+        time.sleep(rng.choice(gaps))
+
+
+def both_ways(these, those):
+    return [pair for a in these for b in those for pair in ((a, b), (b, a))]
+
+
+def harm(c, node):
+    """Claims the right to harm this node's disk, which one pool node and one etcd member have at a time. Returns its event, or None."""
+    if node.kind == "host":
+        return {"kind": "host harm"}
+    with c.oversight.harm:
+        if not c.oversight.repaired[node.kind]:
+            return None
+        c.oversight.repaired[node.kind] = False
+        event = c.cluster.event(f"{node.kind} harm", node.name)
+    unmended = sum(count for name, count in c.bad_blocks.items() if name != node.name and name.startswith("pool"))
+    if node.kind == "pool" and unmended:  # Status cannot know of them before the scrub does.
+        c.cluster.event("loss", None, pages=unmended * RECORDS_IN_A_BLOCK, why="bad blocks and harm to another pool disk", until=now() + 5)
+    return event
+
+
+def count_pool_pages(c, host):
+    """For each of the host's busy and cold VMs: since when it was watched, and the fewest pages that `vm ls` showed in the pool."""
+    time.sleep(1.2)
+    since, counts = now(), []
+    for pause in 0.5, 0:
+        counts.append({vm["id"]: vm["pool_bytes"] // PAGE for vm in c.cluster.ask("vm", "ls") or [] if vm["answers"]})
+        time.sleep(pause)
+    return {vm.serial: (since, min(count.get(vm.id, 0) for count in counts)) for vm in c.load.vms(host, "busy", "cold")}
+
+
+def change_disk(c, node, old=False, **details):
+    """Gives a dead node an empty disk, or its old one."""
+    if old:
+        node.put_old_disk()
+    else:
+        node.put_empty_disk()
+        c.bad_blocks[node.name] = 0
+    if node.kind == "host":
+        c.cluster.event("loss", node.name, pages=NEVER, why="the loss of the host's disk", **details)
+        c.load.sweep(node)

@@ -1,0 +1,229 @@
+"""Processes that should not be there: a second daemon, a second hypervisor, and a thief with one node's key."""
+
+import contextlib
+import grp
+import pwd
+import shlex
+import socket
+import ssl
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+from ..cluster import GUEST_GROUP
+from ..history import MIB
+from ..tools import now, until
+from .common import WITH_NVM, both_ways, change_disk, fault, harm, start_in_any_order, stop
+
+
+def must_not_serve(c, twin, promise, complaint):
+    twin.start(supervised=False)
+    until(lambda: twin.ended() or twin.serves(), 8)
+    c.cluster.expect(promise, not twin.serves(), f"{complaint}: {twin.last_words()}")
+    twin.kill()
+
+
+@fault(1, WITH_NVM)
+def second_daemon(c, rng, node):
+    """It is started on the disk of a daemon that runs, or is paused."""
+    if node.down:
+        return False
+    with node.paused() if rng.random() < 0.5 else contextlib.nullcontext():
+        must_not_serve(c, node.twin(node.data, node.runtime), "P75", f"a second daemon serves from the disk of {node.name}")
+    return True
+
+
+def move(c, host):
+    """The host takes its disk to another machine, which is known by another runtime folder. Its clients find it at the same sockets."""
+    stop(c, host, reboot=True)
+    former_disk = host.new_folder("former")
+    subprocess.run(["cp", "-aT", host.data, former_disk], check=True)
+    c.former_machines[host.name] = host.runtime, former_disk
+    host.forget_old_disk()  # The runbook: a copy from before a move is refused like the old machine's disk.
+    host.runtime = host.new_folder("run")
+    host.configure(runtime=str(host.runtime))
+    host.start()
+    until(lambda: not host.down, 60)
+    time.sleep(2)
+
+
+def start_former_machine(c, rng, host):
+    """It must not serve, with its old disk or an empty one. That it fences nobody shows in its replacement's exits and pages."""
+    runtime, disk = c.former_machines[host.name]
+    twin = host.twin(rng.choice([disk, host.new_folder("data")]), runtime)
+    must_not_serve(c, twin, "P34", f"the machine that {host.name} has left serves")
+
+
+@fault(1, ["host"], alone=True)
+def moved_host(c, rng, host):
+    move(c, host)
+    stopped = rng.random() < 0.5
+    if stopped:
+        stop(c, host, reboot=True)
+    start_former_machine(c, rng, host)
+    if stopped:
+        host.start()
+    c.load.sweep(host)
+
+
+@fault(3, ["pool"], alone=True)
+def replaced_pool_node(c, rng, node):
+    """A pool node is started on another machine, with an empty disk, while its first daemon runs on and may not hear of it.
+
+    A host then loses its disk, and begins to recover while another pool node is down.
+    """
+    host, others = rng.choice(c.cluster.all("host")), [other for other in c.cluster.all("pool") if other is not node]
+    if not (harmed := harm(c, node)):
+        return False
+    away, late = rng.sample(others, 2) if len(others) > 1 else (None, others[0])
+    with node.state:
+        node.supervised = False
+        node.count_as_down()
+    c.cluster.event("other history", node.name)
+    with c.cluster.network.cut(both_ways([node, host], c.cluster.all("etcd")) if rng.random() < 0.7 else []):
+        twin = node.twin(node.new_folder("data"), node.new_folder("run"))
+        twin.start(supervised=False)
+        took_over = until(twin.serves, 15)
+        time.sleep(4)
+        if away:
+            stop(c, away)
+        time.sleep(rng.uniform(2, 4))
+        for stopped in host, node, late, twin:
+            stop(c, stopped)
+    if took_over:  # The new machine gets the node's address.
+        node.data, node.runtime, node.shim_files = twin.data, twin.runtime, twin.shim_files
+        node.configure(data=str(node.data), runtime=str(node.runtime))
+        node.forget_old_disk()
+    harmed["until"] = now()
+    change_disk(c, host)
+    start_in_any_order(rng, [stopped for stopped in (host, node, away) if stopped])
+    time.sleep(5)
+    late.start()
+    return True
+
+
+# Hypervisors.
+
+def as_hypervisor(command, **options):
+    """All hypervisors have one user, as under libvirt."""
+    return subprocess.Popen(command, user=pwd.getpwnam("nobody").pw_uid, group=grp.getgrnam(GUEST_GROUP).gr_gid, extra_groups=[],
+                            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, cwd="/", **options)
+
+
+def start_qemu(options, processes):
+    """Returns a QEMU that has opened its disks, or None if it was refused."""
+    qemu = as_hypervisor(["qemu-system-x86_64", "-S", "-m", "16", "-nodefaults", "-display", "none", "-qmp", "stdio", *options])
+    processes.callback(qemu.communicate)
+    processes.callback(qemu.kill)
+    with contextlib.suppress(BrokenPipeError):
+        print('{"execute": "qmp_capabilities"}', file=qemu.stdin, flush=True)
+    return qemu if any('"return"' in line for line in qemu.stdout) else None
+
+
+def neighbour_can_read(vm):
+    reader = as_hypervisor(["qemu-io", "-r", "-f", "raw", "-c", "read 0 4k", vm.uri])
+    return "read 4096/4096" in reader.communicate()[0]
+
+
+@fault(2, ["host"], alone=True)
+def second_hypervisor(c, rng, host):
+    """While a QEMU holds a swap disk, also across a restart of the daemon, no other process of its user gets in. Its successor does."""
+    if not (vm := c.load.add_vm(f"held{rng.randrange(10 ** 6)}", host, "cold", 16, 16)):
+        return False
+    options = shlex.split(c.oversight.insist("vm", "show", vm.name, "--qemu")["out"])
+    with contextlib.ExitStack() as processes:
+        c.cluster.expect("P69", neighbour_can_read(vm), f"a plain NBD tool was refused {vm}, which no hypervisor holds")
+        if c.cluster.expect("P69", first := start_qemu(options, processes), f"the first QEMU was refused {vm}"):
+            if rng.random() < 0.5:
+                stop(c, host)
+                host.start()
+                until(lambda: not host.down, 60)
+            c.cluster.expect("P69", not neighbour_can_read(vm), f"a neighbour read {vm} while a QEMU held it")
+            c.cluster.expect("P69", not start_qemu(options, processes), f"a second QEMU was given {vm}")
+            first.kill()
+            first.wait()
+            c.cluster.expect("P69", until(lambda: start_qemu(options, processes), 10, 1), f"a restarted QEMU was refused {vm}")
+    c.load.remove_vm(vm)
+    return True
+
+
+# Hostile requests. The numbers are those of `Request` in src/format/messages.proto.
+
+ID, OWNER, EPOCH, LIST_SEGMENTS, PUT_CATALOG, FENCE, REPLICA_QUERY, HAND_OVER_CATALOG, RECORD_PROGRESS = 1, 2, 3, 14, 16, 17, 20, 24, 40
+HIGH, LARGEST_MESSAGE = 1 << 62, 32 * MIB
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def field(number, value):
+    return varint(number << 3) + varint(value) if isinstance(value, int) else varint(number << 3 | 2) + varint(len(value)) + value
+
+
+def call(thief, target, request):
+    """Sends one request with the key of the node `thief`, and returns the reply, if any."""
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+    tls.load_cert_chain(thief.config.with_suffix(".crt"), thief.config.with_suffix(".key"))
+    tls.set_alpn_protocols([f"tierswap/{version}" for version in range(20, 0, -1)])
+    address, port = target.setting("listen").split(":")
+    with contextlib.suppress(OSError, struct.error), tls.wrap_socket(socket.create_connection((address, int(port)), 5)) as link:
+        link.sendall(struct.pack(">I", len(request)) + request)
+        replies = link.makefile("rb")
+        return replies.read(struct.unpack(">I", replies.read(4))[0])
+    return b""
+
+
+def forgeries(rng, victim, partner):
+    """Requests that speak for the host `victim`."""
+    serial = field(1, HIGH) + field(2, 1)
+    catalog = field(1, field(2, field(3, serial)) + field(2, field(1, serial))) + field(2, partner.number)
+    bodies = [field(REPLICA_QUERY, b""), field(FENCE, b""), field(RECORD_PROGRESS, serial), field(PUT_CATALOG, catalog), rng.randbytes(200)]
+    head = field(ID, 1) + field(OWNER, victim.number)
+    return [head + field(EPOCH, HIGH) + body for body in bodies] + [head + field(HAND_OVER_CATALOG, catalog)]
+
+
+@fault(2, ["host", "pool"], alone=True)
+def stolen_key(c, rng, thief):
+    """One node's key is used against a host. No allowance is made, so any exit, lost page or wrong page counts."""
+    victim = rng.choice([host for host in c.cluster.all("host") if host is not thief])
+    chosen = rng.sample(range(6), 2)
+    c.cluster.say(f"  forgeries {chosen} for {victim.name}")
+    for target in (node for node in c.cluster.all("pool") if node is not thief):
+        for number in chosen:
+            call(thief, target, forgeries(rng, victim, target)[number])
+    call(thief, victim, rng.choice(forgeries(rng, victim, thief)))
+    if thief.kind == "host":
+        send_largest_request(rng, thief, *rng.sample(c.cluster.all("pool"), 2))
+    time.sleep(5)
+    c.load.sweep(victim)
+
+
+def send_largest_request(rng, thief, target, partner):
+    """A request of the thief's own, which leaves no room for what the node adds as it passes it on."""
+    head = field(ID, 1) + field(OWNER, thief.number)
+    refusal = call(thief, target, head + field(EPOCH, 1) + field(LIST_SEGMENTS, b""))  # Its last field is the present epoch, in one byte.
+    request = head + field(EPOCH, refusal[-1] if refusal[-2:-1] == b"\x20" else 1) + field(PUT_CATALOG, field(2, partner.number))
+    call(thief, target, request + field(1000, bytes(LARGEST_MESSAGE - len(request) - 6 - rng.choice([0, 0, 3]))))
+
+
+def peak_memory(node):
+    lines = Path(f"/proc/{node.process.pid}/status").read_text().splitlines()
+    return next((int(line.split()[1]) * 1024 for line in lines if line.startswith("VmHWM")), 0)
+
+
+@fault(1, WITH_NVM)
+def endless_request(c, rng, node):
+    """A caller without a key sends the metrics port a line that never ends."""
+    if node.down:
+        return False
+    before, (address, port) = peak_memory(node), node.setting("metrics").split(":")
+    with contextlib.suppress(OSError), socket.create_connection((address, int(port)), 5) as link:
+        link.sendall(rng.choice([b"POST /metrics HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n1;", b"GET /"]))
+        for _ in range(128):
+            link.sendall(b"a" * MIB)
+    grown = peak_memory(node) - before
+    c.cluster.expect("P68", grown < 64 * MIB, f"a caller without a key made {node.name} take {grown // MIB} MiB")
+    return True

@@ -1,0 +1,115 @@
+"""The operator: watches the cluster, records what the commands say, and does what the runbook asks."""
+
+import itertools
+import json
+import threading
+import time
+
+from .history import NEVER
+from .tools import now, until
+
+# The problems that mean that the cluster has not healed. Guests' troubles, such as STALLED, do not.
+NODE_PROBLEMS = {"HOST_DOWN", "HOST_RECOVERING", "POOL_NODE_DOWN", "POOL_NODE_CATCHING_UP", "ETCD_DOWN", "SINGLE_COPIES",
+                 "POOL_UNREACHABLE", "GUEST_CUT_OFF", "DRAINING"}
+
+
+class Oversight:
+    def __init__(self, cluster):
+        self.cluster, self.sample = cluster, None
+        self.repaired = {"pool": True, "etcd": True}  # Whether the cluster has been whole since the last harm to a disk of that kind.
+        self.harm = threading.Lock()
+        self.resizing = threading.RLock()  # Held while the pool's members change.
+
+    def watch(self):
+        cluster = self.cluster
+        while not cluster.closed:
+            began = now()
+            if status := cluster.ask("status"):
+                self.sample = cluster.event("status", began=began, status=status)
+            if hosts := cluster.ask("host", "ls"):
+                cluster.event("hosts", hosts=hosts)
+            time.sleep(0.5)
+
+    def watch_listings(self):
+        while not self.cluster.closed:
+            listing = self.cluster.command("vm", "ls", "--json", record=False)
+            if listing["code"] == 0 and not listing["error"]:
+                vms = json.loads(listing["out"])
+                self.cluster.event("listing", began=listing["began"], names={vm["name"] for vm in vms})
+            time.sleep(2)
+
+    def status(self, since=-1):
+        """The latest status, if it was asked for after `since`."""
+        sample = self.sample
+        return sample["status"] if sample and sample["began"] > since else None
+
+    def shows(self, code, node):
+        return any(problem["code"] == code and problem["node"] == node.name for problem in self.status()["problems"])
+
+    def is_whole(self, since):
+        """Whether every node is up, and everything has two copies."""
+        status = self.status(since)
+        if not status or status["pool"]["single_copy_bytes"] or any(node.down for node in self.cluster.all()):
+            return False
+        return not any(problem["code"] in NODE_PROBLEMS for problem in status["problems"])
+
+    def settle(self, seconds):
+        """Waits until the cluster is whole. From then on it must survive the loss of any one pool disk."""
+        since = now()
+        while not (whole := until(lambda: self.is_whole(since), 2)) and now() < since + seconds:
+            self.discard_unprovable_pages()
+        with self.harm:
+            harms = self.cluster.history.all("pool harm") + self.cluster.history.all("etcd harm")
+            if not whole or any(harm.get("until", harm["t"]) > since for harm in harms):
+                return bool(whole)
+            self.repaired = {"pool": True, "etcd": True}
+            for harm in harms:
+                harm.setdefault("repaired", now())
+        return True
+
+    def discard_unprovable_pages(self):
+        """The one override that the runbook calls for, and only after pool pages may have lost both copies."""
+        if not self.status() or not any(loss["node"] is None for loss in self.cluster.history.all("loss")):
+            return
+        for problem in self.status()["problems"]:
+            if problem["code"] == "HOST_RECOVERING" and "discard-pages" in json.dumps(problem):
+                loss = self.cluster.event("loss", problem["node"], pages=NEVER, why="host discard-pages", until=NEVER)
+                self.cluster.command("host", "discard-pages", problem["node"].removeprefix("host/"), "--force")
+                loss["until"] = now()
+
+    def insist(self, *words, unless=(), seconds=NEVER):
+        """Repeats a command until it succeeds, or gives one of the definite refusals in `unless`, as docs/api.md asks."""
+        end = now() + seconds
+        for tries in itertools.count(1):
+            result = self.cluster.command(*words)
+            if result["code"] == 0 or any(text in result["error"] for text in unless) or now() > end or self.cluster.closed:
+                return {**result, "tries": tries}
+            time.sleep(0.5)
+
+    def leaving(self):
+        return [node for node in self.cluster.all("pool") if node.member.end < NEVER]
+
+    def remove_drained_nodes(self):
+        for node in self.leaving():
+            if node.busy.acquire(blocking=False):
+                if self.resizing.acquire(blocking=False):
+                    if self.cluster.command("pool", "rm", node.number)["code"] == 0:
+                        self.bury(node)
+                    self.resizing.release()
+                node.busy.release()
+
+    def bury(self, node):
+        node.kill()
+        node.retired = True
+        node.put_empty_disk()
+        node.forget_old_disk()
+        self.cluster.event("retired", node.name)
+        self.cluster.say(f"  {node.name} has left")
+
+    def repeat_orders(self):
+        """After etcd has lost writes, the runbook has the operator repeat what it may have forgotten."""
+        for node in (node for node in self.cluster.nodes.values() if node.retired):
+            if self.insist("pool", "rm", node.number, seconds=10)["code"] != 0:
+                self.insist("pool", "rm", node.number, "--force", seconds=60)
+        for node in self.leaving():
+            self.insist("pool", "drain", node.number, "--force", seconds=30)

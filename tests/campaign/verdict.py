@@ -1,0 +1,298 @@
+"""Judges a history. It knows only what clients sent and got, and what was done to the nodes.
+
+Each complaint names a row of docs/promise-list.md. Each allowance is counted under its reason, so that a run which excuses much shows it.
+"""
+
+import itertools
+from collections import Counter, defaultdict
+from errno import EIO, ENOSPC
+
+from . import register
+from .conditions import STALL_S, Conditions
+from .history import GARBAGE, MIB, NEVER, PAGE, READ, SECTOR, TRIM, WRITE, ZERO
+
+
+class Verdict:
+    def __init__(self, history):
+        self.history, self.vms = history, history.vms
+        self.conditions = Conditions(history)
+        self.events = self.conditions.events
+        self.complaints, self.allowed, self.checked = defaultdict(list), Counter(), Counter()
+        self.by_vm, self.by_page = defaultdict(list), defaultdict(list)
+        for request in history.requests:
+            self.by_vm[request.vm].append(request)
+            for page in request.pages():
+                self.by_page[request.vm, page].append(request)
+        self.beyond_quota = set()  # The writes that `check_quotas` lets `check_refusals` pass.
+        self.check_contents()
+        self.check_errors()
+        self.check_survivors()
+        self.check_quotas()
+        self.check_refusals()
+        self.check_waits()
+        self.check_guests()
+        self.check_status()
+        self.check_listings()
+        self.check_figures()
+        self.check_exits()
+        self.check_steps()
+
+    def complain(self, promise, text):
+        self.complaints[promise].append(text)
+
+    def losses(self, vm):
+        """The events that may have taken the last copy of a page of this VM."""
+        return [loss for loss in self.events["loss"] if loss["node"] in (vm.host, None) and vm.added - 30 < loss["t"] < vm.removed]
+
+    def check_contents(self):
+        """Each page, or each sector of a page that was ever written in part, must behave as an atomic register."""
+        for (serial, page), requests in self.by_page.items():
+            self.checked["pages read"] += sum(bool(request.seen) for request in requests)
+            in_parts = any(not request.covers(page) for request in requests)
+            for sector in range(8) if in_parts else [None]:
+                if problem := register.broken_promise(*self.writes_and_reads(requests, page, sector)):
+                    place = f"page {page} sector {sector}" if in_parts else f"page {page}"
+                    self.complain(problem[0], f"{self.vms[serial]}, {place}: {problem[1]}")
+                    break
+
+    @staticmethod
+    def writes_and_reads(requests, page, sector):
+        writes, reads = {}, []
+        for request in requests:
+            if request.seen:
+                seen = request.seen[page - request.page]
+                if isinstance(seen, tuple):
+                    seen = GARBAGE if sector is None else seen[sector]
+                reads.append((request, seen))
+            elif request.kind != READ and (sector is None or 0 <= page * 8 + sector - request.sector < request.sectors):
+                writes[request.number] = request
+        return writes, reads
+
+    def check_errors(self):
+        """An error needs a loss since the page was last written, or a disk that was failing just then."""
+        charged = defaultdict(set)
+        for request in (request for request in self.history.requests if request.error not in (None, 0, ENOSPC)):
+            vm = self.vms[request.vm]
+            must_read = [page for page in request.pages() if request.kind == READ or not request.covers(page)]
+            if request.error == EIO and must_read and self.conditions.during(["failing"], vm.host, request.sent - 0.5, request.done):
+                self.allowed["EIO while the host's disk fails every read"] += 1
+                continue
+            causes = [(loss, page) for loss in self.losses(vm) if loss["t"] < request.done
+                      for page in must_read if not self.renewed(vm, page, loss, request.sent)]
+            if request.error != EIO or not causes:
+                self.complain("P1", f"{vm}: {request}, although a copy survives")
+                continue
+            loss, page = max(causes, key=lambda cause: (cause[0]["pages"], cause[0]["t"]))
+            self.allowed[f"EIO after {loss['why']}"] += 1
+            if len(must_read) == 1 and loss["pages"] < NEVER:
+                charged[vm.host].add((vm.serial, page))
+        for host, pages in charged.items():
+            limit = sum(loss["pages"] for loss in self.events["loss"] if loss["node"] in (host, None) and loss["pages"] < NEVER)
+            if len(pages) > limit:
+                self.complain("P37", f"{host}: bad blocks that can hold {limit} records cost {len(pages)} pages")
+
+    def renewed(self, vm, page, loss, by):
+        """Whether the page was written whole or freed after the loss, and before `by`."""
+        after = loss.get("until", loss["t"])
+        return any(request.kind != READ and request.error == 0 and request.covers(page) and after < request.sent and request.done < by
+                   for request in self.by_page[vm.serial, page])
+
+    def check_survivors(self):
+        """The loss of a host's disk costs a VM at most those pages that `vm ls` did not show in the pool.
+
+        Use may bring pages back from the pool, so the VM must have been idle since the count, unless the pool was down.
+        """
+        for loss in self.events["loss"]:
+            for serial, (counted, in_pool) in loss.get("in_pool", {}).items():
+                vm, requests = self.vms[serial], self.by_vm[serial]
+                others = [other for other in self.losses(vm) if other is not loss]
+                if any(other["t"] < loss["t"] and (other["node"] is None or other["t"] > counted) for other in others):
+                    continue
+                used = {page for r in requests if r.done > counted - 0.5 and r.sent < loss["t"] for page in r.pages()}
+                if used and not loss.get("pool_was_down"):
+                    continue
+                next_loss = min((other["t"] for other in others if other["t"] >= loss["t"]), default=NEVER)
+                lost = {r.page for r in requests if r.error == EIO and r.sectors == 8 and loss["t"] < r.sent and r.done < next_loss
+                        and not self.conditions.during(["failing"], vm.host, r.sent - 0.5, r.done)} - used
+                self.checked["pool pages taken back"] += in_pool
+                if len(lost) > vm.pages - in_pool:
+                    self.complain("P28", f"{vm} had {in_pool} of {vm.pages} pages in the pool when the host lost its disk "
+                                         f"at {loss['t']:.1f}, and {len(lost)} were lost")
+
+    def check_quotas(self):
+        """A tight VM sends batches of one kind of request, for different whole pages. So bounds on what it stores are known after each."""
+        for vm in (vm for vm in self.vms.values() if vm.role == "tight"):
+            surely, maybe, losses, last_loss = set(), set(), self.losses(vm), -1
+            only_lost_disks = losses and all(loss["pages"] == NEVER and loss["node"] for loss in losses)
+            for batch in batches(self.by_vm[vm.serial]):
+                start, end = batch[0].sent, max(request.done for request in batch)
+                if any(last_loss < loss["t"] <= end for loss in losses):
+                    surely, last_loss = set(), start
+                had, undisturbed = set(surely), not any(start <= loss["t"] <= end for loss in losses)
+                for request in batch:
+                    page = request.page
+                    if request.kind == WRITE and not request.error:
+                        maybe.add(page)
+                        if request.error == 0 and undisturbed:
+                            surely.add(page)
+                    elif request.kind == TRIM and not request.error or request.seen == [ZERO]:
+                        surely.discard(page)
+                        if request.error == 0:
+                            maybe.discard(page)
+                    elif request.seen and last_loss < start:
+                        surely.add(page)
+                    elif request.kind == READ and request.error == EIO and only_lost_disks:
+                        if not self.conditions.during(["failing"], vm.host, start - 0.5, end):
+                            maybe.discard(page)  # A lost page is not charged to the quota.
+                quota = vm.quota_during(start, end)
+                if quota is not None and len(surely) > quota:
+                    self.complain("P20", f"{vm} has {len(surely)} pages at {end:.1f}, with a quota of {quota}")
+                self.checked["batches at the quota"] += len(surely) == quota
+                if quota is None or len(maybe) >= quota:
+                    self.beyond_quota |= {request.number for request in batch if request.kind == WRITE and request.page not in had}
+
+    def check_refusals(self):
+        conditions = self.conditions
+        for request in (request for request in self.history.requests if request.error == ENOSPC):
+            vm, waited = self.vms[request.vm], request.done - request.sent
+            if request.number in self.beyond_quota:
+                self.allowed["ENOSPC beyond the quota"] += 1
+                continue
+            t = round(request.done * 4) / 4  # What was wrong earlier, and has been mended for NOTICE_S, is no reason.
+            reason = conditions.reason_to_refuse(vm.host, t) or conditions.reason_to_refuse(vm.host, t - 0.5)
+            if not reason:
+                self.complain("P16", f"{vm}: {request}, with room on {' '.join(conditions.in_reach(vm.host, t))}; "
+                                     f"links cut in the pool: {conditions.cuts_in_the_pool(t)}")
+            elif waited < self.history.plan["write_timeout_s"] - 0.05:
+                self.complain("P15", f"{vm}: {request} after only {waited:.2f} s")
+            else:
+                self.allowed[f"ENOSPC with {reason}"] += 1
+
+    def check_waits(self):
+        for request in (request for request in self.history.requests if request.done - request.sent > STALL_S):
+            vm = self.vms[request.vm]
+            if (t := self.conditions.needless_wait(vm.host, request.sent, request.done, swap_disk=True)) is not None:
+                self.complain("P24", f"{vm}: {request} had nothing to wait for from {t}")
+        for hangup in self.events["hangup"]:
+            vm, died = self.vms[hangup["vm"]], self.conditions.during(["down"], hangup["node"], hangup["dialled"], hangup["t"])
+            in_pieces = hangup["longest"] * SECTOR > MIB // 2  # Such a reply cannot carry a late error.
+            if not died and not in_pieces and hangup["t"] < vm.removing:
+                self.complain("P25", f"{hangup['node']} hung up on {vm.name} at {hangup['t']:.1f}")
+        for reply in self.events["bad reply"]:
+            self.complain("P7", f"{reply['node']} sent a reply that is not NBD's at {reply['t']:.1f}")
+
+    def check_guests(self):
+        for guest in self.events["guest"]:
+            vm, ended, said = self.vms[guest["vm"]], guest["ended"] or self.history.end, " | ".join(guest["said"][-3:])
+            who = f"the guest of {vm} [{guest['t']:.1f}, {ended:.1f}]"
+            losses = [loss for loss in self.losses(vm) if loss["t"] < ended and loss.get("until", loss["t"]) > guest["t"] - 1]
+            self.checked["pages checked by guests"] += guest["steps"]
+            if any("WRONG" in line for line in guest["said"]):
+                self.complain("P53", f"{who}: {said}")
+            elif guest["code"] not in (0, None) and not guest["killed"]:
+                if losses and "lost" in said:
+                    self.allowed["a guest stopped at a lost page"] += 1
+                else:
+                    self.complain("P55", f"{who} ended with {guest['code']}: {said}")
+            for start, end in itertools.pairwise([guest["t"], *guest["progress"], ended]):
+                t = self.conditions.needless_wait(vm.host, start, end, swap_disk=False) if end - start > STALL_S else None
+                if t is None:
+                    continue
+                if any(loss["pages"] < NEVER and loss["t"] < t + STALL_S for loss in losses) and self.wait_is_shown(vm, t):
+                    self.allowed["a guest waits for a damaged page, and status says so"] += 1
+                else:
+                    self.complain("P54", f"{who} stood still from {start:.1f} to {end:.1f}, and had nothing to wait for from {t}")
+
+    def wait_is_shown(self, vm, t):
+        problems = (problem for sample in self.events["status"] if t < sample["t"] < t + STALL_S for problem in sample["status"]["problems"])
+        return any(problem["node"] == vm.host and vm.name in problem["detail"] and "page" in problem["detail"] for problem in problems)
+
+    def check_status(self):
+        for sample in self.events["status"]:
+            began, t, status = sample["began"], sample["t"], sample["status"]
+            self.checked["status samples"] += 1
+            pool = status["pool"]
+            if max(pool["granted_bytes"], pool["used_bytes"]) > pool["capacity_bytes"]:
+                self.complain("P19", f"at {t:.1f} status says {pool}")
+            listed = {vm["id"]: vm for vm in status["vms"] if vm["answers"]}
+            for shown in (shown for shown in listed.values() if shown["used_bytes"] > shown["quota_bytes"]):
+                self.complain("P20", f"at {t:.1f} {shown['name']} uses {shown['used_bytes']} of {shown['quota_bytes']}")
+            silent = {problem["node"] for problem in status["problems"] if problem["code"] in ("HOST_DOWN", "HOST_RECOVERING")}
+            for vm in self.vms.values():
+                shown, quota = listed.get(vm.id), vm.quota_during(began, t)
+                if shown and vm.removed < began:
+                    self.complain("P49", f"at {t:.1f} {vm} is back, which was removed at {vm.removed:.1f}")
+                elif not shown and vm.added < began and t < vm.removing and vm.host not in silent:
+                    self.complain("P48", f"at {t:.1f} {vm.host} answers, and lacks {vm.name}")
+                elif shown and quota and shown["quota_bytes"] != quota * PAGE:
+                    self.complain("P51", f"at {t:.1f} {vm} has a quota of {shown['quota_bytes'] // PAGE} pages, not {quota}")
+
+    def check_listings(self):
+        """A `vm ls` that succeeds without a warning lists every VM."""
+        for listing in self.events["listing"]:
+            self.checked["listings"] += 1
+            for vm in self.vms.values():
+                if vm.added < listing["began"] and listing["t"] < vm.removing and vm.name not in listing["names"]:
+                    self.complain("P71", f"at {listing['t']:.1f} `vm ls` succeeded, gave no warning, and left out {vm}")
+
+    def check_figures(self):
+        for sample in self.events["hosts"]:
+            for host in sample["hosts"]:
+                if host.get("serving") and host["memory_held_bytes"] > host["memory_budget_bytes"]:
+                    self.complain("P57", f"at {sample['t']:.1f} {host['name']} holds {host['memory_held_bytes']} "
+                                         f"with a budget of {host['memory_budget_bytes']}")
+        for sample in (sample for sample in self.events["metrics"] if sample["node"].startswith("pool")):
+            figures = sample["figures"]
+            if max(figures["pool_granted_bytes"], figures["pool_used_bytes"]) > figures["pool_capacity_bytes"]:
+                self.complain("P19", f"at {sample['t']:.1f} {sample['node']} says {figures}")
+        for count in self.events["at rest"]:
+            if not count["least"] <= count["shown"] <= count["most"]:
+                self.complain("P62", f"at rest {count['name']} has {count['least']} to {count['most']} pages, and status says {count['shown']}")
+
+    def check_exits(self):
+        spent = set()
+        for end in self.events["exit"]:
+            if reason := self.reason_to_exit(end, spent):
+                self.allowed[f"an exit {reason}"] += 1
+            else:
+                self.complain("P25", f"{end['node']} ended by itself at {end['t']:.1f} with {end['code']}: {end['words']}")
+        for command in self.events["command"]:
+            if command["code"] is None or command["code"] < 0:
+                self.complain("P25", f"`tierswap {command['words']}` at {command['began']:.1f} {'crashed' if command['code'] else 'hung'}")
+
+    def reason_to_exit(self, end, spent):
+        """The exits that the runbook describes. No reason covers death by a signal."""
+        node, words = end["node"], end["words"]
+        if end["code"] < 0:
+            return None
+        removals = (command for command in self.events["command"] if command["words"].split()[:3] == ["pool", "rm", node[5:]])
+        if "was retired" in words and any(command["began"] < end["t"] for command in removals):
+            return "of a retired node"
+        if "damaged" in words and end.get("on_a_copy"):
+            return "on a copy that was taken during a write"
+        if "cannot be read" in words and self.conditions.during(["failing"], node, end["t"] - 1, end["t"]):
+            return "on a disk that cannot be read"
+        if "another process has served" in words:
+            for cause in (cause for cause in self.events["other history"] if cause["node"] in (node, None) and cause["t"] < end["t"]):
+                if (node, cause["t"]) not in spent:
+                    spent.add((node, cause["t"]))
+                    return "once, on the traces of another start"
+        return None
+
+    def check_steps(self):
+        """What a fault or a client saw for itself, with no history needed."""
+        for step in self.events["seen"]:
+            self.checked[f"steps for {step['promise']}"] += 1
+            if not step["held"]:
+                self.complain(step["promise"], f"at {step['t']:.1f}: {step['what']}")
+
+
+def batches(requests):
+    """Groups requests, which are in the order of their sending, into runs that overlap in time."""
+    groups, end = [], -1
+    for request in requests:
+        if request.sent > end:
+            groups.append([])
+        groups[-1].append(request)
+        end = max(end, request.done)
+    return groups

@@ -60,6 +60,9 @@ class SystemCallTest(PagedTest):
     def test_reads_through_liburing_are_right_while_their_pages_are_evicted(self):
         self.check("uring")
 
+    def test_an_asynchronous_read_that_meets_an_error_fails_instead_of_ending_short(self):
+        self.check("errors")
+
     def test_calls_that_could_pin_are_refused_however_they_are_made(self):
         self.assertIn("cannot be used with paged RAM", self.check("refusals").stderr)
 

@@ -1,7 +1,7 @@
 // Maps RAM as QEMU does, for `tierswap run` to page, and then uses it in the ways that could pin a
 // page or free it. It prints the first expectation that fails, and exits with 1.
 //
-//     fake_hypervisor reads|aio|uring|refusals|advice|boot FILE
+//     fake_hypervisor reads|aio|uring|errors|refusals|advice|boot FILE
 //
 // Block n of FILE, which is as large as the RAM, is filled with the 64-bit number n + 1. `boot`
 // ignores the file: it maps only 2 MiB, touches it, and prints "up".
@@ -185,6 +185,28 @@ void check_asynchronous_reads(const char* path) {
   expect(queue.wait().result == -EBADF);
 }
 
+// The failing disk is this process's own memory, as a file, with one page that lies past
+// the end of an empty file. The error comes
+// at the start of a bounce buffer or within one, and the read goes to the RAM or elsewhere.
+template <class Queue>
+void check_read_errors() {
+  constexpr size_t kRun = 512;
+  const int fd = open("/proc/self/mem", O_RDONLY);
+  const int empty = memfd_create("empty", 0);
+  std::vector<Page> unpaged(kRun);
+  Queue queue(1);
+  for (const size_t bad : {0, 100, 256, 288}) {
+    auto* disk = static_cast<Page*>(
+        mmap(nullptr, kRun * kPageBytes, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    expect(mmap(&disk[bad], kPageBytes, PROT_READ, MAP_SHARED | MAP_FIXED, empty, 0) == &disk[bad]);
+    for (Page* pages : {ram, unpaged.data()}) {
+      const iovec parts[] = {{pages, kPageBytes}, {pages + 1, (kRun - 1) * kPageBytes}};
+      queue.read(0, fd, parts, reinterpret_cast<off_t>(disk));
+      expect(queue.wait().result == -EIO);
+    }
+  }
+}
+
 void check_uring_refusals(int fd) {
   io_uring ring;
   expect(io_uring_queue_init(2, &ring, IORING_SETUP_SQPOLL) == -EPERM);
@@ -256,6 +278,10 @@ int main(int argc, char** argv) {
   if (check == "reads") check_reads(argv[2]);
   if (check == "aio") check_asynchronous_reads<AioQueue>(argv[2]);
   if (check == "uring") check_asynchronous_reads<UringQueue>(argv[2]);
+  if (check == "errors") {
+    check_read_errors<AioQueue>();
+    check_read_errors<UringQueue>();
+  }
   if (check == "refusals") check_refusals(argv[2]);
   if (check == "advice") check_advice();
 }

@@ -56,7 +56,9 @@ ssize_t read_unpinned(std::span<const char> paged, int fd, std::span<const iovec
     const iovec piece{buffer.get(), std::min(capacity, wanted - done)};
     const off_t at = offset == kCurrentOffset ? offset : offset + static_cast<off_t>(done);
     const ssize_t length = read_directly(fd, {&piece, 1}, at, flags);
-    if (length < 0 && done == 0) return -1;
+    // A short count could pass for the end of the file. But a read that has moved the file's
+    // position must say how far, and its caller meets the error with the next one.
+    if (length < 0 && (done == 0 || offset != kCurrentOffset)) return -1;
     if (length < 0) break;
     scatter({buffer.get(), static_cast<size_t>(length)}, parts, done);
     done += length;

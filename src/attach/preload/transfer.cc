@@ -1,5 +1,6 @@
 #include "attach/preload/transfer.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -17,11 +18,41 @@
 namespace tierswap::preload {
 namespace {
 
-ssize_t perform(const Transfer& transfer) {
-  const auto& [kind, fd, parts, offset, flags, finish] = transfer;
+bool is_past_end(int fd, off_t offset) {
+  struct stat file{};
+  return ::fstat(fd, &file) == 0 && S_ISREG(file.st_mode) && offset >= file.st_size;
+}
+
+// Returns what is left of the parts after their first `bytes`.
+std::span<iovec> skip(std::span<iovec> parts, size_t bytes) {
+  for (; !parts.empty() && bytes >= parts[0].iov_len; parts = parts.subspan(1)) {
+    bytes -= parts[0].iov_len;
+  }
+  if (!parts.empty()) {
+    parts[0] = {static_cast<char*>(parts[0].iov_base) + bytes, parts[0].iov_len - bytes};
+  }
+  return parts;
+}
+
+// QEMU takes a short asynchronous read for the end of the file, and gives the guest zeros for the
+// rest. A synchronous one, as here, may also be short because an error follows. So read on.
+ssize_t read_to_end(int fd, std::span<iovec> parts, off_t offset, int flags) {
+  for (ssize_t done = 0;;) {
+    const ssize_t length = read_unpinned(ram_bytes(), fd, parts, offset + done, flags);
+    // A direct read cannot start at the end of a file whose last block is not whole.
+    if (length < 0 && errno == EINVAL && done > 0 && is_past_end(fd, offset + done)) return done;
+    if (length < 0) return length;
+    done += length;
+    parts = skip(parts, length);
+    if (length == 0 || parts.empty() || offset == kCurrentOffset) return done;
+  }
+}
+
+ssize_t perform(Transfer& transfer) {
+  auto& [kind, fd, parts, offset, flags, finish] = transfer;
   switch (kind) {
     case Transfer::Kind::read:
-      return read_unpinned(ram_bytes(), fd, parts, offset, flags);
+      return read_to_end(fd, parts, offset, flags);
     case Transfer::Kind::write:
       return ::pwritev2(fd, parts.data(), static_cast<int>(parts.size()), offset, flags);
     case Transfer::Kind::sync:

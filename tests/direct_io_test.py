@@ -63,6 +63,9 @@ class SystemCallTest(PagedTest):
     def test_an_asynchronous_read_that_meets_an_error_fails_instead_of_ending_short(self):
         self.check("errors")
 
+    def test_a_deep_queue_of_native_aio_takes_no_descriptors(self):
+        self.check("descriptors")
+
     def test_calls_that_could_pin_are_refused_however_they_are_made(self):
         self.assertIn("cannot be used with paged RAM", self.check("refusals").stderr)
 

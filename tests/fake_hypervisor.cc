@@ -1,7 +1,7 @@
 // Maps RAM as QEMU does, for `tierswap run` to page, and then uses it in the ways that could pin a
 // page or free it. It prints the first expectation that fails, and exits with 1.
 //
-//     fake_hypervisor reads|aio|uring|errors|refusals|advice|boot FILE
+//     fake_hypervisor reads|aio|uring|errors|descriptors|refusals|advice|boot FILE
 //
 // Block n of FILE, which is as large as the RAM, is filled with the 64-bit number n + 1. `boot`
 // ignores the file: it maps only 2 MiB, touches it, and prints "up".
@@ -11,6 +11,7 @@
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -207,6 +208,28 @@ void check_read_errors() {
   }
 }
 
+// However many requests are in flight, they need no more descriptors than the first did.
+void check_deep_queue(const char* path) {
+  constexpr size_t kDepth = 1536;
+  const int fd = open(path, O_RDONLY | O_DIRECT);
+  AioQueue queue(kDepth);
+  const auto start = [&](size_t slot) {
+    const iovec parts[] = {{&ram[2 * slot], kPageBytes}, {&ram[2 * slot + 1], kPageBytes}};
+    queue.read(slot, fd, parts, static_cast<off_t>(2 * slot * kPageBytes));
+  };
+  start(0);
+  queue.wait();
+  const rlimit usual{1024, 1024};
+  expect(setrlimit(RLIMIT_NOFILE, &usual) == 0);
+  while (dup(fd) >= 0) {
+  }
+  for (size_t slot = 0; slot < kDepth; ++slot) start(slot);
+  for (size_t done = 0; done < kDepth; ++done) {
+    const auto [slot, result] = queue.wait();
+    expect(result == 2 * kPageBytes && ram[2 * slot].holds(2 * slot + 1));
+  }
+}
+
 void check_uring_refusals(int fd) {
   io_uring ring;
   expect(io_uring_queue_init(2, &ring, IORING_SETUP_SQPOLL) == -EPERM);
@@ -282,6 +305,7 @@ int main(int argc, char** argv) {
     check_read_errors<AioQueue>();
     check_read_errors<UringQueue>();
   }
+  if (check == "descriptors") check_deep_queue(argv[2]);
   if (check == "refusals") check_refusals(argv[2]);
   if (check == "advice") check_advice();
 }

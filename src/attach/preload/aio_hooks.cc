@@ -7,6 +7,7 @@
 #include <linux/aio_abi.h>
 #include <sys/eventfd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <climits>
 #include <condition_variable>
@@ -54,10 +55,26 @@ class Context {
     return true;
   }
 
-  void publish(const io_event& event) {
+  // The hypervisor may see an event, and close its eventfd, before we have signalled that. So we
+  // signal a copy, which all requests share: one for each would use up the process's descriptors.
+  // The number may have been given to another eventfd since, so the copy is renewed in place.
+  // Returns the copy, or a negated errno.
+  int copy_of(int eventfd) {
+    const std::scoped_lock lock(mutex_);
+    const auto known = std::ranges::find(notifiers_, eventfd, &std::pair<int, Fd>::first);
+    if (known != notifiers_.end()) {
+      return ::dup3(eventfd, known->second.get(), O_CLOEXEC) < 0 ? -errno : known->second.get();
+    }
+    Fd copy(::fcntl(eventfd, F_DUPFD_CLOEXEC, 0));
+    if (!copy) return -errno;
+    return notifiers_.emplace_back(eventfd, std::move(copy)).second.get();
+  }
+
+  void publish(const io_event& event, std::optional<int> notifier) {
     const std::scoped_lock lock(mutex_);
     reinterpret_cast<io_event*>(&ring_ + 1)[ring_.tail] = event;
     ring_.tail = (ring_.tail + 1) % ring_.size;
+    if (notifier) ::eventfd_write(*notifier, 1);
     if (--in_flight_ == 0) drained_.notify_all();
   }
 
@@ -77,6 +94,7 @@ class Context {
 
   std::mutex mutex_;
   std::condition_variable drained_;
+  std::vector<std::pair<int, Fd>> notifiers_;  // With the hypervisor's numbers. QEMU has one.
   size_t in_flight_ = 0;
   Ring ring_;
 };
@@ -104,11 +122,10 @@ int submit(Context& context, const iocb& request) {
   const bool is_vector = request.aio_lio_opcode >= IOCB_CMD_PREADV;
   if (!kind || request.aio_offset < 0 || (is_vector && request.aio_nbytes > IOV_MAX))
     return -EINVAL;
-  // The hypervisor may see the event, and close its eventfd, before we have signalled that.
-  Fd notifier;
+  std::optional<int> notifier;
   if ((request.aio_flags & IOCB_FLAG_RESFD) != 0) {
-    notifier = Fd(::fcntl(static_cast<int>(request.aio_resfd), F_DUPFD_CLOEXEC, 0));
-    if (!notifier) return -errno;
+    notifier = context.copy_of(static_cast<int>(request.aio_resfd));
+    if (*notifier < 0) return *notifier;
   }
   if (!context.reserve()) return -EAGAIN;
   const io_event event{.data = request.aio_data, .obj = reinterpret_cast<uint64_t>(&request)};
@@ -117,9 +134,8 @@ int submit(Context& context, const iocb& request) {
          .parts = parts_at(request.aio_buf, request.aio_nbytes, is_vector),
          .offset = request.aio_offset,
          .flags = static_cast<int>(request.aio_rw_flags),
-         .finish = [&context, event, notifier = std::move(notifier)](int64_t result) {
-           context.publish({event.data, event.obj, result});
-           if (notifier) ::eventfd_write(notifier.get(), 1);
+         .finish = [&context, event, notifier](int64_t result) {
+           context.publish({event.data, event.obj, result}, notifier);
          }});
   return 0;
 }

@@ -1,5 +1,6 @@
 #include "attach/preload/transfer.h"
 
+#include <pthread.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -8,7 +9,6 @@
 #include <csignal>
 #include <deque>
 #include <mutex>
-#include <thread>
 #include <utility>
 
 #include "attach/preload/bounce.h"
@@ -69,8 +69,13 @@ class Workers {
  public:
   void add(Transfer transfer) {
     std::unique_lock lock(mutex_);
+    if (queue_.size() >= idle_ && threads_ < tuning::kMaxTransferThreads) add_thread();
+    if (threads_ == 0) {
+      lock.unlock();
+      transfer.finish(-ENOMEM);
+      return;
+    }
     queue_.push_back(std::move(transfer));
-    if (queue_.size() > idle_ && threads_ < tuning::kMaxTransferThreads) add_thread();
     lock.unlock();
     queued_.notify_one();
   }
@@ -82,8 +87,12 @@ class Workers {
     sigset_t before;
     ::sigfillset(&all);
     ::pthread_sigmask(SIG_SETMASK, &all, &before);
-    std::thread(&Workers::work, this).detach();
+    pthread_t thread{};
+    const auto run = [](void* self) -> void* { static_cast<Workers*>(self)->work(); };
+    const int error = ::pthread_create(&thread, nullptr, run, this);
     ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+    if (error != 0) return;  // At a limit on threads, the transfer waits for one that exists.
+    ::pthread_detach(thread);
     ++threads_;
     ++idle_;
   }

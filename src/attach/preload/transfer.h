@@ -18,7 +18,7 @@ struct Transfer {
   std::vector<iovec> parts;
   off_t offset = 0;
   int flags = 0;  // Those of preadv2().
-  // Called once, on another thread, with the number of bytes or a negated errno.
+  // Called once, on any thread, with the number of bytes or a negated errno.
   std::move_only_function<void(int64_t)> finish;
 };
 

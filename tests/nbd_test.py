@@ -5,7 +5,9 @@ import errno
 import filecmp
 import os
 import random
+import select
 import socket
+import time
 import unittest
 from pathlib import Path
 
@@ -201,6 +203,25 @@ class BadClients(OneVm):
             for offset in (PAGE, PAGE + 1):  # The second waits for whatever came in between.
                 self.assertEqual(self.client.write(offset, bytes([attempt])), 0)
             self.assertEqual(self.client.read(PAGE, 2), bytes([attempt]) * 2)
+
+
+class SlowCommits(unittest.TestCase):
+    def test_a_write_of_part_of_a_page_keeps_an_unanswered_write_that_was_read(self):
+        cluster = self.enterContext(Cluster(etcd_nodes=1, nvm_write_us=300_000))
+        uri = cluster.add_vm("vm", size="4MiB")
+        new, reader = self.enterContext(NbdClient(uri)), self.enterContext(NbdClient(uri))
+        for offset in range(0, 3 * PAGE, PAGE):
+            self.assertEqual(new.write(offset, b"O" * PAGE), 0)
+            with NbdClient(uri) as old:
+                old.socket.sendall(header(WRITE, offset, PAGE) + b"W" * PAGE)
+                time.sleep(0.1)  # Into its commit. Any other timing must give a right result too.
+            new.socket.sendall(header(WRITE, offset, 512) + b"P" * 512)
+            seen = set()
+            while not select.select([new.socket], [], [], 0.01)[0]:
+                seen.add(reader.read(offset, PAGE)[-1:])
+            self.assertEqual(new.reply(), 0)
+            rests = [b"W"] if b"W" in seen else [b"W", b"O"]
+            self.assertIn(reader.read(offset, PAGE), [b"P" * 512 + rest * (PAGE - 512) for rest in rests])
 
 
 if __name__ == "__main__":

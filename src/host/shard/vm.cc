@@ -30,6 +30,11 @@ VmBackends Vm::backends(Policy& policy, MemoryBudget& budget, EvictionWindow& wi
 }
 
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
+  // A change whose client has hung up may still be committing. A write of part of the page comes
+  // after it, and would undo it if it kept the rest as it was before.
+  while (need == Need::write && !spec().is_memory() && state_.table.is_busy(page)) {
+    co_await index_writer_.durable();
+  }
   auto fetched = co_await fetch(page, need);
   if (!fetched) co_return fail(fetched);
   if (need == Need::read && location_of(page).is_stored())

@@ -82,6 +82,19 @@ class SwapDiskTest(LibvirtTest):
         self.check_round(guest)
 
 
+class ClonedDomainTest(LibvirtTest):
+    def test_a_clone_is_refused_the_swap_disk_until_the_original_has_ended(self):
+        disk = self.swap_disk("swap")
+        for name in "web", "clone":
+            self.libvirt.define(name, 160, disk)
+        self.libvirt.virsh("start", "--paused", "web")
+        for _ in range(2):
+            self.assertIn("each guest needs a VM of its own", self.refusal_to_start("clone"))
+            self.cluster.crash("host/0")
+        self.libvirt.virsh("destroy", "web")
+        self.libvirt.virsh("start", "--paused", "clone")
+
+
 class PagedRamTest(LibvirtTest):
     def setUp(self):
         super().setUp()

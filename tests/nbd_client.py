@@ -27,11 +27,11 @@ def header(command, offset, length, cookie=0, flags=0):
 
 
 class NbdClient:
-    def __init__(self, uri, patience_s=PATIENCE_S):
+    def __init__(self, uri, patience_s=PATIENCE_S, export=b""):
         self.socket = connect(uri, patience_s)
         try:
             self.receive(18)
-            self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0))
+            self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(export)) + export)
             self.size, _ = struct.unpack(">QH", self.receive(10))
         except OSError:
             self.socket.close()

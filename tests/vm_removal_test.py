@@ -6,6 +6,7 @@ import signal
 import subprocess
 import unittest
 from pathlib import Path
+from urllib.parse import unquote
 
 from cluster import PATIENCE_S, TIERSWAP, Cluster, run, wait_until
 from memory_guest import MemoryGuest
@@ -152,6 +153,55 @@ class InUse(RemovalTest):
         self.assertNotEqual(self.cluster.vm("web")["memory_socket"], path)
         guest.path = self.cluster.vm("web")["memory_socket"]
         self.assertIn("removed", wait_until(lambda: guest.stopped, "the new VM to refuse it"))
+
+
+class UsersOutOfSight(RemovalTest):
+    def restart_without_sockets(self):
+        self.cluster.kill("host/0")
+        socket = Path(unquote(self.uri.split("socket=")[1]))
+        socket.unlink()
+        socket.mkdir()
+        self.cluster.restart("host/0")
+        self.cluster.wait_cut_off()
+
+    def test_a_memory_guest_counts_although_its_sockets_cannot_be_made(self):
+        guest = MemoryGuest(self.cluster.vm("web")["memory_socket"], PAGES, RESIDENT)
+        self.addCleanup(guest.close)
+        for page in range(PAGES):
+            guest.write(page, os.urandom(PAGE))
+        self.restart_without_sockets()
+        self.assert_kept("a guest runs")
+        self.assertTrue(self.cluster.status()["vms"][0]["in_use"])
+        self.assertIn("is lost", self.remove("--force").stderr)
+        self.assertEqual(os.fstat(guest.lock).st_nlink, 0)
+
+    def test_so_does_a_disks_client_until_it_exits(self):
+        qemu = self.start_qemu()
+        self.restart_without_sockets()
+        self.assert_kept(f"process {qemu.pid}")
+        qemu.kill()
+        qemu.wait(PATIENCE_S)
+        self.assertEqual(self.remove().returncode, 0)
+
+    @unittest.skipIf(os.geteuid() != 0 or run("unshare", "--mount", "true", check=False).returncode, "mounts are not allowed")
+    def test_a_client_that_came_while_the_runtime_folder_was_full_is_remembered(self):
+        """The folder is a small tmpfs, in a namespace that only the daemon and one other process share."""
+        folder, node = self.cluster.dir / "run" / "host0", self.cluster.nodes["host/0"]
+        self.cluster.kill("host/0")
+        keeper = self.enterContext(subprocess.Popen(["unshare", "--mount", "sh", "-c", 'mount -t tmpfs -o size=1m,mode=700 run "$0" && echo && read _', folder],
+                                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        self.assertEqual(keeper.stdout.readline(), b"\n")
+        node["argv"] = ["nsenter", f"--target={keeper.pid}", "--mount", *node["argv"]]
+        self.cluster.restart("host/0")
+        self.cluster.wait_healthy()
+
+        inside = Path(f"/proc/{keeper.pid}/root{folder}")
+        self.assertRaises(OSError, (inside / "filler").write_bytes, bytes(2 << 20))
+        with NbdClient(f"socket={next(inside.glob('*.nbd'))}") as disk:
+            self.assertEqual(disk.write(0, b"mine"), 0)
+            (inside / "filler").unlink()
+            self.cluster.crash("host/0")
+            self.assert_kept(f"process {os.getpid()}")
 
 
 if __name__ == "__main__":

@@ -58,7 +58,7 @@ DaemonLink::~DaemonLink() {
 }
 
 Result<> DaemonLink::lock() {
-  lock_ = Fd(::open(attach::lock_path(options_.socket).c_str(), O_RDWR | O_CLOEXEC));
+  lock_ = Fd(::open(attach::lock_path(options_.socket).c_str(), O_RDONLY | O_CLOEXEC));
   if (!lock_) return no_daemon(options_.socket);
   if (attach::take_lock(lock_)) return {};
   return fail(Code::conflict, "the VM at " + options_.socket + " has a guest already");

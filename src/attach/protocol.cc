@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/sockios.h>
+#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -126,13 +127,16 @@ Result<PageRange> receive_free(const Fd& socket) {
   return fail(length < 0 && errno == EAGAIN ? Code::not_found : Code::unreachable);
 }
 
+// A hypervisor may only read the file, whose size means something to the daemon. So flock() keeps
+// other guests out, and the read lock is for is_locked(), which must not take a lock to find out.
 bool take_lock(const Fd& file) {
-  const flock whole{.l_type = F_WRLCK};
-  return ::fcntl(file.get(), F_OFD_SETLK, &whole) == 0;
+  const struct flock whole{.l_type = F_RDLCK};
+  return ::flock(file.get(), LOCK_EX | LOCK_NB) == 0 &&
+         ::fcntl(file.get(), F_OFD_SETLK, &whole) == 0;
 }
 
 bool is_locked(const Fd& file) {
-  flock whole{.l_type = F_WRLCK};
+  struct flock whole{.l_type = F_WRLCK};
   return ::fcntl(file.get(), F_OFD_GETLK, &whole) != 0 || whole.l_type != F_UNLCK;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <filesystem>
 
@@ -32,9 +33,16 @@ RW 1 FLAT "{}" 0
 
 // QEMU's own locks on an image start at byte 100.
 Result<> hold_swap_disk(const std::string& nbd_socket) {
-  const flock first_byte{.l_type = F_RDLCK, .l_len = 1};
+  const struct flock first_byte{.l_type = F_RDLCK, .l_len = 1};
   const int kept_open = ::open(blocker_path(nbd_socket).c_str(), O_RDONLY);  // NOLINT(*-cloexec-*)
-  if (kept_open >= 0 && ::fcntl(kept_open, F_OFD_SETLK, &first_byte) == 0) return {};
+  if (kept_open >= 0 && ::flock(kept_open, LOCK_EX | LOCK_NB) == 0 &&
+      ::fcntl(kept_open, F_OFD_SETLK, &first_byte) == 0) {
+    return {};
+  }
+  if (errno == EWOULDBLOCK) {
+    return fail(Code::conflict,
+                "the swap disk at " + nbd_socket + " is in use; each guest needs a VM of its own");
+  }
   return fail_errno("cannot lock " + blocker_path(nbd_socket));
 }
 

@@ -16,6 +16,10 @@ namespace tierswap::attach {
 // while the host daemon is away.
 inline constexpr int kDiskReconnectSeconds = 86400;
 
+// A client that puts this before the export's name holds the disk until it exits. Meanwhile the
+// daemon refuses every other that does, and lets in no other unprivileged process.
+inline constexpr std::string_view kHypervisorPrefix = "hypervisor:";
+
 inline std::string blocker_path(const std::string& nbd_socket) { return nbd_socket + ".vmdk"; }
 
 // Whether a socket is that of a tierswap disk.
@@ -25,7 +29,7 @@ bool is_swap_disk(const std::string& nbd_socket);
 Result<> write_blocker(const std::string& nbd_socket);
 
 // Locks that file for as long as this process lives, through any exec(). The daemon can then tell
-// that the disk has a guest, even while QEMU is not connected.
+// that the disk has a guest, even while QEMU is not connected. Fails if it has one already.
 Result<> hold_swap_disk(const std::string& nbd_socket);
 
 // The argument of the `-blockdev` option that opens it. QEMU's refusal quotes the node's name.

@@ -226,7 +226,7 @@ void QemuCommand::complete_swap_disks(const std::vector<SwapDisk>& disks) {
   for (const SwapDisk& disk : disks) {
     Json node = Json::parse(words_[disk.position]);
     node["server"]["path"] = disk.socket;
-    node.erase("export");  // The socket has only one.
+    node["export"] = attach::kHypervisorPrefix;  // The socket has only one.
     node["reconnect-delay"] = attach::kDiskReconnectSeconds;
     words_[disk.position] = node.dump();
     if (!is_incoming()) continue;

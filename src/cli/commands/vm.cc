@@ -89,12 +89,12 @@ Result<> list(Admin& admin, const Options& options) {
 // The VM is paused if the daemon does not return. Discards let a guest give its swap slots back.
 void print_qemu_options(const pb::VmStatus& vm) {
   fmt::print(
-      "-blockdev driver=nbd,node-name=tierswap,server.type=unix,server.path={},export={},"
+      "-blockdev driver=nbd,node-name=tierswap,server.type=unix,server.path={},export={}{},"
       "reconnect-delay={},discard=unmap "
       "-device virtio-blk-pci,drive=tierswap,serial=tierswap,werror=stop,rerror=stop "
       "-blockdev {}\n",
-      vm.sockets().nbd(), vm.spec().name(), attach::kDiskReconnectSeconds,
-      attach::blocker_option(vm.sockets().nbd()));
+      vm.sockets().nbd(), attach::kHypervisorPrefix, vm.spec().name(),
+      attach::kDiskReconnectSeconds, attach::blocker_option(vm.sockets().nbd()));
 }
 
 // Debian 12's libvirt can express neither the reconnection nor the blocker, so tierswap-qemu adds

@@ -22,7 +22,8 @@ Result<> HypervisorGroup::share(const fs::path& file, fs::perms permissions) con
   const std::string what = "cannot give " + file.string() + " to `guest_group`";
   if (::chown(file.c_str(), -1, *id_) != 0) return fail_errno(what);
   std::error_code error;
-  fs::permissions(file, permissions, fs::perm_options::add, error);
+  const fs::perms kept = fs::status(file, error).permissions() & ~fs::perms::group_write;
+  if (!error) fs::permissions(file, kept | permissions, error);
   if (error) return fail_errno(what, error.value());
   return {};
 }

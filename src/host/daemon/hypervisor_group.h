@@ -19,7 +19,7 @@ class HypervisorGroup {
   // With an empty name, nothing is ever shared.
   static Result<HypervisorGroup> named(const std::string& name);
 
-  // Makes it the file's group, and adds the permissions.
+  // Makes it the file's group, and adds the permissions. It may write only if they say so.
   Result<> share(const std::filesystem::path& file, std::filesystem::perms permissions) const;
 
  private:

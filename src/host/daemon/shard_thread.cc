@@ -97,10 +97,10 @@ pb::ShardStatus ShardThread::status_on_shard() {
   for (pb::VmStatus& vm : *status.mutable_vms()) {
     const std::string& name = vm.spec().name();
     vm.set_cut_off(sockets_.is_cut_off(name));
+    vm.set_in_use(sockets_.user_of(name).has_value());
     if (!sockets_.check_open(name)) continue;
     vm.set_resident_limit_bytes(sockets_.memory(name).resident_limit_bytes());
     *vm.mutable_memory() = sockets_.memory(name).status();
-    vm.set_in_use(sockets_.user_of(name).has_value());
   }
   return status;
 }

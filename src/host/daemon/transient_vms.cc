@@ -22,7 +22,7 @@ std::vector<pb::VmStatus> transient_vms_in(const pb::HostStatus& host) {
 }
 
 // A removal loses the guest's memory, so any doubt counts as a guest. `in_use` alone would not do:
-// it is false for a VM whose sockets this daemon has failed to open.
+// it is false until a QEMU that is starting has connected.
 bool may_have_guest(const pb::VmStatus& vm) {
   const std::array files{attach::lock_path(vm.sockets().memory()),
                          attach::blocker_path(vm.sockets().nbd())};

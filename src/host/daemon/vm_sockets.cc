@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <set>
 
 #include "attach/copy_guard.h"
@@ -30,6 +31,26 @@ bool is_held_by_guest(const fs::path& file) {
   return opened && attach::is_locked(opened);
 }
 
+// A hypervisor keeps a lock on one of these.
+std::array<std::string, 2> locked_files(const pb::VmSockets& paths) {
+  return {attach::lock_path(paths.memory()), attach::blocker_path(paths.nbd())};
+}
+
+// For a VM whose sockets could not be made. Its guest may live on, and wait for them.
+std::optional<std::string> user_without_sockets(const pb::VmSockets& paths) {
+  const auto doubt = [](const Result<>& failure) {
+    return "the host cannot tell whether it has a guest: " + failure.error().message;
+  };
+  for (const std::string& file : locked_files(paths)) {
+    const Fd lock(::open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+    if (!lock && errno != ENOENT) return doubt(fail_errno("cannot open " + file, errno));
+    if (lock && attach::is_locked(lock)) return "a guest runs with it, and waits for its sockets";
+  }
+  DiskClients clients;
+  const Result<> loaded = clients.load(clients_path(paths));
+  return loaded ? clients.describe_one() : doubt(loaded);
+}
+
 }  // namespace
 
 pb::VmSockets socket_paths(const fs::path& folder, const pb::VmSpec& vm) {
@@ -54,15 +75,18 @@ Result<VmSockets::FrontEnds> VmSockets::open_front_ends(const VmBackends& vm,
                                                         const pb::VmSockets& paths) {
   if (const Result<> written = attach::write_blocker(paths.nbd()); !written) return fail(written);
   auto mode = std::make_unique<VmMode>(vm.space());
+  const Result<> remembered = mode->disk_clients().remember_in(clients_path(paths));
+  if (!remembered) return fail(remembered);
   auto disk = NbdExport::open(loop_, vm.disk, *mode, borrowed_, paths.nbd(),
                               std::chrono::seconds(config_.write_timeout_s));
   if (!disk) return fail(disk);
-  const Result<> remembered = mode->disk_clients().remember_in(clients_path(paths));
-  if (!remembered) return fail(remembered);
   auto memory = MemoryEndpoint::open(loop_, vm.memory, *mode, paths.memory());
   if (!memory) return fail(memory);
-  Result<> shared = guests_.share(attach::blocker_path(paths.nbd()), fs::perms::group_read);
-  for (const std::string& file : {paths.nbd(), paths.memory(), attach::lock_path(paths.memory())}) {
+  Result<> shared;
+  for (const std::string& file : locked_files(paths)) {
+    if (shared) shared = guests_.share(file, fs::perms::group_read);
+  }
+  for (const std::string& file : {paths.nbd(), paths.memory()}) {
     if (shared) shared = guests_.share(file, HypervisorGroup::kReadWrite);
   }
   if (!shared) return fail(shared);
@@ -75,7 +99,7 @@ void VmSockets::close(const std::string& vm) {
   const Entry& entry = closed.mapped();
   if (entry.front_ends) entry.front_ends->memory->stop_guest("its VM was removed");
   ::unlink(clients_path(entry.paths).c_str());
-  ::unlink(attach::blocker_path(entry.paths.nbd()).c_str());
+  for (const std::string& file : locked_files(entry.paths)) ::unlink(file.c_str());
   ::unlink(attach::guard_path(entry.paths.nbd()).c_str());
 }
 
@@ -111,7 +135,8 @@ bool VmSockets::is_cut_off(const std::string& vm) const {
 }
 
 std::optional<std::string> VmSockets::user_of(const std::string& vm) const {
-  if (!check_open(vm)) return std::nullopt;
+  if (!vms_.contains(vm)) return std::nullopt;
+  if (!check_open(vm)) return user_without_sockets(vms_.at(vm).paths);
   const FrontEnds& front_ends = *vms_.at(vm).front_ends;
   if (front_ends.memory->has_guest()) return "a guest runs with it as its memory";
   return front_ends.mode->disk_clients().describe_one();

@@ -20,13 +20,6 @@ ClientSocket::ClientSocket(LinuxLoop& loop, int socket, ByteView unused)
       input_(buffer_.get(), unused.copy(buffer_.get(), kInputBytes)),
       progress_(loop) {}
 
-pid_t ClientSocket::client_process() const {
-  ucred client{};
-  socklen_t length = sizeof client;
-  ::getsockopt(socket_, SOL_SOCKET, SO_PEERCRED, &client, &length);
-  return client.pid;
-}
-
 Task<bool> ClientSocket::receive() {
   const size_t kept = input_.size();
   std::memmove(buffer_.get(), input_.data(), kept);

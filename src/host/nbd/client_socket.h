@@ -17,8 +17,6 @@ class ClientSocket {
   // `unused` is what another ClientSocket has already received from it.
   ClientSocket(LinuxLoop& loop, int socket, ByteView unused = {});
 
-  pid_t client_process() const;  // 0 if it is unknown.
-
   // What has arrived. The caller cuts off what it has used, and receive() adds more, moving the
   // rest. False at the end of the stream.
   ByteView& input() { return input_; }

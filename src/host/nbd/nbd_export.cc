@@ -1,5 +1,7 @@
 #include "host/nbd/nbd_export.h"
 
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
 #include "host/nbd/session.h"
@@ -43,8 +45,9 @@ class Export final : public NbdExport {
   Task<> accept_loop() {
     while (true) {
       Fd client = co_await listener_->accept();
-      if (connections_ < kMaxSessions || co_await make_room()) {
-        scope_.spawn(serve(std::move(client)));
+      const std::optional<ClientProcess> process = ClientProcess::of(client);
+      if (process && (connections_ < kMaxSessions || co_await make_room())) {
+        scope_.spawn(serve({*process, std::make_shared<Fd>(std::move(client))}));
       }
     }
   }
@@ -59,45 +62,53 @@ class Export final : public NbdExport {
 
   // The client leaves the VM's mode only after its session has ended, and the shard's loop has
   // cancelled all that the session asked of it.
-  Task<> serve(Fd client) {
+  Task<> serve(DiskClients::Connection client) {
     ++connections_;
     const Deferred uncount([this] { --connections_; });
-    std::optional<nbd::ClientSocket> socket(std::in_place, shard_, client.get());
-    if (!co_await negotiate(*socket)) co_return;
-    const Deferred leave(
-        [this, process = socket->client_process()] { mode_.disk_clients().remove(process); });
+    std::optional<nbd::ClientSocket> socket(std::in_place, shard_, client.socket->get());
+    if (!co_await negotiate(*socket, client)) co_return;
+    const Deferred leave([&] { mode_.disk_clients().remove(client); });
     co_await socket->all_sent();
     Bytes unused(socket->input());
     socket.reset();
-    co_await on_thread_.call(run_session(std::move(client), std::move(unused)));
+    co_await on_thread_.call(run_session(client.socket, std::move(unused)));
   }
 
   // There is no wait between the last check of the VM's mode and adding this client to it, so a
-  // memory guest cannot attach in between.
-  Task<bool> negotiate(nbd::ClientSocket& socket) {
+  // memory guest or another client cannot come in between.
+  Task<bool> negotiate(nbd::ClientSocket& socket, const DiskClients::Connection& client) {
     using Step = nbd::Negotiation::Step;
     const auto position = negotiating_.insert(negotiating_.end(), &socket);
     const Deferred leave([&] { negotiating_.erase(position); });
     if (!co_await on_thread_.call(refresh_copy())) co_return false;
-    nbd::Negotiation negotiation(spec_.name(), spec_.size_bytes());
+    DiskClients::Role role{};
+    nbd::Negotiation negotiation(spec_.name(), spec_.size_bytes(), [&](bool is_hypervisor) {
+      role = is_hypervisor ? DiskClients::Role::hypervisor : DiskClients::Role::tool;
+      return mode_.check_disk_client(client.process, role);
+    });
     socket.send(nbd::Negotiation::greeting());
     for (Step step = Step::answered; step != Step::agreed;) {
       co_await socket.all_sent();
       if (step == Step::ended) co_return false;
       if (step == Step::needs_input && !co_await socket.receive()) co_return false;
-      if (mode_.is_memory()) negotiation.withhold_export();
       Bytes answer;
       step = negotiation.advance(socket.input(), answer);
+      if (step == Step::agreed && !add_client(client, role)) co_return false;
       socket.send(std::move(answer));
     }
-    mode_.disk_clients().add(socket.client_process());
     co_return true;
+  }
+
+  bool add_client(const DiskClients::Connection& client, DiskClients::Role role) {
+    const Result<> added = mode_.disk_clients().add(client, role);
+    if (!added) spdlog::error("VM {} refuses a client: {}", spec_.name(), added.error().message);
+    return added.has_value();
   }
 
   // These two run on the VM's thread.
   Task<Result<>> refresh_copy() { co_return shared_.copy.refresh(); }
-  Task<> run_session(Fd client, Bytes unused) {
-    nbd::Session session(loop_, shared_, client.get(), std::exchange(unused, {}));
+  Task<> run_session(std::shared_ptr<const Fd> client, Bytes unused) {
+    nbd::Session session(loop_, shared_, client->get(), std::exchange(unused, {}));
     co_await session.run();
   }
 

@@ -9,7 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   ByteView input = whole;
   Bytes answers;
-  Negotiation negotiation("vm0", kMiB);
+  Negotiation negotiation("vm0", kMiB, [](bool) { return Result<>(); });
   while (negotiation.advance(input, answers) == Negotiation::Step::answered) answers.clear();
 
   input = whole;

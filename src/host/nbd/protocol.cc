@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "attach/swap_disk.h"
 #include "base/limits.h"
 #include "host/nbd/tuning.h"
 
@@ -55,7 +56,14 @@ std::optional<ByteView> requested_name(ByteView data) {
   return name;
 }
 
+bool is_hypervisors(ByteView name) { return name.starts_with(attach::kHypervisorPrefix); }
+
 }  // namespace
+
+bool Negotiation::is_ours(ByteView name) const {
+  if (is_hypervisors(name)) name.remove_prefix(attach::kHypervisorPrefix.size());
+  return name.empty() || name == name_;
+}
 
 Bytes Negotiation::greeting() {
   Bytes bytes;
@@ -109,7 +117,7 @@ Negotiation::Step Negotiation::answer(uint32_t option, ByteView data, Bytes& out
 }
 
 Negotiation::Step Negotiation::open_by_name(ByteView name, Bytes& output) const {
-  if (!is_ours(name) || withheld_) return Step::ended;
+  if (!is_ours(name) || !check_(is_hypervisors(name))) return Step::ended;
   put(output, size_, kTransmissionFlags);
   if (pads_) output.append(124, '\0');
   return Step::agreed;
@@ -121,9 +129,8 @@ bool Negotiation::describe(uint32_t option, ByteView data, Bytes& output) const 
     reply(output, option, name ? kUnknownExport : kInvalid, "this socket serves only " + name_);
     return false;
   }
-  if (withheld_) {
-    reply(output, option, kForbidden,
-          "VM " + name_ + " is a guest's memory, not a swap disk; add another VM for the disk");
+  if (const Result<> allowed = check_(is_hypervisors(*name)); !allowed) {
+    reply(output, option, kForbidden, allowed.error().message);
     return false;
   }
   Bytes export_info;

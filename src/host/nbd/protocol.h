@@ -3,6 +3,7 @@
 #pragma once
 
 #include <concepts>
+#include <functional>
 #include <optional>
 
 #include "base/result.h"
@@ -66,7 +67,7 @@ inline Bytes reply_header(uint64_t cookie, Status status) {
 }
 
 // The server's side of the fixed newstyle handshake. There is one export, which answers to its own
-// name and to the empty one.
+// name and to the empty one. A hypervisor puts attach::kHypervisorPrefix before either.
 class Negotiation {
  public:
   enum class Step : uint8_t { needs_input, answered, agreed, ended };
@@ -74,12 +75,13 @@ class Negotiation {
   // The longest message that is ever waited for.
   static constexpr uint64_t kMaxInputBytes = 16 * kKiB;
 
-  Negotiation(std::string name, uint64_t size) : name_(std::move(name)), size_(size) {}
+  // It is asked each time that the client names the export. Its error is told to the client.
+  using Check = std::function<Result<>(bool is_hypervisor)>;
+
+  Negotiation(std::string name, uint64_t size, Check check)
+      : name_(std::move(name)), size_(size), check_(std::move(check)) {}
 
   static Bytes greeting();
-
-  // For a VM that is a guest's memory. No client is let in from here on.
-  void withhold_export() { withheld_ = true; }
 
   // Takes at most one whole message from `input`, and appends the answer to `output`.
   Step advance(ByteView& input, Bytes& output);
@@ -89,13 +91,13 @@ class Negotiation {
   Step answer(uint32_t option, ByteView data, Bytes& output) const;
   Step open_by_name(ByteView name, Bytes& output) const;
   bool describe(uint32_t option, ByteView data, Bytes& output) const;
-  bool is_ours(ByteView name) const { return name.empty() || name == name_; }
+  bool is_ours(ByteView name) const;
 
   std::string name_;
   uint64_t size_;
+  Check check_;
   bool has_flags_ = false;
   bool pads_ = true;
-  bool withheld_ = false;
 };
 
 // A request, or one part of a write.

@@ -141,12 +141,18 @@ class Endpoint final : public MemoryEndpoint {
   }
 
   Task<Result<>> attach_and_page(const Fd& socket) {
+    const std::optional<ClientProcess> process = ClientProcess::of(socket);
+    if (!process) co_return fail(Code::unreachable, "the process that connected has exited");
+    DiskClients& clients = mode_.disk_clients();
+    // Checked at once too, so that a neighbour cannot occupy the guest's connections.
+    if (const Result<> allowed = clients.check_guest(*process); !allowed) co_return allowed;
     Watch watch(loop_, socket.get());
     auto request = co_await receive_hello(socket, watch);
     if (!request) co_return fail(request);
     co_await rate_limit_attach();
     if (!co_await wait_until_unattached())
       co_return fail(Code::conflict, name() + " has a guest already");
+    if (const Result<> allowed = clients.check_guest(*process); !allowed) co_return allowed;
     if (const Result<> free = mode_.check_not_a_disk(); !free) co_return free;
     const auto memory =
         LinuxGuestMemory::adopt({socket, watch}, std::move(*request), backend_.space.spec());
@@ -154,6 +160,9 @@ class Endpoint final : public MemoryEndpoint {
     const Result<> admitted =
         Pager::admit(backend_.space.spec(), (*memory)->pages(), (*memory)->limits().entitlement);
     if (!admitted) co_return admitted;
+    // Any other error would stop a guest that is attaching again.
+    if (const Result<> saved = clients.set_guest(*process); !saved)
+      co_return fail(Code::unreachable, saved.error().message);
 
     mode_.take_as_memory();
     releasing_.reset();

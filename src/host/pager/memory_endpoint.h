@@ -1,5 +1,5 @@
 // The Unix socket at which one VM's memory guest attaches, and that guest's pager. It belongs to
-// the loop of the VM's shard. Only the daemon's own user may connect.
+// the loop of the VM's shard. DiskClients says who may attach.
 //
 // Epochs cannot fence a guest's memory: open an endpoint only while holding the host's lock, which
 // proves that every earlier daemon has exited.

@@ -2,65 +2,177 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <poll.h>
 
 #include <algorithm>
-#include <csignal>
-#include <fstream>
+#include <array>
+#include <functional>
+#include <set>
+#include <sstream>
+
+#include "base/limits.h"
 
 namespace tierswap {
 namespace {
 
-// If a process id has been reused, the VM merely seems to be in use, which is the safe mistake.
-bool may_be_alive(pid_t process) {
-  return process <= 0 || ::kill(process, 0) == 0 || errno != ESRCH;
+// The last word of each line of the file.
+constexpr char kClient = 'c';
+constexpr char kHypervisor = 'h';
+constexpr char kGuest = 'g';
+
+// No line lies in two pages, so a write that is cut short leaves only whole lines.
+std::string line_for(const ClientProcess& process, char kind) {
+  return fmt::format("{:20} {:20} {:19} {}\n", process.id, process.started, process.user, kind);
 }
 
-std::string process_name(pid_t process) {
-  return process > 0 ? fmt::format("process {}", process) : "a process in another PID namespace";
+// It can neither ask for more nor be sent more, although its session may not have noticed yet.
+bool has_hung_up(const Fd& socket) {
+  pollfd state{.fd = socket.get()};
+  return ::poll(&state, 1, 0) > 0 && (state.revents & POLLHUP) != 0;
+}
+
+std::unexpected<Error> in_use_by(const ClientProcess& process) {
+  return fail(Code::conflict,
+              fmt::format("the swap disk is in use by {}; each guest needs a VM of its own",
+                          process.name()));
 }
 
 }  // namespace
 
-Result<> DiskClients::remember_in(const std::filesystem::path& file) {
-  file_ = Fd(::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
-  if (!file_) return fail_errno("cannot open " + file.string());
-  std::ifstream listed(file);
-  for (pid_t process = 0; listed >> process;) {
-    if (may_be_alive(process)) expected_.insert(process);
+Result<> DiskClients::load(const std::filesystem::path& file) {
+  const Fd opened(::open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+  if (!opened) return errno == ENOENT ? Result<>() : fail_errno("cannot open " + file.string());
+  std::array<char, kPageSize> buffer{};
+  while (const ssize_t length = ::read(opened.get(), buffer.data(), buffer.size())) {
+    if (length < 0) return fail_errno("cannot read " + file.string());
+    saved_.append(buffer.data(), length);
   }
-  save();
+  std::istringstream lines(saved_);
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream words(line);
+    ClientProcess process;
+    char kind = kClient;
+    if (!(words >> process.id)) continue;
+    words >> process.started >> process.user >> kind;
+    if (kind == kHypervisor) hypervisor_ = process;
+    if (kind == kGuest) guest_ = process;
+    if (kind == kClient && process.may_be_alive()) expected_.push_back(process);
+  }
   return {};
 }
 
-void DiskClients::add(pid_t process) {
-  connected_.insert(process);
-  expected_.erase(process);
-  save();
+Result<> DiskClients::remember_in(const std::filesystem::path& file) {
+  if (const Result<> loaded = load(file); !loaded) return loaded;
+  file_ = Fd(::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (!file_) return fail_errno("cannot open " + file.string());
+  return save();
 }
 
-void DiskClients::remove(pid_t process) {
-  connected_.erase(connected_.find(process));
-  save();
+std::vector<ClientProcess> DiskClients::users() const {
+  std::vector<ClientProcess> all;
+  for (const Connection* connection : connected_) {
+    if (!has_hung_up(*connection->socket)) all.push_back(connection->process);
+  }
+  std::ranges::copy_if(expected_, std::back_inserter(all), &ClientProcess::may_be_alive);
+  return all;
+}
+
+// The exit of a hypervisor that is not visible shows only in that it hangs up.
+std::optional<ClientProcess> DiskClients::holder() const {
+  if (!hypervisor_) return std::nullopt;
+  const bool holds =
+      hypervisor_->is_visible()
+          ? hypervisor_->may_be_alive()
+          : std::ranges::any_of(users(), std::bind_front(&ClientProcess::is_same, *hypervisor_));
+  return holds ? hypervisor_ : std::nullopt;
+}
+
+Result<> DiskClients::check_client(const ClientProcess& process, Role role, bool has_pages) const {
+  if (role == Role::tool && process.is_privileged()) return {};
+  const auto is_itself = std::bind_front(&ClientProcess::is_same, process);
+  // If neither is visible, a second connection is taken for a second process.
+  const bool is_distinct =
+      !process.is_visible() && std::ranges::any_of(connected_, [&](const Connection* other) {
+        return is_itself(other->process) && !has_hung_up(*other->socket);
+      });
+  if (const std::optional<ClientProcess> held_by = holder()) {
+    return is_itself(*held_by) && !is_distinct ? Result<>() : in_use_by(*held_by);
+  }
+  if (hypervisor_ && has_pages && !process.is_privileged() && process.user != hypervisor_->user) {
+    return fail(Code::conflict,
+                "the swap disk holds the pages of another user's guest; remove its VM, and add it "
+                "again");
+  }
+  const std::vector<ClientProcess> others = users();
+  if (role == Role::hypervisor) {
+    const auto other = is_distinct ? others.begin() : std::ranges::find_if_not(others, is_itself);
+    return other == others.end() ? Result<>() : in_use_by(*other);
+  }
+  const bool is_shared =
+      others.empty() || std::ranges::count(others, process.user, &ClientProcess::user) > 0;
+  return is_shared ? Result<>() : in_use_by(others.front());
+}
+
+Result<> DiskClients::add(const Connection& connection, Role role) {
+  const std::optional<ClientProcess> earlier = hypervisor_;
+  if (role == Role::hypervisor) hypervisor_ = connection.process;
+  connected_.push_back(&connection);
+  if (const Result<> saved = save(); !saved) {
+    connected_.pop_back();
+    hypervisor_ = earlier;
+    return saved;
+  }
+  std::erase_if(expected_, std::bind_front(&ClientProcess::is_same, connection.process));
+  return {};
+}
+
+// If the file cannot be written, it only goes on listing a process that has left.
+void DiskClients::remove(const Connection& connection) {
+  connected_.remove(&connection);
+  std::ignore = save();
+}
+
+Result<> DiskClients::check_guest(const ClientProcess& process) const {
+  if (process.is_privileged() || !guest_ || guest_->is_same(process) || !guest_->may_be_alive()) {
+    return {};
+  }
+  return fail(Code::conflict, "the VM has a guest already");
+}
+
+Result<> DiskClients::set_guest(const ClientProcess& process) {
+  const std::optional<ClientProcess> earlier = std::exchange(guest_, process);
+  const Result<> saved = save();
+  if (!saved) guest_ = earlier;
+  return saved;
 }
 
 std::optional<std::string> DiskClients::describe_one() const {
-  if (!connected_.empty()) return process_name(*connected_.begin()) + " is connected to its disk";
-  const auto absent = std::ranges::find_if(expected_, may_be_alive);
-  if (absent == expected_.end()) return std::nullopt;
-  return process_name(*absent) + " was connected to its disk when the host daemon last stopped";
+  if (!connected_.empty()) return connected_.front()->process.name() + " is connected to its disk";
+  if (const auto absent = std::ranges::find_if(expected_, &ClientProcess::may_be_alive);
+      absent != expected_.end()) {
+    return absent->name() + " was connected to its disk when the host daemon last stopped";
+  }
+  return holder().transform([](const ClientProcess& it) { return it.name() + " holds its disk"; });
 }
 
-// No sync is needed, because a reboot ends the clients too. All lines have the same length, so a
-// crash before the truncation leaves only whole lines.
-void DiskClients::save() const {
-  if (!file_) return;
-  std::set<pid_t> all = expected_;
-  all.insert(connected_.begin(), connected_.end());
-  std::string lines;
-  for (const pid_t process : all) lines += fmt::format("{:10}\n", process);
-  if (::pwrite(file_.get(), lines.data(), lines.size(), 0) == std::ssize(lines)) {
-    std::ignore = ::ftruncate(file_.get(), std::ssize(lines));
-  }
+// No sync is needed, because a reboot ends the clients too. The file is padded to whole pages and
+// never shrinks, so it needs no more room when its file system has filled up.
+Result<> DiskClients::save() {
+  if (!file_) return {};
+  std::string text;
+  if (hypervisor_) text += line_for(*hypervisor_, kHypervisor);
+  if (guest_) text += line_for(*guest_, kGuest);
+  std::set<std::string> clients;
+  for (const ClientProcess& process : expected_) clients.insert(line_for(process, kClient));
+  for (const Connection* each : connected_) clients.insert(line_for(each->process, kClient));
+  for (const std::string& line : clients) text += line;
+  text.resize(round_up(std::max({text.size(), saved_.size(), size_t{1}}), kPageSize), ' ');
+  if (text == saved_) return {};
+  const ssize_t written = ::pwrite(file_.get(), text.data(), text.size(), 0);
+  const int error = written < 0 ? errno : ENOSPC;
+  saved_.replace(0, std::max<ssize_t>(written, 0), text, 0, std::max<ssize_t>(written, 0));
+  if (written == std::ssize(text)) return {};
+  return fail_errno("cannot record a VM's client in the host's socket folder", error);
 }
 
 }  // namespace tierswap

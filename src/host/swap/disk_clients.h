@@ -1,39 +1,65 @@
-// The processes that use one VM's swap disk. It belongs to the VM's loop.
+// The processes that use one VM, and the rules for which others may. It belongs to the shard's
+// loop.
+//
+// A hypervisor that opens the disk, or a guest that attaches its memory, holds the VM until it
+// exits. File permissions cannot keep its neighbours out, since they may have the same user.
 //
 // After a restart of the daemon, QEMU connects again only when its guest next touches the disk,
-// which may take days. So the process ids are also kept in a file beside the socket, and a client
-// of an earlier daemon counts as a user until it has connected again or has exited.
+// which may take days. So all of this is kept in a file beside the socket, which is written before
+// a process is let in. A client of an earlier daemon counts as a user until it has connected again
+// or has exited.
 #pragma once
 
-#include <sys/types.h>
-
 #include <filesystem>
+#include <list>
+#include <memory>
 #include <optional>
-#include <set>
+#include <vector>
 
 #include "base/result.h"
-#include "io/linux/fd.h"
+#include "host/swap/client_process.h"
 
 namespace tierswap {
 
 class DiskClients {
  public:
-  // Loads the clients that `file` lists, and keeps it up to date from now on.
+  enum class Role : uint8_t { tool, hypervisor };
+
+  struct Connection {
+    ClientProcess process;
+    std::shared_ptr<const Fd> socket;
+  };
+
+  // Loads what `file` lists. A file that does not exist lists nothing.
+  Result<> load(const std::filesystem::path& file);
+  // Loads it, and keeps it up to date from now on.
   Result<> remember_in(const std::filesystem::path& file);
 
-  // A process that the daemon's PID namespace does not show has the id 0.
-  void add(pid_t process);
-  void remove(pid_t process);
+  // Whether a process may open the disk. If it may, call add() without waiting in between.
+  Result<> check_client(const ClientProcess& process, Role role, bool has_pages) const;
+  // Fails, and changes nothing, if the file cannot be written. `connection` lives until remove().
+  Result<> add(const Connection& connection, Role role);
+  void remove(const Connection& connection);
 
-  // Describes one of the clients, for an error message. Empty if there is none.
+  // The same for a memory guest.
+  Result<> check_guest(const ClientProcess& process) const;
+  Result<> set_guest(const ClientProcess& process);
+
+  // Describes one of the disk's users, for an error message. Empty if there is none.
   std::optional<std::string> describe_one() const;
 
  private:
-  void save() const;
+  std::vector<ClientProcess> users() const;
+  std::optional<ClientProcess> holder() const;
+  Result<> save();
 
-  std::multiset<pid_t> connected_;
-  std::set<pid_t> expected_;  // Connected when an earlier daemon ended, and not since.
+  std::list<const Connection*> connected_;
+  std::vector<ClientProcess> expected_;  // Connected when an earlier daemon ended, and not since.
+  // The last of each, which may have exited.
+  std::optional<ClientProcess> hypervisor_;
+  std::optional<ClientProcess> guest_;
   Fd file_;
+  std::string saved_;  // What the file holds.
 };
 
 }  // namespace tierswap

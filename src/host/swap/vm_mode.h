@@ -20,6 +20,14 @@ class VmMode {
 
   DiskClients& disk_clients() { return disk_clients_; }
 
+  // Whether a process may open the disk.
+  Result<> check_disk_client(const ClientProcess& process, DiskClients::Role role) const {
+    if (!is_memory()) return disk_clients_.check_client(process, role, space_.used_pages() > 0);
+    return fail(Code::conflict,
+                "VM " + space_.spec().name() +
+                    " is a guest's memory, not a swap disk; add another VM for the disk");
+  }
+
   // Whether a memory guest may attach.
   Result<> check_not_a_disk() const {
     const bool has_client = disk_clients_.describe_one().has_value();

@@ -1,0 +1,29 @@
+# S5: Any process in `guest_group` reads and changes any VM's swap
+
+## How it showed
+
+A process of another user in that group found a socket in `/proc/net/unix`, and read and changed the pages of a VM whose own client was connected.
+
+## Cause
+
+File permissions were the only check, and under libvirt every QEMU has the same user and group. The memory socket trusted a guest to have taken the lock file, so a neighbour could also attach in the place of a guest that was between two daemons.
+And the group could write to that lock file. One byte in it made the next daemon take a swap disk for the memory of a guest that had left, and free its pages.
+
+## Fix
+
+The daemon checks who connects to either socket, against the record of [W2](502-w2-a-second-qemu-shares-a-swap-disk.md). [The rules](../docs/real-vms.md#who-may-use-a-vm) are in the guide.
+The group may only read the lock file, so a guest locks it with `flock` and a read lock. The guide to libvirt asks for a security module or a user for each domain, and its AppArmor lines allow no write to a VM's files.
+
+What a QEMU leaves on its disk when it exits is open to other processes of its own user, since a restarted QEMU cannot be told from those. After a reboot it is open to the group.
+
+## Test
+
+`neighbour_test.NeighbourTest`, whose five tests fail without the fix. The review's case now has the neighbour refused.
+
+## Cost
+
+A program that attaches its own memory as an unprivileged user must [lock differently](../docs/formats.md#attaching-a-memory-guest). A disk that holds one user's pages is refused to another until it is trimmed, or removed and added again.
+
+## Attack
+
+Not attacked yet.

@@ -1,0 +1,66 @@
+#include "host/swap/client_process.h"
+
+#include <fmt/core.h>
+#include <sys/socket.h>
+
+#include <csignal>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+#include <vector>
+
+namespace tierswap {
+namespace {
+
+// Returns when the process that has this id started, or zero if that is unknown. Empty if there is
+// none, or if it has exited and only waits for its parent.
+std::optional<uint64_t> start_of(pid_t id) {
+  // Fields of /proc/PID/stat, counted from the one after the name, which may hold any character.
+  constexpr size_t kState = 0;
+  constexpr size_t kThreads = 17;
+  constexpr size_t kStarted = 19;
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", id)), text, '\0');
+  std::istringstream rest(text.substr(text.rfind(')') + 1));
+  const std::vector<std::string> fields{std::istream_iterator<std::string>(rest), {}};
+  if (fields.size() <= kStarted) {
+    if (::kill(id, 0) != 0 && errno == ESRCH) return std::nullopt;
+    return 0;
+  }
+  if (fields[kState] == "Z" && fields[kThreads] == "1") return std::nullopt;
+  return std::strtoull(fields[kStarted].c_str(), nullptr, 10);
+}
+
+bool may_be_equal(uint64_t started, uint64_t other) {
+  return started == other || started == 0 || other == 0;
+}
+
+}  // namespace
+
+std::optional<ClientProcess> ClientProcess::of(const Fd& socket) {
+  ucred peer{};
+  socklen_t length = sizeof peer;
+  if (::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &length) != 0) return std::nullopt;
+  const std::optional<uint64_t> started = peer.pid > 0 ? start_of(peer.pid) : 0;
+  if (!started) return std::nullopt;
+  return ClientProcess{peer.pid, *started, peer.uid};
+}
+
+bool ClientProcess::is_privileged() const { return user == 0 || user == ::geteuid(); }
+
+bool ClientProcess::may_be_alive() const {
+  if (!is_visible()) return true;
+  const std::optional<uint64_t> now = start_of(id);
+  return now && may_be_equal(started, *now);
+}
+
+bool ClientProcess::is_same(const ClientProcess& other) const {
+  return id == other.id &&
+         (is_visible() ? may_be_equal(started, other.started) : user == other.user);
+}
+
+std::string ClientProcess::name() const {
+  return is_visible() ? fmt::format("process {}", id) : "a process in another PID namespace";
+}
+
+}  // namespace tierswap

@@ -1,0 +1,32 @@
+// Who is at the other end of a connection to one of a VM's sockets. It is a plain value.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+
+#include "io/linux/fd.h"
+
+namespace tierswap {
+
+struct ClientProcess {
+  // Call it as soon as the connection is accepted, before the process id can be given out again.
+  // Empty if the process has exited.
+  static std::optional<ClientProcess> of(const Fd& socket);
+
+  bool is_visible() const { return id > 0; }
+  // Root and the daemon's own user, who could read the daemon's memory anyway.
+  bool is_privileged() const;
+  // In doubt it is alive, since a VM that merely seems to be in use is the safe mistake.
+  bool may_be_alive() const;
+  // Processes that are not visible can be told apart only by their users.
+  bool is_same(const ClientProcess& other) const;
+  std::string name() const;
+
+  pid_t id = 0;          // Zero if the daemon's PID namespace does not show it.
+  uint64_t started = 0;  // In ticks since the machine booted. Zero if /proc does not say.
+  uid_t user = 0;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,152 @@
+"""A VM that a hypervisor holds lets in no second hypervisor, and no neighbour in `guest_group`."""
+
+import grp
+import multiprocessing
+import os
+import shlex
+import unittest
+from concurrent.futures import ProcessPoolExecutor
+
+from cluster import PATIENCE_S, Cluster, run, wait_until
+from libvirt_host import NOBODY
+from linux_guest import LinuxGuest
+from memory_guest import MemoryGuest
+from nbd_client import PAGE, NbdClient
+
+SECRET = b"secret".ljust(PAGE)
+PAGES, RESIDENT = 256, 64
+OWNER, OTHER = 61001, 61002
+
+# The next functions run in a process of another user, which keeps its connections here.
+kept = []
+
+
+def become(user):
+    os.setgroups([])
+    os.setgid(NOBODY)
+    os.setuid(user)
+
+
+def open_disk(uri, export=b""):
+    """Returns the first page, or None if the disk is refused."""
+    try:
+        kept.append(NbdClient(uri, export=export))
+    except ConnectionError:
+        return None
+    return kept[-1].read(0, PAGE)
+
+
+def write_secret():
+    return kept[-1].write(0, SECRET)
+
+
+def attach_without_the_lock(path, own_path):
+    """Returns the refusal, if any."""
+    guest = MemoryGuest(own_path, PAGES, RESIDENT)
+    guest.path = path
+    wait_until(lambda: guest.stopped or guest.admitted, "a verdict")
+    guest.close()
+    return guest.stopped
+
+
+def writable_files(paths):
+    return [path for path in paths if os.access(path, os.W_OK)]
+
+
+class SecondQemuTest(unittest.TestCase):
+    def test_it_is_refused_a_running_guests_disk_and_gets_it_once_that_guest_has_ended(self):
+        cluster = self.enterContext(Cluster(etcd_nodes=1, host_nvm="256MiB", pool_node_nvm="256MiB"))
+        cluster.add_vm("vm0", size="256MiB")
+        options = shlex.split(cluster.command("vm", "show", "vm0", "--qemu").stdout)
+        with LinuxGuest(cluster.scratch, 160, options) as first:
+            first.expect("is up")
+            first.shell("mkswap /dev/vda && swapon -d /dev/vda")
+            first.type("churn 150")
+            first.expect("all right")
+            for _ in range(2):  # The second time, the first QEMU has not connected again.
+                second = run("qemu-system-x86_64", "-nodefaults", "-display", "none", "-S", "-monitor", "stdio", *options, input="quit\n", check=False)
+                self.assertIn(f"in use by process {first.pid()}", second.stderr)
+                cluster.crash("host/0")
+            first.type("round")
+            first.expect("all right")
+        with LinuxGuest(cluster.scratch, 160, options) as restarted:
+            restarted.expect("is up")
+            restarted.shell("swapon /dev/vda")
+
+
+@unittest.skipIf(os.geteuid() != 0, "only root can run processes as other users")
+class NeighbourTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(etcd_nodes=1, guest_group=grp.getgrgid(NOBODY).gr_name))
+        self.uri = self.cluster.add_vm("vm0", size=PAGES * PAGE)
+        for folder in self.cluster.scratch, self.cluster.dir, self.cluster.dir / "run":
+            folder.chmod(0o755)
+
+    def process_of(self, user):
+        """It starts now, so that it inherits nothing that the test opens later."""
+        process = self.enterContext(ProcessPoolExecutor(1, multiprocessing.get_context("fork"), become, [user]))
+        self.ask(process, os.getpid)
+        return process
+
+    def ask(self, process, function, *arguments):
+        return process.submit(function, *arguments).result(PATIENCE_S)
+
+    def test_a_held_disk_admits_only_its_hypervisor_and_root_across_restarts(self):
+        twin, other, hypervisor = map(self.process_of, (OWNER, OTHER, OWNER))
+        self.assertEqual(self.ask(hypervisor, open_disk, self.uri, b"hypervisor:"), bytes(PAGE))
+        self.assertEqual(self.ask(hypervisor, write_secret), 0)
+        for _ in range(3):
+            for neighbour in twin, other:
+                for export in b"", b"hypervisor:":
+                    self.assertIsNone(self.ask(neighbour, open_disk, self.uri, export))
+            self.cluster.crash("host/0")
+        with NbdClient(self.uri) as root:
+            self.assertEqual(root.read(0, PAGE), SECRET)
+        self.assertEqual(self.ask(hypervisor, open_disk, self.uri, b"hypervisor:"), SECRET)
+
+        hypervisor.shutdown()
+        self.assertIsNone(self.ask(other, open_disk, self.uri))
+        self.assertEqual(self.ask(twin, open_disk, self.uri, b"hypervisor:"), SECRET)
+
+    def test_plain_clients_share_a_disk_with_their_own_user_only(self):
+        first, second, other = map(self.process_of, (OWNER, OWNER, OTHER))
+        self.assertEqual(self.ask(first, open_disk, self.uri), bytes(PAGE))
+        self.assertEqual(self.ask(first, write_secret), 0)
+        for _ in range(2):
+            self.assertIsNone(self.ask(other, open_disk, self.uri))
+            self.assertEqual(self.ask(second, open_disk, self.uri), SECRET)
+            self.cluster.crash("host/0")
+
+    def test_a_neighbour_that_came_first_never_shares_a_disk_with_a_hypervisor(self):
+        hypervisor, twin = map(self.process_of, (OWNER, OWNER))
+        self.assertEqual(self.ask(twin, open_disk, self.uri), bytes(PAGE))
+        self.assertIsNone(self.ask(hypervisor, open_disk, self.uri, b"hypervisor:"))
+        twin.shutdown()
+        self.assertEqual(self.ask(hypervisor, open_disk, self.uri, b"hypervisor:"), bytes(PAGE))
+
+    def test_a_neighbour_cannot_take_the_place_of_a_guest_that_is_between_daemons(self):
+        neighbour = self.process_of(OTHER)
+        guest = MemoryGuest(path := self.cluster.vm("vm0")["memory_socket"], PAGES, RESIDENT)
+        self.addCleanup(guest.close)
+        for page in range(PAGES):
+            guest.write(page, SECRET)
+        guest.path = "/nowhere"
+        self.cluster.kill("host/0")
+        self.cluster.restart("host/0")
+        self.cluster.wait_cut_off()
+        (own_lock := self.cluster.scratch / "own.lock").touch()
+        own_lock.chmod(0o666)
+        refusal = self.ask(neighbour, attach_without_the_lock, path, str(own_lock.with_suffix("")))
+        self.assertIn("has a guest already", refusal or "")
+        guest.path = path
+        self.assertTrue(all(guest.read(page) == SECRET for page in range(PAGES)))
+
+    def test_a_neighbour_can_change_no_file_of_a_vm(self):
+        """One byte in the lock file would make the next daemon free a swap disk's pages, as those of a memory guest that has left."""
+        files = [file for file in (self.cluster.dir / "run" / "host0").glob("vm-*") if not file.is_socket()]
+        self.assertTrue(files)
+        self.assertEqual(self.ask(self.process_of(OTHER), writable_files, files), [])
+
+
+if __name__ == "__main__":
+    unittest.main()

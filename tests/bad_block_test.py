@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from cluster import RECOVERY_S, Cluster, run, wait_until
-from nbd_client import PAGE, NbdClient
+from nbd_client import PAGE, READ, NbdClient
 
 SECTOR = 512
 PAGES = 1024
@@ -108,6 +108,29 @@ class BadBlocks(unittest.TestCase):
         self.expect_refusal("host/0")
         self.file.write_bytes(whole)
         self.expect_every_page_back()
+
+    def test_one_bad_bit_after_a_power_loss_does_not_undo_the_last_commit(self):
+        pages = range(16)
+        for _ in range(3):
+            before = self.file.read_bytes()
+            self.contents.update((page, os.urandom(PAGE)) for page in pages)
+            with NbdClient(self.uri, RECOVERY_S) as disk:
+                self.assertEqual(disk.write(0, b"".join(self.contents[page] for page in pages)), 0)
+                self.cluster.kill("host/0")
+            self.cluster.forget_uptime("host/0")
+            after = self.file.read_bytes()
+            records = [at for at in range(0, len(after), PAGE)
+                       if after[at:at + PAGE] != before[at:at + PAGE] and len(zlib.compress(after[at:at + PAGE])) >= PAGE]
+            self.spoil(records[-1] + 2000, bytes([after[records[-1] + 2000] ^ 1]))
+            self.cluster.restart("host/0")
+            errors = []
+            with wait_until(self.connect, self.cluster.logs, RECOVERY_S) as disk:
+                for page in pages:
+                    if error := disk.ask(READ, page * PAGE, PAGE):
+                        errors.append(error)
+                    else:
+                        self.assertTrue(disk.receive(PAGE) == self.contents[page], f"page {page} has gone back")
+            self.assertIn(errors, ([], [errno.EIO]))
 
     def test_a_used_disk_without_superblocks_is_not_taken_for_a_blank_one(self):
         for name in "pool/0", "host/0":

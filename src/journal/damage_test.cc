@@ -80,6 +80,16 @@ class DamagedJournal : public testing::TestWithParam<uint64_t> {
     return offset;
   }
 
+  uint64_t commit_without_its_seal() {
+    const sim::Image before = disk.durable();
+    const uint64_t offset = commit_a_block_of_data();
+    sim::Image after = disk.durable();
+    for (const uint64_t copy : {uint64_t{0}, kBlockSize, disk.size() - kBlockSize})
+      after.write(copy, before.read(copy, kSectorSize));
+    disk.restore(std::move(after));
+    return offset;
+  }
+
   void spoil_superblocks(Damage damage) {
     disk.spoil(0, 2 * kBlockSize, damage);
     disk.spoil(disk.size() - kBlockSize, kBlockSize, damage);
@@ -94,7 +104,6 @@ class DamagedJournal : public testing::TestWithParam<uint64_t> {
 
 INSTANTIATE_TEST_SUITE_P(ExtentBytes, DamagedJournal, testing::Values(4 * kKiB, 16 * kKiB));
 
-// The last commits are not sealed, so their own frames are the only evidence of them.
 TEST_P(DamagedJournal, SurvivesAnyBadBlockAndAnyBadRunAcrossTwo) {
   cut_power();
   for (uint64_t offset = 0; offset + kBlockSize <= disk.size(); offset += kSectorSize) {
@@ -154,8 +163,7 @@ TEST_P(DamagedJournal, ALaterCommitShowsThatALostOneWasNotTheLast) {
   }
 }
 
-// The outage begins at each read of the start in turn, and ends during the start or after it. With
-// no seal and no rollback marker, only its other copy speaks for the last commit.
+// The outage begins at each read of the start in turn, and ends during the start or after it.
 TEST_P(DamagedJournal, ABadBlockAndAPassingOutageLoseNothingAndAreNotCalledDamage) {
   const auto sealed = commit_one_change();
   node.world.run_for(200ms);
@@ -206,7 +214,7 @@ TEST_P(DamagedJournal, ABadCopyBesideAnUnreadableOneIsNotCalledDamage) {
   }
 }
 
-// The process is killed, so the rollback marker knows of the last commit, which is not sealed.
+// The process is killed, so the rollback marker knows of the last commit.
 TEST_P(DamagedJournal, LosingTheNewestFramesIsNotTakenForARollback) {
   for (int i = 0; i < 40; ++i) {
     for (int earlier = 0; earlier < i % 3; ++earlier) commit_one_change();
@@ -311,6 +319,48 @@ TEST_P(DamagedJournal, BadDataInASealedCommitDoesNotUndoIt) {
     disk.spoil(data, kBlockSize, damage);
     EXPECT_TRUE(opens_whole());
   }
+}
+
+TEST_P(DamagedJournal, BadDataInACommitThatWasJustAcknowledgedDoesNotUndoIt) {
+  const uint64_t data = commit_a_block_of_data();
+  cut_power();
+  for (const Damage damage : kDamages) {
+    node.computer.lose_power();
+    disk.restore(image);
+    disk.spoil(data, kSectorSize, damage);
+    EXPECT_TRUE(opens_whole());
+  }
+}
+
+TEST_P(DamagedJournal, LosingBothCopiesOfACommitThatWasJustAcknowledgedIsRefused) {
+  const auto copies = commit_one_change();
+  cut_power();
+  for (const Damage damage : kDamages) {
+    node.computer.lose_power();
+    disk.restore(image);
+    for (const uint64_t copy : copies) disk.spoil(copy, kBlockSize - copy % kBlockSize, damage);
+    EXPECT_TRUE(refuses_untouched());
+  }
+}
+
+// Nobody was told of the commit before the crash, but whoever reads the state after the start is.
+TEST_P(DamagedJournal, ACommitThatAStartHasKeptIsNotUndoneLater) {
+  const uint64_t data = commit_without_its_seal();
+  cut_power();
+  ASSERT_TRUE(opens_whole());
+  node.computer.lose_power();
+  disk.spoil(data, kSectorSize, Damage::garbage);
+  EXPECT_TRUE(opens_whole());
+}
+
+// As in a copy of the disk that was taken during the commit.
+TEST_P(DamagedJournal, AKnownCommitWithNeitherFramesNorSealIsNotTakenForARollback) {
+  const sim::Image before = disk.durable();
+  const auto copies = commit_one_change();
+  node.computer.kill();
+  disk.restore(before);
+  for (const uint64_t copy : copies) disk.spoil(copy, kSectorSize, Damage::garbage);
+  EXPECT_TRUE(failed_with(node.open(), Code::corrupt));
 }
 
 TEST_P(DamagedJournal, UnreadableDataInTheLastCommitDoesNotUndoIt) {

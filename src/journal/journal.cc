@@ -56,12 +56,7 @@ Task<> Journal::commit_loop() {
   for (;;) {
     // Callbacks that are ready now may append more to this commit.
     co_await machine_.loop.yield();
-    const Time seal_at = unsealed_since_ ? *unsealed_since_ + tuning::kSealAloneAfter : kNever;
-    while (!has_work_ && machine_.loop.now() < seal_at) co_await wake_.wait(seal_at);
-    if (!has_work_) {
-      co_await persist(seal());
-      continue;
-    }
+    while (!has_work_) co_await wake_.wait();
     if (next_.waiters.empty() && !needs_extents_back())
       co_await wake_.wait_for(tuning::kLazyCommitDelay);
     co_await await_more_waiters();
@@ -94,27 +89,21 @@ Task<> Journal::commit(Batch batch) {
   batch.commit.set_incarnation(counter.incarnation);
   batch.commit.set_number(counter.commits);
   const uint32_t reserved_before = reserved_extents();
-  const ExtentPair extents_before = log_.end().extents;
   const auto framed = log_.append(batch.commit, batch.writes);
   if (!framed) co_await machine_.loop.halt(framed.error().message);
   // On an old disk, this commit overwrites the end marker. If it were torn before its superblock
   // was written, nothing would show any more that the disk is old and not damaged.
   if (counter_.commits > 0 && counter.incarnation != superblock_.incarnation())
-    co_await persist(seal());
-  // A replay looks past damage only to the end of the extents that it is in, so the first
-  // commit after the log has moved to other extents carries a seal.
-  if (log_has_moved_ || !superblock_allows(counter) ||
-      (unsealed_since_ && machine_.loop.now() >= *unsealed_since_ + tuning::kSealWithCommitAfter)) {
-    std::ranges::move(seal(), std::back_inserter(batch.writes));
-  }
-  log_has_moved_ = log_.end().extents != extents_before;
+    co_await persist(seal(counter_.commits));
   const Time began = machine_.loop.now();
   co_await persist(std::move(batch.writes));
+  // Until it is sealed, damage to this commit cannot be told from a tear, and a replay would drop
+  // it. So nobody may see it before. The seal needs its own sync, or it could outlast a tear.
+  co_await persist(seal(counter.commits));
   last_commit_time_ = machine_.loop.now() - began;
   commit_delay_.note_commit(began, batch.waiters.size() + next_.waiters.size());
 
   counter_ = counter;
-  if (!unsealed_since_) unsealed_since_ = machine_.loop.now();
   machine_.rollback_marker.write(counter);
   apply_changes(batch.commit);
   for (const ExtentId extent : batch.released) extents_.give_back(extent);
@@ -156,16 +145,14 @@ bool Journal::superblock_allows(CommitCounter counter) const {
          counter.commits <= superblock_.commit_limit();
 }
 
-// Returns the writes of a superblock which says that all commits so far are durable. Without it,
+// Returns the writes of a superblock which says that this many commits are durable. Without it,
 // damage to the end of the log would look like commits that were never made, and bad data in the
 // last commit like a torn write.
-std::vector<NvmWrite> Journal::seal() {
-  unsealed_since_.reset();
-  log_has_moved_ = false;
+std::vector<NvmWrite> Journal::seal(uint64_t commits) {
   superblock_.set_generation(superblock_.generation() + 1);
-  superblock_.set_durable_commits(counter_.commits);
+  superblock_.set_durable_commits(commits);
   superblock_.set_incarnation(incarnation_.value_or(counter_.incarnation));
-  superblock_.set_commit_limit(counter_.commits + tuning::kMaxUnsealedCommits);
+  superblock_.set_commit_limit(commits + 1);
   return superblock_writes(superblock_, kSectorSize);
 }
 
@@ -180,7 +167,7 @@ void Journal::set_log_start(LogPosition start) {
 
 Task<> Journal::restart_log_at(LogPosition start) {
   set_log_start(start);
-  co_await persist(seal());
+  co_await persist(seal(counter_.commits));
   for (const ExtentId extent : log_.trim(start)) extents_.give_back(extent);
   if (on_extents_freed_) on_extents_freed_();
 }

@@ -1,14 +1,15 @@
 // Makes a node's state durable. It divides the NVM into extents, hands some out for data, and keeps
 // a log of changes to the state in others. Changes and the data that they describe are committed
-// together, in groups, with one sync. From time to time it writes a checkpoint of the whole state
+// together, in groups. One sync makes a commit durable, and a second one seals it: the superblock
+// then counts it. From time to time it writes a checkpoint of the whole state
 // and drops the older log, so the time to restart depends on the size of the state and not of the
 // data.
 //
 // Each host shard and each pool node owns one journal, and calls it only from its loop.
 //
-// Invariants: a change is applied to the state only once it is durable, in the order of appending,
+// Invariants: a change is applied to the state only once it is sealed, in the order of appending,
 // and by the same call as in a replay. A commit survives a crash whole, data included, or not at
-// all. A failed write halts the node. No single bad block loses any of the log. Worse damage is
+// all. No damage undoes a sealed commit. A failed write halts the node. No single bad block loses any of the log. Worse damage is
 // taken neither for the end of the log nor for an old disk: see "The journal" in docs/formats.md.
 #pragma once
 
@@ -73,14 +74,11 @@ class Journal {
   // Replays the log into the state; a blank disk gives the counter {0, 0}. Fails on a disk of
   // another node, size or format, or whose log is beyond repair.
   Task<Result<>> open();
-  // Tells the journal that another node has heard of this commit, so it was once synced. If the
-  // replay dropped it for bad data, that was damage and not a torn write, and it is applied after
-  // all. Fails if the log lacks the commit and damage could be the reason. So if this succeeds and
+  // Tells the journal that another node has heard of this commit, so it was once sealed. If the
+  // replay dropped it for bad data, this is a copy that was taken during that commit, and it is
+  // applied after all. Fails if the log lacks the commit and damage could be the reason. So if this succeeds and
   // counter() is still behind, the disk is proved old or empty.
   Result<> note_synced(CommitCounter counter);
-  // Whether the last commit that was replayed may have been torn, since some of its data could not
-  // be read and nothing shows that it was synced. Valid until the first new commit.
-  bool last_commit_is_in_doubt() const;
   // The owner claims each extent that its state uses.
   void claim(ExtentId extent);
   // Repairs the log, makes what was replayed durable, and frees the extents that nobody claimed.
@@ -105,7 +103,7 @@ class Journal {
   // A guest waits for a read, so small commits should be delayed; see GroupCommitDelay.
   void note_read() { commit_delay_.note_read(machine_.loop.now()); }
   uint64_t commits_begun() const { return commits_begun_; }
-  Duration last_commit_time() const { return last_commit_time_; }  // Of its writes and its sync.
+  Duration last_commit_time() const { return last_commit_time_; }  // Of its writes and its syncs.
 
   // While this holds, callers that can wait should not append. No change is refused, but a commit
   // that does not fit the log's reserve waits for a whole checkpoint.
@@ -135,8 +133,7 @@ class Journal {
   bool may_be_lost_to_damage(CommitCounter counter) const;
   std::unexpected<Error> refuse_broken_log(std::string_view finding) const;
   Task<Result<>> rewrite_what_was_read();
-  enum class Data : uint8_t { whole, torn, unreadable };
-  Task<Result<Data>> check_data(const pb::Commit& commit, std::vector<NvmWrite>& writes);
+  Task<Result<bool>> has_whole_data(const pb::Commit& commit, std::vector<NvmWrite>& writes);
   Task<> load(const FrameLog::Entry& entry, bool ends_loading);
   void accept(const FrameLog::Entry& entry);
   void accept_pieces(const FrameLog::Entry& entry);
@@ -152,7 +149,7 @@ class Journal {
   void note_work();
   void add_checkpoint_pieces(pb::Commit& commit, uint64_t wanted);
   bool superblock_allows(CommitCounter counter) const;
-  std::vector<NvmWrite> seal();
+  std::vector<NvmWrite> seal(uint64_t commits);
   void set_log_start(LogPosition start);
   Task<> restart_log_at(LogPosition start);
 
@@ -183,14 +180,11 @@ class Journal {
   uint64_t commits_begun_ = 0;
   Duration last_commit_time_{};
   GroupCommitDelay commit_delay_;
-  std::optional<Time> unsealed_since_;  // When the oldest commit that is not sealed ended.
-  bool log_has_moved_ = false;          // To other extents, since the last seal.
   std::optional<LogPosition> checkpoint_start_;
   uint64_t max_checkpoint_bytes_left_ = 0;
   std::optional<LogPosition>
       whole_checkpoint_start_;  // Of the last checkpoint that the replay found complete.
   std::optional<FrameLog::Entry> torn_commit_;  // Dropped for bad data, but kept until start().
-  bool has_new_doubt_ = false;      // About the last commit, until start() has recorded it.
   std::vector<NvmWrite> rewrites_;  // For start(): the repairs and the last commit.
   std::vector<ExtentId> last_written_;
   uint64_t written_bytes_ = 0;

@@ -19,16 +19,6 @@ constexpr Duration kRecentReadWindow = 10ms;
 // With less than one in this many extents free, a commit that releases extents starts at once.
 constexpr uint32_t kLowSpaceExtentDivisor = 16;
 
-// ---- When the superblock is rewritten to say which commits are durable (a seal).
-
-// A seal costs three sectors and no sync if it joins a commit, so that is tried first. The second
-// value bounds the time in which damage after a power loss can look like a torn commit.
-constexpr Duration kSealWithCommitAfter = 50ms;
-constexpr Duration kSealAloneAfter = 100ms;
-// How far the log may run ahead of its seal. An image that is further behind is proved old by its
-// superblock, however its log ends. A lone writer makes about this many commits in 50 ms anyway.
-constexpr uint64_t kMaxUnsealedCommits = 256;
-
 // ---- Sizes.
 
 // A commit's data is buffered in pieces of this size. With a string's terminator, that is just

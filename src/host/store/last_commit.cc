@@ -29,24 +29,22 @@ bool is_still_there(Index& index, PageEntry former) {
 
 }  // namespace
 
-Task<Result<std::set<ExtentId>>> keep_former_records(Nvm& nvm, const Journal& journal, Index& index,
+Task<Result<std::set<ExtentId>>> keep_former_records(Nvm& nvm, Index& index,
                                                      IndexWriter& index_writer, LocalLog& local) {
   std::set<ExtentId> extents;
   for (const auto& [page, from, to, fallbacks] : index.end_replay()) {
     // A move may be undone even if it was acknowledged, since the contents are the same.
-    const bool is_move = from.location.is_stored() && from.version == to.version;
-    if (!is_move && (!journal.last_commit_is_in_doubt() || from.location.is_lost())) continue;
+    if (!from.location.is_stored() || from.version != to.version) continue;
     VmState* vm = index.find(page.vm);
     if (!vm || vm->table.get(page.page) != to) continue;
     const Record written = co_await check(index, local, page, to);
     if (written == Record::right) continue;
     if (!is_still_there(index, from)) continue;
 
-    const bool can_return = is_move && (from.location.in_pool() ||
-                                        co_await check(index, local, page, from) == Record::right);
+    const bool can_return = from.location.in_pool() || co_await check(index, local, page, from) == Record::right;
     // If neither record of a move can be read just now, either may be the only good one.
-    if (!is_move || (!can_return && written == Record::unreadable)) {
-      spdlog::warn("the last write of a page cannot be read, and may not have finished");
+    if (!can_return && written == Record::unreadable) {
+      spdlog::warn("the last commit moved a page, and neither of its records reads right");
       pb::HostChange change;
       add_fallback(change, page, from);
       for (const PageEntry earlier : fallbacks) {
@@ -92,7 +90,7 @@ Task<bool> DoubtResolver::resolve(PageRef page) {
   }
 }
 
-// The latest write that was not torn is current. Any change of the page drops its fallbacks, so
+// The latest record that reads right is kept. Any change of the page drops its fallbacks, so
 // while they are there, the page has the entry that was checked, and its VM exists.
 Task<> DoubtResolver::try_to_resolve(PageRef page) {
   if (!is_in_doubt(page)) co_return;

@@ -1,10 +1,9 @@
-// What a host does about bad records in the last commit before a start. The journal keeps that
-// commit if it cannot read the commit's data, because it may have been acknowledged. It may also
-// have been torn, and that must not cost the pages' former records. See journal/215.
+// What a host does about a page that the last commit before a start moved to a bad record. The
+// former record has the same contents, and is still there. See journal/215.
 //
-// A page that the commit only moved returns to its former record at once. A page that it gave new
-// contents is in doubt: the index keeps the former entry as the page's fallback, and the page is an
-// error until the new record can be read. That record is then either right, or was never written.
+// If the former record is good, the page returns to it at once. If neither can be read, the page is
+// in doubt: the index keeps the former entry as the page's fallback, and the page is an error until
+// the new record can be read. A commit that gave a page new contents is never undone.
 #pragma once
 
 #include <atomic>
@@ -16,7 +15,7 @@ namespace tierswap {
 // Adds those returns and fallbacks to the next commit, and returns the extents that they keep in
 // use. Call it after the replay, before any extent is claimed: a former record's place is not
 // reused until another commit has followed.
-Task<Result<std::set<ExtentId>>> keep_former_records(Nvm& nvm, const Journal& journal, Index& index,
+Task<Result<std::set<ExtentId>>> keep_former_records(Nvm& nvm, Index& index,
                                                      IndexWriter& index_writer, LocalLog& local);
 
 // Ends the doubt about each page that has a fallback, as soon as its new record can be read. The

@@ -108,8 +108,6 @@ void CheckedSpace::judge_loss(PageNo page, const Error& error) {
     if (record.is_local()) rare_path<"sim: a page is lost to a bad sector">();
     return;
   }
-  if (record.is_local() && model.has_change_in_doubt() && allowed.was_torn_over_bad_sector(record))
-    return;
   violation("lost data: {} had a surviving copy: {}", name_of(page), error.message);
 }
 

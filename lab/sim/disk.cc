@@ -71,8 +71,6 @@ Result<Bytes> Disk::read_now(uint64_t offset, uint64_t length) {
     if (it->second == Misread::fails) return fail(Code::io, "unreadable sector");
     overlay(data, offset, Bytes(kSectorSize, '?'), it->first);
   }
-  torn_and_unread_.erase(torn_and_unread_.lower_bound(sector_of(offset)),
-                         torn_and_unread_.lower_bound(end));
   return data;
 }
 
@@ -105,8 +103,6 @@ Result<> Disk::finish(const Writes& writes) {
     durable_.write(write.offset, write.data);
     erase_range(unsynced_, write);
     erase_range(unreadable_, write);
-    erase_range(unfinished_, write);
-    erase_range(torn_and_unread_, write);
     erase_range(misread_, write);
   }
   return {};
@@ -116,7 +112,6 @@ void Disk::leave_unsynced(const Writes& writes) {
   const double share = draw_share();
   for (const NvmWrite& write : writes) {
     for (uint64_t at = 0; at < write.data.size(); at += kSectorSize) {
-      unfinished_.insert(write.offset + at);
       if (random_.chance(share)) unsynced_[write.offset + at] = write.data.substr(at, kSectorSize);
     }
   }
@@ -129,7 +124,6 @@ void Disk::abandon_writes() {
 
 void Disk::lose_power() {
   abandon_writes();
-  torn_and_unread_.merge(std::exchange(unfinished_, {}));
   const double share = draw_share();
   for (const auto& [offset, sector] : std::exchange(unsynced_, {})) {
     if (random_.chance(share)) durable_.write(offset, sector);
@@ -151,8 +145,6 @@ void Disk::restore(Image image) {
   durable_ = std::move(image);
   unsynced_.clear();
   unreadable_.clear();
-  unfinished_.clear();
-  torn_and_unread_.clear();
   misread_.clear();
 }
 
@@ -165,13 +157,6 @@ void Disk::flip_bit(uint64_t offset) {
 
 void Disk::make_unreadable(uint64_t offset) {
   spoil(sector_of(offset), kSectorSize, Damage::unreadable);
-}
-
-bool Disk::was_torn_over_bad_sector(uint64_t offset, uint64_t length) const {
-  for (uint64_t sector = sector_of(offset); sector < offset + length; sector += kSectorSize) {
-    if (unreadable_.contains(sector) && torn_and_unread_.contains(sector)) return true;
-  }
-  return false;
 }
 
 void Disk::spoil(uint64_t offset, uint64_t length, Damage damage) {

@@ -43,9 +43,6 @@ class Disk final : public Nvm {
   void flip_bit(uint64_t offset);
   // Reads of the sector fail until it is written again.
   void make_unreadable(uint64_t offset);
-  // Whether the range has a sector that is unreadable, and that no read has returned since a power
-  // loss tore its write.
-  bool was_torn_over_bad_sector(uint64_t offset, uint64_t length) const;
   void spoil(uint64_t offset, uint64_t length, Damage damage);  // Whole sectors.
   // As if what is readable were copied to a new device: the other sectors become zeros.
   void zero_unreadable();
@@ -86,8 +83,6 @@ class Disk final : public Nvm {
   std::list<Writes> in_flight_;
   std::map<uint64_t, Bytes> unsynced_;  // Sectors, by offset.
   std::set<uint64_t> unreadable_;
-  std::set<uint64_t> unfinished_;       // Sectors whose write was abandoned, or whose sync failed.
-  std::set<uint64_t> torn_and_unread_;  // Those at a power loss, until they are read or written.
   std::map<uint64_t, Misread> misread_;
 };
 

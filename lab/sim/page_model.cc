@@ -54,10 +54,6 @@ bool PageModel::may_hold(ContentId content) const {
   return std::ranges::count(changes_, content, &Change::content) > 0;
 }
 
-bool PageModel::has_change_in_doubt() const {
-  return !std::ranges::all_of(changes_, &Change::effective);
-}
-
 bool PageModel::is_changing() const {
   return std::ranges::count(changes_, kOpen, &Change::ended) > 0;
 }

@@ -29,8 +29,7 @@ class PageModel {
 
   bool may_hold(ContentId content) const;
   bool is_changing() const;
-  bool has_change_in_doubt() const;  // One that has been neither answered nor read.
-  uint64_t max_bytes() const;        // Of its packed contents.
+  uint64_t max_bytes() const;  // Of its packed contents.
   std::string describe() const;
 
  private:

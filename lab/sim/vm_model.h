@@ -24,9 +24,6 @@ struct AllowedFailures {
   // A swap-in may fail, without its page being lost, if the page's tier misread meanwhile.
   std::function<Misreads()> misreads = [] { return Misreads{}; };
   std::function<PageLocation(VmId, PageNo)> location_of;
-  // Whether the power failed while a local record was being written to an unreadable sector. If
-  // that was an overwrite, the host cannot tell whether it had acknowledged it: see journal/142.
-  std::function<bool(PageLocation)> was_torn_over_bad_sector;
   // Whether a change that has waited until now, for at least kJudgedWait, may be refused.
   std::function<bool()> may_refuse;
   // Whether a page that nobody has touched may leave the pool, and so have only one copy again.
@@ -44,12 +41,11 @@ struct VmModel {
     }
     // Its host may have no record of it any more. Such a page is not charged to the quota.
     bool may_be_forgotten() const { return may_be_lost() || may_hold_any(destroyed_in_pool); }
-    // Whether faults have destroyed the page in the tier where its host looks for it. A torn write
-    // leaves a lost page as lost as it was, although the host then has a local record for it.
+    // Whether faults have destroyed the page in the tier where its host looks for it.
     bool is_destroyed_at(PageLocation location) const {
       if (location.in_pool()) return may_hold_any(destroyed_in_pool);
       if (!location.is_local()) return may_be_forgotten();
-      return may_hold_any(destroyed_locally) || (has_change_in_doubt() && may_be_forgotten());
+      return may_hold_any(destroyed_locally);
     }
     bool is_surely_stored() const { return !may_be_forgotten() && !may_hold(kZeros); }
 

@@ -9,8 +9,9 @@
 //
 // Invariants: a change is applied to the state only once it is sealed, in the order of appending,
 // and by the same call as in a replay. A commit survives a crash whole, data included, or not at
-// all. No damage undoes a sealed commit. A failed write halts the node. No single bad block loses any of the log. Worse damage is
-// taken neither for the end of the log nor for an old disk: see "The journal" in docs/formats.md.
+// all. No damage undoes a sealed commit. A failed write halts the node. No single bad block loses
+// any of the log. Worse damage is taken neither for the end of the log nor for an old disk: see
+// "The journal" in docs/formats.md.
 #pragma once
 
 #include <optional>
@@ -76,8 +77,8 @@ class Journal {
   Task<Result<>> open();
   // Tells the journal that another node has heard of this commit, so it was once sealed. If the
   // replay dropped it for bad data, this is a copy that was taken during that commit, and it is
-  // applied after all. Fails if the log lacks the commit and damage could be the reason. So if this succeeds and
-  // counter() is still behind, the disk is proved old or empty.
+  // applied after all. Fails if the log lacks the commit and damage could be the reason. So if this
+  // succeeds and counter() is still behind, the disk is proved old or empty.
   Result<> note_synced(CommitCounter counter);
   // The owner claims each extent that its state uses.
   void claim(ExtentId extent);
@@ -185,7 +186,7 @@ class Journal {
   std::optional<LogPosition>
       whole_checkpoint_start_;  // Of the last checkpoint that the replay found complete.
   std::optional<FrameLog::Entry> torn_commit_;  // Dropped for bad data, but kept until start().
-  std::vector<NvmWrite> rewrites_;  // For start(): the repairs and the last commit.
+  std::vector<NvmWrite> rewrites_;              // For start(): the repairs and the last commit.
   std::vector<ExtentId> last_written_;
   uint64_t written_bytes_ = 0;
   std::function<void()> on_extents_freed_;

@@ -123,12 +123,16 @@ TEST_F(DiskCheckTest, TheRollbackMarkerNoticesOneMissingCommit) {
 
 TEST_F(DiskCheckTest, TheRegistryTellsDamageFromARollbackAfterAReboot) {
   start();
+  const sim::Image before = computer.disk.durable();
   std::vector<uint64_t> copies;
   computer.disk.on_write = [&](const NvmWrite& write) { copies.push_back(write.offset); };
   commit();
   computer.disk.on_write = nullptr;
   world.run(check->confirm(/*insist=*/true));
   computer.lose_power();
+  // The seal's writes follow those of the two frames. With the seal, the disk alone would tell.
+  computer.disk.restore(before);
+  copies.resize(2);
   for (const uint64_t copy : copies) computer.disk.spoil(copy, 2 * kSectorSize, sim::Damage::zeros);
 
   computer.disk.on_write = [](const NvmWrite&) { ADD_FAILURE() << "it wrote to the disk"; };

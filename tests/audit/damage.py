@@ -111,21 +111,19 @@ def expect_no_start(rig, node, why):
     rig.expect([file.read_bytes() for file in node.files()] == before, f"{node.name} changed its disk, given {why}")
 
 
-def earlier_frame(rig, disk, do, half_a_second_before):
-    """The blocks of the third newest frame. A node that was still committing has not sealed its last 0.1 s, and after a reboot
-    damage to those commits looks like a torn write. The newest sealed frame is then taken, if it is older."""
-    sealed = sealed_commits(disk.contents)
-    overdue = commit_of(half_a_second_before, frames(half_a_second_before)[-1])
-    rig.expect(sealed >= overdue, f"commit {overdue} was not sealed within half a second; {sealed} was")
-    known = sum(do == "kill" or commit_of(disk.contents, frame) <= sealed for frame in frames(disk.contents))
-    return disk.journal[min(len(disk.journal) - 3, known - 1)]
+def newest_acknowledged_frame(rig, disk, half_a_second_before):
+    """The blocks of the newest frame, however new. Only the one commit that was under way at the kill may lack its seal."""
+    sealed, found = sealed_commits(disk.contents), frames(disk.contents)
+    overdue = max(commit_of(half_a_second_before, frames(half_a_second_before)[-1]), commit_of(disk.contents, found[-1]) - 1)
+    rig.expect(sealed >= overdue, f"commit {overdue} was not sealed; {sealed} was")
+    return disk.journal[sum(commit_of(disk.contents, frame) <= sealed for frame in found) - 1]
 
 
 def journal_beyond_repair(rig):
     """With both copies of a frame or all superblocks bad, a node does not start. When the damage is undone, nothing is lost."""
     populate(rig)
     for name in "host/0", "pool/0":
-        for do, what in ("kill", "superblocks"), ("kill", "an earlier frame"), ("reboot", "an earlier frame"):
+        for do, what in ("kill", "superblocks"), ("kill", "its newest frame"), ("reboot", "its newest frame"):
             with ExitStack() as outage:
                 rig.each_page("a", "write", range(1024))
                 (node,) = rig.find(name)
@@ -135,7 +133,7 @@ def journal_beyond_repair(rig):
                     time.sleep(0.5)
                     outage.enter_context(rig.down(name, do))
                 disk = Disk(node)
-                disk.damage(disk.superblocks if what == "superblocks" else earlier_frame(rig, disk, do, before))
+                disk.damage(disk.superblocks if what == "superblocks" else newest_acknowledged_frame(rig, disk, before))
                 expect_no_start(rig, node, f"{what} damaged after a {do}")
                 disk.undo()
             rig.heal()

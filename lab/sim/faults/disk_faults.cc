@@ -58,20 +58,6 @@ Task<bool> repair_finishes(Cluster& cluster, std::vector<PoolServer*> others) {
   co_return std::ranges::all_of(others, is_repaired);
 }
 
-// Whether the node went on serving, unhindered, for a good while.
-Task<bool> keeps_serving(Cluster& cluster, Node& node) {
-  const uint64_t life = node.starts();
-  for (int i = 0; i < 10; ++i) {
-    const Computer& computer = node.computer();
-    if (!node.serving() || node.starts() != life || computer.process.paused() ||
-        std::max(computer.disk.write_latency, 50 * computer.process.callback_cost) > 5ms) {
-      co_return false;
-    }
-    co_await cluster.world.loop.sleep(30ms);
-  }
-  co_return node.serving() && node.starts() == life;
-}
-
 namespace {
 
 uint64_t block_of(uint64_t offset) { return offset - offset % kBlockSize; }
@@ -83,17 +69,6 @@ auto pick_recent(Random& random, const auto& history) {
 
 Damage any_damage(Random& random) {
   return random.one_of({Damage::garbage, Damage::zeros, Damage::unreadable});
-}
-
-// Those of the blocks that were not written while the node stayed well. All that they hold is
-// sealed, so damage to them cannot pass for a torn write.
-Task<std::set<uint64_t>> await_settled(Cluster& cluster, Node& node, std::set<uint64_t> blocks) {
-  const Image before = node.computer().disk.durable();
-  if (!co_await keeps_serving(cluster, node)) co_return {};
-  std::erase_if(blocks, [&](uint64_t block) {
-    return node.computer().disk.durable().read(block, kBlockSize) != before.read(block, kBlockSize);
-  });
-  co_return blocks;
 }
 
 void spoil(Cluster& cluster, Node& node, const std::set<uint64_t>& blocks) {
@@ -232,7 +207,6 @@ Task<> lose_pool_disk(Cluster& cluster) {
   return lose_disk_maybe_twice(cluster, *cluster.world.random().pick(pool));
 }
 
-// A sector that goes bad the moment it is written looks like a torn write, so this waits a little.
 // A disk gets one bad sector or block at most, which is what its journal is built to survive.
 Task<> damage_sector(Cluster& cluster) {
   Random& random = cluster.world.random();
@@ -240,12 +214,9 @@ Task<> damage_sector(Cluster& cluster) {
   if (node.written_offsets.empty() || std::exchange(node.has_bad_sector, true)) co_return;
   const uint64_t age = random.spread(1, node.written_offsets.size());
   const uint64_t offset = *(node.written_offsets.end() - age);
-  const Bytes before =
-      node.computer().disk.durable().read(offset - offset % kSectorSize, kSectorSize);
-  if (!co_await keeps_serving(cluster, node)) co_return;
+  if (!node.serving()) co_return;
 
   Disk& disk = node.computer().disk;
-  if (disk.durable().read(offset - offset % kSectorSize, kSectorSize) != before) co_return;
   const bool unreadable = random.chance(0.4);
   spdlog::debug("fault: byte {} of {} {}", offset, node.name(),
                 unreadable ? "is unreadable" : "flips");
@@ -273,7 +244,6 @@ Task<> damage_last_copy(Cluster& cluster) {
   }
   if (shared.empty() || std::exchange(damaged.has_bad_sector, true)) co_return;
   const uint64_t offset = random.pick(shared);
-  if ((co_await await_settled(cluster, damaged, {block_of(offset)})).empty()) co_return;
 
   spdlog::debug("fault: the sector at {} of {} goes bad", offset, damaged.name());
   disk.spoil(offset, kSectorSize, any_damage(random));
@@ -287,14 +257,29 @@ Task<> damage_block(Cluster& cluster) {
   Node& node = any_node(cluster);
   if (node.written_offsets.empty() || std::exchange(node.has_bad_sector, true)) co_return;
   const uint64_t block = block_of(pick_recent(cluster.world.random(), node.written_offsets));
-  spoil(cluster, node, co_await await_settled(cluster, node, {block}));
+  if (node.serving()) spoil(cluster, node, {block});
+}
+
+// The power fails just after a commit may have been acknowledged, and something that it wrote goes
+// bad.
+Task<> damage_last_commit(Cluster& cluster) {
+  Node& node = any_node(cluster);
+  co_await wait_until_mid_operation(cluster, node);
+  const RollbackMarker& marker = node.computer().rollback_marker;
+  const std::optional<CommitCounter> before = marker.read();
+  for (int looks = 0; looks < 100 && marker.read() == before; ++looks)
+    co_await cluster.world.loop.sleep(50us);
+  if (!node.serving() || std::exchange(node.has_bad_sector, true)) co_return;
+  const uint64_t age = cluster.world.random().between(1, 8);
+  node.lose_power();
+  spoil(cluster, node, {block_of(*(node.written_offsets.end() - age))});
+  node.start();
 }
 
 // The journal is mirrored, so this may lose nothing, even in the block that is being appended to.
 Task<> damage_end_of_journal(Cluster& cluster) {
   Random& random = cluster.world.random();
   Node& node = any_node(cluster);
-  if (!co_await keeps_serving(cluster, node)) co_return;
   co_await wait_until_mid_operation(cluster, node);
   if (!node.serving() || std::exchange(node.has_bad_sector, true)) co_return;
   const uint64_t block = block_of(random.pick(node.mirrored_offsets.back()));
@@ -319,16 +304,11 @@ Task<> damage_many_blocks(Cluster& cluster) {
   }
   const bool hits_newest_frames = random.chance(0.3);
   if (hits_newest_frames) {
-    // They are not sealed. Only the rollback marker knows of them, so there is no reboot.
     co_await wait_until_mid_operation(cluster, node);
-    if (!node.serving()) co_return;
-    node.needs_rollback_marker = true;
     const auto [first, second] = node.mirrored_offsets.back();
     blocks = {block_of(first), block_of(second)};
-  } else {
-    blocks = co_await await_settled(cluster, node, std::move(blocks));
   }
-  if (blocks.empty()) co_return;
+  if (!node.serving()) co_return;
   if (random.chance(0.3)) blocks.insert({0, kBlockSize});
   if (random.chance(0.5)) blocks.insert(node.computer().disk.size() - kBlockSize);
   spoil(cluster, node, blocks);

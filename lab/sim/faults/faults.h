@@ -32,6 +32,7 @@ Task<> roll_back_into_etcd_outage(Cluster& cluster);  // Likewise.
 Task<> damage_last_copy(Cluster& cluster);            // Likewise.
 Task<> damage_sector(Cluster& cluster);
 Task<> damage_block(Cluster& cluster);
+Task<> damage_last_commit(Cluster& cluster);
 Task<> damage_end_of_journal(Cluster& cluster);
 Task<> damage_many_blocks(Cluster& cluster);
 
@@ -71,7 +72,6 @@ Future<> random_pause(Cluster& cluster);
 bool looks_random(ByteView sector);
 Task<> lose_disk(Cluster& cluster, Node& node);
 void wipe(Cluster& cluster, Node& node);  // And leaves it stopped.
-Task<bool> keeps_serving(Cluster& cluster, Node& node);
 Task<> order_drain(Cluster& cluster, PoolServer& leaver);
 Task<> order_host_removal(Cluster& cluster, uint32_t host);
 Task<> replace_dead_pool_node(Cluster& cluster, PoolServer& dead);

@@ -72,23 +72,14 @@ std::vector<Sector> copies_of_pool_sectors(Cluster& cluster) {
   return sectors;
 }
 
-// Bad data in a node's last commit would pass for a torn write, so the sectors must have been
-// written a while ago.
 Task<> misread(Cluster& cluster, std::vector<Node*> nodes, std::vector<Sector> sectors) {
-  std::vector<Bytes> before;
-  for (const Sector& sector : sectors) before.push_back(sector.contents());
-  for (Node* node : nodes) {
-    if (!co_await keeps_serving(cluster, *node)) co_return;
-  }
-
+  if (!std::ranges::all_of(nodes, &Node::serving)) co_return;
   Random& random = cluster.world.random();
   const auto how = random.one_of({Disk::Misread::fails, Disk::Misread::wrong_bytes});
   spdlog::debug("fault: up to {} sectors, on {} and {} more nodes, {}", sectors.size(),
                 nodes.front()->name(), nodes.size() - 1,
                 how == Disk::Misread::fails ? "cannot be read" : "read wrong");
-  for (size_t i = 0; i < sectors.size(); ++i) {
-    if (sectors[i].contents() == before[i]) sectors[i].disk->misread(sectors[i].offset, how);
-  }
+  for (const Sector& sector : sectors) sector.disk->misread(sector.offset, how);
   co_await cluster.world.loop.sleep(random.spread(500ms, 30s));
   spdlog::debug("those sectors read right again");
   for (const Sector& sector : sectors) sector.disk->read_right_again(sector.offset);
@@ -107,7 +98,7 @@ Task<> misread_local_records(Cluster& cluster) {
   if (host.serving()) co_await misread(cluster, {&host}, sectors_of_local_records(cluster, host));
 }
 
-// The host cannot tell whether the commit was torn until those sectors can be read.
+// The commit is not sealed, so it may cost nothing.
 Task<> lose_power_over_misread_sectors(Cluster& cluster) {
   Random& random = cluster.world.random();
   Host& host = random.pick(cluster.hosts);

@@ -21,8 +21,6 @@ TEST(DamagedDisk, ABadBitInAnIdleHostsLastWriteCostsOnlyThatPage) {
   script.heal_and_read();
 }
 
-// The power fails before the disk itself shows that its last commit was synced, but etcd has heard
-// so.
 TEST(DamagedDisk, ABadBitInACommitThatOthersKnowOfCostsOnlyThatPage) {
   Script script;
   const PageNo page = script.pages_where(&PageLocation::is_local).front();
@@ -41,8 +39,7 @@ TEST(DamagedDisk, ABadBitInACommitThatOthersKnowOfCostsOnlyThatPage) {
 }
 
 // The first run of each seed only finds out where the record will go.
-TEST(DamagedDisk, AnOverwriteThatIsTornOverAnUnreadableSectorCostsOnlyThatPage) {
-  size_t errors = 0;
+TEST(DamagedDisk, AnOverwriteThatIsTornOverAnUnreadableSectorCostsNothing) {
   for (uint64_t seed = 0; seed < 16; ++seed) {
     std::optional<uint64_t> own_byte;
     for (const bool is_torn : {false, true}) {
@@ -69,13 +66,12 @@ TEST(DamagedDisk, AnOverwriteThatIsTornOverAnUnreadableSectorCostsOnlyThatPage) 
       }
       script.host.lose_power();
       script.heal_and_read();
-      errors += script.world.run(script.vm().space()->swap_in(page, Need::read)) ? 0 : 1;
+      EXPECT_TRUE(script.world.run(script.vm().space()->swap_in(page, Need::read)));
     }
   }
-  EXPECT_GT(errors, 0);
 }
 
-// The rollback marker shows that the commit was never acknowledged, so the model allows no loss.
+// The missing seal shows that the commit was never acknowledged, so the model allows no loss.
 TEST(DamagedDisk, AnOverwriteThatAKillCutsShortOverAnUnreadableSectorCostsNothing) {
   for (uint64_t seed = 0; seed < 16; ++seed) {
     Script script(seed);

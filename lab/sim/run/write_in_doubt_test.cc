@@ -1,5 +1,5 @@
 // The power fails during a commit, and at the next start some of the commit's data cannot be read.
-// The host cannot tell whether it had acknowledged those writes until it can read their records.
+// The seal tells whether it was acknowledged. If not, its pages are as before, at once.
 #include <gtest/gtest.h>
 
 #include "host/store/local_log.h"
@@ -54,6 +54,12 @@ class WriteInDoubt : public testing::Test, protected Script {
     EXPECT_TRUE(failed_with(world.run(vm().space()->swap_in(page, Need::read)), Code::lost));
   }
 
+  void start_and_expect_contents(PageNo page) {
+    host.start();
+    ASSERT_TRUE(host_comes_back());
+    EXPECT_TRUE(world.run(vm().space()->swap_in(page, Need::read)));
+  }
+
   // Every extent is cleaned, every segment is worth compacting, and the journal is rewritten.
   void rewrite_all_but(PageNo spared) {
     std::vector<PageNo> others = pages_where(&PageLocation::is_stored);
@@ -65,10 +71,10 @@ class WriteInDoubt : public testing::Test, protected Script {
   void expect_former_contents(Tier tier) {
     const PageNo page = pages_where(tier).front();
     write_and_lose_power(page, true);
-    start_and_expect_an_error(page);
+    start_and_expect_contents(page);
     rewrite_all_but(page);
     host.lose_power();
-    start_and_expect_an_error(page);
+    start_and_expect_contents(page);
     rewrite_all_but(page);
     disk.read_right_again(sector);
     EXPECT_TRUE(world.run(vm().space()->swap_in(page, Need::read)));
@@ -83,7 +89,7 @@ class WriteInDoubt : public testing::Test, protected Script {
 };
 
 // This is the case of seed 7312928.
-TEST_F(WriteInDoubt, ATornFirstWriteReadsAsZerosOnceItsSectorCanBeRead) {
+TEST_F(WriteInDoubt, ATornFirstWriteReadsAsZeros) {
   expect_former_contents(&PageLocation::is_zero);
 }
 
@@ -102,7 +108,7 @@ TEST_F(WriteInDoubt, TwoTornWritesInARowKeepTheRecordBeforeBoth) {
     write_and_lose_power(page, true);
     for (const uint64_t earlier : sectors) disk.misread(earlier, Disk::Misread::fails);
     sectors.push_back(sector);
-    start_and_expect_an_error(page);
+    start_and_expect_contents(page);
   }
   rewrite_all_but(page);
   for (const uint64_t torn : sectors) disk.read_right_again(torn);
@@ -111,7 +117,7 @@ TEST_F(WriteInDoubt, TwoTornWritesInARowKeepTheRecordBeforeBoth) {
 }
 
 // Each start gets a little further before the power fails again.
-TEST_F(WriteInDoubt, AStartThatIsInterruptedDoesNotEndTheDoubt) {
+TEST_F(WriteInDoubt, AStartThatIsInterruptedDoesNotKeepATornWrite) {
   const PageNo page = pages_where(&PageLocation::is_local).front();
   write_and_lose_power(page, true);
   for (Duration uptime = 0us; !host.serving(); uptime += 50us) {
@@ -137,10 +143,8 @@ TEST_F(WriteInDoubt, AnAcknowledgedWriteNeverGoesBackOnceItsRecordHasBeenReadabl
   heal_and_read();
 }
 
-// The host does not look in the moment between, so it can never know whether the write was torn.
 // The power loss itself decides what reaches the disk, so this takes several seeds.
-TEST(WriteInDoubtForGood, ASectorThatGoesBadBeforeItIsReadAgainCostsOnlyThatPage) {
-  size_t errors = 0;
+TEST(TornWrite, ASectorThatGoesBadBeforeItIsReadAgainCostsNothing) {
   for (uint64_t seed = 0; seed < 16; ++seed) {
     Script script(seed);
     script.world.run_for(15s);
@@ -161,9 +165,8 @@ TEST(WriteInDoubtForGood, ASectorThatGoesBadBeforeItIsReadAgainCostsOnlyThatPage
     disk.read_right_again(sector);
     disk.make_unreadable(sector);
     script.heal_and_read();
-    errors += script.world.run(script.vm().space()->swap_in(page, Need::read)) ? 0 : 1;
+    EXPECT_TRUE(script.world.run(script.vm().space()->swap_in(page, Need::read)));
   }
-  EXPECT_GT(errors, 0);
 }
 
 // The model objects if the page returns with the contents that the pool still has.
@@ -176,11 +179,10 @@ TEST_F(WriteInDoubt, ARecoveryDoesNotReturnTheFormerPoolRecord) {
   EXPECT_TRUE(location_of(page).is_lost());
 }
 
-TEST_F(WriteInDoubt, AFreeEndsTheDoubtAndGivesBackTheFormerRecordsRoom) {
+TEST_F(WriteInDoubt, AFreeGivesBackTheFormerRecordsRoom) {
   const PageNo page = pages_where(&PageLocation::in_pool).front();
   write_and_lose_power(page, true);
-  start_and_expect_an_error(page);
-  for (const PageNo other : pages_where(&PageLocation::in_pool)) ASSERT_TRUE(free(other));
+  start_and_expect_contents(page);
   const auto pool_bytes = [this] {
     world.run_for(10s);
     uint64_t used = 0;
@@ -188,7 +190,8 @@ TEST_F(WriteInDoubt, AFreeEndsTheDoubtAndGivesBackTheFormerRecordsRoom) {
     return used;
   };
   EXPECT_GT(pool_bytes(), 0);
-  ASSERT_TRUE(free(page));
+  EXPECT_TRUE(location_of(page).in_pool());
+  for (const PageNo each : pages_where(&PageLocation::is_stored)) ASSERT_TRUE(free(each));
   EXPECT_EQ(pool_bytes(), 0);
   disk.read_right_again(sector);
   heal_and_read();

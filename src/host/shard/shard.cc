@@ -294,8 +294,8 @@ Task<Result<>> Shard::start() {
     co_return right;
   }
   if (const auto intact = co_await parts_->gather_evidence(); !intact) co_return intact;
-  const auto live_again = co_await keep_former_records(
-      parts_->machine.nvm, parts_->index, parts_->index_writer, parts_->local);
+  const auto live_again = co_await keep_former_records(parts_->machine.nvm, parts_->index,
+                                                       parts_->index_writer, parts_->local);
   if (!live_again) co_return fail(live_again);
   parts_->local.claim_extents(*live_again);
   if (const auto started = co_await parts_->journal.start(); !started) co_return started;

@@ -41,7 +41,8 @@ Task<Result<std::set<ExtentId>>> keep_former_records(Nvm& nvm, Index& index,
     if (written == Record::right) continue;
     if (!is_still_there(index, from)) continue;
 
-    const bool can_return = from.location.in_pool() || co_await check(index, local, page, from) == Record::right;
+    const bool can_return =
+        from.location.in_pool() || co_await check(index, local, page, from) == Record::right;
     // If neither record of a move can be read just now, either may be the only good one.
     if (!can_return && written == Record::unreadable) {
       spdlog::warn("the last commit moved a page, and neither of its records reads right");

@@ -161,13 +161,11 @@ Task<pb::Reply> CatalogForwarder::put(PoolNodeId sender, pb::Request request) {
   const OwnerId owner{request.owner()};
   const auto added = catalogs_.add(owner, put.update());
   if (!added) co_return error_reply(added.error());
-  // A draft promises nothing, so its parts wait for the disk only if they come faster than that.
-  std::optional<Future<>> committed;
-  if (!is_unfinished(put.update()) || journal_.next_commit_is_full())
-    committed.emplace(journal_.durable());
+  // A draft promises nothing, but the room for its next part is judged by what has been applied.
+  Future<> committed = journal_.durable();
   pb::Reply reply;
   if (!is_second) reply = co_await peers_.call(partner, std::move(request));
-  if (committed) co_await *committed;
+  co_await committed;
   if (outcome(reply) &&
       (is_second || catalogs_.highest_durable(owner) < decode(reply.catalog_number())))
     *reply.mutable_catalog_number() = encode(catalogs_.highest_durable(owner));

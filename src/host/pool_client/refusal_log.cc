@@ -12,13 +12,9 @@ namespace tierswap {
 namespace {
 
 // Each record has a key of its own, and must stay within KeyValue::kMaxSwapBytes as JSON.
-constexpr size_t kMaxEntriesPerRecord = 128;
+constexpr size_t kMaxEntriesPerRecord = 96;
 
-// As RefusalRecord stores it.
-struct Entry {
-  SlotName name;
-  Serial through;  // The slot is current if no catalog is later than this.
-};
+using Entry = RefusalEntry;
 
 std::vector<Entry> entries_of(const pb::RefusalRecord& record) {
   std::vector<Entry> entries;
@@ -39,12 +35,12 @@ RefusalLog::RefusalLog(Loop& loop, Registry registry, OwnerId owner)
 
 void RefusalLog::note_acknowledged(Serial catalog) {
   acknowledged_ = catalog;
-  if (std::erase_if(unwritten_, [&](const auto& entry) { return entry.second < catalog; }) > 0)
-    changed_.notify();
+  const auto is_overtaken = [&](const auto& entry) { return entry.second.through < catalog; };
+  if (std::erase_if(unwritten_, is_overtaken) > 0) changed_.notify();
 }
 
-void RefusalLog::add(SlotName slot) {
-  unwritten_[slot] = last_made_;
+void RefusalLog::add(SlotName slot, Serial generation) {
+  unwritten_[slot] = {slot, last_made_, generation};
   changed_.notify();
 }
 
@@ -59,9 +55,9 @@ Task<> RefusalLog::write_loop() {
     while (unwritten_.empty()) co_await changed_.wait();
     if (!std::exchange(has_more, false)) co_await loop_.sleep(tuning::kRefusalWriteDelay);
     pb::RefusalRecord record;
-    for (size_t count = 0; const auto& [name, through] : unwritten_) {
+    for (size_t count = 0; const auto& [name, entry] : unwritten_) {
       if (count++ == kMaxEntriesPerRecord) break;
-      *record.mutable_entries() += view_of(Entry{name, through});
+      *record.mutable_entries() += view_of(entry);
     }
     if (record.entries().empty()) continue;
 
@@ -71,9 +67,10 @@ Task<> RefusalLog::write_loop() {
     etcd_may_have_entries_ = true;
     if (!written) continue;
     rare_path<"host: etcd records the slots of a change that was not made">();
-    for (const auto& [name, through] : entries_of(record)) {
-      const auto found = unwritten_.find(name);
-      if (found != unwritten_.end() && found->second == through) unwritten_.erase(found);
+    for (const Entry& entry : entries_of(record)) {
+      const auto found = unwritten_.find(entry.name);
+      if (found != unwritten_.end() && view_of(found->second) == view_of(entry))
+        unwritten_.erase(found);
     }
     has_more = !unwritten_.empty();
     changed_.notify();
@@ -99,11 +96,13 @@ Task<> RefusalLog::erase_loop() {
 void apply_refusals(const pb::RefusalRecord& record, pb::Catalog& catalog) {
   auto& segments = *catalog.mutable_segments();
   const auto name_of = [](const pb::Catalog::Segment& segment) { return decode(segment.name()); };
-  for (const auto& [name, through] : entries_of(record)) {
+  for (const auto& [name, through, generation] : entries_of(record)) {
     if (through < decode(catalog.number())) continue;
     const auto found = std::ranges::lower_bound(segments, name.segment, {}, name_of);
     if (found != segments.end() && name_of(*found) == name.segment && name.slot < found->slots()) {
       set_bit(*found->mutable_current(), name.slot);
+      if (generation > decode(found->generation()))
+        *found->mutable_generation() = encode(generation);
     }
   }
 }

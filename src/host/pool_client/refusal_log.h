@@ -10,16 +10,11 @@
 #pragma once
 
 #include "format/catalog.pb.h"
+#include "format/refusal.h"
 #include "io/signal.h"
 #include "registry/registry.h"
 
 namespace tierswap {
-
-struct SlotName {
-  Serial segment;
-  uint64_t slot = 0;
-  auto operator<=>(const SlotName&) const = default;
-};
 
 class RefusalLog {
  public:
@@ -29,8 +24,9 @@ class RefusalLog {
   void note_made(Serial catalog) { last_made_ = catalog; }
   void note_acknowledged(Serial catalog);
 
-  // The slot is current, although the catalogs made so far may omit it.
-  void add(SlotName slot);
+  // The slot is current, although the catalogs made so far may omit it. They may also be from
+  // before the refill that put its page there, so the entry has the segment's present generation.
+  void add(SlotName slot, Serial generation);
   // Returns once none of the slots waits for a later catalog or for etcd. There is no time limit.
   Task<> await_restored(std::vector<SlotName> slots);
 
@@ -43,7 +39,7 @@ class RefusalLog {
   OwnerId owner_;
   Serial last_made_;
   Serial acknowledged_;
-  std::map<SlotName, Serial> unwritten_;  // With the last catalog that may omit each.
+  std::map<SlotName, RefusalEntry> unwritten_;
   uint64_t writes_begun_ = 0;
   bool etcd_may_have_entries_ = true;  // At first, those of an earlier run.
   Signal changed_;

@@ -22,7 +22,7 @@ std::vector<SlotName> Withholding::release() {
     if (segments_.stop_withholding(name.segment, name.slot)) omitted.push_back(name);
   }
   for (const SlotName name : omitted) {
-    if (is_at_rest(slots_.at(name))) refusals_.add(name);
+    if (is_at_rest(slots_.at(name))) refusals_.add(name, segments_.find(name.segment)->generation);
   }
   slots_.clear();
   return all;

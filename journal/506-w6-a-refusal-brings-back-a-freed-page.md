@@ -1,0 +1,30 @@
+# W6: A refusal brings back a freed page
+
+## How it showed
+
+A refill puts a page into the slot of a freed one. The page is overwritten at once, the host loses the pool, and the write is refused. Then the host loses its disk.
+Its recovery read the slot from a copy that had missed the refill, and served the freed page.
+
+## Cause
+
+The refusal log adds a slot to whichever catalog the recovery finds. That catalog may be from before the refill, and so names the segment's earlier generation. The recovery therefore accepted a copy of that generation.
+
+## Fix
+
+Each entry of the log has the segment's generation, and a recovery raises the catalog's to it. The entry's layout is now in `format/refusal.h`, and has a fingerprint, so `Formats` notices a change to it.
+
+## Test
+
+`RefusalAfterRefill.*` is the review's own case. Without the fix 9 of its 60 runs read a freed page, and with it none does.
+
+## Cost
+
+An entry takes 56 bytes in place of 40, which is part of registry version 3. A record in etcd holds 96 entries in place of 128.
+
+## What failed
+
+Nothing.
+
+## Attack
+
+Not attacked yet.

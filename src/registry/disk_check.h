@@ -30,7 +30,7 @@ class DiskCheck {
  public:
   DiskCheck(Machine machine, Journal& journal, std::string disk_name, HostMachine host = {});
 
-  // Adds a pool node's own fields to each record that is published, so that they are restored if
+  // Adds the node's own fields to each record that is published, so that they are restored if
   // the registry loses them.
   std::function<void(pb::DiskRecord&)> add_to_record = [](pb::DiskRecord&) {};
 

@@ -120,6 +120,7 @@ void ClusterDraft::add(HostConfig host) {
   admin_.hosts.push_back(host.address());
   host.secret = add_file(kHostRole, host.id, "host.secret", random_bytes(kSecretBytes));
   host.mount_note = "host.mount";
+  host.has_pool = !admin_.pool_nodes.empty();
   // The API's clients check the address. A malformed one is reported when the config is checked.
   const std::string machine = parse_address(host.address()).value_or(Address{"-"}).host;
   add_node(kHostRole, std::move(host), {machine});

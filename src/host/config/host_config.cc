@@ -52,6 +52,9 @@ Settings settings_of(HostConfig& config) {
               .former_key = "hold_s"},
              {"request_memory", &config.request_memory,
               "The most that all VMs' requests may hold. Each VM is charged 16 MiB of it."},
+             {"has_pool", &config.has_pool,
+              "Whether the cluster has pool nodes. If so, an etcd that lists none has forgotten "
+              "them."},
              {"shield", &config.shield,
               "Whether to lock the daemon's memory and keep the OOM killer off it."},
              {"vm_metrics", &config.vm_metrics, "Whether the metrics include series for each VM."},

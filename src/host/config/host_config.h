@@ -24,6 +24,7 @@ struct HostConfig : StorageConfig {
   uint32_t threads = 0;
   uint32_t write_timeout_s = 10;
   uint64_t request_memory = 4 * kGiB;
+  bool has_pool = true;
   bool shield = true;
   bool vm_metrics = false;
 

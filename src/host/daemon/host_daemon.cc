@@ -34,6 +34,7 @@ ShardOptions shard_options(const HostConfig& config, const Bytes& secret, HostMa
           .owner = OwnerId{config.id},
           .host_machine = machine,
           .secret = secret,
+          .has_pool = config.has_pool,
           .dram_bytes = config.dram,
           .sharing = parse_sharing(config.sharing).value_or(Sharing::none),
           .memory_cap_bytes = saved_memory_cap(config),

@@ -9,23 +9,35 @@ DiskEvidence::Node::Node(Machine machine, const pb::PoolMember& member)
     : peer(machine.loop, machine.network, node_name(PoolNodeId{member.id()}), member.address()) {}
 
 DiskEvidence::DiskEvidence(Machine machine, OwnerId owner, CommitCounter disk,
-                           const pb::HostChange::Members& remembered)
-    : machine_(machine), owner_(owner), disk_(disk), changed_(machine.loop) {
+                           const pb::HostChange::Members& remembered, bool has_pool)
+    : machine_(machine), owner_(owner), disk_(disk), has_pool_(has_pool), changed_(machine.loop) {
   for (const pb::PoolMember& member : remembered.members()) note_member(member);
   scope_.spawn(registry_loop());
 }
 
-bool DiskEvidence::has_pool_majority() const {
-  const size_t answered =
-      std::ranges::count_if(nodes_, [](const auto& entry) { return entry.second.has_answered; });
-  size_t quorum_base = nodes_.size();
-  for (const auto& [id, node] : nodes_) quorum_base = std::max(quorum_base, node.quorum_base);
-  return answered == nodes_.size() || 2 * answered > quorum_base;
+size_t DiskEvidence::member_count() const {
+  return nodes_.size() + std::ranges::count_if(once_known_, [this](uint32_t id) {
+           return !nodes_.contains(id) && !left_.contains(id);
+         });
 }
 
-size_t DiskEvidence::unreachable_nodes() const {
-  return std::ranges::count_if(nodes_,
-                               [](const auto& entry) { return !entry.second.peer.responsive(); });
+bool DiskEvidence::has_pool_majority() const {
+  const size_t members = member_count();
+  if (members == 0) return !has_pool_;
+  const size_t answered =
+      std::ranges::count_if(nodes_, [](const auto& entry) { return entry.second.has_answered; });
+  size_t quorum_base = members;
+  for (const auto& [id, node] : nodes_) quorum_base = std::max(quorum_base, node.quorum_base);
+  return answered == members || 2 * answered > quorum_base;
+}
+
+bool DiskEvidence::has_all_but_one() const {
+  const size_t members = member_count();
+  if (members == 0) return !has_pool_;
+  const size_t heard = std::ranges::count_if(nodes_, [](const auto& entry) {
+    return entry.second.is_caught_up && entry.second.peer.responsive();
+  });
+  return heard > 0 && heard + 1 >= members;
 }
 
 // The list of members is read again and again, since an operator may retire the nodes that are
@@ -36,6 +48,7 @@ Task<> DiskEvidence::registry_loop() {
     const auto record = co_await registry.disk(host_name(owner_));
     if (!record) continue;
     furthest_ = std::max(furthest_, counter_in(*record));
+    once_known_.insert(record->pool_members().begin(), record->pool_members().end());
     const auto members = co_await registry.pool_members();
     if (!members) continue;
     for (const pb::PoolMember& member : *members) note_member(member);
@@ -63,6 +76,11 @@ Task<> DiskEvidence::ask(Node& node) {
   for (Retry retry(machine_.loop, tuning::kRecoveryRetry);; co_await retry.wait()) {
     const pb::Reply reply = co_await node.peer.call(request, tuning::kRecoveryCallTimeout);
     furthest_ = std::max(furthest_, decode(reply.progress().counter()));
+    for (const pb::PoolMember& member : reply.progress().members()) {
+      if (!nodes_.contains(member.id()) && member.state() != pb::PoolMember::LEFT)
+        note_member(member);
+    }
+    node.is_caught_up = reply.has_progress() && !reply.progress().catching_up();
     if (reply.has_progress() && !reply.progress().may_lack_counters()) {
       node.has_answered = true;
       node.quorum_base = reply.progress().quorum_base();

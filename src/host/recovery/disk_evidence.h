@@ -1,6 +1,9 @@
 // Asks the registry and the pool nodes for the highest commit counter that a shard's disk is known
 // to have reached, and keeps asking those that have not answered. It changes nothing anywhere, so a
 // start on the wrong disk does no harm for as long as it gets no further than this.
+//
+// The registry may have forgotten members. So a node counts as one if the registry, the disk, the
+// host's own record or any other node names it.
 #pragma once
 
 #include "format/host.pb.h"
@@ -12,9 +15,10 @@ namespace tierswap {
 
 class DiskEvidence {
  public:
-  // `remembered` are the pool's members according to the disk.
+  // `remembered` are the pool's members according to the disk. Only without `has_pool` can there
+  // be none.
   DiskEvidence(Machine machine, OwnerId owner, CommitCounter disk,
-               const pb::HostChange::Members& remembered);
+               const pb::HostChange::Members& remembered, bool has_pool);
 
   CommitCounter furthest() const { return furthest_; }
   bool has_registry() const { return has_registry_; }
@@ -22,7 +26,8 @@ class DiskEvidence {
   // counter. A member that has left counts as silent until the others have copied the counters
   // again.
   bool has_pool_majority() const;
-  size_t unreachable_nodes() const;
+  // Whether all members but one, and at least one, answer and are not catching up.
+  bool has_all_but_one() const;
 
   Signal& changed() { return changed_; }
 
@@ -31,11 +36,13 @@ class DiskEvidence {
     Node(Machine machine, const pb::PoolMember& member);
 
     Peer peer;
-    bool has_answered = false;
-    size_t quorum_base = 0;  // The size of the pool for which its answer holds.
+    bool is_caught_up = false;
+    bool has_answered = false;  // With all of its counters.
+    size_t quorum_base = 0;     // The size of the pool for which its answer holds.
     Scope scope;
   };
 
+  size_t member_count() const;
   Task<> registry_loop();
   void note_member(const pb::PoolMember& member);
   Task<> ask(Node& node);
@@ -43,10 +50,12 @@ class DiskEvidence {
   Machine machine_;
   OwnerId owner_;
   const CommitCounter disk_;
+  const bool has_pool_;
   CommitCounter furthest_;
   bool has_registry_ = false;
   Signal changed_;
   std::set<uint32_t> left_;
+  std::set<uint32_t> once_known_;  // By the host's record, which has no addresses.
   std::map<uint32_t, Node> nodes_;
   Scope scope_;
 };

@@ -45,9 +45,10 @@ bool is_same_run(const std::pair<const PoolNodeId, pb::DiskRecord>& before,
 
 }  // namespace
 
-Recovery::Recovery(Machine machine, PoolLinks& links, Index& index, IndexWriter& index_writer,
-                   uint64_t& corrupt_reads, StartWait& wait)
+Recovery::Recovery(Machine machine, Host host, PoolLinks& links, Index& index,
+                   IndexWriter& index_writer, uint64_t& corrupt_reads, StartWait& wait)
     : loop_(machine.loop),
+      host_(host),
       nvm_bytes_(machine.nvm.size()),
       registry_(machine.etcd),
       links_(links),
@@ -137,6 +138,14 @@ Task<pb::Catalog> Recovery::find_catalog() {
   for (Retry retry(loop_, tuning::kRecoveryRetry);; co_await retry.wait()) {
     const auto nodes = co_await poll_nodes();
     if (!nodes) continue;
+    // Only a member can say who the others are, since the registry may have forgotten them.
+    const auto has_answered = [](const NodeEvidence& it) {
+      return it.reply && !it.reply->catching_up();
+    };
+    if ((host_.has_pool || !members_.empty()) && std::ranges::none_of(*nodes, has_answered)) {
+      wait_.set("the pool to answer and catch up, to recover after losing its disk");
+      continue;
+    }
     CatalogProof proof = prove_catalog(*nodes);
     if (proof.verdict == CatalogProof::Verdict::needs_more_answers) {
       wait_.set(names_of(proof.obstacles) +
@@ -171,7 +180,8 @@ Task<pb::Catalog> Recovery::find_catalog() {
 Task<std::optional<std::vector<NodeEvidence>>> Recovery::poll_nodes() {
   if (!co_await links_.refresh()) co_return std::nullopt;
   const auto before = co_await registry_.pool_disks();
-  if (!before) co_return std::nullopt;
+  const auto own_record = co_await registry_.disk(host_name(links_.owner()));
+  if (!before || !own_record) co_return std::nullopt;
   const std::vector<Link> asked = links_.all();
   pb::Request request;
   request.mutable_fence();
@@ -183,8 +193,10 @@ Task<std::optional<std::vector<NodeEvidence>>> Recovery::poll_nodes() {
     co_return std::nullopt;
   }
 
-  // A registry that has gone back in time may lack members that other members remember.
+  // A registry that has gone back in time may lack members that this host or other members
+  // remember.
   std::map<uint32_t, NodeEvidence> by_id;
+  for (const uint32_t known : own_record->pool_members()) by_id.try_emplace(known);
   for (size_t i = 0; i < asked.size(); ++i) {
     NodeEvidence& node = by_id[asked[i]->member.id()];
     if (replies[i].has_fence()) node.reply = replies[i].fence();
@@ -195,8 +207,10 @@ Task<std::optional<std::vector<NodeEvidence>>> Recovery::poll_nodes() {
     if (member.retired()) by_id[member.id()].is_retired = true;
   }
   std::vector<NodeEvidence> nodes;
+  members_.clear();
   for (auto& [id, node] : by_id) {
     node.id = PoolNodeId{id};
+    if (!node.is_retired) members_.insert(node.id);
     if (before->contains(node.id)) node.record = before->at(node.id);
     nodes.push_back(std::move(node));
   }
@@ -286,8 +300,18 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
   co_return true;
 }
 
+bool Recovery::has_links_to_all() const {
+  const auto& listed = index_.members().members();
+  return std::ranges::all_of(members_, [&](PoolNodeId node) {
+    return links_.find(node) || std::ranges::any_of(listed, [&](const pb::PoolMember& member) {
+             return PoolNodeId{member.id()} == node && member.state() == pb::PoolMember::LEFT;
+           });
+  });
+}
+
 // Removes the segments of which no node has any copy, so that there is nothing to wait for.
 Task<> Recovery::forget_absent(Listed& segments) {
+  if (!has_links_to_all()) co_return;
   std::set<Serial> held;
   for (const Link& link : std::vector(links_.all())) {
     pb::Request request;

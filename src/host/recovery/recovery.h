@@ -13,11 +13,17 @@ namespace tierswap {
 
 class Recovery {
  public:
-  Recovery(Machine machine, PoolLinks& links, Index& index, IndexWriter& index_writer,
+  struct Host {
+    bool has_pool = true;  // If so, an empty list of members proves nothing.
+  };
+
+  Recovery(Machine machine, Host host, PoolLinks& links, Index& index, IndexWriter& index_writer,
            uint64_t& corrupt_reads, StartWait& wait);
 
   // The index must be empty. What is adopted may be served only after it has been published.
   Task<> run();
+  // The pool nodes that run() has heard of and that have not left, with a link or without.
+  const std::set<PoolNodeId>& members() const { return members_; }
 
  private:
   using Listed = std::vector<pb::Catalog::Segment>;
@@ -30,11 +36,13 @@ class Recovery {
   Task<std::vector<pb::Reply>> ask_all(pb::Request request);
   Task<> adopt_all(Listed segments);
   Task<bool> adopt(const pb::Catalog::Segment& listed);
+  bool has_links_to_all() const;
   Task<> forget_absent(Listed& segments);
   Task<> account_for_unknown_vms();
   Task<> fit_quotas();
 
   Loop& loop_;
+  const Host host_;
   uint64_t nvm_bytes_;
   Registry registry_;
   PoolLinks& links_;
@@ -42,6 +50,7 @@ class Recovery {
   IndexWriter& index_writer_;
   PoolReader reader_;
   StartWait& wait_;
+  std::set<PoolNodeId> members_;
   std::map<VmId, uint64_t> unknown_pages_;  // Current ones, of VMs that the registry does not list.
 };
 

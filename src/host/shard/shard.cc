@@ -33,6 +33,17 @@ Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes
           .may_grow = true};
 }
 
+// A host that has lost its disk may know fewer members than its record, so only a drain removes
+// one.
+void note_members(const pb::HostChange::Members& known, pb::DiskRecord& record) {
+  std::set<uint32_t> ids(record.pool_members().begin(), record.pool_members().end());
+  for (const pb::PoolMember& member : known.members()) {
+    ids.insert(member.id());
+    if (member.state() == pb::PoolMember::LEFT && !member.retired()) ids.erase(member.id());
+  }
+  record.mutable_pool_members()->Assign(ids.begin(), ids.end());
+}
+
 }  // namespace
 
 // In order of construction. The optional parts need the pool or start background work, so each is
@@ -102,7 +113,8 @@ CommitCounter Shard::Parts::counter_for_pool() const {
 // Returns once the disk is known to be current, or known to be old and a recovery is possible. A
 // new epoch makes every other copy of the disk an old one, so none begins before that.
 Task<Result<>> Shard::Parts::gather_evidence() {
-  DiskEvidence evidence(machine, options.owner, counter_for_pool(), index.members());
+  DiskEvidence evidence(machine, options.owner, counter_for_pool(), index.members(),
+                        options.has_pool);
   const std::optional<CommitCounter> last_acknowledged = machine.rollback_marker.read();
   const Time began = machine.loop.now();
   for (bool has_warned = false;;
@@ -116,7 +128,7 @@ Task<Result<>> Shard::Parts::gather_evidence() {
         spdlog::warn("this disk is old or empty; if it is the wrong one, stop this daemon now");
       }
       wait.set("etcd and all pool nodes but one, to recover after losing its disk");
-      if (evidence.has_registry() && evidence.unreachable_nodes() <= 1) break;
+      if (evidence.has_registry() && evidence.has_all_but_one()) break;
     } else if (evidence.has_registry() && evidence.has_pool_majority()) {
       break;
     } else if (last_acknowledged) {
@@ -194,8 +206,12 @@ void Shard::Parts::connect_to_pool(Epoch epoch) {
 Task<> Shard::Parts::join_pool() {
   const bool recovering = index.start_state().recovering();
   const bool rebooted = index.start_state().has_unfenced_since();
+  size_t members = 0;
   if (recovering) {
-    co_await Recovery(machine, *links, index, index_writer, stats.corrupt_reads, wait).run();
+    Recovery recovery(machine, {options.has_pool}, *links, index, index_writer, stats.corrupt_reads,
+                      wait);
+    co_await recovery.run();
+    members = recovery.members().size();
   } else if (rebooted) {
     co_await unless_trusted("etcd and a majority of the pool nodes, to fence its earlier runs",
                             progress->fence_majority());
@@ -209,7 +225,7 @@ Task<> Shard::Parts::join_pool() {
   // Otherwise a later recovery could go by a catalog that this one did not see, or that an earlier
   // run has put on nodes which are not fenced.
   const std::string what = "two pool nodes, to record what it has in the pool";
-  if (links->all().size() >= 2 && recovering) {
+  if (std::max(members, links->all().size()) >= 2 && recovering) {
     wait.set(what);
     co_await pool->catalog.await_first();
   } else if (links->all().size() >= 2) {
@@ -282,6 +298,9 @@ Shard::Shard(Machine machine, ShardOptions options, Callbacks callbacks) {
   set_memory_cap(parts_->options.memory_cap_bytes);
   parts_->wait.set("its journal to be read");
   parts_->index.on_version_gone = [this](Version version) { parts_->dram.erase(version); };
+  parts_->disk_check.add_to_record = [this](pb::DiskRecord& record) {
+    note_members(parts_->index.members(), record);
+  };
 }
 
 Shard::~Shard() = default;

@@ -16,7 +16,8 @@ struct ShardOptions {
   std::string cluster;  // The cluster's name, which marks its disks.
   OwnerId owner{};
   HostMachine host_machine;
-  Bytes secret;  // The host's; each VM's key is derived from it. It must outlive the disk.
+  Bytes secret;          // The host's; each VM's key is derived from it. It must outlive the disk.
+  bool has_pool = true;  // If so, an empty list of pool members proves nothing.
   uint64_t dram_bytes = 0;
   Sharing sharing = Sharing::none;
   uint64_t memory_cap_bytes = 0;     // At the start; see MemoryBudget::set_cap().

@@ -22,7 +22,8 @@ TEST(Admitting, LocalNvmAloneBearsAllThatALargeHostCountsOn) {
   sim::World& world = no_pool.world;
   sim::Computer computer(world, "host/0", kSmall);
   SwapSpace* vm = nullptr;
-  Shard shard(computer.machine(), {.cluster = "test", .secret = "secret", .overbook = 2},
+  Shard shard(computer.machine(),
+              {.cluster = "test", .secret = "secret", .has_pool = false, .overbook = 2},
               {[&](const VmBackends& opened) { vm = &opened.space(); }, [](SwapSpace&) {}});
   ASSERT_TRUE(world.run(shard.start()));
   pb::VmSpec spec;

@@ -15,6 +15,11 @@ using testing::HasSubstr;
 
 struct NvmFileTest : testing::Test {
   Result<std::unique_ptr<Nvm>> open() { return open_nvm_file(loop, options); }
+  Result<> open_and_write() {
+    const auto nvm = open();
+    if (!nvm) return fail(nvm);
+    return loop.run((*nvm)->persist({{0, Bytes(kSectorSize, 'x')}}));
+  }
   Bytes read(Nvm& nvm, uint64_t offset, uint64_t length) {
     return loop.run(nvm.read(offset, length)).value();
   }
@@ -109,10 +114,10 @@ TEST_F(NvmFileTest, GrowsOnlyIfThereIsRoomAndNeverShrinks) {
   options.may_grow = true;
   ASSERT_TRUE(open());
   options.size = uint64_t{1} << 60;
-  EXPECT_EQ(open().error().code, Code::no_space);
+  EXPECT_EQ(open_and_write().error().code, Code::no_space);
   EXPECT_EQ(std::filesystem::file_size(options.path), 4 * kMiB);
   options.size = 8 * kMiB;
-  ASSERT_TRUE(open());
+  ASSERT_TRUE(open_and_write());
   options.size = 4 * kMiB;
   EXPECT_THAT(open().error().message, HasSubstr("cannot shrink"));
   EXPECT_EQ(std::filesystem::file_size(options.path), 8 * kMiB);

@@ -60,6 +60,15 @@ class MountTest(unittest.TestCase):
         self.serve(self.with_mount("--bind", self.disk))
         self.assertEqual(self.read(), CONTENTS)
 
+    def test_a_disk_with_a_refused_file_does_not_take_the_real_ones_place(self):
+        self.move_to_a_mount("host/0")
+        data = self.node["data"]
+        start = shlex.join(self.plain)
+        copy_begins_and_is_deleted = f"mount -t tmpfs new {data} && touch {data}/nvm0 && ! {start} && rm {data}/nvm0 && exec {start}"
+        self.assertRegex(self.refusal([*PRIVATELY, "sh", "-c", copy_begins_and_is_deleted]), "(?s)cut short.*mount that disk")
+        self.serve(self.with_mount("--bind", self.disk))
+        self.assertEqual(self.read(), CONTENTS)
+
     def test_an_emptied_disk_recovers_by_itself(self):
         self.move_to_a_mount("host/0")
         (self.disk / "nvm0").unlink()

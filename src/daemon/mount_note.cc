@@ -63,19 +63,23 @@ Result<> compare(const Mount& noted, const Mount& found, const StorageConfig& co
 
 Result<> check_mount(const StorageConfig& config) {
   if (config.mount_note.empty()) return {};
+  if (const std::optional<Mount> noted = read_note(config.mount_note))
+    return compare(*noted, mount_under(config.data), config);
+  note_mount(config);
+  return {};
+}
+
+void note_mount(const StorageConfig& config) {
+  if (config.mount_note.empty()) return;
   const Mount found = mount_under(config.data);
   const std::optional<Mount> noted = read_note(config.mount_note);
-  if (noted == found || (!noted && found == mount_under(config.mount_note))) return {};
-  if (noted) {
-    if (Result<> same = compare(*noted, found, config); !same) return same;
-  }
+  if (noted == found || (!noted && found == mount_under(config.mount_note))) return;
   std::ostringstream note;
   note << found.file_system << ' ' << found.point << '\n';
   if (const Result<> written = write_file(config.mount_note, note.str()); !written) {
     spdlog::warn("a missing mount would be mistaken for an empty disk: {}",
                  written.error().message);
   }
-  return {};
 }
 
 }  // namespace tierswap

@@ -10,8 +10,12 @@
 
 namespace tierswap {
 
-// Fails if the data folder is not where the note says, and otherwise brings the note up to date.
-// Call it before anything is made in that folder.
+// Fails if the data folder is not where the note says, and writes the note if there is none. Call
+// it before anything is made in that folder.
 Result<> check_mount(const StorageConfig& config);
+
+// Brings the note up to date. Call it once the node has accepted the NVM file as its own, so that a
+// disk which it refuses never takes the place of the real one.
+void note_mount(const StorageConfig& config);
 
 }  // namespace tierswap

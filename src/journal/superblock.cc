@@ -21,7 +21,7 @@ struct Header {
 };
 
 std::array<uint64_t, 3> offsets_on(uint64_t disk_bytes) {
-  return {0, kBlockSize, (disk_bytes / kBlockSize - 1) * kBlockSize};
+  return {0, kBlockSize, (std::max<uint64_t>(disk_bytes / kBlockSize, 1) - 1) * kBlockSize};
 }
 
 std::optional<pb::Superblock> decode(ByteView sector) {
@@ -49,7 +49,7 @@ Result<> compare(const pb::Superblock& found, const pb::Superblock& expected, bo
     if (expected.extent_bytes() <= tuning::kMaxExtentShortfall * found.extent_bytes()) return {};
     return fail(Code::invalid,
                 fmt::format("the NVM's extents are too small for it to grow this far; choose a "
-                            "size nearer to its {} bytes, and cut the file to that with `truncate`",
+                            "size nearer to its {} bytes",
                             found.disk_bytes()));
   }
   if (found.disk_bytes() != expected.disk_bytes() ||
@@ -58,6 +58,16 @@ Result<> compare(const pb::Superblock& found, const pb::Superblock& expected, bo
                                            found.disk_bytes()));
   }
   return {};
+}
+
+std::unexpected<Error> refuse_short_disk(uint64_t found_bytes, uint64_t whole_bytes) {
+  return fail(
+      Code::invalid,
+      fmt::format(
+          "the NVM file is cut short: it has {} of {} bytes. Nothing on it has been "
+          "changed. If it is a copy, finish that, and start again. Or empty the data "
+          "folder to go on without it: a host then loses every page that is not in the pool",
+          found_bytes, whole_bytes));
 }
 
 // A new disk is all zeros, though it too may have one bad block. Extents are first used in order,
@@ -91,13 +101,18 @@ Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superb
                                                             bool may_grow) {
   std::optional<pb::Superblock> newest;
   std::set<uint64_t> unreadable_blocks;
-  for (const uint64_t offset : offsets_on(nvm.size())) {
+  for (const uint64_t offset : offsets_on(nvm.found_size())) {
     const Salvaged sector = co_await salvage(nvm, offset, kSectorSize);
     if (!sector.unreadable.empty()) unreadable_blocks.insert(offset / kBlockSize);
     const auto copy = decode(sector.bytes);
     if (!copy) continue;
     if (const auto same = compare(*copy, expected, may_grow); !same) co_return fail(same);
     if (!newest || copy->generation() > newest->generation()) newest = copy;
+  }
+  const uint64_t whole_bytes = newest ? newest->disk_bytes() : nvm.size();
+  if (nvm.found_size() < whole_bytes) {
+    co_return newest || unreadable_blocks.empty() ? refuse_short_disk(nvm.found_size(), whole_bytes)
+                                                  : refuse_unreadable_disk();
   }
   if (newest || co_await looks_blank(nvm, unreadable_blocks)) co_return newest;
   const bool readable = unreadable_blocks.empty() && co_await answers_reads(nvm);
@@ -106,7 +121,7 @@ Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superb
 }
 
 Task<bool> answers_reads(Nvm& nvm) {
-  for (const uint64_t offset : offsets_on(nvm.size())) {
+  for (const uint64_t offset : offsets_on(nvm.found_size())) {
     if (co_await nvm.read(offset, kSectorSize)) co_return true;
   }
   co_return false;

@@ -13,8 +13,8 @@ namespace tierswap {
 inline constexpr uint32_t kDiskFormat = 6;
 
 // Empty for a blank disk. Fails unless the disk's format, label and sizes are those expected, and
-// for a disk that has been used but has no superblock left. With `may_grow`, the sizes may be
-// smaller.
+// for a disk that is cut short, or has been used but has no superblock left. With `may_grow`, the
+// sizes in the superblock may be smaller.
 Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected,
                                                             bool may_grow);
 

@@ -53,9 +53,10 @@ Task<HealthReport> report_health(const LinuxLoop& loop, const ShardThread& shard
   co_return health_report(co_await control.status(), each_vm, std::move(metrics));
 }
 
-Task<> announce_when_serving(const ShardThread& shard, std::string name) {
+Task<> announce_when_serving(const ShardThread& shard, const HostConfig& config) {
   co_await shard.serving();
-  announce_ready(name);
+  note_mount(config);
+  announce_ready(host_name(config.id));
 }
 
 }  // namespace
@@ -99,7 +100,7 @@ Result<> run_host(const HostConfig& config, bool take_over) {
 
   shard.start(shard_options(config, *secret, machine));
   Scope background;
-  background.spawn(announce_when_serving(shard, host_name(config.id)));
+  background.spawn(announce_when_serving(shard, config));
   background.spawn(feed_watchdog(loop));
   loop.run();
   return {};

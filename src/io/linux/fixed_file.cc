@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <sys/statvfs.h>
 
+#include <csignal>
 #include <thread>
 
 #include "base/size.h"
@@ -17,7 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 Result<Fd> open_locked(const fs::path& path, int flags) {
-  Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC | flags, 0600));
+  Fd file(::open(path.c_str(), O_CLOEXEC | flags, 0600));
   if (!file) return fail_errno("cannot open " + path.native());
   for (Duration waited{}; ::flock(file.get(), LOCK_EX | LOCK_NB) != 0; waited += 2ms) {
     if (errno != EWOULDBLOCK) return fail_errno("cannot lock " + path.native());
@@ -29,6 +30,26 @@ Result<Fd> open_locked(const fs::path& path, int flags) {
     std::this_thread::sleep_for(2ms);
   }
   return file;
+}
+
+// A copy that is under way may have its full length already, with holes that are filled in later.
+// The kernel grants a read lease only while nobody has the file open for writing. Where leases are
+// not to be had at all, this passes.
+Result<> check_nobody_writes(const fs::path& path) {
+  const Result<Fd> file = open_locked(path, O_RDONLY);
+  if (!file) return fail(file);
+  ::fcntl(file->get(), F_SETSIG, SIGURG);  // If the lease is broken. SIGIO would end the process.
+  for (Duration waited{}; ::fcntl(file->get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+       waited += 2ms) {
+    if (waited >= tuning::kNvmLockTimeout) {
+      return fail(Code::conflict,
+                  fmt::format("another process has {} open for writing. Nothing on it has been "
+                              "changed. If that is a copy, let it finish, and start again",
+                              path.native()));
+    }
+    std::this_thread::sleep_for(2ms);
+  }
+  return {};
 }
 
 // The folder may be new too.
@@ -58,8 +79,28 @@ int write_zeros(int file, uint64_t from, uint64_t size) {
   return ::fsync(file) == 0 ? 0 : errno;
 }
 
-// Keeps the first `from` bytes. After a failure, the file has only those.
-Result<> extend(const Fd& file, const fs::path& path, uint64_t from, uint64_t size) {
+Result<> create(const fs::path& path, uint64_t size) {
+  std::error_code ignored;
+  fs::create_directories(path.parent_path(), ignored);
+  const fs::path draft = path.native() + ".new";
+  const Result<Fd> file = open_locked(draft, O_RDWR | O_CREAT);
+  if (!file) return fail(file);
+  // Another process got there first, and what we have locked may be the file that it renamed.
+  if (fs::exists(path, ignored)) {
+    fs::remove(draft, ignored);
+    return {};
+  }
+  if (const Result<> written = extend_file(*file, path, 0, size); !written) {
+    fs::remove(draft, ignored);
+    return written;
+  }
+  if (::rename(draft.c_str(), path.c_str()) != 0) return fail_errno("cannot name " + path.native());
+  return {};
+}
+
+}  // namespace
+
+Result<> extend_file(const Fd& file, const fs::path& path, uint64_t from, uint64_t size) {
   const int error = write_zeros(file.get(), from, size);
   if (error == 0) return {};
   std::ignore = ::ftruncate(file.get(), static_cast<off_t>(from));
@@ -70,44 +111,24 @@ Result<> extend(const Fd& file, const fs::path& path, uint64_t from, uint64_t si
                           format_size(size), path.native()));
 }
 
-Result<> create(const fs::path& path, uint64_t size) {
-  std::error_code ignored;
-  fs::create_directories(path.parent_path(), ignored);
-  const fs::path draft = path.native() + ".new";
-  const Result<Fd> file = open_locked(draft, O_CREAT);
-  if (!file) return fail(file);
-  // Another process got there first, and what we have locked may be the file that it renamed.
-  if (fs::exists(path, ignored)) {
-    fs::remove(draft, ignored);
-    return {};
-  }
-  if (const Result<> written = extend(*file, path, 0, size); !written) {
-    fs::remove(draft, ignored);
-    return written;
-  }
-  if (::rename(draft.c_str(), path.c_str()) != 0) return fail_errno("cannot name " + path.native());
-  return {};
-}
-
-}  // namespace
-
 Result<Fd> open_fixed_file(const fs::path& path, uint64_t size, bool may_grow) {
   std::error_code ignored;
   const fs::path full = fs::absolute(path, ignored);
   if (!fs::exists(full, ignored)) {
     if (const Result<> created = create(full, size); !created) return fail(created);
   }
-  Result<Fd> file = open_locked(full, 0);
+  if (const Result<> finished = check_nobody_writes(full); !finished) return fail(finished);
+  Result<Fd> file = open_locked(full, O_RDWR);
   if (!file) return file;
-  if (const uint64_t found = fs::file_size(full, ignored); found < size && may_grow) {
-    if (const Result<> grown = extend(*file, full, found, size); !grown) return fail(grown);
-  } else if (found != size) {
+  if (const uint64_t found = fs::file_size(full, ignored);
+      found != size && !(found < size && may_grow)) {
     return fail(
         Code::invalid,
         fmt::format(
             "{} holds {} bytes, not the {} asked for, and cannot {}; set the NVM size back, or "
-            "choose another folder",
-            full.native(), found, size, found < size ? "grow" : "shrink"));
+            "choose another folder{}",
+            full.native(), found, size, found < size ? "grow" : "shrink",
+            found < size ? ". If it is an unfinished copy, finish that instead" : ""));
   }
   // A predecessor may have died between a write, or the renaming, and its sync.
   if (::fdatasync(file->get()) != 0) return fail_errno("cannot sync " + full.native());

@@ -9,7 +9,12 @@
 
 namespace tierswap {
 
-// A file of another size is refused, except that `may_grow` has zeros added to a smaller one.
+// Refuses a file that another process is writing. It refuses one of another size too, except that
+// `may_grow` accepts a smaller one, and leaves it as it is.
 Result<Fd> open_fixed_file(const std::filesystem::path& path, uint64_t size, bool may_grow = false);
+
+// Adds zeros to a file of `from` bytes. After a failure, the file has only those.
+Result<> extend_file(const Fd& file, const std::filesystem::path& path, uint64_t from,
+                     uint64_t size);
 
 }  // namespace tierswap

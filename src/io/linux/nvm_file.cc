@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include <atomic>
+
 #include "base/limits.h"
 #include "base/task.h"
 #include "io/linux/disk_calls.h"
@@ -26,10 +28,11 @@ void answer(Loop& loop, Promise<T> promise, std::type_identity_t<T> result, Dura
 
 class NvmFile final : public Nvm {
  public:
-  NvmFile(LinuxLoop& loop, NvmFileOptions options, Fd file)
+  NvmFile(LinuxLoop& loop, NvmFileOptions options, Fd file, const struct stat& found)
       : loop_(loop),
         options_(std::move(options)),
         file_(std::move(file)),
+        found_size_(found.st_size),
         ring_(options_.io_uring ? ReadRing::make(loop, file_.get()) : nullptr),
         readers_(loop, tuning::kNvmReaderThreads),
         writer_(loop, 1) {
@@ -37,11 +40,16 @@ class NvmFile final : public Nvm {
   }
 
   uint64_t size() const override { return options_.size; }
+  uint64_t found_size() const override { return found_size_; }
 
   Future<Result<Bytes>> read(uint64_t offset, uint64_t length) override {
     const Promise<Result<Bytes>> promise;
     if (!holds(offset, length)) {
       promise.set(fail(Code::invalid, "a read beyond the end of " + options_.path.native()));
+    } else if (!is_accepted_ && offset + length > found_size_) {
+      readers_.run([=, this] {
+        return answering(promise, read_with_zeros_added(offset, length), options_.read_latency);
+      });
     } else if (std::optional<Bytes> cached = read_cached(offset, length)) {
       answer(loop_, promise, std::move(*cached), options_.read_latency);
     } else if (ring_ && length <= tuning::kMaxInlineReadBytes) {
@@ -82,9 +90,7 @@ class NvmFile final : public Nvm {
     }
     const Promise<Result<>> promise;
     writer_.run([this, promise, writes = std::move(writes)]() mutable -> Callback {
-      const int error = write_and_sync(file_.get(), writes, options_.direct);
-      Callback done = answering(promise, error != 0 ? failed("write", error) : still_exists(),
-                                options_.write_latency);
+      Callback done = answering(promise, write_blocking(writes), options_.write_latency);
       // The buffers are freed on the loop, whose allocator then reuses them for the next commit.
       return [done = std::move(done), writes = std::move(writes)]() mutable { done(); };
     });
@@ -94,6 +100,37 @@ class NvmFile final : public Nvm {
  private:
   bool holds(uint64_t offset, uint64_t length) const {
     return offset <= size() && length <= size() - offset;
+  }
+
+  Result<> write_blocking(std::span<NvmWrite> writes) {
+    if (!is_accepted_ && found_size_ < size()) {
+      if (const Result<> grown = grow(); !grown) return grown;
+    }
+    is_accepted_ = true;
+    if (const int error = write_and_sync(file_.get(), writes, options_.direct))
+      return failed("write", error);
+    return still_exists();
+  }
+
+  // Through a descriptor without direct I/O, since a crash may have left the end anywhere.
+  Result<> grow() const {
+    const Fd buffered = reopen(O_RDWR);
+    if (!buffered) return failed("open", errno);
+    return extend_file(buffered, options_.path, found_size_, size());
+  }
+
+  Result<Bytes> read_with_zeros_added(uint64_t offset, uint64_t length) const {
+    Bytes bytes(length, '\0');
+    if (offset >= found_size_) return bytes;
+    const Fd buffered = reopen(O_RDONLY);
+    if (!buffered) return failed("open", errno);
+    const auto present = std::span(bytes).first(found_size_ - offset);
+    if (const int error = read_fully(buffered.get(), offset, present)) return failed("read", error);
+    return bytes;
+  }
+
+  Fd reopen(int flags) const {
+    return Fd(::open(("/proc/self/fd/" + std::to_string(file_.get())).c_str(), flags | O_CLOEXEC));
   }
 
   // Asking for the file's times too would make the kernel keep them more exactly, at each write.
@@ -155,6 +192,8 @@ class NvmFile final : public Nvm {
   LinuxLoop& loop_;
   const NvmFileOptions options_;
   const Fd file_;
+  const uint64_t found_size_;
+  std::atomic<bool> is_accepted_ = false;  // The node has begun to write to it.
   std::unique_ptr<ReadRing> ring_;
   ThreadPool readers_;
   ThreadPool writer_;
@@ -186,7 +225,10 @@ Result<std::unique_ptr<Nvm>> open_nvm_file(LinuxLoop& loop, const NvmFileOptions
       return fail(direct);
     }
   }
-  return std::make_unique<NvmFile>(loop, options, std::move(*file));
+  struct stat found{};
+  if (::fstat(file->get(), &found) != 0)
+    return fail_errno("cannot examine " + options.path.native());
+  return std::make_unique<NvmFile>(loop, options, std::move(*file), found);
 }
 
 }  // namespace tierswap

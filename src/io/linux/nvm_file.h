@@ -19,7 +19,7 @@ struct NvmFileOptions {
   Duration write_latency = 20us;
   bool direct = false;    // Bypass the page cache.
   bool io_uring = true;   // For short reads. Threads do them if this is off, or is refused.
-  bool may_grow = false;  // Extend a smaller file, instead of refusing it.
+  bool may_grow = false;  // Accept a smaller file, and extend it with the first write.
 };
 
 // Blocks while it writes out a file that is not there yet, folder included. Fails on a full disk,

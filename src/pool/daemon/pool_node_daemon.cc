@@ -72,6 +72,7 @@ Result<> run_pool_node(const PoolNodeConfig& config) {
   Scope background;
   background.spawn(feed_watchdog(loop));
   if (Result<> started = loop.run(node.start()); !started) return started;
+  note_mount(config);
   announce_ready(node_name(id));
   loop.run();
   return {};

@@ -1,0 +1,33 @@
+# L1: A short NVM file is padded with zeros and used
+
+## How it showed
+
+A host started on an unfinished copy of its file, such as the runbook's own `ddrescue` copy, and served from it. The intact original then counted as old.
+A smaller file of another node was enlarged before it was refused, and that node no longer started.
+
+## Cause
+
+A host's file was grown to the configured size when it was opened, before anything had read the superblock.
+
+## Fix
+
+A file is opened as it is, and grows with the first write, which comes after the journal and the evidence have accepted it. A file that is shorter than its superblock says is refused, and so is a short one
+without a superblock. `ddrescue` can reach the full length long before it has finished, so a file that another process has open for writing is refused too; a read lease shows that.
+The mount note moves to another disk only once the node serves from it. The runbook now stops the service, and copies under another name.
+
+## Test
+
+`wrong_disk_test.WrongFile` (four tests) and `mount_test`'s `test_a_disk_with_a_refused_file_does_not_take_the_real_ones_place`. All fail without the fix.
+The review's three scripts pass.
+
+## Cost
+
+A file that was made at one size and never used must be deleted before `nvm` is raised. A node does not start while a tool holds its file open for writing.
+
+## What failed
+
+Nothing. A copy of full length that was given up with holes in it cannot be told from a damaged disk. The runbook's steps never give such a copy the file's name.
+
+## Attack
+
+Not attacked yet.

@@ -1,0 +1,83 @@
+"""A mistake with disks costs time, not pages: a file that is not the node's own, whole, is refused and left as it was."""
+
+import os
+import re
+import unittest
+from pathlib import Path
+
+from cluster import PATIENCE_S, Cluster, run
+from nbd_client import PAGE, NbdClient
+
+MIB = 1 << 20
+
+
+class WithPages(unittest.TestCase):
+    PAGES = 2048
+
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(etcd_nodes=1, host_nvm="64MiB", pool_node_nvm="32MiB"))
+        self.uri = self.cluster.add_vm("vm0")
+        self.contents = os.urandom(self.PAGES * PAGE)
+        with NbdClient(self.uri) as disk:
+            for at in range(0, len(self.contents), MIB):
+                self.assertEqual(disk.write(at, self.contents[at:at + MIB]), 0)
+        self.cluster.kill("host/0")
+        self.file = self.file_of("host/0")
+        self.whole = self.file.read_bytes()
+
+    def file_of(self, name):
+        return Path(self.cluster.nodes[name]["data"]) / "nvm0"
+
+    def expect_refusal(self, message):
+        before = self.file.read_bytes()
+        done = run(*self.cluster.nodes["host/0"]["argv"], check=False, timeout=PATIENCE_S / 2)
+        self.assertNotEqual(done.returncode, 0)
+        self.assertRegex(done.stderr, message)
+        self.assertTrue(self.file.read_bytes() == before, "the file was changed")
+
+    def expect_every_page_back(self):
+        self.file.write_bytes(self.whole)
+        self.cluster.restart("host/0")
+        self.cluster.wait_healthy()
+        with NbdClient(self.uri) as disk:
+            for at in range(0, len(self.contents), MIB):
+                self.assertTrue(disk.read(at, MIB) == self.contents[at:at + MIB])
+
+    def set_size(self, size):
+        config = self.cluster.config("host/0")
+        config.write_text(re.sub(r"(?m)^nvm = .*", f'nvm = "{size}"', config.read_text()))
+
+
+class WrongFile(WithPages):
+    def test_a_copy_that_was_cut_short_is_refused(self):
+        for size in "64MiB", "96MiB":
+            self.set_size(size)
+            for length in 0, 100, 4 * MIB, len(self.whole) - PAGE:
+                self.file.write_bytes(self.whole[:length])
+                self.expect_refusal("cut short.*finish that")
+        self.expect_every_page_back()
+
+    def test_a_copy_that_is_still_being_written_is_refused(self):
+        """ddrescue skips what it cannot read at once, and comes back for it when the copy has its full length."""
+        with self.file.open("r+b", buffering=0) as copy:
+            copy.seek(4 * MIB)
+            copy.write(bytes(MIB))
+            self.expect_refusal("open for writing.*let it finish")
+        self.expect_every_page_back()
+
+    def test_a_smaller_file_of_another_node_is_not_enlarged(self):
+        self.cluster.kill("pool/0")
+        self.file.write_bytes(self.file_of("pool/0").read_bytes())
+        self.expect_refusal("belongs to .*pool/0")
+        self.cluster.restart("pool/0")
+        self.expect_every_page_back()
+
+    def test_a_damaged_file_is_not_enlarged(self):
+        self.set_size("96MiB")
+        self.file.write_bytes(self.whole[:2 * PAGE] + bytes(len(self.whole) - 2 * PAGE))
+        self.expect_refusal("the NVM is damaged")
+        self.expect_every_page_back()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -6,11 +6,19 @@ import shutil
 import unittest
 from pathlib import Path
 
-from cluster import Cluster, run
+from cluster import Cluster, run, wait_until
 from nbd_client import PAGE, NbdClient
 
 PRIVATELY = ["unshare", *([] if os.geteuid() == 0 else ["--map-root-user"]), "--mount"]
 CONTENTS = os.urandom(PAGE)
+
+
+def is_unmounted(device):
+    try:
+        os.close(os.open(device, os.O_RDONLY | os.O_EXCL))
+        return True
+    except OSError:
+        return False
 
 
 @unittest.skipIf(run(*PRIVATELY, "true", check=False).returncode, "mounts are not allowed")
@@ -68,6 +76,47 @@ class MountTest(unittest.TestCase):
         self.assertRegex(self.refusal([*PRIVATELY, "sh", "-c", copy_begins_and_is_deleted]), "(?s)cut short.*mount that disk")
         self.serve(self.with_mount("--bind", self.disk))
         self.assertEqual(self.read(), CONTENTS)
+
+    def empty_slot(self):
+        """Returns a loop device. Like a slot, it keeps its number whichever disk is in it."""
+        image = self.cluster.scratch / "slot"
+        run("truncate", "-s", "320M", image)
+        attached = run("losetup", "--show", "--find", image, check=False)
+        if attached.returncode:
+            self.skipTest("there are no loop devices")
+        device = attached.stdout.strip()
+        self.enterContext(open(device))
+        run("losetup", "--detach", device)  # This takes effect when the device is closed.
+        return device
+
+    @unittest.skipUnless(os.geteuid() == 0 and shutil.which("mkfs.xfs"), "needs root and mkfs.xfs")
+    def test_another_xfs_disk_in_the_same_slot_is_refused_and_an_emptied_one_is_not(self):
+        self.move_to_a_mount("host/0")
+        slot, data, real = self.empty_slot(), self.node["data"], self.cluster.scratch / "real"
+        on_disk = lambda command, **options: run(*PRIVATELY, "sh", "-c", f"mount {slot} {data} && {command} && umount {data}", **options)
+        copy = lambda source, target, *flags: run("dd", f"if={source}", f"of={target}", "bs=1M", *flags)
+        await_unmount = lambda: wait_until(lambda: is_unmounted(slot), "the disk to be unmounted")
+
+        run("mkfs.xfs", "-q", slot)
+        if on_disk(f"cp {self.disk}/nvm0 {data}", check=False).returncode:
+            self.skipTest("XFS cannot be mounted")
+        self.serve(self.with_mount(slot))
+        self.cluster.kill("host/0")
+        await_unmount()
+        copy(slot, real, "iflag=direct", "conv=sparse")
+
+        self.cluster.forget_uptime("host/0")
+        run("mkfs.xfs", "-qf", slot)
+        self.assertIn("another file system", self.refusal(self.with_mount(slot)))
+        await_unmount()
+        copy(real, slot, "oflag=direct")
+        self.serve(self.with_mount(slot))
+        self.assertEqual(self.read(), CONTENTS)
+
+        self.cluster.kill("host/0")
+        await_unmount()
+        on_disk(f"rm {data}/nvm0")
+        self.serve(self.with_mount(slot))
 
     def test_an_emptied_disk_recovers_by_itself(self):
         self.move_to_a_mount("host/0")

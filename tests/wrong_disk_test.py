@@ -79,5 +79,14 @@ class WrongFile(WithPages):
         self.expect_every_page_back()
 
 
+class WipedFile(WithPages):
+    def test_a_file_is_not_taken_for_a_new_one_however_little_is_left(self):
+        """A sample at each power of two would miss the first part, and one odd block may be a bad one of a new disk."""
+        for start, end in (5 * MIB, 7 * MIB), (MIB, MIB + PAGE), (0, 0):
+            self.file.write_bytes(bytes(start) + self.whole[start:end] + bytes(len(self.whole) - end))
+            self.expect_refusal("the NVM is damaged.*empty the data folder")
+        self.expect_every_page_back()
+
+
 if __name__ == "__main__":
     unittest.main()

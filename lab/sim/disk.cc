@@ -99,6 +99,7 @@ Result<> Disk::finish(const Writes& writes) {
     leave_unsynced(writes);
     return fail(Code::io, "the sync failed");
   }
+  durable_.is_new = false;
   for (const NvmWrite& write : writes) {
     durable_.write(write.offset, write.data);
     erase_range(unsynced_, write);

@@ -21,6 +21,7 @@ class Disk final : public Nvm {
       : process_(process), random_(random), size_(size) {}
 
   uint64_t size() const override { return size_; }
+  bool is_new() const override { return durable_.is_new; }
   Future<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
   void read_here(std::span<NvmRead> reads, Callback meanwhile) override;
   Future<Result<>> persist(std::vector<NvmWrite> writes) override;

@@ -14,6 +14,9 @@ class Image {
   Bytes read(uint64_t offset, uint64_t length) const;
   void write(uint64_t offset, ByteView data);
 
+  bool is_new =
+      true;  // See Nvm::is_new(). It goes wherever the image goes, as a data folder would.
+
  private:
   static constexpr uint64_t kBlockBytes = 4 * kKiB;
   using Block = std::array<char, kBlockBytes>;

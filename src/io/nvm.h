@@ -32,6 +32,9 @@ class Nvm {
   // The size that it had when it was opened. What it lacked reads as zeros, and is added by the
   // first write. So a node that refuses the disk leaves it as it was.
   virtual uint64_t found_size() const { return size(); }
+  // Whether it is known that no write to it has ever succeeded. Zeros do not show that, since
+  // damage can leave them too.
+  virtual bool is_new() const = 0;
 
   // Any offset and length. A read that overlaps a write in flight may see parts of it.
   virtual Future<Result<Bytes>> read(uint64_t offset, uint64_t length) = 0;

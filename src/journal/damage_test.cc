@@ -282,6 +282,16 @@ TEST_P(DamagedJournal, AUsedDiskWithoutSuperblocksIsNotBlank) {
   }
 }
 
+TEST_P(DamagedJournal, AUsedDiskIsNotBlankHoweverLittleIsLeftOfIt) {
+  const uint64_t data = commit_a_block_of_data();
+  cut_power();
+  disk.spoil(0, data, Damage::zeros);
+  disk.spoil(data + kBlockSize, disk.size() - data - kBlockSize, Damage::zeros);
+  EXPECT_TRUE(refuses_untouched());
+  disk.spoil(data, kBlockSize, Damage::zeros);
+  EXPECT_TRUE(refuses_untouched());
+}
+
 TEST_P(DamagedJournal, ABlankDiskWithABadBlockIsBlank) {
   cut_power();
   for (uint64_t offset = 0; offset < disk.size(); offset += kBlockSize) {

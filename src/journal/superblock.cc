@@ -70,9 +70,9 @@ std::unexpected<Error> refuse_short_disk(uint64_t found_bytes, uint64_t whole_by
           found_bytes, whole_bytes));
 }
 
-// A new disk is all zeros, though it too may have one bad block. Extents are first used in order,
-// and are never zeroed, so a sample at each power of two meets what a used disk holds, however
-// little that is and however much of its start has been wiped.
+// A new disk is all zeros, though it too may have one bad block. This is only a second check, for a
+// new file that a used one was copied over. Extents are first used in order, so it takes a sample
+// at each power of two.
 //
 // The blocks that it cannot read are added to `unreadable_blocks`.
 Task<bool> looks_blank(Nvm& nvm, std::set<uint64_t>& unreadable_blocks) {
@@ -114,9 +114,9 @@ Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superb
     co_return newest || unreadable_blocks.empty() ? refuse_short_disk(nvm.found_size(), whole_bytes)
                                                   : refuse_unreadable_disk();
   }
-  if (newest || co_await looks_blank(nvm, unreadable_blocks)) co_return newest;
+  if (newest || (nvm.is_new() && co_await looks_blank(nvm, unreadable_blocks))) co_return newest;
   const bool readable = unreadable_blocks.empty() && co_await answers_reads(nvm);
-  co_return readable ? refuse_damaged_disk("it is not blank, but no superblock is left")
+  co_return readable ? refuse_damaged_disk("it has been used, but no superblock is left")
                      : refuse_unreadable_disk();
 }
 

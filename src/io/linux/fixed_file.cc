@@ -94,11 +94,24 @@ Result<> create(const fs::path& path, uint64_t size) {
     fs::remove(draft, ignored);
     return written;
   }
+  const fs::path mark = blank_mark_of(path);
+  if (!Fd(::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)))
+    return fail_errno("cannot create " + mark.native());
+  if (const Result<> marked = sync_name(mark); !marked) return marked;
   if (::rename(draft.c_str(), path.c_str()) != 0) return fail_errno("cannot name " + path.native());
   return {};
 }
 
 }  // namespace
+
+fs::path blank_mark_of(const fs::path& path) { return path.native() + ".blank"; }
+
+Result<> remove_blank_mark(const fs::path& path) {
+  std::error_code ignored;
+  const fs::path mark = fs::absolute(blank_mark_of(path), ignored);
+  if (::unlink(mark.c_str()) == 0) return sync_name(mark);
+  return errno == ENOENT ? Result<>() : fail_errno("cannot remove " + mark.native());
+}
 
 Result<> extend_file(const Fd& file, const fs::path& path, uint64_t from, uint64_t size) {
   const int error = write_zeros(file.get(), from, size);

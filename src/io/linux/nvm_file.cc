@@ -33,6 +33,8 @@ class NvmFile final : public Nvm {
         options_(std::move(options)),
         file_(std::move(file)),
         found_size_(found.st_size),
+        // Someone who wants a sparse file makes it beforehand, without any blocks.
+        was_new_(found.st_blocks == 0 || ::access(blank_mark_of(options_.path).c_str(), F_OK) == 0),
         ring_(options_.io_uring ? ReadRing::make(loop, file_.get()) : nullptr),
         readers_(loop, tuning::kNvmReaderThreads),
         writer_(loop, 1) {
@@ -41,6 +43,7 @@ class NvmFile final : public Nvm {
 
   uint64_t size() const override { return options_.size; }
   uint64_t found_size() const override { return found_size_; }
+  bool is_new() const override { return was_new_ && !is_accepted_; }
 
   Future<Result<Bytes>> read(uint64_t offset, uint64_t length) override {
     const Promise<Result<Bytes>> promise;
@@ -106,9 +109,12 @@ class NvmFile final : public Nvm {
     if (!is_accepted_ && found_size_ < size()) {
       if (const Result<> grown = grow(); !grown) return grown;
     }
-    is_accepted_ = true;
+    const bool is_first = !is_accepted_.exchange(true);
     if (const int error = write_and_sync(file_.get(), writes, options_.direct))
       return failed("write", error);
+    if (is_first) {
+      if (const Result<> removed = remove_blank_mark(options_.path); !removed) return removed;
+    }
     return still_exists();
   }
 
@@ -193,6 +199,7 @@ class NvmFile final : public Nvm {
   const NvmFileOptions options_;
   const Fd file_;
   const uint64_t found_size_;
+  const bool was_new_;
   std::atomic<bool> is_accepted_ = false;  // The node has begun to write to it.
   std::unique_ptr<ReadRing> ring_;
   ThreadPool readers_;

@@ -123,6 +123,13 @@ TEST_F(NvmFileTest, GrowsOnlyIfThereIsRoomAndNeverShrinks) {
   EXPECT_EQ(std::filesystem::file_size(options.path), 8 * kMiB);
 }
 
+TEST_F(NvmFileTest, IsNewUntilItsFirstWriteWhateverItHolds) {
+  EXPECT_TRUE(open().value()->is_new());
+  EXPECT_TRUE(open().value()->is_new());
+  ASSERT_TRUE(loop.run(open().value()->persist({{0, Bytes(kSectorSize, '\0')}})));
+  EXPECT_FALSE(open().value()->is_new());
+}
+
 TEST_F(NvmFileTest, LeavesNothingOnAFullDisk) {
   options.size = uint64_t{1} << 60;
   EXPECT_EQ(open().error().code, Code::no_space);

@@ -182,9 +182,4 @@ void Disk::zero_unreadable() {
     spoil(sector, kSectorSize, Damage::zeros);
 }
 
-bool Disk::is_all_zeros() const {
-  return unreadable_.empty() && unsynced_.empty() &&
-         durable_.read(0, size_).find_first_not_of('\0') == Bytes::npos;
-}
-
 }  // namespace tierswap::sim

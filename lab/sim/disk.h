@@ -47,7 +47,6 @@ class Disk final : public Nvm {
   void spoil(uint64_t offset, uint64_t length, Damage damage);  // Whole sectors.
   // As if what is readable were copied to a new device: the other sectors become zeros.
   void zero_unreadable();
-  bool is_all_zeros() const;  // And readable, so that it cannot be told from a new disk.
 
   // The sector keeps its bytes, but reads do not return them until it is written or reads right
   // again.

@@ -321,11 +321,6 @@ Task<> damage_many_blocks(Cluster& cluster) {
     // While some reads fail, the node says to try again, and not yet that the disk is damaged.
     if (node.computer().disk.has_misread_sectors()) end = cluster.world.now() + 20s;
     if (node.serving() || cluster.world.now() > end) break;
-    // Damage can take all that a new host has written. What is left then is an empty disk.
-    if (dynamic_cast<Host*>(&node) && node.computer().disk.is_all_zeros()) {
-      spdlog::debug("fault: nothing is left on the disk of {}", node.name());
-      cluster.note_lost_disk(node);
-    }
     co_await cluster.world.loop.sleep(10ms);
   }
   if (node.refusals == refusals || node.retired()) co_return;

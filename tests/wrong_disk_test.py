@@ -72,6 +72,14 @@ class WrongFile(WithPages):
         self.cluster.restart("pool/0")
         self.expect_every_page_back()
 
+    def test_a_file_does_not_grow_beyond_the_extents_that_a_page_can_name(self):
+        self.set_size("2200GiB")
+        self.expect_refusal("too large.*at most 2.0 TiB")
+        self.set_size("17TiB")
+        self.expect_refusal("`nvm` must be at most 16TiB")
+        self.set_size("64MiB")
+        self.expect_every_page_back()
+
     def test_a_damaged_file_is_not_enlarged(self):
         self.set_size("96MiB")
         self.file.write_bytes(self.whole[:2 * PAGE] + bytes(len(self.whole) - 2 * PAGE))

@@ -11,6 +11,7 @@ Journal::Journal(Machine machine, Journaled& state, Options options)
       state_(state),
       max_spare_bytes_(options.max_spare_bytes),
       may_grow_(options.may_grow),
+      max_extents_(options.max_extents),
       extents_(machine.nvm.size(), options.extent_bytes),
       log_(machine.nvm, extents_),
       wake_(machine.loop) {

@@ -66,6 +66,7 @@ class Journal {
     // Accept a disk that has become larger. It keeps the size of its extents, so the owner must
     // read extent_bytes() only after open().
     bool may_grow = false;
+    uint32_t max_extents = UINT32_MAX;  // That the owner can name. A disk with more is refused.
   };
 
   Journal(Machine machine, Journaled& state, Options options);
@@ -169,6 +170,7 @@ class Journal {
   Journaled& state_;
   uint64_t max_spare_bytes_;
   bool may_grow_;
+  uint32_t max_extents_;
   Extents extents_;
   FrameLog log_;
   pb::Superblock superblock_;

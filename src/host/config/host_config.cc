@@ -8,6 +8,8 @@ namespace tierswap {
 namespace {
 
 constexpr uint32_t kMaxThreads = 64;
+// A page's location can name 2^23 extents, which have 2 MiB at most.
+constexpr uint64_t kMaxNvmBytes = 16 * 1024 * kGiB;
 
 }  // namespace
 
@@ -65,6 +67,7 @@ Settings settings_of(HostConfig& config) {
 Result<> check(const HostConfig& config) {
   if (config.threads > kMaxThreads)
     return fail(Code::invalid, fmt::format("`threads` must be at most {}", kMaxThreads));
+  if (config.nvm > kMaxNvmBytes) return fail(Code::invalid, "`nvm` must be at most 16TiB");
   if (!(config.overbook >= 1)) return fail(Code::invalid, "`overbook` must be 1 or more");
   if (!(config.overcommit >= 1)) return fail(Code::invalid, "`overcommit` must be 1 or more");
   if (!(config.stall_target > 0 && config.stall_target < 1)) {

@@ -30,7 +30,8 @@ Journal::Options journal_options(const ShardOptions& options, uint64_t nvm_bytes
   return {.label = fmt::format("{} of cluster {}", host_name(options.owner), options.cluster),
           .extent_bytes = host_extent_bytes(nvm_bytes),
           .max_spare_bytes = host_spare_log_bytes(nvm_bytes),
-          .may_grow = true};
+          .may_grow = true,
+          .max_extents = PageLocation::kMaxContainers};
 }
 
 // A host that has lost its disk may know fewer members than its record, so only a drain removes

@@ -46,6 +46,9 @@ class Nvm {
 
   // Writes and syncs. Until it succeeds, a power loss keeps any subset of the sectors. After a
   // failure or a crash, they may read as written and still not be durable.
+  //
+  // Writing part of a 4 KiB block that cannot be read fails with `corrupt`, before any sync. Only
+  // after that failure may the caller try again, with whole blocks.
   virtual Future<Result<>> persist(std::vector<NvmWrite> writes) = 0;
 };
 

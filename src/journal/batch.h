@@ -8,6 +8,7 @@
 #include "format/journal.pb.h"
 #include "io/nvm.h"
 #include "journal/extents.h"
+#include "journal/whole_blocks.h"
 
 namespace tierswap {
 
@@ -30,6 +31,7 @@ class Batch {
   pb::Commit commit;
   uint64_t change_bytes = 0;
   std::vector<NvmWrite> writes;
+  std::vector<Surroundings> surroundings;
   std::vector<ExtentId> released;
   std::vector<Promise<>> waiters;
 

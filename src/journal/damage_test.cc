@@ -126,6 +126,28 @@ TEST_P(DamagedJournal, RepairsEachBadBlockSoThatDamageDoesNotAddUp) {
   }
 }
 
+// The other copy is spoilt afterwards, so the earlier frames of the block must have been kept.
+TEST_P(DamagedJournal, AppendsToAnUnreadableBlockAndMendsIt) {
+  for (size_t i = 0; i < 40; ++i) {
+    if (i % 3 > 0) commit_one_change();  // Otherwise the earlier frames come from a replay.
+    std::vector<uint64_t> copies;
+    disk.on_write = [&](const NvmWrite& write) {
+      if (copies.size() == i % 2)
+        disk.spoil(block_of(write.offset), kBlockSize, Damage::unreadable);
+      copies.push_back(write.offset);
+    };
+    disk.spoil(0, kBlockSize, Damage::unreadable);
+    node.set(0, i);
+    node.commit();
+    disk.on_write = nullptr;
+    seal_and_cut_power();
+    disk.spoil(block_of(copies.at(1 - i % 2)), kBlockSize, Damage::zeros);
+    ASSERT_TRUE(opens_whole()) << i;
+    node.restart();
+    node.world.run_for(50ms);  // Finishes any checkpoint, which TestCounters cannot resume.
+  }
+}
+
 TEST_P(DamagedJournal, SurvivesABadSectorInEveryFrame) {
   std::vector<uint64_t> sectors;
   for (size_t i = 0; i < 10; ++i) sectors.push_back(commit_one_change()[i % 2]);

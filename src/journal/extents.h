@@ -13,6 +13,7 @@ namespace tierswap {
 
 // A device loses data in aligned blocks of this size.
 inline constexpr uint64_t kBlockSize = 4 * kKiB;
+constexpr uint64_t block_of(uint64_t offset) { return offset - offset % kBlockSize; }
 
 enum class ExtentId : uint32_t {};
 

@@ -9,8 +9,6 @@
 namespace tierswap {
 namespace {
 
-uint64_t block_of(uint64_t offset) { return offset - offset % kBlockSize; }
-
 ExtentPair next_extents_of(const Frame& frame) {
   return {ExtentId{frame.next_extents[0]}, ExtentId{frame.next_extents[1]}};
 }
@@ -49,6 +47,7 @@ void FrameLog::start_at(LogPosition start, uint64_t key) {
   key_ = key;
   extend_to(start.extents);
   end_ = start;
+  last_block_.assign(start.offset % kBlockSize, '\0');
 }
 
 Task<Result<std::optional<FrameLog::Entry>>> FrameLog::read(LogPosition position) {
@@ -172,6 +171,18 @@ std::vector<NvmWrite> FrameLog::end_reading() {
 void FrameLog::accept(const Entry& entry) {
   for (const ExtentPair extents : entry.added) extend_to(extents);
   end_ = entry.end;
+  note_frames(entry.frames);
+}
+
+// They end at `end_`. If they lie in several regions, the last write starts at a block's start.
+void FrameLog::note_frames(const std::vector<NvmWrite>& frames) {
+  const ByteView last = frames.back().data;
+  const size_t wanted = end_.offset % kBlockSize;
+  if (last.size() < wanted) {
+    last_block_ += last;
+  } else {
+    last_block_ = last.substr(last.size() - wanted);
+  }
 }
 
 void FrameLog::extend_to(ExtentPair extents) {
@@ -186,7 +197,11 @@ std::optional<ExtentPair> FrameLog::take_extents() {
   return chain_.emplace_back(ExtentPair{*first, *second});
 }
 
-Result<> FrameLog::append(const pb::Commit& commit, std::vector<NvmWrite>& writes) {
+Result<> FrameLog::append(const pb::Commit& commit, std::vector<NvmWrite>& writes,
+                          std::vector<Surroundings>& surroundings) {
+  const auto earlier = std::make_shared<const Bytes>(last_block_);
+  for (const size_t copy : {0, 1})
+    surroundings.push_back({region_offset(end_.extents, copy) + block_of(end_.offset), earlier});
   const Bytes payload = commit.SerializeAsString();
   std::vector<NvmWrite> frames;
   for (ByteView rest = payload; !rest.empty();) {
@@ -202,6 +217,7 @@ Result<> FrameLog::append(const pb::Commit& commit, std::vector<NvmWrite>& write
     }
     place(frame, encode_frame(frame, key_), end_, frames);
   }
+  note_frames(frames);
   const Frame marker = end_marker_at(end_);
   LogPosition after_commit = end_;
   place(marker, encode_frame(marker, key_), after_commit, frames);

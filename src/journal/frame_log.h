@@ -17,6 +17,7 @@
 #include "format/journal.pb.h"
 #include "io/salvage.h"
 #include "journal/extents.h"
+#include "journal/whole_blocks.h"
 
 namespace tierswap {
 
@@ -72,8 +73,10 @@ class FrameLog {
   // cannot rewrite part of a block that it cannot read.
   std::vector<NvmWrite> end_reading();
 
-  // Adds the commit's frames and an end marker to `writes`. Fails if the disk has no extent left.
-  Result<> append(const pb::Commit& commit, std::vector<NvmWrite>& writes);
+  // Adds the commit's frames and an end marker to `writes`, and the earlier frames of their first
+  // block to `surroundings`. Fails if the disk has no extent left.
+  Result<> append(const pb::Commit& commit, std::vector<NvmWrite>& writes,
+                  std::vector<Surroundings>& surroundings);
   // Forgets what lies before `start`, and returns the extents that held it.
   std::vector<ExtentId> trim(LogPosition start);
 
@@ -94,6 +97,7 @@ class FrameLog {
              std::vector<NvmWrite>& writes) const;
   bool belongs_at(const Frame& frame, LogPosition position) const;
   bool has_end_marker(LogPosition position) const;
+  void note_frames(const std::vector<NvmWrite>& frames);
   void extend_to(ExtentPair extents);
   std::optional<ExtentPair> take_extents();
   Task<Result<>> load(ExtentPair extents);
@@ -107,6 +111,7 @@ class FrameLog {
   uint64_t key_ = 0;
   std::deque<ExtentPair> chain_;
   LogPosition end_;
+  Bytes last_block_;  // What lies before `end_` in its block.
 
   // While reading.
   std::optional<ExtentPair> loaded_;

@@ -90,14 +90,14 @@ Task<> Journal::commit(Batch batch) {
   batch.commit.set_incarnation(counter.incarnation);
   batch.commit.set_number(counter.commits);
   const uint32_t reserved_before = reserved_extents();
-  const auto framed = log_.append(batch.commit, batch.writes);
+  const auto framed = log_.append(batch.commit, batch.writes, batch.surroundings);
   if (!framed) co_await machine_.loop.halt(framed.error().message);
   // On an old disk, this commit overwrites the end marker. If it were torn before its superblock
   // was written, nothing would show any more that the disk is old and not damaged.
   if (counter_.commits > 0 && counter.incarnation != superblock_.incarnation())
     co_await persist(seal(counter_.commits));
   const Time began = machine_.loop.now();
-  co_await persist(std::move(batch.writes));
+  co_await persist(std::move(batch.writes), std::move(batch.surroundings));
   // Until it is sealed, damage to this commit cannot be told from a tear, and a replay would drop
   // it. So nobody may see it before. The seal needs its own sync, or it could outlast a tear.
   co_await persist(seal(counter.commits));
@@ -115,9 +115,13 @@ Task<> Journal::commit(Batch batch) {
     co_await restart_log_at(*std::exchange(checkpoint_start_, std::nullopt));
 }
 
-Task<> Journal::persist(std::vector<NvmWrite> writes) {
+Task<> Journal::persist(std::vector<NvmWrite> writes, std::vector<Surroundings> surroundings) {
   for (const NvmWrite& write : writes) written_bytes_ += write.data.size();
-  const auto persisted = co_await machine_.nvm.persist(std::move(writes));
+  Result<> persisted = co_await machine_.nvm.persist(writes);
+  if (failed_with(persisted, Code::corrupt)) {
+    rare_path<"journal: a write meets an unreadable block">();
+    persisted = co_await machine_.nvm.persist(in_whole_blocks(writes, surroundings));
+  }
   // After a failed sync the kernel may have dropped the data, and would call the next sync a
   // success.
   if (!persisted) co_await machine_.loop.halt("NVM write failed: " + persisted.error().message);

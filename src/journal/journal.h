@@ -9,9 +9,9 @@
 //
 // Invariants: a change is applied to the state only once it is sealed, in the order of appending,
 // and by the same call as in a replay. A commit survives a crash whole, data included, or not at
-// all. No damage undoes a sealed commit. A failed write halts the node. No single bad block loses
-// any of the log. Worse damage is taken neither for the end of the log nor for an old disk: see
-// "The journal" in docs/formats.md.
+// all. No damage undoes a sealed commit. A failed write halts the node, unless whole blocks can be
+// written in its place. No single bad block loses any of the log. Worse damage is taken neither for
+// the end of the log nor for an old disk: see "The journal" in docs/formats.md.
 #pragma once
 
 #include <optional>
@@ -96,6 +96,8 @@ class Journal {
   // milliseconds.
   void append(ByteView change);
   void write(uint64_t offset, ByteView data, SectorEdges edges = {});
+  // Whoever writes to a block that has live bytes beside the data must hand those in as well.
+  void surround(Surroundings known) { next_.surroundings.push_back(std::move(known)); }
   // For an owner that gathers small changes into one: `append_pending` is called once, just before
   // the next commit starts. It replaces any earlier callback.
   void append_later(Callback append_pending);
@@ -147,7 +149,7 @@ class Journal {
   Task<> await_more_waiters();
   bool needs_extents_back() const;
   Task<> commit(Batch batch);
-  Task<> persist(std::vector<NvmWrite> writes);
+  Task<> persist(std::vector<NvmWrite> writes, std::vector<Surroundings> surroundings = {});
   void note_work();
   void add_checkpoint_pieces(pb::Commit& commit, uint64_t wanted);
   bool superblock_allows(CommitCounter counter) const;

@@ -60,8 +60,6 @@ Task<bool> repair_finishes(Cluster& cluster, std::vector<PoolServer*> others) {
 
 namespace {
 
-uint64_t block_of(uint64_t offset) { return offset - offset % kBlockSize; }
-
 // Recent ones are the likeliest.
 auto pick_recent(Random& random, const auto& history) {
   return *(history.end() - random.spread(1, history.size()));

@@ -21,6 +21,37 @@ TEST(DamagedDisk, ABadBitInAnIdleHostsLastWriteCostsOnlyThatPage) {
   script.heal_and_read();
 }
 
+// Every block goes bad just as part of it is written: in new extents, in gaps and in the journal.
+// Nothing is excused, so the records beside the new ones must be written again as they were.
+TEST(DamagedDisk, WritingBesideLiveRecordsInUnreadableBlocksStopsNothingAndLosesNothing) {
+  Script script;
+  Disk& disk = script.host.computer().disk;
+  const auto observe = disk.on_write;
+  const std::vector<PageNo> stored = script.pages_where(&PageLocation::is_stored);
+  int spoilt = 0;
+  disk.on_write = [&](const NvmWrite& write) {
+    observe(write);
+    for (const uint64_t edge : {write.offset, write.offset + write.data.size()}) {
+      if (edge % kBlockSize == 0) continue;
+      disk.spoil(block_of(edge), kBlockSize, Damage::unreadable);
+      ++spoilt;
+    }
+  };
+  for (int i = 0; i < 1500; ++i) {
+    Random& random = script.world.random();
+    const Bytes contents = contents_of(draw_content(random, 0.3));
+    const PageNo page = random.pick(stored);
+    const Result<> saved = script.world.run(
+        script.vm().space()->swap_out(page, pack(contents), script.world.now() + 10s));
+    ASSERT_TRUE(saved) << i << ": " << saved.error().message;
+  }
+  script.world.run_for(1s);
+  disk.on_write = observe;
+  EXPECT_GT(spoilt, 1500);
+  script.host.lose_power();
+  script.heal_and_read();
+}
+
 TEST(DamagedDisk, ABadBitInACommitThatOthersKnowOfCostsOnlyThatPage) {
   Script script;
   const PageNo page = script.pages_where(&PageLocation::is_local).front();

@@ -10,7 +10,16 @@ SectorEdges Gap::edges_for(uint32_t length) const {
 }
 
 void Gap::fill(ByteView record) {
+  if (first_block)
+    record.copy(&(*first_block)[begin % kBlockSize], kBlockSize - begin % kBlockSize);
   begin += record.size();
+  if (const uint32_t in_block = begin % kBlockSize; in_block == 0) {
+    first_block = nullptr;
+  } else if (in_block <= record.size()) {
+    first_block =
+        block_of(begin) == block_of(end) ? last_block : std::make_shared<Bytes>(kBlockSize, '\0');
+    record.copy(first_block->data(), in_block, record.size() - in_block);
+  }
   const uint32_t in_sector = begin % kSectorSize;
   if (record.size() < in_sector) {
     before += record;
@@ -23,6 +32,13 @@ std::vector<Gap> gaps_between(ExtentId extent, ByteView image, std::vector<Occup
   std::ranges::sort(occupied, {}, &Occupied::offset);
   occupied.push_back({static_cast<uint32_t>(image.size()), 0});
   std::vector<Gap> gaps;
+  std::map<uint64_t, std::shared_ptr<Bytes>> blocks;
+  const auto block_around = [&](uint32_t offset) -> std::shared_ptr<Bytes> {
+    if (offset % kBlockSize == 0) return nullptr;
+    std::shared_ptr<Bytes>& block = blocks[block_of(offset)];
+    if (!block) block = std::make_shared<Bytes>(image.substr(block_of(offset), kBlockSize));
+    return block;
+  };
   uint32_t begin = 0;
   for (const auto [end, length] : occupied) {
     if (begin < end) {
@@ -32,7 +48,9 @@ std::vector<Gap> gaps_between(ExtentId extent, ByteView image, std::vector<Occup
            .begin = begin,
            .end = end,
            .before = Bytes(image.substr(begin - begin % kSectorSize, begin % kSectorSize)),
-           .after = Bytes(image.substr(end, sectors_end - end))});
+           .after = Bytes(image.substr(end, sectors_end - end)),
+           .first_block = block_around(begin),
+           .last_block = block_around(end)});
       begin = sectors_end;
     }
     begin = std::max(begin, end + length);

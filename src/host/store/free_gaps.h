@@ -4,6 +4,9 @@
 // A gap starts and ends at any byte, so it keeps the neighbouring bytes of its first and last
 // sector, to write them again. Invariant: no two gaps share a sector. Otherwise filling one would
 // put back the old bytes of the other.
+//
+// It also keeps its first and its last block whole, in case the device can no longer read them: see
+// journal/whole_blocks.h. Gaps that meet in a block share one copy of it.
 #pragma once
 
 #include <map>
@@ -24,6 +27,9 @@ struct Gap {
   uint32_t end = 0;
   Bytes before;
   Bytes after;
+  // The blocks that `begin` and `end` lie within. There is none at a block's boundary.
+  std::shared_ptr<Bytes> first_block;
+  std::shared_ptr<Bytes> last_block;
 };
 
 // Bytes of an extent that must stay as they are.

@@ -54,7 +54,13 @@ bool LocalLog::append(Writer writer, VmState& vm, PageNo page, Version version, 
   index_writer_.set_entry(vm, page, {version, PageLocation::local(id, gap->begin, length)});
   OpenExtent& open = open_.at(id);
   note_record(open.extent, {vm.id(), page});
+  const auto surround_start = [&] {
+    if (gap->first_block)
+      journal_.surround({journal_.offset_of(id) + block_of(gap->begin), gap->first_block});
+  };
+  surround_start();
   gap->fill(record);
+  surround_start();  // Now the block in which the record ends.
   if (gap->size() >= mean_length_ / tuning::kMinGapDivisor) {
     gaps_.add(std::move(*gap));
   } else {

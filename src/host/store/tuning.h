@@ -11,7 +11,7 @@ namespace tierswap::tuning {
 // Free extents that swap-outs may not take, so that the cleaner can always evacuate another.
 constexpr uint32_t kCleanerReserveExtents = 2;
 // The cleaner keeps this part of the NVM ready for new records, up to the maximum. More would
-// absorb a longer burst of swap-outs, but each open gap takes up to a KiB of memory.
+// absorb a longer burst of swap-outs, but each open gap takes up to 9 KiB of memory.
 constexpr uint64_t kHeadroomDivisor = 64;
 constexpr uint64_t kMaxHeadroomBytes = 16 * kMiB;
 // This part of the headroom must fit records of the largest size.

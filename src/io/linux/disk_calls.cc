@@ -147,7 +147,7 @@ bool read_together(int file, std::span<NvmRead*> reads, Callback meanwhile) {
   return ring.is_open();
 }
 
-int write_and_sync(int file, std::span<NvmWrite> writes, bool direct) {
+int write_all(int file, std::span<NvmWrite> writes, bool direct) {
   std::vector<Run> runs;
   std::vector<SectorBuffer> copies;
   for (NvmWrite& write : writes) {
@@ -169,12 +169,17 @@ int write_and_sync(int file, std::span<NvmWrite> writes, bool direct) {
   for (Run& run : runs) {
     if (run.is_done) continue;
     if (const int error = transfer(::pwritev, file, run.start, run.parts)) return error;
-    // The device works on a long run while the next is copied. Only the sync below is relied on.
+    // The device works on a long run while the next is copied. Only a later sync is relied on.
     if (!direct && run.end - run.start >= tuning::kMinEarlyWritebackBytes) {
       ::sync_file_range(file, static_cast<off_t>(run.start),
                         static_cast<off_t>(run.end - run.start), SYNC_FILE_RANGE_WRITE);
     }
   }
+  return 0;
+}
+
+int write_and_sync(int file, std::span<NvmWrite> writes, bool direct) {
+  if (const int error = write_all(file, writes, direct)) return error;
   return ::fdatasync(file) == 0 ? 0 : errno;
 }
 

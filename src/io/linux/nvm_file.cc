@@ -109,10 +109,12 @@ class NvmFile final : public Nvm {
     if (!is_accepted_ && found_size_ < size()) {
       if (const Result<> grown = grow(); !grown) return grown;
     }
-    const bool is_first = !is_accepted_.exchange(true);
-    if (const int error = write_and_sync(file_.get(), writes, options_.direct))
-      return failed("write", error);
-    if (is_first) {
+    if (const int error = write_all(file_.get(), writes, options_.direct)) {
+      const Error failure = failed("write", error).error();
+      return fail(error == EIO || error == ENODATA ? Code::corrupt : failure.code, failure.message);
+    }
+    if (::fdatasync(file_.get()) != 0) return failed("write", errno);
+    if (!is_accepted_.exchange(true)) {
       if (const Result<> removed = remove_blank_mark(options_.path); !removed) return removed;
     }
     return still_exists();
@@ -200,7 +202,7 @@ class NvmFile final : public Nvm {
   const Fd file_;
   const uint64_t found_size_;
   const bool was_new_;
-  std::atomic<bool> is_accepted_ = false;  // The node has begun to write to it.
+  std::atomic<bool> is_accepted_ = false;  // The node has written to it.
   std::unique_ptr<ReadRing> ring_;
   ThreadPool readers_;
   ThreadPool writer_;

@@ -81,6 +81,12 @@ void SegmentRefill::commit_generation(Serial generation) {
   journal_.append(pool_change::add_segment(key_, segment_));
 }
 
+// Hands the journal the whole block of the disk in which this byte of the segment lies.
+void SegmentRefill::surround(uint64_t disk_offset, uint64_t segment_offset) {
+  journal_.surround({block_of(disk_offset),
+                     std::make_shared<const Bytes>(image_, block_of(segment_offset), kBlockSize)});
+}
+
 // The live bytes that share these sectors are written again as they are, so a tear cannot hurt
 // them.
 void SegmentRefill::write_masked_sectors() {
@@ -91,6 +97,8 @@ void SegmentRefill::write_masked_sectors() {
     written_to = std::max(written_to, round_up(offset + length, kSectorSize));
     for (const ByteRange run : store_.on_disk(segment_, {at, written_to - at})) {
       journal_.write(run.offset, ByteView(image_).substr(at, run.length));
+      surround(run.offset, at);
+      surround(run.offset + run.length - 1, at + run.length - 1);
       at += run.length;
     }
   }

@@ -29,6 +29,7 @@ class SegmentRefill {
                 const pb::RefillSegment& request, Bytes image);
 
   void commit_generation(Serial generation);
+  void surround(uint64_t disk_offset, uint64_t segment_offset);
   void write_masked_sectors();
 
   Journal& journal_;

@@ -54,5 +54,23 @@ TEST(Refilling, APowerLossAtAnyInstantDamagesNothing) {
   }
 }
 
+// Each block goes bad just as part of it is written, long after the refill has read it.
+TEST(Refilling, AnUnreadableBlockStopsNothingAndKeepsItsLiveBytes) {
+  TestPool pool(2, 4 * kMiB);
+  TestOwner owner(pool);
+  ASSERT_TRUE(owner.put(0, 1, 1));
+  sim::Disk& disk = pool.nodes[0].computer.disk;
+  disk.on_write = [&](const NvmWrite& write) {
+    for (const uint64_t edge : {write.offset, write.offset + write.data.size()}) {
+      if (edge % kBlockSize != 0) disk.spoil(block_of(edge), kBlockSize, sim::Damage::unreadable);
+    }
+  };
+  const Bytes data = TestOwner::contents(2, kGapBytes);
+  EXPECT_TRUE(outcome(owner.call(0, refill_of(owner, data))));
+  disk.on_write = nullptr;
+  pool.kill(1);
+  EXPECT_TRUE(owner.read(0, 1) == TestOwner::contents(1).replace(kGapOffset, kGapBytes, data));
+}
+
 }  // namespace
 }  // namespace tierswap

@@ -1,6 +1,7 @@
 #include "sim/disk.h"
 
 #include "base/limits.h"
+#include "journal/extents.h"
 
 namespace tierswap::sim {
 namespace {
@@ -94,7 +95,35 @@ Future<Result<>> Disk::persist(std::vector<NvmWrite> writes) {
   return done.future();
 }
 
+// Linux has to read a block to change part of it, unless the block is in its cache. One that has
+// unsynced sectors is.
+bool Disk::must_be_written_whole(uint64_t block) const {
+  const auto unsynced = unsynced_.lower_bound(block);
+  if (unsynced != unsynced_.end() && unsynced->first < block + kBlockSize) return false;
+  return has_sector_in(unreadable_, block, kBlockSize) ||
+         std::any_of(misread_.lower_bound(block), misread_.lower_bound(block + kBlockSize),
+                     [](const auto& sector) { return sector.second == Misread::fails; });
+}
+
+std::optional<size_t> Disk::first_refused(const Writes& writes) const {
+  if (unreadable_.empty() && misread_.empty()) return {};
+  std::set<uint64_t> mended;
+  for (size_t i = 0; i < writes.size(); ++i) {
+    const uint64_t begin = writes[i].offset;
+    const uint64_t end = begin + writes[i].data.size();
+    for (uint64_t block = block_of(begin); begin < end && block < end; block += kBlockSize) {
+      if (begin <= block && block + kBlockSize <= end) mended.insert(block);
+      if (!mended.contains(block) && must_be_written_whole(block)) return i;
+    }
+  }
+  return {};
+}
+
 Result<> Disk::finish(const Writes& writes) {
+  if (const std::optional<size_t> refused = first_refused(writes)) {
+    leave_unsynced({writes.begin(), writes.begin() + static_cast<ptrdiff_t>(*refused)});
+    return fail(Code::corrupt, "part of an unreadable block cannot be written");
+  }
   if (syncs_fail) {
     leave_unsynced(writes);
     return fail(Code::io, "the sync failed");

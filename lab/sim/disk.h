@@ -42,7 +42,7 @@ class Disk final : public Nvm {
   const Image& before_last_harm() const { return before_last_harm_; }
 
   void flip_bit(uint64_t offset);
-  // Reads of the sector fail until it is written again.
+  // Reads of the sector fail until it is written again, and so do writes of part of its block.
   void make_unreadable(uint64_t offset);
   void spoil(uint64_t offset, uint64_t length, Damage damage);  // Whole sectors.
   // As if what is readable were copied to a new device: the other sectors become zeros.
@@ -72,6 +72,8 @@ class Disk final : public Nvm {
 
   Result<Bytes> read_now(uint64_t offset, uint64_t length);
   Result<> finish(const Writes& writes);
+  std::optional<size_t> first_refused(const Writes& writes) const;
+  bool must_be_written_whole(uint64_t block) const;
   void leave_unsynced(const Writes& writes);
   double draw_share() { return random_.one_of({0.0, 0.5, 0.9, 0.99, 1.0, 1.0}); }
 

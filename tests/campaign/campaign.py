@@ -194,11 +194,11 @@ class Campaign:
             cluster.expect("P60", not plaintext, f"the disk of {node.name} holds plaintext")
 
     def read_at_rest(self, vm):
-        disk = Disk(self.cluster, vm)
+        disk, at_rest = Disk(self.cluster, vm), all_ended(self.load.clients)
         reads = [read for read in disk.each(READ, range(vm.pages)) if read.error is not None]
         disk.close()
         shown = self.cluster.ask("vm", "show", vm.name)
-        if not shown or not shown["answers"] or self.cluster.closed:
+        if not shown or not shown["answers"] or not at_rest:
             return
         zeroed = {page for r in self.history.requests if r.vm == vm.serial and r.kind == ZEROES for page in r.pages()}  # Stored, or free.
         stored = sum(read.error == 0 and read.seen != [ZERO] for read in reads)

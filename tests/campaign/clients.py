@@ -162,12 +162,12 @@ class Disk:
         return sent
 
 
-def within(seconds, cluster, vm, kind, pages):
-    """Sends a request for each page on a new connection, and returns them when all are answered or the time is up."""
+def within(seconds, cluster, vm, kind, pages, length=1):
+    """Sends a request at each page on a new connection, and returns them when all are answered or the time is up."""
     disk = Disk(cluster, vm)
     if not until(disk.dial, seconds):
         return []
-    sent, end = [disk.send(kind, page * 8, 8) for page in pages], now() + seconds
+    sent, end = [disk.send(kind, page * 8, length * 8) for page in pages], now() + seconds
     while disk.pending and now() < end:
         disk.pump(0.1)
     disk.close()

@@ -79,6 +79,8 @@ class Conditions:
 
     def reason_to_refuse(self, host, t, swap_disk=True):
         """Why the third promise may not cover a write of this host, or None."""
+        if self.during(["failing"], host, t - NOTICE_S, t):
+            return "no way to make room, since the host's disk fails every read"
         nodes = self.in_reach(host, t)
         if len(nodes) < 2:
             return "fewer than two pool nodes in reach"

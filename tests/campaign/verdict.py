@@ -112,7 +112,7 @@ class Verdict:
                 if used and not loss.get("pool_was_down"):
                     continue
                 next_loss = min((other["t"] for other in others if other["t"] >= loss["t"]), default=NEVER)
-                lost = {r.page for r in requests if r.error == EIO and r.sectors == 8 and loss["t"] < r.sent and r.done < next_loss
+                lost = {r.page for r in requests if r.error == EIO and len(r.pages()) == 1 and loss["t"] < r.sent and r.done < next_loss
                         and not self.conditions.during(["failing"], vm.host, r.sent - 0.5, r.done)} - used
                 self.checked["pool pages taken back"] += in_pool
                 if len(lost) > vm.pages - in_pool:

@@ -23,9 +23,9 @@ def restart_and_interrupt(c, rng, node):
 
 
 def write_a_few_pages(c, rng, host):
-    """Returns as soon as they are acknowledged."""
+    """One request, and so about one commit. Returns as soon as it is acknowledged."""
     for vm in c.load.vms(host, "busy")[:1]:
-        within(3, c.cluster, vm, WRITE, rng.sample(range(vm.pages), 16))
+        within(3, c.cluster, vm, WRITE, [rng.randrange(vm.pages - 16)], length=16)
 
 
 @fault(7, ANY_NODE)
@@ -80,14 +80,31 @@ def recent_disk(c, rng, node):
 
 @fault(3, ["host"], alone=True)
 def disk_lost_in_pool_outage(c, rng, host):
-    """The pool goes down in the middle of a host's moves. What then shows in the pool must outlive the host's disk."""
-    pool = c.cluster.all("pool")
-    for node in pool:
+    """The pool goes down in the middle of a host's moves. What then shows in the pool must outlive the host's disk.
+
+    Before that, the pool may be down to two nodes, of which one has returned while etcd is down, and so takes no catalog.
+    """
+    late, *pool = rng.sample(c.cluster.all("pool"), len(c.cluster.all("pool")))
+    members = c.cluster.all("etcd") if len(pool) > 1 and rng.random() < 0.4 else []
+    if members:
+        c.cluster.say(f"  {late.name} returns while etcd is down")
+        stop(c, late)
+        time.sleep(13)
+        for member in members:
+            stop(c, member)
+        late.start()
+        time.sleep(2)
+        for node in pool[1:]:
+            stop(c, node)
+        time.sleep(6)
+    for node in late, *pool:
         stop(c, node)
     in_pool = count_pool_pages(c, host)
     stop(c, host, reboot=rng.random() < 0.5)
     change_disk(c, host, in_pool=in_pool, pool_was_down=True)
-    start_in_any_order(rng, [host, *pool])
+    start_in_any_order(rng, [host, *pool, *members])
+    time.sleep(rng.choice([0, 6]))
+    late.start()
 
 
 @fault(2, ["host"], alone=True)
@@ -150,8 +167,9 @@ def bad_last_commit(c, rng, node):
     if node.down or not harm(c, node):
         return False
     host = node if node.kind == "host" else rng.choice(c.cluster.all("host"))
-    with c.load.rest(node):
-        time.sleep(0.3)
+    with c.load.rest(node), node.state:  # The lock keeps the next guest away.
+        c.load.kill_guest(node)
+        time.sleep(0.7)
         before = node.nvm.read_bytes()
         write_a_few_pages(c, rng, host)
         stop(c, node, reboot=True)
@@ -211,7 +229,8 @@ def must_refuse(c, node, wrong, promise, what):
     refused = node.ended() and node.process.returncode > 0
     stop(c, node)
     complaint = f"{node.name} did not refuse {what}, or changed it: {node.last_words()}"
-    if not c.cluster.expect(promise, refused and node.nvm.read_bytes() == wrong, complaint) and node.kind == "host":
+    c.cluster.expect(promise, refused and node.nvm.read_bytes() == wrong, complaint)
+    if not refused and node.kind == "host":
         c.cluster.event("loss", node.name, pages=NEVER, why=f"a start on {what}, which has its own complaint")
     node.nvm.write_bytes(intact)
     node.start()

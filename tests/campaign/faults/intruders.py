@@ -220,10 +220,11 @@ def endless_request(c, rng, node):
     if node.down:
         return False
     before, (address, port) = peak_memory(node), node.setting("metrics").split(":")
-    with contextlib.suppress(OSError), socket.create_connection((address, int(port)), 5) as link:
-        link.sendall(rng.choice([b"POST /metrics HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n1;", b"GET /"]))
-        for _ in range(128):
-            link.sendall(b"a" * MIB)
+    for opening in b"GET /", b"POST /metrics HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n1;":
+        with contextlib.suppress(OSError), socket.create_connection((address, int(port)), 5) as link:
+            link.sendall(opening)
+            for _ in range(128):
+                link.sendall(b"a" * MIB)
     grown = peak_memory(node) - before
     c.cluster.expect("P68", grown < 64 * MIB, f"a caller without a key made {node.name} take {grown // MIB} MiB")
     return True

@@ -100,6 +100,11 @@ class LibvirtHost:
         console.expect("is up")
         return console
 
+    def log_of(self, name):
+        """What the domain's QEMUs have written, through all its starts."""
+        log = self._root / f"var/log/libvirt/qemu/{name}.log"
+        return log.read_text() if log.exists() else ""
+
     def process_of(self, name):
         """The folder in /proc of the process that libvirt tracks."""
         first = Path(f"/proc/{self._process.pid}/task/{self._process.pid}/children").read_text().split()[0]

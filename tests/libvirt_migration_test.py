@@ -114,6 +114,14 @@ class PhaseTest(LibvirtTest):
         self.cluster.wait_healthy()
         wait_until(lambda: list(self.vms()) == list(names), lambda: f"only {names} to remain: {self.vms()}")
 
+    def assert_fails_without_the_copy(self, *options):
+        """If the target ends while the source is sending, virsh may report only the broken stream."""
+        earlier = len(self.target.log_of("web"))
+        migration = self.migrate(self.source, self.target, *options, check=False)
+        self.assertNotEqual(migration.returncode, 0)
+        said = lambda: migration.stderr + self.target.log_of("web")[earlier:]
+        wait_until(lambda: "swap disk was not copied" in said(), lambda: f"the reason: {said()}")
+
     def turn_around(self):
         """Returns the console of the guest that has just arrived."""
         self.source, self.target = self.target, self.source
@@ -158,7 +166,7 @@ class SwapDiskPhases(PhaseTest):
         self.assertIn("tierswap-no-migration", self.migrate(self.source, self.target, *copy, check=False).stderr)
 
         self.source.virsh(*LIFT_BLOCKER)
-        self.assertIn("swap disk was not copied", self.migrate(self.source, self.target, check=False).stderr)
+        self.assert_fails_without_the_copy()
         self.assertFalse(self.migrate_through(self.at_switch_over, self.kill_target, *copy))
         self.check_round(guest)
         self.expect_running(self.source)
@@ -173,7 +181,7 @@ class SwapDiskPhases(PhaseTest):
 
         # The first disk is still there, and its pages are stale by now.
         self.source.virsh(*LIFT_BLOCKER)
-        self.assertIn("swap disk was not copied", self.migrate(self.source, self.target, check=False).stderr)
+        self.assert_fails_without_the_copy()
         self.migrate(self.source, self.target, *copy)
         self.check_round(self.turn_around())
         self.expect_vms("swap", "swap@0")

@@ -189,5 +189,49 @@ class SwapDiskPhases(PhaseTest):
         self.expect_vms("swap")
 
 
+class SwappingGuestTest(PhaseTest):
+    options = {"pool_node_nvm": "640MiB"}
+    extra = ""
+
+    def setUp(self):
+        super().setUp()
+        self.source, self.target = self.machines
+        self.source.define("web", 160, self.swap_disk("swap"), self.extra)
+        self.guest = self.source.boot("web")
+        self.guest.shell("mkswap /dev/vda && swapon -d /dev/vda")
+        self.fill(self.guest, 150)
+        self.source.virsh(*LIFT_BLOCKER)
+        self.copy = "--copy-storage-all", "--migrate-disks", "vdz", "--disks-uri", f"unix://{self.cluster.scratch}/streams/disks"
+
+
+class PausedDomain(SwappingGuestTest):
+    def test_it_stays_without_the_copy_and_moves_with_it_although_the_targets_daemon_restarts(self):
+        self.source.virsh("suspend", "web")
+        self.assert_fails_without_the_copy("--bandwidth", 10)
+        self.expect_running(self.source)
+        self.expect_vms("swap")
+
+        with ThreadPoolExecutor() as pool:
+            migration = pool.submit(self.migrate, self.source, self.target, "--bandwidth", 30, *self.copy)
+            wait_until(lambda: migration.done() or self.vms().get("swap@1", {}).get("used_bytes"), "the copy to begin")
+            self.cluster.crash("host/1")
+            migration.result()
+        guest = self.turn_around()
+        self.source.virsh("resume", "web")
+        self.check_round(guest)
+
+
+class PostCopy(SwappingGuestTest):
+    # QEMU runs as root, or the kernel might deny it a userfaultfd anyway.
+    extra = "<seclabel type='static' model='dac' relabel='no'><label>+0:+0</label></seclabel>"
+
+    def test_it_is_refused_and_the_guest_carries_on(self):
+        for copy in (), self.copy:
+            refused = self.migrate(self.source, self.target, "--postcopy", "--postcopy-after-precopy", "--bandwidth", 50, *copy, check=False)
+            self.assertIn("Postcopy is not supported", refused.stderr)
+            self.expect_running(self.source)
+        self.check_round(self.guest)
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -24,6 +24,8 @@ enum class CopyState : uint8_t {
 };
 
 inline std::string guard_path(const std::string& nbd_socket) { return nbd_socket + ".qcow2"; }
+// The daemon keeps the ranges that have been copied there.
+inline std::string progress_path(const std::string& nbd_socket) { return nbd_socket + ".copied"; }
 
 Result<> write_guard(const std::string& nbd_socket, CopyState state);
 

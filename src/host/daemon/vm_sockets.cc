@@ -101,6 +101,7 @@ void VmSockets::close(const std::string& vm) {
   ::unlink(clients_path(entry.paths).c_str());
   for (const std::string& file : locked_files(entry.paths)) ::unlink(file.c_str());
   ::unlink(attach::guard_path(entry.paths.nbd()).c_str());
+  ::unlink(attach::progress_path(entry.paths.nbd()).c_str());
 }
 
 // Removing its lock file would stop a guest, which is for an operator to decide.

@@ -2,8 +2,8 @@
 // The VM's export owns it, on the VM's thread.
 //
 // Such a disk starts empty, and its zeros are not what the guest wrote. So it answers every read
-// with an error until each of its bytes has been written or zeroed. Only that end is recorded. If
-// the daemon restarts sooner, the copy never counts as complete, and the migration fails.
+// with an error until each of its bytes has been written or zeroed. QEMU never repeats a change
+// that was acknowledged, so each is first recorded in a file, which outlives the daemon.
 #pragma once
 
 #include <boost/icl/interval_set.hpp>
@@ -22,13 +22,16 @@ class IncomingCopy {
 
   bool is_incomplete() const { return incomplete_; }
 
-  // Call it once a change is durable, and before it is acknowledged.
-  void record(uint64_t offset, uint64_t length) {
-    if (incomplete_) add(offset, length);
+  // Call it once a change is durable, and before it is acknowledged. If it fails, so must the
+  // change, and with it the migration.
+  Result<> record(uint64_t offset, uint64_t length) {
+    return incomplete_ ? add(offset, length) : Result<>();
   }
 
  private:
-  void add(uint64_t offset, uint64_t length);
+  Result<> load();
+  Result<> save() const;
+  Result<> add(uint64_t offset, uint64_t length);
 
   std::string socket_;
   uint64_t disk_bytes_;

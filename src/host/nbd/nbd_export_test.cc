@@ -245,6 +245,24 @@ TEST_F(NbdExportTest, AnIncompleteCopyStaysUnreadableAfterARestart) {
   EXPECT_EQ(target.finish(target.send_read(kMiB, 1)), EIO);
 }
 
+TEST_F(NbdExportTest, ACopyGoesOnAfterARestart) {
+  ASSERT_TRUE(attach::write_guard(socket, attach::CopyState::awaited));
+  EXPECT_EQ(Client(loop, socket).write(0, "a"), 0);
+  served.reset();
+  served = NbdExport::open(loop, space.backend(), mode, borrowed, socket, 1h).value();
+  Client target(loop, socket);
+  EXPECT_EQ(target.finish(nbd_aio_zero(target.nbd(), 64 * kMiB - 1, 1, {}, 0)), 0);
+  EXPECT_EQ(attach::read_guard(socket), attach::CopyState::complete);
+  EXPECT_EQ(target.read(0, 1), "a");
+}
+
+TEST_F(NbdExportTest, APartOfACopyThatCannotBeRecordedFails) {
+  ASSERT_TRUE(attach::write_guard(socket, attach::CopyState::awaited));
+  Client target(loop, socket);
+  std::filesystem::create_directory(attach::progress_path(socket));
+  EXPECT_EQ(target.write(0, "a"), EIO);
+}
+
 TEST_F(NbdExportTest, CarriesOnAfterRequestsOutOfRange) {
   EXPECT_EQ(client.write(64 * kMiB - 1, Bytes(kMiB, 'a')), ENOSPC);
   EXPECT_EQ(client.finish(client.send_read(64 * kMiB, 1)), EINVAL);

@@ -123,8 +123,8 @@ Task<> Session::serve(Chunk chunk, Charge charge) {
     // Whatever has been answered is durable already.
     socket_.send(reply_header(request.cookie, chunk.validity), std::move(charge));
   } else {
-    const Result<> result = co_await shared_.disk.zero(request.offset, request.length);
-    if (result) shared_.copy.record(request.offset, request.length);
+    Result<> result = co_await shared_.disk.zero(request.offset, request.length);
+    if (result) result = shared_.copy.record(request.offset, request.length);
     socket_.send(reply_header(request.cookie, status_of(result)), std::move(charge));
   }
 }
@@ -137,12 +137,9 @@ Task<> Session::write(const Chunk& chunk, Charge charge) {
   const bool came_alone = changes_.held() == charge.bytes();
   if (whole->status == Status::ok && !chunk.data.empty()) {
     ++whole->running;
-    const Result<> result = co_await shared_.disk.write(chunk.offset, chunk.data);
-    if (result) {
-      shared_.copy.record(chunk.offset, chunk.data.size());
-    } else {
-      whole->status = status_of(result);
-    }
+    Result<> result = co_await shared_.disk.write(chunk.offset, chunk.data);
+    if (result) result = shared_.copy.record(chunk.offset, chunk.data.size());
+    if (!result) whole->status = status_of(result);
     --whole->running;
   }
   if (whole->all_arrived && whole->running == 0) {

@@ -83,7 +83,7 @@ constexpr Duration kNbdParkedRetryTimeout = 10s;
 constexpr size_t kNbdParkedChecksPerTurn = 256;
 
 // How many separate ranges of an incoming copy are remembered. QEMU copies a disk in order, with 16
-// requests in flight. A range that is forgotten counts as not copied.
+// requests in flight. A change that would make one more fails.
 constexpr size_t kNbdMaxCopiedRanges = 1024;
 
 }  // namespace tierswap::tuning

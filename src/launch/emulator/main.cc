@@ -10,6 +10,7 @@
 #include "base/size.h"
 #include "daemon/process.h"
 #include "launch/client.h"
+#include "launch/emulator/arrival.h"
 #include "launch/environment.h"
 #include "launch/tuning.h"
 
@@ -71,10 +72,20 @@ Result<> become_qemu(QemuCommand& command) {
   command.complete_swap_disks(*disks);
   // There is no guest when libvirt only asks what QEMU can do.
   const std::optional<std::string> guest = command.guest_name();
-  if (guest && (disks->empty() || std::getenv(kResidentVariable) != nullptr)) {
+  const bool is_paged = guest && (disks->empty() || std::getenv(kResidentVariable) != nullptr);
+  if (is_paged) {
     if (const Result<> paged = page_ram(command, *guest, folder); !paged) return paged;
   }
-  return exec_program(command.words());
+  std::vector<std::string> words = command.words();
+  if (command.is_incoming() && !disks->empty()) {
+    const Result<std::vector<std::string>> monitor = watch_arrival(*disks);
+    if (!monitor) return fail(monitor);
+    words.insert(words.end(), monitor->begin(), monitor->end());
+    // Paged RAM needs a userfaultfd first, and its library then refuses any other.
+    if (const Result<> refused = is_paged ? Result<>() : refuse_post_copy(); !refused)
+      return refused;
+  }
+  return exec_program(std::move(words));
 }
 
 // libvirt quotes the message of an emulator that has ended only if it had connected by then.

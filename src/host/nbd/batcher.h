@@ -5,9 +5,11 @@
 // itself, which is sooner than waking a worker. Otherwise the workers do every batch.
 #pragma once
 
+#include <atomic>
 #include <span>
 #include <vector>
 
+#include "base/deferred.h"
 #include "base/task.h"
 #include "host/nbd/tuning.h"
 #include "io/worker_scope.h"
@@ -29,6 +31,8 @@ class Batcher {
     const std::shared_ptr<Batch> batch = open_;
     const size_t first = batch->pages.size();
     std::ranges::move(pages, std::back_inserter(batch->pages));
+    ++batch->waiting;
+    const Deferred leave([&] { --batch->waiting; });
     co_await batch->waiters.emplace_back().future();
     std::ranges::move(std::span(batch->pages).subspan(first, pages.size()), pages.begin());
     co_return pages;
@@ -43,6 +47,7 @@ class Batcher {
 
     std::vector<Page> pages;
     std::vector<Promise<>> waiters;
+    std::atomic<size_t> waiting = 0;  // Those that have not been cancelled.
   };
 
   Task<> close_after_turn() {
@@ -58,7 +63,8 @@ class Batcher {
   void offload() {
     ++offloaded_;
     workers_.post_to_worker([this, batch = std::move(open_)] {
-      work_(batch->pages);
+      // A closed connection's budget is free again, so nothing else bounds what it leaves here.
+      if (batch->waiting > 0) work_(batch->pages);
       loop_.post_from_any_thread(workers_.guarded([this, batch] {
         --offloaded_;
         batch->finish();

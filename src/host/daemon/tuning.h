@@ -32,6 +32,9 @@ constexpr uint64_t kTransientSpareQuotaDivisor = 16;
 // The file descriptors that are set aside for the daemon's own files, timers and connections to
 // other nodes. Too few would let the VMs' clients use up the process's limit.
 constexpr uint64_t kDescriptorsPerHost = 256;
+// A VM's sockets are made only while this many descriptors are free. So a host that restarts under
+// a lower limit can still reach its peers, and take the commands that remove VMs.
+constexpr size_t kSpareDescriptors = 64;
 
 // How often a host writes its address to etcd, and how soon it tries again after a failure. The
 // first bounds how long an etcd that has lost its data stays unaware of the host.

@@ -9,6 +9,7 @@
 #include "attach/copy_guard.h"
 #include "attach/protocol.h"
 #include "attach/swap_disk.h"
+#include "host/daemon/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -29,6 +30,15 @@ std::string vm_part(const fs::path& file) {
 bool is_held_by_guest(const fs::path& file) {
   const Fd opened(::open(file.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
   return opened && attach::is_locked(opened);
+}
+
+Result<> check_spare_descriptors() {
+  std::vector<Fd> spare(tuning::kSpareDescriptors);
+  for (Fd& each : spare) {
+    each = Fd(::open("/", O_PATH | O_CLOEXEC));
+    if (!each) return fail_errno("raise the host daemon's limit on open files");
+  }
+  return {};
 }
 
 // A hypervisor keeps a lock on one of these.
@@ -73,6 +83,7 @@ void VmSockets::open(const VmBackends& vm) {
 
 Result<VmSockets::FrontEnds> VmSockets::open_front_ends(const VmBackends& vm,
                                                         const pb::VmSockets& paths) {
+  if (const Result<> spare = check_spare_descriptors(); !spare) return fail(spare);
   if (const Result<> written = attach::write_blocker(paths.nbd()); !written) return fail(written);
   auto mode = std::make_unique<VmMode>(vm.space());
   const Result<> remembered = mode->disk_clients().remember_in(clients_path(paths));

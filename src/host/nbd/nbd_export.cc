@@ -139,8 +139,14 @@ Result<std::unique_ptr<NbdExport>> NbdExport::open(LinuxLoop& loop, DiskBackend 
                                                    Duration write_timeout) {
   Result<std::unique_ptr<UnixListener>> listener = UnixListener::open(loop, socket);
   if (!listener) return fail(listener);
-  return std::make_unique<Export>(loop, backend, mode, borrowed, socket, write_timeout,
-                                  std::move(*listener));
+  try {
+    return std::make_unique<Export>(loop, backend, mode, borrowed, socket, write_timeout,
+                                    std::move(*listener));
+  } catch (const std::runtime_error& error) {  // From a thread or an event loop that cannot start.
+    return fail(Code::io, fmt::format("the host daemon is at its limit on threads or open files "
+                                      "({}); raise it, or use another host",
+                                      error.what()));
+  }
 }
 
 }  // namespace tierswap

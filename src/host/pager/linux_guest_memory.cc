@@ -9,6 +9,8 @@
 #include <atomic>
 #include <thread>
 
+#include "host/pager/tuning.h"
+
 namespace tierswap {
 namespace {
 
@@ -83,14 +85,28 @@ LinuxGuestMemory::LinuxGuestMemory(Link link, std::string name, Fd memory, Userf
 
 // If the guest has exited, closing the memfd frees all its memory, which can take seconds.
 LinuxGuestMemory::~LinuxGuestMemory() {
-  std::thread([memory = std::move(memory_)] {}).detach();
+  try {
+    std::thread([memory = std::move(memory_)] {}).detach();
+  } catch (const std::system_error&) {  // At a limit on threads, it has been closed here.
+  }
 }
 
 void LinuxGuestMemory::observe(Observer* observer) {
   fault_thread_.reset();
   if (observer == nullptr || stopped_) return;
-  fault_thread_.emplace(faults_, CoreHandoff(process_, state().pinned), *observer,
-                        [this](const Error& reason) { tell_guest_to_stop(reason); });
+  try {
+    fault_thread_.emplace(faults_, CoreHandoff(process_, state().pinned), *observer,
+                          [this](const Error& reason) { tell_guest_to_stop(reason); });
+  } catch (const std::system_error& error) {
+    // The guest keeps its pages, and attaches again at once, so this is not logged each time.
+    static std::atomic<Time> next_message;
+    if (const Time now = std::chrono::steady_clock::now(); now >= next_message.load()) {
+      next_message = now + tuning::kThreadLimitMessageInterval;
+      spdlog::error("the guest of VM {} waits, because the daemon is at its limit on threads: {}",
+                    name_, error.what());
+    }
+    ::shutdown(link_.socket.get(), SHUT_RDWR);
+  }
 }
 
 Task<PageRange> LinuxGuestMemory::next_free() {

@@ -1,12 +1,19 @@
 #include "io/linux/thread_pool.h"
 
+#include <spdlog/spdlog.h>
+
 #include "io/linux/tuning.h"
 
 namespace tierswap {
 
 ThreadPool::ThreadPool(LinuxLoop& loop, size_t threads) : loop_(loop), wakers_(threads) {
-  for (std::condition_variable& waker : wakers_) {
-    threads_.emplace_back([this, &waker] { serve(waker); });
+  try {
+    for (std::condition_variable& waker : wakers_) {
+      threads_.emplace_back([this, &waker] { serve(waker); });
+    }
+  } catch (const std::system_error& error) {
+    if (threads_.empty()) throw;
+    spdlog::warn("started only {} of {} threads: {}", threads_.size(), threads, error.what());
   }
 }
 

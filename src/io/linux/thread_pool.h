@@ -18,7 +18,8 @@ class ThreadPool {
   // Returns a callback for the loop, which may run after the pool has been destroyed.
   using Job = std::move_only_function<Callback()>;
 
-  // Starts all the threads now, so that they inherit the priority and the cores of the loop.
+  // Starts all the threads now, so that they inherit the priority and the cores of the loop. At a
+  // limit on threads it makes do with fewer, and throws only if it gets none.
   ThreadPool(LinuxLoop& loop, size_t threads);
   ~ThreadPool();
 

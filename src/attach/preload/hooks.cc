@@ -2,6 +2,7 @@
 // guest's RAM a PagedMemory; see guest_ram.h. The others keep devices and other processes from
 // using the RAM unseen; see bounce.h and syscall_filter.h.
 #include <fmt/core.h>
+#include <linux/kvm.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -10,6 +11,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <climits>
@@ -108,8 +110,43 @@ bool is_copying_vhost_device(int fd) {
          (file.st_rdev == net || file.st_rdev == vsock);
 }
 
+#if defined(__x86_64__)
+// For a nested guest, KVM pins pages of the RAM, and the processor then writes to them without a
+// fault. KVM lets a guest run others only if its CPUID has VMX or SVM.
+uint32_t nesting_bit_of(const kvm_cpuid_entry2& leaf) {
+  constexpr uint32_t kVmx = 1 << 5;
+  constexpr uint32_t kSvm = 1 << 2;
+  if (leaf.function == 1) return leaf.ecx & kVmx;
+  return leaf.function == 0x80000001 ? leaf.ecx & kSvm : 0;
+}
+
+// Hides those features, so that `-cpu host` lacks them, and refuses a processor that has them.
+int control_cpuid(int fd, uint32_t request, kvm_cpuid2& cpuid) {
+  // In C++, some versions of the kernel's header put `entries` at the wrong offset.
+  const auto leaves = [&] {
+    return std::span(reinterpret_cast<kvm_cpuid_entry2*>(&cpuid.padding + 1), cpuid.nent);
+  };
+  if (request == KVM_SET_CPUID2 && std::ranges::any_of(leaves(), nesting_bit_of)) {
+    fmt::print(stderr,
+               "tierswap: nested virtualization cannot be used with paged RAM, since the processor "
+               "could write to a page that is evicted\n");
+    return failure(EPERM);
+  }
+  if (::syscall(SYS_ioctl, fd, request, &cpuid) != 0) return -1;
+  if (request == KVM_GET_SUPPORTED_CPUID) {
+    for (kvm_cpuid_entry2& leaf : leaves()) leaf.ecx &= ~nesting_bit_of(leaf);
+  }
+  return 0;
+}
+#endif
+
 // The filter would refuse the same requests, but could not say why.
 int control(int fd, uint32_t request, void* argument) {
+#if defined(__x86_64__)
+  if (argument != nullptr && (request == KVM_GET_SUPPORTED_CPUID || request == KVM_SET_CPUID2)) {
+    return control_cpuid(fd, request, *static_cast<kvm_cpuid2*>(argument));
+  }
+#endif
   if (is_harmless_ioctl(request) || (request == kVhostSetOwner && is_copying_vhost_device(fd))) {
     return static_cast<int>(::syscall(SYS_ioctl, fd, request, argument, 0L, kChecked));
   }

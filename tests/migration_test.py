@@ -37,7 +37,7 @@ class SwapDiskMigrationTest(TwoHostsTest):
     def test_it_is_refused_whatever_the_guest_ejects(self):
         disk = lambda name: shlex.split(self.cluster.command("vm", "show", name, "--qemu").stdout)
         source = self.start("source", 160, [*disk("source"), "-device", "virtio-balloon-pci,id=ejectable"])
-        target = self.start("target", 160, [*disk("target"), "-incoming", self.uri])
+        target = self.start("target", 160, ["-drive", "driver=null-co,if=virtio", "-incoming", self.uri])
         source.expect("is up")
         source.shell("mkswap /dev/vda && swapon -d /dev/vda")
         self.assertIn("does not support live migration", source.refusal("migrate", uri=self.uri))

@@ -49,6 +49,12 @@ class SwapDiskMigrationTest(TwoHostsTest):
         self.assertIn("does not support live migration", source.refusal("migrate", uri=self.uri))
         self.check_memory(source)
 
+    def test_no_target_takes_it_even_if_its_blocker_is_deleted(self):
+        disk = shlex.split(self.cluster.command("vm", "show", "target", "--qemu").stdout)
+        target = run("qemu-system-x86_64", "-nodefaults", "-display", "none", "-monitor", "stdio", *disk, "-incoming", self.uri, input="quit\n", check=False)
+        self.assertIn("would not find its pages", target.stderr)
+        self.assertNotEqual(target.returncode, 0)
+
 
 class PagedRamMigrationTest(TwoHostsTest):
     def start_paged(self, name, *options):

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "attach/copy_guard.h"
 #include "host/nbd/session.h"
 #include "io/linux/unix_listener.h"
 
@@ -24,6 +25,7 @@ class Export final : public NbdExport {
       : shard_(shard),
         spec_(backend.space.spec()),
         mode_(mode),
+        guard_(attach::guard_path(socket)),
         listener_(std::move(listener)),
         shared_{
             .disk{loop_, shard, backend, write_timeout},
@@ -84,7 +86,7 @@ class Export final : public NbdExport {
     DiskClients::Role role{};
     nbd::Negotiation negotiation(spec_.name(), spec_.size_bytes(), [&](bool is_hypervisor) {
       role = is_hypervisor ? DiskClients::Role::hypervisor : DiskClients::Role::tool;
-      return mode_.check_disk_client(client.process, role);
+      return check_client(client.process, role);
     });
     socket.send(nbd::Negotiation::greeting());
     for (Step step = Step::answered; step != Step::agreed;) {
@@ -97,6 +99,16 @@ class Export final : public NbdExport {
       socket.send(std::move(answer));
     }
     co_return true;
+  }
+
+  // Only a disk with a guard can tell whether a guest that migrates here has brought its pages.
+  Result<> check_client(const ClientProcess& process, DiskClients::Role role) const {
+    const Result<> allowed = mode_.check_disk_client(process, role);
+    if (!allowed || role == DiskClients::Role::tool) return allowed;
+    if (::access(guard_.c_str(), F_OK) == 0 || !process.has_incoming_guest()) return {};
+    return fail(Code::conflict,
+                "a guest that migrates here would not find its pages on this swap disk; move it "
+                "with libvirt, which copies them");
   }
 
   bool add_client(const DiskClients::Connection& client, DiskClients::Role role) {
@@ -115,6 +127,7 @@ class Export final : public NbdExport {
   LinuxLoop& shard_;
   const pb::VmSpec& spec_;
   VmMode& mode_;
+  std::string guard_;
   std::unique_ptr<UnixListener> listener_;
   size_t connections_ = 0;
   std::list<nbd::ClientSocket*> negotiating_;

@@ -59,6 +59,14 @@ bool ClientProcess::is_same(const ClientProcess& other) const {
          (is_visible() ? may_be_equal(started, other.started) : user == other.user);
 }
 
+bool ClientProcess::has_incoming_guest() const {
+  std::ifstream words(fmt::format("/proc/{}/cmdline", id));
+  for (std::string word; std::getline(words, word, '\0');) {
+    if (word == "-incoming" || word == "--incoming") return true;
+  }
+  return false;
+}
+
 std::string ClientProcess::name() const {
   return is_visible() ? fmt::format("process {}", id) : "a process in another PID namespace";
 }

@@ -22,6 +22,8 @@ struct ClientProcess {
   bool may_be_alive() const;
   // Processes that are not visible can be told apart only by their users.
   bool is_same(const ClientProcess& other) const;
+  // Whether it is a QEMU whose guest comes from a migration. False if /proc does not say.
+  bool has_incoming_guest() const;
   std::string name() const;
 
   pid_t id = 0;          // Zero if the daemon's PID namespace does not show it.

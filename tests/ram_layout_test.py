@@ -8,7 +8,8 @@ import unittest
 from pathlib import Path
 
 from cluster import TIERSWAP, Cluster, run, wait_until
-from linux_guest import KERNEL_OPTIONS, LinuxGuest, qemu_command
+from known_bugs import known_bug
+from linux_guest import FILES, KERNEL_OPTIONS, LinuxGuest, make_guest, qemu_command
 from real_vm_test import MIB, ResidentWatch
 
 SHARED_RAM = ["-object", "memory-backend-memfd,id=ram,size=256M", "-machine", "memory-backend=ram"]
@@ -108,6 +109,29 @@ class UnsafeRamTest(RamTest):
         self.guest.monitor("device_add", driver="vhost-user-blk-pci", chardev="link", **{"num-queues": 1})
         self.guest.expect("vhost-user cannot be used with paged RAM")
         self.assertNotIn("memfd:memory-backend", Path(f"/proc/{disk.pid}/maps").read_text())
+
+
+class HotPlugTest(RamTest):
+    @known_bug("C6", shows_as=r"(?s)QEMU ended before 'survived'.*vhost-user cannot be used with paged RAM")
+    def test_a_guest_outlives_a_hot_plugged_vhost_user_scsi_adapter(self):
+        """qemu-storage-daemon stands in for the back end, of which only the handshake matters."""
+        path, modules = self.cluster.scratch / "back-end", self.cluster.scratch / "modules"
+        back_end = self.enterContext(subprocess.Popen([
+            "qemu-storage-daemon", "--blockdev", "null-co,node-name=null",
+            "--export", f"vhost-user-blk,id=null,node-name=null,num-queues=4,addr.type=unix,addr.path={path}"], stderr=subprocess.DEVNULL))
+        self.addCleanup(back_end.kill)
+        make_guest()
+        modules.mkdir()
+        run("sh", "-c", """dpkg-deb --fsys-tarfile "$0"/linux-image*.deb | tar x --wildcards --transform 's|.*/||' '*/scsi_common.ko' '*/scsi_mod.ko' &&
+                           ls | "$0"/busybox cpio -o -H newc | cat "$0"/initrd - >../initrd""", FILES, cwd=modules)
+        self.boot(256, [*SHARED_RAM, "-initrd", self.cluster.scratch / "initrd"])
+        self.guest.shell("insmod /scsi_common.ko && insmod /scsi_mod.ko && insmod /modules/virtio_scsi.ko")
+        wait_until(path.exists, "the back end to listen")
+        address = {"type": "unix", "data": {"path": str(path)}}
+        self.guest.monitor("chardev-add", id="link", backend={"type": "socket", "data": {"addr": address, "server": False}})
+        self.guest.type("sleep 10; echo survived")
+        self.guest.ask(("device_add", {"driver": "vhost-user-scsi-pci", "chardev": "link", "num_queues": 1}))
+        self.guest.expect("survived")
 
 
 if __name__ == "__main__":

@@ -22,6 +22,8 @@ inline constexpr uint64_t kSectorSize = 512;
 inline constexpr uint64_t kMaxSegmentBytes = 4 * kMiB;
 inline constexpr uint32_t kMaxSegmentSlots = 4096;
 inline constexpr uint64_t kMaxMessageBytes = 32 * kMiB;
+// A node adds a few fields to a request that it relays, which must still fit a message.
+inline constexpr uint64_t kMaxRequestBytes = kMaxMessageBytes - kKiB;
 
 // The periods that a node's status covers: for its recent counters, and for a guest's stall time.
 // They are part of the protocol, since the operator's tools interpret the figures by them.

@@ -1,8 +1,28 @@
 #include "format/catalog_update.h"
 
+#include <algorithm>
 #include <ranges>
 
+#include "base/limits.h"
+
 namespace tierswap {
+namespace {
+
+constexpr size_t kMaxSerialBytes = 32;
+constexpr size_t kMaxEntryBytes = kMaxSegmentSlots / 8 + 4 * kMaxSerialBytes;
+constexpr size_t kMaxIncarnations = 4096;  // One for each pool node that there has ever been.
+static_assert((kMaxSegmentsPerDifference + kSegmentsPerCatalogPart) * (kMaxEntryBytes + 4) + kMiB <
+              kMaxRequestBytes);
+
+}  // namespace
+
+bool is_within_limits(const pb::Catalog& catalog) {
+  const auto fits = [](const auto& entry) { return entry.ByteSizeLong() <= kMaxEntryBytes; };
+  return std::ranges::all_of(catalog.segments(), fits) &&
+         catalog.number().ByteSizeLong() <= kMaxSerialBytes &&
+         catalog.horizon().ByteSizeLong() <= kMaxSerialBytes &&
+         catalog.incarnations().size() <= kMaxIncarnations;
+}
 
 void CatalogHistory::note(Serial number, std::vector<Serial> names) {
   if (newest_ == Serial{}) return begin_at(number);

@@ -49,6 +49,10 @@ inline CatalogCursor cursor_after(const pb::CatalogUpdate& it) {
   return {number_of(it), decode(it.up_to())};
 }
 
+// Whether no entry, and no part of the head, is larger than a host would make it. A node may keep
+// only such a catalog, since only then do its parts and differences fit a message.
+bool is_within_limits(const pb::Catalog& catalog);
+
 // Which segments the latest catalogs of one epoch have added, changed or removed.
 class CatalogHistory {
  public:

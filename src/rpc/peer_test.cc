@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/limits.h"
 #include "rpc/test_server.h"
 
 namespace tierswap {
@@ -44,6 +45,15 @@ TEST_F(Calling, AnUnknownFieldIsIgnoredAndAnUnknownRequestRefused) {
   EXPECT_TRUE(failed_with(refused, Code::invalid));
   later.mutable_status();
   EXPECT_TRUE(outcome(world.run(peer->call(later, 1s))));
+  EXPECT_EQ(peer->connections(), 1);
+}
+
+TEST_F(Calling, WhatCouldNotBeRelayedOrAnsweredIsAnErrorThatKeepsTheConnection) {
+  pb::Request largest;
+  largest.mutable_put_segment()->set_data(Bytes(kMaxMessageBytes - 32, 0));
+  EXPECT_TRUE(failed_with(outcome(world.run(peer->call(largest, 60s))), Code::invalid));
+  answer = [](const std::string&, const pb::Request&) { return Bytes(kMaxMessageBytes, 0); };
+  EXPECT_TRUE(failed_with(call(60s), Code::unreachable));
   EXPECT_EQ(peer->connections(), 1);
 }
 

@@ -1,5 +1,6 @@
 #include "rpc/server.h"
 
+#include "base/limits.h"
 #include "rpc/tuning.h"
 
 namespace tierswap {
@@ -55,6 +56,11 @@ void Server::receive(Caller& caller, uint64_t session_id, Bytes message) {
     return send(caller, session_id, request.id(),
                 error_reply({Code::invalid, "this node does not know that request; upgrade it"}));
   }
+  // A request may take more bytes when it is encoded again than it came in.
+  if (request.ByteSizeLong() > kMaxRequestBytes) {
+    return send(caller, session_id, request.id(),
+                error_reply({Code::invalid, "the request is too large; send it in parts"}));
+  }
   const uint64_t bytes = message.size() + request.read_segment().length();
   if (caller.requests >= tuning::kMaxRequestsPerCaller ||
       caller.request_bytes + bytes > tuning::kMaxRequestBytesPerCaller) {
@@ -79,6 +85,10 @@ void Server::send(Caller& caller, uint64_t session_id, uint64_t id, pb::Reply re
   const auto found = caller.sessions.find(session_id);
   if (found == caller.sessions.end()) return;
   reply.set_id(id);
+  if (reply.ByteSizeLong() > kMaxMessageBytes) {
+    reply = error_reply({Code::unreachable, "the answer is too large for a message"});
+    reply.set_id(id);
+  }
   found->second.connection->send(reply.SerializeAsString());
 }
 

@@ -38,7 +38,7 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
   }
 
   void send(Bytes message) {
-    ensure(message.size() <= kMaxMessageBytes, "a message fits the limit");
+    if (message.size() > kMaxMessageBytes) return disconnect();  // As the receiver would.
     if (!stream_.socket().is_open()) return;
     const size_t header_bytes = framing_ == Framing::messages ? sizeof(Length) : 0;
     unsent_bytes_ += header_bytes + message.size();

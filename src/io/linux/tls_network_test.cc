@@ -108,6 +108,12 @@ TEST_P(TlsNetworkTest, NamesPeersAndCarriesWholeMessagesInOrder) {
   EXPECT_TRUE(server.messages == sent);
 }
 
+TEST_P(TlsNetworkTest, AMessageThatIsTooLargeEndsOnlyItsConnection) {
+  connect(*host);
+  client.connection->send(Bytes(kMaxMessageBytes + 1, 'x'));
+  run_until([&] { return client.closed; });
+}
+
 TEST_P(TlsNetworkTest, MayBeDestroyedInsideItsCallback) {
   connect(*host);
   for (int i = 0; i < 3; ++i) client.connection->send("hello");

@@ -13,6 +13,8 @@ Catalogs::Catalogs(Loop& loop, Journal& journal, const PoolState& state, Fences&
 }
 
 Result<> Catalogs::add(OwnerId owner, const pb::CatalogUpdate& update) {
+  if (!is_within_limits(update.catalog()))
+    return fail(Code::invalid, "the catalog has an entry that is larger than any host makes");
   if (number_of(update) <= highest(owner)) return {};
   discard_abandoned_drafts();
   std::erase_if(pending_, [this](const auto& entry) {

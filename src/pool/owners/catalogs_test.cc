@@ -156,5 +156,26 @@ TEST(LargeCatalog, IsStoredAndTakenBackAlthoughNoMessageCouldHoldIt) {
   EXPECT_LT(largest, 2 * kMiB);
 }
 
+TEST(CatalogLimits, AnEntryThatCouldNotBePassedOnIsRefusedAndChangesNothing) {
+  TestPool pool(2, kGiB);
+  TestOwner owner(pool);
+  const Catalog sound{.number = 1, .segments = 1};
+  ASSERT_TRUE(sound.send(owner));
+
+  const auto pad = [](google::protobuf::Message* message) {
+    message->GetReflection()->MutableUnknownFields(message)->AddLengthDelimited(99, Bytes(kMiB, 0));
+  };
+  std::vector<pb::CatalogUpdate> swollen(5, Catalog{.number = 2, .segments = 1}.part(0));
+  swollen[0].mutable_catalog()->mutable_segments(0)->set_current(Bytes(12 * kMiB, 0));
+  pad(swollen[1].mutable_catalog()->mutable_segments(0)->mutable_name());
+  pad(swollen[2].mutable_catalog()->mutable_number());
+  pad(swollen[3].mutable_catalog()->mutable_horizon());
+  for (uint32_t node = 0; node < 100'000; ++node)
+    (*swollen[4].mutable_catalog()->mutable_incarnations())[node] = 1;
+  for (const pb::CatalogUpdate& update : swollen)
+    EXPECT_TRUE(failed_with(owner.publish(0, 1, update), Code::invalid));
+  EXPECT_TRUE(sound.is_on(owner, 0) && sound.is_on(owner, 1));
+}
+
 }  // namespace
 }  // namespace tierswap

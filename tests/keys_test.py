@@ -172,6 +172,32 @@ class Revocation(KeysTest):
         self.assert_nothing_stopped()
 
 
+class AppendedAuthority(KeysTest):
+    def test_no_node_installs_what_follows_a_genuine_certificate_or_list(self):
+        keys, home = self.folder / "keys", self.cluster.config("host/0").parent
+        other = run("openssl", "req", "-x509", "-key", home / "host.key", "-subj", "/CN=other").stdout
+        shared = [self.cluster.config(node).with_name(name) for node in self.cluster.nodes for name in ("ca.crt", "ca.crl")]
+        before = {file: file.read_text() for file in [*shared, home / "host.crt"]}
+        later = self.copy_folder("later")
+        (later / "admin.toml").write_text(re.sub(r"127\.0\.0\.1:\d+", "127.0.0.1:1", (later / "admin.toml").read_text()))
+        tierswap("keys", "revoke", "scheduler", "--force", "--cluster", later, check=False)  # It reaches no etcd.
+        cluster = re.search(r'(?m)^cluster = "(.*)"', (home / "host.toml").read_text())[1]
+
+        def put(holder, **record):
+            run("etcdctl", f"--endpoints=https://{self.cluster.nodes['etcd/0']['addresses'][0]}", f"--cacert={keys}/ca.crt",
+                f"--cert={keys}/admin.crt", f"--key={keys}/admin.key", "put", f"/tierswap/{cluster}/keys/{holder}", json.dumps(record))
+
+        put("authority", certificate=(keys / "ca.crt").read_text() + other, revocations=other + (later / "keys/ca.crl").read_text())
+        put("host/0", certificate=(home / "host.crt").read_text() + other)
+        # A node that takes a renewal twice in turn has read the authority's record in between.
+        for _ in range(2):
+            tierswap("keys", "renew", "pool/0", "--cluster", later, check=False)
+            renewed = (later / "config/pool0/pool-node.crt").read_text()
+            put("pool/0", certificate=renewed)
+            wait_until(lambda: self.cluster.config("pool/0").with_suffix(".crt").read_text() == renewed, "the renewal")
+        self.assertEqual([file for file, text in before.items() if file.read_text() != text], [])
+
+
 class Forgery(KeysTest):
     def test_a_node_takes_nothing_from_etcd_that_is_forged_older_or_anothers(self):
         home = self.cluster.config("host/0").parent

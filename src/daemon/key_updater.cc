@@ -48,7 +48,7 @@ Task<> KeyUpdater::warning_loop() {
 
 // A certificate that this node's clock takes for invalid would cut it off from etcd for good.
 void KeyUpdater::update_certificate(const std::filesystem::path& file, const std::string& offered) {
-  if (offered.empty() || offered == read_file(file)) return;
+  if (offered.empty() || offered == read_file(file) || !is_one_certificate(offered)) return;
   const Result<Certificate> authority = Certificate::read(files_.ca);
   const Result<Certificate> present = Certificate::read(file);
   const Result<Certificate> renewed = Certificate::parse(offered);
@@ -62,7 +62,7 @@ void KeyUpdater::update_certificate(const std::filesystem::path& file, const std
 
 void KeyUpdater::update_revocations(const std::string& offered) {
   const std::filesystem::path file = revocation_file(files_.ca);
-  if (offered.empty() || offered == read_file(file)) return;
+  if (offered.empty() || offered == read_file(file) || !is_one_revocation_list(offered)) return;
   const Result<Certificate> authority = Certificate::read(files_.ca);
   if (!authority) return;
   const Result<Revocations> present = read_revocations(files_.ca);

@@ -33,7 +33,25 @@ std::chrono::sys_seconds time_in(const ASN1_TIME* time) {
   return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&parts)));
 }
 
+bool is_written_as(const std::string& pem, auto read, auto write, auto release) {
+  auto* parsed = read(buffer_of(pem).get(), nullptr, nullptr, nullptr);
+  const std::shared_ptr<BIO> written(BIO_new(BIO_s_mem()), BIO_free);
+  const bool is_written = worked(parsed != nullptr && write(written.get(), parsed) == 1);
+  release(parsed);
+  char* text = nullptr;
+  const size_t size = BIO_get_mem_data(written.get(), &text);
+  return is_written && pem == std::string_view(text, size);
+}
+
 }  // namespace
+
+bool is_one_certificate(const std::string& pem) {
+  return is_written_as(pem, PEM_read_bio_X509, PEM_write_bio_X509, X509_free);
+}
+
+bool is_one_revocation_list(const std::string& pem) {
+  return is_written_as(pem, PEM_read_bio_X509_CRL, PEM_write_bio_X509_CRL, X509_CRL_free);
+}
 
 Result<Certificate> Certificate::parse(const std::string& pem) {
   const std::shared_ptr<X509> parsed(

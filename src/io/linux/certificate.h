@@ -39,6 +39,11 @@ class Certificate {
   std::shared_ptr<X509> x509_;
 };
 
+// Whether the text is exactly what OpenSSL writes for one certificate, or for one revocation list.
+// Parsing looks only at the first, but TLS trusts every authority in a file.
+bool is_one_certificate(const std::string& pem);
+bool is_one_revocation_list(const std::string& pem);
+
 // The revocation list lies beside the authority's certificate: ca.crl beside ca.crt.
 std::filesystem::path revocation_file(std::filesystem::path authority_file);
 // Without that file, nothing is revoked.

@@ -65,7 +65,12 @@ void KeyUpdater::update_revocations(const std::string& offered) {
   if (offered.empty() || offered == read_file(file) || !is_one_revocation_list(offered)) return;
   const Result<Certificate> authority = Certificate::read(files_.ca);
   if (!authority) return;
-  const Result<Revocations> present = read_revocations(files_.ca);
+  // A list that only failed to open may be the longer one.
+  const std::string text = read_file(file);
+  if (std::error_code absent;
+      text.empty() && std::filesystem::file_size(file, absent) > 0 && !absent)
+    return;
+  const Result<Revocations> present = authority->parse_revocations(text);
   const Result<Revocations> revoked = authority->parse_revocations(offered);
   if (revoked && (!present || (*revoked != *present && std::ranges::includes(*revoked, *present))))
     install(file, offered);

@@ -116,7 +116,7 @@ fs::path revocation_file(fs::path authority_file) {
 
 Result<Revocations> read_revocations(const fs::path& authority_file) {
   const fs::path file = revocation_file(authority_file);
-  if (std::error_code ignored; !fs::exists(file, ignored)) return {};
+  if (std::error_code error; !fs::exists(file, error) && !error) return {};
   const Result<Certificate> authority = Certificate::read(authority_file);
   if (!authority) return fail(authority);
   Result<Revocations> serials = authority->parse_revocations(read_file(file));

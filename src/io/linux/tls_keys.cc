@@ -58,17 +58,18 @@ Result<> TlsKeys::read_files() {
   return revoked ? Result<>() : fail(revoked);
 }
 
-// A new key and its certificate arrive one after the other. The first does not load, and the second
-// is another change.
+// Files that do not load are read again at every look. The failure may pass, as a lack of
+// descriptors does, and a revocation must not be missed for it.
 void TlsKeys::refresh() {
   const Time now = std::chrono::steady_clock::now();
   if (now < next_look_) return;
   next_look_ = now + tuning::kKeyFileCheckInterval;
   std::vector<FileVersion> versions = file_versions();
-  if (versions == versions_) return;
-  versions_ = std::move(versions);
-  if (const Result<> read = read_files(); !read)
-    spdlog::warn("ignoring a change to the keys: {}", read.error().message);
+  if (versions == versions_ && !has_failed_) return;
+  const bool is_new = std::exchange(versions_, versions) != versions;
+  const Result<> read = read_files();
+  has_failed_ = !read;
+  if (!read && is_new) spdlog::warn("ignoring a change to the keys: {}", read.error().message);
 }
 
 }  // namespace tierswap

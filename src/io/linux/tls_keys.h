@@ -37,6 +37,7 @@ class TlsKeys {
   std::optional<boost::asio::ssl::context> context_;
   Revocations revoked_;  // It only grows.
   std::vector<FileVersion> versions_;
+  bool has_failed_ = false;  // To read those versions.
   Time next_look_;
 };
 

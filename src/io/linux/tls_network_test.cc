@@ -7,9 +7,12 @@
 
 #include <thread>
 
+#include "admin/setup/authority.h"
 #include "base/limits.h"
+#include "daemon/files.h"
 #include "io/linux/fd.h"
 #include "io/linux/scratch_folder.h"
+#include "io/linux/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -198,6 +201,36 @@ TEST_P(TlsNetworkTest, AcceptsAgainAfterRunningOutOfDescriptors) {
   ::setrlimit(RLIMIT_NOFILE, &none);
   loop.at(loop.now() + 20ms, [&] { ::setrlimit(RLIMIT_NOFILE, &before); });
   EXPECT_TRUE(loop.run(std::move(connecting)));
+}
+
+TEST_P(TlsNetworkTest, ReadsARevocationListThatOnceFailedToOpen) {
+  const auto authority =
+      Authority::load({read_file(folder / "ca.pem"), read_file(folder / "ca.key")});
+  const uint64_t serial = 77;
+  certify("thief", "host\\/4", fmt::format("-CA ca.pem -CAkey ca.key -set_serial {}", serial));
+  const auto thief =
+      make_tls_network(loop, {folder / "ca.pem", folder / "thief.pem", folder / "thief.key"})
+          .value();
+  End stolen;
+  stolen.start(loop.run(thief->connect(address, GetParam())).value());
+  run_until([&] { return accepted != nullptr; });
+  End robbed;
+  robbed.start(std::move(accepted));
+
+  rlimit before{};
+  ::getrlimit(RLIMIT_NOFILE, &before);
+  ASSERT_TRUE(write_file(folder / "ca.crl", authority->revocation_list({serial})));
+  const rlimit none{0, before.rlim_max};
+  ::setrlimit(RLIMIT_NOFILE, &none);
+  loop.run(loop.sleep(2 * tuning::kKeyFileCheckInterval));
+  stolen.connection->send("while the list cannot be opened");
+  run_until([&] { return !robbed.messages.empty() || robbed.closed; });
+  ::setrlimit(RLIMIT_NOFILE, &before);
+
+  loop.run(loop.sleep(2 * tuning::kKeyFileCheckInterval));
+  stolen.connection->send("afterwards");
+  run_until([&] { return robbed.messages.size() == 2 || robbed.closed; });
+  EXPECT_TRUE(robbed.closed);
 }
 
 INSTANTIATE_TEST_SUITE_P(Both, TlsNetworkTest, testing::Values(Traffic::urgent, Traffic::bulk));

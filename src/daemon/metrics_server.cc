@@ -19,7 +19,7 @@ using boost::system::error_code;
 // Shared with the operation in flight, which may outlive the task that began it.
 struct Exchange {
   boost::beast::tcp_stream stream;
-  boost::beast::flat_buffer buffer{};
+  boost::beast::flat_buffer buffer{tuning::kMaxMetricsRequestBytes};
   http::request<http::empty_body> request{};
   http::response<http::string_body> response{};
 };

@@ -14,6 +14,7 @@ constexpr Duration kLockPollInterval = 2ms;  // It adds to the time that a resta
 
 // The metrics port asks for no certificate, so these bound what a stranger can hold open on it.
 constexpr size_t kMaxMetricsConnections = 16;
+constexpr size_t kMaxMetricsRequestBytes = 16 * kKiB;
 constexpr Duration kMetricsRequestTimeout = 5s;
 constexpr Duration kMetricsAcceptRetryDelay = 100ms;  // At that limit, or after a failed accept.
 

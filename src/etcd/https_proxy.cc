@@ -69,7 +69,7 @@ awaitable<Response> forward_request(ServerStream& server, std::string path, std:
   request.prepare_payload();
   server.expires_after(tuning::kProxyIoTimeout);
   co_await http::async_write(server, request, use_awaitable);
-  beast::flat_buffer buffer;
+  beast::flat_buffer buffer(kMaxUnparsedHttpBytes);
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxHttpAnswerBytes);
   co_await http::async_read(server, buffer, parser, use_awaitable);

@@ -101,7 +101,7 @@ asio::awaitable<HttpAnswer> converse(std::shared_ptr<Server> server,
 
   exchange->sent = true;
   co_await http::async_write(*exchange->stream, exchange->request, use_awaitable);
-  boost::beast::flat_buffer buffer;
+  boost::beast::flat_buffer buffer(kMaxUnparsedHttpBytes);
   http::response_parser<http::string_body> parser;
   parser.body_limit(sink ? UINT64_MAX : kMaxHttpAnswerBytes);
   parser.eager(true);

@@ -6,6 +6,8 @@
 namespace tierswap {
 
 inline constexpr uint64_t kMaxHttpAnswerBytes = 256 * kMiB;
+// The limit on a body does not cover a line that never ends, such as the heading of a chunk.
+inline constexpr uint64_t kMaxUnparsedHttpBytes = 128 * kKiB;
 
 struct HttpAnswer {
   bool sent = false;    // Whether the server may have seen the request.

@@ -1,13 +1,16 @@
 """`host rm` and `pool rm`: what they refuse, what they give back, and retired nodes that reappear."""
 
+import contextlib
 import hashlib
+import os
 import random
 import signal
+import subprocess
 import tomllib
 import unittest
 from pathlib import Path
 
-from cluster import Cluster, is_running, wait_until
+from cluster import PATIENCE_S, TIERSWAP, Cluster, is_running, wait_until
 from nbd_client import PAGE, NbdClient
 
 SMALL = {"etcd_nodes": 1, "host_dram": "1MiB", "host_nvm": "8MiB", "pool_node_nvm": "64MiB"}
@@ -17,6 +20,15 @@ FILLED = 32 << 20  # Four times a host's NVM, so most of it goes to the pool.
 
 def contents(offset):
     return random.Random(offset).randbytes(RUN)
+
+
+def has_socket(pid, port=None):
+    """Whether the process has a TCP connection, to that port or to any."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        own = {os.readlink(fd) for fd in Path(f"/proc/{pid}/fd").iterdir()}
+        rows = map(str.split, Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:])
+        return any(f"socket:[{row[9]}]" in own and port in (None, int(row[2].split(":")[1], 16)) for row in rows)
+    return False
 
 
 class RetirementTest(unittest.TestCase):
@@ -186,6 +198,44 @@ class LivePoolNode(RetirementTest):
         cluster.start()
         self.assertNotIn("pool/2", cluster.nodes)
         self.assert_intact(uri)
+
+
+class CommandsAtOnce(RetirementTest):
+    def begin(self, *arguments):
+        command = subprocess.Popen([TIERSWAP, *map(str, arguments), "--cluster", self.cluster.dir], stderr=subprocess.DEVNULL)
+        self.addCleanup(command.wait)
+        self.addCleanup(command.kill)
+        return command
+
+    def test_two_forced_removals_of_running_nodes_lose_no_page(self):
+        cluster = self.start(hosts=2, pool_nodes=4)
+        uri = cluster.add_vm("vm", "32MiB")
+        self.fill(uri)
+        self.wait_for_second_copies()
+        cluster.kill("host/1")  # Each command waits for it.
+        for command in [self.begin("pool", "rm", number, "--force") for number in (1, 2)]:
+            command.wait(PATIENCE_S)
+        self.assert_intact(uri)
+
+    def test_two_drains_leave_two_active_nodes(self):
+        cluster = self.start(pool_nodes=3)
+        cluster.signal("etcd/0", signal.SIGSTOP)
+        drains = [self.begin("pool", "drain", number, "--force") for number in (1, 2)]
+        wait_until(lambda: all(drain.poll() is not None or has_socket(drain.pid) for drain in drains), "both to call etcd")
+        cluster.signal("etcd/0", signal.SIGCONT)
+        self.assertNotEqual([drain.wait(PATIENCE_S) for drain in drains], [0, 0])
+
+    def test_a_host_is_not_removed_with_a_vm_that_it_has_just_admitted(self):
+        cluster = self.start(hosts=2, pool_nodes=4)
+        cluster.signal("pool/3", signal.SIGSTOP)  # The command waits for it.
+        self.addCleanup(cluster.signal, "pool/3", signal.SIGCONT)
+        wait_until(lambda: not cluster.command("vm", "add", "probe", "--host=1", "--size=4MiB", "--quota=4MiB", check=False).returncode, "admissions")
+        cluster.command("vm", "rm", "probe")
+        removal = self.begin("host", "rm", 1)
+        port = int(cluster.nodes["pool/3"]["addresses"][0].split(":")[1])
+        wait_until(lambda: removal.poll() is not None or has_socket(removal.pid, port), "the command to call pool/3")
+        added = cluster.command("vm", "add", "late", "--host=1", "--size=4MiB", "--quota=4MiB", check=False)
+        self.assertNotEqual((added.returncode, removal.wait(PATIENCE_S)), (0, 0))
 
 
 if __name__ == "__main__":

@@ -37,12 +37,15 @@ class EtcdClient final : public KeyValue {
   Task<Result<Value>> get(std::string key) override;
   Task<Result<std::map<std::string, std::string>>> list(std::string prefix) override;
   Task<Result<>> swap(std::string key, Value expected, Value desired) override;
+  Task<Result<>> swap_while(Guard guard, std::string key, Value expected, Value desired) override;
 
   bool cut_off = false;
 
  private:
   template <class T>
   Future<Result<T>> call(std::function<Result<T>()> operation);
+  Task<Result<>> transact(std::optional<Guard> guard, std::string key, Value expected,
+                          Value desired);
 
   Etcd& etcd_;
   Process& process_;

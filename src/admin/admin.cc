@@ -39,7 +39,7 @@ struct Admin::Parts {
   Task<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm removal);
   Task<Result<uint32_t>> set_vm(pb::VmLimits limits);
   Task<Result<>> await_memory_budget(uint32_t host);
-  Task<Result<>> drain(PoolNodeId node);
+  Task<Result<>> drain(PoolNodeId node, Registry::Check check);
 };
 
 Task<Result<std::string>> Admin::Parts::address_of(uint32_t host) {
@@ -202,7 +202,7 @@ Task<Result<pb::VmRemoved>> Admin::Parts::remove_vm(pb::RemoveVm removal) {
   co_return pb::VmRemoved();
 }
 
-Task<Result<>> Admin::Parts::drain(PoolNodeId node) {
+Task<Result<>> Admin::Parts::drain(PoolNodeId node, Registry::Check check) {
   Registry registry(*etcd);
   auto members = co_await registry.pool_members();
   if (!members) co_return fail(members);
@@ -217,8 +217,9 @@ Task<Result<>> Admin::Parts::drain(PoolNodeId node) {
     co_return fail(Code::invalid,
                    "two copies need two other nodes; add one with `tierswap pool add` first");
   }
-  member->set_state(pb::PoolMember::DRAINING);
-  co_return co_await registry.put_pool_member(*member);
+  const Result<> put = co_await registry.put_draining(*member, std::move(check));
+  if (!put) co_return fail(put.error().code, put.error().message + "; run this command again");
+  co_return {};
 }
 
 Result<std::unique_ptr<Admin>> Admin::open(const std::filesystem::path& directory,
@@ -307,7 +308,16 @@ Result<pb::PageMap> Admin::map_of(const pb::VmSpec& vm) {
   return parts_->loop.run(parts_->map_of(vm));
 }
 
-Result<> Admin::drain(PoolNodeId node) { return parts_->loop.run(parts_->drain(node)); }
+Result<> Admin::drain(PoolNodeId node, bool force) {
+  LinuxLoop& loop = parts_->loop;
+  Registry registry(*parts_->etcd);
+  const auto check = loop.run(registry.begin_check(Registry::kWholePool, loop.random()));
+  if (!check) return fail(check);
+  if (!force) {
+    if (Result<> fits = check_drain_fits(node); !fits) return fits;
+  }
+  return loop.run(parts_->drain(node, *check));
+}
 
 Result<> Admin::check_drain_fits(PoolNodeId node) {
   Registry registry(*parts_->etcd);

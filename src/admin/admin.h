@@ -72,9 +72,8 @@ class Admin {
   Result<> override_start(uint32_t host, pb::Remedy remedy);
 
   // Tells the pool node to take nothing new, and to hand over what it holds.
-  Result<> drain(PoolNodeId node);
-  // Fails if the other nodes could not back what the hosts have reserved or stored.
-  Result<> check_drain_fits(PoolNodeId node);
+  // Without `force`, it fails if the others could not back what the hosts have reserved or stored.
+  Result<> drain(PoolNodeId node, bool force);
 
   // Retires the node for good; see admin/removal.h.
   Result<Removal::Report> remove_host(uint32_t id, bool force);
@@ -91,6 +90,7 @@ class Admin {
                                                   NodeFilter watched);
   explicit Admin(std::unique_ptr<Parts> parts);
   Duration default_timeout() const;
+  Result<> check_drain_fits(PoolNodeId node);
 
   std::unique_ptr<Parts> parts_;
 };

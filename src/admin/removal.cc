@@ -60,8 +60,10 @@ std::string describe_pool_usage(const Addresses& pool, const Replies& replies) {
 }
 
 // What giving up a pool node that has not drained would cost, going by the other nodes' statuses.
+// A host's figure says nothing while it still counts on a node that is silent or has left.
 Removal::Report describe_risk(const std::string& node, const Addresses& asked,
                               const Replies& replies) {
+  const auto is_gone = [&](uint32_t id) { return !replies.contains(node_name(PoolNodeId{id})); };
   uint64_t single_copy_bytes = 0;
   std::vector<std::string> exposed;
   std::vector<std::string> unheard = silent_among(asked, replies);
@@ -69,7 +71,9 @@ Removal::Report describe_risk(const std::string& node, const Addresses& asked,
   for (const auto& [name, reply] : replies) {
     if (name != node) single_copy_bytes += reply.pool_node_status().single_copy_bytes();
     const pb::ShardStatus& shard = reply.host_status().shard();
-    if (reply.has_host_status() && !shard.serving()) unheard.push_back(name);
+    if (reply.has_host_status() &&
+        (!shard.serving() || std::ranges::any_of(shard.reachable_pool_nodes(), is_gone)))
+      unheard.push_back(name);
     const uint64_t bytes = shard.unreachable_pool_bytes();
     if (bytes > 0) exposed.push_back(fmt::format("{} of {}'s pages", format_size(bytes), name));
   }
@@ -100,10 +104,16 @@ Task<Result<Removal::Report>> Removal::remove_host(RemovalOrder order) {
   const Addresses pool = pool_addresses(*roster);
 
   Result<Report> report = Report();
-  if (!roster->retired.contains(host)) report = co_await check_host(order, pool);
+  std::optional<Registry::Check> check;
+  if (!roster->retired.contains(host)) {
+    const auto begun = co_await registry_.begin_check(host, loop_.random());
+    if (!begun) co_return fail(begun);
+    check = *begun;
+    report = co_await check_host(order, pool);
+  }
   if (!report) co_return report;
   // The retirement comes first, or the host could write its records again as they are erased.
-  Result<> done = co_await registry_.put_retirement(host);
+  Result<> done = co_await registry_.put_retirement(host, check);
   if (done) done = co_await registry_.erase_host(order.id);
   if (!done) co_return fail(done.error().code, done.error().message + "; run this command again");
 
@@ -124,6 +134,8 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
   std::erase_if(*nodes, [&](const auto& entry) { return entry.first != host; });
   if (nodes->empty() && !order.is_listed) co_return no_such_node(host);
   if (!order.listed_address.empty()) nodes->try_emplace(host, order.listed_address);
+  // The host is asked last, since a guest may attach while a silent pool node is waited for.
+  const Replies usage = co_await ask_all(pool, usage_request(order.id));
   const Replies own = co_await ask_all(*nodes, status_request());
 
   // Count the VMs that the host reports as well as those in etcd, since etcd may have been restored
@@ -147,17 +159,11 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
   for (const pb::VmSpec& vm : *registered) {
     if (vm.owner() == order.id) vms.insert(vm.name());
   }
-  // For the same reason, only a serving host or the whole pool can show that it has no pages.
-  const Replies usage = co_await ask_all(pool, usage_request(order.id));
+  // For the same reason, only a serving host can show that it has no pages.
   const auto is_serving = [](const auto& entry) {
     return entry.second.host_status().shard().serving();
   };
-  const auto is_unused = [](const auto& entry) {
-    return entry.second.host_usage().used_bytes() == 0;
-  };
-  const bool pool_has_nothing =
-      usage.size() == pool.size() && std::ranges::all_of(usage, is_unused);
-  if (vms.empty() && (pool_has_nothing || std::ranges::any_of(own, is_serving))) co_return Report();
+  if (vms.empty() && std::ranges::any_of(own, is_serving)) co_return Report();
 
   const std::string size = describe_pool_usage(pool, usage);
   const std::string loss =
@@ -173,6 +179,8 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
 
 Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
   const std::string node = node_name(PoolNodeId{order.id});
+  const auto begun = co_await registry_.begin_check(Registry::kWholePool, loop_.random());
+  if (!begun) co_return fail(begun);
   const Result<Roster> roster = co_await registry_.roster();
   if (!roster) co_return fail(roster);
   const auto member = std::ranges::find(roster->pool_members, order.id, &pb::PoolMember::id);
@@ -180,7 +188,9 @@ Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
   if (!is_member && !order.is_listed) co_return no_such_node(node);
 
   Result<Report> report = Report();
+  std::optional<Registry::Check> check;
   if (!is_member || member->state() != pb::PoolMember::LEFT) {
+    check = *begun;
     report = co_await check_pool_node(order, *roster);
     if (!report) co_return report;
     if (!is_member) {
@@ -193,7 +203,7 @@ Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
     // must, or it would count as removed by force.
     if (const auto put = co_await registry_.put_pool_member(*member); !put) co_return fail(put);
   }
-  if (const Result<> put = co_await registry_.put_retirement(node); !put) {
+  if (const Result<> put = co_await registry_.put_retirement(node, check); !put) {
     co_return fail(put.error().code, put.error().message + "; run this command again");
   }
 
@@ -225,21 +235,9 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
   nodes->merge(pool_addresses(roster));
   const Replies replies = co_await ask_all(*nodes, status_request());
 
-  if (const auto own = replies.find(node); own != replies.end()) {
-    const pb::PoolNodeStatus& status = own->second.pool_node_status();
-    const std::string advice =
-        status.state() == pb::PoolMember::DRAINING
-            ? "Repeat this once `tierswap status` no longer shows it DRAINING."
-            : fmt::format("Empty it first with `tierswap pool drain {}`.", order.id);
-    if (status.single_copy_bytes() > 0) {
-      co_return fail(Code::conflict,
-                     fmt::format("{} is running, and may hold the only copy of {}. {}", node,
-                                 format_size(status.single_copy_bytes()), advice));
-    }
-    if (!order.force) {
-      co_return fail(Code::conflict, fmt::format("{} is running, and holds {}. {}", node,
-                                                 format_size(status.used_bytes()), advice));
-    }
+  if (replies.contains(node)) {
+    if (const auto safe = co_await check_second_copies(order, pool_addresses(roster)); !safe)
+      co_return fail(safe);
   }
   Report risk = describe_risk(node, *nodes, replies);
   if (!order.force) {
@@ -250,6 +248,37 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
   }
   risk.emplace_back("Stop no other pool node while `tierswap status` shows SINGLE_COPIES.");
   co_return risk;
+}
+
+// For a running node. It may not know yet that a partner has fallen silent, restarted or been
+// retired, so each one must answer now. Nothing slow may come between this and the retirement.
+Task<Result<>> Removal::check_second_copies(RemovalOrder order, Addresses pool) {
+  const std::string node = node_name(PoolNodeId{order.id});
+  const pb::Reply own = co_await ask(node, pool.at(node), status_request());
+  if (const Result<> answered = outcome(own); !answered)
+    co_return fail(Code::conflict, answered.error().message + "; run this command again");
+  const pb::PoolNodeStatus& status = own.pool_node_status();
+  const auto refuse = [&](const std::string& why) {
+    const std::string advice =
+        status.state() == pb::PoolMember::DRAINING
+            ? "Repeat this once `tierswap status` no longer shows it DRAINING."
+            : fmt::format("Empty it first with `tierswap pool drain {}`.", order.id);
+    return fail(Code::conflict, fmt::format("{} is running, and {}. {}", node, why, advice));
+  };
+  if (status.single_copy_bytes() > 0)
+    co_return refuse("may hold the only copy of " + format_size(status.single_copy_bytes()));
+  if (!order.force) co_return refuse("holds " + format_size(status.used_bytes()));
+
+  std::erase_if(pool, [&](const auto& entry) {
+    return !status.partners().contains(std::to_underlying(*node_named(entry.first)));
+  });
+  const Replies partners = co_await ask_all(pool, status_request());
+  for (const auto& [id, run] : status.partners()) {
+    const std::string partner = node_name(PoolNodeId{id});
+    if (!partners.contains(partner) || partners.at(partner).pool_node_status().run() != run)
+      co_return refuse("may hold the only copy of what it shared with " + partner);
+  }
+  co_return {};
 }
 
 // For a node of which etcd has no record. If it never joined, it held no catalog, and must not

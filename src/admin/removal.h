@@ -4,7 +4,8 @@
 // Each removal has one point of no return: the write of the node's key under retired/ in etcd.
 // Before it nothing has changed, except that a pool node which never joined no longer can.
 // Everything after it may be repeated, and the nodes act on the key by themselves, so an
-// interrupted removal is finished by running it again.
+// interrupted removal is finished by running it again. That write takes effect only while the
+// check that led to it is in force; see Registry::begin_check().
 #pragma once
 
 #include <functional>
@@ -49,6 +50,7 @@ class Removal {
 
   Task<Result<Report>> check_host(RemovalOrder order, Addresses pool);
   Task<Result<Report>> check_pool_node(RemovalOrder order, Roster roster);
+  Task<Result<>> check_second_copies(RemovalOrder order, Addresses pool);
   Task<Result<>> record_if_never_joined(PoolNodeId id, Addresses pool);
 
   // Repeats the request to each node until its reply satisfies `is_done`. Returns the nodes that

@@ -16,6 +16,12 @@ class KeyValue {
  public:
   using Value = std::optional<std::string>;  // Empty: the key is absent.
 
+  // A condition on another key than the one that is changed.
+  struct Guard {
+    std::string key;
+    Value value;
+  };
+
   // The most that a swap's two values may hold together. A member's proxy drops a larger request.
   static constexpr size_t kMaxSwapBytes = 10'000;
 
@@ -26,6 +32,10 @@ class KeyValue {
 
   // Creates, changes or deletes the key if it holds `expected`, and fails with `conflict` if not.
   virtual Task<Result<>> swap(std::string key, Value expected, Value desired) = 0;
+  // The same, but it also fails with `conflict` unless the guard's key holds its value at that
+  // moment. Only an operator's key may ask for this.
+  virtual Task<Result<>> swap_while(Guard guard, std::string key, Value expected,
+                                    Value desired) = 0;
 };
 
 }  // namespace tierswap

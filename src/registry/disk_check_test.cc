@@ -26,6 +26,10 @@ struct ContestedEtcd final : KeyValue {
     if (swaps_conflict) expected = "what the key never holds";
     return etcd.swap(std::move(key), std::move(expected), std::move(desired));
   }
+  Task<Result<>> swap_while(Guard guard, std::string key, Value expected, Value desired) override {
+    return etcd.swap_while(std::move(guard), std::move(key), std::move(expected),
+                           std::move(desired));
+  }
 
   KeyValue& etcd;
   bool swaps_conflict = false;

@@ -63,6 +63,17 @@ Task<Result<>> put_new(KeyValue& etcd, std::string key, std::string value) {
   co_return co_await put(etcd, std::move(key), std::move(value));
 }
 
+// It tries only once, because the check grows older with each attempt.
+Task<Result<>> put_checked(KeyValue& etcd, Registry::Check check, std::string key, Value expected,
+                           Value desired) {
+  const Result<> swapped = co_await etcd.swap_while(std::move(check), key, expected, desired);
+  if (swapped || (co_await etcd.get(key)).value_or(expected) == desired) co_return {};
+  if (!failed_with(swapped, Code::conflict)) co_return swapped;
+  co_return fail(Code::conflict,
+                 "another command or a new VM came in between, so nothing was done");
+}
+
+std::string check_key(const std::string& subject) { return "checks/" + subject; }
 std::string vm_key(const std::string& name) { return "vms/" + name; }
 std::string owned_prefix(OwnerId owner) { return "owned/" + host_name(owner) + "/"; }
 std::string refusals_prefix(OwnerId owner) { return "refusals/" + host_name(owner) + "/"; }
@@ -202,10 +213,49 @@ Task<Result<>> Registry::put_unjoined_member(PoolNodeId node) {
   return etcd_.swap(key, {}, *to_json(key, member, {}));
 }
 
-Task<Result<>> Registry::put_retirement(std::string node) {
+// A write that arrives late must not leave a key of a retired host behind.
+Task<Result<Registry::Check>> Registry::begin_check(std::string subject, uint64_t random) {
+  const Check check{check_key(subject), std::to_string(random)};
+  const KeyValue::Guard not_retired{retirement_key(subject), {}};
+  for (int tried = 0; tried < tuning::kRegistryUpdateAttempts; ++tried) {
+    const Result<Value> present = co_await etcd_.get(check.key);
+    if (!present) co_return fail(present);
+    if (*present == check.value ||
+        co_await etcd_.swap_while(not_retired, check.key, *present, check.value))
+      co_return check;
+  }
+  co_return fail(Code::unreachable,
+                 "etcd did not take a change to " + check.key + "; run this command again");
+}
+
+// In this order, since a retirement erases the check afterwards.
+Task<Result<>> Registry::void_check(OwnerId host) {
+  const std::string name = host_name(host);
+  if (const Result<> erased = co_await erase(etcd_, check_key(name)); !erased) co_return erased;
+  const Result<Value> retirement = co_await etcd_.get(retirement_key(name));
+  if (!retirement) co_return fail(retirement);
+  if (*retirement) co_return fail(Code::unreachable, name + " has been retired");
+  co_return {};
+}
+
+Task<Result<>> Registry::put_draining(pb::PoolMember member, Check check) {
+  const std::string key = node_name(PoolNodeId{member.id()});
+  const Result<Value> present = co_await etcd_.get(key);
+  if (!present) co_return fail(present);
+  const auto listed = from_json<pb::PoolMember>(key, present->value_or("{}"));
+  if (!listed) co_return fail(listed);
+  if (listed->state() != pb::PoolMember::ACTIVE) co_return {};
+  member.set_state(pb::PoolMember::DRAINING);
+  const auto desired = to_json(key, member, *present);
+  if (!desired) co_return fail(desired);
+  co_return co_await put_checked(etcd_, std::move(check), key, *present, *desired);
+}
+
+Task<Result<>> Registry::put_retirement(std::string node, std::optional<Check> check) {
   pb::Retirement record;
   record.set_node(node);
   const std::string key = retirement_key(node);
+  if (check) return put_checked(etcd_, std::move(*check), key, {}, *to_json(key, record, {}));
   return update(etcd_, key,
                 [key, record](const Value& present) { return to_json(key, record, present); });
 }
@@ -227,7 +277,7 @@ Task<Result<>> Registry::erase_host(uint32_t host) {
       if (const Result<> erased = co_await erase(etcd_, key); !erased) co_return erased;
     }
   }
-  for (const char* folder : {"disks/", "secrets/"}) {
+  for (const char* folder : {"checks/", "disks/", "secrets/"}) {
     const Result<> erased = co_await erase(etcd_, folder + host_name(host));
     if (!erased) co_return erased;
   }

@@ -8,7 +8,9 @@
 //   owned/host/3/NAME                            an index of one owner's keys under vms/
 //   removed/host/3/ID                            a removed VM whose pages a catalog may still list
 //   retired/host/3  retired/pool/0               written only by an operator, and never erased
-//   keys/host/3  keys/authority                  certificates, written only by an operator
+//   checks/host/3  checks/pool                   which command's check is in force; see
+//   begin_check() keys/host/3  keys/authority                  certificates, written only by an
+//   operator
 #pragma once
 
 #include <set>
@@ -46,12 +48,24 @@ class Registry {
   // A member goes from active to draining to left, and this never takes it back.
   Task<Result<>> put_pool_member(pb::PoolMember member);
 
+  // For an operator only, before a command looks at the pool or at a host. What the command then
+  // does with the result takes effect only if no other command has begun a check of the same
+  // subject since, and the host has admitted no VM. Nothing waits for a check, so an interrupted
+  // command holds nobody up.
+  using Check = KeyValue::Guard;
+  static constexpr auto kWholePool = "pool";
+  Task<Result<Check>> begin_check(std::string subject, uint64_t random);
+  // For a host, between recording a new VM and serving it. Either a removal sees that record, or
+  // this voids its check, or this fails because the host is retired.
+  Task<Result<>> void_check(OwnerId host);
+  Task<Result<>> put_draining(pb::PoolMember member, Check check);
+
   // For an operator only. Records a node that never joined as having left, so that it never can.
   // Fails with `conflict` if it has joined after all.
   Task<Result<>> put_unjoined_member(PoolNodeId node);
   // For an operator only. Both may be repeated. From the first on, etcd takes no change from the
   // node; the second then erases a host's address, its disks' records and its VMs.
-  Task<Result<>> put_retirement(std::string node);
+  Task<Result<>> put_retirement(std::string node, std::optional<Check> check = {});
   Task<Result<>> erase_host(uint32_t host);
 
   Task<Result<std::vector<pb::VmSpec>>> vms();

@@ -49,6 +49,7 @@ bool may_swap(std::string_view node, std::string_view key, const Value& before,
            is_absent_or<pb::RefusalRecord>(key, after, [](auto&) { return true; });
   }
   if (folder == "owned/" || folder == "removed/") return rest.starts_with(std::string(node) + "/");
+  if (folder == "checks/") return rest == node && !after;
   if (folder == "secrets/") {
     return owns_disk(node, rest) && !before &&
            is_absent_or<pb::SecretRecord>(key, after, [](auto&) { return true; });

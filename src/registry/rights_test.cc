@@ -34,6 +34,13 @@ TEST(Rights, ARecordMayHaveUnknownFieldsButMustNotShutOutThisBuild) {
   EXPECT_FALSE(may_swap("host/1", "hosts/1", {}, R"({"id":1,"rack":)" + deep + "}"));
 }
 
+TEST(Rights, AHostMayOnlyVoidTheCheckOfItsOwnRemoval) {
+  EXPECT_TRUE(may_swap("host/1", "checks/host/1", "7", {}));
+  EXPECT_FALSE(may_swap("host/1", "checks/host/1", {}, "7"));
+  EXPECT_FALSE(may_swap("host/1", "checks/host/2", "7", {}));
+  EXPECT_FALSE(may_swap("pool/1", "checks/pool", "7", {}));
+}
+
 TEST(Rights, AHostRecordsItsSecretOnce) {
   EXPECT_TRUE(may_swap("host/1", "secrets/host/1", {}, R"({"check":"AA=="})"));
   EXPECT_FALSE(may_swap("host/2", "secrets/host/1", {}, R"({"check":"AA=="})"));

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "admin/removal.h"
+#include "io/gather.h"
 #include "sim/faults/faults.h"
 #include "sim/run/test_script.h"
 
@@ -159,6 +160,88 @@ TEST_F(Retirement, OfANodeThatJoinsDuringTheCommandIsNotTakenForADrain) {
   world.loop.at(world.now() + 100ms, [&] { late.start(); });
   EXPECT_TRUE(failed_with(remove_pool_node(3), Code::conflict));
   EXPECT_EQ(roster().pool_members.at(3).state(), pb::PoolMember::ACTIVE);
+}
+
+// Four pool nodes that all hold segments, and a host that keeps every command waiting for 2 s.
+struct RunningNodes : Retirement {
+  RunningNodes() {
+    cluster.add_pool_node().start();
+    heal();
+    world.run_for(20s);
+    host.kill();
+    const auto place = [](pb::HostRecord& record) { record.set_address("nowhere"); };
+    EXPECT_TRUE(world.run(cluster.registry.update_host(0, place)));
+    for (PoolServer* server : servers = cluster.pool()) server->expect_retirement();
+  }
+  Task<Result<Removal::Report>> remove_after(Duration delay, uint32_t id) {
+    co_await cluster.admin.process.sleep(delay);
+    co_return co_await removal.remove_pool_node({.id = id, .force = true, .is_listed = true});
+  }
+  uint32_t partner_of(uint32_t id) {
+    const pb::PoolNodeStatus status = servers[id]->status();
+    return std::map<uint32_t, uint64_t>(status.partners().begin(), status.partners().end())
+        .begin()
+        ->first;
+  }
+
+  std::vector<PoolServer*> servers;
+};
+
+TEST_F(RunningNodes, TwoPartnersAreNotBothRetiredAtOnce) {
+  std::vector<Task<Result<Removal::Report>>> both;
+  both.push_back(remove_after(0s, 0));
+  both.push_back(remove_after(1ms, partner_of(0)));
+  world.run(gather(std::move(both)));
+  EXPECT_EQ(roster().retired.size(), 1);
+}
+
+TEST_F(RunningNodes, OneThatHasNotHeardOfItsPartnersRetirementIsRefused) {
+  const uint32_t partner = partner_of(0);
+  for (Node* each : servers) each->computer().etcd.cut_off = true;
+  ASSERT_TRUE(world.run(cluster.registry.put_retirement(node_name(PoolNodeId{partner}))));
+  EXPECT_TRUE(failed_with(remove_pool_node(0), Code::conflict));
+  EXPECT_EQ(roster().retired.size(), 1);
+}
+
+TEST_F(RunningNodes, OneWhosePartnerHasJustFallenSilentIsRefused) {
+  const uint32_t partner = partner_of(0);
+  for (const Duration into_the_command : {Duration(0s), Duration(1900ms)}) {
+    Process& process = servers[partner]->computer().process;
+    world.loop.at(world.now() + into_the_command, [&] { process.pause(); });
+    EXPECT_TRUE(failed_with(remove_pool_node(0), Code::conflict));
+    ASSERT_TRUE(roster().retired.empty());
+    process.resume();
+    world.run_for(5s);
+  }
+}
+
+TEST_F(Retirement, OfASilentHostWithOnlyLocalPagesThatEtcdHasForgottenNeedsForce) {
+  for (const PageNo page : pages_where(&PageLocation::in_pool)) ASSERT_TRUE(free(page));
+  ASSERT_TRUE(world.run_until(
+      [&] {
+        return node(0).usage_of(0).used_bytes() + node(1).usage_of(0).used_bytes() +
+                   node(2).usage_of(0).used_bytes() ==
+               0;
+      },
+      60s));
+  host.kill();
+  std::erase_if(world.etcd.keys, [](const auto& entry) { return entry.first.starts_with("vms/"); });
+  EXPECT_TRUE(
+      failed_with(world.run(removal.remove_host({.id = 0, .is_listed = true})), Code::conflict));
+}
+
+TEST_F(Retirement, OfAHostAndItsAdmissionOfAVmExcludeEachOther) {
+  const Registry::Check check = *world.run(cluster.registry.begin_check("host/0", 1));
+  cluster.order_vm(host, 1, Activity::rest);
+  heal();
+  EXPECT_TRUE(
+      failed_with(world.run(cluster.registry.put_retirement("host/0", check)), Code::conflict));
+
+  const Registry::Check next = *world.run(cluster.registry.begin_check("host/0", 2));
+  ASSERT_TRUE(world.run(cluster.registry.put_retirement("host/0", next)));
+  ASSERT_TRUE(world.run(cluster.registry.erase_host(0)));
+  Computer retired(world, "host/0");
+  EXPECT_FALSE(world.run(Registry(retired.etcd).void_check(OwnerId{0})));
 }
 
 TEST_F(Retirement, CannotBeForgedByOnePoolNode) {

@@ -17,10 +17,8 @@ struct Options {
 Result<> drain(const Options& options) {
   const auto admin = Admin::open(options.cluster);
   if (!admin) return fail(admin);
-  if (!options.force) {
-    if (Result<> safe = (*admin)->check_drain_fits(PoolNodeId{options.node}); !safe) return safe;
-  }
-  if (Result<> draining = (*admin)->drain(PoolNodeId{options.node}); !draining) return draining;
+  if (Result<> draining = (*admin)->drain(PoolNodeId{options.node}, options.force); !draining)
+    return draining;
   fmt::print(stderr,
              "{} is handing over what it holds. Once `tierswap status` no longer shows DRAINING, "
              "run `tierswap pool rm {}`.\n",

@@ -82,7 +82,9 @@ Task<Result<>> Admission::add_now(pb::VmSpec spec) {
   spec.set_owner(std::to_underlying(options_.owner));
 
   if (const auto reserved = co_await reserve(spec); !reserved) co_return reserved;
-  if (const auto named = co_await registry_.add_vm(spec); !named) {
+  Result<> named = co_await registry_.add_vm(spec);
+  if (named) named = co_await registry_.void_check(options_.owner);
+  if (!named) {
     release_unneeded_backing();
     co_return named;
   }

@@ -75,7 +75,17 @@ Task<Result<std::map<std::string, std::string>>> EtcdGateway::list(std::string p
 Task<Result<>> EtcdGateway::swap(std::string key, Value expected, Value desired) {
   const EtcdSwap request{root_ + key, std::move(expected), std::move(desired)};
   json body = veto_key_.empty() ? request.to_json() : request.to_json_unless(root_ + veto_key_);
-  const Result<json> reply = co_await call(EtcdSwap::kMethod, std::move(body), Kind::change);
+  return transact(std::move(key), std::move(body));
+}
+
+Task<Result<>> EtcdGateway::swap_while(Guard guard, std::string key, Value expected,
+                                       Value desired) {
+  const EtcdSwap request{root_ + key, std::move(expected), std::move(desired)};
+  return transact(std::move(key), request.to_json_while({root_ + guard.key, guard.value}));
+}
+
+Task<Result<>> EtcdGateway::transact(std::string key, json request) {
+  const Result<json> reply = co_await call(EtcdSwap::kMethod, std::move(request), Kind::change);
   if (!reply) co_return fail(reply);
   if (!reply->value("succeeded", false)) co_return fail(Code::conflict, key + " changed meanwhile");
   co_return {};

@@ -24,6 +24,7 @@ class EtcdGateway final : public KeyValue {
   Task<Result<Value>> get(std::string key) override;
   Task<Result<std::map<std::string, std::string>>> list(std::string prefix) override;
   Task<Result<>> swap(std::string key, Value expected, Value desired) override;
+  Task<Result<>> swap_while(Guard guard, std::string key, Value expected, Value desired) override;
 
   // Any call of etcd's API, such as "cluster/member/list". A change is never sent twice.
   enum class Kind : uint8_t { read, long_read, change };
@@ -41,6 +42,7 @@ class EtcdGateway final : public KeyValue {
   };
 
   Task<Result<std::map<std::string, std::string>>> range(EtcdRead read);
+  Task<Result<>> transact(std::string key, nlohmann::json request);
 
   std::string root_;
   std::string veto_key_;

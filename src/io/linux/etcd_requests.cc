@@ -19,6 +19,11 @@ json is_absent(const std::string& key) {
   return {{"key", to_base64(key)}, {"target", "CREATE"}, {"create_revision", 0}};
 }
 
+json holds(const std::string& key, const KeyValue::Value& value) {
+  if (!value) return is_absent(key);
+  return {{"key", to_base64(key)}, {"target", "VALUE"}, {"value", to_base64(*value)}};
+}
+
 }  // namespace
 
 KeyValue::Value etcd_bytes_at(const json& message, const std::string& path) {
@@ -37,8 +42,7 @@ json EtcdRead::to_json() const {
 
 json EtcdSwap::to_json() const {
   const std::string name = to_base64(key);
-  json test = is_absent(key);
-  if (expected) test = {{"key", name}, {"target", "VALUE"}, {"value", to_base64(*expected)}};
+  const json test = holds(key, expected);
   json change = {{"request_delete_range", {{"key", name}}}};
   if (desired) change = {{"request_put", {{"key", name}, {"value", to_base64(*desired)}}}};
   return {{"compare", json::array({test})}, {"success", json::array({change})}};
@@ -47,6 +51,12 @@ json EtcdSwap::to_json() const {
 json EtcdSwap::to_json_unless(const std::string& veto) const {
   json request = to_json();
   request["compare"].push_back(is_absent(veto));
+  return request;
+}
+
+json EtcdSwap::to_json_while(const KeyValue::Guard& guard) const {
+  json request = to_json();
+  request["compare"].push_back(holds(guard.key, guard.value));
   return request;
 }
 

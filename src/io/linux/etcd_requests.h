@@ -25,6 +25,7 @@ struct EtcdSwap {
   nlohmann::json to_json() const;
   // The same, but etcd also treats it as a conflict if the key `veto` exists.
   nlohmann::json to_json_unless(const std::string& veto) const;
+  nlohmann::json to_json_while(const KeyValue::Guard& guard) const;
 
   std::string key;
   KeyValue::Value expected;

@@ -271,6 +271,11 @@ pb::PoolNodeStatus PoolNode::status() const {
   status.mutable_recent()->set_corruptions(manager.corruptions.recent());
   for (const auto& [id, address] : manager.membership.others())
     status.add_peers(std::to_underlying(id));
+  status.set_run(manager.peers.own_version().run());
+  for (const InventoryVersion partner : manager.replicas.versions_in_use()) {
+    if (partner.run != 0)
+      (*status.mutable_partners())[std::to_underlying(partner.node)] = partner.run;
+  }
   status.set_state(manager.membership.own_state());
   return status;
 }

@@ -94,6 +94,28 @@ class OldDisk(EtcdTest):
         self.assertEqual(wait_until(answers, self.cluster.logs), "later")
 
 
+class KilledSupervisor(EtcdTest):
+    def test_a_disk_that_has_reached_its_lagging_marker_does_not_vote(self):
+        """The supervisor is stopped before the copy is taken, so its marker is no newer than that."""
+        self.cluster.kill("etcd/2")
+        self.put("etcd/1", "old")
+        etcd = self.cluster.nodes["etcd/1"]["pid"]
+        supervisor = int("".join(file.read_text() for file in Path(f"/proc/{etcd}/task").glob("*/children")))
+        os.kill(supervisor, signal.SIGSTOP)
+        snapshot = self.cluster.snapshot("etcd/1")
+        self.put("etcd/0", "acknowledged")
+        os.kill(supervisor, signal.SIGKILL)
+        wait_until(lambda: not is_running(etcd), "etcd to end with its supervisor")
+        self.cluster.kill("etcd/0")
+        self.cluster.roll_back("etcd/1", snapshot)
+        self.cluster.restart("etcd/1", "etcd/2")
+        for _ in range(4):
+            time.sleep(1)
+            self.assertIsNone(self.get("etcd/2"))
+        self.cluster.restart("etcd/0")
+        self.assert_everywhere("acknowledged")
+
+
 class NoEvidence(EtcdTest):
     """A reboot takes away the note that would have given an old disk away."""
 

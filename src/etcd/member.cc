@@ -48,23 +48,25 @@ Result<> prepare_disk(const EtcdMemberConfig& config, EtcdOverride order) {
   LinuxLoop loop;
   Result<std::vector<EtcdPeer>> peers = EtcdPeer::connect(loop, config);
   if (!peers) return fail(peers);
-  const bool is_current =
+  const bool has_reached_marker =
       disk && marker && disk->incarnation == marker->incarnation && *disk >= *marker;
+  const bool is_current = has_reached_marker && is_final(*marker);
   if (is_current && !loop.run(is_listed_under_another_id(*peers, follower.member_id()))) return {};
 
-  // A reboot erases the marker, so the disk may be current or old.
+  // A reboot erases the marker, and a killed supervisor leaves one that lags. The disk may then be
+  // current or old.
   const Result<LogSummary> log = summarize_log(member);
   const WaitingMember self{.log = log.value_or(LogSummary{}),
-                           .lost_data = !log || (marker && !is_current)};
+                           .lost_data = !log || (marker && !has_reached_marker)};
   spdlog::warn("{}; it catches up before it votes",
-               self.lost_data
-                   ? "this member's disk is old or empty"
-                   : "this member has rebooted, and cannot confirm that its disk is current");
+               self.lost_data ? "this member's disk is old or empty"
+                              : "this member has rebooted or lost its supervisor, and cannot "
+                                "confirm that its disk is current");
   const Result<> caught_up =
       loop.run(catch_up(loop, config, *peers, self, log ? follower.member_id() : 0));
   if (!caught_up) return caught_up;
   if (const std::optional<CommitCounter> counter = WalFollower(member).counter())
-    locked->rollback_marker->write(*counter);
+    locked->rollback_marker->write(as_final(*counter));
   return {};
 }
 

@@ -33,10 +33,11 @@ Result<> supervise(const EtcdMemberConfig& config, const Fd& pipe) {
   std::optional<CommitCounter> recorded;
   const auto update_marker = [&] {
     const std::optional<CommitCounter> counter = log.counter();
-    if (!counter || counter == recorded) return;
+    if (!counter || counter == recorded) return counter;
     locked->rollback_marker->write(*counter);
     if (std::error_code ignored; !recorded) std::filesystem::remove(config.first_start, ignored);
     recorded = counter;
+    return counter;
   };
 
   LinuxLoop loop;
@@ -44,7 +45,17 @@ Result<> supervise(const EtcdMemberConfig& config, const Fd& pipe) {
   tasks.spawn(repeat_loop(loop, update_marker));
   loop.run(wait_for_end(loop, pipe));
   proxy->reset();  // Frees the port before the last update, which may wait for the disk.
-  update_marker();
+  if (const std::optional<CommitCounter> counter = update_marker())
+    locked->rollback_marker->write(as_final(*counter));
+  return {};
+}
+
+// Before etcd can acknowledge anything.
+Result<> mark_as_running(const EtcdMemberConfig& config) {
+  const Result<LockedMarker> locked = lock_marker(config);
+  if (!locked) return fail(locked);
+  if (const std::optional<CommitCounter> marker = locked->rollback_marker->read())
+    locked->rollback_marker->write({marker->incarnation, marker->commits});
   return {};
 }
 
@@ -68,6 +79,7 @@ Result<Fd> start_supervisor(const EtcdMemberConfig& config) {
       ::fcntl(etcds_end.get(), F_SETFL, O_ASYNC) != 0) {
     return fail_errno("cannot tie etcd to its supervisor");
   }
+  if (const Result<> marked = mark_as_running(config); !marked) return fail(marked);
   const pid_t child = ::fork();
   if (child < 0) return fail_errno("cannot fork");
   if (child > 0) return etcds_end;

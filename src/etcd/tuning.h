@@ -7,8 +7,8 @@
 namespace tierswap::tuning {
 
 // How often the supervisor copies the position of etcd's log into the rollback marker. If etcd and
-// the supervisor are both killed, a rollback of less than this goes unnoticed. A shorter interval
-// costs more syncs of the log.
+// the supervisor are both killed, a rollback of less than this is treated like a reboot. A shorter
+// interval costs more syncs of the log.
 constexpr Duration kEtcdMarkerInterval = 50ms;
 
 // How often a member that waits to catch up asks the others again. The pause grows, because an

@@ -13,7 +13,7 @@ import unittest
 import urllib.request
 
 from api_test import connect
-from cluster import PATIENCE_S, Cluster, is_running, run, tierswap, wait_until
+from cluster import PATIENCE_S, RECOVERY_S, Cluster, is_running, run, tierswap, wait_until
 from nbd_client import PAGE, NbdClient
 
 REFUSED = (OSError, http.client.HTTPException)
@@ -170,6 +170,25 @@ class Revocation(KeysTest):
         self.cluster.dir = self.folder
         self.cluster.crash("etcd/2")
         self.assert_nothing_stopped()
+
+
+class TwoFolders(KeysTest):
+    def assert_revoked_by(self, outdated, stolen):
+        self.assertTrue(self.answers("pool/0", stolen))
+        tierswap("keys", "revoke", "host/1", "--force", "--cluster", outdated)
+        wait_until(lambda: not any(self.answers(node, stolen) for node in ("pool/0", "etcd/0")), "refusals", RECOVERY_S)
+
+    def test_a_revocation_covers_what_another_folder_has_renewed(self):
+        outdated = self.copy_folder("outdated")
+        self.operator("keys", "renew", "host/1")
+        stolen = self.copy_folder("thief") / "config/host1/host"
+        self.operator("keys", "renew", "host/1")
+        self.assert_revoked_by(outdated, stolen)
+
+    def test_a_revocation_covers_the_key_that_another_folder_has_made(self):
+        outdated = self.copy_folder("outdated")
+        self.operator("keys", "revoke", "host/1", "--force")
+        self.assert_revoked_by(outdated, self.folder / "config/host1/host")
 
 
 class AppendedAuthority(KeysTest):

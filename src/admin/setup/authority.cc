@@ -19,11 +19,16 @@ void must(bool worked) { ensure(worked, "OpenSSL can make a certificate"); }
 
 Key new_key() { return {EVP_EC_gen("P-256"), EVP_PKEY_free}; }
 
-// It is valid from a year ago, so that a node with a wrong clock still accepts it.
-Draft new_certificate(const std::string& name, EVP_PKEY* key, std::chrono::seconds lifetime) {
-  Draft made(X509_new(), X509_free);
+uint64_t new_serial() {
   uint64_t serial = 0;
   random_bytes(sizeof serial).copy(reinterpret_cast<char*>(&serial), sizeof serial);
+  return serial;
+}
+
+// It is valid from a year ago, so that a node with a wrong clock still accepts it.
+Draft new_certificate(const std::string& name, EVP_PKEY* key, std::chrono::seconds lifetime,
+                      uint64_t serial) {
+  Draft made(X509_new(), X509_free);
   must(X509_set_version(made.get(), X509_VERSION_3) &&
        ASN1_INTEGER_set_uint64(X509_get_serialNumber(made.get()), serial) &&
        X509_gmtime_adj(X509_getm_notBefore(made.get()), -kSecondsPerYear) &&
@@ -69,7 +74,7 @@ std::string to_pem(const Key& key) {
 }
 
 Draft self_signed(const std::string& cluster, const Key& key) {
-  Draft made = new_certificate(cluster, key.get(), kCertificateLifetime);
+  Draft made = new_certificate(cluster, key.get(), kCertificateLifetime, new_serial());
   sign(made, made, key,
        {{NID_basic_constraints, "critical,CA:TRUE"},
         {NID_key_usage, "critical,keyCertSign,cRLSign"}});
@@ -106,24 +111,25 @@ void Authority::renew_own() { certificate_ = self_signed(certificate().name().va
 Credentials Authority::certify(const std::string& name,
                                const std::vector<std::string>& hosts) const {
   const Key key = new_key();
-  return {issue(name, key.get(), hosts, kCertificateLifetime), to_pem(key)};
+  return {issue(name, key.get(), hosts, kCertificateLifetime, new_serial()), to_pem(key)};
 }
 
 std::string Authority::renew(const Certificate& earlier, const std::vector<std::string>& hosts,
                              std::chrono::days lifetime) const {
-  return issue(earlier.name().value_or(""), X509_get0_pubkey(earlier.native()), hosts, lifetime);
+  return issue(earlier.name().value_or(""), X509_get0_pubkey(earlier.native()), hosts, lifetime,
+               earlier.serial());
 }
 
 std::string Authority::issue(const std::string& name, EVP_PKEY* key,
-                             const std::vector<std::string>& hosts,
-                             std::chrono::days lifetime) const {
+                             const std::vector<std::string>& hosts, std::chrono::days lifetime,
+                             uint64_t serial) const {
   std::vector<std::pair<int, std::string>> extensions = {
       {NID_basic_constraints, "critical,CA:FALSE"}, {NID_ext_key_usage, "serverAuth,clientAuth"}};
   std::string alt_names;
   for (const std::string& host : hosts) alt_names += (is_ip(host) ? ",IP:" : ",DNS:") + host;
   if (!hosts.empty()) extensions.emplace_back(NID_subject_alt_name, alt_names.substr(1));
 
-  const Draft certificate = new_certificate(name, key, lifetime);
+  const Draft certificate = new_certificate(name, key, lifetime, serial);
   sign(certificate, certificate_, key_, extensions);
   return to_pem(certificate);
 }

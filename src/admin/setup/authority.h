@@ -29,14 +29,14 @@ class Authority {
   // `name` is "host/3", "pool/0", "etcd/1", "admin" or "scheduler". `hosts` are the names and IP
   // addresses that the certificate is also good for.
   Credentials certify(const std::string& name, const std::vector<std::string>& hosts = {}) const;
-  // A new certificate for the same name and key. This and the next are in PEM.
+  // A new certificate for the same name, key and serial number. This and the next are in PEM.
   std::string renew(const Certificate& earlier, const std::vector<std::string>& hosts,
                     std::chrono::days lifetime) const;
   std::string revocation_list(const Revocations& serials) const;
 
  private:
   std::string issue(const std::string& name, EVP_PKEY* key, const std::vector<std::string>& hosts,
-                    std::chrono::days lifetime) const;
+                    std::chrono::days lifetime, uint64_t serial) const;
 
   std::shared_ptr<EVP_PKEY> key_;
   std::shared_ptr<X509> certificate_;

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <fstream>
-
 #include "base/address.h"
 #include "daemon/files.h"
 #include "registry/registry.h"
@@ -12,8 +10,6 @@ namespace tierswap {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr auto kRenewedFile = "keys/renewed";  // A name and a serial number on each line.
 
 bool is_blank(const std::vector<std::string>& addresses, uint32_t id) {
   return id < addresses.size() && addresses[id].empty();
@@ -74,9 +70,6 @@ Result<> KeyRing::renew_authority() {
 Result<> KeyRing::renew(const std::string& name, std::chrono::days lifetime) {
   const Result<Holder> holder = find(name);
   if (!holder) return fail(holder);
-  const fs::path list = folder_ / kRenewedFile;
-  const std::string line = fmt::format("{} {}\n", name, holder->certificate.serial());
-  if (Result<> listed = write_file(list, read_file(list) + line); !listed) return listed;
   return write_file(holder->file, authority_.renew(holder->certificate, hosts_of(name), lifetime));
 }
 
@@ -85,15 +78,24 @@ Result<> KeyRing::revoke(const std::string& name) {
   const Result<Holder> holder = find(name);
   if (!holder) return fail(holder);
   Revocations serials = {holder->certificate.serial()};
-  std::ifstream renewed(folder_ / kRenewedFile);
-  for (std::pair<std::string, uint64_t> entry; renewed >> entry.first >> entry.second;) {
-    if (entry.first == name) serials.insert(entry.second);
-  }
+  if (const auto published = published_certificate(name)) serials.insert(published->serial());
   Result<> done = add_revocations(std::move(serials));
   if (!done || holder->is_retired) return done;
   const Credentials fresh = authority_.certify(name, hosts_of(name));
   done = write_file(fs::path(holder->file).replace_extension("key"), fresh.key);
   return done ? write_file(holder->file, fresh.certificate) : done;
+}
+
+// Another copy of the folder may have given the holder a later key than the one here.
+std::optional<Certificate> KeyRing::published_certificate(const std::string& name) const {
+  LinuxLoop loop;
+  const auto etcd = EtcdGateway::make(loop, admin_.etcd_options());
+  if (!etcd) return {};
+  Registry registry(**etcd);
+  const Result<Certificate> found =
+      Certificate::parse(loop.run(registry.keys(name)).value_or(pb::KeyRecord()).certificate());
+  if (!found || !found->is_signed_by(authority()) || found->name() != name) return {};
+  return *found;
 }
 
 Result<> KeyRing::publish() {

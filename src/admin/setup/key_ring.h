@@ -2,7 +2,8 @@
 // made in the folder first. publish() then passes it on through etcd; see daemon/key_updater.h.
 //
 // A renewal keeps the key, so nothing secret has to travel. The earlier certificate is then still
-// valid for that key, so keys/renewed lists it, and a revocation covers it too.
+// valid for that key. So a renewal keeps the serial number too, and one revocation covers every
+// certificate of a key, from whichever copy of the folder it was made.
 #pragma once
 
 #include "admin/setup/cluster_folder.h"
@@ -37,6 +38,7 @@ class KeyRing {
 
   void add_holders_in(const std::filesystem::path& folder);
   std::vector<std::string> hosts_of(const std::string& name) const;
+  std::optional<Certificate> published_certificate(const std::string& name) const;
   Result<> add_revocations(Revocations more);
   Result<> write_everywhere(const std::filesystem::path& name, const std::string& contents) const;
 

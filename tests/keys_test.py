@@ -154,7 +154,7 @@ class Revocation(KeysTest):
 
         # An operator whose folder is out of date takes nothing back.
         tierswap("keys", "revoke", "scheduler", "--force", "--cluster", earlier)
-        wait_until(lambda: self.metric("pool/0", "revoked_certificates") == 3, "both revocations")
+        wait_until(lambda: self.metric("pool/0", "revoked_certificates") == 2, "both revocations")
 
     def test_the_keys_of_the_operator_and_of_a_member_can_be_revoked_too(self):
         thief = self.copy_folder("thief")

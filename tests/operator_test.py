@@ -221,6 +221,24 @@ class OneScreen(OperatorTest):
         wait_until(lambda: "host/1" in cluster.command("vm", "show", "waiting", check=False).stderr, "the reason")
 
 
+class Doubt(OperatorTest):
+    def assert_cannot_tell(self, cluster):
+        for command in ("vm", "ls", "--json"), ("vm", "show", "kept"):
+            done = cluster.command(*command, check=False)
+            self.assertEqual((done.returncode != 0, done.stdout), (True, ""))
+            self.assertIn("cannot tell", done.stderr)
+
+    def test_no_command_denies_a_vm_whose_host_is_silent_or_waits_while_etcd_is_down(self):
+        cluster = self.enterContext(Cluster(etcd_nodes=1))
+        cluster.add_vm("kept")
+        cluster.kill("host/0", "etcd/0")
+        self.assert_cannot_tell(cluster)
+        cluster.forget_uptime("host/0")
+        cluster.restart("host/0")
+        wait_until(lambda: "HOST_RECOVERING" in cluster.command("status", check=False).stdout, cluster.logs)
+        self.assert_cannot_tell(cluster)
+
+
 class Resizing(OperatorTest):
     def test_a_new_host_joins(self):
         cluster = self.enterContext(Cluster(folder="a long name " * 5, etcd_nodes=1))

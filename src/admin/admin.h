@@ -32,6 +32,8 @@ struct ClusterView {
   std::map<uint32_t, Result<>> etcd_members;
   // etcd's records of the VMs whose shards are down or recovering.
   std::vector<pb::VmSpec> unserved_vms;
+  // A host does not serve, and etcd has not said which VMs it has.
+  bool may_lack_vms = false;
   // How long each certificate that was seen will last, by its holder's name.
   std::map<std::string, std::chrono::days> certificate_lifetimes;
 };

@@ -43,6 +43,7 @@ class StatusPoll {
       const uint32_t host = vm.owner();
       return serves(OwnerId{vm.owner()}) || is_retired(host) || !watches(host_name(host));
     });
+    view_.may_lack_vms = !has_listed_vms_ && !all_hosts_serve();
     co_return std::move(view_);
   }
 
@@ -151,11 +152,16 @@ class StatusPoll {
   // the VMs are listed if any host has not answered in half the time.
   Task<> list_vms_if_needed(Registry& registry) {
     while (open_host_calls_ > 0 && loop_.now() < half_time_) co_await progress_.wait(half_time_);
-    const auto serves_all = [](const auto& host) {
+    if (all_hosts_serve()) co_return;
+    auto vms = co_await registry.vms();
+    has_listed_vms_ = vms.has_value();
+    if (vms) view_.unserved_vms = std::move(*vms);
+  }
+
+  bool all_hosts_serve() const {
+    return std::ranges::all_of(view_.hosts, [](const auto& host) {
       return host.second && host.second->shard().serving();
-    };
-    if (std::ranges::all_of(view_.hosts, serves_all)) co_return;
-    if (auto vms = co_await registry.vms()) view_.unserved_vms = std::move(*vms);
+    });
   }
 
   bool serves(OwnerId owner) const {
@@ -178,6 +184,7 @@ class StatusPoll {
   std::set<uint32_t> draining_;
   size_t open_host_calls_ = 0;
   bool listed_ = false;
+  bool has_listed_vms_ = false;
   Signal progress_;
   Scope tasks_;
 };

@@ -72,16 +72,17 @@ Result<> set(Admin& admin, const Options& options) {
                                                         : admin.await_memory_budget(*host);
 }
 
-std::vector<PlacedVm> find_vms(Admin& admin) {
-  const ClusterView view = admin.view_with_all_vms();
-  const auto answers = [](const auto& node) { return node.second.has_value(); };
-  if (!std::ranges::all_of(view.hosts, answers) && std::ranges::none_of(view.etcd_members, answers))
-    fmt::print(stderr, "etcd does not answer, so the VMs of hosts that are down are left out\n");
-  return vms_in(view);
+std::unexpected<Error> cannot_tell(const std::string& what) {
+  return fail(Code::unreachable,
+              "cannot tell " + what +
+                  ", since a host does not serve and etcd does not answer; see `tierswap status`");
 }
 
+// Never a part of the list, which a script would take for the loss of the other VMs.
 Result<> list(Admin& admin, const Options& options) {
-  const std::vector<PlacedVm> vms = find_vms(admin);
+  const ClusterView view = admin.view_with_all_vms();
+  if (view.may_lack_vms) return cannot_tell("which VMs there are");
+  const std::vector<PlacedVm> vms = vms_in(view);
   options.json ? fmt::print("{}\n", vms_as_json(vms).dump(2)) : print_vm_table(vms);
   return {};
 }
@@ -145,8 +146,10 @@ Result<> describe(Admin& admin, const PlacedVm& vm, bool as_json) {
 
 Result<> show(Admin& admin, const Options& options) {
   const std::string& name = options.vm.name;
-  const std::vector<PlacedVm> vms = find_vms(admin);
+  const ClusterView view = admin.view_with_all_vms();
+  const std::vector<PlacedVm> vms = vms_in(view);
   const auto vm = std::ranges::find(vms, name, &PlacedVm::name);
+  if (vm == vms.end() && view.may_lack_vms) return cannot_tell("whether a VM is named " + name);
   if (vm == vms.end())
     return fail(Code::not_found, "there is no VM named " + name + "; `tierswap vm ls` lists them");
   if (vm->unserved) {

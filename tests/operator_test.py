@@ -16,6 +16,7 @@ import unittest
 import urllib.error
 import urllib.parse
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import PATIENCE_S, ROOT, TIERSWAP, Cluster, run, tierswap, wait_until
@@ -288,6 +289,14 @@ class Resizing(OperatorTest):
 class Installing(OperatorTest):
     def setUp(self):
         self.scratch = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="tierswap-")))
+
+    def test_nodes_that_are_added_at_once_get_numbers_of_their_own(self):
+        folder = self.scratch / "keys"
+        tierswap("init", "--dir", folder, "--etcd=127.0.0.1", "--pool-nodes=127.0.0.1,127.0.0.2", "--hosts=127.0.1.1")
+        orders = [(role, "add", f"--machine=127.0.2.{n}", "--cluster", folder) for n in range(1, 9) for role in ("host", "pool")]
+        with ThreadPoolExecutor(len(orders)) as operators:
+            configs = set(operators.map(lambda order: tierswap(*order).stdout, orders))
+        self.assertEqual((len(configs), (folder / "admin.toml").read_text().count("127.0.2.")), (16, 16))
 
     def test_the_files_of_init_make_a_cluster(self):
         """Each machine is a loopback address, and a folder in place of its root."""

@@ -1,6 +1,8 @@
 #include "admin/setup/cluster_folder.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include "base/address.h"
 #include "daemon/files.h"
@@ -68,11 +70,21 @@ bool ClusterFolder::holds_cluster() const {
   return fs::exists(admin_config_file(path_), ignored);
 }
 
+Result<Fd> ClusterFolder::lock() const {
+  if (const Result<AdminConfig> admin = read_admin(); !admin) return fail(admin);
+  Fd folder(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!folder || ::flock(folder.get(), LOCK_EX) != 0)
+    return fail_errno("cannot lock " + path_.string());
+  return folder;
+}
+
 Result<Authority> ClusterFolder::read_authority() const {
   return Authority::load({read_file(path_ / "keys/ca.crt"), read_file(path_ / "keys/ca.key")});
 }
 
 Result<> ClusterFolder::remove(const Role& role, uint32_t id) const {
+  const Result<Fd> locked = lock();
+  if (!locked) return fail(locked);
   Result<AdminConfig> admin = read_admin();
   if (!admin) return fail(admin);
   auto& addresses = role.name == kHostRole.name ? admin->hosts : admin->pool_nodes;

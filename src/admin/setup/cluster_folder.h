@@ -4,7 +4,7 @@
 //   config/host0/        all that one node needs: host.toml, its keys and its secret
 //
 // A node's files are named after its role, so the folders of nodes that share a machine can be
-// copied into one. Nothing locks the folder: only one command at a time may change it.
+// copied into one. A command holds the folder's lock from before it reads until it has written.
 #pragma once
 
 #include <map>
@@ -13,6 +13,7 @@
 #include "admin/setup/authority.h"
 #include "admin/setup/plan.h"
 #include "host/config/host_config.h"
+#include "io/linux/fd.h"
 #include "pool/config/pool_node_config.h"
 
 namespace tierswap {
@@ -40,6 +41,8 @@ class ClusterFolder {
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path config_file(const Role& role, uint32_t id) const;
   bool holds_cluster() const;
+  // Waits for any other command that has it. It lasts until the descriptor is closed.
+  Result<Fd> lock() const;
   Result<AdminConfig> read_admin() const { return read_admin_config(path_); }
   Result<Authority> read_authority() const;
 

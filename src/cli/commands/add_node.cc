@@ -37,6 +37,8 @@ PoolNodeConfig next_pool_node(const ClusterFolder& folder, const AdminConfig& ad
 
 Result<> add(const Role& role, auto next_node, const Options& options) {
   const ClusterFolder folder(options.cluster);
+  const Result<Fd> locked = folder.lock();
+  if (!locked) return fail(locked);
   const Result<AdminConfig> admin = folder.read_admin();
   if (!admin) return fail(admin);
   auto node = next_node(folder, *admin, options);

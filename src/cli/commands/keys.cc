@@ -86,7 +86,10 @@ const Command kKeys([](CLI::App& program) {
         keys, verb, summary, fmt::format("tierswap keys {} {}--cluster ./cluster", verb, example));
     add_cluster_option(command, options->cluster);
     on_run(command, [options, action]() -> Result<> {
-      Result<KeyRing> ring = KeyRing::open(ClusterFolder(options->cluster));
+      const ClusterFolder folder(options->cluster);
+      const Result<Fd> locked = folder.lock();
+      if (!locked) return fail(locked);
+      Result<KeyRing> ring = KeyRing::open(folder);
       return ring ? action(*ring, *options) : fail(ring);
     });
     return command;

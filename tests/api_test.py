@@ -72,6 +72,10 @@ class Scheduler(ApiTest):
         self.assert_error(self.call("DELETE", target), 409, "conflict")
         self.assertEqual(self.call("DELETE", "/v1/vms/web")[0], 200)
 
+    def test_limits_for_a_guest_that_does_not_run_do_not_deny_its_vm(self):
+        self.add("idle")
+        self.assert_error(self.call("PATCH", "/v1/vms/idle", {"weight": 2}), 409, "conflict")
+
     def test_the_room_is_what_a_host_admits_and_shrinks_as_others_reserve(self):
         room = wait_until(lambda: (found := self.get("/v1/host")["room_bytes"]) > 64 * MIB and found, "the pool's figures")
         self.assert_error(self.add("large", room * 21 // 20 // PAGE * PAGE), 507, "no_space")

@@ -113,7 +113,7 @@ class Endpoint final : public MemoryEndpoint {
         return fail(Code::unreachable, "the guest of " + name() + " is attaching; try again");
       }
       if (!concerns_guest(changes)) return ResidentLimits();
-      return fail(Code::not_found, name() + " has no paged guest; start one with `tierswap run`");
+      return fail(Code::conflict, name() + " has no paged guest; start one with `tierswap run`");
     }
     const uint32_t pages = guest_->memory.pages();
     const Result<ResidentLimits> wanted = changed(limits(), changes, pages);

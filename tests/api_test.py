@@ -3,6 +3,7 @@
 import http.client
 import json
 import shutil
+import signal
 import ssl
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -115,6 +116,22 @@ class Scheduler(ApiTest):
         for key in "config/host1/host", "config/pool0/pool-node", "config/etcd0/etcd-member":
             self.assert_error(self.call("DELETE", "/v1/vms/web", key=key), 403, "forbidden")
         self.assertEqual(self.get("/v1/vms"), {"vms": [vm]})
+
+
+class Crowd(ApiTest):
+    def test_a_serving_host_says_so_to_200_callers_at_once(self):
+        self.add("web")
+        lines = [connect(self.cluster, "host/0", self.cluster.dir / "keys/scheduler") for _ in range(200)]
+        for line in lines:
+            self.addCleanup(line.close)
+            exchange(line, "GET", "/")
+        for _ in range(5):
+            self.cluster.signal("host/0", signal.SIGSTOP)  # So that it finds all the requests at once.
+            for line in lines:
+                line.request("GET", "/v1/host")
+            self.cluster.signal("host/0", signal.SIGCONT)
+            answers = [json.load(line.getresponse()) for line in lines]
+            self.assertEqual({(host["serving"], host["vms"]) for host in answers}, {(True, 1)})
 
 
 class Drain(ApiTest):

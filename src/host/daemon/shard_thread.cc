@@ -62,18 +62,27 @@ Task<> ShardThread::serve(OwnerId owner) {
 }
 
 Task<pb::ShardStatus> ShardThread::status() {
-  if (unanswered_ >= tuning::kMaxPendingShardStatusRequests) co_return busy_status();
-  ++unanswered_;
-  const Promise<pb::ShardStatus> answered;
-  loop_.post_from_any_thread([this, answered] {
-    control_.post_from_any_thread([this, answered, status = status_on_shard()] {
-      --unanswered_;
-      answered.set(status);
+  const uint64_t ticket = ++last_ticket_;
+  const Promise<pb::ShardStatus> answered = status_callers_[ticket];
+  control_.at(control_.now() + tuning::kShardStatusTimeout, [this, ticket] {
+    if (const auto late = status_callers_.extract(ticket)) late.mapped().set(busy_status());
+  });
+  ask_for_status();
+  co_return co_await answered.future();
+}
+
+// One request at a time serves all who asked before it, so none pile up in a stuck shard's queue,
+// and nobody gets a status from before its call.
+void ShardThread::ask_for_status() {
+  if (status_callers_.empty() || std::exchange(is_asking_, true)) return;
+  loop_.post_from_any_thread([this, last = last_ticket_] {
+    control_.post_from_any_thread([this, last, status = status_on_shard()] {
+      while (!status_callers_.empty() && status_callers_.begin()->first <= last)
+        status_callers_.extract(status_callers_.begin()).mapped().set(status);
+      is_asking_ = false;
+      ask_for_status();
     });
   });
-  control_.at(control_.now() + tuning::kShardStatusTimeout,
-              [answered] { answered.set(busy_status()); });
-  co_return co_await answered.future();
 }
 
 // A task does nothing until it is awaited, so the control loop can make it for the shard's to run.

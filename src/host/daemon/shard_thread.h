@@ -36,6 +36,7 @@ class ShardThread {
  private:
   void run(ShardOptions options);
   Task<> serve(OwnerId owner);
+  void ask_for_status();
   pb::ShardStatus status_on_shard();
   Task<Result<>> override_start_on_shard(pb::Remedy remedy);
   Task<Result<pb::PageMap>> map_vm_on_shard(std::string name);
@@ -51,7 +52,9 @@ class ShardThread {
   LinuxLoop& control_;
   const HostConfig& config_;
   Promise<> serving_;
-  uint32_t unanswered_ = 0;
+  std::map<uint64_t, Promise<pb::ShardStatus>> status_callers_;  // By ticket.
+  uint64_t last_ticket_ = 0;
+  bool is_asking_ = false;
 
   // Used only by the shard's thread.
   LinuxLoop loop_;

@@ -9,8 +9,6 @@ namespace tierswap::tuning {
 // A shard that does not report its status within this time is shown as busy, so that a stuck
 // loop does not pass for a dead host.
 constexpr Duration kShardStatusTimeout = 1s;
-// Bounds the status requests that pile up in a stuck shard's queue.
-constexpr uint32_t kMaxPendingShardStatusRequests = 64;
 
 // Removing a VM waits this long for its clients to go, since one that has just exited may not have
 // been noticed yet.

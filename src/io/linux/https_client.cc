@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
@@ -29,6 +30,9 @@ struct Server {
   std::shared_ptr<TlsKeys> keys;
   std::optional<std::chrono::sys_seconds> certificate_expiry;
   std::vector<std::unique_ptr<Stream>> idle{};
+  tcp::resolver::results_type endpoints{};  // From the last lookup that succeeded.
+  bool is_resolving = false;
+  boost::system::error_code lookup_error{};
 };
 
 struct Exchange {
@@ -62,12 +66,39 @@ Result<asio::ssl::context> make_client_context(const TlsFiles& files) {
   return context;
 }
 
-asio::awaitable<void> connect(Server& server, Exchange& exchange) {
+// A lookup may take longer than any request waits, so it runs on by itself, and later requests use
+// its answer. Names are resolved on one thread, where an IP address must not wait behind them.
+void look_up(const std::shared_ptr<Server>& server, const asio::any_io_executor& executor) {
+  if (server->is_resolving) return;
+  const std::string port = std::to_string(server->address.port);
+  const auto resolver = std::make_shared<tcp::resolver>(executor);
+  boost::system::error_code is_name;
+  const auto plain =
+      resolver->resolve(server->address.host, port, tcp::resolver::numeric_host, is_name);
+  if (!is_name) {
+    server->endpoints = plain;
+    return;
+  }
+  server->is_resolving = true;
+  resolver->async_resolve(server->address.host, port,
+                          [server, resolver](boost::system::error_code error, const auto& found) {
+                            server->is_resolving = false;
+                            server->lookup_error = error;
+                            if (!error) server->endpoints = found;
+                          });
+}
+
+asio::awaitable<void> connect(std::shared_ptr<Server> shared, Exchange& exchange) {
+  Server& server = *shared;
   const auto executor = co_await asio::this_coro::executor;
-  tcp::resolver resolver(executor);
-  const auto endpoints = co_await resolver.async_resolve(
-      server.address.host, std::to_string(server.address.port), use_awaitable);
+  look_up(shared, executor);
+  while (server.endpoints.empty() && server.is_resolving && !exchange.given_up) {
+    asio::steady_timer pause(executor, tuning::kNameLookupPollInterval);
+    co_await pause.async_wait(use_awaitable);
+  }
   if (exchange.given_up) co_return;
+  if (server.endpoints.empty()) throw boost::system::system_error(server.lookup_error);
+  const tcp::resolver::results_type endpoints = server.endpoints;
   exchange.stream = std::make_unique<Stream>(executor, server.keys->context());
   if (server.node.empty())
     exchange.stream->set_verify_callback(asio::ssl::host_name_verification(server.address.host));
@@ -91,7 +122,7 @@ void check_server(Server& server, Exchange& exchange) {
 asio::awaitable<HttpAnswer> converse(std::shared_ptr<Server> server,
                                      std::shared_ptr<Exchange> exchange, HttpsClient::Sink sink) {
   if (server->idle.empty()) {
-    co_await connect(*server, *exchange);
+    co_await connect(server, *exchange);
   } else {
     exchange->stream = std::move(server->idle.back());
     server->idle.pop_back();

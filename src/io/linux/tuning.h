@@ -99,6 +99,9 @@ constexpr size_t kMaxIdleHttpsConnections = 2;
 // How much of a long HTTPS answer is read at a time: one TLS record. Beast's default is 512 bytes.
 constexpr size_t kHttpsReadBytes = 16 * kKiB;
 
+// How often a request looks whether its server's name has been resolved for the first time.
+constexpr Duration kNameLookupPollInterval = 2ms;
+
 // How soon a change to a key's files is noticed. Each look is four system calls on the loop.
 constexpr Duration kKeyFileCheckInterval = 1s;
 

@@ -56,8 +56,8 @@ Result<> renew(KeyRing& ring, const Options& options) {
       return renewed;
   }
   fmt::print(stderr,
-             "Renewed {} certificate{}. Back this folder up again, and copy keys/ to the scheduler "
-             "and the other operators.\n",
+             "Renewed {} certificate{}. Back this folder up again, and copy it to the other "
+             "operators. Give the scheduler only ca.crt and scheduler.crt of keys/.\n",
              names.size(), names.size() == 1 ? "" : "s");
   return publish(ring, options);
 }

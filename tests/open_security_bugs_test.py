@@ -1,0 +1,160 @@
+"""Holes of the README's list that are still open."""
+
+import base64
+import contextlib
+import http.client
+import json
+import os
+import re
+import shutil
+import socket
+import ssl
+import struct
+import threading
+import time
+import unittest
+
+from api_test import connect
+from cluster import RECOVERY_S, Cluster, is_running, tierswap, wait_until
+from known_bugs import known_bug
+from nbd_client import PAGE, NbdClient
+
+REFUSED = (OSError, http.client.HTTPException)
+HIGH = 1 << 62
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def field(number, value):
+    """One field of a message in src/format/messages.proto."""
+    return varint(number << 3) + varint(value) if isinstance(value, int) else varint(number << 3 | 2) + varint(len(value)) + value
+
+
+def copy_folder(cluster, name):
+    for part in "keys", "config":
+        shutil.copytree(cluster.dir / part, cluster.scratch / name / part)
+    shutil.copy(cluster.dir / "admin.toml", cluster.scratch / name)
+    return cluster.scratch / name
+
+
+def etcd_key(cluster, key):
+    name = re.search(r'(?m)^cluster = "(.*)"', (cluster.dir / "admin.toml").read_text())[1]
+    return base64.b64encode(f"/tierswap/{name}/{key}".encode()).decode()
+
+
+def post(connection, method, **request):
+    connection.request("POST", "/v3/kv/" + method, json.dumps(request), {"Host": "localhost"})
+    answer = connection.getresponse()
+    return answer.status, answer.read()
+
+
+class OnePoolKey(unittest.TestCase):
+    """The thief has pool/0's key, and sends one request to each other pool node."""
+
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(pool_nodes=3, etcd_nodes=1, host_dram="1MiB", host_nvm="8MiB"))
+        self.contents = os.urandom(4096 * PAGE)
+        self.uri = self.cluster.add_vm("vm")
+        with NbdClient(self.uri) as disk:
+            self.assertEqual(disk.write(0, self.contents), 0)
+
+    def send(self, number, request):
+        config = self.cluster.config("pool/0")
+        context = ssl.create_default_context(cafile=config.with_name("ca.crt"))
+        context.check_hostname = False
+        context.load_cert_chain(config.with_suffix(".crt"), config.with_suffix(".key"))
+        context.set_alpn_protocols(["tierswap/5"])
+        address = self.cluster.nodes[f"pool/{number}"]["addresses"][0].split(":")
+        with context.wrap_socket(socket.create_connection(address, RECOVERY_S)) as line:
+            line.sendall(struct.pack(">I", len(request)) + request)
+            line.recv(1)
+
+    def assert_host_unharmed(self):
+        pid = self.cluster.nodes["host/0"]["pid"]
+        try:
+            with NbdClient(self.uri) as disk:
+                for _ in range(3):
+                    self.assertTrue(disk.read(0, len(self.contents)) == self.contents, "the host was harmed: wrong bytes")
+                    self.assertEqual(disk.write(0, self.contents), 0, "the host was harmed: a write is refused")
+        except OSError as error:
+            self.fail(f"the host was harmed: {error}")
+        self.assertTrue(is_running(pid), "the host was harmed: it has stopped")
+
+    @known_bug("S2", shows_as="the host was harmed")
+    def test_it_cannot_fence_a_host(self):
+        for number in 1, 2:
+            self.send(number, field(1, 1) + field(3, HIGH) + field(20, b""))
+        self.assert_host_unharmed()
+
+    @known_bug("S2", shows_as="the host was harmed")
+    def test_it_cannot_forge_a_catalog(self):
+        serial = field(1, HIGH) + field(2, 1)
+        empty = field(2, field(1, serial) + field(3, serial))
+        for number in 1, 2:
+            self.send(number, field(1, 1) + field(24, field(1, empty) + field(2, number)))
+        self.assert_host_unharmed()
+
+
+class OverUnixSocket(http.client.HTTPConnection):
+    def __init__(self, path):
+        super().__init__("localhost")
+        self.path = str(path)
+
+    def connect(self):
+        self.sock = socket.socket(socket.AF_UNIX)
+        self.sock.settimeout(15)
+        self.sock.connect(self.path)
+
+
+class RevokedMember(unittest.TestCase):
+    @known_bug("S6", shows_as="the revoked member has committed a write")
+    def test_it_commits_nothing_once_the_others_have_restarted(self):
+        cluster = self.enterContext(Cluster(hosts=0, pool_nodes=0))
+        folder = copy_folder(cluster, "operator")
+        tierswap("keys", "revoke", "etcd/2", "--force", "--cluster", folder, check=False)
+
+        def answers(member):
+            with contextlib.closing(connect(cluster, member, cluster.dir / "keys/admin")) as line, contextlib.suppress(*REFUSED):
+                return post(line, "range", key="YQ==")[0] == 200
+
+        for member in "etcd/0", "etcd/1":
+            revocations = cluster.config(member).with_name("ca.crl")
+            wait_until(lambda: revocations.read_text() == (folder / "keys/ca.crl").read_text(), "the list to arrive")
+        for member in "etcd/0", "etcd/1":
+            cluster.kill(member)
+            cluster.restart(member)
+            wait_until(lambda: answers(member), cluster.logs)
+        own = next(file for file in (cluster.dir / "run/etcd2").iterdir() if file.is_socket() and "metrics" not in file.name)
+        for _ in range(2):
+            with contextlib.closing(OverUnixSocket(own)) as line, contextlib.suppress(*REFUSED):
+                self.assertNotEqual(post(line, "put", key="YQ==")[0], 200, "the revoked member has committed a write")
+
+
+class UndoneRevocation(unittest.TestCase):
+    @known_bug("S8", shows_as="the command succeeded, and the stolen key still works")
+    def test_the_command_fails_unless_the_key_stops_working(self):
+        cluster = self.enterContext(Cluster(pool_nodes=2))
+        folder, stolen, key = copy_folder(cluster, "operator"), cluster.dir / "keys/admin", etcd_key(cluster, "keys/authority")
+        done = threading.Event()
+
+        def thief():
+            with contextlib.closing(connect(cluster, "etcd/0", stolen)) as line, contextlib.suppress(*REFUSED):
+                while not done.wait(0.02):
+                    post(line, "deleterange", key=key)
+
+        erasing = threading.Thread(target=thief)
+        erasing.start()
+        self.addCleanup(erasing.join)
+        self.addCleanup(done.set)
+        if tierswap("keys", "revoke", "admin", "--force", "--cluster", folder, check=False).returncode:
+            return
+        time.sleep(12)  # Ten seconds are promised.
+        with contextlib.closing(connect(cluster, "host/0", stolen)) as line, contextlib.suppress(*REFUSED):
+            line.request("GET", "/v1/vms")
+            self.assertNotEqual(line.getresponse().status, 200, "the command succeeded, and the stolen key still works")
+
+
+if __name__ == "__main__":
+    unittest.main()

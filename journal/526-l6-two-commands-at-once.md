@@ -1,0 +1,31 @@
+# L6: Two commands at once lose pages
+
+## How it showed
+
+Two `pool rm --force` of running nodes each said that no page was at risk, and together they lost pages. Two `pool drain` left one active node.
+
+## Cause
+
+Each command checked the pool, and wrote its own key in etcd later. Neither saw the other.
+
+## Fix
+
+Before it looks, a command writes a random number to `checks/pool`. Its retirement or drain is one transaction that also demands that number. So of two commands, either the earlier one fails, or the later one sees its result. Nothing is locked, and an interrupted command holds nobody up.
+
+The later command cannot rely on nodes that have not heard of the first. It asks a running node for its partners, and refuses if one of them has left ([L7](527-l7-a-partner-that-has-just-gone-silent.md)). A host that still counts on a node that is gone is reported as one that could not be asked.
+
+## Test
+
+`RunningNodes.TwoPartnersAreNotBothRetiredAtOnce`, `RunningNodes.OneThatHasNotHeardOfItsPartnersRetirementIsRefused` and `retirement_test.CommandsAtOnce`. Without the fix, the last reads EIO after the removals, and both drains succeed. The review's scripts `two_pool_rms_lose_pages` and `concurrent_pool_drain` no longer see the bug.
+
+## Cost
+
+Of two such commands that overlap, one fails and must be repeated. etcd has the new keys under `checks/`.
+
+## What failed
+
+Nothing.
+
+## Attack
+
+Not attacked yet.

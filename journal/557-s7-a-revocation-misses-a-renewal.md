@@ -1,0 +1,29 @@
+# S7: A revocation misses a renewed certificate
+
+## How it showed
+
+One copy of the cluster folder renewed a certificate. `keys revoke` from another copy succeeded, and the key went on working with the renewed certificate.
+
+## Cause
+
+Each renewal had a new serial number, and only the folder that had made it knew that number.
+
+## Fix
+
+A renewal keeps the serial number, so one entry revokes every certificate of a key. `keys revoke` also revokes the certificate that etcd lists for the name, since another folder may have given that holder a later key.
+
+## Test
+
+`keys_test.TwoFolders`, both cases of which fail without the fix. The review's script `revoke_misses_renewal` no longer sees the bug.
+
+## Cost
+
+Two certificates now share a serial number, which X.509 discourages. OpenSSL and etcd accept it. `keys/renewed` is no longer written or read.
+
+## What failed
+
+Nothing.
+
+## Attack
+
+Not attacked yet.

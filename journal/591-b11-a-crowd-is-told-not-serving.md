@@ -1,0 +1,29 @@
+# B11: A serving host tells a crowd that it does not serve
+
+## How it showed
+
+Of 200 requests at once, many were told that the host did not serve and had no VMs.
+
+## Cause
+
+Each request asked the shard for its status, and beyond 64 open ones the answer was made up.
+
+## Fix
+
+One request to the shard at a time serves all who asked before it. Only a shard that really takes a second to answer is shown as busy.
+
+## Test
+
+`api_test.Crowd`, which fails without the fix. The review's script `many_gets_say_not_serving` no longer sees the bug.
+
+## Cost
+
+None.
+
+## What failed
+
+Nothing.
+
+## Attack
+
+Not attacked yet.

@@ -361,7 +361,7 @@ TEST_F(LimitsTest, ARefusedQuotaLeavesTheResidentLimitAsItWas) {
 }
 
 TEST_F(LimitsTest, LimitsThatTheGuestCouldNotWorkWithinAreRefused) {
-  EXPECT_TRUE(failed_with(set_limits(kPages, kLimit), Code::not_found));
+  EXPECT_TRUE(failed_with(set_limits(kPages, kLimit), Code::conflict));
   attach();
   EXPECT_TRUE(failed_with(set_limits(kPages - kLimit, 0), Code::over_quota));
   EXPECT_TRUE(failed_with(set_limits(kPages, 1), Code::invalid));

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/limits.h"
 #include "format/checksum.h"
 #include "format/serial.h"
 #include "pool/manager/pool_node.h"
@@ -156,6 +157,18 @@ class TestOwner {
     *update.mutable_catalog()->mutable_horizon() = encode(name(horizon));
     for (const uint64_t count : live) {
       *update.mutable_catalog()->add_segments()->mutable_name() = encode(name(count));
+    }
+    return update;
+  }
+
+  // A catalog whose bitmaps have so many bytes in all. Each `series` lists other segments.
+  static pb::CatalogUpdate catalog_of_size(uint64_t number, uint64_t bytes, uint64_t series = 0) {
+    pb::CatalogUpdate update = catalog(number);
+    for (uint64_t count = (series << 16) + 1; bytes > 0; ++count) {
+      pb::Catalog::Segment& segment = *update.mutable_catalog()->add_segments();
+      *segment.mutable_name() = encode(name(count));
+      segment.set_current(Bytes(std::min<uint64_t>(bytes, kMaxSegmentSlots / 8), 'x'));
+      bytes -= segment.current().size();
     }
     return update;
   }

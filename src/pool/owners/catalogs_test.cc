@@ -95,7 +95,7 @@ TEST_F(CatalogParts, OfAnEarlierCatalogWaitForThoseOfALaterOne) {
 // at different points of it.
 TEST_F(CatalogParts, SurviveCheckpointsAndPowerLoss) {
   TestOwner other(pool, 1);
-  Catalog filler{.segments = 1, .bytes = 16 * kKiB};
+  Catalog filler{.segments = 32, .bytes = 512, .part_segments = 32};
   for (uint64_t number = 1; number <= 24; ++number) {
     const Catalog catalog{.number = number, .segments = 2100 + 97 * number, .part_segments = 100};
     ASSERT_TRUE(catalog.send(owner, 0, 21));

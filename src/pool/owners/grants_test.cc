@@ -94,9 +94,7 @@ TEST_F(Granting, AFullNodeStillTakesCompactionsCatalogsAndDrops) {
 TEST_F(Granting, AReservationThatTheJournalHasGrownIntoIsNotReportedAsRoomToCompact) {
   const uint64_t all = first.grant(0, kGiB, 0).reservation_bytes();
   first.grant(1, all, 0);
-  pb::CatalogUpdate update = TestOwner::catalog(1, {1});
-  update.mutable_catalog()->mutable_segments(0)->set_current(Bytes(96 * kKiB, 'x'));
-  ASSERT_TRUE(first.publish(0, 1, update));
+  ASSERT_TRUE(first.publish(0, 1, TestOwner::catalog_of_size(1, 96 * kKiB)));
   uint64_t count = 1;
   while (first.grant(0, all, 0).compaction_room_bytes() > 256 * kKiB) {
     ASSERT_TRUE(first.put(0, 1, count++, 4 * kKiB));
@@ -111,9 +109,8 @@ TEST_F(Granting, ACatalogNeverGrowsIntoAnothersReservation) {
   for (const uint64_t step : {64 * kKiB, uint64_t{200}}) {
     for (;; ++number) {
       ASSERT_LT(number, 2000);
-      pb::CatalogUpdate update = TestOwner::catalog(number + 1, {number});
+      pb::CatalogUpdate update = TestOwner::catalog_of_size(number + 1, step, number);
       *update.mutable_base() = encode(TestOwner::name(number));
-      update.mutable_catalog()->mutable_segments(0)->set_current(Bytes(step, 'x'));
       if (!second.publish(0, 1, update)) break;
     }
   }
@@ -133,9 +130,7 @@ TEST_F(Granting, TheIndexOfTinySegmentsNeverGrowsIntoAnothersReservation) {
 
 TEST_F(Granting, ANodeFullOfTinySegmentsTakesTheLargestCatalogWholeAgainAndRestarts) {
   const auto catalog_of = [](uint64_t number, uint64_t bytes) {
-    pb::CatalogUpdate update = TestOwner::catalog(number, {1});
-    update.mutable_catalog()->mutable_segments(0)->set_current(Bytes(bytes, 'x'));
-    return update;
+    return TestOwner::catalog_of_size(number, bytes);
   };
   uint64_t bytes = 4 * kMiB;
   while (!second.publish(0, 1, catalog_of(1, bytes))) bytes -= bytes / 16;

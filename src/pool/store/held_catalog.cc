@@ -1,5 +1,7 @@
 #include "pool/store/held_catalog.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <set>
 
 namespace tierswap {
@@ -69,7 +71,12 @@ uint64_t HeldCatalog::growth(const pb::CatalogUpdate& update) const {
     }
   }
   uint64_t added = update.ByteSizeLong();
-  added += 2 * update.catalog().segments_size();  // What bytes_in_list() adds to the encoding.
+  // In the encoding an entry follows a tag and its length, which is less than bytes_in_list() adds.
+  for (const auto& segment : update.catalog().segments()) {
+    const size_t bytes = segment.ByteSizeLong();
+    const size_t heading = 1 + google::protobuf::io::CodedOutputStream::VarintSize64(bytes);
+    added += bytes_in_list(segment) - bytes - heading;
+  }
   return added - std::min(added, replaced);
 }
 

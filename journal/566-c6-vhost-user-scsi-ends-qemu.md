@@ -10,17 +10,20 @@ The preload library refuses to send the RAM to a vhost-user back end. That happe
 
 ## Fix
 
-Open. The device must be refused while it is plugged in, where an error is only an error. The library could fail the first message that carries a descriptor, `SET_VRING_CALL`, which no guest can imitate.
-But as far as we know QEMU, `netdev_add` repeats a failed vhost-user handshake for ever, so that would hang a guest that survives today. The messages do not say which kind of device sends them. Nothing was built.
-Try that refusal against a real network back end first, or refuse `device_add` itself on the monitor's socket.
+The library also refuses the message with which a device announces its third ring. A SCSI adapter always sends that while it is plugged in, so `device_add` fails and the guest never sees it.
+This relies on the order of QEMU's handshake, and was tried with QEMU 7.2 only. If that order changes, the RAM is still never sent.
 
 ## Test
 
-`ram_layout_test.HotPlugTest`, which is expected to fail.
+`ram_layout_test.HotPlugTest`, which also plugs in a disk and a network back end. It fails without the fix. The review's case passes.
 
 ## Cost
 
-None yet.
+Any other vhost-user device with three rings or more is now refused as it is plugged in too. For a disk, QEMU first connects to the back end a few more times, and waits for it meanwhile.
+
+## What failed
+
+Refusing the first ring (on paper). As far as we know QEMU, `netdev_add` repeats a failed handshake for ever, which would hang a guest that survives today.
 
 ## Attack
 

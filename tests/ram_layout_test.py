@@ -8,7 +8,6 @@ import unittest
 from pathlib import Path
 
 from cluster import TIERSWAP, Cluster, run, wait_until
-from known_bugs import known_bug
 from linux_guest import FILES, KERNEL_OPTIONS, LinuxGuest, make_guest, qemu_command
 from real_vm_test import MIB, ResidentWatch
 
@@ -112,26 +111,30 @@ class UnsafeRamTest(RamTest):
 
 
 class HotPlugTest(RamTest):
-    @known_bug("C6", shows_as=r"(?s)QEMU ended before 'survived'.*vhost-user cannot be used with paged RAM")
-    def test_a_guest_outlives_a_hot_plugged_vhost_user_scsi_adapter(self):
-        """qemu-storage-daemon stands in for the back end, of which only the handshake matters."""
-        path, modules = self.cluster.scratch / "back-end", self.cluster.scratch / "modules"
+    def plug_in_link(self, name):
+        """qemu-storage-daemon stands in for any back end, since only the handshake matters."""
+        path = self.cluster.scratch / name
         back_end = self.enterContext(subprocess.Popen([
             "qemu-storage-daemon", "--blockdev", "null-co,node-name=null",
             "--export", f"vhost-user-blk,id=null,node-name=null,num-queues=4,addr.type=unix,addr.path={path}"], stderr=subprocess.DEVNULL))
         self.addCleanup(back_end.kill)
+        wait_until(path.exists, "the back end to listen")
+        address = {"type": "unix", "data": {"path": str(path)}}
+        self.guest.monitor("chardev-add", id=name, backend={"type": "socket", "data": {"addr": address, "server": False}})
+        return name
+
+    def test_a_guest_outlives_each_kind_of_vhost_user_device(self):
         make_guest()
-        modules.mkdir()
+        (modules := self.cluster.scratch / "modules").mkdir()
         run("sh", "-c", """dpkg-deb --fsys-tarfile "$0"/linux-image*.deb | tar x --wildcards --transform 's|.*/||' '*/scsi_common.ko' '*/scsi_mod.ko' &&
                            ls | "$0"/busybox cpio -o -H newc | cat "$0"/initrd - >../initrd""", FILES, cwd=modules)
         self.boot(256, [*SHARED_RAM, "-initrd", self.cluster.scratch / "initrd"])
         self.guest.shell("insmod /scsi_common.ko && insmod /scsi_mod.ko && insmod /modules/virtio_scsi.ko")
-        wait_until(path.exists, "the back end to listen")
-        address = {"type": "unix", "data": {"path": str(path)}}
-        self.guest.monitor("chardev-add", id="link", backend={"type": "socket", "data": {"addr": address, "server": False}})
-        self.guest.type("sleep 10; echo survived")
-        self.guest.ask(("device_add", {"driver": "vhost-user-scsi-pci", "chardev": "link", "num_queues": 1}))
-        self.guest.expect("survived")
+        self.guest.refusal("device_add", driver="vhost-user-scsi-pci", chardev=self.plug_in_link("scsi"), num_queues=1)
+        self.guest.expect("vhost-user cannot be used with paged RAM")
+        self.guest.refusal("device_add", driver="vhost-user-blk-pci", chardev=self.plug_in_link("disk"), **{"num-queues": 4})
+        self.guest.monitor("netdev_add", type="vhost-user", id="net", chardev=self.plug_in_link("net"), queues=2)
+        self.guest.shell("true")
 
 
 if __name__ == "__main__":

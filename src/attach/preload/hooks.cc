@@ -79,9 +79,27 @@ bool sends_ram(const msghdr& message) {
   return false;
 }
 
+// QEMU sends the RAM only when the guest starts a vhost-user device, and exits if a SCSI adapter
+// cannot start. So that is refused sooner, while it is plugged in and announces its rings, of which
+// it has at least three. A network device must get past this, because QEMU would repeat its
+// handshake for ever. It announces two rings at a time, and asks for features in between.
+bool announces_third_ring(const msghdr& message) {
+  constexpr uint32_t kGetFeatures = 1;
+  constexpr uint32_t kSetVringCall = 13;
+  thread_local int rings = 0;
+  uint32_t request = 0;
+  if (message.msg_iovlen != 1 || message.msg_iov->iov_len < sizeof request) return false;
+  std::memcpy(&request, message.msg_iov->iov_base, sizeof request);
+  if (request == kGetFeatures) rings = 0;
+  // What a guest writes to a socket's character device never comes with a descriptor.
+  return request == kSetVringCall && message.msg_controllen > 0 && !ram_bytes().empty() &&
+         ++rings >= 3;
+}
+
 // A hot-plugged vhost-user back end would map the empty file, and take it for the guest's memory.
 ssize_t send_message(int fd, const msghdr& message, int flags) {
-  if (!sends_ram(message)) return ::syscall(SYS_sendmsg, fd, &message, flags);
+  if (!sends_ram(message) && !announces_third_ring(message))
+    return ::syscall(SYS_sendmsg, fd, &message, flags);
   fmt::print(
       stderr,
       "tierswap: refused to share the guest's memory with another process: vhost-user cannot "

@@ -181,7 +181,7 @@ class TwoFolders(KeysTest):
     def test_a_revocation_covers_what_another_folder_has_renewed(self):
         outdated = self.copy_folder("outdated")
         self.operator("keys", "renew", "host/1")
-        stolen = self.copy_folder("thief") / "config/host1/host"
+        stolen = shutil.copytree(self.folder / "config/host1", self.cluster.scratch / "thief") / "host"
         self.operator("keys", "renew", "host/1")
         self.assert_revoked_by(outdated, stolen)
 

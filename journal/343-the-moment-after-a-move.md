@@ -1,5 +1,7 @@
 # Why a page that has just reached the pool is still lost with its host's disk
 
+**Reversed by [533](533-l13-pages-shown-in-the-pool-are-lost.md):** the moment could last for any time, and is now closed.
+
 ## The problem
 
 A demotion uploads a segment, switches its pages to it, and then publishes a catalog that lists them. Between the upload and that catalog, normally a few milliseconds, two pool nodes have the page.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "sim/budget_audit.h"
+#include "sim/catalog_tracker.h"
 #include "sim/move_tracker.h"
 #include "sim/node.h"
 #include "sim/tenant.h"
@@ -21,7 +22,8 @@ class Host final : public Node {
   uint64_t dram_tier_bytes() const { return daemon_ ? daemon_->shard.dram_tier_bytes() : 0; }
   Shard& shard() { return daemon_->shard; }  // While it is serving.
 
-  MoveTracker& moves() { return daemon_->moves; }  // Likewise.
+  MoveTracker& moves() { return daemon_->moves; }           // Likewise.
+  CatalogTracker& catalogs() { return daemon_->catalogs; }  // Likewise.
   std::string waiting_for() const { return daemon_ ? daemon_->shard.status().waiting_for() : ""; }
 
   pb::Remedy remedy() const { return daemon_ ? daemon_->shard.status().remedy() : pb::NO_REMEDY; }
@@ -58,6 +60,7 @@ class Host final : public Node {
     std::map<std::string, VmBackends> vms;
     Shard shard;
     MoveTracker moves{loop, shard};
+    CatalogTracker catalogs;
     std::optional<Scope> scope{std::in_place};
   };
 

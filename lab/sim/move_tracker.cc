@@ -47,7 +47,7 @@ void MoveTracker::on_request_to(const std::string& node, ByteView message) {
     }
   } else if (request.has_put_catalog()) {
     for (auto& [page, move] : moves_) {
-      if (move.phase == Phase::switching) move.awaited = call;
+      if (move.phase == Phase::cataloguing) move.awaited = call;
     }
   }
 }
@@ -58,8 +58,9 @@ void MoveTracker::on_reply_from(const std::string& node, ByteView message) {
     return;
   const Call call{node, reply.id()};
   for (auto& [page, move] : moves_) {
-    if (move.awaited != call || move.phase != Phase::uploading || reply.error_code() != 0) continue;
-    move = {Phase::switching, {}, clock_.now()};
+    if (move.awaited != call || reply.error_code() != 0) continue;
+    move = {
+        move.phase == Phase::uploading ? Phase::cataloguing : Phase::switching, {}, clock_.now()};
   }
   std::erase_if(moves_, [&](const auto& entry) {
     return entry.second.awaited == call || clock_.now() > entry.second.since + kLongestPhase;
@@ -72,7 +73,7 @@ std::optional<MoveTracker::Phase> MoveTracker::phase_of(VmId vm, PageNo page) co
   if (read != read_until_.end() && clock_.now() < read->second) return Phase::reading;
   const auto move = moves_.find({vm, page});
   if (move == moves_.end() || clock_.now() > move->second.since + kLongestPhase) return {};
-  return place.in_pool() ? Phase::cataloguing : move->second.phase;
+  return place.is_local() ? std::optional(move->second.phase) : std::nullopt;
 }
 
 void MoveTracker::on_access(VmId vm, PageNo page, Access access) {

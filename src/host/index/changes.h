@@ -24,6 +24,15 @@ inline void add_fallback(pb::HostChange& change, PageRef page, PageEntry former)
   fallback.set_location(former.location.bits());
 }
 
+inline void add_page(google::protobuf::RepeatedPtrField<pb::HostChange::Pages>& by_vm,
+                     PageRef page) {
+  const uint64_t vm = std::to_underlying(page.vm);
+  auto found = std::ranges::find(by_vm, vm, &pb::HostChange::Pages::vm);
+  pb::HostChange::Pages& pages = found == by_vm.end() ? *by_vm.Add() : *found;
+  pages.set_vm(vm);
+  pages.add_pages(page.page);
+}
+
 inline void add_segment(pb::HostChange& change, SegmentHandle handle, const Segment& segment) {
   auto& added = *change.add_segments_added();
   added.set_handle(std::to_underlying(handle));

@@ -14,6 +14,7 @@ constexpr uint64_t kBytesPerIndex = 1 * kKiB;
 constexpr uint64_t kBytesPerVm = 128;
 constexpr uint64_t kBytesPerPiece = 32;
 constexpr uint64_t kBytesPerFallback = 40;
+constexpr uint64_t kBytesPerDeparture = 5;
 
 }  // namespace
 
@@ -119,6 +120,7 @@ void Index::apply(ByteView encoded) {
                   {decode(added.name()), added.bytes(), added.slots(), decode(added.generation())});
   }
   loader_ ? loader_->queue(change) : apply_pages(change);
+  apply_departures(change);
   // A replay that starts at a checkpoint may never have known the segment.
   for (const uint32_t handle : change.segments_retired()) {
     if (segments_.contains(SegmentHandle{handle})) segments_.erase(SegmentHandle{handle});
@@ -160,6 +162,17 @@ void Index::apply_pages(const pb::HostChange& change) {
   }
 }
 
+void Index::apply_departures(const pb::HostChange& change) {
+  for (const auto& begun : change.departures_begun()) {
+    VmState* vm = find(VmId{begun.vm()});
+    for (int i = 0; vm && i < begun.pages_size(); ++i) vm->departing.try_emplace(begun.pages(i));
+  }
+  for (const auto& ended : change.departures_ended()) {
+    VmState* vm = find(VmId{ended.vm()});
+    for (int i = 0; vm && i < ended.pages_size(); ++i) vm->departing.erase(ended.pages(i));
+  }
+}
+
 void Index::apply_placed(const pb::HostChange::Placed& placed) {
   VmState* vm = find(VmId{placed.vm()});
   for (int i = 0; vm && i < placed.pages_size(); ++i) {
@@ -187,6 +200,11 @@ void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
   if (replayed_writes_ && entry.location.is_local() && entry != old) {
     replayed_writes_->push_back(
         {{vm.id(), page}, vm.table.get(page), entry, fallbacks_of({vm.id(), page})});
+  }
+  // A return to a fallback undoes a write, and is no demotion.
+  if (on_demoted && old.location.is_local() && entry.location.in_pool() &&
+      !fallbacks_.contains({vm.id(), page})) {
+    on_demoted(vm.id(), page, segments_.at(entry.location.segment()).name, entry.location.slot());
   }
   vm.table.set(page, entry);
   vm.table.set_busy(page, false);
@@ -262,9 +280,9 @@ void Index::remove_from_counts(VmState& vm, PageLocation location) {
   remove_live_bytes(location);
 }
 
-// A checkpoint is the index as a series of changes, called pieces. The first piece has every VM.
-// Then come the segments, and then, VM by VM, the bitmaps of its freed pages and its page entries,
-// with their fallbacks.
+// A checkpoint is the index as a series of changes, called pieces. The first piece has every VM,
+// with its departing pages. Then come the segments, and then, VM by VM, the bitmaps of its freed
+// pages and its page entries, with their fallbacks.
 void Index::begin_checkpoint() { checkpoint_cursor_.reset(); }
 
 std::optional<Bytes> Index::next_checkpoint_piece() {
@@ -315,6 +333,10 @@ pb::HostChange Index::checkpoint_start() {
   for (const auto& [id, vm] : vms_) {
     tierswap::add_vm(change, vm.spec, vm.table.untouched());
     if (vm.is_being_removed) change.add_vms_being_removed(vm.spec.id());
+    if (vm.departing.empty()) continue;
+    pb::HostChange::Pages& departing = *change.add_departures_begun();
+    departing.set_vm(vm.spec.id());
+    for (const auto& [page, departure] : vm.departing) departing.add_pages(page);
   }
   return change;
 }
@@ -371,6 +393,8 @@ uint64_t Index::checkpoint_bytes() const {
     for (const auto& [id, vm] : vms_) {
       const uint64_t entries = loader_ ? loader_->entries(id) : vm.used_pages();
       *checkpoint_bytes_ += vm_checkpoint_bytes(vm.table.pages(), entries, vm.table.untouched());
+      if (!vm.departing.empty())
+        *checkpoint_bytes_ += kBytesPerPiece + vm.departing.size() * kBytesPerDeparture;
     }
   }
   return *checkpoint_bytes_;

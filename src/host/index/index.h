@@ -58,6 +58,8 @@ class Index final : public Journaled {
   // Called while a change is applied.
   std::function<void(ExtentId)> on_extent_emptied = [](ExtentId) {};
   std::function<void(Version)> on_version_gone = [](Version) {};
+  // Optional, for the simulator: a page has moved from local NVM to this slot of a segment.
+  std::function<void(VmId, PageNo, Serial, uint32_t)> on_demoted;
 
   // Returns the local writes of the last commit that was replayed.
   std::vector<LocalWrite> end_replay();
@@ -96,6 +98,7 @@ class Index final : public Journaled {
   void remove_vm(VmId id);
   void adopt(VmState& vm, LoadedVm loaded);
   void apply_pages(const pb::HostChange& change);
+  void apply_departures(const pb::HostChange& change);
   void apply_placed(const pb::HostChange::Placed& placed);
   void apply_cleared(const pb::HostChange::Cleared& cleared);
   void set_page(VmState& vm, PageNo page, PageEntry entry);

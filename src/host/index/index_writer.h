@@ -5,8 +5,8 @@
 // until it is durable and applied, and its page is busy for that long.
 //
 // Before it changes a page, the caller must have checked that the page is not busy, and must not
-// have waited since. If the change takes the page out of the pool, the catalog must no longer list
-// it.
+// have waited since. If the change takes the page out of the pool, or gives a departing page other
+// contents, the catalog must no longer list it.
 #pragma once
 
 #include "host/index/index.h"

@@ -92,7 +92,9 @@ void SegmentTable::add_cached_bytes(SegmentHandle handle, int bytes) {
   cached_bytes_ += bytes;
 }
 
+// A demoted page's slot has been listed since before its switch.
 void SegmentTable::mark_current(PageLocation location) {
+  if (test_bit(at(location.segment()).current, location.slot())) return;
   set_bit(change(location.segment()).current, location.slot());
 }
 

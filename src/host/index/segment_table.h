@@ -26,7 +26,8 @@ struct Segment {
   // The rest is not journalled, and is rebuilt after a restart.
   uint32_t live_bytes = 0;
   uint32_t cached_bytes = 0;  // The part of those that is swap-cache copies.
-  Bytes current;  // A bitmap of the slots that pages point to, and are not about to leave.
+  // A bitmap of the slots that pages point to and are not about to leave, or are departing for.
+  Bytes current;
   std::map<uint32_t, Withheld> withheld;  // Slots that a waiting change wants out of the catalog.
   std::vector<PoolNodeId> holders;        // A hint: repairs move copies unseen.
   Time demoted_at = Time::min();

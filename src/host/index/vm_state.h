@@ -3,6 +3,9 @@
 // Any commit may remove the VM. So across a wait, background work keeps a PageRef, never a pointer.
 #pragma once
 
+#include <map>
+#include <optional>
+
 #include "format/common.pb.h"
 #include "host/index/page_table.h"
 
@@ -13,6 +16,15 @@ struct PageRef {
   PageNo page = 0;
 
   auto operator<=>(const PageRef&) const = default;
+};
+
+// A local page of which a catalog may list a pool copy; see host/mover/departures.h. Only its
+// existence is journalled. The numbers are those of this run's catalogs.
+struct Departure {
+  std::optional<PageLocation> listed;  // The copy, while new catalogs list it.
+  bool is_cancelled = false;
+  uint64_t listed_from = 0;
+  uint64_t unlisted_from = 1;  // For all that is known, an earlier run has listed it.
 };
 
 struct VmState {
@@ -28,6 +40,10 @@ struct VmState {
   float warmth(PageNo page, Time now) {
     return ranking->warmth(table.heat_or_none(page), table.get(page).location.length(), now);
   }
+  Departure* departure_of(PageNo page) {
+    const auto found = departing.find(page);
+    return found == departing.end() ? nullptr : &found->second;
+  }
   void forget_heat(PageNo page, Time now) {
     Heat heat = table.take_heat(page);
     ranking->on_free(heat, now);
@@ -38,6 +54,7 @@ struct VmState {
   RecordCipher cipher;
   std::unique_ptr<Ranking> ranking;
   bool is_being_removed = false;
+  std::map<PageNo, Departure> departing;
 
   uint64_t local_pages = 0;
   uint64_t pool_pages = 0;

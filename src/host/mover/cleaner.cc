@@ -18,6 +18,11 @@ Occupied blocks_around(PageLocation location) {
                                        first)};
 }
 
+// Whether the record is a swap-cache copy that can go without waiting for a catalog.
+bool may_drop(const VmState& vm, PageNo page) {
+  return vm.table.is_in_guest(page) && !vm.departing.contains(page);
+}
+
 }  // namespace
 
 struct Cleaner::Sweep {
@@ -188,7 +193,7 @@ Task<> Cleaner::reread(MovedRecord& record, Sweep& sweep) {
   if (is_authentic(index_, record)) co_return sweep.rescued.records.push_back(record);
 
   ++stats_.corrupt_records;
-  if (vm->table.is_in_guest(record.ref.page)) {
+  if (may_drop(*vm, record.ref.page)) {
     index_writer_.clear(*vm, {record.ref.page, 1});  // The guest's memory has the page.
   } else {
     rare_path<"mover: a damaged record stays behind">();
@@ -200,7 +205,7 @@ Task<> Cleaner::reread(MovedRecord& record, Sweep& sweep) {
 bool Cleaner::drop_copies(Sweep& sweep) {
   const auto drop = [this](const MovedRecord& record) {
     VmState* vm = if_unchanged(index_, record);
-    if (!vm || !vm->table.is_in_guest(record.ref.page)) return false;
+    if (!vm || !may_drop(*vm, record.ref.page)) return false;
     index_writer_.clear(*vm, {record.ref.page, 1});
     return true;
   };

@@ -194,7 +194,7 @@ Task<uint64_t> Demoter::store_in_pool(std::vector<MovedRecord> records) {
   uint64_t written = 0;
   records = co_await refiller_.refill(std::move(records), written);
   uint64_t bytes = bytes_of(records) + summary_bytes(records.size());
-  if (bytes <= written || !pool_room_.takes_uploads()) co_return written;
+  if (bytes <= written || !pool_room_.takes_uploads() || uploader_.is_blocked()) co_return written;
   const uint64_t block = pool_room_.block_bytes();
   const uint64_t wanted = std::min(bytes, batch_bytes() * 5 / 4);
   const uint64_t whole_blocks =
@@ -214,7 +214,8 @@ Task<Done> Demoter::collect_cold(ExtentId extent, float min_warmth_to_stay, Move
   for (const MovedRecord& record : co_await live_by_headers(loop_, index_, extent, image)) {
     co_await yield_budget.step();
     VmState* vm = if_unchanged(index_, record);
-    if (!vm || vm->table.is_in_guest(record.ref.page)) continue;
+    if (!vm || vm->table.is_in_guest(record.ref.page) || vm->departing.contains(record.ref.page))
+      continue;
     if (vm->warmth(record.ref.page, now) >= min_warmth_to_stay) continue;
     // A promoted page has a minimum stay, which only the need for room cuts short.
     if (min_warmth_to_stay != kDemoteAll && promoter_.promoted_recently(record.from.version))

@@ -17,6 +17,7 @@ class Demoter {
           BatchUploader& uploader, Refiller& refiller, const Promoter& promoter, MoverStats& stats);
 
   bool can_demote() const {
+    if (uploader_.is_blocked()) return false;
     return pool_room_.takes_uploads() || (pool_room_.is_reachable() && refiller_.has_gaps());
   }
   bool is_refilling() const { return refiller_.is_active(); }

@@ -24,13 +24,12 @@ uint64_t bytes_of(std::span<const MovedRecord> records) {
   return bytes;
 }
 
-void switch_page(Index& index, IndexWriter& index_writer, const MovedRecord& record,
-                 PageLocation to) {
+VmState* if_movable(Index& index, const MovedRecord& record) {
   if (VmState* vm = if_unchanged(index, record)) {
-    index_writer.set_entry(*vm, record.ref.page, {record.from.version, to});
-  } else {
-    rare_path<"mover: a page changes during its upload">();
+    return vm;
   }
+  rare_path<"mover: a page changes during its upload">();
+  return nullptr;
 }
 
 bool is_authentic(Index& index, const MovedRecord& record) {
@@ -68,30 +67,40 @@ Task<Result<>> BatchUploader::upload(std::span<const MovedRecord> records, Time 
     for (const MovedRecord& record : chunk) contents.push_back(record.bytes);
     const auto segment = co_await uploader_.upload(contents, frees_space);
     if (!segment) co_return fail(segment);
-    written += segment->bytes;
 
-    switch_pages(chunk, *segment);
-    co_await index_writer_.durable();
+    const bool is_listed = co_await switch_pages(chunk, *segment);
     Segment& added = *index_.segments().find(segment->name);
     index_.segments().set_holders(added, segment->holders);
     added.demoted_at = demoted_at;
     uploader_.settle(segment->name);
+    if (added.live_bytes == 0) index_.segments().mark_changed(added.name);
+    if (!is_listed) co_return fail(Code::unreachable, "the pool takes no catalog");
+    written += segment->bytes;
   }
   co_return {};
 }
 
-// One commit adds the segment and points the pages to it, so that it is never retired as empty.
-void BatchUploader::switch_pages(std::span<const MovedRecord> records, const Segment& segment) {
+// The segment is not retired as empty meanwhile, since it is not settled. Pages that come from the
+// pool switch at once: their former slots are kept until a catalog lists the new ones.
+Task<bool> BatchUploader::switch_pages(std::span<const MovedRecord> records,
+                                       const Segment& segment) {
   const SegmentHandle handle = index_.segments().reserve_handle();
   pb::HostChange change;
   add_segment(change, handle, segment);
   index_writer_.append(change);
 
+  std::vector<CopiedRecord> local;
   uint32_t offset = 0;
   for (uint32_t slot = 0; slot < records.size(); offset += records[slot++].bytes.size()) {
-    switch_page(index_, index_writer_, records[slot],
-                PageLocation::pool(handle, slot, offset, records[slot].bytes.size()));
+    const MovedRecord& record = records[slot];
+    const auto copy = PageLocation::pool(handle, slot, offset, record.bytes.size());
+    if (record.from.location.is_local()) {
+      local.push_back({record, copy});
+    } else if (VmState* vm = if_movable(index_, record)) {
+      index_writer_.set_entry(*vm, record.ref.page, {record.from.version, copy});
+    }
   }
+  co_return co_await departures_.complete(std::move(local));
 }
 
 }  // namespace tierswap

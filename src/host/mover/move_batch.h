@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "host/index/index_writer.h"
+#include "host/mover/departures.h"
 #include "host/pool_client/uploader.h"
 #include "host/store/page_writer.h"
 
@@ -36,9 +37,8 @@ struct MoveBatch {
 
 uint64_t bytes_of(std::span<const MovedRecord> records);
 
-// Points the page to its durable copy, unless the page has changed or begun to.
-void switch_page(Index& index, IndexWriter& index_writer, const MovedRecord& record,
-                 PageLocation to);
+// The page's VM, if the page may still be switched to the copy that was made of this record.
+VmState* if_movable(Index& index, const MovedRecord& record);
 
 // Whether the bytes authenticate as the expected version. Moving bad bytes could replace the only
 // good copy.
@@ -52,11 +52,16 @@ Task<std::vector<bool>> are_authentic(Loop& loop, Index& index,
 class BatchUploader {
  public:
   // No demotion takes the shard beyond `max_segments`.
-  BatchUploader(Index& index, IndexWriter& index_writer, Uploader& uploader, uint64_t max_segments)
+  BatchUploader(Index& index, IndexWriter& index_writer, Uploader& uploader, Departures& departures,
+                uint64_t max_segments)
       : index_(index),
         index_writer_(index_writer),
         uploader_(uploader),
+        departures_(departures),
         max_segments_(max_segments) {}
+
+  // See Departures.
+  bool is_blocked() const { return departures_.is_blocked(); }
 
   // `demoted_at` is when the youngest record left local NVM. A compaction sets `frees_space`, and
   // may use the pool's reserve. The bytes of one copy are added to `written`, also on a failure,
@@ -65,11 +70,12 @@ class BatchUploader {
                         uint64_t& written);
 
  private:
-  void switch_pages(std::span<const MovedRecord> records, const Segment& segment);
+  Task<bool> switch_pages(std::span<const MovedRecord> records, const Segment& segment);
 
   Index& index_;
   IndexWriter& index_writer_;
   Uploader& uploader_;
+  Departures& departures_;
   uint64_t max_segments_;
 };
 

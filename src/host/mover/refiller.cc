@@ -41,11 +41,6 @@ void add_writes(const std::map<uint32_t, ByteView>& writes, pb::RefillSegment& r
 }  // namespace
 
 struct Refiller::Target {
-  struct Placed {
-    MovedRecord record;
-    PageLocation location;
-  };
-
   // Largest first, each into the smallest gap that it fits. Returns the records that find none.
   static std::vector<MovedRecord> assign(std::vector<MovedRecord> records,
                                          std::vector<Target>& targets) {
@@ -79,7 +74,7 @@ struct Refiller::Target {
   std::optional<Summary> summary;
   std::vector<SegmentGap> gaps;
   std::vector<uint32_t> free_slots;
-  std::vector<Placed> placed;
+  std::vector<CopiedRecord> placed;
 };
 
 // While the pool has room, a new segment is cheaper, and one that is losing records often empties
@@ -147,7 +142,7 @@ Task<std::vector<MovedRecord>> Refiller::refill(std::vector<MovedRecord> records
   for (Target& target : targets) filling.push_back(fill(target));
   const std::vector<bool> filled = co_await gather(std::move(filling));
   for (size_t i = 0; i < targets.size(); ++i) {
-    for (const Target::Placed& placed : targets[i].placed) {
+    for (const CopiedRecord& placed : targets[i].placed) {
       filled[i] ? void(written += placed.record.bytes.size()) : records.push_back(placed.record);
     }
   }
@@ -243,20 +238,19 @@ Task<bool> Refiller::fill(Target& target) {
   *refill.mutable_base() = encode(target.summary->generation);
   add_writes(writes, refill);
   const Result<Serial> generation = co_await pool_.uploader.refill(segment, std::move(refill));
+  bool is_filled = false;
   if (generation) {
     rare_path<"mover: a segment is refilled">();
     Segment refilled{segment.name, segment.bytes, segment.slots, *generation};
     pb::HostChange change;
     add_segment(change, target.handle, refilled);
     index_writer_.append(change);
-    for (const auto& [record, location] : target.placed)
-      switch_page(index_, index_writer_, record, location);
-    co_await index_writer_.durable();
+    is_filled = co_await departures_.complete(target.placed);
   } else {
     rare_path<"mover: a refill fails">();
   }
-  release(target, generation.has_value());
-  co_return generation.has_value();
+  release(target, is_filled);
+  co_return is_filled;
 }
 
 void Refiller::release(const Target& target, bool was_filled) {

@@ -17,13 +17,14 @@ namespace tierswap {
 class Refiller {
  public:
   Refiller(Loop& loop, Index& index, IndexWriter& index_writer, PageWriter& writer,
-           PoolClient& pool, ProgressRecorder& progress)
+           PoolClient& pool, ProgressRecorder& progress, Departures& departures)
       : loop_(loop),
         index_(index),
         index_writer_(index_writer),
         writer_(writer),
         pool_(pool),
-        progress_(progress) {}
+        progress_(progress),
+        departures_(departures) {}
 
   // Whether there may be gaps that are worth filling.
   bool has_gaps() const;
@@ -57,6 +58,7 @@ class Refiller {
   PageWriter& writer_;
   PoolClient& pool_;
   ProgressRecorder& progress_;
+  Departures& departures_;
   Serial last_considered_;
   Time last_filled_ = Time::min();
 };

@@ -58,6 +58,9 @@ constexpr uint64_t kMinBlocksToTrim = 4;
 constexpr uint64_t kMaxDemotionBytes = 32 * kMiB;
 // Before the next attempt, while the pool takes no uploads.
 constexpr Duration kDemoterRetryDelay = 20ms;
+// A demotion is given up once attempts to store its catalog have failed for this long. That is time
+// enough to turn to other nodes. After a longer outage its copies may be gone.
+constexpr Duration kDepartureTimeout = 1s;
 
 // ---- The refiller ----
 

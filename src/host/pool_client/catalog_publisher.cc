@@ -38,6 +38,22 @@ Task<bool> CatalogPublisher::publish(Deadline deadline) {
   co_return true;
 }
 
+void CatalogPublisher::list(Departure& departure, PageLocation copy) {
+  departure.listed = copy;
+  departure.listed_from = made_ + 1;
+  segments_.mark_current(copy);
+}
+
+bool CatalogPublisher::unlist(Departure& departure) {
+  departure.is_cancelled = true;
+  if (const auto copy = std::exchange(departure.listed, std::nullopt)) {
+    rare_path<"host: a departure is cancelled">();
+    segments_.mark_dead(*copy);
+    if (made_ >= departure.listed_from) departure.unlisted_from = made_ + 1;
+  }
+  return acknowledged_ < departure.unlisted_from;
+}
+
 Task<> CatalogPublisher::await_first() {
   while (!has_published()) co_await published_.wait();
 }
@@ -201,7 +217,8 @@ void CatalogPublisher::describe(Segment& segment, bool may_omit, pb::Catalog::Se
       yet_to_omit_.insert(segment.name);
     }
   }
-  if (segment.live_bytes == 0 && !segment.is_being_refilled) emptied_.push_back(segment.name);
+  if (segment.live_bytes == 0 && !segment.is_being_refilled && uploader_.is_settled(segment.name))
+    emptied_.push_back(segment.name);
 }
 
 // No refill begins on an empty segment, so it is still empty. An earlier copy of this

@@ -28,6 +28,14 @@ class CatalogPublisher {
   // For a change to some of the VM's pages, which adds them and then calls publish().
   Withholding withhold(Index& index, VmId vm) { return {index, refusals_, vm}; }
 
+  // Has the next catalogs list a departing page's copy.
+  void list(Departure& departure, PageLocation copy);
+  // Cancels a departure. Returns whether a recovery might still find its copy, which is so until
+  // publish() has succeeded.
+  bool unlist(Departure& departure);
+
+  // Whether the last attempt to store a catalog has failed. Nodes may take segments all the same.
+  bool is_failing() const { return failures_in_a_row_ > 0; }
   bool has_published() const { return acknowledged_ > 0; }
   bool is_reachable() const { return links_.writable().size() >= 2; }
 

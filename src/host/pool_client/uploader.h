@@ -25,6 +25,7 @@ class Uploader {
   Task<Result<Segment>> upload(const std::vector<ByteView>& records, bool frees_space);
   // The segment is in the index now, or never will be.
   void settle(Serial name) { unsettled_.erase(name); }
+  bool is_settled(Serial name) const { return !unsettled_.contains(name); }
   // Every name below this one is settled.
   Serial horizon() const;
 

@@ -75,6 +75,7 @@ struct Shard::Parts {
   std::optional<DoubtResolver> doubts;
   std::optional<PageReader> reader;
   std::optional<PageWriter> writer;
+  std::optional<Departures> departures;
   std::optional<BatchUploader> batch_uploader;
   std::optional<Promoter> promoter;
   std::optional<Refiller> refiller;
@@ -249,10 +250,12 @@ void Shard::Parts::serve() {
   reader.emplace(loop, index.segments(), dram, local, *doubts, pool->reader, stats.corrupt_reads);
   writer.emplace(loop, index, index_writer, local, pool->catalog);
   writer->on_background_change = callbacks.on_background_change;
-  batch_uploader.emplace(index, index_writer, pool->uploader, limits.max_segments);
+  index.on_demoted = callbacks.on_demoted;
+  departures.emplace(loop, index, index_writer, pool->catalog);
+  batch_uploader.emplace(index, index_writer, pool->uploader, *departures, limits.max_segments);
   promoter.emplace(loop, index.segments(), *writer, journal, options.promotion_bytes_per_second,
                    stats.mover);
-  refiller.emplace(loop, index, index_writer, *writer, *pool, *progress);
+  refiller.emplace(loop, index, index_writer, *writer, *pool, *progress, *departures);
   demoter.emplace(loop, index, local, pool->room, *batch_uploader, *refiller, *promoter,
                   stats.mover);
   cleaner.emplace(loop, index, index_writer, dram, local, *demoter, stats.mover);

@@ -23,6 +23,7 @@ class Shard {
     std::function<void(VmId, PageNo, BackgroundChange)> on_background_change;  // Optional.
     // Optional. It is told each memory budget that comes into force, for the next daemon's options.
     std::function<void(uint64_t bytes)> on_memory_budget;
+    std::function<void(VmId, PageNo, Serial, uint32_t)> on_demoted;  // Optional. See Index.
   };
 
   Shard(Machine machine, ShardOptions options, Callbacks callbacks);

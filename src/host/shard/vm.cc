@@ -219,6 +219,7 @@ bool Vm::is_zero(PageNo page) const {
 
 bool Vm::is_unreachable(PageNo page) const {
   const PageLocation location = location_of(page);
+  if (state_.departing.contains(page) && !writer_.can_change_pool_pages()) return true;
   return location.in_pool() && !(writer_.can_change_pool_pages() && reader_.is_reachable(location));
 }
 

@@ -40,7 +40,9 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   SealedPage seal(PageNo page, PackedPage contents, uint32_t salt) override;
   Task<Result<size_t>> swap_out(std::span<const SealedPage> pages, Time deadline) override;
 
-  bool is_in_pool(PageNo page) const override { return location_of(page).in_pool(); }
+  bool is_in_pool(PageNo page) const override {
+    return location_of(page).in_pool() || state_.departing.contains(page);
+  }
   bool is_stored(PageNo page) const override { return location_of(page).is_stored(); }
   bool is_zero(PageNo page) const override;
   bool is_unreachable(PageNo page) const override;

@@ -38,6 +38,7 @@ Task<Result<>> PageWriter::await_changeable(VmState& vm, std::span<const PageRan
       vm.table.for_each(pages, [&](PageNo page, PageEntry entry) {
         busy |= vm.table.is_busy(page);
         listed |= entry.location.in_pool() && withheld.add(page);
+        if (Departure* departure = vm.departure_of(page)) listed |= catalog_.unlist(*departure);
       });
     }
     if (listed) {
@@ -129,7 +130,8 @@ Task<uint64_t> PageWriter::take_back(std::span<const MovedRecord> records) {
   co_return written;
 }
 
-// Calls `change` for each page that is still as it was found, once no catalog lists it.
+// Calls `change` for each page that is still as it was found, once no catalog lists it. It
+// passes over departing pages.
 Task<> PageWriter::change_in_background(BackgroundChange kind, std::span<const MovedRecord> records,
                                         std::function<void(VmState&, const MovedRecord&)> change) {
   std::map<VmId, std::unique_ptr<Withholding>> withheld;
@@ -150,7 +152,8 @@ Task<> PageWriter::change_in_background(BackgroundChange kind, std::span<const M
   for (const MovedRecord& record : due) {
     while (index_writer_.next_commit_is_full()) co_await index_writer_.durable();
     VmState* vm = if_unchanged(index_, record);
-    if (vm && (is_unlisted || record.from.location.is_local())) change(*vm, record);
+    if (!vm || vm->departing.contains(record.ref.page)) continue;
+    if (is_unlisted || record.from.location.is_local()) change(*vm, record);
   }
   withheld.clear();
   if (!due.empty()) co_await index_writer_.durable();

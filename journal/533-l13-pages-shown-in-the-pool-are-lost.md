@@ -1,0 +1,42 @@
+# L13: Pages that `status` shows in the pool are lost with the host's disk
+
+## How it showed
+
+Two pool nodes took segments but no catalog, because one had been absent and etcd was down. 20 s after their move, `status` showed 2,700 pages in the pool. The host then lost its disk, and all of them.
+Killing the pool nodes during a demotion did the same to a few hundred pages, in about one try of ten.
+
+## Cause
+
+A demotion switched its pages to the pool, and gave up their local records, as soon as two nodes had the segment. The catalog that lists them came afterwards, and nothing waited for it.
+[343](343-the-moment-after-a-move.md) had accepted that, taking it for a moment.
+
+## Fix
+
+The catalog comes first (`src/host/mover/departures.h`). A demotion uploads, journals its pages as *departing*, lists their copies, waits until two nodes have that catalog, and only then switches.
+
+- A departing page is local, counts as local, and is read locally.
+- A recovery may already find its copy. So a write or a free cancels its move, and waits for a catalog without it. The cleaner may move its record, but does not drop it as a swap-cache copy.
+- A restart finds the departing pages in the journal, and cancels their moves. Without that record it would overwrite them while the pool still listed their former contents.
+- A demotion whose catalog fails for a second is cancelled, and none begins while catalogs fail.
+
+A compaction still switches first. Its pages' former slots stay until a catalog lists the new ones, so a recovery finds them either way.
+
+## Test
+
+`Departure.*` in `lab/sim/run/departure_test.cc` cuts the host off as the catalog of a demotion leaves. `EveryPageThatCountsAsInThePoolOutlastsTheDisk` fails without the fix.
+Every seed now checks each demotion against the catalogs that it has seen on the wire, and the audit believes every count of pool pages.
+`moment_after_a_move.py` passes, with `barred` and with `crash`.
+
+## Cost
+
+A demotion takes one more commit and waits for one catalog, and each page adds about 6 bytes to the journal. An overwrite of a page in that last step waits for a catalog.
+If the pool falls silent just then, changes to the pages of those demotions are refused until it is back: at most 32 MiB of records for a host. Before, the same pages were refused as pool pages, and could not be read either.
+A host's journal has two new fields.
+
+## What failed
+
+Nothing was built and discarded. Switching first and keeping the local record beside the pool's would have needed a second location for each such page, in the journal and in the cleaner.
+
+## Attack
+
+Not attacked yet.

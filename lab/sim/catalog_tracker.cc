@@ -1,0 +1,47 @@
+#include "sim/catalog_tracker.h"
+
+#include "format/bitmap.h"
+#include "format/catalog_update.h"
+#include "format/messages.pb.h"
+
+namespace tierswap::sim {
+
+void CatalogTracker::on_request_to(const std::string& node, ByteView message) {
+  pb::Request request;
+  request.ParseFromArray(message.data(), static_cast<int>(message.size()));
+  if (!request.has_put_catalog()) return;
+  const pb::CatalogUpdate& update = request.put_catalog().update();
+  for (const auto& name : update.removed()) listed_since_.erase(decode(name));
+  for (const pb::Catalog::Segment& segment : update.catalog().segments()) {
+    auto& slots = listed_since_[decode(segment.name())];
+    for (uint32_t slot = 0; slot < segment.slots(); ++slot) {
+      if (test_bit(segment.current(), slot)) {
+        slots.try_emplace(slot, number_of(update));
+      } else {
+        slots.erase(slot);
+      }
+    }
+  }
+  if (!is_unfinished(update)) unanswered_[{node, request.id()}] = number_of(update);
+}
+
+void CatalogTracker::on_reply_from(const std::string& node, ByteView message) {
+  pb::Reply reply;
+  if (unanswered_.empty() ||
+      !reply.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
+      !reply.has_catalog_number() || reply.error_code() != 0) {
+    return;
+  }
+  if (const auto call = unanswered_.extract({node, reply.id()}))
+    stored_ = std::max(stored_, call.mapped());
+  std::erase_if(unanswered_, [this](const auto& call) { return call.second <= stored_; });
+}
+
+bool CatalogTracker::is_listed(Serial segment, uint32_t slot) const {
+  const auto slots = listed_since_.find(segment);
+  if (slots == listed_since_.end()) return false;
+  const auto since = slots->second.find(slot);
+  return since != slots->second.end() && since->second <= stored_;
+}
+
+}  // namespace tierswap::sim

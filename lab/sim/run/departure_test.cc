@@ -1,0 +1,110 @@
+// What becomes of a page that is on its way to the pool when the pool stops taking catalogs.
+#include <gtest/gtest.h>
+
+#include "format/bitmap.h"
+#include "format/messages.pb.h"
+#include "format/serial.h"
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+// The guest overwrites pool pages, so that others are demoted. The host loses the pool just as it
+// sends the first catalog after an upload.
+struct CutDemotion : Script {
+  explicit CutDemotion(bool catalog_arrives) {
+    const auto observer = world.fabric.on_send;
+    bool has_uploaded = false;
+    bool is_cut = false;
+    world.fabric.on_send = [&](const Port& from, const Port& to, ByteView message) {
+      observer(from, to, message);
+      pb::Request request;
+      if (is_cut || &from != &host.computer().port ||
+          !request.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+        return;
+      }
+      has_uploaded |= request.has_put_segment() || request.has_refill_segment();
+      if (!has_uploaded || !lists_new_slot(request.put_catalog().update().catalog())) return;
+      is_cut = true;
+      catalog_arrives ? cut_host_off() : cut_host_off_both_ways();
+    };
+    for (const PageNo page : pages_where(&PageLocation::in_pool)) {
+      if (is_cut) break;
+      std::ignore = world.run(write(page));
+      world.run_for(50ms);
+    }
+    world.fabric.on_send = observer;
+    EXPECT_TRUE(is_cut);
+    cut_host_off_both_ways();
+  }
+
+  // A slot that this catalog lists counts only once the catalog is stored.
+  bool lists_new_slot(const pb::Catalog& catalog) {
+    return std::ranges::any_of(catalog.segments(), [this](const pb::Catalog::Segment& segment) {
+      for (uint32_t slot = 0; slot < segment.slots(); ++slot) {
+        if (test_bit(segment.current(), slot) &&
+            !host.catalogs().is_listed(decode(segment.name()), slot))
+          return true;
+      }
+      return false;
+    });
+  }
+
+  void lose_disk_and_recover() {
+    replace_disk(host);
+    heal_and_read();
+  }
+};
+
+TEST(Departure, EveryPageThatCountsAsInThePoolOutlastsTheDisk) {
+  for (const bool catalog_arrives : {false, true}) {
+    CutDemotion script(catalog_arrives);
+    script.world.run_for(20s);
+    const std::vector<PageNo> shown = script.pages_where(&PageLocation::in_pool);
+    script.lose_disk_and_recover();
+    EXPECT_TRUE(std::ranges::includes(script.pages_where(&PageLocation::in_pool), shown));
+  }
+}
+
+// The pool lists copies of some local pages, and the host has never heard so.
+TEST(Departure, AChangeIsNotUndoneByACopyThatThePoolMayListEvenAfterARestart) {
+  for (const bool restarts : {false, true}) {
+    for (const bool frees : {false, true}) {
+      CutDemotion script(true);
+      if (restarts) {
+        script.host.kill();
+        script.host.start();
+        ASSERT_TRUE(script.host_comes_back());
+      }
+      const std::vector<PageNo> local = script.pages_where(&PageLocation::is_local);
+      const size_t changed = std::ranges::count_if(local, [&](PageNo page) {
+        return (frees ? script.free(page) : script.world.run(script.write(page))).has_value();
+      });
+      EXPECT_LT(changed, local.size());
+      EXPECT_GT(changed, local.size() / 2);
+      script.lose_disk_and_recover();
+    }
+  }
+}
+
+TEST(Departure, APageIsReadFromItsLocalRecordUntilItsCopyIsListed) {
+  CutDemotion script(true);
+  for (const PageNo page : script.pages_where(&PageLocation::is_local))
+    EXPECT_TRUE(script.world.run(script.vm().space()->swap_in(page, Need::read)));
+}
+
+TEST(Departure, OneThatWasCancelledHindersNoChangeInALaterOutage) {
+  CutDemotion script(true);
+  script.world.run_for(5s);
+  script.heal_and_read();
+  script.cut_host_off_both_ways();
+  script.host.kill();
+  script.host.start();
+  ASSERT_TRUE(script.host_comes_back());
+  for (const PageNo page : script.pages_where(&PageLocation::is_local))
+    EXPECT_TRUE(script.free(page));
+  script.lose_disk_and_recover();
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -1,0 +1,83 @@
+#include "host/mover/departures.h"
+
+#include "base/rare_path.h"
+#include "host/index/changes.h"
+#include "host/mover/move_batch.h"
+#include "host/mover/tuning.h"
+
+namespace tierswap {
+
+Departures::Departures(Loop& loop, Index& index, IndexWriter& index_writer,
+                       CatalogPublisher& catalog)
+    : loop_(loop), index_(index), index_writer_(index_writer), catalog_(catalog) {
+  std::vector<PageRef> pages;
+  for (const auto& [id, vm] : index_.vms()) {
+    for (const auto& [page, departure] : vm.departing) pages.push_back({id, page});
+  }
+  if (!pages.empty()) rare_path<"mover: a restart finds departing pages">();
+  scope_.spawn(cancel(std::move(pages)));
+}
+
+Task<bool> Departures::complete(std::vector<CopiedRecord> copies) {
+  // A page in doubt may yet return to its fallback, which waits for no catalog.
+  std::erase_if(copies, [this](const CopiedRecord& it) {
+    const PageRef ref = it.record.ref;
+    return !if_movable(index_, it.record) || find(ref) || index_.fallbacks().contains(ref);
+  });
+  pb::HostChange begun;
+  for (const CopiedRecord& it : copies) add_page(*begun.mutable_departures_begun(), it.record.ref);
+  if (!copies.empty()) index_writer_.append(begun);
+  co_await index_writer_.durable();
+
+  // A change that began before that commit was applied has not seen the departure, but it has made
+  // its page busy or different. Any later one cancels the departure.
+  bool lists_any = false;
+  for (const auto& [record, location] : copies) {
+    Departure* departure = find(record.ref);
+    if (!departure || departure->is_cancelled || !if_movable(index_, record)) continue;
+    catalog_.list(*departure, location);
+    lists_any = true;
+  }
+  const bool is_stored =
+      !lists_any || co_await catalog_.publish(loop_.now() + tuning::kDepartureTimeout);
+
+  // The cleaner may have moved a record meanwhile, which leaves its version as it was.
+  pb::HostChange ended;
+  std::vector<PageRef> staying;
+  for (const auto& [record, location] : copies) {
+    Departure* departure = find(record.ref);
+    VmState* vm = index_.find(record.ref.vm);
+    if (is_stored && departure && departure->listed && !vm->table.is_busy(record.ref.page)) {
+      departure->listed.reset();  // The slot is the page's own from here on, and stays listed.
+      index_writer_.set_entry(*vm, record.ref.page, {record.from.version, location});
+      add_page(*ended.mutable_departures_ended(), record.ref);
+    } else {
+      staying.push_back(record.ref);
+    }
+  }
+  scope_.spawn(cancel(std::move(staying)));
+  if (ended.departures_ended().empty()) co_return is_stored;
+  index_writer_.append(ended);
+  co_await index_writer_.durable();
+  co_return true;
+}
+
+Departure* Departures::find(PageRef ref) {
+  VmState* vm = index_.find(ref.vm);
+  return vm ? vm->departure_of(ref.page) : nullptr;
+}
+
+// The journal forgets a departure only once no recovery would find its copy.
+Task<> Departures::cancel(std::vector<PageRef> pages) {
+  if (pages.empty()) co_return;
+  bool may_be_listed = false;
+  pb::HostChange ended;
+  for (const PageRef ref : pages) {
+    if (Departure* departure = find(ref)) may_be_listed |= catalog_.unlist(*departure);
+    add_page(*ended.mutable_departures_ended(), ref);
+  }
+  if (may_be_listed) co_await catalog_.publish(kNever);
+  index_writer_.append(ended);
+}
+
+}  // namespace tierswap

@@ -25,7 +25,8 @@ Host::Daemon::Daemon(Host& host, Machine machine)
 
                    host.options_.memory_budget_bytes = bytes;
                    host.budget_audit.check();
-                 }}) {}
+                 },
+             .on_demoted = std::bind_front(&Host::on_demoted, &host, std::ref(*this))}) {}
 
 ShardOptions Host::options_for_this_start() const {
   ShardOptions options = options_;
@@ -98,6 +99,18 @@ void Host::on_background_change(VmId vm, PageNo page, BackgroundChange kind) {
     if (!model.was_read && !makes_way) return;
     model.settled_in_pool = false;
     ++model.changes;
+  }
+}
+
+// From here on the page counts as in the pool, so it must outlast the host's disk.
+void Host::on_demoted(Daemon& daemon, VmId vm, PageNo page, Serial segment, uint32_t slot) {
+  if (&daemon != daemon_.get()) return;
+  for (auto& [name, tenant] : tenants) {
+    if (tenant.model.id() != vm) continue;
+    if (!catalogs().is_listed(segment, slot))
+      violation("lost data: {} page {} leaves local NVM before a catalog lists it", name, page);
+    VmModel::Page& model = tenant.model.pages.at(page / tenant.model.stride);
+    if (!model.is_changing()) model.settled_in_pool = true;
   }
 }
 

@@ -70,6 +70,7 @@ class Host final : public Node {
   void on_open(Daemon& daemon, const VmBackends& vm);
   void on_close(Daemon& daemon, SwapSpace& space);
   void on_background_change(VmId vm, PageNo page, BackgroundChange kind);
+  void on_demoted(Daemon& daemon, VmId vm, PageNo page, Serial segment, uint32_t slot);
   void detach_tenants();
   Task<> carry_out_orders();
   Task<> add_vm(pb::VmSpec spec, GuestBehavior behavior);

@@ -52,9 +52,9 @@ struct VmModel {
     // The contents of its records that faults have destroyed; see HarmLedger.
     std::set<ContentId> destroyed_locally;
     std::set<ContentId> destroyed_in_pool;
-    // The page was seen idle in the pool, so it must survive the loss of the host's disk. That ends
-    // with a change that is not refused, or when the host acts on a read by taking it out of the
-    // pool.
+    // The page has moved to the pool, or was seen idle there, so it must survive the loss of the
+    // host's disk. That ends with a change that is not refused, or when the host acts on a read by
+    // taking it out of the pool.
     bool settled_in_pool = false;
     bool was_read = false;  // Since it settled.
     uint64_t changes = 0;

@@ -149,12 +149,13 @@ class DoctoredHistories(unittest.TestCase):
         self.assertEqual(self.verdict(write(2, 15, 16), gone, faults=[wipe], samples=[in_pool]), "")
         self.assertEqual(self.verdict(write(2, 25, 26), read(2, 27, 28), faults=[{**wipe, "spares": {"vm": 1}}]), "lost")
 
-    def test_only_an_outage_of_its_host_or_the_pool_casts_doubt_on_a_count_of_pool_pages(self):
+    def test_no_outage_casts_doubt_on_a_count_of_pool_pages(self):
         gone, wipe, in_pool = read(None, 30, 31, EIO), fault("wipe", "host/0", 20, 21), status(10, used=8192)
         in_pool[2]["vms"][0].update(local_bytes=0, pool_bytes=8192)
-        for targets, expected in ("host/0", ""), ("pool/0 pool/1", ""), ("pool/0", "lost"), ("host/1", "lost"), ("etcd/0", "lost"):
+        in_pool[2]["healthy"] = False
+        for targets in "host/0", "pool/0 pool/1", "pool/0", "host/1", "etcd/0":
             cuts = [fault("cut", target, 9, 19) for target in targets.split()]
-            self.assertEqual(self.verdict(gone, faults=[*cuts, wipe], samples=[in_pool]), expected, targets)
+            self.assertEqual(self.verdict(gone, faults=[*cuts, wipe], samples=[in_pool]), "lost", targets)
         from_etcd = fault("cut", "host/0", 9, 19, others="etcd/*")
         self.assertEqual(self.verdict(gone, faults=[from_etcd, wipe], samples=[in_pool]), "lost")
 

@@ -22,7 +22,7 @@ from order import unexplained
 from stamps import GARBAGE, PAGE, PER_PAGE
 
 HOLD_S = 10
-MOVE_S = 1  # Ample time for a catalog to list a page that has moved to the pool.
+MOVE_S = 1  # Ample time for the promotion that a read may start.
 
 
 def check_contents(by_page):
@@ -106,10 +106,9 @@ def check_pool_pages_return(history, excuses):
         by_vm[request.vm].append(request)
     for vm, requests in by_vm.items():
         harms = sorted(excuses.losses(vm))
-        settled = [(began, ended, status) for began, ended, status in history.samples
-                   if status["healthy"] and not excuses.may_delay_catalog(vm, began, ended + MOVE_S)]
         for fault in (fault for fault in excuses.of_host(vm) if fault["do"] in ("wipe", "rollback")):
-            before = [(began, seen) for began, ended, status in settled if ended < fault["start"] for seen in status["vms"] if seen["name"] == vm]
+            before = [(began, seen) for began, ended, status in history.samples if ended < fault["start"]
+                      for seen in status["vms"] if seen["name"] == vm and seen.get("answers", True)]
             if not before:
                 continue
             since, seen = before[-1]

@@ -73,12 +73,6 @@ class Excuses:
             return {fault["target"]} if alone or beyond_cut(host) else set()
         return set(filter(beyond_cut, pool)) if fault in self.of_host(vm) else set()
 
-    def may_delay_catalog(self, vm, start, end):
-        """Was the VM's host at fault in this span, or were two pool nodes out of its reach? One alone holds up no catalog."""
-        faults = [f for f in self.faults if f["start"] < end and start < f["end"]]
-        absent = set().union(*(self._out_of_reach(f, vm) for f in faults))
-        return len(absent) > 1 or any(f in self.of_host(vm) and f["do"] != "cut" for f in faults)
-
     def lacks_room(self, request):
         """May the pool have been full, or fewer than two of its nodes in reach, while this request was held?"""
         faults = self._during(request)

@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "A guest of {{ $labels.instance }} cannot reach its daemon. See GUEST_CUT_OFF."
 
+      - alert: TierswapPageUnreadable
+        expr: tierswap_unreadable_guests > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "A guest of {{ $labels.instance }} waits for a damaged page. See PAGE_UNREADABLE."
+
       - alert: TierswapGuestsStalled
         expr: max_over_time(tierswap_stalled_vms[1m]) > 0
         for: 2m

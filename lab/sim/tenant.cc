@@ -39,6 +39,12 @@ bool Tenant::is_counted() const {
   return !guest_ || (front_ && front_->pager && front_->pager->status().maximum_bytes() > 0);
 }
 
+std::optional<PageNo> Tenant::unreadable_page() const {
+  if (!front_ || !front_->pager) return std::nullopt;
+  const pb::GuestMemoryStatus status = front_->pager->status();
+  return status.has_unreadable_page() ? std::optional(status.unreadable_page()) : std::nullopt;
+}
+
 uint32_t Tenant::minimum_pages() {
   if (!guest_) return 0;
   if (is_counted()) stated_minimum_ = front_->pager->status().minimum_bytes() / kPageSize;

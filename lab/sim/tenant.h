@@ -32,6 +32,8 @@ class Tenant {
   void apply_limits();
 
   Memory& memory() { return *guest_->memory(); }  // While it has a memory guest.
+  std::shared_ptr<Memory> shared_memory() { return guest_->memory(); }  // Likewise.
+  std::optional<PageNo> unreadable_page() const;  // What its pager's status names.
   // All are zero without a memory guest. The minimum is the last that a pager has stated.
   uint32_t entitled_pages() const {
     return guest_ ? std::min<uint32_t>(behavior.resident_pages, model.pages.size()) : 0;

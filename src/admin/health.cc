@@ -47,6 +47,8 @@ constexpr ProblemKind kWaitingForPool{"WAITING_FOR_POOL",
 constexpr ProblemKind kGuestCutOff{
     "GUEST_CUT_OFF", "Let its hypervisor run, and reach the VM's socket. It waits until then.",
     true};
+constexpr ProblemKind kPageUnreadable{
+    "PAGE_UNREADABLE", "Mend the disk that holds it. The guest goes on once it reads right.", true};
 constexpr ProblemKind kStalled{"STALLED", "Fix any other problem first; then add what is short.",
                                true};
 constexpr ProblemKind kPoolUnreachable{"POOL_UNREACHABLE",
@@ -160,12 +162,21 @@ class ProblemFinder {
                              first->spec().name()));
   }
 
+  void report_unreadable(const pb::VmStatus& vm) {
+    report(kPageUnreadable, fmt::format("{} waits for page {}, which does not read right",
+                                        vm.spec().name(), vm.memory().unreadable_page()));
+    problems.back().advice +=
+        fmt::format(" To give up, and lose all of its memory, run `tierswap vm rm {} --force`.",
+                    vm.spec().name());
+  }
+
   void examine_guests(const pb::ShardStatus& shard) {
     report_blocked(shard, pb::QUOTA, kOutOfQuota);
     report_blocked(shard, pb::ROOM, kOutOfRoom);
     report_blocked(shard, pb::POOL_ACCESS, kWaitingForPool);
     for (const pb::VmStatus& vm : shard.vms()) {
       if (vm.cut_off()) report(kGuestCutOff, vm.spec().name() + " is not attached to the daemon");
+      if (vm.memory().has_unreadable_page()) report_unreadable(vm);
     }
     for (const auto& [cause, resource, remedy] : kStallCauses) {
       const auto first = std::ranges::find(shard.vms(), cause, &pb::VmStatus::stall_cause);
@@ -250,7 +261,8 @@ std::vector<std::string> not_ready(const ClusterView& view) {
   std::vector<std::string> nodes;
   for (const Problem& problem : ProblemFinder(view).problems) {
     const bool is_a_guests = problem.code == kOutOfQuota.code || problem.code == kOutOfRoom.code ||
-                             problem.code == kGuestCutOff.code || problem.code == kStalled.code;
+                             problem.code == kGuestCutOff.code || problem.code == kStalled.code ||
+                             problem.code == kPageUnreadable.code;
     const bool blocks_readiness =
         (problem.critical && !is_a_guests) || problem.code == kPoolUnreachable.code;
     if (blocks_readiness && (nodes.empty() || nodes.back() != problem.node))

@@ -109,6 +109,10 @@ void add_shard(MetricSet& metrics, const Labels& labels, const pb::ShardStatus& 
   metrics.number("vms", "VMs served.", labels, shard.vms_size());
   metrics.number("cut_off_guests", "Guests that are not attached to the daemon.", labels,
                  std::ranges::count_if(shard.vms(), &pb::VmStatus::cut_off));
+  metrics.number("unreadable_guests", "Guests that wait for a page which does not read right.",
+                 labels, std::ranges::count_if(shard.vms(), [](const pb::VmStatus& vm) {
+                   return vm.memory().has_unreadable_page();
+                 }));
   metrics.number("wait_seconds_total", "Time that the present guests were seen waiting.", labels,
                  seconds(waited));
 }

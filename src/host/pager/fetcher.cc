@@ -4,6 +4,7 @@
 
 #include "base/rare_path.h"
 #include "host/pager/tuning.h"
+#include "io/retry.h"
 
 namespace tierswap {
 
@@ -57,10 +58,32 @@ void Fetcher::start_prefetches() {
   }
 }
 
+std::optional<PageNo> Fetcher::unreadable_page() const {
+  for (const auto& [page, load] : loads_) {
+    if (load.is_unreadable) return page;
+  }
+  return std::nullopt;
+}
+
+// Stopping the guest would cost all of its pages. So it waits for as long as a record is left,
+// until that reads right, the guest frees the page, or an operator ends the guest.
 Task<> Fetcher::read(PageNo page, Need need) {
-  SwappedIn read;
-  if (memory_.is_saved(page)) read = (co_await space_.swap_in(page, need)).value_or(SwappedIn());
   Load& load = loads_.at(page);
+  SwappedIn read;
+  for (Retry retry(loop_, tuning::kUnreadablePageRetry); memory_.is_saved(page);
+       co_await retry.wait()) {
+    Result<SwappedIn> answer = co_await space_.swap_in(page, need);
+    if (answer) read = std::move(*answer);
+    if (!failed_with(answer, Code::corrupt)) break;
+    if (load.need == Need::prefetch) {
+      drop(page);
+      co_return start_prefetches();
+    }
+    rare_path<"pager: guest waits for an unreadable page">();
+    load.is_unreadable = true;
+    need = load.need;
+  }
+  load.is_unreadable = false;
   load.read = std::move(read);
   load.frame_awaited_since = loop_.now();
   if (load.need == Need::prefetch) {

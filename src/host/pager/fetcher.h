@@ -27,6 +27,8 @@ class Fetcher {
   void on_frames_vacated() { install_ready(); }
   // The pages that have been read and have no frame yet.
   uint32_t frames_wanted() const { return demanded_.size() + prefetched_.size(); }
+  // A page that the guest is waiting for because its record does not read right, if there is one.
+  std::optional<PageNo> unreadable_page() const;
 
  private:
   struct Load {
@@ -34,6 +36,7 @@ class Fetcher {
     Time counted_until;        // The guest's wait for it has been counted up to here.
     Time frame_awaited_since;  // Likewise, once it has been read.
     bool started = false;
+    bool is_unreadable = false;
     std::optional<SwappedIn> read;  // A lost page has no version.
   };
 

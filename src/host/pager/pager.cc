@@ -43,7 +43,10 @@ class Pager::Parts {
 
   uint32_t held_pages() const { return frames_.held(); }
   pb::GuestMemoryStatus status() const {
-    return limit_keeper_ ? limit_keeper_->status() : pb::GuestMemoryStatus();
+    pb::GuestMemoryStatus status =
+        limit_keeper_ ? limit_keeper_->status() : pb::GuestMemoryStatus();
+    if (const auto page = fetcher_.unreadable_page()) status.set_unreadable_page(*page);
+    return status;
   }
 
   bool is_resident(PageNo page) const {

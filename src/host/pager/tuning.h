@@ -15,6 +15,8 @@ namespace tierswap::tuning {
 constexpr Duration kPagerWriteTimeout = 10s;
 // Between attempts to free the pages of a guest that has exited. Nobody waits for that.
 constexpr RetryPolicy kGuestReleaseRetry{.delay = 100ms};
+// Between attempts at a page whose record does not read right. The guest waits for that.
+constexpr RetryPolicy kUnreadablePageRetry{.delay = 10ms, .max_delay = 1s};
 
 // Frames.
 

@@ -34,7 +34,8 @@ struct PoolReader::Search {
   bool found = false;
   std::map<PoolNodeId, int>
       failures;  // By node: read errors in a row, with a miss counting as several.
-  std::set<PoolNodeId> had_no_copy;  // At their last answer.
+  std::set<PoolNodeId> had_no_copy;   // At their last answer.
+  std::set<PoolNodeId> had_bad_copy;  // Likewise: one that may yet read right.
   Scope askers;
 };
 
@@ -53,7 +54,9 @@ Task<Result<>> PoolReader::read(Wanted wanted, Time deadline) {
     if (loop_.now() >= deadline) co_return fail(Code::unreachable, "the pool does not answer");
     for (const Link& link : links_.all()) ask(search, link);
     co_await search.changed.wait_for(tuning::kPoolReadRetry.delay);
-    if (co_await is_gone(search)) co_return fail(Code::lost, "no pool node has the page");
+    if (!co_await is_gone(search)) continue;
+    if (search.had_bad_copy.empty()) co_return fail(Code::lost, "no pool node has the page");
+    co_return fail(search.wanted.if_damaged, "no pool node can read the page");
   }
   co_return {};
 }
@@ -128,8 +131,14 @@ bool PoolReader::verify(Search& search, const Link& link, const pb::Reply& reply
     failed = failed_with(answered, Code::corrupt) ? failed + 1 : 0;
   }
   const Segment* segment = segments_.find(search.wanted.segment);
+  const bool is_outdated = answered && segment && generation < segment->generation;
+  if (is_outdated || failed_with(answered, Code::not_found)) {
+    search.had_bad_copy.erase(link->id());
+  } else {
+    search.had_bad_copy.insert(link->id());
+  }
   if (!answered || !search.wanted.is_live()) return false;
-  if (segment && generation < segment->generation) {
+  if (is_outdated) {
     rare_path<"host: a pool node's copy has missed a refill">();
     return false;
   }

@@ -19,6 +19,8 @@ class PoolReader {
     std::function<bool(ByteView, Serial)> accept;
     // For a record: whether its page still points to it. If not, a refill may have replaced it.
     std::function<bool()> is_live = [] { return true; };
+    // The code of the failure if some node has a copy, but cannot read the right bytes from it.
+    Code if_damaged = Code::lost;
   };
 
   PoolReader(Loop& loop, PoolLinks& links, SegmentTable& segments, uint64_t& corrupt_reads)

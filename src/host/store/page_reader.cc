@@ -15,7 +15,7 @@ Task<Result<PackedPage>> PageReader::read_local(VmState& vm, PageNo page, PageEn
     if (record ? retry.attempts() >= tuning::kCorruptRecordAttempts : retry.is_exhausted()) break;
   }
   rare_path<"host: a local record is corrupt">();
-  co_return fail(Code::lost, "the page's record on local NVM is corrupt or unreadable");
+  co_return fail(Code::corrupt, "the page's record on local NVM is corrupt or unreadable");
 }
 
 Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEntry entry) {
@@ -27,7 +27,7 @@ Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEnt
   const auto is_live = [&] { return vm.table.get(page) == entry; };
   const Serial segment = segments_.at(entry.location.segment()).name;
   const auto read = co_await pool_.read(
-      {segment, entry.location.offset(), entry.location.length(), accept, is_live},
+      {segment, entry.location.offset(), entry.location.length(), accept, is_live, Code::corrupt},
       loop_.now() + tuning::kPoolPageReadTimeout);
   if (!read || !contents) co_return fail(read);
   co_return std::move(*contents);
@@ -39,7 +39,7 @@ Task<Result<PackedPage>> PageReader::read_pool(VmState& vm, PageNo page, PageEnt
 Task<Result<FetchedPage>> PageReader::fetch(VmState& vm, PageNo page) {
   if (const PageRef ref{vm.id(), page};
       doubts_.is_in_doubt(ref) && !co_await doubts_.resolve(ref)) {
-    co_return fail(Code::lost, "the page's record on local NVM is unreadable");
+    co_return fail(Code::corrupt, "the page's record on local NVM is unreadable");
   }
   for (;;) {
     const PageEntry entry = vm.table.get(page);
@@ -61,7 +61,8 @@ Task<Result<FetchedPage>> PageReader::fetch(VmState& vm, PageNo page) {
     }
     if (latest.location != entry.location) rare_path<"host: a page moves during its swap-in">();
     if (contents) co_return FetchedPage{entry.version, tier, std::move(*contents)};
-    if (latest == entry && failed_with(contents, Code::lost)) co_return fail(contents);
+    const bool is_final = failed_with(contents, Code::lost) || failed_with(contents, Code::corrupt);
+    if (latest == entry && is_final) co_return fail(contents);
   }
 }
 

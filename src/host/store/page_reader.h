@@ -28,8 +28,9 @@ class PageReader {
         pool_(pool),
         corrupt_reads_(corrupt_reads) {}
 
-  // The contents are current at the instant that it returns. It waits out an unreachable pool, and
-  // fails only with `lost`.
+  // The contents are current at the instant that it returns. It waits out an unreachable pool. It
+  // fails with `lost` if no record is left, and with `corrupt` if there is one that does not read
+  // right for now.
   Task<Result<FetchedPage>> fetch(VmState& vm, PageNo page);
 
   // These three implement DirectReader, for any thread.

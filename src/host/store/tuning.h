@@ -64,9 +64,9 @@ constexpr int kMaxDramDropsPerRound = 2048;
 
 // A pool read starts again after this long, in case the page has moved to a reachable place.
 constexpr Duration kPoolPageReadTimeout = 6s;
-// A device error may be transient, and giving up stops a guest. So an unreadable record is tried
-// this often, with a growing delay, for about 2 s in all. Attempts are
-// counted instead of timed, so that a pause of the process or a jump of its clock uses up few.
+// A device error may be transient, and giving up fails a swap disk's read. So an unreadable record
+// is tried this often, with a growing delay, for about 2 s in all. Attempts are counted instead of
+// timed, so that a pause of the process or a jump of its clock uses up few.
 constexpr RetryPolicy kUnreadableRecordRetry{.delay = 1ms, .max_delay = 35ms, .max_attempts = 66};
 
 // A record that reads but fails authentication is tried this often.

@@ -34,8 +34,9 @@ class SwapSpace {
   virtual bool is_zero(PageNo page) const = 0;
 
   // Returns the contents that were last acknowledged, as of the instant that it returns. It waits
-  // for an unreachable pool for as long as it takes, and fails only with `lost`. For a swap
-  // disk's write, it first waits for a change to the page that is already ordered.
+  // for an unreachable pool for as long as it takes, and fails with `lost`. For a memory guest that
+  // is final: if a record is left that does not read right for now, it fails with `corrupt`. For a
+  // swap disk's write, it first waits for a change to the page that is already ordered.
   virtual Task<Result<SwappedIn>> swap_in(PageNo page, Need need) = 0;
 
   // Returns once the page is durable. Fails with `over_quota` at once, or with `no_space` when

@@ -1,0 +1,95 @@
+// What a real pager does when the stored copies of its guest's pages are damaged, gone or out of
+// reach.
+#include <gtest/gtest.h>
+
+#include "format/plain.h"
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+constexpr uint32_t kPages = 512;
+
+// One guest, about half of whose pages are in the pool.
+struct PooledGuest : PagingHost {
+  explicit PooledGuest(uint32_t pool_nodes = 3)
+      : PagingHost({.pool_nodes = pool_nodes,
+                    .dram_bytes = 0,
+                    .pool_nvm_bytes = 8 * kMiB,
+                    .policy = "heat",
+                    .sharing = Sharing::none},
+                   1, kPages, kPages, {.dense = 1, .fullness = 1, .resident_pages = 64}) {
+    heal();
+  }
+
+  PageLocation location_of(PageNo page) {
+    return host.shard().location_of(guest(0).model.id(), page);
+  }
+  void wipe(Node& node) {
+    node.lose_power();
+    node.computer().disk.restore({});
+    cluster.note_lost_disk(node);
+    node.start();
+  }
+  // Returns whether the guest has accessed all of its pages in that time.
+  bool touch_all(Duration limit, bool writes = false) {
+    touching.emplace().spawn([](PooledGuest& run, bool with_stores) -> Task<> {
+      for (PageNo page = 0; page < kPages; ++page) {
+        std::optional<ContentId> stored;
+        if (with_stores) stored = draw_content(run.world.random(), 1);
+        co_await run.guest(0).memory().access(page, stored);
+      }
+    }(*this, writes));
+    return finishes(limit);
+  }
+  bool finishes(Duration limit) {
+    return world.run_until([&] { return touching->size() == 0 || is_stopped; }, limit) &&
+           !is_stopped;
+  }
+
+  std::shared_ptr<Memory> memory = guest(0).shared_memory();
+  const std::optional<Error>& is_stopped = memory->stopped();
+  std::optional<Scope> touching;
+};
+
+TEST(GuestPage, AGuestWaitsForRecordsThatReadWrongOrNotAtAll) {
+  for (const Disk::Misread how : {Disk::Misread::fails, Disk::Misread::wrong_bytes}) {
+    for (const bool in_pool : {false, true}) {
+      PooledGuest run;
+      std::vector<std::pair<Disk*, uint64_t>> sectors;
+      SCOPED_TRACE(in_pool ? "in the pool" : "local");
+      // The first page of that tier, found by its record's header.
+      const auto is_in_tier = in_pool ? &PageLocation::in_pool : &PageLocation::is_local;
+      PageNo page = 1;
+      while (!(run.location_of(page).*is_in_tier)() || run.memory->is_present(page)) ++page;
+      const RecordHeader header{.page = page, .vm = run.guest(0).model.id()};
+      const ByteView page_and_vm = view_of(header).substr(offsetof(RecordHeader, page), 12);
+      for (Node* node : run.cluster.nodes()) {
+        if ((node != &run.host) != in_pool) continue;
+        Disk& disk = node->computer().disk;
+        const Bytes image = disk.durable().read(0, disk.size());
+        for (size_t at = 0; (at = image.find(page_and_vm, at + 1)) != Bytes::npos;)
+          sectors.emplace_back(&disk, at);
+      }
+      for (const auto& [disk, at] : sectors) disk->misread(at, how);
+
+      EXPECT_FALSE(run.touch_all(20s));
+      ASSERT_FALSE(run.is_stopped);
+      EXPECT_TRUE(run.guest(0).unreadable_page());
+      for (const auto& [disk, at] : sectors) disk->read_right_again(at);
+      EXPECT_TRUE(run.finishes(20s));
+      EXPECT_FALSE(run.guest(0).unreadable_page());
+    }
+  }
+}
+
+TEST(GuestPage, AGuestIsStoppedForAPageThatNoPoolNodeHas) {
+  PooledGuest run;
+  for (PoolServer* server : run.cluster.pool()) run.wipe(*server);
+  EXPECT_FALSE(run.touch_all(30s));
+  ASSERT_TRUE(run.is_stopped);
+  EXPECT_EQ(run.is_stopped->code, Code::lost);
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -36,7 +36,7 @@ Task<Result<SwappedIn>> CheckedSpace::swap_in(PageNo page, Need need) {
   model_.on_access(model_.in_vm(page), Access::swap_in);
   const Misreads misreads_before = model_.allowed_failures.misreads();
   Result<SwappedIn> answer = co_await space_.swap_in(model_.in_vm(page), need);
-  if (failed_with(answer, Code::lost) && was_misread(page, misreads_before)) {
+  if (failed_with(answer, code_for_damage()) && was_misread(page, misreads_before)) {
     rare_path<"sim: a swap-in fails while sectors are misread">();
     co_return answer;
   }
@@ -97,18 +97,24 @@ bool CheckedSpace::was_misread(PageNo page, Misreads before) const {
          (location.in_pool() && now.pool > before.pool);
 }
 
-void CheckedSpace::judge_loss(PageNo page, const Error& error) {
-  if (error.code != Code::lost) violation("{} cannot be read: {}", name_of(page), error.message);
-  rare_path<"sim: a page is lost">();
+bool CheckedSpace::is_destroyed(PageNo page) const {
   const AllowedFailures& allowed = model_.allowed_failures;
-  if (allowed.may_lose_any_page) return;
-  VmModel::Page& model = model_.pages[page];
+  if (allowed.may_lose_any_page) return true;
+  const VmModel::Page& model = model_.pages[page];
   const PageLocation record = allowed.location_of(model_.id(), model_.in_vm(page));
   if (model.is_destroyed_at(record)) {
     if (record.is_local()) rare_path<"sim: a page is lost to a bad sector">();
-    return;
+    return true;
   }
-  violation("lost data: {} had a surviving copy: {}", name_of(page), error.message);
+  return false;
+}
+
+void CheckedSpace::judge_loss(PageNo page, const Error& error) {
+  if (error.code != Code::lost && error.code != code_for_damage())
+    violation("{} cannot be read: {}", name_of(page), error.message);
+  rare_path<"sim: a page is lost">();
+  if (!is_destroyed(page))
+    violation("lost data: {} had a surviving copy: {}", name_of(page), error.message);
 }
 
 // One page of a swap-out, from its sending to its answer. Without an answer it stays in doubt.

@@ -63,6 +63,9 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   bool is_overloaded() const override { return vm_.memory.backpressure.is_overloaded(); }
   void record_as_memory() override { space_.record_as_memory(); }
 
+  // Whether faults have destroyed the page for good, so that a swap-in may fail.
+  bool is_destroyed(PageNo page) const;
+
  private:
   class Write;
 
@@ -72,6 +75,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   void judge_quota() const;
   void judge_read(PageNo page, const PackedPage& contents);
   bool was_misread(PageNo page, Misreads before) const;
+  Code code_for_damage() const { return spec().is_memory() ? Code::corrupt : Code::lost; }
   void judge_loss(PageNo page, const Error& error);
   void judge_refusal(PageNo page, const Error& error, Duration timeout);
 

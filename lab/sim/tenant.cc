@@ -83,6 +83,10 @@ Task<> Tenant::page_guests(Front& front) {
     }
     while (!memory->stopped() && !std::exchange(front.guest_exits, false)) {
       co_await front.daemon.sleep(100ms);
+      if (const auto page = unreadable_page(); page && front.space.is_destroyed(*page)) {
+        rare_path<"sim: an operator ends a guest that waits for a destroyed page">();
+        break;
+      }
     }
     // The space has been told of any loss, and has judged it.
     if (const std::optional<Error>& reason = memory->stopped()) {

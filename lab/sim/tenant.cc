@@ -51,7 +51,7 @@ uint32_t Tenant::minimum_pages() {
   return stated_minimum_;
 }
 
-void Tenant::set_limits(ResidentLimits limits) {
+void Tenant::set_limits(ResidentLimits limits, bool may_reattach) {
   const uint32_t pages = limits.entitlement;
   if (!front_ || !front_->pager || !admits(model.min_quota, pages)) return;
   if (guest_->memory()->stopped()) return;  // Its daemon would not be told.
@@ -62,13 +62,13 @@ void Tenant::set_limits(ResidentLimits limits) {
   behavior.max_pages = limits.maximum;
   behavior.weight = limits.weight;
   guest_->memory()->set_resident_limit(behavior.most_pages_held());
-  apply_limits();
+  apply_limits(may_reattach);
 }
 
 // Sometimes a new pager takes over instead, as when the guest attaches again.
-void Tenant::apply_limits() {
+void Tenant::apply_limits(bool may_reattach) {
   if (!front_ || !front_->pager || guest_->memory()->stopped()) return;
-  if (world_.random().chance(0.7)) return front_->pager->set_limits(limits());
+  if (!may_reattach || world_.random().chance(0.7)) return front_->pager->set_limits(limits());
   front_->pager.emplace(front_->daemon, front_->space.memory_backend(), *guest_->memory(),
                         limits());
 }

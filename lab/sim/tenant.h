@@ -27,9 +27,9 @@ class Tenant {
   // Whether a memory guest could go on under this quota. A disk always can.
   bool admits_quota(uint64_t pages) const { return admits(pages, behavior.resident_pages); }
   // Does nothing unless a pager runs, and every quota that the VM may have allows the entitlement.
-  void set_limits(ResidentLimits limits);
+  void set_limits(ResidentLimits limits, bool may_reattach = true);
   // Tells the pager of a change to the resident limit or the quota.
-  void apply_limits();
+  void apply_limits(bool may_reattach = true);
 
   Memory& memory() { return *guest_->memory(); }  // While it has a memory guest.
   std::shared_ptr<Memory> shared_memory() { return guest_->memory(); }  // Likewise.

@@ -91,5 +91,27 @@ TEST(GuestPage, AGuestIsStoppedForAPageThatNoPoolNodeHas) {
   EXPECT_EQ(run.is_stopped->code, Code::lost);
 }
 
+// The guest has every page when the pool's disks are lost, and is made to shrink later.
+TEST(GuestPage, AnUnchangedPageIsWrittenAgainIfItsPoolCopiesMayBeGone) {
+  for (const bool pool_is_back : {true, false}) {
+    PooledGuest run;
+    run.guest(0).set_limits({.entitlement = kPages}, false);
+    ASSERT_TRUE(run.touch_all(20s));
+    run.world.run_for(1s);
+    ASSERT_EQ(run.memory->held_pages(), kPages);
+    ASSERT_GT(run.host.shard().status().vms(0).pool_pages(), 0);
+    for (PoolServer* server : run.cluster.pool()) {
+      run.wipe(*server);
+      if (!pool_is_back) server->kill();
+    }
+    run.world.run_for(15s);
+    run.guest(0).set_limits({.entitlement = 64}, false);
+    run.world.run_for(5s);
+    for (PoolServer* server : run.cluster.pool()) server->start();
+    EXPECT_TRUE(run.world.run_until([&] { return run.memory->held_pages() <= 64; }, 60s));
+    EXPECT_TRUE(run.touch_all(60s));
+  }
+}
+
 }  // namespace
 }  // namespace tierswap::sim

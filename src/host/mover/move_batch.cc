@@ -72,6 +72,7 @@ Task<Result<>> BatchUploader::upload(std::span<const MovedRecord> records, Time 
     Segment& added = *index_.segments().find(segment->name);
     index_.segments().set_holders(added, segment->holders);
     added.demoted_at = demoted_at;
+    added.seen_at = segment->seen_at;
     uploader_.settle(segment->name);
     if (added.live_bytes == 0) index_.segments().mark_changed(added.name);
     if (!is_listed) co_return fail(Code::unreachable, "the pool takes no catalog");

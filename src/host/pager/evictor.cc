@@ -86,7 +86,7 @@ Task<> Evictor::evict(std::vector<PageNo> pages) {
     spare_credit_ = std::min(spare_credit_ + (was_spared ? -1 : tuning::kSparesPerEviction),
                              tuning::kMaxSpareCredit);
     if (try_settle_without_write(victim)) continue;
-    if (victim.outcome == Victim::Outcome::unchanged) {  // Its stored copy has been dropped.
+    if (victim.outcome == Victim::Outcome::unchanged) {  // Its stored copy may be gone.
       victim.sealed = writer_.seal(victim.page, std::move(victim.sealed.contents), loop_.random());
     }
     (backpressure_.is_in_pool(victim.page) ? in_pool : local).push_back(std::move(victim.sealed));

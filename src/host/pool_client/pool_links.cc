@@ -28,13 +28,15 @@ PoolLink::PoolLink(Machine machine, const pb::PoolMember& member,
     : node(PoolNodeId{member.id()}),
       member(member),
       reads(machine.loop, machine.network, node_name(node), member.address(),
-            [this, on_change] {
+            [this, on_change, &loop = machine.loop] {
+              reads_changed_at = loop.now();
               direct.reset();
               on_change();
             }),
       writes(machine.loop, machine.network, node_name(node), member.address(), on_change,
              Traffic::bulk),
-      direct(machine.loop, machine.network, node_name(node), member.address()) {}
+      direct(machine.loop, machine.network, node_name(node), member.address()),
+      reads_changed_at(machine.loop.now()) {}
 
 PoolLinks::PoolLinks(Machine machine, Index& index, IndexWriter& index_writer, OwnerId owner,
                      Epoch epoch, std::function<void(Epoch)> on_fenced)
@@ -140,6 +142,13 @@ bool PoolLinks::can_read(std::span<const PoolNodeId> holders) const {
   const bool all_have_left = std::ranges::none_of(links_, holds);
   return std::ranges::any_of(links_, [&](const Link& link) {
     return (all_have_left || holds(link)) && link->reads.responsive();
+  });
+}
+
+size_t PoolLinks::count_steady(std::span<const PoolNodeId> nodes, Time since) const {
+  return std::ranges::count_if(nodes, [&](PoolNodeId id) {
+    const Link link = find(id);
+    return link && link->reads.responsive() && link->reads_changed_at < since;
   });
 }
 

@@ -27,6 +27,7 @@ struct PoolLink {
   // For reads by fault threads. It is reset whenever `reads` changes, so it never outlasts the
   // node's responsiveness or its certificate.
   DirectPeer direct;
+  Time reads_changed_at;  // The node may have lost its disk just before.
   pb::Credit credit;
   // The node serves only reads so far. CreditManager keeps this current, since it asks for a grant
   // on each new connection until it gets one.
@@ -75,6 +76,8 @@ class PoolLinks {
   Task<pb::Reply> call_pair(Link primary, Link partner, pb::Request request, Duration timeout);
   // Any thread may call this. It says whether one of a segment's holders seems to answer reads.
   bool can_read(std::span<const PoolNodeId> holders) const;
+  // How many of these nodes have answered without a break since that time.
+  size_t count_steady(std::span<const PoolNodeId> nodes, Time since) const;
   // Any thread may call this. It calls the first of the nodes that it can, or returns null.
   DirectPeer::Wait start_direct_call(std::span<const PoolNodeId> nodes, pb::Request request) const;
 

@@ -40,6 +40,12 @@ class PoolReader {
     return links_.can_read(segments_.address_from_any_thread(location.segment()).holders);
   }
 
+  // Its holders that have answered without a break since it was last seen. A node that has lost its
+  // disk has had a break, so these still have their copies.
+  size_t known_copies(const Segment& segment) const {
+    return links_.count_steady(segment.holders, segment.seen_at);
+  }
+
  private:
   struct Search;
 

@@ -36,7 +36,8 @@ Task<Result<Segment>> Uploader::upload(const std::vector<ByteView>& records, boo
     if (may_try && upload->responsive_attempts() < (late ? 2 : 1)) {
       // A name is never tried twice, so a late copy of a failed attempt is plain garbage.
       const Segment segment{.name = {links_.epoch(), next_count_++},
-                            .slots = static_cast<uint32_t>(records.size())};
+                            .slots = static_cast<uint32_t>(records.size()),
+                            .seen_at = loop_.now()};
       unsettled_.insert(segment.name);
       pb::PutSegment put;
       co_await loop_.offload([&] {

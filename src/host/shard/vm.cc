@@ -76,6 +76,8 @@ Task<Result<FetchedPage>> Vm::fetch(PageNo page, Need need) {
 
 void Vm::note_swap_in(PageNo page, Need need, Tier from, Duration took) {
   if (!location_of(page).is_stored()) return;
+  if (from == Tier::pool && location_of(page).in_pool())
+    reader_.note_seen(location_of(page), loop_.now() - took);
   state_.ranking->on_swap_in(state_.table.heat(page), need, loop_.now());
   dram_.update_heat(state_, page);
   SwapStats::Reads& reads = stats_.reads(from);
@@ -142,6 +144,12 @@ bool Vm::swap_out_unchanged(PageNo page, Version version, const PackedPage& cont
   if (entry.version != version || entry.location.is_lost() || state_.table.is_busy(page))
     return false;
   if (entry.location.is_zero()) return contents.is_zero();
+  // The guest's memory may be the last copy. While no write is possible, one other must do.
+  if (entry.location.in_pool() &&
+      reader_.known_copies(entry.location) < (writer_.can_change_pool_pages() ? 2 : 1)) {
+    rare_path<"host: an unchanged page is written, since its pool copies may be gone">();
+    return false;
+  }
   note_swap_out(page, contents, Change::clean);
   consider_promoting(page, contents);
   return true;

@@ -44,6 +44,14 @@ class PageReader {
   bool needs_pool(const VmState& vm, PageNo page) const;
   // For a location in the pool: whether a node that holds it seems to respond.
   bool is_reachable(PageLocation location) const { return pool_.is_reachable(location); }
+  // Likewise: how many copies it is known to have, and the news that a read has found one.
+  size_t known_copies(PageLocation location) const {
+    return pool_.known_copies(segments_.at(location.segment()));
+  }
+  void note_seen(PageLocation location, Time read_began) {
+    Time& seen_at = segments_.at(location.segment()).seen_at;
+    seen_at = std::max(seen_at, read_began);
+  }
 
  private:
   Task<Result<PackedPage>> read_local(VmState& vm, PageNo page, PageEntry entry);

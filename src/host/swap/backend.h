@@ -79,7 +79,7 @@ class SwapCache {
   // The version of the page's stored copy, if it has one.
   virtual Version version_of(PageNo page) const = 0;
   // Swaps out a page that still equals `version`, without a write. Returns false if that copy has
-  // been dropped, and a real swap-out is needed.
+  // been dropped or may have been lost, and a real swap-out is needed.
   virtual bool swap_out_unchanged(PageNo page, Version version, const PackedPage& contents) = 0;
 };
 

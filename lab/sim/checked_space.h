@@ -56,6 +56,9 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   bool is_unreachable(PageNo page) const override {
     return vm_.memory.backpressure.is_unreachable(model_.in_vm(page));
   }
+  bool is_readable(PageNo page) const override {
+    return vm_.memory.backpressure.is_readable(model_.in_vm(page));
+  }
   bool is_in_pool(PageNo page) const override {
     return vm_.memory.backpressure.is_in_pool(model_.in_vm(page));
   }

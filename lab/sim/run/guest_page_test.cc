@@ -113,5 +113,15 @@ TEST(GuestPage, AnUnchangedPageIsWrittenAgainIfItsPoolCopiesMayBeGone) {
   }
 }
 
+TEST(GuestPage, AGuestThatNeedsNothingFromTwoAbsentNodesOfFourRunsOn) {
+  PooledGuest run(2);
+  for (int added = 0; added < 2; ++added) run.cluster.add_pool_node().start();
+  run.heal();
+  for (const size_t absent : {0, 1}) run.cluster.pool()[absent]->kill();
+  run.world.run_for(3s);
+  run.world.run(run.memory->free({0, kPages}));
+  EXPECT_TRUE(run.touch_all(25s, true));
+}
+
 }  // namespace
 }  // namespace tierswap::sim

@@ -108,6 +108,7 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   bool is_stored(PageNo page) const override { return stored.contains(page); }
   bool is_zero(PageNo page) const override { return !is_stored(page); }
   bool is_unreachable(PageNo page) const override { return unreachable_.contains(page); }
+  bool is_readable(PageNo page) const override { return !is_unreachable(page); }
   bool is_in_pool(PageNo page) const override { return slow.contains(page); }
   bool is_out_of_space() const override { return false; }
   bool is_overloaded() const override { return overloaded; }

@@ -50,7 +50,7 @@ void Fetcher::start_prefetches() {
     const auto load = loads_.find(to_prefetch_.front());
     to_prefetch_.pop_front();
     if (load == loads_.end() || load->second.started) continue;
-    if (backpressure_.is_unreachable(load->first)) {
+    if (!backpressure_.is_readable(load->first)) {
       drop(load->first);
     } else {
       start(load->first, load->second);

@@ -227,10 +227,9 @@ bool Vm::is_zero(PageNo page) const {
   return location_of(page).is_zero() && !state_.table.is_busy(page);
 }
 
+// A change needs a catalog, which any two nodes can take, and nothing from the page's holders.
 bool Vm::is_unreachable(PageNo page) const {
-  const PageLocation location = location_of(page);
-  if (state_.departing.contains(page) && !writer_.can_change_pool_pages()) return true;
-  return location.in_pool() && !(writer_.can_change_pool_pages() && reader_.is_reachable(location));
+  return is_in_pool(page) && !writer_.can_change_pool_pages();
 }
 
 void Vm::record_as_memory() {

@@ -42,9 +42,7 @@ class PageReader {
   bool is_readable(const VmState& vm, PageNo page) const;
   // Whether a fetch would go to the pool.
   bool needs_pool(const VmState& vm, PageNo page) const;
-  // For a location in the pool: whether a node that holds it seems to respond.
-  bool is_reachable(PageLocation location) const { return pool_.is_reachable(location); }
-  // Likewise: how many copies it is known to have, and the news that a read has found one.
+  // For a location in the pool: how many copies are known, and the news that a read has found one.
   size_t known_copies(PageLocation location) const {
     return pool_.known_copies(segments_.at(location.segment()));
   }

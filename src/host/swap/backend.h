@@ -90,8 +90,10 @@ class Backpressure {
 
   // Whether changing the page takes a round trip to the pool.
   virtual bool is_in_pool(PageNo page) const = 0;
-  // Whether reading or changing the page would now wait for the pool. This is an estimate.
+  // Whether changing the page would now wait for the pool. This is an estimate.
   virtual bool is_unreachable(PageNo page) const = 0;
+  // As in ReadHints.
+  virtual bool is_readable(PageNo page) const = 0;
   // Whether swap-outs, of any VM of the shard, are waiting for free space.
   virtual bool is_out_of_space() const = 0;
   // Whether they have been waiting for so long that optional work must stop.

@@ -123,5 +123,17 @@ TEST(GuestPage, AGuestThatNeedsNothingFromTwoAbsentNodesOfFourRunsOn) {
   EXPECT_TRUE(run.touch_all(25s, true));
 }
 
+TEST(GuestPage, TheLocalPagesOfAGuestThatHasExitedAreFreedWhileThePoolIsAway) {
+  PooledGuest run;
+  for (PoolServer* server : run.cluster.pool()) server->kill();
+  run.world.run_for(3s);
+  ASSERT_GT(run.host.shard().status().vms(0).local_pages(), 0);
+  Scope release;
+  release.spawn(release_guest_pages(run.host.computer().process, *run.guest(0).space()));
+  run.world.run_for(1s);
+  EXPECT_EQ(run.host.shard().status().vms(0).local_pages(), 0);
+  EXPECT_GT(run.host.shard().status().vms(0).pool_pages(), 0);
+}
+
 }  // namespace
 }  // namespace tierswap::sim

@@ -169,6 +169,8 @@ void Vm::note_swap_out(PageNo page, const PackedPage& contents, Change change) {
 
 // Works in slices, so that other VMs get their turn, and skips pages that are already free.
 Task<Result<>> Vm::free(PageRange pages, Time deadline) {
+  if (spec().is_memory() && !writer_.can_change_pool_pages())
+    co_await free_local_pages(pages, deadline);
   bool submitted_any = false;
   for (PageNo page = pages.first, slices = 1; page < pages.end(); ++slices) {
     const uint32_t reach =
@@ -194,6 +196,22 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
   }
   co_await (submitted_any ? index_writer_.durable() : loop_.yield());
   co_return {};
+}
+
+// A free stops at its first pool page while the pool is away. The local pages behind that one must
+// not keep their room for so long.
+Task<> Vm::free_local_pages(PageRange pages, Time deadline) {
+  const auto is_local = [this](PageNo page) { return is_stored(page) && !is_in_pool(page); };
+  YieldBudget yield_budget(loop_);
+  for (PageNo page = pages.first; page < pages.end() && state_.local_pages > 0;) {
+    const PageRange ahead{page, std::min(tuning::kFreeSkipPages, pages.end() - page)};
+    PageRange run{state_.table.first_in_use(ahead), 0};
+    while (run.end() < ahead.end() && run.count < tuning::kFreeSlicePages && is_local(run.end()))
+      ++run.count;
+    if (run.count > 0 && !co_await writer_.submit_free(state_, run, deadline)) co_return;
+    page = std::min(ahead.end(), run.first + std::max(run.count, 1U));
+    co_await yield_budget.step();
+  }
 }
 
 void Vm::note_refusal(const Error& error) {

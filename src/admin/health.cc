@@ -66,7 +66,9 @@ constexpr ProblemKind kHostFilling{"HOST_FILLING",
 constexpr ProblemKind kRefusals{
     "REFUSALS", "Compare use with quota in `tierswap vm ls`, and check the pool's room."};
 constexpr ProblemKind kPagesLost{
-    "PAGES_LOST", "Restart the guests that were affected, and replace the disk that failed."};
+    "PAGES_LOST",
+    "Replace the disk that failed. End the guests that were affected, free every page of their "
+    "swap disks as the runbook says, and start them again."};
 constexpr ProblemKind kCorruption{"CORRUPTION",
                                   "Check the node's media, and replace them if the count grows."};
 constexpr ProblemKind kStalling{"STALLING",

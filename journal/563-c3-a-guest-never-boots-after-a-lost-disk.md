@@ -1,0 +1,33 @@
+# C3: After a host loses its disk, a guest with a swap disk never boots again
+
+## How it showed
+
+The runbook said to restart such a guest and run `mkswap`. QEMU paused it with an I/O error before it had booted, and again after every `cont`. With errors passed to the guest it booted, but `mkswap` failed.
+
+## Cause
+
+A lost page is an error until it is written whole or freed. A boot reads the disk's first page, and so does `mkswap`, which writes only part of it. The remedy left out the step that frees the pages.
+
+## Fix
+
+The remedy now frees the whole disk with `nbdcopy`, between ending the guest and starting it, and the advice of PAGES_LOST says so. The VM keeps its name, its URI and its reservation.
+
+The operator still has to take that step. The host cannot take it: it does not know whether a new QEMU boots afresh or resumes a saved guest, and such a guest would read zeros for its lost pages.
+Passing read errors to the guest would let it boot, but `mkswap` would still fail, and a passing error would kill a running guest's processes instead of pausing it.
+
+## Test
+
+`tests/lost_swap_disk_test.py` runs the commands that it finds in the runbook, between two boots of a real Linux guest. With the former runbook the second boot hangs.
+`mkswap_after_lost_pages.py` follows the former remedy, so it no longer fits, and still ends with a paused guest. With the new step added it passes.
+
+## Cost
+
+None.
+
+## What failed
+
+`qemu-img convert` frees a small disk, but splits one of over 2 GiB in the middle of a page, which is then an error. So the test's disk has 5 GiB.
+
+## Attack
+
+Not attacked yet.

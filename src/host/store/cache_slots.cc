@@ -1,5 +1,7 @@
 #include "host/store/cache_slots.h"
 
+#include <sys/mman.h>
+
 #include <cstring>
 
 namespace tierswap {
@@ -36,7 +38,11 @@ void CacheSlots::copy(const CachedPage& from, CachedPage& to) {
 
 void CacheSlots::pop(uint64_t length) {
   SizeClass& size_class = classes_[class_of(length)];
-  if (--size_class.count % slots_per_block(class_of(length)) == 0) size_class.blocks.pop_back();
+  if (--size_class.count % slots_per_block(class_of(length)) == 0) {
+    // The allocator cannot give back the memory of a daemon that has locked it.
+    ::madvise(size_class.blocks.back().get(), sizeof(Block), MADV_DONTNEED_LOCKED);
+    size_class.blocks.pop_back();
+  }
   --count_;
 }
 

@@ -1,6 +1,10 @@
 #include "host/store/cache_slots.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <random>
 #include <set>
@@ -34,6 +38,26 @@ TEST(CacheSlots, KeepsEveryOtherPageWhenHolesAreFilled) {
     ASSERT_EQ(expected.erase(page.version), 1U);
     ASSERT_EQ(page.packed(), contents_of(page.version));
   }
+}
+
+// The sanitizers make mlock() do nothing, hence the bare system calls.
+TEST(CacheSlots, GivesBackMemoryThatIsLocked) {
+  // The daemon's allocator keeps its mappings, and this program's is to do the same.
+  ::mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
+  ::mallopt(M_TRIM_THRESHOLD, 64 * kMiB);
+  CacheSlots slots;
+  const Bytes packed(kPageSize, 'x');
+  CachedPage& first = slots.push({Version{1}, nullptr, {}, kPageSize}, packed);
+  slots.push({Version{2}, nullptr, {}, kPageSize}, packed);
+  char* second_page = reinterpret_cast<char*>(&first) + kPageSize;
+  if (::madvise(second_page, 0, MADV_DONTNEED_LOCKED) != 0) GTEST_SKIP() << "it takes Linux 5.18";
+  if (::syscall(SYS_mlock, second_page, kPageSize) != 0) GTEST_SKIP() << "it may lock no memory";
+  slots.pop(kPageSize);
+  slots.pop(kPageSize);
+  unsigned char is_resident = 0;
+  ::mincore(second_page, kPageSize, &is_resident);
+  ::syscall(SYS_munlock, second_page, kPageSize);
+  EXPECT_EQ(is_resident & 1, 0);
 }
 
 }  // namespace

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <cmath>
+#include <filesystem>
 #include <ranges>
 
 #include "host/pager/tuning.h"
@@ -38,15 +40,56 @@ int64_t stat_field(std::string_view stat, int number) {
   return value;
 }
 
+int64_t stat_field(const Fd& stat, int number) {
+  std::array<char, 1024> buffer;
+  const ssize_t length = ::pread(stat.get(), buffer.data(), buffer.size(), 0);
+  return stat_field({buffer.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))}, number);
+}
+
+Duration time_since_boot() {
+  timespec now{};
+  ::clock_gettime(CLOCK_BOOTTIME, &now);
+  return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
+}
+
+// An affinity that someone else has set in the meantime stays.
+void restore(pid_t thread, const CoreHandoff::Pinned& pinned) {
+  const cpu_set_t bound = only(pinned.core);
+  cpu_set_t found{};
+  if (::sched_getaffinity(thread, sizeof found, &found) == 0 && CPU_EQUAL(&found, &bound))
+    ::sched_setaffinity(thread, sizeof pinned.affinity, &pinned.affinity);
+}
+
 }  // namespace
 
 void CoreHandoff::start() {
   of_this_thread = this;
   update_priority();
   move_to(kNoCore);
-  to_release_ = pinned_;
-  if (to_release_.thread > 0 && open_stat(to_release_.thread)) release();
-  to_release_.thread = 0;
+  release_after_crash();
+}
+
+// The thread has run while it was bound, so the threads that have been started since may have
+// inherited that. One of those may start another during the first round.
+void CoreHandoff::release_after_crash() {
+  constexpr int kStartTimeField = 22;
+  const Pinned left = pinned_;
+  if (left.thread <= 0) return;
+  if (open_stat(left.thread)) restore(left.thread, left);
+  const int64_t bound_at = left.since_boot / (Duration(1s) / ::sysconf(_SC_CLK_TCK));
+  const std::string tasks = fmt::format("/proc/self/fd/{}/task", process_.get());
+  for (int round = 0; round < 2; ++round) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator task(tasks, error);
+         !error && task != std::filesystem::directory_iterator(); task.increment(error)) {
+      const std::string name = task->path().filename();
+      pid_t thread = 0;
+      std::from_chars(name.data(), name.data() + name.size(), thread);
+      const Fd stat = open_stat(thread);
+      if (stat && stat_field(stat, kStartTimeField) >= bound_at) restore(thread, left);
+    }
+  }
+  pinned_.thread = 0;
 }
 
 void CoreHandoff::begin(pid_t thread, PageNo page) {
@@ -120,20 +163,16 @@ void CoreHandoff::bind(pid_t thread) {
   if (!may_bind(affinity, own_core_) || CPU_COUNT(&affinity) == 1) return;
   to_release_.thread = thread;
   to_release_.core = own_core_;
+  to_release_.since_boot = time_since_boot();
   pinned_ = to_release_;
   const cpu_set_t here = only(own_core_);
   if (::sched_setaffinity(thread, sizeof here, &here) != 0 && errno == EPERM) is_permitted_ = false;
 }
 
-// An affinity that someone else has set in the meantime stays.
 void CoreHandoff::release() {
   const pid_t thread = std::exchange(to_release_.thread, 0);
   if (thread == 0) return;
-  const cpu_set_t bound = only(to_release_.core);
-  cpu_set_t found{};
-  if (::sched_getaffinity(thread, sizeof found, &found) == 0 && CPU_EQUAL(&found, &bound)) {
-    ::sched_setaffinity(thread, sizeof to_release_.affinity, &to_release_.affinity);
-  }
+  restore(thread, to_release_);
   pinned_.thread = 0;
 }
 

@@ -31,11 +31,12 @@ namespace tierswap {
 class CoreHandoff {
  public:
   // The guest's thread that is bound now, if any, and its own affinity. This must outlive the
-  // daemon, so that the next one can release a thread that a crash left bound.
+  // daemon, so that the next one can release a thread that a crash left bound, and its offspring.
   struct Pinned {
     pid_t thread;
     int core;
     cpu_set_t affinity;
+    Duration since_boot;  // When it was bound.
   };
 
   // Hold one while pages are installed. It does nothing unless this is a fault thread, and the
@@ -75,6 +76,7 @@ class CoreHandoff {
   bool may_bind(const cpu_set_t& affinity, int core) const;
   void bind(pid_t thread);
   void release();
+  void release_after_crash();
   void update_priority();
   void move_to(int core);
 

@@ -99,6 +99,35 @@ TEST_F(CoreHandoffTest, APinningThatIsMadeWhileAThreadIsBoundStays) {
   std::jthread([&] { std::async(std::launch::async, serve_and_pin, ::gettid()).get(); });
 }
 
+// A daemon has died while it had a thread bound, and that thread has started another since.
+TEST_F(CoreHandoffTest, TheNextDaemonReleasesThreadsThatInheritedABinding) {
+  if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";
+  const Cores bound{*all_.begin()};
+  const Fd process(::open("/proc/self", O_PATH | O_DIRECTORY | O_CLOEXEC));
+  CoreHandoff::Pinned noted{.core = *bound.begin()};
+  ::sched_getaffinity(0, sizeof noted.affinity, &noted.affinity);
+  const auto offspring = [&] {
+    ASSERT_EQ(cores_of(0), bound);
+    std::jthread([&] { CoreHandoff(process, noted).start(); }).join();
+    EXPECT_EQ(cores_of(0), all_);
+  };
+  const auto left_bound = [&] {
+    timespec now{};
+    ::clock_gettime(CLOCK_BOOTTIME, &now);
+    noted.since_boot = std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
+    noted.thread = ::gettid();
+    std::jthread(offspring).join();
+    EXPECT_EQ(cores_of(0), all_);
+  };
+  // This one was pinned to the same core by its operator, some ticks of the clock earlier.
+  std::jthread([&] {
+    pin(0, bound);
+    std::this_thread::sleep_for(50ms);
+    std::jthread(left_bound).join();
+    EXPECT_EQ(cores_of(0), bound);
+  }).join();
+}
+
 TEST_F(CoreHandoffTest, APinningThatIsMadeDuringAFaultStays) {
   if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";
   const Cores pinned(++all_.begin(), all_.end());

@@ -88,7 +88,7 @@ TEST_F(CoreHandoffTest, APinningThatIsMadeWhileAThreadIsBoundStays) {
     {
       const CoreHandoff::Binding binding({7, 1});
       const Cores bound = cores_of(thread);
-      EXPECT_EQ(bound, cores_of(0));
+      EXPECT_EQ(bound, Cores{::sched_getcpu()});
       EXPECT_EQ(bound.size(), 1);
       pinned.erase(*bound.begin());
       pin(thread, pinned);

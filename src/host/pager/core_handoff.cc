@@ -65,7 +65,7 @@ void restore(pid_t thread, const CoreHandoff::Pinned& pinned) {
 void CoreHandoff::start() {
   of_this_thread = this;
   update_priority();
-  move_to(kNoCore);
+  read_allowed_cores();
   release_after_crash();
 }
 
@@ -95,6 +95,7 @@ void CoreHandoff::release_after_crash() {
 void CoreHandoff::begin(pid_t thread, PageNo page) {
   core_to_follow_ = kNoCore;
   if (!is_permitted_ || !may_be_real_time_) return;
+  const Time began = std::chrono::steady_clock::now();
   const FaultingThread& faulting = look_up(thread);
   const int core = faulting.core;
   const bool is_other_thread = std::exchange(last_thread_, thread) != thread;
@@ -105,7 +106,12 @@ void CoreHandoff::begin(pid_t thread, PageNo page) {
   if (turn_taking_ >= tuning::kMaxTurnTakingToFollow) return;
   core_to_follow_ = core;
   if (!is_real_time_) return;
-  if (core != own_core_) move_to(core);
+  if (core != ::sched_getcpu()) {
+    // A real-time thread may have driven both threads from that core since it was looked up.
+    if (faulting.seen_at < began) threads_.at(thread).seen_at = {};
+    if (look_up(thread).core == core) move_to(core);
+  }
+  own_core_ = ::sched_getcpu();
   if (core == own_core_ && faulting.is_guests) awaited_ = page;
 }
 
@@ -124,16 +130,14 @@ CoreHandoff::Binding::~Binding() {
 void CoreHandoff::end() {
   awaited_.reset();
   const Time now = std::chrono::steady_clock::now();
-  const bool period_ends = now >= period_began_ + tuning::kRealTimePeriod;
-  if (period_ends) {
+  if (now >= period_began_ + tuning::kRealTimePeriod) {
     // A wait for the pool takes no core from anyone, so only CPU time counts.
     const Duration busy = thread_cpu_time() - cpu_time_;
     cpu_time_ += busy;
     is_too_busy_ = busy >= (now - std::exchange(period_began_, now)) * tuning::kMaxRealTimeShare;
     update_priority();
+    read_allowed_cores();
   }
-  const int core = is_real_time_ && core_to_follow_ != kNoCore ? own_core_ : kNoCore;
-  if (core != own_core_ || period_ends) move_to(core);
 }
 
 void CoreHandoff::set_polling(bool is_polling) {
@@ -218,12 +222,16 @@ const CoreHandoff::FaultingThread& CoreHandoff::look_up(pid_t thread) {
 }
 
 // The daemon's main thread has the affinity that the operator gave the daemon.
-void CoreHandoff::move_to(int core) {
+void CoreHandoff::read_allowed_cores() {
   ::sched_getaffinity(::getpid(), sizeof allowed_, &allowed_);
-  if (core != kNoCore && !CPU_ISSET(core, &allowed_)) core = kNoCore;
-  if (std::exchange(own_core_, core) == core) return;
-  const cpu_set_t cores = core == kNoCore ? allowed_ : only(core);
-  ::sched_setaffinity(0, sizeof cores, &cores);
+}
+
+void CoreHandoff::move_to(int core) {
+  read_allowed_cores();
+  if (!CPU_ISSET(core, &allowed_)) return;
+  const cpu_set_t there = only(core);
+  ::sched_setaffinity(0, sizeof there, &there);
+  ::sched_setaffinity(0, sizeof allowed_, &allowed_);
 }
 
 }  // namespace tierswap

@@ -1,8 +1,9 @@
 // Serves a fault on the core that took it. Waking a sleeping core costs more than all the work of a
 // fault, and left to itself the scheduler does that twice: once for the fault thread, and once for
 // the guest's thread, which it may even queue behind another. So the fault thread follows the
-// guest: it binds itself to the core that the faults come from. It binds the guest's thread there
-// too, but only for the one system call that wakes it.
+// guest: it moves to the core that the faults come from, and Linux leaves a real-time thread where
+// it is until another one wants that core. It does not stay bound, since it could then not get out
+// of such a thread's way. It binds the guest's thread there for the one system call that wakes it.
 //
 // The guest's thread must never run while it is bound, since a thread that it started would stay
 // so. It cannot: before that call its page is missing, and afterwards the fault thread holds the
@@ -78,13 +79,14 @@ class CoreHandoff {
   void release();
   void release_after_crash();
   void update_priority();
+  void read_allowed_cores();
   void move_to(int core);
 
   const Fd& process_;
   Pinned& pinned_;
   std::map<pid_t, FaultingThread> threads_;
-  cpu_set_t allowed_{};  // The daemon's cores.
-  int own_core_ = kNoCore;
+  cpu_set_t allowed_{};     // The daemon's cores.
+  int own_core_ = kNoCore;  // Where the present fault is served.
   int core_to_follow_ = kNoCore;
   pid_t last_thread_ = 0;
   std::optional<PageNo> awaited_;  // By that thread, if it is to be bound.

@@ -99,6 +99,22 @@ TEST_F(CoreHandoffTest, APinningThatIsMadeWhileAThreadIsBoundStays) {
   std::jthread([&] { std::async(std::launch::async, serve_and_pin, ::gettid()).get(); });
 }
 
+// Otherwise another real-time thread on that core would keep it from serving faults, or ending.
+TEST_F(CoreHandoffTest, AFaultThreadIsFreeToLeaveTheCoreThatItFollows) {
+  if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";
+  const Fd process(::open("/proc/self", O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const auto serve = [&](pid_t thread) {
+    CoreHandoff::Pinned noted{};
+    CoreHandoff handoff(process, noted);
+    handoff.start();
+    handoff.begin(thread, 7);
+    EXPECT_EQ(cores_of(0), all_);
+    handoff.end();
+    EXPECT_EQ(cores_of(0), all_);
+  };
+  std::jthread([&] { std::async(std::launch::async, serve, ::gettid()).get(); });
+}
+
 // A daemon has died while it had a thread bound, and that thread has started another since.
 TEST_F(CoreHandoffTest, TheNextDaemonReleasesThreadsThatInheritedABinding) {
   if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";

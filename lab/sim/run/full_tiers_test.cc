@@ -32,6 +32,37 @@ TEST(FullTiers, FreeingNeedsNoSpaceAndCleaningNoPool) {
   script.heal_and_read();
 }
 
+// The only garbage is in one extent, in gaps that fit the usual record but not the one that waits.
+TEST(FullTiers, GapsThatAreTooShortForAWaitingRecordAreJoined) {
+  Script script(1, 2);
+  const auto place_of = [&](PageNo page) {
+    return script.host.shard().location_of(script.vm().model.id(), page);
+  };
+  const auto write_small = [&](PageNo page) {
+    const ContentId content = draw_content_of_size(script.world.random(), 1500);
+    return script.world.run(
+        script.vm().space()->swap_out(page, pack(contents_of(content)), script.world.now() + 1s));
+  };
+  const uint32_t pages = script.vm().model.pages.size();
+  ASSERT_TRUE(script.world.run(script.vm().space()->free({0, pages}, script.world.now() + 5s)));
+  script.cut_host_off();
+  PageNo next = 0;
+  while (next < pages && write_small(next)) ++next;
+  ASSERT_LT(next, pages);
+
+  std::map<uint32_t, PageNo> in_extent;
+  for (PageNo page = 0; page < next; ++page) {
+    if (place_of(page).extent() == place_of(next / 2).extent())
+      in_extent[place_of(page).offset()] = page;
+  }
+  ASSERT_GE(in_extent.size(), 8);
+  for (size_t i = 0; const auto& [offset, page] : in_extent) {
+    if (i < 5 && i != 2) ASSERT_TRUE(script.free(page));
+    ++i;
+  }
+  EXPECT_TRUE(script.world.run(script.write(next, 3s)));
+}
+
 TEST(FullTiers, AVmSaysWhatItLacksUntilThePressureEnds) {
   Script script(1, 4);
   const auto shortage = [&] { return script.host.shard().status().vms(0).shortage(); };

@@ -225,8 +225,8 @@ LocalLog::Shortage LocalLog::shortage() const {
     const uint64_t room = in_extents + gaps_.room_for(length, wanted);
     return Shortage{2 * room < wanted ? wanted - room : 0, length};
   };
-  const auto usual =
-      lack_of(round_up(std::lround(mean_length_), kRecordAlignment), headroom_bytes());
+  const uint32_t mean = round_up(std::lround(mean_length_), kRecordAlignment);
+  const auto usual = lack_of(std::max(mean, unplaced_length_), headroom_bytes());
   if (usual.bytes > 0 && free > 0) return usual;
   if (free < tuning::kCleanerReserveExtents) return {extent_bytes(), extent_bytes()};
   return lack_of(kMaxRecordBytes, headroom_bytes() / tuning::kLargeRecordHeadroomDivisor);

@@ -61,6 +61,13 @@ TEST(Eviction, GuestsKeepTheirPaceOnADiskWithSlowSyncs) {
   EXPECT_GT(sim.total_when_offered(2000), 1800);
 }
 
+// A swap-out takes up to 0.4 s here, in which each guest needs 200 of its 256 spare frames.
+TEST(Eviction, GuestsHardlyWaitForFramesWhileSlowSwapOutsFitTheirHeadroom) {
+  WritingHost sim(256 * kMiB);
+  sim.host.computer().disk.write_latency = 50ms;
+  EXPECT_GT(sim.total_when_offered(2000), 1920);
+}
+
 TEST(Eviction, GuestsThatOfferTwiceWhatFullTiersBearGetMostOfTheBestRate) {
   WritingHost sim(24 * kMiB);
   sim.host.computer().disk.writing.bytes_per_second = 20 * kMiB;

@@ -18,12 +18,14 @@ void Headroom::on_frame_taken(Time when, Duration swap_out) {
   const double quiet = seconds(now - std::exchange(last_, now));
   const Duration burst_time =
       std::clamp(2 * swap_out, tuning::kMinFaultBurstTime, tuning::kMaxFaultBurstTime);
+  is_slow_ = swap_out >= tuning::kSlowSwapOutTime;
   burst_ = burst_ * std::exp(-quiet / seconds(burst_time)) + 1;
   peak_ = std::max(burst_, peak_ * std::exp(-quiet / seconds(tuning::kFaultBurstDecayTime)));
 }
 
 uint32_t Headroom::low(uint32_t max_frames) const {
-  return std::min(tuning::kMinHeadroomFrames + static_cast<uint32_t>(peak_), max_frames / 2 + 1);
+  const uint32_t most = is_slow_ ? max_frames * 7 / 8 : max_frames / 2;
+  return std::min(tuning::kMinHeadroomFrames + static_cast<uint32_t>(peak_), most + 1);
 }
 
 uint32_t Headroom::high(uint32_t max_frames) const {

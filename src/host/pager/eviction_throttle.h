@@ -23,6 +23,7 @@ class Headroom {
   double burst_ = 0;
   double peak_ = 0;
   Time last_;
+  bool is_slow_ = false;  // Whether swap-outs are.
 };
 
 class EvictionThrottle {

@@ -120,6 +120,9 @@ constexpr uint32_t kMinEvictionBatchPages = 32;
 // Demand counts as one burst for twice the time of a swap-out, but within these bounds.
 constexpr Duration kMinFaultBurstTime = 10ms;
 constexpr Duration kMaxFaultBurstTime = 3s;
+// Evictions usually start once half of the greatest headroom has been used. While swap-outs take
+// this long, the other half would not last until they end, so they start after an eighth.
+constexpr Duration kSlowSwapOutTime = 100ms;
 // The time constant with which the largest burst is forgotten. With 3 s and a narrower window,
 // guests waited twice as long for frames.
 constexpr Duration kFaultBurstDecayTime = 10s;

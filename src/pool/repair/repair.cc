@@ -86,7 +86,7 @@ bool Repair::is_out_of_date(InventoryVersion partner) const {
 Task<> Repair::settle(std::vector<SegmentKey> keys) {
   const QueryResult found = co_await query_.ask(std::move(keys));
   std::vector<CopyOrder> orders;
-  std::vector<SegmentKey> third_copies;
+  std::vector<SegmentKey> spare_copies;
   for (const Finding& finding : found.findings) {
     if (!store_.find(finding.key)) continue;
     if (finding.damaged_ahead) replicas_.note_outdated(finding.key, *finding.damaged_ahead);
@@ -95,8 +95,8 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
       store_.drop(finding.key);
     } else if (!store_.is_at_rest(finding.key, finding.generation)) {
       continue;  // The answers are about a former generation. The refill has chosen a partner.
-    } else if (!rebalancer_.contains(finding.key) && is_surplus(found, finding)) {
-      third_copies.push_back(finding.key);
+    } else if (can_spare(found, finding)) {
+      spare_copies.push_back(finding.key);
     } else if (auto order = rebalancer_.contains(finding.key) ? hand_over(found, finding)
                                                               : keep_paired(found, finding)) {
       if (!order->preferred) order->preferred = rebalancer_.destination(finding.key);
@@ -110,7 +110,7 @@ Task<> Repair::settle(std::vector<SegmentKey> keys) {
     replicas_.update(orders[i].key, targets[i].front());
     rebalancer_.note_handed_over(orders[i].key);
   }
-  for (const SegmentKey key : third_copies) co_await trim(key);
+  for (const SegmentKey key : spare_copies) co_await trim(key);
 }
 
 // The other two copies may have bad blocks that no scrub has found yet, and this one may be what
@@ -119,10 +119,10 @@ Task<> Repair::trim(SegmentKey key) {
   const QueryResult verified = co_await query_.ask(std::vector{key}, true);
   const Finding& finding = verified.findings.front();
   if (!store_.is_at_rest(key, finding.generation)) co_return;
-  if (is_surplus(verified, finding)) {
+  if (can_spare(verified, finding)) {
     rare_path<"repair: a third copy was trimmed">();
     give_up_copy(finding);
-  } else {
+  } else if (!rebalancer_.contains(key)) {
     std::ignore = keep_paired(verified, finding);  // The next pass makes any copy that is due.
   }
 }
@@ -140,15 +140,17 @@ std::optional<CopyOrder> Repair::keep_paired(const QueryResult& result, const Fi
   return {};
 }
 
-// The copy here goes in a later pass, once two nodes say that they hold theirs. Of two nodes that
-// give a segment away together, at least one sees that of the other: each said so before it asked.
+// The copy here goes in a later pass, once two nodes say that they hold theirs.
 std::optional<CopyOrder> Repair::hand_over(const QueryResult& result, const Finding& finding) {
-  if (staying_holders(finding) < 2) {
-    if (may_yet_answer(replicas_.of(finding.key), result.in_doubt)) return {};
-    return order_copies(result, finding, 2 - staying_holders(finding));
-  }
-  give_up_copy(finding);
-  return {};
+  if (may_yet_answer(replicas_.of(finding.key), result.in_doubt)) return {};
+  return order_copies(result, finding, 2 - staying_holders(finding));
+}
+
+// Of two nodes that give a segment away together, at least one sees that of the other: each said so
+// before it asked.
+bool Repair::can_spare(const QueryResult& result, const Finding& finding) const {
+  return rebalancer_.contains(finding.key) ? staying_holders(finding) >= 2
+                                           : is_surplus(result, finding);
 }
 
 // A copy's rank never falls. Of all the copies that are ever deleted as surplus, the highest saw

@@ -3,8 +3,8 @@
 // the segment if it is dead, copies it if this is the only copy, or deletes this copy if it is a
 // third.
 //
-// Invariant: a copy is deleted only if a catalog proves it dead, or two other nodes have just said
-// that they hold all of it. repair.cc explains why concurrent deletions cannot leave fewer than two
+// Invariant: a copy is deleted only if a catalog proves it dead, or two other nodes have just read
+// all of theirs. repair.cc explains why concurrent deletions cannot leave fewer than two
 // copies.
 #pragma once
 
@@ -42,6 +42,7 @@ class Repair {
   Task<> trim(SegmentKey key);
   std::optional<CopyOrder> keep_paired(const QueryResult& result, const Finding& finding);
   std::optional<CopyOrder> hand_over(const QueryResult& result, const Finding& finding);
+  bool can_spare(const QueryResult& result, const Finding& finding) const;
   bool is_surplus(const QueryResult& result, const Finding& finding) const;
   bool is_out_of_date(InventoryVersion partner) const;
   bool may_yet_answer(InventoryVersion partner, const std::set<PoolNodeId>& in_doubt) const;

@@ -76,6 +76,29 @@ TEST_F(Scrubbing, AThirdCopyGoesOnlyOnceTheOtherTwoHaveBeenReadAndMended) {
   EXPECT_EQ(copies_of(0, 200), 2);
 }
 
+TEST_F(Scrubbing, ADrainDeletesItsCopyOnlyOnceTheOtherTwoHaveBeenReadAndMended) {
+  spoil(1, 100);
+  pool.drain(0);
+  pool.world.run_for(10s);
+  ASSERT_EQ(pool.status(0).state(), pb::PoolMember::LEFT);
+  EXPECT_EQ(copies_of(0, 200), 2);
+}
+
+// The draining node finds two holders at once, so it has no copy to make.
+TEST_F(Scrubbing, ADrainOfAThirdCopyLeavesTwoGoodOnes) {
+  pool.kill(1);
+  pool.world.run_for(15s);
+  ASSERT_EQ(copies_of(0, 200), 2);
+  spoil(1, 100);
+  pool.drain(2);
+  pool.world.run_for(2s);
+  pool.start(1);
+  pool.world.run_for(10s);
+  ASSERT_EQ(pool.status(2).state(), pb::PoolMember::LEFT);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
+  EXPECT_EQ(copies_of(0, 200), 2);
+}
+
 TEST_F(Scrubbing, ARepairCopiesABadBlockAsItReadsAndItCanStillBeMended) {
   spoil(0, 100);
   pool.kill(1);

@@ -37,9 +37,13 @@ std::optional<CopyOrder> order_copies(const QueryResult& result, const Finding& 
 Task<> Repair::repair_loop() {
   for (Time reviewed_at{};; co_await peers_.changed().wait_for(tuning::kRepairCheckInterval)) {
     if (peers_.reachable().empty()) continue;
+    const bool was_moving = !rebalancer_.empty();
+    const bool has_chosen = rebalancer_.review(loop_.now());
+    // A move that is given up may have made a third copy. A new version makes its holder ask again.
+    if (was_moving && (has_chosen || rebalancer_.empty())) peers_.raise_own_version();
     // A peer may be about to delete its third copy, counting on one here that is now outgoing. Its
     // answers expire during this wait.
-    if (rebalancer_.review(loop_.now())) co_await loop_.sleep(2 * tuning::kReplicaAnswerLifetime);
+    if (has_chosen) co_await loop_.sleep(2 * tuning::kReplicaAnswerLifetime);
 
     // A node that has returned may make repaired copies surplus.
     const bool review = reviewed_at <= peers_.last_return() ||

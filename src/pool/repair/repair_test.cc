@@ -138,6 +138,25 @@ TEST(RepairingAnUnevenPool, ANewNodeGetsItsShareAndNoSegmentIsEverSingle) {
   EXPECT_LE(moved, used / 4);
 }
 
+// The new node goes away just after segments were chosen for it, and returns as that choice is
+// about to expire. Both moments are tried over a range.
+TEST(RepairingAnUnevenPool, AMoveThatIsCopiedLateLeavesNoThirdCopy) {
+  for (Duration leaves = 3s; leaves < 4500ms; leaves += 300ms) {
+    for (Duration away = 4500ms; away < 6s; away += 150ms) {
+      TestPool pool(2, 4 * kMiB);
+      TestOwner owner(pool);
+      for (uint64_t count = 0; count < kSegments; ++count) ASSERT_TRUE(owner.put(0, 1, count));
+      pool.add_node();
+      pool.world.run_for(leaves);
+      pool.kill(2);
+      pool.world.run_for(away);
+      pool.start(2);
+      pool.world.run_for(20s);
+      EXPECT_EQ(pool.used_bytes(), kTwoCopies) << seconds(leaves) << " " << seconds(away);
+    }
+  }
+}
+
 struct RepairingInChaos : Repairing, testing::WithParamInterface<int> {
   RepairingInChaos() : Repairing(GetParam()) {}
 };

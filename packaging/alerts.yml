@@ -14,7 +14,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is still recovering. See HOST_RECOVERING or POOL_NODE_CATCHING_UP."
+          summary: "{{ $labels.instance }} is still recovering. See HOST_RECOVERING, POOL_NODE_CATCHING_UP or POOL_DISK_FAILED."
 
       - alert: TierswapEtcdLeaderless
         expr: etcd_server_has_leader{job="tierswap"} == 0

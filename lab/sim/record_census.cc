@@ -36,7 +36,7 @@ DiskContents RecordCensus::of_pool_disk(const Image& disk, uint64_t disk_bytes,
   Journal journal(computer.machine(), state, journal_options(node, disk_bytes));
   DiskContents found;
   if (!world.run(journal.open())) return found;
-  SegmentStore store(computer.disk, journal, state);
+  SegmentStore store(computer.process, computer.disk, journal, state);
   for (const auto& [key, segment] : state.segments()) {
     found.segments[key] = segment.generation;
     scan(key, world.run(store.read(key, {.length = segment.bytes})).value(), found);

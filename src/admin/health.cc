@@ -31,6 +31,10 @@ constexpr ProblemKind kPoolNodeBehind{
     "Keep the other pool nodes and etcd running until it is done. "
     "Retire one that is dead for good with `tierswap pool rm`.",
     true};
+constexpr ProblemKind kPoolDiskFailed{
+    "POOL_DISK_FAILED",
+    "Stop the node and replace its disk. The other copies serve meanwhile, and are repaired.",
+    true};
 constexpr ProblemKind kHostDown{
     "HOST_DOWN",
     "Start it, or repair its network. Its guests wait for it. If it is dead for "
@@ -198,7 +202,10 @@ class ProblemFinder {
   }
 
   void examine(const pb::PoolNodeStatus& node) {
-    if (!node.caught_up()) report(kPoolNodeBehind, "waiting for " + node.waiting_for());
+    if (!node.caught_up()) {
+      report(node.disk_has_failed() ? kPoolDiskFailed : kPoolNodeBehind,
+             "waiting for " + node.waiting_for());
+    }
     if (node.single_copy_bytes() > 0)
       report(kSingleCopies, format_size(node.single_copy_bytes()) + " has no second copy");
     if (exceeds(node.used_bytes(), tuning::kPoolFillingShare, node.capacity_bytes())) {

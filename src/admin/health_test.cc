@@ -51,6 +51,13 @@ TEST_F(HealthTest, ADrainingNodeNeitherMakesThePoolUnreachableNorHidesThatItIs) 
   EXPECT_THAT(codes(), ElementsAre("DRAINING", "POOL_UNREACHABLE"));
 }
 
+TEST_F(HealthTest, AFailedPoolDiskIsCritical) {
+  node.set_caught_up(false);
+  node.set_disk_has_failed(true);
+  EXPECT_THAT(codes(), ElementsAre("POOL_DISK_FAILED"));
+  EXPECT_FALSE(healthy());
+}
+
 TEST_F(HealthTest, RecentErrorsAreOnlyWarnings) {
   shard.mutable_recent()->set_refused(1);
   shard.mutable_recent()->set_lost_reads(1);

@@ -117,11 +117,13 @@ Task<> Journal::commit(Batch batch) {
 
 Task<> Journal::persist(std::vector<NvmWrite> writes, std::vector<Surroundings> surroundings) {
   for (const NvmWrite& write : writes) written_bytes_ += write.data.size();
+  persisting_since_ = machine_.loop.now();
   Result<> persisted = co_await machine_.nvm.persist(writes);
   if (failed_with(persisted, Code::corrupt)) {
     rare_path<"journal: a write meets an unreadable block">();
     persisted = co_await machine_.nvm.persist(in_whole_blocks(writes, surroundings));
   }
+  persisting_since_ = kNever;
   // After a failed sync the kernel may have dropped the data, and would call the next sync a
   // success.
   if (!persisted) co_await machine_.loop.halt("NVM write failed: " + persisted.error().message);

@@ -108,6 +108,7 @@ class Journal {
   void note_read() { commit_delay_.note_read(machine_.loop.now()); }
   uint64_t commits_begun() const { return commits_begun_; }
   Duration last_commit_time() const { return last_commit_time_; }  // Of its writes and its syncs.
+  Time persisting_since() const { return persisting_since_; }  // kNever while it writes nothing.
 
   // While this holds, callers that can wait should not append. No change is refused, but a commit
   // that does not fit the log's reserve waits for a whole checkpoint.
@@ -184,6 +185,7 @@ class Journal {
   bool has_work_ = false;
   uint64_t commits_begun_ = 0;
   Duration last_commit_time_{};
+  Time persisting_since_ = kNever;
   GroupCommitDelay commit_delay_;
   std::optional<LogPosition> checkpoint_start_;
   uint64_t max_checkpoint_bytes_left_ = 0;

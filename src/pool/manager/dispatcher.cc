@@ -62,7 +62,7 @@ Task<pb::Reply> answer_while_starting(const PoolState& state, SegmentStore& stor
                                       std::string caller, pb::Request request) {
   if (!request.has_read_segment() || node_named(caller)) {
     co_return error_reply(
-        {Code::unreachable, "it serves only reads until it has checked its disk with etcd"});
+        {Code::unreachable, "it serves only reads until its disk works, and is checked with etcd"});
   }
   const OwnerId owner{request.owner()};
   if (auto refusal = check_owner(state, caller, owner)) co_return std::move(*refusal);

@@ -22,8 +22,9 @@
 namespace tierswap {
 
 // Takes the place of both dispatchers until the node has checked its disk, which after a reboot
-// needs etcd. It serves owners' reads and changes nothing. That is right on any disk, however old,
-// because an owner accepts only the version of a record that it asked for.
+// needs etcd. It also refuses for a node whose disk has failed. It serves owners' reads and changes
+// nothing. That is right on any disk, however old, because an owner accepts only the version of a
+// record that it asked for.
 Task<pb::Reply> answer_while_starting(const PoolState& state, SegmentStore& store,
                                       std::string caller, pb::Request request);
 

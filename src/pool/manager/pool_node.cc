@@ -10,6 +10,7 @@
 #include "pool/owners/retired_hosts.h"
 #include "pool/recovery/catalog_repair.h"
 #include "pool/repair/repair.h"
+#include "pool/store/disk_watch.h"
 #include "registry/disk_check.h"
 #include "registry/retirement_watch.h"
 #include "rpc/server.h"
@@ -32,6 +33,7 @@ struct Manager {
         journal(journal),
         state(state),
         store(store),
+        disk_watch(loop, machine.nvm, journal, store),
         fences(journal, state),
         grants(journal, state, store),
         catalogs(loop, journal, state, fences, grants),
@@ -74,6 +76,7 @@ struct Manager {
     host_counters.start();
     rollback_check.start([this] { return catch_up_while_serving(); });
     catalog_repair.start();
+    disk_watch.start();
     scrub.start();
     repair.start();
     drain.start();
@@ -92,7 +95,18 @@ struct Manager {
     catch_up.start();
   }
 
+  // A node whose disk has failed answers as one that is starting. So its peers take it for down and
+  // replace its copies, and hosts write elsewhere. But it still tries to read, and what a starting
+  // host asks needs only a write.
+  bool disk_prevents(const pb::Request& request) const {
+    if (request.has_read_segment()) return false;
+    if (request.has_fence() || request.has_record_progress()) return disk_watch.syncs_hang();
+    return !disk_watch.fault().empty();
+  }
+
   std::string waiting_for() const {
+    if (const std::string fault = disk_watch.fault(); !fault.empty())
+      return "its disk, which " + fault;
     if (state.is_unconfirmed()) {
       return names_of(rollback_check.awaited()) + " to confirm its disk, after a reboot";
     }
@@ -104,6 +118,7 @@ struct Manager {
   Journal& journal;
   const PoolState& state;
   SegmentStore& store;
+  DiskWatch disk_watch;
 
   Fences fences;
   Grants grants;
@@ -148,7 +163,7 @@ struct PoolNode::Parts {
         options(std::move(given)),
         state(options.catalog_part_segments),
         journal(machine, state, journal_options(options, machine.nvm.size())),
-        store(machine.nvm, journal, state),
+        store(machine.loop, machine.nvm, journal, state),
         disk_check(machine, journal, node_name(options.id)) {
     disk_check.add_to_record = [this](pb::DiskRecord& record) {
       record.set_complete_since(std::max(record.complete_since(), state.complete_since()));
@@ -215,7 +230,7 @@ Task<Result<>> PoolNode::start() {
   if (const auto listening = server->listen(options.listen); !listening) co_return listening;
 
   if (const auto intact = co_await disk_check.consult_registry(); !intact) co_return intact;
-  co_await store.claim_extents(machine.loop);
+  co_await store.claim_extents();
   manager = std::make_unique<Manager>(machine, journal, state, store, options);
   if (const auto started = co_await journal.start(); !started) co_return started;
   co_await parts_->check_disk();
@@ -228,7 +243,7 @@ Task<Result<>> PoolNode::start() {
 
 Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
   pb::Reply reply;
-  if (!parts_->has_started) {
+  if (!parts_->has_started || (caller != "admin" && parts_->manager->disk_prevents(request))) {
     reply = co_await answer_while_starting(parts_->state, parts_->store, std::move(caller),
                                            std::move(request));
     reply.set_is_starting(true);
@@ -256,8 +271,9 @@ pb::PoolNodeStatus PoolNode::status() const {
     return status;
   }
   const Manager& manager = *parts_->manager;
-  status.set_caught_up(parts_->has_started && !manager.state.catching_up() &&
-                       !manager.state.is_unconfirmed());
+  status.set_disk_has_failed(!manager.disk_watch.fault().empty());
+  status.set_caught_up(parts_->has_started && !status.disk_has_failed() &&
+                       !manager.state.catching_up() && !manager.state.is_unconfirmed());
   status.set_waiting_for(parts_->has_started ? manager.waiting_for() : "etcd, to check its disk");
   status.set_capacity_bytes(manager.grants.capacity());
   status.set_grantable_bytes(manager.grants.grantable());

@@ -74,6 +74,8 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
     co_return error_reply({Code::unreachable, reply.error_message()});
   }
   found = links_.find(node);
+  // If its disk has failed, it says so on the connection on which it last gave its version.
+  if (found != links_.end() && reply.is_starting()) found->second.version_connection = 0;
   if (found == links_.end() || !reply.has_inventory_version()) co_return reply;
 
   Link& link = found->second;

@@ -1,7 +1,7 @@
 // This node's connections to the other pool nodes, and what their heartbeats say: each one's
 // inventory version and load.
 //
-// A peer is *reachable* while it answers. One that has stopped answering is *in doubt*, and after
+// A peer is *reachable* while it answers, and its disk works. Otherwise it is *in doubt*, and after
 // `absent_after` it is *absent*. Only then are its segments copied elsewhere.
 #pragma once
 

@@ -119,9 +119,11 @@ Task<std::optional<Bytes>> Scrub::mend_block(SegmentKey key, StoredSegment segme
     const pb::Reply reply = co_await peers_.call(peer, request);
     if (!reply.has_data() || !SegmentStore::is_right(segment, block, reply.data())) continue;
     if (!store_.is_at_rest(key, segment.generation)) break;
-    rare_path<"scrub: a block was mended">();
     store_.rewrite(*store_.find(key), block, reply.data());
     co_await journal_.durable();
+    // Worn media may take a write, and still not return it.
+    if (co_await store_.salvage_block(key, block) != reply.data()) break;
+    rare_path<"scrub: a block was mended">();
     co_return reply.data();
   }
   co_return std::nullopt;

@@ -66,6 +66,16 @@ TEST_F(Scrubbing, TheDiskBlockInWhichASegmentEndsIsWrittenWhole) {
   EXPECT_EQ(writes, 2);
 }
 
+TEST_F(Scrubbing, ABlockThatStaysBadWhenRewrittenGetsAnotherCopy) {
+  sim::Disk& disk = pool.nodes[0].computer.disk;
+  disk.on_read = [&disk, sector = find(0, 100)](uint64_t, uint64_t) {
+    disk.misread(sector, sim::Disk::Misread::wrong_bytes);
+  };
+  pool.world.run_for(70s);
+  EXPECT_EQ(pool.status(0).damaged_segments(), 1);
+  EXPECT_THAT(owner.holders(1), ElementsAre(1, 2));
+}
+
 TEST_F(Scrubbing, AThirdCopyGoesOnlyOnceTheOtherTwoHaveBeenReadAndMended) {
   pool.kill(1);
   pool.world.run_for(15s);

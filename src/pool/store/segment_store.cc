@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/deferred.h"
 #include "io/salvage.h"
 #include "pool/store/changes.h"
 
@@ -14,12 +15,12 @@ uint64_t pool_extent_bytes(uint64_t disk_bytes) {
 }
 
 // The state does not change before the journal has started.
-Task<> SegmentStore::claim_extents(Loop& loop) {
+Task<> SegmentStore::claim_extents() {
   for (const auto& [key, segment] : state_.segments()) {
     for (const StoredSegment::Block& block : segment.blocks) journal_.claim(block.extent);
     present_.insert(present_.end(), key);
     count_in(key.owner, segment.bytes);
-    if (present_.size() % tuning::kClaimedSegmentsPerYield == 0) co_await loop.yield();
+    if (present_.size() % tuning::kClaimedSegmentsPerYield == 0) co_await loop_.yield();
   }
   state_.on_drop([this](SegmentKey key, const StoredSegment& segment) { forget(key, segment); });
 }
@@ -130,6 +131,8 @@ Task<Result<Bytes>> SegmentStore::read(SegmentKey key, ByteRange range) {
   }
   const std::vector<ByteRange> runs = on_disk(*segment, range);
   const StoredSegment mask{.masked = segment->masked};
+  const auto begun = reads_begun_.insert(reads_begun_.end(), loop_.now());
+  const Deferred ended([&] { reads_begun_.erase(begun); });
   std::vector<Future<Result<Bytes>>> reads;
   for (const ByteRange run : runs) reads.push_back(nvm_.read(run.offset, run.length));
   Bytes data;

@@ -5,6 +5,7 @@
 // counts as used from when it is added until its drop is durable. Dropping needs no space.
 #pragma once
 
+#include <list>
 #include <set>
 
 #include "format/messages.pb.h"
@@ -17,11 +18,11 @@ uint64_t pool_extent_bytes(uint64_t disk_bytes);
 
 class SegmentStore {
  public:
-  SegmentStore(Nvm& nvm, Journal& journal, PoolState& state)
-      : nvm_(nvm), journal_(journal), state_(state) {}
+  SegmentStore(Loop& loop, Nvm& nvm, Journal& journal, PoolState& state)
+      : loop_(loop), nvm_(nvm), journal_(journal), state_(state) {}
 
   // Called just before the journal starts. Until then only read() may be used.
-  Task<> claim_extents(Loop& loop);
+  Task<> claim_extents();
 
   // `conflict`: it is here already, if only pending or being dropped. But a copy without holes
   // replaces one of a lower generation, in the same commit.
@@ -46,6 +47,8 @@ class SegmentStore {
   // The live records of the generation at the call are right. The other bytes may be of a later
   // one.
   Task<Result<Bytes>> read(SegmentKey key, ByteRange range);
+  // When the oldest read() that has not returned began.
+  Time reading_since() const { return reads_begun_.empty() ? kNever : reads_begun_.front(); }
 
   // For checking and mending, block by block. The segment must be one that find() finds.
   ByteRange range_of(const StoredSegment& segment, size_t block) const;
@@ -73,6 +76,7 @@ class SegmentStore {
   void write(ExtentId extent, ByteView block);
   void forget(SegmentKey key, const StoredSegment& segment);
 
+  Loop& loop_;
   Nvm& nvm_;
   Journal& journal_;
   PoolState& state_;
@@ -80,6 +84,7 @@ class SegmentStore {
   std::multiset<SegmentKey>
       dropping_;  // A replacement may be dropped before the drop that made way.
   std::set<SegmentKey> changing_;
+  std::list<Time> reads_begun_;
   std::map<OwnerId, Usage> usage_;
   uint64_t used_ = 0;
   std::function<void(SegmentKey)> on_drop_;

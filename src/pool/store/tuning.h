@@ -19,4 +19,12 @@ constexpr size_t kCatalogSegmentsFreedPerChange = 32;
 // An answer to `list_segments` has this many parts' worth of names. That is quicker than one part.
 constexpr size_t kPartsPerSegmentList = 2;
 
+// A read or a commit that takes this long counts as hung. No caller waits any longer for one.
+constexpr Duration kDiskHangsAfter = 10s;
+// A probe of the disk reads a byte from up to so many places, and fails if none can be read. After
+// this many failures in a row, the disk has failed for longer than a host's read is tried.
+constexpr Duration kDiskProbeInterval = 1s;
+constexpr uint64_t kPlacesPerDiskProbe = 8;
+constexpr int kFailedDiskProbes = 3;
+
 }  // namespace tierswap::tuning

@@ -1,0 +1,96 @@
+// A pool node's daemon lives on, and answers pings, while its disk does not work.
+#include <gmock/gmock.h>
+
+#include "pool/manager/test_pool.h"
+
+namespace tierswap {
+namespace {
+
+using testing::SizeIs;
+
+constexpr uint64_t kSegments = 24;
+
+struct FailedDisk : testing::Test {
+  FailedDisk() {
+    for (uint64_t count = 0; count < kSegments; ++count) {
+      EXPECT_TRUE(owner.put(count % 4, (count + 1) % 4, count));
+    }
+  }
+
+  void expect_it_to_be_replaced() {
+    pool.world.run_for(30s);
+    EXPECT_FALSE(pool.status(0).caught_up());
+    EXPECT_THAT(pool.status(0).waiting_for(), testing::HasSubstr("its disk"));
+    EXPECT_FALSE(owner.put(0, 1, kSegments));
+    EXPECT_FALSE(owner.put(1, 0, kSegments + 1));
+    pool.kill(0);
+    expect_two_copies();
+  }
+  void expect_two_copies() {
+    for (uint64_t count = 0; count < kSegments; ++count) {
+      EXPECT_THAT(owner.holders(count), SizeIs(2)) << count;
+    }
+  }
+  void expect_it_to_count_for(int seconds) {
+    for (int second = 0; second < seconds; ++second) {
+      pool.world.run_for(1s);
+      ASSERT_TRUE(pool.status(0).caught_up());
+      ASSERT_EQ(pool.single_copy_bytes(), 0);
+    }
+  }
+
+  TestPool pool{4};
+  TestOwner owner{pool};
+  sim::Disk& disk = pool.nodes[0].computer.disk;
+};
+
+TEST_F(FailedDisk, OneWhoseReadsHangIsReplaced) {
+  disk.read_latency = 1000s;
+  expect_it_to_be_replaced();
+}
+
+TEST_F(FailedDisk, OneThatFailsEveryReadIsReplaced) {
+  disk.reads_fail = true;
+  expect_it_to_be_replaced();
+}
+
+TEST_F(FailedDisk, OneWhoseSyncsHangIsReplacedAndStillServesReads) {
+  disk.write_latency = 1000s;
+  owner.grant(0, kMiB, 0);
+  EXPECT_EQ(owner.read(0, 0), TestOwner::contents(0));
+  expect_it_to_be_replaced();
+}
+
+TEST_F(FailedDisk, OneThatWorksAgainCountsAgain) {
+  disk.reads_fail = true;
+  pool.world.run_for(4s);
+  EXPECT_GT(pool.single_copy_bytes(), 0);
+  pool.world.run_for(20s);
+  disk.reads_fail = false;
+  pool.world.run_for(5s);
+  expect_it_to_count_for(5);
+  expect_two_copies();
+  EXPECT_TRUE(owner.put(0, 1, kSegments));
+}
+
+TEST_F(FailedDisk, ASlowOneHasNotFailed) {
+  disk.read_latency = disk.write_latency = 2200ms;
+  for (uint64_t count = kSegments; count < kSegments + 3; ++count) {
+    EXPECT_TRUE(owner.put(0, 1, count));
+    expect_it_to_count_for(10);
+  }
+}
+
+TEST(BadBlocks, ADiskWhoseOnlySegmentCannotBeReadHasNotFailed) {
+  TestPool pool(2);
+  TestOwner owner(pool);
+  ASSERT_TRUE(owner.put(0, 1, 1, kBlockSize));
+  sim::Disk& disk = pool.nodes[0].computer.disk;
+  disk.spoil(disk.durable().read(0, disk.size()).find(TestOwner::contents(1, kBlockSize)),
+             kBlockSize, sim::Damage::unreadable);
+  pool.world.run_for(20s);
+  EXPECT_TRUE(owner.put(0, 1, 2));
+}
+
+}  // namespace
+}  // namespace tierswap

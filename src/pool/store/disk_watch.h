@@ -1,0 +1,37 @@
+// Notices that this node's disk has failed although its daemon lives on: an access hangs, or no
+// read succeeds. It reads a sector now and then, so that it also notices on an idle node. The node
+// owns one, and calls it from its loop.
+//
+// It only observes, and the fault is over as soon as the disk works again. A few bad blocks are no
+// fault of the whole disk, and are left to the scrub.
+#pragma once
+
+#include "pool/store/segment_store.h"
+
+namespace tierswap {
+
+class DiskWatch {
+ public:
+  DiskWatch(Loop& loop, Nvm& nvm, const Journal& journal, SegmentStore& store)
+      : loop_(loop), nvm_(nvm), journal_(journal), store_(store) {}
+  void start() { scope_.spawn(probe_loop()); }
+
+  // What is wrong, in words that follow "its disk". Empty while the disk works.
+  std::string fault() const;
+  bool syncs_hang() const;
+
+ private:
+  Task<> probe_loop();
+  Task<bool> can_read();
+
+  Loop& loop_;
+  Nvm& nvm_;
+  const Journal& journal_;
+  SegmentStore& store_;
+  std::optional<SegmentKey> last_probed_;
+  uint64_t probes_ = 0;
+  bool reads_fail_ = false;
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -7,6 +7,7 @@
 #include "pool/manager/dispatcher.h"
 #include "pool/manager/drain.h"
 #include "pool/manager/tuning.h"
+#include "pool/membership/silence_log.h"
 #include "pool/owners/retired_hosts.h"
 #include "pool/recovery/catalog_repair.h"
 #include "pool/repair/repair.h"
@@ -40,6 +41,7 @@ struct Manager {
         retired_hosts(journal, state, store, fences, grants, catalogs),
         peers(machine, options.id, options.repair_after, [this] { return grants.room(); }),
         membership(machine, journal, state, options.id, options.advertise),
+        silence_log(loop, journal, state, peers),
         pairings(journal, state),
         host_counters(journal, state, peers),
         catch_up(loop, journal, state, store, fences, grants, catalogs, membership, peers, pairings,
@@ -71,6 +73,7 @@ struct Manager {
       retired_hosts.reclaim();
     };
     adopt_membership();
+    silence_log.start();
     membership.follow(adopt_membership);
     catch_up.start();
     host_counters.start();
@@ -127,6 +130,7 @@ struct Manager {
 
   Peers peers;
   Membership membership;
+  SilenceLog silence_log;
 
   Pairings pairings;
   HostCounters host_counters;

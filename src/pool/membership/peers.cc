@@ -100,6 +100,16 @@ bool Peers::is_absent(const Link& link) const {
   return machine_.loop.now() > link.heard_at + tuning::kPeerHeartbeatInterval + absent_after_;
 }
 
+Duration Peers::silence_of(PoolNodeId node) const {
+  return std::min(machine_.loop.now() - links_.at(node).heard_at, absent_after_);
+}
+
+void Peers::resume_silence(PoolNodeId node, Duration silence) {
+  const auto found = links_.find(node);
+  if (found == links_.end() || absent_after_ < tuning::kMinSilenceAfterRestart) return;
+  found->second.heard_at -= std::min(silence, absent_after_ - tuning::kMinSilenceAfterRestart);
+}
+
 std::optional<InventoryVersion> Peers::version_of(PoolNodeId node) const {
   const auto found = links_.find(node);
   if (found == links_.end()) return {};

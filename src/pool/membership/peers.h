@@ -64,6 +64,10 @@ class Peers {
   uint64_t share_of_repairs(bool is_refilling) const;  // In bytes, to be kept free here.
   Signal& changed() { return changed_; }
 
+  // For SilenceLog. A silence grows only until the peer is absent.
+  Duration silence_of(PoolNodeId node) const;
+  void resume_silence(PoolNodeId node, Duration silence);
+
   const pb::InventoryVersion& own_version() const { return own_version_; }
   void raise_own_version() { own_version_.set_revision(own_version_.revision() + 1); }
 

@@ -50,6 +50,26 @@ TEST_F(Repairing, AShortOutageCopiesNothing) {
   expect_two_copies();
 }
 
+TEST_F(Repairing, NodesThatKeepRestartingStillReplaceADeadPartner) {
+  pool.kill(1);
+  for (int run = 0; run < 3; ++run) {
+    for (const uint32_t n : {0, 2, 3}) pool.start(n);
+    pool.world.run_for(8s);
+  }
+  expect_two_copies();
+}
+
+TEST_F(Repairing, AnOutageThatHasEndedIsNotAddedToTheNext) {
+  for (int outage = 0; outage < 3; ++outage) {
+    pool.kill(1);
+    pool.start(0);
+    pool.world.run_for(8s);
+    pool.start(1);
+    pool.world.run_for(3s);
+    EXPECT_EQ(repaired(), 0);
+  }
+}
+
 TEST_F(Repairing, ALongOutageIsRepairedAndTheOriginalsWinWhenTheNodeReturns) {
   pool.kill(1);
   pool.world.run_for(15s);

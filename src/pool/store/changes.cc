@@ -79,6 +79,16 @@ Bytes counter_sync(const pb::CounterSync& sync) {
   return encoded([&](auto& change) { *change.mutable_counter_sync() = sync; });
 }
 
+Bytes silent_peers(const PoolState::SilentPeers& silent) {
+  pb::SilentPeers all;
+  for (const auto& [node, silence] : silent) {
+    pb::SilentPeers::Peer& peer = *all.add_peers();
+    peer.set_node(std::to_underlying(node));
+    peer.set_seconds(silence.count());
+  }
+  return encoded([&](auto& change) { *change.mutable_silent_peers() = all; });
+}
+
 Bytes member(const pb::PoolMember& member) {
   return encoded([&](auto& change) { *change.mutable_member() = member; });
 }

@@ -18,6 +18,7 @@ Bytes pairings(const pb::Pairings& pairings);
 Bytes reboot_gaps(const pb::RebootGaps& gaps);
 Bytes peer_counter(const pb::PeerCounter& record);
 Bytes counter_sync(const pb::CounterSync& sync);
+Bytes silent_peers(const PoolState::SilentPeers& silent);
 Bytes member(const pb::PoolMember& member);
 Bytes retired_host(uint32_t host);
 Bytes recovery_phase(pb::RecoveryPhase recovery_phase);

@@ -96,6 +96,11 @@ void PoolState::apply(ByteView encoded) {
     case pb::PoolChange::kMember:
       members_[PoolNodeId{change.member().id()}] = change.member();
       return;
+    case pb::PoolChange::kSilentPeers:
+      silent_peers_.clear();
+      for (const auto& peer : change.silent_peers().peers())
+        silent_peers_[PoolNodeId{peer.node()}] = std::chrono::seconds(peer.seconds());
+      return;
     case pb::PoolChange::kRecoveryPhase:
       recovery_phase_ = change.recovery_phase();
       return;
@@ -154,6 +159,8 @@ std::optional<Bytes> PoolState::next_checkpoint_piece() {
     return pool_change::counter_sync(counter_sync_);
   if (!std::exchange(checkpointed_.reboot_gaps, true))
     return pool_change::reboot_gaps(reboot_gaps_);
+  if (!std::exchange(checkpointed_.silent_peers, true) && !silent_peers_.empty())
+    return pool_change::silent_peers(silent_peers_);
   if (const auto* next = step(peer_counters_, checkpointed_.peer_counter))
     return pool_change::peer_counter(next->second);
   if (const auto* next = step(members_, checkpointed_.member))
@@ -207,7 +214,7 @@ uint64_t PoolState::checkpoint_bytes_for(uint64_t segments, uint64_t blocks) {
 uint64_t PoolState::checkpoint_bytes() const {
   const uint64_t entries = 2 + reservations_.size() + fences_.size() + retired_hosts_.size() +
                            progress_.size() + peer_counters_.size() + reboot_gaps_.gaps_size() +
-                           counter_sync_.heard_directly_size();
+                           counter_sync_.heard_directly_size() + silent_peers_.size();
   return entries * kBytesPerEntry + checkpoint_bytes_for(segments_.size(), blocks_) +
          refill_bytes_ + catalogs_.checkpoint_bytes() + drafts_.checkpoint_bytes() +
          members_.size() * kBytesPerMember;

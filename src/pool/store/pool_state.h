@@ -22,6 +22,7 @@ struct Reservation {
 class PoolState : public Journaled {
  public:
   using Segments = std::map<SegmentKey, StoredSegment>;
+  using SilentPeers = std::map<PoolNodeId, std::chrono::seconds>;
   using DropHandler = std::function<void(SegmentKey, const StoredSegment&)>;
 
   explicit PoolState(uint32_t catalog_part_segments = kSegmentsPerCatalogPart)
@@ -39,6 +40,7 @@ class PoolState : public Journaled {
   const pb::RebootGaps& reboot_gaps() const { return reboot_gaps_; }
   const pb::Pairings& pairings() const { return pairings_; }
   const std::map<PoolNodeId, pb::PoolMember>& members() const { return members_; }
+  const SilentPeers& silent_peers() const { return silent_peers_; }
   const std::set<uint32_t>& retired_hosts() const { return retired_hosts_; }
   uint32_t catalog_part_segments() const { return catalogs_.part_segments(); }
   pb::RecoveryPhase recovery_phase() const { return recovery_phase_; }
@@ -87,6 +89,7 @@ class PoolState : public Journaled {
   pb::RebootGaps reboot_gaps_;
   pb::Pairings pairings_;
   std::map<PoolNodeId, pb::PoolMember> members_;
+  SilentPeers silent_peers_;
   std::set<uint32_t> retired_hosts_;
   pb::RecoveryPhase recovery_phase_ = pb::WHOLE;
   uint32_t complete_since_ = 0;
@@ -103,6 +106,7 @@ class PoolState : public Journaled {
     bool pairings = false;
     bool counter_sync = false;
     bool reboot_gaps = false;
+    bool silent_peers = false;
     std::optional<PoolNodeId> peer_counter;
     std::optional<PoolNodeId> member;
     std::optional<uint32_t> retired_host;

@@ -1,0 +1,31 @@
+# L20: A node that keeps restarting never repairs
+
+## How it showed
+
+An outside review killed one pool node for good, and restarted its partner every 8 s. After a minute the partner had made no second copy.
+
+## Cause
+
+A peer is absent after 10 s of silence, and each start began that count anew.
+
+## Fix
+
+`SilenceLog` journals each peer's silence, second by second, and a restarted node goes on counting from there. A peer still gets 2 s to answer after each start.
+Asking the other nodes would need no journal, but fails when all of them restart together.
+
+## Test
+
+`Repairing.NodesThatKeepRestartingStillReplaceADeadPartner` restarts all survivors, and failed without the fix. `Repairing.AnOutageThatHasEndedIsNotAddedToTheNext` guards against needless copies.
+The review's `restarting_node_never_repairs.py` now passes.
+
+## Cost
+
+Up to ten small commits on each node when a peer falls silent, and a new kind of change in the pool node's journal.
+
+## What failed
+
+Nothing.
+
+## Attack
+
+Not attacked yet.

@@ -65,6 +65,14 @@ struct Reservations : testing::Test {
   int orders = 0;
 };
 
+TEST_F(Reservations, ANodeWhoseDiskHasJustHungStopsNoAdmission) {
+  sim.cluster.pool().front()->computer().disk.write_latency = 1000s;
+  Host& host = sim.cluster.hosts.front();
+  const std::string name = order(host, 300);
+  sim.world.run_for(8s);
+  EXPECT_TRUE(host.tenants.contains(name));
+}
+
 TEST_F(Reservations, ARefusedVmLeavesThePoolToOthers) {
   ASSERT_TRUE(admits(first, 620));
   ASSERT_FALSE(admits(first, 1000));

@@ -229,6 +229,9 @@ Task<Done> CreditManager::ask(Link link, uint64_t reservation_bytes) {
     grant_latency_.record(loop_.now() - start);
     requested_[link->id()] = asking;
   } else {
+    // A node whose disk hangs still answers pings. It now falls short, so others get its share.
+    requested_[link->id()].reservation_bytes = asking.reservation_bytes;
+    requested_[link->id()].connection = 0;
     co_await Retry(loop_, tuning::kGrantRetry).wait();
     requested_[link->id()].in_flight = false;
   }

@@ -2,9 +2,11 @@
 
 #include "base/deferred.h"
 #include "base/rare_path.h"
+#include "format/bitmap.h"
 #include "host/mover/tuning.h"
 #include "host/pool_client/summary.h"
 #include "io/gather.h"
+#include "io/yield_budget.h"
 
 namespace tierswap {
 namespace {
@@ -71,6 +73,10 @@ Task<> Compactor::probing_loop() {
     }
     for (const auto& [name, missed] : pool_room_.outdated_segments())
       co_await empty_outdated_copy(name, missed);
+    for (const auto& [name, is_single] : pool_room_.damaged_segments())
+      co_await rescue(name, is_single ? IfOneIsLost::others_move : IfOneIsLost::none_moves);
+    std::erase_if(owners_from_index_,
+                  [this](const auto& it) { return !index_.segments().find(it.first); });
   }
 }
 
@@ -122,13 +128,87 @@ Task<> Compactor::empty_outdated_copy(Serial name, Serial missed_generation) {
   const auto summary =
       co_await read_summary(reader_, segments.by_name().at(name), segment, segment.current,
                             loop_.now() + tuning::kCompactorRequestTimeout, is_outdated);
+  if (failed_with(summary, Code::lost)) co_await empty_half_refilled_copy(name, latest);
   MoveBatch batch;
   if (!summary || !co_await collect(segment, *summary, batch)) co_return;
   if (batch.records.empty() || co_await upload(batch))
     co_await refiller_.drop_outdated_copies(name, *summary);
 }
 
-Task<bool> Compactor::upload(MoveBatch& batch) {
+// A copy that was left in the middle of a refill has zeros in place of the new records and their
+// slots. It is dropped once every record that can be read has moved, and it has no other live one.
+Task<> Compactor::empty_half_refilled_copy(Serial name, Serial latest) {
+  SegmentTable& segments = index_.segments();
+  if (!pool_room_.outdated_segments().contains(name)) co_return;
+  if (!co_await rescue(name, IfOneIsLost::others_move) || !segments.find(name)) co_return;
+  const Segment segment = *segments.find(name);
+  const auto is_half_refilled = [&](const Summary& it) {
+    return it.generation < latest && std::ranges::none_of(
+                                         it.damaged_slots,
+                                         [&](uint32_t slot) {
+                                           return test_bit(segment.current, slot) ||
+                                                  segment.withheld.contains(slot);
+                                         });
+  };
+  const auto summary =
+      co_await read_summary(reader_, segments.by_name().at(name), segment, {},
+                            loop_.now() + tuning::kCompactorRequestTimeout, is_half_refilled);
+  if (summary) co_await refiller_.drop_outdated_copies(name, *summary);
+}
+
+// Copies with different bad bytes in one block cannot mend each other, but each record can be taken
+// from whichever has it right. Returns whether every record has been tried, and the good ones
+// moved.
+Task<bool> Compactor::rescue(Serial name, IfOneIsLost if_lost) {
+  SegmentTable& segments = index_.segments();
+  if (!segments.find(name) || !catalog_.is_reachable()) co_return false;
+  const Segment segment = *segments.find(name);
+  if (if_lost == IfOneIsLost::none_moves && index_.has_fallback_in(segments.by_name().at(name)))
+    co_return false;
+  const auto summary = co_await find_owners(segment);
+  MoveBatch batch;
+  if (!summary || !co_await collect(segment, *summary, batch, if_lost)) co_return false;
+  if (batch.records.empty()) co_return true;
+  rare_path<"mover: the good records of a damaged segment are written anew">();
+  // Moving only some of the records frees nothing, so it may not borrow from the reserves.
+  const Segment* now = segments.find(name);
+  co_return now&& co_await upload(batch, bytes_of(batch.records) >= now->live_bytes);
+}
+
+// If no node has the summary, the page tables are searched. That is slow, so it is done once for
+// each generation: no page comes to a segment except by a refill.
+Task<Result<Summary>> Compactor::find_owners(Segment segment) {
+  const SegmentHandle handle = index_.segments().by_name().at(segment.name);
+  const auto known = owners_from_index_.find(segment.name);
+  if (known != owners_from_index_.end() && known->second.generation == segment.generation)
+    co_return known->second;
+  auto read = co_await read_summary(reader_, handle, segment, segment.current,
+                                    loop_.now() + tuning::kCompactorRequestTimeout);
+  if (!failed_with(read, Code::lost)) co_return read;
+
+  Summary found{.generation = segment.generation};
+  YieldBudget yield_budget(loop_);
+  std::vector<VmId> vms;
+  for (const auto& [id, vm] : index_.vms()) vms.push_back(id);
+  for (const VmId id : vms) {
+    for (uint64_t first = 0; index_.find(id) && first < index_.find(id)->table.pages();
+         first += PageTable::kMaskPages) {
+      const PageTable& table = index_.find(id)->table;
+      const auto begin = static_cast<PageNo>(first);
+      const PageRange slice{begin, std::min(PageTable::kMaskPages, table.pages() - begin)};
+      table.for_each(slice, [&](PageNo page, PageEntry entry) {
+        if (entry.location.in_pool() && entry.location.segment() == handle)
+          found.owners.push_back({{id, page}, entry});
+      });
+      co_await yield_budget.step();
+    }
+  }
+  // Its handle may have gone to another segment meanwhile.
+  if (!index_.segments().find(segment.name)) co_return fail(Code::not_found);
+  co_return owners_from_index_[segment.name] = std::move(found);
+}
+
+Task<bool> Compactor::upload(MoveBatch& batch, bool frees_space) {
   co_await writer_.drop_copies(batch.copies);
   std::erase_if(batch.records, [this](const MovedRecord& it) { return !if_unchanged(index_, it); });
   // Only a new catalog frees the sources. If the catalog must move to another node, it needs room
@@ -136,7 +216,8 @@ Task<bool> Compactor::upload(MoveBatch& batch) {
   if (pool_room_.is_tight() && !co_await publish()) co_return false;
   rare_path<"mover: pool segments are compacted">();
   uint64_t written = 0;
-  const auto uploaded = co_await uploader_.upload(batch.records, batch.demoted_at, true, written);
+  const auto uploaded =
+      co_await uploader_.upload(batch.records, batch.demoted_at, frees_space, written);
   consecutive_refusals_ = failed_with(uploaded, Code::no_space) ? consecutive_refusals_ + 1 : 0;
   stats_.compacted_bytes += 2 * written;
   if (!uploaded) co_return false;
@@ -161,8 +242,8 @@ Task<Result<>> Compactor::collect(Serial name, MoveBatch& batch) {
   co_return co_await collect(segment, *summary, batch);
 }
 
-Task<Result<>> Compactor::collect(const Segment& segment, const Summary& summary,
-                                  MoveBatch& batch) {
+Task<Result<>> Compactor::collect(const Segment& segment, const Summary& summary, MoveBatch& batch,
+                                  IfOneIsLost if_lost) {
   const Serial name = segment.name;
   batch.demoted_at = std::max(batch.demoted_at, segment.demoted_at);
   auto whole = co_await read(name, 0, segment.bytes, nullptr, batch);
@@ -170,8 +251,8 @@ Task<Result<>> Compactor::collect(const Segment& segment, const Summary& summary
   if (failed_with(whole, Code::lost)) whole = batch.keep(Bytes(segment.bytes, '\0'));
   if (!whole) co_return fail(whole);
 
-  // All of the segment's live records move, or none. Moving some would spend the pool's reserve and
-  // free nothing to repay it with.
+  // All of the segment's live records move, or none, unless the caller says otherwise. Moving some
+  // would spend the pool's reserve and free nothing to repay it with.
   std::vector<MovedRecord> live;
   for (const auto& [ref, entry] : summary.owners) {
     const MovedRecord record{ref, entry,
@@ -187,6 +268,7 @@ Task<Result<>> Compactor::collect(const Segment& segment, const Summary& summary
       const PageLocation place = record.from.location;
       const auto good_copy = co_await read(name, place.offset(), place.length(), &record, batch);
       if (!good_copy && !if_unchanged(index_, record)) continue;
+      if (failed_with(good_copy, Code::lost) && if_lost == IfOneIsLost::others_move) continue;
       if (!good_copy) co_return fail(good_copy);
       record.bytes = *good_copy;
     }

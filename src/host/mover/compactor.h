@@ -2,9 +2,11 @@
 // local NVM if that has room to spare and the pool has none. The shard owns one, which works in the
 // background on the shard's loop.
 //
-// The emptied segments are freed by the next catalog. A segment is left as it is for as long as no
-// node has a good copy of one of its live records. Only a copy of it that has missed a refill is
-// emptied and dropped even then.
+// The emptied segments are freed by the next catalog. A segment stays for as long as no node has a
+// good copy of one of its live records. Only a copy of it that has missed a refill is emptied and
+// dropped even then.
+//
+// It also writes anew the segments whose damage the pool nodes cannot mend.
 #pragma once
 
 #include "host/mover/demoter.h"
@@ -21,16 +23,23 @@ class Compactor {
             MoverStats& stats);
 
  private:
+  // What becomes of a segment's other records if no node has a good copy of one.
+  enum class IfOneIsLost : uint8_t { none_moves, others_move };
+
   Task<> compaction_loop();
   Task<> probing_loop();
   Task<MoveBatch> collect_all(std::vector<Serial> names);
   Task<bool> take_back(std::vector<Serial> names);
   Task<bool> compact(std::vector<Serial> names);
-  Task<bool> upload(MoveBatch& batch);
+  Task<bool> upload(MoveBatch& batch, bool frees_space = true);
+  Task<bool> rescue(Serial name, IfOneIsLost if_lost);
+  Task<Result<Summary>> find_owners(Segment segment);
   Task<> empty_outdated_copy(Serial name, Serial missed_generation = {});
+  Task<> empty_half_refilled_copy(Serial name, Serial latest);
   Task<bool> publish();
   Task<Result<>> collect(Serial name, MoveBatch& batch);
-  Task<Result<>> collect(const Segment& segment, const Summary& summary, MoveBatch& batch);
+  Task<Result<>> collect(const Segment& segment, const Summary& summary, MoveBatch& batch,
+                         IfOneIsLost if_lost = IfOneIsLost::none_moves);
   Task<Result<ByteView>> read(Serial name, uint32_t offset, uint32_t length,
                               const MovedRecord* expected, MoveBatch& batch);
 
@@ -45,6 +54,7 @@ class Compactor {
   const Demoter& demoter_;
   MoverStats& stats_;
   SourceChooser chooser_;
+  std::map<Serial, Summary> owners_from_index_;  // Of segments whose summary no node has.
   uint32_t consecutive_refusals_ = 0;
   Scope scope_;
 };

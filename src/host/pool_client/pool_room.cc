@@ -99,6 +99,15 @@ std::map<Serial, Serial> PoolRoom::outdated_segments() const {
   return segments;
 }
 
+std::map<Serial, bool> PoolRoom::damaged_segments() const {
+  std::map<Serial, bool> segments;
+  for (const Link& link : links_.all()) {
+    if (!link->is_up()) continue;
+    for (const auto& it : link->credit.damaged()) segments[decode(it.name())] |= it.is_single();
+  }
+  return segments;
+}
+
 size_t PoolRoom::writable_among(const std::vector<PoolNodeId>& nodes) const {
   return std::ranges::count_if(nodes, [this](PoolNodeId id) {
     const Link link = links_.find(id);

@@ -38,6 +38,8 @@ class PoolRoom {
   // The segments of which a node says that its copy has missed a refill, and cannot be replaced.
   // Each comes with the generation that it has missed.
   std::map<Serial, Serial> outdated_segments() const;
+  // Those with a copy that the pool cannot mend, and whether such a copy has no partner.
+  std::map<Serial, bool> damaged_segments() const;
 
   size_t writable_among(const std::vector<PoolNodeId>& nodes) const;
   // The nodes round a segment up to a multiple of this, or of less.

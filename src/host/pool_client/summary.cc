@@ -20,6 +20,9 @@ Task<Result<Summary>> read_summary(PoolReader& reader, SegmentHandle handle, con
         summary.owners.push_back({{found->vm, found->page}, {found->version, place}});
       } else if (test_bit(needed, slot)) {
         return false;
+      } else if (bytes.substr(summary_bytes(slot), summary_bytes(1)).find_first_not_of('\0') !=
+                 ByteView::npos) {
+        summary.damaged_slots.push_back(slot);
       }
     }
     return is_wanted ? is_wanted(summary) : generation >= earliest;

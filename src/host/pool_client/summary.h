@@ -12,8 +12,9 @@ struct SlotOwner {
 };
 
 struct Summary {
-  std::vector<SlotOwner> owners;  // Of every slot that is in use, or was.
-  Serial generation;              // Of the copy that was read.
+  std::vector<SlotOwner> owners;        // Of every slot that is in use, or was.
+  Serial generation;                    // Of the copy that was read.
+  std::vector<uint32_t> damaged_slots;  // Neither intact, nor the zeros of an unfinished refill.
 };
 
 // It accepts only a copy that has every refill that the index knows of, since an earlier one has

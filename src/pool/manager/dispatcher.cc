@@ -165,6 +165,7 @@ pb::Reply OwnerDispatcher::with_credit(OwnerId owner, pb::Reply reply) const {
   *reply.mutable_credit() = grants_.credit(owner);
   reply.mutable_credit()->set_leaving(membership_.leaving());
   replicas_.report_outdated(owner, *reply.mutable_credit());
+  scrub_.report_damaged(owner, *reply.mutable_credit());
   return reply;
 }
 

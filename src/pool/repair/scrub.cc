@@ -146,6 +146,19 @@ void Scrub::note_checked(SegmentKey key, bool met_bad_bytes, uint32_t damage_lef
   peers_.raise_own_version();
 }
 
+void Scrub::report_damaged(OwnerId owner, pb::Credit& credit) {
+  if (damaged_.empty()) return;
+  Serial& last = last_reported_[owner];
+  const auto is_owners = [&](auto it) { return it != damaged_.end() && it->first.owner == owner; };
+  auto next = damaged_.upper_bound({owner, last});
+  if (!is_owners(next)) next = damaged_.lower_bound({.owner = owner});
+  for (; is_owners(next) && credit.damaged_size() < tuning::kDamagedSegmentsPerReport; ++next) {
+    pb::Credit::Damaged& entry = *credit.add_damaged();
+    *entry.mutable_name() = encode(last = next->first.name);
+    entry.set_is_single(replicas_.of(next->first) == kNoPartner);
+  }
+}
+
 uint32_t Scrub::damage(SegmentKey key) const {
   const auto found = damaged_.find(key);
   return found == damaged_.end() ? 0 : found->second;

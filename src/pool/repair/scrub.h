@@ -4,7 +4,7 @@
 //
 // A block that no peer can replace is a *hole*. Most records in it are usually intact, so it is
 // kept and copied as it reads. Two damaged copies back each other up only if their holes read the
-// same.
+// same. Only the owner can tell the good records from the bad, so it is asked to write them anew.
 #pragma once
 
 #include "pool/membership/peers.h"
@@ -41,6 +41,7 @@ class Scrub {
     return suspects_.contains(key) && !damaged_.contains(key);
   }
   uint32_t damage(SegmentKey key) const;  // As of the segment's last check.
+  void report_damaged(OwnerId owner, pb::Credit& credit);
   uint64_t damaged_segments() const { return damaged_.size(); }
   uint64_t ever_damaged() const { return ever_damaged_; }
 
@@ -59,6 +60,7 @@ class Scrub {
   const Duration interval_;
   std::set<SegmentKey> suspects_;  // Both are subsets of the store, or soon will be.
   std::map<SegmentKey, uint32_t> damaged_;
+  std::map<OwnerId, Serial> last_reported_;
   uint64_t ever_damaged_ = 0;
   Signal wake_;
   Scope scope_;

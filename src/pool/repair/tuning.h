@@ -50,6 +50,8 @@ constexpr uint64_t kMaxSecondsPerScrubPass = 7 * 24 * 3600;
 // How often a segment with a bad block is tried again. The block may read right again, or a peer
 // that has it may return.
 constexpr Duration kDamagedSegmentRetryDelay = 2s;
+// Every answer with an owner's credit names up to this many of them, so it must stay small.
+constexpr int kDamagedSegmentsPerReport = 32;
 
 // ---- Rebalancing ----
 

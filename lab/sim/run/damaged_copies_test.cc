@@ -1,0 +1,185 @@
+// Among three pool nodes, no copy of a segment is whole, and no node can mend another's.
+#include <gtest/gtest.h>
+
+#include "format/plain.h"
+#include "sim/health.h"
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+class DamagedCopies : public testing::Test, protected Script {
+ protected:
+  struct Copy {
+    PoolServer* server;
+    uint64_t offset;
+  };
+
+  explicit DamagedCopies(double overbook = 1) : Script(1, overbook) {}
+
+  PageLocation place_of(PageNo page) { return host.shard().location_of(vm().model.id(), page); }
+  Bytes header_of(PageNo page) { return Bytes(view_of(page)) + Bytes(view_of(vm().model.id())); }
+  static Bytes image_of(PoolServer& server) {
+    return server.computer().disk.durable().read(0, server.computer().disk.size());
+  }
+
+  std::vector<Copy> copies_of(PageNo page) {
+    std::vector<Copy> copies;
+    for (PoolServer* server : cluster.pool()) {
+      const uint64_t offset = image_of(*server).find(header_of(page));
+      if (offset != Bytes::npos) copies.push_back({server, offset});
+    }
+    return copies;
+  }
+
+  std::map<SegmentHandle, std::vector<PageNo>> pages_by_segment() {
+    std::map<SegmentHandle, std::vector<PageNo>> segments;
+    for (const PageNo page : pages_where(&PageLocation::in_pool))
+      segments[place_of(page).segment()].push_back(page);
+    return segments;
+  }
+
+  // Whether its record begins well within a block, and no freed space has a third copy of it.
+  bool shares_a_block(PageNo page) {
+    const uint32_t within = place_of(page).offset() % kBlockSize;
+    return within >= kSectorSize && within < kBlockSize - kSectorSize &&
+           copies_of(page).size() == 2;
+  }
+
+  std::vector<PageNo> pages_that_share_blocks_in_one_segment() {
+    std::vector<PageNo> most;
+    for (auto [segment, pages] : pages_by_segment()) {
+      std::erase_if(pages, [this](PageNo page) { return !shares_a_block(page); });
+      if (pages.size() > most.size()) most = pages;
+    }
+    std::ranges::sort(most, {}, [this](PageNo page) { return place_of(page).offset(); });
+    return most;
+  }
+
+  void flip_bit(const Copy& copy, int64_t from_record) {
+    copy.server->computer().disk.flip_bit(copy.offset + from_record);
+    cluster.note_bad_sector(*copy.server);
+  }
+  // One copy loses this page's record, and the other the record before it.
+  void damage_differently(PageNo page) {
+    const std::vector<Copy> copies = copies_of(page);
+    flip_bit(copies[0], 100);
+    flip_bit(copies[1], -100);
+  }
+
+  void expect_to_survive_any_disk() {
+    ASSERT_EQ(health_problem(cluster), "");
+    for (PoolServer* server : cluster.pool()) {
+      replace_disk(*server);
+      heal();
+      for (const PageNo page : pages_where(&PageLocation::in_pool))
+        ASSERT_TRUE(world.run(vm().space()->swap_in(page, Need::read))) << page;
+    }
+  }
+};
+
+TEST_F(DamagedCopies, TwoWithDifferentBadBytesInOneBlockAreWrittenAnew) {
+  damage_differently(pages_that_share_blocks_in_one_segment().at(0));
+  world.run_for(80s);
+  expect_to_survive_any_disk();
+}
+
+TEST_F(DamagedCopies, ARecordThatBothHaveLostHoldsNoOtherBack) {
+  const std::vector<PageNo> pages = pages_that_share_blocks_in_one_segment();
+  ASSERT_GE(pages.size(), 2);
+  const PageNo lost = pages.back();
+  const SegmentHandle segment = place_of(lost).segment();
+  damage_differently(pages.front());
+  for (const Copy& copy : copies_of(lost)) flip_bit(copy, 200);
+  world.run_for(80s);
+  EXPECT_EQ(pages_by_segment()[segment], std::vector{lost});
+  ASSERT_TRUE(free(lost));
+  world.run_for(5s);
+  expect_to_survive_any_disk();
+}
+
+// One node goes back to the middle of a refill, so its copy has zeros for the new record and slot.
+class HalfRefilledCopy : public DamagedCopies {
+ protected:
+  struct Write {
+    PoolServer* server;
+    Bytes data;
+    Image disk_before;
+  };
+
+  // The tiers are full, so each new page makes another go into a gap.
+  HalfRefilledCopy() : DamagedCopies(4) {
+    const std::vector<PageNo> local = pages_where(&PageLocation::is_local);
+    const std::vector<PageNo> unwritten = pages_where(&PageLocation::is_zero);
+    const auto segments = pages_by_segment();
+    for (PoolServer* server : cluster.pool()) {
+      server->computer().disk.on_write = [this, server](const NvmWrite& write) {
+        writes.push_back({server, write.data, server->computer().disk.durable()});
+      };
+    }
+    for (size_t i = 0; const auto& [segment, pages] : segments) {
+      if (pages.size() < 3) continue;
+      EXPECT_TRUE(free(pages[pages.size() / 2]));
+      std::ignore = world.run(write(unwritten.at(i++)));
+    }
+    note_pages_settled_in_pool();
+    for (PoolServer* server : cluster.pool()) server->computer().disk.on_write = nullptr;
+    std::ranges::copy_if(local, std::back_inserter(refilled), [&](PageNo page) {
+      return place_of(page).in_pool() && segments.contains(place_of(page).segment()) &&
+             shares_a_block(page);
+    });
+  }
+
+  void SetUp() override {
+    ASSERT_FALSE(refilled.empty());
+    for (const PageNo other : pages_where(&PageLocation::in_pool)) {
+      if (place_of(other).segment() != place_of(page()).segment()) ASSERT_TRUE(free(other));
+    }
+    copies = copies_of(page());
+    ASSERT_EQ(copies.size(), 2);
+  }
+
+  PageNo page() const { return refilled.front(); }
+
+  void undo_second_half_of_refill() {
+    // Earlier writes of the record were uploads that were given up.
+    const auto write = std::find_if(writes.rbegin(), writes.rend(), [this](const Write& it) {
+      return it.server == copies[1].server && it.data.contains(header_of(page()));
+    });
+    ASSERT_NE(write, writes.rend());
+    replace_disk(*write->server, write->disk_before);
+    world.run_for(30s);
+  }
+
+  std::vector<Write> writes;
+  std::vector<PageNo> refilled;
+  std::vector<Copy> copies;
+};
+
+TEST_F(HalfRefilledCopy, ARecordThatOnlyItHasGetsTwoCopies) {
+  flip_bit(copies[0], -100);
+  undo_second_half_of_refill();
+  expect_to_survive_any_disk();
+}
+
+TEST_F(HalfRefilledCopy, TheNewRecordGetsTwoCopiesAlthoughNoNodeHasItsSlot) {
+  const Bytes slot_end = Bytes(view_of(page())) + Bytes(view_of(place_of(page()).offset()));
+  const uint64_t slot = image_of(*copies[0].server).find(slot_end);
+  ASSERT_NE(slot, Bytes::npos);
+  copies[0].server->computer().disk.make_unreadable(slot);
+  cluster.note_bad_sector(*copies[0].server);
+  undo_second_half_of_refill();
+  expect_to_survive_any_disk();
+}
+
+TEST_F(HalfRefilledCopy, ItGoesAlthoughTheNewRecordIsLost) {
+  flip_bit(copies[0], 100);
+  flip_bit(copies[0], -100);
+  undo_second_half_of_refill();
+  EXPECT_EQ(pages_by_segment()[place_of(page()).segment()], std::vector{page()});
+  EXPECT_EQ(health_problem(cluster), "");
+  heal_and_read();
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -212,8 +212,11 @@ class ProblemFinder {
       report(kPoolFilling,
              format_size(node.used_bytes()) + " used of " + format_size(node.capacity_bytes()));
     }
-    if (node.state() == pb::PoolMember::DRAINING)
-      report(kDraining, format_size(node.used_bytes()) + " left");
+    if (node.state() == pb::PoolMember::DRAINING) {
+      const std::string why =
+          node.waiting_for().empty() ? "" : "; waiting for " + node.waiting_for();
+      report(kDraining, format_size(node.used_bytes()) + " left" + why);
+    }
     examine(node.recent());
     if (node.damaged_segments() > 0 && node.recent().corruptions() == 0)
       report(kCorruption,

@@ -58,6 +58,12 @@ TEST_F(HealthTest, AFailedPoolDiskIsCritical) {
   EXPECT_FALSE(healthy());
 }
 
+TEST_F(HealthTest, ADrainSaysWhatItWaitsFor) {
+  node.set_state(pb::PoolMember::DRAINING);
+  node.set_waiting_for("2 segments to become readable");
+  EXPECT_THAT(find_problems(view).at(0).detail, testing::HasSubstr(node.waiting_for()));
+}
+
 TEST_F(HealthTest, RecentErrorsAreOnlyWarnings) {
   shard.mutable_recent()->set_refused(1);
   shard.mutable_recent()->set_lost_reads(1);

@@ -98,6 +98,27 @@ TEST_F(DamagedCopies, ARecordThatBothHaveLostHoldsNoOtherBack) {
   expect_to_survive_any_disk();
 }
 
+TEST_F(DamagedCopies, ADrainEndsOnceTheLostPagesAreFreed) {
+  const PageNo lost = pages_that_share_blocks_in_one_segment().at(0);
+  const std::vector<Copy> copies = copies_of(lost);
+  cluster.add_pool_node().start();
+  flip_bit(copies[0], 100);
+  replace_disk(*copies[1].server);
+  heal();
+
+  PoolServer& leaving = *copies[0].server;
+  pb::PoolMember member =
+      world.run(cluster.registry.pool_members())->at(std::to_underlying(leaving.options().id));
+  member.set_state(pb::PoolMember::DRAINING);
+  leaving.draining = true;
+  ASSERT_TRUE(world.run(cluster.registry.put_pool_member(member)));
+  world.run_for(30s);
+  ASSERT_EQ(leaving.status().state(), pb::PoolMember::DRAINING);
+  ASSERT_TRUE(free(lost));
+  world.run_for(30s);
+  EXPECT_EQ(leaving.status().state(), pb::PoolMember::LEFT);
+}
+
 // One node goes back to the middle of a refill, so its copy has zeros for the new record and slot.
 class HalfRefilledCopy : public DamagedCopies {
  protected:

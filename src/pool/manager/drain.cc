@@ -21,7 +21,7 @@ Task<> Drain::drain_loop() {
           damaged, std::to_underlying(membership_.self()));
     } else if (!was_empty || store_.used() > 0) {
       // The extra check gives the former partners time to find the new copies.
-      obstacle_ = "handing its segments over, which needs room on two other nodes";
+      obstacle_ = "its segments to be handed over, which needs room on two other nodes";
     } else if (const auto left = co_await try_to_leave(); !left) {
       obstacle_ = left.error().message;
     }
@@ -30,7 +30,7 @@ Task<> Drain::drain_loop() {
 
 Task<Result<>> Drain::try_to_leave() {
   if (state_.catching_up() || state_.is_unconfirmed()) {
-    co_return fail(Code::conflict, "catching up before it leaves");
+    co_return fail(Code::conflict, "its catching up to end");
   }
   if (const auto checked = co_await check_nothing_was_lost(); !checked) co_return checked;
   co_await journal_.durable();  // No catalog is accepted any more, but one may be pending.

@@ -68,6 +68,8 @@ void Socket::send(Packet packet) {
 
 void Socket::transmit_at(Time time) {
   transmitting_ = true;
+  if (port_ && port_->sending.bytes_per_second > 0)
+    time = std::min(time, fabric_.wire_.now() + Connection::kProgressInterval);
   fabric_.wire_.at(time, [self = shared_from_this()] { self->transmit(); });
 }
 
@@ -87,6 +89,10 @@ void Socket::transmit() {
     if (far->outbox_.empty()) receive(std::nullopt);
     return;
   }
+  if (fabric_.wire_.now() < outbox_.front().arrival) {
+    far->post_progress();
+    return transmit_at(outbox_.front().arrival);
+  }
   far->receive(std::move(outbox_.front().packet));
   outbox_.pop_front();
   if (!outbox_.empty()) transmit_at(outbox_.front().arrival);
@@ -103,6 +109,13 @@ void Socket::post_delivery(const Packet& packet) {
   if (!port_) return;
   const Time taken_in = port_->receiving.pass(port_->process_.now(), packet ? packet->size() : 0);
   port_->process_.at(taken_in, [self = shared_from_this()] { self->deliver(); });
+}
+
+void Socket::post_progress() {
+  port_->process_.post([self = shared_from_this()] {
+    const auto callbacks = self->callbacks_;
+    if (callbacks && !self->ended_) callbacks->on_progress();
+  });
 }
 
 void Socket::deliver() {

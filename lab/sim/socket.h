@@ -35,6 +35,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void transmit();
   void receive(Packet packet);
   void post_delivery(const Packet& packet);
+  void post_progress();
   void deliver();
   void close();
 

@@ -16,9 +16,13 @@ namespace tierswap {
 // Destroying a connection closes it, and is allowed inside its own callbacks.
 class Connection {
  public:
+  static constexpr Duration kProgressInterval = 50ms;
+
   struct Callbacks {
     std::function<void(Bytes message)> on_message;
     std::function<void()> on_close;  // The last callback.
+    // Part of a message has arrived. It comes at most once in kProgressInterval.
+    std::function<void()> on_progress = [] {};
   };
 
   virtual ~Connection() = default;

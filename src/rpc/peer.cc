@@ -149,7 +149,8 @@ void Peer::adopt(std::unique_ptr<Connection> connection) {
   pinged_at_ = kNever;
   responsive_ = true;
   connection_->start({.on_message = [this](const Bytes& message) { receive(message); },
-                      .on_close = [this] { disconnect("closed the connection"); }});
+                      .on_close = [this] { disconnect("closed the connection"); },
+                      .on_progress = [this] { note_life(); }});
   for (auto& [id, call] : calls_) send(call);
   announce_change();
 }
@@ -157,6 +158,12 @@ void Peer::adopt(std::unique_ptr<Connection> connection) {
 void Peer::receive(const Bytes& message) {
   pb::Reply reply;
   if (!reply.ParseFromString(message)) return disconnect("sent something that is not a reply");
+  note_life();
+  const uint64_t id = reply.id();
+  answer(id, std::move(reply));
+}
+
+void Peer::note_life() {
   if (pinged_at_ != kNever) ping_timeout_.note_answer(loop_.now() - pinged_at_);
   quiet_since_ = loop_.now();
   pinged_at_ = kNever;
@@ -165,8 +172,6 @@ void Peer::receive(const Bytes& message) {
     wake_.notify();
     announce_change();
   }
-  const uint64_t id = reply.id();
-  answer(id, std::move(reply));
 }
 
 void Peer::disconnect(const std::string& why) {

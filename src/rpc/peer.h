@@ -62,6 +62,7 @@ class Peer {
   Task<> connect();
   void adopt(std::unique_ptr<Connection> connection);
   void receive(const Bytes& message);
+  void note_life();
   void disconnect(const std::string& why);
   void answer(uint64_t id, pb::Reply reply);
   void fail_calls(const std::string& why);

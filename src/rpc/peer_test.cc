@@ -71,6 +71,27 @@ TEST_F(Calling, SlowWorkIsNotSilence) {
   EXPECT_TRUE(peer->responsive());
 }
 
+TEST_F(Calling, ALongRequestOnASlowLinkIsNotSilence) {
+  caller.port.sending.bytes_per_second = kMiB;
+  pb::Request large;
+  large.mutable_put_segment()->set_data(Bytes(4 * kMiB, 'x'));
+  auto reply = peer->call(large, 10s);
+  for (int look = 0; look < 30; ++look) {
+    world.run_for(100ms);
+    ASSERT_TRUE(peer->responsive());
+  }
+  EXPECT_TRUE(outcome(world.run(std::move(reply))));
+  EXPECT_EQ(peer->connections(), 1);
+}
+
+TEST_F(Calling, NorIsASlowReply) {
+  callee.port.sending.bytes_per_second = 4;
+  auto reply = peer->call({}, 10s);
+  world.run_for(1s);
+  EXPECT_TRUE(peer->responsive());
+  EXPECT_TRUE(outcome(world.run(std::move(reply))));
+}
+
 TEST_F(Calling, ResumesSoonAfterAPartitionOfAnyLength) {
   for (Duration length = 100ms; length < 100s; length = length * 5 / 4) {
     world.fabric.cut(caller.port, callee.port);

@@ -41,7 +41,14 @@ void Server::accept(std::unique_ptr<Connection> connection) {
   caller.sessions[session_id].connection->start(
       {.on_message = [this, &caller,
                       session_id](Bytes bytes) { receive(caller, session_id, std::move(bytes)); },
-       .on_close = [&caller, session_id] { caller.sessions.erase(uint64_t{session_id}); }});
+       .on_close = [&caller, session_id] { caller.sessions.erase(uint64_t{session_id}); },
+       .on_progress = [this, &caller, session_id] { acknowledge_progress(caller, session_id); }});
+}
+
+// On a slow link the caller's ping waits behind a long request, so this answers it in advance.
+void Server::acknowledge_progress(Caller& caller, uint64_t session_id) {
+  caller.sessions.at(session_id).heard = true;
+  send(caller, session_id, 0, {});
 }
 
 void Server::receive(Caller& caller, uint64_t session_id, Bytes message) {

@@ -41,6 +41,7 @@ class Server {
   };
 
   void accept(std::unique_ptr<Connection> connection);
+  void acknowledge_progress(Caller& caller, uint64_t session_id);
   void receive(Caller& caller, uint64_t session_id, Bytes message);
   Task<> serve(Caller& caller, uint64_t session_id, pb::Request request, uint64_t bytes);
   static void send(Caller& caller, uint64_t session_id, uint64_t id, pb::Reply reply);

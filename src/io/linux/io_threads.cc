@@ -64,7 +64,12 @@ class IoThreads::Proxy final : public Connection {
         if (inbox->proxy) inbox->callbacks.on_close();
       });
     };
-    on_thread([on_message, on_close](TlsConnection& real) { real.start({on_message, on_close}); });
+    const auto on_progress = [&loop = loop_, inbox = inbox_] {
+      post_behind_io(loop, [inbox] {
+        if (inbox->proxy) inbox->callbacks.on_progress();
+      });
+    };
+    on_thread([=](TlsConnection& real) { real.start({on_message, on_close, on_progress}); });
   }
 
   void send(Bytes message) override {

@@ -104,7 +104,8 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
   }
 
   void read(error_code error) {
-    if (!error && !keys_->has_revoked_peer(stream_.session()) && take_records()) {
+    if (!error && !keys_->has_revoked_peer(stream_.session()) && take_records() &&
+        tell_of_progress()) {
       awaits_resume_ = paused_;
       if (paused_) return;
       return stream_.receive([self = shared_from_this()](error_code end) { self->read(end); });
@@ -122,6 +123,16 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
       if (!receive(ByteView(record.data(), size))) return false;
     }
     return SSL_get_error(stream_.session(), size) == SSL_ERROR_WANT_READ;
+  }
+
+  // False if the connection is over.
+  bool tell_of_progress() {
+    if (header_.empty() || abandoned_) return true;
+    const auto now = std::chrono::steady_clock::now();
+    if (now < told_of_progress_at_ + kProgressInterval) return true;
+    told_of_progress_at_ = now;
+    callbacks_.on_progress();
+    return !abandoned_;
   }
 
   bool receive(ByteView bytes) {
@@ -161,6 +172,7 @@ class TlsConnection::State : public std::enable_shared_from_this<State> {
 
   Bytes header_;
   Bytes message_;
+  std::chrono::steady_clock::time_point told_of_progress_at_;
 
   std::deque<Bytes> unsent_;
   uint64_t sent_of_first_ = 0;

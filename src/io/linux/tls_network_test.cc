@@ -117,6 +117,16 @@ TEST_P(TlsNetworkTest, AMessageThatIsTooLargeEndsOnlyItsConnection) {
   run_until([&] { return client.closed; });
 }
 
+TEST_P(TlsNetworkTest, TellsOfALongMessageBeforeItIsWhole) {
+  connect(*host);
+  client.connection->send(Bytes(kMiB, 'x'));
+  std::string events;
+  accepted->start({[&](const Bytes&) { events += 'm'; }, [] {}, [&] { events += 'p'; }});
+  run_until([&] { return events.ends_with('m'); });
+  EXPECT_TRUE(events.starts_with('p'));
+  accepted.reset();
+}
+
 TEST_P(TlsNetworkTest, MayBeDestroyedInsideItsCallback) {
   connect(*host);
   for (int i = 0; i < 3; ++i) client.connection->send("hello");

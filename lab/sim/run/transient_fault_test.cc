@@ -116,7 +116,7 @@ TEST(TransientFaults, ANodesEarlierMissesDoNotCountAgainstACopyThatItGetsLater) 
       EXPECT_TRUE(co_await run.vm().space()->swap_in(wanted, Need::read));
     }(script, page));
   }
-  script.world.run_for(2s);
+  script.world.run_for(9500ms);  // Until just before the repair, which shuns a failed disk.
   ASSERT_GT(readers.size(), 0);
   Disk& disk = script.node(2).computer().disk;
   disk.reads_fail = true;

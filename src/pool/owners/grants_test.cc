@@ -177,6 +177,18 @@ struct GrantingAfterALoss : Granting {
     pool.world.run_for(2s);
   }
 
+  // Restarts node 0 so that it copies one segment a minute.
+  void hold_repairs_up() {
+    TestPool::Node& node = pool.nodes[0];
+    pool.boot(0);
+    const std::string address = node_name(node.id);
+    PoolNodeOptions options{"test", node.id, address, address};
+    options.min_copy_bytes_per_second = kKiB;
+    node.running = std::make_unique<PoolNode>(node.computer.machine(), options);
+    ASSERT_TRUE(pool.world.run(node.running->start()));
+    pool.world.run_for(3s);
+  }
+
   const uint64_t segments = fill(first);
 };
 
@@ -220,7 +232,7 @@ TEST(GrantingDuringADrain, RoomIsKeptOnlyForWhatHasYetToBeCopied) {
 }
 
 TEST_F(GrantingAfterALoss, NewDataLeavesRoomForARepairThatIsDue) {
-  pool.nodes[0].computer.disk.read_latency = 100s;  // Holds the repair up.
+  hold_repairs_up();
   pool.kill(1);
   pool.add_node();
   pool.world.run_for(12s);
@@ -231,7 +243,7 @@ TEST_F(GrantingAfterALoss, NewDataLeavesRoomForARepairThatIsDue) {
 
 // Nodes 3 and 4 each have less room than a third of the repair, but node 2 can take all of it.
 TEST_F(GrantingAfterALoss, NoRoomIsKeptForARepairThatFitsElsewhere) {
-  pool.nodes[0].computer.disk.read_latency = 100s;
+  hold_repairs_up();
   pool.kill(1);
   for (int i = 0; i < 2; ++i) pool.add_node();
   pool.world.run_for(2s);

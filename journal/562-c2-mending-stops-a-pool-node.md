@@ -12,7 +12,7 @@ It wrote only the sectors that the segment uses. Linux reads a block before it c
 
 The store writes whole 4 KiB blocks, padded with zeros after a segment's end. A new segment could meet a bad block in the same way, and is padded too.
 
-A refill still writes sectors, but only into a segment that it has just read whole. A block that goes bad within that one commit stops the node once; after the restart it is mended.
+A refill still writes sectors, but only into a segment that it has just read whole. The fix of C1 covers a block that goes bad in between.
 
 ## Test
 

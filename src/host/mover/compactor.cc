@@ -163,6 +163,7 @@ Task<bool> Compactor::rescue(Serial name, IfOneIsLost if_lost) {
   SegmentTable& segments = index_.segments();
   if (!segments.find(name) || !catalog_.is_reachable()) co_return false;
   const Segment segment = *segments.find(name);
+  if (segment.is_being_refilled) co_return false;
   if (if_lost == IfOneIsLost::none_moves && index_.has_fallback_in(segments.by_name().at(name)))
     co_return false;
   const auto summary = co_await find_owners(segment);

@@ -297,9 +297,10 @@ Result<pb::HostStatus> Admin::status_of(uint32_t host) {
   return reply->host_status();
 }
 
-Result<> Admin::override_start(uint32_t host, pb::Remedy remedy) {
+Result<> Admin::override_start(uint32_t host, pb::Remedy remedy, const std::string& seen_cost) {
   pb::Request request;
   request.mutable_override_start()->set_remedy(remedy);
+  request.mutable_override_start()->set_cost(seen_cost);
   const Result<pb::Reply> reply = parts_->loop.run(parts_->call_host(host, request));
   return reply ? Result<>() : fail(reply);
 }

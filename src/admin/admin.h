@@ -71,7 +71,7 @@ class Admin {
   Result<> await_memory_budget(uint32_t host);
   // Both need no etcd if admin.toml lists the host.
   Result<pb::HostStatus> status_of(uint32_t host);
-  Result<> override_start(uint32_t host, pb::Remedy remedy);
+  Result<> override_start(uint32_t host, pb::Remedy remedy, const std::string& seen_cost);
 
   // Tells the pool node to take nothing new, and to hand over what it holds.
   // Without `force`, it fails if the others could not back what the hosts have reserved or stored.

@@ -155,5 +155,44 @@ TEST(Recovery, ALowerQuotaThatWasRefusedLeavesNoVmBeyondIt) {
   audit_bounds(script.cluster);
 }
 
+// The segments read right again before the host acts on the order.
+TEST(Recovery, AnOrderToDiscardDamagedSegmentsIsNotSpentOnAForgottenVm) {
+  Script script;
+  script.host.lose_power();
+  const Etcd::Keys later_backup = script.world.etcd.keys;
+  script.world.etcd.keys.erase("vms/" + script.vm().model.spec.name());
+  for (size_t i = 0; i < 3; ++i) script.node(i).computer().disk.reads_fail = true;
+  script.replace_disk(script.host);
+  ASSERT_TRUE(script.world.run_until(
+      [&] { return script.host.waiting_for().contains("damaged segments"); }, 120s));
+  ASSERT_TRUE(script.host.shard().override_start(pb::DISCARD_PAGES));
+  for (size_t i = 0; i < 3; ++i) script.node(i).computer().disk.reads_fail = false;
+
+  EXPECT_FALSE(script.host_comes_back());
+  EXPECT_TRUE(script.host.waiting_for().contains("etcd does not list"));
+  script.host.kill();
+  script.world.etcd.keys["vms/" + script.vm().model.spec.name()] =
+      later_backup.at("vms/" + script.vm().model.spec.name());
+  script.heal_and_read();
+}
+
+// The host has gone on to another wait between the operator's look and the order.
+TEST(Recovery, AnOrderIsRefusedUnlessItsCostIsTheOneOnOffer) {
+  Script script;
+  script.host.lose_power();
+  script.world.etcd.keys.erase("vms/" + script.vm().model.spec.name());
+  for (size_t i = 0; i < 3; ++i) script.node(i).computer().disk.reads_fail = true;
+  script.replace_disk(script.host);
+  const auto waits_for = [&](const char* words) {
+    return script.world.run_until([&] { return script.host.waiting_for().contains(words); }, 120s);
+  };
+  ASSERT_TRUE(waits_for("damaged segments"));
+  const std::string seen = script.host.shard().status().cost_of_remedy();
+  for (size_t i = 0; i < 3; ++i) script.node(i).computer().disk.reads_fail = false;
+  ASSERT_TRUE(waits_for("etcd does not list"));
+  EXPECT_FALSE(script.host.shard().override_start(pb::DISCARD_PAGES, seen));
+  EXPECT_FALSE(script.host_comes_back());
+}
+
 }  // namespace
 }  // namespace tierswap::sim

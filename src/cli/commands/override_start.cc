@@ -27,7 +27,7 @@ Result<> override_start(pb::Remedy remedy, const Options& options) {
   fmt::print(stderr, "{} is waiting for {}.\n{}\n", name, shard.waiting_for(),
              shard.cost_of_remedy());
   if (!options.force) return fail(Code::invalid, "nothing was changed; add --force to go ahead");
-  return (*admin)->override_start(options.host, remedy);
+  return (*admin)->override_start(options.host, remedy, shard.cost_of_remedy());
 }
 
 void define(CLI::App& host, pb::Remedy remedy, const std::string& summary) {

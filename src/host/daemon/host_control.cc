@@ -49,7 +49,7 @@ Task<pb::Reply> HostControl::handle(std::string caller, pb::Request request) {
     co_return reply;
   }
   if (caller == "admin" && request.has_override_start()) {
-    co_return co_await override_start(request.override_start().remedy());
+    co_return co_await override_start(request.override_start());
   }
   if (may_manage(caller) && request.has_map_vm())
     co_return co_await map_vm(request.map_vm().name());
@@ -90,8 +90,8 @@ Task<pb::HostStatus> HostControl::status() {
   co_return host;
 }
 
-Task<pb::Reply> HostControl::override_start(pb::Remedy remedy) {
-  const Result<> applied = co_await shard_.override_start(remedy);
+Task<pb::Reply> HostControl::override_start(pb::StartOverride order) {
+  const Result<> applied = co_await shard_.override_start(std::move(order));
   co_return applied ? pb::Reply() : error_reply(applied.error());
 }
 

@@ -32,7 +32,7 @@ class HostControl {
 
  private:
   Task<pb::Reply> map_vm(std::string name);
-  Task<pb::Reply> override_start(pb::Remedy remedy);
+  Task<pb::Reply> override_start(pb::StartOverride order);
   Task<Result<pb::Reply>> change_now(pb::Request request);
   Task<Result<pb::Reply>> add_vm(pb::VmSpec spec, pb::HostStatus now);
   Task<Result<pb::Reply>> remove_vm(pb::RemoveVm request, pb::HostStatus now);

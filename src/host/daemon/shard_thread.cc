@@ -114,12 +114,12 @@ pb::ShardStatus ShardThread::status_on_shard() {
   return status;
 }
 
-Future<Result<>> ShardThread::override_start(pb::Remedy remedy) {
-  return post_to_shard(override_start_on_shard(remedy));
+Future<Result<>> ShardThread::override_start(pb::StartOverride order) {
+  return post_to_shard(override_start_on_shard(std::move(order)));
 }
 
-Task<Result<>> ShardThread::override_start_on_shard(pb::Remedy remedy) {
-  co_return shard_->override_start(remedy);
+Task<Result<>> ShardThread::override_start_on_shard(pb::StartOverride order) {
+  co_return shard_->override_start(order.remedy(), order.cost());
 }
 
 void ShardThread::set_memory_cap(uint64_t bytes) {

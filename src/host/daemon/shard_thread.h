@@ -30,7 +30,7 @@ class ShardThread {
   // `limits` always has a quota: the present one, if that is to stay.
   Future<Result<>> set_vm(pb::VmLimits limits);
   Future<Result<pb::PageMap>> map_vm(std::string name);
-  Future<Result<>> override_start(pb::Remedy remedy);
+  Future<Result<>> override_start(pb::StartOverride order);
   void set_memory_cap(uint64_t bytes);
 
  private:
@@ -38,7 +38,7 @@ class ShardThread {
   Task<> serve(OwnerId owner);
   void ask_for_status();
   pb::ShardStatus status_on_shard();
-  Task<Result<>> override_start_on_shard(pb::Remedy remedy);
+  Task<Result<>> override_start_on_shard(pb::StartOverride order);
   Task<Result<pb::PageMap>> map_vm_on_shard(std::string name);
   Task<Result<pb::VmSockets>> add_vm_on_shard(pb::VmSpec spec);
   Task<Result<pb::VmRemoved>> remove_vm_on_shard(pb::RemoveVm request, uint64_t stored_bytes);

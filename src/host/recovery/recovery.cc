@@ -88,6 +88,7 @@ Task<> Recovery::run() {
 
   wait_.set("the pool, to list its pages after losing its disk");
   co_await adopt_all({catalog.segments().begin(), catalog.segments().end()});
+  wait_.set("etcd, to list the VMs that it has removed");
   co_await account_for_unknown_vms();
   co_await fit_quotas();
 }

@@ -2,6 +2,8 @@
 // doubt by itself at the risk of a wrong answer or of a surviving copy.
 #pragma once
 
+#include <optional>
+
 #include "base/result.h"
 #include "format/status.pb.h"
 #include "io/signal.h"
@@ -12,13 +14,14 @@ class StartWait {
  public:
   explicit StartWait(Loop& loop) : changed_(loop) {}
 
-  // `what` completes "waiting for". `cost` says what the remedy would lose or put at risk.
+  // `what` completes "waiting for". `cost` says what the remedy would lose or put at risk. An
+  // order to discard pages lapses unless the cost is still the same.
   void set(std::string what, pb::Remedy remedy = pb::NO_REMEDY, std::string cost = {});
   const pb::ShardStatus& status() const { return status_; }
 
-  // The operator's order. It fails unless that remedy is on offer, and then holds until it is
-  // taken.
-  Result<> apply(pb::Remedy remedy);
+  // The operator's order. It fails unless that remedy is on offer, at the cost that the operator
+  // has seen if one is given. It then holds until it is taken, or lapses.
+  Result<> apply(pb::Remedy remedy, const std::optional<std::string>& seen_cost);
   bool is_applied(pb::Remedy remedy) const { return applied_ == remedy; }
   // For an order that covers only the cost that was stated for it. Returns whether it was given.
   bool take(pb::Remedy remedy);

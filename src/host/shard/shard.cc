@@ -126,6 +126,7 @@ Task<Result<>> Shard::Parts::gather_evidence() {
     const CommitCounter disk = journal.counter();
     if (index.start_state().recovering() ||
         disk < std::max(evidence.furthest(), last_acknowledged.value_or(disk))) {
+      wait.take(pb::TRUST_DISK);  // That order was for a disk in doubt, not for an old one.
       if (!std::exchange(has_warned, true)) {
         spdlog::warn("this disk is old or empty; if it is the wrong one, stop this daemon now");
       }
@@ -365,9 +366,9 @@ pb::ShardStatus Shard::status() const {
   return status;
 }
 
-Result<> Shard::override_start(pb::Remedy remedy) {
+Result<> Shard::override_start(pb::Remedy remedy, const std::optional<std::string>& seen_cost) {
   if (parts_->admission) return fail(Code::conflict, "that does not apply: the host is serving");
-  return parts_->wait.apply(remedy);
+  return parts_->wait.apply(remedy, seen_cost);
 }
 
 }  // namespace tierswap

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "format/status.pb.h"
 #include "host/index/page_location.h"
@@ -34,7 +35,8 @@ class Shard {
   Task<Result<>> start();
 
   // An operator's way to end a wait in start(). status() says which remedy applies, and its cost.
-  Result<> override_start(pb::Remedy remedy);
+  // With `seen_cost`, it fails if the cost is another by now.
+  Result<> override_start(pb::Remedy remedy, const std::optional<std::string>& seen_cost = {});
 
   // `spec` gives the name, size and quota.
   Task<Result<>> add_vm(pb::VmSpec spec);

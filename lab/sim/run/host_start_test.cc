@@ -167,5 +167,19 @@ TEST(HostStart, AnIncarnationThatWasNeverUsedFencesNobody) {
   script.heal_and_read();
 }
 
+TEST(HostStart, APoolWhoseSyncsTakeSecondsOnlyDelaysARebootOrARecovery) {
+  for (const bool loses_disk : {false, true}) {
+    Script script;
+    const Duration usual = script.node(0).computer().disk.write_latency;
+    for (size_t i = 0; i < 2; ++i) script.node(i).computer().disk.write_latency = 2200ms;
+    script.host.lose_power();
+    loses_disk ? script.replace_disk(script.host) : script.host.start();
+    EXPECT_TRUE(script.world.run_until([&] { return script.host.serving(); }, 90s))
+        << script.host.waiting_for();
+    for (size_t i = 0; i < 2; ++i) script.node(i).computer().disk.write_latency = usual;
+    script.heal_and_read();
+  }
+}
+
 }  // namespace
 }  // namespace tierswap::sim

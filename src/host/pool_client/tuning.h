@@ -104,7 +104,8 @@ constexpr Duration kReconcileInterval = 10s;
 constexpr Duration kReconcileRetryDelay = 1s;
 // With the time that the write takes, the recorded commit counter is then at most a second old.
 constexpr Duration kProgressRecordInterval = 750ms;
-constexpr Duration kProgressRecordTimeout = 3s;  // Allows for a node whose disk is slow.
+// A node that answers pings gets this long, since its disk may be very slow.
+constexpr Duration kProgressRecordTimeout = 30s;
 // How soon a wait for a majority notices that etcd has answered, or that the members have changed.
 constexpr Duration kProgressCheckInterval = 200ms;
 

@@ -74,7 +74,8 @@ Task<> DiskEvidence::ask(Node& node) {
   request.set_owner(std::to_underlying(owner_));
   *request.mutable_record_progress() = encode(disk_);
   for (Retry retry(machine_.loop, tuning::kRecoveryRetry);; co_await retry.wait()) {
-    const pb::Reply reply = co_await node.peer.call(request, tuning::kRecoveryCallTimeout);
+    // No other node's answer waits for this one.
+    const pb::Reply reply = co_await node.peer.call(request, tuning::kMaxRecoveryCallTimeout);
     furthest_ = std::max(furthest_, decode(reply.progress().counter()));
     for (const pb::PoolMember& member : reply.progress().members()) {
       if (!nodes_.contains(member.id()) && member.state() != pb::PoolMember::LEFT)

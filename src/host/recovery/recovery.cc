@@ -55,7 +55,8 @@ Recovery::Recovery(Machine machine, Host host, PoolLinks& links, Index& index,
       index_(index),
       index_writer_(index_writer),
       reader_(machine.loop, links, index.segments(), corrupt_reads),
-      wait_(wait) {}
+      wait_(wait),
+      call_timeout_(tuning::kRecoveryCallTimeout) {}
 
 Task<> Recovery::run() {
   wait_.set("etcd, to list its VMs after losing its disk");
@@ -242,8 +243,12 @@ Task<bool> Recovery::read_other_parts(const std::vector<NodeEvidence>& nodes,
 }
 
 Task<pb::Reply> Recovery::ask(Link link, pb::Request request) {
-  return links_.call(std::move(link), &PoolLink::writes, std::move(request),
-                     tuning::kRecoveryCallTimeout);
+  const Duration timeout = call_timeout_;
+  const Time began = loop_.now();
+  pb::Reply reply = co_await links_.call(link, &PoolLink::writes, std::move(request), timeout);
+  if (loop_.now() >= began + timeout && link->writes.responsive())
+    call_timeout_ = std::min(2 * timeout, tuning::kMaxRecoveryCallTimeout);
+  co_return reply;
 }
 
 Task<std::vector<pb::Reply>> Recovery::ask_all(pb::Request request) {

@@ -50,6 +50,7 @@ class Recovery {
   IndexWriter& index_writer_;
   PoolReader reader_;
   StartWait& wait_;
+  Duration call_timeout_;
   std::set<PoolNodeId> members_;
   std::map<VmId, uint64_t> unknown_pages_;  // Current ones, of VMs that the registry does not list.
 };

@@ -9,8 +9,9 @@ namespace tierswap::tuning {
 // Guests wait meanwhile, so a node that comes back should be noticed within a fraction of a second.
 constexpr RetryPolicy kRecoveryRetry{.delay = 200ms};
 // A pool node answers these calls after one sync. One that takes longer counts as silent for this
-// round.
+// round. If it still answers pings, its disk is slow, so the timeout doubles, up to the maximum.
 constexpr Duration kRecoveryCallTimeout = 2s;
+constexpr Duration kMaxRecoveryCallTimeout = 32s;
 // Enough reads in flight to keep the pool's nodes busy, and few enough to bound each commit.
 constexpr size_t kSummariesPerBatch = 16;
 // So many take some 100 KiB of a commit.

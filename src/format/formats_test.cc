@@ -14,6 +14,7 @@
 #include "format/checksum.h"
 #include "format/frame.h"
 #include "format/host.pb.h"
+#include "format/manifest.h"
 #include "format/messages.pb.h"
 #include "format/plain.h"
 #include "format/pool.pb.h"
@@ -145,6 +146,9 @@ Fingerprints of_this_build() {
   add(disk, "place", sample_places());
   add(disk, "packed_page", sample_packed_pages());
   add(disk, "secret_check", secret_check_value("a host's secret"));
+  add(disk, "manifest",
+      describe(*pb::Manifest::descriptor(), Encoding::binary) +
+          seal_manifest("a host's secret", OwnerId{1}, {Epoch{2}, 3}, {}).tag());
 
   add(fmt::format("protocol {}", kProtocolVersion), "messages.proto",
       describe(file_of<pb::Request>()));

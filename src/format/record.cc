@@ -29,6 +29,10 @@ Bytes secret_check_value(ByteView host_secret) {
   return Bytes(view_of(derive(host_secret, "tierswap secret check")));
 }
 
+Bytes manifest_tag(ByteView host_secret, ByteView bytes) {
+  return Bytes(view_of(derive(host_secret, "tierswap manifest " + Bytes(bytes))));
+}
+
 RecordCipher::RecordCipher(ByteView host_secret, VmId vm)
     : vm_(vm), key_(derive(host_secret, "tierswap page key " + Bytes(view_of(vm)))) {}
 

@@ -29,6 +29,8 @@ inline constexpr uint32_t kMaxRecordBytes = record_bytes(kPageSize);
 
 // Identifies a secret, and reveals neither the secret nor any key derived from it.
 Bytes secret_check_value(ByteView host_secret);
+// Authenticates the bytes of a manifest; see format/manifest.h.
+Bytes manifest_tag(ByteView host_secret, ByteView bytes);
 
 // Seals and opens one VM's records. Any thread may call it.
 class RecordCipher {

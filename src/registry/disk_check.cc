@@ -47,9 +47,17 @@ CommitCounter DiskCheck::own_counter() const {
 
 // Given that another machine has got further than this disk. A replacement has a blank disk, and
 // has never run the host.
-bool DiskCheck::was_replaced(const pb::DiskRecord& record) const {
-  return journal_.counter().incarnation != 0 ||
-         lists_as_former(record, std::to_underlying(host_.id));
+bool DiskCheck::was_replaced() const {
+  return journal_.counter().incarnation != 0 || machines_.contains(host_.id);
+}
+
+void DiskCheck::add_machine(MachineId machine) {
+  if (machine != MachineId::unknown) machines_.insert(machine);
+}
+
+void DiskCheck::add_machines_of(const pb::DiskRecord& record) {
+  add_machine(MachineId{record.machine()});
+  for (const uint64_t former : record.former_machines()) add_machine(MachineId{former});
 }
 
 Task<Result<>> DiskCheck::consult_registry() {
@@ -71,6 +79,7 @@ Task<DiskVerdict> DiskCheck::examine(uint32_t above) {
   const DiskVerdict verdict = marker_confirms_disk_ ? DiskVerdict{.incarnation = disk.incarnation}
                                                     : co_await take_incarnation(above);
   incarnation_ = verdict.incarnation;
+  add_machine(host_.id);
   co_return verdict;
 }
 
@@ -86,9 +95,11 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
         std::max({disk, last_acknowledged, counter_in(*record), evidence_});
     const bool lost_data = disk < furthest && furthest != blank_disk_entry;
     const uint32_t issued = std::max({record->issued(), furthest.incarnation, above}) + 1;
+    add_machines_of(*record);
+    add_machine(furthest.machine);
     const bool replaces_another =
         furthest.machine != host_.id && furthest.machine != MachineId::unknown;
-    if (replaces_another && was_replaced(*record) && !host_.takes_over) {
+    if (replaces_another && was_replaced() && !host_.takes_over) {
       // The advice would be wrong for a retired host, which its RetirementWatch is about to stop.
       const Result<Roster> roster = co_await registry_.roster();
       if (!roster || roster->retired.contains(name_)) continue;
@@ -142,6 +153,10 @@ Task<bool> DiskCheck::publish_counter(int retries) {
   add_to_record(desired);
   published_ = counter_in(*record);
   set_counter(desired, disk);
+  for (const MachineId machine : machines_) {
+    if (machine != host_.id && !lists_as_former(desired, std::to_underlying(machine)))
+      desired.add_former_machines(std::to_underlying(machine));
+  }
   if (desired.SerializeAsString() == record->SerializeAsString()) co_return true;
   const Result<> swapped = co_await registry_.swap_disk(name_, *record, desired);
   if (failed_with(swapped, Code::conflict) && retries > 0)

@@ -8,6 +8,7 @@
 //
 // A host that recovers makes every other copy of its disk old, and only that copy has its local
 // pages. So a host's counters name their machine, and a machine that was replaced does not recover.
+// The registry may forget which machines those are, so the host's disk and the pool know them too.
 #pragma once
 
 #include "journal/journal.h"
@@ -37,6 +38,11 @@ class DiskCheck {
   // Tells it of a counter that the disk has reached according to another source.
   void add_evidence(CommitCounter counter) { evidence_ = std::max(evidence_, counter); }
 
+  // Tells it of a machine that has run the host, according to another source.
+  void add_machine(MachineId machine);
+  // Those, and after examine() also this one and those that the registry names.
+  const std::set<MachineId>& machines() const { return machines_; }
+
   // Before the journal starts. After a reboot, waits for the registry and passes its counter to
   // Journal::note_synced(), which fails if the disk may be damaged. Otherwise returns at once.
   Task<Result<>> consult_registry();
@@ -59,7 +65,8 @@ class DiskCheck {
 
  private:
   CommitCounter own_counter() const;
-  bool was_replaced(const pb::DiskRecord& record) const;
+  bool was_replaced() const;
+  void add_machines_of(const pb::DiskRecord& record);
   Task<DiskVerdict> take_incarnation(uint32_t above);
   Task<bool> publish_counter(int retries = 2);
   Task<> publish_loop();
@@ -71,6 +78,7 @@ class DiskCheck {
   HostMachine host_;
   uint32_t incarnation_ = 0;
   CommitCounter evidence_;
+  std::set<MachineId> machines_;
   CommitCounter published_;
   bool marker_confirms_disk_ = false;
   std::optional<Scope> publisher_;

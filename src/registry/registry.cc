@@ -388,6 +388,12 @@ Task<Result<>> Registry::erase_vm_record(pb::VmSpec vm) {
   co_return erased;
 }
 
+Task<Result<Bytes>> Registry::secret_check(OwnerId owner) {
+  const auto record = co_await read_record<pb::SecretRecord>(etcd_, "secrets/" + host_name(owner));
+  if (!record) co_return fail(record);
+  co_return record->check();
+}
+
 Task<Result<Bytes>> Registry::claim_secret(OwnerId owner, Bytes check) {
   const std::string key = "secrets/" + host_name(owner);
   pb::SecretRecord record;

@@ -81,6 +81,7 @@ class Registry {
   Task<Result<std::set<VmId>>> tombstones(OwnerId owner);
   Task<Result<>> erase_tombstone(OwnerId owner, VmId vm);
 
+  Task<Result<Bytes>> secret_check(OwnerId owner);  // Empty if none is recorded.
   // Records the check value of a shard's secret, unless one is recorded already. Returns the one
   // that etcd then holds.
   Task<Result<Bytes>> claim_secret(OwnerId owner, Bytes check);

@@ -181,5 +181,23 @@ TEST(HostStart, APoolWhoseSyncsTakeSecondsOnlyDelaysARebootOrARecovery) {
   }
 }
 
+TEST(HostStart, ThePoolExposesAWrongSecretThatEtcdHasForgotten) {
+  Script script;
+  script.host.lose_power();
+  const Etcd::Keys later_backup = script.world.etcd.keys;
+  std::erase_if(script.world.etcd.keys, [](const auto& entry) {
+    return entry.first.contains("host/") || entry.first.starts_with("vms/");
+  });
+  script.host.has_wrong_secret = true;
+  script.replace_disk(script.host);
+  EXPECT_FALSE(script.host_comes_back());
+  EXPECT_FALSE(script.world.etcd.keys.contains("secrets/" + script.host.name()));
+
+  script.host.kill();
+  script.host.has_wrong_secret = false;
+  script.world.etcd.keys = later_backup;
+  script.heal_and_read();
+}
+
 }  // namespace
 }  // namespace tierswap::sim

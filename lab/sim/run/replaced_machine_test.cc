@@ -73,5 +73,32 @@ TEST_F(ReplacedMachine, TheReplacementRecoversByItselfFromAnOldDiskAndAnEmptyOne
   }
 }
 
+TEST_F(ReplacedMachine, ThePoolKnowsThatAMachineWithAnEmptyDiskHasRunTheHost) {
+  script.host.lose_power();
+  script.world.etcd.keys = backup;
+  first.disk.restore({});
+  expect_refusal();
+}
+
+TEST_F(ReplacedMachine, ItRefusesAnEmptyDiskJustAfterEtcdWasEmptied) {
+  script.host.kill();
+  script.world.etcd.keys.clear();
+  first.disk.restore({});
+  expect_refusal();
+}
+
+// Only the replacement's own disk can have told etcd.
+TEST_F(ReplacedMachine, TheReplacementTellsAnEmptiedEtcdOfTheFormerMachine) {
+  script.host.kill();
+  script.cut_host_off_both_ways();
+  script.world.etcd.keys.clear();
+  script.host.start();
+  script.world.run_for(60s);
+  const auto record = script.world.run(script.cluster.registry.disk(script.host.name()));
+  EXPECT_EQ(record->former_machines_size(), 1);
+  first.disk.restore({});
+  expect_refusal();
+}
+
 }  // namespace
 }  // namespace tierswap::sim

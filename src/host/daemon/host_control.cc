@@ -136,7 +136,11 @@ Task<Result<pb::Reply>> HostControl::add_vm(pb::VmSpec spec, pb::HostStatus now)
 
 Task<Result<pb::Reply>> HostControl::remove_vm(pb::RemoveVm request, pb::HostStatus now) {
   const Result<pb::VmStatus> found = locate(now, request.name(), request.id());
-  if (!found) co_return fail(found);
+  // A caller that repeats a removal takes either failure to mean that its VM is gone for good.
+  if (!found) {
+    const Result<> confirmed = co_await shard_.confirm_removals();
+    co_return confirmed ? fail(found) : fail(confirmed);
+  }
   const uint64_t stored_bytes = (found->local_pages() + found->pool_pages()) * kPageSize;
   const auto removed = co_await shard_.remove_vm(std::move(request), stored_bytes);
   if (!removed) co_return fail(removed);

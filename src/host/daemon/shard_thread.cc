@@ -138,6 +138,14 @@ Future<Result<pb::VmRemoved>> ShardThread::remove_vm(pb::RemoveVm request, uint6
   return post_to_shard(remove_vm_on_shard(std::move(request), stored_bytes));
 }
 
+Future<Result<>> ShardThread::confirm_removals() {
+  return post_to_shard(confirm_removals_on_shard());
+}
+
+Task<Result<>> ShardThread::confirm_removals_on_shard() {
+  co_return co_await shard_->confirm_removals();
+}
+
 Future<Result<>> ShardThread::set_vm(pb::VmLimits limits) {
   return post_to_shard(set_vm_on_shard(std::move(limits)));
 }

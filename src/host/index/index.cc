@@ -112,6 +112,7 @@ void Index::apply(ByteView encoded) {
   }
   if (change.has_start_state()) start_state_ = change.start_state();
   if (!change.secret_check().empty()) secret_check_ = change.secret_check();
+  for (const uint64_t machine : change.machines()) machines_.insert(MachineId{machine});
   if (change.has_members()) members_ = change.members();
   for (const auto& [node, incarnation] : change.incarnations()) incarnations_[node] = incarnation;
   for (const auto& added : change.vms_added()) add_vm(added);
@@ -328,6 +329,7 @@ pb::HostChange Index::checkpoint_start() {
   pb::HostChange change;
   *change.mutable_start_state() = start_state_;
   change.set_secret_check(secret_check_);
+  for (const MachineId machine : machines_) change.add_machines(std::to_underlying(machine));
   *change.mutable_members() = members_;
   change.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
   for (const auto& [id, vm] : vms_) {
@@ -387,9 +389,9 @@ uint64_t Index::vm_checkpoint_bytes(uint32_t pages, uint64_t entries, PageLocati
 // to this figure.
 uint64_t Index::checkpoint_bytes() const {
   if (!checkpoint_bytes_) {
-    checkpoint_bytes_ = kBytesPerIndex + members_.ByteSizeLong() +
-                        segments_.count() * kCheckpointBytesPerSegment +
-                        fallbacks_.size() * kBytesPerFallback;
+    checkpoint_bytes_ =
+        kBytesPerIndex + members_.ByteSizeLong() + machines_.size() * sizeof(MachineId) +
+        segments_.count() * kCheckpointBytesPerSegment + fallbacks_.size() * kBytesPerFallback;
     for (const auto& [id, vm] : vms_) {
       const uint64_t entries = loader_ ? loader_->entries(id) : vm.used_pages();
       *checkpoint_bytes_ += vm_checkpoint_bytes(vm.table.pages(), entries, vm.table.untouched());

@@ -34,6 +34,8 @@ class Index final : public Journaled {
   const pb::HostChange::Members& members() const { return members_; }
   const std::map<uint32_t, uint32_t>& incarnations() const { return incarnations_; }
   const Bytes& secret_check() const { return secret_check_; }  // Empty on a new disk.
+  // Those that are known to have run this host. They outlast a recovery.
+  const std::set<MachineId>& machines() const { return machines_; }
   Vms& vms() { return vms_; }
   VmState* find(VmId id);
   SegmentTable& segments() { return segments_; }
@@ -116,6 +118,7 @@ class Index final : public Journaled {
   Loop& loop_;
   Bytes host_secret_;
   Bytes secret_check_;
+  std::set<MachineId> machines_;
   Policy& policy_;
 
   pb::HostChange::StartState start_state_;

@@ -58,6 +58,15 @@ constexpr Duration kRefusalWriteDelay = 50ms;
 // Overtaken entries only take up room in etcd, so there is no hurry to erase them.
 constexpr Duration kRefusalEraseInterval = 5s;
 
+// ---- The manifest ----
+
+// A removal waits this long for a slow pool to store the manifest, which is half of what an
+// operator's command allows. It waits less while no majority of the nodes responds.
+constexpr Duration kManifestTimeout = 15s;
+constexpr Duration kManifestUnreachableTimeout = 3s;
+// How soon a node that did not take the manifest is sent it again.
+constexpr Duration kManifestResendInterval = 500ms;
+
 // ---- Reads ----
 
 // A read asks the second copy once the first is later than usual, within these bounds. The lower is

@@ -66,10 +66,10 @@ void DiskEvidence::note_member(const pb::PoolMember& member) {
   }
   if (left_.contains(member.id())) return;
   const auto [entry, is_new] = nodes_.try_emplace(member.id(), machine_, member);
-  if (is_new) entry->second.scope.spawn(ask(entry->second));
+  if (is_new) entry->second.scope.spawn(ask(PoolNodeId{member.id()}, entry->second));
 }
 
-Task<> DiskEvidence::ask(Node& node) {
+Task<> DiskEvidence::ask(PoolNodeId id, Node& node) {
   pb::Request request;
   request.set_owner(std::to_underlying(owner_));
   *request.mutable_record_progress() = encode(disk_);
@@ -81,6 +81,7 @@ Task<> DiskEvidence::ask(Node& node) {
       if (!nodes_.contains(member.id()) && member.state() != pb::PoolMember::LEFT)
         note_member(member);
     }
+    if (reply.progress().has_manifest()) manifests_[id] = reply.progress().manifest();
     node.is_caught_up = reply.has_progress() && !reply.progress().catching_up();
     if (reply.has_progress() && !reply.progress().may_lack_counters()) {
       node.has_answered = true;

@@ -21,6 +21,8 @@ class DiskEvidence {
                const pb::HostChange::Members& remembered, bool has_pool);
 
   CommitCounter furthest() const { return furthest_; }
+  // The manifest that each node has shown, if any. None has been checked.
+  const std::map<PoolNodeId, pb::SealedManifest>& manifests() const { return manifests_; }
   bool has_registry() const { return has_registry_; }
   // Whether a majority of the members has answered, not counting those that may have lost a
   // counter. A member that has left counts as silent until the others have copied the counters
@@ -45,13 +47,14 @@ class DiskEvidence {
   size_t member_count() const;
   Task<> registry_loop();
   void note_member(const pb::PoolMember& member);
-  Task<> ask(Node& node);
+  Task<> ask(PoolNodeId id, Node& node);
 
   Machine machine_;
   OwnerId owner_;
   const CommitCounter disk_;
   const bool has_pool_;
   CommitCounter furthest_;
+  std::map<PoolNodeId, pb::SealedManifest> manifests_;
   bool has_registry_ = false;
   Signal changed_;
   std::set<uint32_t> left_;

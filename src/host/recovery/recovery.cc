@@ -7,6 +7,7 @@
 #include "base/size.h"
 #include "format/bitmap.h"
 #include "format/catalog_update.h"
+#include "format/manifest.h"
 #include "host/index/changes.h"
 #include "host/pool_client/refusal_log.h"
 #include "host/pool_client/summary.h"
@@ -48,7 +49,7 @@ bool is_same_run(const std::pair<const PoolNodeId, pb::DiskRecord>& before,
 Recovery::Recovery(Machine machine, Host host, PoolLinks& links, Index& index,
                    IndexWriter& index_writer, uint64_t& corrupt_reads, StartWait& wait)
     : loop_(machine.loop),
-      host_(host),
+      host_(std::move(host)),
       nvm_bytes_(machine.nvm.size()),
       registry_(machine.etcd),
       links_(links),
@@ -60,9 +61,17 @@ Recovery::Recovery(Machine machine, Host host, PoolLinks& links, Index& index,
 
 Task<> Recovery::run() {
   wait_.set("etcd, to list its VMs after losing its disk");
+  const std::vector<pb::VmSpec> listed_vms = co_await read_vms();
+  wait_.set("etcd and all pool nodes but one, to recover after losing its disk");
+  const pb::Catalog catalog = co_await find_catalog();
+
   pb::HostChange change;
   Footprint vms;
-  for (const pb::VmSpec& spec : co_await read_vms()) {
+  for (const pb::VmSpec& spec : listed_vms) {
+    if (spec.is_removed() || shows_removed(manifest_, spec)) {
+      removed_vms_.insert(VmId{spec.id()});
+      continue;
+    }
     add_vm(change, spec, PageLocation::lost());
     vms += Footprint::of_vm(spec.size_bytes(), spec.quota_bytes());
   }
@@ -70,8 +79,6 @@ Task<> Recovery::run() {
     co_await loop_.halt(fits.error().message);
   }
 
-  wait_.set("etcd and all pool nodes but one, to recover after losing its disk");
-  const pb::Catalog catalog = co_await find_catalog();
   for (const auto& [node, known] :
        std::map(catalog.incarnations().begin(), catalog.incarnations().end())) {
     links_.note_incarnation(node, known);
@@ -136,6 +143,14 @@ Task<std::vector<pb::VmSpec>> Recovery::read_vms() {
   }
 }
 
+void Recovery::note_manifest(const pb::SealedManifest& sealed) {
+  if (decode(sealed.number()) <= manifest_number_) return;
+  std::optional<pb::Manifest> manifest = open_manifest(host_.secret, links_.owner(), sealed);
+  if (!manifest) return;
+  manifest_number_ = decode(sealed.number());
+  manifest_ = std::move(*manifest);
+}
+
 Task<pb::Catalog> Recovery::find_catalog() {
   for (Retry retry(loop_, tuning::kRecoveryRetry);; co_await retry.wait()) {
     const auto nodes = co_await poll_nodes();
@@ -188,6 +203,7 @@ Task<std::optional<std::vector<NodeEvidence>>> Recovery::poll_nodes() {
   pb::Request request;
   request.mutable_fence();
   const std::vector<pb::Reply> replies = co_await ask_all(request);
+  for (const pb::Reply& reply : replies) note_manifest(reply.fence().manifest());
   // A node that joined meanwhile may have been handed a catalog by one that was leaving.
   const auto after = co_await registry_.pool_disks();
   if (!after || !std::ranges::equal(*before, *after, is_same_run) || !co_await links_.refresh() ||
@@ -295,7 +311,7 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
     VmState* vm = index_.find(ref.vm);
     if (!test_bit(listed.current(), entry.location.slot())) continue;
     if (!vm) {
-      ++unknown_pages_[ref.vm];
+      if (!removed_vms_.contains(ref.vm)) ++unknown_pages_[ref.vm];
       continue;
     }
     // The refusal log may have added a second slot with the same contents.

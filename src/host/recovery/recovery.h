@@ -15,6 +15,7 @@ class Recovery {
  public:
   struct Host {
     bool has_pool = true;  // If so, an empty list of members proves nothing.
+    Bytes secret;
   };
 
   Recovery(Machine machine, Host host, PoolLinks& links, Index& index, IndexWriter& index_writer,
@@ -29,6 +30,7 @@ class Recovery {
   using Listed = std::vector<pb::Catalog::Segment>;
 
   Task<std::vector<pb::VmSpec>> read_vms();
+  void note_manifest(const pb::SealedManifest& sealed);
   Task<pb::Catalog> find_catalog();
   Task<std::optional<std::vector<NodeEvidence>>> poll_nodes();
   Task<bool> read_other_parts(const std::vector<NodeEvidence>& nodes, pb::Catalog& catalog);
@@ -52,6 +54,9 @@ class Recovery {
   StartWait& wait_;
   Duration call_timeout_;
   std::set<PoolNodeId> members_;
+  Serial manifest_number_;
+  pb::Manifest manifest_;                   // The highest that a node has shown.
+  std::set<VmId> removed_vms_;              // Although the registry lists them.
   std::map<VmId, uint64_t> unknown_pages_;  // Current ones, of VMs that the registry does not list.
 };
 

@@ -7,12 +7,17 @@
 #include "base/deferred.h"
 #include "base/rare_path.h"
 #include "base/size.h"
+#include "format/manifest.h"
+#include "format/serial.h"
 #include "host/index/changes.h"
 #include "host/shard/tuning.h"
 #include "host/store/capacity.h"
 
 namespace tierswap {
 namespace {
+
+constexpr auto kNotInPool =
+    "no majority of the pool nodes has recorded that, so a restored etcd could still bring it back";
 
 Result<> fits(const VmState& vm, uint64_t quota_bytes, uint64_t pages_not_counted = 0) {
   const uint64_t used_bytes = (vm.used_pages() + vm.incoming_pages - pages_not_counted) * kPageSize;
@@ -30,7 +35,7 @@ std::unexpected<Error> no_such_vm(const std::string& name) {
 
 Admission::Admission(Machine machine, const ShardOptions& options, uint32_t incarnation,
                      Index& index, IndexWriter& index_writer, CreditManager& credit,
-                     CatalogPublisher& catalog, Callbacks callbacks)
+                     CatalogPublisher& catalog, ManifestPublisher& manifest, Callbacks callbacks)
     : loop_(machine.loop),
       nvm_bytes_(machine.nvm.size()),
       registry_(machine.etcd),
@@ -40,11 +45,13 @@ Admission::Admission(Machine machine, const ShardOptions& options, uint32_t inca
       index_writer_(index_writer),
       credit_(credit),
       catalog_(catalog),
+      manifest_(manifest),
       callbacks_(std::move(callbacks)),
       idle_(machine.loop) {
   for (auto& [id, state] : index_.vms()) {
     if (!state.is_being_removed) open(state);
   }
+  publish_manifest();
   scope_.spawn(finish_removal());
   scope_.spawn(registry_sync_loop());
   scope_.spawn(tombstone_sweep_loop());
@@ -80,6 +87,7 @@ Task<Result<>> Admission::add_now(pb::VmSpec spec) {
   if (const auto valid = validate(spec); !valid) co_return valid;
   spec.set_id(loop_.random());
   spec.set_owner(std::to_underlying(options_.owner));
+  *spec.mutable_admission() = encode(Serial{manifest_.epoch(), ++admissions_});
 
   if (const auto reserved = co_await reserve(spec); !reserved) co_return reserved;
   Result<> named = co_await registry_.add_vm(spec);
@@ -98,7 +106,10 @@ Task<Result<>> Admission::add_now(pb::VmSpec spec) {
 
 Task<Result<>> Admission::remove_now(std::string name) {
   const auto found = vms_.find(name);
-  if (found == vms_.end()) co_return no_such_vm(name);
+  if (found == vms_.end()) {
+    if (const auto confirmed = co_await confirm_removals(); !confirmed) co_return confirmed;
+    co_return no_such_vm(name);
+  }
   const pb::VmSpec spec = found->second->spec();
   callbacks_.on_close(*found->second);
   vms_.erase(found);
@@ -106,7 +117,13 @@ Task<Result<>> Admission::remove_now(std::string name) {
   change.add_vms_being_removed(spec.id());
   index_writer_.append(change);
   co_await index_writer_.durable();
+  publish_manifest();
   std::ignore = co_await discard(VmId{spec.id()});
+  if (!co_await manifest_.await_stored()) {
+    std::ignore = co_await mark_removed(spec);
+    co_return fail(Code::unreachable,
+                   fmt::format("VM {} is removed, but {}; repeat the command", name, kNotInPool));
+  }
 
   // The name is given up last, so a crash cannot leave this VM alive while another host takes it.
   const Result<> erased = co_await registry_.erase_vm(spec);
@@ -114,6 +131,30 @@ Task<Result<>> Admission::remove_now(std::string name) {
   co_return fail(erased.error().code,
                  fmt::format("VM {} is removed, but etcd still lists it ({}); repeat the command",
                              name, erased.error().message));
+}
+
+// A run does not know whether the pool has heard of the removals of the run before it.
+Task<Result<>> Admission::confirm_removals() {
+  if (co_await manifest_.await_stored()) co_return {};
+  co_return fail(
+      Code::unreachable,
+      fmt::format("the VM may have been removed, but {}; repeat the command", kNotInPool));
+}
+
+// No VM is being added meanwhile, so one that has an admission and is not open never will be.
+void Admission::publish_manifest() {
+  pb::Manifest manifest;
+  for (const MachineId machine : index_.machines())
+    manifest.add_machines(std::to_underlying(machine));
+  *manifest.mutable_last_admission() = encode(Serial{manifest_.epoch(), admissions_});
+  for (const auto& [name, vm] : vms_) manifest.add_vms(vm->spec().id());
+  manifest_.publish(manifest);
+}
+
+// The record stays, so that a repeated command still comes here. A recovery passes over it.
+Task<Result<>> Admission::mark_removed(pb::VmSpec spec) {
+  spec.set_is_removed(true);
+  return registry_.put_vm(std::move(spec));
 }
 
 // Forgetting millions of pages in one commit would hold up the loop for most of a second. A slice
@@ -187,6 +228,10 @@ Result<> Admission::validate(const pb::VmSpec& spec) const {
   if (vms_.contains(spec.name())) {
     return fail(Code::conflict,
                 fmt::format("a VM named '{}' exists; choose another name", spec.name()));
+  }
+  if (vms_.size() >= kMaxVmsPerHost) {
+    return fail(Code::no_space,
+                fmt::format("a host may have {} VMs; use another host", kMaxVmsPerHost));
   }
   if (spec.size_bytes() == 0 || spec.size_bytes() % kPageSize != 0 ||
       spec.size_bytes() > kMaxVmBytes) {
@@ -302,6 +347,12 @@ Task<Result<>> Admission::sync_registry() {
     const VmState* vm = index_.find(VmId{spec.id()});
     if (vm && vm->spec.SerializeAsString() == spec.SerializeAsString()) in_sync.insert(spec.id());
     if (vm) continue;
+    if (!manifest_.is_stored()) {
+      registry_may_differ_ = true;
+      if (spec.is_removed()) continue;
+      if (const auto marked = co_await mark_removed(spec); !marked) co_return marked;
+      continue;
+    }
     if (const auto erased = co_await registry_.erase_vm(spec); !erased) co_return erased;
   }
   for (const auto& [name, vm] : vms_) {

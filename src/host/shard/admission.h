@@ -2,9 +2,11 @@
 // shard owns it, and only the shard's loop may use it.
 //
 // The journal is the authority on which VMs exist. The registry in etcd has a copy of the list, so
-// that names are unique in the cluster and the list survives the loss of the disk.
+// that names are unique in the cluster and the list survives the loss of the disk. The registry may
+// be restored from a backup, so a removal is done only once the pool has a manifest without the VM.
 #pragma once
 
+#include "host/pool_client/manifest_publisher.h"
 #include "host/shard/shard_options.h"
 #include "host/shard/vm.h"
 
@@ -22,11 +24,12 @@ class Admission {
   // Opens the VMs that are in the index.
   Admission(Machine machine, const ShardOptions& options, uint32_t incarnation, Index& index,
             IndexWriter& index_writer, CreditManager& credit, CatalogPublisher& catalog,
-            Callbacks callbacks);
+            ManifestPublisher& manifest, Callbacks callbacks);
   ~Admission();
 
   Task<Result<>> add(pb::VmSpec spec);
   Task<Result<>> remove(std::string name);
+  Task<Result<>> confirm_removals();  // See Shard.
   Task<Result<>> set_quota(std::string name, uint64_t quota_bytes);
 
   const Vms& vms() const { return vms_; }
@@ -47,6 +50,8 @@ class Admission {
   Task<> registry_sync_loop();
   Task<Result<>> discard(VmId id);
   Task<> finish_removal();
+  void publish_manifest();
+  Task<Result<>> mark_removed(pb::VmSpec spec);
   Task<Result<>> sync_registry();
   Task<Result<>> sync_reservation();
   Task<Result<>> put_reservation();
@@ -62,8 +67,10 @@ class Admission {
   IndexWriter& index_writer_;
   CreditManager& credit_;
   CatalogPublisher& catalog_;
+  ManifestPublisher& manifest_;
   Callbacks callbacks_;
   Vms vms_;
+  uint64_t admissions_ = 0;  // In this epoch, those that failed included.
   bool busy_ = false;
   bool registry_may_differ_ = true;
   bool reservation_may_differ_ = false;

@@ -71,6 +71,7 @@ struct Shard::Parts {
   Reporter reporter{machine, stats, journal, index, dram, local};
   std::optional<PoolLinks> links;
   std::optional<ProgressRecorder> progress;
+  std::optional<ManifestPublisher> manifest;
   std::optional<PoolClient> pool;
   std::optional<DoubtResolver> doubts;
   std::optional<PageReader> reader;
@@ -150,7 +151,13 @@ Task<Result<>> Shard::Parts::gather_evidence() {
     }
   }
   disk_check.add_evidence(evidence.furthest());
-  co_return {};
+  for (const MachineId known : index.machines()) disk_check.add_machine(known);
+  for (const auto& [node, sealed] : evidence.manifests()) {
+    const pb::Manifest manifest =
+        open_manifest(options.secret, options.owner, sealed).value_or(pb::Manifest());
+    for (const uint64_t known : manifest.machines()) disk_check.add_machine(MachineId{known});
+  }
+  co_return co_await secret_check.finish(evidence.manifests());
 }
 
 // An operator's override takes the place of the rollback marker.
@@ -173,6 +180,8 @@ Task<Epoch> Shard::Parts::begin_epoch() {
       is_new ? machine.loop.random() % INT32_MAX : index.start_state().boot();
   pb::HostChange change;
   change.set_forget_pages(recovering);
+  for (const MachineId known : disk_check.machines())
+    change.add_machines(std::to_underlying(known));
   pb::HostChange::StartState& start_state = *change.mutable_start_state();
   start_state.set_boot(last_boot + 1);
   start_state.set_recovering(recovering);
@@ -211,8 +220,8 @@ Task<> Shard::Parts::join_pool() {
   const bool rebooted = index.start_state().has_unfenced_since();
   size_t members = 0;
   if (recovering) {
-    Recovery recovery(machine, {options.has_pool}, *links, index, index_writer, stats.corrupt_reads,
-                      wait);
+    Recovery recovery(machine, {options.has_pool, options.secret}, *links, index, index_writer,
+                      stats.corrupt_reads, wait);
     co_await recovery.run();
     members = recovery.members().size();
   } else if (rebooted) {
@@ -262,9 +271,10 @@ void Shard::Parts::serve() {
   cleaner.emplace(loop, index, index_writer, dram, local, *demoter, stats.mover);
   compactor.emplace(loop, index, pool->room, pool->reader, pool->catalog, *writer, *batch_uploader,
                     *refiller, *demoter, limits, stats.mover);
+  manifest.emplace(loop, *links, options.secret, options.has_pool);
   admission.emplace(
       machine, options, journal.counter().incarnation, index, index_writer, pool->credit,
-      pool->catalog,
+      pool->catalog, *manifest,
       Admission::Callbacks{std::bind_front(&Parts::open_vm, this), callbacks.on_close});
   earlier_guests.reset();
 }
@@ -338,6 +348,11 @@ Task<Result<>> Shard::add_vm(pb::VmSpec spec) {
 Task<Result<>> Shard::remove_vm(std::string name) {
   if (!parts_->admission) co_return parts_->not_serving();
   co_return co_await parts_->admission->remove(std::move(name));
+}
+
+Task<Result<>> Shard::confirm_removals() {
+  if (!parts_->admission) co_return parts_->not_serving();
+  co_return co_await parts_->admission->confirm_removals();
 }
 
 Task<Result<>> Shard::set_quota(std::string name, uint64_t quota_bytes) {

@@ -41,6 +41,8 @@ class Shard {
   // `spec` gives the name, size and quota.
   Task<Result<>> add_vm(pb::VmSpec spec);
   Task<Result<>> remove_vm(std::string name);
+  // Fails while a VM that is gone from here could still come back after the loss of the disk.
+  Task<Result<>> confirm_removals();
   // Refuses a quota below what the VM has stored.
   Task<Result<>> set_quota(std::string name, uint64_t quota_bytes);
 

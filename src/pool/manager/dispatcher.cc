@@ -79,7 +79,8 @@ Task<pb::Reply> OwnerDispatcher::answer(std::string caller, pb::Request request)
   if (auto refusal = check_owner(state_, caller, owner)) co_return std::move(*refusal);
   // A starting shard has no epoch yet, and may only ask how far its disk had come.
   if (request.has_record_progress() && request.epoch() == 0) {
-    co_return co_await host_counters_.report(owner, decode(request.record_progress()));
+    const CommitCounter disk = decode(request.record_progress());
+    co_return host_counters_.with_manifest(owner, co_await host_counters_.report(owner, disk));
   }
   if (auto refusal = check_fence(fences_, request)) co_return std::move(*refusal);
   pb::Reply reply = co_await dispatch(std::move(request));
@@ -122,6 +123,8 @@ Task<pb::Reply> OwnerDispatcher::dispatch(pb::Request request) {
     case pb::Request::kRecordProgress:
       co_return co_await host_counters_.record(owner, Epoch{request.epoch()},
                                                decode(request.record_progress()));
+    case pb::Request::kPutManifest:
+      co_return co_await host_counters_.put_manifest(owner, request.put_manifest());
     default:
       co_return invalid("a pool node takes no such request from a host");
   }
@@ -154,6 +157,7 @@ Task<pb::Reply> OwnerDispatcher::fence(OwnerId owner, CatalogCursor cursor) {
   fence.set_incarnation(journal_.counter().incarnation);
   fence.set_complete_since(state_.complete_since());
   fence.set_catching_up(state_.catching_up() || state_.is_unconfirmed());
+  if (state_.manifests().contains(owner)) *fence.mutable_manifest() = state_.manifest_of(owner);
   fence.set_has_segments(store_.used_by(owner) > 0);
   for (const auto& [id, address] : membership_.others()) {
     fence.add_peers(std::to_underlying(id));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare_path.h"
+#include "format/manifest.h"
 #include "io/gather.h"
 #include "pool/recovery/tuning.h"
 #include "pool/store/changes.h"
@@ -61,6 +62,17 @@ Task<pb::Reply> HostCounters::report(OwnerId owner, CommitCounter disk) {
   co_return reply;
 }
 
+Task<pb::Reply> HostCounters::put_manifest(OwnerId owner, pb::SealedManifest manifest) {
+  raise(owner, manifest);
+  co_return with_manifest(owner, co_await report(owner, {}));
+}
+
+pb::Reply HostCounters::with_manifest(OwnerId owner, pb::Reply reply) const {
+  if (state_.manifests().contains(owner))
+    *reply.mutable_progress()->mutable_manifest() = state_.manifest_of(owner);
+  return reply;
+}
+
 // A new member gets the counters only once this node knows of it. So every counter that is recorded
 // here is either in the list, or its host is told of the new member.
 Task<pb::Reply> HostCounters::list(PoolNodeId caller) {
@@ -74,6 +86,11 @@ Task<pb::Reply> HostCounters::list(PoolNodeId caller) {
     auto& entry = *list.add_entries();
     entry.set_owner(std::to_underlying(owner));
     *entry.mutable_counter() = encode(counter);
+  }
+  for (const auto& [owner, manifest] : state_.manifests()) {
+    auto& entry = *list.add_manifests();
+    entry.set_owner(std::to_underlying(owner));
+    *entry.mutable_manifest() = manifest;
   }
   list.set_is_partial(may_lack_counters());
   list.set_leavers_covered(state_.counter_sync().leavers_covered());
@@ -109,7 +126,7 @@ Task<> HostCounters::copy_round() {
   for (size_t i = 0; i < asked.size(); ++i) {
     if (!replies[i].has_counter_list()) continue;
     const pb::CounterList& list = replies[i].counter_list();
-    for (const auto& entry : list.entries()) raise(OwnerId{entry.owner()}, decode(entry.counter()));
+    take(list);
     if (list.is_partial()) {
       ++partial_lists;
       continue;
@@ -131,6 +148,18 @@ Task<> HostCounters::copy_round() {
 
 void HostCounters::raise(OwnerId owner, CommitCounter counter) {
   if (counter > state_.progress_of(owner)) journal_.append(pool_change::progress(owner, counter));
+}
+
+void HostCounters::raise(OwnerId owner, const pb::SealedManifest& manifest) {
+  if (manifest.ByteSizeLong() <= kMaxManifestBytes &&
+      decode(manifest.number()) > decode(state_.manifest_of(owner).number())) {
+    journal_.append(pool_change::manifest(owner, manifest));
+  }
+}
+
+void HostCounters::take(const pb::CounterList& list) {
+  for (const auto& entry : list.entries()) raise(OwnerId{entry.owner()}, decode(entry.counter()));
+  for (const auto& entry : list.manifests()) raise(OwnerId{entry.owner()}, entry.manifest());
 }
 
 bool HostCounters::may_lack_counters() const {

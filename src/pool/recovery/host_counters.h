@@ -9,6 +9,8 @@
 //    last reboot, because that counter is no earlier than any that the node may have lost.
 //  - After a member has left it reports the former size of the pool, and a host needs a majority of
 //    that. The leaver may have been one of a bare majority.
+//
+// The hosts' manifests (format/manifest.h) are kept on a majority in the same way.
 #pragma once
 
 #include "pool/membership/peers.h"
@@ -29,6 +31,9 @@ class HostCounters {
   Task<pb::Reply> record(OwnerId owner, Epoch epoch, CommitCounter counter);
   // The same for a starting shard, which records nothing, since its disk may be old.
   Task<pb::Reply> report(OwnerId owner, CommitCounter disk);
+  Task<pb::Reply> put_manifest(OwnerId owner, pb::SealedManifest manifest);
+  // Adds the owner's manifest to the answer of report().
+  pb::Reply with_manifest(OwnerId owner, pb::Reply reply) const;
   // Answers a peer's `list_counters`.
   Task<pb::Reply> list(PoolNodeId caller);
 
@@ -36,6 +41,8 @@ class HostCounters {
   Task<> copy_loop();
   Task<> copy_round();
   void raise(OwnerId owner, CommitCounter counter);
+  void raise(OwnerId owner, const pb::SealedManifest& manifest);
+  void take(const pb::CounterList& list);
   bool may_lack_counters() const;
 
   Journal& journal_;

@@ -63,6 +63,13 @@ Bytes progress(OwnerId owner, CommitCounter counter) {
   });
 }
 
+Bytes manifest(OwnerId owner, const pb::SealedManifest& manifest) {
+  return encoded([&](auto& change) {
+    change.mutable_manifest()->set_owner(std::to_underlying(owner));
+    *change.mutable_manifest()->mutable_manifest() = manifest;
+  });
+}
+
 Bytes pairings(const pb::Pairings& pairings) {
   return encoded([&](auto& change) { *change.mutable_pairings() = pairings; });
 }

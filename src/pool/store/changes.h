@@ -14,6 +14,7 @@ Bytes discard_draft(OwnerId owner);
 Bytes reservation(OwnerId owner, Reservation reservation);
 Bytes fence(OwnerId owner, Epoch epoch);
 Bytes progress(OwnerId owner, CommitCounter counter);
+Bytes manifest(OwnerId owner, const pb::SealedManifest& manifest);
 Bytes pairings(const pb::Pairings& pairings);
 Bytes reboot_gaps(const pb::RebootGaps& gaps);
 Bytes peer_counter(const pb::PeerCounter& record);

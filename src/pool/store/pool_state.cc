@@ -36,6 +36,11 @@ CommitCounter PoolState::progress_of(OwnerId owner) const {
   return found == progress_.end() ? CommitCounter{} : found->second;
 }
 
+const pb::SealedManifest& PoolState::manifest_of(OwnerId owner) const {
+  const auto found = manifests_.find(owner);
+  return found == manifests_.end() ? pb::SealedManifest::default_instance() : found->second;
+}
+
 uint32_t PoolState::leavers() const {
   return std::ranges::count_if(
       members_, [](const auto& entry) { return entry.second.state() == pb::PoolMember::LEFT; });
@@ -81,6 +86,8 @@ void PoolState::apply(ByteView encoded) {
       counter = std::max(counter, decode(change.progress().counter()));
       return;
     }
+    case pb::PoolChange::kManifest:
+      return set_manifest(OwnerId{change.manifest().owner()}, change.manifest().manifest());
     case pb::PoolChange::kPeerCounter:
       peer_counters_[PoolNodeId{change.peer_counter().node()}] = change.peer_counter();
       return;
@@ -132,6 +139,13 @@ void PoolState::drop_segment(SegmentKey key) {
   if (on_drop_) on_drop_(key, gone.mapped());
 }
 
+void PoolState::set_manifest(OwnerId owner, const pb::SealedManifest& manifest) {
+  const pb::SealedManifest& held = manifest_of(owner);
+  if (is_retired(owner) || decode(manifest.number()) <= decode(held.number())) return;
+  manifest_bytes_ += manifest.ByteSizeLong() - held.ByteSizeLong();
+  manifests_[owner] = manifest;
+}
+
 // Its segments are dropped one by one afterwards, since the store has to release their blocks.
 void PoolState::retire_host(uint32_t host) {
   retired_hosts_.insert(host);
@@ -141,6 +155,8 @@ void PoolState::retire_host(uint32_t host) {
   reservations_.erase(owner);
   fences_.erase(owner);
   progress_.erase(owner);
+  manifest_bytes_ -= manifest_of(owner).ByteSizeLong();
+  manifests_.erase(owner);
 }
 
 void PoolState::begin_checkpoint() {
@@ -178,6 +194,8 @@ std::optional<Bytes> PoolState::next_checkpoint_piece() {
   if (const auto* next = step(progress_, checkpointed_.progress)) {
     return pool_change::progress(next->first, next->second);
   }
+  if (const auto* next = step(manifests_, checkpointed_.manifest))
+    return pool_change::manifest(next->first, next->second);
   if (const auto* next = step(reservations_, checkpointed_.reservation)) {
     return pool_change::reservation(next->first, next->second);
   }
@@ -214,10 +232,11 @@ uint64_t PoolState::checkpoint_bytes_for(uint64_t segments, uint64_t blocks) {
 uint64_t PoolState::checkpoint_bytes() const {
   const uint64_t entries = 2 + reservations_.size() + fences_.size() + retired_hosts_.size() +
                            progress_.size() + peer_counters_.size() + reboot_gaps_.gaps_size() +
-                           counter_sync_.heard_directly_size() + silent_peers_.size();
+                           counter_sync_.heard_directly_size() + silent_peers_.size() +
+                           manifests_.size();
   return entries * kBytesPerEntry + checkpoint_bytes_for(segments_.size(), blocks_) +
-         refill_bytes_ + catalogs_.checkpoint_bytes() + drafts_.checkpoint_bytes() +
-         members_.size() * kBytesPerMember;
+         refill_bytes_ + manifest_bytes_ + catalogs_.checkpoint_bytes() +
+         drafts_.checkpoint_bytes() + members_.size() * kBytesPerMember;
 }
 
 }  // namespace tierswap

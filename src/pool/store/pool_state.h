@@ -35,6 +35,7 @@ class PoolState : public Journaled {
   const std::map<OwnerId, Reservation>& reservations() const { return reservations_; }
   const std::map<OwnerId, Epoch>& fences() const { return fences_; }
   const std::map<OwnerId, CommitCounter>& progress() const { return progress_; }
+  const std::map<OwnerId, pb::SealedManifest>& manifests() const { return manifests_; }
   const std::map<PoolNodeId, pb::PeerCounter>& peer_counters() const { return peer_counters_; }
   const pb::CounterSync& counter_sync() const { return counter_sync_; }
   const pb::RebootGaps& reboot_gaps() const { return reboot_gaps_; }
@@ -59,6 +60,7 @@ class PoolState : public Journaled {
   const HeldCatalog& catalog_of(OwnerId owner) const { return catalogs_.of(owner); }
   bool is_retired(OwnerId owner) const { return retired_hosts_.contains(host_of(owner)); }
   CommitCounter progress_of(OwnerId owner) const;
+  const pb::SealedManifest& manifest_of(OwnerId owner) const;  // Empty if there is none.
   bool proves_dead(SegmentKey key) const { return catalog_of(key.owner).proves_dead(key.name); }
 
   // Set after the replay.
@@ -75,6 +77,7 @@ class PoolState : public Journaled {
  private:
   void add_segment(const pb::StoredSegment& encoded);
   void drop_segment(SegmentKey key);
+  void set_manifest(OwnerId owner, const pb::SealedManifest& manifest);
   void retire_host(uint32_t host);
 
   Segments segments_;
@@ -84,6 +87,7 @@ class PoolState : public Journaled {
   std::map<OwnerId, Reservation> reservations_;
   std::map<OwnerId, Epoch> fences_;
   std::map<OwnerId, CommitCounter> progress_;
+  std::map<OwnerId, pb::SealedManifest> manifests_;
   std::map<PoolNodeId, pb::PeerCounter> peer_counters_;
   pb::CounterSync counter_sync_;
   pb::RebootGaps reboot_gaps_;
@@ -97,6 +101,7 @@ class PoolState : public Journaled {
   uint64_t own_changes_ = 0;
   uint64_t blocks_ = 0;
   uint64_t refill_bytes_ = 0;  // What generations and masks add to a checkpoint.
+  uint64_t manifest_bytes_ = 0;
   DropHandler on_drop_;
 
   // How far the checkpoint has come.
@@ -112,6 +117,7 @@ class PoolState : public Journaled {
     std::optional<uint32_t> retired_host;
     std::optional<OwnerId> fence;
     std::optional<OwnerId> progress;
+    std::optional<OwnerId> manifest;
     std::optional<OwnerId> reservation;
     std::optional<SegmentKey> segment;
   } checkpointed_;

@@ -1,0 +1,87 @@
+// A VM is removed. Then etcd is restored from a backup that lists it, and its host loses its disk.
+#include <gtest/gtest.h>
+
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+struct RemovedVm : testing::Test {
+  // Returns once the host has said that the VM is removed, or that it has none of that name.
+  bool await_removal() {
+    return script.world.run_until([&] { return !script.host.is_removing(name); }, 60s);
+  }
+
+  void expect_no_vm_after_losing_the_disk() {
+    script.replace_disk(script.host);
+    for (PoolServer* server : script.cluster.pool()) server->start();
+    ASSERT_TRUE(script.host_comes_back());
+    EXPECT_EQ(script.host.shard().status().vms_size(), 0);
+    script.heal_and_read();
+    script.world.run_for(5s);
+    EXPECT_FALSE(script.world.run(script.cluster.registry.find_vm(name)));
+  }
+
+  Script script;
+  const std::string name = script.vm().model.spec.name();
+  const Etcd::Keys backup = script.world.etcd.keys;
+};
+
+TEST_F(RemovedVm, ThePoolRemembersTheRemoval) {
+  script.host.order_removal(name);
+  ASSERT_TRUE(await_removal());
+  script.host.lose_power();
+  script.world.etcd.keys = backup;
+  expect_no_vm_after_losing_the_disk();
+}
+
+TEST_F(RemovedVm, ARemovalIsNotReportedDoneUntilThePoolHasIt) {
+  for (PoolServer* server : script.cluster.pool()) server->kill();
+  script.host.order_removal(name);
+  EXPECT_FALSE(await_removal());
+  script.host.kill();
+  script.host.start();
+  EXPECT_FALSE(await_removal());
+  EXPECT_TRUE(script.world.run(script.cluster.registry.find_vm(name)));  // For the next command.
+
+  for (PoolServer* server : script.cluster.pool()) server->start();
+  ASSERT_TRUE(await_removal());
+  script.host.lose_power();
+  script.world.etcd.keys = backup;
+  expect_no_vm_after_losing_the_disk();
+}
+
+TEST_F(RemovedVm, EtcdAloneKeepsItRemovedMeanwhile) {
+  for (PoolServer* server : script.cluster.pool()) server->kill();
+  script.host.order_removal(name);
+  script.world.run_for(100s);
+  expect_no_vm_after_losing_the_disk();
+}
+
+TEST_F(RemovedVm, PoolNodesThatLoseTheirDisksInTurnPassTheRemovalOn) {
+  script.host.order_removal(name);
+  ASSERT_TRUE(await_removal());
+  script.host.lose_power();
+  for (size_t i = 0; i < 3; ++i) {
+    script.replace_disk(script.node(i));
+    script.world.run_for(20s);
+  }
+  for (const auto& [key, value] : backup) {
+    if (key.starts_with("vms/") || key.starts_with("owned/")) script.world.etcd.keys[key] = value;
+  }
+  expect_no_vm_after_losing_the_disk();
+}
+
+TEST_F(RemovedVm, AVmThatWasAddedAfterTheRemovalIsRecovered) {
+  script.host.order_removal(name);
+  script.heal();
+  script.cluster.order_vm(script.host, 500, Activity::rest);
+  script.heal();
+  script.fill();
+  script.note_pages_settled_in_pool();
+  script.replace_disk(script.host);
+  script.heal_and_read();
+}
+
+}  // namespace
+}  // namespace tierswap::sim

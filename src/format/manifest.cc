@@ -1,0 +1,49 @@
+#include "format/manifest.h"
+
+#include <openssl/crypto.h>
+
+#include <algorithm>
+
+#include "format/plain.h"
+#include "format/record.h"
+#include "format/serial.h"
+
+namespace tierswap {
+namespace {
+
+Bytes tag_of(ByteView host_secret, OwnerId owner, const pb::SealedManifest& sealed) {
+  const Serial number = decode(sealed.number());
+  return manifest_tag(host_secret,
+                      Bytes(view_of(owner)) + Bytes(view_of(number)) + sealed.manifest());
+}
+
+}  // namespace
+
+pb::SealedManifest seal_manifest(ByteView host_secret, OwnerId owner, Serial number,
+                                 const pb::Manifest& manifest) {
+  pb::SealedManifest sealed;
+  *sealed.mutable_number() = encode(number);
+  sealed.set_manifest(manifest.SerializeAsString());
+  sealed.set_tag(tag_of(host_secret, owner, sealed));
+  return sealed;
+}
+
+std::optional<pb::Manifest> open_manifest(ByteView host_secret, OwnerId owner,
+                                          const pb::SealedManifest& sealed) {
+  const Bytes tag = tag_of(host_secret, owner, sealed);
+  pb::Manifest manifest;
+  if (sealed.tag().size() != tag.size() ||
+      CRYPTO_memcmp(sealed.tag().data(), tag.data(), tag.size()) != 0 ||
+      !manifest.ParseFromString(sealed.manifest())) {
+    return std::nullopt;
+  }
+  return manifest;
+}
+
+bool shows_removed(const pb::Manifest& manifest, const pb::VmSpec& vm) {
+  return manifest.has_last_admission() &&
+         decode(vm.admission()) <= decode(manifest.last_admission()) &&
+         std::ranges::count(manifest.vms(), vm.id()) == 0;
+}
+
+}  // namespace tierswap

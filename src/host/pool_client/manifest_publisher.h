@@ -1,0 +1,45 @@
+// Keeps a shard's latest manifest (format/manifest.h) on every pool node that it can reach. The
+// publisher belongs to the shard's loop.
+#pragma once
+
+#include "host/pool_client/pool_links.h"
+
+namespace tierswap {
+
+class ManifestPublisher {
+ public:
+  ManifestPublisher(Loop& loop, PoolLinks& links, Bytes host_secret, bool has_pool);
+
+  Epoch epoch() const { return links_.epoch(); }
+
+  void publish(const pb::Manifest& manifest);
+  // Whether a majority of the members has stored the last one. A cluster without a pool needs none.
+  bool is_stored() const { return stored_ == made_; }
+  // Returns is_stored(), once that is true or the pool has had enough time.
+  Task<bool> await_stored();
+
+ private:
+  struct Node {
+    uint64_t stored = 0;
+    uint64_t connection = 0;  // On a later one, the node may have a new disk.
+    bool is_sending = false;
+  };
+
+  Task<> resend_loop();
+  void send_to_all();
+  Task<> send(Link link);
+  bool holds_for_majority(const std::function<bool(const Link&)>& holds) const;
+
+  Loop& loop_;
+  PoolLinks& links_;
+  const Bytes secret_;
+  const bool has_pool_;
+  pb::Request request_;
+  uint64_t made_ = 0;
+  uint64_t stored_ = 0;
+  std::map<PoolNodeId, Node> nodes_;
+  Signal answered_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

@@ -1,0 +1,30 @@
+# L22: A wrong secret is recorded
+
+## How it showed
+
+A host loses its disk and is given the wrong secret, while etcd is restored from before the host was added. It recorded that secret's check value on its disk, served with it, and then refused the right one.
+
+## Cause
+
+With no check value in etcd, the host took its own for the first. It did so before it had asked the pool anything.
+
+## Fix
+
+The host records nothing until it has heard the pool. If neither its disk nor etcd has a check value and the pool has [manifests](512-w12-a-removed-vm-returns.md) of this host, its secret must open one of them.
+A pool node is not believed against the disk or etcd, so it cannot stop a host that either of them knows.
+
+## Test
+
+`HostStart.ThePoolExposesAWrongSecretThatEtcdHasForgotten` failed without the fix. The review's `wrong_secret_is_recorded.py` passes.
+
+## Cost
+
+One more read of etcd at a host's first start.
+
+## What failed
+
+Nothing.
+
+## Attack
+
+Not attacked yet.

@@ -82,7 +82,14 @@ TEST_F(WorstCase, TheLargestThinVmIsFreedOnAFullDiskAfterALoss) {
   EXPECT_TRUE(world.run(vms["thin"]->free({0, pages}, kNever)));
   start();
   for (PageNo page = 0; page < pages; ++page) ASSERT_TRUE(vms["thin"]->is_zero(page)) << page;
-  EXPECT_TRUE(world.run(shard->remove_vm("thin")));
+
+  // The VM goes at once, and the removal is reported done when the pool has heard of it.
+  EXPECT_TRUE(failed_with(world.run(shard->remove_vm("thin")), Code::unreachable));
+  start();
+  ASSERT_EQ(shard->status().vms_size(), 1);
+  EXPECT_EQ(shard->status().vms(0).spec().name(), "neighbour");
+  for (int node = 0; node < 3; ++node) pool.start(node);
+  EXPECT_TRUE(world.run(shard->confirm_removals()));
 }
 
 // An extent of this disk holds three pages, so there would be more segments than it can index.

@@ -22,7 +22,7 @@ No more is possible without the pool. If the host's disk and etcd's last writes 
 
 ## Test
 
-`RemovedVm.*`. Three of them failed without the fix; the other two guard what it must not break. `Manifest.OnlyWhatTheHostHasSealedOpens` tries forgeries.
+`RemovedVm.*`. Three of them failed without the fix; the other two guard what it must not break. `Manifest.OnlyWhatTheHostHasSealedOpens` tries forgeries, and `vm_removal_test.WithoutThePool` repeats the real command.
 
 The review's `removed_vm_returns.py reachable` passes. Without that argument the script no longer fits: it expects `vm rm` to succeed while the pool is down. `RemovedVm.ARemovalIsNotReportedDoneUntilThePoolHasIt` is its port.
 

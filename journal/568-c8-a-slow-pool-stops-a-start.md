@@ -11,7 +11,7 @@ Each of its questions is answered after a sync, and was given up after a fixed 2
 ## Fix
 
 The first questions, about the disk, may take 32 s, since no node's answer waits for another's. A recovery waits for all answers of a round, so it still begins with 2 s.
-It doubles that, up to 32 s, whenever a node that answers pings runs out of time.
+It doubles that, up to 32 s, whenever a node that answers pings runs out of time. A request to record the commit counter, which fences the earlier runs, may take 30 s in place of 3.
 
 ## Test
 

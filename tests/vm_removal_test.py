@@ -46,6 +46,20 @@ class RemovalTest(unittest.TestCase):
         return qemu
 
 
+class WithoutThePool(RemovalTest):
+    def test_neither_a_removal_nor_its_repetition_succeeds_until_the_pool_has_heard(self):
+        pool = [name for name in self.cluster.nodes if name.startswith("pool/")]
+        self.cluster.kill(*pool)
+        for _ in range(2):
+            failed = self.remove()
+            self.assertNotEqual(failed.returncode, 0)
+            self.assertIn("no majority of the pool nodes has recorded", failed.stderr)
+        for name in pool:
+            self.cluster.restart(name)
+        self.cluster.wait_healthy()
+        self.add(host=0)
+
+
 class ReusedName(RemovalTest):
     def test_an_old_qemu_neither_reads_nor_writes_the_new_vm(self):
         qemu = self.start_qemu()

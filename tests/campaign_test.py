@@ -133,12 +133,13 @@ class DoctoredHistories(unittest.TestCase):
         stopped = guest(code=1, said=["page 7 is lost"])
         self.assertEqual(self.broken(events=[guest(said=["WRONG page 1"]), loss(6)]), "P53")
         self.assertEqual(self.broken(events=[stopped, loss(6)]), "")
+        self.assertEqual(self.broken(events=[stopped, loss(6, pages=14)]), "P55")
         self.assertEqual(self.broken(events=[stopped], faults=spans("failing", ["host/0"])), "P55")
         self.assertEqual(self.broken(events=[guest(ended=50)]), "P54")
 
     def test_a_guest_may_wait_for_a_damaged_page_only_if_status_says_so(self):
         waits = [guest(ended=50), loss(6, pages=14)]
-        shown = status(15, problems=[dict(code="ANY", node="host/0", detail="vm waits for page 7")])
+        shown = status(15, problems=[dict(code="PAGE_UNREADABLE", node="host/0", detail="vm waits for page 7")])
         self.assertEqual(self.broken(events=[*waits, shown]), "")
         self.assertEqual(self.broken(events=waits), "P54")
 

@@ -46,9 +46,17 @@ class Load:
         return vm
 
     def remove_vm(self, vm):
+        """That the VM does not exist is believed only of a time when its host served, so that one false denial breaks one promise."""
         vm.removing = min(vm.removing, now())
-        self.oversight.insist("vm", "rm", vm.name, "--id", vm.id, "--force", unless=NO_SUCH_VM)
+        while not self.cluster.closed:
+            result = self.oversight.insist("vm", "rm", vm.name, "--id", vm.id, "--force", unless=NO_SUCH_VM)
+            if result["code"] == 0 or not self.was_down(vm.host, result["began"]):
+                break
+            time.sleep(0.5)
         vm.removed = now()
+
+    def was_down(self, host, since):
+        return any(span.kind == "down" and span.node == host and span.end > since for span in self.history.spans)
 
     def vms(self, host, *roles):
         return [vm for vm in self.history.vms.values() if vm.host == host.name and vm.role in roles and vm.removing == NEVER]
@@ -205,9 +213,10 @@ class Load:
     def remove_while_in_use(self, vm, disk, force):
         disk.connected()
         vm.removing = now()
-        removed = self.cluster.command("vm", "rm", vm.name, "--id", vm.id, *["--force"] * force)["code"] == 0
-        died = any(span.kind == "down" and span.node == vm.host and span.end > disk.dialled for span in self.history.spans)
-        if not force and not died:
+        result = self.cluster.command("vm", "rm", vm.name, "--id", vm.id, *["--force"] * force)
+        removed = result["code"] == 0
+        self.cluster.expect("P71", NO_SUCH_VM[0] not in result["error"], f"`vm rm` denied that {vm} exists: {result['error']}")
+        if not force and not self.was_down(vm.host, disk.dialled):
             self.cluster.expect("P50", not removed, "`vm rm` removed a VM whose disk had a client")
         disk.close()
         if removed:

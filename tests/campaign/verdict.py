@@ -190,7 +190,8 @@ class Verdict:
             if any("WRONG" in line for line in guest["said"]):
                 self.complain("P53", f"{who}: {said}")
             elif guest["code"] not in (0, None) and not guest["killed"]:
-                if losses and "lost" in said:
+                gone = [loss for loss in losses if loss["pages"] == NEVER or loss["node"] is None]  # A host keeps a damaged record.
+                if gone and "lost" in said:
                     self.allowed["a guest stopped at a lost page"] += 1
                 else:
                     self.complain("P55", f"{who} ended with {guest['code']}: {said}")
@@ -205,7 +206,7 @@ class Verdict:
 
     def wait_is_shown(self, vm, t):
         problems = (problem for sample in self.events["status"] if t < sample["t"] < t + STALL_S for problem in sample["status"]["problems"])
-        return any(problem["node"] == vm.host and vm.name in problem["detail"] and "page" in problem["detail"] for problem in problems)
+        return any(problem["code"] == "PAGE_UNREADABLE" and problem["detail"].startswith(f"{vm.name} ") for problem in problems)
 
     def check_status(self):
         for sample in self.events["status"]:

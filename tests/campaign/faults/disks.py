@@ -326,6 +326,21 @@ def failing_reads(c, rng, host):
     return True
 
 
+def must_not_count_as_a_copy(c, rng, dead):
+    """Once no single copies are shown, the pages can be read without this node and one more."""
+    since = now() + 15
+    repaired = until(lambda: (status := c.oversight.status(since)) and not status["pool"]["single_copy_bytes"], 45)
+    if not repaired or any(count for name, count in c.bad_blocks.items() if name.startswith("pool")):
+        return
+    other = rng.choice([node for node in c.cluster.all("pool") if node is not dead])
+    stop(c, other)
+    for vm in c.load.vms(rng.choice(c.cluster.all("host")), "cold"):
+        reads = within(20, c.cluster, vm, READ, range(0, vm.pages, 4))
+        c.cluster.expect("P3", all(read.error is not None for read in reads),
+                         f"status showed no single copies, but pages of {vm} are only on {other.name} and the dead disk of {dead.name}")
+    other.start()
+
+
 @fault(2, ["host", "pool", "pool"], alone=True)
 def dead_disk(c, rng, node):
     """A disk stops working for good, and `status` must say so. A pool node then gets a new one."""
@@ -337,8 +352,9 @@ def dead_disk(c, rng, node):
         since = now() + 5
         c.cluster.expect("P62", until(lambda: is_reported(c, node, since), REPORT_S),
                          f"the disk of {node.name} has been {how} for {REPORT_S} s, and status does not show it")
-        time.sleep(rng.choice([0, 15]))
         if node.kind == "pool":
+            if rng.random() < 0.6:
+                must_not_count_as_a_copy(c, rng, node)
             stop(c, node)
             change_disk(c, node)
     harmed["until"] = now()

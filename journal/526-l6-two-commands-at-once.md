@@ -10,7 +10,7 @@ Each command checked the pool, and wrote its own key in etcd later. Neither saw 
 
 ## Fix
 
-Before it looks, a command writes a random number to `checks/pool`. Its retirement or drain is one transaction that also demands that number. So of two commands, either the earlier one fails, or the later one sees its result. Nothing is locked, and an interrupted command holds nobody up.
+Once its slow checks are over, a command writes a random number to `checks/pool`, and reads the members again. It fails if one has changed its state. Its retirement or drain is then one transaction that also demands that number. So of two commands, either the earlier one fails, or the later one sees its result. Nothing is locked, and an interrupted command holds nobody up.
 
 The later command cannot rely on nodes that have not heard of the first. It asks a running node for its partners, and refuses if one of them has left ([L7](527-l7-a-partner-that-has-just-gone-silent.md)). A host that still counts on a node that is gone is reported as one that could not be asked.
 
@@ -24,7 +24,7 @@ Of two such commands that overlap, one fails and must be repeated. etcd has the 
 
 ## What failed
 
-Nothing.
+At first a command wrote the number before it looked. Two commands that kept trying then voided each other for ever, which two seeds of the simulator showed. `RunningNodes.TwoCommandsThatKeepTryingDoNotVoidEachOtherForEver` keeps the case.
 
 ## Attack
 

@@ -10,7 +10,7 @@ Nothing tied the retirement to the list of VMs that the command had read.
 
 ## Fix
 
-The command writes a random number to `checks/host/N` before it lists the VMs, and its retirement demands that number. A host records a new VM, erases that key, reads whether it is retired, and only then serves the VM. So the command sees the VM, or its retirement fails, or the admission does. The host is now asked last, so that its answer about guests is fresh.
+The command writes a random number to `checks/host/N`, or takes the one that is there, before it lists the VMs, and its retirement demands that number. A host records a new VM, erases that key, reads whether it is retired, and only then serves the VM. So the command sees the VM, or its retirement fails, or the admission does. The host is now asked last, so that its answer about guests is fresh.
 
 The command made a second guess of the same kind. It removed a silent host if neither etcd nor the pool knew of a VM, although a restored etcd forgets VMs whose pages are all local. A host that does not serve now needs `--force`.
 

@@ -39,7 +39,7 @@ struct Admin::Parts {
   Task<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm removal);
   Task<Result<uint32_t>> set_vm(pb::VmLimits limits);
   Task<Result<>> await_memory_budget(uint32_t host);
-  Task<Result<>> drain(PoolNodeId node, Registry::Check check);
+  Task<Result<>> drain(PoolNodeId node, std::vector<pb::PoolMember> members);
 };
 
 Task<Result<std::string>> Admin::Parts::address_of(uint32_t host) {
@@ -202,22 +202,22 @@ Task<Result<pb::VmRemoved>> Admin::Parts::remove_vm(pb::RemoveVm removal) {
   co_return pb::VmRemoved();
 }
 
-Task<Result<>> Admin::Parts::drain(PoolNodeId node, Registry::Check check) {
+Task<Result<>> Admin::Parts::drain(PoolNodeId node, std::vector<pb::PoolMember> members) {
   Registry registry(*etcd);
-  auto members = co_await registry.pool_members();
-  if (!members) co_return fail(members);
-  const auto member = std::ranges::find(*members, std::to_underlying(node), &pb::PoolMember::id);
-  if (member == members->end()) {
+  const auto member = std::ranges::find(members, std::to_underlying(node), &pb::PoolMember::id);
+  if (member == members.end()) {
     co_return fail(
         Code::not_found,
         fmt::format("the cluster has no {}; `tierswap status` lists its nodes", node_name(node)));
   }
   if (member->state() != pb::PoolMember::ACTIVE) co_return {};
-  if (std::ranges::count(*members, pb::PoolMember::ACTIVE, &pb::PoolMember::state) <= 2) {
+  if (std::ranges::count(members, pb::PoolMember::ACTIVE, &pb::PoolMember::state) <= 2) {
     co_return fail(Code::invalid,
                    "two copies need two other nodes; add one with `tierswap pool add` first");
   }
-  const Result<> put = co_await registry.put_draining(*member, std::move(check));
+  const auto check = co_await registry.begin_pool_check(members, loop.random());
+  if (!check) co_return fail(check);
+  const Result<> put = co_await registry.put_draining(*member, *check);
   if (!put) co_return fail(put.error().code, put.error().message + "; run this command again");
   co_return {};
 }
@@ -312,12 +312,12 @@ Result<pb::PageMap> Admin::map_of(const pb::VmSpec& vm) {
 Result<> Admin::drain(PoolNodeId node, bool force) {
   LinuxLoop& loop = parts_->loop;
   Registry registry(*parts_->etcd);
-  const auto check = loop.run(registry.begin_check(Registry::kWholePool, loop.random()));
-  if (!check) return fail(check);
+  const auto members = loop.run(registry.pool_members());
+  if (!members) return fail(members);
   if (!force) {
     if (Result<> fits = check_drain_fits(node); !fits) return fits;
   }
-  return loop.run(parts_->drain(node, *check));
+  return loop.run(parts_->drain(node, *members));
 }
 
 Result<> Admin::check_drain_fits(PoolNodeId node) {

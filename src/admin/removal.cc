@@ -106,7 +106,7 @@ Task<Result<Removal::Report>> Removal::remove_host(RemovalOrder order) {
   Result<Report> report = Report();
   std::optional<Registry::Check> check;
   if (!roster->retired.contains(host)) {
-    const auto begun = co_await registry_.begin_check(host, loop_.random());
+    const auto begun = co_await registry_.begin_host_check(order.id, loop_.random());
     if (!begun) co_return fail(begun);
     check = *begun;
     report = co_await check_host(order, pool);
@@ -179,8 +179,6 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
 
 Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
   const std::string node = node_name(PoolNodeId{order.id});
-  const auto begun = co_await registry_.begin_check(Registry::kWholePool, loop_.random());
-  if (!begun) co_return fail(begun);
   const Result<Roster> roster = co_await registry_.roster();
   if (!roster) co_return fail(roster);
   const auto member = std::ranges::find(roster->pool_members, order.id, &pb::PoolMember::id);
@@ -190,8 +188,7 @@ Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
   Result<Report> report = Report();
   std::optional<Registry::Check> check;
   if (!is_member || member->state() != pb::PoolMember::LEFT) {
-    check = *begun;
-    report = co_await check_pool_node(order, *roster);
+    report = co_await check_pool_node(order, *roster, check);
     if (!report) co_return report;
     if (!is_member) {
       const auto put =
@@ -218,8 +215,9 @@ Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
   co_return report;
 }
 
-// For a node that has not drained.
-Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roster roster) {
+// For a node that has not drained. If it succeeds, it has set `check`.
+Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roster roster,
+                                                       std::optional<Registry::Check>& check) {
   const std::string node = node_name(PoolNodeId{order.id});
   const auto stays = [&](const pb::PoolMember& member) {
     return member.id() != order.id && member.state() == pb::PoolMember::ACTIVE;
@@ -235,6 +233,11 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
   nodes->merge(pool_addresses(roster));
   const Replies replies = co_await ask_all(*nodes, status_request());
 
+  if (order.force) {
+    const auto begun = co_await registry_.begin_pool_check(roster.pool_members, loop_.random());
+    if (!begun) co_return fail(begun);
+    check = *begun;
+  }
   if (replies.contains(node)) {
     if (const auto safe = co_await check_second_copies(order, pool_addresses(roster)); !safe)
       co_return fail(safe);

@@ -5,7 +5,7 @@
 // Before it nothing has changed, except that a pool node which never joined no longer can.
 // Everything after it may be repeated, and the nodes act on the key by themselves, so an
 // interrupted removal is finished by running it again. That write takes effect only while the
-// check that led to it is in force; see Registry::begin_check().
+// check that led to it is in force; see Registry::Check.
 #pragma once
 
 #include <functional>
@@ -49,7 +49,8 @@ class Removal {
   using Replies = std::map<std::string, pb::Reply>;      // Of the nodes that answered.
 
   Task<Result<Report>> check_host(RemovalOrder order, Addresses pool);
-  Task<Result<Report>> check_pool_node(RemovalOrder order, Roster roster);
+  Task<Result<Report>> check_pool_node(RemovalOrder order, Roster roster,
+                                       std::optional<Registry::Check>& check);
   Task<Result<>> check_second_copies(RemovalOrder order, Addresses pool);
   Task<Result<>> record_if_never_joined(PoolNodeId id, Addresses pool);
 

@@ -213,19 +213,34 @@ Task<Result<>> Registry::put_unjoined_member(PoolNodeId node) {
   return etcd_.swap(key, {}, *to_json(key, member, {}));
 }
 
-// A write that arrives late must not leave a key of a retired host behind.
-Task<Result<Registry::Check>> Registry::begin_check(std::string subject, uint64_t random) {
-  const Check check{check_key(subject), std::to_string(random)};
-  const KeyValue::Guard not_retired{retirement_key(subject), {}};
-  for (int tried = 0; tried < tuning::kRegistryUpdateAttempts; ++tried) {
-    const Result<Value> present = co_await etcd_.get(check.key);
-    if (!present) co_return fail(present);
-    if (*present == check.value ||
-        co_await etcd_.swap_while(not_retired, check.key, *present, check.value))
-      co_return check;
-  }
+// Commands for one host share a check, or two that keep trying could void each other's for ever. A
+// write that arrives late must not leave a key of a retired host behind.
+Task<Result<Registry::Check>> Registry::begin_host_check(uint32_t host, uint64_t random) {
+  const std::string key = check_key(host_name(host));
+  const KeyValue::Guard not_retired{retirement_key(host_name(host)), {}};
+  const Value own = std::to_string(random);
+  if (co_await etcd_.swap_while(not_retired, key, {}, own)) co_return Check{key, own};
+  const Result<Value> present = co_await etcd_.get(key);
+  if (present && *present) co_return Check{key, *present};
   co_return fail(Code::unreachable,
-                 "etcd did not take a change to " + check.key + "; run this command again");
+                 "etcd did not take a change to " + key + "; run this command again");
+}
+
+// Once the key is written, an earlier command has either acted, which the members show, or never
+// can.
+Task<Result<Registry::Check>> Registry::begin_pool_check(std::vector<pb::PoolMember> seen,
+                                                         uint64_t random) {
+  const std::string own = std::to_string(random);
+  const Check check{check_key("pool"), own};
+  if (const Result<> begun = co_await put(etcd_, check.key, own); !begun) co_return fail(begun);
+  auto members = co_await pool_members();
+  if (!members) co_return fail(members);
+  for (const pb::PoolMember& member : seen) {
+    if (find_or_add(*members, member.id()).state() != member.state())
+      co_return fail(Code::conflict,
+                     "the pool has changed meanwhile, so nothing was done; run this command again");
+  }
+  co_return check;
 }
 
 // In this order, since a retirement erases the check afterwards.

@@ -48,13 +48,14 @@ class Registry {
   // A member goes from active to draining to left, and this never takes it back.
   Task<Result<>> put_pool_member(pb::PoolMember member);
 
-  // For an operator only, before a command looks at the pool or at a host. What the command then
-  // does with the result takes effect only if no other command has begun a check of the same
-  // subject since, and the host has admitted no VM. Nothing waits for a check, so an interrupted
-  // command holds nobody up.
+  // For an operator only. A change that is made with a check takes effect only while that check is
+  // in force. Nothing waits for a check, so an interrupted command holds nobody up.
   using Check = KeyValue::Guard;
-  static constexpr auto kWholePool = "pool";
-  Task<Result<Check>> begin_check(std::string subject, uint64_t random);
+  // Before a command lists the host's VMs. It is in force until the host admits one.
+  Task<Result<Check>> begin_host_check(uint32_t host, uint64_t random);
+  // Just before a command acts on the pool that it has `seen`. It fails if a member's state has
+  // changed since, and is in force until the next one begins.
+  Task<Result<Check>> begin_pool_check(std::vector<pb::PoolMember> seen, uint64_t random);
   // For a host, between recording a new VM and serving it. Either a removal sees that record, or
   // this voids its check, or this fails because the host is retired.
   Task<Result<>> void_check(OwnerId host);

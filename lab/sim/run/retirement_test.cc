@@ -195,6 +195,26 @@ TEST_F(RunningNodes, TwoPartnersAreNotBothRetiredAtOnce) {
   EXPECT_EQ(roster().retired.size(), 1);
 }
 
+TEST_F(RunningNodes, TwoCommandsThatKeepTryingDoNotVoidEachOtherForEver) {
+  const auto insist = [](Removal& removal, Loop& loop, Duration delay,
+                         std::optional<uint32_t> id) -> Task<int> {
+    co_await loop.sleep(delay);
+    for (int tries = 0; tries < 5; ++tries) {
+      const RemovalOrder order{.id = id.value_or(0), .force = true, .is_listed = true};
+      if (id ? co_await removal.remove_pool_node(order) : co_await removal.remove_host(order))
+        co_return 1;
+    }
+    co_return 0;
+  };
+  for (const uint32_t id : {0, 1}) servers[id]->kill();
+  std::vector<Task<int>> all;
+  all.push_back(insist(removal, cluster.admin.process, 0s, 0));
+  all.push_back(insist(removal, cluster.admin.process, 1s, 1));
+  all.push_back(insist(removal, cluster.admin.process, 0s, {}));
+  all.push_back(insist(removal, cluster.admin.process, 1s, {}));
+  EXPECT_EQ(world.run(gather(std::move(all))), std::vector(4, 1));
+}
+
 TEST_F(RunningNodes, OneThatHasNotHeardOfItsPartnersRetirementIsRefused) {
   const uint32_t partner = partner_of(0);
   for (Node* each : servers) each->computer().etcd.cut_off = true;
@@ -231,13 +251,13 @@ TEST_F(Retirement, OfASilentHostWithOnlyLocalPagesThatEtcdHasForgottenNeedsForce
 }
 
 TEST_F(Retirement, OfAHostAndItsAdmissionOfAVmExcludeEachOther) {
-  const Registry::Check check = *world.run(cluster.registry.begin_check("host/0", 1));
+  const Registry::Check check = *world.run(cluster.registry.begin_host_check(0, 1));
   cluster.order_vm(host, 1, Activity::rest);
   heal();
   EXPECT_TRUE(
       failed_with(world.run(cluster.registry.put_retirement("host/0", check)), Code::conflict));
 
-  const Registry::Check next = *world.run(cluster.registry.begin_check("host/0", 2));
+  const Registry::Check next = *world.run(cluster.registry.begin_host_check(0, 2));
   ASSERT_TRUE(world.run(cluster.registry.put_retirement("host/0", next)));
   ASSERT_TRUE(world.run(cluster.registry.erase_host(0)));
   Computer retired(world, "host/0");

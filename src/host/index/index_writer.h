@@ -32,6 +32,8 @@ class IndexWriter {
   Future<> durable() { return journal_.durable(); }
   bool next_commit_is_full() const { return journal_.next_commit_is_full(); }
   bool reserve_is_short() const { return journal_.reserve_is_short(); }
+  Duration last_commit_time() const { return journal_.last_commit_time(); }
+  Time persisting_since() const { return journal_.persisting_since(); }
   void note_read() { journal_.note_read(); }
 
  private:

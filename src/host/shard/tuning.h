@@ -64,6 +64,9 @@ constexpr Duration kBlockedAfter = 1s;
 constexpr Duration kRefusalShowsFor = 5s;
 // A read that takes this long, twice the target for the pool's slowest, shows a slow tier.
 constexpr Duration kSlowReadTime = 2ms;
+// A commit that takes this long shows a slow disk, and one sync that takes this long a hung one.
+constexpr Duration kSlowCommitTime = 500ms;
+constexpr Duration kHungSyncTime = 5s;
 // A large free works in slices: it clears so many pages or skips so many unused ones, and yields
 // after so many slices. Larger values make it faster, and other VMs' faults wait longer.
 constexpr uint32_t kFreeSlicePages = 512;

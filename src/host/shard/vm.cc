@@ -130,8 +130,12 @@ Task<Result<size_t>> Vm::swap_out(std::span<const SealedPage> pages, Time deadli
   }
   if (!stored) note_refusal(stored.error());
   // A memory guest waits only for a frame, which its pager counts.
-  if (!spec().is_memory() && is_overloaded())
+  if (!spec().is_memory() && is_overloaded()) {
     stall_.add(pb::FREE_SPACE, loop_.now() - start, loop_.now());
+  } else if (!spec().is_memory() && stored &&
+             index_writer_.last_commit_time() >= tuning::kSlowCommitTime) {
+    stall_.add(pb::HOST_SPEED, loop_.now() - start, loop_.now());
+  }
   for (const SealedPage& one : pages.first(stored.value_or(0))) {
     if (state_.table.get(one.page).version == one.version)
       note_swap_out(one.page, one.contents, Change::dirty);
@@ -351,7 +355,9 @@ pb::VmStatus Vm::status() const {
   status.set_swap_ins(swap_ins_);
   status.set_swap_outs(swap_outs_);
   status.set_shortage(shortage());
-  status.set_stall_cause(stall_.verdict(loop_.now()));
+  // The meter counts a wait only when it ends.
+  const bool disk_hangs = index_writer_.persisting_since() <= loop_.now() - tuning::kHungSyncTime;
+  status.set_stall_cause(disk_hangs ? pb::HOST_SPEED : stall_.verdict(loop_.now()));
   status.set_wait_ns(waited_.count());
   status.set_recent_wait_ns(recent_wait_ns_.recent());
   return status;

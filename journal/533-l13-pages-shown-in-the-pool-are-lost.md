@@ -25,11 +25,12 @@ A compaction still switches first. Its pages' former slots stay until a catalog 
 
 `Departure.*` in `lab/sim/run/departure_test.cc` cuts the host off as the catalog of a demotion leaves. `EveryPageThatCountsAsInThePoolOutlastsTheDisk` fails without the fix.
 Every seed now checks each demotion against the catalogs that it has seen on the wire, and the audit believes every count of pool pages.
-`moment_after_a_move.py` passes, with `barred` and with `crash`.
+`moment_after_a_move.py crash` passes. With `barred` the writes that find no room are now refused, 16 in each 10 s, so the script outlasts its limit. Made to stop at the first refusal, it passes: no page is shown in the pool.
 
 ## Cost
 
-A demotion takes one more commit and waits for one catalog, and each page adds about 6 bytes to the journal. An overwrite of a page in that last step waits for a catalog.
+A demotion takes one more commit and waits for one catalog, and each page adds about 6 bytes to the journal. Copying 24 MiB onto a host with 4 MiB of NVM took 1.6 s instead of 1.3 s, in one run on a busy machine.
+An overwrite of a page in that last step waits for a catalog.
 If the pool falls silent just then, changes to the pages of those demotions are refused until it is back: at most 32 MiB of records for a host. Before, the same pages were refused as pool pages, and could not be read either.
 A host's journal has two new fields.
 

@@ -75,11 +75,28 @@ Future<pb::Reply> Peer::call(pb::Request request, Duration timeout) {
 
   const uint64_t id = ++last_id_;
   request.set_id(id);
-  const auto give_up = [this, id] { answer(id, no_answer("did not answer in time")); };
+  const auto give_up = [this, id] { time_out(id); };
   Call call{answered, loop_.at(loop_.now() + timeout, give_up), std::move(request)};
   if (connection_) send(call);
   calls_.emplace(id, std::move(call));
   return answered.future();
+}
+
+Future<pb::Reply> Peer::call_patiently(pb::Request request, Duration timeout) {
+  const uint64_t id = last_id_ + 1;
+  Future<pb::Reply> reply = call(std::move(request), timeout);
+  if (const auto made = calls_.find(id); made != calls_.end()) made->second.is_patient = true;
+  return reply;
+}
+
+void Peer::time_out(uint64_t id) {
+  Call& call = calls_.at(id);
+  const Time stalled_at = last_progress_ + tuning::kMaxPingTimeout;
+  if (call.is_patient && loop_.now() < stalled_at) {
+    call.timeout = loop_.at(stalled_at, [this, id] { time_out(id); });
+  } else {
+    answer(id, no_answer("did not answer in time"));
+  }
 }
 
 void Peer::send(Call& call) {
@@ -150,7 +167,7 @@ void Peer::adopt(std::unique_ptr<Connection> connection) {
   responsive_ = true;
   connection_->start({.on_message = [this](const Bytes& message) { receive(message); },
                       .on_close = [this] { disconnect("closed the connection"); },
-                      .on_progress = [this] { note_life(); }});
+                      .on_progress = [this] { note_progress(); }});
   for (auto& [id, call] : calls_) send(call);
   announce_change();
 }
@@ -158,9 +175,15 @@ void Peer::adopt(std::unique_ptr<Connection> connection) {
 void Peer::receive(const Bytes& message) {
   pb::Reply reply;
   if (!reply.ParseFromString(message)) return disconnect("sent something that is not a reply");
+  if (reply.id() == kProgressReplyId) return note_progress();
   note_life();
   const uint64_t id = reply.id();
   answer(id, std::move(reply));
+}
+
+void Peer::note_progress() {
+  last_progress_ = loop_.now();
+  note_life();
 }
 
 void Peer::note_life() {

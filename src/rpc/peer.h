@@ -33,6 +33,9 @@ class Peer {
   // Sends at once, or as soon as the next attempt to connect succeeds. No answer in time, a failed
   // attempt or a broken connection gives a reply with the code `unreachable`.
   Future<pb::Reply> call(pb::Request request, Duration timeout);
+  // The same, but it does not time out while a long message is on its way, in either direction.
+  Future<pb::Reply> call_patiently(pb::Request request, Duration timeout);
+  Time last_progress() const { return last_progress_; }  // Of such a message.
 
   // Ends the open calls now, as if their time had run out.
   void abandon_calls() { fail_calls("does not answer"); }
@@ -54,6 +57,7 @@ class Peer {
     Promise<pb::Reply> answered;
     TimerId timeout;
     pb::Request unsent;
+    bool is_patient = false;
   };
 
   void send(Call& call);
@@ -62,6 +66,8 @@ class Peer {
   Task<> connect();
   void adopt(std::unique_ptr<Connection> connection);
   void receive(const Bytes& message);
+  void time_out(uint64_t id);
+  void note_progress();
   void note_life();
   void disconnect(const std::string& why);
   void answer(uint64_t id, pb::Reply reply);
@@ -84,6 +90,7 @@ class Peer {
 
   Time quiet_since_;         // The last message received, or the first call after idling.
   Time pinged_at_ = kNever;  // Only while nothing has been heard since.
+  Time last_progress_ = Time::min();
   std::atomic<bool> responsive_ = false;
   bool monitor_is_idle_ = false;  // monitor_connection() sleeps, and must be woken for a call.
   Retry reconnect_;

@@ -48,7 +48,7 @@ void Server::accept(std::unique_ptr<Connection> connection) {
 // On a slow link the caller's ping waits behind a long request, so this answers it in advance.
 void Server::acknowledge_progress(Caller& caller, uint64_t session_id) {
   caller.sessions.at(session_id).heard = true;
-  send(caller, session_id, 0, {});
+  send(caller, session_id, kProgressReplyId, {});
 }
 
 void Server::receive(Caller& caller, uint64_t session_id, Bytes message) {

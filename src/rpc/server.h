@@ -16,6 +16,9 @@
 
 namespace tierswap {
 
+// An empty reply with this id says that part of a request has arrived.
+inline constexpr uint64_t kProgressReplyId = UINT64_MAX;
+
 pb::Reply error_reply(const Error& error);
 
 class Server {

@@ -66,7 +66,7 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
     co_return error_reply({Code::unreachable, node_name(node) + " is not a member of the pool"});
   }
   *request.mutable_inventory_version() = own_version_;
-  pb::Reply reply = co_await found->second.peer.call(std::move(request), timeout);
+  pb::Reply reply = co_await found->second.peer.call_patiently(std::move(request), timeout);
   if (Code(reply.error_code()) == Code::retired) {
     refused_by_.insert(node);
     if (refused_by_.size() >= 2) co_await halt_as_retired(machine_, node_name(self_));
@@ -97,11 +97,11 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
 }
 
 bool Peers::is_absent(const Link& link) const {
-  return machine_.loop.now() > link.heard_at + tuning::kPeerHeartbeatInterval + absent_after_;
+  return machine_.loop.now() > link.alive_at() + tuning::kPeerHeartbeatInterval + absent_after_;
 }
 
 Duration Peers::silence_of(PoolNodeId node) const {
-  return std::min(machine_.loop.now() - links_.at(node).heard_at, absent_after_);
+  return std::min(machine_.loop.now() - links_.at(node).alive_at(), absent_after_);
 }
 
 void Peers::resume_silence(PoolNodeId node, Duration silence) {

@@ -80,6 +80,8 @@ class Peers {
  private:
   struct Link {
     Link(Machine machine, PoolNodeId node, const std::string& address);
+    // On a slow link, heartbeats wait behind the segments.
+    Time alive_at() const { return std::max(heard_at, peer.last_progress()); }
 
     InventoryVersion version;
     uint64_t version_connection = 0;  // On a later connection, the node may have restarted.

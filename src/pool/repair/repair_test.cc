@@ -177,6 +177,18 @@ TEST(RepairingAnUnevenPool, AMoveThatIsCopiedLateLeavesNoThirdCopy) {
   }
 }
 
+TEST(RepairingOverASlowLink, ASegmentMayTakeLongerThanAnyTimeout) {
+  TestPool pool(2, 32 * kMiB);
+  TestOwner owner(pool);
+  for (uint64_t count = 0; count < 2; ++count) ASSERT_TRUE(owner.put(0, 1, count, 2 * kMiB));
+  pool.nodes[0].computer.port.sending.bytes_per_second = 100 * kKiB;
+  pool.replace_disk(1);
+  pool.start(1);
+  pool.world.run_for(60s);
+  EXPECT_EQ(pool.status(0).repaired_bytes(), 4 * kMiB);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
+}
+
 struct RepairingInChaos : Repairing, testing::WithParamInterface<int> {
   RepairingInChaos() : Repairing(GetParam()) {}
 };

@@ -10,16 +10,23 @@ A ping waited behind a segment. The caller took the node for silent, gave up its
 
 ## Fix
 
-A connection now tells when part of a message has arrived. A caller counts that as an answer to its ping, and a server sends an empty reply for it. A dead node is noticed as soon as before. The simulated network does the same when a sender's bandwidth is limited.
+Open in part. A connection now tells when part of a message has arrived. A caller counts that as an answer to its ping, and a server sends an empty reply for it.
+While that goes on, calls between pool nodes do not time out, and neither counts the other as absent. The simulated network tells of progress too, when a sender's bandwidth is limited.
+
+A host's calls still end after 10 s, or sooner for a catalog or a refill, however well they progress. So a host's link that needs longer for a segment still causes refusals.
+Those calls should wait while their own request is on its way, but not for a node whose disk hangs. That needs the server to say which request is arriving, and has not been tried.
 
 ## Test
 
-`Calling.ALongRequestOnASlowLinkIsNotSilence` and `Calling.NorIsASlowReply` failed without the fix. `TlsNetworkTest.TellsOfALongMessageBeforeItIsWhole` covers real connections.
-The review's `slow_link.py upload` now passes. `slow_link.py repair` still fails.
+`Calling.ALongRequestOnASlowLinkIsNotSilence`, `Calling.NorIsASlowReply` and `RepairingOverASlowLink.ASegmentMayTakeLongerThanAnyTimeout` failed without the fix. `TlsNetworkTest.TellsOfALongMessageBeforeItIsWhole` covers real connections.
+`SlowLink.NoWriteIsRefused` is expected to fail.
+
+The review's `slow_link.py` still fails as it is: `repair` in every run, and `upload` in one of two, the later one. On the test machine TCP uses BBR, which moved only about 100 KB/s on each connection through the script's 10 Mbit/s queue, with pauses of 200 ms.
+With Reno in the script's network namespace and nothing else changed, both pass. `repair` was also run that way without the fix, and failed. Why `upload` failed has not been traced.
 
 ## Cost
 
-At most 20 empty replies a second on a connection that carries long requests. A single call still ends after 10 s, so a link must carry a segment in that time.
+At most 20 empty replies a second on a connection that carries long requests. A call to a pool node that dies in the middle of a long message is given up as much as 0.75 s later.
 
 ## What failed
 

@@ -7,6 +7,7 @@ import shutil
 import signal
 import time
 import unittest
+from pathlib import Path
 
 from cluster import RECOVERY_S, Cluster, tierswap, wait_until
 from nbd_client import PAGE, NbdClient
@@ -145,6 +146,40 @@ class OldDiskTest(HostStart):
         self.cluster.forget_uptime(HOST)
         self.cluster.restart("etcd/0", HOST)
         self.assertEqual(set(self.versions()), {LOST})
+
+
+class RecentDiskTest(HostStart):
+    def setUp(self):
+        self.start(64, pool_nodes=3, host_nvm="8MiB", pool_node_nvm="32MiB")
+        self.file = Path(self.cluster.nodes[HOST]["data"]) / "nvm0"
+
+    def reboot_on(self, image, *others):
+        self.cluster.kill(HOST)
+        self.cluster.forget_uptime(HOST)
+        self.file.write_bytes(image)
+        self.cluster.restart(*others, HOST)
+
+    def copy_disk(self):
+        return (Path(self.cluster.snapshot(HOST)) / "nvm0").read_bytes()
+
+    def test_a_disk_from_a_moment_ago_gives_nothing_old(self):
+        for _ in range(3):
+            self.write_all(1)
+            image = self.copy_disk()
+            self.write_all(2)
+            self.reboot_on(image)
+            self.assertEqual(set(self.versions()), {LOST})
+
+    def test_a_host_that_reaches_nobody_refuses_writes_and_serves_reads(self):
+        others = [name for name in self.cluster.nodes if name != HOST]
+        self.cluster.kill(*others)
+        time.sleep(1)  # A write that comes within 20 ms of the last contact may have to wait.
+        image = self.copy_disk()
+        with self.connect() as disk:
+            self.assertEqual(disk.write(0, contents(0, 2)), errno.ENOSPC)
+        self.assertEqual(set(self.versions()), {1})
+        self.reboot_on(image, *others)
+        self.assertLessEqual(set(self.versions()), {1, LOST})
 
 
 class ReplacedMachineTest(HostStart):

@@ -19,8 +19,10 @@ class MemoryMarker final : public RollbackMarker {
   void erase() override {
     if (writer_.alive()) counter.reset();
   }
+  UnrecordedSlots& unrecorded() override { return slots; }
 
   std::optional<CommitCounter> counter;
+  UnrecordedSlots slots{};
 
  private:
   const Process& writer_;
@@ -48,6 +50,7 @@ struct Computer {
     process.kill();
     disk.lose_power();
     rollback_marker.counter.reset();
+    rollback_marker.slots = {};
   }
 
   void boot() {

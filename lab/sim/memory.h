@@ -34,6 +34,8 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   void set_saved(PageNo page, bool saved) override { frames_.at(page).saved = saved; }
   std::optional<uint32_t> noted_limit() const override { return noted_limit_; }
   void note_limit(uint32_t pages) override { noted_limit_ = pages; }
+  GuestClaim noted_claim() const override { return claim_; }
+  void note_claim(GuestClaim claim) override { claim_ = claim; }
   std::vector<bool> mapped(PageRange pages) const override;
   void unmap(PageRange pages) override;
   void stop(Error reason) override;
@@ -74,6 +76,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   uint32_t resident_limit_;
   uint32_t binding_limit_ = resident_limit_;
   std::optional<uint32_t> noted_limit_;
+  GuestClaim claim_;
   bool unmaps_;
   Observer* observer_ = nullptr;
   std::deque<Fault> unread_;

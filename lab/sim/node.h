@@ -30,6 +30,7 @@ class Node {
   void start();  // Unless it runs, or was destroyed by retire().
   void kill();
   void lose_power();
+  void lose_rollback_marker();  // While the daemon is down. Its guests live on.
   void retire();
   // An operator is about to retire it by force. It can still be started, and must stop by itself.
   void expect_retirement() { retired_ = retired_by_force_ = true; }
@@ -50,8 +51,7 @@ class Node {
   std::deque<uint64_t> written_offsets;  // One in each of the latest writes.
   // Where the two copies of the latest journal writes began.
   std::deque<std::array<uint64_t, 2>> mirrored_offsets;
-  // Only the rollback marker can tell that the disk is old. Losing the marker now is the one case
-  // that the promises exclude, so lose_power() only kills the process.
+  // Only the rollback marker can tell that the disk is old, so lose_power() only kills the process.
   bool needs_rollback_marker = false;
   // It may have been started on another disk meanwhile, and may stop, once, on finding the traces
   // of that. It has had time to find them when the cluster has healed.

@@ -38,6 +38,10 @@ RecordCipher::RecordCipher(ByteView host_secret, VmId vm)
 
 RecordCipher::~RecordCipher() { OPENSSL_cleanse(key_.data(), key_.size()); }
 
+uint64_t RecordCipher::sign_guest(uint64_t guest) const {
+  return load<uint64_t>(view_of(derive(view_of(key_), "tierswap guest " + Bytes(view_of(guest)))));
+}
+
 Bytes RecordCipher::seal(PageNo page, Version version, uint32_t salt,
                          const PackedPage& contents) const {
   RecordHeader header{.packed_bytes = static_cast<uint32_t>(contents.bytes.size()),

@@ -46,6 +46,8 @@ class RecordCipher {
   Bytes seal(PageNo page, Version version, uint32_t salt, const PackedPage& contents) const;
   // Empty unless the record is exactly this version of this page.
   std::optional<PackedPage> open(PageNo page, Version version, ByteView record) const;
+  // Shows that this VM's host has issued the id to a memory guest.
+  uint64_t sign_guest(uint64_t guest) const;
 
  private:
   bool crypt(RecordHeader& header, ByteView in, char* out, bool encrypt) const;

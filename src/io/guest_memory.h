@@ -26,6 +26,13 @@ struct Fault {
   Kind kind = Kind::read_hole;
 };
 
+// Which guest a VM's stored pages belong to, and how far they have come. See SwapCache.
+struct GuestClaim {
+  uint64_t guest = 0;  // Random. Zero in a new guest.
+  uint64_t signature = 0;
+  uint64_t swap_outs = 0;
+};
+
 class GuestMemory {
  public:
   class Observer {
@@ -68,6 +75,9 @@ class GuestMemory {
   // For the loop. The resident limit in force, as a note for the next pager. None in a new guest.
   virtual std::optional<uint32_t> noted_limit() const = 0;
   virtual void note_limit(uint32_t pages) = 0;
+  // For the loop. Likewise, the guest's claim to the stored pages.
+  virtual GuestClaim noted_claim() const = 0;
+  virtual void note_claim(GuestClaim claim) = 0;
 
   // The guest's page table shows which pages it uses. Unmapping a present page keeps its contents,
   // and the kernel maps it again at the next touch, without the pager. Both calls are only hints:

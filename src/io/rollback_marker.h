@@ -3,6 +3,7 @@
 // commit, so a restart can tell that the disk has lost commits. Only the node's loop calls it.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/ids.h"
@@ -11,6 +12,13 @@ namespace tierswap {
 
 class RollbackMarker {
  public:
+  // Pages whose latest change no other node has heard of. A slot with no pages is free.
+  struct Unrecorded {
+    VmId vm{};
+    PageRange pages;
+  };
+  using UnrecordedSlots = std::array<Unrecorded, 255>;
+
   virtual ~RollbackMarker() = default;
 
   // Empty on a first start and after a reboot.
@@ -20,6 +28,9 @@ class RollbackMarker {
   virtual void write(CommitCounter counter) = 0;
 
   virtual void erase() = 0;
+
+  // Memory that lasts as long as the counter does. See host/store/unrecorded_changes.h.
+  virtual UnrecordedSlots& unrecorded() = 0;
 };
 
 }  // namespace tierswap

@@ -127,6 +127,11 @@ Task<> DiskCheck::confirm(bool insist) {
   publish_in_background();
 }
 
+Task<bool> DiskCheck::publish_for_pool(CommitCounter counter) {
+  for_pool_ = counter;
+  co_return co_await publish_counter() && published() >= counter;
+}
+
 Task<> DiskCheck::publish_loop() {
   for (;;) {
     co_await publish_counter();
@@ -151,6 +156,10 @@ Task<bool> DiskCheck::publish_counter(int retries) {
   pb::DiskRecord desired = *record;
   desired.set_issued(incarnation_);
   add_to_record(desired);
+  if (for_pool_ != CommitCounter{}) {
+    desired.set_incarnation_for_pool(for_pool_.incarnation);
+    desired.set_commits_for_pool(for_pool_.commits);
+  }
   published_ = counter_in(*record);
   set_counter(desired, disk);
   for (const MachineId machine : machines_) {

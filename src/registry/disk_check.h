@@ -60,6 +60,9 @@ class DiskCheck {
   // The same without any wait, for an operator's override.
   void publish_in_background() { publisher_.emplace().spawn(publish_loop()); }
 
+  // Publishes at once, and leaves this counter, which the disk has reached, for the pool nodes to
+  // copy. False if the registry did not take it.
+  Task<bool> publish_for_pool(CommitCounter counter);
   // The highest counter that this process has seen the registry hold.
   CommitCounter published() const { return published_; }
 
@@ -80,6 +83,7 @@ class DiskCheck {
   CommitCounter evidence_;
   std::set<MachineId> machines_;
   CommitCounter published_;
+  CommitCounter for_pool_;
   bool marker_confirms_disk_ = false;
   std::optional<Scope> publisher_;
 };

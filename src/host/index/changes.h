@@ -48,4 +48,11 @@ inline void add_vm(pb::HostChange& change, const pb::VmSpec& spec, PageLocation 
   added.set_lost_by_default(untouched.is_lost());
 }
 
+inline void add_guest(pb::HostChange& change, VmId vm, VmState::Guest guest) {
+  pb::HostChange::Guest& added = *change.add_guests();
+  added.set_vm(std::to_underlying(vm));
+  added.set_id(guest.id);
+  added.set_swap_outs(guest.swap_outs);
+}
+
 }  // namespace tierswap

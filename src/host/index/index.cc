@@ -11,7 +11,7 @@ namespace {
 
 // Upper bounds on the encoded sizes in a checkpoint, without pages and segments.
 constexpr uint64_t kBytesPerIndex = 1 * kKiB;
-constexpr uint64_t kBytesPerVm = 128;
+constexpr uint64_t kBytesPerVm = 160;
 constexpr uint64_t kBytesPerPiece = 32;
 constexpr uint64_t kBytesPerFallback = 40;
 constexpr uint64_t kBytesPerDeparture = 5;
@@ -132,6 +132,9 @@ void Index::apply(ByteView encoded) {
   }
   for (const uint64_t id : change.vms_made_memory()) {
     if (VmState* vm = find(VmId{id})) vm->spec.set_is_memory(true);
+  }
+  for (const auto& guest : change.guests()) {
+    if (VmState* vm = find(VmId{guest.vm()})) vm->guest = {guest.id(), guest.swap_outs()};
   }
   for (const uint64_t id : change.vms_being_removed()) {
     if (VmState* vm = find(VmId{id})) vm->is_being_removed = true;
@@ -334,6 +337,7 @@ pb::HostChange Index::checkpoint_start() {
   change.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
   for (const auto& [id, vm] : vms_) {
     tierswap::add_vm(change, vm.spec, vm.table.untouched());
+    if (vm.guest.id != 0) add_guest(change, id, vm.guest);
     if (vm.is_being_removed) change.add_vms_being_removed(vm.spec.id());
     if (vm.departing.empty()) continue;
     pb::HostChange::Pages& departing = *change.add_departures_begun();

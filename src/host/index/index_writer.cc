@@ -12,6 +12,11 @@ void IndexWriter::set_entry(VmState& vm, PageNo page, PageEntry entry) {
   journal_.append_later([this] { append_batches(); });
 }
 
+void IndexWriter::set_guest(VmState& vm, VmState::Guest guest) {
+  guests_[vm.id()] = vm.pending_guest = guest;
+  journal_.append_later([this] { append_batches(); });
+}
+
 void IndexWriter::append(const pb::HostChange& change) {
   append_batches();
   journal_.append(change.SerializeAsString());
@@ -21,6 +26,10 @@ void IndexWriter::append_batches() {
   for (const auto& [vm, change] : batches_) journal_.append(change.SerializeAsString());
   batches_.clear();
   batched_updates_ = 0;
+  if (guests_.empty()) return;
+  pb::HostChange change;
+  for (const auto& [vm, guest] : std::exchange(guests_, {})) add_guest(change, vm, guest);
+  journal_.append(change.SerializeAsString());
 }
 
 // A page without an entry is not marked busy, since that would take memory. A write to it that is

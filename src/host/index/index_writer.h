@@ -19,6 +19,7 @@ class IndexWriter {
 
   void set_entry(VmState& vm, PageNo page, PageEntry entry);
   void clear(VmState& vm, PageRange pages);
+  void set_guest(VmState& vm, VmState::Guest guest);
 
   // See Index.
   void set_in_guest(VmState& vm, PageNo page, bool in_guest) {
@@ -46,6 +47,7 @@ class IndexWriter {
   // each
   // page.
   std::map<VmId, pb::HostChange> batches_;
+  std::map<VmId, VmState::Guest> guests_;
   uint32_t batched_updates_ = 0;
 };
 

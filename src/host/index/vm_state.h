@@ -28,6 +28,12 @@ struct Departure {
 };
 
 struct VmState {
+  // The memory guest that the pages belong to. It is unknown, and zero, after a recovery.
+  struct Guest {
+    uint64_t id = 0;
+    uint64_t swap_outs = 0;
+  };
+
   VmState(pb::VmSpec vm, PageLocation untouched, ByteView host_secret, Policy& policy)
       : spec(std::move(vm)),
         table(spec.size_bytes() / kPageSize, untouched),
@@ -35,6 +41,7 @@ struct VmState {
         ranking(policy.make_ranking()) {}
 
   VmId id() const { return VmId{spec.id()}; }
+  bool is_swap_disk() const { return !spec.is_memory() && !is_becoming_memory; }
   uint64_t used_pages() const { return local_pages + pool_pages; }
   bool at_quota() const { return used_pages() + incoming_pages >= spec.quota_bytes() / kPageSize; }
   float warmth(PageNo page, Time now) {
@@ -55,6 +62,9 @@ struct VmState {
   std::unique_ptr<Ranking> ranking;
   bool is_being_removed = false;
   std::map<PageNo, Departure> departing;
+  bool is_becoming_memory = false;  // By a change that may still be pending.
+  Guest guest;
+  Guest pending_guest;  // Like `guest`, with the pending changes. The open VM sets it up.
 
   uint64_t local_pages = 0;
   uint64_t pool_pages = 0;

@@ -214,6 +214,7 @@ Task<> Evictor::cancel_blocked_loop() {
 
 void Evictor::on_saved(PageNo page, bool is_stored) {
   if (frames_.state(page) != PageState::outgoing) return cancel(page);
+  if (is_stored) memory_.note_claim(cache_.claim());
   frames_.begin_leaving(page, is_stored);
   to_discard_.push_back(page);
   saved_.notify();

@@ -114,6 +114,12 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   bool is_overloaded() const override { return overloaded; }
 
   void record_as_memory() override { vm.set_is_memory(true); }
+  bool accept_guest(GuestClaim noted) override {
+    if (noted.guest == guest_) return true;
+    if (stored.empty()) ++guest_;
+    return stored.empty();
+  }
+  GuestClaim claim() const override { return {.guest = guest_}; }
   void note_resident(PageNo page, Need) override {
     ensure(resident.insert(page).second, "a page becomes resident once");
     const std::scoped_lock lock(mutex);
@@ -156,6 +162,7 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
 
  private:
   Loop& loop_;
+  uint64_t guest_ = 1;
   MemoryBudget budget_{loop_, Sharing::none};
   Histogram swap_out_latency_;
   Duration guest_wait_{};

@@ -50,6 +50,8 @@ class LinuxGuestMemory final : public GuestMemory {
   void set_saved(PageNo page, bool saved) override;
   std::optional<uint32_t> noted_limit() const override;
   void note_limit(uint32_t pages) override { state().noted_limit_plus_one = pages + 1; }
+  GuestClaim noted_claim() const override { return state().claim; }
+  void note_claim(GuestClaim claim) override { state().claim = claim; }
   std::vector<bool> mapped(PageRange pages) const override;
   void unmap(PageRange pages) override;
   void stop(Error reason) override;
@@ -69,6 +71,7 @@ class LinuxGuestMemory final : public GuestMemory {
     uint32_t minimum;
     uint32_t maximum;
     float weight;
+    GuestClaim claim;
   };
 
   // Of 64 pages. A fault uses both words, so they share a cache line.

@@ -64,7 +64,7 @@ class Pager::Parts {
     });
     tasks_.spawn(rank_adopted(std::move(present)));
     collector_.check_all();
-    evictor_.start();
+    tasks_.spawn(claim_pages());
     limit_keeper_.emplace(backend_, memory_, frames_, evictor_, direct_, limits_,
                           [this] { on_frames_changed(); });
     absent_.reset();
@@ -82,6 +82,17 @@ class Pager::Parts {
       }
       memory_.finish_free();
     }
+  }
+
+  // The pages of an earlier guest, or of an old disk, are freed before this guest stores or reads
+  // any. That may take as long as the pool is away, and it runs within its limit meanwhile.
+  Task<> claim_pages() {
+    while (!backend_.cache.accept_guest(memory_.noted_claim())) {
+      rare_path<"pager: a guest waits until pages that are not its own are freed">();
+      co_await release_guest_pages(loop_, backend_.space);
+    }
+    memory_.note_claim(backend_.cache.claim());
+    evictor_.start();
   }
 
   // For a large guest this takes a good part of a second, so faults are served meanwhile.

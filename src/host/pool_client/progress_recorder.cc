@@ -1,12 +1,27 @@
 #include "host/pool_client/progress_recorder.h"
 
+#include "base/rare_path.h"
 #include "format/serial.h"
 #include "host/pool_client/tuning.h"
 
 namespace tierswap {
+namespace {
+
+// The highest value that more than half of these have reached.
+template <class T>
+T reached_by_majority(std::vector<T> values) {
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
+
+}  // namespace
 
 ProgressRecorder::ProgressRecorder(Loop& loop, PoolLinks& links, Disk disk)
-    : loop_(loop), links_(links), disk_(std::move(disk)), recorded_(loop) {
+    : loop_(loop),
+      links_(links),
+      disk_(std::move(disk)),
+      no_progress_timer_(loop),
+      recorded_(loop) {
   scope_.spawn(tick_loop());
   scope_.spawn(reconnect_loop());
 }
@@ -15,28 +30,97 @@ Task<> ProgressRecorder::fence_majority() {
   Retry retry(loop_, {.delay = tuning::kProgressCheckInterval});
   while (!co_await links_.refresh()) co_await retry.wait();
   const CommitCounter counter = request_recording();
-  while (!majority_has(counter, true)) co_await recorded_.wait_for(tuning::kProgressCheckInterval);
+  while (!majority_has(counter)) co_await recorded_.wait_for(tuning::kProgressCheckInterval);
 }
 
 Task<bool> ProgressRecorder::record(Time deadline) {
   const CommitCounter counter = request_recording();
-  while (!majority_has(counter, false) && disk_.counter_in_registry() < counter) {
+  for (review(); safe_ < counter; review()) {
     if (loop_.now() >= deadline) co_return false;
     co_await recorded_.wait(std::min(deadline, loop_.now() + tuning::kProgressCheckInterval));
   }
   co_return true;
 }
 
+// A change may have waited long for something else. The pool is pinged meanwhile, but the registry
+// is not, so only a fresh answer of the registry counts.
+Task<bool> ProgressRecorder::await_reach(Deadline change) {
+  const Time since = (is_pool_in_reach() ? change.began : loop_.now()) - tuning::kProgressTrustTime;
+  if (answered_at_ >= since) co_return true;
+  answer_wanted_since_ = std::max(answer_wanted_since_, since);
+  send_to_all();
+  for (review(); answered_at_ < since; review()) {
+    is_pool_in_reach() ? no_progress_timer_.note_progress() : no_progress_timer_.note_failure();
+    const Time end = no_progress_timer_.earliest_end(change);
+    if (loop_.now() >= end) co_return false;
+    co_await recorded_.wait(std::min(end, loop_.now() + tuning::kProgressCheckInterval));
+  }
+  co_return true;
+}
+
 CommitCounter ProgressRecorder::request_recording() {
   wanted_ = disk_.counter();
-  for (const Link& link : links_.all()) scope_.spawn(send(link));
+  send_to_all();
   return wanted_;
 }
 
-bool ProgressRecorder::majority_has(CommitCounter counter, bool only_caught_up) {
+void ProgressRecorder::send_to_all() {
+  for (const Link& link : links_.all()) {
+    if (!nodes_[link->id()].sending_since) scope_.spawn(send(link));
+  }
+}
+
+// For a waiter: turns to the registry if the pool cannot give what is wanted.
+void ProgressRecorder::review() {
+  if (is_pool_in_reach() || is_sending_to_registry_) return;
+  if (safe_ < wanted_ || answered_at_ < answer_wanted_since_) scope_.spawn(send_to_registry());
+}
+
+Task<> ProgressRecorder::send_to_registry() {
+  is_sending_to_registry_ = true;
+  const CommitCounter counter = disk_.counter();
+  if (!co_await disk_.publish_in_registry(counter)) {
+    co_await Retry(loop_, {.delay = tuning::kProgressCheckInterval}).wait();
+  } else if (!is_pool_in_reach()) {
+    rare_path<"host: only etcd records a commit">();
+    note_recorded(counter, loop_.now());
+  }
+  is_sending_to_registry_ = false;
+  recorded_.notify();
+}
+
+void ProgressRecorder::note_recorded(CommitCounter counter, Time answered_at) {
+  if (answered_at > answered_at_) no_progress_timer_.note_progress();
+  safe_ = std::max(safe_, counter);
+  answered_at_ = std::max(answered_at_, answered_at);
+}
+
+// A node that has gone silent or has restarted since its answer may have lost its disk.
+void ProgressRecorder::count_answers() {
+  std::vector<CommitCounter> counters;
+  std::vector<Time> times;
+  for (const Link& link : links_.all()) {
+    const Node& node = nodes_[link->id()];
+    const bool counts = link->reads.responsive() && node.connection == link->reads.connections();
+    counters.push_back(counts ? node.recorded : CommitCounter{});
+    times.push_back(counts ? node.answered_at : Time::min());
+  }
+  if (!counters.empty()) note_recorded(reached_by_majority(counters), reached_by_majority(times));
+}
+
+bool ProgressRecorder::is_pool_in_reach() {
   const size_t count = std::ranges::count_if(links_.all(), [&](const Link& link) {
     const Node& node = nodes_[link->id()];
-    return node.recorded >= counter && (node.is_caught_up || !only_caught_up);
+    return link->reads.responsive() && !node.has_failed &&
+           (!node.sending_since || loop_.now() < *node.sending_since + tuning::kProgressLateAfter);
+  });
+  return 2 * count > links_.all().size();
+}
+
+bool ProgressRecorder::majority_has(CommitCounter counter) {
+  const size_t count = std::ranges::count_if(links_.all(), [&](const Link& link) {
+    const Node& node = nodes_[link->id()];
+    return node.recorded >= counter && node.is_caught_up;
   });
   return links_.all().empty() || 2 * count > links_.all().size();
 }
@@ -48,27 +132,29 @@ Task<> ProgressRecorder::tick_loop() {
 Task<> ProgressRecorder::reconnect_loop() {
   for (;;) {
     co_await links_.changed().wait();
-    for (const Link& link : links_.all()) {
-      if (nodes_[link->id()].connection != link->reads.connections()) scope_.spawn(send(link));
-    }
+    send_to_all();
+    count_answers();
+    recorded_.notify();
   }
 }
 
 // One request to a node at a time, so a slow node gets fewer of them.
 Task<> ProgressRecorder::send(Link link) {
   Node& node = nodes_[link->id()];
-  if (std::exchange(node.is_sending, true)) co_return;
   const auto is_behind = [&] {
-    return node.recorded < wanted_ || !node.is_caught_up ||
-           node.connection != link->reads.connections();
+    return node.recorded < wanted_ || node.answered_at < answer_wanted_since_ || node.has_failed ||
+           !node.is_caught_up || node.connection != link->reads.connections();
   };
   while (link->reads.responsive() && is_behind()) {
     const CommitCounter counter = disk_.counter();
     const uint64_t connection = link->reads.connections();
+    const Time began = node.sending_since.emplace(loop_.now());
     pb::Request request;
     *request.mutable_record_progress() = encode(counter);
     const pb::Reply reply =
         co_await links_.call(link, &PoolLink::reads, request, tuning::kProgressRecordTimeout);
+    node.has_failed = !reply.has_progress() || loop_.now() >= began + tuning::kProgressLateAfter;
+    recorded_.notify();
     if (!reply.has_progress()) break;
     if (const CommitCounter known = decode(reply.progress().counter()); known > disk_.counter()) {
       disk_.on_outrun(known);
@@ -76,11 +162,15 @@ Task<> ProgressRecorder::send(Link link) {
     }
     // The answer must count towards a majority of the present members, even if etcd is down.
     co_await links_.learn_members(reply.progress());
-    node = {counter, connection, !reply.progress().catching_up(), true};
+    node.recorded = counter;
+    node.connection = connection;
+    node.is_caught_up = !reply.progress().catching_up();
+    node.answered_at = loop_.now();
+    count_answers();
     recorded_.notify();
-    if (!node.is_caught_up && node.recorded >= wanted_) break;  // The next tick asks again.
+    if (node.recorded >= wanted_) break;  // If it is late or catching up, the next tick asks again.
   }
-  node.is_sending = false;
+  node.sending_since.reset();
 }
 
 }  // namespace tierswap

@@ -1,10 +1,14 @@
 // Keeps the commit counter of a shard's disk recorded on the pool nodes, as DiskCheck does in the
 // registry. A shard that has rebooted asks both, so either is enough to expose an old disk.
 //
+// The registry may be restored from a backup, so it counts only while a majority of the pool is out
+// of reach. Each node gets the counter as soon as it is back, from here or from the registry.
+//
 // The same request carries the shard's epoch, so it also fences every earlier run of the shard.
 #pragma once
 
 #include "host/pool_client/pool_links.h"
+#include "io/deadline.h"
 
 namespace tierswap {
 
@@ -12,7 +16,7 @@ class ProgressRecorder {
  public:
   struct Disk {
     std::function<CommitCounter()> counter;
-    std::function<CommitCounter()> counter_in_registry;
+    std::function<Task<bool>(CommitCounter)> publish_in_registry;
     std::function<void(CommitCounter)> on_outrun;  // A pool node knows of this later counter.
   };
 
@@ -22,30 +26,48 @@ class ProgressRecorder {
   // disk's.
   Task<> fence_majority();
 
-  // Returns once the present counter is in the registry or on a majority of the members. From then
-  // on no daemon can start from an earlier copy of this disk, and none has done so before.
+  // Returns once the present counter is on a majority of the members, or else in the registry. From
+  // then on no daemon can start from an earlier copy of this disk, and none has done so before.
   // False if that has not happened by the deadline.
   Task<bool> record(Time deadline);
+
+  // Returns once the pool or the registry has shown that it can record a counter. A change that
+  // needs recording asks this before it is committed, since it cannot be refused afterwards.
+  Task<bool> await_reach(Deadline change);
 
  private:
   struct Node {
     CommitCounter recorded;
     uint64_t connection = 0;  // On a later one, the node may have a new disk.
     bool is_caught_up = false;
-    bool is_sending = false;
+    Time answered_at = Time::min();
+    std::optional<Time> sending_since;
+    bool has_failed = false;  // Its last answer was an error, or late.
   };
 
   Task<> tick_loop();
   Task<> reconnect_loop();
   Task<> send(Link link);
+  Task<> send_to_registry();
   CommitCounter request_recording();
-  bool majority_has(CommitCounter counter, bool only_caught_up);
+  void send_to_all();
+  void review();
+  void note_recorded(CommitCounter counter, Time answered_at);
+  void count_answers();
+  bool is_pool_in_reach();
+  bool majority_has(CommitCounter counter);
 
   Loop& loop_;
   PoolLinks& links_;
   Disk disk_;
   CommitCounter wanted_;
+  Time answer_wanted_since_ = Time::min();
+  // The highest counter that has counted as recorded, and when a recording last succeeded.
+  CommitCounter safe_;
+  Time answered_at_ = Time::min();
   std::map<PoolNodeId, Node> nodes_;
+  bool is_sending_to_registry_ = false;
+  NoProgressTimer no_progress_timer_;
   Signal recorded_;
   Scope scope_;
 };

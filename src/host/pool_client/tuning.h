@@ -115,6 +115,12 @@ constexpr Duration kReconcileRetryDelay = 1s;
 constexpr Duration kProgressRecordInterval = 750ms;
 // A node that answers pings gets this long, since its disk may be very slow.
 constexpr Duration kProgressRecordTimeout = 30s;
+// A node that takes longer than this counts as out of reach, so that etcd can stand in for it.
+constexpr Duration kProgressLateAfter = 1s;
+// A change is committed without asking first if a counter was recorded at most this long before it
+// arrived. A longer time saves round trips, but leaves more writes unanswered when a host is cut
+// off.
+constexpr Duration kProgressTrustTime = 20ms;
 // How soon a wait for a majority notices that etcd has answered, or that the members have changed.
 constexpr Duration kProgressCheckInterval = 200ms;
 

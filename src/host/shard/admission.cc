@@ -35,7 +35,8 @@ std::unexpected<Error> no_such_vm(const std::string& name) {
 
 Admission::Admission(Machine machine, const ShardOptions& options, uint32_t incarnation,
                      Index& index, IndexWriter& index_writer, CreditManager& credit,
-                     CatalogPublisher& catalog, ManifestPublisher& manifest, Callbacks callbacks)
+                     CatalogPublisher& catalog, ManifestPublisher& manifest,
+                     ProgressRecorder& progress, Callbacks callbacks)
     : loop_(machine.loop),
       nvm_bytes_(machine.nvm.size()),
       registry_(machine.etcd),
@@ -46,6 +47,7 @@ Admission::Admission(Machine machine, const ShardOptions& options, uint32_t inca
       credit_(credit),
       catalog_(catalog),
       manifest_(manifest),
+      progress_(progress),
       callbacks_(std::move(callbacks)),
       idle_(machine.loop) {
   for (auto& [id, state] : index_.vms()) {
@@ -100,6 +102,7 @@ Task<Result<>> Admission::add_now(pb::VmSpec spec) {
   add_vm(change, spec, PageLocation::zero());
   index_writer_.append(change);
   co_await index_writer_.durable();
+  co_await progress_.record(kNever);
   open(*index_.find(VmId{spec.id()}));
   co_return {};
 }
@@ -119,6 +122,7 @@ Task<Result<>> Admission::remove_now(std::string name) {
   co_await index_writer_.durable();
   publish_manifest();
   std::ignore = co_await discard(VmId{spec.id()});
+  if (const auto recorded = co_await record_removals(); !recorded) co_return recorded;
   if (!co_await manifest_.await_stored()) {
     std::ignore = co_await mark_removed(spec);
     co_return fail(Code::unreachable,
@@ -135,7 +139,7 @@ Task<Result<>> Admission::remove_now(std::string name) {
 
 // A run does not know whether the pool has heard of the removals of the run before it.
 Task<Result<>> Admission::confirm_removals() {
-  if (co_await manifest_.await_stored()) co_return {};
+  if (co_await manifest_.await_stored()) co_return co_await record_removals();
   co_return fail(
       Code::unreachable,
       fmt::format("the VM may have been removed, but {}; repeat the command", kNotInPool));
@@ -155,6 +159,14 @@ void Admission::publish_manifest() {
 Task<Result<>> Admission::mark_removed(pb::VmSpec spec) {
   spec.set_is_removed(true);
   return registry_.put_vm(std::move(spec));
+}
+
+// Until then an old disk could bring a removed VM back.
+Task<Result<>> Admission::record_removals() {
+  if (co_await progress_.record(loop_.now() + tuning::kRemovalRecordTimeout)) co_return {};
+  co_return fail(Code::unreachable,
+                 "the VM may have been removed, but neither etcd nor a majority of the pool has "
+                 "heard so; repeat the command");
 }
 
 // Forgetting millions of pages in one commit would hold up the loop for most of a second. A slice
@@ -219,6 +231,7 @@ Task<Result<>> Admission::set_quota_now(std::string name, uint64_t quota_bytes) 
     *change.add_quotas_changed() = spec;
     index_writer_.append(change);
     co_await index_writer_.durable();
+    co_await progress_.record(kNever);
   }
   release_unneeded_backing();
   co_return result;
@@ -347,6 +360,7 @@ Task<Result<>> Admission::sync_registry() {
     const VmState* vm = index_.find(VmId{spec.id()});
     if (vm && vm->spec.SerializeAsString() == spec.SerializeAsString()) in_sync.insert(spec.id());
     if (vm) continue;
+    if (const auto recorded = co_await record_removals(); !recorded) co_return recorded;
     if (!manifest_.is_stored()) {
       registry_may_differ_ = true;
       if (spec.is_removed()) continue;

@@ -4,6 +4,7 @@
 // The journal is the authority on which VMs exist. The registry in etcd has a copy of the list, so
 // that names are unique in the cluster and the list survives the loss of the disk. The registry may
 // be restored from a backup, so a removal is done only once the pool has a manifest without the VM.
+// No operation succeeds before its commit is recorded, or an old disk could undo it unnoticed.
 #pragma once
 
 #include "host/pool_client/manifest_publisher.h"
@@ -24,7 +25,7 @@ class Admission {
   // Opens the VMs that are in the index.
   Admission(Machine machine, const ShardOptions& options, uint32_t incarnation, Index& index,
             IndexWriter& index_writer, CreditManager& credit, CatalogPublisher& catalog,
-            ManifestPublisher& manifest, Callbacks callbacks);
+            ManifestPublisher& manifest, ProgressRecorder& progress, Callbacks callbacks);
   ~Admission();
 
   Task<Result<>> add(pb::VmSpec spec);
@@ -52,6 +53,7 @@ class Admission {
   Task<> finish_removal();
   void publish_manifest();
   Task<Result<>> mark_removed(pb::VmSpec spec);
+  Task<Result<>> record_removals();
   Task<Result<>> sync_registry();
   Task<Result<>> sync_reservation();
   Task<Result<>> put_reservation();
@@ -68,6 +70,7 @@ class Admission {
   CreditManager& credit_;
   CatalogPublisher& catalog_;
   ManifestPublisher& manifest_;
+  ProgressRecorder& progress_;
   Callbacks callbacks_;
   Vms vms_;
   uint64_t admissions_ = 0;  // In this epoch, those that failed included.

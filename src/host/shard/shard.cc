@@ -75,6 +75,7 @@ struct Shard::Parts {
   std::optional<PoolClient> pool;
   std::optional<DoubtResolver> doubts;
   std::optional<PageReader> reader;
+  std::optional<UnrecordedChanges> unrecorded;
   std::optional<PageWriter> writer;
   std::optional<Departures> departures;
   std::optional<BatchUploader> batch_uploader;
@@ -210,9 +211,8 @@ void Shard::Parts::connect_to_pool(Epoch epoch) {
   const auto on_outrun = [this](CommitCounter later) {
     scope.spawn(step_down(make_epoch(later.incarnation, 0)));
   };
-  progress.emplace(
-      machine.loop, *links,
-      ProgressRecorder::Disk{counter, [this] { return disk_check.published(); }, on_outrun});
+  const auto publish = std::bind_front(&DiskCheck::publish_for_pool, &disk_check);
+  progress.emplace(machine.loop, *links, ProgressRecorder::Disk{counter, publish, on_outrun});
 }
 
 Task<> Shard::Parts::join_pool() {
@@ -258,7 +258,8 @@ void Shard::Parts::serve() {
                                      .max_segments = max_segments(machine.nvm.size())};
   doubts.emplace(loop, index, index_writer, local);
   reader.emplace(loop, index.segments(), dram, local, *doubts, pool->reader, stats.corrupt_reads);
-  writer.emplace(loop, index, index_writer, local, pool->catalog);
+  unrecorded.emplace(machine, index_writer, *progress);
+  writer.emplace(loop, index, index_writer, local, pool->catalog, *unrecorded);
   writer->on_background_change = callbacks.on_background_change;
   index.on_demoted = callbacks.on_demoted;
   departures.emplace(loop, index, index_writer, pool->catalog);
@@ -274,7 +275,7 @@ void Shard::Parts::serve() {
   manifest.emplace(loop, *links, options.secret, options.has_pool);
   admission.emplace(
       machine, options, journal.counter().incarnation, index, index_writer, pool->credit,
-      pool->catalog, *manifest,
+      pool->catalog, *manifest, *progress,
       Admission::Callbacks{std::bind_front(&Parts::open_vm, this), callbacks.on_close});
   earlier_guests.reset();
 }

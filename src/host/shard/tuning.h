@@ -32,6 +32,8 @@ constexpr RetryPolicy kJournalRoomRetry{.delay = 30ms, .timeout = 3s};
 // A removal submits frees for this long, and then waits for their commit, which takes a few times
 // as long to apply.
 constexpr Duration kRemovalTimePerCommit = 300us;
+// How long a removal waits for its commit to be recorded, before it asks to be repeated.
+constexpr Duration kRemovalRecordTimeout = 5s;
 
 // ---- Each VM ----
 

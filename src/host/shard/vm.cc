@@ -21,6 +21,7 @@ Vm::Vm(Loop& loop, VmState& state, IndexWriter& index_writer, DramTier& dram, Pa
       stats_(stats),
       last_version_(loop.random() % (kMemoryVersionBit - (uint64_t{1} << 56))) {
   if (state.spec.is_memory()) last_version_ |= kMemoryVersionBit;
+  state.pending_guest = state.guest;
 }
 
 VmBackends Vm::backends(Policy& policy, MemoryBudget& budget, EvictionWindow& window) {
@@ -30,16 +31,44 @@ VmBackends Vm::backends(Policy& policy, MemoryBudget& budget, EvictionWindow& wi
 }
 
 Task<Result<SwappedIn>> Vm::swap_in(PageNo page, Need need) {
+  while (has_refused_guest_) co_await refusal_ended_.wait();
   // A change whose client has hung up may still be committing. A write of part of the page comes
   // after it, and would undo it if it kept the rest as it was before.
   while (need == Need::write && !spec().is_memory() && state_.table.is_busy(page)) {
     co_await index_writer_.durable();
   }
-  auto fetched = co_await fetch(page, need);
+  auto fetched = co_await (state_.is_swap_disk() ? fetch_recorded(page, need) : fetch(page, need));
   if (!fetched) co_return fail(fetched);
   if (need == Need::read && location_of(page).is_stored())
     note_read(page, fetched->tier, fetched->contents);
   co_return SwappedIn{fetched->version, std::move(fetched->contents)};
+}
+
+// What a client has read must not be undone either, even if the write was never answered.
+Task<Result<FetchedPage>> Vm::fetch_recorded(PageNo page, Need need) {
+  UnrecordedChanges& unrecorded = writer_.unrecorded();
+  for (;;) {
+    const PageEntry recorded = state_.table.get(page);
+    co_await unrecorded.await_recorded(state_.id(), {page, 1});
+    auto fetched = co_await fetch(page, need);
+    if (state_.table.get(page) == recorded || !unrecorded.contains(state_.id(), page))
+      co_return fetched;
+    rare_path<"host: a swap-in meets a change that is not recorded yet">();
+  }
+}
+
+// A change is listed before it is applied. So if it is not listed afterwards, it is recorded.
+PageCopy Vm::locate(PageNo page) {
+  if (has_refused_guest_) return {.page = page};
+  PageCopy copy = reader_.locate(state_, page);
+  const bool is_memory = (std::to_underlying(copy.version) & kMemoryVersionBit) != 0;
+  if (is_memory || !writer_.unrecorded().contains(state_.id(), page)) return copy;
+  return {.page = page, .version = copy.version};
+}
+
+bool Vm::is_readable(PageNo page) const {
+  return reader_.is_readable(state_, page) &&
+         writer_.unrecorded().longest_wait(state_.id(), {page, 1}) < tuning::kBlockedAfter;
 }
 
 void Vm::consider_keeping(const PageCopy& read) {
@@ -199,6 +228,8 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
       co_await (submitted_any ? index_writer_.durable() : loop_.yield());
   }
   co_await (submitted_any ? index_writer_.durable() : loop_.yield());
+  // That includes an earlier free, for which a page was skipped.
+  if (state_.is_swap_disk()) co_await writer_.unrecorded().await_recorded(state_.id(), pages);
   co_return {};
 }
 
@@ -228,6 +259,9 @@ pb::Shortage Vm::shortage() const {
   const Time now = loop_.now();
   const bool was_refused = refused_at_ > now - tuning::kRefusalShowsFor;
   if (pool_reads_ > 0 && now - pool_awaited_since_ >= tuning::kBlockedAfter) return pb::POOL_ACCESS;
+  if (state_.is_swap_disk() && writer_.unrecorded().longest_wait(
+                                   state_.id(), {0, state_.table.pages()}) >= tuning::kBlockedAfter)
+    return pb::POOL_ACCESS;
   if ((was_refused && !was_refused_for_quota_) ||
       writer_.longest_wait_for_room(state_.id()) >= tuning::kBlockedAfter)
     return writer_.can_change_pool_pages() ? pb::ROOM : pb::POOL_ACCESS;
@@ -256,9 +290,34 @@ bool Vm::is_unreachable(PageNo page) const {
 
 void Vm::record_as_memory() {
   last_version_ |= kMemoryVersionBit;
+  state_.is_becoming_memory = true;
   pb::HostChange change;
   change.add_vms_made_memory(state_.spec.id());
   index_writer_.append(change);
+}
+
+// A recovery has proved its pages current, but does not learn whose they are. The signature then
+// keeps out a guest that this VM has never accepted.
+bool Vm::accept_guest(GuestClaim noted) {
+  const VmState::Guest known = state_.pending_guest;
+  const bool is_signed =
+      noted.guest != 0 && noted.signature == state_.cipher.sign_guest(noted.guest);
+  if (is_signed && known.id == 0 && state_.table.untouched().is_lost()) {
+    index_writer_.set_guest(state_, {noted.guest, noted.swap_outs});
+  } else if (!is_signed || noted.guest != known.id || noted.swap_outs > known.swap_outs) {
+    has_refused_guest_ = state_.used_pages() + state_.incoming_pages > 0;
+    if (has_refused_guest_) return false;
+    index_writer_.set_guest(state_, {.id = loop_.random() | 1});
+  }
+  has_refused_guest_ = false;
+  refusal_ended_.notify();
+  guest_signature_ = state_.cipher.sign_guest(state_.pending_guest.id);
+  return true;
+}
+
+GuestClaim Vm::claim() const {
+  const uint64_t guest = state_.pending_guest.id;
+  return {guest, guest_signature_, state_.guest.id == guest ? state_.guest.swap_outs : 0};
 }
 
 void Vm::note_resident(PageNo page, Need need) {
@@ -277,6 +336,8 @@ void Vm::note_resident(PageNo page, Need need) {
 }
 
 void Vm::note_detached() {
+  has_refused_guest_ = false;
+  refusal_ended_.notify();
   if (!std::exchange(is_detaching_, true)) detaching_.spawn(unmark_resident_pages());
 }
 

@@ -27,7 +27,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   void prefetch(PageNo page) override;
   void consider_keeping(const PageCopy& read) override;
 
-  PageCopy locate(PageNo page) override { return reader_.locate(state_, page); }
+  PageCopy locate(PageNo page) override;
   AwaitRecord ask_pool(const PageCopy& copy) override {
     return reader_.ask_pool(state_, copy.page);
   }
@@ -46,11 +46,13 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   bool is_stored(PageNo page) const override { return location_of(page).is_stored(); }
   bool is_zero(PageNo page) const override;
   bool is_unreachable(PageNo page) const override;
-  bool is_readable(PageNo page) const override { return reader_.is_readable(state_, page); }
+  bool is_readable(PageNo page) const override;
   bool is_out_of_space() const override { return writer_.has_waiting_writers(); }
   bool is_overloaded() const override { return writer_.is_overloaded(); }
 
   void record_as_memory() override;
+  bool accept_guest(GuestClaim noted) override;
+  GuestClaim claim() const override;
   void note_resident(PageNo page, Need need) override;
   void note_evicting(PageNo page) override { index_writer_.set_in_guest(state_, page, false); }
   void note_detached() override;
@@ -70,6 +72,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   PageLocation location_of(PageNo page) const { return state_.table.get(page).location; }
   bool needs_pool(PageNo page) const { return reader_.needs_pool(state_, page); }
   Task<Result<FetchedPage>> fetch(PageNo page, Need need);
+  Task<Result<FetchedPage>> fetch_recorded(PageNo page, Need need);
   void note_read(PageNo page, Tier from, const PackedPage& contents);
   void note_swap_out(PageNo page, const PackedPage& contents, Change change);
   Task<> free_local_pages(PageRange pages, Time deadline);
@@ -89,6 +92,9 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   Promoter& promoter_;
   SwapStats& stats_;
   std::atomic<uint64_t> last_version_;
+  uint64_t guest_signature_ = 0;
+  std::atomic<bool> has_refused_guest_ = false;
+  Signal refusal_ended_{loop_};
   uint32_t pool_reads_ = 0;
   Signal pool_read_ended_{loop_};
   Time pool_awaited_since_;  // While there are pool reads: since when none has ended.

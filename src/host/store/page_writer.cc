@@ -19,6 +19,10 @@ bool exceeds_quota(const VmState& vm, PageNo page) {
   return !vm.table.get(page).location.is_stored() && !vm.table.is_busy(page) && vm.at_quota();
 }
 
+std::unexpected<Error> over_quota() {
+  return fail(Code::over_quota, "the VM is at its swap quota");
+}
+
 }  // namespace
 
 VmState* if_unchanged(Index& index, const MovedRecord& record) {
@@ -30,8 +34,13 @@ VmState* if_unchanged(Index& index, const MovedRecord& record) {
 // Returns when no page in the ranges is busy, the catalog lists none of them, and the next commit
 // has room for more changes.
 Task<Result<>> PageWriter::await_changeable(VmState& vm, std::span<const PageRange> ranges,
-                                            Withholding& withheld, Deadline timeout) {
+                                            Withholding& withheld, Deadline timeout,
+                                            bool needs_recording) {
   for (;;) {
+    if (needs_recording && !co_await unrecorded_.await_reach(timeout)) {
+      rare_path<"host: a change is refused because nobody could record it">();
+      co_return fail(Code::no_space, "neither etcd nor a majority of the pool can be reached");
+    }
     bool busy = index_writer_.next_commit_is_full();
     bool listed = false;
     for (const PageRange pages : ranges) {
@@ -60,14 +69,15 @@ Task<Result<size_t>> PageWriter::store(VmState& vm, std::span<const SealedPage> 
   std::vector<PageRange> ranges;
   for (const SealedPage& one : pages) ranges.push_back({one.page, 1});
   Withholding withheld = catalog_.withhold(index_, vm.id());
+  const bool needs_recording = !wanted && vm.is_swap_disk();
+  // That refusal needs no other node.
+  if (needs_recording && exceeds_quota(vm, pages[0].page)) co_return over_quota();
   size_t stored = 0;
   for (bool has_queued = false;; has_queued = true) {
-    const auto cleared = co_await await_changeable(vm, ranges, withheld, timeout);
+    const auto cleared = co_await await_changeable(vm, ranges, withheld, timeout, needs_recording);
     if (!cleared) co_return co_await refuse(vm, withheld, bool(wanted), fail(cleared));
     if (wanted && !wanted()) co_return fail(Code::cancelled);
-    if (exceeds_quota(vm, pages[0].page)) {
-      co_return fail(Code::over_quota, "the VM is at its swap quota");
-    }
+    if (exceeds_quota(vm, pages[0].page)) co_return over_quota();
     // A new write must queue behind waiting ones, or it could starve them.
     if (has_queued || !local_.has_waiting_writers()) stored = append(vm, pages);
     if (stored > 0) break;
@@ -76,7 +86,13 @@ Task<Result<size_t>> PageWriter::store(VmState& vm, std::span<const SealedPage> 
                                 fail(Code::no_space, "every reachable tier is full"));
     }
   }
-  co_await index_writer_.durable();
+  if (needs_recording) {
+    for (const PageRange page : std::span(ranges).first(stored)) unrecorded_.add(vm.id(), page);
+    co_await unrecorded_.await_recorded(vm.id(), ranges[stored - 1]);
+  } else {
+    if (!wanted) index_writer_.set_guest(vm, {vm.pending_guest.id, vm.pending_guest.swap_outs + 1});
+    co_await index_writer_.durable();
+  }
   co_await loop_.yield();  // One commit completes many writes. Let faults run in between.
   co_return stored;
 }
@@ -95,11 +111,12 @@ size_t PageWriter::append(VmState& vm, std::span<const SealedPage> pages) {
 
 Task<Result<>> PageWriter::submit_free(VmState& vm, PageRange pages, Time deadline) {
   Withholding withheld = catalog_.withhold(index_, vm.id());
-  const auto cleared =
-      co_await await_changeable(vm, {&pages, 1}, withheld, {loop_.now(), deadline});
+  const auto cleared = co_await await_changeable(vm, {&pages, 1}, withheld, {loop_.now(), deadline},
+                                                 vm.is_swap_disk());
   if (!cleared) co_return co_await refuse(vm, withheld, false, fail(cleared));
 
   index_writer_.clear(vm, pages);
+  if (vm.is_swap_disk()) unrecorded_.add(vm.id(), pages);
   co_return {};
 }
 

@@ -4,10 +4,14 @@
 // the page's pool copy, or for free space. It holds no lock while it waits, so the cleaner is never
 // kept from making room. Instead it checks every condition again after each wait, and then appends
 // to the journal without waiting in between.
+//
+// A swap disk's change also needs its commit recorded off this machine. It is refused if that is
+// seen to be impossible beforehand. Once it is appended, it waits for as long as that takes.
 #pragma once
 
 #include "host/pool_client/catalog_publisher.h"
 #include "host/store/local_log.h"
+#include "host/store/unrecorded_changes.h"
 #include "host/swap/sealed_page.h"
 
 namespace tierswap {
@@ -29,8 +33,13 @@ VmState* if_unchanged(Index& index, const MovedRecord& record);
 class PageWriter {
  public:
   PageWriter(Loop& loop, Index& index, IndexWriter& index_writer, LocalLog& local,
-             CatalogPublisher& catalog)
-      : loop_(loop), index_(index), index_writer_(index_writer), local_(local), catalog_(catalog) {}
+             CatalogPublisher& catalog, UnrecordedChanges& unrecorded)
+      : loop_(loop),
+        index_(index),
+        index_writer_(index_writer),
+        local_(local),
+        catalog_(catalog),
+        unrecorded_(unrecorded) {}
 
   // Waits until the first of the pages can be stored, and stores as many as then can. Returns their
   // number once the records are durable on local NVM, and the pages point to them.
@@ -47,6 +56,7 @@ class PageWriter {
   // is waiting for. Returns the bytes that it wrote.
   Task<uint64_t> take_back(std::span<const MovedRecord> records);
 
+  UnrecordedChanges& unrecorded() const { return unrecorded_; }
   bool has_waiting_writers() const { return local_.has_waiting_writers(); }
   bool is_overloaded() const { return local_.is_overloaded(); }
   Duration longest_wait_for_room(VmId vm) const { return local_.longest_wait(vm); }
@@ -59,7 +69,7 @@ class PageWriter {
 
  private:
   Task<Result<>> await_changeable(VmState& vm, std::span<const PageRange> ranges,
-                                  Withholding& withheld, Deadline timeout);
+                                  Withholding& withheld, Deadline timeout, bool needs_recording);
   Task<> change_in_background(BackgroundChange kind, std::span<const MovedRecord> records,
                               std::function<void(VmState&, const MovedRecord&)> change);
   size_t append(VmState& vm, std::span<const SealedPage> pages);
@@ -69,6 +79,7 @@ class PageWriter {
   IndexWriter& index_writer_;
   LocalLog& local_;
   CatalogPublisher& catalog_;
+  UnrecordedChanges& unrecorded_;
 };
 
 }  // namespace tierswap

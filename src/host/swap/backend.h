@@ -10,6 +10,7 @@
 #include "host/swap/sealed_page.h"
 #include "host/swap/stall_meter.h"
 #include "host/swap/swap_space.h"
+#include "io/guest_memory.h"
 
 namespace tierswap {
 
@@ -67,6 +68,15 @@ class BatchWriter {
 class SwapCache {
  public:
   virtual ~SwapCache() = default;
+
+  // A guest's swap-outs are not recorded off this machine, and it can write what it likes in its
+  // notes. So before anything is read or stored for it, its claim must show that the stored pages
+  // are its own, and that the disk has every swap-out which it has seen acknowledged. If not, it
+  // gets a new claim, but only once the VM has no page left. Returns whether it now has one.
+  // After a refusal, swap-ins wait until the guest is accepted or detaches.
+  virtual bool accept_guest(GuestClaim noted) = 0;
+  // As of the last swap-out that is durable. The guest notes it before it gives up the page.
+  virtual GuestClaim claim() const = 0;
 
   // Call it once the page is installed in the guest.
   virtual void note_resident(PageNo page, Need need) = 0;

@@ -42,6 +42,7 @@ class SwapSpace {
   // Returns once the page is durable. Fails with `over_quota` at once, or with `no_space` when
   // attempts to free space or to reach the pool have failed for as long as the deadline allowed.
   // Moves that are only slow delay it, but do not fail it. A page of zeros is freed instead.
+  // A swap disk's changes, frees included, also need etcd or a majority of the pool to record them.
   virtual Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) = 0;
 
   // Returns once the pages durably read as zeros. After a failure some may have been freed.

@@ -29,6 +29,7 @@ struct Note {
   std::atomic<Slot> current;
   std::array<CommitCounter, 2> counters;
   std::array<char, 4000> named_in;  // The path of the file that names this note.
+  RollbackMarker::UnrecordedSlots unrecorded;
 };
 
 class RollbackMarkerFile final : public RollbackMarker {
@@ -49,6 +50,7 @@ class RollbackMarkerFile final : public RollbackMarker {
   }
 
   void erase() override { note_.current = Note::none; }
+  UnrecordedSlots& unrecorded() override { return note_.unrecorded; }
 
  private:
   Note& note_;

@@ -10,6 +10,7 @@
 #include "pool/membership/silence_log.h"
 #include "pool/owners/retired_hosts.h"
 #include "pool/recovery/catalog_repair.h"
+#include "pool/recovery/counter_import.h"
 #include "pool/repair/repair.h"
 #include "pool/store/disk_watch.h"
 #include "registry/disk_check.h"
@@ -152,6 +153,7 @@ struct Manager {
   OwnerDispatcher owner_dispatcher;
   PeerDispatcher peer_dispatcher;
   WindowedCounter corruptions;
+  Scope importing;
 };
 
 }  // namespace
@@ -241,6 +243,7 @@ Task<Result<>> PoolNode::start() {
   co_await parts_->join_pool();
 
   manager->start();
+  manager->importing.spawn(import_counters_loop(machine, journal, state));
   has_started = true;
   co_return {};
 }

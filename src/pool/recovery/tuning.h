@@ -13,6 +13,10 @@ constexpr Duration kPeerCounterInterval = 750ms;
 constexpr Duration kHostCounterCopyInterval = 300ms;
 // The same for the peers whose catalogs are still needed.
 constexpr Duration kCatchUpRetryDelay = 300ms;
+// How often a node looks for counters that only etcd has. It lists every disk for that, so the
+// interval grows with their number, which keeps etcd's work for each node bounded.
+constexpr Duration kCounterImportInterval = 1s;
+constexpr Duration kCounterImportTimePerDisk = 20ms;
 // How many segments are checked against the catalogs before waiting reads get their turn.
 constexpr size_t kCatchUpSegmentsPerYield = 1024;
 // How often a node looks for absent partners, and for a bar against itself. A returning node shares

@@ -1,0 +1,293 @@
+// A host reboots on a disk that is only a moment old. The model objects to any page that goes back.
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+struct OldDiskScript : Script {
+  OldDiskScript() {
+    world.run_for(15s);
+    local = pages_where(&PageLocation::is_local);
+    old = host.computer().disk.durable();
+  }
+
+  void cut_host_off_from_all() {
+    cut_host_off_both_ways();
+    host.computer().etcd.cut_off = true;
+  }
+  void reboot_on_old_disk() {
+    replace_disk(host, old);
+    host.computer().etcd.cut_off = false;
+    heal_and_read();
+  }
+  // Whether the task ends within the time. If not, it is cancelled.
+  template <class T>
+  bool ends(Task<T> task, Duration time = 5s) {
+    Scope running;
+    running.spawn([](Task<T> work) -> Task<> { co_await std::move(work); }(std::move(task)));
+    return world.run_until([&] { return running.size() == 0; }, time);
+  }
+  bool is_answered(PageNo page) { return ends(vm().space()->swap_in(page, Need::read)); }
+  bool is_read_directly(PageNo page) {
+    auto& space = dynamic_cast<CheckedSpace&>(*vm().space());
+    for (int tries = 0; tries < 10; ++tries) {
+      PageCopy copy = space.locate(page);
+      space.read_here({&copy, 1}, [] {});
+      if (copy.contents) return true;
+    }
+    return false;
+  }
+  // The host is cut off just after a write, and so commits the next ones without asking first.
+  void leave_unrecorded(std::span<const PageNo> pages, bool frees) {
+    ASSERT_TRUE(world.run(write(local.back())));
+    old = host.computer().disk.durable();
+    cut_host_off_from_all();
+    Scope changing;
+    for (const PageNo page : pages) {
+      changing.spawn([](Task<Result<>> change) -> Task<> {
+        co_await std::move(change);
+      }(frees ? vm().space()->free({page, 1}, kNever) : write(page)));
+    }
+    world.run_for(20s);
+    ASSERT_EQ(changing.size(), pages.size()) << "a change was answered";
+  }
+
+  std::vector<PageNo> local;
+  Image old;
+};
+
+class OldDisk : public testing::Test, protected OldDiskScript {};
+
+TEST_F(OldDisk, DoesNotUndoAWrite) {
+  ASSERT_TRUE(world.run(write(local[0])));
+  reboot_on_old_disk();
+}
+
+TEST_F(OldDisk, DoesNotUndoAFree) {
+  ASSERT_TRUE(free(local[0]));
+  reboot_on_old_disk();
+}
+
+TEST_F(OldDisk, DoesNotUndoAWriteThatOnlyEtcdHeardOf) {
+  cut_host_off_both_ways();
+  ASSERT_TRUE(world.run(write(local[0], 10s)));
+  reboot_on_old_disk();
+}
+
+TEST_F(OldDisk, DoesNotUndoAWriteThatOnlyThePoolHeardOf) {
+  host.computer().etcd.cut_off = true;
+  node(0).kill();
+  ASSERT_TRUE(world.run(write(local[0], 10s)));
+  reboot_on_old_disk();
+}
+
+TEST_F(OldDisk, DoesNotUndoAWriteThoughEtcdIsRestored) {
+  const auto backup = world.etcd.keys;
+  ASSERT_TRUE(world.run(write(local[0])));
+  world.etcd.keys = backup;
+  reboot_on_old_disk();
+}
+
+// The cut ends at each phase of the periodic recording in turn.
+TEST(OldDiskAfterAnOutage, WhatOnlyEtcdHeardOfReachesThePoolAsSoonAsItAnswers) {
+  for (Duration phase = 0ms; phase < 750ms; phase += 250ms) {
+    OldDiskScript script;
+    const auto backup = script.world.etcd.keys;
+    for (size_t i = 0; i < 3; ++i) script.node(i).computer().process.pause();
+    ASSERT_TRUE(script.world.run(script.write(script.local[0], 10s)));
+    script.world.run_for(phase);
+    for (size_t i = 0; i < 3; ++i) script.node(i).computer().process.resume();
+    script.world.run_for(50ms);
+    script.host.lose_power();
+    script.world.etcd.keys = backup;
+    script.reboot_on_old_disk();
+  }
+}
+
+TEST_F(OldDisk, WhatOnlyEtcdHeardOfReachesThePoolThoughTheHostIsDown) {
+  const auto backup = world.etcd.keys;
+  cut_host_off_both_ways();
+  ASSERT_TRUE(world.run(write(local[0], 10s)));
+  host.lose_power();
+  world.run_for(3s);
+  world.etcd.keys = backup;
+  reboot_on_old_disk();
+}
+
+TEST_F(OldDisk, AHostThatReachesNobodyRefusesChangesAndServesReads) {
+  cut_host_off_from_all();
+  const Time began = world.now();
+  EXPECT_TRUE(failed_with(world.run(write(local[0], 3s)), Code::no_space));
+  EXPECT_LT(world.now(), began + 5s);
+  EXPECT_TRUE(failed_with(free(local[1]), Code::no_space));
+  EXPECT_TRUE(is_answered(local[0]) && is_answered(local[1]));
+  reboot_on_old_disk();
+}
+
+TEST(OldDiskAfterAnOutage, AChangeThatIsNotRecordedIsNeitherAnsweredNorRead) {
+  for (const bool frees : {false, true}) {
+    OldDiskScript script;
+    const PageNo page = script.local[0];
+    script.leave_unrecorded({&page, 1}, frees);
+    for (int restarts = 0; restarts < 3; ++restarts) {
+      EXPECT_FALSE(script.is_answered(page));
+      EXPECT_FALSE(script.is_read_directly(page));
+      EXPECT_TRUE(script.is_answered(script.local[1]));
+      EXPECT_TRUE(script.is_read_directly(script.local[1]));
+      // The page may be zeros already, but only by a change that could still be undone.
+      EXPECT_FALSE(frees && script.ends(script.vm().space()->free({page, 1}, kNever)));
+      script.host.kill();
+      script.host.start();
+      ASSERT_TRUE(script.host_comes_back());
+    }
+    script.host.computer().etcd.cut_off = false;
+    EXPECT_TRUE(script.is_answered(page));
+    script.reboot_on_old_disk();
+  }
+}
+
+TEST(OldDiskAfterAnOutage, MoreChangesThanTheMarkerHoldsAreNotReadAfterARestartEither) {
+  OldDiskScript script;
+  // A free of a lost page needs neither the pool nor any room.
+  ASSERT_TRUE(script.world.run(script.vm().space()->free({0, 500}, kNever)));
+  script.replace_disk(script.host);
+  script.heal_and_read();
+  script.local = {499};
+  std::vector<PageNo> pages(std::tuple_size_v<RollbackMarker::UnrecordedSlots> + 100);
+  std::iota(pages.begin(), pages.end(), 0);
+  script.leave_unrecorded(pages, true);
+  script.host.kill();
+  script.host.start();
+  ASSERT_TRUE(script.host_comes_back());
+  EXPECT_FALSE(script.is_answered(pages.front()) || script.is_answered(pages.back()));
+  script.host.computer().etcd.cut_off = false;
+  EXPECT_TRUE(script.is_answered(pages.back()));
+}
+
+TEST_F(OldDisk, DoesNotUndoTheAdditionOfAVm) {
+  cluster.order_vm(host, 16, Activity::rest);
+  while (host.tenants.size() < 2) world.run_for(100us);
+  reboot_on_old_disk();
+}
+
+TEST_F(OldDisk, DoesNotUndoTheRemovalOfAVm) {
+  cluster.order_vm(host, 16, Activity::rest, "empty");
+  heal();
+  old = host.computer().disk.durable();
+  host.order_removal("empty");
+  while (host.has_orders()) world.run_for(100us);
+  reboot_on_old_disk();
+}
+
+// Its swap-outs are recorded nowhere, and it objects itself if a page goes back.
+class MemoryGuestsDisk : public testing::Test, protected PagingHost {
+ protected:
+  static constexpr uint32_t kPages = 256;
+
+  MemoryGuestsDisk()
+      : PagingHost({.host_nvm_bytes = 4 * kMiB}, 1, kPages, kPages, {.resident_pages = 128}) {
+    world.run_for(5s);
+  }
+
+  void cut_host_off_from_all() {
+    host.computer().etcd.cut_off = true;
+    for (PoolServer* server : cluster.pool())
+      world.fabric.cut(host.computer().port, server->computer().port);
+  }
+  void work_for(Duration time) {
+    guest(0).behavior.activity = Activity::work;
+    world.run_for(time);
+    guest(0).behavior.activity = Activity::rest;
+    world.run_for(1s);
+  }
+  void restart_without_marker(std::optional<Image> disk = {}) {
+    host.kill();
+    host.lose_rollback_marker();
+    if (disk) {
+      host.computer().disk.restore(std::move(*disk));
+      cluster.note_lost_disk(host);
+    }
+    host.computer().etcd.cut_off = false;
+    world.fabric.mend_all();
+    host.start();
+    heal();
+  }
+  uint64_t swap_outs() { return host.shard().status().vms(0).swap_outs(); }
+};
+
+TEST_F(MemoryGuestsDisk, AGuestRunsOnWhileItsHostReachesNobody) {
+  cut_host_off_from_all();
+  world.run_for(2s);
+  const uint64_t before = swap_outs();
+  work_for(3s);
+  fill();
+  EXPECT_GT(swap_outs(), before + kPages);
+}
+
+TEST_F(MemoryGuestsDisk, AGuestThatOutlivesTheMarkerGoesOnWithTheCurrentDisk) {
+  const uint64_t id = guest(0).memory().noted_claim().guest;
+  cut_host_off_from_all();
+  work_for(3s);
+  restart_without_marker();
+  fill();
+  EXPECT_EQ(guest(0).memory().noted_claim().guest, id);
+}
+
+TEST_F(MemoryGuestsDisk, AGuestThatOutlivesTheMarkerGetsNothingFromAnOldDisk) {
+  const std::shared_ptr<Memory> memory = guest(0).memory().shared_from_this();
+  cut_host_off_from_all();
+  Image old = host.computer().disk.durable();
+  work_for(3s);
+  restart_without_marker(std::move(old));
+  guest(0).behavior.activity = Activity::work;
+  ASSERT_TRUE(world.run_until([&] { return memory->stopped().has_value(); }, 60s));
+  EXPECT_EQ(memory->stopped()->code, Code::lost);
+}
+
+// A stranger attaches before its predecessor's pages are freed. It says that every page is saved,
+// before it attaches and again afterwards, and makes up a claim.
+class NewGuest : public testing::TestWithParam<bool>, protected Script {};
+INSTANTIATE_TEST_SUITE_P(AfterARecovery, NewGuest, testing::Bool());
+
+TEST_P(NewGuest, GetsNoPageOfAnEarlierOneWhateverItsNotesSay) {
+  const auto backend = [this] {
+    return dynamic_cast<CheckedSpace&>(*vm().space()).memory_backend();
+  };
+  const PageNo page = pages_where(&PageLocation::in_pool).front();
+  if (GetParam()) {
+    replace_disk(host);
+    ASSERT_TRUE(host_comes_back());
+    heal();
+  }
+  cluster.end_fault_free_period();
+  // The pages can be read, but not freed, since no two nodes can take a catalog.
+  for (size_t i = 0; i < 3; ++i) {
+    for (size_t other = 1; other < 3; ++other)
+      world.fabric.cut(node(i).computer().port, node(i + other).computer().port);
+  }
+  vm().space()->record_as_memory();
+  for (const bool can_free : {false, true}) {
+    Loop& daemon = host.computer().process;
+    const uint32_t pages = vm().model.pages.size();
+    const auto memory = std::make_shared<Memory>(world, daemon, pages, pages, true);
+    memory->note_claim({.guest = 1, .signature = 1});
+    memory->set_saved(page, true);
+    const Pager pager(daemon, backend(), *memory, {.entitlement = pages});
+    world.run_for(1ms);
+    memory->set_saved(page, true);
+    Scope reading;
+    reading.spawn([](Memory& guest, PageNo wanted) -> Task<> {
+      EXPECT_EQ(co_await guest.access(wanted, {}), kZeros);
+    }(*memory, page));
+    if (can_free) world.fabric.mend_all();
+    world.run_for(20s);
+    EXPECT_EQ(memory->stopped().has_value(), can_free);
+  }
+}
+
+}  // namespace
+}  // namespace tierswap::sim

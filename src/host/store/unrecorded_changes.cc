@@ -1,0 +1,86 @@
+#include "host/store/unrecorded_changes.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/rare_path.h"
+
+namespace tierswap {
+namespace {
+
+constexpr size_t kLastSlot = std::tuple_size_v<RollbackMarker::UnrecordedSlots> - 1;
+constexpr RollbackMarker::Unrecorded kEveryPage{.pages = {0, UINT32_MAX}};
+
+}  // namespace
+
+bool UnrecordedChanges::Change::touches(VmId other_vm, PageRange other) const {
+  return (vm == other_vm || vm == kEveryPage.vm) && pages.first < other.end() &&
+         other.first < pages.end();
+}
+
+UnrecordedChanges::UnrecordedChanges(Machine machine, IndexWriter& index_writer,
+                                     ProgressRecorder& progress)
+    : loop_(machine.loop),
+      index_writer_(index_writer),
+      progress_(progress),
+      slots_(machine.rollback_marker.unrecorded()),
+      has_recorded_(machine.loop) {
+  for (size_t slot = 0; slot <= kLastSlot; ++slot) {
+    if (slots_[slot].pages.count > 0) {
+      rare_path<"host: a change is still unrecorded after a restart">();
+      scope_.spawn(follow({slots_[slot], slot, loop_.now()}));
+    } else if (slot != kLastSlot) {
+      free_slots_.push_back(slot);
+    }
+  }
+}
+
+void UnrecordedChanges::add(VmId vm, PageRange pages) {
+  Change change{{vm, pages}, kLastSlot, loop_.now()};
+  if (free_slots_.empty()) {
+    slots_[kLastSlot] = kEveryPage;
+  } else {
+    change.slot = free_slots_.back();
+    free_slots_.pop_back();
+    slots_[change.slot] = {vm, pages};
+  }
+  scope_.spawn(follow(change));
+}
+
+// It goes on if the change's own task is destroyed. Once a change is recorded, so are all before
+// it.
+Task<> UnrecordedChanges::follow(Change change) {
+  if (change.slot == kLastSlot) ++last_slot_users_;
+  {
+    const std::scoped_lock lock(mutex_);
+    changes_.push_back(change);
+  }
+  const uint64_t number = recorded_ + changes_.size();
+  co_await index_writer_.durable();
+  co_await progress_.record(kNever);
+  for (const std::scoped_lock lock(mutex_); recorded_ < number; ++recorded_) {
+    const size_t slot = changes_.front().slot;
+    changes_.pop_front();
+    if (slot != kLastSlot) free_slots_.push_back(slot);
+    if (slot != kLastSlot || --last_slot_users_ == 0) slots_[slot].pages.count = 0;
+  }
+  has_recorded_.notify();
+}
+
+Task<> UnrecordedChanges::await_recorded(VmId vm, PageRange pages) {
+  const auto latest =
+      std::ranges::find_if(std::views::reverse(changes_),
+                           [&](const Change& change) { return change.touches(vm, pages); });
+  const uint64_t number = recorded_ + (changes_.rend() - latest);
+  while (recorded_ < number) co_await has_recorded_.wait();
+}
+
+std::optional<Duration> UnrecordedChanges::longest_wait(VmId vm, PageRange pages) const {
+  const std::scoped_lock lock(mutex_);
+  for (const Change& change : changes_) {
+    if (change.touches(vm, pages)) return loop_.now() - change.added_at;
+  }
+  return {};
+}
+
+}  // namespace tierswap

@@ -1,0 +1,55 @@
+// The changes to swap disks that are committed, or about to be, but whose commit no other node has
+// heard of yet. A reboot on an older copy of the disk would undo those unnoticed, so none of them
+// is acknowledged or read. The shard owns this list, and only the shard's loop may use it, except
+// where noted.
+//
+// A daemon that restarts serves without asking any other node, so the list is also kept in the
+// rollback marker. If it does not fit there, the last slot stands for every page.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "host/pool_client/progress_recorder.h"
+
+namespace tierswap {
+
+class UnrecordedChanges {
+ public:
+  UnrecordedChanges(Machine machine, IndexWriter& index_writer, ProgressRecorder& progress);
+
+  // See ProgressRecorder.
+  Task<bool> await_reach(Deadline change) { return progress_.await_reach(change); }
+  // Call it in the same turn of the loop as the change is appended.
+  void add(VmId vm, PageRange pages);
+  // Returns once the changes to these pages that were added so far are durable and recorded.
+  Task<> await_recorded(VmId vm, PageRange pages);
+
+  // Any thread may call these two.
+  bool contains(VmId vm, PageNo page) const { return longest_wait(vm, {page, 1}).has_value(); }
+  std::optional<Duration> longest_wait(VmId vm, PageRange pages) const;
+
+ private:
+  struct Change : RollbackMarker::Unrecorded {
+    bool touches(VmId other_vm, PageRange other) const;
+
+    size_t slot = 0;
+    Time added_at;
+  };
+
+  Task<> follow(Change change);
+
+  Loop& loop_;
+  IndexWriter& index_writer_;
+  ProgressRecorder& progress_;
+  RollbackMarker::UnrecordedSlots& slots_;
+  std::vector<size_t> free_slots_;
+  size_t last_slot_users_ = 0;
+  mutable std::mutex mutex_;    // The loop holds it to change `changes_`.
+  std::deque<Change> changes_;  // In the journal's order.
+  uint64_t recorded_ = 0;       // How many have left its front.
+  Signal has_recorded_;
+  Scope scope_;
+};
+
+}  // namespace tierswap

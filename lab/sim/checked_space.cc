@@ -250,6 +250,21 @@ bool CheckedSpace::is_zero(PageNo page) const {
   return zero;
 }
 
+// Nothing records a memory guest's swap-outs, so an old disk may pass for current. The guest must
+// then be refused its pages, and never otherwise. Those of a guest that is gone may have vanished.
+bool CheckedSpace::accept_guest(GuestClaim noted) {
+  const bool is_accepted = vm_.memory.cache.accept_guest(noted);
+  if (!is_accepted || claim().guest != noted.guest) {
+    if (model_.disk_may_be_old) {
+      for (VmModel::Page& page : model_.pages) page.abandon(page.begin(kZeros));
+    } else if (noted.swap_outs > 0) {
+      violation("lost data: the guest of {} is refused its own pages", model_.spec.name());
+    }
+  }
+  model_.disk_may_be_old &= !is_accepted;
+  return is_accepted;
+}
+
 void CheckedSpace::note_resident(PageNo page, Need need) {
   spdlog::trace("{} page {} is resident", model_.spec.name(), page);
   model_.pages.at(page).was_read = true;

@@ -43,7 +43,7 @@ class CheckedSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCach
   void consider_promoting(PageNo page, const PackedPage& contents) override;
   void read_here(std::span<PageCopy> copies, Callback meanwhile) override;
   void note_swap_in(PageNo page, Need need, Tier from, Duration took) override;
-  bool accept_guest(GuestClaim noted) override { return vm_.memory.cache.accept_guest(noted); }
+  bool accept_guest(GuestClaim noted) override;
   GuestClaim claim() const override { return vm_.memory.cache.claim(); }
   void note_detached() override;
   Task<> await_detached() override { return vm_.memory.cache.await_detached(); }

@@ -36,10 +36,12 @@ ShardOptions Host::options_for_this_start() const {
 }
 
 Task<Result<>> Host::run_daemon() {
+  for (auto& [name, tenant] : tenants)
+    tenant.model.disk_may_be_old |= disk_went_back && !computer().rollback_marker.counter;
   daemon_ = std::make_unique<Daemon>(*this, computer().machine());
   const Result<> started = co_await daemon_->shard.start();
   if (!started) co_return started;
-  is_moving_ = false;
+  is_moving_ = disk_went_back = false;
   for (const auto& [name, tenant] : tenants) {
     if (!daemon_->vms.contains(name) && !retired()) violation("lost data: {} has vanished", name);
   }

@@ -76,6 +76,8 @@ struct VmModel {
   // light.
   uint64_t min_quota = spec.quota_bytes() / kPageSize;
   uint64_t max_quota = min_quota;
+  // The host's disk may have gone back unnoticed, since a memory guest last had its claim accepted.
+  bool disk_may_be_old = false;
   std::vector<Page> pages;
   AllowedFailures& allowed_failures;
   std::function<void(PageNo, Access)> on_access;

@@ -4,8 +4,8 @@
 
 namespace tierswap::sim {
 
-// A disk that is rolled back while its machine reboots is noticed only if etcd has a later commit
-// counter. The promises state that exception, so every other rollback keeps the rollback marker.
+// A host's old disk must be noticed however little it went back, with or without the rollback
+// marker. A pool node keeps its marker unless etcd has a later commit counter.
 Task<> lose_disk(Cluster& cluster, Node& node) {
   Random& random = cluster.world.random();
   const auto record = co_await cluster.registry.disk(node.name());
@@ -17,17 +17,19 @@ Task<> lose_disk(Cluster& cluster, Node& node) {
   Node::Snapshot snapshot;
   if (!node.snapshots.empty() && random.chance(0.6))
     snapshot = is_recent ? node.snapshots.back() : random.pick(node.snapshots);
+  const bool is_host = dynamic_cast<Host*>(&node) != nullptr;
   const bool registry_can_tell =
       snapshot.bound == CommitCounter{} ||
       (record && CommitCounter{record->incarnation(), record->commits()} > snapshot.bound);
-  if (!registry_can_tell && !node.computer().rollback_marker.counter) co_return;
+  if (!is_host && !registry_can_tell && !node.computer().rollback_marker.counter) co_return;
   spdlog::debug("fault: the disk of {} goes back to before commit {}.{}", node.name(),
                 snapshot.bound.incarnation, snapshot.bound.commits);
 
   if (!node.serving()) rare_path<"sim: a disk is lost before its node has recovered">();
   node.disk_was_swapped |= !node.serving();
-  node.needs_rollback_marker |= !registry_can_tell;
+  node.needs_rollback_marker |= !is_host && !registry_can_tell;
   random.chance(0.5) ? node.lose_power() : node.kill();
+  if (is_host && random.chance(0.2)) node.lose_rollback_marker();
   node.computer().disk.restore(std::move(snapshot.image));
   if (snapshot.bound != CommitCounter{}) cluster.note_old_disk(node);
   cluster.note_lost_disk(node);

@@ -13,6 +13,7 @@ void crash(Node& node, bool loses_power) {
 Task<> crash_and_restart(Cluster& cluster, Node& node) {
   co_await wait_until_mid_operation(cluster, node);
   crash(node, cluster.world.random().chance(0.5));
+  if (dynamic_cast<Host*>(&node) && cluster.world.random().chance(0.1)) node.lose_rollback_marker();
   co_await random_pause(cluster);
   node.start();
 }

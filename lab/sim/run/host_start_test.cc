@@ -93,8 +93,14 @@ TEST(HostStart, TheRollbackMarkerLetsACutOffHostRestartAndTellsOfOneMissingCommi
   script.host.start();
   ASSERT_TRUE(script.host_comes_back());
 
+  const PageNo page = script.pages_where(&PageLocation::is_local).front();
+  EXPECT_TRUE(failed_with(script.free(page), Code::no_space));
+
+  // Only etcd hears of this commit, and is down again before it can tell anybody.
+  script.world.etcd.down = false;
   const Image old = script.host.computer().disk.durable();
-  ASSERT_TRUE(script.free(script.pages_where(&PageLocation::is_local).front()));
+  ASSERT_TRUE(script.free(page));
+  script.world.etcd.down = true;
   script.host.kill();
   script.host.computer().disk.restore(old);
   script.cluster.note_lost_disk(script.host);

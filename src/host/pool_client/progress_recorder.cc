@@ -142,7 +142,7 @@ Task<> ProgressRecorder::reconnect_loop() {
 Task<> ProgressRecorder::send(Link link) {
   Node& node = nodes_[link->id()];
   const auto is_behind = [&] {
-    return node.recorded < wanted_ || node.answered_at < answer_wanted_since_ || node.has_failed ||
+    return node.recorded < wanted_ || node.answered_at < answer_wanted_since_ ||
            !node.is_caught_up || node.connection != link->reads.connections();
   };
   while (link->reads.responsive() && is_behind()) {
@@ -168,7 +168,7 @@ Task<> ProgressRecorder::send(Link link) {
     node.answered_at = loop_.now();
     count_answers();
     recorded_.notify();
-    if (node.recorded >= wanted_) break;  // If it is late or catching up, the next tick asks again.
+    if (node.recorded >= wanted_) break;  // If it is catching up, the next tick asks again.
   }
   node.sending_since.reset();
 }

@@ -11,6 +11,7 @@ Nothing but etcd told the host who the members are. No answer from no members pa
 ## Fix
 
 - A start and a recovery each need an answer from at least one node that is not catching up. A node that is merely connected no longer counts.
+- A pool begins with two nodes or more, so a host that has heard of only one waits for another.
 - A node counts as a member if any answer names it.
 - A host lists the members that it knows in its own record in etcd. So a new node, which knows nobody, cannot speak for a pool that is down.
 - While a known member has no link, a recovery takes no segment for gone, and still waits for its first catalog to be on two nodes.
@@ -18,17 +19,17 @@ Nothing but etcd told the host who the members are. No answer from no members pa
 
 ## Test
 
-`ForgottenPool.*`. All four failed without the fix. The review's `recovery_without_a_pool.py` passes in both modes.
+`ForgottenPool.*`. All five failed without the fix. The review's `recovery_without_a_pool.py` passes in both modes.
 
 ## Cost
 
 A new host waits for the pool before it first serves. A hand-written config for a cluster without a pool needs `has_pool = false`. `DiskRecord` has one more field.
 
-One case has no evidence left: etcd has lost the records of the host and of every old pool node, all of those nodes are down, and new ones have been started. That is a new cluster in every respect that a host can see.
+One case has no evidence left: etcd has lost the records of the host and of every old pool node, all of those nodes are down, and two or more new ones have been started. That is a new cluster in every respect that a host can see.
 
 ## What failed
 
-Nothing.
+The first fix was content with one node. Simulated runs that empty etcd while a host and a pool node lose their disks showed that the empty node, back first, then let the host pass for new.
 
 ## Attack
 

@@ -66,5 +66,18 @@ TEST_F(ForgottenPool, ANewNodeThatKnowsNobodyDoesNotSpeakForThePool) {
   expect_wait_and_no_loss();
 }
 
+// No record names the old nodes. But no pool has only one node.
+TEST_F(ForgottenPool, ALoneNewNodeDoesNotLetAForgottenHostPassForNew) {
+  script.host.lose_power();
+  script.world.etcd.keys.clear();
+  script.cluster.add_pool_node().start();
+  script.world.run_for(3s);
+  script.replace_disk(script.host);
+  EXPECT_FALSE(script.host_comes_back());
+  script.host.kill();
+  for (const auto& [key, value] : backup) script.world.etcd.keys[key] = value;
+  script.heal_and_read();
+}
+
 }  // namespace
 }  // namespace tierswap::sim

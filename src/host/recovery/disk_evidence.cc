@@ -15,6 +15,12 @@ DiskEvidence::DiskEvidence(Machine machine, OwnerId owner, CommitCounter disk,
   scope_.spawn(registry_loop());
 }
 
+// A pool begins with two nodes or more. So if only one has ever been heard of, the rest have been
+// forgotten, and that one may be new or have an empty disk.
+bool DiskEvidence::has_forgotten_the_pool() const {
+  return has_pool_ && member_count() + left_.size() < 2;
+}
+
 size_t DiskEvidence::member_count() const {
   return nodes_.size() + std::ranges::count_if(once_known_, [this](uint32_t id) {
            return !nodes_.contains(id) && !left_.contains(id);
@@ -22,6 +28,7 @@ size_t DiskEvidence::member_count() const {
 }
 
 bool DiskEvidence::has_pool_majority() const {
+  if (has_forgotten_the_pool()) return false;
   const size_t members = member_count();
   if (members == 0) return !has_pool_;
   const size_t answered =
@@ -32,6 +39,7 @@ bool DiskEvidence::has_pool_majority() const {
 }
 
 bool DiskEvidence::has_all_but_one() const {
+  if (has_forgotten_the_pool()) return false;
   const size_t members = member_count();
   if (members == 0) return !has_pool_;
   const size_t heard = std::ranges::count_if(nodes_, [](const auto& entry) {

@@ -44,6 +44,7 @@ class DiskEvidence {
     Scope scope;
   };
 
+  bool has_forgotten_the_pool() const;
   size_t member_count() const;
   Task<> registry_loop();
   void note_member(const pb::PoolMember& member);

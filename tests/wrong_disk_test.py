@@ -1,5 +1,6 @@
 """A mistake with disks costs time, not pages: a file that is not the node's own, whole, is refused and left as it was."""
 
+import errno
 import os
 import re
 import unittest
@@ -94,6 +95,36 @@ class WipedFile(WithPages):
             self.file.write_bytes(bytes(start) + self.whole[start:end] + bytes(len(self.whole) - end))
             self.expect_refusal("the NVM is damaged.*empty the data folder")
         self.expect_every_page_back()
+
+
+class ReturningDisk(WithPages):
+    def serve_on_empty_folder(self):
+        self.cluster.wipe("host/0")
+        self.cluster.restart("host/0")
+        self.cluster.wait_healthy()
+
+    def test_every_page_comes_back_if_nothing_was_changed_meanwhile(self):
+        for reboots in False, True:
+            self.serve_on_empty_folder()
+            self.cluster.kill("host/0")
+            if reboots:
+                self.cluster.forget_uptime("host/0")
+            self.expect_every_page_back()
+            self.cluster.kill("host/0")
+            self.whole = self.file.read_bytes()
+
+    def test_a_page_that_was_written_meanwhile_is_an_error_and_not_stale(self):
+        self.serve_on_empty_folder()
+        with NbdClient(self.uri) as disk:
+            self.assertEqual(disk.write(0, os.urandom(PAGE)), 0)
+        self.cluster.kill("host/0")
+        self.cluster.forget_uptime("host/0")
+        self.file.write_bytes(self.whole)
+        self.cluster.restart("host/0")
+        self.cluster.wait_healthy()
+        with NbdClient(self.uri) as disk, self.assertRaises(OSError) as failure:
+            disk.read(0, PAGE)
+        self.assertEqual(failure.exception.errno, errno.EIO)
 
 
 if __name__ == "__main__":

@@ -60,6 +60,22 @@ struct CommitCounter {
   uint64_t commits = 0;
   // Where a host's disk reached this counter, in what etcd and the pool record. It is not compared.
   MachineId machine = MachineId::unknown;
+  // Set by a host that has recovered from the pool, until it changes a page or a VM: the counter of
+  // the disk that it took for lost. Should that disk return, it still lacks nothing. These are not
+  // compared either. See "A disk that comes back" in docs/formats.md.
+  uint32_t unchanged_since_incarnation = 0;
+  uint64_t unchanged_since_commits = 0;
+
+  bool is_unchanged() const { return unchanged_since_incarnation != 0; }
+  void set_unchanged_since(CommitCounter earlier) {
+    unchanged_since_incarnation = earlier.incarnation;
+    unchanged_since_commits = earlier.commits;
+  }
+  // A disk that has got this far has every change that was made up to this counter.
+  CommitCounter last_change() const {
+    return is_unchanged() ? CommitCounter{unchanged_since_incarnation, unchanged_since_commits}
+                          : *this;
+  }
 
   bool operator==(const CommitCounter& other) const { return std::is_eq(*this <=> other); }
   std::strong_ordering operator<=>(const CommitCounter& other) const {

@@ -1,5 +1,5 @@
 // Tells a disk that is not mounted from one that was emptied. Both leave an empty data folder, and
-// a node that starts on an empty folder gives up its real disk for good.
+// a node that starts on an empty folder gives up its real disk with its first change.
 //
 // A small file, the mount note, records the mount that the data folder was last on. It must survive
 // a reboot, which is when mounts go missing, and so lies beside the config. If that is on the same

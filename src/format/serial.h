@@ -16,7 +16,8 @@ inline pb::Serial encode(Serial serial) {
 }
 
 inline CommitCounter decode(const pb::CommitCounter& counter) {
-  return {counter.incarnation(), counter.commits(), MachineId{counter.machine()}};
+  return {counter.incarnation(), counter.commits(), MachineId{counter.machine()},
+          counter.unchanged_since_incarnation(), counter.unchanged_since_commits()};
 }
 
 inline pb::CommitCounter encode(CommitCounter counter) {
@@ -24,6 +25,8 @@ inline pb::CommitCounter encode(CommitCounter counter) {
   encoded.set_incarnation(counter.incarnation);
   encoded.set_commits(counter.commits);
   encoded.set_machine(std::to_underlying(counter.machine));
+  encoded.set_unchanged_since_incarnation(counter.unchanged_since_incarnation);
+  encoded.set_unchanged_since_commits(counter.unchanged_since_commits);
   return encoded;
 }
 

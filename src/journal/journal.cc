@@ -86,9 +86,12 @@ bool Journal::needs_extents_back() const {
 }
 
 Task<> Journal::commit(Batch batch) {
-  const CommitCounter counter{incarnation_.value_or(0), counter_.commits + 1};
+  CommitCounter counter{incarnation_.value_or(0), counter_.commits + 1};
+  counter.set_unchanged_since(unchanged_since_);
   batch.commit.set_incarnation(counter.incarnation);
   batch.commit.set_number(counter.commits);
+  batch.commit.set_unchanged_since_incarnation(counter.unchanged_since_incarnation);
+  batch.commit.set_unchanged_since_commits(counter.unchanged_since_commits);
   const uint32_t reserved_before = reserved_extents();
   const auto framed = log_.append(batch.commit, batch.writes, batch.surroundings);
   if (!framed) co_await machine_.loop.halt(framed.error().message);

@@ -91,6 +91,9 @@ class Journal {
   // the recorded one unnoticed.
   void set_incarnation(uint32_t incarnation);
   CommitCounter counter() const { return counter_; }
+  // The counters of the next commits say that nothing has changed since this one, also after a
+  // restart. An empty counter ends that, no later than the commit that is being appended to.
+  void set_unchanged_since(CommitCounter counter) { unchanged_since_ = counter; }
 
   // These join the next commit, which starts when someone waits for it, or else in a few
   // milliseconds.
@@ -179,6 +182,7 @@ class Journal {
   pb::Superblock superblock_;
 
   CommitCounter counter_;
+  CommitCounter unchanged_since_;
   std::optional<uint32_t> incarnation_;
   Batch next_;
   Callback append_pending_;

@@ -28,6 +28,8 @@ void set_counter(pb::DiskRecord& record, CommitCounter counter) {
   }
   record.set_incarnation(counter.incarnation);
   record.set_commits(counter.commits);
+  record.set_unchanged_since_incarnation(counter.unchanged_since_incarnation);
+  record.set_unchanged_since_commits(counter.unchanged_since_commits);
 }
 
 }  // namespace
@@ -43,6 +45,10 @@ CommitCounter DiskCheck::own_counter() const {
   CommitCounter counter = journal_.counter();
   counter.machine = host_.id;
   return counter;
+}
+
+bool DiskCheck::ran_elsewhere(CommitCounter counter) const {
+  return counter.machine != host_.id && counter.machine != MachineId::unknown;
 }
 
 // Given that another machine has got further than this disk. A replacement has a blank disk, and
@@ -93,12 +99,11 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
     if (!record) continue;
     const CommitCounter furthest =
         std::max({disk, last_acknowledged, counter_in(*record), evidence_});
-    const bool lost_data = disk < furthest && furthest != blank_disk_entry;
+    const bool lost_data = disk < furthest.last_change() && furthest != blank_disk_entry;
     const uint32_t issued = std::max({record->issued(), furthest.incarnation, above}) + 1;
     add_machines_of(*record);
     add_machine(furthest.machine);
-    const bool replaces_another =
-        furthest.machine != host_.id && furthest.machine != MachineId::unknown;
+    const bool replaces_another = ran_elsewhere(furthest);
     if (replaces_another && was_replaced() && !host_.takes_over) {
       // The advice would be wrong for a retired host, which its RetirementWatch is about to stop.
       const Result<Roster> roster = co_await registry_.roster();
@@ -115,7 +120,12 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
     if (furthest.incarnation == 0) blank_disk_entry = start;
     set_counter(desired, furthest.incarnation == 0 || replaces_another ? start : furthest);
     if (co_await registry_.swap_disk(name_, *record, desired)) {
-      co_return DiskVerdict{.lost_data = lost_data, .incarnation = issued};
+      co_return DiskVerdict{
+          .lost_data = lost_data,
+          .incarnation = issued,
+          .last_change = ran_elsewhere(counter_in(*record)) || ran_elsewhere(evidence_)
+                             ? CommitCounter{}
+                             : furthest.last_change()};
     }
   }
 }

@@ -19,6 +19,9 @@ namespace tierswap {
 struct DiskVerdict {
   bool lost_data = false;  // Old or empty, after the node had served.
   uint32_t incarnation = 0;
+  // With a new incarnation: the last change that any source knows of. It is left out if that was on
+  // another machine, whose daemon may still be making more.
+  CommitCounter last_change;
 };
 
 // The machine that a host runs on. A pool node has none, since it keeps what an old disk holds.
@@ -68,6 +71,7 @@ class DiskCheck {
 
  private:
   CommitCounter own_counter() const;
+  bool ran_elsewhere(CommitCounter counter) const;
   bool was_replaced() const;
   void add_machines_of(const pb::DiskRecord& record);
   Task<DiskVerdict> take_incarnation(uint32_t above);

@@ -30,7 +30,8 @@ struct Roster {
   std::set<std::string> retired;             // Hosts and pool nodes, by name.
 };
 inline CommitCounter counter_in(const pb::DiskRecord& record) {
-  return {record.incarnation(), record.commits(), MachineId{record.machine()}};
+  return {record.incarnation(), record.commits(), MachineId{record.machine()},
+          record.unchanged_since_incarnation(), record.unchanged_since_commits()};
 }
 
 // Of a pool node's record; see pool/recovery/pairings.h.

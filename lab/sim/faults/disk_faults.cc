@@ -202,6 +202,32 @@ Task<> lose_host_disk(Cluster& cluster) {
   return lose_disk_maybe_twice(cluster, cluster.world.random().pick(cluster.hosts));
 }
 
+// The host runs on an empty disk for a while, and then gets its own back. Its guests may or may not
+// have changed something by then.
+Task<> mislay_host_disk(Cluster& cluster) {
+  Random& random = cluster.world.random();
+  Host& host = random.pick(cluster.hosts);
+  co_await wait_until_mid_operation(cluster, host);
+  if (!host.serving() || host.needs_rollback_marker) co_return;
+  const Computer* machine = &host.computer();
+  const auto swap_disk = [&](Image other) {
+    random.chance(0.5) ? host.lose_power() : host.kill();
+    Image taken = host.computer().disk.durable();
+    host.computer().disk.restore(std::move(other));
+    host.disk_was_swapped = true;
+    cluster.note_lost_disk(host);
+    host.start();
+    return taken;
+  };
+  if (host.has_bad_sector) co_return;
+  spdlog::debug("fault: {} starts on an empty disk by mistake", host.name());
+  Image real = swap_disk({});
+  co_await random_pause(cluster);
+  if (host.retired() || &host.computer() != machine) co_return;
+  spdlog::debug("fault: {} gets its own disk back", host.name());
+  swap_disk(std::move(real));
+}
+
 Task<> lose_pool_disk(Cluster& cluster) {
   const auto pool = cluster.pool();
   return lose_disk_maybe_twice(cluster, *cluster.world.random().pick(pool));

@@ -26,6 +26,7 @@ Task<> disrupt_etcd(Cluster& cluster);
 Task<> fail_syncs(Cluster& cluster);
 Task<> fail_reads(Cluster& cluster);
 Task<> lose_host_disk(Cluster& cluster);
+Task<> mislay_host_disk(Cluster& cluster);
 Task<> lose_pool_disk(Cluster& cluster);
 Task<> lose_disks_in_turn(Cluster& cluster);          // With no other fault beside it.
 Task<> roll_back_into_etcd_outage(Cluster& cluster);  // Likewise.

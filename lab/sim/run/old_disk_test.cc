@@ -248,6 +248,48 @@ TEST_F(MemoryGuestsDisk, AGuestThatOutlivesTheMarkerGetsNothingFromAnOldDisk) {
   EXPECT_EQ(memory->stopped()->code, Code::lost);
 }
 
+TEST_F(MemoryGuestsDisk, AGuestThatRestedOnAnEmptyDiskGetsEveryPageBackWithItsOwn) {
+  work_for(1s);
+  // A new pager would otherwise swap some pages out, to keep frames vacant.
+  guest(0).set_limits({.entitlement = 200});
+  world.run_for(1s);
+  host.kill();
+  const Image real = host.computer().disk.durable();
+  for (const Image& disk : {Image(), real}) {
+    host.kill();
+    host.computer().disk.restore(disk);
+    host.start();
+    heal();
+    world.run_for(3s);
+  }
+  fill();
+  EXPECT_FALSE(guest(0).memory().stopped());
+}
+
+// The first disk has counted more swap-outs than the guest has heard of, as after a crash. Nothing
+// but the guest knows of those on the second disk.
+TEST_F(MemoryGuestsDisk, AGuestThatWroteToAnotherDiskGetsNothingFromTheOneThatComesBack) {
+  work_for(3s);
+  guest(0).set_limits({.entitlement = 200});
+  world.run_for(1s);
+  host.kill();
+  Memory& memory = guest(0).memory();
+  const GuestClaim first = memory.noted_claim();
+  memory.note_claim({first.guest, first.signature, 1});
+  Image real = host.computer().disk.durable();
+  restart_without_marker(Image());
+  world.run(memory.free({0, kPages}));
+  world.run_for(3s);
+  cut_host_off_from_all();
+  for (PageNo page = 0; page < kPages && swap_outs() == 0; ++page)
+    world.run(memory.access(page, draw_content(world.random(), 1)));
+  world.run_for(100ms);
+  ASSERT_GT(swap_outs(), 0);
+  restart_without_marker(std::move(real));
+  world.run_for(3s);
+  EXPECT_NE(memory.noted_claim().guest, first.guest);
+}
+
 // A stranger attaches before its predecessor's pages are freed. It says that every page is saved,
 // before it attaches and again afterwards, and makes up a claim.
 class NewGuest : public testing::TestWithParam<bool>, protected Script {};

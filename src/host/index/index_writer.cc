@@ -4,8 +4,18 @@
 #include "host/index/tuning.h"
 
 namespace tierswap {
+namespace {
+
+bool changes_vms(const pb::HostChange& change) {
+  return !change.vms_added().empty() || !change.vms_being_removed().empty() ||
+         !change.vms_removed().empty() || !change.quotas_changed().empty() ||
+         !change.vms_made_memory().empty();
+}
+
+}  // namespace
 
 void IndexWriter::set_entry(VmState& vm, PageNo page, PageEntry entry) {
+  if (entry.location.is_stored() || !vm.spec.is_memory()) note_change();
   begin_change(vm, page, entry.location);
   add_placed(batches_[vm.id()], vm.id(), page, entry);
   if (++batched_updates_ == tuning::kMaxBatchedPageUpdates) append_batches();
@@ -17,9 +27,23 @@ void IndexWriter::set_guest(VmState& vm, VmState::Guest guest) {
   journal_.append_later([this] { append_batches(); });
 }
 
+// A disk that comes back may have counted swap-outs that the guest never heard of. So each
+// incarnation counts in a higher range, or those could pass for the ones that it lacks.
+void IndexWriter::count_swap_out(VmState& vm) {
+  const uint64_t lowest = uint64_t{journal_.counter().incarnation} << 40;
+  set_guest(vm, {vm.pending_guest.id, std::max(vm.pending_guest.swap_outs, lowest) + 1});
+}
+
 void IndexWriter::append(const pb::HostChange& change) {
+  if (changes_vms(change)) note_change();
   append_batches();
   journal_.append(change.SerializeAsString());
+}
+
+// A recovery only copies what the lost disk had. Dropping a memory guest's record does not count
+// either: the guest's own notes say which of its pages are stored, so it never asks for that one.
+void IndexWriter::note_change() {
+  if (!index_.start_state().recovering()) journal_.set_unchanged_since({});
 }
 
 void IndexWriter::append_batches() {
@@ -44,6 +68,7 @@ void IndexWriter::clear(VmState& vm, PageRange pages) {
     if (vm.table.has_entry(page)) begin_change(vm, page, PageLocation::zero());
   }
   if (all_zero) return;
+  if (!vm.spec.is_memory()) note_change();
   pb::HostChange change;
   change.mutable_cleared()->set_vm(vm.spec.id());
   change.mutable_cleared()->set_first(pages.first);

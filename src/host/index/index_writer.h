@@ -20,6 +20,7 @@ class IndexWriter {
   void set_entry(VmState& vm, PageNo page, PageEntry entry);
   void clear(VmState& vm, PageRange pages);
   void set_guest(VmState& vm, VmState::Guest guest);
+  void count_swap_out(VmState& vm);  // Of its memory guest.
 
   // See Index.
   void set_in_guest(VmState& vm, PageNo page, bool in_guest) {
@@ -28,6 +29,10 @@ class IndexWriter {
 
   // For changes that are not to pages.
   void append(const pb::HostChange& change);
+
+  // Whether nothing has changed since a recovery, so that the disk which it took for lost would
+  // still be current. Any move of a page would end that, so optional moves wait.
+  bool is_unchanged() const { return journal_.counter().is_unchanged(); }
 
   // See Journal.
   Future<> durable() { return journal_.durable(); }
@@ -39,6 +44,7 @@ class IndexWriter {
 
  private:
   void begin_change(VmState& vm, PageNo page, PageLocation to);
+  void note_change();
   void append_batches();
 
   Journal& journal_;

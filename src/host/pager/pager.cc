@@ -92,6 +92,9 @@ class Pager::Parts {
       co_await release_guest_pages(loop_, backend_.space);
     }
     memory_.note_claim(backend_.cache.claim());
+    // Until its limit is set the guest seems to be over it, and a needless swap-out would be a
+    // change.
+    co_await loop_.yield();
     evictor_.start();
   }
 

@@ -138,6 +138,13 @@ Task<> ProgressRecorder::reconnect_loop() {
   }
 }
 
+// A disk that has come back first reports the counter that it had, which is below that of the run
+// in between. That is no successor, if it changed nothing.
+bool ProgressRecorder::is_outrun_by(CommitCounter known) const {
+  const bool is_earlier_run = known.incarnation < incarnation_of(links_.epoch());
+  return (is_earlier_run ? known.last_change() : known) > disk_.counter();
+}
+
 // One request to a node at a time, so a slow node gets fewer of them.
 Task<> ProgressRecorder::send(Link link) {
   Node& node = nodes_[link->id()];
@@ -156,7 +163,7 @@ Task<> ProgressRecorder::send(Link link) {
     node.has_failed = !reply.has_progress() || loop_.now() >= began + tuning::kProgressLateAfter;
     recorded_.notify();
     if (!reply.has_progress()) break;
-    if (const CommitCounter known = decode(reply.progress().counter()); known > disk_.counter()) {
+    if (const CommitCounter known = decode(reply.progress().counter()); is_outrun_by(known)) {
       disk_.on_outrun(known);
       break;
     }

@@ -47,6 +47,7 @@ class ProgressRecorder {
 
   Task<> tick_loop();
   Task<> reconnect_loop();
+  bool is_outrun_by(CommitCounter known) const;
   Task<> send(Link link);
   Task<> send_to_registry();
   CommitCounter request_recording();

@@ -85,6 +85,7 @@ struct Shard::Parts {
   std::optional<Cleaner> cleaner;
   std::optional<Compactor> compactor;
   std::optional<Admission> admission;
+  bool has_full_evidence = false;  // From etcd and a majority of the pool, at this start.
   bool is_stepping_down = false;
   Scope scope;
 
@@ -115,26 +116,36 @@ CommitCounter Shard::Parts::counter_for_pool() const {
 }
 
 // Returns once the disk is known to be current, or known to be old and a recovery is possible. A
-// new epoch makes every other copy of the disk an old one, so none begins before that.
+// disk is current if it has the last change, even if the host has run on another since. A new epoch
+// can make every other copy of the disk an old one, so none begins before that.
 Task<Result<>> Shard::Parts::gather_evidence() {
   DiskEvidence evidence(machine, options.owner, counter_for_pool(), index.members(),
                         options.has_pool);
   const std::optional<CommitCounter> last_acknowledged = machine.rollback_marker.read();
   const Time began = machine.loop.now();
+  Time stop_waiting_for_majority = kNever;
   for (bool has_warned = false;;
        co_await evidence.changed().wait_for(tuning::kDiskEvidencePollInterval)) {
     const bool is_late = machine.loop.now() >= began + tuning::kDiskEvidenceTimeout;
-    if (const auto intact = journal.note_synced(evidence.furthest()); !intact) co_return intact;
+    const CommitCounter last_change =
+        std::max(evidence.furthest(), last_acknowledged.value_or(CommitCounter{})).last_change();
+    for (const CommitCounter synced : {evidence.furthest(), last_change}) {
+      if (const auto intact = journal.note_synced(synced); !intact) co_return intact;
+    }
     const CommitCounter disk = journal.counter();
-    if (index.start_state().recovering() ||
-        disk < std::max(evidence.furthest(), last_acknowledged.value_or(disk))) {
+    has_full_evidence = evidence.has_registry() && evidence.has_pool_majority();
+    if (index.start_state().recovering() || disk < last_change) {
       wait.take(pb::TRUST_DISK);  // That order was for a disk in doubt, not for an old one.
       if (!std::exchange(has_warned, true)) {
         spdlog::warn("this disk is old or empty; if it is the wrong one, stop this daemon now");
       }
       wait.set("etcd and all pool nodes but one, to recover after losing its disk");
-      if (evidence.has_registry() && evidence.has_all_but_one()) break;
-    } else if (evidence.has_registry() && evidence.has_pool_majority()) {
+      if (!evidence.has_registry() || !evidence.has_all_but_one()) continue;
+      const Time now = machine.loop.now();
+      stop_waiting_for_majority =
+          std::min(stop_waiting_for_majority, now + tuning::kLostDiskEvidenceTimeout);
+      if (has_full_evidence || now >= stop_waiting_for_majority) break;
+    } else if (has_full_evidence) {
       break;
     } else if (last_acknowledged) {
       wait.set("etcd and the pool, to confirm that its disk is current");
@@ -190,6 +201,12 @@ Task<Epoch> Shard::Parts::begin_epoch() {
     *start_state.mutable_unfenced_since() = index.start_state().unfenced_since();
   } else if (!recovering && is_new && former.incarnation != 0) {
     *start_state.mutable_unfenced_since() = encode(former);
+  }
+  // This incarnation's counters will hide all earlier ones. So they may name a last change only on
+  // the evidence that would confirm a rebooted disk.
+  if (is_new) {
+    const bool is_unchanged = has_full_evidence && (recovering || former.is_unchanged());
+    journal.set_unchanged_since(is_unchanged ? verdict.last_change : CommitCounter{});
   }
   index_writer.append(change);
   journal.set_incarnation(verdict.incarnation);
@@ -293,6 +310,7 @@ Task<> Shard::Parts::step_down(Epoch superseded_by) {
   if (std::exchange(is_stepping_down, true)) co_return;
   pb::HostChange::StartState start_state;
   start_state.set_recovering(true);
+  journal.set_unchanged_since({});  // The later run may have changed anything.
   start_state.set_superseded_by(incarnation_of(superseded_by));
   co_await record_start_state(start_state);
   machine.rollback_marker.erase();

@@ -90,7 +90,7 @@ Task<Result<size_t>> PageWriter::store(VmState& vm, std::span<const SealedPage> 
     for (const PageRange page : std::span(ranges).first(stored)) unrecorded_.add(vm.id(), page);
     co_await unrecorded_.await_recorded(vm.id(), ranges[stored - 1]);
   } else {
-    if (!wanted) index_writer_.set_guest(vm, {vm.pending_guest.id, vm.pending_guest.swap_outs + 1});
+    if (!wanted) index_writer_.count_swap_out(vm);
     co_await index_writer_.durable();
   }
   co_await loop_.yield();  // One commit completes many writes. Let faults run in between.

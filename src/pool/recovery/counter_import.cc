@@ -13,8 +13,11 @@ Task<> import_counters_loop(Machine machine, Journal& journal, const PoolState& 
         (co_await registry.disks()).value_or(std::map<std::string, pb::DiskRecord>());
     for (const auto& [name, record] : disks) {
       const std::optional<uint32_t> host = host_named(name);
-      const CommitCounter counter{record.incarnation_for_pool(), record.commits_for_pool(),
-                                  MachineId{record.machine()}};
+      CommitCounter counter{record.incarnation_for_pool(), record.commits_for_pool(),
+                            MachineId{record.machine()}};
+      // If a later commit of that run had changed nothing yet, then neither had this one.
+      if (record.incarnation() == counter.incarnation && counter_in(record).is_unchanged())
+        counter.set_unchanged_since(counter_in(record).last_change());
       if (!host || state.is_retired(OwnerId{*host}) || counter <= state.progress_of(OwnerId{*host}))
         continue;
       rare_path<"host counters: one is copied from etcd">();

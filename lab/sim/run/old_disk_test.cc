@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -329,6 +330,27 @@ TEST_P(NewGuest, GetsNoPageOfAnEarlierOneWhateverItsNotesSay) {
     world.run_for(20s);
     EXPECT_EQ(memory->stopped().has_value(), can_free);
   }
+}
+
+TEST(FormerGuest, GetsNoPageOfItsSuccessorAfterARecovery) {
+  expect_known_bug("N602", "a former guest is given its successor's pages", [] {
+    Script script;
+    const auto cache = [&]() -> SwapCache& {
+      return dynamic_cast<CheckedSpace&>(*script.vm().space()).memory_backend().cache;
+    };
+    const std::vector<PageNo> pages = script.pages_where(&PageLocation::is_stored);
+    for (const PageNo page : pages) ASSERT_TRUE(script.free(page));
+    script.vm().space()->record_as_memory();
+    ASSERT_TRUE(cache().accept_guest({}));
+    const GuestClaim former = cache().claim();
+    ASSERT_TRUE(cache().accept_guest({}));
+    ASSERT_EQ(script.write_all(pages), pages.size());
+    script.note_pages_settled_in_pool();
+    script.replace_disk(script.host);
+    ASSERT_TRUE(script.host_comes_back());
+    ASSERT_FALSE(script.pages_where(&PageLocation::in_pool).empty());
+    EXPECT_FALSE(cache().accept_guest(former)) << "a former guest is given its successor's pages";
+  });
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "host/recovery/catalog_proof.h"
 
+#include "format/peer_record.h"
 #include "format/serial.h"
 #include "host/pool_client/pool_links.h"
 
@@ -35,9 +36,40 @@ bool has_handed_over(const NodeEvidence& node, const NodeEvidence& partner,
          !may_have_forgotten(node, catalog);
 }
 
+// The registry may have gone back, so a node's term is the highest that anyone knows. An answer
+// from a process that its peers know to be superseded shows only what that process has.
+void correct_by_witnesses(NodeEvidence& node, const std::vector<NodeEvidence>& all) {
+  uint64_t term = std::max(node.record.term(), node.reply ? node.reply->term() : 0);
+  pb::Incarnation running;
+  if (node.reply) {
+    running.set_number(node.reply->incarnation());
+    running.set_nonce(node.reply->nonce());
+  }
+  for (const NodeEvidence& witness : all) {
+    if (!witness.reply) continue;
+    for (const pb::PeerCounter& record : witness.reply->witnessed()) {
+      if (PoolNodeId{record.node()} != node.id) continue;
+      term = std::max(term, record.term());
+      if (node.reply && supersedes(record.latest(), running)) node.reply->set_catching_up(true);
+    }
+  }
+  node.record.set_term(term);
+}
+
+// A third node has recorded each term that a pair has used. None is needed for a node that has
+// caught up, which knows its own, or for one that is retired, which has nothing to add.
+bool are_terms_known(const NodeEvidence& a, const NodeEvidence& b,
+                     const std::vector<NodeEvidence>& all) {
+  return (!is_silent(a) && !is_silent(b)) || std::ranges::any_of(all, [&](const auto& third) {
+           return third.reply && third.id != a.id && third.id != b.id;
+         });
+}
+
 }  // namespace
 
-CatalogProof prove_catalog(const std::vector<NodeEvidence>& nodes) {
+CatalogProof prove_catalog(const std::vector<NodeEvidence>& answers) {
+  std::vector<NodeEvidence> nodes = answers;
+  for (NodeEvidence& node : nodes) correct_by_witnesses(node, answers);
   CatalogProof proof;
   for (const NodeEvidence& node : nodes) {
     if (node.reply && decode(node.reply->catalog().number()) > decode(proof.highest.number())) {
@@ -48,7 +80,8 @@ CatalogProof prove_catalog(const std::vector<NodeEvidence>& nodes) {
   for (const NodeEvidence& a : nodes) {
     for (const NodeEvidence& b : nodes) {
       if (a.id < b.id && is_in_doubt(a, highest) && is_in_doubt(b, highest) &&
-          !has_handed_over(a, b, highest) && !has_handed_over(b, a, highest)) {
+          !(are_terms_known(a, b, nodes) &&
+            (has_handed_over(a, b, highest) || has_handed_over(b, a, highest)))) {
         proof.verdict = CatalogProof::Verdict::unprovable;
         proof.obstacles = {a.id, b.id};
       }

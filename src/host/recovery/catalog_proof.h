@@ -35,6 +35,6 @@ struct CatalogProof {
       obstacles;  // The silent nodes; or else two that may have had a newer one.
 };
 
-CatalogProof prove_catalog(const std::vector<NodeEvidence>& nodes);
+CatalogProof prove_catalog(const std::vector<NodeEvidence>& answers);
 
 }  // namespace tierswap

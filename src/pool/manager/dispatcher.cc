@@ -156,7 +156,10 @@ Task<pb::Reply> OwnerDispatcher::fence(OwnerId owner, CatalogCursor cursor) {
   }
   fence.set_incarnation(journal_.counter().incarnation);
   fence.set_complete_since(state_.complete_since());
-  fence.set_catching_up(state_.catching_up() || state_.is_unconfirmed());
+  fence.set_catching_up(state_.catching_up() || state_.has_open_gaps());
+  fence.set_nonce(state_.reboot_gaps().nonce());
+  fence.set_term(state_.pairings().term());
+  for (const auto& [peer, record] : state_.peer_counters()) *fence.add_witnessed() = record;
   if (state_.manifests().contains(owner)) *fence.mutable_manifest() = state_.manifest_of(owner);
   fence.set_has_segments(store_.used_by(owner) > 0);
   for (const auto& [id, address] : membership_.others()) {
@@ -175,6 +178,12 @@ pb::Reply OwnerDispatcher::with_credit(OwnerId owner, pb::Reply reply) const {
 
 Task<pb::Reply> PeerDispatcher::answer(PoolNodeId caller, pb::Request request) {
   if (membership_.was_removed_by_force(caller)) co_return retired(node_name(caller));
+  if (!witnesses_.admit(caller, request.inventory_version())) {
+    pb::Reply refusal =
+        error_reply({Code::unreachable, "another process has served as " + node_name(caller)});
+    *refusal.mutable_superseded_by() = witnesses_.record_of(caller);
+    co_return refusal;
+  }
   pb::Reply reply = co_await dispatch(caller, std::move(request));
   *reply.mutable_inventory_version() = peers_.own_version();
   co_return reply;

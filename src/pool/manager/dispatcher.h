@@ -73,15 +73,16 @@ class PeerDispatcher {
  public:
   PeerDispatcher(const PoolState& state, SegmentStore& store, Fences& fences,
                  const Membership& membership, const Peers& peers, const Pairings& pairings,
-                 HostCounters& host_counters, RollbackCheck& rollback_check, CatchUp& catch_up,
-                 Scrub& scrub, ReplicaReporter& reporter, SegmentForwarder& segment_forwarder,
-                 CatalogForwarder& catalog_forwarder)
+                 Witnesses& witnesses, HostCounters& host_counters, RollbackCheck& rollback_check,
+                 CatchUp& catch_up, Scrub& scrub, ReplicaReporter& reporter,
+                 SegmentForwarder& segment_forwarder, CatalogForwarder& catalog_forwarder)
       : state_(state),
         store_(store),
         fences_(fences),
         membership_(membership),
         peers_(peers),
         pairings_(pairings),
+        witnesses_(witnesses),
         host_counters_(host_counters),
         rollback_check_(rollback_check),
         catch_up_(catch_up),
@@ -101,6 +102,7 @@ class PeerDispatcher {
   const Membership& membership_;
   const Peers& peers_;
   const Pairings& pairings_;
+  Witnesses& witnesses_;
   HostCounters& host_counters_;
   RollbackCheck& rollback_check_;
   CatchUp& catch_up_;

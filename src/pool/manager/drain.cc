@@ -29,7 +29,7 @@ Task<> Drain::drain_loop() {
 }
 
 Task<Result<>> Drain::try_to_leave() {
-  if (state_.catching_up() || state_.is_unconfirmed()) {
+  if (state_.catching_up() || state_.has_open_gaps()) {
     co_return fail(Code::conflict, "its catching up to end");
   }
   if (const auto checked = co_await check_nothing_was_lost(); !checked) co_return checked;

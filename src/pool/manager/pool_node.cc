@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/rare_path.h"
 #include "io/windowed_counter.h"
 #include "pool/manager/dispatcher.h"
 #include "pool/manager/drain.h"
@@ -12,6 +13,7 @@
 #include "pool/recovery/catalog_repair.h"
 #include "pool/recovery/counter_import.h"
 #include "pool/repair/repair.h"
+#include "pool/store/changes.h"
 #include "pool/store/disk_watch.h"
 #include "registry/disk_check.h"
 #include "registry/retirement_watch.h"
@@ -44,11 +46,14 @@ struct Manager {
         membership(machine, journal, state, options.id, options.advertise),
         silence_log(loop, journal, state, peers),
         pairings(journal, state),
+        witnesses(journal, state, membership, peers),
         host_counters(journal, state, peers),
         catch_up(loop, journal, state, store, fences, grants, catalogs, membership, peers, pairings,
-                 host_counters, machine.etcd),
-        catalog_repair(loop, journal, state, membership, peers, pairings, catch_up, machine.etcd),
-        rollback_check(loop, journal, state, peers),
+                 witnesses, host_counters, machine.etcd),
+        catalog_repair(loop, journal, state, membership, peers, pairings, witnesses, catch_up,
+                       machine.etcd),
+        rollback_check(loop, journal, state, membership, peers, witnesses, pairings, host_counters,
+                       catch_up),
         replicas(state, store, peers),
         rebalancer(membership, store, grants, peers, replicas),
         scrub(loop, journal, state, store, peers, replicas, options.scrub_interval),
@@ -63,7 +68,7 @@ struct Manager {
         catalog_forwarder(journal, catalogs, membership, peers, pairings),
         owner_dispatcher(journal, state, store, fences, grants, membership, host_counters, replicas,
                          scrub, segment_forwarder, catalog_forwarder),
-        peer_dispatcher(state, store, fences, membership, peers, pairings, host_counters,
+        peer_dispatcher(state, store, fences, membership, peers, pairings, witnesses, host_counters,
                         rollback_check, catch_up, scrub, reporter, segment_forwarder,
                         catalog_forwarder),
         corruptions(loop, kRecentWindow, [this] { return scrub.ever_damaged(); }) {}
@@ -95,7 +100,7 @@ struct Manager {
   Task<> catch_up_while_serving() {
     co_await begin_catch_up();
     co_await journal.durable();
-    peers.set_own_term(pairings.term());
+    peers.set_own_term(pairings.witnessed_term());
     catch_up.start();
   }
 
@@ -108,11 +113,24 @@ struct Manager {
     return !disk_watch.fault().empty();
   }
 
+  // A peer that is down does not count here, although a recovery has to wait for it.
+  bool has_caught_up() const {
+    return !state.catching_up() && !state.is_unconfirmed() && !rollback_check.is_superseded() &&
+           std::ranges::none_of(peers.reachable(),
+                                [this](PoolNodeId peer) { return state.has_yet_to_hear(peer); });
+  }
+
   std::string waiting_for() const {
     if (const std::string fault = disk_watch.fault(); !fault.empty())
       return "its disk, which " + fault;
+    if (rollback_check.is_superseded()) {
+      return "etcd, since its peers have heard another process under its name";
+    }
     if (state.is_unconfirmed()) {
       return names_of(rollback_check.awaited()) + " to confirm its disk, after a reboot";
+    }
+    if (!state.catching_up() && !rollback_check.awaited().empty()) {
+      return "catalogs from " + names_of(rollback_check.awaited()) + ", after a start";
     }
     if (!state.catching_up()) return drain.obstacle();
     return fmt::format("catalogs from {}, after losing data", names_of(catch_up.unheard()));
@@ -134,6 +152,7 @@ struct Manager {
   SilenceLog silence_log;
 
   Pairings pairings;
+  Witnesses witnesses;
   HostCounters host_counters;
   CatchUp catch_up;
   CatalogRepair catalog_repair;
@@ -186,27 +205,66 @@ struct PoolNode::Parts {
   std::unique_ptr<Manager> manager;
   std::unique_ptr<Server> server;  // From when the disk has been read.
   bool has_started = false;
+  Scope scope;
 
   Task<> check_disk();
   Task<> join_pool();
+  Task<> succession_loop();
 };
 
 Task<> PoolNode::Parts::check_disk() {
   const CommitCounter disk = journal.counter();
-  const DiskVerdict verdict = co_await disk_check.examine();
+  const DiskVerdict verdict = co_await disk_check.examine(state.reboot_gaps().used_incarnation());
   Membership& membership = manager->membership;
+  const bool is_new = verdict.incarnation != disk.incarnation;
   // A first start that was cut short looks like a loss. But a node joins only after it has
-  // confirmed its disk, so one that never joined had nothing to lose.
+  // confirmed its disk, so one that never joined had nothing to lose. If the registry has only
+  // forgotten that it joined, its peers will say so.
   if (verdict.lost_data && (machine.rollback_marker.read() || co_await membership.is_listed())) {
     co_await manager->begin_catch_up();
+    manager->rollback_check.note_new_incarnation();
     manager->rollback_check.note_data_loss();
-  } else if (verdict.incarnation != disk.incarnation && state.members().contains(options.id)) {
+  } else if (is_new) {
+    manager->rollback_check.note_new_incarnation();
     manager->rollback_check.note_reboot(disk, verdict.incarnation);
   }
-  if (verdict.incarnation != disk.incarnation) manager->host_counters.note_new_incarnation();
+  if (is_new) manager->host_counters.note_new_incarnation();
   journal.set_incarnation(verdict.incarnation);
   co_await journal.durable();
   co_await disk_check.confirm();
+  manager->rollback_check.announce_incarnation();
+}
+
+// If the process that the peers have heard is this one's successor, the registry knows of it, and
+// confirm() stops this one. Otherwise the registry has gone back, and this disk lacks what that
+// process did.
+//
+// The need for a higher incarnation is durable before the registry issues one. A restart in between
+// would otherwise take that incarnation for a successor's.
+Task<> PoolNode::Parts::succession_loop() {
+  RollbackCheck& rollback_check = manager->rollback_check;
+  for (;;) {
+    const pb::PeerCounter other = co_await rollback_check.until_superseded();
+    co_await disk_check.confirm(/*insist=*/true);
+    rare_path<"pool node: its incarnation had been used before">();
+    co_await manager->begin_catch_up();
+    rollback_check.note_data_loss();
+    rollback_check.note_need_for_incarnation_above(other.latest().number());
+    // A joint loss that it has admitted meanwhile must outrank what older catalogs know of it.
+    if (state.complete_since() > other.complete_since())
+      journal.append(pool_change::complete_since(other.latest().number() + 1));
+    co_await journal.durable();
+
+    const DiskVerdict verdict = co_await disk_check.examine(other.latest().number());
+    rollback_check.note_new_incarnation();
+    manager->host_counters.note_new_incarnation();
+    journal.set_incarnation(verdict.incarnation);
+    co_await journal.durable();
+    co_await disk_check.confirm();
+    rollback_check.announce_incarnation();
+    manager->peers.set_own_term(manager->pairings.witnessed_term());
+    manager->catch_up.start();
+  }
 }
 
 Task<> PoolNode::Parts::join_pool() {
@@ -226,7 +284,7 @@ PoolNode::PoolNode(Machine machine, PoolNodeOptions options)
 PoolNode::~PoolNode() = default;
 
 Task<Result<>> PoolNode::start() {
-  auto& [machine, options, state, journal, store, disk_check, manager, server, has_started] =
+  auto& [machine, options, state, journal, store, disk_check, manager, server, has_started, scope] =
       *parts_;
   RetirementWatch retirement(machine, node_name(options.id));
   co_await retirement.first_check();
@@ -244,13 +302,16 @@ Task<Result<>> PoolNode::start() {
 
   manager->start();
   manager->importing.spawn(import_counters_loop(machine, journal, state));
+  scope.spawn(parts_->succession_loop());
   has_started = true;
   co_return {};
 }
 
 Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
   pb::Reply reply;
-  if (!parts_->has_started || (caller != "admin" && parts_->manager->disk_prevents(request))) {
+  if (!parts_->has_started ||
+      (caller != "admin" && (parts_->manager->disk_prevents(request) ||
+                             parts_->manager->rollback_check.is_superseded()))) {
     reply = co_await answer_while_starting(parts_->state, parts_->store, std::move(caller),
                                            std::move(request));
     reply.set_is_starting(true);
@@ -279,8 +340,7 @@ pb::PoolNodeStatus PoolNode::status() const {
   }
   const Manager& manager = *parts_->manager;
   status.set_disk_has_failed(!manager.disk_watch.fault().empty());
-  status.set_caught_up(parts_->has_started && !status.disk_has_failed() &&
-                       !manager.state.catching_up() && !manager.state.is_unconfirmed());
+  status.set_caught_up(parts_->has_started && !status.disk_has_failed() && manager.has_caught_up());
   status.set_waiting_for(parts_->has_started ? manager.waiting_for() : "etcd, to check its disk");
   status.set_capacity_bytes(manager.grants.capacity());
   status.set_grantable_bytes(manager.grants.grantable());

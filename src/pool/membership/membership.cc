@@ -8,6 +8,11 @@
 #include "registry/retirement_watch.h"
 
 namespace tierswap {
+namespace {
+
+constexpr size_t kMaxAddressBytes = 260;  // The longest host name, and a port.
+
+}  // namespace
 
 Membership::Membership(Machine machine, Journal& journal, const PoolState& state, PoolNodeId self,
                        std::string address)
@@ -65,6 +70,16 @@ Task<Result<>> Membership::refresh() {
   co_return {};
 }
 
+// One peer's word can only add a node to wait for. It cannot say that one has left.
+void Membership::add_if_unknown(const pb::PoolMember& named) {
+  if (state_.members().contains(PoolNodeId{named.id()})) return;
+  pb::PoolMember member;
+  member.set_id(named.id());
+  member.set_address(named.address().substr(0, kMaxAddressBytes));
+  journal_.append(pool_change::member(member));
+  has_changed_ = true;
+}
+
 bool Membership::has_forgotten_a_drain(const std::vector<pb::PoolMember>& listed) const {
   return std::ranges::any_of(state_.members(), [&](const auto& entry) {
     const auto& [id, known] = entry;
@@ -97,7 +112,8 @@ Task<> Membership::refresh_loop(std::function<void()> on_change) {
   for (Duration pause = tuning::kFirstRosterRefreshDelay;;
        pause = std::min(pause * 3 / 2, tuning::kRosterRefreshInterval)) {
     co_await loop_.sleep(pause);
-    if (!co_await refresh() || !std::exchange(has_changed_, false)) continue;
+    std::ignore = co_await refresh();
+    if (!std::exchange(has_changed_, false)) continue;
     co_await journal_.durable();
     on_change();
   }

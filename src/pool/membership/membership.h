@@ -25,6 +25,9 @@ class Membership {
   // Keeps refreshing, and reports each change.
   void follow(std::function<void()> on_change);
 
+  // Journals a member that a peer has named, and that a restored registry may lack.
+  void add_if_unknown(const pb::PoolMember& named);
+
   // Tells the registry that this node holds nothing any more.
   Task<Result<>> leave();
 

@@ -73,6 +73,10 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
     // The reply may be passed on to a host, which must not take it to mean itself.
     co_return error_reply({Code::unreachable, reply.error_message()});
   }
+  if (!vet_(node, reply)) {
+    co_return error_reply({Code::unreachable, "another process has served as " + node_name(node) +
+                                                  " or as " + node_name(self_)});
+  }
   found = links_.find(node);
   // If its disk has failed, it says so on the connection on which it last gave its version.
   if (found != links_.end() && reply.is_starting()) found->second.version_connection = 0;

@@ -47,6 +47,10 @@ class Peers {
 
   void set_members(const std::map<PoolNodeId, std::string>& addresses);
 
+  // A reply that `vet` rejects counts as none. It is called for every reply.
+  using Vet = std::function<bool(PoolNodeId, const pb::Reply&)>;
+  void vet_replies(Vet vet) { vet_ = std::move(vet); }
+
   // Gives up within a second of the node falling silent. Stops this node once two others have
   // said that it is retired; one alone could have been broken into.
   Task<pb::Reply> call(PoolNodeId node, pb::Request request);
@@ -69,6 +73,9 @@ class Peers {
   void resume_silence(PoolNodeId node, Duration silence);
 
   const pb::InventoryVersion& own_version() const { return own_version_; }
+  void set_own_incarnation(const pb::Incarnation& own) {
+    *own_version_.mutable_incarnation() = own;
+  }
   void raise_own_version() { own_version_.set_revision(own_version_.revision() + 1); }
 
   // See pool/recovery/pairings.h. Terms only rise, so one that was heard a while ago is a lower
@@ -102,6 +109,7 @@ class Peers {
   const PoolNodeId self_;
   const Duration absent_after_;
   std::function<uint64_t()> own_room_;
+  Vet vet_ = [](PoolNodeId, const pb::Reply&) { return true; };
   pb::InventoryVersion own_version_;
   uint64_t term_demanded_ = 0;
   Time last_return_{};

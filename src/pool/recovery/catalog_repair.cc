@@ -22,23 +22,31 @@ Task<Result<>> hand_over_catalog(Peers& peers, const PoolState& state, OwnerId o
 }
 
 void CatalogRepair::start() {
-  peers_.set_own_term(pairings_.term());
+  peers_.set_own_term(pairings_.witnessed_term());
   scope_.spawn(term_loop());
   scope_.spawn(repair_loop());
 }
 
 // The registry hears first. Otherwise a loss of this disk could hide that the term had been used.
+// The witnesses have answered before that, so they have told it of any term that it has forgotten.
 Task<> CatalogRepair::term_loop() {
   for (;; co_await peers_.changed().wait_for(tuning::kCatalogRepairInterval)) {
+    if (pairings_.witnessed_term() < pairings_.term() &&
+        witnesses_.have_recorded(pairings_.term())) {
+      pairings_.note_witnessed(pairings_.term());
+      peers_.set_own_term(pairings_.term());
+    }
     const uint64_t term = peers_.term_demanded();
-    if (term <= pairings_.term() || term == Pairings::kEveryTerm) continue;
+    if (term <= pairings_.term() || term == Pairings::kEveryTerm || !witnesses_.have_recorded(0))
+      continue;
     const auto recorded = co_await registry_.update_disk(
         node_name(membership_.self()),
         [term](pb::DiskRecord& record) { record.set_term(std::max(record.term(), term)); });
     if (!recorded) continue;
     rare_path<"catalogs: a node takes a new term after its absence">();
-    pairings_.set_term(term);
-    peers_.set_own_term(term);
+    pairings_.set_term(std::max(term, pairings_.term()));
+    co_await journal_.durable();
+    peers_.changed().notify();  // So that the witnesses are told at once.
   }
 }
 
@@ -67,11 +75,11 @@ Task<> CatalogRepair::replace(PoolNodeId partner, bool is_retired) {
   if (!is_retired) {
     const auto record = co_await registry_.disk(node_name(partner));
     if (peers_.present().contains(partner) || catch_up_.unheard().contains(partner)) co_return;
-    if (!record || state_.is_unconfirmed()) {
+    if (!record || state_.is_unconfirmed() || state_.has_yet_to_hear(partner)) {
       if (!replaced_.contains(partner) && co_await copy_catalogs()) replaced_[partner] = false;
       co_return;
     }
-    min_term = record->term() + 1;
+    min_term = std::max(record->term(), witnesses_.record_of(partner).term()) + 1;
   }
   pairings_.bar(partner, min_term);
   if (!co_await copy_catalogs()) co_return;

@@ -19,13 +19,15 @@ Task<Result<>> hand_over_catalog(Peers& peers, const PoolState& state, OwnerId o
 class CatalogRepair {
  public:
   CatalogRepair(Loop& loop, Journal& journal, const PoolState& state, const Membership& membership,
-                Peers& peers, Pairings& pairings, const CatchUp& catch_up, KeyValue& etcd)
+                Peers& peers, Pairings& pairings, const Witnesses& witnesses,
+                const CatchUp& catch_up, KeyValue& etcd)
       : loop_(loop),
         journal_(journal),
         state_(state),
         membership_(membership),
         peers_(peers),
         pairings_(pairings),
+        witnesses_(witnesses),
         catch_up_(catch_up),
         registry_(etcd) {}
 
@@ -45,6 +47,7 @@ class CatalogRepair {
   const Membership& membership_;
   Peers& peers_;
   Pairings& pairings_;
+  const Witnesses& witnesses_;
   const CatchUp& catch_up_;
   Registry registry_;
   // Of the partners that are absent now: whether the hand-over is complete, or only the copying.

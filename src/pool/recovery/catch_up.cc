@@ -49,16 +49,22 @@ Task<> CatchUp::recover() {
 }
 
 Task<> CatchUp::copy_from_all_peers() {
-  for (const auto& [peer, member] : state_.members()) {
-    if (peer != membership_.self()) unheard_.insert(peer);
-  }
-  for (;;) {
+  // A restored registry may lack members, which the peers then name. It may even lack them all.
+  std::set<PoolNodeId> known = {membership_.self()};
+  const auto note_members = [&] {
+    for (const auto& [peer, member] : state_.members()) {
+      if (known.insert(peer).second) unheard_.insert(peer);
+    }
+  };
+  for (note_members();; co_await peers_.changed().wait_for(tuning::kCatchUpRetryDelay)) {
     for (const PoolNodeId peer : std::set(unheard_)) {
       if (co_await account_for(peer)) unheard_.erase(peer);
     }
-    if (unheard_.empty()) break;
-    co_await peers_.changed().wait_for(tuning::kCatchUpRetryDelay);
+    note_members();
+    if (unheard_.empty() && known.size() > 1) break;
   }
+  journal_.append(pool_change::complete_since(
+      std::min(witnesses_.own_complete_since(), journal_.counter().incarnation)));
   co_await drop_dead_segments();
   journal_.append(pool_change::recovery_phase(pb::REFILLING));
   co_await journal_.durable();
@@ -70,16 +76,30 @@ Task<bool> CatchUp::account_for(PoolNodeId peer) {
   const pb::PoolMember member = state_.members().at(peer);
   // A node that drained put all its catalogs on two other nodes first.
   if (member.state() == pb::PoolMember::LEFT && !member.retired()) co_return true;
-  if (peers_.version_of(peer)) co_return (co_await learn_from(peer)).has_value();
-  // A hand-over by either node will do, as in list_catalogs(). The registry speaks for the peer.
-  const auto record = co_await registry_.disk(node_name(peer));
-  if (!record) co_return false;
-  if (pairings_.handed_over_below(peer) > record->term() ||
-      handed_over_below(*record, membership_.self()) > pairings_.lost_term()) {
+  if (peers_.version_of(peer)) co_return witnesses_.has_reported(peer) && co_await learn_from(peer);
+  const auto handed_over = co_await was_handed_over(peer, pairings_.lost_term());
+  if (!handed_over) co_return false;
+  if (*handed_over) {
     rare_path<"catch-up: an absent node shared nothing that a third lacks">();
     co_return true;
   }
   co_return member.retired() && co_await admit_incomplete();
+}
+
+// A hand-over by either node will do, as in list_catalogs(). The registry speaks for the peer, but
+// it may have forgotten that either node has returned since.
+Task<Result<bool>> CatchUp::was_handed_over(PoolNodeId peer, uint64_t own_term) {
+  if (pairings_.handed_over_below(peer) == Pairings::kEveryTerm) co_return true;
+  const bool is_vouched_for = witnesses_.vouch_for_terms(peer);
+  const auto record = co_await registry_.disk(node_name(peer));
+  if (!record) co_return fail(record);
+  const uint64_t term = std::max(record->term(), witnesses_.term_of(peer));
+  if (pairings_.handed_over_below(peer) <= term &&
+      handed_over_below(*record, membership_.self()) <= own_term) {
+    co_return false;
+  }
+  if (!is_vouched_for) co_return fail(Code::unreachable, "a witness has yet to answer");
+  co_return true;
 }
 
 Task<Result<>> CatchUp::learn_from(PoolNodeId peer) {
@@ -87,6 +107,7 @@ Task<Result<>> CatchUp::learn_from(PoolNodeId peer) {
   pb::ListCatalogs& list = *request.mutable_list_catalogs();
   list.set_catching_up(unheard_.contains(peer));
   list.set_lost_term(pairings_.lost_term());
+  list.set_doubts_lost_term(!witnesses_.vouch_for_terms(peer));
   list.set_handed_over_below(pairings_.handed_over_below(peer));
   const pb::Reply reply = co_await peers_.call(peer, request);
   if (const auto listed = outcome(reply); !listed) co_return listed;
@@ -97,8 +118,19 @@ Task<Result<>> CatchUp::learn_from(PoolNodeId peer) {
     if (unheard_.contains(peer))
       grants_.presume_reservation(OwnerId{entry.owner()}, entry.reservation_bytes());
   }
+  co_return co_await fetch_higher(peer, reply.catalog_list());
+}
 
-  for (const auto& entry : reply.catalog_list().entries()) {
+Task<Result<>> CatchUp::learn_after_reboot(PoolNodeId peer) {
+  pb::Request request;
+  request.mutable_list_catalogs()->set_after_reboot(true);
+  const pb::Reply reply = co_await peers_.call(peer, request);
+  if (const auto listed = outcome(reply); !listed) co_return listed;
+  co_return co_await fetch_higher(peer, reply.catalog_list());
+}
+
+Task<Result<>> CatchUp::fetch_higher(PoolNodeId peer, pb::CatalogList list) {
+  for (const auto& entry : list.entries()) {
     const OwnerId owner{entry.owner()};
     if (decode(entry.number()) <= catalogs_.highest(owner)) continue;
     if (const auto fetched = co_await fetch(peer, owner); !fetched) co_return fetched;
@@ -128,7 +160,7 @@ Task<Result<>> CatchUp::fetch(PoolNodeId peer, OwnerId owner) {
 // Of two nodes that have both lost data, the first to finish would look whole to the other. So the
 // one that is asked admits the loss for itself too, durably, before it answers.
 Task<pb::Reply> CatchUp::list_catalogs(PoolNodeId caller, pb::ListCatalogs request) {
-  if (state_.is_unconfirmed()) {
+  if (state_.is_unconfirmed() && !request.after_reboot()) {
     co_return error_reply({Code::conflict, node_name(membership_.self()) +
                                                " does not know yet whether it has lost data"});
   }
@@ -136,7 +168,12 @@ Task<pb::Reply> CatchUp::list_catalogs(PoolNodeId caller, pb::ListCatalogs reque
   pb::CatalogList& list = *reply.mutable_catalog_list();
   const bool handed_over = pairings_.handed_over_below(caller) > request.lost_term() ||
                            request.handed_over_below() > pairings_.lost_term();
-  list.set_lost_too(request.catching_up() && unheard_.contains(caller) && !handed_over);
+  const bool both_lost_data = request.catching_up() && unheard_.contains(caller);
+  if (both_lost_data && handed_over &&
+      (request.doubts_lost_term() || !witnesses_.vouch_for_terms(caller))) {
+    co_return error_reply({Code::conflict, "a third node has yet to tell the terms of these two"});
+  }
+  list.set_lost_too(both_lost_data && !handed_over);
   if (list.lost_too()) {
     const auto admitted = co_await admit_incomplete();
     if (!admitted) co_return error_reply(admitted.error());

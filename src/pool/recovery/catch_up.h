@@ -6,7 +6,7 @@
 // of these holds (journal/022):
 //
 //  - That node has the catalog, or a higher one.
-//  - It has yet to hear the other node, or its disk is unconfirmed (rollback_check.h).
+//  - It has yet to hear the other node, after a loss or a reboot (rollback_check.h).
 //  - Both nodes have admitted a joint loss, by raising `complete_since` past the catalog.
 //  - One of them has since put the catalog on a third node (pairings.h), which makes a new pair.
 #pragma once
@@ -18,6 +18,7 @@
 #include "pool/owners/grants.h"
 #include "pool/recovery/host_counters.h"
 #include "pool/recovery/pairings.h"
+#include "pool/recovery/witnesses.h"
 #include "pool/store/pool_state.h"
 #include "pool/store/segment_store.h"
 
@@ -27,7 +28,8 @@ class CatchUp {
  public:
   CatchUp(Loop& loop, Journal& journal, const PoolState& state, SegmentStore& store, Fences& fences,
           Grants& grants, Catalogs& catalogs, const Membership& membership, Peers& peers,
-          Pairings& pairings, HostCounters& host_counters, KeyValue& etcd)
+          Pairings& pairings, const Witnesses& witnesses, HostCounters& host_counters,
+          KeyValue& etcd)
       : loop_(loop),
         journal_(journal),
         state_(state),
@@ -38,6 +40,7 @@ class CatchUp {
         membership_(membership),
         peers_(peers),
         pairings_(pairings),
+        witnesses_(witnesses),
         host_counters_(host_counters),
         registry_(etcd) {}
 
@@ -52,6 +55,13 @@ class CatchUp {
 
   // Returns once every catalog that the peer had is durable here, or a higher one.
   Task<Result<>> learn_from(PoolNodeId peer);
+  // The same for a node that knows of no loss. A peer answers it although its own disk is
+  // unconfirmed, or no two nodes could hear each other after a power cut.
+  Task<Result<>> learn_after_reboot(PoolNodeId peer);
+
+  // Whether all that this node shared with an absent peer, up to this term of its own, is on a
+  // third node too. Fails while the registry or a witness has yet to answer.
+  Task<Result<bool>> was_handed_over(PoolNodeId peer, uint64_t own_term);
 
   const std::set<PoolNodeId>& unheard() const { return unheard_; }
 
@@ -60,6 +70,7 @@ class CatchUp {
   Task<> copy_from_all_peers();
 
   Task<bool> account_for(PoolNodeId peer);
+  Task<Result<>> fetch_higher(PoolNodeId peer, pb::CatalogList list);
   Task<Result<>> fetch(PoolNodeId peer, OwnerId owner);
   Task<Result<>> admit_incomplete();
   Task<> drop_dead_segments();
@@ -74,6 +85,7 @@ class CatchUp {
   const Membership& membership_;
   Peers& peers_;
   Pairings& pairings_;
+  const Witnesses& witnesses_;
   HostCounters& host_counters_;
   Registry registry_;
   std::set<PoolNodeId> unheard_;

@@ -97,6 +97,14 @@ Task<pb::Reply> HostCounters::list(PoolNodeId caller) {
   co_return reply;
 }
 
+Task<bool> HostCounters::copy_from(PoolNodeId peer) {
+  pb::Request request;
+  request.mutable_list_counters();
+  const pb::Reply reply = co_await peers_.call(peer, request);
+  take(reply.counter_list());
+  co_return reply.has_counter_list();
+}
+
 Task<> HostCounters::copy_loop() {
   for (;; co_await peers_.changed().wait_for(tuning::kHostCounterCopyInterval)) {
     std::vector<pb::PoolMember::State> members;

@@ -36,6 +36,8 @@ class HostCounters {
   pb::Reply with_manifest(OwnerId owner, pb::Reply reply) const;
   // Answers a peer's `list_counters`.
   Task<pb::Reply> list(PoolNodeId caller);
+  // Returns whether the peer gave its counters. They are durable with the next commit.
+  Task<bool> copy_from(PoolNodeId peer);
 
  private:
   Task<> copy_loop();

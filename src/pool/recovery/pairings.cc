@@ -15,6 +15,17 @@ void Pairings::set_term(uint64_t term) {
   save();
 }
 
+void Pairings::note_witnessed(uint64_t term) {
+  now_.set_witnessed_term(term);
+  save();
+}
+
+void Pairings::recall_term(uint64_t term) {
+  if (term <= now_.term() || term == kEveryTerm) return;
+  now_.set_lost_term(term);
+  set_term(term);
+}
+
 void Pairings::bar(PoolNodeId partner, uint64_t min_term) {
   auto& entry = (*now_.mutable_partners())[std::to_underlying(partner)];
   entry.set_min_term(std::max(entry.min_term(), min_term));
@@ -30,6 +41,7 @@ void Pairings::note_handed_over(PoolNodeId partner) {
 void Pairings::restore(const pb::DiskRecord& record) {
   now_.set_term(std::max(now_.term(), record.term()));
   now_.set_lost_term(now_.term());
+  now_.set_witnessed_term(std::max(now_.witnessed_term(), record.witnessed_term()));
   for (const auto& recorded : record.handed_over()) {
     auto& entry = (*now_.mutable_partners())[recorded.partner()];
     entry.set_min_term(std::max(entry.min_term(), recorded.below_term()));
@@ -40,6 +52,7 @@ void Pairings::restore(const pb::DiskRecord& record) {
 
 void Pairings::copy_to(pb::DiskRecord& record) const {
   record.set_term(std::max(record.term(), term()));
+  record.set_witnessed_term(std::max(record.witnessed_term(), witnessed_term()));
   auto& recorded = *record.mutable_handed_over();
   for (const auto& [partner, entry] : now_.partners()) {
     if (entry.handed_over_below() <= tierswap::handed_over_below(record, PoolNodeId{partner}))

@@ -10,47 +10,116 @@
 namespace tierswap {
 namespace {
 
+// No node reboots this often. A peer that names a higher incarnation lies, and would use them up.
+constexpr uint32_t kHighestCredibleIncarnation = 1U << 30;
+
+// A counter beyond a gap's last commit must come from an incarnation that this disk took
+// afterwards. Only the nonce shows that, since the number may have been issued twice.
 pb::CounterVerdict judge(const pb::PeerCounter& record, const pb::RebootGaps& gaps) {
   const CommitCounter counter = decode(record.counter());
   bool knows_all_gaps = record.since_incarnation() != 0;
-  for (const auto& gap : gaps.gaps()) {
-    if (counter > decode(gap.last_commit()) && counter.incarnation < gap.next_incarnation()) {
-      return pb::DISK_IS_OLD;
-    }
-    knows_all_gaps &= record.since_incarnation() < gap.next_incarnation();
+  bool is_from_this_disk = false;
+  for (const auto& gap : gaps.gaps() | std::views::reverse) {
+    is_from_this_disk |= gap.next_nonce() == record.counter_nonce();
+    if (counter > decode(gap.last_commit()) && !is_from_this_disk) return pb::DISK_IS_OLD;
+    knows_all_gaps &= gap.is_confirmed() || record.since_incarnation() < gap.next_incarnation();
   }
   return knows_all_gaps ? pb::NO_LATER_COMMIT : pb::CANNOT_TELL;
 }
 
 }  // namespace
 
-RollbackCheck::RollbackCheck(Loop& loop, Journal& journal, const PoolState& state, Peers& peers)
-    : journal_(journal),
+RollbackCheck::RollbackCheck(Loop& loop, Journal& journal, const PoolState& state,
+                             const Membership& membership, Peers& peers, Witnesses& witnesses,
+                             Pairings& pairings, HostCounters& host_counters, CatchUp& catch_up)
+    : loop_(loop),
+      journal_(journal),
       state_(state),
+      membership_(membership),
       peers_(peers),
-      records_(state.peer_counters()),
-      answered_(loop) {}
+      witnesses_(witnesses),
+      pairings_(pairings),
+      host_counters_(host_counters),
+      catch_up_(catch_up),
+      gaps_(state.reboot_gaps()),
+      answered_(loop) {
+  peers_.vet_replies(std::bind_front(&RollbackCheck::vet, this));
+}
 
+// A peer that has once refused this node is not believed alone again until the next reboot.
+void RollbackCheck::note_new_incarnation() {
+  gaps_.set_nonce(loop_.random() | 1);
+  if (!is_superseded()) gaps_.clear_heard();
+  for (const PoolNodeId peer : refused_by_) {
+    if (!has_heard(peer)) gaps_.add_heard(std::to_underlying(peer));
+  }
+  save();
+}
+
+// A node that is not a member yet has no counter that its peers could confirm. HostCounters knows
+// that it lacks the hosts' counters.
 void RollbackCheck::note_reboot(CommitCounter disk, uint32_t new_incarnation) {
-  pb::RebootGaps gaps = state_.reboot_gaps();
-  auto& gap = *gaps.add_gaps();
+  auto& gap = *gaps_.add_gaps();
   *gap.mutable_last_commit() = encode(disk);
   gap.set_next_incarnation(new_incarnation);
-  journal_.append(pool_change::reboot_gaps(gaps));
+  gap.set_next_nonce(gaps_.nonce());
+  gap.set_is_confirmed(!state_.members().contains(membership_.self()));
+  save();
 }
 
 // The counters that survive can still expose a peer's old disk, but can no longer confirm one.
 void RollbackCheck::note_data_loss() {
-  for (auto& [peer, record] : records_) {
+  for (auto [peer, record] : std::map(witnesses_.records())) {
     record.set_since_incarnation(0);
-    save(record);
+    witnesses_.save(record);
   }
-  journal_.append(pool_change::reboot_gaps({}));
+  gaps_.clear_gaps();
+  save();
+}
+
+void RollbackCheck::announce_incarnation() {
+  pb::Incarnation own;
+  own.set_number(journal_.counter().incarnation);
+  own.set_nonce(gaps_.nonce());
+  peers_.set_own_incarnation(own);
+  refused_by_.clear();
+  successor_.reset();
 }
 
 void RollbackCheck::start(std::function<Task<>()> begin_catch_up) {
-  if (state_.is_unconfirmed()) scope_.spawn(verdict_loop(std::move(begin_catch_up)));
+  if (state_.has_open_gaps()) scope_.spawn(verdict_loop(std::move(begin_catch_up)));
   scope_.spawn(record_loop());
+}
+
+bool RollbackCheck::vet(PoolNodeId peer, const pb::Reply& reply) {
+  if (reply.has_superseded_by()) {
+    note_refusal(peer, reply.superseded_by());
+    return false;
+  }
+  return !reply.has_inventory_version() || witnesses_.admit(peer, reply.inventory_version());
+}
+
+// A peer that has accepted this incarnation before could have been broken into since, and must not
+// be able to make this node give up its catalogs' guarantee at will. So that takes two.
+void RollbackCheck::note_refusal(PoolNodeId peer, const pb::PeerCounter& record) {
+  if (!supersedes(record.latest(), peers_.own_version().incarnation()) ||
+      record.latest().number() > kHighestCredibleIncarnation) {
+    return;
+  }
+  refused_by_.insert(peer);
+  if (has_heard(peer) && refused_by_.size() < std::min<size_t>(2, peers_.all().size())) return;
+  if (!successor_ || record.latest().number() > successor_->latest().number()) successor_ = record;
+  answered_.notify();
+}
+
+Task<pb::PeerCounter> RollbackCheck::until_superseded() {
+  while (!successor_) co_await answered_.wait();
+  co_return *successor_;
+}
+
+void RollbackCheck::note_need_for_incarnation_above(uint32_t incarnation) {
+  gaps_.set_used_incarnation(incarnation);
+  save();
 }
 
 Task<> RollbackCheck::record_loop() {
@@ -67,63 +136,126 @@ Task<> RollbackCheck::record_loop() {
 
 Task<> RollbackCheck::tell(PoolNodeId peer) {
   const uint64_t changes = state_.own_changes();
+  const uint64_t term = state_.pairings().term();
   pb::Request request;
-  *request.mutable_record_counter()->mutable_counter() = encode(journal_.counter());
-  *request.mutable_record_counter()->mutable_gaps() = state_.reboot_gaps();
+  pb::RecordCounter& own = *request.mutable_record_counter();
+  *own.mutable_counter() = encode(journal_.counter());
+  *own.mutable_gaps() = state_.reboot_gaps();
+  own.mutable_gaps()->clear_heard();
+  own.set_term(term);
+  own.set_complete_since(state_.complete_since());
+  own.set_wants_report(!witnesses_.has_reported(peer));
   told_[peer].is_in_flight = true;
   const pb::Reply reply = co_await peers_.call(peer, std::move(request));
+  if (reply.has_witness_report()) {
+    co_await witnesses_.note_report(peer, reply.witness_report());
+    pairings_.recall_term(witnesses_.term_of(membership_.self()));
+  }
   told_[peer].is_in_flight = false;
   if (!reply.has_counter_verdict()) co_return;
   told_[peer] = {reply.inventory_version().run(), changes};
+  if (reply.counter_verdict() != pb::DISK_IS_OLD) witnesses_.note_recorded(peer, term);
+  const bool is_first = !verdicts_.contains(peer);
   verdicts_[peer] = std::max(verdicts_[peer], reply.counter_verdict());
+  answered_.notify();
+  if (is_first) scope_.spawn(hear(peer));
+  if (is_first || term > pairings_.witnessed_term()) peers_.changed().notify();
+}
+
+Task<> RollbackCheck::hear(PoolNodeId peer) {
+  while (state_.is_unconfirmed() && !co_await host_counters_.copy_from(peer))
+    co_await loop_.sleep(tuning::kCatchUpRetryDelay);
+  gave_counters_.insert(peer);
+  answered_.notify();
+  while (!gaps_.gaps().empty() && !has_heard(peer)) {
+    if (verdicts_[peer] != pb::DISK_IS_OLD && co_await catch_up_.learn_after_reboot(peer)) break;
+    co_await loop_.sleep(tuning::kCatchUpRetryDelay);
+  }
+  if (has_heard(peer)) co_return;
+  gaps_.add_heard(std::to_underlying(peer));
+  save();
   answered_.notify();
 }
 
 // It also wakes by itself, since fewer answers are needed once a member has left.
 Task<> RollbackCheck::verdict_loop(std::function<Task<>()> begin_catch_up) {
-  for (;; co_await answered_.wait_for(tuning::kPeerCounterInterval)) {
-    if (count(pb::DISK_IS_OLD) > 0) {
+  const auto is_exposed = [this] {
+    return std::ranges::count(verdicts_ | std::views::values, pb::DISK_IS_OLD) > 0;
+  };
+  while (!gaps_.gaps().empty()) {
+    const size_t known = gave_counters_.size() + gaps_.heard_size();
+    if (is_exposed()) {
       rare_path<"rollback check: a peer exposes an old disk">();
       co_await begin_catch_up();
       co_return note_data_loss();
     }
-    if (has_enough_answers()) co_return journal_.append(pool_change::reboot_gaps({}));
+    bool is_confirmed = std::ranges::all_of(gaps_.gaps(), &pb::RebootGaps::Gap::is_confirmed);
+    if (!is_confirmed && !is_superseded() && has_enough_answers()) {
+      for (auto& gap : *gaps_.mutable_gaps()) gap.set_is_confirmed(true);
+      save();
+      is_confirmed = true;
+    }
+    if (is_confirmed && co_await has_heard_all() && !is_exposed() && !is_superseded()) {
+      gaps_.clear_gaps();
+      co_return save();
+    }
+    if (known == gave_counters_.size() + gaps_.heard_size())
+      co_await answered_.wait_for(tuning::kPeerCounterInterval);
   }
 }
 
-size_t RollbackCheck::count(pb::CounterVerdict verdict) const {
-  return std::ranges::count(verdicts_ | std::views::values, verdict);
+bool RollbackCheck::has_enough_answers() const {
+  const size_t confirmations = std::ranges::count_if(gave_counters_, [this](PoolNodeId peer) {
+    return verdicts_.at(peer) == pb::NO_LATER_COMMIT;
+  });
+  return 2 * confirmations >= state_.quorum_base() || awaited().empty();
 }
 
-bool RollbackCheck::has_enough_answers() const {
-  return 2 * count(pb::NO_LATER_COMMIT) >= state_.quorum_base() || awaited().empty();
+// A registry that lists no other member may have been emptied.
+Task<bool> RollbackCheck::has_heard_all() {
+  const size_t members = state_.members().size();
+  for (const auto& [peer, address] : membership_.others()) {
+    if (has_heard(peer)) continue;
+    if (peers_.version_of(peer)) co_return false;
+    const auto handed_over = co_await catch_up_.was_handed_over(peer, pairings_.term());
+    if (!handed_over.value_or(false)) co_return false;
+  }
+  co_return members > 1 && members == state_.members().size();
+}
+
+bool RollbackCheck::has_heard(PoolNodeId peer) const {
+  return std::ranges::count(gaps_.heard(), std::to_underlying(peer)) > 0;
 }
 
 std::vector<PoolNodeId> RollbackCheck::awaited() const {
-  std::vector<PoolNodeId> nodes = peers_.all();
-  std::erase_if(nodes, [this](PoolNodeId peer) { return verdicts_.contains(peer); });
+  std::vector<PoolNodeId> nodes;
+  for (const auto& [peer, address] : membership_.others()) {
+    if (state_.is_unconfirmed() ? !gave_counters_.contains(peer) : state_.has_yet_to_hear(peer))
+      nodes.push_back(peer);
+  }
   return nodes;
 }
 
 Task<pb::Reply> RollbackCheck::record(PoolNodeId peer, pb::RecordCounter request) {
-  pb::PeerCounter& record = records_[peer];
+  pb::PeerCounter record = witnesses_.record_of(peer);
   pb::Reply reply;
   reply.set_counter_verdict(judge(record, request.gaps()));
-  if (reply.counter_verdict() != pb::DISK_IS_OLD &&
-      decode(request.counter()) >= decode(record.counter())) {
-    record.set_node(std::to_underlying(peer));
+  if (request.wants_report()) *reply.mutable_witness_report() = witnesses_.report();
+  if (reply.counter_verdict() == pb::DISK_IS_OLD) co_return reply;
+  if (decode(request.counter()) >= decode(record.counter())) {
     *record.mutable_counter() = request.counter();
+    record.set_counter_nonce(request.gaps().nonce());
     if (record.since_incarnation() == 0) {
       record.set_since_incarnation(request.counter().incarnation());
     }
-    save(record);
-    co_await journal_.durable();
   }
+  record.set_term(std::max(record.term(), request.term()));
+  record.set_complete_since(std::max(record.complete_since(), request.complete_since()));
+  witnesses_.save(record);
+  co_await journal_.durable();
   co_return reply;
 }
 
-void RollbackCheck::save(const pb::PeerCounter& record) {
-  journal_.append(pool_change::peer_counter(record));
-}
+void RollbackCheck::save() { journal_.append(pool_change::reboot_gaps(gaps_)); }
 
 }  // namespace tierswap

@@ -41,6 +41,14 @@ const pb::SealedManifest& PoolState::manifest_of(OwnerId owner) const {
   return found == manifests_.end() ? pb::SealedManifest::default_instance() : found->second;
 }
 
+bool PoolState::is_unconfirmed() const {
+  return !std::ranges::all_of(reboot_gaps_.gaps(), &pb::RebootGaps::Gap::is_confirmed);
+}
+
+bool PoolState::has_yet_to_hear(PoolNodeId peer) const {
+  return has_open_gaps() && std::ranges::count(reboot_gaps_.heard(), std::to_underlying(peer)) == 0;
+}
+
 uint32_t PoolState::leavers() const {
   return std::ranges::count_if(
       members_, [](const auto& entry) { return entry.second.state() == pb::PoolMember::LEFT; });
@@ -231,7 +239,7 @@ uint64_t PoolState::checkpoint_bytes_for(uint64_t segments, uint64_t blocks) {
 
 uint64_t PoolState::checkpoint_bytes() const {
   const uint64_t entries = 2 + reservations_.size() + fences_.size() + retired_hosts_.size() +
-                           progress_.size() + peer_counters_.size() + reboot_gaps_.gaps_size() +
+                           progress_.size() + 2 * peer_counters_.size() + reboot_gaps_.gaps_size() +
                            counter_sync_.heard_directly_size() + silent_peers_.size() +
                            manifests_.size();
   return entries * kBytesPerEntry + checkpoint_bytes_for(segments_.size(), blocks_) +

@@ -49,7 +49,10 @@ class PoolState : public Journaled {
   uint32_t complete_since() const { return complete_since_; }
 
   // The node has rebooted, and its peers have yet to confirm that its disk is not an old one.
-  bool is_unconfirmed() const { return !reboot_gaps_.gaps().empty(); }
+  bool is_unconfirmed() const;
+  // It is new or has rebooted, and may lack catalogs that it shared with a peer it has yet to hear.
+  bool has_open_gaps() const { return !reboot_gaps_.gaps().empty(); }
+  bool has_yet_to_hear(PoolNodeId peer) const;
   uint32_t leavers() const;  // How many members have left.
   // How many members there are, with those that have left since the hosts' counters were copied.
   uint32_t quorum_base() const { return members_.size() - counter_sync_.leavers_covered(); }

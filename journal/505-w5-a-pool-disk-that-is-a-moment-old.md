@@ -1,0 +1,33 @@
+# W5: A pool disk that is a moment old is confirmed
+
+## How it showed
+
+A pool node rebooted on a disk that lacked the newest catalog by a fraction of a second. Its peers confirmed the disk. When the host later lost its own while the partner was down, overwritten pages came back.
+
+## Cause
+
+A node tells its peers its commit counter up to 750 ms late, and took their silence about those commits for proof.
+
+## Fix
+
+A rebooted node no longer argues from the counter alone, but takes back what it may have lost. It copies the hosts' counters from each peer before it counts that peer's confirmation. Half of the members include one of any majority.
+It takes every higher catalog from every peer, since a catalog's other copy is on just one. Until it has heard them all it is silent for a recovery, bars no peer that it has yet to hear, and finishes no drain.
+A peer that is retired, or covered by a hand-over from before the reboot, need not be heard.
+
+## Test
+
+`PoolWitness.ANodeThatWentBackByAMomentTakesTheCatalogBackFromItsPartner`, `PoolWitness.ANodeThatRebootedCountsForARecoveryOnlyOnceItHasHeardEveryPartner` and `RebootedPoolNode.TakesBackAHostsCounterThatItsDiskLostAMomentBefore` fail without the fix.
+The review's `recent_pool_rollback.py` passes.
+
+## Cost
+
+A reboot copies the catalogs that the node lacks, a bit for each page in the pool at most, and needs room for them. If a node reboots while another is down and not yet replaced as a partner, a host that loses its disk waits until that one is back or retired.
+That was so in a pool of three already, and now is in any. The journal and the protocol have new fields.
+
+## What failed
+
+On paper: recording the counter with a third node before each catalog is acknowledged. That adds a sync to every overwrite, and is impossible while only two nodes are up.
+
+## Attack
+
+Not attacked yet.

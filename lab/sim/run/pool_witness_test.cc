@@ -1,0 +1,228 @@
+// What a pool node's disk or etcd has forgotten, another pool node still knows. In each test the
+// model fails the run at a stale page, or at one that is lost although it had a copy.
+#include <gtest/gtest.h>
+
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+struct PoolWitness : testing::Test, Script {
+  static Image disk_of(Node& node) { return node.computer().disk.durable(); }
+
+  PoolServer& member(size_t i) { return *cluster.pool()[i]; }
+  void overwrite_pool_page() {
+    ASSERT_TRUE(world.run(write(pages_where(&PageLocation::in_pool).front(), 10s)));
+  }
+  void reboot(Node& victim) {
+    victim.lose_power();
+    victim.start();
+    world.run_for(3s);
+  }
+  // The host loses its disk, and tries to recover for a while before `late` is back.
+  void recover_without(Node& late) {
+    late.kill();
+    replace_disk(host);
+    world.run_for(20s);
+    heal_and_read();
+  }
+  // Returns a backup of etcd that has the hand-overs, but not the term that node 2 then takes.
+  Etcd::Keys back_up_while_node_2_is_away() {
+    node(2).kill();
+    world.run_for(15s);
+    return world.etcd.keys;
+  }
+  // The newest catalog is on the two nodes that run. They stop, with the host and with etcd.
+  void overwrite_and_restore(const Etcd::Keys& backup) {
+    overwrite_pool_page();
+    world.run_for(1500ms);
+    host.lose_power();
+    for (PoolServer* server : cluster.pool()) server->kill();
+    world.etcd.keys = backup;
+  }
+};
+
+// Its peers and etcd hear of a commit up to a second late, so most of these rollbacks leave no
+// trace in any counter.
+TEST_F(PoolWitness, ANodeThatWentBackByAMomentTakesTheCatalogBackFromItsPartner) {
+  for (int round = 0; round < 3; ++round) {
+    node(1).kill();
+    overwrite_pool_page();
+    world.run_for(2s + round * 250ms);
+    const Image old = disk_of(node(0));
+    overwrite_pool_page();
+    host.lose_power();
+    replace_disk(node(0), old);
+    node(1).start();
+    world.run_for(10s);
+    recover_without(node(2));
+  }
+}
+
+TEST_F(PoolWitness, ANodeThatRebootedCountsForARecoveryOnlyOnceItHasHeardEveryPartner) {
+  cluster.add_pool_node().start();
+  world.run_for(10s);
+  for (int round = 0; round < 3; ++round) {
+    for (const size_t i : {1, 3}) member(i).kill();
+    overwrite_pool_page();
+    world.run_for(2s + round * 250ms);
+    const Image old = disk_of(member(0));
+    overwrite_pool_page();
+    host.lose_power();
+    member(2).kill();
+    replace_disk(member(0), old);
+    for (const size_t i : {1, 3}) member(i).start();
+    world.run_for(15s);  // Long enough for a hand-over, which would prove nothing.
+    recover_without(member(2));
+  }
+}
+
+TEST_F(PoolWitness, ARebootAfterAHandOverDoesNotMakeARecoveryWaitForTheAbsentNode) {
+  cluster.add_pool_node().start();
+  world.run_for(10s);
+  member(2).kill();
+  world.run_for(15s);
+  reboot(member(0));
+  replace_disk(host);
+  EXPECT_TRUE(host_comes_back());
+  heal_and_read();
+}
+
+TEST_F(PoolWitness, AnEmptiedNodeThatEtcdHasForgottenDoesNotPassForANewOne) {
+  const Etcd::Keys backup = world.etcd.keys;
+  cluster.add_pool_node().start();
+  world.run_for(10s);
+  for (const size_t i : {1, 2}) member(i).kill();
+  overwrite_and_restore(backup);
+  replace_disk(member(3));
+  for (const size_t i : {1, 2}) member(i).start();
+  world.run_for(2s);
+  recover_without(member(0));
+}
+
+TEST_F(PoolWitness, NorIfOnlyItsPartnerHadEverHeardOfIt) {
+  const Etcd::Keys backup = world.etcd.keys;
+  for (const size_t i : {1, 2}) member(i).kill();
+  cluster.add_pool_node().start();
+  world.run_for(3s);
+  overwrite_and_restore(backup);
+  replace_disk(member(3));
+  for (const size_t i : {1, 2}) member(i).start();
+  world.run_for(15s);
+  recover_without(member(0));
+}
+
+TEST_F(PoolWitness, AnEmptiedNodeWaitsForAMemberThatOnlyItsPeersRemember) {
+  const Etcd::Keys backup = world.etcd.keys;
+  cluster.add_pool_node().start();
+  world.run_for(10s);
+  for (const size_t i : {1, 2}) member(i).kill();
+  overwrite_and_restore(backup);
+  replace_disk(member(0));
+  for (const size_t i : {1, 2}) member(i).start();
+  world.run_for(2s);
+  recover_without(member(3));
+}
+
+TEST_F(PoolWitness, AHandOverDoesNotCoverATermThatEtcdHasForgotten) {
+  const Etcd::Keys backup = back_up_while_node_2_is_away();
+  node(2).start();
+  world.run_for(5s);
+  node(1).kill();
+  overwrite_and_restore(backup);
+  replace_disk(node(0));
+  node(1).start();
+  world.run_for(2s);
+  recover_without(node(2));
+}
+
+TEST_F(PoolWitness, NorIfTheNodeThatTookTheTermLosesItsDisk) {
+  const Etcd::Keys backup = back_up_while_node_2_is_away();
+  node(2).start();
+  world.run_for(5s);
+  node(1).kill();
+  overwrite_and_restore(backup);
+  replace_disk(node(2));
+  world.run_for(15s);  // Both peers are absent now, and etcd says that both have replaced it.
+  node(1).start();
+  world.run_for(2s);
+  recover_without(node(0));
+}
+
+TEST_F(PoolWitness, ATermIsNotUsedWhileOnlyEtcdAndThePartnerKnowIt) {
+  const Etcd::Keys backup = back_up_while_node_2_is_away();
+  node(1).kill();
+  node(2).start();
+  world.run_for(5s);
+  std::ignore = world.run(write(pages_where(&PageLocation::in_pool).front(), 3s));
+  world.run_for(1500ms);
+  host.lose_power();
+  for (const size_t i : {0, 2}) node(i).kill();
+  world.etcd.keys = backup;
+  replace_disk(node(0));
+  node(1).start();
+  world.run_for(2s);
+  recover_without(node(2));
+}
+
+TEST_F(PoolWitness, AnOldDiskIsExposedThoughEtcdIssuesItsNextIncarnationAgain) {
+  const Etcd::Keys backup = world.etcd.keys;
+  node(0).kill();
+  const Image old = disk_of(node(0));
+  reboot(node(0));
+  node(1).kill();
+  overwrite_and_restore(backup);
+  replace_disk(node(0), old);
+  for (const size_t i : {1, 2}) node(i).start();
+  world.run_for(5s);
+  recover_without(node(2));
+}
+
+TEST_F(PoolWitness, AnIncarnationThatWentBackDoesNotHideALaterJointLoss) {
+  const Etcd::Keys backup = world.etcd.keys;
+  for (int i = 0; i < 3; ++i) reboot(node(0));
+  node(0).lose_power();
+  world.etcd.keys = backup;
+  replace_disk(node(0));
+  heal();
+  node(1).kill();
+  overwrite_pool_page();
+  node(1).start();
+  heal();
+
+  node(2).kill();
+  overwrite_pool_page();
+  host.lose_power();
+  for (const size_t i : {0, 1}) node(i).lose_power();
+  for (const size_t i : {0, 1}) replace_disk(node(i));
+  node(2).start();
+  replace_disk(host);
+  EXPECT_FALSE(host_comes_back());
+  EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
+}
+
+// The disk is slow, so that the kills fall between etcd's part and the journal's.
+TEST(PoolWitnessInTurn, ANodeMayBeKilledAtAnyMomentOfTakingAHigherIncarnation) {
+  for (Duration uptime = 0ms; uptime < 600ms; uptime += 25ms) {
+    Script script;
+    PoolServer& node = script.node(0);
+    const Etcd::Keys backup = script.world.etcd.keys;
+    for (int i = 0; i < 2; ++i) {
+      node.lose_power();
+      node.start();
+      script.world.run_for(2s);
+    }
+    node.lose_power();
+    script.world.etcd.keys = backup;
+    node.computer().disk.write_latency = 20ms;
+    script.replace_disk(node);
+    ASSERT_TRUE(script.world.run_until([&] { return node.serving(); }, 20s));
+    script.world.run_for(uptime);
+    node.kill();
+    script.heal_and_read();
+    EXPECT_GT(script.world.run(script.cluster.registry.disk(node.name()))->incarnation(), 3);
+  }
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -1,0 +1,15 @@
+// Compares a pool node's incarnation with the one that a peer has on record for it.
+#pragma once
+
+#include "format/pool.pb.h"
+
+namespace tierswap {
+
+// Whether a process that runs in `running` has been replaced, or was issued a number that had been
+// used before.
+inline bool supersedes(const pb::Incarnation& recorded, const pb::Incarnation& running) {
+  return recorded.number() > running.number() ||
+         (recorded.number() == running.number() && recorded.nonce() != running.nonce());
+}
+
+}  // namespace tierswap

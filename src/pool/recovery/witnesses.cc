@@ -1,0 +1,85 @@
+#include "pool/recovery/witnesses.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "pool/store/changes.h"
+
+namespace tierswap {
+
+pb::PeerCounter Witnesses::record_of(PoolNodeId peer) const {
+  const auto found = records_.find(peer);
+  pb::PeerCounter record = found == records_.end() ? pb::PeerCounter() : found->second;
+  record.set_node(std::to_underlying(peer));
+  return record;
+}
+
+void Witnesses::save(const pb::PeerCounter& record) {
+  records_[PoolNodeId{record.node()}] = record;
+  journal_.append(pool_change::peer_counter(record));
+}
+
+bool Witnesses::admit(PoolNodeId peer, const pb::InventoryVersion& sender) {
+  pb::PeerCounter record = record_of(peer);
+  if (supersedes(record.latest(), sender.incarnation())) {
+    rare_path<"witnesses: an earlier incarnation is refused">();
+    return false;
+  }
+  if (sender.incarnation().number() > record.latest().number()) {
+    *record.mutable_latest() = sender.incarnation();
+    save(record);
+  }
+  return true;
+}
+
+pb::WitnessReport Witnesses::report() const {
+  pb::WitnessReport report;
+  for (const auto& [peer, record] : records_) *report.add_records() = record;
+  for (const auto& [id, member] : state_.members()) {
+    if (member.state() != pb::PoolMember::LEFT) *report.add_members() = member;
+  }
+  return report;
+}
+
+// The members come first: whoever sees that the peer has reported must also wait for those.
+Task<> Witnesses::note_report(PoolNodeId peer, pb::WitnessReport report) {
+  if (state_.catching_up() || state_.has_open_gaps()) {
+    for (const pb::PoolMember& member : report.members()) membership_.add_if_unknown(member);
+    co_await journal_.durable();
+  }
+  for (const pb::PeerCounter& record : report.records()) {
+    const PoolNodeId node{record.node()};
+    if (!state_.members().contains(node)) continue;
+    reported_terms_[node] = std::max(reported_terms_[node], record.term());
+    if (node == membership_.self())
+      own_complete_since_ = std::max(own_complete_since_, record.complete_since());
+  }
+  reporters_.insert(peer);
+}
+
+uint64_t Witnesses::term_of(PoolNodeId node) const {
+  const auto reported = reported_terms_.find(node);
+  return std::max(record_of(node).term(), reported == reported_terms_.end() ? 0 : reported->second);
+}
+
+// Without any third member there is nobody to ask. A partner that is merely absent is then waited
+// for, but one that is retired or has lost its disk has nothing to add.
+bool Witnesses::vouch_for_terms(PoolNodeId partner) const {
+  std::map<PoolNodeId, std::string> thirds = membership_.others();
+  const bool may_know_better = thirds.erase(partner) > 0 && !peers_.version_of(partner);
+  if (thirds.empty()) return !may_know_better;
+  std::set<PoolNodeId> present = peers_.present();
+  present.erase(partner);
+  return std::ranges::includes(reporters_, present) &&
+         std::ranges::any_of(thirds, [this](const auto& it) { return has_reported(it.first); });
+}
+
+bool Witnesses::have_recorded(uint64_t term) const {
+  const std::map<PoolNodeId, std::string> others = membership_.others();
+  const size_t count = std::ranges::count_if(recorded_terms_, [&](const auto& entry) {
+    return others.contains(entry.first) && entry.second >= term;
+  });
+  return count >= std::clamp<size_t>(others.size(), 1, 2);
+}
+
+}  // namespace tierswap

@@ -1,0 +1,82 @@
+#include <gtest/gtest.h>
+
+#include "pool/manager/test_pool.h"
+
+namespace tierswap {
+namespace {
+
+// Node 0 is started again on another machine, while its first daemon runs and cannot reach etcd.
+struct ReplacedPoolNode : testing::Test {
+  ~ReplacedPoolNode() override { machine.kill(); }
+
+  void start_replacement() {
+    pool.nodes[0].computer.etcd.cut_off = true;
+    machine.boot();
+    second = std::make_unique<PoolNode>(machine.machine(),
+                                        PoolNodeOptions{"test", PoolNodeId{0}, "other", "other"});
+    ASSERT_TRUE(pool.world.run(second->start()));
+    ASSERT_TRUE(pool.world.run_until([&] { return second->status().caught_up(); }, 20s));
+  }
+
+  TestPool pool{3};
+  TestOwner owner{pool};
+  sim::Computer machine{pool.world, "pool/0", 16 * kMiB};
+  std::unique_ptr<PoolNode> second;
+};
+
+TEST_F(ReplacedPoolNode, ItsFirstDaemonCannotPassACatalogOn) {
+  start_replacement();
+  EXPECT_FALSE(owner.publish(0, 1, TestOwner::catalog(1)));
+  pool.world.run_for(2s);
+  EXPECT_TRUE(owner.publish(1, 0, TestOwner::catalog(2)));
+}
+
+TEST_F(ReplacedPoolNode, APeerThatHasOnlyTheFormerAddressDoesNotPairWithTheFirstDaemon) {
+  pool.nodes[1].computer.etcd.cut_off = true;
+  start_replacement();
+  EXPECT_FALSE(owner.publish(1, 0, TestOwner::catalog(1)));
+  pool.start(1);
+  pool.world.run_for(2s);
+  EXPECT_FALSE(owner.publish(1, 0, TestOwner::catalog(2)));
+}
+
+TEST_F(ReplacedPoolNode, ItsFirstDaemonServesOnlyReadsAndStopsOnceItReachesEtcd) {
+  ASSERT_TRUE(owner.put(0, 1, 1));
+  start_replacement();
+  pool.world.run_for(2s);
+  EXPECT_TRUE(owner.read(0, 1));
+  pb::Request request;
+  request.mutable_record_progress();
+  EXPECT_FALSE(owner.call(0, request).has_progress());
+
+  sim::Computer& first = pool.nodes[0].computer;
+  first.process.on_halt = [] {};
+  first.etcd.cut_off = false;
+  pool.world.run_for(5s);
+  EXPECT_TRUE(first.process.halted().value_or("").starts_with("another process has served as"));
+  EXPECT_TRUE(second->status().caught_up());
+}
+
+TEST(RebootedPoolNode, TakesBackAHostsCounterThatItsDiskLostAMomentBefore) {
+  for (Duration delay = 0ms; delay < 750ms; delay += 250ms) {
+    TestPool pool{3};
+    TestOwner owner{pool};
+    pb::Request request;
+    *request.mutable_record_progress() = encode(CommitCounter{1, 7});
+    pool.world.run_for(2s + delay);
+    const sim::Image old = pool.nodes[0].computer.disk.durable();
+    for (const uint32_t n : {1, 0}) ASSERT_TRUE(owner.call(n, request).has_progress());
+    pool.nodes[0].computer.lose_power();
+    pool.replace_disk(0, old);
+    pool.start(0);
+    owner.epoch = {};
+    pb::Progress progress;
+    do {
+      progress = owner.call(0, request).progress();
+    } while (progress.may_lack_counters());
+    EXPECT_EQ(progress.counter().commits(), 7);
+  }
+}
+
+}  // namespace
+}  // namespace tierswap

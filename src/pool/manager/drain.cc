@@ -45,7 +45,8 @@ Task<Result<>> Drain::try_to_leave() {
 
 // If this node and another lost a catalog together, a recovering owner must go on seeing two nodes
 // that may have lost one. So this one stays until every owner has written a newer catalog.
-// That includes an owner of which no node in reach has a catalog left, so the registry lists them.
+// That includes an owner of which no catalog is left. The registry may have forgotten it too, but
+// if it has any page to lose, some member has the segment.
 Task<Result<>> Drain::check_nothing_was_lost() {
   if (state_.complete_since() == 0) co_return {};
   for (const PoolNodeId peer : peers_.reachable()) {
@@ -53,13 +54,14 @@ Task<Result<>> Drain::check_nothing_was_lost() {
   }
   const auto disks = co_await registry_.disks();
   if (!disks) co_return fail(disks);
-  std::set<OwnerId> owners;
-  for (const auto& [owner, catalog] : state_.catalogs()) owners.insert(owner);
+  auto in_pool = co_await catch_up_.owners_in_pool();
+  if (!in_pool) co_return fail(in_pool);
+  std::set<OwnerId> owners = std::move(*in_pool);
   for (const auto& [name, record] : *disks) {
-    const std::optional<uint32_t> host = host_named(name);
-    if (host && !state_.is_retired(OwnerId{*host})) owners.insert(OwnerId{*host});
+    if (const std::optional<uint32_t> host = host_named(name)) owners.insert(OwnerId{*host});
   }
   for (const OwnerId owner : owners) {
+    if (state_.is_retired(owner)) continue;
     const auto& known = state_.catalog_of(owner).head().incarnations();
     const auto own = known.find(std::to_underlying(membership_.self()));
     if (own == known.end() || own->second < state_.complete_since()) {

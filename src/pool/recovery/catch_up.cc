@@ -179,13 +179,35 @@ Task<pb::Reply> CatchUp::list_catalogs(PoolNodeId caller, pb::ListCatalogs reque
     if (!admitted) co_return error_reply(admitted.error());
   }
   co_await journal_.durable();
-  for (const auto& [owner, epoch] : state_.fences()) {
+  for (const OwnerId owner : owners()) {
     auto& entry = *list.add_entries();
     entry.set_owner(std::to_underlying(owner));
     *entry.mutable_number() = encode(state_.catalog_of(owner).number());
     entry.set_reservation_bytes(grants_.reservation_due(owner));
   }
   co_return reply;
+}
+
+// A segment that repair has brought here comes with no fence.
+std::set<OwnerId> CatchUp::owners() const {
+  std::set<OwnerId> owners;
+  for (const auto& [owner, epoch] : state_.fences()) owners.insert(owner);
+  for (const OwnerId owner : store_.owners()) {
+    if (!state_.is_retired(owner)) owners.insert(owner);
+  }
+  return owners;
+}
+
+Task<Result<std::set<OwnerId>>> CatchUp::owners_in_pool() {
+  std::set<OwnerId> found = owners();
+  pb::Request request;
+  request.mutable_list_catalogs();
+  for (const auto& [peer, address] : membership_.others()) {
+    const pb::Reply reply = co_await peers_.call(peer, request);
+    if (!outcome(reply)) co_return fail(Code::unreachable, node_name(peer) + " to list its hosts");
+    for (const auto& entry : reply.catalog_list().entries()) found.insert(OwnerId{entry.owner()});
+  }
+  co_return found;
 }
 
 // The registry hears first, so that another loss of the disk cannot undo the admission.

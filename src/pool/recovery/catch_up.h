@@ -63,12 +63,16 @@ class CatchUp {
   // third node too. Fails while the registry or a witness has yet to answer.
   Task<Result<bool>> was_handed_over(PoolNodeId peer, uint64_t own_term);
 
+  // Every owner that has a segment, a catalog or a fence on any member. All of them must answer.
+  Task<Result<std::set<OwnerId>>> owners_in_pool();
+
   const std::set<PoolNodeId>& unheard() const { return unheard_; }
 
  private:
   Task<> recover();
   Task<> copy_from_all_peers();
 
+  std::set<OwnerId> owners() const;
   Task<bool> account_for(PoolNodeId peer);
   Task<Result<>> fetch_higher(PoolNodeId peer, pb::CatalogList list);
   Task<Result<>> fetch(PoolNodeId peer, OwnerId owner);

@@ -137,6 +137,31 @@ TEST_F(CatchingUp, ANodeThatMayHaveLostACatalogLeavesOnlyAfterANewerOne) {
   EXPECT_TRUE(pool.world.run_until(has_left, 20s));
 }
 
+// The owner's only catalog was on nodes 0 and 1, and the registry has no record of it.
+TEST_F(CatchingUp, ItAlsoWaitsForAnOwnerThatOnlyAnotherNodesSegmentShows) {
+  ASSERT_TRUE(owner.put(2, 3, 1));
+  pool.replace_disk(0);
+  wipe(1);
+  pool.start(0);
+  pool.drain(0);
+  EXPECT_FALSE(
+      pool.world.run_until([&] { return pool.status(0).state() == pb::PoolMember::LEFT; }, 20s));
+}
+
+TEST(CatchingUpBeforeADrain, ItWaitsForAMemberThatMayHaveTheLastSegmentsOfAnOwner) {
+  TestPool pool{5};
+  TestOwner owner{pool};
+  ASSERT_TRUE(owner.put(3, 4, 1));
+  ASSERT_TRUE(owner.publish(0, 1, TestOwner::catalog(1, {1})));
+  for (const uint32_t n : {0, 1}) pool.replace_disk(n);
+  for (const uint32_t n : {0, 1}) pool.start(n);
+  ASSERT_TRUE(pool.world.run_until([&] { return pool.status(0).caught_up(); }, 20s));
+  for (const uint32_t n : {3, 4}) pool.kill(n);
+  pool.drain(0);
+  EXPECT_FALSE(
+      pool.world.run_until([&] { return pool.status(0).state() == pb::PoolMember::LEFT; }, 20s));
+}
+
 TEST_F(CatchingUp, ANewNodeThatCrashedWhileStartingHasLostNothing) {
   pb::DiskRecord record;  // What its first look at the disk leaves behind.
   record.set_issued(1);

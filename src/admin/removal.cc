@@ -185,9 +185,16 @@ Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
   const bool is_member = member != roster->pool_members.end();
   if (!is_member && !order.is_listed) co_return no_such_node(node);
 
+  bool has_left = is_member && member->state() == pb::PoolMember::LEFT;
+  if (is_member && !has_left) {
+    const auto drained = co_await has_drained_unrecorded(order.id, pool_addresses(*roster));
+    if (!drained) co_return fail(drained);
+    has_left = *drained;
+  }
+
   Result<Report> report = Report();
   std::optional<Registry::Check> check;
-  if (!is_member || member->state() != pb::PoolMember::LEFT) {
+  if (!has_left) {
     report = co_await check_pool_node(order, *roster, check);
     if (!report) co_return report;
     if (!is_member) {
@@ -198,7 +205,9 @@ Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
   } else if (!member->retired()) {
     // It has drained. After a restore of etcd only other nodes' records may say so, and its own
     // must, or it would count as removed by force.
-    if (const auto put = co_await registry_.put_pool_member(*member); !put) co_return fail(put);
+    pb::PoolMember drained = *member;
+    drained.set_state(pb::PoolMember::LEFT);
+    if (const auto put = co_await registry_.put_pool_member(drained); !put) co_return fail(put);
   }
   if (const Result<> put = co_await registry_.put_retirement(node, check); !put) {
     co_return fail(put.error().code, put.error().message + "; run this command again");
@@ -282,6 +291,29 @@ Task<Result<>> Removal::check_second_copies(RemovalOrder order, Addresses pool) 
       co_return refuse("may hold the only copy of what it shared with " + partner);
   }
   co_return {};
+}
+
+// A restored etcd may have forgotten a drain that only one pool node still remembers, because the
+// others have lost their disks. Retiring the node by force would make it count as one more lost
+// disk. That one node could have been broken into, so all others must answer, and none may know
+// better.
+Task<Result<bool>> Removal::has_drained_unrecorded(uint32_t id, Addresses pool) {
+  const auto own = pool.extract(node_name(PoolNodeId{id}));
+  const Replies replies = co_await ask_all(pool, status_request());
+  bool is_remembered = false;
+  for (const auto& [name, reply] : replies) {
+    if (std::ranges::count(reply.pool_node_status().seen_staying(), id) > 0) co_return false;
+    is_remembered |= std::ranges::count(reply.pool_node_status().seen_drained(), id) > 0;
+  }
+  if (!is_remembered) co_return false;
+  if (const auto silent = silent_among(pool, replies); !silent.empty()) {
+    co_return fail(Code::conflict,
+                   fmt::format("a pool node says that {} has drained, which etcd has forgotten, "
+                               "but {} did not answer. Repeat this once they are back, or retired.",
+                               own.key(), fmt::join(silent, ", ")));
+  }
+  const pb::Reply reply = co_await ask(own.key(), own.mapped(), status_request());
+  co_return !outcome(reply) || reply.pool_node_status().state() == pb::PoolMember::LEFT;
 }
 
 // For a node of which etcd has no record. If it never joined, it held no catalog, and must not

@@ -359,6 +359,13 @@ pb::PoolNodeStatus PoolNode::status() const {
     if (partner.run != 0)
       (*status.mutable_partners())[std::to_underlying(partner.node)] = partner.run;
   }
+  for (const auto& [id, member] : manager.state.members()) {
+    if (member.state() == pb::PoolMember::LEFT) {
+      if (!member.retired()) status.add_seen_drained(member.id());
+    } else if (!manager.state.catching_up() && manager.state.peer_counters().contains(id)) {
+      status.add_seen_staying(member.id());
+    }
+  }
   status.set_state(manager.membership.own_state());
   return status;
 }

@@ -2,6 +2,7 @@
 // model fails the run at a stale page, or at one that is lost although it had a copy.
 #include <gtest/gtest.h>
 
+#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -222,6 +223,25 @@ TEST(PoolWitnessInTurn, ANodeMayBeKilledAtAnyMomentOfTakingAHigherIncarnation) {
     script.heal_and_read();
     EXPECT_GT(script.world.run(script.cluster.registry.disk(node.name()))->incarnation(), 3);
   }
+}
+
+// Node 1 had handed its catalogs to node 2 before it lost its own disk, but only etcd knew that.
+TEST(PoolWitnessInTurn, SpacedLossesCostNoPoolPageThoughEtcdForgetsTheHandOver) {
+  expect_known_bug("N610", "the host waits for an order to discard its pages", [] {
+    Script script;
+    const Etcd::Keys backup = script.world.etcd.keys;
+    script.host.lose_power();
+    script.node(0).lose_power();
+    script.world.run_for(30s);
+    script.node(1).lose_power();
+    script.world.etcd.keys = backup;
+    for (const size_t i : {0, 1}) script.replace_disk(script.node(i));
+    script.replace_disk(script.host);
+    const bool is_back = script.host_comes_back();
+    ASSERT_TRUE(is_back || script.host.remedy() != pb::DISCARD_PAGES)
+        << "the host waits for an order to discard its pages";
+    EXPECT_TRUE(is_back);
+  });
 }
 
 }  // namespace

@@ -143,8 +143,15 @@ TEST(Sharing, AMinimumAndAMaximumHold) {
   sim.guest(0).set_limits({.entitlement = kEntitlement, .maximum = 1800});
   sim.guest(1).set_limits({.entitlement = kEntitlement, .minimum = 900});
   sim.read(0, kPages, 1ms);
-  sim.run_audited(50s);
-  EXPECT_GT(sim.held(0), 1700);        // Its memory ends the simulation above the maximum.
+  sim.run_audited(40s);
+  // Its vacant frames follow its bursts of faults, so one moment says little about what it holds.
+  uint32_t held = 0;
+  for (int second = 0; second < 10; ++second) {
+    sim.run_audited(1s);
+    EXPECT_EQ(sim.guest(0).memory().noted_limit(), 1800);
+    held += sim.held(0);
+  }
+  EXPECT_GT(held / 10, 1700);          // Its memory ends the simulation above the maximum.
   EXPECT_GT(sim.held(1), 900 * 0.85);  // Some of its frames are vacant.
   EXPECT_LT(sim.held(2), 500);
 }

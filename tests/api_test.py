@@ -187,7 +187,9 @@ class Hypervisor(ApiTest):
 
         self.cluster.kill("host/1")
         self.assertIn("does not serve", on_host("vm", "show", "own", check=False).stderr)
-        self.assertNotIn("other", on_host("vm", "ls").stdout)
+        listed = on_host("vm", "ls", check=False).stdout
+        self.assertIn("own", listed)
+        self.assertNotIn("other", listed)
         self.cluster.restart("host/1")
         self.cluster.wait_healthy()
         on_host("vm", "rm", "own")

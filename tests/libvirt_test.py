@@ -35,7 +35,7 @@ class LibvirtTest(unittest.TestCase):
             self.skipTest("an unprivileged QEMU needs /dev/userfaultfd, which came with Linux 6.1")
 
     def vms(self):
-        return {vm["name"]: vm for vm in json.loads(self.cluster.command("vm", "ls", "--json").stdout)}
+        return {vm["name"]: vm for vm in self.cluster.status()["vms"]}
 
     def fill(self, guest, mib):
         guest.type(f"churn {mib}")

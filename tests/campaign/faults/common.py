@@ -72,11 +72,11 @@ def harm(c, node):
 
 
 def count_pool_pages(c, host):
-    """For each of the host's busy and cold VMs: since when it was watched, and the fewest pages that `vm ls` showed in the pool."""
+    """For each of the host's busy and cold VMs: since when it was watched, and the fewest pages that `status` showed in the pool."""
     time.sleep(1.2)
     since, counts = now(), []
     for pause in 0.5, 0:
-        counts.append({vm["id"]: vm["pool_bytes"] // PAGE for vm in c.cluster.ask("vm", "ls") or [] if vm["answers"]})
+        counts.append({vm["id"]: vm["pool_bytes"] // PAGE for vm in (c.cluster.ask("status") or {"vms": []})["vms"] if vm["answers"]})
         time.sleep(pause)
     return {vm.serial: (since, min(count.get(vm.id, 0) for count in counts)) for vm in c.load.vms(host, "busy", "cold")}
 

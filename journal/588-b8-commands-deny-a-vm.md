@@ -26,4 +26,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+The check of the promises broke it with an etcd that was emptied or restored: see [N671](671-n671-commands-deny-a-vm-that-etcd-has-forgotten.md). `vm ls` now fails whenever a host does not serve.

@@ -223,8 +223,8 @@ class OneScreen(OperatorTest):
 
 
 class Doubt(OperatorTest):
-    def assert_cannot_tell(self, cluster):
-        for command in ("vm", "ls", "--json"), ("vm", "show", "kept"):
+    def assert_cannot_tell(self, cluster, *more):
+        for command in ("vm", "ls", "--json"), ("vm", "show", "kept"), *more:
             done = cluster.command(*command, check=False)
             self.assertEqual((done.returncode != 0, done.stdout), (True, ""))
             self.assertIn("cannot tell", done.stderr)
@@ -238,6 +238,33 @@ class Doubt(OperatorTest):
         cluster.restart("host/0")
         wait_until(lambda: "HOST_RECOVERING" in cluster.command("status", check=False).stdout, cluster.logs)
         self.assert_cannot_tell(cluster)
+
+    def test_no_command_denies_a_vm_that_etcd_has_forgotten(self):
+        cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1))
+        cluster.add_vm("kept")
+        cluster.kill("host/0", "etcd/0")
+        cluster.wipe("etcd/0")
+        cluster.restart("etcd/0")
+        wait_until(lambda: cluster.command("host", "drain", 1, check=False).returncode == 0, "etcd to take a change")
+        self.assert_cannot_tell(cluster, ("vm", "rm", "kept"), ("vm", "set", "kept", "--quota=8MiB"))
+
+    def test_a_serving_host_knows_better_than_a_restored_etcd(self):
+        cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1))
+        member, keys = cluster.nodes["etcd/0"]["addresses"][0], cluster.dir / "keys"
+        etcdctl = lambda *words: run("etcdctl", f"--endpoints=https://{member}", f"--cacert={keys}/ca.crt", f"--cert={keys}/admin.crt",
+                                     f"--key={keys}/admin.key", f"--command-timeout={PATIENCE_S}s", f"--dial-timeout={PATIENCE_S}s", *words).stdout
+        cluster.add_vm("kept", host=1)
+        key = next(key for key in etcdctl("get", "/", "--prefix", "--keys-only").split() if key.endswith("/vms/kept"))
+        former = etcdctl("get", key, "--print-value-only").strip()
+        cluster.command("vm", "rm", "kept")
+        cluster.add_vm("kept")
+        etcdctl("del", key)
+        cluster.command("vm", "set", "kept", "--quota=8MiB")
+        self.assertEqual(cluster.vm("kept")["quota_bytes"], 8 << 20)
+        etcdctl("put", key, former)
+        removed = cluster.command("vm", "rm", "kept", check=False).returncode == 0
+        listing = wait_until(lambda: cluster.command("vm", "ls", "--json", check=False).stdout, cluster.logs)
+        self.assertEqual([vm["name"] for vm in json.loads(listing)], [] if removed else ["kept"])
 
 
 class Resizing(OperatorTest):

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "admin/drain_check.h"
+#include "admin/health.h"
 #include "admin/host_client.h"
 #include "admin/status_poll.h"
 #include "admin/tuning.h"
@@ -17,6 +18,28 @@
 #include "rpc/peer.h"
 
 namespace tierswap {
+namespace {
+
+std::optional<pb::VmSpec> served_vm(const ClusterView& view, const std::string& name) {
+  for (const PlacedVm& vm : vms_in(view)) {
+    if (vm.name() == name && !vm.unserved && vm.status.spec().owner() == vm.host)
+      return vm.status.spec();
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> ClusterView::check_has_all_vms(const std::string& what) const {
+  for (const auto& [id, host] : hosts) {
+    if (host && host->shard().serving()) continue;
+    return fail(Code::unreachable,
+                fmt::format("cannot tell {}, since {} does not serve; `tierswap status` shows what "
+                            "is known",
+                            what, host_name(id)));
+  }
+  return {};
+}
 
 struct Admin::Parts {
   AdminConfig config;
@@ -33,11 +56,11 @@ struct Admin::Parts {
   Task<api::Json> list_hosts();
   Task<Done> add_vms_of(uint32_t host, const std::vector<NewVm>& vms,
                         std::vector<Result<pb::VmSockets>>& results);
-  Task<Result<pb::VmSpec>> find_vm(std::string name, uint64_t id);
+  Task<Result<pb::VmSpec>> registered_vm(std::string name);
   Task<Result<pb::Reply>> call_host(uint32_t host, pb::Request request);
   Task<Result<pb::PageMap>> map_of(pb::VmSpec vm);
-  Task<Result<pb::VmRemoved>> remove_vm(pb::RemoveVm removal);
-  Task<Result<uint32_t>> set_vm(pb::VmLimits limits);
+  Task<Result<pb::VmRemoved>> remove_vm(pb::VmSpec vm, pb::RemoveVm removal);
+  Task<Result<uint32_t>> set_vm(pb::VmSpec vm, pb::VmLimits limits);
   Task<Result<>> await_memory_budget(uint32_t host);
   Task<Result<>> drain(PoolNodeId node, std::vector<pb::PoolMember> members);
 };
@@ -117,16 +140,11 @@ Task<api::Json> Admin::Parts::list_hosts() {
   co_return co_await gather(std::move(calls));
 }
 
-Task<Result<pb::VmSpec>> Admin::Parts::find_vm(std::string name, uint64_t id) {
-  Result<pb::VmSpec> vm = fail(Code::unreachable);
+Task<Result<pb::VmSpec>> Admin::Parts::registered_vm(std::string name) {
   for (Retry retry(loop, tuning::kAdminLookupRetry);; co_await retry.wait()) {
-    vm = co_await Registry(*etcd).find_vm(name);
-    if (!failed_with(vm, Code::unreachable) || retry.is_exhausted()) break;
+    const Result<pb::VmSpec> vm = co_await Registry(*etcd).find_vm(name);
+    if (!failed_with(vm, Code::unreachable) || retry.is_exhausted()) co_return vm;
   }
-  if (!vm || id == 0 || vm->id() == id) co_return vm;
-  co_return fail(Code::conflict,
-                 fmt::format("the VM named {} has the id {:016x}, not {:016x}, and is unchanged",
-                             name, vm->id(), id));
 }
 
 Task<Result<pb::Reply>> Admin::Parts::call_host(uint32_t host, pb::Request request) {
@@ -147,14 +165,12 @@ Task<Result<pb::PageMap>> Admin::Parts::map_of(pb::VmSpec vm) {
   co_return reply.page_map();
 }
 
-Task<Result<uint32_t>> Admin::Parts::set_vm(pb::VmLimits limits) {
-  const Result<pb::VmSpec> vm = co_await find_vm(limits.name(), limits.id());
-  if (!vm) co_return fail(vm);
-  limits.set_id(vm->id());
-  Result<HostClient> client = co_await api_of(vm->owner());
+Task<Result<uint32_t>> Admin::Parts::set_vm(pb::VmSpec vm, pb::VmLimits limits) {
+  limits.set_id(vm.id());
+  Result<HostClient> client = co_await api_of(vm.owner());
   if (!client) co_return fail(client);
   const Result<> set = co_await client->set_vm(std::move(limits));
-  if (set) co_return vm->owner();
+  if (set) co_return vm.owner();
   if (!failed_with(set, Code::unreachable)) co_return fail(set);
   co_return fail(Code::unreachable,
                  set.error().message +
@@ -187,19 +203,16 @@ Task<Result<>> Admin::Parts::await_memory_budget(uint32_t host) {
                              host_name(host), obstacle));
 }
 
-Task<Result<pb::VmRemoved>> Admin::Parts::remove_vm(pb::RemoveVm removal) {
-  const Result<pb::VmSpec> vm = co_await find_vm(removal.name(), removal.id());
-  if (!vm) co_return fail(vm);
-  removal.set_id(vm->id());
-  Result<HostClient> client = co_await api_of(vm->owner());
+Task<Result<pb::VmRemoved>> Admin::Parts::remove_vm(pb::VmSpec vm, pb::RemoveVm removal) {
+  removal.set_id(vm.id());
+  Result<HostClient> client = co_await api_of(vm.owner());
   if (!client) co_return fail(client);
   const Result<pb::VmRemoved> removed = co_await client->remove_vm(std::move(removal));
   if (!failed_with(removed, Code::not_found)) co_return removed;
-  // The host has no such VM, so etcd's record was left behind by an interrupted
-  // change.
-  const Result<> erased = co_await Registry(*etcd).erase_vm(*vm);
-  if (!erased) co_return fail(erased);
-  co_return pb::VmRemoved();
+  // The host has no such VM, so etcd's record was left behind by an interrupted change, or comes
+  // from a backup.
+  const Result<> erased = co_await Registry(*etcd).erase_vm(vm);
+  co_return erased ? removed : fail(erased);
 }
 
 Task<Result<>> Admin::Parts::drain(PoolNodeId node, std::vector<pb::PoolMember> members) {
@@ -266,11 +279,39 @@ std::vector<Result<pb::VmSockets>> Admin::add_vms(const std::vector<NewVm>& vms)
 }
 
 Result<pb::VmRemoved> Admin::remove_vm(const pb::RemoveVm& request) {
-  return parts_->loop.run(parts_->remove_vm(request));
+  const Result<pb::VmSpec> vm = find_vm(request.name(), request.id());
+  if (!vm) return fail(vm);
+  Result<pb::VmRemoved> removed = parts_->loop.run(parts_->remove_vm(*vm, request));
+  if (!failed_with(removed, Code::not_found)) return removed;
+  const auto later = request.id() == 0 ? served_vm(view(), request.name()) : std::nullopt;
+  if (!later) return pb::VmRemoved();
+  return fail(Code::conflict,
+              fmt::format("etcd listed an earlier VM named {}, and the one on {} is unchanged; "
+                          "repeat the command to remove that",
+                          request.name(), host_name(later->owner())));
+}
+
+// A restored etcd may lack the VM, or list an earlier one of its name. Then the hosts decide.
+Result<pb::VmSpec> Admin::find_vm(const std::string& name, uint64_t id) {
+  Result<pb::VmSpec> vm = parts_->loop.run(parts_->registered_vm(name));
+  if (failed_with(vm, Code::not_found) || (vm && id != 0 && vm->id() != id)) {
+    const ClusterView seen = patient_view();
+    const Result<> is_whole = seen.check_has_all_vms("which VM is named " + name + ", if any");
+    if (const std::optional<pb::VmSpec> served = served_vm(seen, name)) {
+      vm = *served;
+    } else if (!is_whole) {
+      return fail(is_whole);
+    }
+  }
+  if (!vm || id == 0 || vm->id() == id) return vm;
+  return fail(Code::conflict,
+              fmt::format("the VM named {} has the id {:016x}, not {:016x}, and is unchanged", name,
+                          vm->id(), id));
 }
 
 Result<uint32_t> Admin::set_vm(const pb::VmLimits& limits) {
-  return parts_->loop.run(parts_->set_vm(limits));
+  const Result<pb::VmSpec> vm = find_vm(limits.name(), limits.id());
+  return vm ? parts_->loop.run(parts_->set_vm(*vm, limits)) : fail(vm);
 }
 
 api::Json Admin::list_hosts() { return parts_->loop.run(parts_->list_hosts()); }
@@ -350,6 +391,15 @@ Result<Removal::Report> Admin::remove_pool_node(uint32_t id, bool force) {
 Duration Admin::default_timeout() const {
   return tuning::kStatusPollBaseTimeout +
          std::ssize(parts_->config.hosts) * tuning::kStatusPollTimeoutPerHost;
+}
+
+ClusterView Admin::patient_view() {
+  Duration timeout = default_timeout();
+  for (Retry retry(parts_->loop, tuning::kAdminConnectRetry);; parts_->loop.run(retry.wait())) {
+    ClusterView seen = view(timeout, UnservedVms::listed);
+    if (seen.check_has_all_vms("") || retry.is_exhausted()) return seen;
+    timeout = default_timeout() + tuning::kAdminConnectTimeout;
+  }
 }
 
 ClusterView Admin::view(Duration timeout, UnservedVms unserved) {

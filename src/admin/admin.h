@@ -32,10 +32,12 @@ struct ClusterView {
   std::map<uint32_t, Result<>> etcd_members;
   // etcd's records of the VMs whose shards are down or recovering.
   std::vector<pb::VmSpec> unserved_vms;
-  // A host does not serve, and etcd has not said which VMs it has.
-  bool may_lack_vms = false;
   // How long each certificate that was seen will last, by its holder's name.
   std::map<std::string, std::chrono::days> certificate_lifetimes;
+
+  // Fails, saying that nobody can tell `what`, unless every host serves. Only a serving host knows
+  // all its VMs, since etcd may have been restored or emptied.
+  Result<> check_has_all_vms(const std::string& what) const;
 };
 
 // Whether a view lists those VMs. It costs a read of every VM's record in etcd.
@@ -85,6 +87,8 @@ class Admin {
   ClusterView view(Duration timeout, UnservedVms unserved = UnservedVms::skipped);
   ClusterView view() { return view(default_timeout()); }
   ClusterView view_with_all_vms() { return view(default_timeout(), UnservedVms::listed); }
+  // The same, but a host that is slow or restarting gets a few seconds to serve.
+  ClusterView patient_view();
 
  private:
   struct Parts;
@@ -93,6 +97,7 @@ class Admin {
   explicit Admin(std::unique_ptr<Parts> parts);
   Duration default_timeout() const;
   Result<> check_drain_fits(PoolNodeId node);
+  Result<pb::VmSpec> find_vm(const std::string& name, uint64_t id);
 
   std::unique_ptr<Parts> parts_;
 };

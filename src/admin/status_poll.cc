@@ -43,7 +43,6 @@ class StatusPoll {
       const uint32_t host = vm.owner();
       return serves(OwnerId{vm.owner()}) || is_retired(host) || !watches(host_name(host));
     });
-    view_.may_lack_vms = !has_listed_vms_ && !all_hosts_serve();
     co_return std::move(view_);
   }
 
@@ -152,16 +151,8 @@ class StatusPoll {
   // the VMs are listed if any host has not answered in half the time.
   Task<> list_vms_if_needed(Registry& registry) {
     while (open_host_calls_ > 0 && loop_.now() < half_time_) co_await progress_.wait(half_time_);
-    if (all_hosts_serve()) co_return;
-    auto vms = co_await registry.vms();
-    has_listed_vms_ = vms.has_value();
-    if (vms) view_.unserved_vms = std::move(*vms);
-  }
-
-  bool all_hosts_serve() const {
-    return std::ranges::all_of(view_.hosts, [](const auto& host) {
-      return host.second && host.second->shard().serving();
-    });
+    if (view_.check_has_all_vms("")) co_return;
+    if (auto vms = co_await registry.vms()) view_.unserved_vms = std::move(*vms);
   }
 
   bool serves(OwnerId owner) const {
@@ -184,7 +175,6 @@ class StatusPoll {
   std::set<uint32_t> draining_;
   size_t open_host_calls_ = 0;
   bool listed_ = false;
-  bool has_listed_vms_ = false;
   Signal progress_;
   Scope tasks_;
 };

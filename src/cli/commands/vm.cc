@@ -72,19 +72,14 @@ Result<> set(Admin& admin, const Options& options) {
                                                         : admin.await_memory_budget(*host);
 }
 
-std::unexpected<Error> cannot_tell(const std::string& what) {
-  return fail(Code::unreachable,
-              "cannot tell " + what +
-                  ", since a host does not serve and etcd does not answer; see `tierswap status`");
-}
-
-// Never a part of the list, which a script would take for the loss of the other VMs.
+// A script would take a part of the list for the loss of the other VMs, so it gets no JSON then.
 Result<> list(Admin& admin, const Options& options) {
-  const ClusterView view = admin.view_with_all_vms();
-  if (view.may_lack_vms) return cannot_tell("which VMs there are");
+  const ClusterView view = admin.patient_view();
   const std::vector<PlacedVm> vms = vms_in(view);
-  options.json ? fmt::print("{}\n", vms_as_json(vms).dump(2)) : print_vm_table(vms);
-  return {};
+  Result<> is_whole = view.check_has_all_vms("which VMs there are");
+  if (!options.json) print_vm_table(vms);
+  if (options.json && is_whole) fmt::print("{}\n", vms_as_json(vms).dump(2));
+  return is_whole;
 }
 
 // The VM is paused if the daemon does not return. Discards let a guest give its swap slots back.
@@ -149,9 +144,11 @@ Result<> show(Admin& admin, const Options& options) {
   const ClusterView view = admin.view_with_all_vms();
   const std::vector<PlacedVm> vms = vms_in(view);
   const auto vm = std::ranges::find(vms, name, &PlacedVm::name);
-  if (vm == vms.end() && view.may_lack_vms) return cannot_tell("whether a VM is named " + name);
-  if (vm == vms.end())
+  if (vm == vms.end()) {
+    if (Result<> is_whole = view.check_has_all_vms("whether a VM is named " + name); !is_whole)
+      return is_whole;
     return fail(Code::not_found, "there is no VM named " + name + "; `tierswap vm ls` lists them");
+  }
   if (vm->unserved) {
     return fail(Code::unreachable,
                 fmt::format("{} is on {}, which does not serve; see `tierswap status`", name,

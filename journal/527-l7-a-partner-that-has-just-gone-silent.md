@@ -28,4 +28,9 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Two breaks were shown in the simulator, and mended.
+
+- A partner whose disk had failed still answered the command, in the same run. Until the node's next heartbeat it was retired with the only readable copies. A partner must now also say that it is caught up, which one with a failed, old or unconfirmed disk does not. `RunningNodes.OneWhosePartnersDiskHasJustFailedIsRefused` fails without that. A partner that is catching up takes the same path, but was not run.
+- A node that had rebooted and waited for etcd answered with an error, so it counted as dead. `--force` retired it while its partner was down. It is now refused until it has started or is stopped. `RunningNodes.OneThatIsStartingIsNotTakenForDead` fails without that.
+
+Read: a node whose own disk has failed still reports its partners, and is checked like any other. The command does not have the partners read their copies, so damage that no scrub has found yet goes unseen; a drain does. A node that is still replaying its journal does not listen, and counts as dead.

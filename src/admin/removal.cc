@@ -240,7 +240,14 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
   Result<Addresses> nodes = co_await host_addresses(roster);
   if (!nodes) co_return fail(nodes);
   nodes->merge(pool_addresses(roster));
-  const Replies replies = co_await ask_all(*nodes, status_request());
+  std::set<std::string> starting;
+  const Replies replies = co_await ask_all(*nodes, status_request(), &starting);
+  if (starting.contains(node)) {
+    co_return fail(Code::conflict,
+                   fmt::format("{} is starting, and cannot say yet whether it holds an only copy. "
+                               "Repeat this once it has started, or stop it to give up its disk.",
+                               node));
+  }
 
   if (order.force) {
     const auto begun = co_await registry_.begin_pool_check(roster.pool_members, loop_.random());
@@ -262,8 +269,9 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
   co_return risk;
 }
 
-// For a running node. It may not know yet that a partner has fallen silent, restarted or been
-// retired, so each one must answer now. Nothing slow may come between this and the retirement.
+// For a running node. It may not know yet that a partner has fallen silent, restarted, lost its
+// disk or been retired, so each one must answer now. Nothing slow may come between this and the
+// retirement.
 Task<Result<>> Removal::check_second_copies(RemovalOrder order, Addresses pool) {
   const std::string node = node_name(PoolNodeId{order.id});
   const pb::Reply own = co_await ask(node, pool.at(node), status_request());
@@ -287,7 +295,9 @@ Task<Result<>> Removal::check_second_copies(RemovalOrder order, Addresses pool) 
   const Replies partners = co_await ask_all(pool, status_request());
   for (const auto& [id, run] : status.partners()) {
     const std::string partner = node_name(PoolNodeId{id});
-    if (!partners.contains(partner) || partners.at(partner).pool_node_status().run() != run)
+    const auto answer = partners.find(partner);
+    if (answer == partners.end() || answer->second.pool_node_status().run() != run ||
+        !answer->second.pool_node_status().caught_up())
       co_return refuse("may hold the only copy of what it shared with " + partner);
   }
   co_return {};
@@ -366,12 +376,14 @@ Task<Result<Addresses>> Removal::host_addresses(Roster roster) {
   co_return addresses;
 }
 
-Task<Replies> Removal::ask_all(Addresses nodes, pb::Request request) {
+Task<Replies> Removal::ask_all(Addresses nodes, pb::Request request,
+                               std::set<std::string>* starting) {
   std::vector<Task<pb::Reply>> calls;
   for (const auto& [node, address] : nodes) calls.push_back(ask(node, address, request));
   std::vector<pb::Reply> answers = co_await gather(std::move(calls));
   Replies replies;
   for (auto answer = answers.begin(); const auto& [node, address] : nodes) {
+    if (starting != nullptr && answer->is_starting()) starting->insert(node);
     if (outcome(*answer)) replies[node] = std::move(*answer);
     ++answer;
   }

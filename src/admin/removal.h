@@ -60,7 +60,9 @@ class Removal {
   Task<Addresses> await_pool(Addresses pool, pb::Request request,
                              std::function<bool(const pb::Reply&)> is_done);
   Task<Result<Addresses>> host_addresses(Roster roster);
-  Task<Replies> ask_all(Addresses nodes, pb::Request request);
+  // It adds to `starting` the nodes that say only that they are starting.
+  Task<Replies> ask_all(Addresses nodes, pb::Request request,
+                        std::set<std::string>* starting = nullptr);
   Task<pb::Reply> ask(std::string node, std::string address, pb::Request request);
 
   Loop& loop_;

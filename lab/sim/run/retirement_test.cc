@@ -235,6 +235,30 @@ TEST_F(RunningNodes, OneWhosePartnerHasJustFallenSilentIsRefused) {
   }
 }
 
+// Its partner's word is the later one, since the node has yet to hear of the failure.
+TEST_F(RunningNodes, OneWhosePartnersDiskHasJustFailedIsRefused) {
+  PoolServer& partner = *servers[partner_of(0)];
+  ASSERT_TRUE(world.run(cluster.registry.erase_host(0)));  // Nobody keeps the command waiting.
+  // So that its heartbeats fall between the partner's probes of the disk.
+  servers[0]->computer().process.pause();
+  world.run_for(750ms);
+  servers[0]->computer().process.resume();
+  partner.computer().disk.reads_fail = true;
+  ASSERT_TRUE(world.run_until([&] { return partner.status().disk_has_failed(); }, 20s));
+  EXPECT_TRUE(failed_with(remove_pool_node(0), Code::conflict));
+  EXPECT_TRUE(roster().retired.empty());
+}
+
+TEST_F(RunningNodes, OneThatIsStartingIsNotTakenForDead) {
+  servers[partner_of(0)]->kill();
+  servers[0]->lose_power();
+  servers[0]->computer().etcd.cut_off = true;
+  servers[0]->start();
+  world.run_for(5s);
+  EXPECT_TRUE(failed_with(remove_pool_node(0), Code::conflict));
+  EXPECT_TRUE(roster().retired.empty());
+}
+
 TEST_F(Retirement, OfASilentHostWithOnlyLocalPagesThatEtcdHasForgottenNeedsForce) {
   for (const PageNo page : pages_where(&PageLocation::in_pool)) ASSERT_TRUE(free(page));
   ASSERT_TRUE(world.run_until(

@@ -12,8 +12,17 @@
 
 namespace tierswap::sim {
 
+class ExitAtFirstFailure : public testing::EmptyTestEventListener {
+  void OnTestPartResult(const testing::TestPartResult& result) override {
+    if (!result.failed()) return;
+    std::fflush(nullptr);
+    _exit(1);
+  }
+};
+
 // Plays the script in a child process, since a violation aborts. It may pass, or fail with output
-// that matches `shows_as`. Any other failure still counts. Call it as the whole body of a test.
+// that matches `shows_as`. It ends at its first failure, so the expected one cannot cover up
+// another. Call it as the whole body of a test.
 inline void expect_known_bug(const std::string& name, const std::string& shows_as,
                              const std::function<void()>& script) {
   std::FILE* log = std::tmpfile();
@@ -24,9 +33,10 @@ inline void expect_known_bug(const std::string& name, const std::string& shows_a
   if (child == 0) {
     dup2(fileno(log), STDOUT_FILENO);
     dup2(fileno(log), STDERR_FILENO);
+    testing::UnitTest::GetInstance()->listeners().Append(new ExitAtFirstFailure);
     script();
     std::fflush(nullptr);
-    _exit(testing::Test::HasFailure() ? 1 : 0);
+    _exit(0);
   }
   int status = 0;
   ASSERT_EQ(waitpid(child, &status, 0), child);

@@ -61,6 +61,7 @@ class OnePoolKey(unittest.TestCase):
             self.assertEqual(disk.write(0, self.contents), 0)
 
     def send(self, number, request):
+        request += field(6, field(110, field(1, 1000)))  # A later incarnation than the real pool/0's, or it is turned away.
         config = self.cluster.config("pool/0")
         context = ssl.create_default_context(cafile=config.with_name("ca.crt"))
         context.check_hostname = False

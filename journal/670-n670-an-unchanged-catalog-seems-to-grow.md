@@ -26,4 +26,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Read only: the estimate against the encoding, for entries below and above 128 bytes. No break was found. A flood of catalogs is under [S3](553-s3-one-hosts-key-aborts-pool-nodes.md).

@@ -178,6 +178,9 @@ pb::Reply OwnerDispatcher::with_credit(OwnerId owner, pb::Reply reply) const {
 
 Task<pb::Reply> PeerDispatcher::answer(PoolNodeId caller, pb::Request request) {
   if (membership_.was_removed_by_force(caller)) co_return retired(node_name(caller));
+  // The journal takes parts of these as they are, and has room only for the fields that it knows.
+  request.mutable_inventory_version()->DiscardUnknownFields();
+  if (request.has_record_counter()) request.DiscardUnknownFields();
   if (!witnesses_.admit(caller, request.inventory_version())) {
     pb::Reply refusal =
         error_reply({Code::unreachable, "another process has served as " + node_name(caller)});

@@ -109,6 +109,7 @@ Task<Result<std::unique_ptr<SegmentRefill>>> SegmentForwarder::begin_refill(
   if (!own->holes().empty()) co_return fail(Code::corrupt, "this copy of the segment is damaged");
   if (decode(own->generation()) != decode(refill.base()))
     co_return fail(Code::conflict, "this node has another generation of the segment");
+  while (journal_.next_commit_is_full()) co_await journal_.durable();  // Its ranges are logged.
   co_return SegmentRefill::begin(journal_, store_, key, refill, std::move(*own->mutable_data()));
 }
 

@@ -308,6 +308,12 @@ Task<Result<>> PoolNode::start() {
 }
 
 Task<pb::Reply> PoolNode::answer(std::string caller, pb::Request request) {
+  // Many of these in one commit would outgrow the log, however little of them is kept. They wait
+  // before any check, as if they had arrived later.
+  const bool is_large =
+      request.has_put_catalog() || request.has_hand_over_catalog() || request.has_put_manifest();
+  while (is_large && parts_->has_started && parts_->journal.next_commit_is_full())
+    co_await parts_->journal.durable();
   pb::Reply reply;
   if (!parts_->has_started ||
       (caller != "admin" && (parts_->manager->disk_prevents(request) ||

@@ -1,13 +1,14 @@
 """A caller without a key can do no harm."""
 
 import contextlib
+import os
 import re
 import socket
 import unittest
 import urllib.request
 from pathlib import Path
 
-from cluster import PATIENCE_S, Cluster
+from cluster import PATIENCE_S, Cluster, wait_until
 
 MIB = 1 << 20
 
@@ -28,6 +29,17 @@ class MetricsPort(unittest.TestCase):
             self.assertLess(peak_memory(node) - before, 32 * MIB)
             with urllib.request.urlopen(f"http://{node['metrics']}/health") as answer:
                 self.assertEqual(answer.status, 200)
+
+
+class EtcdPort(unittest.TestCase):
+    def test_callers_that_say_nothing_do_not_pile_up(self):
+        cluster = self.enterContext(Cluster(pool_nodes=2, etcd_nodes=1))
+        member = cluster.nodes["etcd/0"]
+        supervisor = int("".join(file.read_text() for file in Path(f"/proc/{member['pid']}/task").glob("*/children")))
+        for _ in range(900):
+            self.enterContext(socket.create_connection(member["addresses"][0].split(":"), PATIENCE_S))
+        wait_until(lambda: cluster.command("keys", "publish", check=False).returncode == 0, "a caller behind them to be served")
+        self.assertLess(len(os.listdir(f"/proc/{supervisor}/fd")), 700)
 
 
 if __name__ == "__main__":

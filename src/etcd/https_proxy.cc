@@ -13,10 +13,13 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
+#include <map>
 
 #include "base/address.h"
+#include "base/deferred.h"
 #include "etcd/tuning.h"
 #include "io/linux/tls_context.h"
+#include "io/linux/tuning.h"
 
 namespace tierswap {
 namespace {
@@ -36,6 +39,8 @@ struct ProxyState {
   tcp::acceptor acceptor;
   std::shared_ptr<TlsKeys> keys;
   ProxyRules rules;
+  std::map<uint64_t, ClientStream*> handshakes{};  // The oldest first.
+  uint64_t callers = 0;
 };
 
 // gRPC clients, such as etcdctl, require HTTP/2 to be negotiated. That works only for trusted
@@ -100,14 +105,24 @@ awaitable<void> filter_requests(const ProxyState& state, std::string caller, Cli
   }
 }
 
+// Anybody can begin one, so beyond a limit the oldest is ended.
+awaitable<void> shake_hands(std::shared_ptr<ProxyState> state, ClientStream& client) {
+  if (state->handshakes.size() == tuning::kMaxPendingHandshakes)
+    state->handshakes.extract(state->handshakes.begin()).mapped()->next_layer().close();
+  const uint64_t id = ++state->callers;
+  state->handshakes.emplace(id, &client);
+  const Deferred ended([&] { state->handshakes.erase(id); });
+  client.next_layer().expires_after(tuning::kProxyIoTimeout);
+  co_await client.async_handshake(ClientStream::server, use_awaitable);
+}
+
 awaitable<void> serve(std::shared_ptr<ProxyState> state, tcp::socket socket) {
   using asio::experimental::awaitable_operators::operator&&;
   socket.set_option(tcp::no_delay(true));
   socket.set_option(tcp::socket::keep_alive(true));
   ServerStream server(socket.get_executor());
   ClientStream client(std::move(socket), state->keys->context());
-  client.next_layer().expires_after(tuning::kProxyIoTimeout);
-  co_await client.async_handshake(ClientStream::server, use_awaitable);
+  co_await shake_hands(state, client);
   const Result<std::string> caller = certified_peer(client.native_handle(), *state->keys);
   if (!caller) co_return;
 

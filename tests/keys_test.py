@@ -190,6 +190,12 @@ class TwoFolders(KeysTest):
         self.operator("keys", "revoke", "host/1", "--force")
         self.assert_revoked_by(outdated, self.folder / "config/host1/host")
 
+    def test_an_outdated_folder_does_not_make_etcd_forget_that_key(self):
+        outdated = self.copy_folder("outdated")
+        self.operator("keys", "revoke", "host/1", "--force")
+        tierswap("keys", "renew", "--cluster", outdated)
+        self.assert_revoked_by(outdated, self.folder / "config/host1/host")
+
 
 class AppendedAuthority(KeysTest):
     def test_no_node_installs_what_follows_a_genuine_certificate_or_list(self):

@@ -110,8 +110,12 @@ Result<> KeyRing::publish() {
   record->set_certificate(authority_.own().certificate);
   record->set_revocations(read_file(folder_ / "keys/ca.crl"));
   if (done) done = loop.run(registry.put_keys(Registry::kAuthority, *record));
+  const Revocations revoked = read_revocations(folder_ / "keys/ca.crt").value_or(Revocations());
   for (const auto& [name, holder] : holders_) {
     if (!done || holder.is_retired) continue;
+    // Another folder has replaced this key, and only etcd can tell a revocation of the new one.
+    if (const auto held = Certificate::read(holder.file); held && revoked.contains(held->serial()))
+      continue;
     pb::KeyRecord own;
     own.set_certificate(read_file(holder.file));
     done = loop.run(registry.put_keys(name, own));

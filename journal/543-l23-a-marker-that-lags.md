@@ -26,4 +26,6 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Read only: a kill before and after each write of the marker, signals to the supervisor, a supervisor that fails to start, and a folder that is replaced while it runs. No break was found.
+
+Read, not shown: if the supervisor cannot open the newest file of etcd's log when etcd exits, its final marker lags. A stranger could take all its descriptors; that is mended under [S1](551-s1-a-line-that-never-ends.md).

@@ -26,4 +26,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Read only: what a node installs from each of etcd's records, and the checks on it. A certificate must be signed by the authority and be for the key that the file has now, so no other can take the authority's place. No break was found.

@@ -26,4 +26,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Read only: a failure of each `stat`, `open` and parse, in the reader of the keys and in their updater. No break was found.

@@ -26,4 +26,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Read only. A connection between nodes also looks its name up each time, but sets no time limit on that, so it is only slow. No break was found.

@@ -26,4 +26,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Read only: the commands that change the folder, and where each takes the lock. No break was found.

@@ -26,4 +26,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Read only: the sources of `not_found` in the host's daemon. No break was found.

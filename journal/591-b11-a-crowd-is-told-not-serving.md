@@ -26,4 +26,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Read: a status that arrives after its callers' time is over, and callers that come while one is being made. Run: the test above. No break was found.

@@ -46,14 +46,20 @@ class Load:
         return vm
 
     def remove_vm(self, vm):
-        """That the VM does not exist is believed only of a time when its host served, so that one false denial breaks one promise."""
+        """That the VM does not exist is believed only once its host has said so too, so that one false denial breaks one promise."""
         vm.removing = min(vm.removing, now())
         while not self.cluster.closed:
             result = self.oversight.insist("vm", "rm", vm.name, "--id", vm.id, "--force", unless=NO_SUCH_VM)
-            if result["code"] == 0 or not self.was_down(vm.host, result["began"]):
+            if result["code"] == 0 or self.host_lacks(vm):
                 break
             time.sleep(0.5)
         vm.removed = now()
+
+    def host_lacks(self, vm):
+        since = now()
+        status = until(lambda: self.oversight.status(since), 30)
+        return status and not self.was_down(vm.host, since) and not any(shown["id"] == vm.id for shown in status["vms"]) and not any(
+            problem["node"] == vm.host and problem["code"] in ("HOST_DOWN", "HOST_RECOVERING") for problem in status["problems"])
 
     def was_down(self, host, since):
         return any(span.kind == "down" and span.node == host and span.end > since for span in self.history.spans)

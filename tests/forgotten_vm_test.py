@@ -1,0 +1,30 @@
+"""What the commands say of a VM that etcd has forgotten, before its host has written the record again."""
+
+import unittest
+
+from cluster import Cluster, run
+from known_bugs import known_bug
+
+
+class ForgottenVm(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(Cluster(pool_nodes=2, etcd_nodes=1))
+        self.cluster.add_vm("vm")
+
+    def empty_etcd(self):
+        keys = self.cluster.dir / "keys"
+        run("etcdctl", f"--endpoints=https://{self.cluster.nodes['etcd/0']['addresses'][0]}", f"--cacert={keys}/ca.crt",
+            f"--cert={keys}/admin.crt", f"--key={keys}/admin.key", "--dial-timeout=60s", "--command-timeout=60s",
+            "del", "--prefix", "/tierswap/")
+
+    @known_bug("N680", "denies the VM")
+    def test_vm_rm_does_not_deny_the_vm_of_a_host_that_serves(self):
+        self.empty_etcd()
+        self.assertNotIn("there is no VM", self.cluster.command("vm", "rm", "vm", check=False).stderr, "vm rm denies the VM")
+
+    @known_bug("N680", "leaves out the VM")
+    def test_vm_ls_lists_the_vm_of_a_dead_host_or_fails(self):
+        self.cluster.kill("host/0")
+        self.empty_etcd()
+        listing = self.cluster.command("vm", "ls", "--json", check=False)
+        self.assertTrue(listing.returncode != 0 or '"vm"' in listing.stdout, "vm ls succeeds, and leaves out the VM")

@@ -43,7 +43,7 @@ The bug in the middle column is the one that the failure looks like. Each was ma
 Of six runs with the default mix of faults on b3085a4, four failed (68031 to 68036). The other seeds above drew only a few kinds of fault.
 
 As the fixes came in, 73 runs and 15 scenes (seeds 68100 to 68187, 17 million requests) were played on eight successive builds. Thirty runs failed, most for a bug whose fix was not yet in. Faults that aim at such a bug were mostly left out.
-No run read a stale or wrong page. Four complained of foreign bytes, because the client had believed a false "there is no VM" (B8, N680), and took the same VM for a new one.
+No run read a stale or wrong page. Five complained of foreign bytes, because the client had believed a false "there is no VM" (B8, N680), and took the same VM for a new one.
 The last build had the first fix of every bug, and none of the changes that followed the attacks on those. It got 13 runs: ten passed, and three showed only N680.
 Those left out `split-pool`, `slow-link` and `disk-returns`, which meet open bugs. The scenes ran on earlier builds, and the two scenes of links and `two-pool-disks` on none with fixes. With `SYNCS_LIE` the campaign fails, as it must.
 

@@ -2,6 +2,7 @@
 // does not say proves nothing, since the pool may know better.
 #include <gtest/gtest.h>
 
+#include "sim/faults/faults.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -21,6 +22,17 @@ struct ForgottenPool : testing::Test {
   void expect_wait_and_no_loss() {
     EXPECT_FALSE(script.host_comes_back());
     EXPECT_EQ(script.host.remedy(), pb::NO_REMEDY);
+    script.heal_and_read();
+  }
+
+  // For a host that etcd has forgotten too. Its operator then finds a backup.
+  void expect_wait_for(const std::string& node) {
+    script.world.run_for(3s);
+    script.replace_disk(script.host);
+    EXPECT_FALSE(script.host_comes_back());
+    EXPECT_TRUE(script.host.waiting_for().starts_with(node)) << script.host.waiting_for();
+    script.host.kill();
+    for (const auto& entry : backup) script.world.etcd.keys.insert(entry);
     script.heal_and_read();
   }
 
@@ -76,6 +88,68 @@ TEST_F(ForgottenPool, ALoneNewNodeDoesNotLetAForgottenHostPassForNew) {
   EXPECT_FALSE(script.host_comes_back());
   script.host.kill();
   for (const auto& [key, value] : backup) script.world.etcd.keys[key] = value;
+  script.heal_and_read();
+}
+
+// No record names the old nodes either, but the number of a new one shows that there are some.
+TEST_F(ForgottenPool, TwoNewNodesDoNotLetAForgottenHostPassForNew) {
+  script.host.lose_power();
+  script.world.etcd.keys.clear();
+  script.cluster.add_pool_node().start();
+  script.cluster.add_pool_node().start();
+  expect_wait_for("pool/0");
+}
+
+TEST_F(ForgottenPool, NorDoANewNodeAndOneWithAnEmptyDisk) {
+  script.host.lose_power();
+  script.world.etcd.keys.clear();
+  script.cluster.add_pool_node().start();
+  script.replace_disk(script.node(0));
+  expect_wait_for("pool/1");
+}
+
+// pool/0 has drained and still runs. Of the members, only pool/1 runs, and on an empty disk.
+struct ForgottenPoolAfterADrain : testing::Test {
+  ForgottenPoolAfterADrain() {
+    script.cluster.add_pool_node().start();
+    script.world.run(order_drain(script.cluster, drained));
+    EXPECT_TRUE(script.world.run_until(
+        [&] { return drained.status().state() == pb::PoolMember::LEFT; }, 60s));
+    script.world.run_for(3s);
+    backup = script.world.etcd.keys;
+    for (Node* node : script.cluster.nodes()) {
+      if (node != &drained) node->lose_power();
+    }
+    script.world.etcd.keys.clear();
+    script.replace_disk(emptied);
+    script.world.run_for(5s);
+  }
+
+  Script script;
+  PoolServer& drained = script.node(0);
+  PoolServer& emptied = script.node(1);
+  Etcd::Keys backup;
+};
+
+TEST_F(ForgottenPoolAfterADrain, AHostDoesNotPassForNew) {
+  script.replace_disk(script.host);
+  EXPECT_FALSE(script.host_comes_back());
+  script.host.kill();
+  for (const auto& entry : backup) script.world.etcd.keys.insert(entry);
+  script.heal_and_read();
+}
+
+// Only its own record is back, so it knows that it has lost data.
+TEST_F(ForgottenPoolAfterADrain, TheEmptyNodeDoesNotCatchUpFromNobody) {
+  emptied.kill();
+  drained.kill();
+  script.world.etcd.keys.clear();
+  for (const char* key : {"pool/0", "pool/1", "disks/pool/1"})
+    script.world.etcd.keys[key] = backup.at(key);
+  script.replace_disk(emptied);
+  script.world.run_for(20s);
+  EXPECT_FALSE(emptied.status().caught_up());
+  for (const auto& entry : backup) script.world.etcd.keys.insert(entry);
   script.heal_and_read();
 }
 

@@ -15,10 +15,19 @@ DiskEvidence::DiskEvidence(Machine machine, OwnerId owner, CommitCounter disk,
   scope_.spawn(registry_loop());
 }
 
-// A pool begins with two nodes or more. So if only one has ever been heard of, the rest have been
+// No command leaves a pool with fewer than two members. So if only one is known, the rest have been
 // forgotten, and that one may be new or have an empty disk.
 bool DiskEvidence::has_forgotten_the_pool() const {
-  return has_pool_ && member_count() + left_.size() < 2;
+  return (has_pool_ && member_count() < 2) || unlisted_node();
+}
+
+// Nodes are numbered in the order of their adding, so new ones betray those that came before them.
+std::optional<PoolNodeId> DiskEvidence::unlisted_node() const {
+  if (disk_ != CommitCounter{} || furthest_ != CommitCounter{} || nodes_.empty()) return {};
+  for (uint32_t id = 0; id < nodes_.rbegin()->first; ++id) {
+    if (!nodes_.contains(id) && !left_.contains(id)) return PoolNodeId{id};
+  }
+  return {};
 }
 
 size_t DiskEvidence::member_count() const {

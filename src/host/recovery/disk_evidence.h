@@ -30,6 +30,9 @@ class DiskEvidence {
   bool has_pool_majority() const;
   // Whether all members but one, and at least one, answer and are not catching up.
   bool has_all_but_one() const;
+  // While nobody knows this host: a node that must have been added, and that nobody names. It may
+  // have this host's pages, so no answers are enough without it.
+  std::optional<PoolNodeId> unlisted_node() const;
 
   Signal& changed() { return changed_; }
 

@@ -147,6 +147,9 @@ Task<Result<>> Shard::Parts::gather_evidence() {
       if (has_full_evidence || now >= stop_waiting_for_majority) break;
     } else if (has_full_evidence) {
       break;
+    } else if (const auto node = evidence.unlisted_node(); node && evidence.has_registry()) {
+      wait.set(
+          fmt::format("{} to start or be retired, since it may know this host", node_name(*node)));
     } else if (last_acknowledged) {
       wait.set("etcd and the pool, to confirm that its disk is current");
       if (is_late) break;

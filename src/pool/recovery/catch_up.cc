@@ -61,7 +61,7 @@ Task<> CatchUp::copy_from_all_peers() {
       if (co_await account_for(peer)) unheard_.erase(peer);
     }
     note_members();
-    if (unheard_.empty() && known.size() > 1) break;
+    if (unheard_.empty() && !membership_.others().empty()) break;
   }
   journal_.append(pool_change::complete_since(
       std::min(witnesses_.own_complete_since(), journal_.counter().incarnation)));

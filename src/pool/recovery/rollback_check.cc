@@ -220,7 +220,7 @@ Task<bool> RollbackCheck::has_heard_all() {
     const auto handed_over = co_await catch_up_.was_handed_over(peer, pairings_.term());
     if (!handed_over.value_or(false)) co_return false;
   }
-  co_return members > 1 && members == state_.members().size();
+  co_return !membership_.others().empty() && members == state_.members().size();
 }
 
 bool RollbackCheck::has_heard(PoolNodeId peer) const {

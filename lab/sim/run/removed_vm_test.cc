@@ -83,5 +83,25 @@ TEST_F(RemovedVm, AVmThatWasAddedAfterTheRemovalIsRecovered) {
   script.heal_and_read();
 }
 
+// Of the two nodes that were told, one goes away, and the other loses its disk after the repair.
+TEST_F(RemovedVm, ARepairPassesTheRemovalOnToANodeThatTheHostCouldNotReach) {
+  script.world.fabric.cut(script.host.computer().port, script.node(2).computer().port);
+  script.host.order_removal(name);
+  ASSERT_TRUE(await_removal());
+  script.host.lose_power();
+  script.world.fabric.mend_all();
+  script.node(0).kill();
+  script.world.run_for(30s);
+  script.replace_disk(script.node(1));
+  script.world.run_for(30s);
+  for (const auto& [key, value] : backup) {
+    if (key.starts_with("vms/") || key.starts_with("owned/")) script.world.etcd.keys[key] = value;
+  }
+  script.replace_disk(script.host);
+  ASSERT_TRUE(script.host_comes_back()) << script.host.waiting_for();
+  EXPECT_EQ(script.host.shard().status().vms_size(), 0);
+  script.heal_and_read();
+}
+
 }  // namespace
 }  // namespace tierswap::sim

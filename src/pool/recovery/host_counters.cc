@@ -111,6 +111,20 @@ Task<> HostCounters::copy_loop() {
     for (const auto& [id, member] : state_.members()) members.push_back(member.state());
     if (std::exchange(members_seen_, members) != members) copied_.clear();
     co_await copy_round();
+    co_await spread();
+  }
+}
+
+// A recovery may go on without a majority, once the catalogs of absent nodes have been handed over.
+// So the manifests must spread too, also to a node that their host could not reach.
+Task<> HostCounters::spread() {
+  const std::vector<PoolNodeId> reachable = peers_.reachable();
+  met_.insert(reachable.begin(), reachable.end());
+  std::vector<PoolNodeId> away;
+  std::ranges::set_difference(met_, reachable, std::back_inserter(away));
+  if (std::exchange(away_, away) != away) to_ask_again_ = met_;
+  for (const PoolNodeId peer : reachable) {
+    if (to_ask_again_.contains(peer) && co_await copy_from(peer)) to_ask_again_.erase(peer);
   }
 }
 

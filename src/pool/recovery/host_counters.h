@@ -10,7 +10,8 @@
 //  - After a member has left it reports the former size of the pool, and a host needs a majority of
 //    that. The leaver may have been one of a bare majority.
 //
-// The hosts' manifests (format/manifest.h) are kept on a majority in the same way.
+// The hosts' manifests (format/manifest.h) are kept on a majority in the same way. They are also
+// copied whenever a peer falls silent or returns.
 #pragma once
 
 #include "pool/membership/peers.h"
@@ -42,6 +43,7 @@ class HostCounters {
  private:
   Task<> copy_loop();
   Task<> copy_round();
+  Task<> spread();
   void raise(OwnerId owner, CommitCounter counter);
   void raise(OwnerId owner, const pb::SealedManifest& manifest);
   void take(const pb::CounterList& list);
@@ -57,6 +59,9 @@ class HostCounters {
   // The peers that have given all their counters since the members were as in `members_seen_`.
   std::set<PoolNodeId> copied_;
   std::vector<pb::PoolMember::State> members_seen_;
+  std::set<PoolNodeId> met_;
+  std::vector<PoolNodeId> away_;  // Those of them that were not reachable at the last look.
+  std::set<PoolNodeId> to_ask_again_;
   Scope scope_;
 };
 

@@ -186,7 +186,7 @@ Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
   if (!is_member && !order.is_listed) co_return no_such_node(node);
 
   bool has_left = is_member && member->state() == pb::PoolMember::LEFT;
-  if (is_member && !has_left) {
+  if (!has_left) {
     const auto drained = co_await has_drained_unrecorded(order.id, pool_addresses(*roster));
     if (!drained) co_return fail(drained);
     has_left = *drained;
@@ -202,10 +202,11 @@ Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
           co_await record_if_never_joined(PoolNodeId{order.id}, pool_addresses(*roster));
       if (!put) co_return fail(put);
     }
-  } else if (!member->retired()) {
+  } else if (!is_member || !member->retired()) {
     // It has drained. After a restore of etcd only other nodes' records may say so, and its own
     // must, or it would count as removed by force.
-    pb::PoolMember drained = *member;
+    pb::PoolMember drained = is_member ? *member : pb::PoolMember();
+    drained.set_id(order.id);
     drained.set_state(pb::PoolMember::LEFT);
     if (const auto put = co_await registry_.put_pool_member(drained); !put) co_return fail(put);
   }
@@ -308,7 +309,8 @@ Task<Result<>> Removal::check_second_copies(RemovalOrder order, Addresses pool) 
 // disk. That one node could have been broken into, so all others must answer, and none may know
 // better.
 Task<Result<bool>> Removal::has_drained_unrecorded(uint32_t id, Addresses pool) {
-  const auto own = pool.extract(node_name(PoolNodeId{id}));
+  const std::string node = node_name(PoolNodeId{id});
+  const auto own = pool.extract(node);
   const Replies replies = co_await ask_all(pool, status_request());
   bool is_remembered = false;
   for (const auto& [name, reply] : replies) {
@@ -320,9 +322,10 @@ Task<Result<bool>> Removal::has_drained_unrecorded(uint32_t id, Addresses pool) 
     co_return fail(Code::conflict,
                    fmt::format("a pool node says that {} has drained, which etcd has forgotten, "
                                "but {} did not answer. Repeat this once they are back, or retired.",
-                               own.key(), fmt::join(silent, ", ")));
+                               node, fmt::join(silent, ", ")));
   }
-  const pb::Reply reply = co_await ask(own.key(), own.mapped(), status_request());
+  if (own.empty()) co_return true;  // If it ran, it would have put its record back.
+  const pb::Reply reply = co_await ask(node, own.mapped(), status_request());
   co_return !outcome(reply) || reply.pool_node_status().state() == pb::PoolMember::LEFT;
 }
 

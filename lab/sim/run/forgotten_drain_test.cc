@@ -44,5 +44,31 @@ TEST_F(ForgottenDrain, TheRemovalWaitsForANodeThatMightKnowBetter) {
   EXPECT_TRUE(host_comes_back());
 }
 
+// Node 1 goes back to a disk from before the drain, so it names node 0, and etcd does not.
+TEST(ForgottenDrainInAnEmptiedEtcd, RepeatingTheRemovalBringsEveryPoolPageBack) {
+  Script script;
+  const std::vector<PoolServer*> pool = script.cluster.pool();
+  Computer& admin = script.cluster.admin;
+  Removal removal(admin.process, admin.port, admin.etcd);
+  const Image old_disk = pool[1]->computer().disk.durable();
+  script.world.run(order_drain(script.cluster, *pool[0]));
+  script.heal();
+  ASSERT_TRUE(script.world.run(removal.remove_pool_node({.id = 0})));
+  script.note_pages_settled_in_pool();
+  script.host.lose_power();
+  pool[1]->lose_power();
+  std::erase_if(script.world.etcd.keys, [](const auto& entry) {
+    return !entry.first.starts_with("vms/") && !entry.first.starts_with("owned/");
+  });
+  script.replace_disk(*pool[1], old_disk);
+  script.replace_disk(script.host);
+  script.world.run_for(15s);
+
+  ASSERT_TRUE(
+      script.world.run(removal.remove_pool_node({.id = 0, .force = true, .is_listed = true})));
+  ASSERT_TRUE(script.host_comes_back()) << script.host.waiting_for();
+  script.heal_and_read();
+}
+
 }  // namespace
 }  // namespace tierswap::sim

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/faults/faults.h"
+#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -38,6 +39,19 @@ TEST(ForgetfulRegistry, ARecoveryKeepsThePagesOfAVmThatTheRegistryHasForgotten) 
   script.host.kill();
   script.world.etcd.keys = later_backup;
   script.heal_and_read();
+}
+
+TEST(ForgetfulRegistry, ARecoveryBringsBackAVmThatNoBackupLists) {
+  expect_known_bug("N624", "VMs that etcd does not list", [] {
+    Script script;
+    script.host.lose_power();
+    std::erase_if(script.world.etcd.keys, [](const auto& entry) {
+      return entry.first.starts_with("vms/") || entry.first.starts_with("owned/");
+    });
+    script.replace_disk(script.host);
+    ASSERT_TRUE(script.host_comes_back()) << script.host.waiting_for();
+    script.heal_and_read();
+  });
 }
 
 TEST(ForgetfulRegistry, AVmThatWasRemovedWithoutThePoolIsNotTakenForAForgottenOne) {

@@ -1,6 +1,7 @@
 // A host starts on a disk that may be old, wrong, or a copy of one that is still in use.
 #include <gtest/gtest.h>
 
+#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -203,6 +204,21 @@ TEST(HostStart, ThePoolExposesAWrongSecretThatEtcdHasForgotten) {
   script.host.has_wrong_secret = false;
   script.world.etcd.keys = later_backup;
   script.heal_and_read();
+}
+
+// A call may wait for two commits of two syncs each, which is longer than it is given.
+TEST(HostStart, SlowerSyncsOnlyDelayAStartAfterThePoolHasRebootedToo) {
+  expect_known_bug("N623", "it still waits for", [] {
+    Script script;
+    const Duration usual = script.node(0).computer().disk.write_latency;
+    for (size_t i = 0; i < 2; ++i) script.node(i).computer().disk.write_latency = 4s;
+    for (Node* node : script.cluster.nodes()) node->lose_power();
+    for (Node* node : script.cluster.nodes()) node->start();
+    ASSERT_TRUE(script.world.run_until([&] { return script.host.serving(); }, 600s))
+        << "it still waits for " << script.host.waiting_for();
+    for (size_t i = 0; i < 2; ++i) script.node(i).computer().disk.write_latency = usual;
+    script.heal_and_read();
+  });
 }
 
 }  // namespace

@@ -27,4 +27,5 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Only read, and the tests were rerun. A refill takes only slots that an acknowledged catalog omits, so raising the generation cannot put another page into a slot that the found catalog lists.
+Since [L13](533-l13-pages-shown-in-the-pool-are-lost.md) a page also counts as in the pool only once a catalog lists it. 500 simulated runs that cut a host off during a refill, and then roll a pool disk back, passed. Nothing was found.

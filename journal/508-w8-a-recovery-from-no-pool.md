@@ -25,7 +25,7 @@ Nothing but etcd told the host who the members are. No answer from no members pa
 
 A new host waits for the pool before it first serves. A hand-written config for a cluster without a pool needs `has_pool = false`. `DiskRecord` has one more field.
 
-One case has no evidence left: etcd has lost the records of the host and of every old pool node, all of those nodes are down, and two or more new ones have been started. That is a new cluster in every respect that a host can see.
+One case has no evidence within reach: etcd has lost the records of the host and of the pool, the two lowest-numbered members have both lost their disks, and the others are down. That is a new cluster in every respect that a host can see.
 
 ## What failed
 
@@ -33,4 +33,13 @@ The first fix was content with one node. Simulated runs that empty etcd while a 
 
 ## Attack
 
-Not attacked yet.
+The review's mix of faults was run with no switch that masks a bug. It restores or empties etcd beside a lost or old host disk, one harmed pool disk, joins and drains. It keeps the VMs' records, and excuses refusals.
+Before the changes below, it failed 1 of 1,200 seeds with three pool nodes or more, and 11 of 500 others that may begin with two.
+
+- One seed was [N620](620-n620-a-drained-node-passes-for-a-member.md), and one [N621](621-n621-new-nodes-pass-for-the-pool.md). Both are fixed, so the case that was said to have no evidence left has some after all.
+- In ten, a node waits for one that has left, which etcd has forgotten and only one peer remembers. That is meant, since one node is not believed, and the runbook has the operator repeat `pool rm`.
+  With such an operator, 2 of 600 seeds showed [N625](625-n625-an-emptied-etcd-hides-a-drain.md), which is fixed.
+- The records of the VMs still depend on etcd: [N624](624-n624-only-etcd-has-a-vms-record.md), which is open.
+
+Only read: a node's first complete answer counts although it loses its disk afterwards. That is sound, since the counter in that answer is kept too.
+Not shown: a host whose config still has `has_pool = false` after a pool was added has none of this protection. Only the runbook says to remove the setting.

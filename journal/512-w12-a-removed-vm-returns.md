@@ -37,4 +37,6 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+A script brought a removed VM back: [N622](622-n622-a-repair-leaves-the-manifest-behind.md), which is fixed. The port of the review's case was compared with its script, and is as strict.
+
+Only read: a manifest from an earlier run whose incarnation was issued again. The nodes that have it also have that run's fence, so the later run steps down and takes a higher incarnation. Nothing was found there.

@@ -28,4 +28,5 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Only read, and the tests were rerun: a replacement that has not published a manifest yet, and a move back with `--take-over`. Neither breaks it.
+The list of machines is in the manifest, so it shared [N622](622-n622-a-repair-leaves-the-manifest-behind.md), and a start that took a part of the pool for all of it ([N620](620-n620-a-drained-node-passes-for-a-member.md), [N621](621-n621-new-nodes-pass-for-the-pool.md)) missed it too.

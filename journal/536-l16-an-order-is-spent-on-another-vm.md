@@ -27,4 +27,5 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Only read, and the tests were rerun. Every path from one of the three waits to the next states another cost in between, also if the next has the same size. Within one wait, what is given up can only shrink,
+or is "all of its pages". An order does not outlive the daemon. Nothing was found.

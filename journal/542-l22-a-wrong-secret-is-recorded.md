@@ -27,4 +27,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Only read, and the test was rerun. The check is as good as the manifests that a start hears, so it shared [N620](620-n620-a-drained-node-passes-for-a-member.md), [N621](621-n621-new-nodes-pass-for-the-pool.md) and [N622](622-n622-a-repair-leaves-the-manifest-behind.md). Nothing else was found.

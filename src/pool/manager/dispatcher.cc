@@ -214,7 +214,8 @@ Task<pb::Reply> PeerDispatcher::dispatch(PoolNodeId caller, pb::Request request)
     case pb::Request::kReadSegment:
       co_return co_await read_segment(store_, scrub_, owner, request.read_segment());
     case pb::Request::kReplicaQuery: {
-      pb::Reply reply = co_await reporter_.answer(std::move(*request.mutable_replica_query()));
+      pb::Reply reply = co_await reporter_.answer(decode(caller, request.inventory_version()),
+                                                  std::move(*request.mutable_replica_query()));
       reply.mutable_replica_query()->set_min_term(pairings_.min_term(caller));
       co_return reply;
     }

@@ -241,6 +241,19 @@ TEST_F(GrantingAfterALoss, NewDataLeavesRoomForARepairThatIsDue) {
   EXPECT_NEAR(taken, segments / 2, segments / 16);
 }
 
+// A power loss closes no connection, so the node may be back before its partner has missed it.
+TEST_F(GrantingAfterALoss, NewDataLeavesRoomForARepairThatThePartnerHasYetToNotice) {
+  hold_repairs_up();
+  pool.world.run_for(200ms);  // Between two heartbeats.
+  pool.nodes[1].computer.lose_power();
+  pool.replace_disk(1);
+  pool.start(1);
+  pool.world.run_for(20ms);
+  uint64_t taken = 0;
+  while (second.put(1, 2, taken)) ++taken;
+  EXPECT_NEAR(taken, segments / 2, segments / 16);
+}
+
 // Nodes 3 and 4 each have less room than a third of the repair, but node 2 can take all of it.
 TEST_F(GrantingAfterALoss, NoRoomIsKeptForARepairThatFitsElsewhere) {
   hold_repairs_up();

@@ -50,7 +50,7 @@ Task<QueryResult> ReplicaQuery::ask(std::vector<SegmentKey> keys, bool verify) {
   co_return result;
 }
 
-Task<pb::Reply> ReplicaReporter::answer(pb::ReplicaQuery query) {
+Task<pb::Reply> ReplicaReporter::answer(InventoryVersion caller, pb::ReplicaQuery query) {
   for (int i = 0; query.verify() && i < query.keys_size(); ++i)
     std::ignore = co_await scrub_.read_verified(decode(query.keys(i)));
   // A copy that is about to be durable would otherwise be made a third time.
@@ -60,7 +60,8 @@ Task<pb::Reply> ReplicaReporter::answer(pb::ReplicaQuery query) {
   pb::Reply reply;
   pb::ReplicaQueryReply& said = *reply.mutable_replica_query();
   said.set_leaving(membership_.leaving());
-  said.set_single_copy_bytes(replicas_.single_copy_bytes());
+  // A node that has lost its disk keeps room for these, and may ask before it has been missed here.
+  said.set_single_copy_bytes(replicas_.single_copy_bytes(caller));
   said.set_overdue_bytes(rebalancer_.overdue_bytes());
   said.set_refilling(state_.recovery_phase() != pb::WHOLE);
   said.set_room_bytes(said.leaving() ? 0 : grants_.room());

@@ -68,7 +68,7 @@ class ReplicaReporter {
         rebalancer_(rebalancer),
         scrub_(scrub) {}
 
-  Task<pb::Reply> answer(pb::ReplicaQuery query);
+  Task<pb::Reply> answer(InventoryVersion caller, pb::ReplicaQuery query);
 
  private:
   pb::ReplicaQueryReply::Answer answer_for(SegmentKey key) const;

@@ -52,11 +52,12 @@ std::vector<InventoryVersion> ReplicaTracker::versions_in_use() const {
 }
 
 // A later revision of the same run does not matter here: what it gave up is on two other nodes.
-uint64_t ReplicaTracker::single_copy_bytes() const {
+uint64_t ReplicaTracker::single_copy_bytes(std::optional<InventoryVersion> caller) const {
   uint64_t single = 0;
   for (const auto& [version, bytes] : bytes_by_version_) {
     const std::optional<InventoryVersion> present = peers_.version_of(version.node);
-    if (!present || present->run != version.run) single += bytes;
+    const bool has_restarted = caller && caller->node == version.node && caller->run != version.run;
+    if (!present || present->run != version.run || has_restarted) single += bytes;
   }
   return single;
 }

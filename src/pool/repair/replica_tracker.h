@@ -30,8 +30,9 @@ class ReplicaTracker {
   InventoryVersion of(SegmentKey key) const;
   std::vector<InventoryVersion> versions_in_use() const;
 
-  // Counts a segment unless a reachable node is known to hold it too.
-  uint64_t single_copy_bytes() const;
+  // Counts a segment unless a reachable node is known to hold it too. A caller's own word on its
+  // version may be later than the heartbeats'.
+  uint64_t single_copy_bytes(std::optional<InventoryVersion> caller = {}) const;
   // Of those, the ones whose partner is no longer waited for.
   uint64_t overdue_bytes() const;
 

@@ -15,8 +15,6 @@ That reuses what peers and hosts already do about a node that is down, and delet
 
 Stopping the daemon, as after a failed write, would be simpler. But a disk whose syncs hang may still be readable, and may have a last copy.
 
-Without `nvm_direct`, the kernel's cache may answer a probe or a read-back. The failure is then seen at the first reads that reach the device.
-
 ## Test
 
 `FailedDisk.*` has hung reads, hung syncs, failing reads, a disk that works again, and one that is only slow. `Scrubbing.ABlockThatStaysBadWhenRewrittenGetsAnotherCopy` has the read-back.
@@ -33,4 +31,15 @@ Marking the failed reads as those of a starting node, so that hosts wait. A reco
 
 ## Attack
 
-Not attacked yet.
+Three attacks broke it, and are mended. Each test failed before.
+
+- **The kernel's cache answered the probe.** On ext4 over a loop device that had lost all of its sectors, an idle node stayed healthy. The probe now reads with direct I/O where the file system has it (`MountTest.test_a_dead_pool_disk_is_noticed_although_the_kernel_has_its_file_in_memory`).
+- **A disk whose reads each take 10 to 20 s was never replaced,** since each fault ended before the peers had waited their 10 s. Such a fault now lasts until a probe succeeds in time (`FailedDisk.OneWhoseReadsAllEndTooLateIsReplaced`).
+- **Nor was one that failed for 9 s of every 10.5.** A disk that fails again within a minute now counts only once it has worked for 15 s, and takes no writes meanwhile (`FailedDisk.OneThatKeepsFailingAndRecoveringIsReplaced`).
+
+A hung sync on an idle node was run too. It is not noticed until the node must write, but its copies can be read, and it passes them on when its partner dies (`FailedDisk.AnIdleOneWhoseSyncsHangStillGivesItsLastCopies`).
+
+Only read, and not shown:
+
+- Without `nvm_direct` the cache still answers the scrub, and the read-back of a mended block. A block that stays bad when rewritten is then mended again each time that it has left the cache, and gets no other copy.
+- On a node with fewer than eight segments the probe also tries unused space, for which a file system may answer without the device.

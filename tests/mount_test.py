@@ -3,10 +3,11 @@
 import os
 import shlex
 import shutil
+import time
 import unittest
 from pathlib import Path
 
-from cluster import Cluster, run, wait_until
+from cluster import RECOVERY_S, Cluster, run, wait_until
 from nbd_client import PAGE, NbdClient
 
 PRIVATELY = ["unshare", *([] if os.geteuid() == 0 else ["--map-root-user"]), "--mount"]
@@ -117,6 +118,27 @@ class MountTest(unittest.TestCase):
         await_unmount()
         on_disk(f"rm {data}/nvm0")
         self.serve(self.with_mount(slot))
+
+    @unittest.skipUnless(os.geteuid() == 0 and shutil.which("mkfs.ext4"), "needs root and mkfs.ext4")
+    def test_a_dead_pool_disk_is_noticed_although_the_kernel_has_its_file_in_memory(self):
+        self.cluster = self.enterContext(Cluster(etcd_nodes=1, host_nvm="16MiB", pool_node_nvm="64MiB", host_dram="1MiB"))
+        self.move_to_a_mount("pool/0")
+        slot, data = self.empty_slot(), self.node["data"]
+        run("mkfs.ext4", "-q", slot)
+        if run(*PRIVATELY, "sh", "-c", f"mount {slot} {data} && cp {self.disk}/nvm0 {data} && umount {data}", check=False).returncode:
+            self.skipTest("ext4 cannot be mounted")
+        self.serve(self.with_mount(slot))
+        with NbdClient(self.cluster.add_vm("vm0", "32MiB"), RECOVERY_S) as disk:
+            for page in range(0, 8192, 64):
+                self.assertEqual(disk.write(page * PAGE, os.urandom(64 * PAGE)), 0)
+        self.cluster.kill("host/0")
+        file = Path(f"/proc/{self.node['pid']}/root{data}/nvm0")
+        wait_until(lambda: time.time() > file.stat().st_mtime + 5, "the writes to end, since one would give the disk away")
+
+        os.truncate(self.cluster.scratch / "slot", 0)
+        run("losetup", "--set-capacity", slot)
+        problems = lambda: {problem["code"] for problem in self.cluster.status()["problems"]}
+        wait_until(lambda: problems() & {"POOL_DISK_FAILED", "POOL_NODE_DOWN"}, problems)
 
     def test_an_emptied_disk_recovers_by_itself(self):
         self.move_to_a_mount("host/0")

@@ -39,6 +39,11 @@ class Nvm {
   // Any offset and length. A read that overlaps a write in flight may see parts of it.
   virtual Future<Result<Bytes>> read(uint64_t offset, uint64_t length) = 0;
 
+  // The same, but where possible no cache answers it, so it shows whether the device works.
+  virtual Future<Result<Bytes>> read_uncached(uint64_t offset, uint64_t length) {
+    return read(offset, length);
+  }
+
   // Reads on the caller's thread, which may be any. The reads are issued together, and the call
   // takes about as long as one of them. It leaves out those that fail or would make it take longer.
   // It runs `meanwhile` before it returns, and if it can, while the device works.

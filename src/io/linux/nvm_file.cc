@@ -65,6 +65,15 @@ class NvmFile final : public Nvm {
     return promise.future();
   }
 
+  Future<Result<Bytes>> read_uncached(uint64_t offset, uint64_t length) override {
+    if (options_.direct || !is_accepted_ || !holds(offset, length)) return read(offset, length);
+    const Promise<Result<Bytes>> promise;
+    readers_.run([=, this] {
+      return answering(promise, read_past_cache(offset, length), options_.read_latency);
+    });
+    return promise.future();
+  }
+
   void read_here(std::span<NvmRead> reads, Callback meanwhile) override {
     std::vector<NvmRead*> uncached;
     for (NvmRead& read : reads) {
@@ -178,6 +187,18 @@ class NvmFile final : public Nvm {
     Bytes bytes(length, '\0');
     if (const int error = read_fully(file_.get(), offset, bytes)) return failed("read", error);
     return bytes;
+  }
+
+  // In whole pages, which any device takes. Some file systems have no direct I/O at all.
+  Result<Bytes> read_past_cache(uint64_t offset, uint64_t length) const {
+    const uint64_t first = offset - offset % kPageSize;
+    const SectorBuffer pages(first, round_up(offset + length, kPageSize) - first);
+    const Fd direct = reopen(O_RDONLY | O_DIRECT);
+    if (!direct || !holds(first, pages.all().size())) return read_blocking(offset, length);
+    const int error = read_fully(direct.get(), first, pages.all());
+    if (error == EINVAL) return read_blocking(offset, length);
+    if (error != 0) return failed("read", error);
+    return Bytes(pages.all().data() + (offset - first), length);
   }
 
   Result<Bytes> contents(const SectorBuffer& sectors, int error) const {

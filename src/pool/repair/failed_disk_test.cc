@@ -61,6 +61,38 @@ TEST_F(FailedDisk, OneWhoseSyncsHangIsReplacedAndStillServesReads) {
   expect_it_to_be_replaced();
 }
 
+// Each read ends before the peers have taken the node for absent, and long after its caller has
+// given up.
+TEST_F(FailedDisk, OneWhoseReadsAllEndTooLateIsReplaced) {
+  disk.read_latency = 10s;
+  pool.world.run_for(50s);
+  pool.kill(0);
+  expect_two_copies();
+}
+
+TEST_F(FailedDisk, OneThatKeepsFailingAndRecoveringIsReplaced) {
+  for (int round = 0; round < 6; ++round) {
+    disk.reads_fail = false;
+    pool.world.run_for(1500ms);
+    disk.reads_fail = true;
+    pool.world.run_for(9s);
+  }
+  expect_two_copies();
+  disk.reads_fail = false;
+  pool.world.run_for(20s);
+  expect_it_to_count_for(5);
+}
+
+// Its copies are durable and can be read, so they count until it is asked to write.
+TEST_F(FailedDisk, AnIdleOneWhoseSyncsHangStillGivesItsLastCopies) {
+  disk.write_latency = 1000s;
+  pool.world.run_for(30s);
+  pool.kill(1);
+  pool.world.run_for(40s);
+  pool.kill(0);
+  expect_two_copies();
+}
+
 TEST_F(FailedDisk, OneThatWorksAgainCountsAgain) {
   disk.reads_fail = true;
   pool.world.run_for(4s);

@@ -10,7 +10,8 @@ std::string DiskWatch::fault() const {
   if (syncs_hang()) return "does not finish a write";
   if (store_.reading_since() < loop_.now() - tuning::kDiskHangsAfter)
     return "does not finish a read";
-  return reads_fail_ ? "fails every read" : "";
+  if (!reads_fail_) return "";
+  return has_relapsed_ ? "fails again and again" : "fails every read";
 }
 
 bool DiskWatch::syncs_hang() const {
@@ -20,9 +21,28 @@ bool DiskWatch::syncs_hang() const {
 Task<> DiskWatch::probe_loop() {
   for (int failures = 0;;) {
     co_await loop_.sleep(tuning::kDiskProbeInterval);
+    const Time began = loop_.now();
     failures = co_await can_read() ? 0 : failures + 1;
-    reads_fail_ = failures >= tuning::kFailedDiskProbes;
-    if (failures == tuning::kFailedDiskProbes) spdlog::warn("this node's disk {}", fault());
+    // A read that ends after every caller has given up does not show that the disk works.
+    const bool has_hung = began < loop_.now() - tuning::kDiskHangsAfter;
+    note_probe(has_hung || failures >= tuning::kFailedDiskProbes, failures > 0);
+  }
+}
+
+// Each return makes the peers wait anew, so a disk that kept returning would never be replaced.
+void DiskWatch::note_probe(bool shows_fault, bool has_failed) {
+  const Time now = loop_.now();
+  if (shows_fault && !reads_fail_) {
+    reads_fail_ = true;
+    has_relapsed_ = now < relapses_until_;
+    spdlog::warn("this node's disk {}", fault());
+  }
+  if (!reads_fail_) return;
+  if (shows_fault || has_failed) {
+    failed_at_ = now;
+  } else if (!has_relapsed_ || now >= failed_at_ + tuning::kDiskProbation) {
+    reads_fail_ = false;
+    relapses_until_ = now + tuning::kDiskRelapseWindow;
   }
 }
 
@@ -36,12 +56,14 @@ Task<bool> DiskWatch::can_read() {
     const StoredSegment* segment = store_.find(*last_probed_);
     if (!segment) continue;
     const uint64_t offset = ++probes_ * kBlockSize % segment->bytes;
-    if (co_await store_.read(*last_probed_, {offset, 1})) co_return true;
+    if (co_await store_.read(*last_probed_, {offset, 1}, SegmentStore::Cache::bypassed))
+      co_return true;
   }
   if (tried.size() == tuning::kPlacesPerDiskProbe) co_return false;
   // So few segments may all lie on bad blocks of a disk that works.
   for (uint64_t place = 0; place < tuning::kPlacesPerDiskProbe; ++place) {
-    if (co_await nvm_.read(nvm_.size() / tuning::kPlacesPerDiskProbe * place, 1)) co_return true;
+    if (co_await nvm_.read_uncached(nvm_.size() / tuning::kPlacesPerDiskProbe * place, 1))
+      co_return true;
   }
   co_return false;
 }

@@ -2,8 +2,8 @@
 // read succeeds. It reads a sector now and then, so that it also notices on an idle node. The node
 // owns one, and calls it from its loop.
 //
-// It only observes, and the fault is over as soon as the disk works again. A few bad blocks are no
-// fault of the whole disk, and are left to the scrub.
+// It only observes, and the fault is over as soon as the disk works again, unless it keeps coming
+// back. A few bad blocks are no fault of the whole disk, and are left to the scrub.
 #pragma once
 
 #include "pool/store/segment_store.h"
@@ -22,6 +22,7 @@ class DiskWatch {
 
  private:
   Task<> probe_loop();
+  void note_probe(bool shows_fault, bool has_failed);
   Task<bool> can_read();
 
   Loop& loop_;
@@ -31,6 +32,9 @@ class DiskWatch {
   std::optional<SegmentKey> last_probed_;
   uint64_t probes_ = 0;
   bool reads_fail_ = false;
+  bool has_relapsed_ = false;  // The present fault began soon after the last had ended.
+  Time failed_at_;
+  Time relapses_until_ = Time::min();
   Scope scope_;
 };
 

@@ -123,7 +123,7 @@ std::optional<SegmentKey> SegmentStore::first_after(std::optional<SegmentKey> ke
   return next == present_.end() ? std::nullopt : std::optional(*next);
 }
 
-Task<Result<Bytes>> SegmentStore::read(SegmentKey key, ByteRange range) {
+Task<Result<Bytes>> SegmentStore::read(SegmentKey key, ByteRange range, Cache cache) {
   const StoredSegment* segment = find(key);
   if (!segment) co_return fail(Code::not_found);
   if (range.offset + range.length > segment->bytes) {
@@ -134,7 +134,10 @@ Task<Result<Bytes>> SegmentStore::read(SegmentKey key, ByteRange range) {
   const auto begun = reads_begun_.insert(reads_begun_.end(), loop_.now());
   const Deferred ended([&] { reads_begun_.erase(begun); });
   std::vector<Future<Result<Bytes>>> reads;
-  for (const ByteRange run : runs) reads.push_back(nvm_.read(run.offset, run.length));
+  for (const ByteRange run : runs) {
+    reads.push_back(cache == Cache::bypassed ? nvm_.read_uncached(run.offset, run.length)
+                                             : nvm_.read(run.offset, run.length));
+  }
   Bytes data;
   for (auto& read : reads) {
     Result<Bytes> part = co_await read;

@@ -18,6 +18,8 @@ uint64_t pool_extent_bytes(uint64_t disk_bytes);
 
 class SegmentStore {
  public:
+  enum class Cache : uint8_t { may_answer, bypassed };  // The kernel's.
+
   SegmentStore(Loop& loop, Nvm& nvm, Journal& journal, PoolState& state)
       : loop_(loop), nvm_(nvm), journal_(journal), state_(state) {}
 
@@ -46,7 +48,7 @@ class SegmentStore {
   // Does not verify the bytes, and never waits for a commit. `corrupt`: the disk cannot read it.
   // The live records of the generation at the call are right. The other bytes may be of a later
   // one.
-  Task<Result<Bytes>> read(SegmentKey key, ByteRange range);
+  Task<Result<Bytes>> read(SegmentKey key, ByteRange range, Cache cache = Cache::may_answer);
   // When the oldest read() that has not returned began.
   Time reading_since() const { return reads_begun_.empty() ? kNever : reads_begun_.front(); }
 

@@ -26,5 +26,9 @@ constexpr Duration kDiskHangsAfter = 10s;
 constexpr Duration kDiskProbeInterval = 1s;
 constexpr uint64_t kPlacesPerDiskProbe = 8;
 constexpr int kFailedDiskProbes = 3;
+// A disk that fails again within the window counts only once it has worked for the probation. That
+// is longer than its peers wait before they replace its copies.
+constexpr Duration kDiskRelapseWindow = 60s;
+constexpr Duration kDiskProbation = 15s;
 
 }  // namespace tierswap::tuning

@@ -28,4 +28,8 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+**Nodes that stayed up for 1.5 s at a time never repaired.** They journalled no silence under 2 s, and after each start gave the dead peer 2 s more, and 2 s for connections to return.
+A peer that has not answered since the start is now journalled from its first second. Its silence goes on adding up across restarts, and at 20 s the node no longer waits for it at all.
+`Repairing.NodesThatStayUpForOnlyAMomentStillReplaceADeadPartner` failed before. The cost is a needless copy if that peer has come back while this node was down.
+
+A node that never serves for a whole second journals nothing, and still repairs nothing. That was only read.

@@ -85,6 +85,8 @@ Task<pb::Reply> Peers::exchange(PoolNodeId node, pb::Request request, Duration t
   Link& link = found->second;
   const InventoryVersion version = decode(node, reply.inventory_version());
   if (is_absent(link) || link.version.run == 0) last_return_ = machine_.loop.now();
+  if (is_absent(link)) has_waited_in_earlier_runs_ = false;
+  link.forgiven = {};
   if (version_of(node) != version) changed_.notify();
   link.version = version;
   link.term = reply.inventory_version().term();
@@ -105,13 +107,23 @@ bool Peers::is_absent(const Link& link) const {
 }
 
 Duration Peers::silence_of(PoolNodeId node) const {
-  return std::min(machine_.loop.now() - links_.at(node).alive_at(), absent_after_);
+  const Link& link = links_.at(node);
+  const Duration counted = std::min(machine_.loop.now() - link.alive_at(), absent_after_);
+  return std::min(counted + link.forgiven, longest_silence());
 }
+
+Duration Peers::longest_silence() const { return absent_after_ + tuning::kMaxForgivenSilence; }
 
 void Peers::resume_silence(PoolNodeId node, Duration silence) {
   const auto found = links_.find(node);
   if (found == links_.end() || absent_after_ < tuning::kMinSilenceAfterRestart) return;
-  found->second.heard_at -= std::min(silence, absent_after_ - tuning::kMinSilenceAfterRestart);
+  // A node that never lives through the time that it grants would grant it for ever.
+  const bool is_final = silence >= longest_silence();
+  has_waited_in_earlier_runs_ |= is_final;
+  const Duration counted =
+      is_final ? silence : std::min(silence, absent_after_ - tuning::kMinSilenceAfterRestart);
+  found->second.heard_at -= counted;
+  found->second.forgiven = silence - std::min(counted, absent_after_);
 }
 
 std::optional<InventoryVersion> Peers::version_of(PoolNodeId node) const {

@@ -71,6 +71,9 @@ class Peers {
   // For SilenceLog. A silence grows only until the peer is absent.
   Duration silence_of(PoolNodeId node) const;
   void resume_silence(PoolNodeId node, Duration silence);
+  bool has_ever_answered(PoolNodeId node) const { return links_.at(node).version.run != 0; }
+  // Whether a peer has been silent through so many restarts that this run need not wait for it.
+  bool has_waited_in_earlier_runs() const { return has_waited_in_earlier_runs_; }
 
   const pb::InventoryVersion& own_version() const { return own_version_; }
   void set_own_incarnation(const pb::Incarnation& own) {
@@ -94,6 +97,7 @@ class Peers {
     uint64_t version_connection = 0;  // On a later connection, the node may have restarted.
     uint64_t term = 0;
     Time heard_at;
+    Duration forgiven{};  // Its silence in earlier runs, beyond what `heard_at` counts.
     Load load;
     double room_ratio = 0;  // Its free space over this node's, at its last heartbeat.
     Signal wake;
@@ -104,6 +108,7 @@ class Peers {
   Task<> heartbeat_loop(PoolNodeId node, Link& link);
   Task<pb::Reply> exchange(PoolNodeId node, pb::Request request, Duration timeout);
   bool is_absent(const Link& link) const;
+  Duration longest_silence() const;
 
   Machine machine_;
   const PoolNodeId self_;
@@ -113,6 +118,7 @@ class Peers {
   pb::InventoryVersion own_version_;
   uint64_t term_demanded_ = 0;
   Time last_return_{};
+  bool has_waited_in_earlier_runs_ = false;
   std::set<PoolNodeId> refused_by_;
   Signal changed_;
   std::map<PoolNodeId, Link> links_;

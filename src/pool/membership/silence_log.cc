@@ -17,7 +17,8 @@ Task<> SilenceLog::record_loop() {
     PoolState::SilentPeers silent;
     for (const PoolNodeId node : peers_.all()) {
       const auto silence = std::chrono::floor<std::chrono::seconds>(peers_.silence_of(node));
-      if (silence > tuning::kSilenceRecordInterval) silent[node] = silence;
+      if (silence > tuning::kSilenceRecordInterval || !peers_.has_ever_answered(node))
+        silent[node] = silence;
     }
     if (silent == state_.silent_peers()) continue;
     journal_.append(pool_change::silent_peers(silent));

@@ -21,5 +21,7 @@ constexpr Duration kPeerCallTimeout = 10s;
 constexpr Duration kSilenceRecordInterval = 1s;
 // After a restart, a peer that was silent before it has at least this long to answer.
 constexpr Duration kMinSilenceAfterRestart = 2s;
+// That ends once restarts have added this much to its silence.
+constexpr Duration kMaxForgivenSilence = 10s;
 
 }  // namespace tierswap::tuning

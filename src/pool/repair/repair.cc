@@ -173,7 +173,8 @@ bool Repair::may_yet_answer(InventoryVersion partner, const std::set<PoolNodeId>
     return true;
   }
   const bool partner_answered = partner != kPartnerUnknown && peers_.version_of(partner.node);
-  return !partner_answered && loop_.now() < peers_.last_return() + tuning::kPeerReconnectTime;
+  return !partner_answered && !peers_.has_waited_in_earlier_runs() &&
+         loop_.now() < peers_.last_return() + tuning::kPeerReconnectTime;
 }
 
 // Copies with the same holes count as holders, so that no more of them are made. They cannot

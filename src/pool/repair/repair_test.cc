@@ -59,6 +59,15 @@ TEST_F(Repairing, NodesThatKeepRestartingStillReplaceADeadPartner) {
   expect_two_copies();
 }
 
+TEST_F(Repairing, NodesThatStayUpForOnlyAMomentStillReplaceADeadPartner) {
+  pool.kill(1);
+  for (int run = 0; run < 40; ++run) {
+    for (const uint32_t n : {0, 2, 3}) pool.start(n);
+    pool.world.run_for(1500ms);
+  }
+  EXPECT_EQ(pool.used_bytes(), kTwoCopies);
+}
+
 TEST_F(Repairing, AnOutageThatHasEndedIsNotAddedToTheNext) {
   for (int outage = 0; outage < 3; ++outage) {
     pool.kill(1);

@@ -33,4 +33,16 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+**A node that was down held the rescue up.** It might have had a whole copy, so no read of a bad place ended as lost, and no good record moved. The records of a copy without a partner now move all the same.
+A half-refilled copy is still dropped only after every node has answered. `DamagedCopies.ANodeThatIsDownHoldsNoGoodRecordBack` failed before.
+
+**Open: nothing is mended while the host is down,** although the pool promises a second copy then too. `DamagedCopies.TheyAreMendedWhileTheirHostIsDown` is expected to fail. No fix has been tried.
+A node could fetch its partner's bad block, and try the few ways of choosing between the two where they differ, until one has the right checksum.
+
+These were run, and held: power losses of the host around the rescue, and a half-refilled copy that misreads for 30 s a record which only it has. Both are tests now.
+The planted bugs `bad-block-is-copied-as-zeros` and `copy-that-missed-a-refill-counts` are still caught, although the host now rewrites damaged segments.
+
+Only read, and not shown:
+
+- A live slot that damage has turned into zeros looks like one of an unfinished refill. If its record is misread just then, and is bad in the later copy too, the half-refilled copy is dropped with it.
+- The pages that were found in the page tables are remembered for a generation. A page that is still [departing](533-l13-pages-shown-in-the-pool-are-lost.md) at that moment is left out, and is not rescued until the host restarts.

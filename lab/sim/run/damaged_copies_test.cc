@@ -3,6 +3,7 @@
 
 #include "format/plain.h"
 #include "sim/health.h"
+#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -98,6 +99,43 @@ TEST_F(DamagedCopies, ARecordThatBothHaveLostHoldsNoOtherBack) {
   expect_to_survive_any_disk();
 }
 
+// The third node might have a whole copy, so no read of one ends as lost.
+TEST_F(DamagedCopies, ANodeThatIsDownHoldsNoGoodRecordBack) {
+  const std::vector<PageNo> pages = pages_that_share_blocks_in_one_segment();
+  ASSERT_GE(pages.size(), 2);
+  const PageNo lost = pages.back();
+  const SegmentHandle segment = place_of(lost).segment();
+  const std::vector<Copy> copies = copies_of(lost);
+  for (PoolServer* server : cluster.pool()) {
+    if (server != copies[0].server && server != copies[1].server) server->kill();
+  }
+  damage_differently(pages.front());
+  for (const Copy& copy : copies) copy.server->computer().disk.make_unreadable(copy.offset + 1024);
+  world.run_for(120s);
+  EXPECT_EQ(pages_by_segment()[segment], std::vector{lost});
+}
+
+TEST_F(DamagedCopies, TheyAreMendedWhileTheirHostIsDown) {
+  expect_known_bug("L14", "has segments with one copy", [this] {
+    damage_differently(pages_that_share_blocks_in_one_segment().at(0));
+    host.kill();
+    world.run_for(120s);
+    for (PoolServer* server : cluster.pool())
+      EXPECT_EQ(server->status().single_copy_bytes(), 0) << "it has segments with one copy";
+  });
+}
+
+TEST_F(DamagedCopies, TheyAreWrittenAnewAlthoughTheirHostKeepsCrashing) {
+  damage_differently(pages_that_share_blocks_in_one_segment().at(0));
+  for (Duration up = 1s; up < 15s; up += 1013ms) {
+    world.run_for(up);
+    host.lose_power();
+    host.start();
+  }
+  world.run_for(20s);
+  expect_to_survive_any_disk();
+}
+
 TEST_F(DamagedCopies, ADrainEndsOnceTheLostPagesAreFreed) {
   const PageNo lost = pages_that_share_blocks_in_one_segment().at(0);
   const std::vector<Copy> copies = copies_of(lost);
@@ -190,6 +228,18 @@ TEST_F(HalfRefilledCopy, TheNewRecordGetsTwoCopiesAlthoughNoNodeHasItsSlot) {
   copies[0].server->computer().disk.make_unreadable(slot);
   cluster.note_bad_sector(*copies[0].server);
   undo_second_half_of_refill();
+  expect_to_survive_any_disk();
+}
+
+TEST_F(HalfRefilledCopy, ItStaysWhileARecordThatOnlyItHasIsMisread) {
+  flip_bit(copies[0], -100);
+  Disk& disk = copies[1].server->computer().disk;
+  const uint64_t before = copies[1].offset - 100;
+  disk.on_read = [&](uint64_t, uint64_t) { disk.misread(before, Disk::Misread::wrong_bytes); };
+  undo_second_half_of_refill();
+  disk.on_read = nullptr;
+  disk.read_right_again(before);
+  world.run_for(30s);
   expect_to_survive_any_disk();
 }
 

@@ -76,7 +76,8 @@ Task<> Compactor::probing_loop() {
     for (const auto& [name, missed] : pool_room_.outdated_segments())
       co_await empty_outdated_copy(name, missed);
     for (const auto& [name, is_single] : pool_room_.damaged_segments())
-      co_await rescue(name, is_single ? IfOneIsLost::others_move : IfOneIsLost::none_moves);
+      co_await rescue(name,
+                      is_single ? IfOneIsLost::others_move_in_doubt : IfOneIsLost::none_moves);
     std::erase_if(owners_from_index_,
                   [this](const auto& it) { return !index_.segments().find(it.first); });
   }
@@ -168,7 +169,7 @@ Task<bool> Compactor::rescue(Serial name, IfOneIsLost if_lost) {
   if (segment.is_being_refilled) co_return false;
   if (if_lost == IfOneIsLost::none_moves && index_.has_fallback_in(segments.by_name().at(name)))
     co_return false;
-  const auto summary = co_await find_owners(segment);
+  const auto summary = co_await find_owners(segment, if_lost);
   MoveBatch batch;
   if (!summary || !co_await collect(segment, *summary, batch, if_lost)) co_return false;
   if (batch.records.empty()) co_return true;
@@ -180,14 +181,14 @@ Task<bool> Compactor::rescue(Serial name, IfOneIsLost if_lost) {
 
 // If no node has the summary, the page tables are searched. That is slow, so it is done once for
 // each generation: no page comes to a segment except by a refill.
-Task<Result<Summary>> Compactor::find_owners(Segment segment) {
+Task<Result<Summary>> Compactor::find_owners(Segment segment, IfOneIsLost if_lost) {
   const SegmentHandle handle = index_.segments().by_name().at(segment.name);
   const auto known = owners_from_index_.find(segment.name);
   if (known != owners_from_index_.end() && known->second.generation == segment.generation)
     co_return known->second;
   auto read = co_await read_summary(reader_, handle, segment, segment.current,
                                     loop_.now() + tuning::kCompactorRequestTimeout);
-  if (!failed_with(read, Code::lost)) co_return read;
+  if (!is_missing(read, if_lost)) co_return read;
 
   Summary found{.generation = segment.generation};
   YieldBudget yield_budget(loop_);
@@ -251,7 +252,7 @@ Task<Result<>> Compactor::collect(const Segment& segment, const Summary& summary
   batch.demoted_at = std::max(batch.demoted_at, segment.demoted_at);
   auto whole = co_await read(name, 0, segment.bytes, nullptr, batch);
   // If no node has the whole segment, use zeros. Every record then fails below, and is read alone.
-  if (failed_with(whole, Code::lost)) whole = batch.keep(Bytes(segment.bytes, '\0'));
+  if (is_missing(whole, if_lost)) whole = batch.keep(Bytes(segment.bytes, '\0'));
   if (!whole) co_return fail(whole);
 
   // All of the segment's live records move, or none, unless the caller says otherwise. Moving some
@@ -271,7 +272,7 @@ Task<Result<>> Compactor::collect(const Segment& segment, const Summary& summary
       const PageLocation place = record.from.location;
       const auto good_copy = co_await read(name, place.offset(), place.length(), &record, batch);
       if (!good_copy && !if_unchanged(index_, record)) continue;
-      if (failed_with(good_copy, Code::lost) && if_lost == IfOneIsLost::others_move) continue;
+      if (is_missing(good_copy, if_lost) && if_lost != IfOneIsLost::none_moves) continue;
       if (!good_copy) co_return fail(good_copy);
       record.bytes = *good_copy;
     }

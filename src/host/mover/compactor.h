@@ -23,8 +23,15 @@ class Compactor {
             MoverStats& stats);
 
  private:
-  // What becomes of a segment's other records if no node has a good copy of one.
-  enum class IfOneIsLost : uint8_t { none_moves, others_move };
+  // What becomes of a segment's other records if no node has a good copy of one. With the last,
+  // they also move if a node that is down may yet have it.
+  enum class IfOneIsLost : uint8_t { none_moves, others_move, others_move_in_doubt };
+
+  template <class T>
+  static bool is_missing(const Result<T>& read, IfOneIsLost if_lost) {
+    return failed_with(read, Code::lost) ||
+           (failed_with(read, Code::unreachable) && if_lost == IfOneIsLost::others_move_in_doubt);
+  }
 
   Task<> compaction_loop();
   Task<> probing_loop();
@@ -33,7 +40,7 @@ class Compactor {
   Task<bool> compact(std::vector<Serial> names);
   Task<bool> upload(MoveBatch& batch, bool frees_space = true);
   Task<bool> rescue(Serial name, IfOneIsLost if_lost);
-  Task<Result<Summary>> find_owners(Segment segment);
+  Task<Result<Summary>> find_owners(Segment segment, IfOneIsLost if_lost);
   Task<> empty_outdated_copy(Serial name, Serial missed_generation = {});
   Task<> empty_half_refilled_copy(Serial name, Serial latest);
   Task<bool> publish();

@@ -27,4 +27,5 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Only read: every path that deletes a copy; two nodes that give the same segment away at once; a holder that is being refilled while it is asked to read; and a draining node whose disk has failed, so that the others cannot mend from it.
+None left fewer than two verified copies. The review's cases were run again, as the two tests above.

@@ -28,4 +28,4 @@ Whole blocks for refills too. A single record then takes two blocks and its slot
 
 ## Attack
 
-Not attacked yet.
+Only read: every write of the store. New, copied and mended blocks are padded, and a refill hands the journal the blocks around its sectors. Nothing was found. The review's case was run again, and passes.

@@ -34,4 +34,5 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Only read: whether signs of progress can keep a node with a failed disk from becoming absent, or a patient call open for ever. They need a long message on that connection, and none is sent to a node that reports a failed disk.
+A peer that sends one message slowly enough, on purpose, does count as alive for as long as it likes. Nothing was run.

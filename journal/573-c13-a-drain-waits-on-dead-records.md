@@ -26,4 +26,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+The review's case was run again, and passes. By reading: the drain still waits while the segment's host is down, and while a lost page has not been freed. `status` then says what it waits for.

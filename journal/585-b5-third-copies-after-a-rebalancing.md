@@ -26,4 +26,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Only read: a choice that is replaced by another or by a drain raises the version too, and a restart begins a new run. Nothing was found. The review's case was run again, as the test above.

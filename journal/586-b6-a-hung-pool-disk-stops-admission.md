@@ -26,4 +26,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+The review's case was run again, and passes. By reading: a node that grants late, after its share has moved, is asked again for its new share, since its request no longer counts as answered. Nothing was found.

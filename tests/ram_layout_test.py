@@ -132,7 +132,8 @@ class HotPlugTest(RamTest):
         self.guest.shell("insmod /scsi_common.ko && insmod /scsi_mod.ko && insmod /modules/virtio_scsi.ko")
         self.guest.refusal("device_add", driver="vhost-user-scsi-pci", chardev=self.plug_in_link("scsi"), num_queues=1)
         self.guest.expect("vhost-user cannot be used with paged RAM")
-        self.guest.refusal("device_add", driver="vhost-user-blk-pci", chardev=self.plug_in_link("disk"), **{"num-queues": 4})
+        self.guest.ask(("device_add", {"driver": "vhost-user-blk-pci", "chardev": self.plug_in_link("disk"), "num-queues": 4}))
+        self.guest.expect("vhost-user cannot be used with paged RAM")
         self.guest.monitor("netdev_add", type="vhost-user", id="net", chardev=self.plug_in_link("net"), queues=2)
         self.guest.shell("true")
 

@@ -19,7 +19,7 @@ This relies on the order of QEMU's handshake, and was tried with QEMU 7.2 only. 
 
 ## Cost
 
-Any other vhost-user device with three rings or more is now refused as it is plugged in too. For a disk, QEMU first connects to the back end a few more times, and waits for it meanwhile.
+Any other vhost-user device with three rings or more, except a disk, is now refused as it is plugged in too.
 
 ## What failed
 
@@ -27,4 +27,4 @@ Refusing the first ring (on paper). As far as we know QEMU, `netdev_add` repeats
 
 ## Attack
 
-Not attacked yet.
+The review's case passes again. Run: a disk whose back end does not connect again. The fix made QEMU wait for it for ever, with the guest stopped. That is mended: [N654](654-n654-a-refused-disk-stops-the-guest.md).

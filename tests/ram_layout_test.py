@@ -1,13 +1,17 @@
 """RAM in several blocks is paged as one, and RAM that cannot be safe is refused before the guest starts."""
 
+import contextlib
 import grp
 import os
 import pwd
+import socket
+import struct
 import subprocess
+import threading
 import unittest
 from pathlib import Path
 
-from cluster import TIERSWAP, Cluster, run, wait_until
+from cluster import PATIENCE_S, TIERSWAP, Cluster, run, wait_until
 from linux_guest import FILES, KERNEL_OPTIONS, LinuxGuest, make_guest, qemu_command
 from real_vm_test import MIB, ResidentWatch
 
@@ -135,6 +139,34 @@ class HotPlugTest(RamTest):
         self.guest.ask(("device_add", {"driver": "vhost-user-blk-pci", "chardev": self.plug_in_link("disk"), "num-queues": 4}))
         self.guest.expect("vhost-user cannot be used with paged RAM")
         self.guest.monitor("netdev_add", type="vhost-user", id="net", chardev=self.plug_in_link("net"), queues=2)
+        self.guest.shell("true")
+
+
+class VanishingBackEndTest(RamTest):
+    def serve_disk(self, link):
+        """Answers a vhost-user handshake, and never connects again."""
+        # The requests for features, protocol features and the number of queues.
+        answers = {1: struct.pack("Q", 1 << 32 | 1 << 30 | 1 << 12), 15: struct.pack("Q", 1 << 9 | 1), 17: struct.pack("Q", 4)}
+        get_config, reply = 24, 5
+        with link, contextlib.suppress(ConnectionError):
+            while header := link.recv(12, socket.MSG_WAITALL):
+                request, _, length = struct.unpack("III", header)
+                payload = link.recv(length, socket.MSG_WAITALL) if length else b""
+                if answer := payload if request == get_config else answers.get(request):
+                    link.sendall(struct.pack("III", request, reply, len(answer)) + answer)
+
+    def test_a_guest_does_not_wait_for_the_back_end_of_a_disk_that_it_cannot_use(self):
+        path = self.cluster.scratch / "link"
+        self.boot(256, [*SHARED_RAM, "-chardev", f"socket,id=link,path={path},server=on,wait=off"])
+        link = socket.socket(socket.AF_UNIX)
+        link.connect(str(path))
+        threading.Thread(target=self.serve_disk, args=[link], daemon=True).start()
+        disk = {"driver": "vhost-user-blk-pci", "chardev": "link", "num-queues": 4}
+        plugging = threading.Thread(target=self.guest.ask, args=[("device_add", disk)], daemon=True)
+        plugging.start()
+        plugging.join(PATIENCE_S)
+        self.assertFalse(plugging.is_alive(), "QEMU waits for the back end")
+        self.guest.expect("vhost-user cannot be used with paged RAM")
         self.guest.shell("true")
 
 

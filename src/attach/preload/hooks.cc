@@ -82,15 +82,28 @@ bool sends_ram(const msghdr& message) {
 // QEMU sends the RAM only when the guest starts a vhost-user device, and exits if a SCSI adapter
 // cannot start. So that is refused sooner, while it is plugged in and announces its rings, of which
 // it has at least three. A network device must get past this, because QEMU would repeat its
-// handshake for ever. It announces two rings at a time, and asks for features in between.
+// handshake for ever. It announces two rings at a time, and asks for features in between. So must a
+// disk, or QEMU would stop the guest until the back end connects again. Unlike an adapter, it
+// agrees to read its configuration from the back end, and does that after its rings.
 bool announces_third_ring(const msghdr& message) {
   constexpr uint32_t kGetFeatures = 1;
   constexpr uint32_t kSetVringCall = 13;
+  constexpr uint32_t kSetProtocolFeatures = 16;
+  constexpr uint32_t kGetConfig = 24;
+  constexpr uint64_t kConfigFeature = 1 << 9;
+  constexpr size_t kHeaderBytes = 12;
   thread_local int rings = 0;
+  thread_local uint64_t agreed = 0;
   uint32_t request = 0;
   if (message.msg_iovlen != 1 || message.msg_iov->iov_len < sizeof request) return false;
   std::memcpy(&request, message.msg_iov->iov_base, sizeof request);
   if (request == kGetFeatures) rings = 0;
+  if (request == kGetConfig) agreed = 0;
+  if (request == kSetProtocolFeatures && message.msg_iov->iov_len == kHeaderBytes + sizeof agreed) {
+    std::memcpy(&agreed, static_cast<char*>(message.msg_iov->iov_base) + kHeaderBytes,
+                sizeof agreed);
+  }
+  if ((agreed & kConfigFeature) != 0) return false;
   // What a guest writes to a socket's character device never comes with a descriptor.
   return request == kSetVringCall && message.msg_controllen > 0 && !ram_bytes().empty() &&
          ++rings >= 3;

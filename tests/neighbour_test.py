@@ -4,14 +4,17 @@ import grp
 import multiprocessing
 import os
 import shlex
+import socket
+import struct
 import unittest
 from concurrent.futures import ProcessPoolExecutor
 
 from cluster import PATIENCE_S, Cluster, run, wait_until
+from known_bugs import known_bug
 from libvirt_host import NOBODY
 from linux_guest import LinuxGuest
 from memory_guest import MemoryGuest
-from nbd_client import PAGE, NbdClient
+from nbd_client import PAGE, NbdClient, connect
 
 SECRET = b"secret".ljust(PAGE)
 PAGES, RESIDENT = 256, 64
@@ -38,6 +41,22 @@ def open_disk(uri, export=b""):
 
 def write_secret():
     return kept[-1].write(0, SECRET)
+
+
+def begin_handshakes(uri, count):
+    """Returns once the daemon has greeted or closed each connection."""
+    for _ in range(count):
+        kept.append(connect(uri))
+        kept[-1].recv(18, socket.MSG_WAITALL)
+
+
+def finish_handshake(export):
+    """Returns whether the disk was opened."""
+    try:
+        kept[-1].sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(export)) + export)
+        return len(kept[-1].recv(10, socket.MSG_WAITALL)) == 10
+    except ConnectionError:
+        return False
 
 
 def attach_without_the_lock(path, own_path):
@@ -75,7 +94,7 @@ class SecondQemuTest(unittest.TestCase):
 
 
 @unittest.skipIf(os.geteuid() != 0, "only root can run processes as other users")
-class NeighbourTest(unittest.TestCase):
+class OtherUsersTest(unittest.TestCase):
     def setUp(self):
         self.cluster = self.enterContext(Cluster(etcd_nodes=1, guest_group=grp.getgrgid(NOBODY).gr_name))
         self.uri = self.cluster.add_vm("vm0", size=PAGES * PAGE)
@@ -88,9 +107,17 @@ class NeighbourTest(unittest.TestCase):
         self.ask(process, os.getpid)
         return process
 
+    def own_lock(self):
+        """Returns a path whose lock file anyone may take."""
+        (lock := self.cluster.scratch / "own.lock").touch()
+        lock.chmod(0o666)
+        return str(lock.with_suffix(""))
+
     def ask(self, process, function, *arguments):
         return process.submit(function, *arguments).result(PATIENCE_S)
 
+
+class NeighbourTest(OtherUsersTest):
     def test_a_held_disk_admits_only_its_hypervisor_and_root_across_restarts(self):
         twin, other, hypervisor = map(self.process_of, (OWNER, OTHER, OWNER))
         self.assertEqual(self.ask(hypervisor, open_disk, self.uri, b"hypervisor:"), bytes(PAGE))
@@ -134,9 +161,7 @@ class NeighbourTest(unittest.TestCase):
         self.cluster.kill("host/0")
         self.cluster.restart("host/0")
         self.cluster.wait_cut_off()
-        (own_lock := self.cluster.scratch / "own.lock").touch()
-        own_lock.chmod(0o666)
-        refusal = self.ask(neighbour, attach_without_the_lock, path, str(own_lock.with_suffix("")))
+        refusal = self.ask(neighbour, attach_without_the_lock, path, self.own_lock())
         self.assertIn("has a guest already", refusal or "")
         guest.path = path
         self.assertTrue(all(guest.read(page) == SECRET for page in range(PAGES)))
@@ -146,6 +171,49 @@ class NeighbourTest(unittest.TestCase):
         files = [file for file in (self.cluster.dir / "run" / "host0").glob("vm-*") if not file.is_socket()]
         self.assertTrue(files)
         self.assertEqual(self.ask(self.process_of(OTHER), writable_files, files), [])
+
+
+class HolderTest(OtherUsersTest):
+    def test_a_neighbours_connections_do_not_keep_a_hypervisor_from_connecting_again(self):
+        hypervisor, twin = map(self.process_of, (OWNER, OWNER))
+        self.assertEqual(self.ask(hypervisor, open_disk, self.uri, b"hypervisor:"), bytes(PAGE))
+        self.cluster.crash("host/0")
+        self.ask(twin, begin_handshakes, self.uri, 64)
+        self.ask(hypervisor, begin_handshakes, self.uri, 1)
+        self.ask(twin, begin_handshakes, self.uri, 64)
+        self.assertTrue(self.ask(hypervisor, finish_handshake, b"hypervisor:"))
+
+    def test_a_hypervisor_that_left_no_page_has_no_claim_to_the_next_users(self):
+        hypervisor, other = map(self.process_of, (OWNER, OTHER))
+        self.assertEqual(self.ask(hypervisor, open_disk, self.uri, b"hypervisor:"), bytes(PAGE))
+        hypervisor.shutdown()
+        self.assertEqual(self.ask(other, open_disk, self.uri), bytes(PAGE))
+        self.assertEqual(self.ask(other, write_secret), 0)
+        self.cluster.crash("host/0")
+        self.assertEqual(self.ask(other, open_disk, self.uri), SECRET)
+
+    @unittest.skipIf(run("unshare", "--pid", "--fork", "true", check=False).returncode, "needs a PID namespace")
+    def test_a_daemon_that_cannot_tell_processes_apart_lets_none_hold_a_vm(self):
+        """After a restart it would take any process of the same user for the holder."""
+        self.cluster.add_vm("memory", size=PAGES * PAGE)
+        hypervisor, guest = map(self.process_of, (OWNER, OWNER))
+        self.cluster.kill("host/0")
+        self.cluster.nodes["host/0"]["argv"][:0] = ["unshare", "--pid", "--mount-proc", "--kill-child"]
+        self.cluster.restart("host/0")
+        self.cluster.wait_healthy()
+        self.assertIsNone(self.ask(hypervisor, open_disk, self.uri, b"hypervisor:"))
+        self.assertEqual(self.ask(hypervisor, open_disk, self.uri), bytes(PAGE))
+        refusal = self.ask(guest, attach_without_the_lock, self.cluster.vm("memory")["memory_socket"], self.own_lock())
+        self.assertIn("PID namespace", refusal or "")
+
+    @known_bug("N655", "another user read the page")
+    def test_what_a_hypervisor_left_stays_its_users_after_a_reboot(self):
+        hypervisor, other = map(self.process_of, (OWNER, OTHER))
+        self.assertEqual(self.ask(hypervisor, open_disk, self.uri, b"hypervisor:"), bytes(PAGE))
+        self.assertEqual(self.ask(hypervisor, write_secret), 0)
+        hypervisor.shutdown()
+        self.cluster.crash("host/0", self.cluster.forget_uptime)
+        self.assertFalse(self.ask(other, open_disk, self.uri) == SECRET, "another user read the page")
 
 
 if __name__ == "__main__":

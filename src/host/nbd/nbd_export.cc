@@ -48,15 +48,18 @@ class Export final : public NbdExport {
     while (true) {
       Fd client = co_await listener_->accept();
       const std::optional<ClientProcess> process = ClientProcess::of(client);
-      if (process && (connections_ < kMaxSessions || co_await make_room())) {
+      if (process && (connections_ < kMaxSessions || co_await make_room(*process))) {
         scope_.spawn(serve({*process, std::make_shared<Fd>(std::move(client))}));
       }
     }
   }
 
   // Closes a connection that is still in its handshake, so that idle ones cannot keep clients out.
-  Task<bool> make_room() {
-    if (negotiating_.empty()) co_return false;
+  // A process that would be refused gets no room, or it could break every handshake of the holder.
+  Task<bool> make_room(ClientProcess process) {
+    const bool may_open = mode_.check_disk_client(process, DiskClients::Role::tool) ||
+                          mode_.check_disk_client(process, DiskClients::Role::hypervisor);
+    if (negotiating_.empty() || !may_open) co_return false;
     negotiating_.front()->hang_up();
     while (connections_ >= kMaxSessions) co_await shard_.yield();
     co_return true;

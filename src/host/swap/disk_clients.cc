@@ -37,6 +37,13 @@ std::unexpected<Error> in_use_by(const ClientProcess& process) {
                           process.name()));
 }
 
+// After a restart, the daemon would take any process of the same user for this one.
+std::unexpected<Error> cannot_be_told_apart() {
+  return fail(Code::conflict,
+              "the host daemon cannot tell this process from others, so it cannot keep them out; "
+              "run the daemon in the machine's own PID namespace");
+}
+
 }  // namespace
 
 Result<> DiskClients::load(const std::filesystem::path& file) {
@@ -77,26 +84,16 @@ std::vector<ClientProcess> DiskClients::users() const {
   return all;
 }
 
-// The exit of a hypervisor that is not visible shows only in that it hangs up.
 std::optional<ClientProcess> DiskClients::holder() const {
-  if (!hypervisor_) return std::nullopt;
-  const bool holds =
-      hypervisor_->is_visible()
-          ? hypervisor_->may_be_alive()
-          : std::ranges::any_of(users(), std::bind_front(&ClientProcess::is_same, *hypervisor_));
-  return holds ? hypervisor_ : std::nullopt;
+  return hypervisor_ && hypervisor_->may_be_alive() ? hypervisor_ : std::nullopt;
 }
 
 Result<> DiskClients::check_client(const ClientProcess& process, Role role, bool has_pages) const {
   if (role == Role::tool && process.is_privileged()) return {};
+  if (role == Role::hypervisor && !process.is_visible()) return cannot_be_told_apart();
   const auto is_itself = std::bind_front(&ClientProcess::is_same, process);
-  // If neither is visible, a second connection is taken for a second process.
-  const bool is_distinct =
-      !process.is_visible() && std::ranges::any_of(connected_, [&](const Connection* other) {
-        return is_itself(other->process) && !has_hung_up(*other->socket);
-      });
   if (const std::optional<ClientProcess> held_by = holder()) {
-    return is_itself(*held_by) && !is_distinct ? Result<>() : in_use_by(*held_by);
+    return is_itself(*held_by) ? Result<>() : in_use_by(*held_by);
   }
   if (hypervisor_ && has_pages && !process.is_privileged() && process.user != hypervisor_->user) {
     return fail(Code::conflict,
@@ -105,7 +102,7 @@ Result<> DiskClients::check_client(const ClientProcess& process, Role role, bool
   }
   const std::vector<ClientProcess> others = users();
   if (role == Role::hypervisor) {
-    const auto other = is_distinct ? others.begin() : std::ranges::find_if_not(others, is_itself);
+    const auto other = std::ranges::find_if_not(others, is_itself);
     return other == others.end() ? Result<>() : in_use_by(*other);
   }
   const bool is_shared =
@@ -115,14 +112,19 @@ Result<> DiskClients::check_client(const ClientProcess& process, Role role, bool
 
 Result<> DiskClients::add(const Connection& connection, Role role) {
   const std::optional<ClientProcess> earlier = hypervisor_;
-  if (role == Role::hypervisor) hypervisor_ = connection.process;
+  const ClientProcess& process = connection.process;
+  if (role == Role::hypervisor) {
+    hypervisor_ = process;
+  } else if (!process.is_privileged() && !holder() && earlier && earlier->user != process.user) {
+    hypervisor_.reset();  // It left no page, so what the disk holds from now on is not its user's.
+  }
   connected_.push_back(&connection);
   if (const Result<> saved = save(); !saved) {
     connected_.pop_back();
     hypervisor_ = earlier;
     return saved;
   }
-  std::erase_if(expected_, std::bind_front(&ClientProcess::is_same, connection.process));
+  std::erase_if(expected_, std::bind_front(&ClientProcess::is_same, process));
   return {};
 }
 
@@ -133,9 +135,9 @@ void DiskClients::remove(const Connection& connection) {
 }
 
 Result<> DiskClients::check_guest(const ClientProcess& process) const {
-  if (process.is_privileged() || !guest_ || guest_->is_same(process) || !guest_->may_be_alive()) {
-    return {};
-  }
+  if (process.is_privileged()) return {};
+  if (!process.is_visible()) return cannot_be_told_apart();
+  if (!guest_ || guest_->is_same(process) || !guest_->may_be_alive()) return {};
   return fail(Code::conflict, "the VM has a guest already");
 }
 

@@ -11,6 +11,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import PATIENCE_S, wait_until
+from known_bugs import known_bug
 from libvirt_test import MIB, RESIDENT, LibvirtTest
 
 LIFT_BLOCKER = "qemu-monitor-command", "web", "blockdev-del", '{"node-name": "tierswap-no-migration"}'
@@ -38,8 +39,9 @@ class Relay:
         for each in self._listener, self._from, self._to:
             each.close()
 
-    def connect(self):
+    def connect(self, meanwhile=lambda: None):
         self._from, self._to = self._listener.accept()[0], socket.socket(socket.AF_UNIX)
+        meanwhile()
         self._to.connect(str(self._paths[1]))
 
     def forward(self, size):
@@ -79,10 +81,13 @@ class PhaseTest(LibvirtTest):
         """The target has everything, but the source has not heard so."""
         wait_until(lambda: relay.forward(1 << 40), "the target to load the guest")
 
-    def kill_qemu(self, machine):
-        process = os.open(machine.process_of("web"), os.O_DIRECTORY)
-        signal.pidfd_send_signal(process, signal.SIGKILL)
+    def send_signal(self, folder, number):
+        process = os.open(folder, os.O_DIRECTORY)
+        signal.pidfd_send_signal(process, number)
         os.close(process)
+
+    def kill_qemu(self, machine):
+        self.send_signal(machine.process_of("web"), signal.SIGKILL)
 
     def kill_target(self):
         self.kill_qemu(self.target)
@@ -219,6 +224,24 @@ class PausedDomain(SwappingGuestTest):
         guest = self.turn_around()
         self.source.virsh("resume", "web")
         self.check_round(guest)
+
+
+class StarvedCheck(SwappingGuestTest):
+    def stop_the_check(self):
+        """It is the target's only process that is still tierswap-qemu."""
+        for folder in self.target.process_of("web").parent.glob("[0-9]*"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if (folder / "comm").read_text() == "tierswap-qemu\n":
+                    self.send_signal(folder, signal.SIGSTOP)
+
+    @known_bug("L11", "the source was ended")
+    def test_a_paused_domain_stays_without_the_copy_although_the_targets_check_gets_no_processor(self):
+        self.source.virsh("suspend", "web")
+        with ThreadPoolExecutor() as pool, Relay(self.source, self.target) as relay:
+            migration = pool.submit(self.source.virsh, "migrate", "--live", "web", self.target.uri, f"unix:///run/{Relay.PATH}", check=False)
+            relay.connect(self.stop_the_check)
+            relay.release()
+            self.assertNotEqual(migration.result().returncode, 0, "the source was ended")
 
 
 class PostCopy(SwappingGuestTest):

@@ -30,4 +30,4 @@ The review's patch mended only an error at the start of a piece.
 
 ## Attack
 
-Not attacked yet.
+The review's case passes again. The bounce buffer, the reading on, and the hooks for libaio and liburing were read for another way to turn an error into a short count or a success. None was found.

@@ -29,4 +29,11 @@ QEMU's own image lock, on the migration blocker, would have needed no change to 
 
 ## Attack
 
-Not attacked yet.
+The review's case passes again.
+
+Run: four QEMUs were started at once on one disk, ten times, with restarts of the daemon and one lost disk between. Exactly one got it each time.
+The README's first VM was played as written, then again after a power-off, after SIGKILL, and through a stop and start of the whole cluster. A second QEMU was refused meanwhile.
+A daemon that cannot see its clients' processes was a hole, and is mended: [N652](652-n652-a-daemon-in-its-own-pid-namespace.md).
+
+Read: reused process ids, zombies, `-daemonize` and `-runas`, with nothing found. A QEMU that is given only the URI is a plain tool, and root's or the daemon's user's is let into a held disk, as the guide says.
+Not shown: a host that starts without one of its VMs deletes that VM's list of clients, although its QEMU lives. If the VM came back at a later start, the disk would be free until that QEMU connected again.

@@ -22,4 +22,4 @@ A write of part of a page may wait for one more commit. Swap never sends one.
 
 ## Attack
 
-Not attacked yet.
+The review's case passes again. Run: an abandoned write, trim or zeroing, then a write or zeroing of part of that page, at four moments of the commit each, beside a reader. All 24 were right.

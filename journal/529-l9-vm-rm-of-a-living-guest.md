@@ -23,4 +23,4 @@ One more page of the runtime folder for each VM.
 
 ## Attack
 
-Not attacked yet.
+The review's case passes again. Run: `vm rm` was refused for a QEMU that had not connected again after a restart of the daemon, also when the host had lost its disk. Read: the removal of transient VMs, and the order of check and close in `vm rm`. Nothing was found.

@@ -22,4 +22,4 @@ Such a domain cannot use post-copy, even with the copy. Its QEMU gains no new pr
 
 ## Attack
 
-Not attacked yet.
+The review's case passes again. Run: the same with a domain that has both a swap disk and paged RAM, which gets the library's filter instead of this one. Post-copy was refused, with and without the copy, and the guest carried on.

@@ -26,4 +26,9 @@ A program that attaches its own memory as an unprivileged user must [lock differ
 
 ## Attack
 
-Not attacked yet.
+The review's case passes again.
+
+Run, and mended: [N652](652-n652-a-daemon-in-its-own-pid-namespace.md), [N653](653-n653-a-neighbour-breaks-a-handshake.md) and [N656](656-n656-a-claim-that-outlives-its-pages.md). Run, and open: [N655](655-n655-what-a-qemu-leaves-behind.md).
+
+Read: a handshake that is begun before the holder comes, a connection that outlives its process, a change between disk and memory, and the launch socket. None reaches a held VM's pages.
+A neighbour can still take or lock a VM that nobody uses. Its guest then fails to start, and no page is shared. The AppArmor lines were not tested.

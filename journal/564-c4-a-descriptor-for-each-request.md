@@ -12,7 +12,7 @@ The preload library copied the request's eventfd for each request, so that QEMU 
 
 A context keeps one copy of each eventfd. Each request renews that copy in place, which needs no new descriptor, and stays right if the number has been given to another eventfd.
 
-The same code ended QEMU if it could not start one more thread. A request now waits for a thread that exists, and fails if there is none. That part has no test.
+The same code ended QEMU if it could not start one more thread. A request now waits for a thread that exists, and fails if there is none.
 
 ## Test
 
@@ -28,4 +28,4 @@ The review's patch kept the first eventfd for a context's whole life, and would 
 
 ## Attack
 
-Not attacked yet.
+Both of the review's cases pass again. The limit on threads now has a test, `direct_io_test.SystemCallTest.test_a_limit_on_threads_does_not_end_the_hypervisor`, which aborts without the fix. The sharing of the eventfd was read, and nothing was found.

@@ -25,4 +25,4 @@ Opening a VM takes 128 more system calls.
 
 ## Attack
 
-Not attacked yet.
+The review's case passes again. The fix was read, and nothing was found. No other variant was run.

@@ -22,4 +22,4 @@ None.
 
 ## Attack
 
-Not attacked yet.
+The review's case passes again. Read: a batch that is shared by a closed connection and a living one is still done, and none gains a waiter once it is queued. Nothing was found.

@@ -22,4 +22,4 @@ A guest with paged RAM cannot run nested guests under KVM. One with a swap disk 
 
 ## Attack
 
-Not attacked yet.
+Only read, and nothing was found. No nested guest was run.

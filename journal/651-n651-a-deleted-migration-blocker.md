@@ -22,4 +22,4 @@ A guest that was saved by hand, with its blocker deleted, cannot be restored wit
 
 ## Attack
 
-Not attacked yet.
+Only read. `-incoming defer` is seen too, and a target that libvirt started has its guard when it connects again. Nothing was found beyond the two limits above. A daemon that cannot see the process at all now refuses it: [N652](652-n652-a-daemon-in-its-own-pid-namespace.md).

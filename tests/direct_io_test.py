@@ -66,6 +66,9 @@ class SystemCallTest(PagedTest):
     def test_a_deep_queue_of_native_aio_takes_no_descriptors(self):
         self.check("descriptors")
 
+    def test_a_limit_on_threads_does_not_end_the_hypervisor(self):
+        self.check("threads")
+
     def test_calls_that_could_pin_are_refused_however_they_are_made(self):
         self.assertIn("cannot be used with paged RAM", self.check("refusals").stderr)
 

@@ -1,7 +1,7 @@
 // Maps RAM as QEMU does, for `tierswap run` to page, and then uses it in the ways that could pin a
 // page or free it. It prints the first expectation that fails, and exits with 1.
 //
-//     fake_hypervisor reads|aio|uring|errors|descriptors|nesting|refusals|advice|boot FILE
+//     fake_hypervisor reads|aio|uring|errors|descriptors|threads|nesting|refusals|advice|boot FILE
 //
 // Block n of FILE, which is as large as the RAM, is filled with the 64-bit number n + 1. `boot`
 // ignores the file: it maps only 2 MiB, touches it, and prints "up".
@@ -9,6 +9,7 @@
 #include <liburing.h>
 #include <linux/aio_abi.h>
 #include <linux/kvm.h>
+#include <pthread.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -231,6 +232,37 @@ void check_deep_queue(const char* path) {
   }
 }
 
+// No thread can start while its stack would be larger than the address space.
+void allow_threads(bool allowed) {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, size_t{1} << (allowed ? 20 : 60));
+  expect(pthread_setattr_default_np(&attributes) == 0);
+}
+
+// At a limit on threads, a read waits for a thread that exists, and fails if there is none.
+void check_thread_limit(const char* path) {
+  constexpr size_t kDepth = 64;
+  const int fd = open(path, O_RDONLY | O_DIRECT);
+  AioQueue queue(kDepth);
+  const auto start = [&](size_t slot) {
+    const iovec parts[] = {{&ram[2 * slot], kPageBytes}, {&ram[2 * slot + 1], kPageBytes}};
+    queue.read(slot, fd, parts, static_cast<off_t>(2 * slot * kPageBytes));
+  };
+  allow_threads(false);
+  start(0);
+  expect(queue.wait().result == -ENOMEM);
+  allow_threads(true);
+  start(0);
+  expect(queue.wait().result == 2 * kPageBytes);
+  allow_threads(false);
+  for (size_t slot = 0; slot < kDepth; ++slot) start(slot);
+  for (size_t done = 0; done < kDepth; ++done) {
+    const auto [slot, result] = queue.wait();
+    expect(result == 2 * kPageBytes && ram[2 * slot].holds(2 * slot + 1));
+  }
+}
+
 void check_uring_refusals(int fd) {
   io_uring ring;
   expect(io_uring_queue_init(2, &ring, IORING_SETUP_SQPOLL) == -EPERM);
@@ -334,6 +366,7 @@ int main(int argc, char** argv) {
     check_read_errors<UringQueue>();
   }
   if (check == "descriptors") check_deep_queue(argv[2]);
+  if (check == "threads") check_thread_limit(argv[2]);
   if (check == "nesting") check_nesting();
   if (check == "refusals") check_refusals(argv[2]);
   if (check == "advice") check_advice();

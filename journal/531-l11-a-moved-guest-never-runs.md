@@ -36,7 +36,7 @@ Closing libvirt's monitor first, so that libvirt would end the target and quote 
 The review's case passes again. Run: a paused domain was migrated without its copy eight times, at full speed on a crowded machine, and stayed at the source each time. It was then moved with the copy, and resumed after a restart of the target's daemon.
 
 **One case is open.** With the checking process stopped for the whole migration, a paused domain without its copy is still moved: `virsh` succeeds, ends the source, and the target can never be resumed. From reading, the same follows if that process is killed.
-`libvirt_migration_test.StarvedCheck` shows it, and is expected to fail.
+`libvirt_migration_test.StarvedCheck` shows it, in a test that is expected to fail. Its other test shows that a running domain is still refused then, as it is resumed.
 
 No fix was built. One must make QEMU wait for the check, or fail without it. On paper: a device that cannot be migrated, which the check removes once the copy is whole, fails safely, but would then race with every good migration.
 A seccomp notification on `accept` would need that process for QEMU's whole life. A hook of libvirt's, or a library in QEMU that checks the guard as the stream is accepted, is the next thing to try.

@@ -234,14 +234,23 @@ class StarvedCheck(SwappingGuestTest):
                 if (folder / "comm").read_text() == "tierswap-qemu\n":
                     self.send_signal(folder, signal.SIGSTOP)
 
-    @known_bug("L11", "the source was ended")
-    def test_a_paused_domain_stays_without_the_copy_although_the_targets_check_gets_no_processor(self):
-        self.source.virsh("suspend", "web")
+    def migrate_unchecked(self):
         with ThreadPoolExecutor() as pool, Relay(self.source, self.target) as relay:
             migration = pool.submit(self.source.virsh, "migrate", "--live", "web", self.target.uri, f"unix:///run/{Relay.PATH}", check=False)
             relay.connect(self.stop_the_check)
             relay.release()
-            self.assertNotEqual(migration.result().returncode, 0, "the source was ended")
+            return migration.result()
+
+    def test_a_running_domain_is_still_refused_as_it_is_resumed(self):
+        refused = self.migrate_unchecked()
+        self.assertNotEqual(refused.returncode, 0)
+        self.assertIn("swap disk was not copied", refused.stderr)
+        self.check_round(self.guest)
+
+    @known_bug("L11", "the source was ended")
+    def test_a_paused_domain_stays_without_the_copy_although_the_targets_check_gets_no_processor(self):
+        self.source.virsh("suspend", "web")
+        self.assertNotEqual(self.migrate_unchecked().returncode, 0, "the source was ended")
 
 
 class PostCopy(SwappingGuestTest):

@@ -32,4 +32,5 @@ Nothing.
 A peer that has not answered since the start is now journalled from its first second. Its silence goes on adding up across restarts, and at 20 s the node no longer waits for it at all.
 `Repairing.NodesThatStayUpForOnlyAMomentStillReplaceADeadPartner` failed before. The cost is a needless copy if that peer has come back while this node was down.
 
-A node that never serves for a whole second journals nothing, and still repairs nothing. That was only read.
+**Open:** a node that never serves for a whole second journals nothing, and still repairs nothing. `Repairing.NodesThatStayUpForUnderASecondStillReplaceADeadPartner` is expected to fail.
+It could learn of the silence from the peers that stay up. That has not been tried.

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "pool/manager/test_pool.h"
+#include "sim/run/test_known_bug.h"
 
 namespace tierswap {
 namespace {
@@ -66,6 +67,18 @@ TEST_F(Repairing, NodesThatStayUpForOnlyAMomentStillReplaceADeadPartner) {
     pool.world.run_for(1500ms);
   }
   EXPECT_EQ(pool.used_bytes(), kTwoCopies);
+}
+
+TEST_F(Repairing, NodesThatStayUpForUnderASecondStillReplaceADeadPartner) {
+  sim::expect_known_bug("L20", "nothing was copied", [this] {
+    pool.kill(1);
+    for (int run = 0; run < 120; ++run) {
+      for (const uint32_t n : {0, 2, 3}) pool.start(n);
+      pool.world.run_for(500ms);
+    }
+    ASSERT_GT(pool.used_bytes(), kTwoCopies * 3 / 4) << "nothing was copied";
+    EXPECT_EQ(pool.used_bytes(), kTwoCopies);
+  });
 }
 
 TEST_F(Repairing, AnOutageThatHasEndedIsNotAddedToTheNext) {

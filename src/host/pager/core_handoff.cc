@@ -52,6 +52,13 @@ Duration time_since_boot() {
   return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
 }
 
+constexpr int kUsualPriority = 1;
+
+void set_own_priority(int real_time_priority) {
+  const sched_param wanted{.sched_priority = real_time_priority};
+  ::sched_setparam(0, &wanted);
+}
+
 // An affinity that someone else has set in the meantime stays.
 void restore(pid_t thread, const CoreHandoff::Pinned& pinned) {
   const cpu_set_t bound = only(pinned.core);
@@ -149,7 +156,7 @@ void CoreHandoff::set_polling(bool is_polling) {
 void CoreHandoff::update_priority() {
   const bool on = may_be_real_time_ && !is_polling_ && !is_too_busy_;
   if (is_real_time_ == on) return;
-  const sched_param lowest{.sched_priority = on ? 1 : 0};
+  const sched_param lowest{.sched_priority = on ? kUsualPriority : 0};
   may_be_real_time_ = ::sched_setscheduler(0, on ? SCHED_FIFO : SCHED_OTHER, &lowest) == 0;
   if (may_be_real_time_) is_real_time_ = on;
 }
@@ -169,8 +176,10 @@ void CoreHandoff::bind(pid_t thread) {
   to_release_.core = own_core_;
   to_release_.since_boot = time_since_boot();
   pinned_ = to_release_;
+  set_own_priority(kUsualPriority + 1);
   const cpu_set_t here = only(own_core_);
   if (::sched_setaffinity(thread, sizeof here, &here) != 0 && errno == EPERM) is_permitted_ = false;
+  if (::sched_getcpu() != own_core_) release();
 }
 
 void CoreHandoff::release() {
@@ -178,6 +187,7 @@ void CoreHandoff::release() {
   if (thread == 0) return;
   restore(thread, to_release_);
   pinned_.thread = 0;
+  set_own_priority(kUsualPriority);
 }
 
 Fd CoreHandoff::open_stat(pid_t thread) const {

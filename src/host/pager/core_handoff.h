@@ -6,10 +6,11 @@
 // of such a thread's way. It binds the guest's thread there for the one system call that wakes it.
 //
 // The guest's thread must never run while it is bound, since a thread that it started would stay
-// so. It cannot: before that call its page is missing, and afterwards the fault thread holds the
-// core, at the lowest real-time priority, and waits for nothing until it has released it. Without
-// that priority it binds nothing. It gives the priority up while it is busy for most of the time,
-// so that a guest cannot use it to take a core from others.
+// so. Before that call its page is missing, and afterwards the fault thread holds the core, and
+// waits for nothing until it has released it. For that time it rises one step above its usual,
+// lowest real-time priority, or another fault thread that came to the core would drive it off.
+// Without real-time priority it binds nothing. It gives that up while it is busy for most of the
+// time, so that a guest cannot use it to take a core from others.
 //
 // Neither thread ever leaves the cores that its operator allows it. Linux cannot compare and swap
 // an affinity, so binding a thread could undo a change that an operator makes in the same

@@ -115,6 +115,42 @@ TEST_F(CoreHandoffTest, AFaultThreadIsFreeToLeaveTheCoreThatItFollows) {
   std::jthread([&] { std::async(std::launch::async, serve, ::gettid()).get(); });
 }
 
+// Linux drives a real-time thread from its core for one of equal priority that is moving there, as
+// another guest's fault thread does. The guest's thread would then run while it is bound.
+TEST_F(CoreHandoffTest, AFaultThreadOutranksOthersWhileItHasAThreadBound) {
+  if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";
+  const sched_param second{.sched_priority = 2};
+  if (std::async(std::launch::async, ::sched_setscheduler, 0, SCHED_FIFO, &second).get() != 0) {
+    GTEST_SKIP() << "it takes the right to real-time priority";
+  }
+  const auto own_priority = [] {
+    sched_param found{};
+    ::sched_getparam(0, &found);
+    return found.sched_priority;
+  };
+  const Fd process(::open("/proc/self", O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const auto serve = [&](pid_t thread) {
+    CoreHandoff::Pinned noted{};
+    CoreHandoff handoff(process, noted);
+    handoff.start();
+    // A thread is not bound if either has just changed its core.
+    bool was_bound = false;
+    for (int fault = 0; fault < 100 && !was_bound; ++fault) {
+      handoff.begin(thread, 7);
+      const int usual = own_priority();
+      {
+        const CoreHandoff::Binding binding({7, 1});
+        was_bound = cores_of(thread) != all_;
+        if (was_bound) EXPECT_GT(own_priority(), usual);
+      }
+      EXPECT_EQ(own_priority(), usual);
+      handoff.end();
+    }
+    EXPECT_TRUE(was_bound);
+  };
+  std::jthread([&] { std::async(std::launch::async, serve, ::gettid()).get(); });
+}
+
 // A daemon has died while it had a thread bound, and that thread has started another since.
 TEST_F(CoreHandoffTest, TheNextDaemonReleasesThreadsThatInheritedABinding) {
   if (all_.size() < 2) GTEST_SKIP() << "it takes two cores";

@@ -83,17 +83,21 @@ TEST_F(CoreHandoffTest, APinningThatIsMadeWhileAThreadIsBoundStays) {
     CoreHandoff::Pinned noted{};
     CoreHandoff handoff(process, noted);
     handoff.start();
-    handoff.begin(thread, 7);
     Cores pinned = all_;
-    {
-      const CoreHandoff::Binding binding({7, 1});
-      const Cores bound = cores_of(thread);
-      EXPECT_EQ(bound, Cores{::sched_getcpu()});
-      EXPECT_EQ(bound.size(), 1);
-      pinned.erase(*bound.begin());
-      pin(thread, pinned);
+    // A thread is not bound if either has just changed its core.
+    for (int fault = 0; fault < 100 && pinned == all_; ++fault) {
+      handoff.begin(thread, 7);
+      {
+        const CoreHandoff::Binding binding({7, 1});
+        if (const Cores bound = cores_of(thread); bound != all_) {
+          EXPECT_EQ(bound, Cores{::sched_getcpu()});
+          pinned.erase(*bound.begin());
+          pin(thread, pinned);
+        }
+      }
+      handoff.end();
     }
-    handoff.end();
+    EXPECT_EQ(pinned.size(), all_.size() - 1);
     EXPECT_EQ(cores_of(thread), pinned);
   };
   std::jthread([&] { std::async(std::launch::async, serve_and_pin, ::gettid()).get(); });

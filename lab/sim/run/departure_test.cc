@@ -87,6 +87,87 @@ TEST(Departure, AChangeIsNotUndoneByACopyThatThePoolMayListEvenAfterARestart) {
   }
 }
 
+// The commits that began the departures are gone from the log by the time of the restart.
+TEST(Departure, ACheckpointRemembersWhichPagesThePoolMayList) {
+  CutDemotion script(true);
+  const std::vector<PageNo> local = script.pages_where(&PageLocation::is_local);
+  const auto is_refused = [&](PageNo page) { return !script.world.run(script.write(page)); };
+  std::vector<PageNo> departing;
+  std::vector<PageNo> others;
+  for (const PageNo page : local) (script.free(page) ? others : departing).push_back(page);
+  ASSERT_FALSE(departing.empty());
+  for (int round = 0; round < 2000; ++round) ASSERT_FALSE(is_refused(others.front()));
+  script.host.kill();
+  script.host.start();
+  ASSERT_TRUE(script.host_comes_back());
+  EXPECT_TRUE(std::ranges::all_of(departing, is_refused));
+  script.lose_disk_and_recover();
+}
+
+// Each write races the last step of some demotion. The model objects to a page that is stale.
+TEST(Departure, NoCrashAmongDemotionsAndOverwritesLeavesAStalePage) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Script script(seed);
+    Random& random = script.world.random();
+    script.world.fabric.latency = random.one_of({Duration(30us), Duration(3ms), Duration(20ms)});
+    for (int crash = 0; crash < 3; ++crash) {
+      std::optional<Scope> writers(std::in_place);
+      for (PageNo writer = 0; writer < 16; ++writer) {
+        writers->spawn([](Script& run, PageNo first) -> Task<> {
+          for (;;) {
+            const PageNo rows = run.vm().model.pages.size() / 16;
+            std::ignore = co_await run.write(run.world.random().below(rows) * 16 + first);
+          }
+        }(script, writer));
+      }
+      script.world.run_for(100ms + 1us * random.below(400'000));
+      if (crash > 0) script.cut_host_off_both_ways();
+      if (crash == 2) script.world.run_for(1500ms);
+      writers.reset();
+      if (crash == 2) break;
+      script.host.kill();
+      script.host.start();
+      ASSERT_TRUE(script.host_comes_back());
+    }
+    script.replace_disk(script.host);
+    script.world.fabric.latency = 30us;
+    script.heal_and_read();
+  }
+}
+
+TEST(Departure, AVmIsRemovedWhileItsPagesAreDeparting) {
+  for (const bool restarts : {false, true}) {
+    CutDemotion script(true);
+    script.host.order_removal(script.host.tenants.begin()->first);
+    script.world.run_for(20s);
+    if (restarts) script.host.kill();
+    script.world.fabric.mend_all();
+    script.host.start();
+    script.world.run_for(30s);
+    for (PoolServer* server : script.cluster.pool()) EXPECT_EQ(server->status().used_bytes(), 0);
+  }
+}
+
+// Catalogs time out when they are later than usual, which must not end a demotion or a write.
+TEST(Departure, APoolThatTurnsSlowCausesNoRefusal) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    Script script(seed);
+    for (PoolServer* server : script.cluster.pool()) server->computer().disk.write_latency = 800ms;
+    int refused = 0;
+    Scope writers;
+    for (PageNo writer = 0; writer < 50; ++writer) {
+      writers.spawn([](Script& run, PageNo first, int& count) -> Task<> {
+        for (PageNo page = first; page < run.vm().model.pages.size(); page += 50) {
+          const Result<> written = co_await run.write(page, 10s);
+          count += failed_with(written, Code::no_space) ? 1 : 0;
+        }
+      }(script, writer, refused));
+    }
+    EXPECT_TRUE(script.world.run_until([&] { return writers.size() == 0; }, 2000s));
+    EXPECT_EQ(refused, 0) << "seed " << seed;
+  }
+}
+
 TEST(Departure, APageIsReadFromItsLocalRecordUntilItsCopyIsListed) {
   CutDemotion script(true);
   for (const PageNo page : script.pages_where(&PageLocation::is_local))

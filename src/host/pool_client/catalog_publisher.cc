@@ -32,10 +32,19 @@ Task<bool> CatalogPublisher::publish(Deadline deadline) {
   segments_.changed().notify();
   while (acknowledged_in_full_ < wanted) {
     const Time end = no_progress_timer_.earliest_end(deadline);
-    if (loop_.now() >= end) co_return false;
-    co_await published_.wait(end);
+    if (loop_.now() < end) {
+      co_await published_.wait(end);
+    } else if (is_only_late()) {
+      co_await published_.wait_for(tuning::kUploadCheckInterval);
+    } else {
+      co_return false;
+    }
   }
   co_return true;
+}
+
+bool CatalogPublisher::is_only_late() const {
+  return was_cut_short_ && std::ranges::all_of(replicas_, &PoolLink::is_up);
 }
 
 void CatalogPublisher::list(Departure& departure, PageLocation copy) {
@@ -138,6 +147,8 @@ Task<Result<>> CatalogPublisher::send(pb::CatalogUpdate update) {
   Task<pb::Reply> answer =
       is_later_part ? while_replicas_respond(std::move(call)) : std::move(call);
   const pb::Reply reply = co_await std::move(answer);
+  was_cut_short_ =
+      !outcome(reply) && loop_.now() >= began + timeout && timeout < tuning::kPoolWriteTimeout;
   timeout_.note_answer(std::min(loop_.now() - began, timeout));
   co_return outcome(reply);
 }

@@ -34,12 +34,16 @@ class CatalogPublisher {
   // publish() has succeeded.
   bool unlist(Departure& departure);
 
-  // Whether the last attempt to store a catalog has failed. Nodes may take segments all the same.
-  bool is_failing() const { return failures_in_a_row_ > 0; }
+  // Whether the last attempt to store a catalog has failed, and not just by being later than usual.
+  // Nodes may take segments all the same.
+  bool is_failing() const { return failures_in_a_row_ > 0 && !is_only_late(); }
   bool has_published() const { return acknowledged_ > 0; }
   bool is_reachable() const { return links_.writable().size() >= 2; }
 
  private:
+  // Whether the nodes answer pings, and the last attempt was given up before the longest timeout.
+  // The pool may then just have turned slow, which is no reason to refuse anything.
+  bool is_only_late() const;
   Task<> publish_loop();
   Task<> watch_incarnations();
   bool choose_replicas();
@@ -75,6 +79,7 @@ class CatalogPublisher {
   std::map<uint32_t, uint32_t> incarnations_;
   std::set<Serial> retiring_;
   uint64_t failures_in_a_row_ = 0;
+  bool was_cut_short_ = false;  // The last attempt.
   AdaptiveTimeout timeout_{tuning::kMinPoolWriteHedgeDelay, tuning::kPoolWriteTimeout};
   NoProgressTimer no_progress_timer_;
   Signal published_;

@@ -31,6 +31,22 @@ struct PooledGuest : PagingHost {
     cluster.note_lost_disk(node);
     node.start();
   }
+  // Where the disk has the headers of the page's records.
+  std::vector<uint64_t> records_of(PageNo page, const Disk& disk) {
+    const Bytes page_and_vm = Bytes(view_of(page)) + Bytes(view_of(guest(0).model.id()));
+    const Bytes image = disk.durable().read(0, disk.size());
+    std::vector<uint64_t> found;
+    for (size_t at = 0; (at = image.find(page_and_vm, at + 1)) != Bytes::npos;) found.push_back(at);
+    return found;
+  }
+  // Afterwards every page is resident, and some still have their copies in the pool.
+  void take_in_all_pages() {
+    guest(0).set_limits({.entitlement = kPages}, false);
+    ASSERT_TRUE(touch_all(20s));
+    world.run_for(1s);
+    ASSERT_EQ(memory->held_pages(), kPages);
+    ASSERT_GT(host.shard().status().vms(0).pool_pages(), 0);
+  }
   // Returns whether the guest has accessed all of its pages in that time.
   bool touch_all(Duration limit, bool writes = false) {
     touching.emplace().spawn([](PooledGuest& run, bool with_stores) -> Task<> {
@@ -113,6 +129,45 @@ TEST(GuestPage, AnUnchangedPageIsWrittenAgainIfItsPoolCopiesMayBeGone) {
   }
 }
 
+// The nodes' daemons live on, so no connection breaks.
+TEST(GuestPage, AnUnchangedPageIsNotEvictedOnTheStrengthOfDisksThatHaveFailed) {
+  PooledGuest run(2);
+  const std::vector<PoolServer*> holders = run.cluster.pool();
+  for (int added = 0; added < 2; ++added) run.cluster.add_pool_node().start();
+  run.heal();
+  run.take_in_all_pages();
+  run.cluster.end_fault_free_period();
+  for (PoolServer* server : holders) server->computer().disk.reads_fail = true;
+  run.world.run_for(30s);
+  run.guest(0).set_limits({.entitlement = 64}, false);
+  run.world.run_for(5s);
+  for (PoolServer* server : holders) {
+    server->computer().disk.reads_fail = false;
+    run.wipe(*server);
+  }
+  EXPECT_TRUE(run.world.run_until([&] { return run.memory->held_pages() <= 64; }, 60s));
+  EXPECT_TRUE(run.touch_all(60s));
+}
+
+TEST(GuestPage, AnUnchangedPageIsWrittenAgainOnceAScrubHasFoundBothCopiesDamaged) {
+  for (const uint32_t pool_nodes : {2, 3, 5}) {
+    PooledGuest run(pool_nodes);
+    run.take_in_all_pages();
+    PageNo page = 1;
+    while (!run.location_of(page).in_pool()) ++page;
+    for (PoolServer* server : run.cluster.pool()) {
+      Disk& disk = server->computer().disk;
+      for (const uint64_t at : run.records_of(page, disk)) disk.flip_bit(at + 100);
+      run.cluster.note_bad_sector(*server);
+    }
+    run.world.run_for(100s);
+    run.guest(0).set_limits({.entitlement = 64}, false);
+    ASSERT_TRUE(run.world.run_until([&] { return run.memory->held_pages() <= 64; }, 60s));
+    EXPECT_TRUE(run.touch_all(60s));
+    EXPECT_TRUE(run.touch_all(60s));
+  }
+}
+
 TEST(GuestPage, AGuestThatNeedsNothingFromTwoAbsentNodesOfFourRunsOn) {
   PooledGuest run(2);
   for (int added = 0; added < 2; ++added) run.cluster.add_pool_node().start();
@@ -131,6 +186,23 @@ TEST(GuestPage, TheLocalPagesOfAGuestThatHasExitedAreFreedWhileThePoolIsAway) {
   Scope release;
   release.spawn(release_guest_pages(run.host.computer().process, *run.guest(0).space()));
   run.world.run_for(1s);
+  EXPECT_EQ(run.host.shard().status().vms(0).local_pages(), 0);
+  EXPECT_GT(run.host.shard().status().vms(0).pool_pages(), 0);
+}
+
+// The host reaches every node, but they cannot pass a catalog on to each other.
+TEST(GuestPage, TheLocalPagesOfAGuestThatHasExitedAreFreedWhileThePoolTakesNoCatalog) {
+  PooledGuest run;
+  run.cluster.end_fault_free_period();
+  for (PoolServer* from : run.cluster.pool()) {
+    for (PoolServer* to : run.cluster.pool()) {
+      if (from != to) run.world.fabric.cut(from->computer().port, to->computer().port);
+    }
+  }
+  run.world.run_for(3s);
+  Scope release;
+  release.spawn(release_guest_pages(run.host.computer().process, *run.guest(0).space()));
+  run.world.run_for(30s);
   EXPECT_EQ(run.host.shard().status().vms(0).local_pages(), 0);
   EXPECT_GT(run.host.shard().status().vms(0).pool_pages(), 0);
 }

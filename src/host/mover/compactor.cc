@@ -271,6 +271,8 @@ Task<Result<>> Compactor::collect(const Segment& segment, const Summary& summary
     if (!authentic[i++]) {
       const PageLocation place = record.from.location;
       const auto good_copy = co_await read(name, place.offset(), place.length(), &record, batch);
+      // A resident page must be written again, and not be evicted on the strength of this record.
+      if (failed_with(good_copy, Code::lost)) co_await writer_.drop_copies(batch.copies);
       if (!good_copy && !if_unchanged(index_, record)) continue;
       if (is_missing(good_copy, if_lost) && if_lost != IfOneIsLost::none_moves) continue;
       if (!good_copy) co_return fail(good_copy);

@@ -224,6 +224,8 @@ Task<Done> CreditManager::ask(Link link, uint64_t reservation_bytes) {
   const Time start = loop_.now();
   const pb::Reply reply =
       co_await links_.call(link, &PoolLink::reads, request, tuning::kGrantTimeout);
+  // A node whose disk has failed says this without a break in its connections.
+  if (reply.is_starting() && !link->is_starting) link->reads_changed_at = loop_.now();
   if (reply.has_credit() || reply.is_starting()) link->is_starting = reply.is_starting();
   if (reply.has_credit()) {
     grant_latency_.record(loop_.now() - start);

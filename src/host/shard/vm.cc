@@ -215,6 +215,8 @@ Task<Result<>> Vm::free(PageRange pages, Time deadline) {
       const auto submitted = co_await writer_.submit_free(state_, slice, deadline);
       if (!submitted) {
         note_refusal(submitted.error());
+        // The pool may be in reach, and still take no catalog.
+        if (spec().is_memory()) co_await free_local_pages({page, pages.end() - page}, deadline);
         co_return submitted;
       }
       state_.table.for_each(slice, [&, now = loop_.now()](PageNo freed, PageEntry) {

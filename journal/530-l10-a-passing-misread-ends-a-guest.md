@@ -30,4 +30,5 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Read: the pool reader's verdict for silent, starting, outdated and damaged holders; a free, a prefetch and a demand that meet a waiting load; other paths that stop a guest. Nothing was found.
+Run: the tests and the review's script, which pass.

@@ -40,4 +40,17 @@ Nothing was built and discarded. Switching first and keeping the local record be
 
 ## Attack
 
-Not attacked yet.
+No stale page was found, and no loss by departures themselves.
+
+- Read: every caller that changes a page; two demotions of one page; a catalog in parts; a restart, a rollback and a replay from a checkpoint; the retirement and refill of a segment that pages are departing for.
+- Run, and kept as `Departure.*`: a restart from a checkpoint, a VM's removal with and without a restart, and crashes and a lost disk among 16 writers (150 seeds once, 20 in the test).
+  The first finds a stale page if checkpoints omit departures, which the earlier test of a restart does not. The last finds one if a write does not wait for its catalog.
+- Run: `barred`, changed only to stop writing at the first refusal. It loses 2,710 pages with the former programs. Now no page is shown in the pool, and none is lost from there.
+  In that state a host whose own NVM is full refuses new pages too, although two pool nodes answer. The promises now say so.
+- Broken: a pool that turns slow had writes refused ([N662](662-n662-a-pool-that-turns-slow-causes-refusals.md), mended).
+- Broken: a compaction still switches first. With L4's fix, a disk that was mislaid at that moment came back pointing into a segment that the run in between had deleted. That is N632.
+- Read, not shown: a promotion takes its page out of the catalog while `status` still counts it in the pool. If the host loses its disk just then, the page is lost, as it would be once promoted.
+  That lasts for one catalog and one commit, or, if the pool and etcd both fall silent just then, until one is back.
+
+Promise 3 now also lets a change be refused if its page "was moving there when the pool fell silent". That refuses no page that was not refused before, when the same pages counted as in the pool.
+It cannot be left out: the host does not know whether its last catalog arrived, and if it did, a recovery would undo the change.

@@ -30,4 +30,13 @@ Nothing was built and discarded. The list of a segment's holders alone would not
 
 ## Attack
 
-Not attacked yet.
+Two variants were run, and each lost the guest. Both are mended, and their tests fail without that.
+
+- Both holders' disks fail every read, while their daemons live on and two other nodes take changes. No connection breaks, so the copies counted. A node's first answer that it serves only reads now counts as a break
+  (`GuestPage.AnUnchangedPageIsNotEvictedOnTheStrengthOfDisksThatHaveFailed`). An idle host hears that within about 10 s of the node's own verdict.
+- A scrub has found both copies of a record damaged, in a pool of five, and the compactor leaves the segment as it is. It now drops the copies of resident pages when it finds a record lost
+  (`GuestPage.AnUnchangedPageIsWrittenAgainOnceAScrubHasFoundBothCopiesDamaged`). In a pool of two or three that happened already.
+
+The first test failed once with its mend in place, before the fixes of W5 to W11 were merged, and the cause was not found. Since then it has passed with 80 other random streams and 101 other timings.
+
+Damage that nobody has noticed still costs a page whose last good copy was in RAM. Only a read of the record at each eviction would see it. That was read, and not tried.

@@ -30,4 +30,6 @@ None.
 
 ## Attack
 
-Not attacked yet.
+Run: the test passes, and with the former runbook it fails, because the second boot does not end. The product itself is unchanged but for its advice.
+That is a fair fix of a remedy that could not work: zeros in place of lost pages would be a wrong answer, so somebody must say that the guest is over. The review's script follows the former remedy and still fails.
+A guest does not come back without that step.

@@ -26,4 +26,5 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Read: each use of `is_unreachable` and `is_readable`. Nothing was found. Run: the test and the review's script, which pass.
+Read, not shown: while nodes answer the host but take no catalog, the pager takes pool pages for changeable, and each such eviction waits out its timeout.

@@ -27,4 +27,4 @@ Nothing was built and discarded.
 
 ## Attack
 
-Not attacked yet.
+Run: the review's script passes. But the fix let another fault thread drive this one off its core while a guest's thread was bound. See [N661](661-n661-a-thread-is-bound-for-life-without-a-crash.md), which is mended.

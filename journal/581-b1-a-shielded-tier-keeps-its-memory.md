@@ -27,4 +27,4 @@ Nothing was built and discarded.
 
 ## Attack
 
-Not attacked yet.
+Read: a block is aligned to a page and is whole pages long, so discarding it touches no neighbour. Nothing was found. Run: the test and the review's script, which pass. `shield` itself was not run here either.

@@ -26,4 +26,6 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Broken, by running: if the host reaches the pool but no catalog can be stored, as when the nodes cannot reach each other, 115 local pages stayed.
+A memory guest's free that is refused now also frees the local pages behind the refused one, so they go after 10 s.
+`GuestPage.TheLocalPagesOfAGuestThatHasExitedAreFreedWhileThePoolTakesNoCatalog` fails without that. The review's script passes.

@@ -26,4 +26,4 @@ Nothing was built and discarded.
 
 ## Attack
 
-Not attacked yet.
+Run: the tests and the review's script, which pass. Read, not shown: a disk whose reads hang while its syncs end is still reported only once a read ends, and a host with no VM reports nothing.

@@ -27,4 +27,5 @@ Nothing was built and discarded.
 
 ## Attack
 
-Not attacked yet.
+Read: the release touches only threads of that guest which are bound to just that core. Run: the test and the review's script, which pass.
+After C10's fix the same harm could come without a crash: [N661](661-n661-a-thread-is-bound-for-life-without-a-crash.md).

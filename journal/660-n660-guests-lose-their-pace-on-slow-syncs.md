@@ -26,4 +26,4 @@ Nothing was built and discarded.
 
 ## Attack
 
-Not attacked yet.
+Read only, and nothing was found. Its tests pass. The new test was not run without the fix.

@@ -41,5 +41,8 @@ Before the changes below, it failed 1 of 1,200 seeds with three pool nodes or mo
   With such an operator, 2 of 600 seeds showed [N625](625-n625-an-emptied-etcd-hides-a-drain.md), which is fixed.
 - The records of the VMs still depend on etcd: [N624](624-n624-only-etcd-has-a-vms-record.md), which is open.
 
+After the fixes, with that operator, 2,399 of 2,400 seeds passed. In the other, `pool rm` refused one node until a second was retired, and said so; the seed passes once the command is repeated.
+This mix is not among the simulator's ordinary seeds yet.
+
 Only read: a node's first complete answer counts although it loses its disk afterwards. That is sound, since the counter in that answer is kept too.
 Not shown: a host whose config still has `has_pool = false` after a pool was added has none of this protection. Only the runbook says to remove the setting.

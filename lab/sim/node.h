@@ -51,9 +51,6 @@ class Node {
   std::deque<uint64_t> written_offsets;  // One in each of the latest writes.
   // Where the two copies of the latest journal writes began.
   std::deque<std::array<uint64_t, 2>> mirrored_offsets;
-  // Only the rollback marker can tell that this pool node's disk is old, so lose_power() only kills
-  // the process.
-  bool needs_rollback_marker = false;
   // It may have been started on another disk meanwhile, and may stop, once, on finding the traces
   // of that. It has had time to find them when the cluster has healed.
   bool disk_was_swapped = false;

@@ -4,11 +4,9 @@
 
 namespace tierswap::sim {
 
-// A host's old disk must be noticed however little it went back, with or without the rollback
-// marker. A pool node keeps its marker unless etcd has a later commit counter.
+// An old disk must do no harm however little it went back, with or without the rollback marker.
 Task<> lose_disk(Cluster& cluster, Node& node) {
   Random& random = cluster.world.random();
-  const auto record = co_await cluster.registry.disk(node.name());
   const bool is_recent = random.chance(0.4);  // Then often only the rollback marker can tell.
   if (is_recent) node.take_snapshot();
   co_await wait_until_mid_operation(cluster, node);
@@ -17,19 +15,13 @@ Task<> lose_disk(Cluster& cluster, Node& node) {
   Node::Snapshot snapshot;
   if (!node.snapshots.empty() && random.chance(0.6))
     snapshot = is_recent ? node.snapshots.back() : random.pick(node.snapshots);
-  const bool is_host = dynamic_cast<Host*>(&node) != nullptr;
-  const bool registry_can_tell =
-      snapshot.bound == CommitCounter{} ||
-      (record && CommitCounter{record->incarnation(), record->commits()} > snapshot.bound);
-  if (!is_host && !registry_can_tell && !node.computer().rollback_marker.counter) co_return;
   spdlog::debug("fault: the disk of {} goes back to before commit {}.{}", node.name(),
                 snapshot.bound.incarnation, snapshot.bound.commits);
 
   if (!node.serving()) rare_path<"sim: a disk is lost before its node has recovered">();
   node.disk_was_swapped |= !node.serving();
-  node.needs_rollback_marker |= !is_host && !registry_can_tell;
   random.chance(0.5) ? node.lose_power() : node.kill();
-  if (is_host && random.chance(0.2)) node.lose_rollback_marker();
+  if (random.chance(0.2)) node.lose_rollback_marker();
   node.computer().disk.restore(std::move(snapshot.image));
   if (snapshot.bound != CommitCounter{}) cluster.note_old_disk(node);
   cluster.note_lost_disk(node);
@@ -208,7 +200,7 @@ Task<> mislay_host_disk(Cluster& cluster) {
   Random& random = cluster.world.random();
   Host& host = random.pick(cluster.hosts);
   co_await wait_until_mid_operation(cluster, host);
-  if (!host.serving() || host.needs_rollback_marker) co_return;
+  if (!host.serving()) co_return;
   const Computer* machine = &host.computer();
   const auto swap_disk = [&](Image other) {
     random.chance(0.5) ? host.lose_power() : host.kill();

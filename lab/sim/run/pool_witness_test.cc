@@ -166,6 +166,54 @@ TEST_F(PoolWitness, ATermIsNotUsedWhileOnlyEtcdAndThePartnerKnowIt) {
   recover_without(node(2));
 }
 
+// Node 3 misses the return of nodes 1 and 2, and is then the only one that the emptied node can
+// ask.
+TEST_F(PoolWitness, AHandOverCountsForNothingWhileAWitnessOfALaterTermMayBeDown) {
+  cluster.add_pool_node().start();
+  world.run_for(10s);
+  for (const size_t i : {1, 2}) member(i).kill();
+  world.run_for(15s);
+  const Etcd::Keys backup = world.etcd.keys;
+  member(3).kill();
+  for (const size_t i : {1, 2}) member(i).start();
+  world.run_for(3s);
+  member(2).kill();
+  overwrite_and_restore(backup);
+  replace_disk(member(0));
+  member(3).start();
+  world.run_for(15s);
+  member(2).start();
+  recover_without(member(1));
+}
+
+TEST_F(PoolWitness, AnIncarnationThatOnlyTheHostHeardDoesNotHideALaterJointLoss) {
+  const Etcd::Keys backup = world.etcd.keys;
+  for (const size_t i : {1, 2}) {
+    world.fabric.cut(node(0).computer().port, node(i).computer().port);
+    world.fabric.cut(node(i).computer().port, node(0).computer().port);
+  }
+  for (int i = 0; i < 3; ++i) reboot(node(0));
+  node(0).lose_power();
+  world.fabric.mend_all();
+  world.etcd.keys = backup;
+  replace_disk(node(0));
+  heal();
+  node(1).kill();
+  overwrite_pool_page();
+  node(1).start();
+  heal();
+
+  node(2).kill();
+  overwrite_pool_page();
+  host.lose_power();
+  for (const size_t i : {0, 1}) node(i).lose_power();
+  for (const size_t i : {0, 1}) replace_disk(node(i));
+  node(2).start();
+  replace_disk(host);
+  EXPECT_FALSE(host_comes_back());
+  EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
+}
+
 TEST_F(PoolWitness, AnOldDiskIsExposedThoughEtcdIssuesItsNextIncarnationAgain) {
   const Etcd::Keys backup = world.etcd.keys;
   node(0).kill();
@@ -196,6 +244,27 @@ TEST_F(PoolWitness, AnIncarnationThatWentBackDoesNotHideALaterJointLoss) {
   host.lose_power();
   for (const size_t i : {0, 1}) node(i).lose_power();
   for (const size_t i : {0, 1}) replace_disk(node(i));
+  node(2).start();
+  replace_disk(host);
+  EXPECT_FALSE(host_comes_back());
+  EXPECT_EQ(host.remedy(), pb::DISCARD_PAGES);
+}
+
+// Node 0 reboots before it meets node 2, which therefore never has to refuse it.
+TEST_F(PoolWitness, AJointLossIsNotAdmittedInAnIncarnationThatWasIssuedTwice) {
+  const Etcd::Keys backup = world.etcd.keys;
+  reboot(node(0));
+  node(1).kill();
+  overwrite_pool_page();
+  node(1).start();
+  heal();
+
+  node(2).kill();
+  overwrite_and_restore(backup);
+  for (const size_t i : {0, 1}) node(i).lose_power();
+  for (const size_t i : {0, 1}) replace_disk(node(i));
+  world.run_for(3s);
+  reboot(node(0));
   node(2).start();
   replace_disk(host);
   EXPECT_FALSE(host_comes_back());

@@ -177,8 +177,9 @@ Task<pb::Reply> PoolLinks::call(Link link, Peer PoolLink::* connection, pb::Requ
   if (reply.has_credit()) link->credit = reply.credit();
   // etcd decides a member's state, but the node's own answer brings the news seconds sooner.
   if (reply.credit().leaving()) link->member.set_state(pb::PoolMember::DRAINING);
-  note_incarnation(link->member.id(),
-                   std::max(reply.credit().incarnation(), reply.fence().incarnation()));
+  note_incarnation(link->member.id(), reply.credit().incarnation());
+  if (!reply.fence().catching_up())
+    note_incarnation(link->member.id(), reply.fence().incarnation());
   co_return reply;
 }
 

@@ -56,13 +56,19 @@ void correct_by_witnesses(NodeEvidence& node, const std::vector<NodeEvidence>& a
   node.record.set_term(term);
 }
 
-// A third node has recorded each term that a pair has used. None is needed for a node that has
-// caught up, which knows its own, or for one that is retired, which has nothing to add.
+// A third node has recorded each term that a pair has used, but it may be any of them. None is
+// needed for a node that has caught up, which knows its own, or for one that is retired, which has
+// nothing to add.
 bool are_terms_known(const NodeEvidence& a, const NodeEvidence& b,
                      const std::vector<NodeEvidence>& all) {
-  return (!is_silent(a) && !is_silent(b)) || std::ranges::any_of(all, [&](const auto& third) {
-           return third.reply && third.id != a.id && third.id != b.id;
-         });
+  if (!is_silent(a) && !is_silent(b)) return true;
+  bool has_witness = false;
+  for (const NodeEvidence& third : all) {
+    if (third.id == a.id || third.id == b.id) continue;
+    if (is_silent(third)) return false;
+    has_witness |= third.reply.has_value();
+  }
+  return has_witness;
 }
 
 }  // namespace

@@ -38,6 +38,18 @@ TEST_F(WitnessedProof, AHandOverIsVoidWithoutAWitness) {
   EXPECT_FALSE(is_proved());
 }
 
+TEST_F(WitnessedProof, AHandOverIsVoidWhileAnotherWitnessIsSilent) {
+  nodes.push_back({.id = PoolNodeId{3}});
+  for (const uint32_t node : {0, 1}) {
+    pb::DiskRecord::HandOver& hand_over = *nodes[node].record.add_handed_over();
+    hand_over.set_partner(3);
+    hand_over.set_below_term(1);
+  }
+  EXPECT_FALSE(is_proved());
+  nodes[3].reply.emplace();
+  EXPECT_TRUE(is_proved());
+}
+
 TEST_F(WitnessedProof, ASupersededDaemonCountsAsSilent) {
   nodes[0].record.Clear();
   pb::FenceReply& reply = nodes[0].reply.emplace();

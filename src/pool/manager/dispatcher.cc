@@ -170,6 +170,9 @@ Task<pb::Reply> OwnerDispatcher::fence(OwnerId owner, CatalogCursor cursor) {
 
 pb::Reply OwnerDispatcher::with_credit(OwnerId owner, pb::Reply reply) const {
   *reply.mutable_credit() = grants_.credit(owner);
+  // Until the peers have heard this incarnation, a restored registry may issue it again, and a
+  // catalog that named it would seem to be later than a loss in that second one.
+  if (state_.catching_up() || state_.has_open_gaps()) reply.mutable_credit()->clear_incarnation();
   reply.mutable_credit()->set_leaving(membership_.leaving());
   replicas_.report_outdated(owner, *reply.mutable_credit());
   scrub_.report_damaged(owner, *reply.mutable_credit());

@@ -83,7 +83,7 @@ Task<bool> CatchUp::account_for(PoolNodeId peer) {
     rare_path<"catch-up: an absent node shared nothing that a third lacks">();
     co_return true;
   }
-  co_return member.retired() && co_await admit_incomplete();
+  co_return member.retired() && witnesses_.vouch_for_terms(peer) && co_await admit_incomplete();
 }
 
 // A hand-over by either node will do, as in list_catalogs(). The registry speaks for the peer, but
@@ -169,9 +169,8 @@ Task<pb::Reply> CatchUp::list_catalogs(PoolNodeId caller, pb::ListCatalogs reque
   const bool handed_over = pairings_.handed_over_below(caller) > request.lost_term() ||
                            request.handed_over_below() > pairings_.lost_term();
   const bool both_lost_data = request.catching_up() && unheard_.contains(caller);
-  if (both_lost_data && handed_over &&
-      (request.doubts_lost_term() || !witnesses_.vouch_for_terms(caller))) {
-    co_return error_reply({Code::conflict, "a third node has yet to tell the terms of these two"});
+  if (both_lost_data && (request.doubts_lost_term() || !witnesses_.vouch_for_terms(caller))) {
+    co_return error_reply({Code::conflict, "a third node has yet to tell the past of these two"});
   }
   list.set_lost_too(both_lost_data && !handed_over);
   if (list.lost_too()) {
@@ -210,6 +209,9 @@ Task<Result<std::set<OwnerId>>> CatchUp::owners_in_pool() {
   co_return found;
 }
 
+// Every third node must have reported, and so accepted this incarnation. A catalog may name one of
+// the same number from before a restore, and would then seem to be later than the loss.
+//
 // The registry hears first, so that another loss of the disk cannot undo the admission.
 Task<Result<>> CatchUp::admit_incomplete() {
   const uint32_t incarnation = journal_.counter().incarnation;

@@ -68,10 +68,7 @@ bool Witnesses::vouch_for_terms(PoolNodeId partner) const {
   std::map<PoolNodeId, std::string> thirds = membership_.others();
   const bool may_know_better = thirds.erase(partner) > 0 && !peers_.version_of(partner);
   if (thirds.empty()) return !may_know_better;
-  std::set<PoolNodeId> present = peers_.present();
-  present.erase(partner);
-  return std::ranges::includes(reporters_, present) &&
-         std::ranges::any_of(thirds, [this](const auto& it) { return has_reported(it.first); });
+  return std::ranges::all_of(thirds, [this](const auto& it) { return has_reported(it.first); });
 }
 
 bool Witnesses::have_recorded(uint64_t term) const {

@@ -40,8 +40,8 @@ class Witnesses {
   bool has_reported(PoolNodeId peer) const { return reporters_.contains(peer); }
   uint64_t term_of(PoolNodeId node) const;  // The highest that is known here.
   uint32_t own_complete_since() const { return own_complete_since_; }
-  // Whether term_of() can be relied on for this node and an absent or emptied partner: some third
-  // node has reported, and so has each one that is present.
+  // Whether term_of() can be relied on for this node and an absent or emptied partner: every third
+  // node has reported, since any one of them may be the only other witness.
   bool vouch_for_terms(PoolNodeId partner) const;
 
   // Which of this node's terms the peers have.

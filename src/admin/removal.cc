@@ -187,7 +187,7 @@ Task<Result<Removal::Report>> Removal::remove_pool_node(RemovalOrder order) {
 
   bool has_left = is_member && member->state() == pb::PoolMember::LEFT;
   if (!has_left) {
-    const auto drained = co_await has_drained_unrecorded(order.id, pool_addresses(*roster));
+    const auto drained = co_await has_drained_unrecorded(order, pool_addresses(*roster));
     if (!drained) co_return fail(drained);
     has_left = *drained;
   }
@@ -307,21 +307,29 @@ Task<Result<>> Removal::check_second_copies(RemovalOrder order, Addresses pool) 
 // A restored etcd may have forgotten a drain that only one pool node still remembers, because the
 // others have lost their disks. Retiring the node by force would make it count as one more lost
 // disk. That one node could have been broken into, so all others must answer, and none may know
-// better.
-Task<Result<bool>> Removal::has_drained_unrecorded(uint32_t id, Addresses pool) {
-  const std::string node = node_name(PoolNodeId{id});
+// better. With --force, those that are said to have drained too need not answer, or two of them
+// would wait for each other.
+Task<Result<bool>> Removal::has_drained_unrecorded(RemovalOrder order, Addresses pool) {
+  const std::string node = node_name(PoolNodeId{order.id});
   const auto own = pool.extract(node);
   const Replies replies = co_await ask_all(pool, status_request());
-  bool is_remembered = false;
+  std::set<uint32_t> drained;
   for (const auto& [name, reply] : replies) {
-    if (std::ranges::count(reply.pool_node_status().seen_staying(), id) > 0) co_return false;
-    is_remembered |= std::ranges::count(reply.pool_node_status().seen_drained(), id) > 0;
+    const auto& seen = reply.pool_node_status().seen_drained();
+    drained.insert(seen.begin(), seen.end());
   }
-  if (!is_remembered) co_return false;
+  for (const auto& [name, reply] : replies) {
+    for (const uint32_t id : reply.pool_node_status().seen_staying()) drained.erase(id);
+  }
+  if (!drained.contains(order.id)) co_return false;
+  if (order.force) {
+    for (const uint32_t id : drained) pool.erase(node_name(PoolNodeId{id}));
+  }
   if (const auto silent = silent_among(pool, replies); !silent.empty()) {
     co_return fail(Code::conflict,
                    fmt::format("a pool node says that {} has drained, which etcd has forgotten, "
-                               "but {} did not answer. Repeat this once they are back, or retired.",
+                               "but {} did not answer. Repeat this once they are back, or retired. "
+                               "If they had drained too, add --force.",
                                node, fmt::join(silent, ", ")));
   }
   if (own.empty()) co_return true;  // If it ran, it would have put its record back.

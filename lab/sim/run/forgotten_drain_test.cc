@@ -70,5 +70,56 @@ TEST(ForgottenDrainInAnEmptiedEtcd, RepeatingTheRemovalBringsEveryPoolPageBack) 
   script.heal_and_read();
 }
 
+TEST(ForgottenDrains, TwoDrainedNodesDoNotWaitForEachOthersAnswer) {
+  Script script;
+  Cluster& cluster = script.cluster;
+  cluster.add_pool_node().start();
+  script.heal();
+  const std::vector<PoolServer*> pool = cluster.pool();
+  Removal removal{cluster.admin.process, cluster.admin.port, cluster.admin.etcd};
+  const Etcd::Keys backup = script.world.etcd.keys;
+  for (const uint32_t id : {0, 1}) {
+    script.world.run(order_drain(cluster, *pool[id]));
+    script.heal();
+    ASSERT_TRUE(script.world.run(removal.remove_pool_node({.id = id})));
+  }
+  script.note_pages_settled_in_pool();
+  script.host.lose_power();
+  pool[2]->lose_power();
+  script.world.etcd.keys = backup;
+  script.replace_disk(*pool[2]);
+  script.replace_disk(script.host);
+  script.world.run_for(15s);
+
+  EXPECT_FALSE(script.world.run(removal.remove_pool_node({.id = 0})));
+  for (const uint32_t id : {0, 1})
+    ASSERT_TRUE(script.world.run(removal.remove_pool_node({.id = id, .force = true})));
+  ASSERT_TRUE(script.host_comes_back());
+  script.heal_and_read();
+}
+
+// The emptied node names the retired one as a member, and catches up until `pool rm` is repeated.
+TEST(ForgottenRetirement, AHostDoesNotKeepTheNodeThatForgotItCommitting) {
+  Script script;
+  Cluster& cluster = script.cluster;
+  const std::vector<PoolServer*> pool = cluster.pool();
+  Removal removal{cluster.admin.process, cluster.admin.port, cluster.admin.etcd};
+  const Etcd::Keys backup = script.world.etcd.keys;
+  pool[0]->retire();
+  script.world.run_for(15s);
+  ASSERT_TRUE(script.world.run(removal.remove_pool_node({.id = 0, .force = true})));
+  script.world.run_for(15s);
+  pool[1]->lose_power();
+  script.world.etcd.keys = backup;
+  script.replace_disk(*pool[1]);
+  script.world.run_for(15s);
+
+  const auto commits = [&] { return pool[1]->computer().rollback_marker.counter->commits; };
+  const uint64_t before = commits();
+  script.world.run_for(5s);
+  EXPECT_FALSE(pool[1]->status().caught_up());
+  EXPECT_LT(commits() - before, 200);
+}
+
 }  // namespace
 }  // namespace tierswap::sim

@@ -96,10 +96,12 @@ Task<bool> PoolLinks::refresh() {
 }
 
 Task<> PoolLinks::learn_members(pb::Progress progress) {
-  const auto is_linked = [this](const auto& member) {
-    return find(PoolNodeId{member.id()}) != nullptr;
+  const auto is_known = [this](const auto& member) {
+    const auto known = members_.find(member.id());
+    return find(PoolNodeId{member.id()}) != nullptr ||
+           (known != members_.end() && known->second.state() == pb::PoolMember::LEFT);
   };
-  if (std::ranges::all_of(progress.members(), is_linked)) co_return;
+  if (std::ranges::all_of(progress.members(), is_known)) co_return;
   const size_t before = members_.size();
   for (const auto& member : progress.members()) members_.try_emplace(member.id(), member);
   if (members_.size() > before) rare_path<"host: a pool node names a new member">();

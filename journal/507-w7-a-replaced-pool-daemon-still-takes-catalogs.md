@@ -28,4 +28,5 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Read only: puts in flight while the second daemon lists the catalogs, a first daemon that reaches a restored etcd, and a peer that lies. No stale page was found. Two holes were not shown. A peer that lies in its first refusal can raise a node's incarnation
+to 2^30, and the node then ignores honest refusals, so after a restore and a lost disk it stays cut off. And a peer that the second daemon skipped as absent could, on returning, pair with the first until it learns the new address.

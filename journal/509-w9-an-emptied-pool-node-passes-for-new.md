@@ -27,4 +27,4 @@ On paper: asking only the peers that answer. The one that is down may be the onl
 
 ## Attack
 
-Not attacked yet.
+Run: the review's case, and joins beside restores and lost disks in the seeds that [W5](505-w5-a-pool-disk-that-is-a-moment-old.md#attack) describes. Read: members that only a peer names. Nothing was found.

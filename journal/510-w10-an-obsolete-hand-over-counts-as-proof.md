@@ -10,7 +10,7 @@ A hand-over was proof as long as etcd had no later term for the absent node ([13
 
 ## Fix
 
-Each node tells its peers its term, and they journal it. A node that catches up, and a host that recovers, use the highest term that etcd or any node knows, and rely on a hand-over to an absent node only if a third node has answered.
+Each node tells its peers its term, and they journal it. A node that catches up, and a host that recovers, use the highest term that etcd or any node knows, and rely on a hand-over to an absent node only if every third node has answered ([N611](611-n611-every-witness-of-a-term-is-down.md)).
 An emptied node learns its own former term in the same way.
 
 A node uses a new term only once two peers have recorded it. Less cannot do. Take nodes A, B and C, where A has replaced the absent B. In one history B stays dead, and A and a host lose their disks. In the other, B returns unseen by C and shares a catalog with A,
@@ -32,4 +32,5 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Run: the review's case passes, but a script in which every witness of a term is down served stale pages: [N611](611-n611-every-witness-of-a-term-is-down.md), now fixed.
+Read, and not shown: a witness that was emptied or retired, or has drained, takes its record with it. If the partner's disk is lost too and the node itself is down, an obsolete hand-over may still count.

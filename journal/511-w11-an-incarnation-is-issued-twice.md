@@ -31,4 +31,5 @@ On paper: asking the peers before taking an incarnation. A node would then take 
 
 ## Attack
 
-Not attacked yet.
+Run: both of the review's cases pass, and so did a power cut and then a kill at each of 80 moments of taking a higher incarnation, followed by the loss of the host's disk. Two ways remained to hide a joint loss, and both are fixed:
+[N612](612-n612-an-incarnation-that-only-a-host-heard.md) and [N613](613-n613-a-joint-loss-admitted-too-early.md).

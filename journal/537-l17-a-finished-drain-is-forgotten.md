@@ -27,4 +27,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Run: the review's case passes. Seeds that mix drains and retirements with restores and lost disks found [N614](614-n614-two-forgotten-drains-wait-for-each-other.md) and [N615](615-n615-a-host-keeps-a-pool-node-committing.md), both fixed.

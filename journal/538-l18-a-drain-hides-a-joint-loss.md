@@ -26,4 +26,4 @@ Nothing. The first option of 223 was not needed, since the second has no gap onc
 
 ## Attack
 
-Not attacked yet.
+Run: the review's case passes. Read: owners that only a segment or a fence shows, retired owners, and members that are unconfirmed or silent. Nothing was found.

@@ -313,5 +313,25 @@ TEST(PoolWitnessInTurn, SpacedLossesCostNoPoolPageThoughEtcdForgetsTheHandOver) 
   });
 }
 
+// Only nodes 0 and 2 had the last catalog, and only node 2 could have heard of that commit.
+TEST(PoolWitnessInTurn, ANodeThatWentBackByAMomentDoesNotVouchForItsEmptiedPartner) {
+  expect_known_bug("N617", "stale data", [] {
+    Script script;
+    const auto overwrite = [&] {
+      const PageNo page = script.pages_where(&PageLocation::in_pool).front();
+      ASSERT_TRUE(script.world.run(script.write(page, 10s)));
+    };
+    script.node(1).kill();
+    overwrite();
+    script.world.run_for(2s);
+    const Image old = script.node(0).computer().disk.durable();
+    overwrite();
+    script.replace_disk(script.node(0), old);
+    script.replace_disk(script.node(2));
+    script.replace_disk(script.host);
+    script.heal_and_read();
+  });
+}
+
 }  // namespace
 }  // namespace tierswap::sim

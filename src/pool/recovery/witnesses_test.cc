@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "pool/manager/test_pool.h"
+#include "sim/run/test_known_bug.h"
 
 namespace tierswap {
 namespace {
@@ -76,6 +77,23 @@ TEST(RebootedPoolNode, TakesBackAHostsCounterThatItsDiskLostAMomentBefore) {
     } while (progress.may_lack_counters());
     EXPECT_EQ(progress.counter().commits(), 7);
   }
+}
+
+TEST(RebootedPoolNode, CountsForARecoveryAgainThoughItHasNoRoomForAnotherPairsCatalog) {
+  sim::expect_known_bug("N616", "the full node stays silent", [] {
+    TestPool pool{4};
+    TestOwner owner{pool};
+    ASSERT_TRUE(owner.publish(0, 1, TestOwner::catalog_of_size(1, 300 * kKiB)));
+    uint64_t count = 0;
+    for (const uint64_t bytes : {256 * kKiB, 4 * kKiB}) {
+      while (owner.put(0, 1, ++count, bytes)) continue;
+      while (owner.put(2, 3, ++count, bytes)) continue;
+    }
+    pool.nodes[2].computer.lose_power();
+    pool.start(2);
+    pool.world.run_for(20s);
+    EXPECT_FALSE(owner.fence(2).catching_up()) << "the full node stays silent";
+  });
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "format/furthest_counter.h"
 #include "registry/tuning.h"
 
 namespace tierswap {
@@ -97,8 +98,8 @@ Task<DiskVerdict> DiskCheck::take_incarnation(uint32_t above) {
   for (Retry retry(machine_.loop, tuning::kDiskCheckRetry);; co_await retry.wait()) {
     const auto record = co_await registry_.disk(name_);
     if (!record) continue;
-    const CommitCounter furthest =
-        std::max({disk, last_acknowledged, counter_in(*record), evidence_});
+    const CommitCounter furthest = furthest_of(furthest_of(disk, last_acknowledged),
+                                               furthest_of(counter_in(*record), evidence_));
     const bool lost_data = disk < furthest.last_change() && furthest != blank_disk_entry;
     const uint32_t issued = std::max({record->issued(), furthest.incarnation, above}) + 1;
     add_machines_of(*record);

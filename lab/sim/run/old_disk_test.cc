@@ -291,6 +291,34 @@ TEST_F(MemoryGuestsDisk, AGuestThatWroteToAnotherDiskGetsNothingFromTheOneThatCo
   EXPECT_NE(memory.noted_claim().guest, first.guest);
 }
 
+// The guest is away while its host recovers, so the copy does not name it. Later it overwrites a
+// pool page, of which nothing but the guest keeps a count.
+TEST(RecoveredDisk, AnEarlyCopyOfItIsRefusedToAGuestThatHasSwappedOutSince) {
+  Script script;
+  const auto cache = [&]() -> SwapCache& {
+    return dynamic_cast<CheckedSpace&>(*script.vm().space()).memory_backend().cache;
+  };
+  const std::vector<PageNo> pages = script.pages_where(&PageLocation::is_stored);
+  for (const PageNo page : pages) ASSERT_TRUE(script.free(page));
+  script.vm().space()->record_as_memory();
+  ASSERT_TRUE(cache().accept_guest({}));
+  ASSERT_EQ(script.write_all(pages), pages.size());
+  script.note_pages_settled_in_pool();
+  GuestClaim claim = cache().claim();
+  script.replace_disk(script.host);
+  ASSERT_TRUE(script.host_comes_back());
+  script.heal();
+
+  const Image early = script.host.computer().disk.durable();
+  ASSERT_TRUE(cache().accept_guest(claim));
+  ASSERT_TRUE(script.world.run(script.write(script.pages_where(&PageLocation::in_pool).front())));
+  claim = cache().claim();
+  script.replace_disk(script.host, early);
+  ASSERT_TRUE(script.host_comes_back());
+  ASSERT_FALSE(script.pages_where(&PageLocation::in_pool).empty());
+  EXPECT_FALSE(cache().accept_guest(claim));
+}
+
 // A stranger attaches before its predecessor's pages are freed. It says that every page is saved,
 // before it attaches and again afterwards, and makes up a claim.
 class NewGuest : public testing::TestWithParam<bool>, protected Script {};

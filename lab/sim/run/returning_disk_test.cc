@@ -1,6 +1,8 @@
 // A host runs for a while on an empty disk by mistake, and then gets its own back.
 #include <gmock/gmock.h>
 
+#include "pool/store/changes.h"
+#include "pool/store/pool_state.h"
 #include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
@@ -36,6 +38,31 @@ struct Mistake : Script {
     cluster.note_lost_disk(host);
     heal_and_read();
     EXPECT_FALSE(pages_where(&PageLocation::is_lost).empty());
+  }
+
+  void free_most_pool_pages() {
+    Scope freeing;
+    for (const PageNo page : pages_where(&PageLocation::in_pool)) {
+      if (page % 5 == 0) continue;
+      freeing.spawn([](Task<Result<>> free) -> Task<> {
+        EXPECT_TRUE(co_await std::move(free));
+      }(vm().space()->free({page, 1}, kNever)));
+    }
+    while (freeing.size() > 0) world.run_for(100us);
+  }
+  // Returns as soon as the host's disk has one of these in another place.
+  bool a_pool_page_moves(const std::vector<PageNo>& pages) {
+    const auto places = [&] {
+      std::vector<PageLocation> found;
+      for (const PageNo page : pages)
+        found.push_back(host.shard().location_of(vm().model.id(), page));
+      return found;
+    };
+    const std::vector<PageLocation> before = places();
+    for (const Time end = world.now() + 30s; places() == before; world.run_for(20us)) {
+      if (world.now() > end) return false;
+    }
+    return true;
   }
 
   bool reboots;
@@ -116,6 +143,135 @@ TEST_P(ReturningDisk, MakesTheOtherDiskOldByItsOwnWrites) {
   ASSERT_TRUE(script.host_comes_back());
   ASSERT_TRUE(script.world.run(script.write(script.pages_where(&PageLocation::in_pool).front())));
   script.expect_local_pages_lost(other);
+}
+
+// The pool has a catalog without these pages, and the disk still has them there.
+TEST_P(ReturningDisk, HasThePagesWhoseOverwriteWasStillWaiting) {
+  Mistake script(GetParam());
+  const std::vector<PageNo> pages = script.pages_where(&PageLocation::in_pool);
+  ASSERT_TRUE(script.world.run(script.write(pages.back())));
+  script.cut_host_off();
+  {
+    Scope writing;
+    for (const PageNo page : pages) {
+      writing.spawn([](Task<Result<>> write) -> Task<> {
+        co_await std::move(write);
+      }(script.write(page, 10s)));
+    }
+    script.world.run_for(5ms);
+  }
+  script.host.kill();
+  script.world.fabric.mend_all();
+  const Image real = script.serve_on_empty_disk();
+  script.world.run_for(90s);
+  script.expect_every_page_back(real);
+}
+
+// The disk has these pages in a new segment, which no catalog lists yet.
+TEST_P(ReturningDisk, HasThePagesThatACompactionHadJustMoved) {
+  Mistake script(GetParam());
+  script.free_most_pool_pages();
+  ASSERT_TRUE(script.a_pool_page_moves(script.pages_where(&PageLocation::in_pool)));
+  const Image real = script.serve_on_empty_disk();
+  script.world.run_for(90s);
+  script.expect_every_page_back(real);
+}
+
+// The first run on the empty disk is killed just after its first commit, which nobody hears of. Its
+// counter is the highest all the same, and must not hide a write that the real disk takes later.
+TEST_P(ReturningDisk, AnEarlierCopyOfItIsOldThoughAnInterruptedRunNamesIt) {
+  Mistake script(false);
+  Computer& computer = script.host.computer();
+  const PageNo page = script.pages_where(&PageLocation::is_local).front();
+  script.world.run_for(2s);
+  const Image earlier = script.swap_disk({});
+  const std::optional<CommitCounter> marker = computer.rollback_marker.counter;
+  while (computer.rollback_marker.counter == marker) script.world.run_for(1us);
+  script.host.kill();
+  computer.rollback_marker.counter = marker;
+
+  computer.etcd.cut_off = true;
+  const Image interrupted = script.swap_disk(earlier);
+  ASSERT_TRUE(script.host_comes_back());
+  ASSERT_TRUE(script.world.run(script.write(page)));
+
+  script.reboots = GetParam();
+  script.swap_disk(interrupted);
+  computer.etcd.cut_off = false;
+  ASSERT_TRUE(script.host_comes_back());
+  script.world.run_for(2s);
+  script.expect_local_pages_lost(earlier);
+}
+
+// Only two pool nodes know of the write. One loses its disk, and the other is down at first.
+TEST_P(ReturningDisk, IsOldAfterAWriteThoughEtcdIsRestoredAndAPoolDiskIsLost) {
+  Mistake script(GetParam());
+  const PageNo page = script.pages_where(&PageLocation::is_local).front();
+  const Image real = script.serve_on_empty_disk();
+  script.world.run_for(2s);
+  const auto backup = script.world.etcd.keys;
+  script.node(2).kill();
+  ASSERT_TRUE(script.world.run(script.write(page)));
+  script.host.kill();
+  script.node(1).kill();
+  script.world.etcd.keys = backup;
+  script.replace_disk(script.node(0));
+  script.node(2).start();
+  script.swap_disk(real);
+  script.world.run_for(20s);
+  EXPECT_FALSE(script.host.serving());
+  script.expect_local_pages_lost(real);
+}
+
+// A daemon on a clone of the machine may acknowledge a write between the recovery's asking and its
+// fencing. The pool must not forget that write for the higher counter.
+TEST(ReturningDiskOnAClone, APoolNodeKeepsAChangeThatALaterCounterDenies) {
+  CommitCounter recovered{2, 5};
+  recovered.set_unchanged_since({1, 100});
+  const CommitCounter written{1, 101};
+  for (const auto& order : {std::array{written, recovered}, std::array{recovered, written}}) {
+    PoolState state;
+    for (const CommitCounter counter : order) state.apply(pool_change::progress({}, counter));
+    EXPECT_EQ(state.progress_of({}), recovered);
+    EXPECT_EQ(state.progress_of({}).last_change(), written);
+  }
+}
+
+// The first frees are those of a guest that has exited, which are no change.
+TEST(RecoveredHost, DeletesWhatItSparedOnceItHasChangedSomething) {
+  Mistake script;
+  const auto pool_bytes = [&] {
+    uint64_t used = 0;
+    for (size_t i = 0; i < 3; ++i) used += script.node(i).status().used_bytes();
+    return used;
+  };
+  script.vm().space()->record_as_memory();
+  script.world.run_for(2s);
+  script.replace_disk(script.host);
+  ASSERT_TRUE(script.host_comes_back());
+  script.heal();
+  const uint64_t before = pool_bytes();
+  ASSERT_TRUE(script.world.run(script.vm().space()->free({0, 500}, kNever)));
+  script.world.run_for(30s);
+  EXPECT_EQ(pool_bytes(), before);
+  ASSERT_TRUE(script.world.run(script.write(0)));
+  script.world.run_for(2s);
+  EXPECT_EQ(pool_bytes(), 0);
+}
+
+TEST(ReturningDiskAfterAnInterruptedReboot, HasEveryPageIfNothingWasChangedMeanwhile) {
+  expect_known_bug("L4", "another daemon has taken over", [] {
+    Mistake script;
+    script.host.lose_power();
+    script.host.start();
+    const auto marker = [&] { return script.host.computer().rollback_marker.counter; };
+    while (!marker()) script.world.run_for(1us);
+    script.cut_host_off_both_ways();
+    script.world.run_for(1s);
+    script.host.kill();
+    script.world.fabric.mend_all();
+    script.expect_every_page_back(script.serve_on_empty_disk());
+  });
 }
 
 TEST(ReturningDiskAfterAMove, HasEveryPageIfNothingWasChangedMeanwhile) {

@@ -337,7 +337,7 @@ pb::HostChange Index::checkpoint_start() {
   change.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
   for (const auto& [id, vm] : vms_) {
     tierswap::add_vm(change, vm.spec, vm.table.untouched());
-    if (vm.guest.id != 0) add_guest(change, id, vm.guest);
+    if (vm.guest.id != 0 || vm.guest.swap_outs != 0) add_guest(change, id, vm.guest);
     if (vm.is_being_removed) change.add_vms_being_removed(vm.spec.id());
     if (vm.departing.empty()) continue;
     pb::HostChange::Pages& departing = *change.add_departures_begun();

@@ -30,8 +30,7 @@ void IndexWriter::set_guest(VmState& vm, VmState::Guest guest) {
 // A disk that comes back may have counted swap-outs that the guest never heard of. So each
 // incarnation counts in a higher range, or those could pass for the ones that it lacks.
 void IndexWriter::count_swap_out(VmState& vm) {
-  const uint64_t lowest = uint64_t{journal_.counter().incarnation} << 40;
-  set_guest(vm, {vm.pending_guest.id, std::max(vm.pending_guest.swap_outs, lowest) + 1});
+  set_guest(vm, {vm.pending_guest.id, std::max(vm.pending_guest.swap_outs, swap_out_base()) + 1});
 }
 
 void IndexWriter::append(const pb::HostChange& change) {

@@ -22,6 +22,9 @@ class IndexWriter {
   void set_guest(VmState& vm, VmState::Guest guest);
   void count_swap_out(VmState& vm);  // Of its memory guest.
 
+  // What the counts of swap-outs in this incarnation are above, and all earlier ones are below.
+  uint64_t swap_out_base() const { return uint64_t{journal_.counter().incarnation} << 40; }
+
   // See Index.
   void set_in_guest(VmState& vm, PageNo page, bool in_guest) {
     index_.set_in_guest(vm, page, in_guest);
@@ -33,6 +36,8 @@ class IndexWriter {
   // Whether nothing has changed since a recovery, so that the disk which it took for lost would
   // still be current. Any move of a page would end that, so optional moves wait.
   bool is_unchanged() const { return journal_.counter().is_unchanged(); }
+  // Ends that, with the next commit.
+  void note_change();
 
   // See Journal.
   Future<> durable() { return journal_.durable(); }
@@ -44,7 +49,6 @@ class IndexWriter {
 
  private:
   void begin_change(VmState& vm, PageNo page, PageLocation to);
-  void note_change();
   void append_batches();
 
   Journal& journal_;

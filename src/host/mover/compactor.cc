@@ -48,9 +48,10 @@ Task<> Compactor::compaction_loop() {
   for (;;) {
     const uint32_t refusals_before = consecutive_refusals_;
     // A move would make the disk that a recovery took for lost an old one, should it come back.
+    const bool needs_room = pool_room_.slack() < tuning::kUnchangedPoolSlack;
+    if (needs_room && catalog_.is_reachable()) catalog_.stop_sparing();
     const bool is_due =
-        catalog_.is_reachable() &&
-        (!writer_.is_unchanged() || pool_room_.slack() < tuning::kUnchangedPoolSlack) &&
+        catalog_.is_reachable() && (!writer_.is_unchanged() || needs_room) &&
         (chooser_.is_needed() || (chooser_.is_useful() && !writer_.is_overloaded()));
     const uint64_t room = is_due ? demoter_.room_to_take_back() : 0;
     if (room > 0 && co_await take_back(co_await chooser_.choose_to_take_back(room))) continue;

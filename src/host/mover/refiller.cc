@@ -215,6 +215,7 @@ Task<> Refiller::drop_outdated_copies(Serial name, const Summary& summary) {
 
 Task<bool> Refiller::make_gaps_final() {
   const Time deadline = loop_.now() + tuning::kRefillStepTimeout;
+  index_writer_.note_change();  // A disk that a recovery took for lost may point into the gaps.
   Future<> later_commit = index_writer_.durable();
   if (!co_await pool_.catalog.publish(deadline)) co_return false;
   co_await later_commit;

@@ -24,6 +24,7 @@ CatalogPublisher::CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploa
       published_(loop) {
   scope_.spawn(watch_incarnations());
   scope_.spawn(publish_loop());
+  if (spares_lost_disk_) scope_.spawn(await_first_change());
 }
 
 Task<bool> CatalogPublisher::publish(Deadline deadline) {
@@ -78,6 +79,21 @@ Task<> CatalogPublisher::watch_incarnations() {
     }
     co_await links_.changed().wait();
   }
+}
+
+Task<> CatalogPublisher::await_first_change() {
+  while (index_writer_.is_unchanged()) {
+    if (must_stop_sparing_) {
+      index_writer_.note_change();
+      co_await index_writer_.durable();
+    } else {
+      co_await loop_.sleep(tuning::kFirstChangePollInterval);
+    }
+  }
+  co_await progress_.record(kNever);
+  spares_lost_disk_ = false;
+  is_publish_due_ = true;  // With a horizon.
+  segments_.changed().notify();
 }
 
 Task<> CatalogPublisher::publish_loop() {
@@ -206,7 +222,8 @@ pb::CatalogUpdate CatalogPublisher::make_update(bool may_omit) {
   *head.mutable_number() = encode(number);
   // Until two nodes have a catalog of this epoch, a recovery might still use one of an earlier
   // epoch. So the first catalog has no horizon, and declares no segment dead.
-  if (has_published()) *head.mutable_horizon() = encode(uploader_.horizon());
+  if (has_published())
+    *head.mutable_horizon() = encode(may_delete() ? uploader_.horizon() : inherited_horizon);
   head.mutable_incarnations()->insert(incarnations_.begin(), incarnations_.end());
   return next_update(std::move(head), segments_.by_name(), history_, cursor_, part_segments_,
                      [&](SegmentHandle handle, pb::Catalog::Segment& entry) {
@@ -239,6 +256,8 @@ Task<> CatalogPublisher::retire(std::vector<Serial> emptied) {
     return !segments_.find(name) || !retiring_.insert(name).second;
   });
   if (emptied.empty()) co_return;
+  note_spared();
+  while (!may_delete()) co_await published_.wait();
   co_await progress_.record(kNever);
   pb::HostChange change;
   for (const Serial name : emptied) {

@@ -38,6 +38,15 @@ class CatalogPublisher {
   // Nodes may take segments all the same.
   bool is_failing() const { return failures_in_a_row_ > 0 && !is_only_late(); }
   bool has_published() const { return acknowledged_ > 0; }
+  // Whether a segment that the table lacks, or has as empty, may be deleted. After a recovery none
+  // may, until a change is recorded: the disk that was taken for lost may point into it.
+  bool may_delete() const { return has_published() && !spares_lost_disk_; }
+  // Meanwhile only those below the horizon of the catalog that the recovery went by may be.
+  Serial inherited_horizon;
+  void note_spared() { has_spared_any_ = spares_lost_disk_; }
+  void spare_nothing() { spares_lost_disk_ = false; }  // On an operator's order.
+  // If any segment is being spared, gives that disk up for the sake of the room.
+  void stop_sparing() { must_stop_sparing_ = has_spared_any_; }
   bool is_reachable() const { return links_.writable().size() >= 2; }
 
  private:
@@ -46,6 +55,7 @@ class CatalogPublisher {
   bool is_only_late() const;
   Task<> publish_loop();
   Task<> watch_incarnations();
+  Task<> await_first_change();
   bool choose_replicas();
   Task<Result<>> send(pb::CatalogUpdate update);
   Task<pb::Reply> while_replicas_respond(Task<pb::Reply> call);
@@ -78,6 +88,9 @@ class CatalogPublisher {
   bool is_publish_due_ = true;
   std::map<uint32_t, uint32_t> incarnations_;
   std::set<Serial> retiring_;
+  bool spares_lost_disk_ = index_writer_.is_unchanged();
+  bool has_spared_any_ = false;
+  bool must_stop_sparing_ = false;
   uint64_t failures_in_a_row_ = 0;
   bool was_cut_short_ = false;  // The last attempt.
   AdaptiveTimeout timeout_{tuning::kMinPoolWriteHedgeDelay, tuning::kPoolWriteTimeout};

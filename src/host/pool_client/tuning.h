@@ -48,6 +48,8 @@ constexpr size_t kCatalogHistoryParts = 16;
 // first. A longer time saves round trips, but puts more writes in doubt when the pool fails
 // (journal/132).
 constexpr Duration kCatalogTrustTime = 20ms;
+// How soon after its first change a recovered host begins to delete segments again.
+constexpr Duration kFirstChangePollInterval = 200ms;
 // A lost request to drop segments costs little: the next reconciliation finds them.
 constexpr Duration kDropTimeout = 5s;
 

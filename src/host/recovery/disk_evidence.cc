@@ -1,5 +1,6 @@
 #include "host/recovery/disk_evidence.h"
 
+#include "format/furthest_counter.h"
 #include "format/serial.h"
 #include "host/recovery/tuning.h"
 
@@ -64,7 +65,7 @@ Task<> DiskEvidence::registry_loop() {
   for (Retry retry(machine_.loop, tuning::kRecoveryRetry);; co_await retry.wait()) {
     const auto record = co_await registry.disk(host_name(owner_));
     if (!record) continue;
-    furthest_ = std::max(furthest_, counter_in(*record));
+    furthest_ = furthest_of(furthest_, counter_in(*record));
     once_known_.insert(record->pool_members().begin(), record->pool_members().end());
     const auto members = co_await registry.pool_members();
     if (!members) continue;
@@ -93,7 +94,7 @@ Task<> DiskEvidence::ask(PoolNodeId id, Node& node) {
   for (Retry retry(machine_.loop, tuning::kRecoveryRetry);; co_await retry.wait()) {
     // No other node's answer waits for this one.
     const pb::Reply reply = co_await node.peer.call(request, tuning::kMaxRecoveryCallTimeout);
-    furthest_ = std::max(furthest_, decode(reply.progress().counter()));
+    furthest_ = furthest_of(furthest_, decode(reply.progress().counter()));
     for (const pb::PoolMember& member : reply.progress().members()) {
       if (!nodes_.contains(member.id()) && member.state() != pb::PoolMember::LEFT)
         note_member(member);

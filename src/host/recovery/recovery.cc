@@ -64,6 +64,7 @@ Task<> Recovery::run() {
   const std::vector<pb::VmSpec> listed_vms = co_await read_vms();
   wait_.set("etcd and all pool nodes but one, to recover after losing its disk");
   const pb::Catalog catalog = co_await find_catalog();
+  horizon_ = decode(catalog.horizon());
 
   pb::HostChange change;
   Footprint vms;
@@ -73,6 +74,7 @@ Task<> Recovery::run() {
       continue;
     }
     add_vm(change, spec, PageLocation::lost());
+    add_guest(change, VmId{spec.id()}, {.swap_outs = index_writer_.swap_out_base()});
     vms += Footprint::of_vm(spec.size_bytes(), spec.quota_bytes());
   }
   if (const auto fits = check_recovery_fits(vms, nvm_bytes_); !fits) {
@@ -109,7 +111,7 @@ Task<> Recovery::account_for_unknown_vms() {
     if (!removed) continue;
     std::erase_if(unknown_pages_,
                   [&](const auto& entry) { return removed->contains(entry.first); });
-    if (unknown_pages_.empty() || wait_.take(pb::DISCARD_PAGES)) co_return;
+    if (unknown_pages_.empty() || take_order_to_discard()) co_return;
     uint64_t pages = 0;
     for (const auto& [vm, count] : unknown_pages_) pages += count;
     wait_.set(
@@ -121,6 +123,12 @@ Task<> Recovery::account_for_unknown_vms() {
         fmt::format("The {} of pages of those VMs are deleted. All other pool pages come back.",
                     format_size(pages * kPageSize)));
   }
+}
+
+bool Recovery::take_order_to_discard() {
+  if (!wait_.take(pb::DISCARD_PAGES)) return false;
+  has_discarded_ = true;
+  return true;
 }
 
 // The registry may hold a lower quota that never came into force, and that the VM has outgrown.
@@ -179,7 +187,7 @@ Task<pb::Catalog> Recovery::find_catalog() {
       const auto has_segments = [](const NodeEvidence& it) {
         return it.reply && it.reply->has_segments();
       };
-      if (wait_.take(pb::DISCARD_PAGES) || std::ranges::none_of(*nodes, has_segments))
+      if (take_order_to_discard() || std::ranges::none_of(*nodes, has_segments))
         co_return pb::Catalog();
       wait_.set(
           fmt::format("an operator: it has lost its disk, and its newest list of pool pages may "
@@ -291,7 +299,7 @@ Task<> Recovery::adopt_all(Listed segments) {
     }
     segments = std::move(unread);
     if (!segments.empty()) co_await forget_absent(segments);
-    if (segments.empty() || wait_.take(pb::DISCARD_PAGES)) co_return;
+    if (segments.empty() || take_order_to_discard()) co_return;
 
     wait_.set(
         fmt::format("the pool to read {} damaged segments, after losing its disk", segments.size()),

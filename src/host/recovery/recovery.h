@@ -25,6 +25,10 @@ class Recovery {
   Task<> run();
   // The pool nodes that run() has heard of and that have not left, with a link or without.
   const std::set<PoolNodeId>& members() const { return members_; }
+  // That of the catalog which it went by.
+  Serial horizon() const { return horizon_; }
+  // Whether an operator has told it to delete pages.
+  bool has_discarded() const { return has_discarded_; }
 
  private:
   using Listed = std::vector<pb::Catalog::Segment>;
@@ -41,6 +45,7 @@ class Recovery {
   bool has_links_to_all() const;
   Task<> forget_absent(Listed& segments);
   Task<> account_for_unknown_vms();
+  bool take_order_to_discard();
   Task<> fit_quotas();
 
   Loop& loop_;
@@ -54,6 +59,8 @@ class Recovery {
   StartWait& wait_;
   Duration call_timeout_;
   std::set<PoolNodeId> members_;
+  Serial horizon_;
+  bool has_discarded_ = false;
   Serial manifest_number_;
   pb::Manifest manifest_;                   // The highest that a node has shown.
   std::set<VmId> removed_vms_;              // Although the registry lists them.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/rare_path.h"
+#include "format/furthest_counter.h"
 #include "format/serial.h"
 #include "host/mover/cleaner.h"
 #include "host/mover/compactor.h"
@@ -86,6 +87,7 @@ struct Shard::Parts {
   std::optional<Compactor> compactor;
   std::optional<Admission> admission;
   bool has_full_evidence = false;  // From etcd and a majority of the pool, at this start.
+  CommitCounter last_change;       // By that evidence and the rollback marker.
   bool is_stepping_down = false;
   Scope scope;
 
@@ -127,8 +129,8 @@ Task<Result<>> Shard::Parts::gather_evidence() {
   for (bool has_warned = false;;
        co_await evidence.changed().wait_for(tuning::kDiskEvidencePollInterval)) {
     const bool is_late = machine.loop.now() >= began + tuning::kDiskEvidenceTimeout;
-    const CommitCounter last_change =
-        std::max(evidence.furthest(), last_acknowledged.value_or(CommitCounter{})).last_change();
+    last_change =
+        furthest_of(evidence.furthest(), last_acknowledged.value_or(CommitCounter{})).last_change();
     for (const CommitCounter synced : {evidence.furthest(), last_change}) {
       if (const auto intact = journal.note_synced(synced); !intact) co_return intact;
     }
@@ -210,6 +212,10 @@ Task<Epoch> Shard::Parts::begin_epoch() {
   if (is_new) {
     const bool is_unchanged = has_full_evidence && (recovering || former.is_unchanged());
     journal.set_unchanged_since(is_unchanged ? verdict.last_change : CommitCounter{});
+  } else if (recovering && former.is_unchanged()) {
+    // Perhaps nobody heard of this disk's first start, and the other disk has served since.
+    journal.set_unchanged_since(has_full_evidence ? std::max(last_change, former.last_change())
+                                                  : CommitCounter{});
   }
   index_writer.append(change);
   journal.set_incarnation(verdict.incarnation);
@@ -239,11 +245,15 @@ Task<> Shard::Parts::join_pool() {
   const bool recovering = index.start_state().recovering();
   const bool rebooted = index.start_state().has_unfenced_since();
   size_t members = 0;
+  Serial horizon;
+  bool has_discarded = false;
   if (recovering) {
     Recovery recovery(machine, {options.has_pool, options.secret}, *links, index, index_writer,
                       stats.corrupt_reads, wait);
     co_await recovery.run();
     members = recovery.members().size();
+    horizon = recovery.horizon();
+    has_discarded = recovery.has_discarded();
   } else if (rebooted) {
     co_await unless_trusted("etcd and a majority of the pool nodes, to fence its earlier runs",
                             progress->fence_majority());
@@ -252,6 +262,8 @@ Task<> Shard::Parts::join_pool() {
                stats.corrupt_reads, journal.extent_bytes(),
                pool_backing(total_footprint(index), machine.nvm.size(), options.overbook),
                options.overbook > 1, options.catalog_part_segments);
+  pool->catalog.inherited_horizon = horizon;
+  if (has_discarded) pool->catalog.spare_nothing();
   if (!recovering && !rebooted) co_return;
 
   // Otherwise a later recovery could go by a catalog that this one did not see, or that an earlier

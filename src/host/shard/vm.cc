@@ -299,12 +299,14 @@ void Vm::record_as_memory() {
 }
 
 // A recovery has proved its pages current, but does not learn whose they are. The signature then
-// keeps out a guest that this VM has never accepted.
+// keeps out a guest that this VM has never accepted, and the count one that has swapped out since
+// the recovery, on a later state of this disk or on another.
 bool Vm::accept_guest(GuestClaim noted) {
   const VmState::Guest known = state_.pending_guest;
   const bool is_signed =
       noted.guest != 0 && noted.signature == state_.cipher.sign_guest(noted.guest);
-  if (is_signed && known.id == 0 && state_.table.untouched().is_lost()) {
+  if (is_signed && known.id == 0 && state_.table.untouched().is_lost() &&
+      noted.swap_outs <= known.swap_outs) {
     index_writer_.set_guest(state_, {noted.guest, noted.swap_outs});
   } else if (!is_signed || noted.guest != known.id || noted.swap_outs > known.swap_outs) {
     has_refused_guest_ = state_.used_pages() + state_.incoming_pages > 0;

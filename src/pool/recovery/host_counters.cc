@@ -169,7 +169,9 @@ Task<> HostCounters::copy_round() {
 }
 
 void HostCounters::raise(OwnerId owner, CommitCounter counter) {
-  if (counter > state_.progress_of(owner)) journal_.append(pool_change::progress(owner, counter));
+  const CommitCounter known = state_.progress_of(owner);
+  if (counter > known || counter.last_change() > known.last_change())
+    journal_.append(pool_change::progress(owner, counter));
 }
 
 void HostCounters::raise(OwnerId owner, const pb::SealedManifest& manifest) {

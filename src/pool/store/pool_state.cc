@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/furthest_counter.h"
 #include "pool/store/changes.h"
 
 namespace tierswap {
@@ -91,7 +92,7 @@ void PoolState::apply(ByteView encoded) {
     case pb::PoolChange::kProgress: {
       if (is_retired(OwnerId{change.progress().owner()})) return;
       CommitCounter& counter = progress_[OwnerId{change.progress().owner()}];
-      counter = std::max(counter, decode(change.progress().counter()));
+      counter = furthest_of(counter, decode(change.progress().counter()));
       return;
     }
     case pb::PoolChange::kManifest:

@@ -1,0 +1,35 @@
+# N632: A recovery deletes pool pages of the disk that comes back
+
+## How it showed
+
+The campaign's `disk-returns`, seed 1, read one page as an error although the host had taken its disk back ([L4](524-l4-a-disk-that-comes-back.md)). The history shows an overwrite of that page which was unanswered when the host was killed.
+
+The simulator shows that case, and a worse one. If the host is stopped in the middle of a compaction, the pages that it has just moved are lost. Before L4's fix those pool pages survived.
+
+## Cause
+
+A disk can point into a segment that the newest catalog shows as empty, or does not list yet. The run in between deleted such segments, and its catalogs declared them dead.
+
+## Fix
+
+Until its first change is recorded, a recovered host deletes only segments that the catalog which it went by had declared dead, and its own catalogs keep that horizon. If under 3% of the pool is free and it is sparing any segment, it counts that as a change, and then deletes.
+Making gaps for a refill, or dropping an outdated copy, counts as a change too.
+
+## Test
+
+`ReturningDisk.HasThePagesWhoseOverwriteWasStillWaiting` and `HasThePagesThatACompactionHadJustMoved` fail without the fix, the latter only with a reboot. `RecoveredHost.DeletesWhatItSparedOnceItHasChangedSomething` shows that the room comes back.
+No scripted test has the pool run short of room meanwhile. Seed 1 of `disk-returns` now passes, with 27 returns. A seed does not repeat the timing, so that alone proves little.
+
+## Cost
+
+A recovered host that changes nothing keeps its garbage in the pool, including the pages of a memory guest that has exited. The pool repairs and moves those like any others.
+After an operator's order to discard pages it spares nothing, unless it is restarted before it has deleted them.
+
+## What failed
+
+A first version deleted nothing at all, and so kept the long dead segments of a pool node's old disk. `Recovery.ADeletedSegmentOnAReturningDiskStaysDead` showed that.
+The second still kept what an operator had told it to discard, which `UnprovablePagesTest` showed.
+
+## Attack
+
+Not attacked yet.

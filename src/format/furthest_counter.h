@@ -1,0 +1,19 @@
+// Combines two reports of how far a host's disk has got.
+#pragma once
+
+#include <algorithm>
+
+#include "base/ids.h"
+
+namespace tierswap {
+
+// The higher counter. Its run may not have known of the other one, so what it says about the last
+// change never overrules a later change. See "A disk that comes back" in docs/formats.md.
+inline CommitCounter furthest_of(CommitCounter one, CommitCounter other) {
+  CommitCounter furthest = std::max(one, other);
+  if (furthest.is_unchanged())
+    furthest.set_unchanged_since(std::max(one.last_change(), other.last_change()));
+  return furthest;
+}
+
+}  // namespace tierswap

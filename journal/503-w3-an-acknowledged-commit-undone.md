@@ -37,4 +37,5 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Only read, and nothing found: a crash before, between and after the two syncs; a seal that reaches one or two of its three copies; a start that keeps an unsealed commit; a rollback marker that is one commit behind.
+The seeds, with `damage_last_commit`, and the review's script were run again.

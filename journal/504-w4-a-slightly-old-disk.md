@@ -44,4 +44,7 @@ Nothing was built and given up. Recording a counter before its commit would spar
 
 ## Attack
 
-Not attacked yet.
+Run: an etcd restore together with a lost pool disk, while the only other node that knew of a write was down. The host waited, and then found its disk old. The review's two cases were run again.
+The fix of L4 had opened a way round this one, which is closed ([N631](631-n631-an-unheard-run-hides-a-write.md)).
+
+Only read, and nothing found: every path by which a swap disk's client reads, frees or writes zeros; a restart and a reboot between a commit and its recording; moves that are not recorded, whose sources are kept until they are.

@@ -26,8 +26,10 @@ A file that was made at one size and never used must be deleted before `nvm` is 
 
 ## What failed
 
-Nothing. A copy of full length that was given up with holes in it cannot be told from a damaged disk. The runbook's steps never give such a copy the file's name.
+**Open:** a copy of full length that was given up with holes in it, and was named `nvm0` against the runbook's steps. It cannot be told from a finished copy of a disk with bad blocks, so the host serves from it,
+and the original then counts as old although no guest has written. To try: have every start say "unchanged since", as a recovery does ([524](524-l4-a-disk-that-comes-back.md)).
 
 ## Attack
 
-Not attacked yet.
+Run: the abandoned copy above, which is `test_a_copy_that_was_abandoned_with_holes_does_not_make_the_original_old` and is expected to fail, and the review's three scripts.
+The case in `mount_test` had not been run without the fix. It fails there: the daemon accepts the empty file and keeps running.

@@ -27,4 +27,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+The review's script was run again. The comparison was read, and nothing was found. A block-level clone has the same UUID, so one whose data folder was emptied passes for the emptied disk; that was not run.

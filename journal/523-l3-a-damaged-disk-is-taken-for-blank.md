@@ -28,4 +28,4 @@ Reading the whole file was considered. It takes minutes at each first start, and
 
 ## Attack
 
-Not attacked yet.
+The review's two cases were run again. Only read: a crash at each step of making the file and removing its mark, and a mark that is left beside a used file, which still needs a blank sample. Nothing was found.

@@ -14,21 +14,21 @@ A recovered host's counters say "unchanged since" the counter of the disk that i
 One that is not starts as after a reboot: it takes a new incarnation, fences the pool and publishes its own catalog. [The formats](../docs/formats.md#a-disk-that-comes-back) have the rules that keep this sound.
 
 The proof is the one for a rebooted disk. The first change and the end of "unchanged since" are one commit, and W4 records that commit before it is acknowledged. So a restored etcd hides it no better than any other write.
-The run in between drops only segments that the newest catalog does not list, and moves no page without ending the claim. So the listed pool pages are where the returning disk left them.
+The run in between declares no segment dead ([N632](632-n632-a-recovery-deletes-a-returning-disks-pages.md)), and moves no page, without ending the claim. So the pool pages are where the returning disk left them.
 
-**Open** are two cases in which no guest has changed anything, and the returning disk still counts as old. Its local pages are then errors, as before.
+**Open** are three cases in which no guest has changed anything, and the returning disk still counts as old. Its local pages are then errors, as before.
 
 - The run in between was the first on another machine. The earlier machine's daemon may still acknowledge a write between the new run's asking and its fencing, and the claim would hide that write.
   To try: fence a majority of the pool first, as a rebooted host does, and take the last change from those answers.
 - The run in between had to move pool pages, because the pool was all but full or a segment was damaged. To try: let the returning disk keep its local pages, and take its pool pages from the catalog.
-
-A third is only suspected. In one run of the campaign's `disk-returns`, with 25 returns under load, one page read as an error although the disk was taken back. The cause was not found.
-The likely one: its overwrite was unanswered, so the catalog had dropped it, and the run in between deleted its segment as empty. To try: keep such segments until the first change.
+- The disk was taken out in the middle of a reboot, before it had fenced the pool. It then judges the pool by the counter that it had before that reboot, and the run in between names a later one. The daemon stops once, and recovers.
+  To try: have a new incarnation's commits say "unchanged since" the earlier counter until the pool is fenced.
 
 ## Test
 
 `ReturningDisk.*` in the simulator, with and without reboots, and `wrong_disk_test.ReturningDisk`. Those that expect every page back fail without the fix. The others show that a write, a free, a restored etcd or an earlier copy never gives a stale page.
-Two tests of `MemoryGuestsDisk` do the same for a memory guest. The seeds have a new fault, `mislay_host_disk`. The review's script passes. `ReturningDiskAfterAMove` is expected to fail.
+Two tests of `MemoryGuestsDisk` do the same for a memory guest. The seeds have a new fault, `mislay_host_disk`. The review's script passes.
+The open cases are expected to fail: `ReturningDiskAfterAMove`, `DamagedCopies.MendingThemOnAnEmptyDiskCostsNoPageOfTheDiskThatComesBack` and `ReturningDiskAfterAnInterruptedReboot`.
 
 ## Cost
 
@@ -42,4 +42,12 @@ A first version let a memory guest that outlived the rollback marker pass on the
 
 ## Attack
 
-Not attacked yet.
+Run in the simulator:
+
+- A run on the empty disk that nobody heard of hid a later write, and an earlier copy of the real disk served a **stale** page. Mended: [N631](631-n631-an-unheard-run-hides-a-write.md).
+- The run in between deleted pool pages that the returning disk needed. That was also the campaign's one error. Mended: [N632](632-n632-a-recovery-deletes-a-returning-disks-pages.md).
+- A reboot that is interrupted before the mistake costs the local pages. That is the third open case.
+- After a write on the other disk, etcd was restored, one of the two pool nodes that knew lost its disk, and the other was down. The host waited, and then found its disk old (`IsOldAfterAWriteThoughEtcdIsRestoredAndAPoolDiskIsLost`).
+
+Only read: the pool's copy of etcd's record carries "unchanged since", and leaves it out when in doubt, which can only make a disk count as old.
+The seeds' `mislay_host_disk` tells the model that the disk was lost, so they look for stale pages, but not for lost local ones.

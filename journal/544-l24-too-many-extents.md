@@ -14,7 +14,8 @@ The journal refuses a size that would give it more extents than its owner can na
 
 ## Test
 
-`wrong_disk_test`'s `test_a_file_does_not_grow_beyond_the_extents_that_a_page_can_name` fails without the fix. The review's script is refused in both of its cases, so its patch is not needed.
+`wrong_disk_test`'s `test_a_file_does_not_grow_beyond_the_extents_that_a_page_can_name` fails without the fix: the daemon sets out to grow the file, and stops only because the test machine's disk is too small.
+The review's script, on a build with its patch, is refused in both of its cases.
 
 ## Cost
 
@@ -26,4 +27,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Run, on the build with the review's patch: a file of exactly 2 TiB, the most that is allowed, whose next extent was 200 before the last. Of 4,096 pages that were written, every fourth was read, and was right.

@@ -30,4 +30,4 @@ Always writing whole blocks was considered. It needs the same memory, and writes
 
 ## Attack
 
-Not attacked yet.
+The review's two cases were run again, and the seeds with the harsher disk. The second write and a start's rewriting were read, and nothing was found.

@@ -36,4 +36,5 @@ Nothing was built and given up. Clearing a new guest's bits as it attaches would
 
 ## Attack
 
-Not attacked yet.
+Run: a guest that outlives the rollback marker was accepted by a copy of a recovered disk from before it had attached. Mended: [N603](603-n603-an-early-copy-of-a-recovered-disk.md).
+Only read, and nothing found: pages that are evicted unchanged or as zeros, and a guest that was away while its host ran on another disk.

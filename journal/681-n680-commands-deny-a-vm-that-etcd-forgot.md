@@ -1,6 +1,6 @@
 # N680: Commands deny a VM that etcd has forgotten
 
-Open.
+This is the same bug as [N671](671-n671-commands-deny-a-vm-that-etcd-has-forgotten.md), as the campaign saw it.
 
 ## How it showed
 
@@ -18,21 +18,12 @@ No page is lost, and the hosts' API answers rightly. It breaks P71.
 
 ## Fix
 
-None yet. When etcd has no record, `vm rm` and `vm set` should ask the hosts, as `vm show` does. While a host does not serve and has no record of its own in etcd, the commands should say that they cannot tell.
-That would still miss a VM that is newer than a restored backup, while its host is down; the host's manifest in the pool could show it.
+See N671, which also has the cost.
 
 ## Test
 
-`forgotten_vm_test.ForgottenVm`, whose two tests are expected to fail.
-
-## Cost
-
-None.
-
-## What failed
-
-Nothing was tried: it was found late.
+`forgotten_vm_test.ForgottenVm`. Both of its tests failed before that fix.
 
 ## Attack
 
-There is no fix to attack.
+See N671.

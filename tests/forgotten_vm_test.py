@@ -3,7 +3,6 @@
 import unittest
 
 from cluster import Cluster, run
-from known_bugs import known_bug
 
 
 class ForgottenVm(unittest.TestCase):
@@ -17,12 +16,10 @@ class ForgottenVm(unittest.TestCase):
             f"--cert={keys}/admin.crt", f"--key={keys}/admin.key", "--dial-timeout=60s", "--command-timeout=60s",
             "del", "--prefix", "/tierswap/")
 
-    @known_bug("N680", "denies the VM")
     def test_vm_rm_does_not_deny_the_vm_of_a_host_that_serves(self):
         self.empty_etcd()
         self.assertNotIn("there is no VM", self.cluster.command("vm", "rm", "vm", check=False).stderr, "vm rm denies the VM")
 
-    @known_bug("N680", "leaves out the VM")
     def test_vm_ls_lists_the_vm_of_a_dead_host_or_fails(self):
         self.cluster.kill("host/0")
         self.empty_etcd()

@@ -259,3 +259,117 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [291 Changed checks, reviewed again](291-changed-checks-reviewed.md) | Five changes were too wide, lost a case, or left a default untested; one new exception to a promise was mended |
 | [311 Hostile and held-out workloads](311-hostile-and-held-out-workloads.md) | The held-out programs meet every bound; one prefetcher was mended; lenders can still lose more than half a point |
 | [400 Hostile workloads again](400-hostile-workloads-again.md) | Nine new scenarios and no refusal; `heat` breaks its bound on stall on one and on bytes on another, and its lead on the held-out programs is in doubt |
+
+## Bugs
+
+One page for each: how it showed, its cause, its fix, its test, its cost, and the attack on the fix. W, L, S, C and B are an outside review's wrong answers, lost data, security holes, crashes and other broken promises.
+N marks those that were found later. See also [the check of the promises](680-checking-the-promises-from-outside.md) and [what the fixes cost](690-what-the-fixes-cost.md).
+
+| Bug | | State |
+|---|---|---|
+| [W1](501-w1-a-read-error-becomes-zeros.md) | A read error reaches a paged guest as zeros | Fixed |
+| [W2](502-w2-a-second-qemu-shares-a-swap-disk.md) | A second QEMU is given a running guest's swap disk | Fixed |
+| [W3](503-w3-an-acknowledged-commit-undone.md) | An acknowledged commit is undone | Fixed |
+| [W4](504-w4-a-slightly-old-disk.md) | A host reboots on a slightly old disk | Fixed |
+| [W5](505-w5-a-pool-disk-that-is-a-moment-old.md) | A pool disk that is a moment old is confirmed | Fixed |
+| [W6](506-w6-a-refusal-brings-back-a-freed-page.md) | A refusal brings back a freed page | Fixed |
+| [W7](507-w7-a-replaced-pool-daemon-still-takes-catalogs.md) | A replaced pool daemon still takes catalogs | Fixed |
+| [W8](508-w8-a-recovery-from-no-pool.md) | A host recovers from no pool at all | Fixed |
+| [W9](509-w9-an-emptied-pool-node-passes-for-new.md) | An emptied pool node passes for a new one | Fixed |
+| [W10](510-w10-an-obsolete-hand-over-counts-as-proof.md) | An obsolete hand-over counts as proof | Fixed |
+| [W11](511-w11-an-incarnation-is-issued-twice.md) | An incarnation is issued twice | Fixed |
+| [W12](512-w12-a-removed-vm-returns.md) | A removed VM returns | Fixed |
+| [W13](513-w13-a-partial-write-undoes-a-read-one.md) | A write of part of a page undoes an unanswered write | Fixed |
+| [L1](521-l1-a-short-file-is-padded-and-used.md) | A short NVM file is padded with zeros and used | Open in part |
+| [L2](522-l2-another-xfs-disk-is-accepted.md) | On XFS, another empty disk in the same slot is accepted | Fixed |
+| [L3](523-l3-a-damaged-disk-is-taken-for-blank.md) | A damaged disk is taken for a blank one | Fixed |
+| [L4](524-l4-a-disk-that-comes-back.md) | Three seconds on an empty folder cost every local page of the intact disk | Open in part |
+| [L5](525-l5-a-dead-disk-counts-as-a-copy.md) | A pool disk that hangs, or fails every read, counts as a copy | Fixed |
+| [L6](526-l6-two-commands-at-once.md) | Two commands at once lose pages | Fixed |
+| [L7](527-l7-a-partner-that-has-just-gone-silent.md) | A node is retired while its partner has just gone silent | Fixed |
+| [L8](528-l8-host-rm-takes-a-new-vm.md) | `host rm` deletes a VM that was added while it ran | Fixed |
+| [L9](529-l9-vm-rm-of-a-living-guest.md) | `vm rm` deletes a living guest's pages | Fixed |
+| [L10](530-l10-a-passing-misread-ends-a-guest.md) | A passing misread ends a memory guest | Fixed |
+| [L11](531-l11-a-moved-guest-never-runs.md) | A paused domain is migrated, and can never run again | Open in part |
+| [L12](532-l12-post-copy-without-the-disk.md) | Post-copy without the disk's copy loses the guest | Fixed |
+| [L13](533-l13-pages-shown-in-the-pool-are-lost.md) | Pages that `status` shows in the pool are lost with the host's disk | Fixed |
+| [L14](534-l14-damaged-copies-are-never-mended.md) | Two damaged copies are never mended in a small pool | Open in part |
+| [L15](535-l15-a-replaced-machine-fences-its-replacement.md) | A replaced machine fences its replacement | Fixed |
+| [L16](536-l16-an-order-is-spent-on-another-vm.md) | An order to discard pages is spent on another VM | Fixed |
+| [L17](537-l17-a-finished-drain-is-forgotten.md) | A finished drain is forgotten | Fixed |
+| [L18](538-l18-a-drain-hides-a-joint-loss.md) | A drain after a restore hides a joint loss | Fixed |
+| [L19](539-l19-a-drain-drops-a-good-copy.md) | A drain drops a good copy without having the others read | Fixed |
+| [L20](540-l20-a-restarting-node-never-repairs.md) | A node that keeps restarting never repairs | Open in part |
+| [L21](541-l21-an-eviction-relies-on-lost-copies.md) | An unchanged page is evicted on the strength of copies that are gone | Fixed |
+| [L22](542-l22-a-wrong-secret-is-recorded.md) | A wrong secret is recorded | Fixed |
+| [L23](543-l23-a-marker-that-lags.md) | An etcd member votes from a disk that is 50 ms old | Fixed |
+| [L24](544-l24-too-many-extents.md) | Pages beyond 2^23 extents read as errors | Fixed |
+| [S1](551-s1-a-line-that-never-ends.md) | A line that never ends takes a daemon's memory | Fixed |
+| [S2](552-s2-one-pool-key-harms-any-host.md) | One pool node's key harms any host | Open |
+| [S3](553-s3-one-hosts-key-aborts-pool-nodes.md) | One host's key aborts pool nodes | Fixed |
+| [S4](554-s4-an-appended-authority.md) | An appended authority is trusted | Fixed |
+| [S5](555-s5-a-neighbour-reads-swap.md) | Any process in `guest_group` reads and changes any VM's swap | Fixed |
+| [S6](556-s6-a-revoked-member-commits.md) | A revoked etcd member still commits | Open |
+| [S7](557-s7-a-revocation-misses-a-renewal.md) | A revocation misses a renewed certificate | Fixed |
+| [S8](558-s8-a-revocation-undone.md) | A revocation is undone before the nodes see it | Open |
+| [S9](559-s9-a-revocation-list-that-failed-to-open.md) | A revocation list that failed to open is never read | Fixed |
+| [C1](561-c1-one-unreadable-block-stops-a-host.md) | One unreadable block stops a host again and again | Fixed |
+| [C2](562-c2-mending-stops-a-pool-node.md) | Mending one unreadable block stops a pool node | Fixed |
+| [C3](563-c3-a-guest-never-boots-after-a-lost-disk.md) | After a host loses its disk, a guest with a swap disk never boots again | Fixed |
+| [C4](564-c4-a-descriptor-for-each-request.md) | `aio=native` takes a descriptor for each request | Fixed |
+| [C5](565-c5-a-limit-on-threads-aborts-the-host.md) | A limit on threads or open files aborts the host | Fixed |
+| [C6](566-c6-vhost-user-scsi-ends-qemu.md) | Plugging in vhost-user-scsi ends a paged QEMU | Fixed |
+| [C7](567-c7-a-slow-link-is-taken-for-dead.md) | A slow link is taken for a dead one | Open in part |
+| [C8](568-c8-a-slow-pool-stops-a-start.md) | A slow pool stops a host's start | Fixed |
+| [C9](569-c9-two-of-four-pool-nodes-stop-a-guest.md) | Two of four pool nodes down stop a guest that needs nothing from them | Fixed |
+| [C10](570-c10-a-real-time-neighbour-blocks-faults.md) | A neighbour's real-time thread blocks a guest's faults, and then the host | Fixed |
+| [C11](571-c11-closed-connections-block-neighbours.md) | A client that asks and hangs up blocks other VMs | Fixed |
+| [C12](572-c12-one-silent-name-server.md) | One silent name server keeps a host from etcd | Fixed |
+| [C13](573-c13-a-drain-waits-on-dead-records.md) | A drain waits for ever on dead records | Fixed |
+| [B1](581-b1-a-shielded-tier-keeps-its-memory.md) | With `shield`, the DRAM tier never gives memory back | Fixed |
+| [B2](582-b2-an-exited-guest-keeps-its-room.md) | Without the pool, an exited guest's garbage fills local NVM | Fixed |
+| [B3](583-b3-a-split-pool-refuses-writes.md) | Writes are refused when links between pool nodes fail | Open |
+| [B4](584-b4-the-cleaner-reopens-a-short-gap.md) | The cleaner reopens a gap that is too short, and a write is refused | Fixed |
+| [B5](585-b5-third-copies-after-a-rebalancing.md) | An interrupted rebalancing leaves third copies | Fixed |
+| [B6](586-b6-a-hung-pool-disk-stops-admission.md) | One hung pool disk stops every admission | Fixed |
+| [B7](587-b7-a-hung-disk-is-called-healthy.md) | `status` says healthy while a host's disk hangs | Fixed |
+| [B8](588-b8-commands-deny-a-vm.md) | `vm show` denies a VM that exists | Fixed |
+| [B9](589-b9-nodes-added-at-once.md) | Nodes that are added at once get one number | Fixed |
+| [B10](590-b10-not-found-for-a-vm-that-exists.md) | The API answers `not_found` for a VM that exists | Fixed |
+| [B11](591-b11-a-crowd-is-told-not-serving.md) | A serving host tells a crowd that it does not serve | Fixed |
+| [B12](592-b12-threads-left-on-one-core.md) | A killed daemon leaves a guest's threads bound to one core | Fixed |
+| [N600](600-n600-a-full-node-refuses-a-catalog.md) | A full pool node refuses a catalog of the size that it holds | Fixed |
+| [N601](601-n601-a-guest-reads-pages-that-are-not-its-own.md) | A memory guest reads an earlier guest's pages, or an old disk's | Fixed |
+| [N602](602-n602-a-recovery-forgets-whose-pages-it-has.md) | A recovery forgets which memory guest its pages belong to | Open |
+| [N603](603-n603-an-early-copy-of-a-recovered-disk.md) | An early copy of a recovered disk accepts a guest that has swapped out since | Fixed |
+| [N610](610-n610-a-forgotten-hand-over.md) | A restored etcd makes spaced losses look like a joint one | Open |
+| [N611](611-n611-every-witness-of-a-term-is-down.md) | Every witness of a term is down | Fixed |
+| [N612](612-n612-an-incarnation-that-only-a-host-heard.md) | An incarnation that only a host heard is issued again | Fixed |
+| [N613](613-n613-a-joint-loss-admitted-too-early.md) | A joint loss is admitted in an incarnation that was issued twice | Fixed |
+| [N614](614-n614-two-forgotten-drains-wait-for-each-other.md) | Two forgotten drains wait for each other | Fixed |
+| [N615](615-n615-a-host-keeps-a-pool-node-committing.md) | A host keeps a pool node committing without pause | Fixed |
+| [N616](616-n616-a-full-node-stays-silent.md) | A full pool node stays silent after a reboot | Open |
+| [N617](617-n617-a-moment-old-disk-beside-an-empty-one.md) | A pool disk that is a moment old, beside an empty one | Open |
+| [N620](620-n620-a-drained-node-passes-for-a-member.md) | A drained node and an empty one pass for the whole pool | Fixed |
+| [N621](621-n621-new-nodes-pass-for-the-pool.md) | New pool nodes pass for the whole pool | Fixed |
+| [N622](622-n622-a-repair-leaves-the-manifest-behind.md) | A repair leaves the manifest behind | Fixed |
+| [N623](623-n623-slower-syncs-still-stop-a-start.md) | Slower syncs still stop a start | Open |
+| [N624](624-n624-only-etcd-has-a-vms-record.md) | Only etcd has a VM's record | Open |
+| [N625](625-n625-an-emptied-etcd-hides-a-drain.md) | An emptied etcd hides a drain from `pool rm` | Fixed |
+| [N631](631-n631-an-unheard-run-hides-a-write.md) | A run that nobody heard of hides a later write | Fixed |
+| [N632](632-n632-a-recovery-deletes-a-returning-disks-pages.md) | A recovery deletes pool pages of the disk that comes back | Fixed |
+| [N641](641-n641-new-data-takes-a-lost-disks-room.md) | New data takes the room for a lost disk's copies | Fixed |
+| [N650](650-n650-nested-guests-pin-pages.md) | KVM pins pages of paged RAM for a nested guest | Fixed |
+| [N651](651-n651-a-deleted-migration-blocker.md) | A QEMU whose blocker is deleted migrates without its swap disk | Fixed |
+| [N652](652-n652-a-daemon-in-its-own-pid-namespace.md) | A daemon in a PID namespace of its own cannot know who holds a VM | Fixed |
+| [N653](653-n653-a-neighbour-breaks-a-handshake.md) | A neighbour breaks every handshake of a disk's holder | Fixed |
+| [N654](654-n654-a-refused-disk-stops-the-guest.md) | A refused vhost-user disk stops a paged guest | Fixed |
+| [N655](655-n655-what-a-qemu-leaves-behind.md) | After a reboot, the whole group can read what a QEMU left on its swap disk | Open |
+| [N656](656-n656-a-claim-that-outlives-its-pages.md) | A hypervisor that left no page keeps its claim to the next user's | Fixed |
+| [N660](660-n660-guests-lose-their-pace-on-slow-syncs.md) | Guests lose their pace on a disk with slow syncs | Fixed |
+| [N661](661-n661-a-thread-is-bound-for-life-without-a-crash.md) | A guest's new thread is bound to one core, without any crash | Fixed |
+| [N662](662-n662-a-pool-that-turns-slow-causes-refusals.md) | A pool that turns slow causes refusals | Fixed |
+| [N670](670-n670-an-unchanged-catalog-seems-to-grow.md) | An unchanged catalog seems to grow | Fixed |
+| [N671](671-n671-commands-deny-a-vm-that-etcd-has-forgotten.md) | Commands deny a VM that etcd has forgotten | Fixed |
+| [N672](672-n672-invented-hosts-fill-a-pool-nodes-journal.md) | Invented hosts fill a pool node's journal | Open |
+| [N680](681-n680-commands-deny-a-vm-that-etcd-forgot.md) | Commands deny a VM that etcd has forgotten | Fixed |

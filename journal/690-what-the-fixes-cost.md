@@ -1,0 +1,28 @@
+# What the fixes cost
+
+Each bug's page has its own cost. This one has the total, against b3085a4, and says what an operator must do.
+
+## Speed
+
+The old build and the new took turns, three times each, on one virtual machine with 32 cores. The new build had the first fix of every bug, but not the mends that the attacks on them led to.
+The machine's cores waited for their host's: 741, 212 and 162 s in the old build's runs, and 564, 13 and 2,132 s in the new build's. So the figures for stall are noisy, and the last run of the new build most of all.
+
+| Every run, in order | Before | After |
+|---|---|---|
+| Mean stall on `servers`, memory guests | 2.2, 2.2, 2.1% | 2.4, 1.9, 4.9% |
+| Mean stall on `steady`, swap disks | 8.2, 3.9, 2.8% | 10.2, 3.0, 23.8% |
+| Median swap-out there | 5.0, 2.1, 1.5 ms | 21.1, 6.5, 59.6 ms |
+| Durable NBD writes of 4 KiB a second, at depth 1 | 1,611, 1,866, 1,963 | 328, 464, 205 |
+| The same at depth 32 | 19,297, 16,432, 23,321 | 6,011, 8,501, 5,190 |
+
+No run had a wrong, lost or refused page. The writes are fio's, for 5 s on one disk of a local cluster. Their medians fell to 0.18 and 0.31 times the old rate.
+A swap disk's write now takes four syncs where it took one: [W3](503-w3-an-acknowledged-commit-undone.md) seals each commit, and [W4](504-w4-a-slightly-old-disk.md) records it in the pool. A memory guest's takes two.
+These runs are too noisy to say by how much stall has changed.
+
+## Formats
+
+Disks have format 6, messages protocol 5, and etcd's records version 3. This build refuses an older disk or peer, and an older build refuses these. There is no upgrade in place.
+
+- Stop the guests, and make the cluster anew.
+- Print a swap disk's options again with `tierswap vm show NAME --qemu`. They now say that the client is a hypervisor.
+- A program of your own that attaches as a memory guest must take its lock as [the formats](../docs/formats.md#attaching-a-memory-guest) now describe.

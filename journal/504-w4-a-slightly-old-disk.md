@@ -48,3 +48,6 @@ Run: an etcd restore together with a lost pool disk, while the only other node t
 The fix of L4 had opened a way round this one, which is closed ([N631](631-n631-an-unheard-run-hides-a-write.md)).
 
 Only read, and nothing found: every path by which a swap disk's client reads, frees or writes zeros; a restart and a reboot between a commit and its recording; moves that are not recorded, whose sources are kept until they are.
+
+The simulator can play the case that no fix can cover. In a pool of two, one seed put back both pool disks and the host's, milliseconds after a write and before etcd had heard of it, and the page was stale.
+Another seems to do the same to the removal of a VM.

@@ -51,6 +51,18 @@ TEST_F(RemovedVm, ARemovalIsNotReportedDoneUntilThePoolHasIt) {
   expect_no_vm_after_losing_the_disk();
 }
 
+// Only etcd survives, and the removal has come between two of the host's usual reports to it.
+TEST_F(RemovedVm, EtcdExposesAnOldDiskWhenThePoolsDisksAreLostToo) {
+  script.world.run_for(2s);
+  const Image before = script.host.computer().disk.durable();
+  script.host.order_removal(name);
+  ASSERT_TRUE(await_removal());
+  script.replace_disk(script.host, before);
+  for (size_t i = 0; i < 3; ++i) script.replace_disk(script.node(i));
+  script.world.run_for(30s);
+  EXPECT_EQ(script.host.shard().status().vms_size(), 0);
+}
+
 TEST_F(RemovedVm, EtcdAloneKeepsItRemovedMeanwhile) {
   for (PoolServer* server : script.cluster.pool()) server->kill();
   script.host.order_removal(name);

@@ -30,6 +30,8 @@ class ProgressRecorder {
   // then on no daemon can start from an earlier copy of this disk, and none has done so before.
   // False if that has not happened by the deadline.
   Task<bool> record(Time deadline);
+  // Writes the present counter to the registry, whether or not the pool has it.
+  Task<bool> record_in_registry() const { return disk_.publish_in_registry(disk_.counter()); }
 
   // Returns once the pool or the registry has shown that it can record a counter. A change that
   // needs recording asks this before it is committed, since it cannot be refused afterwards.

@@ -130,7 +130,7 @@ Task<Result<>> Admission::remove_now(std::string name) {
   }
 
   // The name is given up last, so a crash cannot leave this VM alive while another host takes it.
-  const Result<> erased = co_await registry_.erase_vm(spec);
+  const Result<> erased = co_await give_up_name(spec);
   if (erased || failed_with(erased, Code::conflict)) co_return {};
   co_return fail(erased.error().code,
                  fmt::format("VM {} is removed, but etcd still lists it ({}); repeat the command",
@@ -159,6 +159,16 @@ void Admission::publish_manifest() {
 Task<Result<>> Admission::mark_removed(pb::VmSpec spec) {
   spec.set_is_removed(true);
   return registry_.put_vm(std::move(spec));
+}
+
+// The registry learns of the removal's commit first. It can then expose an older disk by itself,
+// even if the pool nodes that have recorded that commit lose their disks too.
+Task<Result<>> Admission::give_up_name(pb::VmSpec spec) {
+  for (Retry retry(loop_, tuning::kRemovalRegistryRetry); !co_await progress_.record_in_registry();
+       co_await retry.wait()) {
+    if (retry.is_exhausted()) co_return fail(Code::unreachable, "etcd does not answer");
+  }
+  co_return co_await registry_.erase_vm(std::move(spec));
 }
 
 // Until then an old disk could bring a removed VM back.
@@ -367,7 +377,7 @@ Task<Result<>> Admission::sync_registry() {
       if (const auto marked = co_await mark_removed(spec); !marked) co_return marked;
       continue;
     }
-    if (const auto erased = co_await registry_.erase_vm(spec); !erased) co_return erased;
+    if (const auto erased = co_await give_up_name(spec); !erased) co_return erased;
   }
   for (const auto& [name, vm] : vms_) {
     if (in_sync.contains(vm->spec().id())) continue;

@@ -52,6 +52,7 @@ class Admission {
   Task<Result<>> discard(VmId id);
   Task<> finish_removal();
   void publish_manifest();
+  Task<Result<>> give_up_name(pb::VmSpec spec);
   Task<Result<>> mark_removed(pb::VmSpec spec);
   Task<Result<>> record_removals();
   Task<Result<>> sync_registry();

@@ -38,6 +38,8 @@ constexpr RetryPolicy kJournalRoomRetry{.delay = 30ms, .timeout = 3s};
 constexpr Duration kRemovalTimePerCommit = 300us;
 // How long a removal waits for its commit to be recorded, before it asks to be repeated.
 constexpr Duration kRemovalRecordTimeout = 5s;
+// How often it tries to record its commit in etcd, since a busy etcd may miss one deadline.
+constexpr RetryPolicy kRemovalRegistryRetry{.max_attempts = 3};
 
 // ---- Each VM ----
 

@@ -18,7 +18,8 @@ class PoolServer final : public Node {
   pb::HostUsage usage_of(uint32_t host) const { return daemon_->usage_of(host); }  // Likewise.
 
   bool draining = false;
-  bool drained_by_force = false;       // Only `pool drain --force` would have let it leave.
+  bool drained_by_force = false;  // Only `pool drain --force` would have let it leave.
+  Time disk_lost_at = Time::min();
   bool lost_data = false;              // Since the cluster was last seen healed.
   bool has_unrepaired_damage = false;  // A bad sector may lie unnoticed for any length of time.
 

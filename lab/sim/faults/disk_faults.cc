@@ -1,8 +1,44 @@
 #include "base/rare_path.h"
+#include "registry/record_json.h"
 #include "sim/faults/faults.h"
 #include "sim/violation.h"
 
 namespace tierswap::sim {
+namespace {
+
+// If a host's disk and a majority of the pool's go back to before a commit that etcd has not heard
+// of, only the rollback marker is left to tell: see journal/504. The host then keeps its marker
+// until it serves. If it has lost that already, this returns false, and the fault is not played.
+bool keep_last_evidence(Cluster& cluster, Node& host, Time image_taken_at,
+                        const PoolServer* about_to_be_lost = nullptr) {
+  const size_t lost = std::ranges::count_if(cluster.pool_servers, [&](const PoolServer& server) {
+    return &server == about_to_be_lost || server.disk_lost_at >= image_taken_at;
+  });
+  if (2 * lost <= std::min<size_t>(cluster.plan.pool_nodes, cluster.pool().size())) return true;
+  if (!host.computer().rollback_marker.counter) return false;
+  host.needs_rollback_marker = true;
+  return true;
+}
+
+// Zero for `first_missing` stands for an empty disk.
+bool may_go_back(Cluster& cluster, Node& host, CommitCounter first_missing, Time image_taken_at) {
+  const std::string key = "disks/" + host.name();
+  const Etcd::Keys& keys = cluster.world.etcd.keys;
+  const auto record = from_json<pb::DiskRecord>(key, keys.contains(key) ? keys.at(key) : "{}");
+  if (counter_in(*record).last_change() >= first_missing) image_taken_at = kNever;
+  if (!keep_last_evidence(cluster, host, image_taken_at)) return false;
+  host.unnoticed_image_taken_at = image_taken_at;
+  return true;
+}
+
+bool may_go_back(Cluster& cluster, const PoolServer& server) {
+  return std::ranges::all_of(cluster.hosts, [&](Host& host) {
+    return host.unnoticed_image_taken_at == kNever ||
+           keep_last_evidence(cluster, host, host.unnoticed_image_taken_at, &server);
+  });
+}
+
+}  // namespace
 
 // An old disk must do no harm however little it went back, with or without the rollback marker.
 Task<> lose_disk(Cluster& cluster, Node& node) {
@@ -15,6 +51,10 @@ Task<> lose_disk(Cluster& cluster, Node& node) {
   Node::Snapshot snapshot;
   if (!node.snapshots.empty() && random.chance(0.6))
     snapshot = is_recent ? node.snapshots.back() : random.pick(node.snapshots);
+  const auto* server = dynamic_cast<PoolServer*>(&node);
+  if (server ? !may_go_back(cluster, *server)
+             : !may_go_back(cluster, node, snapshot.bound, snapshot.taken_at))
+    co_return;
   spdlog::debug("fault: the disk of {} goes back to before commit {}.{}", node.name(),
                 snapshot.bound.incarnation, snapshot.bound.commits);
 
@@ -213,9 +253,12 @@ Task<> mislay_host_disk(Cluster& cluster) {
   };
   if (host.has_bad_sector) co_return;
   spdlog::debug("fault: {} starts on an empty disk by mistake", host.name());
+  const CommitCounter last = host.computer().rollback_marker.counter.value_or(CommitCounter{});
+  const Time taken_at = cluster.world.now();
   Image real = swap_disk({});
   co_await random_pause(cluster);
   if (host.retired() || &host.computer() != machine) co_return;
+  if (!may_go_back(cluster, host, {last.incarnation + 1, 0}, taken_at)) co_return;
   spdlog::debug("fault: {} gets its own disk back", host.name());
   swap_disk(std::move(real));
 }

@@ -18,7 +18,7 @@ A host records its commit counter in etcd before it erases a removed VM's record
 
 ## Cost
 
-One more read and write of etcd for each `vm rm`.
+One more read and write of etcd for each `vm rm`. Without etcd, removing a VM that a host does not have gives `unavailable` and not `not_found`.
 
 ## What failed
 
@@ -26,4 +26,4 @@ At first this was taken for the case that no fix can cover. An independent revie
 
 ## Attack
 
-Not attacked yet.
+An independent reader found that a repeated removal went round the fix: the host said that it had no such VM once the pool alone had heard. That answer now needs etcd too, which `RemovedVm.ARepeatedRemovalIsNotReportedDoneUntilEtcdHasItsCommit` shows. The reader found no new hang or halt.

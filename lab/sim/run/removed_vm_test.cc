@@ -63,6 +63,16 @@ TEST_F(RemovedVm, EtcdExposesAnOldDiskWhenThePoolsDisksAreLostToo) {
   EXPECT_EQ(script.host.shard().status().vms_size(), 0);
 }
 
+TEST_F(RemovedVm, ARepeatedRemovalIsNotReportedDoneUntilEtcdHasItsCommit) {
+  script.host.computer().etcd.cut_off = true;
+  script.host.order_removal(name);
+  script.world.run_for(30s);
+  ASSERT_EQ(script.host.shard().status().vms_size(), 0);
+  EXPECT_FALSE(script.world.run(script.host.shard().confirm_removals()));
+  script.host.computer().etcd.cut_off = false;
+  EXPECT_TRUE(script.world.run(script.host.shard().confirm_removals()));
+}
+
 TEST_F(RemovedVm, EtcdAloneKeepsItRemovedMeanwhile) {
   for (PoolServer* server : script.cluster.pool()) server->kill();
   script.host.order_removal(name);

@@ -139,7 +139,10 @@ Task<Result<>> Admission::remove_now(std::string name) {
 
 // A run does not know whether the pool has heard of the removals of the run before it.
 Task<Result<>> Admission::confirm_removals() {
-  if (co_await manifest_.await_stored()) co_return co_await record_removals();
+  if (co_await manifest_.await_stored()) {
+    const Result<> recorded = co_await record_removals();
+    co_return recorded ? co_await record_in_registry() : recorded;
+  }
   co_return fail(
       Code::unreachable,
       fmt::format("the VM may have been removed, but {}; repeat the command", kNotInPool));
@@ -161,14 +164,18 @@ Task<Result<>> Admission::mark_removed(pb::VmSpec spec) {
   return registry_.put_vm(std::move(spec));
 }
 
-// The registry learns of the removal's commit first. It can then expose an older disk by itself,
-// even if the pool nodes that have recorded that commit lose their disks too.
 Task<Result<>> Admission::give_up_name(pb::VmSpec spec) {
-  for (Retry retry(loop_, tuning::kRemovalRegistryRetry); !co_await progress_.record_in_registry();
-       co_await retry.wait()) {
+  const Result<> recorded = co_await record_in_registry();
+  co_return recorded ? co_await registry_.erase_vm(std::move(spec)) : recorded;
+}
+
+// Before a removal counts as done. The registry can then expose an older disk by itself, even if
+// the pool nodes that have recorded the removal lose their disks too.
+Task<Result<>> Admission::record_in_registry() {
+  for (Retry retry(loop_, tuning::kRemovalRegistryRetry);; co_await retry.wait()) {
+    if (co_await progress_.record_in_registry()) co_return {};
     if (retry.is_exhausted()) co_return fail(Code::unreachable, "etcd does not answer");
   }
-  co_return co_await registry_.erase_vm(std::move(spec));
 }
 
 // Until then an old disk could bring a removed VM back.

@@ -53,6 +53,7 @@ class Admission {
   Task<> finish_removal();
   void publish_manifest();
   Task<Result<>> give_up_name(pb::VmSpec spec);
+  Task<Result<>> record_in_registry();
   Task<Result<>> mark_removed(pb::VmSpec spec);
   Task<Result<>> record_removals();
   Task<Result<>> sync_registry();

@@ -58,3 +58,22 @@ Those left out `split-pool`, `slow-link` and `disk-returns`, which meet open bug
 - A guest's kernel, migration, libvirt and devices. A QEMU only opens its swap disk.
 
 The list marks each row that is therefore not checked, or only in part. It also did not find every bug whose kind of fault it draws: W5, W9 to W11, L3 and L14 did not show on b3085a4 in these few runs.
+
+## The second check
+
+Another checker, who wrote none of the product or the campaign, repeated it after the attacks on the fixes: 27 runs (seeds 69001 to 69027) and 22 plays of scenes, with 6.7 million requests and 609 faults of 41 kinds.
+Fourteen runs drew the default mix without `stolen-key`, `split-pool` and `slow-link`. Thirteen drew a few kinds each, mostly returning, recent and dead disks, losses of etcd, replaced pool nodes, drains and retirements.
+Seeds 69001 to 69019 and 15 scenes ran on the build just before the fix for N691. Seeds 69020 to 69027, and seven of those scenes again, ran with it.
+
+No read was stale or wrong. All scenes and 24 runs passed. N680 did not show again, in eight losses of all of etcd's data and 21 restores.
+
+| Seed | Promise | What happened | Bug |
+|---|---|---|---|
+| 69007 | P16 | 224 writes and trims were refused while `ragged-cut` parted the two nodes of the pool | B3, which is open |
+| 69019, 69027 | P1, P5, P28 | After `disk-returns` on an overbooked host with a full pool, the intact disk's local pages were errors | L4's open part |
+| The same two | The same | So were about 1,400 pages that had been in the pool | **[N682](682-n682-a-stand-in-disk-takes-pages-from-the-pool.md), which is new and open** |
+
+With the pool 70% full, 22 returns of a disk cost no page (69016).
+
+The other rows held as far as the list says that the campaign checks them. Not checked were P64, P65, P67, P74 and P84 to P88, and whatever needs the three faults left out or the two scenes of links. So P15 was not tried on a slow link, nor P68 with a stolen key.
+The other open bugs did not show, and the rows that they break still count as broken. After a real loss of a host's disk the campaign allows errors for its pages, except those of idle VMs in the pool, so such runs can hide a needless loss.

@@ -1,0 +1,41 @@
+# N682: A start on an empty folder takes pages out of the pool
+
+## How it showed
+
+In [the campaign](680-checking-the-promises-from-outside.md), under the fault `disk-returns`, with an overbooked host that had filled the pool (seeds 69019 and 69027).
+The host ran for two seconds on an empty folder, and no client reached it. Then the folder was thrown away, and the intact disk came back.
+
+That disk counted as old and gave up its local pages, which is the open part of [L4](524-l4-a-disk-that-comes-back.md). But pages that had two copies in the pool before the mistake were errors too.
+In seed 69019, `status` showed 6,410 pages of two VMs in the pool before, and 5,039 after. Seed 69027 lost pool pages in this way three times. No read was wrong. It breaks P1, P5 and P28.
+
+## Cause
+
+A host that is short of room in the pool takes pages back to its own NVM, if that has room to spare (`Compactor::take_back`). A host that has just recovered has an empty disk, and so takes back as much as fits, within a second.
+The pool's copies are then deleted, and the only one is on the disk that the operator is about to remove.
+
+The samples of `status` show the pages move from the pool to the local tier during that run. That `take_back` moved them was read from the code, and not traced.
+
+## Fix
+
+Open. To try: after a recovery, take nothing back until a guest has written or freed a page. `is_unchanged()` alone does not say that, since a compaction ends it too.
+
+## Test
+
+None that is expected to fail yet. This showed it, and takes three minutes:
+
+    tests/campaign/run.py --seeds 69027 --faults disk-returns --seconds 60 --plan '{"fill":1, "flood":true, "dense":50, "pool_nodes":3, "pool_mib":40, "write_us":20,
+      "hosts":[{"mib":8, "dram":"4MiB", "overbook":1, "policy":"heat"}, {"mib":6, "dram":"256KiB", "overbook":4, "policy":"heat"}]}'
+
+The campaign's complaint is the same as for L4. The pool pages are told apart by `pool_bytes` in the kept history's samples of `status`.
+
+## Cost
+
+None yet.
+
+## What failed
+
+No fix was tried.
+
+## Attack
+
+Not attacked yet.

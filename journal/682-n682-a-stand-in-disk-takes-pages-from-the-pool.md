@@ -13,7 +13,7 @@ In seed 69019, `status` showed 6,410 pages of two VMs in the pool before, and 5,
 A host that is short of room in the pool takes pages back to its own NVM, if that has room to spare (`Compactor::take_back`). A host that has just recovered has an empty disk, and so takes back as much as fits, within a second.
 The pool's copies are then deleted, and the only one is on the disk that the operator is about to remove.
 
-The samples of `status` show the pages move from the pool to the local tier during that run. That `take_back` moved them was read from the code, and not traced.
+The samples of `status` show the pages move from the pool to the local tier during that run. The scripted test below passes once `take_back` is switched off.
 
 ## Fix
 
@@ -21,7 +21,7 @@ Open. To try: after a recovery, take nothing back until a guest has written or f
 
 ## Test
 
-None that is expected to fail yet. This showed it, and takes three minutes:
+`UnevenHosts.AStartOnAnEmptyDiskByMistakeTakesNoPageOutOfAFullPool` is expected to fail. This first showed it, and takes three minutes:
 
     tests/campaign/run.py --seeds 69027 --faults disk-returns --seconds 60 --plan '{"fill":1, "flood":true, "dense":50, "pool_nodes":3, "pool_mib":40, "write_us":20,
       "hosts":[{"mib":8, "dram":"4MiB", "overbook":1, "policy":"heat"}, {"mib":6, "dram":"256KiB", "overbook":4, "policy":"heat"}]}'
@@ -34,7 +34,7 @@ None yet.
 
 ## What failed
 
-No fix was tried.
+Nothing. Switching `take_back` off is no fix, since a neighbour with no room is then refused.
 
 ## Attack
 

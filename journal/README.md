@@ -373,4 +373,5 @@ N marks those that were found later. See also [the check of the promises](680-ch
 | [N671](671-n671-commands-deny-a-vm-that-etcd-has-forgotten.md) | Commands deny a VM that etcd has forgotten | Fixed |
 | [N672](672-n672-invented-hosts-fill-a-pool-nodes-journal.md) | Invented hosts fill a pool node's journal | Open |
 | [N680](681-n680-commands-deny-a-vm-that-etcd-forgot.md) | Commands deny a VM that etcd has forgotten | Fixed |
+| [N682](682-n682-a-stand-in-disk-takes-pages-from-the-pool.md) | A start on an empty folder takes pages out of the pool | Open |
 | [N691](691-n691-a-removal-that-etcd-cannot-prove.md) | A removed VM returns although etcd took part in its removal | Fixed |

@@ -5,6 +5,7 @@
 
 #include "sim/faults/faults.h"
 #include "sim/run/simulation.h"
+#include "sim/run/test_known_bug.h"
 
 namespace tierswap::sim {
 namespace {
@@ -56,6 +57,36 @@ TEST(UnevenHosts, AHostThatHasRoomAgainLeavesThePoolToOneThatHasNone) {
   EXPECT_EQ(pool.write_from(pool.second, 0), 1250);
   EXPECT_GT(pool.first.shard().status().promoted_bytes(), 0);
   pool.read_everything();
+}
+
+TEST(UnevenHosts, AStartOnAnEmptyDiskByMistakeTakesNoPageOutOfAFullPool) {
+  expect_known_bug("N682", "pool pages were lost with the empty disk", [] {
+    UnevenPool pool({.hosts = 2, .host_nvm_bytes = 2 * kMiB, .overbook = 4});
+    Host& host = pool.first;
+    pool.add_vm(host, 700);
+    pool.add_vm(pool.second, 1250);
+    ASSERT_EQ(pool.write_from(host, 0), 700);
+    ASSERT_LT(pool.write_from(pool.second, 0), 1250);
+    pool.world.run_for(5s);
+    const auto pages_in_pool = [&] { return host.shard().status().vms(0).pool_pages(); };
+    const auto swap_disk = [&](Image other) {
+      host.lose_power();
+      Image taken = host.computer().disk.durable();
+      host.computer().disk.restore(std::move(other));
+      host.disk_was_swapped = true;
+      pool.cluster.note_lost_disk(host);
+      host.start();
+      EXPECT_TRUE(pool.world.run_until([&] { return host.serving(); }, 20s));
+      return taken;
+    };
+    const uint64_t before = pages_in_pool();
+    Image real = swap_disk({});
+    ASSERT_EQ(pages_in_pool(), before);
+    pool.write_from(pool.second, 0);  // Its neighbour still wants room.
+    pool.world.run_for(5s);
+    swap_disk(std::move(real));
+    EXPECT_EQ(pages_in_pool(), before) << "pool pages were lost with the empty disk";
+  });
 }
 
 // The idle host last heard from the new node while that was empty, and repair has filled it since.

@@ -19,6 +19,8 @@ A peer that is retired, or covered by a hand-over from before the reboot, need n
 `PoolWitness.ANodeThatWentBackByAMomentTakesTheCatalogBackFromItsPartner`, `PoolWitness.ANodeThatRebootedCountsForARecoveryOnlyOnceItHasHeardEveryPartner` and `RebootedPoolNode.TakesBackAHostsCounterThatItsDiskLostAMomentBefore` fail without the fix.
 The review's `recent_pool_rollback.py` passes.
 
+On a later build the review's script saw no stale page either, but broke off in two of four runs. It copies the file of a running node. In the run that was examined, that copy was taken in the middle of a commit, and the node rightly refused to start from it.
+
 ## Cost
 
 A reboot copies the catalogs that the node lacks, a bit for each page in the pool at most, and needs room for them. If a node reboots while another is down and not yet replaced as a partner, a host that loses its disk waits until that one is back or retired.

@@ -4,6 +4,27 @@ import re
 import unittest
 
 from cluster import tierswap
+from known_bugs import known_bug
+
+
+class FailingSeeds(unittest.TestCase):
+    """Bugs that have no scripted test yet. Any change of behaviour makes a seed run differently, and then it passes."""
+
+    def play(self, seed):
+        done = tierswap("sim", "--seeds", seed, check=False)
+        self.assertEqual(done.returncode, 0, done.stdout)
+
+    @known_bug("N692", "cannot reclaim its space")
+    def test_the_pool_is_empty_once_every_vm_is_removed(self):
+        self.play(20000585)
+
+    @known_bug("N693", "had a surviving copy: no pool node has the page")
+    def test_a_pool_page_outlasts_misreads_beside_a_retirement(self):
+        self.play(20002214)
+
+    @known_bug("N694", "had a surviving copy: the page was lost with the host's disk")
+    def test_a_pool_page_outlasts_misreads_and_its_hosts_disk(self):
+        self.play(20004286)
 
 
 class Sim(unittest.TestCase):

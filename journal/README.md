@@ -375,3 +375,6 @@ N marks those that were found later. See also [the check of the promises](680-ch
 | [N680](681-n680-commands-deny-a-vm-that-etcd-forgot.md) | Commands deny a VM that etcd has forgotten | Fixed |
 | [N682](682-n682-a-stand-in-disk-takes-pages-from-the-pool.md) | A start on an empty folder takes pages out of the pool | Open |
 | [N691](691-n691-a-removal-that-etcd-cannot-prove.md) | A removed VM returns although etcd took part in its removal | Fixed |
+| [N692](692-n692-garbage-stays-after-a-recovery.md) | Garbage stays in the pool after a recovery | Open |
+| [N693](693-n693-a-pool-page-is-lost-beside-misreads.md) | A pool page is lost beside misreads and a retirement | Open |
+| [N694](694-n694-a-pool-page-is-lost-with-its-hosts-disk.md) | A pool page is lost with its host's disk | Open |

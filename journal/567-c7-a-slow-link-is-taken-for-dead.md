@@ -57,7 +57,7 @@ A peer that sends one message slowly enough, on purpose, does count as alive for
 
 On real TCP, writes were still refused at 50 and 200 kbit/s, which led to the three changes above. With those and Reno, the scene `crawling-link` held on real processes. Only read: once a crawling write stops moving, a write's timeout runs again. Reno's speed was not measured.
 
-**Open:** a nearly full pool in which one node of three sends 4 KiB/s. In 2 of 48 seeds, a write is refused within a thousand. The cause has not been traced. It still happens with all three that slow, too. `SlowLinkToAFullPool.NorIfOneOfThemDoes` and `NorIfTheyCrawl` are expected to fail.
+**Open:** a nearly full pool in which one node of three sends 4 KiB/s. In 2 of 48 seeds, a write is refused within a thousand. The cause has not been traced. It still happens with all three that slow, too. `FullPoolWithACrawlingNode.RefusesNoWrite` and `FullPoolThatCrawls.RefusesNoWrite` are expected to fail.
 Signs of progress take up to half of such a link. That is partly the simulator's doing, which tells of progress also for a message that only waits in the sender's queue.
 
 A node that feigns progress held single writes for 15 minutes in a roomy pool, and for 30 in a full one, although two other nodes were well. Without the feigning it held them for 12 and 40 s.

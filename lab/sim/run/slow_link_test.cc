@@ -64,19 +64,21 @@ struct FullPool : Script {
   }
 };
 
+// Each of these takes minutes with the sanitizers. They are separate suites, since tools/run-tests
+// runs a suite as one job.
 TEST(SlowLinkToAFullPool, NoWriteIsRefused) {
   FullPool script;
   script.host.computer().port.sending.bytes_per_second = kSlowRate;
   script.expect_no_refusal();
 }
 
-TEST(SlowLinkToAFullPool, NorIfThePoolNodesSendSlowly) {
+TEST(FullPoolThatSendsSlowly, RefusesNoWrite) {
   FullPool script;
   script.slow_down_pool_nodes(10 * kSlowRate);
   script.expect_no_refusal();
 }
 
-TEST(SlowLinkToAFullPool, NorIfTheyCrawl) {
+TEST(FullPoolThatCrawls, RefusesNoWrite) {
   expect_known_bug("C7", "refused on a slow link|the task ends in time", [] {
     for (uint64_t seed = 1; seed <= 8; ++seed) {
       FullPool script(seed);
@@ -86,7 +88,7 @@ TEST(SlowLinkToAFullPool, NorIfTheyCrawl) {
   });
 }
 
-TEST(SlowLinkToAFullPool, NorIfOneOfThemDoes) {
+TEST(FullPoolWithACrawlingNode, RefusesNoWrite) {
   expect_known_bug("C7", "refused on a slow link|the task ends in time", [] {
     for (uint64_t seed = 21; seed <= 28; ++seed) {
       FullPool script(seed);

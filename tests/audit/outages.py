@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from errno import ENOSPC
 
 from client import Client
-from stages import during, populate, sweep
+from stages import during, populate, rewrite_into_pool, sweep
 from stamps import PER_PAGE
 
 
@@ -63,6 +63,7 @@ def broken_link(rig):
 def queued_write(rig):
     """A whole page is not refused for having waited behind a part of one, which waited for the pool."""
     populate(rig)
+    rewrite_into_pool(rig, "cold")
     with ThreadPoolExecutor(2) as threads:
         with rig.paused("pool/*"):
             writes = []

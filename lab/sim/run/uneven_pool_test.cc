@@ -219,6 +219,37 @@ TEST(UnevenHosts, ARestartedHostTakesPagesBackOnlyAfterItsFirstChange) {
   }
 }
 
+// The machine does not reboot, so the rollback marker knows the disk that made the last change.
+TEST(UnevenHosts, ARestartedDaemonTakesPagesBackUnlessItRunsOnACopy) {
+  for (const bool is_copy : {false, true}) {
+    UnevenPool pool({.hosts = 2, .host_nvm_bytes = 4 * kMiB, .overbook = 4});
+    Host& host = pool.first;
+    pool.add_vm(host, 1100);
+    pool.add_vm(pool.second, 1250);
+    ASSERT_EQ(pool.write_from(host, 0), 1100);
+    pool.world.run_for(2s);
+    Tenant& vm = host.tenants.begin()->second;
+    for (PageNo page = 0; page < 1090; ++page) {
+      if (!host.shard().location_of(vm.model.id(), page).is_local()) continue;
+      ASSERT_TRUE(pool.world.run(vm.space()->free({page, 1}, kNever)));
+    }
+    pool.world.run_for(2s);
+    host.kill();
+    Disk& disk = host.computer().disk;
+    Image original = disk.durable();
+    if (is_copy) disk.restore(original);
+    host.start();
+    pool.heal();
+    host.kill();  // The run in between has changed nothing.
+    host.start();
+    pool.heal();
+    EXPECT_EQ(pool.write_from(pool.second, 0) < 1250, is_copy);
+    EXPECT_EQ(host.shard().status().promoted_bytes() == 0, is_copy);
+    if (is_copy) pool.swap_disk(host, std::move(original));
+    pool.read_everything();
+  }
+}
+
 // The idle host last heard from the new node while that was empty, and repair has filled it since.
 TEST(UnevenHosts, AnIdleHostGivesUpItsGarbageOnceRepairHasFilledAnEmptyNode) {
   UnevenPool pool({.hosts = 2, .overbook = 4});

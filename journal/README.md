@@ -529,3 +529,4 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N719](719-n719-a-live-daemon-vouches-for-a-lost-disk.md) | A running daemon vouches for a disk that is gone | Fixed |
 | [N924](924-n924-a-hidden-partner-hides-a-joint-loss.md) | Two emptied pool nodes admit no joint loss if etcd hides one from the other | Fixed |
 | [N942](942-n942-a-restarted-host-keeps-its-neighbour-out.md) | A restarted host keeps its neighbour out of the pool | Fixed |
+| [N943](943-n943-a-former-history-of-etcd-wins.md) | One disk from before a restore of etcd undoes all its later writes | Fixed |

@@ -235,6 +235,63 @@ class Backup(EtcdTest):
         self.assert_everywhere("backed up")
 
 
+class FormerHistory(EtcdTest):
+    """A disk from before a restore has seen more elections than the disks that have replaced it."""
+
+    def stop(self, *members):
+        for member in members:
+            self.cluster.signal(member, signal.SIGTERM)
+            wait_until(lambda: not is_running(self.cluster.nodes[member]["pid"]), f"{member} to stop")
+
+    def copy(self, member, name):
+        self.stop(member)
+        run("cp", "-a", self.cluster.nodes[member]["data"], copy := str(self.cluster.scratch / name))
+        self.cluster.restart(member)
+        self.cluster.wait_healthy()
+        return copy
+
+    def hold_elections_and_lose_all_disks(self):
+        """Returns the disk that etcd/2 had."""
+        for member in MEMBERS * 4:
+            self.stop(member)
+            self.cluster.restart(member)
+            self.cluster.wait_healthy()
+        self.put("etcd/0", "former")
+        self.assert_everywhere("former")
+        former = self.copy("etcd/2", "former")
+        self.stop(*MEMBERS)
+        for member in MEMBERS:
+            self.cluster.wipe(member)
+        return former
+
+    def assert_a_write_survives_a_power_cut(self, former):
+        self.cluster.restart(*MEMBERS)
+        self.put("etcd/0", "acknowledged")
+        self.assert_everywhere("acknowledged")
+        self.cluster.kill(*MEMBERS)
+        for member in MEMBERS:
+            self.cluster.forget_uptime(member)
+        self.cluster.roll_back("etcd/2", former)
+        self.cluster.restart(*MEMBERS)
+        self.assert_everywhere("acknowledged")
+
+    def test_it_does_not_win_after_a_restore(self):
+        backup = self.copy("etcd/0", "backup")
+        former = self.hold_elections_and_lose_all_disks()
+        self.cluster.roll_back("etcd/0", backup)
+        self.cluster.restart("etcd/0", extra=["--alone"])
+        self.put("etcd/0", "alone")
+        self.stop("etcd/0")
+        self.assert_a_write_survives_a_power_cut(former)
+
+    def test_nor_after_all_have_started_empty(self):
+        former = self.hold_elections_and_lose_all_disks()
+        for member in MEMBERS:
+            self.cluster.forget_uptime(member)
+            self.cluster.config(member).with_name("etcd-member.first-start").touch()
+        self.assert_a_write_survives_a_power_cut(former)
+
+
 class CurrentDisks(EtcdTest):
     def test_all_restart_at_once(self):
         for rebooted in (False, True):

@@ -7,6 +7,7 @@
 #include "daemon/process.h"
 #include "etcd/catch_up.h"
 #include "etcd/command_line.h"
+#include "etcd/new_history.h"
 #include "etcd/supervisor.h"
 #include "etcd/tuning.h"
 #include "etcd/wal_follower.h"
@@ -24,6 +25,35 @@ Task<bool> has_lost_its_id(std::span<EtcdPeer> peers, LogOwner owner) {
   co_return co_await EtcdPeer::any_denies(peers, owner, tuning::kEtcdFirstPeerTimeout);
 }
 
+// etcd will not replace the sockets that its last run left.
+void remove_sockets() {
+  for (const char* socket : {kEtcdSocket, kEtcdPeerSocket, kEtcdMetricsSocket}) ::unlink(socket);
+}
+
+Result<bool> is_any_running(const EtcdMemberConfig& config) {
+  LinuxLoop loop;
+  Result<std::vector<EtcdPeer>> peers = EtcdPeer::connect(loop, config);
+  if (!peers) return fail(peers);
+  loop.run(EtcdPeer::ask_all(*peers, tuning::kEtcdFirstPeerTimeout));
+  return std::ranges::any_of(*peers, [](const EtcdPeer& peer) {
+    return std::holds_alternative<RunningMember>(peer.state());
+  });
+}
+
+// The file that allows a first start has a text if it was made with the cluster, which then has no
+// former history. An empty one is the operator's, after the loss of every disk.
+Result<> prepare_first_start(const EtcdMemberConfig& config) {
+  if (std::error_code ignored; !fs::is_empty(config.first_start, ignored)) return {};
+  // A running member has the new term already. And only an etcd without a log asks that member
+  // whether it has run before, in which case it refuses to start.
+  const Result<bool> has_begun = is_any_running(config);
+  if (!has_begun) return fail(has_begun);
+  if (*has_begun) return {};
+  if (Result<> written = write_first_log(config); !written) return written;
+  remove_sockets();
+  return begin_new_history(config);
+}
+
 // Returns when etcd may start from what is in the data folder.
 Result<> prepare_disk(const EtcdMemberConfig& config, EtcdOverride order) {
   const Result<LockedMarker> locked = lock_marker(config);
@@ -34,12 +64,14 @@ Result<> prepare_disk(const EtcdMemberConfig& config, EtcdOverride order) {
   const std::optional<CommitCounter> marker = locked->rollback_marker->read();
 
   if (order != EtcdOverride::none) {
-    if (disk) return {};
-    return fail(Code::invalid, "this member has no disk to trust; start it as usual");
+    if (!disk) return fail(Code::invalid, "this member has no disk to trust; start it as usual");
+    if (order == EtcdOverride::alone) return begin_new_history(config);
+    return {};
   }
   // A sole member has no other to copy from, and none that its old disk could mislead.
   if (config.peers.size() == 1) return {};
-  if (std::error_code ignored; !marker && fs::exists(config.first_start, ignored)) return {};
+  if (std::error_code ignored; !marker && fs::exists(config.first_start, ignored))
+    return prepare_first_start(config);
 
   LinuxLoop loop;
   Result<std::vector<EtcdPeer>> peers = EtcdPeer::connect(loop, config);
@@ -77,13 +109,12 @@ Result<> run_etcd_member(const EtcdMemberConfig& config, EtcdOverride order) {
   raise_priority(tuning::kEtcdMemberNice);  // The supervisor and etcd inherit it.
   if (::chdir(config.runtime.c_str()) != 0)
     return fail_errno("cannot enter " + config.runtime.string());
-  // etcd will not replace the sockets that its last run left.
-  for (const char* socket : {kEtcdSocket, kEtcdPeerSocket, kEtcdMetricsSocket}) ::unlink(socket);
+  remove_sockets();
+  ::setenv("NO_PROXY", "*", 1);  // Or etcd would take a socket's name for a remote host's.
   if (Result<> made = make_private_folder(config.data); !made) return made;
   if (Result<> prepared = prepare_disk(config, order); !prepared) return prepared;
   const Result<SupervisorPipes> pipes = start_supervisor(config);
   if (!pipes) return fail(pipes);
-  ::setenv("NO_PROXY", "*", 1);  // Or etcd would take a socket's name for a remote host's.
   const Fd own_log(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0));
   ::dup2(pipes->log.get(), STDERR_FILENO);
   Result<> failed = exec_program(etcd_command(config, order == EtcdOverride::alone));

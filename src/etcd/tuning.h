@@ -11,6 +11,9 @@ namespace tierswap::tuning {
 // interval costs more syncs of the log.
 constexpr Duration kEtcdMarkerInterval = 50ms;
 
+// How often a member looks whether etcd has written its first log.
+constexpr Duration kEtcdFirstLogPollInterval = 20ms;
+
 // How often a member that waits to catch up asks the others again. The pause grows, because an
 // attempt that fails late has cost another member a copy of its disk.
 constexpr RetryPolicy kEtcdCatchUpRetry{.delay = 100ms, .max_delay = 1s};

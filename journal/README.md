@@ -320,7 +320,7 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [C4](564-c4-a-descriptor-for-each-request.md) | `aio=native` takes a descriptor for each request | Fixed |
 | [C5](565-c5-a-limit-on-threads-aborts-the-host.md) | A limit on threads or open files aborts the host | Fixed |
 | [C6](566-c6-vhost-user-scsi-ends-qemu.md) | Plugging in vhost-user-scsi ends a paged QEMU | Fixed |
-| [C7](567-c7-a-slow-link-is-taken-for-dead.md) | A slow link is taken for a dead one | Open in part |
+| [C7](567-c7-a-slow-link-is-taken-for-dead.md) | A slow link is taken for a dead one | Fixed |
 | [C8](568-c8-a-slow-pool-stops-a-start.md) | A slow pool stops a host's start | Fixed |
 | [C9](569-c9-two-of-four-pool-nodes-stop-a-guest.md) | Two of four pool nodes down stop a guest that needs nothing from them | Fixed |
 | [C10](570-c10-a-real-time-neighbour-blocks-faults.md) | A neighbour's real-time thread blocks a guest's faults, and then the host | Fixed |

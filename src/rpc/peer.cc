@@ -107,7 +107,13 @@ void Peer::time_out(uint64_t id) {
   }
 }
 
+void Peer::send_ping() {
+  last_sent_ = loop_.now();
+  connection_->send(ping_message());
+}
+
 void Peer::send(Call& call) {
+  last_sent_ = loop_.now();
   connection_->encode_and_send(
       [request = std::move(call.unsent)] { return request.SerializeAsString(); });
 }
@@ -133,7 +139,7 @@ Task<> Peer::monitor_connection() {
           quiet_since_ + (calls_.empty() ? tuning::kIdlePingInterval : tuning::kBusyPingInterval);
       if (now >= due) {
         pinged_at_ = now;
-        connection_->send(ping_message());
+        send_ping();
         continue;
       }
       monitor_is_idle_ = calls_.empty();
@@ -172,7 +178,7 @@ void Peer::adopt(std::unique_ptr<Connection> connection) {
   }
   connection_ = std::move(connection);
   ++connections_;
-  quiet_since_ = loop_.now();
+  quiet_since_ = last_sent_ = loop_.now();
   pinged_at_ = kNever;
   silence_excused_until_ = Time::min();
   responsive_ = true;
@@ -208,8 +214,11 @@ void Peer::note_request_progress(uint64_t last_arrived) {
   note_life();
 }
 
+// While a reply crawls, the connection is never quiet here. But the node hears nothing on it, and
+// would close it as abandoned.
 void Peer::note_reply_progress() {
   last_progress_ = loop_.now();
+  if (last_progress_ > last_sent_ + tuning::kKeepAliveInterval) send_ping();
   note_replies_held_up();
   note_life();
 }

@@ -67,6 +67,7 @@ class Peer {
     bool is_slow = false;
   };
 
+  void send_ping();
   void send(Call& call);
   Task<> connection_loop();
   Task<> monitor_connection();
@@ -100,6 +101,7 @@ class Peer {
 
   Time quiet_since_;         // The last message received, or the first call after idling.
   Time pinged_at_ = kNever;  // Only while nothing has been heard since.
+  Time last_sent_;
   Time last_progress_ = Time::min();
   Time replies_held_up_at_ = Time::min();     // By a slow link, here or beyond the node.
   Time silence_excused_until_ = Time::min();  // By a request that crawls.

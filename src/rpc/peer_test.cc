@@ -123,6 +123,18 @@ TEST_F(Calling, NorIsASlowReply) {
   EXPECT_TRUE(outcome(world.run(std::move(reply))));
 }
 
+// The server closes a connection on which it has heard nothing for 30 to 60 s.
+TEST_F(Calling, AReplyThatCrawlsForMinutesKeepsItsConnection) {
+  answer = [](const std::string&, const pb::Request&) { return std::string(kMiB, 'x'); };
+  callee.port.sending.bytes_per_second = 4 * kKiB;
+  auto crawling = peer->call_patiently({}, 5s);
+  world.run_for(200s);
+  auto next = peer->call_patiently({}, 5s);
+  EXPECT_TRUE(outcome(world.run(std::move(crawling))));
+  EXPECT_TRUE(outcome(world.run(std::move(next))));
+  EXPECT_EQ(peer->connections(), 1);
+}
+
 TEST_F(Calling, APatientCallsTimeRunsFromItsOwnArrival) {
   caller.port.sending.bytes_per_second = kMiB;
   pb::Request large;

@@ -11,6 +11,9 @@ namespace tierswap::tuning {
 // An idle connection is pinged this often. It only has to keep the server from closing it, and to
 // notice a dead node before the next call.
 constexpr Duration kIdlePingInterval = 2s;
+// While a long reply is arriving, a ping follows once the caller has sent nothing for this long. It
+// must be well under kIdleConnectionSweepInterval.
+constexpr Duration kKeepAliveInterval = 10s;
 // With calls open, a ping follows this much silence. It tells a slow call from a dead node.
 constexpr Duration kBusyPingInterval = 100ms;
 // A node is unresponsive once a ping is unanswered for much longer than is usual, within
@@ -60,7 +63,7 @@ constexpr uint32_t kMaxDirectCallsSkipped = 128;
 constexpr size_t kMaxConnectionsPerCaller = 256;
 constexpr uint64_t kMaxRequestsPerCaller = 4096;
 constexpr uint64_t kMaxRequestBytesPerCaller = 4 * kMaxMessageBytes;
-// A connection that was silent for a whole interval is closed. A live peer pings 15 times in it.
+// A connection that was silent for a whole interval is closed. A live peer pings within it.
 constexpr Duration kIdleConnectionSweepInterval = 30s;
 
 }  // namespace tierswap::tuning

@@ -1,7 +1,6 @@
 // Nothing is cut, but what some machines send travels slowly.
 #include <gtest/gtest.h>
 
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -79,23 +78,19 @@ TEST(FullPoolThatSendsSlowly, RefusesNoWrite) {
 }
 
 TEST(FullPoolThatCrawls, RefusesNoWrite) {
-  expect_known_bug("C7", "refused on a slow link|the task ends in time", [] {
-    for (uint64_t seed = 1; seed <= 8; ++seed) {
-      FullPool script(seed);
-      script.slow_down_pool_nodes(kSlowRate);
-      script.expect_no_refusal();
-    }
-  });
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    FullPool script(seed);
+    script.slow_down_pool_nodes(kSlowRate);
+    script.expect_no_refusal();
+  }
 }
 
 TEST(FullPoolWithACrawlingNode, RefusesNoWrite) {
-  expect_known_bug("C7", "refused on a slow link|the task ends in time", [] {
-    for (uint64_t seed = 21; seed <= 28; ++seed) {
-      FullPool script(seed);
-      script.node(0).computer().port.sending.bytes_per_second = kSlowRate;
-      script.expect_no_refusal();
-    }
-  });
+  for (uint64_t seed = 21; seed <= 28; ++seed) {
+    FullPool script(seed);
+    script.node(0).computer().port.sending.bytes_per_second = kSlowRate;
+    script.expect_no_refusal();
+  }
 }
 
 }  // namespace

@@ -22,10 +22,12 @@ class MemoryMarker final : public RollbackMarker {
   }
   UnrecordedSlots& unrecorded() override { return slots; }
   Sent& sent() override { return sent_counters; }
+  Unlisted& unlisted() override { return unlisted_pages; }
 
   std::optional<CommitCounter> counter;
   UnrecordedSlots slots{};
   Sent sent_counters;
+  Unlisted unlisted_pages;
 
  private:
   const Process& writer_;
@@ -55,6 +57,7 @@ struct Computer {
     rollback_marker.counter.reset();
     rollback_marker.slots = {};
     rollback_marker.sent_counters = {};
+    rollback_marker.unlisted_pages = {};
   }
 
   void boot() {

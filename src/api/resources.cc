@@ -87,6 +87,7 @@ Json vm_json(const pb::VmStatus& vm) {
           {"dram_bytes", vm.dram_pages() * kPageSize},
           {"local_bytes", vm.local_pages() * kPageSize},
           {"pool_bytes", vm.pool_pages() * kPageSize},
+          {"unconfirmed_bytes", vm.unconfirmed_pages() * kPageSize},
           {"uri", vm.has_sockets() ? nbd_uri(vm.spec().name(), vm.sockets().nbd()) : ""},
           {"nbd_socket", vm.sockets().nbd()},
           {"memory_socket", vm.sockets().memory()}};

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "base/ids.h"
 
@@ -32,6 +33,16 @@ class RollbackMarker {
     std::array<Label, 64> labels{};
   };
 
+  // Upper bounds on the pool pages that a host's latest catalog may leave out. A few VMs may share
+  // one. See host/pool_client/catalog_publisher.h.
+  struct Unlisted {
+    uint32_t& of(VmId vm) { return pages[std::to_underlying(vm) % pages.size()]; }
+    uint32_t of(VmId vm) const { return pages[std::to_underlying(vm) % pages.size()]; }
+
+    bool is_known = false;  // Not until a catalog has been stored since the reboot.
+    std::array<uint32_t, 251> pages{};
+  };
+
   virtual ~RollbackMarker() = default;
 
   // Empty on a first start and after a reboot.
@@ -44,7 +55,8 @@ class RollbackMarker {
 
   // Memory that lasts as long as the counter does. See host/store/unrecorded_changes.h.
   virtual UnrecordedSlots& unrecorded() = 0;
-  virtual Sent& sent() = 0;  // Likewise.
+  virtual Sent& sent() = 0;          // Likewise.
+  virtual Unlisted& unlisted() = 0;  // Likewise.
 };
 
 }  // namespace tierswap

@@ -1,7 +1,6 @@
 // What a host says that it has in the pool must outlast its disk.
 #include <gtest/gtest.h>
 
-#include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
 
 namespace tierswap::sim {
@@ -22,6 +21,13 @@ struct UnlistedPage : Script {
     cut_host_off_both_ways();
   }
   int64_t counted() { return host.shard().status().vms(0).pool_pages(); }
+  int64_t unconfirmed() { return host.shard().status().vms(0).unconfirmed_pages(); }
+  void restart() {
+    writing.reset();
+    host.kill();
+    host.start();
+    ASSERT_TRUE(host_comes_back());
+  }
   void expect_count_to_outlast_the_disk() {
     const int64_t before = counted();
     writing.reset();
@@ -54,14 +60,47 @@ TEST(PoolCount, ItHasThatPageAgainOnceThePoolDoes) {
 }
 
 TEST(PoolCount, ItLeavesItOutAfterARestartWithoutThePoolToo) {
-  expect_known_bug("N879", "the count was too high", [] {
+  for (const Duration wait : {0s, 30s}) {
     UnlistedPage run;
-    run.writing.reset();
-    run.host.kill();
-    run.host.start();
-    ASSERT_TRUE(run.host_comes_back());
+    run.world.run_for(wait);
+    for (int restarts = 0; restarts < 2; ++restarts) {
+      run.restart();
+      EXPECT_EQ(run.counted(), run.pages.size() - 1);
+      EXPECT_EQ(run.unconfirmed(), 1);
+    }
     run.expect_count_to_outlast_the_disk();
-  });
+  }
+}
+
+TEST(PoolCount, AfterThatRestartItHasThePageAgainOnceThePoolDoes) {
+  UnlistedPage run;
+  run.restart();
+  run.world.fabric.mend_all();
+  run.host.computer().etcd.cut_off = false;
+  run.world.run_for(30s);
+  EXPECT_EQ(run.counted(), run.pages_where(&PageLocation::in_pool).size());
+  EXPECT_EQ(run.unconfirmed(), 0);
+}
+
+TEST(PoolCount, ItCountsNoPageIfTheMarkerHasNoBounds) {
+  UnlistedPage run;
+  run.host.computer().rollback_marker.unlisted_pages = {};
+  run.restart();
+  EXPECT_EQ(run.counted(), 0);
+  EXPECT_EQ(run.unconfirmed(), run.pages.size());
+}
+
+TEST(PoolCount, ARestartAtRestLeavesItAsItWas) {
+  Script run;
+  run.world.run_for(5s);
+  ASSERT_TRUE(run.free(run.pages_where(&PageLocation::in_pool).front()));
+  run.world.run_for(1s);
+  run.cut_host_off_both_ways();
+  run.host.kill();
+  run.host.start();
+  ASSERT_TRUE(run.host_comes_back());
+  EXPECT_EQ(run.host.shard().status().vms(0).pool_pages(),
+            run.pages_where(&PageLocation::in_pool).size());
 }
 
 }  // namespace

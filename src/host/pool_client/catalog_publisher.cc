@@ -1,5 +1,7 @@
 #include "host/pool_client/catalog_publisher.h"
 
+#include <atomic>
+
 #include "base/rare_path.h"
 #include "format/bitmap.h"
 #include "format/serial.h"
@@ -9,15 +11,17 @@
 namespace tierswap {
 
 CatalogPublisher::CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploader,
-                                   SegmentTable& segments, IndexWriter& index_writer,
-                                   ProgressRecorder& progress, uint32_t part_segments)
+                                   Index& index, IndexWriter& index_writer,
+                                   ProgressRecorder& progress, RollbackMarker::Unlisted& unlisted, uint32_t part_segments)
     : loop_(loop),
       links_(links),
       uploader_(uploader),
-      segments_(segments),
+      index_(index),
+      segments_(index.segments()),
       index_writer_(index_writer),
       progress_(progress),
       refusals_(loop, links.registry(), links.owner()),
+      unlisted_(unlisted),
       floor_(loop, links, progress),
       part_segments_(part_segments),
       history_(tuning::kCatalogHistoryParts * part_segments),
@@ -26,6 +30,7 @@ CatalogPublisher::CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploa
   no_progress_timer_.count_as_progress([this] { return links_.has_slow_call(); });
   scope_.spawn(watch_incarnations());
   scope_.spawn(publish_loop());
+  scope_.spawn(recount_loop());
   if (spares_lost_disk_) scope_.spawn(await_first_change());
 }
 
@@ -55,6 +60,33 @@ uint64_t CatalogPublisher::unlisted_pages(const VmState& vm) const {
            const PageLocation place = vm.table.get(page).location;
            return place.in_pool() && test_bit(segments_.at(place.segment()).current, place.slot());
          });
+}
+
+uint64_t CatalogPublisher::unconfirmed_pages(VmId vm) const {
+  return inherited_unlisted_.is_known ? inherited_unlisted_.of(vm) : UINT64_MAX;
+}
+
+// A crash leaves each bound as it was or as it is now. Both hold, since a catalog that leaves out
+// more is sent only after this call. Returns whether this run's changes count for any page.
+bool CatalogPublisher::note_unlisted() {
+  RollbackMarker::Unlisted bounds = inherited_unlisted_;
+  for (const Withholding* each : withholdings_) each->count_omitted(bounds);
+  refusals_.count_unrestored(bounds);
+  for (const auto& [id, vm] : index_.vms()) bounds.of(id) += vm.leaving_pages;
+  unlisted_.pages = bounds.pages;
+  std::atomic_signal_fence(std::memory_order_release);
+  unlisted_.is_known = bounds.is_known;
+  return bounds.pages != inherited_unlisted_.pages;
+}
+
+// No catalog follows the commit of a change, so the bounds must fall without one.
+Task<> CatalogPublisher::recount_loop() {
+  for (;;) {
+    co_await published_.wait();
+    do {
+      co_await loop_.sleep(tuning::kUnlistedRecountInterval);
+    } while (note_unlisted());
+  }
 }
 
 bool CatalogPublisher::is_only_late() const {
@@ -123,6 +155,7 @@ Task<> CatalogPublisher::publish_loop() {
         !segments_.withholds_any() ||
         (replicas_have_last_ && began <= answered_at_ + tuning::kCatalogTrustTime);
     pb::CatalogUpdate update = make_update(may_omit);
+    note_unlisted();
     cursor_ = cursor_after(update);
     is_publish_due_ = !may_omit || is_unfinished(update);
     const Result<> stored = co_await send(std::move(update));
@@ -143,6 +176,8 @@ void CatalogPublisher::note_stored(bool may_omit) {
   if (may_omit) acknowledged_in_full_ = made_;
   for (const Link& link : replicas_) last_stored_on_[link->id()] = cursor_.base;
   refusals_.note_acknowledged(cursor_.base);
+  inherited_unlisted_ = {.is_known = true};
+  note_unlisted();
   no_progress_timer_.note_progress();
   published_.notify();
   if (!emptied_.empty()) scope_.spawn(retire(std::exchange(emptied_, {})));

@@ -12,13 +12,15 @@
 #include "host/pool_client/uploader.h"
 #include "host/pool_client/withholding.h"
 #include "io/deadline.h"
+#include "io/rollback_marker.h"
 
 namespace tierswap {
 
 class CatalogPublisher {
  public:
-  CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploader, SegmentTable& segments,
-                   IndexWriter& index_writer, ProgressRecorder& progress, uint32_t part_segments);
+  CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploader, Index& index,
+                   IndexWriter& index_writer, ProgressRecorder& progress,
+                   RollbackMarker::Unlisted& unlisted, uint32_t part_segments);
 
   // Returns true once two nodes have a catalog made after this call that omits every withheld slot,
   // or false if no catalog could be stored by the deadline.
@@ -31,6 +33,9 @@ class CatalogPublisher {
   Withholding withhold(Index& index, VmId vm) { return {index, refusals_, withholdings_, vm}; }
   // How many of the VM's pool pages a recovery might not find, because of changes to them.
   uint64_t unlisted_pages(const VmState& vm) const;
+  // An upper bound on those that the last catalog of an earlier run has left out, until this run
+  // has stored one. The rollback marker keeps it, and without that it may be any number.
+  uint64_t unconfirmed_pages(VmId vm) const;
 
   // Has the next catalogs list a departing page's copy.
   void list(Departure& departure, PageLocation copy);
@@ -63,6 +68,8 @@ class CatalogPublisher {
   Task<> publish_loop();
   Task<> watch_incarnations();
   Task<> await_first_change();
+  bool note_unlisted();
+  Task<> recount_loop();
   bool choose_replicas();
   Task<Result<>> send(pb::CatalogUpdate update);
   Task<pb::Reply> while_replicas_respond(Task<pb::Reply> call);
@@ -75,11 +82,14 @@ class CatalogPublisher {
   Loop& loop_;
   PoolLinks& links_;
   Uploader& uploader_;
+  Index& index_;
   SegmentTable& segments_;
   IndexWriter& index_writer_;
   ProgressRecorder& progress_;
   RefusalLog refusals_;
   Withholding::Active withholdings_;
+  RollbackMarker::Unlisted& unlisted_;
+  RollbackMarker::Unlisted inherited_unlisted_ = unlisted_;  // None, once a catalog is stored.
   FloorRecorder floor_;
   const uint32_t part_segments_;
   CatalogHistory history_;

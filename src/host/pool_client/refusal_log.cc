@@ -50,6 +50,10 @@ void RefusalLog::add_unrestored(VmId vm, std::set<PageNo>& pages) const {
   }
 }
 
+void RefusalLog::count_unrestored(RollbackMarker::Unlisted& bounds) const {
+  for (const auto& [name, it] : unwritten_) ++bounds.of(it.page.vm);
+}
+
 Task<> RefusalLog::await_restored(std::vector<SlotName> slots) {
   for (const SlotName slot : slots) {
     while (unwritten_.contains(slot)) co_await changed_.wait();

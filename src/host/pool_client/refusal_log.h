@@ -12,6 +12,7 @@
 #include "format/catalog.pb.h"
 #include "format/refusal.h"
 #include "host/index/vm_state.h"
+#include "io/rollback_marker.h"
 #include "io/signal.h"
 #include "registry/registry.h"
 
@@ -30,6 +31,7 @@ class RefusalLog {
   void add(SlotName slot, Serial generation, PageRef page);
   // Adds the VM's pages whose slots still wait for a later catalog or for etcd.
   void add_unrestored(VmId vm, std::set<PageNo>& pages) const;
+  void count_unrestored(RollbackMarker::Unlisted& bounds) const;
   // Returns once none of the slots waits for a later catalog or for etcd. There is no time limit.
   Task<> await_restored(std::vector<SlotName> slots);
 

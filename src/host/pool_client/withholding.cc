@@ -21,6 +21,13 @@ void Withholding::add_omitted(VmId vm, std::set<PageNo>& pages) const {
   }
 }
 
+void Withholding::count_omitted(RollbackMarker::Unlisted& bounds) const {
+  for (const auto& [name, held] : slots_) {
+    const Segment* segment = segments_.find(name.segment);
+    if (!segment || segment->withheld.at(name.slot).was_omitted) ++bounds.of(vm_);
+  }
+}
+
 // Returns the slots that were withheld. A compaction may have moved a page meanwhile. Its former
 // slot is logged too, because the last catalog to reach the pool may not list the new one.
 std::vector<SlotName> Withholding::release() {

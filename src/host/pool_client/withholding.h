@@ -33,6 +33,7 @@ class Withholding {
 
   // Adds those of its pages that belong to `vm`, and that a catalog has left out.
   void add_omitted(VmId vm, std::set<PageNo>& pages) const;
+  void count_omitted(RollbackMarker::Unlisted& bounds) const;
 
  private:
   struct Held {

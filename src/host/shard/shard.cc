@@ -512,7 +512,7 @@ Task<> Shard::Parts::join_pool() {
   // Only a manifest tells the pool which secret is right. A new host has just heard a majority.
   const bool is_new = !is_known_to_pool && !recovering && !unconfirmed;
   if ((rebooted || is_new) && !is_stepping_down) co_await publish_first_manifest();
-  pool.emplace(machine.loop, *links, *progress, index, index_writer, stats.grant_latency,
+  pool.emplace(machine.loop, machine.rollback_marker, *links, *progress, index, index_writer, stats.grant_latency,
                stats.corrupt_reads, journal.extent_bytes(),
                pool_backing(total_footprint(index), machine.nvm.size(), options.overbook),
                options.overbook > 1, options.catalog_part_segments);
@@ -660,7 +660,7 @@ Task<Result<>> Shard::start() {
     co_return right;
   }
   if (const auto intact = co_await parts_->gather_evidence(); !intact) co_return intact;
-  const auto live_again = co_await keep_former_records(parts_->machine.nvm, parts_->index,
+  const auto live_again = co_await keep_former_records(parts_->machine, parts_->index,
                                                        parts_->index_writer, parts_->local);
   if (!live_again) co_return fail(live_again);
   parts_->local.claim_extents(*live_again);

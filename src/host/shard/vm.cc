@@ -461,7 +461,10 @@ pb::VmStatus Vm::status() const {
   *status.mutable_spec() = state_.spec;
   status.set_dram_pages(state_.dram_pages);
   // Like a local page, one that a recovery might not find would be lost with this disk.
-  const uint64_t unlisted = writer_.unlisted_pages(state_);
+  uint64_t unlisted = writer_.unlisted_pages(state_);
+  status.set_unconfirmed_pages(
+      std::min(state_.pool_pages - unlisted, writer_.unconfirmed_pages(state_.id())));
+  unlisted += status.unconfirmed_pages();
   status.set_local_pages(state_.local_pages + unlisted);
   status.set_pool_pages(state_.pool_pages - unlisted);
   status.set_swap_ins(swap_ins_);

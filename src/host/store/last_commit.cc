@@ -29,7 +29,7 @@ bool is_still_there(Index& index, PageEntry former) {
 
 }  // namespace
 
-Task<Result<std::set<ExtentId>>> keep_former_records(Nvm& nvm, Index& index,
+Task<Result<std::set<ExtentId>>> keep_former_records(Machine machine, Index& index,
                                                      IndexWriter& index_writer, LocalLog& local) {
   std::set<ExtentId> extents;
   for (const auto& [page, from, to, fallbacks] : index.end_replay()) {
@@ -56,10 +56,11 @@ Task<Result<std::set<ExtentId>>> keep_former_records(Nvm& nvm, Index& index,
       index_writer.append(change);
     } else if (can_return) {
       spdlog::warn("the last commit moved a page to a bad record; it returns to its former place");
+      if (from.location.in_pool()) ++machine.rollback_marker.unlisted().of(page.vm);
       index_writer.set_entry(*vm, page.page, from);
     } else {
       // The cleaner may have rebuilt the record from DRAM, so the new one is the better hope.
-      if (!co_await answers_reads(nvm)) co_return refuse_unreadable_disk();
+      if (!co_await answers_reads(machine.nvm)) co_return refuse_unreadable_disk();
       continue;
     }
     if (from.location.is_local()) extents.insert(from.location.extent());

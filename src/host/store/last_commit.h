@@ -15,7 +15,7 @@ namespace tierswap {
 // Adds those returns and fallbacks to the next commit, and returns the extents that they keep in
 // use. Call it after the replay, before any extent is claimed: a former record's place is not
 // reused until another commit has followed.
-Task<Result<std::set<ExtentId>>> keep_former_records(Nvm& nvm, Index& index,
+Task<Result<std::set<ExtentId>>> keep_former_records(Machine machine, Index& index,
                                                      IndexWriter& index_writer, LocalLog& local);
 
 // Ends the doubt about each page that has a fallback, as soon as its new record can be read. The

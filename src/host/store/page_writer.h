@@ -66,6 +66,7 @@ class PageWriter {
   // Otherwise a change to a page that is in the pool would have to wait.
   bool can_change_pool_pages() const { return catalog_.is_reachable(); }
   uint64_t unlisted_pages(const VmState& vm) const { return catalog_.unlisted_pages(vm); }
+  uint64_t unconfirmed_pages(VmId vm) const { return catalog_.unconfirmed_pages(vm); }
   bool lacks_third_record() const { return catalog_.lacks_third_record(); }
 
   // Called as a move out of the pool, or the dropping of a swap-cache copy, begins. For the

@@ -31,6 +31,7 @@ struct Note {
   std::array<char, 4000> named_in;  // The path of the file that names this note.
   RollbackMarker::UnrecordedSlots unrecorded;
   RollbackMarker::Sent sent;
+  RollbackMarker::Unlisted unlisted;
 };
 
 class RollbackMarkerFile final : public RollbackMarker {
@@ -53,6 +54,7 @@ class RollbackMarkerFile final : public RollbackMarker {
   void erase() override { note_.current = Note::none; }
   UnrecordedSlots& unrecorded() override { return note_.unrecorded; }
   Sent& sent() override { return note_.sent; }
+  Unlisted& unlisted() override { return note_.unlisted; }
 
  private:
   Note& note_;

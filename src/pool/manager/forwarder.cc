@@ -86,7 +86,7 @@ Task<pb::Reply> SegmentForwarder::accept(PoolNodeId sender, pb::Request request)
   const pb::PutSegment& put = is_repair ? request.copy_segment() : request.put_segment();
   const SegmentKey key{OwnerId{request.owner()}, decode(put.name())};
   Completion completion;
-  if (is_repair && put.last_resort() && !put.holes().empty() &&
+  if (is_repair && put.last_resort() && !put.holes().empty() && has_possible_holes(put) &&
       checksum(put.data()) == put.checksum())
     completion = co_await scrub_.complete_later_copy(key, *request.mutable_copy_segment());
   // A copy that was completed here may have records that its sender lacks.

@@ -4,6 +4,7 @@
 #include "format/segment.h"
 #include "pool/manager/test_pool.h"
 #include "pool/store/stored_segment.h"
+#include "registry/names.h"
 #include "sim/run/test_known_bug.h"
 
 namespace tierswap {
@@ -71,6 +72,21 @@ struct GoodRecords : testing::Test {
     sim::Image before = disk(1).durable();
     ASSERT_TRUE(refill());
     pool.replace_disk(1, std::move(before));
+  }
+
+  // With the key of node 0, which must be stopped.
+  Result<> send_as_thief(uint32_t to, pb::PutSegment copy) {
+    sim::Computer& thief = pool.nodes[0].computer;
+    thief.boot();
+    pb::Request request;
+    request.mutable_inventory_version()->mutable_incarnation()->set_number(100);
+    copy.set_checksum(checksum(copy.data()));
+    copy.set_slots(kSlots);
+    copy.set_last_resort(true);
+    *request.mutable_copy_segment() = std::move(copy);
+    const std::string name = node_name(PoolNodeId{to});
+    Peer peer(thief.process, thief.port, name, name);
+    return outcome(pool.world.run(peer.call(request, 10s)));
   }
 
   bool serves(uint32_t n, uint32_t slot) {
@@ -157,6 +173,18 @@ TEST_F(GoodRecords, AForgeryWithHolesCostsNoneOfThem) {
   Peer peer(thief.process, thief.port, "pool/1", "pool/1");
   EXPECT_TRUE(outcome(pool.world.run(peer.call(request, 10s))));
   for (uint32_t slot = 2; slot < kSlots; ++slot) EXPECT_TRUE(serves(1, slot)) << slot;
+}
+
+// A node hashes each hole, so a million would stop its loop for minutes.
+TEST_F(GoodRecords, NoCopyHasAHoleTwice) {
+  pool.kill(0);
+  pb::PutSegment copy;
+  *copy.mutable_name() = encode(TestOwner::name(2));
+  copy.set_data(segment());
+  for (int i = 0; i < 2; ++i) copy.add_holes()->set_length(kBlockSize);
+  EXPECT_TRUE(failed_with(send_as_thief(1, copy), Code::invalid));
+  copy.mutable_holes(1)->set_offset(kBlockSize);
+  EXPECT_TRUE(send_as_thief(1, copy));
 }
 
 TEST_F(GoodRecords, GetTwoCopiesAlthoughALostOneBesideThemKeepsChanging) {

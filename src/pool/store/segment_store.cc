@@ -30,6 +30,15 @@ uint64_t pool_extent_bytes(uint64_t disk_bytes) {
   return std::clamp(std::bit_floor(disk_bytes >> 22), 16 * kKiB, kMaxExtentBytes);
 }
 
+bool has_possible_holes(const pb::PutSegment& copy) {
+  uint64_t end = 0;
+  for (const pb::Hole& hole : copy.holes()) {
+    if (hole.offset() < end || !is_block_of_some_node(hole, copy.data().size())) return false;
+    end = hole.offset() + hole.length();
+  }
+  return true;
+}
+
 bool touches_a_hole(const pb::PutSegment& copy, ByteRange range) {
   return std::ranges::any_of(copy.holes(), [range](const pb::Hole& hole) {
     return hole.offset() < range.offset + range.length &&
@@ -68,10 +77,8 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool origin
   if (divide_up(data.size(), block_bytes) > journal_.free_extents()) {
     return fail(Code::no_space, "the pool node's disk is full; add a pool node");
   }
-  for (const pb::Hole& hole : put.holes()) {
-    if (!is_block_of_some_node(hole, data.size()))
-      return fail(Code::invalid, "a hole is not one block");
-  }
+  if (!has_possible_holes(put))
+    return fail(Code::invalid, "a hole is not one block, or does not follow the one before it");
   StoredSegment segment{.bytes = static_cast<uint32_t>(data.size()),
                         .slots = put.slots(),
                         .original = original,

@@ -17,6 +17,8 @@ namespace tierswap {
 // Small, so that rounding a segment up wastes little; larger on a large disk, to bound the index.
 uint64_t pool_extent_bytes(uint64_t disk_bytes);
 
+// Whether each is a block of some node, and they ascend. That bounds the work for each copy.
+bool has_possible_holes(const pb::PutSegment& copy);
 bool touches_a_hole(const pb::PutSegment& copy, ByteRange range);
 
 // Present if a copy with holes has been given the records of the one that it replaces. It names

@@ -89,6 +89,10 @@ Task<pb::Reply> SegmentForwarder::accept(PoolNodeId sender, pb::Request request)
   if (is_repair && put.last_resort() && !put.holes().empty() && has_possible_holes(put) &&
       checksum(put.data()) == put.checksum())
     completion = co_await scrub_.complete_later_copy(key, *request.mutable_copy_segment());
+  if (is_repair && put.holes().empty() && co_await scrub_.gives_way_to(key, put)) {
+    rare_path<"scrub: a whole copy replaces one whose holes cannot be mended">();
+    completion.emplace();
+  }
   // A copy that was completed here may have records that its sender lacks.
   const auto added =
       add(key.owner, put, is_repair,
@@ -98,6 +102,7 @@ Task<pb::Reply> SegmentForwarder::accept(PoolNodeId sender, pb::Request request)
   request = {};  // The journal has its own copy of the data.
   co_await journal_.durable();
   if (damage != 0) scrub_.note_arrived_damaged(key, damage);
+  if (damage == 0 && completion) scrub_.suspect(key);  // The check ends the former copy's damage.
   co_return {};
 }
 

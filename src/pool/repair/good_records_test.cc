@@ -278,6 +278,18 @@ struct GoodRecordsOnUnlikeDisks : GoodRecords {
     for (uint32_t slot = 0; slot < kSlots; ++slot)
       EXPECT_EQ(serves(n, slot), !lost.contains(slot)) << n << " " << slot;
   }
+  void misread_for_a_while(uint64_t sector) {
+    disk(0).on_read = [&](uint64_t, uint64_t) {
+      disk(0).misread(sector, sim::Disk::Misread::wrong_bytes);
+    };
+    pool.world.run_for(90s);
+    disk(0).on_read = nullptr;
+    disk(0).read_right_again(sector);
+    pool.world.run_for(90s);
+    for (const uint32_t n : {0, 2}) expect_all_on(n, {});
+    EXPECT_EQ(pool.single_copy_bytes(), 0);
+    EXPECT_EQ(pool.total(&pb::PoolNodeStatus::damaged_segments), 0);
+  }
 };
 
 TEST_F(GoodRecordsOnUnlikeDisks, AreCopiedToLargerExtentsAndBack) {
@@ -308,27 +320,39 @@ TEST_F(GoodRecordsOnUnlikeDisks, TheirCopyGoesOnceTwoAreWhole) {
 }
 
 TEST_F(GoodRecordsOnUnlikeDisks, TheyCountAsCopiedBesideABadSlot) {
-  sim::expect_known_bug("N917", "counts as single", [this] {
-    spoil_slot(0, 0);
-    pool.world.run_for(90s);
-    expect_all_on(2, {});
-    EXPECT_EQ(pool.single_copy_bytes(), 0) << "it counts as single";
-  });
+  spoil_slot(0, 0);
+  pool.world.run_for(90s);
+  expect_all_on(2, {});
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
 }
 
 TEST_F(GoodRecordsOnUnlikeDisks, AndOnceTheFirstCopyReadsRightAgain) {
-  sim::expect_known_bug("N917", "counts as single", [this] {
-    const uint64_t sector = find(0, 5 * kRecordBytes);
-    disk(0).on_read = [&](uint64_t, uint64_t) {
-      disk(0).misread(sector, sim::Disk::Misread::wrong_bytes);
-    };
-    pool.world.run_for(90s);
-    disk(0).on_read = nullptr;
-    disk(0).read_right_again(sector);
-    pool.world.run_for(90s);
-    for (const uint32_t n : {0, 2}) expect_all_on(n, {});
-    EXPECT_EQ(pool.single_copy_bytes(), 0) << "it counts as single";
-  });
+  misread_for_a_while(find(0, 5 * kRecordBytes));
+}
+
+TEST_F(GoodRecordsOnUnlikeDisks, OrOnceItsSummaryDoes) {
+  misread_for_a_while(find(0, kSlots * kRecordBytes));
+}
+
+TEST_F(GoodRecordsOnUnlikeDisks, NoForgeryReplacesTheirCopy) {
+  spoil_record(0, 5);
+  spoil_slot(0, 7);
+  pool.world.run_for(90s);
+  pool.kill(0);
+  pb::PutSegment copy;
+  *copy.mutable_name() = encode(TestOwner::name(1));
+  for (const uint32_t slot : {0, 5, 7}) {
+    const Bytes real = std::exchange(records[slot], TestOwner::contents(200, kRecordBytes));
+    copy.set_data(segment());
+    records[slot] = real;
+    EXPECT_TRUE(failed_with(send_as_thief(2, copy), Code::conflict)) << slot;
+  }
+  copy.set_data(segment().replace(0, 1, 1, static_cast<char>(~records[0][0])));
+  EXPECT_TRUE(failed_with(send_as_thief(2, copy), Code::conflict));
+  expect_all_on(2, {5});
+  copy.set_data(segment());
+  EXPECT_TRUE(send_as_thief(2, copy));
+  expect_all_on(2, {});
 }
 
 }  // namespace

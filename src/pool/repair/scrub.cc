@@ -30,19 +30,25 @@ pb::Hole hole_at(ByteRange range, uint32_t right_checksum) {
 
 }  // namespace
 
-uint32_t Scrub::damage_of(SegmentKey key, const pb::PutSegment& copy, Variants variants) const {
+uint32_t Scrub::damage_of(SegmentKey key, const pb::PutSegment& copy, const Variants& variants) const {
   if (copy.holes().empty()) return 0;
   uint64_t sum = 0;
-  if (Bytes image = copy.data(); take_summary(key, copy, image, variants)) {
+  Bytes image = copy.data();
+  if (take_summary(key, copy, image, variants)) {
     const SegmentView view(key.name, image, copy.slots());
     for (const uint32_t number : take_records(key.name, image, copy.slots(), variants))
       sum = checksum(view_of(view.slot(number).value_or(SlotSummary{})), sum);
     return static_cast<uint32_t>(sum) | 1;
   }
-  for (const pb::Hole& hole : copy.holes()) {
-    std::set<Bytes>& versions = variants[hole.offset()];
-    versions.insert(copy.data().substr(hole.offset(), hole.length()));
-    for (const Bytes& version : versions) sum = checksum(version, sum + hole.offset());
+  // Any record lies within one of these stretches, which are the same for every size of extent.
+  for (uint64_t at = 0; at < image.size(); at += kBlockSize) {
+    const ByteRange stretch{at, std::min(round_up(kBlockSize + kMaxRecordBytes, kBlockSize), image.size() - at)};
+    std::set<uint64_t> versions;
+    take_from_variants(image, stretch, variants, [&] {
+      versions.insert(checksum(ByteView(image).substr(at, stretch.length)));
+      return false;
+    });
+    for (const uint64_t version : versions) sum = checksum(view_of(version), sum + at);
   }
   return static_cast<uint32_t>(sum) | 1;
 }
@@ -136,6 +142,32 @@ Task<Completion> Scrub::complete_later_copy(SegmentKey key, pb::PutSegment& late
   image = std::move(completed);
   later.set_checksum(checksum(image));
   co_return kept;
+}
+
+// The caller checks a refilled copy against its owner's signature. Any other must keep each slot
+// that is intact here, and may differ only in the records of those, and in the other slots.
+Task<bool> Scrub::gives_way_to(SegmentKey key, const pb::PutSegment& whole) {
+  const Serial generation = decode(whole.generation());
+  const auto is_candidate = [&] {
+    const StoredSegment* found = store_.find(key);
+    return found && damage(key) != 0 && store_.is_at_rest(key, generation) && found->had_holes &&
+           !found->original && found->bytes == whole.data().size() && found->slots == whole.slots();
+  };
+  if (!is_candidate()) co_return false;
+  auto own = co_await read_verified(key);
+  if (!own || own->holes().empty() || !is_candidate()) co_return false;
+  if (generation != Serial{}) co_return true;
+  Bytes& image = *own->mutable_data();
+  const SegmentView here(key.name, image, whole.slots());
+  const SegmentView there(key.name, whole.data(), whole.slots());
+  for (uint32_t number = 0; number < here.slots(); ++number) {
+    const std::optional<SlotSummary> slot = here.slot(number);
+    const std::optional<SlotSummary> offered = there.slot(number);
+    if (!offered || (slot && view_of(*slot) != view_of(*offered))) co_return false;
+    if (slot) whole.data().copy(&image[slot->offset], slot->record_bytes, slot->offset);
+  }
+  co_return here.slots() > 0 && there.has_all_records() &&
+      whole.data().starts_with(ByteView(image).substr(0, image.size() - summary_bytes(here.slots())));
 }
 
 void Scrub::start() {
@@ -248,7 +280,7 @@ Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key, Cache cache) {
     for (uint64_t at = 0; at < hole.length(); at += kBlockSize)
       set_bit(holes_[key], (hole.offset() + at) / kBlockSize);
   }
-  note_checked(key, !bad_blocks.empty(), damage_of(key, copy, std::move(held)));
+  note_checked(key, !bad_blocks.empty(), damage_of(key, copy, held));
   co_return copy;
 }
 

@@ -45,10 +45,13 @@ class Scrub {
       SegmentKey key, SegmentStore::Cache cache = SegmentStore::Cache::may_answer);
 
   // A hash of what a copy with these variants lacks, or 0 if it has no holes. Peers compare these.
-  uint32_t damage_of(SegmentKey key, const pb::PutSegment& copy, Variants variants = {}) const;
+  uint32_t damage_of(SegmentKey key, const pb::PutSegment& copy, const Variants& variants = {}) const;
   // `later` has holes, and this node's copy may have missed its refill. Puts the records into it
   // that only this copy has. Unless that fails, it may now replace this copy, without any wait.
   Task<Completion> complete_later_copy(SegmentKey key, pb::PutSegment& later);
+  // Whether a whole copy of the same generation may replace this one, without any wait. That is for
+  // holes which came from a node with other extents, since those have no checksum to be mended by.
+  Task<bool> gives_way_to(SegmentKey key, const pb::PutSegment& whole);
 
   bool awaits_check(SegmentKey key) const {
     return suspects_.contains(key) && !damaged_.contains(key);

@@ -68,8 +68,10 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool origin
   const SegmentKey key{owner, decode(put.name())};
   const ByteView data = put.data();
   const StoredSegment* former = find(key);
-  const bool replaces = former && former->generation < decode(put.generation()) &&
-                        (put.holes().empty() || completion) && !changing_.contains(key);
+  const Serial generation = decode(put.generation());
+  const bool replaces = former && !changing_.contains(key) &&
+                        (completion ? former->generation <= generation
+                                    : former->generation < generation && put.holes().empty());
   if (!replaces && (present_.contains(key) || dropping_.contains(key) || changing_.contains(key))) {
     return fail(Code::conflict, "this node has a segment of that name already");
   }
@@ -83,7 +85,7 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool origin
                         .slots = put.slots(),
                         .original = original,
                         .had_holes = !put.holes().empty(),
-                        .generation = decode(put.generation())};
+                        .generation = generation};
   if (segment.generation != Serial{})
     segment.generation_signature = signatures_.shorten(owner, put.generation_signature());
   if (replaces && completion) {

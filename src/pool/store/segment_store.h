@@ -21,7 +21,7 @@ uint64_t pool_extent_bytes(uint64_t disk_bytes);
 bool has_possible_holes(const pb::PutSegment& copy);
 bool touches_a_hole(const pb::PutSegment& copy, ByteRange range);
 
-// Present if a copy with holes has been given the records of the one that it replaces. It names
+// Present if a copy is known to have the records of the one that it replaces. It names
 // that one's blocks which stay as variants, since they may yet read right.
 using Completion = std::optional<std::set<uint32_t>>;
 
@@ -36,8 +36,8 @@ class SegmentStore {
   Task<> claim_extents();
 
   // `conflict`: it is here already, if only pending or being dropped. But a copy without holes
-  // replaces one of a lower generation, in the same commit. So does one with holes, if it
-  // has been completed.
+  // replaces one of a lower generation, in the same commit. With a completion, so does
+  // one with holes, or of the same generation.
   Result<> add(OwnerId owner, const pb::PutSegment& put, bool original,
                const Completion& completion = {});
   void drop(SegmentKey key);

@@ -22,4 +22,5 @@ The last metrics were 0.45 s old, and count a take-back only once it is committe
 
 `empty-disk` and `old-disk` now cut the host off from the pool before they count, and stop it during that cut. For the pool that is the same as the host's death at the moment of the cut, so it still falls in the middle of compactions and take-backs.
 The verdict is unchanged: every page that was counted must come back. `disk-lost-in-pool-outage` already counted while the pool was down.
-`etcd-restored` and `etcd-emptied` still count some seconds before the loss, since their host needs the pool in between. A complaint of theirs may still be a take-back.
+`etcd-restored` and `etcd-emptied` count some seconds before the loss, since their host needs the pool in between, and no page may vanish in that time either.
+They then cut the host off too, look again, and stop it during the cut. The count falls only by the pages that now show as local, so one that is simply gone must still come back.

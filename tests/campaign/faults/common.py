@@ -72,12 +72,17 @@ def harm(c, node):
     return event
 
 
+def pages_shown(c, field):
+    """By the id of each VM that answers."""
+    return {vm["id"]: vm[field] // PAGE for vm in (c.cluster.ask("status") or {"vms": []})["vms"] if vm["answers"]}
+
+
 def count_pool_pages(c, host, settle_s=1.2):
     """For each of the host's busy and cold VMs: since when it was watched, and the fewest pages that `status` showed in the pool."""
     time.sleep(settle_s)
     since, counts = now(), []
     for pause in 0.5, 0:
-        counts.append({vm["id"]: vm["pool_bytes"] // PAGE for vm in (c.cluster.ask("status") or {"vms": []})["vms"] if vm["answers"]})
+        counts.append(pages_shown(c, "pool_bytes"))
         time.sleep(pause)
     return {vm.serial: (since, min(count.get(vm.id, 0) for count in counts)) for vm in c.load.vms(host, "busy", "cold")}
 
@@ -91,6 +96,25 @@ def pool_pages_held_still(c, host):
     time.sleep(1.2)
     with c.cluster.network.cut(both_ways([host], c.cluster.all("pool"))):
         yield count_pool_pages(c, host, settle_s=0)
+
+
+class EarlyCount:
+    """A count of pool pages for a host whose VMs rest, and which loses its disk only some steps later."""
+
+    def __init__(self, c, host):
+        self.c, self.host = c, host
+        self.in_pool = count_pool_pages(c, host)
+        self.used = pages_shown(c, "used_bytes")
+
+    def stop_host(self):
+        """Reboots the host's machine, and lowers the count by the pages that it has taken back. One that is simply gone still counts."""
+        with self.c.cluster.network.cut(both_ways([self.host], self.c.cluster.all("pool"))):
+            local = pages_shown(self.c, "local_bytes")
+            stop(self.c, self.host, reboot=True)
+        for vm in self.c.load.vms(self.host, "busy", "cold"):
+            if vm.serial in self.in_pool and vm.id in self.used and vm.id in local:
+                since, pages = self.in_pool[vm.serial]
+                self.in_pool[vm.serial] = since, min(pages, max(0, self.used[vm.id] - local[vm.id]))
 
 
 def change_disk(c, node, old=False, **details):

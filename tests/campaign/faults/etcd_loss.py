@@ -7,7 +7,7 @@ from ..clients import within
 from ..history import NEVER, WRITE
 from ..tools import now, until
 from . import intruders, pool_changes, processes
-from .common import change_disk, count_pool_pages, fault, harm, start_in_any_order, stop
+from .common import EarlyCount, change_disk, fault, harm, start_in_any_order, stop
 
 
 def back_up(c):
@@ -117,16 +117,20 @@ def outage(c, rng, host, doomed, emptied, host_disk):
         stop(c, rng.choice([node for node in pool if node is not victim]))
         time.sleep(2)
     with c.load.rest(host):
-        in_pool = count_pool_pages(c, host)
+        count = EarlyCount(c, host)
         if doomed and host_disk == "empty" and not victim:
             remove_without_the_pool(c, doomed)
         elif doomed:
             c.load.remove_vm(doomed)
-        for node in [host, *pool]:
-            if node in (host, victim) or rng.random() < 0.5:
-                stop(c, node, reboot=node is host or rng.random() < 0.5)
+        if host_disk == "kept":
+            stop(c, host, reboot=True)
+        else:
+            count.stop_host()
+        for node in pool:
+            if node is victim or rng.random() < 0.5:
+                stop(c, node, reboot=rng.random() < 0.5)
         if host_disk != "kept":
-            change_disk(c, host, old=host_disk == "old", in_pool=in_pool)
+            change_disk(c, host, old=host_disk == "old", in_pool=count.in_pool)
     if victim:
         change_disk(c, victim, old=victim.old_disk is not None and rng.random() < 0.4)
     lose_etcd(c, emptied)
@@ -154,7 +158,7 @@ def etcd_emptied(c, rng, host):
         intruders.move(c, host)
         c.oversight.settle(40)
     with host.commands, c.load.rest(host):
-        in_pool = count_pool_pages(c, host)
+        count = EarlyCount(c, host)
         down = rng.choice([[], pool, pool, rng.sample(pool, 1)])
         c.cluster.say(f"  down: {[node.name for node in down]}; the host {'loses' if lose_disk else 'keeps'} its disk")
         for node in down:
@@ -169,8 +173,8 @@ def etcd_emptied(c, rng, host):
         if moved:
             intruders.start_former_machine(c, rng, host)
         if lose_disk:
-            stop(c, host, reboot=True)
-            change_disk(c, host, in_pool=in_pool)
+            count.stop_host()
+            change_disk(c, host, in_pool=count.in_pool)
             host.start()
             time.sleep(rng.choice([0, 5]))
     finish_outage(c, rng, host)

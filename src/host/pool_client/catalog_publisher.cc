@@ -10,9 +10,9 @@
 
 namespace tierswap {
 
-CatalogPublisher::CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploader,
-                                   Index& index, IndexWriter& index_writer,
-                                   ProgressRecorder& progress, RollbackMarker::Unlisted& unlisted, uint32_t part_segments)
+CatalogPublisher::CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploader, Index& index,
+                                   IndexWriter& index_writer, ProgressRecorder& progress,
+                                   RollbackMarker::Unlisted& unlisted, uint32_t part_segments)
     : loop_(loop),
       links_(links),
       uploader_(uploader),

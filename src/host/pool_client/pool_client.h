@@ -9,10 +9,10 @@ namespace tierswap {
 // These parts start work as soon as they are constructed, and delete what the segment table does
 // not list. So a recovery must have finished filling the table first.
 struct PoolClient {
-  PoolClient(Loop& loop, RollbackMarker& marker, PoolLinks& links, ProgressRecorder& progress, Index& index,
-             IndexWriter& index_writer, Histogram& grant_latency, uint64_t& corrupt_reads,
-             uint64_t segment_bytes, uint64_t reservation_bytes, bool overbooks,
-             uint32_t catalog_part_segments)
+  PoolClient(Loop& loop, RollbackMarker& marker, PoolLinks& links, ProgressRecorder& progress,
+             Index& index, IndexWriter& index_writer, Histogram& grant_latency,
+             uint64_t& corrupt_reads, uint64_t segment_bytes, uint64_t reservation_bytes,
+             bool overbooks, uint32_t catalog_part_segments)
       : credit(loop, links, grant_latency, segment_bytes, reservation_bytes, overbooks),
         room(loop, links),
         uploader(loop, links, credit, room, index.segments()),

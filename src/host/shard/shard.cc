@@ -512,8 +512,8 @@ Task<> Shard::Parts::join_pool() {
   // Only a manifest tells the pool which secret is right. A new host has just heard a majority.
   const bool is_new = !is_known_to_pool && !recovering && !unconfirmed;
   if ((rebooted || is_new) && !is_stepping_down) co_await publish_first_manifest();
-  pool.emplace(machine.loop, machine.rollback_marker, *links, *progress, index, index_writer, stats.grant_latency,
-               stats.corrupt_reads, journal.extent_bytes(),
+  pool.emplace(machine.loop, machine.rollback_marker, *links, *progress, index, index_writer,
+               stats.grant_latency, stats.corrupt_reads, journal.extent_bytes(),
                pool_backing(total_footprint(index), machine.nvm.size(), options.overbook),
                options.overbook > 1, options.catalog_part_segments);
   pool->catalog.inherited_horizon = horizon;

@@ -53,13 +53,13 @@ bool is_relayed(const pb::Request& request) {
 Task<pb::Reply> read_segment(SegmentStore& store, OwnerId owner, pb::ReadSegment read) {
   const SegmentKey key{owner, decode(read.name())};
   pb::Reply reply;
-  if (const StoredSegment* segment = store.find(key)) {
-    *reply.mutable_generation() = encode(segment->generation);
-    if (read.wants_signature())
-      reply.set_generation_signature(
-          store.signatures().restore(owner, segment->generation_signature));
-  }
   const ByteRange range{read.offset(), read.length()};
+  if (const StoredSegment* segment = store.find(key)) {
+    const auto [generation, signature] = store.origin(*segment, range, read.variant());
+    *reply.mutable_generation() = encode(generation);
+    if (read.wants_signature())
+      reply.set_generation_signature(store.signatures().restore(owner, signature));
+  }
   const auto how = read.salvage() ? &SegmentStore::salvage : &SegmentStore::read;
   auto data = co_await (store.*how)(key, range, SegmentStore::Cache::may_answer, read.variant());
   if (data) {

@@ -101,6 +101,22 @@ struct GoodRecords : testing::Test {
       if (!reply.has_more_variants()) return false;
     }
   }
+  // Node 1 has the former first slot, which a recovery must not take for the present one.
+  void expect_only_under_its_generation(const Bytes& former) {
+    pb::Request request;
+    pb::ReadSegment& read = *request.mutable_read_segment();
+    *read.mutable_name() = encode(TestOwner::name(1));
+    read.set_offset(kSlots * kRecordBytes);
+    read.set_length(summary_bytes(1));
+    std::set<Serial> generations;
+    for (bool has_more = true; has_more; read.set_variant(read.variant() + 1)) {
+      const pb::Reply reply = owner.call(1, request);
+      if (reply.data() == former.substr(read.offset(), read.length()))
+        generations.insert(decode(reply.generation()));
+      has_more = reply.has_more_variants();
+    }
+    EXPECT_EQ(generations, std::set{Serial{}});
+  }
   void expect_two_copies_of_all_but(const std::set<uint32_t>& lost) {
     EXPECT_EQ(pool.single_copy_bytes(), 0) << "it has segments with one copy";
     for (uint32_t slot = 0; slot < kSlots; ++slot) {
@@ -211,6 +227,21 @@ TEST_F(GoodRecords, NeedNoRoomIfBothNodesHaveTheSameOnes) {
   expect_two_copies_of_all_but({0});
 }
 
+TEST_F(GoodRecords, OrIfEachHasOneThatTheOtherLacks) {
+  sim::expect_known_bug("L14", "has segments with one copy", [this] {
+    uint64_t last = 1;
+    for (const uint64_t bytes : {64 * kKiB, kBlockSize}) {
+      while (owner.put(0, 1, ++last, bytes, true)) continue;
+    }
+    for (const uint32_t n : {0, 1}) {
+      spoil_record(n, 0);
+      spoil_record(n, 1 + n);
+    }
+    pool.world.run_for(90s);
+    EXPECT_EQ(pool.single_copy_bytes(), 0) << "it has segments with one copy";
+  });
+}
+
 TEST_F(GoodRecords, AVariantIsKeptForASummaryThatOnlyTheOtherNodeHas) {
   for (const uint32_t n : {0, 1}) spoil_record(n, 12);
   spoil_slot(1, 5);
@@ -256,13 +287,95 @@ TEST_F(GoodRecords, GetTwoCopiesBesideAMissedRefillAndOneThatIsBadInBoth) {
 }
 
 TEST_F(GoodRecords, OrBesideAMissedRefillAndABadSlot) {
-  sim::expect_known_bug("L14", "has segments with one copy", [this] {
-    miss_a_refill();
-    spoil_slot(0, 0);
-    pool.start(1);
+  const Bytes former = segment();
+  miss_a_refill();
+  spoil_slot(0, 0);
+  pool.start(1);
+  pool.world.run_for(90s);
+  expect_two_copies_of_all_but({});
+  expect_only_under_its_generation(former);
+  for (const uint32_t n : {0, 1}) {
+    pool.replace_disk(n);
+    pool.start(n);
     pool.world.run_for(90s);
     expect_two_copies_of_all_but({});
-  });
+  }
+}
+
+// Only the outdated copy has the last record, and only the later one has the first two.
+TEST_F(GoodRecords, OrIfTheLaterCopyHasLostAllSlotsAndARecord) {
+  miss_a_refill();
+  for (uint32_t slot = 0; slot < kSlots; ++slot) spoil_slot(0, slot);
+  spoil_record(0, 12);
+  pool.start(1);
+  pool.world.run_for(90s);
+  expect_two_copies_of_all_but({});
+}
+
+TEST_F(GoodRecords, OrIfBothHaveLostARecordBesideTheSummary) {
+  const Bytes former = segment();
+  const uint64_t last = find(1, 12 * kRecordBytes);
+  miss_a_refill();
+  spoil_record(0, 12);
+  disk(1).flip_bit(last);
+  pool.start(1);
+  pool.world.run_for(90s);
+  expect_two_copies_of_all_but({12});
+  expect_only_under_its_generation(former);
+  sim::Image image = disk(1).durable();
+  image.write(last, records[12]);  // It reads right again.
+  pool.replace_disk(1, std::move(image));
+  pool.start(1);
+  pool.world.run_for(90s);
+  expect_two_copies_of_all_but({});
+  EXPECT_EQ(pool.used_bytes(), 8 * kBlockSize);
+}
+
+TEST_F(GoodRecords, TheFormerBlocksGoOnceTheSummaryReadsRight) {
+  miss_a_refill();
+  const uint64_t sector = find(0, kSlots * kRecordBytes);
+  disk(0).on_read = [&](uint64_t, uint64_t) {
+    disk(0).misread(sector, sim::Disk::Misread::wrong_bytes);
+  };
+  pool.start(1);
+  pool.world.run_for(90s);
+  expect_two_copies_of_all_but({});
+  disk(0).on_read = nullptr;
+  disk(0).read_right_again(sector);
+  pool.world.run_for(90s);
+  expect_two_copies_of_all_but({});
+  EXPECT_EQ(pool.used_bytes(), 8 * kBlockSize);
+}
+
+// A thief's copy has the signature of the later generation, and nothing else.
+TEST_F(GoodRecords, AForgeryWithoutTheSummaryCostsNoRecordAndNoSlot) {
+  const Bytes former = segment();
+  const std::vector<Bytes> former_records = records;
+  miss_a_refill();
+  records = former_records;
+  pool.kill(0);
+  pool.start(1);
+  pool.world.run_for(3s);
+  pb::PutSegment copy;
+  *copy.mutable_name() = encode(TestOwner::name(1));
+  copy.set_generation_signature(sign_generation(owner.computer.signer, TestOwner::name(1),
+                                                TestOwner::name(3), owner.summaries));
+  copy.set_data(Bytes(former.size(), 'x'));
+  copy.add_holes()->set_length(kBlockSize);
+  const auto send = [&](uint64_t generation) {
+    *copy.mutable_generation() = encode(TestOwner::name(generation));
+    return send_as_thief(1, copy);
+  };
+  copy.mutable_holes(0)->set_checksum(block_checksum(Bytes(kBlockSize, 'x')));
+  EXPECT_FALSE(send(2));  // It would pass for whole.
+  copy.mutable_holes(0)->clear_checksum();
+  EXPECT_TRUE(send(2));
+  EXPECT_FALSE(send(3));
+  pool.start(1);
+  pool.world.run_for(90s);
+  for (uint32_t slot = 0; slot < kSlots; ++slot) EXPECT_TRUE(serves(1, slot)) << slot;
+  expect_only_under_its_generation(former);
+  EXPECT_EQ(pool.status(1).damaged_segments(), 1);
 }
 
 // Node 1 is gone. Node 2 has extents of 16 KiB, and node 0 has the only copy, in extents of 4 KiB.
@@ -324,6 +437,26 @@ TEST_F(GoodRecordsOnUnlikeDisks, TheyCountAsCopiedBesideABadSlot) {
   pool.world.run_for(90s);
   expect_all_on(2, {});
   EXPECT_EQ(pool.single_copy_bytes(), 0);
+}
+
+TEST_F(GoodRecordsOnUnlikeDisks, AlsoIfBothThenGoBadBesideIt) {
+  spoil_slot(0, 0);
+  pool.world.run_for(90s);
+  disk(2).flip_bit(find(2, 0) + 12 * kRecordBytes);
+  spoil_record(0, 12, 100);
+  pool.world.run_for(150s);
+  EXPECT_EQ(pool.single_copy_bytes(), 0);
+}
+
+TEST_F(GoodRecordsOnUnlikeDisks, OrIfTheLargerExtentGoesBadElsewhere) {
+  sim::expect_known_bug("N917", "counts as single", [this] {
+    spoil_slot(0, 0);
+    pool.world.run_for(90s);
+    spoil_record(2, 0);
+    pool.world.run_for(90s);
+    expect_all_on(2, {});
+    EXPECT_EQ(pool.single_copy_bytes(), 0) << "it counts as single";
+  });
 }
 
 TEST_F(GoodRecordsOnUnlikeDisks, AndOnceTheFirstCopyReadsRightAgain) {

@@ -28,9 +28,19 @@ pb::Hole hole_at(ByteRange range, uint32_t right_checksum) {
   return hole;
 }
 
+// The records of an earlier generation's block, beside the slots that `image` has in that block.
+Bytes with_present_slots(ByteView image, uint32_t slots, ByteRange block, Bytes former) {
+  const uint64_t summary = image.size() - summary_bytes(SegmentView({}, image, slots).slots());
+  const uint64_t from = std::max(summary, block.offset);
+  if (const uint64_t end = block.offset + block.length; from < end)
+    image.copy(&former[from - block.offset], end - from, from);
+  return former;
+}
+
 }  // namespace
 
-uint32_t Scrub::damage_of(SegmentKey key, const pb::PutSegment& copy, const Variants& variants) const {
+uint32_t Scrub::damage_of(SegmentKey key, const pb::PutSegment& copy,
+                          const Variants& variants) const {
   if (copy.holes().empty()) return 0;
   uint64_t sum = 0;
   Bytes image = copy.data();
@@ -42,7 +52,8 @@ uint32_t Scrub::damage_of(SegmentKey key, const pb::PutSegment& copy, const Vari
   }
   // Any record lies within one of these stretches, which are the same for every size of extent.
   for (uint64_t at = 0; at < image.size(); at += kBlockSize) {
-    const ByteRange stretch{at, std::min(round_up(kBlockSize + kMaxRecordBytes, kBlockSize), image.size() - at)};
+    const ByteRange stretch{
+        at, std::min(round_up(kBlockSize + kMaxRecordBytes, kBlockSize), image.size() - at)};
     std::set<uint64_t> versions;
     take_from_variants(image, stretch, variants, [&] {
       versions.insert(checksum(ByteView(image).substr(at, stretch.length)));
@@ -99,7 +110,7 @@ Task<Completion> Scrub::complete_later_copy(SegmentKey key, pb::PutSegment& late
   const StoredSegment* found = store_.find(key);
   Bytes& image = *later.mutable_data();
   if (!found || found->generation >= decode(later.generation()) || found->bytes != image.size() ||
-      found->slots != later.slots() || !take_summary(key, later, image, {}))
+      found->slots != later.slots())
     co_return std::nullopt;
   const StoredSegment segment = *found;
   const auto own = co_await read_verified(key);
@@ -116,6 +127,7 @@ Task<Completion> Scrub::complete_later_copy(SegmentKey key, pb::PutSegment& late
   }
   if (!store_.is_at_rest(key, segment.generation) || store_.find(key)->variants != segment.variants)
     co_return std::nullopt;
+  if (!take_summary(key, later, image, {})) co_return keep_all_that_differs(key, *own, later);
 
   std::set<uint32_t> kept;
   Bytes completed = image;
@@ -128,20 +140,63 @@ Task<Completion> Scrub::complete_later_copy(SegmentKey key, pb::PutSegment& late
     const bool is_new = ByteView(own->data()).substr(place.offset, place.length) != view_of(slot) &&
                         (here.slot(number) || !touches_a_hole(*own, place));
     if (!touches_a_hole(later, record)) co_return std::nullopt;
-    // A record in a hole here may yet read right. But no variant may have the former slots.
+    // A record in a hole here may yet read right.
     for (const pb::Hole& hole : own->holes()) {
       const ByteRange block{hole.offset(), hole.length()};
       const uint64_t end = block.offset + block.length;
       if (is_new || end <= record.offset || record.offset + record.length <= block.offset) continue;
-      if (!touches_a_hole(later, block) || end > image.size() - summary_bytes(listed.slots()))
-        co_return std::nullopt;
+      if (!touches_a_hole(later, block)) co_return std::nullopt;
       kept.insert(block.offset / journal_.extent_bytes());
     }
   }
   rare_path<"scrub: a copy with holes replaces one that has missed a refill">();
   image = std::move(completed);
   later.set_checksum(checksum(image));
-  co_return kept;
+  std::vector<StoredSegment::Variant> variants;
+  for (const uint32_t block : kept) {
+    const auto [offset, length] = store_.range_of(segment, block);
+    variants.push_back({block, segment.blocks[block].extent});
+    if (offset + length > image.size() - summary_bytes(segment.slots))
+      variants.back().former = {segment.generation, segment.generation_signature};
+  }
+  co_return variants;
+}
+
+// Without the signed summary nothing shows that `later` is real. So all of this copy must stay
+// readable under its own generation, and the new one must count as damaged until it is proved.
+Completion Scrub::keep_all_that_differs(SegmentKey key, const pb::PutSegment& own,
+                                        const pb::PutSegment& later) {
+  const StoredSegment& segment = *store_.find(key);
+  const auto bytes_in = [](const pb::PutSegment& copy, ByteRange range) {
+    return ByteView(copy.data()).substr(range.offset, range.length);
+  };
+  const bool has_false_hole = std::ranges::any_of(later.holes(), [&](const pb::Hole& hole) {
+    return hole.checksum() == block_checksum(bytes_in(later, {hole.offset(), hole.length()}));
+  });
+  if (has_false_hole || !segment.variants.empty() || store_.is_changing_variants(key)) return {};
+  std::vector<StoredSegment::Variant> kept;
+  uint64_t combinations = 1;  // Of the summary, if its kept blocks get all the variants they can.
+  for (uint32_t block = 0; block < segment.blocks.size(); ++block) {
+    const ByteRange range = store_.range_of(segment, block);
+    const bool has_slots =
+        range.offset + range.length + summary_bytes(segment.slots) > segment.bytes;
+    const bool stays = touches_a_hole(own, range) || bytes_in(own, range) != bytes_in(later, range);
+    if (has_slots && (stays || touches_a_hole(later, range)))
+      combinations *= touches_a_hole(later, range) ? 1 + kMaxVariantsOfBlock : 2;
+    if (combinations > kMaxVariantsOfRead) return {};
+    if (stays)
+      kept.push_back({block, segment.blocks[block].extent,
+                      StoredSegment::Former{segment.generation, segment.generation_signature}});
+  }
+  if (!grants_.admit(key.owner, kept.size() * journal_.extent_bytes(), Purpose::repair)) return {};
+  // A variant has no mask, so the zeros go to the disk. The other bytes are written as they are.
+  for (const StoredSegment::Variant& variant : kept) {
+    const ByteRange range = store_.range_of(segment, variant.block);
+    if (!segment.masked.empty() && !touches_a_hole(own, range))
+      store_.rewrite(segment, variant.block, bytes_in(own, range));
+  }
+  rare_path<"scrub: a copy with a damaged summary joins one that has missed a refill">();
+  return kept;
 }
 
 // The caller checks a refilled copy against its owner's signature. Any other must keep each slot
@@ -167,7 +222,8 @@ Task<bool> Scrub::gives_way_to(SegmentKey key, const pb::PutSegment& whole) {
     if (slot) whole.data().copy(&image[slot->offset], slot->record_bytes, slot->offset);
   }
   co_return here.slots() > 0 && there.has_all_records() &&
-      whole.data().starts_with(ByteView(image).substr(0, image.size() - summary_bytes(here.slots())));
+      whole.data().starts_with(
+          ByteView(image).substr(0, image.size() - summary_bytes(here.slots())));
 }
 
 void Scrub::start() {
@@ -259,8 +315,10 @@ Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key, Cache cache) {
     }
     *copy.add_holes() = hole_at({offset, length}, segment.blocks[block].checksum);
     for (uint32_t number = 1; number <= segment.variants_of(block); ++number) {
-      const auto variant = co_await store_.salvage(key, {offset, length}, cache, number);
+      auto variant = co_await store_.salvage(key, {offset, length}, cache, number);
       if (!variant) co_return fail(variant);
+      if (segment.variant_of(block, number)->former)
+        *variant = with_present_slots(data, segment.slots, {offset, length}, *variant);
       theirs.erase(*held[offset].insert(*variant).first);
     }
     theirs.erase(data.substr(offset, length));
@@ -270,7 +328,7 @@ Task<Result<pb::PutSegment>> Scrub::read_verified(SegmentKey key, Cache cache) {
   if (!is_as_it_was()) co_return fail(Code::conflict, "the segment is being refilled");
   std::ranges::reverse(*copy.mutable_holes());
   if (!wanted.empty()) wanted = worth_keeping(key, copy, held, std::move(wanted));
-  keep_variants(key, segment, wanted);
+  keep_variants(key, segment, copy, wanted);
   const bool has_varied = !held.empty() || std::ranges::any_of(wanted, [](const auto& it) {
     return !it.second.empty();
   });
@@ -352,6 +410,8 @@ Task<std::optional<Bytes>> Scrub::find_right_bytes(SegmentKey key, StoredSegment
       } else {  // Only its records are of use. A recovery would take its slots for current ones.
         MergedBlock merged = merge_records(key.name, image, segment.slots, range, reply.data());
         theirs.insert(std::move(merged.safest));
+        if (decode(reply.generation()) < segment.generation)
+          theirs.insert(with_present_slots(image, segment.slots, range, reply.data()));
         if (may_replace(key, segment, block, image, merged.likeliest))
           of_records = std::move(merged.likeliest);
       }
@@ -415,11 +475,16 @@ Task<pb::Reply> Scrub::read_from(PoolNodeId peer, SegmentKey key, ByteRange rang
 }
 
 // `wanted` has an entry for each hole, with the versions that this node lacks. A variant goes only
-// once its block reads right. One that is added counts from the next check, which reads it back.
-void Scrub::keep_variants(SegmentKey key, const StoredSegment& segment, const Variants& wanted) {
+// once its block reads right, and one of an earlier generation only once all of the copy is as its
+// owner signed it. One that is added counts from the next check, which reads it back.
+void Scrub::keep_variants(SegmentKey key, const StoredSegment& segment, const pb::PutSegment& copy,
+                          const Variants& wanted) {
   if (store_.find(key)->variants != segment.variants) return;  // Another check has changed them.
   std::vector<StoredSegment::Variant> kept = segment.variants;
+  const bool is_proved =
+      !kept.empty() && wanted.empty() && is_as_signed(peers_.signer(), key.owner, key.name, copy);
   std::erase_if(kept, [&](const StoredSegment::Variant& it) {
+    if (it.former) return is_proved;
     return !wanted.contains(store_.range_of(segment, it.block).offset);
   });
   SegmentStore::NewVariants added;

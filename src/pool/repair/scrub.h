@@ -10,6 +10,9 @@
 // that only its peers have right, and the owner's reads try them all. Two damaged copies back each
 // other up only if they lack the same records. If no version of the summary is right, a node cannot
 // tell which those are. It then keeps every version of each hole, and those must be the same.
+//
+// A copy that has missed a refill may give way to a damaged one. Its blocks that are still needed
+// then stay as variants, which are served as those of their own generation.
 #pragma once
 
 #include "pool/membership/peers.h"
@@ -45,7 +48,8 @@ class Scrub {
       SegmentKey key, SegmentStore::Cache cache = SegmentStore::Cache::may_answer);
 
   // A hash of what a copy with these variants lacks, or 0 if it has no holes. Peers compare these.
-  uint32_t damage_of(SegmentKey key, const pb::PutSegment& copy, const Variants& variants = {}) const;
+  uint32_t damage_of(SegmentKey key, const pb::PutSegment& copy,
+                     const Variants& variants = {}) const;
   // `later` has holes, and this node's copy may have missed its refill. Puts the records into it
   // that only this copy has. Unless that fails, it may now replace this copy, without any wait.
   Task<Completion> complete_later_copy(SegmentKey key, pb::PutSegment& later);
@@ -81,7 +85,10 @@ class Scrub {
                     const Variants& variants) const;
   Variants worth_keeping(SegmentKey key, const pb::PutSegment& copy, const Variants& held,
                          Variants offered) const;
-  void keep_variants(SegmentKey key, const StoredSegment& segment, const Variants& wanted);
+  void keep_variants(SegmentKey key, const StoredSegment& segment, const pb::PutSegment& copy,
+                     const Variants& wanted);
+  Completion keep_all_that_differs(SegmentKey key, const pb::PutSegment& own,
+                                   const pb::PutSegment& later);
 
   Loop& loop_;
   Journal& journal_;

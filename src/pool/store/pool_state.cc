@@ -15,6 +15,7 @@ constexpr uint64_t kBytesPerBlock = 9;
 constexpr uint64_t kBytesPerMember = 320;
 constexpr uint64_t kBytesPerGeneration = 20;  // Beyond what kBytesPerEntry has to spare.
 constexpr uint64_t kBytesPerMaskedRange = 8;
+constexpr uint64_t kBytesPerFormerVariant = 40;
 
 uint64_t proof_bytes_of(const pb::PoolMember& member) {
   if (!member.has_departure()) return member.signature().size();
@@ -24,8 +25,12 @@ uint64_t proof_bytes_of(const pb::PoolMember& member) {
 
 uint64_t bytes_from_refills(const StoredSegment& segment) {
   if (segment.generation == Serial{}) return 0;
-  return kBytesPerGeneration + segment.generation_signature.size() +
-         segment.masked.size() * kBytesPerMaskedRange;
+  uint64_t bytes = kBytesPerGeneration + segment.generation_signature.size() +
+                   segment.masked.size() * kBytesPerMaskedRange;
+  for (const StoredSegment::Variant& variant : segment.variants) {
+    if (variant.former) bytes += kBytesPerFormerVariant + variant.former->signature.size();
+  }
+  return bytes;
 }
 
 // A variant takes no more of a checkpoint than two blocks do.

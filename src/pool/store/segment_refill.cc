@@ -93,7 +93,9 @@ SegmentRefill::SegmentRefill(Journal& journal, SegmentStore& store, SegmentKey k
       segment_(*store.find(key)) {
   store_.set_changing(key_, true);
   for (const pb::Hole& hole : copy.holes()) holes_.insert(hole.offset() / journal.extent_bytes());
-  std::erase_if(segment_.variants, [this](const auto& it) { return !holes_.contains(it.block); });
+  std::erase_if(segment_.variants, [this](const auto& it) {
+    return !holes_.contains(it.block) && (!it.former || holes_.empty());
+  });
   segment_.generation_signature =
       store.signatures().shorten(key.owner, request.generation_signature());
   for (int i = 0; i < request.offsets_size(); ++i) {

@@ -53,6 +53,7 @@ Task<> SegmentStore::claim_extents() {
     for (const StoredSegment::Variant& variant : segment.variants) {
       journal_.claim(variant.extent);
       count_variant(key.owner, 1);
+      if (variant.former) signatures_.note_in_use(key.owner, variant.former->signature);
     }
     present_.insert(present_.end(), key);
     count_in(key.owner, segment);
@@ -89,9 +90,9 @@ Result<> SegmentStore::add(OwnerId owner, const pb::PutSegment& put, bool origin
   if (segment.generation != Serial{})
     segment.generation_signature = signatures_.shorten(owner, put.generation_signature());
   if (replaces && completion) {
-    for (const uint32_t block : *completion) {
-      segment.variants.push_back({block, former->blocks[block].extent});
-      inherited_.insert(former->blocks[block].extent);
+    segment.variants = *completion;
+    for (const StoredSegment::Variant& variant : segment.variants) {
+      inherited_.insert(variant.extent);
       count_variant(owner, 1);
     }
   }
@@ -256,6 +257,21 @@ uint32_t SegmentStore::combinations(const StoredSegment& segment, ByteRange rang
        !segment.variants.empty() && block * journal_.extent_bytes() < end; ++block)
     count = std::min(count * (1 + segment.variants_of(block)), kMaxVariantsOfRead);
   return count;
+}
+
+StoredSegment::Former SegmentStore::origin(const StoredSegment& segment, ByteRange range,
+                                           uint32_t variant) const {
+  StoredSegment::Former earliest{segment.generation, segment.generation_signature};
+  const uint64_t end = std::min<uint64_t>(range.offset + range.length, segment.bytes);
+  for (size_t block = range.offset / journal_.extent_bytes();
+       variant > 0 && block * journal_.extent_bytes() < end; ++block) {
+    const uint32_t choices = 1 + segment.variants_of(block);
+    const StoredSegment::Variant* chosen = segment.variant_of(block, variant % choices);
+    if (chosen && chosen->former && chosen->former->generation < earliest.generation)
+      earliest = *chosen->former;
+    variant /= choices;
+  }
+  return earliest;
 }
 
 std::vector<ByteRange> SegmentStore::on_disk(const StoredSegment& segment, ByteRange range,

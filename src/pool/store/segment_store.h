@@ -21,9 +21,9 @@ uint64_t pool_extent_bytes(uint64_t disk_bytes);
 bool has_possible_holes(const pb::PutSegment& copy);
 bool touches_a_hole(const pb::PutSegment& copy, ByteRange range);
 
-// Present if a copy is known to have the records of the one that it replaces. It names
-// that one's blocks which stay as variants, since they may yet read right.
-using Completion = std::optional<std::set<uint32_t>>;
+// Present if a copy is known to have the records of the one that it replaces. It lists
+// that one's blocks which stay as variants, since they may yet be needed.
+using Completion = std::optional<std::vector<StoredSegment::Variant>>;
 
 class SegmentStore {
  public:
@@ -65,6 +65,9 @@ class SegmentStore {
                            uint32_t variant = 0);
   // How many such combinations there are, up to kMaxVariantsOfRead.
   uint32_t combinations(const StoredSegment& segment, ByteRange range) const;
+  // The earliest generation that such a read has bytes of.
+  StoredSegment::Former origin(const StoredSegment& segment, ByteRange range,
+                               uint32_t variant) const;
   // When the oldest read() that has not returned began.
   Time reading_since() const { return reads_begun_.empty() ? kNever : reads_begun_.front(); }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "format/checksum.h"
@@ -45,10 +46,18 @@ struct StoredSegment {
     ExtentId extent{};
     uint32_t checksum = 0;
   };
-  // What another node reads of a block that is bad here too. See pool/repair/scrub.h.
+  struct Former {
+    Serial generation;
+    Bytes signature;
+
+    bool operator==(const Former&) const = default;
+  };
+  // What another node reads of a block that is bad here too, or what this node had in it before a
+  // later generation came. See pool/repair/scrub.h.
   struct Variant {
     uint32_t block = 0;
     ExtentId extent{};
+    std::optional<Former> former;  // If its slots may be those of an earlier generation.
 
     bool operator==(const Variant&) const = default;
   };
@@ -57,11 +66,15 @@ struct StoredSegment {
     return std::ranges::count(variants, block, &Variant::block);
   }
   // Number 0 is the block itself.
-  ExtentId extent_of(size_t block, uint32_t number) const {
+  const Variant* variant_of(size_t block, uint32_t number) const {
     for (const Variant& variant : variants) {
-      if (number > 0 && variant.block == block && --number == 0) return variant.extent;
+      if (number > 0 && variant.block == block && --number == 0) return &variant;
     }
-    return blocks[block].extent;
+    return nullptr;
+  }
+  ExtentId extent_of(size_t block, uint32_t number) const {
+    const Variant* variant = variant_of(block, number);
+    return variant ? variant->extent : blocks[block].extent;
   }
 
   // Zeroes the masked part of bytes that were read from this offset of the segment.
@@ -102,6 +115,8 @@ inline StoredSegment decode(const pb::StoredSegment& encoded) {
   }
   for (int i = 0; i < std::min(encoded.variant_blocks_size(), encoded.variant_extents_size()); ++i)
     segment.variants.push_back({encoded.variant_blocks(i), ExtentId{encoded.variant_extents(i)}});
+  for (const pb::StoredSegment::Former& it : encoded.formers())
+    segment.variants.at(it.variant()).former = {decode(it.generation()), it.signature()};
   return segment;
 }
 
@@ -122,7 +137,13 @@ inline pb::StoredSegment encode(SegmentKey key, const StoredSegment& segment) {
     encoded.add_masked_offsets(offset);
     encoded.add_masked_lengths(length);
   }
-  for (const auto [block, extent] : segment.variants) {
+  for (const auto& [block, extent, former] : segment.variants) {
+    if (former) {
+      pb::StoredSegment::Former& entry = *encoded.add_formers();
+      entry.set_variant(encoded.variant_blocks_size());
+      *entry.mutable_generation() = encode(former->generation);
+      entry.set_signature(former->signature);
+    }
     encoded.add_variant_blocks(block);
     encoded.add_variant_extents(std::to_underlying(extent));
   }

@@ -31,9 +31,12 @@ If some version of the summary is right, a node can tell which records matter af
 Two copies count for each other if they lack the same records. So a lost record that reads differently each time takes no variant, and neither do two copies that have lost the same one.
 
 If no other node takes it, a copy with holes replaces one that has missed a refill (`Scrub::complete_later_copy`). Its summary must be the signed one, which lists every live record. The outdated node first puts in each of those that only it has, also in its variants.
-A listed record that neither has may lie in one of its own holes, and yet read right. That very extent then becomes a variant of the new copy. The node refuses if it has a part of the former summary, which a recovery might believe.
+A listed record that neither has may lie in one of its own holes, and yet read right. That very extent then becomes a variant of the new copy. If it has a part of the former summary, the node serves it under its former generation and signature, so a recovery treats it as it did the outdated copy.
 
-**Open:** in a pool of two, a refill's records still wait for their host after that refusal, or if the later copy's summary is damaged.
+If the later copy's summary is damaged, nothing shows that the copy is real. The outdated node takes it all the same, but keeps each of its own blocks that differs as such a variant (`Scrub::keep_all_that_differs`). So a forgery costs no record and no slot.
+Those variants go only once the copy is whole and as its owner signed it. Where the later copy has a hole, both nodes keep the former records beside the present slots.
+
+**Open:** in a pool of two, the outdated node refuses that if it has variants already, or no room for those blocks, or if the summary would have over 512 combinations, which takes three holes in it. The refill's records then wait for their host.
 A block still has at most seven variants. With a right summary it takes eight separate rounds of damage to fill them.
 
 A node that needs a variant, and has no room even in the repairs' half of the reserve, cannot be helped. The disk writes whole blocks, so to put the record in place would overwrite a neighbour that may yet read right. Like any second copy, it waits for room.
@@ -46,12 +49,15 @@ The seed no longer runs the same way, so `HalfRefilledCopy` scripts its case.
 `DamagedCopies.SoAreTwoThatAreAlsoWrongInTheSameByte` failed without the variants. `TheGoodRecordsOfBothOutlastEveryDiskWhileTheirHostIsDown` and `Variants.*` go on to lose each disk in turn.
 `HalfRefilledCopy.BothGetTwoCopiesWhileTheirHostIsDown` and `ARecordThatOnlyItHasOutlastsItsDiskAlthoughTheNewOneIsLost` fail without the records of another generation.
 `HalfRefilledCopy.ItIsReplacedWhileItsHostIsDownAlthoughTheNewRecordIsLost` and six tests of `GoodRecords` fail without the last two changes. One of those fails if the outdated node gives up a record that it misreads, and one if it does not put in its records.
-`GoodRecords.GetTwoCopiesBesideAMissedRefillAndOneThatIsBadInBoth` failed until the extent was kept. `GoodRecords.OrBesideAMissedRefillAndABadSlot` is expected to fail.
+`GoodRecords.GetTwoCopiesBesideAMissedRefillAndOneThatIsBadInBoth` failed until the extent was kept.
+`GoodRecords.OrBesideAMissedRefillAndABadSlot`, `.OrIfTheLaterCopyHasLostAllSlotsAndARecord`, `.OrIfBothHaveLostARecordBesideTheSummary` and `.TheFormerBlocksGoOnceTheSummaryReadsRight` fail without the variants of a former generation.
+`.AForgeryWithoutTheSummaryCostsNoRecordAndNoSlot` has the liar. `.OrIfEachHasOneThatTheOtherLacks` has a pool without room, and is expected to fail.
 
 ## Cost
 
 A damaged segment is written once more. One with a lost record is read again every few seconds until that page is freed. The credit and a read have a new field each.
 A variant takes one extent, which counts as its owner's, and a read of a bad record takes one more call for each combination. The disk format and a read have new fields.
+A copy that joins an outdated one takes up to twice its room there until its host runs, and the disk format has a field for the former generation.
 Each check of a damaged copy now hashes its records up to three times.
 Each try at a splice passes the 32-bit checksum by chance once in 2^32. The check of [N861](861-n861-a-forged-block-replaces-a-damaged-one.md) keeps such a block from costing a good record.
 
@@ -85,6 +91,8 @@ A slot that damage had turned into zeros could cost a page. That is mended as [N
 An independent tester ran the replacement by a copy with holes on real processes, in a pool of two whose host was down. One node came back on a disk from before many refills, and the other had 42 bad places, 12 of them in blocks that only it had.
 Without the change 0.6 MB kept one copy. With it none did, in four runs, two of them with 15 kills of the nodes. The later copy's disk was then emptied. No read was wrong, and at most 11 pages were lost.
 Three runs under load, with bad blocks, old disks and kills, broke no promise. The keeping of an outdated copy's bad extent was not aimed at. Nothing was found.
+
+The variants of a former generation: Not attacked yet.
 
 Only read, and not shown:
 

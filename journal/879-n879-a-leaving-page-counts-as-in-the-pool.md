@@ -17,20 +17,28 @@ That usually takes milliseconds, but lasts for as long as the host's disk hangs,
 
 Such a page counts as local in `status`, `vm ls`, the API and the metrics, from when a catalog without it is made until it is put back.
 
+A daemon that restarts does not know which pages its last catalog left out. So before it sends a catalog, it notes in the rollback marker how many of each VM's pages that may lack. The next run counts so many as local, until it has stored a catalog of its own.
+It also shows them as `unconfirmed_bytes`, and `vm ls` puts `+?` after the pool's figure. After a reboot a host serves only once it has stored a catalog. If `trust-disk` ends that wait, all of its pool pages are unconfirmed.
+A page that a start returns from a bad local record to its former place in the pool is counted in the same way.
+
 ## Test
 
 `UnevenHosts.APageThatIsBeingTakenBackDoesNotCountAsInThePool` and `PoolCount.ItLeavesOutAPageWhoseChangeWaitsOrWasGivenUp` fail without the fix.
-`PoolCount.ItLeavesItOutAfterARestartWithoutThePoolToo` shows the open part, and is expected to fail.
+`PoolCount.ItLeavesItOutAfterARestartWithoutThePoolToo` and `.ItCountsNoPageIfTheMarkerHasNoBounds` fail without the note in the marker. `.ARestartAtRestLeavesItAsItWas` shows that the note does not outlast the change.
 
 ## Cost
 
 One entry in a set for each waiting change to pool pages. A status request looks at those changes.
+Each catalog counts them once more, and writes 1 KiB of memory, but waits for no sync. The marker is larger, so a daemon that finds one of an earlier build starts as after a reboot.
+Until the first catalog of a run, the count may be too low: by the changes of the last 0.1 s of the run before, and by those of the VMs that share one of the marker's 251 numbers.
 
 ## What failed
 
-A daemon that restarts does not know which pages its last catalog left out. Until the pool has its next catalog they count as in the pool again, which lasts if the pool is out of reach.
-Two fixes were weighed, and neither was built. A commit before each such catalog would add a sync to every overwrite of a pool page. Counting no page as in the pool until the first catalog would be far more wrong, and in every restart during an outage.
+Two other fixes for the restart were weighed on paper. A commit before each such catalog would add a sync to every overwrite of a pool page. Counting no page as in the pool until the first catalog would be far too low, and in every restart during an outage.
+A marker that goes back with its machine takes the note with it. That is [N880](880-n880-an-old-disk-with-its-marker.md).
 
 ## Attack
 
 On real processes, a VM's counts were polled 108 times under reads and writes, also with two of three pool nodes paused, and always added up. Its host then lost its disk at rest, and exactly the counted pages came back. Two runs of the campaign with lost and old disks had no complaint. A count in the middle of a take-back was only read.
+
+The note in the marker: Not attacked yet.

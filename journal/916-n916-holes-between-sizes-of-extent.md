@@ -21,7 +21,7 @@ A node takes holes of any size that an extent can have. Each of its own blocks t
 ## Cost
 
 Such a block cannot be mended in place, since its right checksum is not known. It gets its peers' good records as variants, and its copy goes once two others are whole.
-Until then the segment can count as single although both nodes have every good record, which is [N917](917-n917-copies-in-unlike-extents-count-as-single.md).
+Until then the segment could count as single although both nodes had every good record, which is [N917](917-n917-copies-in-unlike-extents-count-as-single.md).
 
 ## What failed
 

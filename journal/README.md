@@ -398,6 +398,7 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N743](743-n743-a-drain-that-one-peer-saw-end.md) | A drain that only one peer saw end never ends again | Open in part |
 | [N744](744-n744-a-recovery-meets-pages-of-an-unknown-vm.md) | A recovery meets the pages of a VM that nothing lists | Fixed |
 | [N745](745-n745-a-host-makes-its-first-change-by-itself.md) | A host makes its first change by itself, and so makes the real disk old | Fixed |
+| [N746](746-n746-a-copy-with-a-million-holes.md) | A copy with a million holes stops a pool node | Fixed |
 | [N760](760-n760-new-data-takes-the-room-of-a-silent-node.md) | New data takes the room for a silent node's copies | Fixed |
 | [N761](761-n761-the-cache-hides-a-bad-block.md) | The kernel's cache hides a bad block from the scrub | Fixed |
 | [N763](763-n763-a-zeroed-slot-passes-for-half-a-refill.md) | A slot that damage has zeroed passes for half a refill | Fixed |
@@ -455,7 +456,7 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N876](876-n876-tombstones-without-a-pool.md) | A host without a pool never sweeps its tombstones | Fixed |
 | [N877](877-n877-a-cancelled-drain-returns.md) | An old disk brings back a host's cancelled drain | Open in part |
 | [N878](878-n878-two-waits-that-do-not-show.md) | Two waits do not show in the metrics or in `status` | Open in part |
-| [N879](879-n879-a-leaving-page-counts-as-in-the-pool.md) | A page that is leaving the pool still counts as in it | Open in part |
+| [N879](879-n879-a-leaving-page-counts-as-in-the-pool.md) | A page that is leaving the pool still counts as in it | Fixed |
 | [N880](880-n880-an-old-disk-with-its-marker.md) | An old disk that comes with its rollback marker can pass for current | Open in part |
 | [N890](890-n890-a-forged-slot-reads-another-vms-page.md) | A forged slot gives a VM another VM's page | Fixed |
 | [N891](891-n891-an-unanswered-write-still-appears-late.md) | An unanswered write still appears late | Fixed |
@@ -477,7 +478,7 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N914](914-n914-a-replaced-daemon-deletes-pool-pages.md) | A replaced daemon deletes pool pages that its successor needs | Fixed |
 | [N915](915-n915-no-room-is-reclaimed-without-a-majority.md) | No pool space is reclaimed without a majority of the pool | Open |
 | [N916](916-n916-holes-between-sizes-of-extent.md) | A damaged last copy is not copied to a node with another size of extent | Fixed |
-| [N917](917-n917-copies-in-unlike-extents-count-as-single.md) | Damaged copies in unlike extents count as single | Open |
+| [N917](917-n917-copies-in-unlike-extents-count-as-single.md) | Damaged copies in unlike extents count as single | Open in part |
 | [N918](918-n918-the-record-of-a-sweep-is-too-large.md) | The record of a sweep is too large for a host with many VMs | Fixed |
 | [N920](920-n920-etcd-forgets-a-hosts-second-daemon.md) | etcd forgets a host's second daemon, and the first takes a write | Open |
 | [N921](921-n921-the-markers-counter-is-put-down-to-another-machine.md) | The rollback marker's counter is put down to a replaced machine | Fixed |

@@ -52,6 +52,7 @@ The seed no longer runs the same way, so `HalfRefilledCopy` scripts its case.
 `GoodRecords.GetTwoCopiesBesideAMissedRefillAndOneThatIsBadInBoth` failed until the extent was kept.
 `GoodRecords.OrBesideAMissedRefillAndABadSlot`, `.OrIfTheLaterCopyHasLostAllSlotsAndARecord`, `.OrIfBothHaveLostARecordBesideTheSummary` and `.TheFormerBlocksGoOnceTheSummaryReadsRight` fail without the variants of a former generation.
 `.AForgeryWithoutTheSummaryCostsNoRecordAndNoSlot` has the liar. `.OrIfEachHasOneThatTheOtherLacks` has a pool without room, and is expected to fail.
+A script with a real host and a half-refilled copy in a full pool was run with 25 seeds, and the new record outlasted the later copy's disk in 22. In two the outdated node had no room, and in one the script found no fitting segment. It is not kept, since it depends on its seed.
 
 ## Cost
 

@@ -30,10 +30,11 @@ A page that a start returns from a bad local record to its former place in the p
 
 One entry in a set for each waiting change to pool pages. A status request looks at those changes.
 Each catalog counts them once more, and writes 1 KiB of memory, but waits for no sync. The marker is larger, so a daemon that finds one of an earlier build starts as after a reboot.
-Until the first catalog of a run, the count may be too low: by the changes of the last 0.1 s of the run before, and by those of the VMs that share one of the marker's 251 numbers.
+Until the first catalog of a run, the count may be too low: by the changes that were under way at the last catalog of the run before, and by those of the VMs that share one of the marker's 251 numbers.
 
 ## What failed
 
+At first a timer lowered the note after each change. Its wake-ups shifted a simulated test of fairness over its limit, so the end of the last change does that now.
 Two other fixes for the restart were weighed on paper. A commit before each such catalog would add a sync to every overwrite of a pool page. Counting no page as in the pool until the first catalog would be far too low, and in every restart during an outage.
 A marker that goes back with its machine takes the note with it. That is [N880](880-n880-an-old-disk-with-its-marker.md).
 

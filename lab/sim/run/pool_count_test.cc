@@ -84,6 +84,7 @@ TEST(PoolCount, AfterThatRestartItHasThePageAgainOnceThePoolDoes) {
 
 TEST(PoolCount, ItCountsNoPageIfTheMarkerHasNoBounds) {
   UnlistedPage run;
+  run.writing.reset();
   run.host.computer().rollback_marker.unlisted_pages = {};
   run.restart();
   EXPECT_EQ(run.counted(), 0);
@@ -94,7 +95,9 @@ TEST(PoolCount, ARestartAtRestLeavesItAsItWas) {
   Script run;
   run.world.run_for(5s);
   ASSERT_TRUE(run.free(run.pages_where(&PageLocation::in_pool).front()));
-  run.world.run_for(1s);
+  ASSERT_EQ(run.write_all({run.pages_where(&PageLocation::in_pool).front()}), 1);
+  ASSERT_TRUE(run.free(run.pages_where(&PageLocation::in_pool).front()));
+  run.world.run_for(5s);
   run.cut_host_off_both_ways();
   run.host.kill();
   run.host.start();

@@ -212,8 +212,9 @@ void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
   if (vm.table.is_busy(page) && entry.location.is_stored() && !old.location.is_stored()) {
     --vm.incoming_pages;
   }
-  if (vm.table.is_busy(page) && old.location.in_pool() && !entry.location.in_pool())
-    --vm.leaving_pages;
+  if (vm.table.is_busy(page) && old.location.in_pool() && !entry.location.in_pool()) {
+    if (--vm.leaving_pages == 0) on_pages_left_pool();
+  }
   if (replayed_writes_ && entry.location.is_local() && entry != old) {
     replayed_writes_->push_back(
         {{vm.id(), page}, vm.table.get(page), entry, fallbacks_of({vm.id(), page})});

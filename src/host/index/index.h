@@ -63,6 +63,7 @@ class Index final : public Journaled {
   // Called while a change is applied.
   std::function<void(ExtentId)> on_extent_emptied = [](ExtentId) {};
   std::function<void(Version)> on_version_gone = [](Version) {};
+  std::function<void()> on_pages_left_pool = [] {};  // All those of one VM that were leaving.
   // Optional, for the simulator: a page has moved from local NVM to this slot of a segment.
   std::function<void(VmId, PageNo, Serial, uint32_t)> on_demoted;
 

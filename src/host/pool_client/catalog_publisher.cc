@@ -28,9 +28,12 @@ CatalogPublisher::CatalogPublisher(Loop& loop, PoolLinks& links, Uploader& uploa
       no_progress_timer_(loop),
       published_(loop) {
   no_progress_timer_.count_as_progress([this] { return links_.has_slow_call(); });
+  // No catalog follows the commit of a change, so the bounds must fall without one.
+  index_.on_pages_left_pool = withholdings_.on_release = [this] {
+    if (withholdings_.all.empty()) note_unlisted();
+  };
   scope_.spawn(watch_incarnations());
   scope_.spawn(publish_loop());
-  scope_.spawn(recount_loop());
   if (spares_lost_disk_) scope_.spawn(await_first_change());
 }
 
@@ -53,7 +56,7 @@ Task<bool> CatalogPublisher::publish(Deadline deadline, CatalogNeed need) {
 
 uint64_t CatalogPublisher::unlisted_pages(const VmState& vm) const {
   std::set<PageNo> pages;
-  for (const Withholding* each : withholdings_) each->add_omitted(vm.id(), pages);
+  for (const Withholding* each : withholdings_.all) each->add_omitted(vm.id(), pages);
   refusals_.add_unrestored(vm.id(), pages);
   // The slot of a page that is leaving is current no more, so no page counts twice.
   return vm.leaving_pages + std::ranges::count_if(pages, [&](PageNo page) {
@@ -67,26 +70,15 @@ uint64_t CatalogPublisher::unconfirmed_pages(VmId vm) const {
 }
 
 // A crash leaves each bound as it was or as it is now. Both hold, since a catalog that leaves out
-// more is sent only after this call. Returns whether this run's changes count for any page.
-bool CatalogPublisher::note_unlisted() {
+// more is sent only after this call.
+void CatalogPublisher::note_unlisted() {
   RollbackMarker::Unlisted bounds = inherited_unlisted_;
-  for (const Withholding* each : withholdings_) each->count_omitted(bounds);
+  for (const Withholding* each : withholdings_.all) each->count_omitted(bounds);
   refusals_.count_unrestored(bounds);
   for (const auto& [id, vm] : index_.vms()) bounds.of(id) += vm.leaving_pages;
   unlisted_.pages = bounds.pages;
   std::atomic_signal_fence(std::memory_order_release);
   unlisted_.is_known = bounds.is_known;
-  return bounds.pages != inherited_unlisted_.pages;
-}
-
-// No catalog follows the commit of a change, so the bounds must fall without one.
-Task<> CatalogPublisher::recount_loop() {
-  for (;;) {
-    co_await published_.wait();
-    do {
-      co_await loop_.sleep(tuning::kUnlistedRecountInterval);
-    } while (note_unlisted());
-  }
 }
 
 bool CatalogPublisher::is_only_late() const {

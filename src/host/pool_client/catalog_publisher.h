@@ -68,8 +68,7 @@ class CatalogPublisher {
   Task<> publish_loop();
   Task<> watch_incarnations();
   Task<> await_first_change();
-  bool note_unlisted();
-  Task<> recount_loop();
+  void note_unlisted();
   bool choose_replicas();
   Task<Result<>> send(pb::CatalogUpdate update);
   Task<pb::Reply> while_replicas_respond(Task<pb::Reply> call);

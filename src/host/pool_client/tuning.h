@@ -58,8 +58,6 @@ constexpr size_t kCatalogHistoryParts = 16;
 constexpr Duration kCatalogTrustTime = 20ms;
 // How soon after its first change a recovered host begins to delete segments again.
 constexpr Duration kFirstChangePollInterval = 200ms;
-// After a change to a pool page, a restart may doubt one page too many for this long.
-constexpr Duration kUnlistedRecountInterval = 100ms;
 // A lost request to drop segments costs little: the next reconciliation finds them.
 constexpr Duration kDropTimeout = 5s;
 

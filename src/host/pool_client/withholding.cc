@@ -9,7 +9,7 @@ bool Withholding::add(PageNo page, CatalogNeed need) {
   const SlotName name{segments_.at(place.segment()).name, place.slot()};
   const bool added = slots_.emplace(name, Held{page, version}).second;
   if (added) segments_.withhold(place, need == CatalogNeed::pair);
-  if (slots_.size() == 1) active_.insert(this);
+  if (slots_.size() == 1) active_.all.insert(this);
   return added;
 }
 
@@ -42,7 +42,7 @@ std::vector<SlotName> Withholding::release() {
     if (is_at_rest(held))
       refusals_.add(name, segments_.find(name.segment)->generation, {vm_, held.page});
   }
-  if (!slots_.empty()) active_.erase(this);
+  if (!slots_.empty() && active_.all.erase(this) > 0) active_.on_release();
   slots_.clear();
   return all;
 }

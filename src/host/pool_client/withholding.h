@@ -17,8 +17,10 @@ enum class CatalogNeed : uint8_t { third_record, pair };
 
 class Withholding {
  public:
-  // Each is in `active` while it withholds a slot.
-  using Active = std::set<const Withholding*>;
+  struct Active {
+    std::set<const Withholding*> all;  // Each is here while it withholds a slot.
+    std::function<void()> on_release;
+  };
 
   Withholding(Index& index, RefusalLog& refusals, Active& active, VmId vm)
       : index_(index), segments_(index.segments()), refusals_(refusals), active_(active), vm_(vm) {}

@@ -34,6 +34,7 @@ The credit has a new field, and a host keeps a bitmap for each damaged segment. 
 
 At first only damaged copies of one generation counted for each other. A third copy that had missed a refill then counted as single for good, in one of nine seeds.
 To move a lost record's bytes as they read was rejected on paper, since it gives up a record that may yet read right.
+A hole in the summary's block could stay as a variant of its former generation, as in L14, while the refill goes to a new extent. That was not built: it takes an extent on both nodes for each such segment, and in a full pool those are the ones that second copies need.
 
 ## Attack
 

@@ -21,7 +21,7 @@ One that was never refilled has no signature, so the node goes by its own summar
 
 ## Test
 
-`GoodRecordsOnUnlikeDisks.TheyCountAsCopiedBesideABadSlot`, `.AndOnceTheFirstCopyReadsRightAgain` and `.OrOnceItsSummaryDoes` fail without the fix. `.NoForgeryReplacesTheirCopy` has the liar.
+`GoodRecordsOnUnlikeDisks.TheyCountAsCopiedBesideABadSlot`, `.AlsoIfBothThenGoBadBesideIt`, `.AndOnceTheFirstCopyReadsRightAgain` and `.OrOnceItsSummaryDoes` fail without the fix. `.NoForgeryReplacesTheirCopy` has the liar.
 `.OrIfTheLargerExtentGoesBadElsewhere` is expected to fail.
 
 ## Cost

@@ -46,6 +46,14 @@ While a link is cut, a host asks each node for its grant every second, and a car
 
 Nothing. A relay of all calls through a third node was not built: one pool node's key could then speak for the others.
 
+Three small changes for the open part were rejected on paper, and none was built:
+
+- New data could come before the copies, or the copies could stop at some share of the room. But a group without a host's word sees exactly what it would see if the other group had been lost. After such a loss, confirmed pages would then keep a single copy.
+- A host could vouch for the segments of a host that is down. But one host's key could then keep another's pages from being repaired, which `RelayingInTwoHalves.AHostsWordSparesOnlyItsOwnSegments` forbids.
+- A host could vouch for a node that has restarted. But that node may have lost copies, and only a replica query shows which.
+
+So a fix needs fresh answers that the far node signs and a host carries. That is a new exchange in the protocol, and it cannot help if no host reaches both groups.
+
 ## Attack
 
 No stale or lost page was found. These were run, and held:

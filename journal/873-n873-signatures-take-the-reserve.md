@@ -29,7 +29,13 @@ The journal has a new kind of change, and `generation_signature` is stored in a 
 
 ## What failed
 
-Nothing that was built. Setting the room aside in each grant was rejected on paper: it would take about 4 KiB for every segment, refilled or not.
+Setting the room aside in each grant was rejected on paper: it would take about 4 KiB for every segment, refilled or not.
+
+With the samples that is about 1 KiB, so a smaller form was built: a node counted 160 bytes of its checkpoint for each segment under 32 KiB, from the moment that it stored it.
+`SignaturesInAFullPool.AlsoWithTinySegments` then passed, and so did 200 seeds. But it was undone, since it refused writes in more usual cases than the bug does:
+
+- `GrantingDuringADrain.RoomIsKeptOnlyForWhatHasYetToBeCopied` failed. A pool with segments of 16 KiB refused new data during a drain that leaves it 80% full.
+- `Granting.TheIndexOfTinySegmentsNeverGrowsIntoAnothersReservation` failed. One host's tiny segments left another 576 KiB of the 3 MiB that it had reserved. `Grants::excess_index` would have to count those bytes too.
 
 ## Attack
 

@@ -19,14 +19,14 @@ The node is then waited for, and drains again. `pool rm` makes the same check: i
 A restored etcd issues numbers again, so the number alone is not enough. A pool node's record in etcd also lists its last 32 starts, each by a random number, and the departure repeats that list.
 The drain is believed only if the departure names the last start that etcd shows. A report without a departure is not believed. `pool rm` takes the departure from the status of the node that remembers, which may not reach etcd.
 
-**Open** if etcd is restored once more, and so forgets the later run too. All that runs then holds the same as if the node had never come back, and an operator's `pool rm` is believed too.
+**Open** if etcd is restored once more, and so forgets the later run too. Unless a peer that heard that run has kept its disk, all that runs then holds the same as if the node had never come back. Such a peer is not asked. An operator's `pool rm` is believed too.
 So do not start a drained node again: disable its service when its drain ends.
 
 ## Test
 
 `DrainedNodeThatRanAgain.IsNotDroppedOnTheWordOfTwoPeers` and `ForgottenDrain.TheRemovalDoesNotTakeANodeForDrainedThatHasRunSince` fail without the fix.
 So do `NorIfItsNumberWasIssuedBefore` and `NorIfThatRunHasANumberThatWasIssuedBefore` without the list of starts. `NorIfTheNodeThatRemembersIsCutOffFromEtcd` covers the status, and `IsToldFromOneThatOnlyRebootedBeforeItsDrain` the other side.
-`NorIfEtcdForgetsThatRunToo` is expected to fail.
+`NorIfEtcdForgetsThatRunToo` is expected to fail. So is `NorThenIfAnotherPeerHasHeardThatRun`, in a pool of five.
 
 ## Cost
 
@@ -39,9 +39,17 @@ A disk record and a departure grow by up to 128 bytes, and a pool node's status 
 
 For a second restore, built and undone: never believing a drain that etcd has forgotten. `NorIfEtcdForgetsThatRunToo` passed. But the drained node then counts as a lost disk, so three tests of a forgotten drain failed:
 after one restore, one lost pool disk and the host's, the host could not get its pool pages back, although all had survived. The bug takes those faults, a second restore and a start of the drained node.
-The two runs look the same to everything that survives, so no rule can serve the one and refuse the other. On paper:
+In that test only the node, its partner, the host and etcd have heard of the later run. The node stays down, and the other three lose what they heard.
+So the two runs look the same to everything that answers, and no later rule can serve the one and refuse the other. That leaves refusing the catalog beforehand. On paper:
 
 - Keeping the node from sharing a catalog until it has heard every member. It can also forget its drain by going back to an old disk, so that must hold after any reboot. [N610](610-n610-a-forgotten-hand-over.md) tried that, and it kept hosts from starting.
+- Refusing it only while no third node has heard the run. A pool of three could then overwrite no page after a reboot while one node is down, which [N617](617-n617-a-moment-old-disk-beside-an-empty-one.md#what-no-fix-can-cover) rules out.
+
+That argument does not cover a second peer that has missed the drain too, has heard the later run, and keeps its disk. For that case, built and undone: an emptied node admits a loss if a peer reports an incarnation of a drained node above its departure's.
+It did so in `NorThenIfAnotherPeerHasHeardThatRun`. But it also did after a mere reboot of the drained node, if one peer was cut off from etcd meanwhile, and the peer keeps that record for good (`CostsNoCatalogIfItOnlyRebootedAfterItsDrain`).
+By reading, a recovery would also have to count the drained node as a lost disk. One lost pool disk and the host's would then cost the pool pages, with no restore of etcd at all.
+
+**One fix is left for that case, and was not built:** a node could sign, with each incarnation, whether it knows of its own drain. Its peers, a catch-up, a recovery and `pool rm` would all have to go by that. It would not help `NorIfEtcdForgetsThatRunToo`.
 
 ## Attack
 

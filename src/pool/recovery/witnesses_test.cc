@@ -565,6 +565,53 @@ TEST(DrainedNodeThatRanAgain, NorIfEtcdForgetsThatRunToo) {
                         [] { expect_a_wait_for_a_drained_node_that_ran_again(4, true); });
 }
 
+// Node 2 has missed the drain too, has heard the later run, and keeps its disk.
+TEST(DrainedNodeThatRanAgain, NorThenIfAnotherPeerHasHeardThatRun) {
+  sim::expect_known_bug("N910", "it vouches for a disk without the catalog", [] {
+    TestPool pool{5};
+    TestOwner owner{pool};
+    const sim::Etcd::Keys backup = pool.world.etcd.keys;
+    for (const uint32_t n : {1, 2}) pool.nodes[n].computer.etcd.cut_off = true;
+    pool.drain(0);
+    pool.world.run_for(10s);
+    ASSERT_EQ(pool.status(4).seen_drained_size(), 1);
+    for (const uint32_t n : {3, 4}) pool.kill(n);
+    pool.replace_disk(0);
+    pool.world.etcd.keys = backup;
+    for (const uint32_t n : {1, 2}) pool.nodes[n].computer.etcd.cut_off = false;
+    pool.start(0);
+    pool.world.run_for(3s);
+    ASSERT_TRUE(owner.publish(0, 1, TestOwner::catalog(1)));
+
+    pool.kill(0);
+    pool.replace_disk(1);
+    pool.world.etcd.keys = backup;
+    for (const uint32_t n : {1, 3, 4}) pool.start(n);
+    pool.world.run_for(30s);
+    ASSERT_TRUE(owner.fence(1).catching_up()) << "it vouches for a disk without the catalog";
+  });
+}
+
+// This is what forbids taking each later incarnation that a peer has heard for a run as a member.
+// Node 2 hears this one, since it has missed the drain.
+TEST(DrainedNodeThatRanAgain, CostsNoCatalogIfItOnlyRebootedAfterItsDrain) {
+  TestPool pool{4};
+  TestOwner owner{pool};
+  pool.nodes[2].computer.etcd.cut_off = true;
+  pool.drain(0);
+  pool.world.run_for(10s);
+  ASSERT_EQ(pool.status(3).seen_drained_size(), 1);
+  reboot(pool, 0, 1);
+  pool.world.run_for(10s);
+  pool.nodes[2].computer.etcd.cut_off = false;
+  pool.world.run_for(30s);
+  pool.kill(0);
+  pool.replace_disk(1);
+  pool.start(1);
+  ASSERT_TRUE(pool.world.run_until([&] { return pool.status(1).caught_up(); }, 30s));
+  EXPECT_EQ(owner.fence(1).complete_since(), 0);
+}
+
 // This is what forbids believing the signed departure that one peer shows.
 TEST(DrainedNodeThatRanAgain, NorThenOnTheWordOfOnePeer) {
   expect_a_wait_for_a_drained_node_that_ran_again(3, true);

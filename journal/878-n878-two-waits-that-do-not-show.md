@@ -15,19 +15,23 @@ Each wait came with a fix, which did not carry it that far.
 
 Hosts export `tierswap_lacks_third_record`, on which `TierswapNoThirdRecord` fires. A pool node's status lists the peers that it has yet to hear, and POOL_NODE_DOWN names the nodes that wait for the one that is down.
 
+If the awaited node answers the operator, it is not down. `status` then warns with PEER_UNHEARD, and names both. It does not in the first 30 s after either node's start, when their link may just not be up yet.
+
 ## Test
 
 `HealthTest.ANodeThatIsDownNamesThoseThatWaitForIt`, and `PoolWitness.ARecoveryAfterAPowerCutGoesOnOnceTheAbsentNodeIsRetired` for the list. `operator_test` checks that a host exports each metric that an alert uses.
-`HealthTest.SoDoesOneThatAnswersOnlyTheOperator` shows what is left, and is expected to fail.
+`HealthTest.SoDoesOneThatAnswersOnlyTheOperator` and `HealthOfAPool.ARebootedNodeThatIsCutOffFromOnePeerShowsUntilItHasHeardIt` fail without the warning. The two tests before them fail without the names in POOL_NODE_DOWN, and without the list.
 
 ## Cost
 
-One field in a pool node's status.
+Two fields in a pool node's status, and one more code. PEER_UNHEARD has no metric and no alert.
 
 ## What failed
 
-Nothing. If the absent node answers the operator but none of its peers, it is not down, and `status` still does not show this wait. No fix for that was tried.
+The first fix showed the wait only for a node that is down.
 
 ## Attack
 
 On real processes, three of four pool nodes rebooted without the fourth, and `status` named all three. It named none when the fourth had returned and was killed again. The alert was only read. Nothing was found.
+
+PEER_UNHEARD: not attacked yet.

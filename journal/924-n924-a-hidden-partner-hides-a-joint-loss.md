@@ -49,4 +49,4 @@ The refusal alone. Seed 190 still lost the page, through the false hand-over.
 On real processes, ten kinds of scenario (two lost disks, joins, retirement, drains, restarts, etcd stopped or restored) caught up within four seconds of the last node's return, with no wrong read. Campaign seeds 77001 and 77002 passed.
 Where a restored etcd hid one emptied node from the other, both admitted the joint loss in three runs of three, and never in three without the fix. The stale read itself was not staged, and the hold on replacing an unknown partner was only read.
 
-One wait turned up, with and without the fix. If a node joins while another is dead, an emptied node waits for the newcomer until the dead one returns, and `status` names the newcomer as the one awaited.
+One wait turned up, with and without the fix. If a node joins while another is dead, an emptied node waits for the newcomer until the dead one returns, and `status` named only the newcomer. That is [N925](925-n925-an-emptied-node-waits-for-a-newcomer.md).

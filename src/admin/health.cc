@@ -67,6 +67,10 @@ constexpr ProblemKind kStalled{"STALLED", "Fix any other problem first; then add
                                true};
 constexpr ProblemKind kPoolUnreachable{"POOL_UNREACHABLE",
                                        "Repair the network between the host and the pool."};
+constexpr ProblemKind kPeerUnheard{
+    "PEER_UNHEARD",
+    "Repair the network between those pool nodes. Until then, a host that loses its disk cannot "
+    "count on this one."};
 constexpr ProblemKind kPoolUnused{"POOL_UNUSED",
                                   "Once the pool has two nodes, remove `has_pool = false` from the "
                                   "host's config, and restart it."};
@@ -114,6 +118,31 @@ bool exceeds(uint64_t part, double share, uint64_t whole) {
   return static_cast<double>(part) > share * static_cast<double>(whole);
 }
 
+std::string names_of(const auto& pool_nodes) {
+  std::vector<std::string> names;
+  for (const uint32_t id : pool_nodes) names.push_back(node_name(PoolNodeId{id}));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+// Null if that pool node has not answered.
+const pb::PoolNodeStatus* status_of(const ClusterView& view, uint32_t id) {
+  const auto found = view.pool_nodes.find(id);
+  return found != view.pool_nodes.end() && found->second ? &*found->second : nullptr;
+}
+
+// A peer that has joined or rebooted gives an emptied node no catalogs until it has heard all of
+// its own peers.
+std::string waits_of_peers(const ClusterView& view, const pb::PoolNodeStatus& node) {
+  std::string waits;
+  for (const uint32_t id : node.unheard()) {
+    const pb::PoolNodeStatus* peer = status_of(view, id);
+    if (peer == nullptr || peer->awaited().empty()) continue;
+    waits += fmt::format("; {} must first hear from {}", node_name(PoolNodeId{id}),
+                         names_of(peer->awaited()));
+  }
+  return waits;
+}
+
 class ProblemFinder {
  public:
   explicit ProblemFinder(const ClusterView& view) {
@@ -123,7 +152,7 @@ class ProblemFinder {
     }
     for (const auto& [id, answer] : view.pool_nodes) {
       node_ = node_name(PoolNodeId{id});
-      answer ? examine(*answer) : report_down(view, id);
+      answer ? examine(view, *answer) : report_down(view, id);
       if (answer && answer->state() == pb::PoolMember::ACTIVE) active_pool_nodes_.insert(id);
     }
     for (const auto& [id, answer] : view.hosts) {
@@ -169,16 +198,15 @@ class ProblemFinder {
 
   void report_down(const ClusterView& view, uint32_t id) {
     report(kPoolNodeDown, view.pool_nodes.at(id).error().message);
-    std::vector<std::string> waiting;
+    std::vector<uint32_t> waiting;
     for (const auto& [other, answer] : view.pool_nodes) {
-      if (answer && std::ranges::count(answer->awaited(), id) > 0)
-        waiting.push_back(node_name(PoolNodeId{other}));
+      if (answer && std::ranges::count(answer->awaited(), id) > 0) waiting.push_back(other);
     }
     if (waiting.empty()) return;
     problems.back().advice += fmt::format(
         " Until it is back or retired, a host that loses its disk cannot count on {}, which "
         "started without hearing from it.",
-        fmt::join(waiting, ", "));
+        names_of(waiting));
   }
 
   void report_waiting(const pb::ShardStatus& shard) {
@@ -232,10 +260,24 @@ class ProblemFinder {
                                   stalling, worst.spec().name(), 100 * recent_stall(worst)));
   }
 
-  void examine(const pb::PoolNodeStatus& node) {
-    if (!node.caught_up()) {
+  // A node that is down, or is not caught up itself, has a problem of its own.
+  void examine_links(const ClusterView& view, const pb::PoolNodeStatus& node) {
+    if (node.has_just_started()) return;
+    std::vector<uint32_t> running;
+    for (const uint32_t id : node.awaited()) {
+      const pb::PoolNodeStatus* peer = status_of(view, id);
+      if (peer != nullptr && peer->caught_up() && !peer->has_just_started()) running.push_back(id);
+    }
+    if (!running.empty())
+      report(kPeerUnheard, fmt::format("has not heard from {} since its start", names_of(running)));
+  }
+
+  void examine(const ClusterView& view, const pb::PoolNodeStatus& node) {
+    if (node.caught_up()) {
+      examine_links(view, node);
+    } else {
       report(node.disk_has_failed() ? kPoolDiskFailed : kPoolNodeBehind,
-             "waiting for " + node.waiting_for());
+             "waiting for " + node.waiting_for() + waits_of_peers(view, node));
     }
     if (node.single_copy_bytes() > 0)
       report(kSingleCopies, format_size(node.single_copy_bytes()) + " has no second copy");

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
+#include "pool/manager/test_pool.h"
 #include "sim/run/test_known_bug.h"
 
 namespace tierswap {
@@ -67,12 +68,74 @@ TEST_F(HealthTest, ANodeThatIsDownNamesThoseThatWaitForIt) {
 }
 
 TEST_F(HealthTest, SoDoesOneThatAnswersOnlyTheOperator) {
-  sim::expect_known_bug("N878", "the wait does not show", [this] {
-    *view.pool_nodes[1] = node;
-    shard.add_reachable_pool_nodes(1);
-    node.add_awaited(1);
-    EXPECT_FALSE(codes().empty()) << "the wait does not show";
+  *view.pool_nodes[1] = node;
+  shard.add_reachable_pool_nodes(1);
+  node.add_awaited(1);
+  ASSERT_THAT(codes(), ElementsAre("PEER_UNHEARD")) << "the wait does not show";
+  EXPECT_TRUE(find_problems(view)[0].detail.contains("pool/1"));
+  EXPECT_TRUE(healthy());
+}
+
+// Of these nodes only. Those that have been stopped are down.
+std::vector<Problem> problems_of(const TestPool& pool) {
+  ClusterView view;
+  for (uint32_t n = 0; n < pool.nodes.size(); ++n) {
+    view.pool_nodes[n] = fail(Code::unreachable, "no answer");
+    if (pool.nodes[n].running) view.pool_nodes[n] = pool.status(n);
+  }
+  return find_problems(view);
+}
+
+TEST(HealthOfAPool, ARebootedNodeThatIsCutOffFromOnePeerShowsUntilItHasHeardIt) {
+  TestPool pool{4};
+  pool.world.run_for(1min);
+  pool.nodes[0].computer.lose_power();
+  pool.world.fabric.cut(pool.nodes[0].computer.port, pool.nodes[3].computer.port);
+  pool.world.fabric.cut(pool.nodes[3].computer.port, pool.nodes[0].computer.port);
+  pool.nodes[3].computer.etcd.cut_off = true;  // Or it would hand their catalogs over.
+  pool.start(0);
+  pool.world.run_for(10s);
+  EXPECT_THAT(problems_of(pool), IsEmpty());
+  pool.world.run_for(30s);
+  const std::vector<Problem> problems = problems_of(pool);
+  ASSERT_THAT(problems, ElementsAre(testing::Field(&Problem::code, "PEER_UNHEARD")));
+  EXPECT_EQ(problems[0].node, "pool/0");
+  EXPECT_TRUE(problems[0].detail.contains("pool/3"));
+  pool.world.fabric.mend_all();
+  EXPECT_TRUE(pool.world.run_until([&] { return problems_of(pool).empty(); }, 10s));
+}
+
+// Node 3 is dead, and has been replaced as a partner. Then node 0 loses its disk.
+struct BesideADeadNode : TestPool {
+  explicit BesideADeadNode(bool one_joins) : TestPool(4) {
+    kill(3);
+    world.run_for(30s);
+    if (one_joins) add_node();
+    world.run_for(30s);
+    replace_disk(0);
+    start(0);
+    world.run_for(30s);
+  }
+};
+
+TEST(EmptiedNodeBesideADeadOne, CatchesUp) {
+  EXPECT_TRUE(BesideADeadNode(/*one_joins=*/false).status(0).caught_up());
+}
+
+TEST(EmptiedNodeBesideADeadOne, AlsoIfANodeHasJoinedSince) {
+  sim::expect_known_bug("N925", "waits for catalogs from pool/4, after", [] {
+    const pb::PoolNodeStatus status = BesideADeadNode(/*one_joins=*/true).status(0);
+    EXPECT_TRUE(status.caught_up()) << "it waits for " << status.waiting_for();
   });
+}
+
+TEST(EmptiedNodeBesideADeadOne, NamesTheDeadOneWhileItWaitsForTheNewcomer) {
+  BesideADeadNode pool(/*one_joins=*/true);
+  const Problem problem = problems_of(pool).at(0);
+  EXPECT_EQ(problem.node, "pool/0");
+  EXPECT_THAT(problem.detail, testing::EndsWith("; pool/4 must first hear from pool/3"));
+  pool.start(3);
+  EXPECT_TRUE(pool.world.run_until([&] { return problems_of(pool).empty(); }, 30s));
 }
 
 TEST_F(HealthTest, AFailedPoolDiskIsCritical) {

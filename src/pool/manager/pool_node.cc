@@ -218,6 +218,7 @@ struct PoolNode::Parts {
   std::unique_ptr<Manager> manager;
   std::unique_ptr<Server> server;  // From when the disk has been read.
   bool has_started = false;
+  Time started_at = kNever;
   Scope scope;
 
   Task<Result<>> check_number();
@@ -312,8 +313,8 @@ PoolNode::PoolNode(Machine machine, PoolNodeOptions options)
 PoolNode::~PoolNode() = default;
 
 Task<Result<>> PoolNode::start() {
-  auto& [machine, options, state, journal, store, disk_check, manager, server, has_started, scope] =
-      *parts_;
+  auto& [machine, options, state, journal, store, disk_check, manager, server, has_started,
+         started_at, scope] = *parts_;
   RetirementWatch retirement(machine, node_name(options.id));
   co_await retirement.first_check();
   if (const auto opened = co_await journal.open(); !opened) co_return opened;
@@ -340,6 +341,7 @@ Task<Result<>> PoolNode::start() {
                                                 manager->host_counters, manager->witnesses));
   scope.spawn(parts_->succession_loop());
   has_started = true;
+  started_at = machine.loop.now();
   co_return {};
 }
 
@@ -410,6 +412,8 @@ pb::PoolNodeStatus PoolNode::status() const {
     status.add_peers(std::to_underlying(id));
   for (const PoolNodeId id : manager.rollback_check.awaited())
     status.add_awaited(std::to_underlying(id));
+  for (const PoolNodeId id : manager.catch_up.unheard()) status.add_unheard(std::to_underlying(id));
+  status.set_has_just_started(parts_->started_at > manager.loop.now() - tuning::kPeerLinkGrace);
   status.set_run(manager.peers.own_version().run());
   for (const InventoryVersion partner : manager.replicas.versions_in_use()) {
     if (partner.run != 0)

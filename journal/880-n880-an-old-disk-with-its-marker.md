@@ -40,7 +40,9 @@ The pool cannot be checked like that, since its nodes copy the host's counters f
 
 A reboot takes the marker. So the seal of each commit writes a note of what was sent into the superblock (`journal/sent_note.h`), which adds no commit and no write.
 
-- A counter leaves only after its seal, so the note cannot list its label. Instead each seal has a *stamp* from the clock, which becomes the upper half of the labels that follow. The note explains the labels that it lists, and those with the last two stamps.
+- The note lists each unchecked label with the highest counter that has left under it. If they do not all fit the sector, the oldest go, and the note says nothing of the pool's counters up to theirs. A cluster's name is limited to 200 bytes, so that there is room.
+- A counter leaves only after its seal, so the note cannot list it. Instead each commit has a *stamp* from the clock, and a counter leaves with the latest. The note also explains every counter with one of the last two stamps.
+- The stamp is in the commit too. A replay that keeps a commit without its seal adds that commit and its stamp to the note.
 - etcd's record has the stamp too. The note explains a record that is no higher than the last one sent, or that has one of those two stamps.
 - A start after a reboot waits for etcd and a majority of the pool, as before. If either has a change that the note rules out, the disk is old. The recovery then waits for `discard-pages` if the pool has any of its pages.
 
@@ -63,13 +65,13 @@ What limits the harm: pages leave a host only through Unix sockets and shared me
 ## What is still open
 
 In each case the old disk's own commits have passed the lost ones, and it goes on serving stale pages with everybody in reach. The proof above covers none of them.
+Each needs a snapshot from a time without a majority of the pool, and a restore of etcd that takes the lost change from there. Scripts show all three.
 
-- **Read, not shown: a reboot that the note does not cover.** It lists labels without their counters, so it explains every use of a label that was in use at the snapshot, which needs a time without a majority of the pool. Only etcd's own counter can then expose the disk.
-  The same holds with more than 16 unchecked labels, and for a last commit that lost power before its seal. A cluster's name of more than about 150 bytes can leave no room for the note. A start under `trust-disk` does not wait for this check.
-- **Read, not shown: a label that both histories go on using.** The snapshot must be from a time in which no majority of the pool answered. And etcd must be restored to the very counter that it had at the snapshot, without the daemon seeing it fail.
-- **Read, not shown: too many labels.** A node keeps the oldest and the newest eight of a host. The lost change is dropped if eight unchecked labels came before it and eight after it. The marker keeps 64.
+- **A label that both histories go on using.** etcd is restored to the very counter that it had at the snapshot, without the daemon seeing it fail. The daemon's next counter through etcd then replaces the lost one in the pool.
+- **Too many labels for the pool.** A node keeps the oldest and the newest eight of a host. The lost change is dropped if eight unchecked labels came before it and eight after it. That takes as many outages of etcd or restarts, with a write after each, while the pool stays out of reach.
+- **Too many labels for the host.** The marker keeps the newest 64, and the note about 30, or about 10 beside the longest name. A lost change from before those is not checked.
 
-The note in the superblock covers neither of the last two. It knows no more than the marker did, and cannot bring back what the pool has dropped.
+A start under `trust-disk` does not wait for the note's check. That is the operator's order, whose stated cost is stale pages.
 
 ## Test
 
@@ -82,6 +84,10 @@ The note in the superblock covers neither of the last two. It knows no more than
 `OldDiskOnABranch.IsFoundOutIfOnlyThePoolKnowsOfAWriteWithinItsBranch` fails without the pool's bit, and `DaemonThatIsPutBack.IsFoundOutByEtcdThoughItHasPassedTheLostWrite` without the check of etcd's record. The attacker's scenes with real processes pass with them.
 `OldDiskOnABranch.IsFoundOutIfEtcdForgetsAWriteWithinItsBranch` and `DaemonThatIsPutBack.IsFoundOutByThePoolThoughItHasPassedTheLostWrite` fail without the labels. So do `IsFoundOutThoughThePoolHasCopiedItsOwnChangesFromEtcd` and `IsFoundOutThoughItRestartsFirst` of that suite.
 `DaemonThatIsPutBack.IsFoundOutThoughItRebootsFirst` fails without the note in the superblock. `CurrentDiskThatReboots` checks that the note costs a current disk no page.
+
+`PutBackWithoutThePool.IsFoundOutByARebootThoughTheLostChangeHasItsLabel` fails if the note lists labels without their counters, or gives up at 16, and `IsFoundOutThoughItsCommitOfThatNumberHasNoSeal` if a replay does not add to it.
+`RunningJournal.TheLongestNameLeavesRoomForTheNewestLabelsOfItsNote` fails if a note that is too long is dropped whole.
+`IsFoundOutThoughItGoesOnUnderTheLostChangesLabel`, `IsFoundOutAmidManyOutagesOfEtcd` and `IsFoundOutByARebootAfterVeryManyOutagesOfEtcd` show the three open cases, and are expected to fail. In these scripts the undone future is only its signed record in etcd.
 
 `OldDiskWithItsMarker.ServesNoStalePageWhileItIsAlone` and `DaemonThatIsPutBack.ServesNoStalePageWhileItIsAlone` show the case that no fix can cover, with and without a restart, and are expected to fail. `daemon_process_test.Ports` checks that a host listens on no port for pages.
 
@@ -96,7 +102,7 @@ The note in the superblock covers neither of the last two. It knows no more than
   So can either of two daemons that run at once on copies of one disk and its marker, once the other has recorded a change.
 - The labels add two fields to a counter, and 1 KiB to the marker. A pool node keeps one or two more counters of each host, and at most 16, and sends them in each answer to a recorded counter. No write waits for more than before.
   A daemon that is put back now also stops if the undone future had only sent a commit that the disk has, since nothing shows that the two are the same.
-- The note takes up to about 190 bytes of the superblock's sector, which each commit writes anyway. A host's record in etcd has one more field. An old disk that a reboot exposes in this way costs the pool pages too, on an operator's order.
+- The note takes what is left of the superblock's sector, which each commit writes anyway. A commit, a counter for the pool and a host's record in etcd have one more field each. A `cluster` of more than 200 bytes is refused. An old disk that a reboot exposes in this way costs the pool pages too, on an operator's order.
 - A branch remembers 32 runs that changed something. After more, it takes every change up to the end of the forgotten ones for its own.
 
 A copy of the disk that is taken on a branch, after a change, counts as old once the host has recorded a later commit, even if that changed no page. That is no bug. After a run's first change every commit counts as one, on a branch or not,
@@ -110,6 +116,11 @@ Nothing on the machine can excuse a current disk from that wait: its living gues
 
 The first check of the superblock's note also believed a pool that the host had never used. A host whose disk and etcd had both been lost took an incarnation twice, and the pool had copied a counter of the first.
 Its current disk then counted as old, which `HostWithoutPool.LosesNoPageWhenAPoolThatEtcdHadForgottenReturns` caught. The pool's labels now count only if it has a manifest of the host.
+
+For the label that both histories use, built and taken out: a new label for every counter that goes through etcd. That script then passed, but the pool's 16 places fill within seconds of plain writing, with no outage of etcd.
+A lost change that is found today was then dropped (`PutBackWithoutThePool.IsFoundOutThoughItWritesForLongBeforeAndAfter`).
+On paper, more places only move the limits. A node sees a few of the host's counters through etcd, and the host cannot know which. To drop one safely it would need the host's word on that very counter, and so either an answer from the host, which is out of reach, or a list of all.
+Counting a dropped label as a lost change would cost a current disk all of its pages after 16 outages of etcd. Letting the nodes answer through etcd might work, but is a new protocol, and was not tried.
 
 On paper: giving up the disk for any fence, if the start was not confirmed by another node. That mends only the second case, and brings back N740's loss for a host that restarts while etcd is down.
 
@@ -144,3 +155,5 @@ The second daemon also raises the pool's fence, so a daemon that never restarts 
 The note in the superblock was attacked with real processes, in pools of two, three and five. **No current disk counted as old, and no start after a reboot waited,** in four runs with about 415 kills, 295 reboots and 13 restores of etcd, while the host wrote, its reach kept changing, and some reboots met a hung disk or tore a write.
 A daemon that was put back, passed the lost write alone and then rebooted was found out whether only the pool or only etcd knew. Without the note it served the stale page in both cases, and without that future it lost nothing.
 Only read: the stamp joins the fields that a disk record's signature covers, so a build from before it takes a host's record for unsigned. No earlier release has to be supported yet.
+
+The counters in the note, and the stamps in commits and counters: not attacked yet.

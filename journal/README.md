@@ -455,7 +455,7 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N875](875-n875-a-retired-node-never-joined.md) | A node that was retired by force is recorded as one that never joined | Fixed |
 | [N876](876-n876-tombstones-without-a-pool.md) | A host without a pool never sweeps its tombstones | Fixed |
 | [N877](877-n877-a-cancelled-drain-returns.md) | An old disk brings back a host's cancelled drain | Open in part |
-| [N878](878-n878-two-waits-that-do-not-show.md) | Two waits do not show in the metrics or in `status` | Open in part |
+| [N878](878-n878-two-waits-that-do-not-show.md) | Two waits do not show in the metrics or in `status` | Fixed |
 | [N879](879-n879-a-leaving-page-counts-as-in-the-pool.md) | A page that is leaving the pool still counts as in it | Fixed |
 | [N880](880-n880-an-old-disk-with-its-marker.md) | An old disk that comes with its rollback marker can pass for current | Open in part |
 | [N890](890-n890-a-forged-slot-reads-another-vms-page.md) | A forged slot gives a VM another VM's page | Fixed |
@@ -527,7 +527,8 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N717](717-n717-a-revocation-gives-up-on-etcd.md) | A revocation gives up on etcd at once | Fixed |
 | [N718](718-n718-run-harms-its-neighbours.md) | The fixes of `tierswap run` harm a neighbour, or hang its caller | Fixed |
 | [N919](919-n919-pool-nodes-starve-etcd.md) | Pool nodes and hosts starve an etcd member on their machine | Fixed |
-| [N719](719-n719-a-live-daemon-vouches-for-a-lost-disk.md) | A running daemon vouches for a disk that is gone | Fixed |
+| [N719](719-n719-a-live-daemon-vouches-for-a-lost-disk.md) | A running daemon vouches for a disk that is gone | Open in part |
 | [N924](924-n924-a-hidden-partner-hides-a-joint-loss.md) | Two emptied pool nodes admit no joint loss if etcd hides one from the other | Fixed |
 | [N942](942-n942-a-restarted-host-keeps-its-neighbour-out.md) | A restarted host keeps its neighbour out of the pool | Fixed |
 | [N943](943-n943-a-former-history-of-etcd-wins.md) | One disk from before a restore of etcd undoes all its later writes | Fixed |
+| [N925](925-n925-an-emptied-node-waits-for-a-newcomer.md) | An emptied pool node waits for a newcomer while another node is dead | Open in part |

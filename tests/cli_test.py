@@ -144,6 +144,9 @@ class BadInput(CommandTest):
         self.assert_refused(self.run_changed("host/0", write_timeout_s=None, hold_s=5, policy="lucky"), "no policy 'lucky'")
         self.assert_refused(self.run_changed("host/0", hold_s=5), "`hold_s` is the old name of `write_timeout_s`")
 
+    def test_a_name_of_the_cluster_that_leaves_a_superblock_no_room(self):
+        self.assert_refused(self.run_changed("host/0", cluster="x" * 201), "`cluster`", "200 bytes")
+
     def test_malformed_configs(self):
         self.assert_refused(self.run_changed("host/0", dram="plenty"), "changed.toml:", "`dram` must be a size")
         self.assert_refused(self.run_changed("host/0", darm=1), "`darm` is not a setting")

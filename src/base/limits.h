@@ -30,6 +30,8 @@ inline constexpr uint64_t kMaxMessageBytes = 32 * kMiB;
 inline constexpr uint64_t kMaxRequestBytes = kMaxMessageBytes - kKiB;
 
 inline constexpr size_t kMaxVmNameLength = 64;
+// A superblock has the name, and needs the rest of its sector; see journal/sent_note.h.
+inline constexpr size_t kMaxClusterNameBytes = 200;
 
 // The periods that a node's status covers: for its recent counters, and for a guest's stall time.
 // They are part of the protocol, since the operator's tools interpret the figures by them.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/address.h"
+#include "base/limits.h"
 #include "registry/names.h"
 
 namespace tierswap {
@@ -74,6 +75,10 @@ Result<> check_addresses(const char* key, const std::vector<std::string>& addres
 Result<> check(const ClusterAccess& config) {
   if (config.cluster.empty() || config.cluster.contains('/')) {
     return fail(Code::invalid, "`cluster` must be a name without a slash");
+  }
+  if (config.cluster.size() > kMaxClusterNameBytes) {
+    return fail(Code::invalid,
+                fmt::format("`cluster` must be a name of at most {} bytes", kMaxClusterNameBytes));
   }
   if (config.etcd_tls.certificate.empty() == config.has_external_etcd() ||
       config.etcd_tls.key.empty() == config.has_external_etcd()) {

@@ -1,8 +1,10 @@
 // What a journal makes of a damaged disk. Most tests try every place that the damage could be.
 #include <gtest/gtest.h>
 
+#include "journal/sent_note.h"
 #include "journal/superblock.h"
 #include "journal/test_node.h"
+#include "sim/run/test_known_bug.h"
 
 namespace tierswap {
 namespace {
@@ -394,7 +396,7 @@ TEST_P(DamagedJournal, ABlankedDiskIsNotStillThereAfterAnyCommitOrCheckpoint) {
     for (uint64_t round = 0; round < 300; ++round) {
       other.set(0, round);
       other.commit();
-      ASSERT_FALSE(other.world.run(check_still_there(other.computer.disk, "mine"))) << round;
+      ASSERT_FALSE(other.world.run(other.journal->check_disk())) << round;
     }
   }
 }
@@ -404,9 +406,9 @@ TEST_P(DamagedJournal, ADiskWithOneBadBlockIsStillThereBeforeAndAfterACommit) {
     for (const uint64_t copy : {uint64_t{0}, kBlockSize, disk.size() - kBlockSize}) {
       node.restart();
       disk.spoil(copy, kBlockSize, damage);
-      EXPECT_TRUE(node.world.run(check_still_there(node.computer.disk, "mine")));
+      EXPECT_TRUE(node.world.run(node.journal->check_disk()));
       commit_one_change();
-      EXPECT_TRUE(node.world.run(check_still_there(node.computer.disk, "mine")));
+      EXPECT_TRUE(node.world.run(node.journal->check_disk()));
     }
   }
 }
@@ -434,9 +436,76 @@ TEST(RunningJournal, AnotherNodesDiskIsNotStillThereBeforeOrAfterACommit) {
   node.restart();
   ASSERT_TRUE(other.open("another"));
   node.computer.disk.restore(other.computer.disk.durable());
-  EXPECT_FALSE(node.world.run(check_still_there(node.computer.disk, "mine")));
+  EXPECT_FALSE(node.world.run(node.journal->check_disk()));
   node.commit();
-  EXPECT_FALSE(node.world.run(check_still_there(node.computer.disk, "mine")));
+  EXPECT_FALSE(node.world.run(node.journal->check_disk()));
+}
+
+// Puts a copy of the disk back under the running journal, after one more commit.
+void go_back(JournalNode& node, bool restarts_in_between) {
+  node.restart();
+  node.commit();
+  const sim::Image earlier = node.computer.disk.durable();
+  if (restarts_in_between) node.restart();
+  node.set(0, 1);
+  node.commit();
+  ASSERT_TRUE(node.world.run(node.journal->check_disk()));
+  node.computer.disk.restore(earlier);
+}
+
+TEST(RunningJournal, AnEarlierCopyOfItsDiskIsNotStillThere) {
+  JournalNode node;
+  go_back(node, /*restarts_in_between=*/false);
+  EXPECT_FALSE(node.world.run(node.journal->check_disk()));
+}
+
+TEST(RunningJournal, NorIsOneFromAnEarlierRunAfterACommit) {
+  JournalNode node;
+  go_back(node, /*restarts_in_between=*/true);
+  node.commit();
+  EXPECT_FALSE(node.world.run(node.journal->check_disk()));
+}
+
+TEST(RunningJournal, NorIsOneFromThisRunAfterACommit) {
+  sim::expect_known_bug("N719", "it vouches for the copy", [] {
+    JournalNode node;
+    go_back(node, /*restarts_in_between=*/false);
+    node.commit();
+    EXPECT_FALSE(node.world.run(node.journal->check_disk())) << "it vouches for the copy";
+  });
+}
+
+TEST(RunningJournal, ItsOwnDiskIsStillThereAtEachMomentOfACommit) {
+  JournalNode node;
+  node.restart();
+  for (uint64_t round = 0; round < 500; ++round) {
+    node.set(round % 50, round);
+    std::ignore = node.journal->durable();
+    node.world.run_for(round * 1us);
+    ASSERT_TRUE(node.world.run(node.journal->check_disk())) << round;
+  }
+}
+
+TEST(RunningJournal, TheLongestNameLeavesRoomForTheNewestLabelsOfItsNote) {
+  JournalNode node;
+  const std::string label = std::string(kMaxClusterNameBytes, 'x') + "/host/999";
+  ASSERT_TRUE(node.open(label));
+  node.journal->set_incarnation(1);
+  RollbackMarker::Sent& sent = node.computer.rollback_marker.sent();
+  sent.incarnation = 1;
+  for (RollbackMarker::Sent::Label& slot : sent.labels) {
+    node.commit();
+    const uint64_t commits = node.journal->counter().commits;
+    slot = {.label = 1000 + commits, .commits = commits};
+  }
+  node.commit();
+  const auto labels = sent.labels;
+  node.computer.lose_power();
+  ASSERT_TRUE(node.open(label));
+  const SentNote& note = node.journal->sent_note();
+  for (const auto& [own, commits] : labels)
+    EXPECT_FALSE(denies_sending(note, {1, commits}, own, 0)) << commits;
+  EXPECT_TRUE(denies_sending(note, {1, note.commits() - 8}, 0, 0));
 }
 
 TEST(NewJournal, OpensIfItsFirstWriteLeftOnlyTheStartMarks) {

@@ -44,6 +44,10 @@ void Journal::write_marker() {
   machine_.rollback_marker.write(marker);
 }
 
+Task<Result<>> Journal::check_disk() const {
+  return check_still_there(machine_.nvm, start_marks_, counter_.commits);
+}
+
 void Journal::append(ByteView change) {
   next_.commit.add_changes(change.data(), change.size());
   next_.change_bytes += change.size();
@@ -112,6 +116,8 @@ Task<> Journal::commit(Batch batch) {
   batch.commit.set_number(counter.commits);
   batch.commit.set_unchanged_since_incarnation(counter.unchanged_since_incarnation);
   batch.commit.set_unchanged_since_commits(counter.unchanged_since_commits);
+  const uint32_t stamp = static_cast<uint32_t>(machine_.loop.now().time_since_epoch().count()) | 1;
+  batch.commit.set_stamp(stamp);
   const uint32_t reserved_before = reserved_extents();
   const auto framed = log_.append(batch.commit, batch.writes, batch.surroundings);
   if (!framed) co_await machine_.loop.halt(framed.error().message);
@@ -123,7 +129,6 @@ Task<> Journal::commit(Batch batch) {
   co_await persist(std::move(batch.writes), std::move(batch.surroundings));
   // Until it is sealed, damage to this commit cannot be told from a tear, and a replay would drop
   // it. So nobody may see it before. The seal needs its own sync, or it could outlast a tear.
-  const uint32_t stamp = static_cast<uint32_t>(machine_.loop.now().time_since_epoch().count()) | 1;
   *superblock_.mutable_sent() = note_of(machine_.rollback_marker.sent(), counter, stamp_, stamp);
   co_await persist(seal(counter.commits));
   stamp_ = stamp;
@@ -148,7 +153,7 @@ Task<> Journal::persist(std::vector<NvmWrite> writes, std::vector<Surroundings> 
   Result<> persisted = co_await machine_.nvm.persist(writes);
   if (failed_with(persisted, Code::corrupt)) {
     rare_path<"journal: a write meets an unreadable block">();
-    std::ranges::move(start_marks(superblock_), std::back_inserter(surroundings));
+    std::ranges::copy(start_marks_, std::back_inserter(surroundings));
     persisted = co_await machine_.nvm.persist(in_whole_blocks(writes, surroundings));
   }
   persisting_since_ = kNever;

@@ -98,6 +98,8 @@ class Journal {
   // which this is a copy.
   bool made_last_change() const;
   void write_marker();  // As each commit does.
+  // After start(). Fails if the device is no longer the disk that it has been writing to.
+  Task<Result<>> check_disk() const;
   // For both, see journal/sent_note.h.
   const pb::Superblock::SentNote& sent_note() const { return superblock_.sent(); }
   uint32_t stamp() const { return stamp_; }
@@ -192,6 +194,7 @@ class Journal {
   Extents extents_;
   FrameLog log_;
   pb::Superblock superblock_;
+  std::vector<Surroundings> start_marks_;
 
   CommitCounter counter_;
   CommitCounter unchanged_since_;

@@ -7,6 +7,7 @@
 #include "format/checksum.h"
 #include "format/plain.h"
 #include "journal/extents.h"
+#include "journal/sent_note.h"
 #include "journal/tuning.h"
 
 namespace tierswap {
@@ -35,10 +36,21 @@ std::optional<pb::Superblock> decode(ByteView sector) {
   return superblock;
 }
 
+// The note of what was sent takes the room that is left.
+Bytes encode_within_sector(pb::Superblock superblock) {
+  const auto fits = [&] { return sizeof(Header) + superblock.ByteSizeLong() <= kSectorSize; };
+  while (!fits() && !superblock.sent().label_ages().empty())
+    forget_oldest_label(*superblock.mutable_sent());
+  if (!fits()) superblock.clear_sent();
+  return superblock.SerializeAsString();
+}
+
 // A start writes this into the sector after each superblock. Commits bring the superblocks back to
-// a disk that has been blanked or overwritten with another, but not this.
-Bytes start_mark(std::string_view label) {
-  return fmt::format("{}{:016x}", kStartText, checksum(label));
+// a disk that has been blanked, or overwritten with another or with a copy from an earlier run, but
+// not this.
+Bytes start_mark(const pb::Superblock& at_start) {
+  return fmt::format("{}{:016x}{:016x}", kStartText, checksum(at_start.label()),
+                     at_start.generation());
 }
 
 bool has_mark(ByteView block, ByteView mark) { return block.substr(kSectorSize).starts_with(mark); }
@@ -140,13 +152,14 @@ Task<bool> answers_reads(Nvm& nvm) {
   co_return false;
 }
 
-Task<Result<>> check_still_there(Nvm& nvm, std::string label) {
-  const Bytes mark = start_mark(label);
-  for (const uint64_t offset : offsets_on(nvm.size())) {
-    const Result<Bytes> sectors = co_await nvm.read_uncached(offset, 2 * kSectorSize);
-    if (sectors && decode(*sectors) && has_mark(*sectors, mark)) co_return nvm.still_exists();
+Task<Result<>> check_still_there(Nvm& nvm, std::vector<Surroundings> marks, uint64_t commits) {
+  for (const auto& [offset, mark] : marks) {
+    const Result<Bytes> sectors = co_await nvm.read_uncached(offset - kSectorSize, 2 * kSectorSize);
+    const auto copy = sectors && has_mark(*sectors, *mark) ? decode(*sectors) : std::nullopt;
+    if (copy && copy->durable_commits() >= commits) co_return nvm.still_exists();
   }
-  co_return fail(Code::lost, "this host's disk has lost all of its superblocks since its start");
+  co_return fail(Code::lost,
+                 "this host's disk has lost all of its superblocks since its start, or gone back");
 }
 
 // A sector that fails both before and after the device has answered has not just met an outage.
@@ -165,18 +178,12 @@ Task<Result<Salvaged>> salvage_twice(Nvm& nvm, uint64_t offset, uint64_t length)
 }
 
 std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock, uint64_t length) {
-  Bytes body = superblock.SerializeAsString();
-  // A very long name of the cluster can leave no room for the note.
-  if (sizeof(Header) + body.size() > kSectorSize) {
-    pb::Superblock bare = superblock;
-    bare.clear_sent();
-    body = bare.SerializeAsString();
-  }
+  const Bytes body = encode_within_sector(superblock);
   Bytes copy = Bytes(view_of(Header{kMagic, body.size(), checksum(body)})) + body;
   ensure(copy.size() <= kSectorSize, "a superblock fits one sector, so it is never torn");
   copy.resize(length);
   if (length > kSectorSize) {
-    const Bytes mark = start_mark(superblock.label());
+    const Bytes mark = start_mark(superblock);
     copy.replace(kSectorSize, mark.size(), mark);
   }
   std::vector<NvmWrite> writes;
@@ -186,7 +193,7 @@ std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock, uint64
 }
 
 std::vector<Surroundings> start_marks(const pb::Superblock& superblock) {
-  const auto mark = std::make_shared<const Bytes>(start_mark(superblock.label()));
+  const auto mark = std::make_shared<const Bytes>(start_mark(superblock));
   std::vector<Surroundings> marks;
   for (const uint64_t offset : offsets_on(superblock.disk_bytes()))
     marks.push_back({offset + kSectorSize, mark});

@@ -22,9 +22,10 @@ Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superb
 // Whether any superblock can be read. It tells an offline device from one with a bad block.
 Task<bool> answers_reads(Nvm& nvm);
 
-// Fails for a disk in use that has been deleted or overwritten since the journal's start, whatever
-// was committed afterwards, or that no longer answers.
-Task<Result<>> check_still_there(Nvm& nvm, std::string label);
+// Fails for a disk in use that no longer answers, or has been deleted or overwritten since the
+// start that left these marks. It must also have sealed so many commits. Only that exposes a copy
+// from since that start, and only until the next commit.
+Task<Result<>> check_still_there(Nvm& nvm, std::vector<Surroundings> marks, uint64_t commits);
 
 // Like salvage(), but an outage of the whole device is not taken for bad sectors. It fails if the
 // outage lasts.
@@ -33,7 +34,7 @@ Task<Result<Salvaged>> salvage_twice(Nvm& nvm, uint64_t offset, uint64_t length)
 // Each copy is padded to `length`: a sector, or at a start a whole block, which repairs one that
 // cannot be read. A whole block has the mark that check_still_there() looks for.
 std::vector<NvmWrite> superblock_writes(const pb::Superblock& superblock, uint64_t length);
-// Those marks, for a later write of whole blocks to keep.
+// Those marks, for that check, and for a later write of whole blocks to keep.
 std::vector<Surroundings> start_marks(const pb::Superblock& superblock);
 
 // Why a node does not start on a disk that has lost more than it can repair, and what to do.

@@ -66,6 +66,7 @@ Bytes digest_of_put(const pb::Request& put) {
 }
 
 // These fields and no others, so that a build which does not know a later one can still check it.
+// docs/formats.md lists them, and says what adding one takes.
 Bytes digest_of_record(const pb::DiskRecord& record) {
   pb::DiskRecord covered;
   covered.set_issued(record.issued());

@@ -555,6 +555,167 @@ TEST(DaemonThatIsPutBack, IsFoundOutThoughItRebootsFirst) {
   }
 }
 
+// The host reaches only etcd, which records each write and passes it on to the pool.
+struct ThroughEtcd : Restarts {
+  ThroughEtcd() {
+    reach(Reach::etcd);
+    change_and_pass_on();
+  }
+
+  void change_and_pass_on() {
+    change(local[0]);
+    world.run_for(5s);
+  }
+  // Each gives the next counter a new label.
+  void etcd_outages(int count) {
+    for (int i = 0; i < count; ++i) {
+      reach(Reach::nobody);
+      world.run_for(5s);
+      reach(Reach::etcd);
+      change_and_pass_on();
+    }
+  }
+  // The daemon stands still, while a future that is then undone sends a change in the same way,
+  // under the same label. Only the pool remembers it, since etcd goes back too.
+  CommitCounter undo_a_change() {
+    computer.process.pause();
+    world.run_for(100ms);
+    CommitCounter lost = counter();
+    ++lost.commits;
+    const Etcd::Keys backup = world.etcd.keys;
+    const pb::DiskRecord stored = *world.run(cluster.registry.disk("host/0"));
+    pb::DiskRecord record = stored;
+    pb::CommitCounter& sent = *record.mutable_counter_for_pool();
+    sent.set_commits(lost.commits);
+    sent.set_stamp(sent.stamp() + 1);
+    sign(computer.signer, make_epoch(lost.incarnation, 0), sent);
+    EXPECT_TRUE(world.run(cluster.registry.swap_disk("host/0", stored, record)));
+    world.run_for(5s);
+    world.etcd.keys = backup;
+    computer.process.resume();
+    return lost;
+  }
+  void pass_alone(CommitCounter lost) {
+    reach(Reach::nobody);
+    while (counter() <= lost && !testing::Test::HasFailure()) change_alone(local[1]);
+  }
+  // In the next commit, which is then durable, but has no seal.
+  void lose_power_before_a_seal() {
+    std::optional<Image> unsealed;
+    const auto observe = computer.disk.on_write;
+    computer.disk.on_write = [&](const NvmWrite& write) {
+      if (write.offset == 0 && !unsealed) unsealed = computer.disk.durable();
+      observe(write);
+    };
+    change(local[1]);
+    computer.disk.on_write = observe;
+    host.lose_power();
+    ASSERT_TRUE(unsealed);
+    computer.disk.restore(*unsealed);
+  }
+
+  void expect_a_stop() {
+    reach(Reach::both);
+    ASSERT_TRUE(world.run_until([&] { return computer.process.halted().has_value(); }, 10s))
+        << "it goes on serving";
+  }
+  void expect_to_be_found_out_by_a_reboot() {
+    host.lose_power();
+    cluster.note_lost_disk(host);
+    settle();
+    ASSERT_FALSE(host_comes_back()) << "it goes on serving";
+    expect_unprovable_pool_pages();
+  }
+};
+
+TEST(PutBackWithoutThePool, IsFoundOutAfterAnOutageOfEtcd) {
+  ThroughEtcd script;
+  script.undo_a_change();
+  script.etcd_outages(3);
+  script.expect_a_stop();
+}
+
+// This is what forbids a new label for each counter that goes through etcd.
+TEST(PutBackWithoutThePool, IsFoundOutThoughItWritesForLongBeforeAndAfter) {
+  ThroughEtcd script;
+  for (int i = 0; i < 10; ++i) script.change_and_pass_on();
+  script.undo_a_change();
+  script.etcd_outages(1);
+  for (int i = 0; i < 10; ++i) script.change_and_pass_on();
+  script.expect_a_stop();
+}
+
+TEST(PutBackWithoutThePool, IsFoundOutByARebootThoughTheLostChangeHasItsLabel) {
+  for (const int earlier_outages : {0, 20, 70}) {
+    SCOPED_TRACE(earlier_outages);
+    ThroughEtcd script;
+    script.etcd_outages(earlier_outages);
+    script.pass_alone(script.undo_a_change());
+    script.expect_to_be_found_out_by_a_reboot();
+  }
+}
+
+TEST(PutBackWithoutThePool, IsFoundOutThoughItsCommitOfThatNumberHasNoSeal) {
+  ThroughEtcd script;
+  script.change_alone(script.local[0]);
+  script.reach(Reach::nobody);
+  script.world.run_for(5s);
+  const CommitCounter lost = script.undo_a_change();
+  ASSERT_EQ(script.counter().commits + 1, lost.commits);
+  script.lose_power_before_a_seal();
+  script.expect_to_be_found_out_by_a_reboot();
+}
+
+TEST(PutBackWithoutThePool, IsFoundOutThoughItGoesOnUnderTheLostChangesLabel) {
+  expect_known_bug("N880", "it goes on serving", [] {
+    ThroughEtcd script;
+    script.undo_a_change();
+    for (int i = 0; i < 2; ++i) script.change_and_pass_on();
+    script.expect_a_stop();
+  });
+}
+
+TEST(PutBackWithoutThePool, IsFoundOutAmidManyOutagesOfEtcd) {
+  expect_known_bug("N880", "it goes on serving", [] {
+    ThroughEtcd script;
+    script.etcd_outages(9);
+    script.undo_a_change();
+    script.etcd_outages(10);
+    script.expect_a_stop();
+  });
+}
+
+// The pool still has the lost change, but the superblock has no room for its label.
+TEST(PutBackWithoutThePool, IsFoundOutByARebootAfterVeryManyOutagesOfEtcd) {
+  expect_known_bug("N880", "it goes on serving", [] {
+    ThroughEtcd script;
+    script.undo_a_change();
+    script.etcd_outages(50);
+    script.expect_to_be_found_out_by_a_reboot();
+  });
+}
+
+TEST(CurrentDiskThatReboots, KeepsEveryPageAfterAnyNumberOfOutagesOfEtcd) {
+  for (const int outages : {0, 1, 20, 70}) {
+    ThroughEtcd script;
+    script.etcd_outages(outages);
+    script.change_and_pass_on();
+    script.host.lose_power();
+    script.expect_no_loss();
+  }
+}
+
+// The commit was sealed and recorded after all, and this is a copy of the disk from just before.
+TEST(CurrentDiskThatReboots, KeepsEveryPageIfOnlyTheSealOfItsLastChangeIsMissing) {
+  for (const Reach whom : {Reach::etcd, Reach::pool, Reach::both}) {
+    ThroughEtcd script;
+    script.reach(whom);
+    script.world.run_for(5s);
+    script.lose_power_before_a_seal();
+    script.expect_no_loss();
+  }
+}
+
 // Its last counters leave after the note of their seal was made.
 TEST(CurrentDiskThatReboots, KeepsEveryPageWhoeverHasItsLastChange) {
   for (const Reach whom : {Reach::etcd, Reach::pool, Reach::both}) {

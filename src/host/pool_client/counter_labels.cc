@@ -4,7 +4,6 @@
 
 #include "format/unchecked_counters.h"
 #include "host/pool_client/tuning.h"
-#include "journal/sent_note.h"
 #include "registry/signatures.h"
 
 namespace tierswap {
@@ -31,12 +30,13 @@ pb::CommitCounter CounterLabels::labelled(CommitCounter counter, uint64_t& label
     sent_.settled_commits = std::max(sent_.settled_commits, slot->commits);
     // Random numbers would go back with the machine, and come again. So does the clock, but this
     // call is not made in the very same nanosecond.
-    label = make_label(stamp_(), static_cast<uint32_t>(loop_.now().time_since_epoch().count()));
+    label = static_cast<uint64_t>(loop_.now().time_since_epoch().count());
     *slot = {.label = label};
   }
   slot->commits = std::max(slot->commits, counter.commits);
   encoded.set_label(label);
   encoded.set_checked_commits(checked_commits_);
+  encoded.set_stamp(stamp_());
   return encoded;
 }
 

@@ -81,13 +81,16 @@ void DiskEvidence::note_label(const pb::CommitCounter& counter) {
   const CommitCounter change = decode(counter);
   if (!change.is_unchanged() &&
       incarnation_of(Epoch{counter.signature().epoch()}) == change.incarnation)
-    labelled_changes_.emplace(change, counter.label());
+    labelled_changes_.emplace(change, counter.label(), counter.stamp());
 }
 
 // A host that has never used the pool took its incarnation without asking there. So what the pool
 // has copied from the registry may be from an earlier disk that had the same one.
 bool DiskEvidence::contradicts(const SentNote& note) const {
-  const auto is_foreign = [&](const auto& it) { return denies_sending(note, it.first, it.second); };
+  const auto is_foreign = [&](const auto& it) {
+    const auto& [change, label, stamp] = it;
+    return denies_sending(note, change, label, stamp);
+  };
   return denies_publishing(note, published_, published_stamp_) ||
          (!manifests_.empty() && std::ranges::any_of(labelled_changes_, is_foreign));
 }

@@ -72,7 +72,7 @@ class DiskEvidence {
   CommitCounter furthest_;
   uint32_t fenced_incarnation_ = 0;
   std::map<RunId, CommitCounter> latest_changes_;
-  std::set<std::pair<CommitCounter, uint64_t>> labelled_changes_;
+  std::set<std::tuple<CommitCounter, uint64_t, uint32_t>> labelled_changes_;  // And their stamps.
   CommitCounter published_;  // In the registry, by a running daemon.
   uint32_t published_stamp_ = 0;
   Shown shown_;

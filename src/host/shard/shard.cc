@@ -19,7 +19,6 @@
 #include "host/store/capacity.h"
 #include "host/store/last_commit.h"
 #include "host/swap/vm_mode.h"
-#include "journal/superblock.h"
 #include "registry/disk_check.h"
 #include "registry/retirement_watch.h"
 
@@ -682,10 +681,7 @@ Task<Result<>> Shard::remove_vm(std::string name, bool is_abandoned) {
   co_return co_await parts_->admission->remove(std::move(name), is_abandoned);
 }
 
-Task<Result<>> Shard::check_disk() {
-  Nvm& nvm = parts_->machine.nvm;
-  return check_still_there(nvm, journal_options(parts_->options, nvm.size()).label);
-}
+Task<Result<>> Shard::check_disk() { return parts_->journal.check_disk(); }
 
 Task<Result<>> Shard::confirm_removals() {
   if (!parts_->admission) co_return parts_->not_serving();

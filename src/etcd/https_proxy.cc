@@ -19,6 +19,7 @@
 #include "base/deferred.h"
 #include "etcd/relay.h"
 #include "etcd/tuning.h"
+#include "io/key_value.h"
 #include "io/linux/tls_context.h"
 #include "io/linux/tuning.h"
 
@@ -28,6 +29,9 @@ namespace {
 namespace asio = boost::asio;
 namespace beast = boost::beast;
 namespace http = beast::http;
+
+// A swap's values travel in base64, beside its key and a veto's.
+static_assert(KeyValue::kMaxSwapBytes * 4 / 3 + 2 * kKiB <= tuning::kProxyMaxRequestBytes);
 using asio::awaitable;
 using asio::use_awaitable;
 using asio::ip::tcp;

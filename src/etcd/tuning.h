@@ -50,7 +50,7 @@ constexpr Duration kProxyAcceptRetryDelay = 50ms;
 
 // The largest request that the proxy takes from a host or a pool node. It bounds the memory that
 // one connection can hold, and so the size of a node's record.
-constexpr size_t kProxyMaxRequestBytes = 16 * kKiB;
+constexpr size_t kProxyMaxRequestBytes = 32 * kKiB;
 // The operator's may be a revocation list, with 40 bytes for each key.
 constexpr size_t kProxyMaxOperatorRequestBytes = 1 * kMiB;
 

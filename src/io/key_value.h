@@ -24,7 +24,7 @@ class KeyValue {
   };
 
   // The most that a swap's two values may hold together. A member's proxy drops a larger request.
-  static constexpr size_t kMaxSwapBytes = 10'000;
+  static constexpr size_t kMaxSwapBytes = 22'000;
 
   virtual ~KeyValue() = default;
 

@@ -188,7 +188,7 @@ TEST_F(DiskCheckTest, LostAnswersNeitherCostDataNorRepeatAnIncarnation) {
 
 // A machine that boots from the network has a new identity each time.
 struct ManyMachines : DiskCheckTest {
-  static constexpr uint64_t kBoots = 400;
+  static constexpr uint64_t kBoots = 800;
 
   ManyMachines() {
     for (uint64_t boot = 0; boot < kBoots; ++boot) {

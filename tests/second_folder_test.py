@@ -1,10 +1,14 @@
 """Two copies of the cluster folder give one number to two nodes, or one lacks a node of the other."""
 
+import fcntl
+import os
 import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import unittest
+from pathlib import Path
 
 from cluster import PATIENCE_S, TIERSWAP, Cluster, run, tierswap, wait_until
 from nbd_client import PAGE, NbdClient
@@ -110,6 +114,43 @@ class SecondFolder(unittest.TestCase):
         wait_until(lambda: is_listening(self.cluster.nodes["pool/1"]["addresses"][0]), "pool/1 to start")
         self.cluster.restart("etcd/0")
         self.cluster.wait_healthy()
+
+
+class NewFolder(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def init(self, pool_nodes=2):
+        machines = ",".join(f"pool{number}" for number in range(pool_nodes))
+        return [TIERSWAP, "init", "--dir", self.folder, "--etcd=10.0.0.1", f"--pool-nodes={machines}", "--hosts=10.0.0.5"]
+
+    def test_of_two_inits_at_once_only_one_writes(self):
+        """The folder's lock holds both up until each has seen that it is empty."""
+        lock = os.open(self.folder, os.O_RDONLY)
+        self.addCleanup(os.close, lock)
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        inits = [self.enterContext(subprocess.Popen(self.init(), stderr=subprocess.PIPE, text=True)) for _ in range(2)]
+        self.addCleanup(fcntl.flock, lock, fcntl.LOCK_UN)
+        for init in inits:
+            wait_until(lambda: init.poll() is not None or f" WRITE {init.pid} " in Path("/proc/locks").read_text(), "init to wait")
+        self.assertEqual(list(self.folder.iterdir()), [])
+        fcntl.flock(lock, fcntl.LOCK_UN)
+        said = "".join(init.communicate(timeout=PATIENCE_S)[1] for init in inits)
+        self.assertEqual(sorted(init.returncode for init in inits), [0, 1])
+        self.assertIn("already holds a cluster", said)
+        self.assertEqual(len({file.read_text() for file in self.folder.rglob("ca.crt")}), 1)
+
+    def test_no_more_pool_nodes_are_numbered_than_a_record_in_etcd_can_name(self):
+        self.assertIn("1000 pool nodes in its life", run(*self.init(1001), check=False).stderr)
+        run(*self.init())
+        admin = self.folder / "admin.toml"
+        admin.write_text(admin.read_text().replace("pool_nodes = [", "pool_nodes = [" + '"", ' * 997))
+        add = "pool", "add", "--machine=10.0.0.9", "--cluster", self.folder
+        self.assertIn("pool/999 joins", tierswap(*add).stderr)
+        before = admin.read_text()
+        self.assertIn("1000 pool nodes in its life", tierswap(*add, check=False).stderr)
+        self.assertEqual(admin.read_text(), before)
+        tierswap("host", *add[1:])
 
 
 class LaterPool(unittest.TestCase):

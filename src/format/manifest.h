@@ -18,6 +18,10 @@ namespace tierswap {
 // enough for 1,400 with the longest names.
 inline constexpr size_t kMaxManifestBytes = 256 * kKiB;
 inline constexpr size_t kMaxManifestVmBytes = kMaxManifestBytes - 4 * kKiB;
+inline constexpr size_t kManifestSealBytes = 128;  // An upper bound on what sealing adds.
+// A manifest that has no room for its machines names this one in their place. It is passed on like
+// any other, and whoever knows it must assume that every machine has run the host.
+inline constexpr MachineId kUnlistedMachines{0x756e6c6973746564};
 // An upper bound.
 inline size_t manifest_bytes(const pb::VmSpec& vm) { return 116 + vm.name().size(); }
 

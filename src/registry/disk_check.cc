@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "format/furthest_counter.h"
+#include "format/manifest.h"
 #include "registry/signatures.h"
 #include "registry/tuning.h"
 
@@ -72,7 +73,8 @@ bool DiskCheck::ran_elsewhere(CommitCounter counter) const {
 // Given that another machine has got further than this disk. A replacement has a blank disk, and
 // has never run the host.
 bool DiskCheck::was_replaced() const {
-  return journal_.counter().incarnation != 0 || machines_.contains(host_.id) || may_lack_machines_;
+  return journal_.counter().incarnation != 0 || machines_.contains(host_.id) ||
+         may_lack_machines_ || machines_.contains(kUnlistedMachines);
 }
 
 void DiskCheck::add_machine(MachineId machine) {

@@ -158,7 +158,10 @@ uint64_t handed_over_below(const pb::DiskRecord& record, PoolNodeId partner) {
     return UINT64_MAX;
   const auto found = std::ranges::find(record.handed_over(), std::to_underlying(partner),
                                        &pb::DiskRecord::HandOver::partner);
-  return found == record.handed_over().end() ? 0 : found->below_term();
+  if (found != record.handed_over().end()) return found->below_term();
+  return std::cmp_less(std::to_underlying(partner), record.handed_over_by_number_size())
+             ? record.handed_over_by_number(static_cast<int>(partner))
+             : 0;
 }
 
 // A restored etcd issues numbers again, so a low number alone does not show an earlier run.

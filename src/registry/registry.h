@@ -32,6 +32,10 @@ inline constexpr size_t kBytesPerStart = 4;   // See DiskRecord.starts.
 inline constexpr size_t kMaxStartsBytes = 32 * kBytesPerStart;
 // More would not fit a swap. A host's disk and its manifests name all of them.
 inline constexpr int kMaxFormerMachines = 96;
+// A node's record may name every pool node that the cluster has had, and must still fit a swap. So
+// no more numbers are given out, and only a few of a record's entries take the long form.
+inline constexpr uint32_t kMaxPoolNodeNumbers = 1000;
+inline constexpr int kMaxLongHandOvers = 32;
 
 // The pool's members, and the nodes that an operator has removed permanently.
 struct Roster {

@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "daemon/files.h"
+#include "registry/registry.h"
 
 namespace tierswap {
 namespace {
@@ -30,6 +31,13 @@ Result<> write_admin(const ClusterFolder& folder, AdminConfig admin) {
     }
   }
   return write_file(admin_config_file(folder.path()), render_config(admin));
+}
+
+Result<Fd> lock_folder(const fs::path& path) {
+  Fd folder(::open((path / ".").c_str(), O_RDONLY | O_CLOEXEC));
+  if (!folder || ::flock(folder.get(), LOCK_EX) != 0)
+    return fail_errno("cannot lock " + path.string());
+  return folder;
 }
 
 }  // namespace
@@ -72,10 +80,18 @@ bool ClusterFolder::holds_cluster() const {
 
 Result<Fd> ClusterFolder::lock() const {
   if (const Result<AdminConfig> admin = read_admin(); !admin) return fail(admin);
-  Fd folder(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!folder || ::flock(folder.get(), LOCK_EX) != 0)
-    return fail_errno("cannot lock " + path_.string());
-  return folder;
+  return lock_folder(path_);
+}
+
+Result<Fd> ClusterFolder::lock_for_new_cluster() const {
+  std::error_code error;
+  fs::create_directories(path_ / ".", error);
+  if (error)
+    return fail(Code::io, fmt::format("cannot write {}: {}", path_.string(), error.message()));
+  Result<Fd> locked = lock_folder(path_);
+  if (!locked || !holds_cluster()) return locked;
+  return fail(Code::conflict,
+              path_.string() + " already holds a cluster's keys; name a new folder");
 }
 
 Result<Authority> ClusterFolder::read_authority() const {
@@ -96,6 +112,7 @@ Result<> ClusterFolder::remove(const Role& role, uint32_t id) const {
 
 ClusterDraft ClusterDraft::create(ClusterFolder folder, const std::string& cluster) {
   ClusterDraft draft(std::move(folder), Authority::create(cluster), {});
+  draft.is_new_ = true;
   const fs::path& home = draft.folder_.path();
   draft.files_[home / "keys/ca.key"] = draft.authority_.own().key;
   draft.admin_.cluster = cluster;
@@ -140,6 +157,14 @@ void ClusterDraft::add(HostConfig host) {
 
 void ClusterDraft::add(PoolNodeConfig node) {
   node.id = admin_.pool_nodes.size();
+  if (node.id >= kMaxPoolNodeNumbers && first_error_) {
+    first_error_ = fail(
+        Code::no_space,
+        fmt::format("a cluster can have {} pool nodes in its life, counting those that were "
+                    "removed; to replace a machine, start its node on the new one with an empty "
+                    "disk",
+                    kMaxPoolNodeNumbers));
+  }
   admin_.pool_nodes.push_back(node.address());
   node.mount_note = "pool-node.mount";
   add_node(kPoolRole, std::move(node));
@@ -154,6 +179,8 @@ fs::path ClusterDraft::add_file(const Role& role, uint32_t id, fs::path name, By
 // synced, since a host's secret must be durable before any page is encrypted with it.
 Result<> ClusterDraft::write() const {
   if (!first_error_) return first_error_;
+  const Result<Fd> locked = is_new_ ? folder_.lock_for_new_cluster() : Fd();
+  if (!locked) return fail(locked);
   // admin.toml may be missing or old, and a key or a secret that is there may be the only copy.
   for (const auto& [file, contents] : files_) {
     if (std::error_code absent; !fs::exists(file, absent) || read_file(file) == contents) continue;

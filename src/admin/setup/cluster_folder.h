@@ -43,6 +43,8 @@ class ClusterFolder {
   bool holds_cluster() const;
   // Waits for any other command that has it. It lasts until the descriptor is closed.
   Result<Fd> lock() const;
+  // Likewise, and makes the folder if need be. Fails if it holds a cluster by then.
+  Result<Fd> lock_for_new_cluster() const;
   Result<AdminConfig> read_admin() const { return read_admin_config(path_); }
   Result<Authority> read_authority() const;
 
@@ -100,6 +102,7 @@ class ClusterDraft {
   ClusterFolder folder_;
   Authority authority_;
   AdminConfig admin_;
+  bool is_new_ = false;  // Then write() takes the folder's lock. Otherwise the caller has it.
   Revocations revoked_;
   std::string etcd_ca_;  // These two are for an external etcd.
   Credentials etcd_client_;

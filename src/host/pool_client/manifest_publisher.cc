@@ -3,6 +3,7 @@
 #include "format/manifest.h"
 #include "format/serial.h"
 #include "host/pool_client/tuning.h"
+#include "registry/registry.h"
 
 namespace tierswap {
 
@@ -19,6 +20,12 @@ ManifestPublisher::ManifestPublisher(Loop& loop, PoolLinks& links, Bytes host_se
 
 uint64_t ManifestPublisher::publish(pb::Manifest manifest) {
   manifest.MergeFrom(common_);
+  // The pool would not take it, and a start waits for that.
+  if (manifest.ByteSizeLong() > kMaxManifestBytes - kManifestSealBytes &&
+      manifest.machines_size() > kMaxFormerMachines) {
+    manifest.clear_machines();
+    manifest.add_machines(std::to_underlying(kUnlistedMachines));
+  }
   if (made_ > 0 && manifest.SerializeAsString() == request_.put_manifest().manifest()) return made_;
   *request_.mutable_put_manifest() =
       seal_manifest(secret_, links_.owner(), {links_.epoch(), ++made_}, manifest);

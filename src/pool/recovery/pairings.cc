@@ -49,6 +49,10 @@ void Pairings::restore(const pb::DiskRecord& record) {
   };
   for (const auto& each : record.handed_over()) recall(each.partner(), each.below_term());
   for (const uint32_t partner : record.handed_over_for_good()) recall(partner, kEveryTerm);
+  for (uint32_t partner = 0; const uint32_t below_term : record.handed_over_by_number()) {
+    if (below_term != 0) recall(partner, below_term);
+    ++partner;
+  }
   save();
 }
 
@@ -56,7 +60,10 @@ void Pairings::copy_to(pb::DiskRecord& record) const {
   record.set_term(std::max(record.term(), term()));
   record.set_witnessed_term(std::max(record.witnessed_term(), witnessed_term()));
   auto& recorded = *record.mutable_handed_over();
-  for (const auto& [partner, entry] : now_.partners()) {
+  // A protobuf map has no fixed order, and the simulator's runs must repeat.
+  const std::map<uint32_t, pb::Pairings::Partner> partners(now_.partners().begin(),
+                                                           now_.partners().end());
+  for (const auto& [partner, entry] : partners) {
     if (entry.handed_over_below() <= tierswap::handed_over_below(record, PoolNodeId{partner}))
       continue;
     const auto found = std::ranges::find(recorded, partner, &pb::DiskRecord::HandOver::partner);
@@ -65,11 +72,17 @@ void Pairings::copy_to(pb::DiskRecord& record) const {
       record.add_handed_over_for_good(partner);
       continue;
     }
+    if (found == recorded.end() && recorded.size() >= kMaxLongHandOvers &&
+        partner < kMaxPoolNodeNumbers && entry.handed_over_below() <= UINT32_MAX) {
+      auto& terms = *record.mutable_handed_over_by_number();
+      terms.Resize(std::max(terms.size(), static_cast<int>(partner) + 1), 0);
+      terms[static_cast<int>(partner)] = entry.handed_over_below();
+      continue;
+    }
     auto& copy = found == recorded.end() ? *recorded.Add() : *found;
     copy.set_partner(partner);
     copy.set_below_term(entry.handed_over_below());
   }
-  // A protobuf map has no fixed order, and the simulator's runs must repeat.
   std::ranges::sort(recorded, {}, &pb::DiskRecord::HandOver::partner);
   std::ranges::sort(*record.mutable_handed_over_for_good());
 }

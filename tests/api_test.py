@@ -217,6 +217,21 @@ class Drain(ApiTest):
         self.cluster.command("host", "drain", 0)
         self.assert_error(self.add("new"), 507, "no_space")
 
+    def test_a_cancellation_that_waits_for_the_disk_does_not_undo_a_later_drain(self):
+        """Each order also sets the cap, which shows that it has arrived."""
+        note, pipe = (f"{self.cluster.nodes['host/0']['data']}/{name}" for name in ("draining", "pipe"))
+        os.mkfifo(note)
+        self.cluster.command("host", "drain", 0)
+        with ThreadPoolExecutor(2) as pool:
+            for draining, cap in (False, 512 * MIB), (True, 1024 * MIB):
+                target = f"/v1/host?ticket={self.get('/v1/host')['ticket']}"
+                last = pool.submit(self.call, "PATCH", target, {"draining": draining, "memory_cap_bytes": cap})
+                wait_until(lambda: self.get("/v1/host")["memory_cap_bytes"] == cap, "the order to arrive")
+            os.rename(note, pipe)
+            self.addCleanup(os.close, os.open(pipe, os.O_RDONLY | os.O_NONBLOCK))
+        self.assertEqual(last.result()[0], 200)
+        self.assert_error(self.add("new"), 507, "no_space")
+
     def test_the_list_has_every_vm_that_raced_the_drain(self):
         with ThreadPoolExecutor(8) as pool:
             answers = [pool.submit(self.add, f"vm{n}", PAGE) for n in range(40)]
@@ -307,6 +322,15 @@ class DelayedChanges(ApiTest):
             self.cluster.kill("host/0")
             self.cluster.restart("host/0")
             wait_until(lambda: self.cluster.command("vm", "ls", check=False).returncode == 0, "the host to serve")
+
+    def test_a_daemon_that_gives_no_ticket_is_sent_none(self):
+        self.add("web")
+        get = self.get
+        self.get = lambda target: {name: value for name, value in get(target).items() if name != "ticket"}
+        for command in ("vm", "set", "web", "--quota", "1MiB"), ("host", "drain", "0"):
+            change = self.hold_back(*command)
+            self.assertNotIn("ticket", change[1])
+            self.assertEqual(self.call(*change)[0], 200)
 
     def test_commands_that_overtake_each_other_all_succeed(self):
         self.add("web")

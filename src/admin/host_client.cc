@@ -37,7 +37,7 @@ Task<Result<Json>> HostClient::host() {
   return call("GET", "/v1/host", {}, tuning::kAdminConnectTimeout);
 }
 
-Task<Result<>> HostClient::set_host(Json changes) { return patch("/v1/host?", std::move(changes)); }
+Task<Result<>> HostClient::set_host(Json changes) { return patch("/v1/host", std::move(changes)); }
 
 Task<Result<Json>> HostClient::vms() {
   Result<Json> list = co_await call("GET", "/v1/vms", {}, tuning::kAdminConnectTimeout);
@@ -63,7 +63,7 @@ Task<Result<>> HostClient::set_vm(pb::VmLimits limits) {
   if (limits.minimum_bytes() > 0) changes["resident_min_bytes"] = limits.minimum_bytes();
   if (limits.maximum_bytes() > 0) changes["resident_max_bytes"] = limits.maximum_bytes();
   if (limits.weight() > 0) changes["weight"] = limits.weight();
-  return patch(vm_target(limits.name(), limits.id()) + '&', std::move(changes));
+  return patch(vm_target(limits.name(), limits.id()), std::move(changes));
 }
 
 // A change that was overtaken has had no effect, and this caller still wants it.
@@ -71,7 +71,10 @@ Task<Result<>> HostClient::patch(std::string target, Json changes) {
   for (Retry retry(*loop_, tuning::kOvertakenChangeRetry);; co_await retry.wait()) {
     const Result<Json> now = co_await call("GET", "/v1/host", {}, tuning::kAdminChangeTimeout);
     if (!now) co_return fail(now);
-    const std::string with_ticket = target + "ticket=" + now->value("ticket", "");
+    // A daemon that gives no ticket takes none.
+    std::string with_ticket = target;
+    if (now->contains("ticket"))
+      with_ticket += (target.contains('?') ? "&ticket=" : "?ticket=") + now->value("ticket", "");
     const Result<Json> set =
         co_await call("PATCH", with_ticket, changes, tuning::kAdminChangeTimeout);
     if (set) co_return {};

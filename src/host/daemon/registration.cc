@@ -48,11 +48,14 @@ Task<Result<>> Registration::check_admits_vms() {
 }
 
 Task<Result<>> Registration::set_draining(bool draining) {
+  drain_orders_ += draining ? 1 : 0;
+  const uint64_t orders_so_far = drain_orders_;
   if (draining) {
     if (!is_settled_ || !drain_) set_drain(loop_.random());
     co_await note_drain();
   } else if (co_await set_note({})) {
-    set_drain({});
+    // A drain that was ordered during the wait is the later of the two, and stays.
+    if (drain_orders_ == orders_so_far) set_drain({});
   } else {
     co_return fail(Code::io, "cannot remove " + drain_note(config_).string());
   }
@@ -76,14 +79,16 @@ Task<> Registration::note_drain() {
                  drain_note(config_).string());
 }
 
-// The disk may hang, so a thread does it, one at a time. The note is not synced.
+// The disk may hang, so a thread does it, one at a time. The note is not synced. Callers that wait
+// get their turns in any order, so each writes what the latest of them wants.
 Task<bool> Registration::set_note(std::optional<uint64_t> drain) {
+  wanted_note_ = drain;
   const Time deadline = loop_.now() + tuning::kDrainNoteTimeout;
   while (is_running(noting_) && loop_.now() < deadline)
     co_await loop_.sleep(tuning::kDrainNotePollInterval);
   if (is_running(noting_)) co_return false;
   try {
-    noting_ = std::async(std::launch::async, change_note, drain_note(config_), drain);
+    noting_ = std::async(std::launch::async, change_note, drain_note(config_), wanted_note_);
   } catch (const std::system_error&) {  // At a limit on threads.
     co_return false;
   }

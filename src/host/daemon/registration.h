@@ -39,6 +39,8 @@ class Registration {
   std::optional<uint64_t> drain_;  // The id of the one that is in force.
   bool is_settled_ = false;        // By etcd's first answer, or by an order.
   std::vector<uint64_t> ended_;
+  uint64_t drain_orders_ = 0;  // Not counting cancellations.
+  std::optional<uint64_t> wanted_note_;
   std::shared_future<bool> noting_;
   Scope scope_;
 };

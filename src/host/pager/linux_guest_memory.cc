@@ -54,6 +54,7 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
       link, vm.name(), std::move(fds[attach::kMemory]), std::move(*faults), std::move(*state)));
   const PagerState& noted = memory->state();
   ResidentLimits limits{noted.entitlement, noted.minimum, noted.maximum, noted.weight};
+  memory->has_attached_before_ = limits.entitlement != 0;
   if (limits.entitlement == 0) limits.entitlement = request.hello.resident_limit;
   if (!ResidentLimits::is_weight(limits.weight)) limits.weight = 0;
   memory->set_limits(limits);

@@ -60,6 +60,7 @@ class LinuxGuestMemory final : public GuestMemory {
   // daemon.
   ResidentLimits limits() const { return limits_; }
   void set_limits(ResidentLimits limits);
+  bool has_attached_before() const { return has_attached_before_; }
 
  private:
   // The first page of the state memfd. The flags follow it.
@@ -99,6 +100,7 @@ class LinuxGuestMemory final : public GuestMemory {
   Fd process_;  // The guest's folder in /proc.
   Fd pagemap_;
   ResidentLimits limits_;  // A copy that the guest cannot change once it is admitted.
+  bool has_attached_before_ = false;
   std::atomic<bool> stopped_ = false;
   std::optional<FaultThread> fault_thread_;
 };

@@ -41,6 +41,19 @@ Result<ResidentLimits> changed(ResidentLimits limits, const pb::VmLimits& change
   return limits;
 }
 
+// A recovery may bring a lower quota than a running guest has had, such as one whose change got no
+// answer from etcd. To refuse that guest would end it, so it is entitled to as much as it needs.
+void fit_to_quota(LinuxGuestMemory& memory, const pb::VmSpec& vm) {
+  ResidentLimits limits = memory.limits();
+  const uint64_t pages = memory.pages();
+  if (!failed_with(Pager::admit(vm, pages, limits.entitlement), Code::over_quota)) return;
+  const uint64_t quota = std::min(pages, vm.quota_bytes() / kPageSize);
+  const uint64_t needed = std::min(pages, pages - quota + tuning::kMinQuotaSlackPages);
+  limits.entitlement = std::max<uint64_t>(limits.entitlement, needed);
+  if (limits.maximum != 0) limits.maximum = std::max(limits.maximum, limits.entitlement);
+  memory.set_limits(limits);
+}
+
 // The lock file is empty unless the swap space may hold a guest's pages. So while a guest lives, a
 // non-empty file shows that the VM is memory, even if `is_memory` was lost with the host's disk.
 class Endpoint final : public MemoryEndpoint {
@@ -157,6 +170,7 @@ class Endpoint final : public MemoryEndpoint {
     const auto memory =
         LinuxGuestMemory::adopt({socket, watch}, std::move(*request), backend_.space.spec());
     if (!memory) co_return fail(memory);
+    if ((*memory)->has_attached_before()) fit_to_quota(**memory, backend_.space.spec());
     const Result<> admitted =
         Pager::admit(backend_.space.spec(), (*memory)->pages(), (*memory)->limits().entitlement);
     if (!admitted) co_return admitted;

@@ -353,6 +353,20 @@ TEST_F(LimitsTest, ACrashInMidChangeLeavesLimitsThatSuitEachOther) {
   EXPECT_TRUE(guest.attach(socket_));
 }
 
+TEST_F(LimitsTest, AGuestGoesOnIfARecoveryFindsTheQuotaOfAChangeThatFailed) {
+  RawGuest guest(kPages);
+  ASSERT_TRUE(guest.attach(socket_));
+  refusal_ = Error{Code::unreachable};
+  EXPECT_TRUE(failed_with(set_limits(kPages / 2, kPages - kLimit), Code::unreachable));
+  stop_daemon();
+  in_daemon([&] { space_.vm.set_quota_bytes(kPages / 2 * kPageSize); });
+  start_daemon();
+  ASSERT_TRUE(guest.attach(socket_));
+  const uint64_t entitlement = in_daemon([&] { return endpoint_->resident_limit_bytes(); });
+  EXPECT_GT(entitlement, kPages / 2 * kPageSize);
+  EXPECT_LT(entitlement, kPages * kPageSize);
+}
+
 TEST_F(LimitsTest, ARefusedQuotaLeavesTheResidentLimitAsItWas) {
   attach();
   refusal_ = Error{Code::no_space};

@@ -9,6 +9,7 @@ import shlex
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import time
@@ -78,6 +79,16 @@ class OwnHostTest(LaunchTest):
         self.cluster.signal("host/0", signal.SIGSTOP)
         self.addCleanup(self.cluster.signal, "host/0", signal.SIGCONT)
         self.assertEqual(self.last_line(self.launch("vm0")), "up")
+
+    def test_nor_does_it_wait_behind_domains_that_need_etcd(self):
+        """Each of these requests for a new VM would take 15 s to fail, and the host works on 16 at a time."""
+        self.cluster.signal("etcd/0", signal.SIGSTOP)
+        self.addCleanup(self.cluster.signal, "etcd/0", signal.SIGCONT)
+        for number in range(200):
+            domain = self.enterContext(socket.socket(socket.AF_UNIX))
+            domain.connect(str(self.cluster.dir / "run/host1/launch"))
+            domain.sendall(struct.pack("8sQQBB510s", b"tswprun2", 1 << 20, 0, 0, 0, b"domain%d" % number))
+        self.assertEqual(self.launch("vm0").communicate(timeout=PATIENCE_S / 2)[0].splitlines()[-1], "up")
 
     def test_it_waits_for_a_host_that_is_paused_down_or_recovering(self):
         self.cluster.signal("host/1", signal.SIGSTOP)
@@ -236,6 +247,19 @@ class DetachedQemuTest(unittest.TestCase):
         self.assertTrue(is_running(self.pid("paged")))
         self.assertIn("nothing was paged", run(*self.command("unpaged", "-daemonize", wrapper=self.UNPAGED), check=False).stderr)
         self.assertFalse(is_running(self.pid("unpaged")))
+
+    def test_one_whose_wrapper_returns_first_runs_on_only_if_it_is_paged(self):
+        """QEMU begins only once `tierswap run` has collected the wrapper."""
+        detach = "sh", "-c", '(while kill -0 $$; do sleep 0.1; done; sleep 1; exec "$@") >/dev/null 2>&1 &', "-"
+        unpaged = subprocess.Popen(self.command("unpaged", wrapper=(*detach, *self.UNPAGED)))
+        self.addCleanup(unpaged.kill)
+        run(*self.command("paged", wrapper=detach), timeout=PATIENCE_S)
+        run("sh", "-c", 'sleep 1 & exec "$@"', "-", *self.command("beside", wrapper=detach), timeout=PATIENCE_S)
+        self.assertEqual(unpaged.wait(30 + PATIENCE_S), 1)
+        self.assertFalse(is_running(self.pid("unpaged")))
+        for name in "paged", "beside":
+            maps = Path(f"/proc/{self.pid(name)}/maps")
+            wait_until(lambda: "tierswap-guest" in maps.read_text(), "paged RAM")
 
     def test_a_target_that_daemonizes_lets_go_of_its_output(self):
         run(*self.command("target", "-daemonize", "-incoming", "defer"), timeout=PATIENCE_S)

@@ -156,6 +156,26 @@ class CheckOfATarget(PagedTest):
         target = run(*self.launcher("target"), *SMALL_TARGET, "-nographic", "-serial", "none", input="info status\nquit\n", check=False)
         self.assertIn("inmigrate", target.stdout)
 
+    def test_it_is_over_once_a_paused_guest_has_arrived(self):
+        """With this capability, the check of a libvirt domain waits for libvirt to turn it off."""
+        def start(name, *options):
+            return self.start(name, 128, options, ["128MiB" if word == "96MiB" else word for word in self.launcher(name)])
+
+        source, target = start("source"), start("target", "-S", "-incoming", "defer")
+        source.expect("is up")
+        source.monitor("stop")
+        self.assertEqual(target.monitor("query-status")["status"], "inmigrate")
+        self.cluster.command("vm", "set", "target", "--min", "128MiB")  # So that it lends nothing, and has no page to lose.
+        target.monitor("migrate-set-capabilities", capabilities=[{"capability": "late-block-activate", "state": True}])
+        target.monitor("migrate-incoming", uri=self.uri)
+        source.monitor("migrate", uri=self.uri)
+        wait_until(lambda: target.monitor("query-migrate").get("status") == "completed", "the guest to arrive")
+        source.terminate()
+        self.assertEqual(self.cluster.vm("target")["used_bytes"], 0)
+        self.cluster.crash("host/1", self.cluster.wipe)
+        target.monitor("cont")
+        target.shell("true")
+
     def test_one_that_a_script_starts_is_refused(self):
         target = run(*self.launcher("target"), "sh", "-c", f"exec {shlex.join(SMALL_TARGET)} -display none -monitor stdio", input="quit\n", check=False)
         self.assertIn("its migration could not be checked", target.stderr)

@@ -261,6 +261,7 @@ class WhichBlockIsRamTest(unittest.TestCase):
         """With it the RAM is too large for the VM."""
         dimm = lambda *options: self.refusal_of(64, "-object", "memory-backend-ram,id=d,size=32M", "-device", *options)
         self.assertIn("cannot page the guest's RAM", dimm("pc-dimm,memdev=/objects/d") or "")
+        self.assertIn("cannot page the guest's RAM", dimm("pc-dimm,memdev=/objects/d/") or "")
         self.assertIn("would not be paged", dimm("pc-dimm,id=x", "-set", "device.x.memdev=d") or "")
 
 

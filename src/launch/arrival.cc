@@ -100,8 +100,9 @@ Result<> check_guard(const Guard& guard, bool is_loaded) {
 // before the guest runs.
 class Watcher {
  public:
-  Watcher(const Fd& monitor, const Lifeline& lifeline, const std::vector<Guard>& guards)
-      : monitor_(monitor), lifeline_(lifeline), guards_(guards) {}
+  Watcher(const Fd& monitor, const Lifeline& lifeline, const std::vector<Guard>& guards,
+          Manager manager)
+      : monitor_(monitor), lifeline_(lifeline), guards_(guards), manager_(manager) {}
 
   // The exit that follows kills QEMU, unless this has approved the migration.
   void run() {
@@ -159,7 +160,8 @@ class Watcher {
     } else if (message["event"] == "MIGRATION" && message["data"]["status"] == "completed") {
       must_check_ = is_loaded_ = true;
       next_question_ = Clock::now();
-    } else if (message["return"].is_array() && is_undecided(message["return"])) {
+    } else if (manager_ == Manager::libvirt && message["return"].is_array() &&
+               is_undecided(message["return"])) {
       must_check_ = true;
       next_question_ = Clock::now() + tuning::kArrivalRecheckInterval;
     } else if (message["return"].is_array() || message["event"] == "SHUTDOWN") {
@@ -188,6 +190,7 @@ class Watcher {
   const Fd& monitor_;
   const Lifeline& lifeline_;
   const std::vector<Guard>& guards_;
+  Manager manager_;
   pid_t qemu_ = 0;
   std::string line_;
   Clock::time_point next_question_ = Clock::time_point::max();
@@ -216,7 +219,8 @@ Result<> refuse_post_copy() {
   return fail_errno("cannot install a seccomp filter");
 }
 
-Result<int> watch_arrival(const std::vector<std::string>& sockets, bool is_paged, bool daemonizes) {
+Result<int> watch_arrival(const std::vector<std::string>& sockets, bool is_paged, Manager manager,
+                          bool daemonizes) {
   std::vector<Guard> guards;
   for (const std::string& socket : sockets) {
     const std::string path = attach::guard_path(socket);
@@ -251,7 +255,7 @@ Result<int> watch_arrival(const std::vector<std::string>& sockets, bool is_paged
     const pid_t watcher = ::fork();
     if (watcher == 0) {
       if (daemonizes) leave_standard_streams();
-      Watcher(ours, lifeline, guards).run();
+      Watcher(ours, lifeline, guards, manager).run();
       // A wrapper such as runuser has stopped itself along with QEMU, and passes this signal on. So
       // a QEMU that was not approved is killed first.
       lifeline.writer = Fd();

@@ -15,21 +15,24 @@ namespace tierswap::launch {
 // Denies this process a userfaultfd. QEMU then refuses post-copy, before anything is sent.
 Result<> refuse_post_copy();
 
+// Who ends the source. A user may do so as soon as the target says that it has loaded the guest.
+enum class Manager : uint8_t { libvirt, user };
+
 // Starts a process that follows the migration on a QEMU monitor of its own, and kills QEMU if a
 // disk is incomplete or the host has lost pages. `sockets` are those of the guest's swap disks and
 // paged RAM. Returns QEMU's end of the monitor.
 //
 // It checks as the guest's state begins to arrive, by when libvirt has finished the first pass over
-// each disk. It checks again when all is loaded, and then until the guest is resumed or libvirt has
-// accepted it as a paused one. Each check waits for the host daemon, since only that can tell
-// whether the disk is still there.
+// each disk. It checks again when all is loaded. Under libvirt it goes on until the guest is
+// resumed or accepted as a paused one. Each check waits for the host daemon, since only that can
+// tell whether the disk is still there.
 //
 // No migration gets past a check that is slow or dead. The kernel stops QEMU at each write to that
 // monitor, until the check has read it, and kills it if the check ends without approving.
 //
 // If QEMU `daemonizes`, the check lets go of the standard streams too, whose reader waits for them
 // to close.
-Result<int> watch_arrival(const std::vector<std::string>& sockets, bool is_paged,
+Result<int> watch_arrival(const std::vector<std::string>& sockets, bool is_paged, Manager manager,
                           bool daemonizes = false);
 
 // The options that make that monitor. The first are enough under libvirt, which has a monitor

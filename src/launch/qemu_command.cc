@@ -90,8 +90,11 @@ uint64_t parse_qemu_size(const std::string& text, uint64_t default_unit) {
   return bytes > 0 && bytes < 0x1p62 ? static_cast<uint64_t>(bytes) : 0;
 }
 
-// An option may name an object by its path, such as "/objects/dimm".
-std::string id_in(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+// An option may name an object by its path, such as "/objects/dimm". QEMU skips empty parts.
+std::string id_in(std::string path) {
+  path.erase(path.find_last_not_of('/') + 1);
+  return path.substr(path.rfind('/') + 1);
+}
 
 bool is_on(const std::string& value) {
   return value == "on" || value == "true" || value == "yes" || value == "y" || value == "on-fault";
@@ -168,7 +171,9 @@ std::set<std::string> QemuCommand::main_backends() const {
   std::set<std::string> ids;
   for (const std::string& id : values("numa", "type", "memdev")) ids.insert(id_in(id));
   for (const char* name : {"machine", "M"}) {
-    for (const std::string& id : values(name, "type", "memory-backend")) ids.insert(id_in(id));
+    for (const char* key : {"memory-backend", "memory_backend"}) {
+      for (const std::string& id : values(name, "type", key)) ids.insert(id_in(id));
+    }
   }
   return ids;
 }
@@ -224,8 +229,17 @@ Result<> QemuCommand::check_pageable() const {
   if (std::ranges::any_of(values("object", "qom-type", "hugetlb"), is_on)) {
     return refuse("hugetlb=on", "pages are evicted 4 KiB at a time");
   }
-  // The library refuses a shared file that has a name. One that has none can be reached this way.
   const std::set<std::string> ram = ram_backends();
+  // A path may also lead to a back end through another object's link.
+  const std::vector<std::string> objects = values("object", "qom-type", "id");
+  for (const std::string& id : ram) {
+    if (id.empty() || std::ranges::count(objects, id) > 0) continue;
+    return fail(Code::invalid,
+                fmt::format("no -object has the id '{}', so that memory would not be paged; name "
+                            "each memory back end by its id",
+                            id));
+  }
+  // The library refuses a shared file that has a name. One that has none can be reached this way.
   for (Properties& object : options("object", "qom-type")) {
     if (!ram.contains(object["id"])) continue;
     const std::string& path = object["mem-path"];

@@ -41,6 +41,28 @@ TEST(QemuCommand, TellsRamFromTheMemoryOfDevices) {
   EXPECT_EQ(preload::parse_blocks(format_blocks(command.memory_blocks())), command.memory_blocks());
 }
 
+TEST(QemuCommand, FindsABackEndByAnyPathThatQemuTakes) {
+  for (const std::string path : {"/objects/d", "/objects/d/", "//objects//d//", "d/"}) {
+    const auto with = [&](const char* option, const char* key) {
+      const QemuCommand command =
+          qemu({"-m", "16", "-object", "memory-backend-ram,id=d,size=16M", option, key + path});
+      EXPECT_TRUE(command.check_pageable());
+      return command.memory_blocks();
+    };
+    const Block ram{16 * kMiB, true};
+    EXPECT_THAT(with("-device", "pc-dimm,memdev="), ElementsAre(ram, ram)) << path;
+    EXPECT_THAT(with("-numa", "node,memdev="), ElementsAre(ram)) << path;
+    EXPECT_THAT(with("-M", "memory-backend="), ElementsAre(ram)) << path;
+    EXPECT_THAT(with("-M", "memory_backend="), ElementsAre(ram)) << path;
+  }
+}
+
+TEST(QemuCommand, RefusesABackEndThatItCannotFind) {
+  EXPECT_FALSE(qemu({"-object", "memory-backend-ram,id=d,size=16M", "-device",
+                     "pc-dimm,memdev=/machine/peripheral/other/memdev"})
+                   .check_pageable());
+}
+
 TEST(QemuCommand, FindsTheGuestsName) {
   EXPECT_EQ(qemu({"-name", "guest=a,,b,debug-threads=on"}).guest_name(), "a,b");
   EXPECT_EQ(qemu({"-name", "web"}).guest_name(), "web");

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -22,6 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr unsigned kSecondsToMapRam = 30;
+constexpr timespec kReportPollInterval{.tv_nsec = 10'000'000};
 
 struct Options {
   std::string cluster;
@@ -49,14 +51,18 @@ Result<std::vector<fs::path>> socket_folders(const Options& options) {
   return std::vector(folders.begin(), folders.end());
 }
 
+bool daemonizes(const std::vector<std::string>& command) {
+  return std::ranges::any_of(command, [](const std::string& word) {
+    return word == "-daemonize" || word == "--daemonize";
+  });
+}
+
 // `arrival` is the memory socket, if the guest migrates here. Returns only on failure.
 Result<> become_command(std::vector<std::string> command,
                         const std::optional<std::string>& arrival) {
   if (arrival) {
-    const bool daemonizes = std::ranges::any_of(command, [](const std::string& word) {
-      return word == "-daemonize" || word == "--daemonize";
-    });
-    const auto monitor = launch::watch_arrival({*arrival}, /*is_paged=*/true, daemonizes);
+    const auto monitor = launch::watch_arrival({*arrival}, /*is_paged=*/true, launch::Manager::user,
+                                               daemonizes(command));
     if (!monitor) return fail(monitor);
     const auto added = launch::monitor_options_for_any_qemu(*monitor);
     if (!added) return fail(added);
@@ -82,6 +88,10 @@ struct ReportPipe {
   bool has_report() const {
     char byte = 0;
     return ::read(reader.get(), &byte, 1) == 1;
+  }
+  bool has_writer() const {
+    pollfd state{.fd = reader.get()};
+    return ::poll(&state, 1, 0) == 0;
   }
 };
 
@@ -147,6 +157,22 @@ bool reap(pid_t child, int& status) {
   return false;
 }
 
+// A wrapper such as `setsid -f` succeeds before its QEMU has begun. So this waits for as long as a
+// process that the command has left behind may yet report. Returns the signal that ends the wait,
+// which is kRamFoundSignal for any report, or zero if no such process is left.
+int await_orphans(const ReportPipe& pipe, const sigset_t& awaited, bool adopts) {
+  for (;;) {
+    int ignored = 0;
+    reap(/*child=*/0, ignored);
+    const bool may_report =
+        pipe.has_writer() || (adopts && !std::ranges::all_of(own_children(), is_of_another_run));
+    const int number = ::sigtimedwait(&awaited, nullptr, &kReportPollInterval);
+    if (pipe.has_report()) return preload::kRamFoundSignal;
+    if (number > 0 && number != SIGCHLD) return number;
+    if (!may_report) return 0;
+  }
+}
+
 struct Outcome {
   bool mapped_ram;
   bool timed_out;
@@ -155,7 +181,7 @@ struct Outcome {
 };
 
 // A command that does not map the RAM in time is killed, so that it does not run unpaged.
-Outcome supervise(const std::vector<std::string>& command, const ReportPipe& pipe,
+Outcome supervise(const std::vector<std::string>& command, ReportPipe& pipe,
                   const std::optional<std::string>& arrival) {
   sigset_t awaited;
   sigset_t before;
@@ -171,9 +197,11 @@ Outcome supervise(const std::vector<std::string>& command, const ReportPipe& pip
   const pid_t child = ::fork();
   ensure(child >= 0, "a process can be started");
   if (child == 0) run_as_child(command, arrival, before);
+  pipe.writer = Fd();
 
   ::alarm(kSecondsToMapRam);
   bool mapped_ram = false;
+  bool is_interrupted = false;
   int status = 0;
   for (int number = 0; number != SIGCHLD || !reap(child, status);) {
     ::sigwait(&awaited, &number);  // The lowest comes first, so the report precedes SIGCHLD.
@@ -183,9 +211,15 @@ Outcome supervise(const std::vector<std::string>& command, const ReportPipe& pip
       spared.erase(child);
       return {.timed_out = true, .has_ended = kill_descendants({child}, spared)};
     }
-    if (number == SIGTERM || number == SIGINT || number == SIGHUP) ::kill(child, number);
+    if (number == SIGTERM || number == SIGINT || number == SIGHUP) {
+      is_interrupted = true;
+      ::kill(child, number);
+    }
   }
   mapped_ram |= pipe.has_report();
+  // A QEMU that daemonizes returns only once it has mapped its RAM.
+  if (!mapped_ram && status == 0 && !is_interrupted && !daemonizes(command))
+    mapped_ram = await_orphans(pipe, awaited, adopts) == preload::kRamFoundSignal;
   const bool has_ended = mapped_ram || !adopts || kill_descendants({}, {});
   return {.mapped_ram = mapped_ram, .has_ended = has_ended, .status = status};
 }
@@ -202,7 +236,7 @@ Result<> run(const Options& options) {
       command.is_incoming() ? std::optional(vm->socket) : std::nullopt;
   const Result<> ready = prepare_environment(command, std::move(*vm), options.resident_bytes);
   if (!ready) return ready;
-  const Result<ReportPipe> pipe = offer_report_pipe();
+  Result<ReportPipe> pipe = offer_report_pipe();
   if (!pipe) return fail(pipe);
 
   const auto [mapped_ram, timed_out, has_ended, status] =

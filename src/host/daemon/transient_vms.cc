@@ -5,6 +5,7 @@
 
 #include "attach/protocol.h"
 #include "attach/swap_disk.h"
+#include "base/deferred.h"
 #include "host/daemon/tuning.h"
 #include "host/swap/vm_mode.h"
 
@@ -41,6 +42,10 @@ TransientVms::TransientVms(Loop& loop, const HostConfig& config, HostControl& co
 Task<Result<pb::VmSockets>> TransientVms::admit(std::string guest, uint64_t size_bytes,
                                                 uint64_t quota_bytes) {
   if (const Result<> plain = check_vm_name(guest); !plain) co_return fail(plain);
+  if (admitting_ == tuning::kConcurrentAdmissions)
+    co_return fail(Code::unreachable, "it is busy admitting other guests, which needs etcd");
+  ++admitting_;
+  const Deferred done([this] { --admitting_; });
   const std::string name = fmt::format("{}{}{}", guest, kTransientMark, config_.id);
   for (const pb::VmStatus& earlier : transient_vms_in(co_await control_.status())) {
     if (earlier.spec().name() != name) continue;

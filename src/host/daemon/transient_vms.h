@@ -27,6 +27,7 @@ class TransientVms {
   const HostConfig& config_;
   HostControl& control_;
   uint64_t admissions_ = 0;
+  int admitting_ = 0;
   Signal admitted_;
   Scope tasks_;
 };

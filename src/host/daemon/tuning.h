@@ -21,6 +21,9 @@ constexpr RetryPolicy kVmClientExitRetry{.delay = 10ms, .timeout = 500ms};
 // How many starting guests are answered at once; the others wait in the socket's backlog. One that
 // connects and sends nothing for this long is hung up on, and asks again.
 constexpr int kConcurrentLaunches = 16;
+// So many of those may wait for a new VM, which needs etcd. Further ones are told to ask again, so
+// that a guest whose VM exists and the check of a migration are always answered.
+constexpr int kConcurrentAdmissions = 12;
 constexpr Duration kLaunchRequestTimeout = 1s;
 
 // How often a host that has transient VMs looks for those whose guests have ended, and how long it

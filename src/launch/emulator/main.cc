@@ -97,7 +97,7 @@ Result<> become_qemu(QemuCommand& command) {
   }
   std::vector<std::string> words = command.words();
   if (command.is_incoming() && !sockets.empty()) {
-    const Result<int> monitor = watch_arrival(sockets, is_paged);
+    const Result<int> monitor = watch_arrival(sockets, is_paged, Manager::libvirt);
     if (!monitor) return fail(monitor);
     std::ranges::copy(monitor_options(*monitor), std::back_inserter(words));
     // Paged RAM needs a userfaultfd first, and its library then refuses any other.

@@ -107,6 +107,30 @@ class KeysTest(unittest.TestCase):
         except (ConnectionError, ssl.SSLError):
             return False
 
+    def open_door(self, node, lets_in):
+        """Returns an address that leads to the node. It hangs up unless `lets_in`, given the seconds since its first caller."""
+        door = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+
+        def pass_on(source, target):
+            with contextlib.suppress(OSError), source:
+                while data := source.recv(65536):
+                    target.sendall(data)
+
+        def keep_door():
+            first_at = None
+            with contextlib.suppress(OSError):
+                while caller := door.accept()[0]:
+                    first_at = first_at or time.monotonic()
+                    if not lets_in(time.monotonic() - first_at):
+                        caller.close()
+                        continue
+                    member = socket.create_connection(self.cluster.nodes[node]["addresses"][0].split(":"))
+                    for ends in (caller, member), (member, caller):
+                        threading.Thread(target=pass_on, args=ends, daemon=True).start()
+
+        threading.Thread(target=keep_door, daemon=True).start()
+        return f"127.0.0.1:{door.getsockname()[1]}"
+
     def assert_nothing_stopped(self):
         self.guest.await_whole_pass()
         self.assertTrue(all(is_running(node["pid"]) for node in self.cluster.nodes.values()))
@@ -251,28 +275,9 @@ class EtcdReturnsDuringACommand(KeysTest):
 
     def hang_up_at_first(self):
         """The operator reaches etcd through a port that hangs up for the first 5 s, as if there were no leader."""
-        door = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        door = self.open_door("etcd/0", lambda waited: waited >= 5)
         config = self.folder / "admin.toml"
-        config.write_text(re.sub(r"(?m)^etcd = \[[^\]]*\]", f'etcd = ["127.0.0.1:{door.getsockname()[1]}"]', config.read_text()))
-
-        def pass_on(source, target):
-            with contextlib.suppress(OSError), source:
-                while data := source.recv(65536):
-                    target.sendall(data)
-
-        def keep_door():
-            opens_at = None
-            with contextlib.suppress(OSError):
-                while caller := door.accept()[0]:
-                    opens_at = opens_at or time.monotonic() + 5
-                    if time.monotonic() < opens_at:
-                        caller.close()
-                        continue
-                    member = socket.create_connection(self.cluster.nodes["etcd/0"]["addresses"][0].split(":"))
-                    for ends in (caller, member), (member, caller):
-                        threading.Thread(target=pass_on, args=ends, daemon=True).start()
-
-        threading.Thread(target=keep_door, daemon=True).start()
+        config.write_text(re.sub(r"(?m)^etcd = \[[^\]]*\]", f'etcd = ["{door}"]', config.read_text()))
 
 
 class RevokedMember(KeysTest):
@@ -358,6 +363,27 @@ class TwoFolders(KeysTest):
         self.operator("keys", "revoke", "host/1", "--force")
         tierswap("keys", "renew", "--cluster", outdated)
         self.assert_revoked_by(outdated, self.folder / "config/host1/host")
+
+    def test_nor_does_its_revocation_if_etcd_returns_just_too_late_to_name_that_key(self):
+        """etcd returns when the command has given up on it, and calls the nodes for the second time."""
+        outdated = self.copy_folder("outdated")
+        self.operator("keys", "revoke", "host/1", "--force")
+        is_back = threading.Event()
+
+        def note_call(waited):
+            if waited >= 10:
+                is_back.set()
+            return True
+
+        config = outdated / "admin.toml"
+        usual = config.read_text()
+        etcd, pool = self.open_door("etcd/0", lambda _: is_back.is_set()), self.open_door("pool/0", note_call)
+        changed = re.sub(r"(?m)^etcd = \[[^\]]*\]", f'etcd = ["{etcd}"]', usual)
+        config.write_text(changed.replace(f'"{self.cluster.nodes["pool/0"]["addresses"][0]}"', f'"{pool}"'))
+        tierswap("keys", "revoke", "host/1", "--force", "--cluster", outdated, check=False)
+        config.write_text(usual)
+        tierswap("keys", "revoke", "host/1", "--force", "--cluster", outdated)
+        wait_until(lambda: not self.answers("pool/0", self.folder / "config/host1/host"), "a refusal", RECOVERY_S)
 
 
 class AppendedAuthority(KeysTest):

@@ -11,8 +11,8 @@ namespace tierswap::sim {
 namespace {
 
 struct Mistake : Script {
-  explicit Mistake(bool reboots = true, uint64_t seed = 1)
-      : Script(seed, 1, "heat"), reboots(reboots) {}
+  explicit Mistake(bool reboots = true, uint64_t seed = 1, double overbook = 1)
+      : Script(seed, overbook, "heat"), reboots(reboots) {}
 
   // A power loss may still land a write, so an exact copy of the disk is taken only after this.
   void stop() { reboots ? host.lose_power() : host.kill(); }
@@ -219,6 +219,40 @@ TEST_P(ReturningDisk, FindsThePagesThatACopyOfItHasMoved) {
   script.note_pages_settled_in_pool();
   script.replace_disk(script.host);
   script.heal_and_read();
+}
+
+// Both tiers are full, so the copy would like to move local pages into the pool's gaps. The last
+// pages are small, so that they leave no room on local NVM.
+TEST(ReturningDiskWithFullTiers, HasEveryPageIfACopyOfItCouldHaveRefilledASegment) {
+  Mistake script(/*reboots=*/true, /*seed=*/1, /*overbook=*/4);
+  World& world = script.world;
+  std::vector<PageNo> freed = script.pages_where(&PageLocation::in_pool);
+  std::erase_if(freed, [](PageNo page) { return page % 4 != 0; });
+  for (const PageNo page : script.pages_where(&PageLocation::is_local)) {
+    if (page % 3 == 0) freed.push_back(page);
+  }
+  Scope freeing;
+  for (const PageNo page : freed) {
+    freeing.spawn([](Task<Result<>> free) -> Task<> {
+      EXPECT_TRUE(co_await std::move(free));
+    }(script.vm().space()->free({page, 1}, kNever)));
+  }
+  while (freeing.size() > 0) world.run_for(100us);
+  script.cut_host_off_both_ways();
+  for (PageNo page = script.vm().model.pages.size() - 1;; --page) {
+    const Bytes small = contents_of(draw_content_of_size(world.random(), 200));
+    const Time deadline = script.host.computer().process.now() + 10s;
+    if (!world.run(script.vm().space()->swap_out(page, pack(small), deadline))) break;
+  }
+  script.host.lose_power();
+  world.fabric.mend_all();
+
+  const Image original = script.swap_disk(script.host.computer().disk.durable());
+  ASSERT_TRUE(script.host_comes_back());
+  world.run_for(10s);
+  script.swap_disk(original);
+  ASSERT_TRUE(script.host_comes_back());
+  EXPECT_THAT(script.pages_where(&PageLocation::is_lost), testing::IsEmpty());
 }
 
 TEST_P(ReturningDisk, FindsMovedPagesWheneverItsStartIsInterrupted) {

@@ -18,7 +18,7 @@ A pool node's record names a retired partner by its number alone, in four or fiv
 
 ## Test
 
-`ManyMachines`, and `PairingsTest.TheRecordOfANodeThatOutlivesManyPartnersFitsASwapAndRestoresThem`.
+`ManyMachines`, and `PairingsTest.TheRecordOfANodeThatOutlivesManyPartnersFitsASwapAndRestoresThem`. Both fail without the fix.
 
 ## Cost
 
@@ -33,3 +33,5 @@ A larger limit in the proxy was considered. It would let every key fill etcd soo
 The tester's scripts pass with 260 machines and with 125 retirements. After 104 machines, the first and a recent one were refused with an empty disk. A new one was let in with a pool and refused without, as described, and then still served every page from the host's own disk. Nothing failed.
 
 Only read: entries that an earlier build has written are not shortened, so a record that is already too large stays so. An earlier build ignores the new field, and so does not count those hand-overs. Mixed builds were not run. A manifest keeps only 4 KiB for its machines once VMs have filled the rest, which is room for about 500.
+
+[N817](817-n817-records-outgrow-their-limits.md) deals with the limits that were left.

@@ -31,3 +31,5 @@ Nothing.
 `host add` was run with an older `admin.toml`, also when only the secret was left of that host's files. It changed nothing, and both kinds of node could be added once the newer file was back. `init` still takes a folder that holds other files. The other writers of keys were read.
 
 `init` takes no lock. Of twelve pairs that were started at once on one new folder, both succeeded in one.
+
+[N813](813-n813-two-inits-at-once.md) mends that.

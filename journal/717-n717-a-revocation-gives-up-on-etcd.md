@@ -16,7 +16,7 @@ If etcd does not answer, the nodes are told first, and the question is repeated 
 
 ## Test
 
-`keys_test.EtcdReturnsDuringACommand.test_so_does_a_revocation`. The second flaw has no test of its own.
+`keys_test.EtcdReturnsDuringACommand.test_so_does_a_revocation`. `keys_test.TwoFolders.test_nor_does_its_revocation_if_etcd_returns_just_too_late_to_name_that_key` has the second flaw, and fails if the command tells etcd all the same.
 
 ## Cost
 

@@ -42,3 +42,5 @@ A second tester started the nested run in the background, in a subshell, behind 
 
 A third tester confirmed both cases. **Found:** that change killed a nested run, and its paged guest, if it was called through a link of another name. That is mended too, and was run again.
 By reading, a nested run in the background is still killed if it is both another copy of the program and called by another name.
+
+[N814](814-n814-run-ends-a-detached-qemu.md) mends the case of `setsid -f`.

@@ -21,7 +21,7 @@ Every other caller of `IndexWriter` was read. Each makes a harmless move, drops 
 ## Test
 
 `test_and_if_a_domain_has_ended_meanwhile` and `test_and_if_it_has_ended_on_a_copy_of_the_disk` of `wrong_disk_test.ReturningDisk`, and `ReturningDisk.HasEveryPageIfACopyOfItHasFinishedARemoval`, fail without the fix. The testers' scripts pass.
-The refill was only read, and has no test. It cannot happen on an empty folder, which has no page to move.
+`ReturningDiskWithFullTiers` fails if a refill may be the first change although no write waits. No test has reached a refill while the journal's reserve is short, so that case was only read. It cannot happen on an empty folder, which has no page to move.
 
 ## Cost
 

@@ -432,6 +432,15 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N821](821-n821-a-page-in-flight-has-no-owner.md) | A page that is still being committed has no owner | Fixed |
 | [N822](822-n822-an-unread-log-keeps-a-daemon-from-ending.md) | A log that nobody reads keeps a daemon from ending | Fixed |
 | [N823](823-n823-an-unread-log-stops-etcd.md) | A log that nobody reads stops an etcd member | Fixed |
+| [N813](813-n813-two-inits-at-once.md) | Two `init` at once mix their keys | Fixed |
+| [N814](814-n814-run-ends-a-detached-qemu.md) | `tierswap run` ends a QEMU whose wrapper returns first | Fixed |
+| [N815](815-n815-a-back-end-named-by-a-path.md) | A memory back end that is named by a path is left unpaged | Fixed |
+| [N816](816-n816-an-empty-ticket.md) | Commands send an empty ticket to a daemon that gives none | Fixed |
+| [N817](817-n817-records-outgrow-their-limits.md) | Records and manifests still outgrow their limits | Fixed |
+| [N818](818-n818-a-cancellation-undoes-a-later-drain.md) | A cancellation undoes a later drain | Fixed |
+| [N819](819-n819-an-arrived-guest-is-killed.md) | A guest that has arrived paused is killed for a later loss | Fixed |
+| [N825](825-n825-waiting-domains-hold-up-others.md) | Domains that wait for etcd hold up guests that need none | Fixed |
+| [N826](826-n826-half-a-change-stops-a-guest.md) | Half of a `vm set` stops a guest that lost no page | Fixed |
 | [N824](824-n824-a-new-key-without-the-revocations.md) | A pool node that has its new key, but not the revocations, is refused | Fixed |
 | [N830](830-n830-a-hosts-key-answers-as-a-member.md) | A host's key answers as an etcd member | Fixed |
 | [N831](831-n831-requests-pile-up-in-etcd.md) | One key's requests pile up in etcd | Fixed |

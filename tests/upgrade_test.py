@@ -1,5 +1,6 @@
 """Changing releases: daemons restart in turn under load, and an unknown version is refused."""
 
+import contextlib
 import ctypes
 import os
 import random
@@ -197,10 +198,11 @@ class UnknownVersions(unittest.TestCase):
             with socket.create_connection(self.address(name)) as raw, self.assertRaises(ssl.SSLError):
                 self.later_release(ssl.PROTOCOL_TLS_CLIENT).wrap_socket(raw)
 
-    def test_status_says_which_node_has_another_protocol(self):
-        self.cluster.kill("pool/2")
+    @contextlib.contextmanager
+    def of_a_later_release(self, name):
+        self.cluster.kill(name)
         context = self.later_release(ssl.PROTOCOL_TLS_SERVER)
-        listener = socket.create_server(self.address("pool/2"))
+        listener = socket.create_server(self.address(name))
 
         def greet_everyone():
             while listener.fileno() >= 0:
@@ -210,11 +212,22 @@ class UnknownVersions(unittest.TestCase):
                     pass
 
         threading.Thread(target=greet_everyone, daemon=True).start()
-        wait_until(lambda: "does not speak tierswap/" in self.cluster.command("status").stdout, "the reason")
+        yield
         listener.shutdown(socket.SHUT_RDWR)
         listener.close()
-        self.cluster.restart("pool/2")
+        self.cluster.restart(name)
         self.cluster.wait_healthy()
+
+    def test_status_says_which_node_has_another_protocol(self):
+        with self.of_a_later_release("pool/2"):
+            wait_until(lambda: "does not speak tierswap/" in self.cluster.command("status").stdout, "the reason")
+
+    def test_such_a_node_is_not_taken_for_dead(self):
+        for kind, number in ("host", 0), ("pool", 2):
+            with self.of_a_later_release(f"{kind}/{number}"):
+                refused = self.cluster.command(kind, "rm", number, "--force", check=False)
+                self.assertNotEqual(refused.returncode, 0)
+                self.assertIn("runs another release", refused.stderr)
 
     def test_a_memory_guest_with_another_hello_is_told_why(self):
         with socket.socket(socket.AF_UNIX) as link:

@@ -541,3 +541,5 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N942](942-n942-a-restarted-host-keeps-its-neighbour-out.md) | A restarted host keeps its neighbour out of the pool | Fixed |
 | [N943](943-n943-a-former-history-of-etcd-wins.md) | One disk from before a restore of etcd undoes all its later writes | Fixed |
 | [N925](925-n925-an-emptied-node-waits-for-a-newcomer.md) | An emptied pool node waits for a newcomer while another node is dead | Open in part |
+| [N944](944-n944-a-former-disk-passes-the-marker.md) | A member's disk from before etcd was emptied passes its rollback marker | Fixed |
+| [N945](945-n945-an-older-release-is-not-refused.md) | Retirements and etcd's members do not refuse an older release | Fixed |

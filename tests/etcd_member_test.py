@@ -7,6 +7,7 @@ import re
 import signal
 import socket
 import ssl
+import subprocess
 import time
 import unittest
 from pathlib import Path
@@ -290,6 +291,48 @@ class FormerHistory(EtcdTest):
             self.cluster.forget_uptime(member)
             self.cluster.config(member).with_name("etcd-member.first-start").touch()
         self.assert_a_write_survives_a_power_cut(former)
+
+    def test_nor_does_it_pass_the_marker_of_a_member_that_has_begun_at_its_first_term(self):
+        for number in range(100):
+            self.put("etcd/0", str(number))
+        former = self.hold_elections_and_lose_all_disks()
+        for member in MEMBERS:
+            self.cluster.forget_uptime(member)
+            self.cluster.config(member).with_name("etcd-member.first-start").touch()
+        self.cluster.restart("etcd/0", "etcd/1")
+        self.put("etcd/0", "acknowledged")
+        self.cluster.restart("etcd/2")
+        self.assert_everywhere("acknowledged")
+        self.stop("etcd/2")
+        self.cluster.roll_back("etcd/2", former)
+        self.cluster.restart("etcd/2")
+        self.assert_everywhere("acknowledged")
+
+
+class OlderRelease(EtcdTest):
+    plan = {"hosts": 0, "pool_nodes": 0, "etcd_nodes": 1}
+
+    def test_a_member_refuses_its_disk_and_leaves_it_as_it_is(self):
+        """Its members called each other by HTTPS, with no proxy in between."""
+        node, scratch = self.cluster.nodes["etcd/0"], self.cluster.scratch
+        self.cluster.kill("etcd/0")
+        self.cluster.wipe("etcd/0")
+        older = subprocess.Popen(["etcd", "--name=etcd0", f"--data-dir={node['data']}", "--listen-peer-urls=unix://peer:0",
+                                  "--listen-client-urls=unix://client:0", "--advertise-client-urls=unix://client:0",
+                                  "--initial-advertise-peer-urls=https://127.0.0.1:1", "--initial-cluster=etcd0=https://127.0.0.1:1"],
+                                 cwd=scratch, stderr=subprocess.DEVNULL)
+        with older, contextlib.ExitStack() as stack:
+            stack.callback(older.kill)
+            wait_until(lambda: run("etcdctl", "--endpoints=unix://client:0", "put", "key", "older", cwd=scratch, check=False).returncode == 0, "etcd")
+
+        def files():
+            return {file: file.read_bytes() for file in Path(node["data"]).rglob("*") if file.is_file()}
+
+        before = files()
+        refused = run(*node["argv"], check=False)
+        self.assertNotEqual(refused.returncode, 0)
+        self.assertIn("an older release's", refused.stderr)
+        self.assertTrue(files() == before)
 
 
 class CurrentDisks(EtcdTest):

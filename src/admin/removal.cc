@@ -6,6 +6,7 @@
 
 #include "admin/tuning.h"
 #include "base/size.h"
+#include "base/versions.h"
 #include "io/gather.h"
 #include "rpc/peer.h"
 
@@ -152,6 +153,7 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
   // The host is asked last, since a guest may attach while a silent pool node is waited for.
   const Replies usage = co_await ask_all(pool, usage_request(order.id));
   const std::vector<pb::Reply> own = co_await ask_host(host, addresses);
+  if (const Result<> known = check_release(host); !known) co_return fail(known);
 
   // Count the VMs that the host reports as well as those in etcd, since etcd may have been restored
   // from a backup.
@@ -256,6 +258,7 @@ Task<Result<Removal::Report>> Removal::check_pool_node(RemovalOrder order, Roste
   nodes->insert(pool.begin(), pool.end());
   std::set<std::string> starting;
   const Replies replies = co_await ask_all(*nodes, status_request(), &starting);
+  if (const Result<> known = check_release(node); !known) co_return fail(known);
   if (starting.contains(node)) {
     co_return fail(Code::conflict,
                    fmt::format("{} is starting, and cannot say yet whether it holds an only copy. "
@@ -465,11 +468,21 @@ Task<Replies> Removal::ask_all(Addresses nodes, pb::Request request,
 
 // A node that is only restarting must not be taken for dead, so a failed call is repeated.
 Task<pb::Reply> Removal::ask(std::string node, std::string address, pb::Request request) {
-  Peer peer(loop_, network_, std::move(node), std::move(address));
+  Peer peer(loop_, network_, node, std::move(address));
   for (Retry retry(loop_, tuning::kRemovalAnswerRetry);; co_await retry.wait()) {
     pb::Reply reply = co_await peer.call(request, tuning::kRemovalAnswerRetry.timeout);
+    if (reply.id() == 0 && reply.error_message().ends_with(kOtherReleaseAdvice))
+      of_other_release_.insert(node);
     if (outcome(reply) || retry.is_exhausted()) co_return reply;
   }
+}
+
+Result<> Removal::check_release(const std::string& node) const {
+  if (!of_other_release_.contains(node)) return {};
+  return fail(Code::conflict,
+              fmt::format("{} is not dead, but runs another release, and cannot be asked what it "
+                          "holds. Use that release's command, or stop the node first.",
+                          node));
 }
 
 }  // namespace tierswap

@@ -67,10 +67,13 @@ class Removal {
   Task<Replies> ask_all(Addresses nodes, pb::Request request,
                         std::set<std::string>* starting = nullptr);
   Task<pb::Reply> ask(std::string node, std::string address, pb::Request request);
+  // Fails if the node has turned one of those calls away for its protocol.
+  Result<> check_release(const std::string& node) const;
 
   Loop& loop_;
   Network& network_;
   Registry registry_;
+  std::set<std::string> of_other_release_;
 };
 
 }  // namespace tierswap

@@ -16,4 +16,7 @@ inline constexpr uint32_t kOldestProtocolVersion = 5;
 inline constexpr uint32_t kRegistryVersion = 3;
 inline constexpr uint32_t kOldestRegistryReader = 3;
 
+// Ends the error of every call to a node that runs, but shares no protocol with its caller.
+inline constexpr const char* kOtherReleaseAdvice = "run releases that share a protocol";
+
 }  // namespace tierswap

@@ -59,6 +59,11 @@ Result<> prepare_disk(const EtcdMemberConfig& config, EtcdOverride order) {
   const Result<LockedMarker> locked = lock_marker(config);
   if (!locked) return fail(locked);
   const fs::path member = config.data / kMemberFolder;
+  if (is_of_older_release(member)) {
+    return fail(Code::invalid, member.string() +
+                                   " is an older release's, and is left as it is; run "
+                                   "the version that wrote it, or make the cluster anew");
+  }
   WalFollower follower(member);
   const std::optional<CommitCounter> disk = follower.counter();
   const std::optional<CommitCounter> marker = locked->rollback_marker->read();
@@ -78,7 +83,8 @@ Result<> prepare_disk(const EtcdMemberConfig& config, EtcdOverride order) {
   if (!peers) return fail(peers);
   const bool has_reached_marker =
       disk && marker && disk->incarnation == marker->incarnation && *disk >= *marker;
-  const bool is_current = has_reached_marker && is_final(*marker);
+  // A log that is longer than its final marker says is another one, of a former history.
+  const bool is_current = has_reached_marker && is_final(*marker) && *disk == *marker;
   if (is_current && !loop.run(has_lost_its_id(*peers, follower.owner()))) return {};
 
   // A reboot erases the marker, and a killed supervisor leaves one that lags. The disk may then be

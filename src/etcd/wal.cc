@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <boost/crc.hpp>
+#include <fstream>
 #include <functional>
 #include <optional>
 #include <random>
@@ -128,6 +129,23 @@ std::set<std::string> log_files(const fs::path& member) {
   names.merge(log);
   names.merge(files_in(member, "snap", ".snap.db"));
   return names;
+}
+
+// The members are listed, in JSON, near the start of each snapshot and of the first log.
+bool is_of_older_release(const fs::path& member) {
+  constexpr std::string_view kField = "peerURLs";
+  constexpr size_t kUpToScheme = 20;
+  bool is_direct = false;
+  for (const std::string& name : log_files(member)) {
+    Bytes head(kMiB, 0);
+    std::ifstream(member / name, std::ios::binary).read(head.data(), std::ssize(head));
+    for (size_t at = head.find(kField); at != Bytes::npos; at = head.find(kField, at + 1)) {
+      const ByteView value = ByteView(head).substr(at, kField.size() + kUpToScheme);
+      if (value.contains("unix://")) return false;
+      is_direct |= value.contains("https://");
+    }
+  }
+  return is_direct;
 }
 
 Result<LogSummary> summarize_log(const fs::path& member) {

@@ -35,6 +35,9 @@ struct LogSummary {
 // so the snapshots come before the log.
 std::set<std::string> log_files(const std::filesystem::path& member);
 
+// Whether the members on this disk call each other directly, as they did before they had a proxy.
+bool is_of_older_release(const std::filesystem::path& member);
+
 // Reads and checks the log, up to a torn record if there is one. Fails if etcd could not replay it.
 // etcd may be running.
 Result<LogSummary> summarize_log(const std::filesystem::path& member);

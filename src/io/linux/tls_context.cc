@@ -34,8 +34,7 @@ Protocols& protocols() {
 }
 
 std::string no_shared_protocol() {
-  return fmt::format("it does not speak tierswap/{}; run releases that share a protocol",
-                     kProtocolVersion);
+  return fmt::format("it does not speak tierswap/{}; {}", kProtocolVersion, kOtherReleaseAdvice);
 }
 
 // `list` is the protocols that this end speaks.

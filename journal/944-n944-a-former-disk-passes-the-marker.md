@@ -1,0 +1,31 @@
+# N944: A member's disk from before etcd was emptied passes its rollback marker
+
+Found by an independent tester of the operator's tools.
+
+## How it showed
+
+With real processes, and no reboot. After etcd had been emptied, one member restarted on its disk from before. It voted at once and won, and all three members then answered with a former value. After a restore, the member that had run `--alone` stayed down in the same case. That breaks P32 and P24.
+
+## Cause
+
+The marker is a hash of the log's owner and an offset. A first start gives a member the same ids again, and `--alone` kept them. So the former, longer log seemed to be ahead of the marker.
+
+## Fix
+
+A marker that was written after etcd had stopped now confirms only a log of exactly that length. Any other disk catches up first. The fix for [N943](943-n943-a-former-history-of-etcd-wins.md) also gives most such logs a new owner's nonce.
+
+## Test
+
+`etcd_member_test.FormerHistory.test_nor_does_it_pass_the_marker_of_a_member_that_has_begun_at_its_first_term` fails without the fix. Both of the tester's scenes pass.
+
+## Cost
+
+None.
+
+## What failed
+
+Nothing.
+
+## Attack
+
+Not attacked yet.

@@ -380,7 +380,7 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N693](693-n693-a-pool-page-is-lost-beside-misreads.md) | A pool page is lost beside misreads and a retirement | A mistake of the check |
 | [N694](694-n694-a-pool-page-is-lost-with-its-hosts-disk.md) | A pool page is lost with its host's disk | A mistake of the check |
 | [N700](700-n700-a-holder-destroys-what-is-refilled.md) | A holder destroys a segment that is refilled through it | Fixed |
-| [N701](701-n701-a-forged-summary.md) | A recovery believes a forged summary | Open in part |
+| [N701](701-n701-a-forged-summary.md) | A recovery believes a forged summary | Fixed |
 | [N702](702-n702-a-host-takes-reserved-room.md) | A host's key takes room that others have reserved | Open in part |
 | [N703](703-n703-a-message-costs-fifty-times-its-size.md) | A message costs fifty times its size | Fixed |
 | [N704](704-n704-a-page-is-lost-when-two-disks-fail-after-a-join.md) | A page in memory is lost when two disks fail just after a join | Fixed |

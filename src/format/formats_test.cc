@@ -121,7 +121,8 @@ Bytes sample_superblocks() {
 Bytes sample_refusal() {
   return Bytes(view_of(RefusalEntry{.name = {.segment = {Epoch{1}, 2}, .slot = 3},
                                     .through = {Epoch{4}, 5},
-                                    .generation = {Epoch{6}, 7}}));
+                                    .generation = {Epoch{6}, 7},
+                                    .version = Version{8}}));
 }
 
 Bytes sample_hello() {

@@ -15,6 +15,7 @@ struct RefusalEntry {
   SlotName name;
   Serial through;     // The slot is current if no catalog is later than this.
   Serial generation;  // In a copy of the segment from before this, the slot may hold another page.
+  Version version;    // Of the record in the slot.
 };
 
 }  // namespace tierswap

@@ -6,6 +6,7 @@
 #include "format/plain.h"
 #include "format/segment.h"
 #include "host/pool_client/pool_links.h"
+#include "io/gather.h"
 #include "pool/manager/test_pool.h"
 #include "sim/run/test_known_bug.h"
 #include "sim/run/test_script.h"
@@ -588,7 +589,6 @@ TEST(HostileHolder, ShowsNoForgedSummaryToARecovery) {
 struct FormerSummaries : testing::Test, BrokenInto {
   // The tiers are full, so each new page makes another go into a gap.
   FormerSummaries() : BrokenInto(4) {
-    const std::vector<PageNo> unwritten = pages_where(&PageLocation::is_zero);
     const pb::Catalog catalog = newest_catalog().catalog();
     for (const pb::Catalog::Segment& segment : catalog.segments()) {
       pb::Request request;
@@ -601,6 +601,11 @@ struct FormerSummaries : testing::Test, BrokenInto {
         if (reply.has_data()) kept[decode(segment.name())] = reply.data();
       }
     }
+    cause_refills();
+  }
+
+  void cause_refills() {
+    const std::vector<PageNo> unwritten = pages_where(&PageLocation::is_zero);
     for (size_t i = 0; const auto& [segment, pages] : pages_by_segment()) {
       if (pages.size() < 3) continue;
       EXPECT_TRUE(free(pages[pages.size() / 2]));
@@ -628,7 +633,7 @@ struct FormerSummaries : testing::Test, BrokenInto {
     for (const uint32_t n : {1, 2}) node(n).computer().disk.read_latency = 5ms;
   }
   // Frees a page of each segment, and spoils its slot in every copy.
-  void damage_dead_slots() {
+  void damage_dead_slots(const std::function<void()>& last_act = [] {}) {
     std::vector<Bytes> slots;
     for (const auto& [segment, pages] : pages_by_segment()) {
       if (pages.size() < 3) continue;
@@ -636,6 +641,7 @@ struct FormerSummaries : testing::Test, BrokenInto {
       slots.push_back(Bytes(view_of(page)) + Bytes(view_of(place_of(page).offset())));
       ASSERT_TRUE(free(page));
     }
+    last_act();
     host.lose_power();
     for (PoolServer* server : cluster.pool()) {
       Disk& disk = server->computer().disk;
@@ -658,6 +664,50 @@ struct FormerSummaries : testing::Test, BrokenInto {
     expect_to_read(in_pool);
   }
 
+  // Every node lies at first, so nothing depends on which answers sooner. Then all show their
+  // damaged summaries.
+  void expect_wait_for_the_truth(const std::function<void()>& last_act) {
+    for (int round = 0; round < 3; ++round) cause_refills();
+    Thief second(world, node(1).computer());
+    Thief third(world, node(2).computer());
+    std::vector<PageNo> in_pool;
+    for (const auto& [segment, pages] : pages_by_segment())
+      in_pool.insert(in_pool.end(), pages.begin(), pages.end() - 1);
+    damage_dead_slots(last_act);
+    show_them();
+    second.on_reply = third.on_reply = thief.on_reply;
+    replace_disk(host);
+    ASSERT_FALSE(host_comes_back()) << "it has taken a former summary";
+    EXPECT_NE(host.waiting_for().find("damaged segments"), std::string::npos) << host.waiting_for();
+
+    second.on_reply = third.on_reply = thief.on_reply = [](pb::Reply&) {};
+    expect_to_read(in_pool);
+  }
+  // It then compacts nothing until a guest has written.
+  void restart_host() {
+    host.kill();
+    host.start();
+    ASSERT_TRUE(host_comes_back());
+    world.run_for(3s);
+  }
+  // The pool stores a catalog without these pages, so only the refusal log says that they are
+  // there.
+  void refuse_writes(size_t one_in) {
+    std::vector<Task<Result<>>> writes;
+    restart_host();
+    Thief tap(world, host.computer());
+    // After a pause, the first catalog omits nothing.
+    tap.on_request = [this, catalogs = 0](pb::Request& request) mutable {
+      if (request.has_put_catalog() && ++catalogs == 2) cut_host_off();
+    };
+    for (size_t i = 0; const PageNo page : pages_where(&PageLocation::in_pool)) {
+      if (i++ % one_in == 0) writes.push_back(write(page));
+    }
+    for (const Result<>& written : world.run(gather(std::move(writes)))) ASSERT_FALSE(written);
+    ASSERT_FALSE(world.run(cluster.registry.refusals(OwnerId{0}))->empty());
+    world.fabric.mend_all();
+  }
+
   std::map<Serial, Bytes> kept;
   size_t shown = 0;
 };
@@ -673,10 +723,25 @@ TEST_F(FormerSummaries, WithoutThemARecoveryMakesDoWithADamagedOne) {
 }
 
 TEST_F(FormerSummaries, NorOneThatFindsEveryOtherSummaryDamaged) {
-  expect_known_bug("N701", "is lost|lost data|stale data", [this] {
-    show_them();
-    expect_recovery_beside_damage();
-  });
+  show_them();
+  expect_recovery_beside_damage();
+  EXPECT_GT(shown, 0);
+}
+
+TEST_F(FormerSummaries, ARecoveryThatIsShownNoOthersWaits) {
+  expect_wait_for_the_truth([] {});
+}
+
+TEST_F(FormerSummaries, AlsoIfTheHostHasRestartedSinceTheRefills) {
+  expect_wait_for_the_truth([this] { restart_host(); });
+}
+
+TEST_F(FormerSummaries, AlsoIfTheRefusalLogHasSomeOfTheSlots) {
+  expect_wait_for_the_truth([this] { refuse_writes(2); });
+}
+
+TEST_F(FormerSummaries, AlsoIfItHasAllOfThem) {
+  expect_wait_for_the_truth([this] { refuse_writes(1); });
 }
 
 // Each slot of one VM that the thief shows has the version of a page of another.
@@ -817,6 +882,21 @@ TEST_F(RepairedNamesake, TheDrainNamesItsHostAndEndsOnceANodeIsAdded) {
 }
 
 TEST_F(RepairedNamesake, HoldsNoDrainUp) {
+  expect_known_bug("N803", "the drain has not ended", [this] {
+    EXPECT_EQ(pool.status(0).state(), pb::PoolMember::LEFT) << "the drain has not ended";
+  });
+}
+
+// The copy on pool/1 came from the host, so it displaces one of the repaired ones.
+TEST_F(RepairedNamesake, TheDrainEndsAtTheNextCheckForThirdCopies) {
+  pool.world.run_for(90s);
+  EXPECT_EQ(pool.status(0).state(), pb::PoolMember::LEFT);
+}
+
+// Now only the draining node has a copy from the host, and no other can know that.
+TEST_F(RepairedNamesake, AlsoIfTheHostDropsThatCopy) {
+  thief.drop(1, 1);
+  pool.world.run_for(300s);
   expect_known_bug("N803", "the drain has not ended", [this] {
     EXPECT_EQ(pool.status(0).state(), pb::PoolMember::LEFT) << "the drain has not ended";
   });

@@ -227,12 +227,12 @@ void Index::set_page(VmState& vm, PageNo page, PageEntry entry) {
   vm.table.set(page, entry);
   vm.table.set_busy(page, false);
   if (entry != old) {
-    add_to_counts(vm, entry.location);
+    add_to_counts(vm, entry);
     if (vm.table.is_in_guest(page)) {
       count_as_cached(vm, entry.location, 1);
       count_as_cached(vm, old.location, -1);
     }
-    remove_from_counts(vm, old.location);
+    remove_from_counts(vm, old);
   }
   // This comes last, or the extent of a page that returns to its fallback would be freed.
   drop_fallbacks({vm.id(), page});
@@ -278,22 +278,24 @@ void Index::remove_live_bytes(PageLocation location) {
   }
 }
 
-void Index::add_to_counts(VmState& vm, PageLocation location) {
+void Index::add_to_counts(VmState& vm, PageEntry entry) {
+  const PageLocation location = entry.location;
   if (location.is_local()) {
     ++vm.local_pages;
   } else if (location.in_pool()) {
     ++vm.pool_pages;
-    segments_.mark_current(location);
+    segments_.mark_current(entry);
   }
   add_live_bytes(location);
 }
 
-void Index::remove_from_counts(VmState& vm, PageLocation location) {
+void Index::remove_from_counts(VmState& vm, PageEntry entry) {
+  const PageLocation location = entry.location;
   if (location.is_local()) {
     --vm.local_pages;
   } else if (location.in_pool()) {
     --vm.pool_pages;
-    segments_.mark_dead(location);
+    segments_.mark_dead(entry);
   }
   remove_live_bytes(location);
 }

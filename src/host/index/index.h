@@ -27,7 +27,10 @@ class Index final : public Journaled {
   static constexpr uint64_t kCheckpointBytesPerSegment = 56;
 
   Index(Loop& loop, Bytes host_secret, Policy& policy)
-      : loop_(loop), host_secret_(std::move(host_secret)), policy_(policy), segments_(loop) {}
+      : loop_(loop),
+        host_secret_(std::move(host_secret)),
+        policy_(policy),
+        segments_(loop, slot_key_) {}
 
   const pb::HostChange::StartState& start_state() const { return start_state_; }
   // The pool's members and their incarnations, as last seen, for a start without etcd.
@@ -112,8 +115,8 @@ class Index final : public Journaled {
   void drop_fallbacks(PageRef page);
   void add_live_bytes(PageLocation location);
   void remove_live_bytes(PageLocation location);
-  void add_to_counts(VmState& vm, PageLocation location);
-  void remove_from_counts(VmState& vm, PageLocation location);
+  void add_to_counts(VmState& vm, PageEntry entry);
+  void remove_from_counts(VmState& vm, PageEntry entry);
 
   pb::HostChange checkpoint_start();
   pb::HostChange checkpoint_segments(Serial after);

@@ -104,6 +104,7 @@ struct IndexTest : testing::Test {
       const Segment& segment = live.segments().at(handle);
       const Segment& again = replayed.segments().at(handle);
       EXPECT_EQ(again.live_bytes, segment.live_bytes);
+      EXPECT_EQ(again.current_sum, segment.current_sum);
       for (uint32_t slot = 0; slot < kSlots; ++slot) {
         ASSERT_EQ(test_bit(again.current, slot), test_bit(segment.current, slot));
       }

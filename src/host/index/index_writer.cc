@@ -91,11 +91,11 @@ void IndexWriter::clear(VmState& vm, PageRange pages) {
 void IndexWriter::begin_change(VmState& vm, PageNo page, PageLocation to) {
   ensure(!vm.table.is_busy(page), "a page has one change under way at most");
   vm.table.set_busy(page, true);
-  const PageLocation from = vm.table.get(page).location;
+  const auto [version, from] = vm.table.get(page);
   if (to.is_stored() && !from.is_stored()) ++vm.incoming_pages;
   // The change may be durable before it is applied, and no catalog may list the page by then.
   if (from.in_pool() && !to.in_pool()) {
-    index_.segments().mark_dead(from);
+    index_.segments().mark_dead({version, from});
     ++vm.leaving_pages;
   }
   // The removal of a VM frees its pages first, and waits for a catalog afterwards.

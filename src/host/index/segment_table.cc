@@ -68,6 +68,7 @@ SegmentTable::Address SegmentTable::address_from_any_thread(SegmentHandle handle
 void SegmentTable::set_use(SegmentHandle handle, Use use) {
   Segment& segment = change(handle);
   segment.current = std::move(use.current);
+  segment.current_sum = use.current_sum;
   segment.live_bytes = use.live_bytes;
   *segment.holders_live_bytes += use.live_bytes;
   live_bytes_ += use.live_bytes;
@@ -93,25 +94,34 @@ void SegmentTable::add_cached_bytes(SegmentHandle handle, int bytes) {
 }
 
 // A demoted page's slot has been listed since before its switch.
-void SegmentTable::mark_current(PageLocation location) {
+void SegmentTable::mark_current(PageEntry entry) {
+  const PageLocation location = entry.location;
   if (test_bit(at(location.segment()).current, location.slot())) return;
-  set_bit(change(location.segment()).current, location.slot());
+  Segment& segment = change(location.segment());
+  set_bit(segment.current, location.slot());
+  segment.current_sum += summer_.term(entry);
 }
 
 // An overwrite has had its catalog before it gets here. Another would say nothing new, and cost two
 // nodes a commit.
-void SegmentTable::mark_dead(PageLocation location) {
+void SegmentTable::mark_dead(PageEntry entry) {
+  const PageLocation location = entry.location;
   Segment& segment = at(location.segment());
   const auto withheld = segment.withheld.find(location.slot());
   const bool is_omitted = withheld != segment.withheld.end() && withheld->second.was_omitted;
-  if (test_bit(segment.current, location.slot()) && !is_omitted) change(location.segment());
+  if (test_bit(segment.current, location.slot())) {
+    segment.current_sum -= summer_.term(entry);
+    if (!is_omitted) change(location.segment());
+  }
   set_bit(segment.current, location.slot(), false);
 }
 
-void SegmentTable::withhold(PageLocation location, bool omits_at_once) {
+void SegmentTable::withhold(PageEntry entry, bool omits_at_once) {
+  const PageLocation location = entry.location;
   ++withholdings_;
   Segment::Withheld& withheld = change(location.segment()).withheld[location.slot()];
   ++withheld.changes;
+  withheld.term = summer_.term(entry);
   withheld.was_omitted |= omits_at_once;
 }
 

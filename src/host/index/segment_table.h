@@ -7,7 +7,7 @@
 #include <mutex>
 #include <set>
 
-#include "host/index/page_location.h"
+#include "host/index/slot_sum.h"
 #include "io/signal.h"
 
 namespace tierswap {
@@ -16,6 +16,7 @@ struct Segment {
   struct Withheld {
     uint32_t changes = 0;      // How many are waiting to change the slot's page.
     bool was_omitted = false;  // A catalog has been made without the slot.
+    uint64_t term = 0;         // The slot's part of `current_sum`, while it is current.
   };
 
   Serial name;
@@ -28,6 +29,7 @@ struct Segment {
   uint32_t cached_bytes = 0;  // The part of those that is swap-cache copies.
   // A bitmap of the slots that pages point to and are not about to leave, or are departing for.
   Bytes current;
+  uint64_t current_sum = 0;               // Of the terms of those slots.
   std::map<uint32_t, Withheld> withheld;  // Slots that a waiting change wants out of the catalog.
   std::vector<PoolNodeId> holders;        // A hint: repairs move copies unseen.
   Time demoted_at = Time::min();
@@ -46,7 +48,9 @@ struct Segment {
 
 class SegmentTable {
  public:
-  explicit SegmentTable(Loop& loop) : changed_(loop) {}
+  SegmentTable(Loop& loop, const SlotKey& key) : summer_(key), changed_(loop) {}
+
+  const SlotSummer& summer() const { return summer_; }
 
   // Keeps a handle from being given out twice until its segment is added.
   SegmentHandle reserve_handle();
@@ -79,18 +83,19 @@ class SegmentTable {
   struct Use {
     uint32_t live_bytes = 0;
     Bytes current;
+    uint64_t current_sum = 0;
   };
   void set_use(SegmentHandle handle, Use use);
 
   // A segment is kept for as long as it has live bytes.
   void add_live_bytes(PageLocation location);
   void remove_live_bytes(PageLocation location);
-  void mark_current(PageLocation location);
+  void mark_current(PageEntry entry);
   // Takes the slot out of all later catalogs, once a change that takes its page out of the pool has
   // been appended to the journal.
-  void mark_dead(PageLocation location);
+  void mark_dead(PageEntry entry);
   // Takes the slot out of the catalog for as long as a change to its page waits.
-  void withhold(PageLocation location, bool omits_at_once = false);
+  void withhold(PageEntry entry, bool omits_at_once = false);
   // The segment may have been erased meanwhile. Returns whether a catalog has left the slot out.
   bool stop_withholding(Serial name, uint32_t slot);
   bool withholds_any() const { return withholdings_ > 0; }
@@ -104,6 +109,7 @@ class SegmentTable {
  private:
   Segment& change(SegmentHandle handle);
 
+  const SlotSummer summer_;
   mutable std::mutex mutex_;  // The loop holds it to add or erase a segment, or change its holders.
   boost::unordered_map<SegmentHandle, Segment> segments_;
   std::map<Serial, SegmentHandle> by_name_;

@@ -65,7 +65,7 @@ void apply(LoadedVm& vm, const Bytes& encoded) {
 }
 
 // Several VMs are counted at once, and a segment may hold pages of each.
-void count(LoadedVm& vm, SegmentUses& segments) {
+void count(LoadedVm& vm, SegmentUses& segments, const SlotSummer& summer) {
   vm.table.for_each_entry([&](const PageEntry& entry) {
     const PageLocation location = entry.location;
     if (location.is_local()) {
@@ -78,6 +78,7 @@ void count(LoadedVm& vm, SegmentUses& segments) {
       std::atomic_ref(use.live_bytes) += location.length();
       std::atomic_ref(use.current.at(location.slot() / 8)) |=
           static_cast<char>(1 << location.slot() % 8);
+      std::atomic_ref(use.current_sum) += summer.term(entry);
       ++vm.pool_pages;
     }
   });
@@ -153,7 +154,8 @@ Task<std::map<VmId, LoadedVm>> TableLoader::finish(SegmentTable& segments) {
   }
   std::vector<Future<>> counting;
   for (const auto& [id, load] : loads_) {
-    counting.push_back(loop_.offload([load, uses] { count(load->vm, *uses); }));
+    counting.push_back(loop_.offload(
+        [load, uses, summer = segments.summer()] { count(load->vm, *uses, summer); }));
   }
   for (Future<>& counted : counting) co_await std::move(counted);
   for (auto& [handle, use] : *uses) segments.set_use(handle, std::move(use));

@@ -22,7 +22,7 @@ struct PageRef {
 // A local page of which a catalog may list a pool copy; see host/mover/departures.h. Only its
 // existence is journalled. The numbers are those of this run's catalogs.
 struct Departure {
-  std::optional<PageLocation> listed;  // The copy, while new catalogs list it.
+  std::optional<PageEntry> listed;  // The copy, while new catalogs list it.
   bool is_cancelled = false;
   uint64_t listed_from = 0;
   uint64_t unlisted_from = 1;  // For all that is known, an earlier run has listed it.

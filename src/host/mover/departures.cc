@@ -35,7 +35,7 @@ Task<bool> Departures::complete(std::vector<CopiedRecord> copies) {
   for (const auto& [record, location] : copies) {
     Departure* departure = find(record.ref);
     if (!departure || departure->is_cancelled || !if_movable(index_, record)) continue;
-    catalog_.list(*departure, location);
+    catalog_.list(*departure, {record.from.version, location});
     lists_any = true;
   }
   const bool is_stored =

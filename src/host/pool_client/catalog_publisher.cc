@@ -85,7 +85,7 @@ bool CatalogPublisher::is_only_late() const {
   return was_cut_short_ && std::ranges::all_of(replicas_, &PoolLink::is_up);
 }
 
-void CatalogPublisher::list(Departure& departure, PageLocation copy) {
+void CatalogPublisher::list(Departure& departure, PageEntry copy) {
   departure.listed = copy;
   departure.listed_from = made_ + 1;
   segments_.mark_current(copy);
@@ -303,14 +303,19 @@ void CatalogPublisher::describe(Segment& segment, bool may_omit, pb::Catalog::Se
   entry.set_bytes(segment.bytes);
   entry.set_slots(segment.slots);
   entry.set_current(segment.current);
-  if (segment.generation != Serial{}) *entry.mutable_generation() = encode(segment.generation);
+  uint64_t sum = segment.current_sum;
   for (auto& [slot, withheld] : segment.withheld) {
     withheld.was_omitted |= may_omit;
     if (withheld.was_omitted) {
       set_bit(*entry.mutable_current(), slot, false);
+      if (test_bit(segment.current, slot)) sum -= withheld.term;
     } else {
       yet_to_omit_.insert(segment.name);
     }
+  }
+  if (segment.generation != Serial{}) {
+    *entry.mutable_generation() = encode(segment.generation);
+    entry.set_current_tag(segments_.summer().tag(segment.name, sum));
   }
   if (segment.live_bytes == 0 && !segment.is_being_refilled && uploader_.is_settled(segment.name))
     emptied_.push_back(segment.name);

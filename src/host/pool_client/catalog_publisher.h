@@ -38,7 +38,7 @@ class CatalogPublisher {
   uint64_t unconfirmed_pages(VmId vm) const;
 
   // Has the next catalogs list a departing page's copy.
-  void list(Departure& departure, PageLocation copy);
+  void list(Departure& departure, PageEntry copy);
   // Cancels a departure. Returns whether a recovery might still find its copy, which is so until
   // publish() has succeeded.
   bool unlist(Departure& departure, CatalogNeed need = CatalogNeed::third_record);

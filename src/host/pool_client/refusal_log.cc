@@ -16,6 +16,18 @@ constexpr size_t kMaxEntriesPerRecord = 96;
 
 using Entry = RefusalEntry;
 
+// The index of the segment that the entry corrects, if it is about this catalog.
+std::optional<int> corrected_segment(const Entry& entry, const pb::Catalog& catalog) {
+  if (entry.through < decode(catalog.number())) return {};
+  const auto& segments = catalog.segments();
+  const auto name_of = [](const pb::Catalog::Segment& segment) { return decode(segment.name()); };
+  const auto found = std::ranges::lower_bound(segments, entry.name.segment, {}, name_of);
+  if (found == segments.end() || name_of(*found) != entry.name.segment ||
+      entry.name.slot >= found->slots())
+    return {};
+  return static_cast<int>(found - segments.begin());
+}
+
 }  // namespace
 
 std::vector<Entry> entries_of(const pb::RefusalRecord& record) {
@@ -39,8 +51,8 @@ void RefusalLog::note_acknowledged(Serial catalog) {
   if (std::erase_if(unwritten_, is_overtaken) > 0) changed_.notify();
 }
 
-void RefusalLog::add(SlotName slot, Serial generation, PageRef page) {
-  unwritten_[slot] = {{slot, last_made_, generation}, page};
+void RefusalLog::add(SlotName slot, Serial generation, PageRef page, Version version) {
+  unwritten_[slot] = {{slot, last_made_, generation, version}, page};
   changed_.notify();
 }
 
@@ -103,17 +115,23 @@ Task<> RefusalLog::erase_loop() {
   }
 }
 
+std::vector<Entry> omitted_slots(const pb::RefusalRecord& record, const pb::Catalog& catalog) {
+  std::vector<Entry> entries = entries_of(record);
+  std::erase_if(entries, [&](const Entry& entry) {
+    const std::optional<int> at = corrected_segment(entry, catalog);
+    return !at || test_bit(catalog.segments(*at).current(), entry.name.slot);
+  });
+  return entries;
+}
+
 void apply_refusals(const pb::RefusalRecord& record, pb::Catalog& catalog) {
-  auto& segments = *catalog.mutable_segments();
-  const auto name_of = [](const pb::Catalog::Segment& segment) { return decode(segment.name()); };
-  for (const auto& [name, through, generation] : entries_of(record)) {
-    if (through < decode(catalog.number())) continue;
-    const auto found = std::ranges::lower_bound(segments, name.segment, {}, name_of);
-    if (found != segments.end() && name_of(*found) == name.segment && name.slot < found->slots()) {
-      set_bit(*found->mutable_current(), name.slot);
-      if (generation > decode(found->generation()))
-        *found->mutable_generation() = encode(generation);
-    }
+  for (const Entry& entry : entries_of(record)) {
+    const std::optional<int> at = corrected_segment(entry, catalog);
+    if (!at) continue;
+    pb::Catalog::Segment& segment = *catalog.mutable_segments(*at);
+    set_bit(*segment.mutable_current(), entry.name.slot);
+    if (entry.generation > decode(segment.generation()))
+      *segment.mutable_generation() = encode(entry.generation);
   }
 }
 

@@ -28,7 +28,7 @@ class RefusalLog {
 
   // The slot is current, although the catalogs made so far may omit it. They may also be from
   // before the refill that put its page there, so the entry has the segment's present generation.
-  void add(SlotName slot, Serial generation, PageRef page);
+  void add(SlotName slot, Serial generation, PageRef page, Version version);
   // Adds the VM's pages whose slots still wait for a later catalog or for etcd.
   void add_unrestored(VmId vm, std::set<PageNo>& pages) const;
   void count_unrestored(RollbackMarker::Unlisted& bounds) const;
@@ -58,6 +58,9 @@ class RefusalLog {
 
 std::vector<RefusalEntry> entries_of(const pb::RefusalRecord& record);
 
+// The entries whose slots apply_refusals() would add.
+std::vector<RefusalEntry> omitted_slots(const pb::RefusalRecord& record,
+                                        const pb::Catalog& catalog);
 // Adds to a recovered catalog the slots that the record shows to be current.
 void apply_refusals(const pb::RefusalRecord& record, pb::Catalog& catalog);
 

@@ -20,7 +20,8 @@ struct Summary {
 
 // Only the owner can make a slot, but a node can show one that a refill has since replaced. A
 // caller that does not check the slots against the page tables must therefore ask for the summary
-// that was signed. No copy with any damage in its summary has that.
+// that was signed, or check them against a catalog's tag. No copy with any damage in its summary
+// has the signed one.
 enum class SummaryProof : uint8_t { each_slot, signature };
 
 // It accepts only a copy that has every refill that the index knows of, since an earlier one has

@@ -8,7 +8,7 @@ bool Withholding::add(PageNo page, CatalogNeed need) {
   const auto [version, place] = index_.find(vm_)->table.get(page);
   const SlotName name{segments_.at(place.segment()).name, place.slot()};
   const bool added = slots_.emplace(name, Held{page, version}).second;
-  if (added) segments_.withhold(place, need == CatalogNeed::pair);
+  if (added) segments_.withhold({version, place}, need == CatalogNeed::pair);
   if (slots_.size() == 1) active_.all.insert(this);
   return added;
 }
@@ -40,7 +40,7 @@ std::vector<SlotName> Withholding::release() {
   for (const SlotName name : omitted) {
     const Held held = slots_.at(name);
     if (is_at_rest(held))
-      refusals_.add(name, segments_.find(name.segment)->generation, {vm_, held.page});
+      refusals_.add(name, segments_.find(name.segment)->generation, {vm_, held.page}, held.version);
   }
   if (!slots_.empty() && active_.all.erase(this) > 0) active_.on_release();
   slots_.clear();

@@ -12,7 +12,6 @@
 #include "format/plain.h"
 #include "host/index/changes.h"
 #include "host/pool_client/refusal_log.h"
-#include "host/pool_client/summary.h"
 #include "host/recovery/tuning.h"
 #include "host/store/capacity.h"
 #include "host/swap/swap_space.h"
@@ -286,7 +285,11 @@ Task<pb::Catalog> Recovery::find_catalog() {
     } else if (proof.verdict == CatalogProof::Verdict::newest && !is_mixed) {
       const auto refusals = co_await registry_.refusals(links_.owner());
       if (!refusals) continue;
-      for (const auto& [name, record] : *refusals) apply_refusals(record, proof.highest);
+      for (const auto& [name, record] : *refusals) {
+        for (const RefusalEntry& entry : omitted_slots(record, proof.highest))
+          restored_[entry.name] = entry.version;
+        apply_refusals(record, proof.highest);
+      }
       co_return std::move(proof.highest);
     } else if (has_index_) {
       is_catalog_proved_ = false;  // The index says which versions are current.
@@ -444,15 +447,22 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
     const VmState* vm = index_.find(ref.vm);
     return !vm || ref.page < vm->table.pages();
   };
-  const auto read = [&](SummaryProof proof) {
-    return read_summary(reader_, handle, index_.segments().at(handle), listed.current(), kNever, {},
-                        may_exist, proof);
+  const auto read = [&](SummaryProof proof, std::function<bool(const Summary&)> is_wanted = {}) {
+    return read_summary(reader_, handle, index_.segments().at(handle), listed.current(), kNever,
+                        std::move(is_wanted), may_exist, proof);
   };
-  // The listed slots of a segment that was never refilled have had no other pages. Otherwise, a
-  // damaged summary will do only once every node has shown that it lacks the signed one.
-  Result<Summary> summary = fail(Code::lost);
-  if (decode(listed.generation()) != Serial{}) summary = co_await read(SummaryProof::signature);
-  if (failed_with(summary, Code::lost)) summary = co_await read(SummaryProof::each_slot);
+  // The listed slots of a segment that was never refilled have had no other pages. Otherwise, if no
+  // node has the signed summary, a damaged one will do whose current slots are the listed ones.
+  const bool was_refilled = decode(listed.generation()) != Serial{};
+  Result<Summary> summary =
+      co_await read(was_refilled ? SummaryProof::signature : SummaryProof::each_slot);
+  if (was_refilled && failed_with(summary, Code::lost)) {
+    const Serial earliest = index_.segments().at(handle).generation;
+    const auto is_wanted = [&](const Summary& it) {
+      return it.generation >= earliest && has_listed_slots(it, listed);
+    };
+    summary = co_await read(SummaryProof::each_slot, is_wanted);
+  }
   if (!summary) co_return false;
   for (const auto& [ref, entry] : summary->owners) {
     VmState* vm = index_.find(ref.vm);
@@ -470,6 +480,22 @@ Task<bool> Recovery::adopt(const pb::Catalog::Segment& listed) {
       index_writer_.set_entry(*vm, ref.page, entry);
   }
   co_return true;
+}
+
+// A catalog from before the segment's first refill has no tag, and its own slots need none.
+bool Recovery::has_listed_slots(const Summary& summary, const pb::Catalog::Segment& listed) const {
+  const SlotSummer& summer = index_.segments().summer();
+  const Serial name = decode(listed.name());
+  uint64_t sum = 0;
+  for (const auto& [ref, entry] : summary.owners) {
+    const uint32_t slot = entry.location.slot();
+    if (const auto restored = restored_.find({name, slot}); restored != restored_.end()) {
+      if (restored->second != entry.version) return false;
+    } else if (test_bit(listed.current(), slot)) {
+      sum += summer.term(entry);
+    }
+  }
+  return !listed.has_current_tag() || listed.current_tag() == summer.tag(name, sum);
 }
 
 // The disk has a hypervisor's pages, but only the lost journal knew that hypervisor's user.

@@ -5,7 +5,8 @@
 // cannot prove current or cannot list, it waits, until an operator tells it to discard them.
 #pragma once
 
-#include "host/pool_client/pool_reader.h"
+#include "format/refusal.h"
+#include "host/pool_client/summary.h"
 #include "host/recovery/catalog_proof.h"
 #include "host/recovery/start_wait.h"
 
@@ -49,6 +50,7 @@ class Recovery {
   Task<> add_segments(const pb::Catalog& catalog, pb::HostChange change);
   Task<> adopt_all(Listed segments);
   Task<bool> adopt(const pb::Catalog::Segment& listed);
+  bool has_listed_slots(const Summary& summary, const pb::Catalog::Segment& listed) const;
   std::string purpose() const;
   void reserve_for_root(VmId vm);
   bool has_links_to_all() const;
@@ -77,7 +79,8 @@ class Recovery {
   bool is_catalog_proved_ = true;
   Serial floor_;
   Serial manifest_number_;
-  pb::Manifest manifest_;  // The highest that a node has shown.
+  pb::Manifest manifest_;                 // The highest that a node has shown.
+  std::map<SlotName, Version> restored_;  // The slots that the refusal log has added.
   std::set<VmId> reserved_vms_;
   std::set<VmId> removed_vms_;              // Although the registry lists them.
   std::map<VmId, uint64_t> unknown_pages_;  // Current ones, of VMs that the registry does not list.

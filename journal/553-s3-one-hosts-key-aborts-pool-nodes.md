@@ -36,7 +36,7 @@ Four more ways to stop a pool node with one key were shown in the simulator, and
 - A host sent many refills with thousands of empty ranges. They wait in the same way.
 - A pool node sent its commit counter with 20 MiB of unknown fields, which the peer put into its journal. Those are now dropped.
 
-One stays open: [N672](672-n672-invented-hosts-fill-a-pool-nodes-journal.md).
+The fourth is [N672](672-n672-invented-hosts-fill-a-pool-nodes-journal.md), which was fixed later.
 
 Run on real processes: about 4,400 random requests of every kind, with a host's and a pool node's key, to a pool node and to a host. Nothing aborted, and the pool node started again. One request of 30 MB with 15 million empty entries raised a pool node's peak memory by 1.4 GiB, and a host's by 0.8 GiB. That is bounded for each request, but it is not mended.
 

@@ -35,6 +35,11 @@ Garbage that a node has yet to drop now counts against the last resort too. So d
 
 Nothing that was built. A limit that each node applies alone was rejected on paper: an honest host may store one whole copy on any node, so a thief could do that on all of them.
 
+Two more were rejected on paper.
+
+- Naming the borrower in heartbeats closes only the smaller gap. A host can make a node doubt a segment's partner at any time, so the way through repair stays open, and that has no limit. It would also put a check that has once refused honest writes ([N940](940-n940-third-copies-count-as-a-hosts-use.md)) before puts within a host's own share.
+- Keeping repairs out of others' reservations closes that way. But a node cannot tell a copy that a thief has dropped from one that a fault has cost, so honest pages would stay single beside free room. Refused writes are the smaller harm.
+
 ## Attack
 
 One new harm, with honest nodes on real processes. After a pool node returns, the third copies that repair has made count as their host's use. In a fully reserved pool, a host at 93% of its quota then had its writes refused until those were trimmed, in four of four runs.

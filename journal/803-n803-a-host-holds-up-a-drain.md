@@ -26,7 +26,8 @@ Telling them apart needs the host's signature of every segment's bytes, and a ru
 
 ## Test
 
-`HostileHost.NorWithTwoSegmentsOfOneName` and `RepairedNamesake.TheDrainNamesItsHostAndEndsOnceANodeIsAdded` failed without the fix. `RepairedNamesake.HoldsNoDrainUp` is expected to fail.
+`HostileHost.NorWithTwoSegmentsOfOneName` and `RepairedNamesake.TheDrainNamesItsHostAndEndsOnceANodeIsAdded` failed without the fix. `RepairedNamesake.HoldsNoDrainUp` is expected to fail, but shows only a delay of up to a minute: a staying node has an original, which displaces a repaired copy at the next check.
+In `RepairedNamesake.AlsoIfTheHostDropsThatCopy` the drain does not end. That is expected to fail too.
 
 ## Cost
 
@@ -34,7 +35,13 @@ A node that lies can pose as a holder by calling its copy an original. It could 
 
 ## What failed
 
-Nothing.
+Nothing that was built. Three rules were rejected on paper.
+
+- The draining node's original replaces a repaired copy that differs. A pool node that is broken into can say the same of a forgery, and the holder cannot tell the two apart. One key could then destroy pages.
+- It takes the word of two nodes with equal originals. That is safe, but the thief drops one of the two.
+- Each node keeps the host's signature of each segment. That takes as much of the reserve as a refill's does, and so would bring [N873](873-n873-signatures-take-the-reserve.md) to every pool of small segments.
+
+None would keep a host's key from holding a drain up, since it can also take the room that the drain needs ([N702](702-n702-a-host-takes-reserved-room.md)). Retiring the host ends both.
 
 ## Attack
 

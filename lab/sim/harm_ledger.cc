@@ -66,6 +66,15 @@ std::string HarmLedger::confirm_repair() {
     const std::vector<Serial>& generations = copies.of_segment.at(record.segment);
     const auto is_later = [&](Serial it) { return it > copies.generation.at(record); };
     if (!harmed_.contains(record) && std::ranges::count_if(generations, is_later) >= 2) continue;
+    // If it has been harmed, the later copies may only have lost it. So they must have its
+    // successor.
+    const auto has_taken_its_place = [&](const auto& other) {
+      return other.first.segment == record.segment && other.first.offset == record.offset &&
+             other.second >= 2 && is_later(copies.generation.at(other.first));
+    };
+    if (!unrepaired.contains(record) && std::ranges::count_if(generations, is_later) >= 2 &&
+        std::ranges::any_of(copies.intact, has_taken_its_place))
+      continue;
     // A segment that only one node has is being put or dropped just now.
     if (!unrepaired.contains(record) && generations.size() >= 2) {
       return fmt::format("a record of page {} has one intact copy, but no node says so",

@@ -50,12 +50,13 @@ struct GoodRecords : testing::Test {
   // It puts new records into the first two slots.
   Result<> refill() {
     for (const uint32_t slot : {0, 1})
-      records[slot] = TestOwner::contents(100 + slot, kRecordBytes);
+      records[slot] = TestOwner::contents(100 * (refills + 1) + slot, kRecordBytes);
     const Bytes refilled = segment();
     pb::Request request;
     pb::RefillSegment& refill = *request.mutable_refill_segment();
     *refill.mutable_name() = encode(TestOwner::name(1));
-    *refill.mutable_generation() = encode(TestOwner::name(3));
+    if (refills > 0) *refill.mutable_base() = encode(TestOwner::name(1 + 2 * refills));
+    *refill.mutable_generation() = encode(TestOwner::name(1 + 2 * ++refills));
     for (const ByteRange range :
          {ByteRange{0, 2 * kRecordBytes}, ByteRange{kSlots * kRecordBytes, summary_bytes(2)}}) {
       refill.add_offsets(range.offset);
@@ -125,6 +126,7 @@ struct GoodRecords : testing::Test {
     }
   }
 
+  uint64_t refills = 0;
   std::vector<Bytes> records;
   std::map<std::pair<uint32_t, Bytes>, uint64_t>
       blocks;  // Where each lay when it was first looked for.
@@ -164,6 +166,25 @@ TEST_F(GoodRecords, AndOneThatOnlyItHasAndMisreadsForAWhile) {
   disk(1).read_right_again(sector);
   pool.world.run_for(30s);
   expect_two_copies_of_all_but({0});
+}
+
+// The first later copy leaves the misread block as a variant, which the second must not cost.
+TEST_F(GoodRecords, AlsoIfItMissesAnotherRefillMeanwhile) {
+  const uint64_t sector = find(1, 5 * kRecordBytes);
+  miss_a_refill();
+  spoil_record(0, 5);
+  disk(1).on_read = [&](uint64_t, uint64_t) {
+    disk(1).misread(sector, sim::Disk::Misread::wrong_bytes);
+  };
+  pool.start(1);
+  pool.world.run_for(90s);
+  miss_a_refill();
+  pool.start(1);
+  pool.world.run_for(90s);
+  disk(1).on_read = nullptr;
+  disk(1).read_right_again(sector);
+  pool.world.run_for(90s);
+  expect_two_copies_of_all_but({});
 }
 
 // A thief's copy has the signed summary, and nothing else.

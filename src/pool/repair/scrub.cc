@@ -149,6 +149,10 @@ Task<Completion> Scrub::complete_later_copy(SegmentKey key, pb::PutSegment& late
       kept.insert(block.offset / journal_.extent_bytes());
     }
   }
+  // Only the block itself would stay. If this copy has replaced another, that record is in a
+  // variant.
+  if (std::ranges::any_of(kept, [&](uint32_t block) { return segment.variants_of(block) > 0; }))
+    co_return std::nullopt;
   rare_path<"scrub: a copy with holes replaces one that has missed a refill">();
   image = std::move(completed);
   later.set_checksum(checksum(image));

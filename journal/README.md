@@ -543,3 +543,4 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N925](925-n925-an-emptied-node-waits-for-a-newcomer.md) | An emptied pool node waits for a newcomer while another node is dead | Open in part |
 | [N944](944-n944-a-former-disk-passes-the-marker.md) | A member's disk from before etcd was emptied passes its rollback marker | Fixed |
 | [N945](945-n945-an-older-release-is-not-refused.md) | Retirements and etcd's members do not refuse an older release | Fixed |
+| [N794](794-n794-a-second-replacement-drops-a-variant.md) | A second replacement drops the variant that has a record | Fixed |

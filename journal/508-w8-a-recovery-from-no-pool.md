@@ -41,7 +41,7 @@ Before the changes below, it failed 1 of 1,200 seeds with three pool nodes or mo
 - One seed was [N620](620-n620-a-drained-node-passes-for-a-member.md), and one [N621](621-n621-new-nodes-pass-for-the-pool.md). Both are fixed, so the case that was said to have no evidence left has some after all.
 - In ten, a node waits for one that has left, which etcd has forgotten and only one peer remembers. That is meant, since one node is not believed, and the runbook has the operator repeat `pool rm`.
   With such an operator, 2 of 600 seeds showed [N625](625-n625-an-emptied-etcd-hides-a-drain.md), which is fixed.
-- The records of the VMs still depend on etcd: [N624](624-n624-only-etcd-has-a-vms-record.md), which is open.
+- The records of the VMs still depended on etcd: [N624](624-n624-only-etcd-has-a-vms-record.md), which has since been fixed.
 
 After the fixes, with that operator, 2,399 of 2,400 seeds passed. In the other, `pool rm` refused one node until a second was retired, and said so; the seed passes once the command is repeated.
 This mix is not among the simulator's ordinary seeds yet.

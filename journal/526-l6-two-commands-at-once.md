@@ -32,4 +32,4 @@ At first a command wrote the number before it looked. Two commands that kept try
 
 Read: every order of two removals, of a removal and a drain, and of two drains; a write that arrives late; an etcd that is emptied during the command. Run: the tests above. No break was found.
 
-Read, not shown: for about a second after etcd is restored from before a node joined, the command has no address for that node, and `--force` treats it as dead.
+Read, not shown: for about a second after etcd is restored from before a node joined, the command has no address for that node, and `--force` treats it as dead. [N874](874-n874-a-moved-node-is-taken-for-dead.md) has since mended that.

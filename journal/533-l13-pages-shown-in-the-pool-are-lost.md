@@ -52,7 +52,7 @@ No stale page was found, and no loss by departures themselves.
 - Broken: a pool that turns slow had writes refused ([N662](662-n662-a-pool-that-turns-slow-causes-refusals.md), mended).
 - Broken: a compaction still switches first. With L4's fix, a disk that was mislaid at that moment came back pointing into a segment that the run in between had deleted. That is N632.
 - Read, not shown: a promotion takes its page out of the catalog while `status` still counts it in the pool. If the host loses its disk just then, the page is lost, as it would be once promoted.
-  That lasts for one catalog and one commit, or, if the pool and etcd both fall silent just then, until one is back.
+  That lasts for one catalog and one commit, or, if the pool and etcd both fall silent just then, until one is back. That has since been shown and fixed as [N879](879-n879-a-leaving-page-counts-as-in-the-pool.md).
 
 Promise 3 now also lets a change be refused if its page "was moving there when the pool fell silent". That refuses no page that was not refused before, when the same pages counted as in the pool.
 It cannot be left out: the host does not know whether its last catalog arrived, and if it did, a recovery would undo the change.

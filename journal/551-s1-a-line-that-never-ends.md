@@ -30,4 +30,4 @@ Nothing.
 
 Read: every listener and HTTP parser. One more hole was shown, and mended. An etcd member's port took any number of callers that never finished a handshake, each with its buffers and a descriptor for 10 s. It now ends the oldest beyond 512, as the other daemons do. `stranger_test.EtcdPort` fails without that.
 
-Read, not shown: that port sets no limit on the connections of a caller that has a key. Sixteen slow callers can keep a metrics port busy.
+Read, not shown: that port set no limit on the connections of a caller that has a key, which [N710](710-n710-any-key-fills-or-floods-etcd.md) has since mended. Sixteen slow callers can keep a metrics port busy.

@@ -53,7 +53,7 @@ Checking a copy's bytes against its host's signature. After a refill the host do
 
 Run, on real processes (`replaced_keys_test`): while a host was off, every certificate and the authority's were renewed, and its key and a pool node's revoked. It then recovered its pool pages through a pool node that had lost its disk since, and the pool exposed its old disk. Once, with all three pool keys revoked, its current disk also kept every page. Expiry was not tried on processes, only by `KeySigning.*`.
 
-Run, in the simulator, with four breaks: a forged slot stopped a running host ([N870](870-n870-a-forged-slot-stops-a-host.md)), a drain believed one node about two ([N871](871-n871-a-drain-believes-one-node.md)), and a node wrote its retirement into catalogs ([N872](872-n872-a-node-says-that-it-is-retired.md)). Those are fixed. Signatures of the real size can use up a small node's reserve ([N873](873-n873-signatures-take-the-reserve.md), open).
+Run, in the simulator, with four breaks: a forged slot stopped a running host ([N870](870-n870-a-forged-slot-stops-a-host.md)), a drain believed one node about two ([N871](871-n871-a-drain-believes-one-node.md)), and a node wrote its retirement into catalogs ([N872](872-n872-a-node-says-that-it-is-retired.md)). Those are fixed. Signatures of the real size can use up a small node's reserve ([N873](873-n873-signatures-take-the-reserve.md), open in part).
 
 Read, with no break: mixed parts in a draft, replayed puts and refills, and a host that runs with another's certificate, which does not start. A counter or a catalog with a bad signature makes its node silent. Only a disk record counts as absent.
 

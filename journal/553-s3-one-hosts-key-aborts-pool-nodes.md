@@ -18,7 +18,11 @@ A connection took a message that was too large for a broken invariant. Nothing b
 
 ## Test
 
-`CatalogLimits.*`, `Calling.WhatCouldNotBeRelayedOrAnsweredIsAnErrorThatKeepsTheConnection` and `TlsNetworkTest.AMessageThatIsTooLargeEndsOnlyItsConnection`. Each fails without the fix. The review's scripts `host_key_stops_pool` and `host_key_poisons_pool` no longer see the bug.
+`CatalogLimits.*`, `Calling.WhatCouldNotBeRelayedOrAnsweredIsAnErrorThatKeepsTheConnection` and `TlsNetworkTest.AMessageThatIsTooLargeEndsOnlyItsConnection`. Each fails without the fix. The review's script `host_key_stops_pool` no longer sees the bug.
+
+Its script `host_key_poisons_pool` no longer fits, for two reasons. It revokes the key of a host that it has killed, and `keys revoke` now fails until every node has confirmed ([S8](558-s8-a-revocation-undone.md)), so it breaks off there.
+And it takes a node's report that part of a request has arrived ([C7](567-c7-a-slow-link-is-taken-for-dead.md)) for the answer, so it prints "done" for some of its requests.
+When it skips those reports, all three requests are refused. When it goes on after the revocation, no pool node stops. `CatalogLimits.*` stands in for it.
 
 ## Cost
 
@@ -38,6 +42,6 @@ Four more ways to stop a pool node with one key were shown in the simulator, and
 
 The fourth is [N672](672-n672-invented-hosts-fill-a-pool-nodes-journal.md), which was fixed later.
 
-Run on real processes: about 4,400 random requests of every kind, with a host's and a pool node's key, to a pool node and to a host. Nothing aborted, and the pool node started again. One request of 30 MB with 15 million empty entries raised a pool node's peak memory by 1.4 GiB, and a host's by 0.8 GiB. That is bounded for each request, but it is not mended.
+Run on real processes: about 4,400 random requests of every kind, with a host's and a pool node's key, to a pool node and to a host. Nothing aborted, and the pool node started again. One request of 30 MB with 15 million empty entries raised a pool node's peak memory by 1.4 GiB, and a host's by 0.8 GiB. That has since been mended as [N703](703-n703-a-message-costs-fifty-times-its-size.md).
 
-Not tried: hostile replies. From reading, a pool node believes any number of hosts and members in a peer's lists.
+Not tried: hostile replies. From reading, a pool node believed any number of hosts and members in a peer's lists. Since N672 each needs its own signature.

@@ -1,6 +1,6 @@
 # N601: A memory guest reads an earlier guest's pages, or an old disk's
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # N650: KVM pins pages of paged RAM for a nested guest
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

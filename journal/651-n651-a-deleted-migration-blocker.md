@@ -1,6 +1,6 @@
 # N651: A QEMU whose blocker is deleted migrates without its swap disk
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

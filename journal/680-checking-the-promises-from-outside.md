@@ -1,7 +1,9 @@
 # Checking the promises from outside
 
-[The list of promises](../docs/promise-list.md) has 108 rows: the 74 of the outside review, 14 that it had missed, and 20 that the documents have promised since. The campaign in `tests/campaign` checks them on real processes, on one machine.
+[The list of promises](../docs/promise-list.md) has 109 rows: the 74 of the outside review, 14 that it had missed, and 21 that the documents have promised since. The campaign in `tests/campaign` checks them on real processes, on one machine.
 Its author wrote none of the product. Run it as root with `make campaign SEEDS=FIRST..LAST`. A run takes about three minutes, and a seed repeats the choices but not the timing.
+
+The checks below are in the order in which they were made, and each calls a bug open if it was open then. [The README](../README.md#known-bugs) lists those that still are.
 
 ## Why it was widened
 

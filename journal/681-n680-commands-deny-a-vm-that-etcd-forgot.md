@@ -20,11 +20,15 @@ No page is lost, and the hosts' API answers rightly. It breaks P71.
 
 ## Fix
 
-See N671, which also has the cost.
+See N671.
 
 ## Test
 
 `forgotten_vm_test.ForgottenVm`. Both of its tests failed before that fix.
+
+## Cost
+
+See N671.
 
 ## Attack
 

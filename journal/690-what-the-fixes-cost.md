@@ -52,9 +52,13 @@ By the medians, each became 5 to 9% slower. The ranges overlap for local writes 
 
 ## Formats
 
-Disks have format 6, messages protocol 5, and etcd's records version 3. This build refuses an older disk or peer, and an older build refuses these. There is no upgrade in place.
+The format of disks has gone from 5 to 6, the protocol of messages from 4 to 5, and the version of etcd's records from 2 to 3. This build refuses an older disk or peer, and an older build refuses these. There is no upgrade in place.
 
 - Stop the guests, and make the cluster anew. That includes the disks of etcd's members ([N713](713-n713-a-revoked-key-at-a-members-address.md)).
+- A cluster without pool nodes needs `has_pool = false` in each host's config. `tierswap init` writes that.
 - Run `pool drain`, `pool rm` and `host rm` in a folder that has `keys/ca.key`, since their orders are signed.
 - Print a swap disk's options again with `tierswap vm show NAME --qemu`. They now say that the client is a hypervisor.
 - A program of your own that attaches as a memory guest must take its lock as [the formats](../docs/formats.md#attaching-a-memory-guest) now describe.
+- Scripts must expect commands to fail where they cannot tell. `vm ls` fails while a host or etcd is down, `vm rm` without a majority of the pool, and `keys revoke` until every node has confirmed.
+- A scheduler must repeat a change that [the API](../docs/api.md#errors) answers with `overtaken`.
+- Load `packaging/alerts.yml` again, since it has new alerts.

@@ -1,6 +1,6 @@
 # N702: A host's key takes room that others have reserved
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # N703: A message costs fifty times its size
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

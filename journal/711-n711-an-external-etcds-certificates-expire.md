@@ -1,6 +1,6 @@
 # N711: An external etcd's certificates expire without a warning
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # N760: New data takes the room for a silent node's copies
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # N770: A guest that keeps storing never gives a frame back
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

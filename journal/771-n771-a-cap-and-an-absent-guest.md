@@ -1,6 +1,6 @@
 # N771: Under a cap, an absent guest keeps a new one from getting any frame
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

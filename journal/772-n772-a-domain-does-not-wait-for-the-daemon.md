@@ -1,6 +1,6 @@
 # N772: A domain with a swap disk does not wait for the daemon
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

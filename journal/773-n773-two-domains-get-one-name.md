@@ -1,6 +1,6 @@
 # N773: Two domains get the same name for their VMs
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

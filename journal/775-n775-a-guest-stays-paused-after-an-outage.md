@@ -1,6 +1,6 @@
 # N775: A guest with a swap disk stays paused after an outage
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

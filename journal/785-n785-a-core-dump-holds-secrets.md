@@ -1,6 +1,6 @@
 # N785: A core dump holds secrets
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

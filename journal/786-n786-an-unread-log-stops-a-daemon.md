@@ -1,6 +1,6 @@
 # N786: A log that nobody reads stops a daemon
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 
@@ -28,4 +28,4 @@ Nothing.
 
 ## Attack
 
-Run: a full log kept a daemon from ending on a fatal signal, which is [N822](822-n822-an-unread-log-keeps-a-daemon-from-ending.md) and is mended. It also stops etcd, which is [N823](823-n823-an-unread-log-stops-etcd.md) and is open.
+Run: a full log kept a daemon from ending on a fatal signal, which is [N822](822-n822-an-unread-log-keeps-a-daemon-from-ending.md) and is mended. It also stopped etcd, which is [N823](823-n823-an-unread-log-stops-etcd.md) and is mended too.

@@ -1,6 +1,6 @@
 # N787: The watchdog misses a hung shard
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

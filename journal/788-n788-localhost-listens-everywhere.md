@@ -1,6 +1,6 @@
 # N788: An etcd member's `localhost` listens on every address
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # N789: `init` misreads an IPv6 address
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # N790: Changes wait for their turn without a limit
 
-Suspected by the outside review, and followed up by a developer.
+Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 

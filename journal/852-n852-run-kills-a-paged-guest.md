@@ -31,4 +31,4 @@ An unpaged QEMU that has left its parent before the limit, as with `-daemonize`,
 ## Attack
 
 Run: a paged QEMU with `-daemonize`, and a migration's target behind `timeout` and `unshare --fork`. These work. An unpaged QEMU with `-daemonize` ran on.
-Found: at the time limit the command also killed children that its process had before it. After `tierswap run A & exec tierswap run B`, the limit of B ended the paged guest of A, which the former build spared.
+Found: at the time limit the command also killed children that its process had before it. After `tierswap run A & exec tierswap run B`, the limit of B ended the paged guest of A, which the former build spared. [N718](718-n718-run-harms-its-neighbours.md) mends that.

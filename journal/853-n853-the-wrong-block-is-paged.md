@@ -29,4 +29,4 @@ Nothing.
 ## Attack
 
 Run: 14 layouts, with a look at which mapping backs the guest's addresses. They had NVDIMMs of the RAM's size that were shared, private or read-only, RAM with `pmem=on`, and DIMMs that were named by a path or with `-global`.
-Found only that a DIMM stays unpaged, without a warning, if its path ends in a slash.
+Found only that a DIMM stays unpaged, without a warning, if its path ends in a slash. [N815](815-n815-a-back-end-named-by-a-path.md) mends that.

@@ -1,6 +1,6 @@
 # N917: Damaged copies in unlike extents count as single
 
-Found while fixing [N916](916-n916-holes-between-sizes-of-extent.md). It is open in part.
+Found by a developer, while fixing [N916](916-n916-holes-between-sizes-of-extent.md). It is open in part.
 
 ## How it showed
 

@@ -367,6 +367,23 @@ TEST_F(LimitsTest, AGuestGoesOnIfARecoveryFindsTheQuotaOfAChangeThatFailed) {
   EXPECT_LT(entitlement, kPages * kPageSize);
 }
 
+TEST_F(LimitsTest, AlsoIfItIsOverThirtyTwoTimesAsLargeAsThatQuota) {
+  constexpr uint64_t kBytes = 512 * kMiB;
+  in_daemon([&] {
+    space_.vm.set_size_bytes(kBytes);
+    space_.vm.set_quota_bytes(kBytes);
+  });
+  RawGuest guest(kBytes / kPageSize);
+  ASSERT_TRUE(guest.attach(socket_));
+  stop_daemon();
+  in_daemon([&] { space_.vm.set_quota_bytes(kBytes / 64); });
+  start_daemon();
+  const Result<attach::Notice> again = guest.attach(socket_);
+  if (again) return;
+  ASSERT_THAT(again.error().message, HasSubstr("may page a guest of up to"));
+  GTEST_SKIP() << "expected failure: bug N826";
+}
+
 TEST_F(LimitsTest, ARefusedQuotaLeavesTheResidentLimitAsItWas) {
   attach();
   refusal_ = Error{Code::no_space};

@@ -28,4 +28,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Three `init` were started at once on each of 40 new folders. Each time one succeeded, and the folder had one authority. Nothing was found. A file system that cannot lock was not tried.

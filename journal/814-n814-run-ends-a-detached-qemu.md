@@ -30,4 +30,6 @@ A QEMU that has both such a wrapper and `-daemonize` is still ended, before its 
 
 ## Attack
 
-Not attacked yet.
+Run with a real QEMU: `setsid -f`, also for a target of a migration, and a wrapper that closes the pipe. Each was paged, and the command succeeded. A QEMU that fails and a command that maps nothing were reported at once, or when their last process ended. A signal ended the wait, and QEMU did not start after it. With such a wrapper and `-daemonize`, QEMU was ended, as described.
+
+Only read: if `tierswap run` has children already, as after a shell's `exec`, it adopts no orphans. It then fails after the 30 s, but cannot end an unpaged QEMU that has detached itself. That was so before.

@@ -28,4 +28,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Both `QemuCommand` tests were seen to fail with the fix taken out. A real QEMU was paged with `memory_backend=/objects/d/`, with `-numa node,memdev=d//`, and with a back end in JSON, as libvirt writes it. QEMU 7.2 itself refuses `memory-backend=pc.ram` with no such object, so the new refusal costs nothing there. Nothing was found.

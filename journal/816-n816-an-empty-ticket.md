@@ -29,4 +29,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+The change was read, and the tests of delayed changes were run. No earlier daemon was. Nothing was found.

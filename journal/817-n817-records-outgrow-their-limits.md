@@ -41,4 +41,6 @@ Seen on the way, and not pursued: a simulated pool node of 2 MiB that was full s
 
 ## Attack
 
-Not attacked yet.
+`HostsDiskRecord` was seen to fail against the former limit: its swap takes 20,598 bytes, of the 22,000 that are now allowed. The limit on numbers was run through `init` and `pool add`.
+
+The rest was only read. The largest swap fits the proxy with its keys, and the charge for each byte still holds a key to 400 kB a second. By their sizes, the tests of N715 and N918 still exceed the new limit without their fixes. No swap of over 16 KiB was sent to a real member. Nothing was found.

@@ -28,4 +28,4 @@ On paper: running the orders one at a time. A drain would then wait behind a can
 
 ## Attack
 
-Not attacked yet.
+The script that showed the bug passes, and so do the tests of drains. Other orders of drains and cancellations, also with a disk that hangs, were only read. Nothing was found.

@@ -28,4 +28,6 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+The script's one failure did not come again in 36 runs, each with its control, and the test passed 98 times of 98. The machine was overloaded, and in 12 and 18 of those runs six clusters shared two cores. Lending is an unlikely cause: the script's target lent nothing in 36 s. The script also differs in that it moves a running guest, whose stores QEMU 7.2's emulation can lose even without paging. The test pauses its guest first. The cause remains unknown.
+
+By reading, the fix has no gap: QEMU is stopped for the last check before it can answer that the migration has completed, and no check follows that one.

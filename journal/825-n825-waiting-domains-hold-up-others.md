@@ -28,4 +28,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+The script that showed the bug passes, and so does the test. Only read: a place is given back however an admission ends, and a launcher that is turned away asks again without a limit. No storm of real domains was run. Nothing was found.

@@ -441,7 +441,7 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N818](818-n818-a-cancellation-undoes-a-later-drain.md) | A cancellation undoes a later drain | Fixed |
 | [N819](819-n819-an-arrived-guest-is-killed.md) | A guest that has arrived paused is killed for a later loss | Fixed |
 | [N825](825-n825-waiting-domains-hold-up-others.md) | Domains that wait for etcd hold up guests that need none | Fixed |
-| [N826](826-n826-half-a-change-stops-a-guest.md) | Half of a `vm set` stops a guest that lost no page | Fixed |
+| [N826](826-n826-half-a-change-stops-a-guest.md) | Half of a `vm set` stops a guest that lost no page | Open in part |
 | [N824](824-n824-a-new-key-without-the-revocations.md) | A pool node that has its new key, but not the revocations, is refused | Fixed |
 | [N830](830-n830-a-hosts-key-answers-as-a-member.md) | A host's key answers as an etcd member | Fixed |
 | [N831](831-n831-requests-pile-up-in-etcd.md) | One key's requests pile up in etcd | Fixed |

@@ -82,7 +82,7 @@ class BadInput(CommandTest):
 
     def tearDown(self):
         check_pattern(self.uri)
-        self.assertEqual([vm["name"] for vm in self.cluster.status()["vms"]], ["kept"])
+        self.assertEqual([vm["name"] for vm in self.cluster.served_vms()], ["kept"])
 
     def add(self, name, host=0, size="8MiB", quota="8MiB"):
         return self.cluster.command("vm", "add", name, "--host", host, "--size", size, "--quota", quota, check=False)

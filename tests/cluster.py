@@ -143,6 +143,15 @@ class Cluster:
         status["healthy"] |= {problem["code"] for problem in status["problems"] if problem.get("critical")} == {"STALLED"}
         return status
 
+    def served_vms(self):
+        """By the hosts' own word. A `status` that a host has missed reports that host, and may lack its VMs."""
+
+        def whole_status():
+            status = self.status()
+            return not {problem["code"] for problem in status["problems"]} & {"HOST_DOWN", "HOST_RECOVERING"} and status
+
+        return wait_until(whole_status, lambda: f"every host to answer:{self.logs()}")["vms"]
+
     def vm(self, name):
         return json.loads(self.command("vm", "show", name, "--json").stdout)
 

@@ -20,7 +20,7 @@ class Namesakes(unittest.TestCase):
         cluster.wait_healthy()
         self.assertEqual(cluster.vm("x")["host"], "host/1")
         cluster.command("vm", "rm", "x")
-        self.assertEqual([vm["host"] for vm in cluster.status()["vms"]], ["host/0"])
+        self.assertEqual([vm["host"] for vm in cluster.served_vms()], ["host/0"])
 
 
 class ForgottenVm(unittest.TestCase):

@@ -36,7 +36,7 @@ class LibvirtTest(unittest.TestCase):
             self.skipTest("an unprivileged QEMU needs /dev/userfaultfd, which came with Linux 6.1")
 
     def vms(self):
-        return {vm["name"]: vm for vm in self.cluster.status()["vms"]}
+        return {vm["name"]: vm for vm in self.cluster.served_vms()}
 
     def fill(self, guest, mib):
         guest.type(f"churn {mib}")

@@ -38,7 +38,7 @@ class BeyondLocalNvm(unittest.TestCase):
         self.cluster.restart(*self.cluster.nodes)
         self.cluster.wait_healthy()
         self.fio("--bs=4k", "--verify_only")
-        self.assertEqual(self.cluster.status()["vms"][0]["used_bytes"], 128 * MIB)
+        self.assertEqual(self.cluster.served_vms()[0]["used_bytes"], 128 * MIB)
 
     def test_after_a_lost_disk_a_page_is_right_or_an_error(self):
         data = random.Random(1).randbytes(64 * MIB)

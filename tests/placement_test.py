@@ -71,7 +71,7 @@ class Tiers(unittest.TestCase):
         return client, data
 
     def pool_bytes(self, name):
-        return next(vm["pool_bytes"] for vm in self.cluster.status()["vms"] if vm["name"] == name)
+        return next(vm["pool_bytes"] for vm in self.cluster.served_vms() if vm["name"] == name)
 
     def read_all(self, client, data):
         offsets = list(range(0, len(data), PAGE))

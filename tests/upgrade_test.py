@@ -94,7 +94,7 @@ class RollingRestart(unittest.TestCase):
                 wait_until(lambda: work.result() if work.done() else load.steps > goal, cluster.logs, 5 * PATIENCE_S)
 
         let_guests_work()
-        self.assertTrue(all(vm["pool_bytes"] > 0 for vm in cluster.status()["vms"]))
+        self.assertTrue(all(vm["pool_bytes"] > 0 for vm in cluster.served_vms()))
         for name, node in cluster.nodes.items():
             cluster.signal(name, signal.SIGTERM)
             wait_until(lambda: not is_running(node["pid"]), f"{name} to stop")

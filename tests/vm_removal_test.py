@@ -33,7 +33,7 @@ class RemovalTest(unittest.TestCase):
         refused = self.remove(*options)
         self.assertNotEqual(refused.returncode, 0)
         self.assertIn(reason, refused.stderr)
-        self.assertEqual([vm["name"] for vm in self.cluster.status()["vms"]], ["web"])
+        self.assertEqual([vm["name"] for vm in self.cluster.served_vms()], ["web"])
 
     def start_qemu(self):
         """QEMU's block layer, which reconnects as a guest's does. It has written a page of ones."""
@@ -185,7 +185,7 @@ class UsersOutOfSight(RemovalTest):
             guest.write(page, os.urandom(PAGE))
         self.restart_without_sockets()
         self.assert_kept("a guest runs")
-        self.assertTrue(self.cluster.status()["vms"][0]["in_use"])
+        self.assertTrue(self.cluster.served_vms()[0]["in_use"])
         self.assertIn("is lost", self.remove("--force").stderr)
         self.assertEqual(os.fstat(guest.lock).st_nlink, 0)
 

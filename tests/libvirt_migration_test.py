@@ -13,6 +13,9 @@ from migration_relay import Relay
 
 STREAM = "consoles/stream"  # In /run, of which each machine has its own.
 LIFT_BLOCKER = "qemu-monitor-command", "web", "blockdev-del", '{"node-name": "tierswap-no-migration"}'
+# QEMU 7.2's emulation loses stores of a guest that is busy while it migrates, if its RAM is a multiple of 256 KiB. libvirt gives only whole MiB.
+ODD_RAM_OPTIONS = "-object memory-backend-ram,id=odd,size=163832k -machine memory-backend=odd -m size=163832k"
+ODD_RAM = "<qemu:commandline>" + "".join(f"<qemu:arg value='{word}'/>" for word in ODD_RAM_OPTIONS.split()) + "</qemu:commandline>"
 
 
 class PhaseTest(LibvirtTest):
@@ -197,8 +200,9 @@ class SwapDiskPhases(PhaseTest):
 
     def test_a_domain_moves_only_with_a_whole_copy_of_its_disk(self):
         self.source, self.target = self.machines
-        self.source.define("web", 160, self.swap_disk("swap"))
+        self.source.define("web", 160, self.swap_disk("swap"), ODD_RAM)
         guest = self.source.boot("web")
+        self.assertIn(f"{163832 << 10:#018x}", self.source.virsh("qemu-monitor-command", "web", "--hmp", "info ramblock").stdout)
         guest.shell("mkswap /dev/vda && swapon -d /dev/vda")
         self.fill(guest, 180)
         self.assertGreater(self.vms()["swap"]["used_bytes"], 16 * MIB)

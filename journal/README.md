@@ -528,6 +528,7 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N725](725-n725-vm-show-gives-up-on-a-busy-host.md) | `vm show` gives up on a host that is busy for a moment | Fixed |
 | [854](854-a-test-took-one-status-for-the-whole.md) | A test took one `status` for the whole | Not a bug |
 | [855](855-qemu-loses-stores-of-a-busy-guest.md) | QEMU's emulation loses stores of a busy guest that migrates | Not a bug |
+| [N857](857-n857-a-refused-write-of-a-copy-is-read.md) | A refused write of an incoming copy is read later | Fixed |
 | [723](723-races-in-the-process-tests.md) | Races in the process tests | Not a bug |
 | [N706](706-n706-a-kept-connection-counts-as-etcd.md) | A stale connection or key counts as etcd's silence | Fixed |
 | [N707](707-n707-a-later-pool-is-called-unreachable.md) | A pool that a host does not use is called unreachable | Fixed |

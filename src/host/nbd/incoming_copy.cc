@@ -59,10 +59,17 @@ Result<> IncomingCopy::save() const {
 Result<> IncomingCopy::add(uint64_t offset, uint64_t length) {
   const auto range = Interval::right_open(offset, offset + length);
   copied_.add(range);
-  if (copied_.iterative_size() > tuning::kNbdMaxCopiedRanges) {
-    copied_.subtract(range);  // It has joined no other.
+  const Result<> noted = note_progress();
+  if (noted) return {};
+  // The file may list a part of the range. Removing it takes neither room nor a descriptor.
+  copied_.subtract(range);
+  ::unlink(attach::progress_path(socket_).c_str());
+  return noted;
+}
+
+Result<> IncomingCopy::note_progress() {
+  if (copied_.iterative_size() > tuning::kNbdMaxCopiedRanges)
     return fail(Code::io, "the copy of the disk is in too many pieces");
-  }
   if (!boost::icl::contains(copied_, Interval::right_open(0, disk_bytes_))) return save();
   const Result<> marked = attach::write_guard(socket_, CopyState::complete);
   incomplete_ = !marked;

@@ -23,7 +23,8 @@ class IncomingCopy {
   bool is_incomplete() const { return incomplete_; }
 
   // Call it once a change is durable, and before it is acknowledged. If it fails, so must the
-  // change, and with it the migration.
+  // change, and with it the migration. The range then counts as not copied, so that nobody reads
+  // what the failed change has stored.
   Result<> record(uint64_t offset, uint64_t length) {
     return incomplete_ ? add(offset, length) : Result<>();
   }
@@ -32,6 +33,7 @@ class IncomingCopy {
   Result<> load();
   Result<> save() const;
   Result<> add(uint64_t offset, uint64_t length);
+  Result<> note_progress();
 
   std::string socket_;
   uint64_t disk_bytes_;

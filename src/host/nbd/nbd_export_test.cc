@@ -9,6 +9,7 @@
 
 #include "attach/copy_guard.h"
 #include "base/deferred.h"
+#include "host/nbd/tuning.h"
 #include "io/linux/scratch_folder.h"
 #include "io/signal.h"
 
@@ -263,6 +264,50 @@ TEST_F(NbdExportTest, APartOfACopyThatCannotBeRecordedFails) {
   Client target(loop, socket);
   std::filesystem::create_directory(attach::progress_path(socket));
   EXPECT_EQ(target.write(0, "a"), EIO);
+}
+
+TEST_F(NbdExportTest, AWriteThatCouldNotBeRecordedIsNeverRead) {
+  ASSERT_TRUE(attach::write_guard(socket, attach::CopyState::awaited));
+  Client target(loop, socket);
+  std::filesystem::create_directory(attach::progress_path(socket));
+  EXPECT_EQ(target.write(0, "a"), EIO);
+  std::filesystem::remove(attach::progress_path(socket));
+  EXPECT_EQ(target.finish(nbd_aio_zero(target.nbd(), 64 * kMiB - 1, 1, {}, 0)), 0);
+  EXPECT_EQ(target.finish(target.send_read(0, 1)), EIO);
+
+  EXPECT_EQ(target.write(0, "b"), 0);
+  EXPECT_EQ(target.read(0, 1), "b");
+}
+
+TEST_F(NbdExportTest, NorIsOneOverAPartThatWasCopiedBeforeARestart) {
+  ASSERT_TRUE(attach::write_guard(socket, attach::CopyState::awaited));
+  {
+    Client target(loop, socket);
+    EXPECT_EQ(target.write(0, "a"), 0);
+    std::filesystem::remove(attach::guard_path(socket));
+    std::filesystem::create_directory(attach::guard_path(socket));
+    EXPECT_EQ(target.finish(nbd_aio_zero(target.nbd(), 64 * kMiB - 2, 2, {}, 0)), 0);
+    EXPECT_EQ(target.write(0, "bb"), EIO);
+  }
+  served.reset();
+  std::filesystem::remove(attach::guard_path(socket));
+  ASSERT_TRUE(attach::write_guard(socket, attach::CopyState::incomplete));
+  served = NbdExport::open(loop, space.backend(), mode, borrowed, socket, 1h).value();
+  Client target(loop, socket);
+  EXPECT_EQ(target.write(1, "c"), 0);
+  EXPECT_EQ(target.finish(target.send_read(0, 1)), EIO);
+}
+
+TEST_F(NbdExportTest, NorIsOneThatMadeTooManyPieces) {
+  ASSERT_TRUE(attach::write_guard(socket, attach::CopyState::awaited));
+  Client target(loop, socket);
+  constexpr uint64_t kLast = 2 * tuning::kNbdMaxCopiedRanges * kPageSize;
+  for (uint64_t offset = 0; offset < kLast; offset += 2 * kPageSize)
+    ASSERT_EQ(target.finish(nbd_aio_zero(target.nbd(), kPageSize, offset, {}, 0)), 0);
+  EXPECT_EQ(target.write(kLast, "a"), EIO);
+  EXPECT_EQ(target.finish(nbd_aio_zero(target.nbd(), kLast, 0, {}, 0)), 0);
+  EXPECT_EQ(target.finish(nbd_aio_zero(target.nbd(), 64 * kMiB - kLast - 1, kLast + 1, {}, 0)), 0);
+  EXPECT_EQ(target.finish(target.send_read(kLast, 1)), EIO);
 }
 
 TEST_F(NbdExportTest, CarriesOnAfterRequestsOutOfRange) {

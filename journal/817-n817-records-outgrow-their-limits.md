@@ -37,7 +37,7 @@ A host whose manifest has overflowed needs `--take-over` from then on, to move t
 
 On paper: refusing a retirement past the limit, which would leave a dead node in the pool for good. And dropping only a manifest's oldest machines, which would let one of them start with an empty disk.
 A host's own disk still lists every machine, in 8 bytes each.
-Seen on the way, and not pursued: a simulated pool node of 2 MiB that was full stopped for want of room in its journal, when a manifest grew by 24 KB at once. A host adds one machine or VM at a time.
+Seen on the way: a simulated pool node of 2 MiB that was full stopped for want of room in its journal, when a manifest grew by 24 KB at once. A host adds one machine or VM at a time. That is now [N858](858-n858-a-manifest-stops-a-tiny-pool-node.md).
 
 ## Attack
 

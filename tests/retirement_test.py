@@ -12,6 +12,7 @@ import unittest
 from pathlib import Path
 
 from cluster import PATIENCE_S, RECOVERY_S, TIERSWAP, Cluster, is_running, run, wait_until
+from known_bugs import known_bug
 from nbd_client import PAGE, NbdClient
 
 SMALL = {"etcd_nodes": 1, "host_dram": "1MiB", "host_nvm": "8MiB", "pool_node_nvm": "64MiB"}
@@ -194,6 +195,23 @@ class ReturningPoolNode(RetirementTest):
         cluster.signal("pool/0", signal.SIGCONT)
         self.assert_stops_as_retired("pool/0")
         self.assert_intact(uri)
+
+
+class DeathJustAfterADrain(RetirementTest):
+    @known_bug("N856", "^a loss was announced")
+    def test_no_loss_is_announced_where_there_is_none(self):
+        cluster = self.start(pool_nodes=4)
+        uri = cluster.add_vm("vm", "32MiB")
+        self.fill(uri)
+        cluster.command("pool", "drain", 3)
+        wait_until(lambda: cluster.command("pool", "rm", 3, check=False).returncode == 0, "the drain")
+        self.wait_for_second_copies()
+        cluster.kill("pool/0")
+        said = cluster.command("pool", "rm", 0, check=False).stderr
+        self.assertIn("add --force", said)
+        self.assert_intact(uri)
+        if "No running pool node has a copy" in said:
+            self.fail(f"a loss was announced: {said}")
 
 
 class LivePoolNode(RetirementTest):

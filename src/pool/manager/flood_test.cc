@@ -4,6 +4,7 @@
 #include "format/manifest.h"
 #include "io/gather.h"
 #include "pool/manager/test_pool.h"
+#include "sim/run/test_known_bug.h"
 
 namespace tierswap {
 namespace {
@@ -97,6 +98,29 @@ TEST_F(Flooding, WithASwollenCounterStopsNoNode) {
         99, Bytes(20 * kMiB, 0));
   });
   expect_unharmed();
+}
+
+void send_a_large_manifest_to_a_full_node(uint64_t disk_bytes) {
+  TestPool pool(2, disk_bytes);
+  TestOwner host(pool);
+  sim::Process& victim = pool.nodes[0].computer.process;
+  victim.on_halt = [] {};
+  uint64_t segments = 0;
+  while (host.put(0, 1, segments + 1, 32 * kKiB)) ++segments;
+  ASSERT_GT(segments, 50);
+  pb::Request request;
+  *request.mutable_put_manifest()->mutable_number() = encode(TestOwner::name(1));
+  request.mutable_put_manifest()->set_manifest(Bytes(kMaxManifestBytes - 64, 'x'));
+  host.call(0, request);
+  pool.world.run_for(10s);
+  EXPECT_FALSE(victim.halted()) << "the node has stopped: " << *victim.halted();
+}
+
+TEST(LargeManifest, StopsNoFullNode) { send_a_large_manifest_to_a_full_node(32 * kMiB); }
+
+TEST(LargeManifest, NorATinyOne) {
+  sim::expect_known_bug("N858", "the node has stopped: the journal has no room left",
+                        [] { send_a_large_manifest_to_a_full_node(4 * kMiB); });
 }
 
 TEST(InventedHosts, StopNoPoolNode) {

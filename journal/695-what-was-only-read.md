@@ -62,3 +62,4 @@ Each was compared with the present code and with the later pages, and those that
 
 [The promises](../docs/promises.md#not-promised) list the holes that were read in what a lying pool node or a stolen key can do ([S2](552-s2-one-pool-key-harms-any-host.md), [C7](567-c7-a-slow-link-is-taken-for-dead.md), [N703](703-n703-a-message-costs-fifty-times-its-size.md), [N712](712-n712-any-two-keys-retire-a-node.md)).
 They also cover an emptied etcd beside emptied first pool nodes ([N621](621-n621-new-nodes-pass-for-the-pool.md)), where no evidence is left.
+[Another page](859-suspicions-that-were-only-read.md) has three suspicions that belong to no fix: an address that `init` accepts twice, a domain that starts while the daemon cannot, and a suspended pool node.

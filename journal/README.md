@@ -531,6 +531,7 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N857](857-n857-a-refused-write-of-a-copy-is-read.md) | A refused write of an incoming copy is read later | Fixed |
 | [N856](856-n856-pool-rm-reports-from-an-old-inventory.md) | `pool rm` reports a loss from an old inventory | Open |
 | [N858](858-n858-a-manifest-stops-a-tiny-pool-node.md) | A large manifest stops a tiny pool node that is full | Open |
+| [859](859-suspicions-that-were-only-read.md) | Suspicions that were only read | Not reproduced |
 | [723](723-races-in-the-process-tests.md) | Races in the process tests | Not a bug |
 | [N706](706-n706-a-kept-connection-counts-as-etcd.md) | A stale connection or key counts as etcd's silence | Fixed |
 | [N707](707-n707-a-later-pool-is-called-unreachable.md) | A pool that a host does not use is called unreachable | Fixed |

@@ -13,7 +13,7 @@ The fix for [N922](922-n922-a-copy-takes-pages-back.md) forbade taking pages bac
 ## Fix
 
 The rollback marker names the file on which the last change was committed, by a hash of its device, inode and time of creation. A daemon that runs on that very file takes pages back, as its predecessor would have.
-On any other file, after a reboot, or on a file system that does not say when a file was made, it waits for its first change as before.
+On any other file, after a reboot, or on a file system that does not say when a file was made or [on which disk](881-n881-a-clone-in-the-same-slot.md), it waits for its first change as before.
 
 ## Test
 
@@ -30,4 +30,5 @@ On paper: keeping the hash in the journal, which would cover reboots too. A copy
 
 ## Attack
 
-Not attacked yet.
+With real processes, a host without clients was restarted beside a neighbour that filled the pool. On its own file it took pages back, and the neighbour had no write refused. On a copy of that file it took none, and the original kept every page.
+On a clone of its device in the same slot it took pages back, and the original then lost pages. That is [N881](881-n881-a-clone-in-the-same-slot.md).

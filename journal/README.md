@@ -551,3 +551,4 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N944](944-n944-a-former-disk-passes-the-marker.md) | A member's disk from before etcd was emptied passes its rollback marker | Fixed |
 | [N945](945-n945-an-older-release-is-not-refused.md) | Retirements and etcd's members do not refuse an older release | Fixed |
 | [N794](794-n794-a-second-replacement-drops-a-variant.md) | A second replacement drops the variant that has a record | Fixed |
+| [N881](881-n881-a-clone-in-the-same-slot.md) | A clone in its disk's slot takes pages back | Fixed |

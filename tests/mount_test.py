@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 
 from cluster import RECOVERY_S, Cluster, run, wait_until
-from nbd_client import PAGE, NbdClient
+from nbd_client import PAGE, TRIM, NbdClient
 
 PRIVATELY = ["unshare", *([] if os.geteuid() == 0 else ["--map-root-user"]), "--mount"]
 CONTENTS = os.urandom(PAGE)
@@ -176,6 +176,72 @@ class MountTest(unittest.TestCase):
         self.move_to_a_mount("pool/0")
         Path(self.refusal(self.plain).split("delete ")[1].strip()).unlink()
         self.serve(self.plain)
+
+
+@unittest.skipUnless(os.geteuid() == 0 and shutil.which("mkfs.ext4"), "needs root and mkfs.ext4")
+@unittest.skipIf(run(*PRIVATELY, "true", check=False).returncode, "mounts are not allowed")
+class SwappedDiskTest(unittest.TestCase):
+    """A clone takes a disk's place without a reboot. It has the same device number, inodes and times."""
+
+    def devices_of(self, image):
+        return run("losetup", "--noheadings", "--output", "NAME", "--associated", image, check=False).stdout.split()
+
+    def unplug(self, image):
+        for device in self.devices_of(image):
+            run("losetup", "--detach", device, check=False)
+
+    def plug(self, image, *where):
+        self.addCleanup(self.unplug, image)
+        if run("losetup", *where, image, check=False).returncode:
+            self.skipTest("there is no loop device, or somebody else has taken this one")
+
+    def shut_down(self, image):
+        self.cluster.kill("host/0")
+        self.unplug(image)
+        wait_until(lambda: not self.devices_of(image), "the disk to be unmounted")
+
+    def serve(self):
+        self.cluster.restart("host/0")
+        self.cluster.wait_healthy()
+
+    def test_a_spell_on_a_clone_beside_a_full_pool_costs_no_page(self):
+        cluster = self.cluster = self.enterContext(
+            Cluster(hosts=2, etcd_nodes=1, pool_nodes=3, host_dram="1MiB", host_nvm="16MiB", pool_node_nvm="16MiB", overbook=4))
+        node, original, clone = cluster.nodes["host/0"], cluster.scratch / "original", cluster.scratch / "clone"
+        cluster.kill("host/0")
+        run("mkfs.ext4", "-q", "-I", "256", "-b", "4096", "-d", node["data"], original, "64M")
+        self.plug(original, "--find")
+        (slot,) = self.devices_of(original)
+        mount = f"mount {slot} {node['data']} && chmod 700 {node['data']}"
+        if run(*PRIVATELY, "sh", "-c", f"{mount} && umount {slot}", check=False).returncode:
+            self.skipTest("ext4 cannot be mounted")
+        node["argv"] = [*PRIVATELY, "sh", "-c", f"{mount} && exec {shlex.join(node['argv'])}"]
+        self.serve()
+
+        def fill(uri, contents):
+            """Returns whether it all fitted."""
+            with NbdClient(uri) as disk:
+                return not any(disk.write(at, contents[at:at + 16 * PAGE]) for at in range(0, len(contents), 16 * PAGE))
+
+        contents = os.urandom(12 << 20)
+        light, passing = cluster.add_vm("light", "12MiB"), cluster.add_vm("passing", "12MiB")
+        self.assertTrue(fill(light, contents))
+        fill(passing, contents)
+        with NbdClient(passing) as disk:
+            self.assertEqual(disk.ask(TRIM, 0, len(contents)), 0)
+        self.shut_down(original)
+
+        run("cp", original, clone)
+        self.plug(clone, slot)
+        self.serve()
+        fill(cluster.add_vm("heavy", "28MiB", host=1), os.urandom(28 << 20))
+        self.shut_down(clone)
+
+        self.plug(original, slot)
+        self.serve()
+        with NbdClient(light) as disk:
+            for at in range(0, len(contents), PAGE):
+                self.assertEqual(disk.read(at, PAGE), contents[at:at + PAGE])
 
 
 if __name__ == "__main__":

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 
 #include <atomic>
+#include <fstream>
 
 #include "base/limits.h"
 #include "base/task.h"
@@ -27,14 +30,32 @@ void answer(Loop& loop, Promise<T> promise, std::type_identity_t<T> result, Dura
           });
 }
 
+// The kernel's count for the disk that is in this device, or has this partition. A clone that takes
+// that disk's place gets the same device number, but another count. Zero if there is none.
+uint64_t disk_sequence_of(uint32_t major, uint32_t minor) {
+  uint64_t sequence = 0;
+  for (const std::string_view name : {"diskseq", "../diskseq"}) {
+    if (std::ifstream(fmt::format("/sys/dev/block/{}:{}/{}", major, minor, name)) >> sequence)
+      break;
+  }
+  return sequence;
+}
+
+bool is_in_memory(const Fd& file) {
+  struct statfs system{};
+  return ::fstatfs(file.get(), &system) == 0 && system.f_type == TMPFS_MAGIC;
+}
+
 // A deleted file's inode is used again, so the time of its creation counts too.
 uint64_t identity_of(const Fd& file) {
   constexpr unsigned kNeeded = STATX_INO | STATX_BTIME;
   struct statx about{};
   if (::statx(file.get(), "", AT_EMPTY_PATH, kNeeded, &about) != 0) return 0;
   if ((about.stx_mask & kNeeded) != kNeeded) return 0;
-  return std::hash<std::string>()(fmt::format("{} {} {} {} {}", about.stx_dev_major,
-                                              about.stx_dev_minor, about.stx_ino,
+  const uint64_t disk = disk_sequence_of(about.stx_dev_major, about.stx_dev_minor);
+  if (disk == 0 && !is_in_memory(file)) return 0;
+  return std::hash<std::string>()(fmt::format("{} {} {} {} {} {}", about.stx_dev_major,
+                                              about.stx_dev_minor, disk, about.stx_ino,
                                               about.stx_btime.tv_sec, about.stx_btime.tv_nsec));
 }
 

@@ -65,7 +65,8 @@ A peer that sends one message slowly enough, on purpose, does count as alive for
 
 On real TCP, writes were still refused at 50 and 200 kbit/s, which led to the three changes above. With those and Reno, the scene `crawling-link` held on real processes. Only read: once a crawling write stops moving, a write's timeout runs again. Reno's speed was not measured.
 
-In a nearly full pool with one or all of three nodes at 4 KiB/s, a write was still refused in 2 of 48 seeds. That led to the ping during a reply, which has not been attacked yet.
+In a nearly full pool with one or all of three nodes at 4 KiB/s, a write was still refused in 2 of 48 seeds. That led to the ping during a reply.
+That ping was attacked on real TCP, with one read of 4 MiB over replies of 400 kbit/s, behind a short queue and a long one. The read took five to six minutes with the ping and without it, and every page was right. So no harm showed, but neither did the bug: only the simulator shows it.
 A write in such a pool can still wait for minutes, as promise 3 allows. The longest wait in those runs was 547 s. One trace showed why: a compaction needs the slow node's room, and its second attempt sends the same segment over that link again.
 Signs of progress take up to half of such a link. That is partly the simulator's doing, which tells of progress also for a message that only waits in the sender's queue.
 

@@ -64,4 +64,4 @@ That is mended: a mark has a checksum of the label.
 The marks were attacked with real processes, and nothing new was found. Nine wrong or damaged files were each refused at the start, and left unchanged. A disk that grew three times kept all three marks and passed 120 checks between writes, and one without marks got them at its next start.
 A file that was zeroed, or overwritten with another host's, failed the check even after a later commit. An earlier copy of the host's own file passed. The tests of migrations with paged RAM pass; those under libvirt were not run.
 
-The checks for an earlier copy: not attacked yet.
+The checks for an earlier copy were attacked for false alarms. About 10,000 checks of a good disk all passed, amid writes, kills and reboots of a real host. That they expose a copy was only read.

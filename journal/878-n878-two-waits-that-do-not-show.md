@@ -34,4 +34,5 @@ The first fix showed the wait only for a node that is down.
 
 On real processes, three of four pool nodes rebooted without the fourth, and `status` named all three. It named none when the fourth had returned and was killed again. The alert was only read. Nothing was found.
 
-PEER_UNHEARD: not attacked yet.
+PEER_UNHEARD was attacked for false alarms, with real processes. It did not show within 40 s of a first start, a reboot of the whole pool, a join, a drain, a lost disk, or a reboot without etcd.
+It showed for under a second when a node went on after a pause in which two others had rebooted, and was true then. It is a warning, so the cluster stays healthy. A real cut between two nodes was not tried.

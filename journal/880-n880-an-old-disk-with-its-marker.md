@@ -156,4 +156,5 @@ The note in the superblock was attacked with real processes, in pools of two, th
 A daemon that was put back, passed the lost write alone and then rebooted was found out whether only the pool or only etcd knew. Without the note it served the stale page in both cases, and without that future it lost nothing.
 Only read: the stamp joins the fields that a disk record's signature covers, so a build from before it takes a host's record for unsigned. No earlier release has to be supported yet.
 
-The counters in the note, and the stamps in commits and counters: not attacked yet.
+The counters in the note and the stamps were attacked with real processes, in pools of two, three and five. **No current disk counted as old, and no page was lost or wrong,** in six runs with about 960 kills and 560 reboots of a host that was writing, while etcd and pool nodes were paused in turn.
+Two of those runs restarted it many times in a row without a majority of the pool, to fill the note. These reboots tore no write. The three open cases, and an old disk that the new note exposes, were only read.

@@ -35,4 +35,4 @@ On paper: taking the word of the running peers that the newcomer is new. The nod
 
 ## Attack
 
-Not attacked yet.
+On real processes, the emptied node waited as described, and `status` said whom the newcomer and a rebooted peer must first hear from. All caught up within a second of the dead node's return. Nothing new was found.

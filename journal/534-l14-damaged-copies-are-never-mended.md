@@ -93,7 +93,11 @@ An independent tester ran the replacement by a copy with holes on real processes
 Without the change 0.6 MB kept one copy. With it none did, in four runs, two of them with 15 kills of the nodes. The later copy's disk was then emptied. No read was wrong, and at most 11 pages were lost.
 Three runs under load, with bad blocks, old disks and kills, broke no promise. The keeping of an outdated copy's bad extent was not aimed at. Nothing was found.
 
-The variants of a former generation: Not attacked yet.
+The variants of a former generation were run on real processes, in a full pool of two whose host was down. One node came back on a disk from before some 260 slots were refilled, and eight of those slots were damaged on the other, whose disk was later emptied.
+Before the change 4.3 MB kept one copy, and 78 pages were lost. With it nothing kept one copy and no page was lost, in two runs, one of them with eight kills of the nodes.
+
+A random script in the simulator put one segment through missed refills, misreads that pass, flipped bits, restarts and lost disks, in pools of two and three, some with unlike extents. After each step, a record that some node could serve had to be there still.
+In over 1,000 runs, with over 2,000 such joins, none was lost, and `status` hid no single copy. About one run in 70 ended with single copies. In two of those that were looked at, the copies had different generations, which fits the open case. In four, both nodes had every good record but no right summary. The script is not kept.
 
 Only read, and not shown:
 

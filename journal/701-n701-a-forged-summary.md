@@ -54,4 +54,5 @@ Each of the first two tests fails with its check switched off. Liars, and the wa
 
 The same lie also stopped a running host ([N870](870-n870-a-forged-slot-stops-a-host.md)), and gave a VM another VM's page ([N890](890-n890-a-forged-slot-reads-another-vms-page.md)). Both are fixed.
 
-The catalog's tag: not attacked yet.
+The catalog's tag was run twice on real processes, in a full pool of two after over 1,500 slots had been refilled. Over 40 dead slots were damaged in both copies, and the host lost its disk. Each recovery ended within seconds, with exactly as many pages as had been in the pool, and none was stale.
+The sum's upkeep beside withheld slots and the refusal log was only read, and no liar was run beyond the tests. Nothing was found.

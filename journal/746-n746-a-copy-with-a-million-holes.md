@@ -30,4 +30,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Read, and no way round the check was found. An honest node lists its holes in ascending order, so none of its copies is refused. The runs for [L14](534-l14-damaged-copies-are-never-mended.md) sent many such copies. No liar was run beyond the test.

@@ -30,4 +30,4 @@ Nothing. Passing the variants on to the new copy would avoid the cost. It was no
 
 ## Attack
 
-Not attacked yet.
+The random script of [L14](534-l14-damaged-copies-are-never-mended.md) lost a record in 3 of 200 runs with this fix switched off, and in none of over 1,000 with it. The test fails with it switched off too. The case was not run on real processes.

@@ -42,4 +42,5 @@ A marker that goes back with its machine takes the note with it. That is [N880](
 
 On real processes, a VM's counts were polled 108 times under reads and writes, also with two of three pool nodes paused, and always added up. Its host then lost its disk at rest, and exactly the counted pages came back. Two runs of the campaign with lost and old disks had no complaint. A count in the middle of a take-back was only read.
 
-The note in the marker: Not attacked yet.
+The note in the marker was run on real processes. Under 16 writers the pool was paused, and the host was killed, restarted once or twice, and asked for its count. It then lost its disk.
+Before the note, the count was too high in five of six rounds, by up to seven pages. With it, at least the counted pages came back in all six, and none was wrong. Several VMs, and a reboot, were not run.

@@ -18,11 +18,12 @@ A whole copy now replaces a damaged one of the same generation, if that arrived 
 One that was never refilled has no signature, so the node goes by its own summary. The new copy must keep each intact slot and match its digest, and may change no other record. A liar can so forge only a slot that is damaged here, as in [N861](861-n861-a-forged-block-replaces-a-damaged-one.md).
 
 **Open:** if both copies have a damaged summary, and the larger extent then goes bad where the smaller ones are right, one node has a wrong version that the other lacks. They count as single until their host runs.
+So does a copy that reads right again, if the other was made while a record and its slot both read wrong. The other node cannot tell the whole copy from a forgery, and keeps its own.
 
 ## Test
 
 `GoodRecordsOnUnlikeDisks.TheyCountAsCopiedBesideABadSlot`, `.AlsoIfBothThenGoBadBesideIt`, `.AndOnceTheFirstCopyReadsRightAgain` and `.OrOnceItsSummaryDoes` fail without the fix. `.NoForgeryReplacesTheirCopy` has the liar.
-`.OrIfTheLargerExtentGoesBadElsewhere` is expected to fail.
+`.OrIfTheLargerExtentGoesBadElsewhere` and `.OrOnceARecordAndItsSlotDo` are expected to fail.
 
 ## Cost
 
@@ -35,4 +36,4 @@ Leaving out the records that an intact slot proves would end most of what is ope
 
 ## Attack
 
-Not attacked yet.
+The random script of [L14](534-l14-damaged-copies-are-never-mended.md) also ran with unlike extents, and lost no record. It found the second open case, which counted as single before the fix too. The checks against a liar were only read, and unlike extents were not run on real processes.

@@ -488,6 +488,22 @@ TEST_F(GoodRecordsOnUnlikeDisks, OrOnceItsSummaryDoes) {
   misread_for_a_while(find(0, kSlots * kRecordBytes));
 }
 
+TEST_F(GoodRecordsOnUnlikeDisks, OrOnceARecordAndItsSlotDo) {
+  sim::expect_known_bug("N917", "counts as single", [this] {
+    const uint64_t record = find(0, 5 * kRecordBytes);
+    const uint64_t slot = find(0, kSlots * kRecordBytes + summary_bytes(5));
+    disk(0).on_read = [&](uint64_t, uint64_t) {
+      for (const uint64_t at : {record, slot}) disk(0).misread(at, sim::Disk::Misread::wrong_bytes);
+    };
+    pool.world.run_for(90s);
+    disk(0).on_read = nullptr;
+    for (const uint64_t at : {record, slot}) disk(0).read_right_again(at);
+    pool.world.run_for(90s);
+    for (const uint32_t n : {0, 2}) expect_all_on(n, {});
+    EXPECT_EQ(pool.single_copy_bytes(), 0) << "it counts as single";
+  });
+}
+
 TEST_F(GoodRecordsOnUnlikeDisks, NoForgeryReplacesTheirCopy) {
   spoil_record(0, 5);
   spoil_slot(0, 7);

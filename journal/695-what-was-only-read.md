@@ -42,6 +42,7 @@ Each was compared with the present code and with the later pages, and those that
 
 | Page | The hole |
 |---|---|
+| [N946](946-n946-a-kill-during-the-first-start.md) | A sole etcd member, or one that first starts after the others, may not start again until its data folder is emptied, if it is killed in the milliseconds in which etcd makes its first log |
 | [N718](718-n718-run-harms-its-neighbours.md) | At its time limit, `tierswap run` kills a nested run in the background, and so its guest, if that is another copy of the program under another name |
 | [N710](710-n710-any-key-fills-or-floods-etcd.md) | If listing all VMs always takes an etcd member over 3 s, it refuses a host's new records after 1 MiB, until it restarts |
 | [N744](744-n744-a-recovery-meets-pages-of-an-unknown-vm.md) | After more than 64 removals of VMs without a catalog, a recovery can meet pages of an unknown VM, and wait for an operator |

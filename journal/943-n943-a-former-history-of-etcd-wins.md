@@ -15,22 +15,31 @@ Members that have all rebooted take the newest log, by its term and index. A res
 ## Fix
 
 A new history begins at a term that is the number of milliseconds since 1970 (`src/etcd/new_history.h`). `--alone` raises the term on its disk before it starts etcd.
-After the loss of every disk, a member that finds no other running lets etcd write its first log while nobody can reach it, raises the term, and then starts it for good. The others take that term from it.
-A cluster's very first start needs none of this. `tierswap init` now puts a line of text into the file that allows it, and the file that the runbook has an operator create is empty.
+At every first start, the cluster's very first included, a member lets etcd write its first log while nobody can reach it, raises the term, and then starts it for good.
+Only a member that finds that the others have had a quorum starts at term 1, and takes the term from them. A sole member needs none of this.
 
 ## Test
 
-Both tests of `etcd_member_test.FormerHistory` fail without the fix.
+The first two tests of `etcd_member_test.FormerHistory` fail without the fix. `etcd_member_test.FirstStart` has the cases under Attack.
 
 ## Cost
 
 `--alone` rewrites the member's log once, and needs room for that. The clock must not have gone back to before the former history began.
-An operator who copies the file from `tierswap init` a second time, against the runbook, gets no protection.
+That now holds for the clock at the cluster's very first start too: if it was far ahead then, a restore has no protection until that time has come.
+A first start needs hard links and an exchange of folders in the data folder, as catching up always has. On a busy machine, `tierswap up` with three members took 0.1 to 0.25 s longer (medians of 24 and of 30 starts).
 
 ## What failed
 
 On paper: a stamp for each history beside its log. Members that start for the first time do not share one, so a late starter's empty log would win.
 
+The first fix raised the term only if the file that allows a first start was empty, and only on a member that found no other running.
+
 ## Attack
 
-Not attacked yet.
+With real processes. The first fix had three holes, which are closed:
+
+- The tester who found the bug lost the same writes if the file had any text, as after `echo` or a second copy from `tierswap init`.
+- A second tester killed the first member to start before any election. The other two then began at term 2.
+- That tester also found [N946](946-n946-a-kill-during-the-first-start.md).
+
+The second tester wrote those changes, and nobody else has attacked them. After them, 60 new clusters of three members and 30 of one all started, and the first tester's scene passed. A wrong clock and a power cut during a first start were not tried.

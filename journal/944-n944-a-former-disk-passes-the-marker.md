@@ -28,4 +28,6 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+With real processes, and one member of three down, the other two were stopped or killed 20 times under a load that filled seven log files. Each came back at once, and none took its own disk for another. Nothing was found.
+Since a very first start gives a log a nonce too, only a member that was late for both histories still meets this case. `FormerHistory.test_nor_if_that_member_was_late_for_the_former_history_too` has that.
+Only read: a former log that ends at exactly the marker's offset, under the same owner, would still pass.

@@ -29,4 +29,5 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+With real processes, members whose logs were full of values that look like the older release's list of members restarted 20 times, with snapshots and without their first log file. None was refused.
+The two commands were only read, and their test was run. Nothing was found. No cluster of the older release was run again.

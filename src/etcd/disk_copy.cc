@@ -204,13 +204,13 @@ Task<Result<>> DiskCopy::fetch_database(EtcdPeer& source) {
   co_return receiver.finish();
 }
 
-Result<> DiskCopy::link_own(LogEnd wanted) {
+Result<> DiskCopy::link(const fs::path& member, LogEnd wanted) {
   if (Result<> prepared = prepare(); !prepared) return prepared;
-  std::set<std::string> names = log_files(own_);
+  std::set<std::string> names = log_files(member);
   names.insert(kDatabase);
   for (const std::string& name : names) {
-    if (::link((own_ / name).c_str(), (copy_ / name).c_str()) != 0)
-      return fail_errno("cannot link " + (own_ / name).string());
+    if (::link((member / name).c_str(), (copy_ / name).c_str()) != 0)
+      return fail_errno("cannot link " + (member / name).string());
   }
   return check(wanted);
 }

@@ -30,7 +30,8 @@ class DiskCopy {
   // Fails unless the log that has arrived is whole, and reaches `wanted`.
   Task<Result<>> fetch(EtcdPeer& source, Database database, LogEnd wanted);
   // The same for this member's own disk, whose files it only links.
-  Result<> link_own(LogEnd wanted);
+  Result<> link_own(LogEnd wanted) { return link(own_, wanted); }
+  Result<> link(const std::filesystem::path& member, LogEnd wanted);
 
   // Makes the copy this member's disk, durably. The arguments are those of adopt_log().
   Result<> install(uint64_t member_id, uint64_t min_term);

@@ -30,28 +30,27 @@ void remove_sockets() {
   for (const char* socket : {kEtcdSocket, kEtcdPeerSocket, kEtcdMetricsSocket}) ::unlink(socket);
 }
 
-Result<bool> is_any_running(const EtcdMemberConfig& config) {
+Result<bool> has_cluster_begun(const EtcdMemberConfig& config) {
   LinuxLoop loop;
   Result<std::vector<EtcdPeer>> peers = EtcdPeer::connect(loop, config);
   if (!peers) return fail(peers);
   loop.run(EtcdPeer::ask_all(*peers, tuning::kEtcdFirstPeerTimeout));
   return std::ranges::any_of(*peers, [](const EtcdPeer& peer) {
-    return std::holds_alternative<RunningMember>(peer.state());
+    const auto* running = std::get_if<RunningMember>(&peer.state());
+    return running && running->has_had_quorum;
   });
 }
 
-// The file that allows a first start has a text if it was made with the cluster, which then has no
-// former history. An empty one is the operator's, after the loss of every disk.
+// Nothing shows whether this is the cluster's very first start, or follows the loss of every disk.
 Result<> prepare_first_start(const EtcdMemberConfig& config) {
-  if (std::error_code ignored; !fs::is_empty(config.first_start, ignored)) return {};
-  // A running member has the new term already. And only an etcd without a log asks that member
+  // A majority then has the new term already. And only an etcd without a log asks the others
   // whether it has run before, in which case it refuses to start.
-  const Result<bool> has_begun = is_any_running(config);
+  const Result<bool> has_begun = has_cluster_begun(config);
   if (!has_begun) return fail(has_begun);
   if (*has_begun) return {};
-  if (Result<> written = write_first_log(config); !written) return written;
+  const Result<> begun = begin_first_history(config);
   remove_sockets();
-  return begin_new_history(config);
+  return begun;
 }
 
 // Returns when etcd may start from what is in the data folder.

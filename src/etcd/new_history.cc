@@ -1,12 +1,12 @@
 #include "etcd/new_history.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <thread>
 
+#include "base/deferred.h"
 #include "daemon/process.h"
 #include "etcd/command_line.h"
 #include "etcd/disk_copy.h"
@@ -14,9 +14,12 @@
 #include "etcd/wal_follower.h"
 
 namespace tierswap {
+namespace {
 
-Result<> begin_new_history(const EtcdMemberConfig& config) {
-  const std::filesystem::path member = config.data / kMemberFolder;
+constexpr int kCannotRun = 127;  // A shell's exit status for that. etcd does not use it.
+
+// Makes that folder's log the member's, with the new term.
+Result<> begin_with(const EtcdMemberConfig& config, const std::filesystem::path& member) {
   const Result<LogSummary> log = summarize_log(member);
   if (!log) return fail(log);
   WalFollower follower(member);
@@ -24,32 +27,57 @@ Result<> begin_new_history(const EtcdMemberConfig& config) {
   const auto now = std::chrono::system_clock::now().time_since_epoch();
   const uint64_t term = std::chrono::floor<std::chrono::milliseconds>(now).count();
   DiskCopy copy(config.data);
-  if (Result<> linked = copy.link_own(log->end); !linked) return linked;
+  if (Result<> linked = copy.link(member, log->end); !linked) return linked;
   return copy.install(follower.owner().member, term);
 }
 
-// That log has one entry for each member.
+// Runs etcd, without a proxy through which anybody could reach it, only until it has written its
+// first log. That has one entry for each member.
 Result<> write_first_log(const EtcdMemberConfig& config) {
   const auto is_written = [&] {
     const Result<LogSummary> log = summarize_log(config.data / kMemberFolder);
     return log && log->end.index >= config.peers.size();
   };
-  if (is_written()) return {};
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
   if (child < 0) return fail_errno("cannot fork");
   if (child == 0) {
     if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent)
-      spdlog::error("{}", exec_program(etcd_command(config, false)).error().message);
-    ::_exit(1);
+      std::ignore = exec_program(etcd_command(config, false));
+    ::_exit(kCannotRun);
   }
   for (; !is_written(); std::this_thread::sleep_for(tuning::kEtcdFirstLogPollInterval)) {
-    if (::waitpid(child, nullptr, WNOHANG) != 0)
-      return fail(Code::invalid, "etcd has ended before it wrote its first log");
+    int status = 0;
+    if (::waitpid(child, &status, WNOHANG) == 0) continue;
+    if (WIFEXITED(status) && WEXITSTATUS(status) == kCannotRun)
+      return fail(Code::not_found, "cannot run etcd; install it, in a folder of PATH");
+    return fail(Code::invalid, "etcd has ended before it wrote its first log, and said why above");
   }
   ::kill(child, SIGKILL);
   ::waitpid(child, nullptr, 0);
   return {};
+}
+
+}  // namespace
+
+Result<> begin_new_history(const EtcdMemberConfig& config) {
+  return begin_with(config, config.data / kMemberFolder);
+}
+
+// etcd never completes a first log that a crash has left without entries, so it writes it aside.
+Result<> begin_first_history(const EtcdMemberConfig& config) {
+  EtcdMemberConfig aside = config;
+  aside.data /= "first";
+  aside.metrics.clear();
+  const auto discard = [&] {
+    std::error_code ignored;
+    std::filesystem::remove_all(aside.data, ignored);
+  };
+  discard();
+  const Deferred ended(discard);
+  if (!log_files(config.data / kMemberFolder).empty()) return begin_new_history(config);
+  if (Result<> written = write_first_log(aside); !written) return written;
+  return begin_with(config, aside.data / kMemberFolder);
 }
 
 }  // namespace tierswap

@@ -10,8 +10,8 @@ namespace tierswap {
 // Raises the term on this member's disk, durably. etcd must not be running.
 Result<> begin_new_history(const EtcdMemberConfig& config);
 
-// etcd would begin an empty disk at term 1. So this runs it, without a proxy through which anybody
-// could reach it, only until it has written its first log.
-Result<> write_first_log(const EtcdMemberConfig& config);
+// The same for a disk that may be empty, which etcd would begin at term 1. It leaves etcd's
+// sockets.
+Result<> begin_first_history(const EtcdMemberConfig& config);
 
 }  // namespace tierswap

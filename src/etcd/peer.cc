@@ -119,6 +119,7 @@ MemberState EtcdPeer::state_in(const HttpAnswer& answer) const {
     const std::string url = member.value("/peerURLs/0"_json_pointer, "");
     const bool votes = !member.value("isLearner", false);
     running.voters += votes;
+    running.has_had_quorum |= member.contains("clientURLs");
     if (url == peer_url(config_.id)) running.askers_id = member.value("id", uint64_t{0});
     if (url == peer_url(id_)) running.is_voter = votes;
     is_listed |= url == peer_url(id_);

@@ -21,6 +21,8 @@ struct RunningMember {
   size_t voters = 0;       // In its member list.
   bool is_voter = false;   // Only an operator's own change to the membership makes it a learner.
   uint64_t askers_id = 0;  // The id under which it lists the member that asked, or zero.
+  // Some member has published its client address, which it does through the log.
+  bool has_had_quorum = false;
 };
 
 struct WaitingMember {

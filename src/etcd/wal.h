@@ -56,6 +56,7 @@ class WalFile {
   bool has_record(uint64_t offset) const { return length(offset) > 0; }
   uint64_t next(uint64_t offset) const;
   std::string record(uint64_t offset) const;  // A serialized EtcdLogRecord, unless it is torn.
+  // A failure is ignored: see WalFollower::counter().
   void sync() const { ::fdatasync(file_.get()); }
 
  private:

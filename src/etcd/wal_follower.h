@@ -15,7 +15,9 @@ class WalFollower {
  public:
   explicit WalFollower(std::filesystem::path member) : member_(std::move(member)) {}
 
-  // Empty while there is no log. It syncs the log, so all that the counter covers is durable.
+  // Empty while there is no log. It syncs the log, so all that the counter covers is durable,
+  // unless the disk fails. The counter then moves on all the same: a marker that is ahead of its
+  // disk only makes the member catch up, but one that is behind could confirm an old disk.
   std::optional<CommitCounter> counter();
   // Zeros until counter() has found a log that names its owner.
   LogOwner owner() const;

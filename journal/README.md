@@ -265,7 +265,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 One page for each: how it showed, its cause, its fix, its test, its cost, and the attack on the fix. W, L, S, C and B are an outside review's wrong answers, lost data, security holes, crashes and other broken promises.
 N marks those that were found later. See also [the check of the promises](680-checking-the-promises-from-outside.md) and [what the fixes cost](690-what-the-fixes-cost.md).
 [What was only read](695-what-was-only-read.md) lists the holes that were seen in the code, but neither shown nor fixed.
-Some suspicions were not borne out: [two about moves](762-two-suspicions-about-moves.md), and [paged boots that lock up](776-paged-boots-with-six-processors.md).
+Some suspicions were not borne out: [two about moves](762-two-suspicions-about-moves.md), [a failed sync of etcd's log](949-a-failed-sync-of-etcds-log.md), and [paged boots that lock up](776-paged-boots-with-six-processors.md).
 
 | Bug | | State |
 |---|---|---|
@@ -550,5 +550,8 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N925](925-n925-an-emptied-node-waits-for-a-newcomer.md) | An emptied pool node waits for a newcomer while another node is dead | Open in part |
 | [N944](944-n944-a-former-disk-passes-the-marker.md) | A member's disk from before etcd was emptied passes its rollback marker | Fixed |
 | [N945](945-n945-an-older-release-is-not-refused.md) | Retirements and etcd's members do not refuse an older release | Fixed |
+| [N946](946-n946-a-kill-during-the-first-start.md) | A member that is killed as it writes its first log never starts | Fixed |
+| [N947](947-n947-a-full-etcd-is-called-healthy.md) | A full etcd is called healthy, and the runbook has no remedy | Open in part |
+| [N948](948-n948-a-revocation-beside-a-reboot.md) | The advice of `keys revoke` never ends while another member has rebooted | Fixed |
 | [N794](794-n794-a-second-replacement-drops-a-variant.md) | A second replacement drops the variant that has a record | Fixed |
 | [N881](881-n881-a-clone-in-the-same-slot.md) | A clone in its disk's slot takes pages back | Fixed |

@@ -11,8 +11,10 @@ import subprocess
 import time
 import unittest
 from pathlib import Path
+from unittest import mock
 
-from cluster import PATIENCE_S, Cluster, is_running, run, wait_until
+from cluster import PATIENCE_S, ROOT, Cluster, is_running, run, wait_until
+from known_bugs import known_bug
 
 MEMBERS = ("etcd/0", "etcd/1", "etcd/2")
 
@@ -307,6 +309,114 @@ class FormerHistory(EtcdTest):
         self.cluster.roll_back("etcd/2", former)
         self.cluster.restart("etcd/2")
         self.assert_everywhere("acknowledged")
+
+    def test_nor_if_that_member_was_late_for_the_former_history_too(self):
+        """Only then do its two logs name the same owner."""
+        self.stop(*MEMBERS)
+        for member in MEMBERS:
+            self.cluster.wipe(member)
+            self.cluster.forget_uptime(member)
+            self.cluster.config(member).with_name("etcd-member.first-start").touch()
+        self.cluster.restart("etcd/0", "etcd/1")
+        self.put("etcd/0", "begun")
+        self.cluster.restart("etcd/2")
+        self.assert_everywhere("begun")
+        self.test_nor_does_it_pass_the_marker_of_a_member_that_has_begun_at_its_first_term()
+
+
+class FirstStart(EtcdTest):
+    """However it comes about, a history must begin at a term that no earlier one has reached."""
+
+    def term(self):
+        self.put("etcd/1", "any")
+        answer = wait_until(lambda: self.etcdctl("etcd/1", "endpoint", "status", "--write-out=json").stdout, self.cluster.logs)
+        return json.loads(answer)[0]["Status"]["raftTerm"]
+
+    def empty_all(self, text=""):
+        """Returns the term that they had reached after an election."""
+        self.cluster.kill(*MEMBERS)
+        self.cluster.restart(*MEMBERS)
+        former = self.term()
+        self.cluster.kill(*MEMBERS)
+        for member in MEMBERS:
+            self.empty(member, text)
+        return former
+
+    def empty(self, member, text=""):
+        self.cluster.wipe(member)
+        self.cluster.forget_uptime(member)
+        self.cluster.config(member).with_name("etcd-member.first-start").write_text(text)
+
+    def assert_is_far_beyond(self, former):
+        """More than a second has passed, and far fewer elections than that has milliseconds."""
+        self.assertGreater(self.term(), former + 100)
+
+    def test_whatever_the_file_holds(self):
+        former = self.empty_all("\n")
+        self.cluster.restart(*MEMBERS)
+        self.assert_is_far_beyond(former)
+
+    def test_also_if_the_first_member_dies_before_any_election(self):
+        former = self.empty_all()
+        for member in "etcd/0", "etcd/1":
+            self.cluster.restart(member)
+            wait_until(lambda: Path(f"/proc/{self.cluster.nodes[member]['pid']}/comm").read_text() == "etcd\n", self.cluster.logs)
+            if member == "etcd/0":
+                wait_until(lambda: not self.cluster.config(member).with_name("etcd-member.first-start").exists(), self.cluster.logs)
+        self.cluster.kill("etcd/0")
+        self.cluster.restart("etcd/2")
+        self.assert_is_far_beyond(former)
+
+    def test_a_kill_while_etcd_writes_its_first_log_is_harmless(self):
+        former = self.empty_all()
+        for member in MEMBERS:
+            data = Path(self.cluster.nodes[member]["data"])
+            self.cluster.restart(member)
+            deadline = time.monotonic() + PATIENCE_S
+            while not any(path.exists() for path in (data / "member/wal", data / "first/member/wal")):
+                self.assertLess(time.monotonic(), deadline)  # The log is without entries for only a few milliseconds.
+            self.cluster.kill(member)
+        self.cluster.restart(*MEMBERS)
+        self.cluster.wait_healthy()
+        self.assert_is_far_beyond(former)
+
+    def test_a_member_says_that_etcd_is_not_installed(self):
+        self.cluster.kill(*MEMBERS)
+        self.empty("etcd/0")
+        refused = run(*self.cluster.nodes["etcd/0"]["argv"], env={**os.environ, "PATH": str(self.cluster.scratch)}, check=False)
+        self.assertIn("cannot run etcd", refused.stderr)
+
+
+class Full(EtcdTest):
+    def setUp(self):
+        with mock.patch.dict(os.environ, ETCD_QUOTA_BACKEND_BYTES=str(4 << 20)):
+            self.cluster = self.enterContext(Cluster(pool_nodes=0))
+
+    def fill(self):
+        wait_until(lambda: "space exceeded" in self.etcdctl("etcd/0", "put", "key", "x" * 100_000).stderr, self.cluster.logs)
+
+    @known_bug("N947", "waiting for etcd to take writes again")
+    def test_it_clears_its_alarm_by_itself(self):
+        self.fill()
+        wait_until(lambda: self.etcdctl("etcd/0", "put", "key", "room").returncode == 0, "etcd to take writes again", 10)
+
+    def test_status_says_so_and_the_runbook_mends_it(self):
+        self.cluster.add_vm("kept")
+        self.fill()
+        wait_until(lambda: self.cluster.command("status").stdout.count("is full (NOSPACE)") == len(MEMBERS), "status to say so")
+        self.assertFalse(self.cluster.status()["healthy"])
+
+        remedy = re.search(r"(?s)export ETCDCTL_ENDPOINTS.*?alarm disarm", (ROOT / "docs/runbook.md").read_text())[0]
+        remedy = re.sub(r"ADDRESS(\d)", lambda number: self.cluster.nodes[f"etcd/{number[1]}"]["addresses"][0], remedy)
+
+        def is_mended():
+            """An election may interrupt it, and a write that was under way may raise the alarm again."""
+            run("sh", "-c", remedy, cwd=self.cluster.dir, check=False)
+            return self.etcdctl("etcd/0", "put", "key", "room").returncode == 0 and self.cluster.status()["healthy"]
+
+        wait_until(is_mended, self.cluster.logs)
+        self.assert_everywhere("room")
+        self.assertEqual(self.cluster.vm("kept")["name"], "kept")
 
 
 class OlderRelease(EtcdTest):

@@ -1,6 +1,7 @@
 """A thief who can answer at a member's address, with its revoked key or with another node's."""
 
 import contextlib
+import json
 import re
 import shutil
 import socket
@@ -53,6 +54,41 @@ class RevokedKeyAtAMembersAddress(unittest.TestCase):
         wait_until(is_refused, cluster.logs)
         for _ in range(2):
             is_refused()
+
+
+class BesideAReboot(unittest.TestCase):
+    def test_the_command_points_to_the_runbook_whose_remedy_works(self):
+        cluster = self.enterContext(Cluster(hosts=0, pool_nodes=0))
+        folder = operators_copy(cluster)
+
+        def revoke():
+            return tierswap("keys", "revoke", "etcd/1", "--force", "--cluster", folder, check=False)
+
+        def is_down(member):
+            problems = json.loads(tierswap("status", "--json", "--cluster", folder).stdout)["problems"]
+            return any(problem["node"] == member for problem in problems)
+
+        cluster.kill("etcd/2")
+        cluster.forget_uptime("etcd/2")
+        self.assertIn('see "A stolen key" in the runbook', revoke().stderr)
+        cluster.restart("etcd/2")
+        symptom = "cannot catch up from etcd/. yet|waiting to hear from etcd/"
+        wait_until(lambda: re.search(symptom, Path(cluster.nodes["etcd/2"]["log"]).read_text()), cluster.logs)
+
+        cluster.kill("etcd/2")
+        shutil.copy(folder / "config/etcd2/ca.crl", cluster.config("etcd/2").parent)
+        cluster.restart("etcd/2", extra=["--trust-disk"])
+        wait_until(lambda: not is_down("etcd/2"), cluster.logs)
+        cluster.kill("etcd/2")
+        cluster.restart("etcd/2")
+        wait_until(lambda: revoke().returncode == 0, cluster.logs)
+
+        with contextlib.suppress(AssertionError):  # It stops by itself if it has heard of its removal.
+            cluster.kill("etcd/1")
+        for name in "etcd-member.key", "etcd-member.crt", "ca.crl":
+            shutil.copy(folder / "config/etcd1" / name, cluster.config("etcd/1").parent)
+        cluster.restart("etcd/1")
+        wait_until(lambda: not is_down("etcd/1"), cluster.logs)
 
 
 class TwoMembers(unittest.TestCase):

@@ -23,6 +23,9 @@ constexpr ProblemKind kEtcdDown{"ETCD_DOWN",
                                 "Start it, or let it catch up. Running guests do not need etcd "
                                 "while the pool is whole, if it has three nodes or more.",
                                 true};
+constexpr ProblemKind kEtcdFull{
+    "ETCD_DOWN",
+    "Compact it, and clear its alarm; see the runbook. That does not happen by itself.", true};
 constexpr ProblemKind kPoolNodeDown{
     "POOL_NODE_DOWN",
     "Start it, or repair its network. The other copies serve meanwhile. If "
@@ -148,7 +151,8 @@ class ProblemFinder {
   explicit ProblemFinder(const ClusterView& view) {
     for (const auto& [id, answer] : view.etcd_members) {
       node_ = fmt::format("etcd/{}", id);
-      if (!answer) report(kEtcdDown, answer.error().message);
+      if (!answer)
+        report(failed_with(answer, Code::no_space) ? kEtcdFull : kEtcdDown, answer.error().message);
     }
     for (const auto& [id, answer] : view.pool_nodes) {
       node_ = node_name(PoolNodeId{id});

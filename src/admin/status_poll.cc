@@ -1,5 +1,6 @@
 #include "admin/status_poll.h"
 
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "io/linux/certificate.h"
@@ -10,6 +11,13 @@ namespace tierswap {
 namespace {
 
 auto timed_out() { return fail(Code::unreachable, "no answer in time"); }
+
+// A full etcd still answers reads.
+Task<bool> is_full(EtcdGateway& member) {
+  const Result<nlohmann::json> status =
+      co_await member.call("maintenance/status", nlohmann::json::object(), EtcdGateway::Kind::read);
+  co_return status && status->value("errors", nlohmann::json()).dump().contains("NOSPACE");
+}
 
 class StatusPoll {
  public:
@@ -136,9 +144,21 @@ class StatusPoll {
     const Result<Roster> roster = co_await registry.roster();
     answer = roster ? Result<>() : fail(roster);
     note_expiry("etcd/" + std::to_string(id), (*member)->certificate_expiry());
-    if (!roster || std::exchange(listed_, true)) co_return;
-    retired_ = roster->retired;
-    for (const pb::PoolMember& node : roster->pool_members) {
+    if (!roster) co_return;
+    if (!std::exchange(listed_, true)) co_await ask_listed_nodes(registry, *roster);
+    if (may_ask_for_alarms() && co_await is_full(**member))
+      answer = fail(Code::no_space, "it is full (NOSPACE), and takes no writes");
+  }
+
+  // A member would take that request from any other key for a sign of theft.
+  bool may_ask_for_alarms() const {
+    const auto own = Certificate::read(config_.tls.certificate);
+    return own && own->name().value_or("") == "admin";
+  }
+
+  Task<> ask_listed_nodes(Registry& registry, Roster roster) {
+    retired_ = roster.retired;
+    for (const pb::PoolMember& node : roster.pool_members) {
       if (node.state() == pb::PoolMember::DRAINING) draining_.insert(node.id());
       if (node.state() == pb::PoolMember::LEFT) {
         left_.push_back(node.id());

@@ -156,10 +156,13 @@ Result<> revoke(KeyRing& ring, const Options& options) {
   const Result<> told =
       has_every_key ? tell_all(ring, nodes, options.name) : ring.enforce(nodes, options.name);
   if (!shut_out) {
-    return fail(shut_out.error().code,
-                fmt::format("{}\nThe old key may still change etcd. Repeat this command until it "
-                            "succeeds, and only then copy the new key.",
-                            shut_out.error().message));
+    return fail(
+        shut_out.error().code,
+        fmt::format(
+            "{}\nThe old key may still change etcd. Repeat this command until it "
+            "succeeds, and only then copy the new key. If another member has rebooted "
+            "and does not come up, it needs your help first: see \"A stolen key\" in the runbook.",
+            shut_out.error().message));
   }
   if (!has_every_key) {
     if (!told) fmt::print(stderr, "{}\n", told.error().message);

@@ -26,7 +26,7 @@ The first two tests of `etcd_member_test.FormerHistory` fail without the fix. `e
 
 `--alone` rewrites the member's log once, and needs room for that. The clock must not have gone back to before the former history began.
 That now holds for the clock at the cluster's very first start too: if it was far ahead then, a restore has no protection until that time has come.
-A first start needs hard links and an exchange of folders in the data folder, as catching up always has. On a busy machine, `tierswap up` with three members took 0.1 to 0.25 s longer (medians of 24 and of 30 starts).
+A first start needs hard links and an exchange of folders in the data folder, as catching up always has. On a busy machine, `tierswap up` with three members took 0.25 s longer in memory (3.0 s against 2.7 s, medians of 30 starts), and no longer on a disk (32 starts).
 
 ## What failed
 
@@ -42,4 +42,4 @@ With real processes. The first fix had three holes, which are closed:
 - A second tester killed the first member to start before any election. The other two then began at term 2.
 - That tester also found [N946](946-n946-a-kill-during-the-first-start.md).
 
-The second tester wrote those changes, and nobody else has attacked them. After them, 60 new clusters of three members and 30 of one all started, and the first tester's scene passed. A wrong clock and a power cut during a first start were not tried.
+The second tester wrote those changes, and nobody else has attacked them. After them, 62 new clusters of three members and 30 of one all started, and the first tester's scene passed. A wrong clock and a power cut during a first start were not tried.

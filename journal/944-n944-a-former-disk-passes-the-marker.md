@@ -16,7 +16,7 @@ A marker that was written after etcd had stopped now confirms only a log of exac
 
 ## Test
 
-`etcd_member_test.FormerHistory.test_nor_does_it_pass_the_marker_of_a_member_that_has_begun_at_its_first_term` fails without the fix. Both of the tester's scenes pass.
+`etcd_member_test.FormerHistory.test_nor_if_that_member_was_late_for_the_former_history_too` fails without the fix. Both of the tester's scenes pass.
 
 ## Cost
 
@@ -29,5 +29,5 @@ Nothing.
 ## Attack
 
 With real processes, and one member of three down, the other two were stopped or killed 20 times under a load that filled seven log files. Each came back at once, and none took its own disk for another. Nothing was found.
-Since a very first start gives a log a nonce too, only a member that was late for both histories still meets this case. `FormerHistory.test_nor_if_that_member_was_late_for_the_former_history_too` has that.
+Since a very first start gives a log a nonce too, only a member that was late for both histories still meets this case. The first test passed without the fix from then on, so the one named above was added.
 Only read: a former log that ends at exactly the marker's offset, under the same owner, would still pass.

@@ -13,22 +13,21 @@ A clone has the original's inodes and times, and in the same slot it gets the sa
 
 ## Fix
 
-The hash also covers the kernel's `diskseq`, which is new for each disk that is attached. A file without one has no hash, unless it is in memory, where nothing can clone it.
+The fix for N942 is undone. No host takes a page back between its start and its first change.
 
 ## Test
 
-`mount_test.SwappedDiskTest` loses pages without the fix. It swaps the images of a loop device. The tester's script passes with it.
+`mount_test.SwappedDiskTest` loses pages with the fix for N942 in place. It swaps the images of a loop device.
 
 ## Cost
 
-A host whose own disk is detached and attached again starts as after a reboot: it takes no page back before its first change.
-So does every restart before Linux 5.15, and on a file system such as btrfs, whose files name no block device.
-The kernel sees no other disk if a clone is written over this one in place, or is swapped in beneath a mapped device. That counts as a backup that is put back, whose cost N942 records. A reboot with the swap avoids it.
+N942 is open again.
 
 ## What failed
 
-On paper: the mount's id. A service with mounts of its own gets a new one at each start, so N942 would return.
+The hash was first made to cover the kernel's `diskseq`, which is new for each disk that is attached, and the test passed. But the kernel sees no other disk if a clone is written over this one in place, or is swapped in beneath a mapped device.
+On paper: the mount's id. A service with mounts of its own gets a new one at each start.
 
 ## Attack
 
-Not attacked by anybody else. A partition and a file without a count were only read.
+The code is as it was before the fix for N942, and on that code the tester's scene lost no page.

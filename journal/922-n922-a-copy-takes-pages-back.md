@@ -25,7 +25,7 @@ A refill can still be a run's first change, if a write waits for its room. Witho
 ## Cost
 
 A host on which no guest has written or freed any page since its daemon started keeps its pool pages where they are. In an overbooked pool that is full, a neighbour may be refused for want of that room.
-[N942](942-n942-a-restarted-host-keeps-its-neighbour-out.md) ended that for a daemon that restarts on the same file. After a reboot it cannot be avoided: nothing then tells an exact copy of a device from the original, and a page that is taken back has no other copy.
+That cannot be avoided: nothing tells an exact copy from the original, and a page that is taken back has no other copy. [N942](942-n942-a-restarted-host-keeps-its-neighbour-out.md) has an attempt.
 
 ## What failed
 

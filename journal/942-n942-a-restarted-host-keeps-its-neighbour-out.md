@@ -8,27 +8,27 @@ An idle host with spare NVM had 14 MiB in a full pool, and its daemon was killed
 
 ## Cause
 
-The fix for [N922](922-n922-a-copy-takes-pages-back.md) forbade taking pages back between any start and the first change, since the daemon might be running on a copy of its disk. That was recorded as a cost, but it is needless after a plain restart.
+The fix for [N922](922-n922-a-copy-takes-pages-back.md) forbade taking pages back between any start and the first change, since the daemon might be running on a copy of its disk. So it also holds after a plain restart, until a guest of that host writes or frees a page.
 
 ## Fix
 
-The rollback marker names the file on which the last change was committed, by a hash of its device, inode and time of creation. A daemon that runs on that very file takes pages back, as its predecessor would have.
-On any other file, after a reboot, or on a file system that does not say when a file was made or [on which disk](881-n881-a-clone-in-the-same-slot.md), it waits for its first change as before.
+None. It is open: a fix was built and undone, since it lost pages, and the bug only refuses writes.
 
 ## Test
 
-`UnevenHosts.ARestartedDaemonTakesPagesBackUnlessItRunsOnACopy` fails without the fix. `NvmFileTest.ACopyInItsPlaceHasAnotherIdentity` checks the hash.
+`UnevenHosts.AnIdleHostWhoseDaemonHasRestartedLeavesThePoolToOneWithNoRoom` is expected to fail.
+The audit's `uneven_hosts` now has a guest of each host free a page after the crashes, and demands as before that nothing is refused.
 
 ## Cost
 
-The rollback marker is 16 bytes longer. A daemon that takes over from a build before this one starts as after a reboot.
-If a backup is copied over the file in place, or a snapshot of its device is put back, after pages were taken back, that disk is old. It always was so if the daemon had not restarted in between.
+None.
 
 ## What failed
 
-On paper: keeping the hash in the journal, which would cover reboots too. A copy of a whole device has the same inodes and times, and after a reboot it can have the same device number, so N922 would return.
+The rollback marker named the file on which the last change was committed, by a hash of its device, inode and time of creation. A daemon on that very file took pages back, and the refusals ended.
+But a clone of the device passed for the original, and pages were lost when the original came back ([N881](881-n881-a-clone-in-the-same-slot.md)). The kernel's count of disks told some clones apart, but none that is written in place or swapped in beneath a mapped device.
+Such a clone has the same bytes and looks the same to the kernel. So a daemon cannot tell it from the original, and a page that it takes back has no other copy.
 
 ## Attack
 
-With real processes, a host without clients was restarted beside a neighbour that filled the pool. On its own file it took pages back, and the neighbour had no write refused. On a copy of that file it took none, and the original kept every page.
-On a clone of its device in the same slot it took pages back, and the original then lost pages. That is [N881](881-n881-a-clone-in-the-same-slot.md).
+The attack on the fix found N881, with real processes.

@@ -545,7 +545,7 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N919](919-n919-pool-nodes-starve-etcd.md) | Pool nodes and hosts starve an etcd member on their machine | Fixed |
 | [N719](719-n719-a-live-daemon-vouches-for-a-lost-disk.md) | A running daemon vouches for a disk that is gone | Open in part |
 | [N924](924-n924-a-hidden-partner-hides-a-joint-loss.md) | Two emptied pool nodes admit no joint loss if etcd hides one from the other | Fixed |
-| [N942](942-n942-a-restarted-host-keeps-its-neighbour-out.md) | A restarted host keeps its neighbour out of the pool | Fixed |
+| [N942](942-n942-a-restarted-host-keeps-its-neighbour-out.md) | A restarted host keeps its neighbour out of the pool | Open |
 | [N943](943-n943-a-former-history-of-etcd-wins.md) | One disk from before a restore of etcd undoes all its later writes | Fixed |
 | [N925](925-n925-an-emptied-node-waits-for-a-newcomer.md) | An emptied pool node waits for a newcomer while another node is dead | Open in part |
 | [N944](944-n944-a-former-disk-passes-the-marker.md) | A member's disk from before etcd was emptied passes its rollback marker | Fixed |

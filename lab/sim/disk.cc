@@ -173,7 +173,6 @@ Image Disk::as_it_reads() const {
 void Disk::restore(Image image) {
   before_last_harm_ = as_it_reads();
   durable_ = std::move(image);
-  ++identity_;
   unsynced_.clear();
   unreadable_.clear();
   misread_.clear();
@@ -208,7 +207,6 @@ void Disk::misread(uint64_t offset, Misread how) { misread_[sector_of(offset)] =
 void Disk::read_right_again(uint64_t offset) { misread_.erase(sector_of(offset)); }
 
 void Disk::zero_unreadable() {
-  ++identity_;
   for (const uint64_t sector : std::exchange(unreadable_, {}))
     spoil(sector, kSectorSize, Damage::zeros);
 }

@@ -22,7 +22,6 @@ class Disk final : public Nvm {
 
   uint64_t size() const override { return size_; }
   bool is_new() const override { return durable_.is_new; }
-  uint64_t identity() const override { return identity_; }
   Future<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
   void read_here(std::span<NvmRead> reads, Callback meanwhile) override;
   Future<Result<>> persist(std::vector<NvmWrite> writes) override;
@@ -81,7 +80,6 @@ class Disk final : public Nvm {
   Process& process_;
   Random& random_;
   uint64_t size_;
-  uint64_t identity_ = 1;  // Changes when another device takes this one's place.
   Image durable_;
   Image before_last_harm_;
   std::list<Writes> in_flight_;

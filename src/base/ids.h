@@ -73,7 +73,6 @@ struct CommitCounter {
   uint64_t unchanged_since_commits = 0;
   RunId changed_in = RunId::confirmed;  // The run that made the last change. It is not compared.
   uint64_t disk_nonce = 0;  // Only in the rollback marker; see Journal::has_own_marker().
-  uint64_t changed_on = 0;  // Likewise; see Journal::made_last_change().
 
   bool is_unchanged() const { return unchanged_since_incarnation != 0; }
   void set_unchanged_since(CommitCounter earlier) {

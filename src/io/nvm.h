@@ -37,8 +37,6 @@ class Nvm {
   virtual bool is_new() const = 0;
   // Fails once its file has been deleted, although that can still be read.
   virtual Result<> still_exists() const { return {}; }
-  // Until the machine reboots, no copy of it has the same number. Zero if there is no such number.
-  virtual uint64_t identity() const { return 0; }
 
   // Any offset and length. A read that overlaps a write in flight may see parts of it.
   virtual Future<Result<Bytes>> read(uint64_t offset, uint64_t length) = 0;

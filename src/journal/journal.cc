@@ -20,7 +20,6 @@ Journal::Journal(Machine machine, Journaled& state, Options options)
   superblock_.set_label(std::move(options.label));
   superblock_.set_disk_bytes(machine.nvm.size());
   superblock_.set_extent_bytes(options.extent_bytes);
-  if (const auto marker = machine.rollback_marker.read()) changed_on_ = marker->changed_on;
 }
 
 void Journal::set_incarnation(uint32_t incarnation) {
@@ -33,13 +32,8 @@ bool Journal::has_own_marker() const {
   return marker && marker->disk_nonce == superblock_.nonce();
 }
 
-bool Journal::made_last_change() const {
-  return changed_on_ != 0 && changed_on_ == machine_.nvm.identity();
-}
-
 void Journal::write_marker() {
   CommitCounter marker = counter_;
-  marker.changed_on = changed_on_;
   marker.disk_nonce = superblock_.nonce();
   machine_.rollback_marker.write(marker);
 }
@@ -136,7 +130,6 @@ Task<> Journal::commit(Batch batch) {
   commit_delay_.note_commit(began, batch.waiters.size() + next_.waiters.size());
 
   counter_ = counter;
-  if (!counter.is_unchanged()) changed_on_ = machine_.nvm.identity();
   write_marker();
   apply_changes(batch.commit);
   for (const ExtentId extent : batch.released) extents_.give_back(extent);

@@ -94,9 +94,6 @@ class Journal {
   // Whether the rollback marker was written for this disk or a copy, in its present incarnation.
   // Any other can show that the disk is old, but says nothing of what has followed its last commit.
   bool has_own_marker() const;
-  // Whether the rollback marker shows that the last change was made on this disk, and not on one of
-  // which this is a copy.
-  bool made_last_change() const;
   void write_marker();  // As each commit does.
   // After start(). Fails if the device is no longer the disk that it has been writing to.
   Task<Result<>> check_disk() const;
@@ -198,7 +195,6 @@ class Journal {
 
   CommitCounter counter_;
   CommitCounter unchanged_since_;
-  uint64_t changed_on_ = 0;  // An Nvm::identity().
   RunId run_ = RunId::confirmed;
   uint32_t stamp_ = 0;
   std::optional<uint32_t> incarnation_;

@@ -6,6 +6,7 @@
 #include "host/store/local_log.h"
 #include "sim/faults/faults.h"
 #include "sim/run/simulation.h"
+#include "sim/run/test_known_bug.h"
 
 namespace tierswap::sim {
 namespace {
@@ -219,9 +220,9 @@ TEST(UnevenHosts, ARestartedHostTakesPagesBackOnlyAfterItsFirstChange) {
   }
 }
 
-// The machine does not reboot, so the rollback marker knows the disk that made the last change.
-TEST(UnevenHosts, ARestartedDaemonTakesPagesBackUnlessItRunsOnACopy) {
-  for (const bool is_copy : {false, true}) {
+// It runs on its own disk, but cannot know that.
+TEST(UnevenHosts, AnIdleHostWhoseDaemonHasRestartedLeavesThePoolToOneWithNoRoom) {
+  expect_known_bug("N942", "its neighbour is refused", [] {
     UnevenPool pool({.hosts = 2, .host_nvm_bytes = 4 * kMiB, .overbook = 4});
     Host& host = pool.first;
     pool.add_vm(host, 1100);
@@ -235,19 +236,12 @@ TEST(UnevenHosts, ARestartedDaemonTakesPagesBackUnlessItRunsOnACopy) {
     }
     pool.world.run_for(2s);
     host.kill();
-    Disk& disk = host.computer().disk;
-    Image original = disk.durable();
-    if (is_copy) disk.restore(original);
     host.start();
     pool.heal();
-    host.kill();  // The run in between has changed nothing.
-    host.start();
-    pool.heal();
-    EXPECT_EQ(pool.write_from(pool.second, 0) < 1250, is_copy);
-    EXPECT_EQ(host.shard().status().promoted_bytes() == 0, is_copy);
-    if (is_copy) pool.swap_disk(host, std::move(original));
+    const bool is_refused = pool.write_from(pool.second, 0) < 1250;
     pool.read_everything();
-  }
+    EXPECT_FALSE(is_refused) << "its neighbour is refused";
+  });
 }
 
 // The idle host last heard from the new node while that was empty, and repair has filled it since.

@@ -39,9 +39,7 @@ class IndexWriter {
   // Whether nothing has changed since a recovery. The disk that it took for lost may then know of
   // pool records that this one does not.
   bool is_stand_in() const { return is_unchanged() && index_.start_state().is_stand_in(); }
-  // Whether nothing has changed since the start, and this may be a copy of the host's real disk.
-  bool may_be_copy() const { return is_unchanged() && !journal_.made_last_change(); }
-  // Ends all three, with the next commit.
+  // Ends both, with the next commit.
   void note_change();
 
   // See Journal.

@@ -52,8 +52,8 @@ Task<> Compactor::compaction_loop() {
         catalog_.is_reachable() && !writer_.is_stand_in() && !catalog_.is_sparing() &&
         (chooser_.is_needed() || (chooser_.is_useful() && !writer_.is_overloaded()));
     // A page that is taken back has its only copy on this disk. Until the first change, an operator
-    // may still replace a copy with the original.
-    const uint64_t room = is_due && !writer_.may_be_copy() ? demoter_.room_to_take_back() : 0;
+    // may still replace this disk with another copy of it.
+    const uint64_t room = is_due && !writer_.is_unchanged() ? demoter_.room_to_take_back() : 0;
     if (room > 0 && co_await take_back(co_await chooser_.choose_to_take_back(room))) continue;
     if (is_due && co_await compact(co_await chooser_.choose(demoter_.is_refilling()))) continue;
     const bool may_soon_fit = consecutive_refusals_ > refusals_before &&

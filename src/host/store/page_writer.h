@@ -59,7 +59,7 @@ class PageWriter {
 
   UnrecordedChanges& unrecorded() const { return unrecorded_; }
   bool has_waiting_writers() const { return local_.has_waiting_writers(); }
-  bool may_be_copy() const { return index_writer_.may_be_copy(); }
+  bool is_unchanged() const { return index_writer_.is_unchanged(); }
   bool is_stand_in() const { return index_writer_.is_stand_in(); }
   bool is_overloaded() const { return local_.is_overloaded(); }
   Duration longest_wait_for_room(VmId vm) const { return local_.longest_wait(vm); }

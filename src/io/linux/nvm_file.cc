@@ -1,14 +1,10 @@
 #include "io/linux/nvm_file.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
-#include <sys/vfs.h>
 
 #include <atomic>
-#include <fstream>
 
 #include "base/limits.h"
 #include "base/task.h"
@@ -30,42 +26,12 @@ void answer(Loop& loop, Promise<T> promise, std::type_identity_t<T> result, Dura
           });
 }
 
-// The kernel's count for the disk that is in this device, or has this partition. A clone that takes
-// that disk's place gets the same device number, but another count. Zero if there is none.
-uint64_t disk_sequence_of(uint32_t major, uint32_t minor) {
-  uint64_t sequence = 0;
-  for (const std::string_view name : {"diskseq", "../diskseq"}) {
-    if (std::ifstream(fmt::format("/sys/dev/block/{}:{}/{}", major, minor, name)) >> sequence)
-      break;
-  }
-  return sequence;
-}
-
-bool is_in_memory(const Fd& file) {
-  struct statfs system{};
-  return ::fstatfs(file.get(), &system) == 0 && system.f_type == TMPFS_MAGIC;
-}
-
-// A deleted file's inode is used again, so the time of its creation counts too.
-uint64_t identity_of(const Fd& file) {
-  constexpr unsigned kNeeded = STATX_INO | STATX_BTIME;
-  struct statx about{};
-  if (::statx(file.get(), "", AT_EMPTY_PATH, kNeeded, &about) != 0) return 0;
-  if ((about.stx_mask & kNeeded) != kNeeded) return 0;
-  const uint64_t disk = disk_sequence_of(about.stx_dev_major, about.stx_dev_minor);
-  if (disk == 0 && !is_in_memory(file)) return 0;
-  return std::hash<std::string>()(fmt::format("{} {} {} {} {} {}", about.stx_dev_major,
-                                              about.stx_dev_minor, disk, about.stx_ino,
-                                              about.stx_btime.tv_sec, about.stx_btime.tv_nsec));
-}
-
 class NvmFile final : public Nvm {
  public:
   NvmFile(LinuxLoop& loop, NvmFileOptions options, Fd file, const struct stat& found)
       : loop_(loop),
         options_(std::move(options)),
         file_(std::move(file)),
-        identity_(identity_of(file_)),
         found_size_(found.st_size),
         // Someone who wants a sparse file makes it beforehand, without any blocks.
         was_new_(found.st_blocks == 0 || ::access(blank_mark_of(options_.path).c_str(), F_OK) == 0),
@@ -78,7 +44,6 @@ class NvmFile final : public Nvm {
   uint64_t size() const override { return options_.size; }
   uint64_t found_size() const override { return found_size_; }
   bool is_new() const override { return was_new_ && !is_accepted_; }
-  uint64_t identity() const override { return identity_; }
 
   Future<Result<Bytes>> read(uint64_t offset, uint64_t length) override {
     const Promise<Result<Bytes>> promise;
@@ -256,7 +221,6 @@ class NvmFile final : public Nvm {
   LinuxLoop& loop_;
   const NvmFileOptions options_;
   const Fd file_;
-  const uint64_t identity_;
   const uint64_t found_size_;
   const bool was_new_;
   std::atomic<bool> is_accepted_ = false;  // The node has written to it.

@@ -98,17 +98,6 @@ TEST_F(NvmFileTest, ChargesLatencyWithoutHoldingUpOthers) {
   EXPECT_FALSE(written.await_ready());
 }
 
-TEST_F(NvmFileTest, ACopyInItsPlaceHasAnotherIdentity) {
-  ASSERT_TRUE(open_and_write());
-  const uint64_t original = open().value()->identity();
-  if (original == 0) GTEST_SKIP() << "this file system does not say when a file was made";
-  ASSERT_TRUE(open_and_write());
-  EXPECT_EQ(open().value()->identity(), original);
-  std::filesystem::rename(options.path, folder / "original");
-  std::filesystem::copy(folder / "original", options.path);
-  EXPECT_NE(open().value()->identity(), original);
-}
-
 TEST_F(NvmFileTest, RefusesAFileInUse) {
   const auto first = open().value();
   EXPECT_THAT(open().error().message, HasSubstr("in use"));

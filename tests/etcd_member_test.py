@@ -205,6 +205,37 @@ class MostDisksLost(EtcdTest):
         wait_until(lambda: self.cluster.command("vm", "rm", "latest", check=False).returncode == 0, "its record")
 
 
+class StaleList(EtcdTest):
+    def test_a_member_does_not_join_under_an_id_that_its_source_named_while_it_replayed_its_log(self):
+        """A stand-in answers in place of etcd/0's peer port: first with etcd/1's removed id, and then without it."""
+        self.put("etcd/0", "kept")
+        self.cluster.kill(*MEMBERS)
+        self.cluster.wipe("etcd/1")
+        self.cluster.restart("etcd/0", extra=["--alone"])
+        self.put("etcd/0", "alone")
+        context, key = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), self.cluster.config("etcd/0").with_suffix("")
+        context.load_cert_chain(f"{key}.crt", f"{key}.key")
+        server = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        server.settimeout(0.1)
+        config = self.cluster.config("etcd/1")
+        config.write_text(config.read_text().replace(self.cluster.nodes["etcd/0"]["addresses"][1], "%s:%d" % server.getsockname()))
+        members = [{"id": 1, "peerURLs": ["unix://to-0.sock:0"]}, {"id": 2, "peerURLs": ["unix://to-1.sock:0"], "isLearner": True}]
+
+        def has_caught_up():
+            with contextlib.suppress(OSError), server.accept()[0] as caller:
+                caller.settimeout(PATIENCE_S)
+                with context.wrap_socket(caller, server_side=True) as line:
+                    line.recv(4096)
+                    listing = json.dumps(members)
+                    del members[1:]
+                    line.sendall(f"HTTP/1.1 200 OK\r\nContent-Length: {len(listing)}\r\n\r\n{listing}".encode())
+            return "caught up from etcd/0" in Path(self.cluster.nodes["etcd/1"]["log"]).read_text()
+
+        self.cluster.restart("etcd/1")
+        wait_until(has_caught_up, self.cluster.logs)
+        self.assertIn("to-1.sock", wait_until(lambda: self.etcdctl("etcd/0", "member", "list").stdout, "the list of members"))
+
+
 class Priority(EtcdTest):
     plan = {"etcd_nodes": 1}
 

@@ -113,6 +113,11 @@ class CatchUp {
     DiskCopy copy(config_.data);
     Result<> done = co_await copy.fetch(source, database, wanted);
     if (!done) co_return report(source, done);
+    // The source may have been replaying its log when it was first asked, and have named an id that
+    // was removed later on.
+    co_await EtcdPeer::ask_all({&source, 1}, tuning::kEtcdMaxPeerTimeout);
+    if (!running_voter(source))
+      co_return report(source, fail(Code::unreachable, "it has stopped answering"));
     // Only after an operator's --alone or a revocation is this member missing from the list. It is
     // added as late as can be, since the larger membership may have no quorum without it.
     Result<uint64_t> id = running_voter(source)->askers_id;

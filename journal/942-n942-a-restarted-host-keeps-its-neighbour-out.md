@@ -17,7 +17,7 @@ None. It is open: a fix was built and undone, since it lost pages, and the bug o
 ## Test
 
 `UnevenHosts.AnIdleHostWhoseDaemonHasRestartedLeavesThePoolToOneWithNoRoom` is expected to fail.
-The audit's `uneven_hosts` now has a guest of each host free a page after the crashes, and demands as before that nothing is refused.
+The audit's `uneven_hosts` now overwrites one page of the lighter host each second, and demands as before that nothing is refused.
 
 ## Cost
 

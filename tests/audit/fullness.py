@@ -168,10 +168,20 @@ def uneven_hosts(rig):
     start_uneven(rig)
     strand_in_pool(rig, "light")
     rig.load("heavy", options=OVERWRITES)
-    with ThreadPoolExecutor(1) as threads:
+
+    def keep_changing():
+        """A host takes nothing back between its start and its first change (journal/942)."""
+        while not (writer.done() and crashes.done()):
+            rig.each_page("light", "write", [0])
+            time.sleep(1)
+        rig.each_page("light", "write", [0])
+
+    with ThreadPoolExecutor(3) as threads:
         writer = threads.submit(rig.each_page, "heavy", "write", patience_s=300)
-        crash_at_random(rig, 15)
-    writer.result()
+        crashes = threads.submit(crash_at_random, rig, 15)
+        changes = threads.submit(keep_changing)
+    for job in writer, crashes, changes:
+        job.result()
     expect_no_refusal(rig)
 
 

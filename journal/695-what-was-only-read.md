@@ -11,6 +11,7 @@ Each was compared with the present code and with the later pages, and those that
 | [N602](602-n602-a-recovery-forgets-whose-pages-it-has.md) | Two copies of a host's disk give their next memory guests the same mark. If one guest swaps out and the host then recovers, the other guest of that VM is given its pages |
 | [N721](721-n721-a-witness-drains.md) | A draining pool node forgets at a restart that it must witness no further term. For about a second it can then become a witness, and leave with that record |
 | [L23](543-l23-a-marker-that-lags.md) | If an etcd member's supervisor cannot open the newest log file as etcd exits, its rollback marker lags. An old disk that ends exactly at that marker then passes for current |
+| [N944](944-n944-a-former-disk-passes-the-marker.md) | An etcd member's log from before etcd was emptied still passes its rollback marker if it has the same owner and ends at exactly the same offset |
 | [N844](844-n844-a-pool-that-the-config-denies.md) | A host that is given `has_pool = false` after it has used a pool has no protection from an emptied etcd |
 | [N654](654-n654-a-refused-disk-stops-the-guest.md) | After a vhost-user disk's handshake has broken off, the next vhost-user SCSI adapter of a paged QEMU can get past its check, if its back end has no protocol features |
 
@@ -44,6 +45,7 @@ Each was compared with the present code and with the later pages, and those that
 |---|---|
 | [N946](946-n946-a-kill-during-the-first-start.md) | A sole etcd member, or one that first starts after the others, may not start again until its data folder is emptied, if it is killed in the milliseconds in which etcd makes its first log |
 | [N718](718-n718-run-harms-its-neighbours.md) | At its time limit, `tierswap run` kills a nested run in the background, and so its guest, if that is another copy of the program under another name |
+| [N814](814-n814-run-ends-a-detached-qemu.md) | A `tierswap run` that already has children, as after a shell's `exec`, cannot end an unpaged QEMU that has detached itself |
 | [N710](710-n710-any-key-fills-or-floods-etcd.md) | If listing all VMs always takes an etcd member over 3 s, it refuses a host's new records after 1 MiB, until it restarts |
 | [N744](744-n744-a-recovery-meets-pages-of-an-unknown-vm.md) | After more than 64 removals of VMs without a catalog, a recovery can meet pages of an unknown VM, and wait for an operator |
 | [N800](800-n800-a-host-that-cannot-read-refuses-writes.md) | A host whose disk reads its first block, but none of its data, refuses writes where it should wait |

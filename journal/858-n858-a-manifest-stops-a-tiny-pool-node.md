@@ -1,6 +1,6 @@
 # N858: A large manifest stops a tiny pool node that is full
 
-Found while [N817](817-n817-records-outgrow-their-limits.md) was being fixed. It is open.
+Found by a developer, while [N817](817-n817-records-outgrow-their-limits.md) was being fixed. It is open.
 
 ## How it showed
 

@@ -17,7 +17,8 @@ Likewise, an order to trust a disk lapses if the disk is then shown to be old.
 
 ## Test
 
-`Recovery.AnOrderToDiscardDamagedSegmentsIsNotSpentOnAForgottenVm` failed without the fix. `Recovery.AnOrderIsRefusedUnlessItsCostIsTheOneOnOffer` covers the command's side. The review's `discard_order_carries_over.py` passes.
+`Recovery.AnOrderToDiscardDamagedSegmentsIsNotSpentOnAForgottenVm` failed without the fix. `Recovery.AnOrderIsRefusedUnlessItsCostIsTheOneOnOffer` covers the command's side. The review's `discard_order_carries_over.py` passed.
+That script fits no longer: it looks for slots of 32 bytes, and they have had 40 since [S2](552-s2-one-pool-key-harms-any-host.md). With that figure changed, it passes.
 
 ## Cost
 

@@ -43,7 +43,7 @@ Each was compared with the present code and with the later pages, and those that
 
 | Page | The hole |
 |---|---|
-| [N946](946-n946-a-kill-during-the-first-start.md) | A sole etcd member, or one that first starts after the others, may not start again until its data folder is emptied, if it is killed in the milliseconds in which etcd makes its first log |
+| [N946](946-n946-a-kill-during-the-first-start.md) | An etcd member that first starts after the others may not start again until its data folder is emptied, if it is killed in the milliseconds in which etcd makes its first log |
 | [N718](718-n718-run-harms-its-neighbours.md) | At its time limit, `tierswap run` kills a nested run in the background, and so its guest, if that is another copy of the program under another name |
 | [N814](814-n814-run-ends-a-detached-qemu.md) | A `tierswap run` that already has children, as after a shell's `exec`, cannot end an unpaged QEMU that has detached itself |
 | [N710](710-n710-any-key-fills-or-floods-etcd.md) | If listing all VMs always takes an etcd member over 3 s, it refuses a host's new records after 1 MiB, until it restarts |

@@ -32,4 +32,5 @@ A file that can be neither written nor removed still lists its old ranges after 
 
 ## Attack
 
-Not attacked yet.
+The change and its callers were read, and its unit tests were run. No real migration was made to fail. Nothing was found.
+A write of several chunks that fails can leave its earlier chunks counted as copied. P10 covers only writes of one page.

@@ -30,4 +30,4 @@ On paper: the mount's id. A service with mounts of its own gets a new one at eac
 
 ## Attack
 
-The code is as it was before the fix for N942, and on that code the tester's scene lost no page.
+A second tester compared the files that the fix had touched with their earlier state, and found nothing of it left. The code is as it was before the fix for N942, and on that code the tester's scene lost no page.

@@ -42,4 +42,5 @@ With real processes. The first fix had three holes, which are closed:
 - A second tester killed the first member to start before any election. The other two then began at term 2.
 - That tester also found [N946](946-n946-a-kill-during-the-first-start.md).
 
-The second tester wrote those changes, and nobody else has attacked them. After them, 62 new clusters of three members and 30 of one all started, and the first tester's scene passed. A wrong clock and a power cut during a first start were not tried.
+The second tester wrote those changes. After them, 62 new clusters of three members and 30 of one all started, and the first tester's scene passed.
+A third tester then ran [80 first starts](946-n946-a-kill-during-the-first-start.md#attack), most of them with kills, and each began at a raised term. A wrong clock and a power cut during a first start were not tried.

@@ -31,4 +31,4 @@ On paper: a supervisor that clears the alarm. It would have to rewrite each memb
 
 ## Attack
 
-Not attacked yet. The remedy was not run on an etcd of 2 GiB, nor on an external one.
+The change was read, and the test of `status` and the remedy was run again. Nothing was found. The remedy was not run on an etcd of 2 GiB, nor on an external one.

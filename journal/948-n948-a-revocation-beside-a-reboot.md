@@ -28,4 +28,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet. Five members were not tried.
+The change and its test were only read. Nothing was found. Five members were not tried.

@@ -29,4 +29,4 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+With real processes and 8,000 entries in the log, a member was restored with `--alone` and the emptied others were started close together: six times with three members, and once with five. All joined, and none stopped. That is too few runs to rule out a race that showed in 2 of 12. The test was run too.

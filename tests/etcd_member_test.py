@@ -418,6 +418,24 @@ class FirstStart(EtcdTest):
         self.assertIn("cannot run etcd", refused.stderr)
 
 
+class SoleMember(EtcdTest):
+    plan = {"hosts": 0, "pool_nodes": 0, "etcd_nodes": 1}
+
+    @known_bug("N946", "waiting for it to take a write")
+    def test_a_kill_while_etcd_writes_its_first_log_is_harmless(self):
+        self.cluster.kill("etcd/0")
+        self.cluster.wipe("etcd/0")
+        self.cluster.forget_uptime("etcd/0")
+        data = Path(self.cluster.nodes["etcd/0"]["data"])
+        self.cluster.restart("etcd/0")
+        deadline = time.monotonic() + PATIENCE_S
+        while not any(path.exists() for path in (data / "member/wal", data / "first/member/wal")):
+            self.assertLess(time.monotonic(), deadline)
+        self.cluster.kill("etcd/0")
+        self.cluster.restart("etcd/0")
+        wait_until(lambda: self.etcdctl("etcd/0", "put", "key", "any").returncode == 0, "it to take a write", 10)
+
+
 class Full(EtcdTest):
     def setUp(self):
         with mock.patch.dict(os.environ, ETCD_QUOTA_BACKEND_BYTES=str(4 << 20)):

@@ -555,4 +555,5 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N948](948-n948-a-revocation-beside-a-reboot.md) | The advice of `keys revoke` never ends while another member has rebooted | Fixed |
 | [N794](794-n794-a-second-replacement-drops-a-variant.md) | A second replacement drops the variant that has a record | Fixed |
 | [N881](881-n881-a-clone-in-the-same-slot.md) | A clone in its disk's slot takes pages back | Fixed |
+| [N982](982-n982-two-replaced-daemons-take-both-copies.md) | Two replaced daemons take both copies of a page | A mistake of the check |
 | [N993](993-n993-a-member-joins-under-a-removed-id.md) | A member joins under an id that was removed | Fixed |

@@ -26,6 +26,46 @@ TEST(LossCheck, CountsTheCopiesOnADiskThatIsRefusedOnlyAfterItsDamage) {
   }));
 }
 
+// Replaces pool nodes by empty ones. Until those start, the host moves pages to the first daemons,
+// which then fall silent but are not yet declared ended. Returns how many pages cannot be read.
+size_t pages_lost_with_first_daemons(Script& script, size_t replaced) {
+  for (size_t i = 0; i < replaced; ++i) {
+    script.node(i).leave_duplicate();
+    script.cluster.note_lost_disk(script.node(i));
+  }
+  script.node(2).kill();  // So that every move goes to the other two.
+  const std::vector<PageNo> local = script.pages_where(&PageLocation::is_local);
+  script.write_all(script.pages_where(&PageLocation::in_pool));
+  script.world.run_for(1s);
+  std::vector<PageNo> moved;
+  std::ranges::set_intersection(local, script.pages_where(&PageLocation::in_pool),
+                                std::back_inserter(moved));
+  EXPECT_FALSE(moved.empty());
+
+  for (size_t i = 0; i < replaced; ++i) {
+    script.node(i).duplicate->kill();
+    script.node(i).start();
+  }
+  script.node(2).start();
+  script.world.run_for(10s);
+  return std::ranges::count_if(moved, [&](PageNo page) {
+    return !script.world.run(script.vm().space()->swap_in(page, Need::read));
+  });
+}
+
+TEST(LossCheck, CountsTheCopiesThatTwoReplacedDaemonsTookAfterTheFault) {
+  Script script;
+  EXPECT_GT(pages_lost_with_first_daemons(script, 2), 0);
+}
+
+TEST(LossCheck, OneReplacedDaemonExcusesNoLoss) {
+  Script script;
+  EXPECT_EQ(pages_lost_with_first_daemons(script, 1), 0);
+  script.cluster.note_lost_disk(script.node(0));
+  for (const VmModel::Page& page : script.vm().model.pages)
+    EXPECT_TRUE(page.destroyed_in_pool.empty());
+}
+
 // Overwrites pool pages until others move there. Returns those, and the host's disk as it was one
 // commit before, at a moment when nothing has left the host since that move.
 std::pair<std::vector<PageNo>, Image> play_until_a_move(Script& script) {

@@ -17,7 +17,7 @@ None. It is open: a fix was built and undone, since it lost pages, and the bug o
 ## Test
 
 `UnevenHosts.AnIdleHostWhoseDaemonHasRestartedLeavesThePoolToOneWithNoRoom` is expected to fail.
-The audit's `uneven_hosts` now overwrites one page of the lighter host each second, and demands as before that nothing is refused.
+So is the audit's `uneven_hosts`, which is unchanged. `uneven_hosts_after_one_change` adds one write after each start of the lighter host, and must pass.
 
 ## Cost
 

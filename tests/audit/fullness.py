@@ -168,19 +168,26 @@ def uneven_hosts(rig):
     start_uneven(rig)
     strand_in_pool(rig, "light")
     rig.load("heavy", options=OVERWRITES)
-
-    def keep_changing():
-        """A host takes nothing back between its start and its first change (journal/942)."""
-        while not (writer.done() and crashes.done()):
-            rig.each_page("light", "write", [0])
-            time.sleep(1)
-        rig.each_page("light", "write", [0])
-
-    with ThreadPoolExecutor(3) as threads:
+    with ThreadPoolExecutor(1) as threads:
         writer = threads.submit(rig.each_page, "heavy", "write", patience_s=300)
-        crashes = threads.submit(crash_at_random, rig, 15)
-        changes = threads.submit(keep_changing)
-    for job in writer, crashes, changes:
+        crash_at_random(rig, 15)
+    writer.result()
+    expect_no_refusal(rig)
+
+
+def uneven_hosts_after_one_change(rig):
+    """The same without bug N942: the lighter host changes one page after each of its starts, and is idle otherwise."""
+    start_uneven(rig)
+    strand_in_pool(rig, "light")
+    rig.load("heavy", options=OVERWRITES)
+    with ThreadPoolExecutor(2) as threads:
+        jobs = [threads.submit(rig.each_page, "heavy", "write", patience_s=300)]
+        for _ in range(15):
+            earlier = len(rig.faults)
+            crash_at_random(rig, 1)
+            if any((fault["do"], fault["target"]) == ("kill", "host/1") for fault in rig.faults[earlier:]):
+                jobs.append(threads.submit(rig.each_page, "light", "write", [0]))
+    for job in jobs:
         job.result()
     expect_no_refusal(rig)
 

@@ -4,13 +4,14 @@
     tests/audit/run.py [--jobs N] [--share K/N] [SCENARIO...]
 
 Exits with 1 if a scenario failed, otherwise with 77 if one was skipped, otherwise with 0. A scenario that had to leave
-out some of its faults or guests can still fail, but otherwise counts as skipped.
+out some of its faults or guests can still fail, but otherwise counts as skipped. So does one that fails only by its known bug.
 """
 
 import argparse
 import inspect
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -50,6 +51,8 @@ SCENARIOS = {name: function for module in SUBJECTS
 NEED_ROOT = ("partitions", "broken_link", "missing_mount", "refused_across_a_cut", "retired_while_cut_off", "full_and_cut_off")
 NEED_GUESTS = ("copies_make_way", "copies_make_way_for_another_host")
 CUT_IF_ROOT = ("storm", "long_storm", "short")
+# Those that show a bug of the README's list, and the only complaints that it explains.
+KNOWN_BUGS = {"uneven_hosts": ("N942", r"refused: .*vm='heavy'|scenario: at [\d.]+: \d+ writes were refused")}
 PASSED, FAILED, SKIPPED = 0, 1, 77
 
 
@@ -74,7 +77,10 @@ def play(name):
     (rig.folder / "faults.json").write_text(json.dumps(rig.faults, indent=1))
     history = assemble(read_events(sorted(rig.folder.glob("*.jsonl"))))
     complaints = rig.complaints + check(history, rig.faults)
-    if complaints:
+    bug, shows_as = KNOWN_BUGS.get(name, (None, None))
+    if complaints and bug and all(re.match(shows_as, f"{kind}: {text}") for kind, text in complaints):
+        outcome, verdict = SKIPPED, f"skipped {name}, an expected failure: bug {bug} (see {rig.folder})"
+    elif complaints:
         outcome, verdict = FAILED, f"FAILED  {name} (see {rig.folder})"
     elif left_out:
         outcome, verdict = SKIPPED, f"skipped {name} in part: it was played without {', and without '.join(left_out)}"

@@ -18,7 +18,8 @@ A refill still writes sectors, but only into a segment that it has just read who
 
 ## Test
 
-`Scrubbing.TheDiskBlockInWhichASegmentEndsIsWrittenWhole` covers both writes, and failed without the fix. The review's `mending_stops_pool_node.py` now passes.
+`Scrubbing.TheDiskBlockInWhichASegmentEndsIsWrittenWhole` covers both writes, and failed without the fix. The review's `mending_stops_pool_node.py` passed.
+That script fits no longer: it looks for slots of 32 bytes, and they have had 40 since [S2](552-s2-one-pool-key-harms-any-host.md). With that figure changed, it passes.
 
 ## Cost
 

@@ -32,4 +32,4 @@ At first the key stayed after a retirement. The simulator demands that nothing o
 
 Read: each order of the command and an admission, two commands that share a check, an admission that fails halfway, and an etcd that is emptied in between. Transient VMs are admitted by the same code. Run: the tests above. No break was found.
 
-Read, not shown: a host that is starting or busy lists no VM in use, so `--force` then retires it although guests wait for it.
+Read, not shown: a host that is starting or busy lists no VM in use, so `--force` then retires it although guests wait for it. [N996](996-n996-host-rm-retires-a-starting-host.md) shows and mends that.

@@ -19,7 +19,6 @@ Each was compared with the present code and with the later pages, and those that
 
 | Page | The hole |
 |---|---|
-| [L8](528-l8-host-rm-takes-a-new-vm.md) | A host that is starting or too busy to answer lists no VM as in use, so `host rm --force` retires it although guests wait for it |
 | [L7](527-l7-a-partner-that-has-just-gone-silent.md) | `pool rm --force` does not have the partners read their copies, so it misses damage that no scrub has found yet. It also takes a node that is still replaying its journal for dead |
 | [L21](541-l21-an-eviction-relies-on-lost-copies.md) | An unchanged page is evicted without a read of its stored copies. If those are damaged and nobody has noticed, its last good copy goes |
 | [N704](704-n704-a-page-is-lost-when-two-disks-fail-after-a-join.md) | A host forgets at a restart that a segment was called damaged, and counts two copies for such an eviction until a node says so again |

@@ -36,4 +36,4 @@ On paper: dropping a request whose caller has hung up. The end of the connection
 Run: commands beside a caller that changed the same VM and host without pause, which all succeeded within half a second, and 500 calls without tickets from six callers at once. Four of those were refused as overtaken, although none was delayed.
 Found: each host keeps its own order, so a late `POST` still adds a name that was meanwhile added and removed on another host. The commands send an empty ticket to a daemon of the former build, which refuses `vm set` and `host drain` for it.
 
-[N816](816-n816-an-empty-ticket.md) mends the empty ticket.
+[N816](816-n816-an-empty-ticket.md) mends the empty ticket. The late `POST` is [N994](994-n994-a-late-post-on-another-host.md), which is open.

@@ -29,4 +29,4 @@ Nothing.
 ## Attack
 
 Run: two VMs of one name, with the newer one's host down, with etcd down, and after each `vm rm`. The test fails without the fix.
-With both that host and etcd down, `vm show` describes the older VM; `vm rm` needs etcd. Nothing else was found.
+With both that host and etcd down, `vm show` describes the older VM; `vm rm` needs etcd. That is [N995](995-n995-vm-show-misses-a-silent-namesake.md), which is open. Nothing else was found.

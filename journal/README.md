@@ -557,3 +557,6 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N881](881-n881-a-clone-in-the-same-slot.md) | A clone in its disk's slot takes pages back | Fixed |
 | [N982](982-n982-two-replaced-daemons-take-both-copies.md) | Two replaced daemons take both copies of a page | A mistake of the check |
 | [N993](993-n993-a-member-joins-under-a-removed-id.md) | A member joins under an id that was removed | Fixed |
+| [N994](994-n994-a-late-post-on-another-host.md) | A late `POST` adds a name that was removed on another host | Open |
+| [N995](995-n995-vm-show-misses-a-silent-namesake.md) | `vm show` describes an older namesake while the newer one's host and etcd are down | Open |
+| [N996](996-n996-host-rm-retires-a-starting-host.md) | `host rm --force` retires a starting host for which guests wait | Fixed |

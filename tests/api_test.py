@@ -338,6 +338,16 @@ class DelayedChanges(ApiTest):
             list(pool.map(lambda n: self.cluster.command("vm", "set", "web", "--quota", f"{1 + n % 4}MiB"), range(16)))
 
 
+class DelayedAddition(ApiTest):
+    @known_bug("N994", "^a late POST added")
+    def test_it_does_not_undo_a_removal_on_another_host(self):
+        late = "POST", "/v1/vms?ticket=" + self.get("/v1/host")["ticket"], {"name": "gone", "size_bytes": MIB, "quota_bytes": MIB}
+        self.cluster.add_vm("gone", host=1)
+        self.cluster.command("vm", "rm", "gone")
+        if self.call(*late)[0] == 201:
+            self.fail("a late POST added the name again")
+
+
 class DelayedChangesWithoutTickets(ApiTest):
     def test_none_undoes_what_was_done_after_its_caller_had_given_up(self):
         self.add("web")

@@ -4,6 +4,7 @@ import signal
 import unittest
 
 from cluster import Cluster, run, wait_until
+from known_bugs import known_bug
 
 
 class Namesakes(unittest.TestCase):
@@ -21,6 +22,24 @@ class Namesakes(unittest.TestCase):
         self.assertEqual(cluster.vm("x")["host"], "host/1")
         cluster.command("vm", "rm", "x")
         self.assertEqual([vm["host"] for vm in cluster.served_vms()], ["host/0"])
+
+
+class SilentNamesake(unittest.TestCase):
+    @known_bug("N995", "^vm show describes the older VM")
+    def test_vm_show_does_not_describe_the_older_one_while_etcd_is_down(self):
+        cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1))
+        cluster.add_vm("x", host=0)
+        cluster.signal("host/0", signal.SIGSTOP)
+        cluster.kill("etcd/0")
+        cluster.wipe("etcd/0")
+        cluster.restart("etcd/0")
+        add = "vm", "add", "x", "--host=1", "--size=1MiB", "--quota=1MiB"
+        wait_until(lambda: cluster.command(*add, check=False).returncode == 0, "the name to be given out again")
+        cluster.kill("host/1", "etcd/0")
+        cluster.signal("host/0", signal.SIGCONT)
+        wait_until(lambda: "host/0" in cluster.command("vm", "ls", check=False).stdout, "host/0 to answer")
+        if '"host/0"' in cluster.command("vm", "show", "x", "--json", check=False).stdout:
+            self.fail("vm show describes the older VM")
 
 
 class ForgottenVm(unittest.TestCase):

@@ -141,6 +141,20 @@ class LiveHost(RetirementTest):
         self.assertTrue(cluster.status()["healthy"])
 
 
+class StartingHost(RetirementTest):
+    def test_it_is_refused_until_its_daemon_is_stopped(self):
+        cluster = self.start(hosts=2, pool_nodes=2)
+        with NbdClient(cluster.add_vm("vm", host=1)) as disk:
+            self.assertEqual(disk.write(0, contents(0)), 0)
+            cluster.kill("host/1", "pool/0", "pool/1")
+            cluster.wipe("host/1")
+            cluster.restart("host/1")  # It cannot recover without the pool.
+            wait_until(lambda: "HOST_RECOVERING" in {problem["code"] for problem in cluster.status()["problems"]}, "host/1 to answer")
+            self.assert_refused("host", "rm", 1, "--force", saying=["not dead", "stop its daemon"])
+        cluster.kill("host/1")
+        self.assertIn("(vm)", cluster.command("host", "rm", 1, "--force").stderr)
+
+
 class MovedHost(RetirementTest):
     def test_it_is_not_taken_for_dead_while_etcd_has_its_former_address(self):
         cluster = self.start(pool_nodes=2)

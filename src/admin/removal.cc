@@ -45,6 +45,11 @@ std::vector<std::string> silent_among(const Addresses& asked, const Replies& rep
   return silent;
 }
 
+// Such a host lists no VM, and so no guest.
+bool is_waiting_host(const pb::Reply& reply) {
+  return reply.has_host_status() && !reply.host_status().shard().serving();
+}
+
 std::unexpected<Error> no_such_node(const std::string& node) {
   return fail(Code::not_found,
               fmt::format("the cluster has no {}; `tierswap status` lists its nodes", node));
@@ -152,7 +157,17 @@ Task<Result<Removal::Report>> Removal::check_host(RemovalOrder order, Addresses 
   if (order.listed_addresses.contains(host)) addresses.insert(order.listed_addresses.at(host));
   // The host is asked last, since a guest may attach while a silent pool node is waited for.
   const Replies usage = co_await ask_all(pool, usage_request(order.id));
-  const std::vector<pb::Reply> own = co_await ask_host(host, addresses);
+  std::vector<pb::Reply> own;
+  for (Retry retry(loop_, tuning::kRemovalServingRetry);; co_await retry.wait()) {
+    own = co_await ask_host(host, addresses);
+    if (!order.force || std::ranges::none_of(own, is_waiting_host)) break;
+    if (!retry.is_exhausted()) continue;
+    co_return fail(Code::conflict,
+                   fmt::format("{} is not dead: it is starting or busy, and cannot say whether "
+                               "guests wait for it. Repeat this once it serves, or stop its daemon "
+                               "to give up their memory.",
+                               host));
+  }
   if (const Result<> known = check_release(host); !known) co_return fail(known);
 
   // Count the VMs that the host reports as well as those in etcd, since etcd may have been restored

@@ -43,7 +43,10 @@ constexpr RetryPolicy kDrainCheckRetry{.delay = kAdminRetryDelay, .timeout = 10s
 // time would mistake a restart for death.
 constexpr RetryPolicy kRemovalAnswerRetry{.delay = kAdminRetryDelay, .timeout = 2s};
 
-// How long they wait for a pool node that answers to learn of the retirement. It normally does
+// How long `host rm --force` waits for a host that answers to serve, before it refuses.
+constexpr RetryPolicy kRemovalServingRetry{.delay = kAdminRetryDelay, .timeout = 10s};
+
+// How long both wait for a pool node that answers to learn of the retirement. It normally does
 // within a second, but may be cut off from etcd.
 constexpr RetryPolicy kRemovalPropagationRetry{.delay = kAdminRetryDelay, .timeout = 30s};
 

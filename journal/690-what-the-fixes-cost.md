@@ -4,6 +4,36 @@ Each bug's page has its own cost. This one has the total, against b3085a4, and s
 
 ## Speed
 
+This is the total for all the fixes. The builds of b3085a4 and a69031b6 took turns, three times each, on one virtual machine with 32 cores that ran nothing else. Fixes after a69031b6, such as N996 in `host rm`, were not measured.
+
+| Every run, in order | Before | After | Medians | After over before |
+|---|---|---|---|---|
+| Mean stall on `servers`, memory guests, % | 1.49, 1.39, 1.51 | 1.54, 1.69, 1.56 | 1.49 to 1.56 | 1.05 |
+| Median swap-out there, ms | 3.55, 3.55, 3.65 | 4.73, 4.87, 4.34 | 3.55 to 4.73 | 1.33 |
+| Processor seconds in the daemons there | 67.6, 63.8, 67.3 | 90.2, 96.4, 90.5 | 67.3 to 90.5 | 1.34 |
+| Mean stall on `steady`, swap disks, % | 2.39, 2.33, 2.52 | 3.13, 3.79, 3.40 | 2.39 to 3.40 | 1.42 |
+| Median swap-out there, ms | 1.45, 1.41, 1.50 | 6.49, 7.50, 6.88 | 1.45 to 6.88 | 4.74 |
+| Processor seconds in the daemons there | 385, 382, 387 | 451, 457, 455 | 385 to 455 | 1.18 |
+| Durable NBD writes of 4 KiB a second, at depth 1 | 2,604, 2,300, 2,372 | 515, 527, 527 | 2,372 to 527 | 0.22 |
+| The same at depth 32 | 27,663, 31,406, 26,202 | 9,975, 9,940, 10,244 | 27,663 to 9,975 | 0.36 |
+| Filling a disk of 256 MiB through 32 MiB of local NVM, MiB a second | 276, 268, 251 | 105, 116, 106 | 268 to 106 | 0.39 |
+| Overwrites of its pages a second, most of them in the pool, at depth 1 | 764, 731, 699 | 191, 187, 191 | 731 to 191 | 0.26 |
+| The same at depth 32 | 9,837, 9,444, 9,451 | 3,573, 3,569, 3,432 | 9,451 to 3,569 | 0.38 |
+
+By the medians, a swap disk's writes became 2.5 to 4.5 times slower, and guests with swap disks stall 42% more. Memory guests stall 5% more, which is less than the spread of either build's runs. In no row do the two builds' ranges overlap.
+No run of `servers` or `steady` had a wrong, lost or refused page, and fio reported no error.
+
+The machine was quiet. Its cores waited for their host's for 15, 5 and 19 s in the old build's runs, and for 2, 44 and 10 s in the new build's. Each run took about 190 s on 32 cores, so that is under 1% of their time. The run that waited 44 s had the new build's highest stall on both workloads.
+
+The first six rows are from these commands. The others are from fio's `nbd` engine, on one disk of a local cluster with one host and three pool nodes. Each row of random writes ran for 5 s.
+
+    build/tierswap bench workloads/servers.toml --guests memory
+    build/tierswap bench workloads/steady.toml --guests nbd
+
+The tables below are history: each measured a part of the fixes, at another time.
+
+### The first fixes
+
 The old build and the new took turns, three times each, on one virtual machine with 32 cores. The new build had the first fix of every bug, but not the mends that the attacks on them led to.
 The machine's cores waited for their host's: 741, 212 and 162 s in the old build's runs, and 564, 13 and 2,132 s in the new build's. So the figures for stall are noisy, and the last run of the new build most of all.
 

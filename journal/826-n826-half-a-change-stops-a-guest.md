@@ -30,6 +30,6 @@ On paper: keeping the higher entitlement whenever the change fails for want of a
 
 The script that showed the bug passes, also when the guest starts only after the change that got no answer.
 
-One case is still open. A guest of over 256 MiB may be at most 32 times as large as its quota, and no entitlement mends that. If it starts after an unanswered `vm set` has left a quota below that in etcd, and the host then loses its disk, the guest is stopped, although it has lost no page. A guest of 512 MiB and a quota of 9 MiB showed that in two runs of two, and the guest lived without the lost answer. `LimitsTest.AlsoIfItIsOverThirtyTwoTimesAsLargeAsThatQuota` is expected to fail.
+One case is still open. A guest of over 256 MiB may be at most 32 times as large as its quota, and no entitlement mends that. If it starts after an unanswered `vm set` has left a quota below that in etcd, and the host then loses its disk, the guest is stopped, although it has lost no page. A guest of 512 MiB and a quota of 9 MiB showed that in two runs of two, and the guest lived without the lost answer. `LargeGuestTest.GoesOnIfARecoveryFindsAQuotaOfUnderAThirtySecondOfIt` is expected to fail.
 
 Waiving that limit for a guest that attaches again was considered, and not built. The limit bounds the daemon's memory, and a hypervisor can itself write the sign that it has attached before. The daemon would need a record of its own of each guest's size.

@@ -264,7 +264,7 @@ Entries keep the words and the paths of their day. Many have since been replaced
 
 One page for each: how it showed, its cause, its fix, its test, its cost, and the attack on the fix. W, L, S, C and B are an outside review's wrong answers, lost data, security holes, crashes and other broken promises.
 N marks those that were found later. See also [the check of the promises](680-checking-the-promises-from-outside.md) and [what the fixes cost](690-what-the-fixes-cost.md).
-[What was only read](695-what-was-only-read.md) lists the holes that were seen in the code, but neither shown nor fixed.
+[What was only read](695-what-was-only-read.md) lists the holes that were seen in the code, but neither shown nor fixed. [Another page](696-the-audit-and-the-reviews-scripts.md) has the last runs of the audit and of the review's scripts.
 Some suspicions were not borne out: [two about moves](762-two-suspicions-about-moves.md), [a failed sync of etcd's log](949-a-failed-sync-of-etcds-log.md), and [paged boots that lock up](776-paged-boots-with-six-processors.md).
 
 | Bug | | State |

@@ -281,3 +281,54 @@ On 9997eace, P4 and P5 were still broken by [N916](916-n916-holes-between-sizes-
 - **Held in the scripts of single bugs:** no page flipped after 440 hang-ups (N953), a daemon that was put back served no stale page once it had reached etcd or the pool (N880), and the three cases that had undone the fix for N915 lost no page.
 - **Not checked:** P64, P65, P67 and P84 to P88. So the fixes to migration, to transient VMs and to the way that `run` starts QEMU were not checked here. Nothing was aimed at the sweep of tombstones (N918, N981).
   The rows that the README's open bugs break still count as broken.
+
+## The last two checks
+
+Two more checkers, who wrote none of the product, repeated it before and after the last fixes.
+
+**The first ran on 016bcb92:** all 20 scenes, 23 runs that drew every kind of fault, and seven soaks with a judge of its own, two of them with real power cuts of ext4. Its report gives no number of requests.
+No run broke a row. Its one lead, that writes through etcd can fill it, became [N947](947-n947-a-full-etcd-is-called-healthy.md).
+Besides the rows of bugs that are still open, it counted these as broken, by known bugs and by other testers' finds: P15 (C7), P18 and P59 (N825), P32 (N943, N944), P63 (N818), P72 (N948), P78 (N878), P88 (N945), P93 (N879) and P100 (N701). Those bugs have since been fixed.
+
+**The second ran on a69031b6:** all 20 scenes, and 40 runs (seeds 79001 to 79040) with 951 faults, with 9.2 million requests in all. CI ran beside it.
+Of those runs, 12 drew the default mix, 12 drew from all faults, and the others from a few kinds each. Each of the campaign's faults was applied at least twice. Only the campaign's own judge checked them, and no allowance was widened.
+`machines_as_processes.py --seconds 240 --seed 79` passed, with 274 faults, 175,000 requests, and 2.0 million pages that guests touched.
+The fix for N996 came later, and only `retired-host` and `host-rm-beside-vm-add` were played again with it. Both passed.
+
+### What was broken
+
+No read was stale or wrong, no page was lost without a cause that the promises allow, and no new bug was found. All runs and all 20 scenes passed.
+
+The only complaints came from a mistake of the second checker, whose `TMPDIR` did not exist inside the runs, so that the tests' own helpers could not be compiled. The scenes then ended before they had started a node.
+In a first play of `machines_as_processes.py`, 1,841 guests died of it before they had touched a page. That play had no complaint about its 250,000 requests to swap disks. All were played again with the setting mended, and only those plays are counted above.
+
+No run showed an open bug. These 25 rows count as **broken** all the same, by the bugs that [the README](../README.md#known-bugs) lists. They were matched by reading.
+
+| Rows | Open bugs |
+|---|---|
+| P4, P5 | L14. Also N873 for P4, and N610 for P5 |
+| P6, P8 | N617, N910, N880, N920, N724 |
+| P9, P30 | N617, N910 |
+| P16 | N915, B3, N942, N873, N812 |
+| P24 | B3, N743, N877, N925, N946, N947 |
+| P25 | N858 |
+| P26, P27 | N880 |
+| P28, P73 | N610. Also N617, N910 and N920 for P73 |
+| P34 | N724 |
+| P44, P46, P68 | N803 for P44, and N702 for P46. Both, and N858, for P68 |
+| P49, P95 | N981. Also N994 for P49 |
+| P51, P55 | N826. Also N900 for P51 |
+| P62 | N917 |
+| P64 | N719 |
+| P70, P71 | N856. Also N995 for P71 |
+
+### The other rows
+
+- **Held in the second check,** as far as the list says that the campaign checks them: P1 to P3, P7, P10 to P15, P17 to P23, P29, P31 to P33, P35 to P43, P45, P47, P48, P50, P52 to P54, P56 to P61, P63, P66, P69, P72, P75 to P83, P89 to P94, P96, P97, P99, P100, P104, P105, P108 and P109.
+  The first check's runs had not shown the bugs that were fixed between the two, so those fixes rest on their own tests.
+- **Held in the first check only,** and so before the last fixes:
+  - P67, at a small size. In a storm of 120 guests the slowest grant took 105 ms, and the slowest swap-out 0.71 s. Ping-pong was 0.2% of writes.
+  - P74 (40 kills, of which none met a bound thread), P101 to P103, P106 (14 returns of an original disk) and P107 (18 old disks without the marker), in earlier checks' scripts.
+- **Held in the first check's own scripts,** and on a69031b6 only in the project's tests: P65 and P85 (`direct_io_test`), P84 (`thin_vm_test`), P86 (`launch_test`, `ram_layout_test`) and P87 (`sharing_test`).
+- **Held in the project's tests only,** since the fix for N945: P88 (`upgrade_test`, `etcd_member_test`).
+- **Not checked:** P98, which needs a device with blocks that cannot be read.

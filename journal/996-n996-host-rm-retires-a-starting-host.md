@@ -29,4 +29,5 @@ Nothing.
 
 ## Attack
 
-Not attacked yet.
+Run: hosts with a disk client or a memory guest that began to serve during the 10 s, or restarted as the command began; a starting host that restarted during the wait; and a busy one, whose shard's thread was held. All were refused. A host without a guest was retired once it served, and so was one whose daemon was killed during the wait, as any dead host is.
+Read: the audit, the campaign and the runbook force only the retirement of a host that is dead or paused, which the change does not touch. Nothing was found.

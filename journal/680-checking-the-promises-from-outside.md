@@ -290,7 +290,7 @@ Two more checkers, who wrote none of the product, repeated it before and after t
 No run broke a row. Its one lead, that writes through etcd can fill it, became [N947](947-n947-a-full-etcd-is-called-healthy.md).
 Besides the rows of bugs that are still open, it counted these as broken, by known bugs and by other testers' finds: P15 (C7), P18 and P59 (N825), P32 (N943, N944), P63 (N818), P72 (N948), P78 (N878), P88 (N945), P93 (N879) and P100 (N701). Those bugs have since been fixed.
 
-**The second ran on a69031b6:** all 20 scenes, and 40 runs (seeds 79001 to 79040) with 951 faults, with 9.2 million requests in all. CI ran beside it.
+**The second ran on 3185f596:** all 20 scenes, and 40 runs (seeds 79001 to 79040) with 951 faults, with 9.2 million requests in all. CI ran beside it.
 Of those runs, 12 drew the default mix, 12 drew from all faults, and the others from a few kinds each. Each of the campaign's faults was applied at least twice. Only the campaign's own judge checked them, and no allowance was widened.
 `machines_as_processes.py --seconds 240 --seed 79` passed, with 274 faults, 175,000 requests, and 2.0 million pages that guests touched.
 The fix for N996 came later, and only `retired-host` and `host-rm-beside-vm-add` were played again with it. Both passed.
@@ -329,6 +329,6 @@ No run showed an open bug. These 25 rows count as **broken** all the same, by th
 - **Held in the first check only,** and so before the last fixes:
   - P67, at a small size. In a storm of 120 guests the slowest grant took 105 ms, and the slowest swap-out 0.71 s. Ping-pong was 0.2% of writes.
   - P74 (40 kills, of which none met a bound thread), P101 to P103, P106 (14 returns of an original disk) and P107 (18 old disks without the marker), in earlier checks' scripts.
-- **Held in the first check's own scripts,** and on a69031b6 only in the project's tests: P65 and P85 (`direct_io_test`), P84 (`thin_vm_test`), P86 (`launch_test`, `ram_layout_test`) and P87 (`sharing_test`).
+- **Held in the first check's own scripts,** and on 3185f596 only in the project's tests: P65 and P85 (`direct_io_test`), P84 (`thin_vm_test`), P86 (`launch_test`, `ram_layout_test`) and P87 (`sharing_test`).
 - **Held in the project's tests only,** since the fix for N945: P88 (`upgrade_test`, `etcd_member_test`).
 - **Not checked:** P98, which needs a device with blocks that cannot be read.

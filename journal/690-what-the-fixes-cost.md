@@ -4,7 +4,7 @@ Each bug's page has its own cost. This one has the total, against b3085a4, and s
 
 ## Speed
 
-This is the total for all the fixes. The builds of b3085a4 and a69031b6 took turns, three times each, on one virtual machine with 32 cores that ran nothing else. Fixes after a69031b6, such as N996 in `host rm`, were not measured.
+This is the total for all the fixes. The builds of b3085a4 and 3185f596 took turns, three times each, on one virtual machine with 32 cores that ran nothing else. Fixes after 3185f596, such as N996 in `host rm`, were not measured.
 
 | Every run, in order | Before | After | Medians | After over before |
 |---|---|---|---|---|

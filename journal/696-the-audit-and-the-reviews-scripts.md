@@ -18,7 +18,7 @@ A second run, beside the whole of `make test`, was stopped after ten minutes at 
 
 ## The review's scripts
 
-On the code of a69031b6, 80 of 88 pass.
+On the code of 3185f596, 80 of 88 pass.
 
 - C3's fails as written, since its remedy is a step in the runbook.
 - Those of W7, W12, S3 (`host_key_poisons_pool.py`), L13 (`barred`), L16 and C2 (`mending_stops_pool_node.py`) fit no longer, as their pages say.
@@ -26,4 +26,4 @@ On the code of a69031b6, 80 of 88 pass.
 
 ## Fresh seeds
 
-Of 6,993 seeds on d113ee0f, one failed. That was the checker's own fault, [N982](982-n982-two-replaced-daemons-take-both-copies.md).
+Of 6,993 seeds on c6b23f03, one failed. That was the checker's own fault, [N982](982-n982-two-replaced-daemons-take-both-copies.md).

@@ -16,6 +16,8 @@ The last five ran out of time while the disk or the cores were saturated. Their 
 
 A second run, beside the whole of `make test`, was stopped after ten minutes at a load of 150. Nine scenarios had passed, and four had failed with timeouts that were not traced.
 
+A third ran on 19051c8f, with 10 scenarios at a time and their folders in memory, and all 114 passed. N942 happened not to show in it.
+
 ## The review's scripts
 
 On the code of 3185f596, 80 of 88 pass.
@@ -27,3 +29,4 @@ On the code of 3185f596, 80 of 88 pass.
 ## Fresh seeds
 
 Of 6,993 seeds on c6b23f03, one failed. That was the checker's own fault, [N982](982-n982-two-replaced-daemons-take-both-copies.md).
+Of 23,000 on 19051c8f, two failed, both with the crash [N997](997-n997-a-segment-vanishes-under-the-compactor.md).

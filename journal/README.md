@@ -560,3 +560,4 @@ Some suspicions were not borne out: [two about moves](762-two-suspicions-about-m
 | [N994](994-n994-a-late-post-on-another-host.md) | A late `POST` adds a name that was removed on another host | Open |
 | [N995](995-n995-vm-show-misses-a-silent-namesake.md) | `vm show` describes an older namesake while the newer one's host and etcd are down | Open |
 | [N996](996-n996-host-rm-retires-a-starting-host.md) | `host rm --force` retires a starting host for which guests wait | Fixed |
+| [N997](997-n997-a-segment-vanishes-under-the-compactor.md) | A host crashes if a segment goes while the compactor looks at it | Open |

@@ -4,8 +4,9 @@ THREADS := $(BUILD)-threads
 RACE_CHECKED := $(BUILD)-tsan
 FUZZED := $(BUILD)-fuzz
 FUZZ_SECONDS ?= 60
+# With a base folder, all checkouts on a machine share their compiled objects.
 CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-19 \
-               -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
+               "-DCMAKE_CXX_COMPILER_LAUNCHER=env;CCACHE_BASEDIR=$(CURDIR);CCACHE_NOHASHDIR=1;ccache"
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
 .PHONY: all demo demo-vm bench-live live-programs test upgrade-test audit campaign tsan fuzz format fingerprints deb clean guest packages guest-packages test-packages

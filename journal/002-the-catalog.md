@@ -29,7 +29,7 @@ These were compared on paper, by the number of rules; only the last was built.
 
 1. A segment is on two nodes before the page table points to it, and the table is switched only for
    pages whose version is unchanged and that have no change in the journal's hands.
-2. A catalog sets a slot's bit only while the durable table points to that slot, or says that its page is departing for it ([533](533-l13-pages-shown-in-the-pool-are-lost.md)).
+2. A catalog sets a slot's bit only while the durable table points to that slot, or says that its page is departing for it ([533](bugs/533-l13-pages-shown-in-the-pool-are-lost.md)).
 3. A page that points to the pool is overwritten, freed or promoted only after a catalog without its bit
    is on two nodes. If the change is then given up, the next catalog simply sets the bit again.
 4. A segment leaves the catalog only after a catalog with none of its bits was acknowledged, and the
@@ -48,7 +48,7 @@ compares them. Nothing is collected, since a catalog replaces its predecessor.
 
 Between the table's switch and the next catalog, a millisecond or so while the pool is reachable, a
 moved page would be lost with the host's disk as if it had not moved. It reads as an error, never as old data.
-Since [533](533-l13-pages-shown-in-the-pool-are-lost.md) the catalog comes first.
+Since [533](bugs/533-l13-pages-shown-in-the-pool-are-lost.md) the catalog comes first.
 
 ## A wrong guess
 

@@ -36,7 +36,7 @@ nodes up there is nowhere to put such a record that would outlast both.
 If two pool disks and the host's are lost at once, the host used to give up its pool pages by itself. Now it waits and deletes nothing. `tierswap status` names
 `tierswap host discard-pages`, which says how much would be lost, and acts only with `--force`. The same holds for a segment whose list of pages cannot be read from any copy.
 A review found a third case: a recovery skipped the pages of VMs that etcd did not list, and so deleted them after etcd had been restored from an old backup. It now waits there too. To tell such a VM from one that was
-removed while the pool was away, a removal leaves a tombstone in etcd until the next catalog (longer since [N981](981-n981-a-swept-tombstone.md)). Putting the VMs' records into the catalog instead would have brought removed VMs back.
+removed while the pool was away, a removal leaves a tombstone in etcd until the next catalog (longer since [N981](bugs/981-n981-a-swept-tombstone.md)). Putting the VMs' records into the catalog instead would have brought removed VMs back.
 We offer no command to accept the newest surviving catalog, since that could hand a guest old memory without an error.
 
 ## How it is checked

@@ -49,5 +49,5 @@ The price is one more copy for each read into the RAM, buffered reads included. 
 ## What remains
 
 - The refusals of devices were tested by their system calls; the test machine has no such hardware.
-- QEMU's children inherit the filters. One that bypasses the hooks, such as a static program, cannot use `readv`, nor `read` into what in QEMU were the RAM's addresses, which [lie far from its own](903-n903-a-child-of-qemu-cannot-read-at-some-addresses.md).
-- KVM itself pins a few pages for a guest that runs nested guests. That was not tried, and the filter cannot see it. The library now [hides nesting from the guest](650-n650-nested-guests-pin-pages.md).
+- QEMU's children inherit the filters. One that bypasses the hooks, such as a static program, cannot use `readv`, nor `read` into what in QEMU were the RAM's addresses, which [lie far from its own](bugs/903-n903-a-child-of-qemu-cannot-read-at-some-addresses.md).
+- KVM itself pins a few pages for a guest that runs nested guests. That was not tried, and the filter cannot see it. The library now [hides nesting from the guest](bugs/650-n650-nested-guests-pin-pages.md).

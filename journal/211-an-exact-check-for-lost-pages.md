@@ -34,7 +34,7 @@ It was wrong once itself: it called a page lost in the wrong tier when an unansw
 
 ## What it still cannot see
 
-- A page that reached the pool during the present round of faults may be lost with its host's disk. It is at risk only until the next catalog, but the checker does not follow catalogs. It does since [533](533-l13-pages-shown-in-the-pool-are-lost.md).
+- A page that reached the pool during the present round of faults may be lost with its host's disk. It is at risk only until the next catalog, but the checker does not follow catalogs. It does since [533](bugs/533-l13-pages-shown-in-the-pool-are-lost.md).
 - A promotion that is given up ends the page's duty until the guests next rest.
 - An operator's `discard` excuses all of that host's pool pages, although it may cost only those of a damaged segment.
 - Harm to a superseded record excuses the page if the current record has the same contents and is in the same tier.

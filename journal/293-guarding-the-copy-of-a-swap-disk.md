@@ -43,7 +43,7 @@ So a second node, at the end of the command line, now refers to the image.
 
 The blocker stays, and the operator still deletes it for a move. Without it `virsh save` would succeed, and the saved guest could never be restored. libvirt asks for blockers before it starts a copy, so the copy cannot lift it.
 A paused domain is migrated without `cont`. If its disk was not copied, it can then never be resumed, although it reads nothing wrong.
-[L11](531-l11-a-moved-guest-never-runs.md) has since mended that, and keeps the copy's progress in a file.
+[L11](bugs/531-l11-a-moved-guest-never-runs.md) has since mended that, and keeps the copy's progress in a file.
 
 ## Faults in each phase
 

@@ -1,6 +1,6 @@
 # Why a page that has just reached the pool is still lost with its host's disk
 
-**Reversed by [533](533-l13-pages-shown-in-the-pool-are-lost.md):** the moment could last for any time, and is now closed.
+**Reversed by [533](bugs/533-l13-pages-shown-in-the-pool-are-lost.md):** the moment could last for any time, and is now closed.
 
 ## The problem
 

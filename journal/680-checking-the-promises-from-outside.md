@@ -49,7 +49,7 @@ No run read a stale or wrong page. Five complained of foreign bytes, because the
 The last build had the first fix of every bug, and none of the changes that followed the attacks on those. It got 13 runs: ten passed, and three showed only N680.
 Those left out `split-pool`, `slow-link` and `disk-returns`, which meet open bugs. The scenes ran on earlier builds, and the two scenes of links and `two-pool-disks` on none with fixes. With `SYNCS_LIE` the campaign fails, as it must.
 
-[N680](681-n680-commands-deny-a-vm-that-etcd-forgot.md) is the one new bug.
+[N680](bugs/681-n680-commands-deny-a-vm-that-etcd-forgot.md) is the one new bug.
 
 ## What it does not draw
 
@@ -73,7 +73,7 @@ No read was stale or wrong. All scenes and 24 runs passed. N680 did not show aga
 |---|---|---|---|
 | 69007 | P16 | 224 writes and trims were refused while `ragged-cut` parted the two nodes of the pool | B3, which is open |
 | 69019, 69027 | P1, P5, P28 | After `disk-returns` on an overbooked host with a full pool, the intact disk's local pages were errors | L4's open part |
-| The same two | The same | So were about 1,400 pages that had been in the pool | **[N682](682-n682-a-stand-in-disk-takes-pages-from-the-pool.md), which is new and open** |
+| The same two | The same | So were about 1,400 pages that had been in the pool | **[N682](bugs/682-n682-a-stand-in-disk-takes-pages-from-the-pool.md), which is new and open** |
 
 With the pool 70% full, 22 returns of a disk cost no page (69016).
 
@@ -106,10 +106,10 @@ No read was stale or wrong.
 | Seed or scene | Promise | What happened | Bug |
 |---|---|---|---|
 | 70016, 70023, 70056 | P68, and so P1, P25, P55 | One pool node's key stopped a host, which gave up its local pages. The verdict knew of no loss, so it also miscounted quotas and bad blocks (P15, P16, P20, P37) | S2 |
-| 69027, 70045 | P1, P81, P92 | With the fix for N682, an intact disk came back to a full pool, and at least 119 and 7 pool pages were errors. Each had an unanswered overwrite when the daemon was killed | The case that the second fix of [L4](524-l4-a-disk-that-comes-back.md) left |
+| 69027, 70045 | P1, P81, P92 | With the fix for N682, an intact disk came back to a full pool, and at least 119 and 7 pool pages were errors. Each had an unanswered overwrite when the daemon was killed | The case that the second fix of [L4](bugs/524-l4-a-disk-that-comes-back.md) left |
 | 70002, both scenes of links | P16 | Refusals while pool nodes could not reach each other | B3 |
-| `crawling-link` | P15, P16 | Refusals at 50 kbit/s, before and after the second fix of C7 | [C7](567-c7-a-slow-link-is-taken-for-dead.md) |
-| 70017 | P16 | Refusals while a full host's disk failed its reads | **[N800](800-n800-a-host-that-cannot-read-refuses-writes.md), which is new** |
+| `crawling-link` | P15, P16 | Refusals at 50 kbit/s, before and after the second fix of C7 | [C7](bugs/567-c7-a-slow-link-is-taken-for-dead.md) |
+| 70017 | P16 | Refusals while a full host's disk failed its reads | **[N800](bugs/800-n800-a-host-that-cannot-read-refuses-writes.md), which is new** |
 
 Seed 70046 complained of an exit that the runbook describes, after a disk was changed during a start. The verdict lacked that case, and no page was lost.
 The review's spot checks held, but for the one of P33 that wants a host with no other node to save an overwrite. That is the cost of the fix for W4.
@@ -144,10 +144,10 @@ No read was stale or wrong, and no page was lost without a cause that the promis
 
 | Seed or scene | Promise | What happened | Bug |
 |---|---|---|---|
-| 70002 | P90 | One read was an error after 1.97 s of failing reads | [N802](802-n802-a-failing-read-is-given-up-early.md), which was new. With its fix, that seed and 71042 pass |
-| 71032, 71035 | P24, P44, P68 | After a thief had used a host's key, a drain did not end until that host was retired. The second seed was matched by its symptom | **[N803](803-n803-a-host-holds-up-a-drain.md), which is new and open** |
-| 71023 | P24 | A pool of four, 70% full, was split in halves for 21 s. On a host that reached every node, 71 requests waited for over 20 s | [B3](583-b3-a-split-pool-refuses-writes.md), which is open in part |
-| `crawling-link` | P15, P16 | 1,809 refusals at 50 kbit/s | [C7](567-c7-a-slow-link-is-taken-for-dead.md), which is open in part |
+| 70002 | P90 | One read was an error after 1.97 s of failing reads | [N802](bugs/802-n802-a-failing-read-is-given-up-early.md), which was new. With its fix, that seed and 71042 pass |
+| 71032, 71035 | P24, P44, P68 | After a thief had used a host's key, a drain did not end until that host was retired. The second seed was matched by its symptom | **[N803](bugs/803-n803-a-host-holds-up-a-drain.md), which is new and open** |
+| 71023 | P24 | A pool of four, 70% full, was split in halves for 21 s. On a host that reached every node, 71 requests waited for over 20 s | [B3](bugs/583-b3-a-split-pool-refuses-writes.md), which is open in part |
+| `crawling-link` | P15, P16 | 1,809 refusals at 50 kbit/s | [C7](bugs/567-c7-a-slow-link-is-taken-for-dead.md), which is open in part |
 
 The waits of 71023 were not the machine's load: that host's reads went on, and its writes resumed a second after the links came back. The writes slowed 4 s after the cut, which is before any third copy was made. That part was not traced.
 
@@ -181,10 +181,10 @@ No read returned a page older than its last acknowledged write, or wrong bytes. 
 
 | Promise | What happened | Bug |
 |---|---|---|
-| P1, P5, P92 | A host ran on a good copy of its disk with no client, and took pages back because a neighbour had reserved the pool. The original then counted as old, and about 900 of 3,400 pages were errors (first in seed 72135) | [N922](922-n922-a-copy-takes-pages-back.md) |
-| P14, P18, P73, P104 | A host that was cut off from etcd and only read did not learn of two new pool nodes. After a drain, reads of their pages waited for etcd. After a restore of etcd they were errors for a while, also with every pool node running | [N970](970-n970-pages-on-unknown-pool-nodes.md) |
-| P11 | A write whose client had hung up appeared after a later read had shown the page without it, in 1% of tries | [N953](953-n953-a-read-overtakes-an-abandoned-write.md) |
-| P90 | While both of a page's pool disks failed their reads, it was an error after 1.82 s | [N971](971-n971-a-pool-read-is-given-up-early.md); the same cause as N802 |
+| P1, P5, P92 | A host ran on a good copy of its disk with no client, and took pages back because a neighbour had reserved the pool. The original then counted as old, and about 900 of 3,400 pages were errors (first in seed 72135) | [N922](bugs/922-n922-a-copy-takes-pages-back.md) |
+| P14, P18, P73, P104 | A host that was cut off from etcd and only read did not learn of two new pool nodes. After a drain, reads of their pages waited for etcd. After a restore of etcd they were errors for a while, also with every pool node running | [N970](bugs/970-n970-pages-on-unknown-pool-nodes.md) |
+| P11 | A write whose client had hung up appeared after a later read had shown the page without it, in 1% of tries | [N953](bugs/953-n953-a-read-overtakes-an-abandoned-write.md) |
+| P90 | While both of a page's pool disks failed their reads, it was an error after 1.82 s | [N971](bugs/971-n971-a-pool-read-is-given-up-early.md); the same cause as N802 |
 | P15, P16 | 1,813 refusals in `crawling-link` | C7 |
 
 Seven more runs complained, and none is counted as a bug:
@@ -213,14 +213,14 @@ The other seven drew a few kinds each, some from the fifth check's extra faults.
 
 No read was stale or wrong. Nothing was traced to the fixes for N901 and N902, and the cases that first showed those bugs now pass.
 
-**One bug, [N961](961-n961-a-lock-file-makes-the-first-change.md), is new and open. It breaks P92, and so P1** (first in seed 73302). A VM gets its first memory guest, and the host's daemon ends before etcd or the pool has heard that the VM is memory.
+**One bug, [N961](bugs/961-n961-a-lock-file-makes-the-first-change.md), is new and open. It breaks P92, and so P1** (first in seed 73302). A VM gets its first memory guest, and the host's daemon ends before etcd or the pool has heard that the VM is memory.
 That takes a fraction of a second, or as long as the host is cut off. The daemon then runs on an empty folder with no client, and its own disk comes back. That disk counts as old, so the local pages of all its VMs are errors.
 The run on the empty folder learns from the VM's lock file that it is memory, and its record of that counts as its first change. With the host cut off, a script lost about 1,400 of 3,000 pages in five of five tries, and none in three with an emptied lock file.
 A build from before the latest fixes fails too. No fix has been tried.
 
 Three more complaints are not counted as bugs:
 
-- In seed 73203 (P28), 17 pages more were errors than the count of pool pages allowed. The host was taking pages back as it lost its disk, as in seed 72015. The metrics fit that, but the pages were not traced one by one. The count could be too high then: see [N879](879-n879-a-leaving-page-counts-as-in-the-pool.md).
+- In seed 73203 (P28), 17 pages more were errors than the count of pool pages allowed. The host was taking pages back as it lost its disk, as in seed 72015. The metrics fit that, but the pages were not traced one by one. The count could be too high then: see [N879](bugs/879-n879-a-leaving-page-counts-as-in-the-pool.md).
 - In seed 73303 (P25), a host hung up on its clients as it stopped for syncs that were made to fail.
 - In a pool of two without etcd, a new memory guest stood still after a pool node had rebooted, until etcd was back. A rebooted node takes no writes without etcd, as the promises say, so the earlier guest's pages could not be freed.
 
@@ -243,12 +243,12 @@ No read was stale or wrong. Two bugs came from reading the code. Each was repeat
 
 | Promise | What happened |
 |---|---|
-| P92, and so P1 and P5 | A libvirt domain ends while its host's daemon is down, as in every reboot. The daemon is started by mistake on an empty folder, and removes that domain's transient VM by itself. That counts as its first change, so its own disk is old when it comes back. All 2,048 local pages of another VM were errors. It is [N745](745-n745-a-host-makes-its-first-change-by-itself.md) |
-| P4, and so P5 | A damaged segment is not copied to a pool node with another size of extent, so its good records stay single while their host is down. `status` showed that. The loss of that disk then cost 260 pages, against 20 with equal extents. It is [N916](916-n916-holes-between-sizes-of-extent.md) |
+| P92, and so P1 and P5 | A libvirt domain ends while its host's daemon is down, as in every reboot. The daemon is started by mistake on an empty folder, and removes that domain's transient VM by itself. That counts as its first change, so its own disk is old when it comes back. All 2,048 local pages of another VM were errors. It is [N745](bugs/745-n745-a-host-makes-its-first-change-by-itself.md) |
+| P4, and so P5 | A damaged segment is not copied to a pool node with another size of extent, so its good records stay single while their host is down. `status` showed that. The loss of that disk then cost 260 pages, against 20 with equal extents. It is [N916](bugs/916-n916-holes-between-sizes-of-extent.md) |
 
 Three runs complained, and none is counted as a bug:
 
-- In seed 74401 (P28), five pages more were errors than the count of pool pages allowed. The host may have just begun to take pages back, as in seed 72015, but its last metrics do not show that. It was [followed up later](896-a-count-of-pool-pages-goes-out-of-date.md). A script lost no pool page in 103 losses of a host's disk beside busy compactions.
+- In seed 74401 (P28), five pages more were errors than the count of pool pages allowed. The host may have just begun to take pages back, as in seed 72015, but its last metrics do not show that. It was [followed up later](bugs/896-a-count-of-pool-pages-goes-out-of-date.md). A script lost no pool page in 103 losses of a host's disk beside busy compactions.
 - In seed 74301 (P44), a drain waited for the last copy of a bad block, whose other copy had been lost with a disk. The promises say that it does.
 - In seed 74501 (P68), a forgery seemed to be accepted. The campaign takes a node's report of progress for its answer. When that forgery was sent in two pieces, such a report came first, and then the refusal.
 
@@ -272,7 +272,7 @@ The seventh check's judge also checked every run, and caught a stale read that w
 
 No read was stale or wrong, and no new bug was found. All runs and all 20 scenes passed.
 
-On 9997eace, P4 and P5 were still broken by [N916](916-n916-holes-between-sizes-of-extent.md): 20 bad records cost 260 pages, against 20 with equal extents. On 33d50e9f the same script lost only those 20.
+On 9997eace, P4 and P5 were still broken by [N916](bugs/916-n916-holes-between-sizes-of-extent.md): 20 bad records cost 260 pages, against 20 with equal extents. On 33d50e9f the same script lost only those 20.
 
 ### The other rows
 
@@ -287,7 +287,7 @@ On 9997eace, P4 and P5 were still broken by [N916](916-n916-holes-between-sizes-
 Two more checkers, who wrote none of the product, repeated it before and after the last fixes.
 
 **The first ran on 016bcb92:** all 20 scenes, 23 runs that drew every kind of fault, and seven soaks with a judge of its own, two of them with real power cuts of ext4. Its report gives no number of requests.
-No run broke a row. Its one lead, that writes through etcd can fill it, became [N947](947-n947-a-full-etcd-is-called-healthy.md).
+No run broke a row. Its one lead, that writes through etcd can fill it, became [N947](bugs/947-n947-a-full-etcd-is-called-healthy.md).
 Besides the rows of bugs that are still open, it counted these as broken, by known bugs and by other testers' finds: P15 (C7), P18 and P59 (N825), P32 (N943, N944), P63 (N818), P72 (N948), P78 (N878), P88 (N945), P93 (N879) and P100 (N701). Those bugs have since been fixed.
 
 **The second ran on 3185f596:** all 20 scenes, and 40 runs (seeds 79001 to 79040) with 951 faults, with 9.2 million requests in all. CI ran beside it.

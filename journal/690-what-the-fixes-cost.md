@@ -46,12 +46,12 @@ The machine's cores waited for their host's: 741, 212 and 162 s in the old build
 | The same at depth 32 | 19,297, 16,432, 23,321 | 6,011, 8,501, 5,190 |
 
 No run had a wrong, lost or refused page. The writes are fio's, for 5 s on one disk of a local cluster. Their medians fell to 0.18 and 0.31 times the old rate.
-A swap disk's write now takes four syncs where it took one: [W3](503-w3-an-acknowledged-commit-undone.md) seals each commit, and [W4](504-w4-a-slightly-old-disk.md) records it in the pool. A memory guest's takes two.
+A swap disk's write now takes four syncs where it took one: [W3](bugs/503-w3-an-acknowledged-commit-undone.md) seals each commit, and [W4](bugs/504-w4-a-slightly-old-disk.md) records it in the pool. A memory guest's takes two.
 These runs are too noisy to say by how much stall has changed.
 
 ### The later fixes
 
-Signatures ([S2](552-s2-one-pool-key-harms-any-host.md)), the third record of a catalog ([N617](617-n617-a-moment-old-disk-beside-an-empty-one.md)) and the other fixes with pages from 700 on were measured in the same way, against the build before them. That machine was quiet.
+Signatures ([S2](bugs/552-s2-one-pool-key-harms-any-host.md)), the third record of a catalog ([N617](bugs/617-n617-a-moment-old-disk-beside-an-empty-one.md)) and the other fixes with pages from 700 on were measured in the same way, against the build before them. That machine was quiet.
 
 | Every run, in order | Before | After |
 |---|---|---|
@@ -68,7 +68,7 @@ The mends that came from attacks on these fixes were only partly in the build th
 
 ### The fixes after those
 
-All later fixes up to the last one for [N880](880-n880-an-old-disk-with-its-marker.md) were measured together, on a quiet machine, against the build that had the fourth check of the promises.
+All later fixes up to the last one for [N880](bugs/880-n880-an-old-disk-with-its-marker.md) were measured together, on a quiet machine, against the build that had the fourth check of the promises.
 
 | Every run, in order | Before | After |
 |---|---|---|
@@ -84,7 +84,7 @@ By the medians, each became 5 to 9% slower. The ranges overlap for local writes 
 
 The format of disks has gone from 5 to 6, the protocol of messages from 4 to 5, and the version of etcd's records from 2 to 3. This build refuses an older disk or peer, and an older build refuses these. There is no upgrade in place.
 
-- Stop the guests, and make the cluster anew. That includes the disks of etcd's members ([N713](713-n713-a-revoked-key-at-a-members-address.md)).
+- Stop the guests, and make the cluster anew. That includes the disks of etcd's members ([N713](bugs/713-n713-a-revoked-key-at-a-members-address.md)).
 - A cluster without pool nodes needs `has_pool = false` in each host's config. `tierswap init` writes that.
 - Run `pool drain`, `pool rm` and `host rm` in a folder that has `keys/ca.key`, since their orders are signed.
 - Print a swap disk's options again with `tierswap vm show NAME --qemu`. They now say that the client is a hypervisor.

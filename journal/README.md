@@ -1,28 +1,32 @@
 # The journal
 
 Each entry gives a problem, the options with their figures, the wrong guesses, and the choice. An entry is true of the day
-it was written; [docs/](../docs) describes the system as it is. To get the ideas, read 001, 002 and 003 first.
+it was written; [docs/](../docs) describes the system as it is.
 To see the code as an entry knew it, check out the commit that `git log --follow --diff-filter=A -- journal/NAME` gives.
 
-## Old terms
+## Key decisions
 
-Entries keep the words and the paths of their day. Many have since been replaced by the terms of [the glossary](../docs/glossary.md).
+Read these first, in this order.
 
-| In older entries | Now | In older entries | Now |
-|---|---|---|---|
-| witness | rollback marker | a disk's mark | commit counter |
-| dump | checkpoint | a page's place | location |
-| hold | write timeout | blockage | no-progress timer |
-| floor (in the pool) | reservation | spare credit; allowance | advance credit; grant |
-| lent page | resident page | spare copy | swap-cache copy |
-| patience | timeout, or hedge delay | rival | hedged request |
-| cargo; haul; to ship | moved record; move batch; to upload | a catalog's keepers | its replicas |
-| stamp (in the pool) | inventory version | survey | replica query, or inventory reconciliation |
-| standing | recovery phase, or start state | a line to a node | connection |
-| minder; gate | supervisor; authorizing proxy | roll call; seat | quorum bootstrap; membership |
-| pace; pacer | eviction throttle; group-commit delay | breather; vigil | yield budget; busy polling |
-| front desk | dispatcher | a host's double | duplicate daemon |
-| to vouch for | to confirm | a storm of faults | fault schedule |
+| Entry | Decided |
+|---|---|
+| [001 Hierarchical swapping](001-hierarchical-swapping.md) | DRAM is a cache, local NVM is the large tier, and the cold rest goes to a pool |
+| [002 The catalog](002-the-catalog.md) | One numbered value on two pool nodes says which of a host's pool records are current |
+| [003 One journal](003-one-journal.md) | A node's state changes only by applying its log |
+| [061 Forwarding and credit](061-forwarding-and-credit.md) | Each pool node grants its own space ahead of need, so a storm queues at no central manager |
+| [050 Paging QEMU](050-paging-qemu.md) | A preloaded library pages an unmodified QEMU's RAM |
+| [260 A thread for each guest](260-a-thread-for-each-guest.md) | A fault is served on the core that took it |
+| [261 Learning of accesses](261-learning-of-accesses.md) | Accesses are seen by unmapping pages in a sweep |
+| [270 Choosing victims by LRFU](270-victims-by-lrfu.md) | Recency and frequency together choose what leaves a guest |
+| [271 Three prefetchers](271-three-prefetchers.md) | Addresses, earlier order and regions predict what comes back |
+| [272 Ranking by the rank of age](272-ranking-by-age-rank.md) | A learnt risk of return chooses what goes to the pool |
+| [280 Dividing a host's memory](280-dividing-a-hosts-memory.md) | Refault distance moves memory between guests |
+| [240 Reusing space in place](240-reusing-space-in-place.md) | New records fill gaps, which keeps wear low on full tiers |
+| [130 An old disk never answers](130-an-old-disk-never-answers.md) | A host's progress is recorded away from its disk |
+| [035 The simulator](035-the-simulator.md) | The shipped code runs under seeded faults, and every answer is judged |
+
+The sections below list every decision by subject. Pages on single bugs have [a folder and an index of their own](bugs/README.md).
+Source comments cite an entry by its number, as in `journal/504`; numbers from 500 up are nearly all in `bugs/`.
 
 ## The shape of the whole
 
@@ -259,305 +263,27 @@ Entries keep the words and the paths of their day. Many have since been replaced
 | [291 Changed checks, reviewed again](291-changed-checks-reviewed.md) | Five changes were too wide, lost a case, or left a default untested; one new exception to a promise was mended |
 | [311 Hostile and held-out workloads](311-hostile-and-held-out-workloads.md) | The held-out programs meet every bound; one prefetcher was mended; lenders can still lose more than half a point |
 | [400 Hostile workloads again](400-hostile-workloads-again.md) | Nine new scenarios and no refusal; `heat` breaks its bound on stall on one and on bytes on another, and its lead on the held-out programs is in doubt |
+| [680 Checking the promises from outside](680-checking-the-promises-from-outside.md) | The promises, checked again after the fixes for an outside review's bugs |
+| [690 What the fixes cost](690-what-the-fixes-cost.md) | Those fixes made a swap disk's writes 2.5 to 4.5 times slower |
+| [695 What was only read](695-what-was-only-read.md) | Holes that were seen in the code, but neither shown nor fixed |
+| [696 The audit and the review's scripts](696-the-audit-and-the-reviews-scripts.md) | Their last runs before release 0.1.0 |
 
-## Bugs
+## Old terms
 
-One page for each: how it showed, its cause, its fix, its test, its cost, and the attack on the fix. W, L, S, C and B are an outside review's wrong answers, lost data, security holes, crashes and other broken promises.
-N marks those that were found later. See also [the check of the promises](680-checking-the-promises-from-outside.md) and [what the fixes cost](690-what-the-fixes-cost.md).
-[What was only read](695-what-was-only-read.md) lists the holes that were seen in the code, but neither shown nor fixed. [Another page](696-the-audit-and-the-reviews-scripts.md) has the last runs of the audit and of the review's scripts.
-Some suspicions were not borne out: [two about moves](762-two-suspicions-about-moves.md), [a failed sync of etcd's log](949-a-failed-sync-of-etcds-log.md), and [paged boots that lock up](776-paged-boots-with-six-processors.md).
+Entries keep the words and the paths of their day. Many have since been replaced by the terms of [the glossary](../docs/glossary.md).
 
-| Bug | | State |
-|---|---|---|
-| [W1](501-w1-a-read-error-becomes-zeros.md) | A read error reaches a paged guest as zeros | Fixed |
-| [W2](502-w2-a-second-qemu-shares-a-swap-disk.md) | A second QEMU is given a running guest's swap disk | Fixed |
-| [W3](503-w3-an-acknowledged-commit-undone.md) | An acknowledged commit is undone | Fixed |
-| [W4](504-w4-a-slightly-old-disk.md) | A host reboots on a slightly old disk | Fixed |
-| [W5](505-w5-a-pool-disk-that-is-a-moment-old.md) | A pool disk that is a moment old is confirmed | Fixed |
-| [W6](506-w6-a-refusal-brings-back-a-freed-page.md) | A refusal brings back a freed page | Fixed |
-| [W7](507-w7-a-replaced-pool-daemon-still-takes-catalogs.md) | A replaced pool daemon still takes catalogs | Fixed |
-| [W8](508-w8-a-recovery-from-no-pool.md) | A host recovers from no pool at all | Fixed |
-| [W9](509-w9-an-emptied-pool-node-passes-for-new.md) | An emptied pool node passes for a new one | Fixed |
-| [W10](510-w10-an-obsolete-hand-over-counts-as-proof.md) | An obsolete hand-over counts as proof | Fixed |
-| [W11](511-w11-an-incarnation-is-issued-twice.md) | An incarnation is issued twice | Fixed |
-| [W12](512-w12-a-removed-vm-returns.md) | A removed VM returns | Fixed |
-| [W13](513-w13-a-partial-write-undoes-a-read-one.md) | A write of part of a page undoes an unanswered write | Fixed |
-| [L1](521-l1-a-short-file-is-padded-and-used.md) | A short NVM file is padded with zeros and used | Fixed |
-| [L2](522-l2-another-xfs-disk-is-accepted.md) | On XFS, another empty disk in the same slot is accepted | Fixed |
-| [L3](523-l3-a-damaged-disk-is-taken-for-blank.md) | A damaged disk is taken for a blank one | Fixed |
-| [L4](524-l4-a-disk-that-comes-back.md) | Three seconds on an empty folder cost every local page of the intact disk | Fixed |
-| [L5](525-l5-a-dead-disk-counts-as-a-copy.md) | A pool disk that hangs, or fails every read, counts as a copy | Fixed |
-| [L6](526-l6-two-commands-at-once.md) | Two commands at once lose pages | Fixed |
-| [L7](527-l7-a-partner-that-has-just-gone-silent.md) | A node is retired while its partner has just gone silent | Fixed |
-| [L8](528-l8-host-rm-takes-a-new-vm.md) | `host rm` deletes a VM that was added while it ran | Fixed |
-| [L9](529-l9-vm-rm-of-a-living-guest.md) | `vm rm` deletes a living guest's pages | Fixed |
-| [L10](530-l10-a-passing-misread-ends-a-guest.md) | A passing misread ends a memory guest | Fixed |
-| [L11](531-l11-a-moved-guest-never-runs.md) | A paused domain is migrated, and can never run again | Fixed |
-| [L12](532-l12-post-copy-without-the-disk.md) | Post-copy without the disk's copy loses the guest | Fixed |
-| [L13](533-l13-pages-shown-in-the-pool-are-lost.md) | Pages that `status` shows in the pool are lost with the host's disk | Fixed |
-| [L14](534-l14-damaged-copies-are-never-mended.md) | Two damaged copies are never mended in a small pool | Open in part |
-| [L15](535-l15-a-replaced-machine-fences-its-replacement.md) | A replaced machine fences its replacement | Fixed |
-| [L16](536-l16-an-order-is-spent-on-another-vm.md) | An order to discard pages is spent on another VM | Fixed |
-| [L17](537-l17-a-finished-drain-is-forgotten.md) | A finished drain is forgotten | Fixed |
-| [L18](538-l18-a-drain-hides-a-joint-loss.md) | A drain after a restore hides a joint loss | Fixed |
-| [L19](539-l19-a-drain-drops-a-good-copy.md) | A drain drops a good copy without having the others read | Fixed |
-| [L20](540-l20-a-restarting-node-never-repairs.md) | A node that keeps restarting never repairs | Fixed |
-| [L21](541-l21-an-eviction-relies-on-lost-copies.md) | An unchanged page is evicted on the strength of copies that are gone | Fixed |
-| [L22](542-l22-a-wrong-secret-is-recorded.md) | A wrong secret is recorded | Fixed |
-| [L23](543-l23-a-marker-that-lags.md) | An etcd member votes from a disk that is 50 ms old | Fixed |
-| [L24](544-l24-too-many-extents.md) | Pages beyond 2^23 extents read as errors | Fixed |
-| [S1](551-s1-a-line-that-never-ends.md) | A line that never ends takes a daemon's memory | Fixed |
-| [S2](552-s2-one-pool-key-harms-any-host.md) | One pool node's key harms any host | Fixed |
-| [S3](553-s3-one-hosts-key-aborts-pool-nodes.md) | One host's key aborts pool nodes | Fixed |
-| [S4](554-s4-an-appended-authority.md) | An appended authority is trusted | Fixed |
-| [S5](555-s5-a-neighbour-reads-swap.md) | Any process in `guest_group` reads and changes any VM's swap | Fixed |
-| [S6](556-s6-a-revoked-member-commits.md) | A revoked etcd member still commits | Fixed |
-| [S7](557-s7-a-revocation-misses-a-renewal.md) | A revocation misses a renewed certificate | Fixed |
-| [S8](558-s8-a-revocation-undone.md) | A revocation is undone before the nodes see it | Fixed |
-| [S9](559-s9-a-revocation-list-that-failed-to-open.md) | A revocation list that failed to open is never read | Fixed |
-| [C1](561-c1-one-unreadable-block-stops-a-host.md) | One unreadable block stops a host again and again | Fixed |
-| [C2](562-c2-mending-stops-a-pool-node.md) | Mending one unreadable block stops a pool node | Fixed |
-| [C3](563-c3-a-guest-never-boots-after-a-lost-disk.md) | After a host loses its disk, a guest with a swap disk never boots again | Fixed |
-| [C4](564-c4-a-descriptor-for-each-request.md) | `aio=native` takes a descriptor for each request | Fixed |
-| [C5](565-c5-a-limit-on-threads-aborts-the-host.md) | A limit on threads or open files aborts the host | Fixed |
-| [C6](566-c6-vhost-user-scsi-ends-qemu.md) | Plugging in vhost-user-scsi ends a paged QEMU | Fixed |
-| [C7](567-c7-a-slow-link-is-taken-for-dead.md) | A slow link is taken for a dead one | Fixed |
-| [C8](568-c8-a-slow-pool-stops-a-start.md) | A slow pool stops a host's start | Fixed |
-| [C9](569-c9-two-of-four-pool-nodes-stop-a-guest.md) | Two of four pool nodes down stop a guest that needs nothing from them | Fixed |
-| [C10](570-c10-a-real-time-neighbour-blocks-faults.md) | A neighbour's real-time thread blocks a guest's faults, and then the host | Fixed |
-| [C11](571-c11-closed-connections-block-neighbours.md) | A client that asks and hangs up blocks other VMs | Fixed |
-| [C12](572-c12-one-silent-name-server.md) | One silent name server keeps a host from etcd | Fixed |
-| [C13](573-c13-a-drain-waits-on-dead-records.md) | A drain waits for ever on dead records | Fixed |
-| [B1](581-b1-a-shielded-tier-keeps-its-memory.md) | With `shield`, the DRAM tier never gives memory back | Fixed |
-| [B2](582-b2-an-exited-guest-keeps-its-room.md) | Without the pool, an exited guest's garbage fills local NVM | Fixed |
-| [B3](583-b3-a-split-pool-refuses-writes.md) | Writes are refused when links between pool nodes fail | Open in part |
-| [B4](584-b4-the-cleaner-reopens-a-short-gap.md) | The cleaner reopens a gap that is too short, and a write is refused | Fixed |
-| [B5](585-b5-third-copies-after-a-rebalancing.md) | An interrupted rebalancing leaves third copies | Fixed |
-| [B6](586-b6-a-hung-pool-disk-stops-admission.md) | One hung pool disk stops every admission | Fixed |
-| [B7](587-b7-a-hung-disk-is-called-healthy.md) | `status` says healthy while a host's disk hangs | Fixed |
-| [B8](588-b8-commands-deny-a-vm.md) | `vm show` denies a VM that exists | Fixed |
-| [B9](589-b9-nodes-added-at-once.md) | Nodes that are added at once get one number | Fixed |
-| [B10](590-b10-not-found-for-a-vm-that-exists.md) | The API answers `not_found` for a VM that exists | Fixed |
-| [B11](591-b11-a-crowd-is-told-not-serving.md) | A serving host tells a crowd that it does not serve | Fixed |
-| [B12](592-b12-threads-left-on-one-core.md) | A killed daemon leaves a guest's threads bound to one core | Fixed |
-| [N600](600-n600-a-full-node-refuses-a-catalog.md) | A full pool node refuses a catalog of the size that it holds | Fixed |
-| [N601](601-n601-a-guest-reads-pages-that-are-not-its-own.md) | A memory guest reads an earlier guest's pages, or an old disk's | Fixed |
-| [N602](602-n602-a-recovery-forgets-whose-pages-it-has.md) | A recovery forgets which memory guest its pages belong to | Fixed |
-| [N603](603-n603-an-early-copy-of-a-recovered-disk.md) | An early copy of a recovered disk accepts a guest that has swapped out since | Fixed |
-| [N610](610-n610-a-forgotten-hand-over.md) | A restored etcd makes spaced losses look like a joint one | Open |
-| [N611](611-n611-every-witness-of-a-term-is-down.md) | Every witness of a term is down | Fixed |
-| [N612](612-n612-an-incarnation-that-only-a-host-heard.md) | An incarnation that only a host heard is issued again | Fixed |
-| [N613](613-n613-a-joint-loss-admitted-too-early.md) | A joint loss is admitted in an incarnation that was issued twice | Fixed |
-| [N614](614-n614-two-forgotten-drains-wait-for-each-other.md) | Two forgotten drains wait for each other | Fixed |
-| [N615](615-n615-a-host-keeps-a-pool-node-committing.md) | A host keeps a pool node committing without pause | Fixed |
-| [N616](616-n616-a-full-node-stays-silent.md) | A full pool node stays silent after a reboot | Fixed |
-| [N617](617-n617-a-moment-old-disk-beside-an-empty-one.md) | A pool disk that is a moment old, beside an empty one | Open in part |
-| [N620](620-n620-a-drained-node-passes-for-a-member.md) | A drained node and an empty one pass for the whole pool | Fixed |
-| [N621](621-n621-new-nodes-pass-for-the-pool.md) | New pool nodes pass for the whole pool | Fixed |
-| [N622](622-n622-a-repair-leaves-the-manifest-behind.md) | A repair leaves the manifest behind | Fixed |
-| [N623](623-n623-slower-syncs-still-stop-a-start.md) | Slower syncs still stop a start | Fixed |
-| [N624](624-n624-only-etcd-has-a-vms-record.md) | Only etcd has a VM's record | Fixed |
-| [N625](625-n625-an-emptied-etcd-hides-a-drain.md) | An emptied etcd hides a drain from `pool rm` | Fixed |
-| [N631](631-n631-an-unheard-run-hides-a-write.md) | A run that nobody heard of hides a later write | Fixed |
-| [N632](632-n632-a-recovery-deletes-a-returning-disks-pages.md) | A recovery deletes pool pages of the disk that comes back | Fixed |
-| [N641](641-n641-new-data-takes-a-lost-disks-room.md) | New data takes the room for a lost disk's copies | Fixed |
-| [N650](650-n650-nested-guests-pin-pages.md) | KVM pins pages of paged RAM for a nested guest | Fixed |
-| [N651](651-n651-a-deleted-migration-blocker.md) | A QEMU whose blocker is deleted migrates without its swap disk | Fixed |
-| [N652](652-n652-a-daemon-in-its-own-pid-namespace.md) | A daemon in a PID namespace of its own cannot know who holds a VM | Fixed |
-| [N653](653-n653-a-neighbour-breaks-a-handshake.md) | A neighbour breaks every handshake of a disk's holder | Fixed |
-| [N654](654-n654-a-refused-disk-stops-the-guest.md) | A refused vhost-user disk stops a paged guest | Fixed |
-| [N655](655-n655-what-a-qemu-leaves-behind.md) | After a reboot, the whole group can read what a QEMU left on its swap disk | Fixed |
-| [N656](656-n656-a-claim-that-outlives-its-pages.md) | A hypervisor that left no page keeps its claim to the next user's | Fixed |
-| [N660](660-n660-guests-lose-their-pace-on-slow-syncs.md) | Guests lose their pace on a disk with slow syncs | Fixed |
-| [N661](661-n661-a-thread-is-bound-for-life-without-a-crash.md) | A guest's new thread is bound to one core, without any crash | Fixed |
-| [N662](662-n662-a-pool-that-turns-slow-causes-refusals.md) | A pool that turns slow causes refusals | Fixed |
-| [N670](670-n670-an-unchanged-catalog-seems-to-grow.md) | An unchanged catalog seems to grow | Fixed |
-| [N671](671-n671-commands-deny-a-vm-that-etcd-has-forgotten.md) | Commands deny a VM that etcd has forgotten | Fixed |
-| [N672](672-n672-invented-hosts-fill-a-pool-nodes-journal.md) | Invented hosts fill a pool node's journal | Fixed |
-| [N680](681-n680-commands-deny-a-vm-that-etcd-forgot.md) | Commands deny a VM that etcd has forgotten | Fixed |
-| [N682](682-n682-a-stand-in-disk-takes-pages-from-the-pool.md) | A start on an empty folder takes pages out of the pool | Fixed |
-| [N691](691-n691-a-removal-that-etcd-cannot-prove.md) | A removed VM returns although etcd took part in its removal | Fixed |
-| [N692](692-n692-garbage-stays-after-a-recovery.md) | Garbage stays in the pool after a recovery | Fixed |
-| [N693](693-n693-a-pool-page-is-lost-beside-misreads.md) | A pool page is lost beside misreads and a retirement | A mistake of the check |
-| [N694](694-n694-a-pool-page-is-lost-with-its-hosts-disk.md) | A pool page is lost with its host's disk | A mistake of the check |
-| [N700](700-n700-a-holder-destroys-what-is-refilled.md) | A holder destroys a segment that is refilled through it | Fixed |
-| [N701](701-n701-a-forged-summary.md) | A recovery believes a forged summary | Fixed |
-| [N702](702-n702-a-host-takes-reserved-room.md) | A host's key takes room that others have reserved | Open in part |
-| [N703](703-n703-a-message-costs-fifty-times-its-size.md) | A message costs fifty times its size | Fixed |
-| [N704](704-n704-a-page-is-lost-when-two-disks-fail-after-a-join.md) | A page in memory is lost when two disks fail just after a join | Fixed |
-| [N705](705-n705-a-write-is-refused-while-parts-get-through.md) | A write is refused while a catalog's parts get through | Fixed |
-| [N710](710-n710-any-key-fills-or-floods-etcd.md) | Any node's key fills or floods etcd | Fixed |
-| [N711](711-n711-an-external-etcds-certificates-expire.md) | An external etcd's certificates expire without a warning | Fixed |
-| [N712](712-n712-any-two-keys-retire-a-node.md) | Others than the operator retire a node | Fixed |
-| [N713](713-n713-a-revoked-key-at-a-members-address.md) | A revoked key still works at its member's address | Fixed |
-| [N720](720-n720-a-node-that-looks-new-vouches-for-its-partner.md) | An emptied node that looks new vouches for its emptied partner | Fixed |
-| [N721](721-n721-a-witness-drains.md) | A witness drains, and takes a term with it | Fixed |
-| [N722](722-n722-a-returning-peer-pairs-with-a-replaced-daemon.md) | A returning peer pairs with a daemon that was replaced | Fixed |
-| [N740](740-n740-a-forgotten-start-fences-the-next.md) | A start that etcd has forgotten fences the next one | Fixed |
-| [N741](741-n741-a-moved-host-is-taken-for-the-replaced-one.md) | A host that has just moved is taken for the machine that it replaced | Fixed |
-| [N742](742-n742-one-peers-refusal-is-never-believed.md) | One peer refuses a pool node for good | Fixed |
-| [N743](743-n743-a-drain-that-one-peer-saw-end.md) | A drain that only one peer saw end never ends again | Open in part |
-| [N744](744-n744-a-recovery-meets-pages-of-an-unknown-vm.md) | A recovery meets the pages of a VM that nothing lists | Fixed |
-| [N745](745-n745-a-host-makes-its-first-change-by-itself.md) | A host makes its first change by itself, and so makes the real disk old | Fixed |
-| [N746](746-n746-a-copy-with-a-million-holes.md) | A copy with a million holes stops a pool node | Fixed |
-| [N760](760-n760-new-data-takes-the-room-of-a-silent-node.md) | New data takes the room for a silent node's copies | Fixed |
-| [N761](761-n761-the-cache-hides-a-bad-block.md) | The kernel's cache hides a bad block from the scrub | Fixed |
-| [N763](763-n763-a-zeroed-slot-passes-for-half-a-refill.md) | A slot that damage has zeroed passes for half a refill | Fixed |
-| [N764](764-n764-a-marker-confirms-another-disk.md) | A rollback marker confirms a disk that it was not written for | Fixed |
-| [N765](765-n765-emptied-nodes-take-themselves-for-the-pool.md) | Emptied pool nodes take themselves for the whole pool | Fixed |
-| [N766](766-n766-a-joint-loss-is-forgotten.md) | A joint loss is forgotten | Fixed |
-| [N768](768-n768-a-start-that-never-served-holds-up-a-recovered-disk.md) | A start that never served holds up a recovered disk | Fixed |
-| [N769](769-n769-a-new-host-serves-before-the-pool-knows-its-secret.md) | A new host serves before the pool knows its secret | Fixed |
-| [N770](770-n770-a-guest-that-keeps-storing-never-shrinks.md) | A guest that keeps storing never gives a frame back | Fixed |
-| [N771](771-n771-a-cap-and-an-absent-guest.md) | Under a cap, an absent guest keeps a new one from getting any frame | Fixed |
-| [N772](772-n772-a-domain-does-not-wait-for-the-daemon.md) | A domain with a swap disk does not wait for the daemon | Fixed |
-| [N773](773-n773-two-domains-get-one-name.md) | Two domains get the same name for their VMs | Fixed |
-| [N774](774-n774-a-holder-is-forgotten-with-its-vm.md) | A host that starts without a VM forgets who holds it | Fixed |
-| [N775](775-n775-a-guest-stays-paused-after-an-outage.md) | A guest with a swap disk stays paused after an outage | Fixed |
-| [N785](785-n785-a-core-dump-holds-secrets.md) | A core dump holds secrets | Fixed |
-| [N786](786-n786-an-unread-log-stops-a-daemon.md) | A log that nobody reads stops a daemon | Fixed |
-| [N787](787-n787-the-watchdog-misses-a-hung-shard.md) | The watchdog misses a hung shard | Fixed |
-| [N788](788-n788-localhost-listens-everywhere.md) | An etcd member's `localhost` listens on every address | Fixed |
-| [N789](789-n789-init-misreads-an-ipv6-address.md) | `init` misreads an IPv6 address | Fixed |
-| [N790](790-n790-changes-queue-without-a-limit.md) | Changes wait for their turn without a limit | Fixed |
-| [N791](791-n791-one-number-for-two-pool-nodes.md) | One number for two pool nodes | Fixed |
-| [N792](792-n792-the-reported-room-is-refused.md) | A VM of the reported room is refused | Fixed |
-| [N793](793-n793-a-revocation-meets-an-election.md) | The revocation of a member fails in the election that it causes | Fixed |
-| [N800](800-n800-a-host-that-cannot-read-refuses-writes.md) | A host that cannot read its disk refuses writes | Fixed |
-| [N802](802-n802-a-failing-read-is-given-up-early.md) | A read that fails is given up before its 2 s are over | Fixed |
-| [N803](803-n803-a-host-holds-up-a-drain.md) | A host's key keeps a drain from ending | Open in part |
-| [N812](812-n812-lost-pages-freeze-dead-space.md) | Lost pages keep a full pool from reusing dead space | Open in part |
-| [N810](810-n810-two-copies-differ-in-an-unanswered-write.md) | Two copies of a disk both count as current, and differ in a write | Fixed |
-| [N811](811-n811-a-recovery-resets-a-guests-count.md) | A recovery makes a memory guest forget its swap-outs | Fixed |
-| [N820](820-n820-a-neighbours-claim-outlives-an-empty-disk.md) | A neighbour's claim outlives an empty disk | Fixed |
-| [N821](821-n821-a-page-in-flight-has-no-owner.md) | A page that is still being committed has no owner | Fixed |
-| [N822](822-n822-an-unread-log-keeps-a-daemon-from-ending.md) | A log that nobody reads keeps a daemon from ending | Fixed |
-| [N823](823-n823-an-unread-log-stops-etcd.md) | A log that nobody reads stops an etcd member | Fixed |
-| [N813](813-n813-two-inits-at-once.md) | Two `init` at once mix their keys | Fixed |
-| [N814](814-n814-run-ends-a-detached-qemu.md) | `tierswap run` ends a QEMU whose wrapper returns first | Fixed |
-| [N815](815-n815-a-back-end-named-by-a-path.md) | A memory back end that is named by a path is left unpaged | Fixed |
-| [N816](816-n816-an-empty-ticket.md) | Commands send an empty ticket to a daemon that gives none | Fixed |
-| [N817](817-n817-records-outgrow-their-limits.md) | Records and manifests still outgrow their limits | Fixed |
-| [N818](818-n818-a-cancellation-undoes-a-later-drain.md) | A cancellation undoes a later drain | Fixed |
-| [N819](819-n819-an-arrived-guest-is-killed.md) | A guest that has arrived paused is killed for a later loss | Fixed |
-| [N825](825-n825-waiting-domains-hold-up-others.md) | Domains that wait for etcd hold up guests that need none | Fixed |
-| [N826](826-n826-half-a-change-stops-a-guest.md) | Half of a `vm set` stops a guest that lost no page | Open in part |
-| [N824](824-n824-a-new-key-without-the-revocations.md) | A pool node that has its new key, but not the revocations, is refused | Fixed |
-| [N830](830-n830-a-hosts-key-answers-as-a-member.md) | A host's key answers as an etcd member | Fixed |
-| [N831](831-n831-requests-pile-up-in-etcd.md) | One key's requests pile up in etcd | Fixed |
-| [N840](840-n840-a-third-record-leaves-with-its-node.md) | A third record leaves with its node | Fixed |
-| [N841](841-n841-a-slow-etcd-is-taken-for-down.md) | A slow etcd is taken for one that is down | Fixed |
-| [N842](842-n842-etcd-forgets-the-second-daemon.md) | etcd forgets the second daemon | Fixed |
-| [N843](843-n843-a-lie-makes-a-node-deaf.md) | A lie makes a node deaf to honest refusals | Fixed |
-| [N844](844-n844-a-pool-that-the-config-denies.md) | A host uses a pool that its config denies | Fixed |
-| [N850](850-n850-a-third-copy-watches-the-wrong-holder.md) | A third copy watches the wrong holder | Fixed |
-| [N851](851-n851-a-delayed-change-undoes-a-later-one.md) | A delayed `vm set` undoes a later one | Fixed |
-| [N852](852-n852-run-kills-a-paged-guest.md) | `tierswap run` kills a paged guest, and spares an unpaged one | Fixed |
-| [N853](853-n853-the-wrong-block-is-paged.md) | An NVDIMM is paged in place of the RAM, and a DIMM is missed | Fixed |
-| [N860](860-n860-two-nodes-keep-each-other-checking.md) | Two nodes keep each other checking a block that neither can read | Fixed |
-| [N861](861-n861-a-forged-block-replaces-a-damaged-one.md) | A forged block replaces a damaged one | Fixed |
-| [N862](862-n862-no-room-is-kept-for-a-partner-that-was-vouched-for.md) | No room is kept for a partner that a third node had vouched for | Fixed |
-| [N870](870-n870-a-forged-slot-stops-a-host.md) | A forged slot stops a running host | Fixed |
-| [N871](871-n871-a-drain-believes-one-node.md) | A drain leaves a catalog with a liar alone | Fixed |
-| [N872](872-n872-a-node-says-that-it-is-retired.md) | A pool node writes its own retirement into catalogs | Fixed |
-| [N873](873-n873-signatures-take-the-reserve.md) | Signatures of refills use up a full node's reserve | Open in part |
-| [N874](874-n874-a-moved-node-is-taken-for-dead.md) | `host rm` and `pool rm` take a moved node for dead | Fixed |
-| [N875](875-n875-a-retired-node-never-joined.md) | A node that was retired by force is recorded as one that never joined | Fixed |
-| [N876](876-n876-tombstones-without-a-pool.md) | A host without a pool never sweeps its tombstones | Fixed |
-| [N877](877-n877-a-cancelled-drain-returns.md) | An old disk brings back a host's cancelled drain | Open in part |
-| [N878](878-n878-two-waits-that-do-not-show.md) | Two waits do not show in the metrics or in `status` | Fixed |
-| [N879](879-n879-a-leaving-page-counts-as-in-the-pool.md) | A page that is leaving the pool still counts as in it | Fixed |
-| [N880](880-n880-an-old-disk-with-its-marker.md) | An old disk that comes with its rollback marker can pass for current | Open in part |
-| [N890](890-n890-a-forged-slot-reads-another-vms-page.md) | A forged slot gives a VM another VM's page | Fixed |
-| [N891](891-n891-an-unanswered-write-still-appears-late.md) | An unanswered write still appears late | Fixed |
-| [N892](892-n892-deaf-to-one-honest-refusal.md) | A lie makes a node deaf to one honest refusal | Fixed |
-| [N893](893-n893-an-earlier-third-record-leaves.md) | A third record from before a drain leaves with its node | Fixed |
-| [N895](895-n895-a-current-disk-is-outrun-by-itself.md) | A current disk is given up for its own last change | Fixed |
-| [896](896-a-count-of-pool-pages-goes-out-of-date.md) | The campaign's count of pool pages could go out of date | Not a bug |
-| [N897](897-n897-a-copy-on-another-machine-deletes-pool-pages.md) | A start on a copy of the disk, on another machine, deletes the pool pages of living guests | Fixed |
-| [N898](898-n898-an-old-copy-takes-a-resting-guests-claim.md) | An old copy of the disk takes a resting guest's claim away | Fixed |
-| [N899](899-n899-a-shortage-of-memory-stops-a-guest.md) | A moment without memory stops a guest | Fixed |
-| [N900](900-n900-a-moved-disk-forgets-its-quota.md) | A domain's swap disk gets its old quota back on another host | Open |
-| [N901](901-n901-an-absent-node-has-the-last-third-record.md) | An absent node has the last third record | Fixed |
-| [N902](902-n902-a-new-guest-waits-for-etcd.md) | A new memory guest waits for etcd | Fixed |
-| [N903](903-n903-a-child-of-qemu-cannot-read-at-some-addresses.md) | A child of QEMU cannot read into some of its own memory | Fixed |
-| [N910](910-n910-a-drained-node-that-ran-again.md) | A drained node that ran again is dropped with its catalogs | Open in part |
-| [N911](911-n911-a-counter-passes-for-a-list-of-members.md) | A counter in etcd lets two emptied nodes pass for the pool | Fixed |
-| [N912](912-n912-a-node-erases-its-report-of-a-drain.md) | A pool node that moves erases its own report of a drain | Fixed |
-| [N913](913-n913-a-second-drain-waits-for-a-catalog.md) | A second drain waits for a catalog that never comes | Fixed |
-| [N914](914-n914-a-replaced-daemon-deletes-pool-pages.md) | A replaced daemon deletes pool pages that its successor needs | Fixed |
-| [N915](915-n915-no-room-is-reclaimed-without-a-majority.md) | No pool space is reclaimed without a majority of the pool | Open |
-| [N916](916-n916-holes-between-sizes-of-extent.md) | A damaged last copy is not copied to a node with another size of extent | Fixed |
-| [N917](917-n917-copies-in-unlike-extents-count-as-single.md) | Damaged copies in unlike extents count as single | Open in part |
-| [N918](918-n918-the-record-of-a-sweep-is-too-large.md) | The record of a sweep is too large for a host with many VMs | Fixed |
-| [N920](920-n920-etcd-forgets-a-hosts-second-daemon.md) | etcd forgets a host's second daemon, and the first takes a write | Open |
-| [N921](921-n921-the-markers-counter-is-put-down-to-another-machine.md) | The rollback marker's counter is put down to a replaced machine | Fixed |
-| [N922](922-n922-a-copy-takes-pages-back.md) | A run on a good copy takes pages back, and so makes the original old | Fixed |
-| [N923](923-n923-a-write-is-held-by-an-unconfirmed-host.md) | After a restart without etcd, a write can be held and never refused | Fixed |
-| [N940](940-n940-third-copies-count-as-a-hosts-use.md) | Third copies count as a host's use, and its writes are refused | Fixed |
-| [N941](941-n941-a-repair-takes-the-reserve-first.md) | A repair takes the reserve first, and writes are refused | Fixed |
-| [N950](950-n950-another-socket-folder.md) | A start with another socket folder frees a living guest's pages | Fixed |
-| [N951](951-n951-vm-show-describes-a-namesake.md) | `vm show` describes one VM, and `vm rm` removes another | Fixed |
-| [N952](952-n952-a-half-replayed-member-list.md) | A half-replayed list of members keeps etcd down | Fixed |
-| [N953](953-n953-a-read-overtakes-an-abandoned-write.md) | A read overtakes a write whose client has hung up | Fixed |
-| [N954](954-n954-a-migration-onto-a-lost-disk.md) | A migration succeeds although the target has lost the disk's copy | Fixed |
-| [N955](955-n955-an-encoded-name-is-denied.md) | The API denies a VM whose name is percent-encoded | Fixed |
-| [N956](956-n956-a-guest-is-stopped-at-a-limit-on-files.md) | A daemon that is short of descriptors stops guests | Fixed |
-| [N957](957-n957-an-unwritable-log-aborts-qemu.md) | A warning that cannot be written aborts a paged QEMU | Fixed |
-| [N958](958-n958-ram-that-a-script-hides.md) | `tierswap run` leaves RAM unpaged that a script or a file describes | Fixed |
-| [N959](959-n959-a-domain-does-not-wait-for-its-disk.md) | A domain fails to start if the daemon ends just then | Fixed |
-| [N960](960-n960-pool-rm-trusts-a-failed-disk.md) | `pool rm` counts copies on a disk that has failed | Fixed |
-| [N961](961-n961-a-lock-file-makes-the-first-change.md) | A run on an empty folder records a VM as memory, and so makes the real disk old | Fixed |
-| [N970](970-n970-pages-on-unknown-pool-nodes.md) | Pages on pool nodes that their host has not heard of are reported lost | Fixed |
-| [N971](971-n971-a-pool-read-is-given-up-early.md) | A pool read that fails is given up before its 2 s are over | Fixed |
-| [N972](972-n972-an-older-copy-of-the-folder.md) | Commands from an older copy of the folder overlook a later node | Fixed |
-| [N973](973-n973-revoking-one-of-two-members.md) | Revoking one of two etcd members takes etcd down | Fixed |
-| [N974](974-n974-a-forgotten-drain-of-a-host.md) | A host forgets its drain if etcd does while it is down | Fixed |
-| [N975](975-n975-a-shared-file-without-a-name.md) | A paged guest whose RAM is a shared file without a name migrates as zeros | Fixed |
-| [N976](976-n976-a-paged-guest-moves-onto-a-lost-disk.md) | A paged guest's migration succeeds although the target has lost its pages | Fixed |
-| [N980](980-n980-a-dropped-refill-is-never-mended.md) | A copy whose disk dropped a refill is never mended | Fixed |
-| [N981](981-n981-a-swept-tombstone.md) | A removed VM returns once its tombstone is swept | Open in part |
-| [N990](990-n990-empty-segments-stay-for-good.md) | Empty segments stay for good after a catalog without a third record | Fixed |
-| [N991](991-n991-a-long-free-is-refused.md) | A long free is refused although it advances | Fixed |
-| [767](767-a-disk-waits-for-the-copy-that-ran.md) | A disk waits for an earlier copy that has run | Not a bug |
-| [777](777-a-pending-stop-outlasts-the-healing.md) | A host's one stop comes after the cluster has healed | Not a bug |
-| [778](778-a-read-waits-for-a-drained-node.md) | A read of a lost page waits for a drained node that etcd lists again | Not a bug |
-| [977](977-a-late-answer-exposes-an-old-disk.md) | A host stops once when a late answer exposes its old disk | Not a bug |
-| [992](992-a-sharing-test-depended-on-its-seed.md) | A test of sharing depended on its random stream | Not a bug |
-| [N724](724-n724-a-replaced-machine-with-its-marker.md) | A replaced machine that has not rebooted starts if nobody answers in time | Open |
-| [N725](725-n725-vm-show-gives-up-on-a-busy-host.md) | `vm show` gives up on a host that is busy for a moment | Fixed |
-| [854](854-a-test-took-one-status-for-the-whole.md) | A test took one `status` for the whole | Not a bug |
-| [855](855-qemu-loses-stores-of-a-busy-guest.md) | QEMU's emulation loses stores of a busy guest that migrates | Not a bug |
-| [N857](857-n857-a-refused-write-of-a-copy-is-read.md) | A refused write of an incoming copy is read later | Fixed |
-| [N856](856-n856-pool-rm-reports-from-an-old-inventory.md) | `pool rm` reports a loss from an old inventory | Open |
-| [N858](858-n858-a-manifest-stops-a-tiny-pool-node.md) | A large manifest stops a tiny pool node that is full | Open |
-| [859](859-suspicions-that-were-only-read.md) | Suspicions that were only read | Not reproduced |
-| [723](723-races-in-the-process-tests.md) | Races in the process tests | Not a bug |
-| [N706](706-n706-a-kept-connection-counts-as-etcd.md) | A stale connection or key counts as etcd's silence | Fixed |
-| [N707](707-n707-a-later-pool-is-called-unreachable.md) | A pool that a host does not use is called unreachable | Fixed |
-| [N708](708-n708-a-short-list-of-hosts.md) | `host ls` passes a short list for the whole | Fixed |
-| [N709](709-n709-an-empty-number-names-node-0.md) | An empty or padded number names another node | Fixed |
-| [N714](714-n714-a-copied-folder-shares-its-markers.md) | A copy of a folder of `up` ruins the original | Fixed |
-| [N715](715-n715-a-record-outgrows-a-swap.md) | A node's record in etcd grows until it cannot be written | Fixed |
-| [N716](716-n716-a-secret-is-overwritten.md) | `host add` overwrites a living host's secret | Fixed |
-| [N717](717-n717-a-revocation-gives-up-on-etcd.md) | A revocation gives up on etcd at once | Fixed |
-| [N718](718-n718-run-harms-its-neighbours.md) | The fixes of `tierswap run` harm a neighbour, or hang its caller | Fixed |
-| [N919](919-n919-pool-nodes-starve-etcd.md) | Pool nodes and hosts starve an etcd member on their machine | Fixed |
-| [N719](719-n719-a-live-daemon-vouches-for-a-lost-disk.md) | A running daemon vouches for a disk that is gone | Open in part |
-| [N924](924-n924-a-hidden-partner-hides-a-joint-loss.md) | Two emptied pool nodes admit no joint loss if etcd hides one from the other | Fixed |
-| [N942](942-n942-a-restarted-host-keeps-its-neighbour-out.md) | A restarted host keeps its neighbour out of the pool | Open |
-| [N943](943-n943-a-former-history-of-etcd-wins.md) | One disk from before a restore of etcd undoes all its later writes | Fixed |
-| [N925](925-n925-an-emptied-node-waits-for-a-newcomer.md) | An emptied pool node waits for a newcomer while another node is dead | Open in part |
-| [N944](944-n944-a-former-disk-passes-the-marker.md) | A member's disk from before etcd was emptied passes its rollback marker | Fixed |
-| [N945](945-n945-an-older-release-is-not-refused.md) | Retirements and etcd's members do not refuse an older release | Fixed |
-| [N946](946-n946-a-kill-during-the-first-start.md) | A member that is killed as it writes its first log never starts | Open in part |
-| [N947](947-n947-a-full-etcd-is-called-healthy.md) | A full etcd is called healthy, and the runbook has no remedy | Open in part |
-| [N948](948-n948-a-revocation-beside-a-reboot.md) | The advice of `keys revoke` never ends while another member has rebooted | Fixed |
-| [N794](794-n794-a-second-replacement-drops-a-variant.md) | A second replacement drops the variant that has a record | Fixed |
-| [N881](881-n881-a-clone-in-the-same-slot.md) | A clone in its disk's slot takes pages back | Fixed |
-| [N982](982-n982-two-replaced-daemons-take-both-copies.md) | Two replaced daemons take both copies of a page | A mistake of the check |
-| [N993](993-n993-a-member-joins-under-a-removed-id.md) | A member joins under an id that was removed | Fixed |
-| [N994](994-n994-a-late-post-on-another-host.md) | A late `POST` adds a name that was removed on another host | Open |
-| [N995](995-n995-vm-show-misses-a-silent-namesake.md) | `vm show` describes an older namesake while the newer one's host and etcd are down | Open |
-| [N996](996-n996-host-rm-retires-a-starting-host.md) | `host rm --force` retires a starting host for which guests wait | Fixed |
-| [N997](997-n997-a-segment-vanishes-under-the-compactor.md) | A host crashes if a segment goes while the compactor looks at it | Open |
+| In older entries | Now | In older entries | Now |
+|---|---|---|---|
+| witness | rollback marker | a disk's mark | commit counter |
+| dump | checkpoint | a page's place | location |
+| hold | write timeout | blockage | no-progress timer |
+| floor (in the pool) | reservation | spare credit; allowance | advance credit; grant |
+| lent page | resident page | spare copy | swap-cache copy |
+| patience | timeout, or hedge delay | rival | hedged request |
+| cargo; haul; to ship | moved record; move batch; to upload | a catalog's keepers | its replicas |
+| stamp (in the pool) | inventory version | survey | replica query, or inventory reconciliation |
+| standing | recovery phase, or start state | a line to a node | connection |
+| minder; gate | supervisor; authorizing proxy | roll call; seat | quorum bootstrap; membership |
+| pace; pacer | eviction throttle; group-commit delay | breather; vigil | yield budget; busy polling |
+| front desk | dispatcher | a host's double | duplicate daemon |
+| to vouch for | to confirm | a storm of faults | fault schedule |

@@ -8,7 +8,7 @@ A host and the two pool nodes with its catalog lost their disks, and etcd was re
 
 ## Cause
 
-A node that has admitted a joint loss stays until every host has written a newer catalog ([223](223-a-drain-after-two-lost-disks.md)). It took the list of hosts from etcd.
+A node that has admitted a joint loss stays until every host has written a newer catalog ([223](../223-a-drain-after-two-lost-disks.md)). It took the list of hosts from etcd.
 
 ## Fix
 

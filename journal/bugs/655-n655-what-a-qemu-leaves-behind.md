@@ -30,7 +30,7 @@ AppArmor itself was not run: the last test only matches the guide's patterns aga
 ## Cost
 
 `HostChange` has one more field, and each VM is charged 16 bytes more of the journal. Versions start from a random point of 62 bits instead of 63.
-After a reboot on an empty disk, an unprivileged QEMU is refused a disk that still has pool pages until [those are freed](../docs/runbook.md#pages_lost). It could not have booted from it anyway.
+After a reboot on an empty disk, an unprivileged QEMU is refused a disk that still has pool pages until [those are freed](../../docs/runbook.md#pages_lost). It could not have booted from it anyway.
 
 ## What failed
 

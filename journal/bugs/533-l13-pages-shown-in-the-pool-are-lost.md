@@ -10,7 +10,7 @@ Killing the pool nodes during a demotion did the same to a few hundred pages, in
 ## Cause
 
 A demotion switched its pages to the pool, and gave up their local records, as soon as two nodes had the segment. The catalog that lists them came afterwards, and nothing waited for it.
-[343](343-the-moment-after-a-move.md) had accepted that, taking it for a moment.
+[343](../343-the-moment-after-a-move.md) had accepted that, taking it for a moment.
 
 ## Fix
 

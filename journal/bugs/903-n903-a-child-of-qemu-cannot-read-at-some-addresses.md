@@ -24,7 +24,7 @@ None.
 
 ## What failed
 
-Nothing was built and discarded. The suggestion has no effect on a machine with fewer than 47 bits of addresses, or for RAM that is smaller than its resident limit. A child that bypasses the hooks still cannot use `readv`, as [journal 160](160-direct-io-into-paged-ram.md) says; that does not vary from run to run.
+Nothing was built and discarded. The suggestion has no effect on a machine with fewer than 47 bits of addresses, or for RAM that is smaller than its resident limit. A child that bypasses the hooks still cannot use `readv`, as [journal 160](../160-direct-io-into-paged-ram.md) says; that does not vary from run to run.
 
 ## Attack
 

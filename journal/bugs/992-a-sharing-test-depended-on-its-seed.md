@@ -10,7 +10,7 @@ Found by a developer whose change had shifted the stream.
 
 The test was wrong, in two ways.
 
-One simulated guest in five ignores the requests to unmap its pages, by a random draw. The host then cannot tell which pages it uses ([261](261-learning-of-accesses.md)), and evicts some of those.
+One simulated guest in five ignores the requests to unmap its pages, by a random draw. The host then cannot tell which pages it uses ([261](../261-learning-of-accesses.md)), and evicts some of those.
 It sees the harm, and so rightly leaves that guest more frames: about 930. Such a guest also stalled for up to 1.1% of a period of 5 s, against 0.25% for one that unmaps.
 
 The test also judged the holding at a single moment. After one slow miss a lender is protected for some seconds, and even one that unmaps then held up to 924 pages.

@@ -8,7 +8,7 @@ etcd was restored from a time when a pool node was away. It had since returned, 
 
 ## Cause
 
-A hand-over was proof as long as etcd had no later term for the absent node ([131](131-catalogs-are-repaired-too.md)). Nobody else kept that term.
+A hand-over was proof as long as etcd had no later term for the absent node ([131](../131-catalogs-are-repaired-too.md)). Nobody else kept that term.
 
 ## Fix
 

@@ -1,6 +1,6 @@
 # N916: A damaged last copy is not copied to a node with another size of extent
 
-Found by [the seventh check](680-checking-the-promises-from-outside.md#the-seventh-check) of the promises.
+Found by [the seventh check](../680-checking-the-promises-from-outside.md#the-seventh-check) of the promises.
 
 ## How it showed
 

@@ -13,7 +13,7 @@ The second copy of a segment or a catalog travelled only from node to node. And 
 ## Fix
 
 **The host carries the put.** Once a node has failed to reach its partner for a second, the host asks both for their run, incarnation and term. If either still does not reach the other, it sends the put to the first node and then to the second, each time with what the other has said.
-It counts only if both are still the same processes. The hand-over's proof ([131](131-catalogs-are-repaired-too.md)) needs three things of a pair, and all remain:
+It counts only if both are still the same processes. The hand-over's proof ([131](../131-catalogs-are-repaired-too.md)) needs three things of a pair, and all remain:
 
 - The first node appends before the second can.
 - Each node checks the other's term against its bar, with no wait before it appends. A term that was heard a moment ago is a lower bound. So a catalog is either copied by the hand-over or refused.

@@ -8,7 +8,7 @@ By reading, while mending W10, and then in a script. Two pool nodes lose their d
 
 ## Cause
 
-Only the node that made a hand-over, and etcd, keep the record of it ([131](131-catalogs-are-repaired-too.md)).
+Only the node that made a hand-over, and etcd, keep the record of it ([131](../131-catalogs-are-repaired-too.md)).
 
 ## Fix
 

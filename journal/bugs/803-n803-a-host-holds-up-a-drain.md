@@ -4,7 +4,7 @@ Found by the independent check of the promises.
 
 ## How it showed
 
-In [the campaign](680-checking-the-promises-from-outside.md), with `tests/campaign/run.py --seeds 71032 --faults signed-requests,forged-signatures --plan '{"fill":0.7,"flood":false,"pool_nodes":4}'`.
+In [the campaign](../680-checking-the-promises-from-outside.md), with `tests/campaign/run.py --seeds 71032 --faults signed-requests,forged-signatures --plan '{"fill":0.7,"flood":false,"pool_nodes":4}'`.
 A thief used a host's key for six seconds, and then a pool node was drained. It still had 32 KiB after 150 s, and `status` said that it waited for room on two other nodes, which there was. No page was lost. It breaks P44 and P68.
 
 ## Cause

@@ -4,7 +4,7 @@ Found by the independent check of the promises.
 
 ## How it showed
 
-In [the campaign](680-checking-the-promises-from-outside.md), under the fault `disk-returns`, with an overbooked host that had filled the pool (seeds 69019 and 69027).
+In [the campaign](../680-checking-the-promises-from-outside.md), under the fault `disk-returns`, with an overbooked host that had filled the pool (seeds 69019 and 69027).
 The host ran for two seconds on an empty folder, and no client reached it. Then the folder was thrown away, and the intact disk came back.
 
 That disk counted as old and gave up its local pages, which was then the open part of [L4](524-l4-a-disk-that-comes-back.md). But pages that had two copies in the pool before the mistake were errors too.

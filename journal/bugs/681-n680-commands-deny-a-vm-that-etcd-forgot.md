@@ -6,7 +6,7 @@ This is the same bug as [N671](671-n671-commands-deny-a-vm-that-etcd-has-forgott
 
 ## How it showed
 
-In [the campaign](680-checking-the-promises-from-outside.md), under the fault `etcd-emptied`, with the fix for B8 in place (seeds 68119 and 68144).
+In [the campaign](../680-checking-the-promises-from-outside.md), under the fault `etcd-emptied`, with the fix for B8 in place (seeds 68119 and 68144).
 Until a host has written its records again, which takes up to a minute:
 
 - `vm rm` says "there is no VM named ..." of a VM whose host serves. A scheduler that repeats a removal until it finds nothing then takes a living VM for removed.

@@ -1,6 +1,6 @@
 # N879: A page that is leaving the pool still counts as in it
 
-Found by following up two complaints of [the campaign](680-checking-the-promises-from-outside.md) about P28.
+Found by following up two complaints of [the campaign](../680-checking-the-promises-from-outside.md) about P28.
 
 ## How it showed
 

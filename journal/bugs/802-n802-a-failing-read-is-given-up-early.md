@@ -4,7 +4,7 @@ Found by the independent check of the promises.
 
 ## How it showed
 
-In [the campaign](680-checking-the-promises-from-outside.md), seed 70002, under the fault `failing-reads`. A swap disk's read was an error after 1.97 s, and the promises say that it is tried for 2 s (P90). The page read right later.
+In [the campaign](../680-checking-the-promises-from-outside.md), seed 70002, under the fault `failing-reads`. A swap disk's read was an error after 1.97 s, and the promises say that it is tried for 2 s (P90). The page read right later.
 
 ## Cause
 

@@ -10,14 +10,14 @@ In a second case both copies of the newest frames were overwritten, and the node
 ## Cause
 
 A commit was acknowledged after one sync, and sealed up to 0.1 s later. In between, nothing on the disk told damage to it from a tear, and a torn commit must be dropped.
-[142](142-bad-data-in-the-last-commit.md) had declined the exact fix for speed.
+[142](../142-bad-data-in-the-last-commit.md) had declined the exact fix for speed.
 
 ## Fix
 
 The journal seals every commit with a second sync, and only then applies and acknowledges it. A start that keeps an unsealed commit seals it before anything reads it.
 So a sealed commit is never dropped, and damage to its frames stops the start. An unsealed commit was seen by nobody, and is dropped if its data is wrong or unreadable.
 
-That also ends the doubt of [215](215-a-write-in-doubt.md) about new contents: a write that was torn over an unreadable sector now leaves its page as it was, at once. Fallbacks remain for moves.
+That also ends the doubt of [215](../215-a-write-in-doubt.md) about new contents: a write that was torn over an unreadable sector now leaves its page as it was, at once. Fallbacks remain for moves.
 
 Syncing the data before the frames, as 142 considered, costs the same, but mends only the first case.
 

@@ -4,7 +4,7 @@ Found by a developer who followed up a suspicion of the outside review.
 
 ## How it showed
 
-It was only read, by an outside review, in [journal 160](160-direct-io-into-paged-ram.md). No lost store was reproduced.
+It was only read, by an outside review, in [journal 160](../160-direct-io-into-paged-ram.md). No lost store was reproduced.
 
 ## Cause
 

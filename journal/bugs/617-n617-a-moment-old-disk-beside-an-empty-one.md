@@ -22,7 +22,7 @@ A node waits for every third node that answers its heartbeats, however slow its 
 The nodes copy floors from each other with the hosts' counters, so a rebooted node of the pair has the floor before its disk is confirmed.
 
 **If the host cannot either, the catalog does not count.** The host tries other pairs, and treats the pool as one that takes no catalog. No pool page is changed, and no page moves to the pool. Reads go on, and so do writes to local NVM.
-The rules of [132](132-undoing-a-refused-write.md) hold unchanged, since only a catalog with its third record counts there: a refused overwrite was either omitted from no catalog, or has been put back in a way that a recovery finds.
+The rules of [132](../132-undoing-a-refused-write.md) hold unchanged, since only a catalog with its third record counts there: a refused overwrite was either omitted from no catalog, or has been put back in a way that a recovery finds.
 A hand-over without a third record still copies the catalog, but proves nothing, and ends no drain.
 
 **A record that only etcd has is passed on.** The pair and the host send theirs to each third node as soon as it answers. Every node also copies both kinds from etcd, within seconds, in case the three are down by then.

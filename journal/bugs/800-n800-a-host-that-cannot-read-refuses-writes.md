@@ -4,7 +4,7 @@ Found by the independent check of the promises.
 
 ## How it showed
 
-In [the campaign](680-checking-the-promises-from-outside.md), once it no longer excused this (seed 70017). A host's disk failed every read for five seconds, and `write_timeout_s` was 3.
+In [the campaign](../680-checking-the-promises-from-outside.md), once it no longer excused this (seed 70017). A host's disk failed every read for five seconds, and `write_timeout_s` was 3.
 The host refused 270 writes with ENOSPC, while six pool nodes were in reach and the pool was 60% full. `status` showed OUT_OF_ROOM, whose advice is to add a pool node.
 
 No page was lost or wrong. It breaks P16: the third promise has no exception for a host's own disk. Writes wait for a disk that hangs, and could as well wait for one that fails its reads.

@@ -18,7 +18,7 @@ demo: all
 	$(BUILD)/tierswap bench workloads/demo.toml
 
 demo-vm: all guest
-	cd tests && TIERSWAP=$(abspath $(BUILD))/tierswap python3 -m unittest -k through_faults real_vm_test
+	TIERSWAP=$(abspath $(BUILD))/tierswap python3 -m unittest -k through_faults tests.hypervisors.real_vm_test
 
 # OPTIONS are those of lab/live/bench-live, such as OPTIONS="--programs redis".
 bench-live: all live-programs
@@ -42,16 +42,16 @@ upgrade-test: all test-packages
 	rm -rf $(BUILD)/earlier && mkdir $(BUILD)/earlier
 	git archive $(or $(FROM),$(error name a revision, as in FROM=HEAD~10)) | tar -x -C $(BUILD)/earlier
 	$(MAKE) -C $(BUILD)/earlier BUILD=build
-	cd tests && TIERSWAP=$(abspath $(BUILD))/tierswap TIERSWAP_EARLIER=$(abspath $(BUILD))/earlier/build/tierswap \
-	  python3 -m unittest -v upgrade_test.RollingRestart
+	TIERSWAP=$(abspath $(BUILD))/tierswap TIERSWAP_EARLIER=$(abspath $(BUILD))/earlier/build/tierswap \
+	  python3 -m unittest -v tests.operations.upgrade_test.RollingRestart
 
 audit: all test-packages
-	TIERSWAP=$(abspath $(BUILD))/tierswap tests/audit/run.py $(ONLY)
+	TIERSWAP=$(abspath $(BUILD))/tierswap python3 -m tests.audit.run $(ONLY)
 
 # The fixed scenes, and then random faults for each of SEEDS. OPTIONS are those of tests/campaign/run.py.
 campaign: all test-packages
-	export TIERSWAP=$(abspath $(BUILD))/tierswap; tests/campaign/run.py --scenes --jobs 3; scenes=$$?; \
-	  tests/campaign/run.py --seeds $(or $(SEEDS),1..6) --jobs 3 $(OPTIONS) && exit $$scenes
+	export TIERSWAP=$(abspath $(BUILD))/tierswap; python3 -m tests.campaign.run --scenes --jobs 3; scenes=$$?; \
+	  python3 -m tests.campaign.run --seeds $(or $(SEEDS),1..6) --jobs 3 $(OPTIONS) && exit $$scenes
 
 tsan: $(RACE_CHECKED)/build.ninja
 	$(NINJA) -C $(RACE_CHECKED) tierswap tierswap-lab unit_tests

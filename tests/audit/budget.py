@@ -9,15 +9,16 @@ import os
 import re
 import threading
 import time
-import tomllib
 from collections import defaultdict
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from types import SimpleNamespace
 from urllib.parse import parse_qsl, urlparse
 
-from memory import MEMFD
-from stamps import PAGE
+import tomllib
+
+from tests.audit.memory import MEMFD
+from tests.audit.stamps import PAGE
 
 REPAYMENT_S = 5  # A guest that ends takes its part of the budget along, and whoever has borrowed that needs time to shrink.
 

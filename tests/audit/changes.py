@@ -3,12 +3,13 @@
 import re
 import signal
 import subprocess
-import tomllib
 from pathlib import Path
 
-from limits import saved
-from node import Node
-from stages import during, lose_host_with, pool_pages, populate, retire, sweep
+import tomllib
+
+from tests.audit.limits import saved
+from tests.audit.node import Node
+from tests.audit.stages import during, lose_host_with, pool_pages, populate, retire, sweep
 
 
 def changed_quota(rig):

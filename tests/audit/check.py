@@ -1,7 +1,6 @@
-#!/usr/bin/env python3
 """Checks histories against the promises, and exits non-zero if one is broken.
 
-    check.py --faults faults.json history.jsonl...
+    python3 -m tests.audit.check --faults faults.json history.jsonl...
 
 faults.json is a list; excuses.py describes its entries. One VM's histories must share a clock.
 """
@@ -14,12 +13,12 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from errno import EIO, ENOSPC
 
-from budget import check_budgets
-from excuses import LONGEST_WAIT_S, Excuses
-from history import assemble, read_events
-from lives import check_lives
-from order import unexplained
-from stamps import GARBAGE, PAGE, PER_PAGE
+from tests.audit.budget import check_budgets
+from tests.audit.excuses import LONGEST_WAIT_S, Excuses
+from tests.audit.history import assemble, read_events
+from tests.audit.lives import check_lives
+from tests.audit.order import unexplained
+from tests.audit.stamps import GARBAGE, PAGE, PER_PAGE
 
 HOLD_S = 10
 MOVE_S = 1  # Ample time for the promotion that a read may start.

@@ -5,9 +5,9 @@ import threading
 import time
 from urllib.parse import parse_qsl, urlparse
 
-import stamps
-from stamps import PAGE, PER_PAGE, SECTOR
-from wire import Wire, export_name
+from tests.audit import stamps
+from tests.audit.stamps import PAGE, PER_PAGE, SECTOR
+from tests.audit.wire import Wire, export_name
 
 
 class Log:

@@ -8,8 +8,8 @@ from collections import defaultdict
 from contextlib import ExitStack
 from errno import EIO
 
-from stages import pool_pages, populate, rewrite_into_pool, serves, sweep
-from stamps import PAGE, SECTOR
+from tests.audit.stages import pool_pages, populate, rewrite_into_pool, serves, sweep
+from tests.audit.stamps import PAGE, SECTOR
 
 MOST_RECORDS_IN_A_BLOCK = 12  # The audit's pages compress to no less than a tenth.
 

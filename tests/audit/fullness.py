@@ -10,12 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 from errno import ENOSPC
 from types import SimpleNamespace
 
-from losses import SCRUB_S
-from memory import can_page
-from paging import await_filled
-from rig import MIB
-from stages import during, expect_no_refusal, pool_pages
-from stamps import PAGE
+from tests.audit.losses import SCRUB_S
+from tests.audit.memory import can_page
+from tests.audit.paging import await_filled
+from tests.audit.rig import MIB
+from tests.audit.stages import during, expect_no_refusal, pool_pages
+from tests.audit.stamps import PAGE
 
 FILE_MIB = 32
 ROOM = int(0.85 * (FILE_MIB - 4) * MIB)  # What is promised of each file.

@@ -1,7 +1,6 @@
-#!/usr/bin/env python3
 """One life of a memory guest: it attaches, writes every page, races with its pager, and on SIGTERM reads every page.
 
-    guest.py HISTORY 'memory:///VM?socket=PATH&pages=N&resident=N[&pause_ms=MEAN][&idle=1][&freeing=1][&unmapping=1][&thrashing=1][&reading=1]'
+    python3 -m tests.audit.guest HISTORY 'memory:///VM?socket=PATH&pages=N&resident=N[&pause_ms=MEAN][&idle=1][&freeing=1][&unmapping=1][&thrashing=1][&reading=1]'
 
 With &borrows=1 it may hold more than `resident`, and only its host's budget binds it. With &busy_s=N it works for N seconds and rests for as many, in turns.
 """
@@ -17,10 +16,10 @@ import time
 import traceback
 from urllib.parse import parse_qsl, urlparse
 
-from client import Log
-from lanes import LANES, Lane
-from memory import Memory, compile_accesses
-from wire import PATIENCE_S, export_name
+from tests.audit.client import Log
+from tests.audit.lanes import LANES, Lane
+from tests.audit.memory import Memory, compile_accesses
+from tests.audit.wire import PATIENCE_S, export_name
 
 BURSTS_S = 0, 0.0005  # One store to each page, or as many as fit.
 

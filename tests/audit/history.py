@@ -4,7 +4,7 @@ import json
 import math
 from dataclasses import dataclass, field
 
-from stamps import PER_PAGE
+from tests.audit.stamps import PER_PAGE
 
 
 @dataclass

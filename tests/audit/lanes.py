@@ -10,7 +10,7 @@ import struct
 import time
 from ctypes import c_uint64
 
-from stamps import GARBAGE, MARKER, PAGE, ZEROS
+from tests.audit.stamps import GARBAGE, MARKER, PAGE, ZEROS
 
 LANES, WORD = 4, 8
 LANE = PAGE // LANES

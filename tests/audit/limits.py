@@ -4,7 +4,6 @@ import socket
 import ssl
 import subprocess
 import time
-import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from errno import ENOSPC
@@ -12,9 +11,11 @@ from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import parse_qs, urlparse
 
-from excuses import pool_is_whole
-from losses import has_second_copies
-from stages import during, populate
+import tomllib
+
+from tests.audit.excuses import pool_is_whole
+from tests.audit.losses import has_second_copies
+from tests.audit.stages import during, populate
 
 
 def saved(answers):

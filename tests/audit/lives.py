@@ -6,8 +6,8 @@ from bisect import bisect_left
 from collections import defaultdict
 from types import SimpleNamespace
 
-from excuses import LONGEST_WAIT_S
-from stamps import GARBAGE, ZEROS
+from tests.audit.excuses import LONGEST_WAIT_S
+from tests.audit.stamps import GARBAGE, ZEROS
 
 
 class Frees:

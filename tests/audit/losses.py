@@ -6,9 +6,9 @@ from contextlib import ExitStack
 from errno import EIO
 from pathlib import Path
 
-import network
-from excuses import pool_is_whole
-from stages import discard_when_asked, during, lose_host_with, pool_pages, populate, retire, serves, sweep
+from tests.audit import network
+from tests.audit.excuses import pool_is_whole
+from tests.audit.stages import discard_when_asked, during, lose_host_with, pool_pages, populate, retire, serves, sweep
 
 SCRUB_S = 95  # A pool node rests for a minute between passes, and a pass takes up to 16 s.
 

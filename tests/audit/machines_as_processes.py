@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Plays the scenario of tests/audit/machines on one machine, as root, and exits non-zero if a promise was broken.
 
 Each of the five machines is a set of namespaces with a file system of its own. A loss of power kills its processes, and shuts that
@@ -18,7 +17,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from rig import HERE, TIERSWAP
+from tests.harness.processes import TIERSWAP, module_command
 
 ISOLATED = "MACHINES_ISOLATED"
 ADDRESSES = [f"10.77.0.{number}" for number in range(1, 6)]
@@ -50,7 +49,7 @@ class Machine:
         with open(self.folder / "console.log", "a") as console:
             self.process = subprocess.Popen(
                 ["ip", "netns", "exec", self.name, "unshare", "--pid", "--mount-proc", "--kill-child", "sh", "-c", mounts, self.image, self.root,
-                 sys.executable, HERE / "machines/machine.py", self.folder, self.address, "--lose-disks"], stdout=console, stderr=console)
+                 *module_command("tests.audit.machines.machine"), self.folder, self.address, "--lose-disks"], stdout=console, stderr=console)
 
     def descendant(self, generations):
         """The first is the shell that is the machine's process 1, and the second is machine.py."""
@@ -117,7 +116,7 @@ def play(root, seconds, dice):
         for machine in group:
             machine.process.wait(END_S)
     logs = [machine.folder / "machine.log" for machine in machines]
-    return any([subprocess.run([sys.executable, HERE / "machines/judge.py", host.folder, *logs]).returncode for host in hosts])
+    return any([subprocess.run([*module_command("tests.audit.machines.judge"), host.folder, *logs]).returncode for host in hosts])
 
 
 def main():
@@ -129,7 +128,7 @@ def main():
         return play(Path(os.environ[ISOLATED]), options.seconds, random.Random(options.seed))
     root = tempfile.mkdtemp(prefix="machines-", dir="/var/tmp")
     isolate = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
-    if status := subprocess.run([*isolate, sys.executable, *sys.argv], env={**os.environ, ISOLATED: root}).returncode:
+    if status := subprocess.run([*isolate, *sys.orig_argv], env={**os.environ, ISOLATED: root}).returncode:
         print(f"FAILED; see {root}")
     else:
         shutil.rmtree(root)

@@ -9,8 +9,8 @@ from contextlib import ExitStack, closing
 from http.client import HTTPSConnection
 from pathlib import Path
 
-from etcd_campaign import Campaign
-from stages import discard_when_asked, during, pool_pages, populate, sweep
+from tests.audit.etcd_campaign import Campaign
+from tests.audit.stages import discard_when_asked, during, pool_pages, populate, sweep
 
 
 def everything_goes_back(rig):

@@ -9,16 +9,13 @@ import shutil
 import socket
 import struct
 import subprocess
-import sys
 import tempfile
 import time
 from ctypes import c_char, c_double, c_uint64, c_void_p
 from pathlib import Path
 
-from stamps import PAGE
-
-sys.path.append(str(Path(__file__).resolve().parent.parent))
-from memory_guest import ADMITTED, NOTICE, UNMAP, Frees
+from tests.audit.stamps import PAGE
+from tests.harness.memory_guest import ADMITTED, NOTICE, UNMAP, Frees
 
 MEMFD = "audit-memory"
 

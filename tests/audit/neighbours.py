@@ -8,13 +8,13 @@ import time
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
-from check import HOLD_S
-from client import Client
-from limits import saved
-from rig import MIB
-from stages import during, pool_pages, populate, serves, sweep
-from stamps import PER_PAGE
-from wire import Wire
+from tests.audit.check import HOLD_S
+from tests.audit.client import Client
+from tests.audit.limits import saved
+from tests.audit.rig import MIB
+from tests.audit.stages import during, pool_pages, populate, serves, sweep
+from tests.audit.stamps import PER_PAGE
+from tests.audit.wire import Wire
 
 
 def resident_mib(node):

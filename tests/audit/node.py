@@ -8,8 +8,9 @@ import shutil
 import signal
 import subprocess
 import time
-import tomllib
 from pathlib import Path
+
+import tomllib
 
 
 class Node:

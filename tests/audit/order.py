@@ -6,7 +6,7 @@ A page is the authors of its eight sectors. The search keeps every (page, steps 
 import math
 from dataclasses import dataclass
 
-from stamps import PER_PAGE, ZEROS
+from tests.audit.stamps import PER_PAGE, ZEROS
 
 
 @dataclass(eq=False)

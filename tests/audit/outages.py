@@ -6,9 +6,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from errno import ENOSPC
 
-from client import Client
-from stages import during, populate, rewrite_into_pool, sweep
-from stamps import PER_PAGE
+from tests.audit.client import Client
+from tests.audit.stages import during, populate, rewrite_into_pool, sweep
+from tests.audit.stamps import PER_PAGE
 
 
 def crashes(rig):

@@ -6,11 +6,11 @@ import re
 import signal
 import time
 
-from lanes import LANES
-from memory import Memory
-from stages import during, populate
-from stamps import PAGE
-from wire import Wire
+from tests.audit.lanes import LANES
+from tests.audit.memory import Memory
+from tests.audit.stages import during, populate
+from tests.audit.stamps import PAGE
+from tests.audit.wire import Wire
 
 
 def await_filled(rig, *names):

@@ -1,7 +1,6 @@
-#!/usr/bin/env python3
 """Loads swap disks and memory guests, and records what is sent and what comes back. It outlives restarts of the daemons.
 
-    record.py --seconds 120 --out history.jsonl --fill --sweep [--cluster DIR] URI...
+    python3 -m tests.audit.record --seconds 120 --out history.jsonl --fill --sweep [--cluster DIR] URI...
 
 A URI is a swap disk's, or a memory guest's as guest.py describes it. A guest always fills and sweeps, and one that is stopped
 is followed by another. A disk's histories, taken together, must begin when it was added.
@@ -17,10 +16,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from budget import Meter
-from client import Client, Log
-from stamps import PER_PAGE
-from tenant import Tenant
+from tests.audit.budget import Meter
+from tests.audit.client import Client, Log
+from tests.audit.stamps import PER_PAGE
+from tests.audit.tenant import Tenant
 
 BLOCKED_GUESTS = {"OUT_OF_QUOTA", "OUT_OF_ROOM", "WAITING_FOR_POOL"}
 AILING_NODES = {"HOST_DOWN", "HOST_RECOVERING", "POOL_NODE_DOWN", "POOL_NODE_CATCHING_UP", "ETCD_DOWN"}

@@ -6,11 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from errno import ENOSPC
 
-import network
-from excuses import pool_is_whole
-from limits import saved
-from losses import has_second_copies
-from stages import during, pool_pages, populate, rewrite_into_pool, wait_for_whole_pool
+from tests.audit import network
+from tests.audit.excuses import pool_is_whole
+from tests.audit.limits import saved
+from tests.audit.losses import has_second_copies
+from tests.audit.stages import during, pool_pages, populate, rewrite_into_pool, wait_for_whole_pool
 
 
 def spaced_losses(rig):

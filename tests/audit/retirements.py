@@ -3,7 +3,7 @@
 import signal
 import time
 
-from stages import during, lose_host_with, populate, rewrite_into_pool, sweep
+from tests.audit.stages import during, lose_host_with, populate, rewrite_into_pool, sweep
 
 
 def forget_host(rig, host):

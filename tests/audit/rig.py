@@ -2,26 +2,23 @@
 
 import fnmatch
 import json
-import os
 import re
 import signal
 import subprocess
-import sys
 import threading
 import time
 from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlencode
 
-import network
-from client import Client, Log
-from node import Node
-from record import sample_status
-from stamps import PAGE
-from tenant import Tenant
+from tests.audit import network
+from tests.audit.client import Client, Log
+from tests.audit.node import Node
+from tests.audit.record import sample_status
+from tests.audit.stamps import PAGE
+from tests.audit.tenant import Tenant
+from tests.harness.processes import TIERSWAP, module_command
 
-HERE = Path(__file__).resolve().parent
-TIERSWAP = os.environ.get("TIERSWAP", str(HERE.parent.parent / "build/tierswap"))
 MIB = 1 << 20
 UNREADABLE_PATIENCE_S = 5
 
@@ -77,7 +74,7 @@ class Rig:
 
     def _record(self, name, *arguments):
         out = self.folder / f"{name}.jsonl"
-        self.recorders.append(subprocess.Popen([sys.executable, HERE / "record.py", "--seconds=3600", "--out", out, *arguments]))
+        self.recorders.append(subprocess.Popen([*module_command("tests.audit.record"), "--seconds=3600", "--out", out, *arguments]))
 
     def command(self, *words):
         return subprocess.run([TIERSWAP, *words, "--cluster", self.cluster], capture_output=True, text=True)

@@ -4,10 +4,10 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from changes import launch
-from limits import saved
-from node import Node
-from stages import during, pool_pages, populate, rewrite_into_pool, serves, wait_for_whole_pool
+from tests.audit.changes import launch
+from tests.audit.limits import saved
+from tests.audit.node import Node
+from tests.audit.stages import during, pool_pages, populate, rewrite_into_pool, serves, wait_for_whole_pool
 
 RECORDED_S = 3  # A host records its progress elsewhere within a second.
 

@@ -1,7 +1,6 @@
-#!/usr/bin/env python3
 """Runs the audit's scenarios, all of them unless some are named. A failed one's folder is kept; with AUDIT_KEEP set, all are.
 
-    tests/audit/run.py [--jobs N] [--share K/N] [SCENARIO...]
+    python3 -m tests.audit.run [--jobs N] [--share K/N] [SCENARIO...]
 
 Exits with 1 if a scenario failed, otherwise with 77 if one was skipped, otherwise with 0. A scenario that had to leave
 out some of its faults or guests can still fail, but otherwise counts as skipped. So does one that fails only by its known bug.
@@ -21,27 +20,15 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import changes
-import damage
-import fullness
-import limits
-import losses
-import members
-import neighbours
-import network
-import outages
-import paging
-import recoveries
-import retirements
-import rollbacks
-import sharing
-import sizes
-import starts
-from check import check, report
-from history import assemble, read_events
-from memory import can_page
-from rig import Rig
-from stages import conclude
+from tests.audit import (
+    changes, damage, fullness, limits, losses, members, neighbours, network, outages, paging, recoveries, retirements, rollbacks, sharing, sizes, starts
+)
+from tests.audit.check import check, report
+from tests.audit.history import assemble, read_events
+from tests.audit.memory import can_page
+from tests.audit.rig import Rig
+from tests.audit.stages import conclude
+from tests.harness.processes import module_command
 
 SUBJECTS = losses, recoveries, rollbacks, damage, neighbours, retirements, members, outages, limits, changes, paging, starts, fullness, sharing, sizes
 SCENARIOS = {name: function for module in SUBJECTS
@@ -60,7 +47,7 @@ def play(name):
     if name in NEED_ROOT and not network.can_cut():
         print(f"skipped {name}: it needs root, nft and namespaces")
         return SKIPPED
-    if (SCENARIOS[name].__module__ in ("paging", "sharing") or name in NEED_GUESTS) and not can_page():
+    if (inspect.getmodule(SCENARIOS[name]) in (paging, sharing) or name in NEED_GUESTS) and not can_page():
         print(f"skipped {name}: it needs userfaultfd")
         return SKIPPED
     left_out = [] if can_page() else ["memory guests, which need userfaultfd"]
@@ -96,7 +83,7 @@ def play(name):
 
 
 def play_apart(name):
-    status = subprocess.run(network.isolate([sys.executable, __file__, "--here", name])).returncode
+    status = subprocess.run(network.isolate([*module_command("tests.audit.run"), "--here", name])).returncode
     return status if status in (PASSED, SKIPPED) else FAILED
 
 

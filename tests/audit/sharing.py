@@ -6,10 +6,10 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from budget import Meter
-from paging import admit_with_least_quota, await_filled
-from stages import during
-from stamps import PAGE
+from tests.audit.budget import Meter
+from tests.audit.paging import admit_with_least_quota, await_filled
+from tests.audit.stages import during
+from tests.audit.stamps import PAGE
 
 
 def start_sharing(rig, **cluster):

@@ -4,8 +4,8 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from fullness import OVERWRITES, add_disk, crash_at_random
-from stages import during, expect_no_refusal, pool_pages
+from tests.audit.fullness import OVERWRITES, add_disk, crash_at_random
+from tests.audit.stages import during, expect_no_refusal, pool_pages
 
 DISKS = "idle", "a", "b"
 

@@ -3,10 +3,10 @@
 import time
 from errno import ENOSPC
 
-from client import Client
-from excuses import pool_is_whole
-from memory import can_page
-from stamps import MARKER, PAGE, PER_PAGE, ZEROS
+from tests.audit.client import Client
+from tests.audit.excuses import pool_is_whole
+from tests.audit.memory import can_page
+from tests.audit.stamps import MARKER, PAGE, PER_PAGE, ZEROS
 
 
 def populate(rig, cold_mib=4, **cluster):

@@ -5,11 +5,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
-from damage import frames
-from excuses import pool_is_whole
-from limits import saved
-from stages import during, pool_pages, populate, sweep
-from stamps import SECTOR
+from tests.audit.damage import frames
+from tests.audit.excuses import pool_is_whole
+from tests.audit.limits import saved
+from tests.audit.stages import during, pool_pages, populate, sweep
+from tests.audit.stamps import SECTOR
 
 
 def shows(rig, code, name):

@@ -2,18 +2,17 @@
 
 import signal
 import subprocess
-import sys
 import threading
 import time
-from pathlib import Path
 
-from client import Log
-from wire import export_name
+from tests.audit.client import Log
+from tests.audit.wire import export_name
+from tests.harness.processes import module_command
 
 
 class Tenant:
     def __init__(self, history, uri):
-        self.command, self.log = [sys.executable, Path(__file__).with_name("guest.py"), history, uri], Log(history)
+        self.command, self.log = [*module_command("tests.audit.guest"), history, uri], Log(history)
         self.uri, self.vm, self.leaving, self.lock = uri, export_name(uri), False, threading.Lock()
         self._start()
         self.minder = threading.Thread(target=self._revive, daemon=True)

@@ -7,13 +7,13 @@ import time
 import traceback
 from collections import Counter
 
-from .clients import NOISE, Disk
-from .cluster import Cluster
-from .faults import FAULTS, disks
-from .history import MIB, NEVER, PAGE, READ, ZERO, ZEROES
-from .load import Load
-from .oversight import NODE_PROBLEMS, Oversight
-from .tools import all_ended, now, spawn, until
+from tests.campaign.clients import NOISE, Disk
+from tests.campaign.cluster import Cluster
+from tests.campaign.faults import FAULTS, disks
+from tests.campaign.history import MIB, NEVER, PAGE, READ, ZERO, ZEROES
+from tests.campaign.load import Load
+from tests.campaign.oversight import NODE_PROBLEMS, Oversight
+from tests.campaign.tools import all_ended, now, spawn, until
 
 HEAL_S = 150  # Third copies and the scrub are looked at once a minute.
 FAULT_S = 600  # No fault takes this long, unless the cluster is stuck.

@@ -13,8 +13,9 @@ import subprocess
 import time
 from urllib.parse import unquote
 
-from .history import GARBAGE, MIB, PAGE, READ, SECTOR, WRITE, ZERO, Request
-from .tools import TIERSWAP, now, spawn, until
+from tests.campaign.history import GARBAGE, MIB, PAGE, READ, SECTOR, WRITE, ZERO, Request
+from tests.campaign.tools import now, spawn, until
+from tests.harness.processes import TIERSWAP
 
 NOISE = random.Random(0).randbytes(MIB + PAGE)
 ZERO_PAGE = bytes(PAGE)

@@ -5,10 +5,11 @@ import random
 import subprocess
 from pathlib import Path
 
-from .history import History, Span
-from .network import Network
-from .node import Node, address_of
-from .tools import TIERSWAP, compile_c, now, spawn, until
+from tests.campaign.history import History, Span
+from tests.campaign.network import Network
+from tests.campaign.node import Node, address_of
+from tests.campaign.tools import now, spawn, until
+from tests.harness.processes import TIERSWAP, compile_c
 
 GUEST_GROUP = "nogroup"
 COMMAND_S = 150  # A command that takes longer has hung.
@@ -23,8 +24,8 @@ class Cluster:
         self.nodes, self.closed, self.network = {}, False, Network(self)
         self.top.chmod(0o755)
         (self.top / "logs").mkdir()
-        self.shim = compile_c("disk.c", self.top / "disk.so", "-shared", "-fPIC")
-        self.guest_program = compile_c("guest.c", self.top / "guest")
+        self.shim = compile_c("harness/disk.c", self.top / "disk.so", "-shared", "-fPIC")
+        self.guest_program = compile_c("campaign/guest.c", self.top / "guest")
         counts = {"etcd": 3, "pool": plan["pool_nodes"], "host": len(plan["hosts"])}
         machines = {kind: ",".join(address_of(kind, number) for number in range(count)) for kind, count in counts.items()}
         subprocess.run([TIERSWAP, "init", "--dir", self.dir, "--etcd", machines["etcd"], "--pool-nodes", machines["pool"],

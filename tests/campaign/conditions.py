@@ -3,7 +3,7 @@
 import itertools
 from collections import defaultdict
 
-from .history import MIB, NEVER, PAGE
+from tests.campaign.history import MIB, NEVER, PAGE
 
 NOTICE_S = 4  # How long a host may need to notice that a node or a link is back.
 STALL_S = 20  # A wait this long, with nothing to wait for, is a hang.

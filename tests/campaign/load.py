@@ -12,9 +12,9 @@ import threading
 import time
 from collections import Counter, defaultdict
 
-from .clients import Disk, Guest
-from .history import MIB, NEVER, PAGE, READ, TRIM, WRITE, ZERO, ZEROES, Vm
-from .tools import all_ended, now, spawn, until
+from tests.campaign.clients import Disk, Guest
+from tests.campaign.history import MIB, NEVER, PAGE, READ, TRIM, WRITE, ZERO, ZEROES, Vm
+from tests.campaign.tools import all_ended, now, spawn, until
 
 # The commands' definite refusals. After any other failure the outcome is unknown.
 NO_ROOM = ("cannot reserve", "does not fit")

@@ -7,7 +7,7 @@ import contextlib
 import subprocess
 import threading
 
-from .tools import is_isolated, now
+from tests.campaign.tools import is_isolated, now
 
 
 def tc(line):

@@ -12,12 +12,14 @@ import struct
 import subprocess
 import threading
 import time
-import tomllib
 import urllib.request
 from pathlib import Path
 
-from .history import PAGE, SECTOR
-from .tools import TIERSWAP, now, until
+import tomllib
+
+from tests.campaign.history import PAGE, SECTOR
+from tests.campaign.tools import now, until
+from tests.harness.processes import TIERSWAP
 
 PROGRAMS = {"host": "host", "pool": "pool-node", "etcd": "etcd-member"}
 SUBNETS = {"host": 1, "pool": 2, "etcd": 3}

@@ -5,8 +5,8 @@ import json
 import threading
 import time
 
-from .history import NEVER
-from .tools import now, until
+from tests.campaign.history import NEVER
+from tests.campaign.tools import now, until
 
 # The problems that mean that the cluster has not healed. Guests' troubles, such as STALLED, do not.
 NODE_PROBLEMS = {"HOST_DOWN", "HOST_RECOVERING", "POOL_NODE_DOWN", "POOL_NODE_CATCHING_UP", "ETCD_DOWN", "SINGLE_COPIES",

@@ -3,7 +3,7 @@
 import bisect
 from dataclasses import dataclass
 
-from .history import NEVER, WRITE, ZERO, Request
+from tests.campaign.history import NEVER, WRITE, ZERO, Request
 
 
 @dataclass(slots=True)

@@ -1,12 +1,11 @@
-#!/usr/bin/env python3
 """Real daemons fail under load, and what their clients saw is checked against docs/promise-list.md.
 
-    run.py --seeds 7..9                       three runs; each seed draws the cluster, the load and the faults
-    run.py --seeds 7 --faults kill,cut        only these faults; `all` adds those that go beyond two copies
-    run.py --seeds 7 --without stolen-key     all but these
-    run.py --scenes [NAME...]                 the fixed stories of scenes.py
-    run.py --judge FOLDER/history.pickle      judges a kept history again
-    SYNCS_LIE=1 run.py --faults reboot        shows that it notices syncs that do not save
+    python3 -m tests.campaign.run --seeds 7..9                       three runs; each seed draws the cluster, the load and the faults
+    python3 -m tests.campaign.run --seeds 7 --faults kill,cut        only these faults; `all` adds those that go beyond two copies
+    python3 -m tests.campaign.run --seeds 7 --without stolen-key     all but these
+    python3 -m tests.campaign.run --scenes [NAME...]                 the fixed stories of scenes.py
+    python3 -m tests.campaign.run --judge FOLDER/history.pickle      judges a kept history again
+    SYNCS_LIE=1 python3 -m tests.campaign.run --faults reboot        shows that it notices syncs that do not save
 
 It needs root, and for each run about two cores, 1 GiB and three minutes. It leaves nothing running. TIERSWAP names the program.
 A seed repeats the choices, but not the timing. A run with a complaint leaves its history and logs under --keep.
@@ -26,14 +25,12 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-sys.path[0] = str(Path(__file__).resolve().parent.parent)
-
-from campaign.campaign import YOUNG_HOST, Campaign, draw_plan
-from campaign.faults import FAULTS
-from campaign.history import MIB
-from campaign.scenes import SCENES, play_scene
-from campaign.tools import isolate
-from campaign.verdict import Verdict
+from tests.campaign.campaign import YOUNG_HOST, Campaign, draw_plan
+from tests.campaign.faults import FAULTS
+from tests.campaign.history import MIB
+from tests.campaign.scenes import SCENES, play_scene
+from tests.campaign.tools import isolate
+from tests.campaign.verdict import Verdict
 
 
 def coverage(history):
@@ -107,7 +104,7 @@ def play_all(options):
     runs = [str(seed) for seed in range(int(first), int(last or first) + 1)] if options.scenes is None else options.scenes or list(SCENES)
 
     def play(name):
-        result = subprocess.run([sys.executable, *sys.argv, "--only", name], text=True, stderr=subprocess.STDOUT,
+        result = subprocess.run([*sys.orig_argv, "--only", name], text=True, stderr=subprocess.STDOUT,
                                 stdout=None if options.verbose else subprocess.PIPE)
         print(f"{'FAILED' if result.returncode else 'ok    '} {name}\n{result.stdout or ''}", end="", flush=True)
         return result.returncode != 0

@@ -15,12 +15,12 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .campaign import Campaign
-from .clients import Disk, Guest, within
-from .faults.common import both_ways, change_disk, stop
-from .history import MIB, PAGE, READ, TRIM, WRITE
-from .node import address_of, copy_folder
-from .tools import now, until
+from tests.campaign.campaign import Campaign
+from tests.campaign.clients import Disk, Guest, within
+from tests.campaign.faults.common import both_ways, change_disk, stop
+from tests.campaign.history import MIB, PAGE, READ, TRIM, WRITE
+from tests.campaign.node import address_of, copy_folder
+from tests.campaign.tools import now, until
 
 SCENES = {}
 ALWAYS_JUDGED = {"P6", "P7", "P8", "P9", "P10", "P19", "P20", "P53", "P89", "the campaign itself"}

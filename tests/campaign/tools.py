@@ -1,14 +1,10 @@
 """The clock, threads, and the namespaces in which a run lives."""
 
 import os
-import subprocess
 import sys
 import threading
 import time
-from pathlib import Path
 
-HERE = Path(__file__).resolve().parent
-TIERSWAP = os.path.abspath(os.environ.get("TIERSWAP", HERE.parent.parent / "build/tierswap"))
 STARTED = time.monotonic()
 
 
@@ -43,9 +39,4 @@ def isolate():
     if not is_isolated():
         setup = 'ip link set lo up mtu 1500 && mount -t tmpfs -o size=4g shm /dev/shm && "$@"; exit $?'
         unshare = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
-        os.execvpe("unshare", [*unshare, "sh", "-c", setup, "-", sys.executable, *sys.argv], {**os.environ, "CAMPAIGN_ISOLATED": "1"})
-
-
-def compile_c(name, target, *flags):
-    subprocess.run(["clang-19", "-O2", "-Wall", "-pthread", *flags, "-o", target, HERE / name], check=True)
-    return target
+        os.execvpe("unshare", [*unshare, "sh", "-c", setup, "-", *sys.orig_argv], {**os.environ, "CAMPAIGN_ISOLATED": "1"})

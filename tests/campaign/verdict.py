@@ -8,9 +8,9 @@ import re
 from collections import Counter, defaultdict
 from errno import EIO, ENOSPC
 
-from . import register
-from .conditions import NOTICE_S, STALL_S, Conditions
-from .history import GARBAGE, MIB, NEVER, PAGE, READ, SECTOR, TRIM, WRITE, ZERO
+from tests.campaign import register
+from tests.campaign.conditions import NOTICE_S, STALL_S, Conditions
+from tests.campaign.history import GARBAGE, MIB, NEVER, PAGE, READ, SECTOR, TRIM, WRITE, ZERO
 
 READ_TRIES_S = 2  # For so long a read that fails is tried, before it is an error.
 TORN_COPY_SYNCS = 3 * 256  # A torn copy may look damaged while it is at most 256 commits old. A commit takes up to three syncs.

@@ -2,14 +2,14 @@
 
 import json
 import subprocess
-import sys
 import time
 from urllib.parse import urlencode
 
-from client import Client, Log
-from fullness import FILE_MIB, OVERWRITES, page_cost
-from rig import HERE, MIB, TIERSWAP
-from stamps import PAGE
+from tests.audit.client import Client, Log
+from tests.audit.fullness import FILE_MIB, OVERWRITES, page_cost
+from tests.audit.rig import MIB
+from tests.audit.stamps import PAGE
+from tests.harness.processes import TIERSWAP, module_command
 
 PATIENCE_S = 600
 GUEST_PAGES = 3072
@@ -43,7 +43,7 @@ class Clients:
         self.listing.write_text(json.dumps(uris))
 
     def record(self, name, *arguments):
-        return subprocess.Popen([sys.executable, HERE / "record.py", "--seconds=3600", "--out", self.folder / f"{name}.jsonl", *arguments])
+        return subprocess.Popen([*module_command("tests.audit.record"), "--seconds=3600", "--out", self.folder / f"{name}.jsonl", *arguments])
 
     def sweep(self, uris):
         """Reads every page, and writes the lost ones anew, so that the files stay full."""

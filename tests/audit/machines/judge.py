@@ -1,7 +1,6 @@
-#!/usr/bin/env python3
 """Checks one host's histories from a run on separate machines, and exits non-zero if a promise was broken.
 
-    judge.py FOLDER MACHINE_LOG...
+    python3 -m tests.audit.machines.judge FOLDER MACHINE_LOG...
 
 FOLDER is the one that machine.py had on that host. The logs are every machine's `machine.log`. The machines' clocks must agree.
 """
@@ -11,10 +10,9 @@ from collections import Counter
 from errno import ENOSPC
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parent.parent))
-from check import HOLD_S, check, report
-from excuses import RECOVERY_S
-from history import assemble, read_events
+from tests.audit.check import HOLD_S, check, report
+from tests.audit.excuses import RECOVERY_S
+from tests.audit.history import assemble, read_events
 
 MARGIN_S = 0.5
 

@@ -1,7 +1,6 @@
-#!/usr/bin/env python3
 """Plays one machine of a cluster from one boot to the next: its daemons, its clients, and kills and pauses at random.
 
-    machine.py FOLDER NAME [--lose-disks]
+    python3 -m tests.audit.machines.machine FOLDER NAME [--lose-disks]
 
 FOLDER must keep unsynced writes through a loss of power. It holds `cluster`, and takes the histories. NAME is this machine's address in the cluster,
 which `tierswap init` makes with two hosts, four pool nodes and `--host-dram 1MiB --host-nvm 32MiB --pool-node-nvm 32MiB --overbook 4`.
@@ -15,19 +14,18 @@ import random
 import shutil
 import signal
 import subprocess
-import sys
 import threading
 import time
-import tomllib
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parent.parent))
-from client import Log
-from clients import Clients
-from excuses import pool_is_whole
-from pulse import Pulse
-from record import sample_status
-from rig import TIERSWAP
+import tomllib
+
+from tests.audit.client import Log
+from tests.audit.excuses import pool_is_whole
+from tests.audit.machines.clients import Clients
+from tests.audit.machines.pulse import Pulse
+from tests.audit.record import sample_status
+from tests.harness.processes import TIERSWAP
 
 KINDS = {"host": "host", "pool": "pool-node", "etcd": "etcd-member"}
 MEAN_CALM_S = {"host": 7, "pool": 30, "etcd": 60}

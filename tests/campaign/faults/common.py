@@ -8,8 +8,8 @@ import contextlib
 import time
 from dataclasses import dataclass
 
-from ..history import NEVER, PAGE, RECORDS_IN_A_BLOCK
-from ..tools import now
+from tests.campaign.history import NEVER, PAGE, RECORDS_IN_A_BLOCK
+from tests.campaign.tools import now
 
 ANY_NODE = ("host", "host", "pool", "pool", "pool", "etcd")
 WITH_NVM = ANY_NODE[:-1]

@@ -4,12 +4,13 @@ import contextlib
 import time
 from collections import Counter
 
-from ..clients import within
-from ..history import MIB, NEVER, PAGE, READ, RECORDS_IN_A_BLOCK, SECTOR, TRIM, WRITE
-from ..tools import now, until
-from . import processes
-from .common import (ANY_NODE, WITH_NVM, both_ways, change_disk, count_pool_pages, duration, fault, harm, pool_pages_held_still,
-                     start_in_any_order, stop)
+from tests.campaign.clients import within
+from tests.campaign.faults import processes
+from tests.campaign.faults.common import (
+    ANY_NODE, WITH_NVM, both_ways, change_disk, count_pool_pages, duration, fault, harm, pool_pages_held_still, start_in_any_order, stop
+)
+from tests.campaign.history import MIB, NEVER, PAGE, READ, RECORDS_IN_A_BLOCK, SECTOR, TRIM, WRITE
+from tests.campaign.tools import now, until
 
 REPORT_S = 40  # By then `status` must show a disk that does not work.
 

@@ -3,11 +3,11 @@
 import contextlib
 import time
 
-from ..clients import within
-from ..history import NEVER, WRITE
-from ..tools import now, until
-from . import intruders, pool_changes, processes
-from .common import EarlyCount, change_disk, fault, harm, start_in_any_order, stop
+from tests.campaign.clients import within
+from tests.campaign.faults import intruders, pool_changes, processes
+from tests.campaign.faults.common import EarlyCount, change_disk, fault, harm, start_in_any_order, stop
+from tests.campaign.history import NEVER, WRITE
+from tests.campaign.tools import now, until
 
 
 def back_up(c):

@@ -12,10 +12,10 @@ import subprocess
 import time
 from pathlib import Path
 
-from ..cluster import GUEST_GROUP
-from ..history import MIB
-from ..tools import now, until
-from .common import WITH_NVM, both_ways, change_disk, fault, harm, start_in_any_order, stop
+from tests.campaign.cluster import GUEST_GROUP
+from tests.campaign.faults.common import WITH_NVM, both_ways, change_disk, fault, harm, start_in_any_order, stop
+from tests.campaign.history import MIB
+from tests.campaign.tools import now, until
 
 
 def must_not_serve(c, twin, promise, complaint):

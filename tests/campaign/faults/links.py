@@ -3,7 +3,7 @@
 import itertools
 import time
 
-from .common import ANY_NODE, WITH_NVM, both_ways, duration, fault
+from tests.campaign.faults.common import ANY_NODE, WITH_NVM, both_ways, duration, fault
 
 
 def cut_for(c, seconds, pairs):

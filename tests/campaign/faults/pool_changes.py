@@ -4,12 +4,12 @@ import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from ..history import NEVER
-from ..load import NO_SUCH_VM
-from ..node import address_of
-from ..tools import now, until
-from . import links, processes
-from .common import fault, harm, stop
+from tests.campaign.faults import links, processes
+from tests.campaign.faults.common import fault, harm, stop
+from tests.campaign.history import NEVER
+from tests.campaign.load import NO_SUCH_VM
+from tests.campaign.node import address_of
+from tests.campaign.tools import now, until
 
 CANNOT_DRAIN = ("--force", "must remain", "at least two")
 MOST_POOL_NODES = 6

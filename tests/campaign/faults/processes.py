@@ -2,7 +2,7 @@
 
 import time
 
-from .common import ANY_NODE, duration, fault, stop
+from tests.campaign.faults.common import ANY_NODE, duration, fault, stop
 
 
 @fault(10, ANY_NODE)

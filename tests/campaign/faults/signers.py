@@ -8,11 +8,11 @@ import subprocess
 import time
 from collections import Counter
 
-from ..tools import now
-from . import disks, pool_changes, processes
-from .common import fault
-from .intruders import EPOCH, FENCE, HAND_OVER_CATALOG, HIGH, ID, OWNER, PUT_CATALOG, RECORD_PROGRESS, call, field, incarnation_of, part_of
-from .thieves import EDGES, GRANT, PUT_SEGMENT, REFILL_SEGMENT, Registry, Thief, checksummed, encoded, odd_message, spare_key
+from tests.campaign.faults import disks, pool_changes, processes
+from tests.campaign.faults.common import fault
+from tests.campaign.faults.intruders import EPOCH, FENCE, HAND_OVER_CATALOG, HIGH, ID, OWNER, PUT_CATALOG, RECORD_PROGRESS, call, field, incarnation_of, part_of
+from tests.campaign.faults.thieves import EDGES, GRANT, PUT_SEGMENT, REFILL_SEGMENT, Registry, Thief, checksummed, encoded, odd_message, spare_key
+from tests.campaign.tools import now
 
 # Fields of `Request` and `Reply` in src/format/messages.proto, and the kinds of statement.
 COPY_SEGMENT, GET_CATALOG, PUT_MANIFEST, SIGNATURE, RELAY, ERROR_MESSAGE = 21, 23, 120, 200, 250, 3

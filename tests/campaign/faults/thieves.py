@@ -11,11 +11,11 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from ..node import PROGRAMS, address_of
-from ..tools import now
-from . import processes
-from .common import fault
-from .intruders import EPOCH, HIGH, ID, OWNER, calls, field, tls_of, varint
+from tests.campaign.faults import processes
+from tests.campaign.faults.common import fault
+from tests.campaign.faults.intruders import EPOCH, HIGH, ID, OWNER, calls, field, tls_of, varint
+from tests.campaign.node import PROGRAMS, address_of
+from tests.campaign.tools import now
 
 # The fields of `Request` in src/format/messages.proto. A grant gets no odd contents, since a host may reserve the room that is free.
 GRANT, PUT_SEGMENT, REFILL_SEGMENT = 10, 11, 18

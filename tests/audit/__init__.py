@@ -1,0 +1,1 @@
+"""The audit: scenarios of faults under recorded load, whose histories are checked against the promises."""

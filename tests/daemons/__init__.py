@@ -1,0 +1,1 @@
+"""A daemon as a process: its limits, its threads, its network and its end."""

@@ -1,0 +1,1 @@
+"""etcd's members and their supervisor, and an etcd that the operator runs."""

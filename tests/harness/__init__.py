@@ -1,0 +1,1 @@
+"""What the tests share: a cluster, its clients and its guests."""

@@ -1,0 +1,127 @@
+"""An unmodified Debian kernel under QEMU, driven over its serial console. See guest/."""
+
+import json
+import os
+import socket
+import subprocess
+import threading
+from pathlib import Path
+
+from tests.harness.processes import PATIENCE_S, ROOT, TIERSWAP, run, wait_until
+
+FILES = Path(TIERSWAP).parent / "guest"
+# QEMU 7.2's emulation can crash if one processor runs while another sets up PCI devices. So guest/init starts the second.
+KERNEL_OPTIONS = "console=ttyS0 loglevel=4 panic=-1 no_timer_check maxcpus=1"
+TROUBLE = ("WRONG", "Kernel panic", "Out of memory", "I/O error", "segfault", "Oops", "BUG: Bad")
+
+
+def make_guest():
+    run("make", "-s", "-C", ROOT, "guest", f"BUILD={FILES.parent}")
+
+
+def qemu_command(ram_mib):
+    """Software emulation, so that it runs anywhere."""
+    make_guest()
+    return ["qemu-system-x86_64", "-accel", "tcg", "-smp", "2", "-m", str(ram_mib), "-nodefaults",
+            "-display", "none", "-serial", "stdio", "-no-reboot", "-kernel", FILES / "vmlinuz",
+            "-initrd", FILES / "initrd", "-append", KERNEL_OPTIONS]
+
+
+class Console:
+    """The guest's shell, over two text streams."""
+
+    def __init__(self, output, keyboard):
+        self._keyboard = keyboard
+        self._lines = []
+        self._seen = 0
+        self._reader = threading.Thread(target=self._read_console, args=[output])
+        self._reader.start()
+
+    def _read_console(self, output):
+        for line in output:
+            self._lines.append(line.strip())
+
+    def _console(self):
+        return "\n".join(self._lines[-60:])
+
+    def type(self, line):
+        print(line, file=self._keyboard, flush=True)
+
+    def expect(self, text):
+        """Returns the next line with this text in it."""
+
+        def next_match():
+            ended = not self._reader.is_alive()
+            while self._seen < len(self._lines):
+                line = self._lines[self._seen]
+                self._seen += 1
+                assert not any(sign in line for sign in TROUBLE), self._console()
+                if text in line:
+                    return line
+            assert not ended, f"QEMU ended before '{text}':\n{self._console()}"
+
+        return wait_until(next_match, lambda: f"'{text}':\n{self._console()}", 3 * PATIENCE_S)
+
+    def shell(self, command):
+        self.type(f"{command}; echo status $?")
+        assert self.expect("status ").endswith("status 0"), self._console()
+
+
+class LinuxGuest(Console):
+    """Use it in a `with` block. `launcher` goes before QEMU's command line, and `options` after."""
+
+    def __init__(self, scratch, ram_mib, options, launcher=(), pass_fds=()):
+        self._monitor = scratch / "monitor"
+        self._argv = [*launcher, *qemu_command(ram_mib), *options, "-qmp", f"unix:{self._monitor},server=on,wait=off"]
+        self._pass_fds = pass_fds
+
+    def __enter__(self):
+        self._process = subprocess.Popen(list(map(str, self._argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                         stderr=subprocess.STDOUT, text=True, errors="replace", pass_fds=self._pass_fds)
+        super().__init__(self._process.stdout, self._process.stdin)
+        return self
+
+    def __exit__(self, *_):
+        self._process.terminate()
+        try:
+            self._process.wait(5)
+        except subprocess.TimeoutExpired:  # A QEMU that waits for a page does not hear SIGTERM.
+            os.kill(self.pid(), 9)
+        self._reader.join()
+        self._process.__exit__(None, None, None)
+
+    def power_off(self):
+        """Returns the exit status."""
+        self.type("poweroff -f")
+        return self._process.wait(PATIENCE_S)
+
+    def terminate(self):
+        """Returns the exit status."""
+        self._process.terminate()
+        return self._process.wait(PATIENCE_S)
+
+    def ask(self, *requests):
+        """Sends (command, arguments, descriptors...) over one monitor connection, and returns the last reply."""
+        with socket.socket(socket.AF_UNIX) as connection, connection.makefile() as stream:
+            wait_until(lambda: connection.connect_ex(str(self._monitor)) == 0, self._console)
+            for command, arguments, *descriptors in ("qmp_capabilities", {}), *requests:
+                socket.send_fds(connection, [json.dumps({"execute": command, "arguments": arguments}).encode()], descriptors)
+                reply = next(reply for reply in map(json.loads, stream) if reply.keys() & {"return", "error"})
+            return reply
+
+    def monitor(self, command, **arguments):
+        reply = self.ask((command, arguments))
+        assert "return" in reply, reply
+        return reply["return"]
+
+    def refusal(self, command, **arguments):
+        """Returns the message of a monitor command that must fail."""
+        reply = self.ask((command, arguments))
+        assert "error" in reply, reply
+        return reply["error"]["desc"]
+
+    def pid(self):
+        """QEMU's own, behind any launcher."""
+        ours = self._process.pid
+        children = Path(f"/proc/{ours}/task/{ours}/children").read_text().split()
+        return int(children[0]) if children else ours

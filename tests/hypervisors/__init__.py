@@ -1,0 +1,1 @@
+"""Real QEMU and libvirt, and the programs that start a guest under them."""

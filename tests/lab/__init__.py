@@ -1,0 +1,1 @@
+"""The benchmarks, the simulator, the models and the project's own tools."""

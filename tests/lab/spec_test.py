@@ -1,0 +1,53 @@
+"""Checks the models in lab/spec with Spin: they hold with every rule, and fail without any one."""
+
+import re
+import tempfile
+import unittest
+
+from tests.harness.processes import ROOT, run
+
+SPEC = ROOT / "lab" / "spec"
+# The one rule that matters only to a second successor.
+BOUNDS = {"CATALOG_BEFORE_SERVING": ["-DDAEMONS=3", "-DCATALOGS=1", "-DREFILLS=1"]}
+
+
+def rules_of(model):
+    text = (SPEC / model).read_text()
+    return re.findall(r"#define (\w+) \d+", text[text.index("-DWITHOUT="):text.index("#ifndef WITHOUT")])
+
+
+def search(model, *options):
+    """Returns the verifier's report."""
+    with tempfile.TemporaryDirectory() as folder:
+        run("spin", *options, "-a", SPEC / model, cwd=folder)
+        run("gcc", "-O1", "-w", "-DSAFETY", "-DCOLLAPSE", "-o", "pan", "pan.c", cwd=folder)
+        return run("./pan", "-m100000", "-w23", cwd=folder, timeout=1200).stdout
+
+
+class Models(unittest.TestCase):
+    def expect_no_fault(self, model):
+        report = search(model)
+        self.assertIn("errors: 0", report)
+        self.assertNotRegex(report, "too small|not completed")
+
+    def test_local_reuse_keeps_every_live_record(self):
+        self.expect_no_fault("local_reuse.pml")
+
+    def test_pool_reuse_serves_no_stale_page_and_loses_no_settled_one(self):
+        self.expect_no_fault("pool_reuse.pml")
+
+    def test_a_catalog_that_comes_in_parts_is_the_one_that_was_made(self):
+        self.expect_no_fault("catalog_parts.pml")
+
+
+class Rules(unittest.TestCase):
+    def test_each_rule_is_needed(self):
+        for model in "catalog_parts.pml", "local_reuse.pml", "pool_reuse.pml":
+            self.assertTrue(rules_of(model))
+            for rule in rules_of(model):
+                with self.subTest(rule):
+                    self.assertIn("pan:1: assertion violated", search(model, f"-DWITHOUT={rule}", *BOUNDS.get(rule, [])))
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,1 @@
+"""VMs as paged memory, with guests whose every access the test chooses."""

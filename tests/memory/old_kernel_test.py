@@ -1,0 +1,42 @@
+"""Runs the pager's unit tests on Debian 12's kernel, Linux 6.1, whatever kernel this machine has."""
+
+import re
+import shutil
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from tests.harness.linux_guest import FILES, LinuxGuest, make_guest
+from tests.harness.processes import TIERSWAP, run
+
+UNIT_TESTS = Path(TIERSWAP).parent / "unit_tests"
+SUITES = "PagerTest.*:MemoryEndpointTest.*:LimitsTest.*:CoreHandoffTest.*"
+
+
+def initrd_with(program, scratch):
+    """The guest's initrd, followed by an archive of the program and its libraries. The kernel unpacks both."""
+    root, initrd = scratch / "root", scratch / "initrd"
+    for library in re.findall(r"(/\S+) \(0x", run("ldd", program).stdout):
+        (root / library[1:]).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(library, root / library[1:])
+    shutil.copy(program, root)
+    (root / "tmp").mkdir()
+    names = "\n".join(str(path.relative_to(root)) for path in sorted(root.rglob("*")))
+    archive = subprocess.check_output([FILES / "busybox", "cpio", "-o", "-H", "newc"], input=names.encode(), cwd=root, stderr=subprocess.DEVNULL)
+    initrd.write_bytes((FILES / "initrd").read_bytes() + archive)
+    return initrd
+
+
+class OldKernel(unittest.TestCase):
+    def test_paging_and_tracking_are_right(self):
+        make_guest()
+        scratch = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        guest = self.enterContext(LinuxGuest(scratch, 512, ["-initrd", initrd_with(UNIT_TESTS, scratch)]))
+        guest.expect("Linux 6.1.")
+        guest.shell(f"/unit_tests --gtest_brief=1 --gtest_filter='{SUITES}' >log 2>&1; status=$?; tail -40 log; [ $status = 0 ]")
+        guest.shell("grep -q 'PASSED.* [1-9]' log && ! grep SKIPPED log")
+
+
+if __name__ == "__main__":
+    unittest.main()

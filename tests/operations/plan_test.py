@@ -1,0 +1,66 @@
+"""`tierswap plan`, against sums done by hand."""
+
+import json
+import unittest
+
+from tests.harness.processes import tierswap
+
+GIB, TIB = 1 << 30, 1 << 40
+
+
+def plan(*options):
+    return json.loads(tierswap("plan", "--json", *options).stdout)
+
+
+class Plan(unittest.TestCase):
+    def test_kestrel_fits(self):
+        found = plan()
+        self.assertTrue(found["fits"] and found["rebuilds"] and found["backed_after_loss"])
+        self.assertEqual(found["vm_quota_bytes"], round(1.03 * 6 * GIB))
+        self.assertEqual(found["host"]["swapped_bytes"], 180 * GIB)
+        self.assertEqual(found["pool"]["grantable_bytes"], 45 * TIB)
+        self.assertRegex(tierswap("plan").stdout, "^FITS")
+
+    def test_kestrel_survives_the_loss_of_a_pool_node_even_if_no_page_compresses(self):
+        found = plan("--compression", 1)
+        self.assertTrue(found["rebuilds"] and found["backed_after_loss"])
+        self.assertLess(found["pool"]["used_bytes"], found["pool"]["grantable_bytes"] * 7 / 8)
+
+    def test_pages_that_do_not_compress_cost_their_headers_and_two_copies(self):
+        found = plan("--compression", 1, "--host-nvm", "200GiB")
+        in_pool = (180 * 4144 / 4096 - 160) * 4184 / 4144 * GIB
+        self.assertAlmostEqual(found["pool"]["used_bytes"] / (2 * 400 * in_pool), 1)
+        self.assertAlmostEqual(found["pool"]["storm_written_bytes_per_second"] / GIB, 100 * 4184 / 4096)
+        copying = found["pool"]["used_bytes"] / 8 / (7 * 384 << 20)
+        self.assertAlmostEqual(found["pool"]["rebuild_seconds"], 10 + copying, delta=1)
+
+    def test_what_does_not_fit_names_an_overbook_that_would(self):
+        found = plan("--overcommit", 2)
+        self.assertFalse(found["fits"])
+        self.assertTrue(plan("--overcommit", 2, "--overbook", found["least_overbook"])["fits"])
+        self.assertFalse(plan("--overcommit", 2, "--overbook", found["least_overbook"] - 0.02)["fits"])
+        self.assertRegex(tierswap("plan", "--overcommit", 2).stdout, "^DOES NOT FIT.*--overbook 1.3")
+
+    def test_overbooking_beyond_what_compression_gains_overflows(self):
+        options = ("--overcommit", 2, "--overbook", 2, "--compression")
+        self.assertTrue(plan(*options, 1)["overflows"])
+        self.assertFalse(plan(*options, 2)["overflows"])
+
+    def test_no_overbook_makes_up_for_an_index_that_does_not_fit(self):
+        self.assertIn("cannot index", tierswap("plan", "--host-nvm", "4GiB", "--overbook", 100).stdout)
+
+    def test_two_pool_nodes_cannot_rebuild(self):
+        self.assertIn("add a pool node", tierswap("plan", "--hosts", 10, "--vms", 300, "--pool-nodes", 2).stdout)
+
+    def test_nothing_swapped_costs_the_pool_nothing(self):
+        found = plan("--overcommit", 1)
+        self.assertTrue(found["fits"])
+        self.assertEqual(found["pool"]["used_bytes"] + found["pool"]["read_bytes_per_second"], 0)
+
+    def test_nonsense_is_refused(self):
+        for options in (("--hosts", 0), ("--pool-nodes", 1), ("--overcommit", 0.5), ("--host-nvm", 0)):
+            self.assertNotEqual(tierswap("plan", *options, check=False).returncode, 0)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,1 @@
+"""Keys, and callers who have none or a stolen one."""

@@ -1,0 +1,1 @@
+"""VMs as swap disks, over NBD."""

@@ -1,0 +1,1 @@
+"""Admitting, changing and removing VMs."""

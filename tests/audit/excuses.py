@@ -31,7 +31,7 @@ class Excuses:
 
     def _repaired(self, fault):
         return min((ended for began, ended, status in self.history.samples
-                     if began > fault["end"] + 1 and pool_is_whole(status)), default=math.inf)
+                    if began > fault["end"] + 1 and pool_is_whole(status)), default=math.inf)
 
     def _double_losses(self):
         harms = sorted((f for f in self.faults if f["do"] in HARMS and kind_of(f) == "pool"), key=lambda f: f["start"])

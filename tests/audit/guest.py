@@ -1,6 +1,8 @@
 """One life of a memory guest: it attaches, writes every page, races with its pager, and on SIGTERM reads every page.
 
-    python3 -m tests.audit.guest HISTORY 'memory:///VM?socket=PATH&pages=N&resident=N[&pause_ms=MEAN][&idle=1][&freeing=1][&unmapping=1][&thrashing=1][&reading=1]'
+    python3 -m tests.audit.guest HISTORY URI
+
+The URI is 'memory:///VM?socket=PATH&pages=N&resident=N[&pause_ms=MEAN][&idle=1][&freeing=1][&unmapping=1][&thrashing=1][&reading=1]'
 
 With &borrows=1 it may hold more than `resident`, and only its host's budget binds it. With &busy_s=N it works for N seconds and rests for as many, in turns.
 """

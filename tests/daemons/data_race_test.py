@@ -29,7 +29,7 @@ class DataRaces(unittest.TestCase):
         dice, expected = random.Random(pages.start), dict.fromkeys(pages, bytes(PAGE))
         while not self.done.is_set():
             first = dice.randrange(len(pages))
-            for page in pages[first : first + dice.choice([1] * 30 + [200])]:
+            for page in pages[first:first + dice.choice([1] * 30 + [200])]:
                 assert guest.read(page) == expected[page], f"page {page} is wrong"
                 if (roll := dice.random()) < 0.4:
                     expected[page] = dice.randbytes(dice.randrange(1, PAGE)).ljust(PAGE, b"\0")

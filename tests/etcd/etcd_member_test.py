@@ -585,7 +585,10 @@ class OneMember(EtcdTest):
         self.cluster.kill("etcd/0")
         self.cluster.wipe("etcd/0")
         self.cluster.restart("etcd/0")
-        listed = lambda: self.etcdctl("etcd/0", "get", "/tierswap/", "--prefix", "--keys-only").stdout
+
+        def listed():
+            return self.etcdctl("etcd/0", "get", "/tierswap/", "--prefix", "--keys-only").stdout
+
         wait_until(lambda: listed().count("/disks/") == 4, self.cluster.logs)
         self.cluster.add_vm("a")
 

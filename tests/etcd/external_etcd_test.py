@@ -80,7 +80,10 @@ class ClusterOnPlainEtcd(Cluster):
 
     def start(self):
         self.etcd.start()
-        machines = lambda count: ",".join(self.machine() for _ in range(count))
+
+        def machines(count):
+            return ",".join(self.machine() for _ in range(count))
+
         self.said = tierswap("init", "--dir", self.dir, *self.etcd.init_options(), *self.folders, "--hosts", machines(self.hosts),
                              "--pool-nodes", machines(3), "--host-dram=1MiB", "--host-nvm=8MiB", "--pool-node-nvm=64MiB").stderr
         (self.dir / "logs").mkdir()

@@ -332,9 +332,12 @@ class SwapDiskStartTest(unittest.TestCase):
         uri = cluster.add_vm("swap", size="8MiB")
         disk = {"driver": "nbd", "node-name": "swap", "server": {"type": "unix", "path": uri.partition("socket=")[2]},
                 "export": "tierswap=swap,size=8388608,quota=8388608"}
-        start = lambda **options: run(Path(TIERSWAP).with_name("tierswap-qemu"), "-name", "web", "-m", "16", "-S", "-nodefaults", "-display", "none",
-                                      "-monitor", "stdio", "-blockdev", json.dumps(disk), input="quit\n",
-                                      env={**os.environ, "TIERSWAP_SOCKETS": str(cluster.dir / "run/host0")}, **options)
+
+        def start(**options):
+            return run(Path(TIERSWAP).with_name("tierswap-qemu"), "-name", "web", "-m", "16", "-S", "-nodefaults", "-display", "none",
+                       "-monitor", "stdio", "-blockdev", json.dumps(disk), input="quit\n",
+                       env={**os.environ, "TIERSWAP_SOCKETS": str(cluster.dir / "run/host0")}, **options)
+
         with NbdClient(uri):
             self.assertIn("tierswap: the swap disk is in use by process", start(check=False).stderr)
         start()

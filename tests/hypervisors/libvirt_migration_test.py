@@ -81,7 +81,9 @@ class PhaseTest(LibvirtTest):
             return migration.result().returncode == 0
 
     def expect_running(self, *machines):
-        running = lambda: [machine for machine in self.machines if machine.virsh("list", "--name").stdout.strip()]
+        def running():
+            return [machine for machine in self.machines if machine.virsh("list", "--name").stdout.strip()]
+
         wait_until(lambda: running() == list(machines), "the other QEMU to end")
 
     def expect_vms(self, *names):
@@ -93,7 +95,10 @@ class PhaseTest(LibvirtTest):
         earlier = len(self.target.log_of("web"))
         migration = self.migrate(self.source, self.target, *options, check=False)
         self.assertNotEqual(migration.returncode, 0)
-        said = lambda: migration.stderr + self.target.log_of("web")[earlier:]
+
+        def said():
+            return migration.stderr + self.target.log_of("web")[earlier:]
+
         wait_until(lambda: "swap disk was not copied" in said(), lambda: f"the reason: {said()}")
 
     def lose_the_disk_at_the_end(self, guest, *options):

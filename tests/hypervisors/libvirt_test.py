@@ -137,7 +137,8 @@ class ConfinementTest(LibvirtTest):
         self.cluster.wait_healthy()
         for folder in self.cluster.dir, self.cluster.dir / "run":
             folder.chmod(0o755)
-        twin = run("qemu-io", "--read-only", "--format", "raw", "--cmd", "read 0 4k", f"nbd+unix:///?socket={transient}", user=NOBODY, group=NOBODY, check=False)
+        twin = run("qemu-io", "--read-only", "--format", "raw", "--cmd", "read 0 4k", f"nbd+unix:///?socket={transient}",
+                   user=NOBODY, group=NOBODY, check=False)
         self.assertRegex(twin.stderr, "has ended with its guest|No such file")
 
 

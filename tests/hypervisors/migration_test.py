@@ -40,7 +40,9 @@ class TwoHostsTest(unittest.TestCase):
 
 class SwapDiskMigrationTest(TwoHostsTest):
     def test_it_is_refused_whatever_the_guest_ejects(self):
-        disk = lambda name: shlex.split(self.cluster.command("vm", "show", name, "--qemu").stdout)
+        def disk(name):
+            return shlex.split(self.cluster.command("vm", "show", name, "--qemu").stdout)
+
         source = self.start("source", 160, [*disk("source"), "-device", "virtio-balloon-pci,id=ejectable"])
         target = self.start("target", 160, ["-drive", "driver=null-co,if=virtio", "-incoming", self.uri])
         source.expect("is up")

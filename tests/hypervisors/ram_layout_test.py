@@ -121,7 +121,10 @@ class UnsafeRamTest(RamTest):
 
     def test_it_is_refused_with_the_reason(self):
         file = self.cluster.scratch / "ram"
-        in_file = lambda share: ["-object", f"memory-backend-file,id=ram,size=256M,mem-path={file},share={share}", "-M", "memory-backend=ram"]
+
+        def in_file(share):
+            return ["-object", f"memory-backend-file,id=ram,size=256M,mem-path={file},share={share}", "-M", "memory-backend=ram"]
+
         self.assertIn("shared through a named file", self.refusal_of(*in_file("on")))
         file.write_bytes(b"saved memory")
         os.truncate(file, 256 * MIB)
@@ -149,7 +152,8 @@ class UnsafeRamTest(RamTest):
 
     def test_so_is_ram_that_the_command_line_does_not_show(self):
         self.assertIn("-readconfig cannot be used", self.refusal_of("-readconfig", "/dev/null"))
-        script = "exec qemu-system-x86_64 -S -nodefaults -display none -m 256,slots=1,maxmem=1G -object memory-backend-ram,id=dimm,size=48M -device pc-dimm,memdev=dimm"
+        script = ("exec qemu-system-x86_64 -S -nodefaults -display none -m 256,slots=1,maxmem=1G "
+                  "-object memory-backend-ram,id=dimm,size=48M -device pc-dimm,memdev=dimm")
         self.assertIn("not in a script", run(*self.launcher, "sh", "-c", script, check=False, timeout=PATIENCE_S).stderr)
 
     def test_a_hot_plugged_vhost_user_back_end_is_not_given_the_memory(self):
@@ -260,7 +264,10 @@ class WhichBlockIsRamTest(unittest.TestCase):
 
     def test_a_dimm_counts_however_its_back_end_is_named(self):
         """With it the RAM is too large for the VM."""
-        dimm = lambda *options: self.refusal_of(64, "-object", "memory-backend-ram,id=d,size=32M", "-device", *options)
+
+        def dimm(*options):
+            return self.refusal_of(64, "-object", "memory-backend-ram,id=d,size=32M", "-device", *options)
+
         self.assertIn("cannot page the guest's RAM", dimm("pc-dimm,memdev=/objects/d") or "")
         self.assertIn("cannot page the guest's RAM", dimm("pc-dimm,memdev=/objects/d/") or "")
         self.assertIn("would not be paged", dimm("pc-dimm,id=x", "-set", "device.x.memdev=d") or "")

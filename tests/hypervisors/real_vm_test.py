@@ -137,8 +137,13 @@ class PagedRamTest(GuestTest):
 
     def expect_balloon_to_free(self, resident):
         """The guest keeps 96 MiB, so no more than that can be resident, nor stored."""
-        held = lambda: (resident.now(), self.cluster.vm("vm0")["used_bytes"])
-        describe = lambda: "{:.0f} MiB resident and {:.0f} MiB stored".format(*(size / MIB for size in held()))
+
+        def held():
+            return (resident.now(), self.cluster.vm("vm0")["used_bytes"])
+
+        def describe():
+            return "{:.0f} MiB resident and {:.0f} MiB stored".format(*(size / MIB for size in held()))
+
         self.say(f"with {describe()}, a balloon takes all but 96 MiB")
         self.assertGreater(min(held()), 96 * MIB)
         self.guest.monitor("balloon", value=96 * MIB)

@@ -62,7 +62,7 @@ def fio(uris, *options):
     jobs = [option for uri in uris for option in ("--name=vm", f"--uri={uri}")]
     output = run("fio", "--output-format=json", "--ioengine=nbd", f"--size={VM_MIB}M", "--refill_buffers",
                  "--norandommap", "--randrepeat=0", "--group_reporting", *options, *jobs).stdout
-    return json.loads(output[output.index("{") :])["jobs"][0]
+    return json.loads(output[output.index("{"):])["jobs"][0]
 
 
 def cpu_seconds(pids):

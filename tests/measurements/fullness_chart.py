@@ -31,8 +31,13 @@ def figures_in(file):
 
 def panel(left, title, column, builds):
     step = max(1, -(-max(row[column] for build in builds for row in build.values()) // 5))
-    x = lambda full: left + (full - 50) / 45 * WIDTH
-    y = lambda value: round(MARGIN + HEIGHT * (1 - value / step / 5), 1)
+
+    def x(full):
+        return left + (full - 50) / 45 * WIDTH
+
+    def y(value):
+        return round(MARGIN + HEIGHT * (1 - value / step / 5), 1)
+
     yield f'<text x="{left}" y="{MARGIN - 14}" font-weight="bold">{title}</text>'
     for line in range(6):
         yield f'<path d="M{left} {y(line * step)}h{WIDTH}" stroke="#ddd"/>'

@@ -81,7 +81,7 @@ def main():
             new = range(len(uris), gib * WRITERS)
             uris += [cluster.add_vm(f"vm{vm}", size=GIB // WRITERS) for vm in new]
             with ThreadPoolExecutor(WRITERS) as writers:
-                list(writers.map(fill, new, uris[new.start :]))
+                list(writers.map(fill, new, uris[new.start:]))
             cells = ([restart_ms(cluster, uris, cold) for _ in range(options.rounds)] for cold in (False, True))
             print(f"| {gib} GiB", *(", ".join(map(str, cell)) for cell in cells), sep=" | ", end=" |\n", flush=True)
         print(f"\nIdle with {len(uris)} VMs: {idle_share(cluster):.2%} of a core")

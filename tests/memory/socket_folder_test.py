@@ -110,7 +110,10 @@ class SocketFolder(unittest.TestCase):
         self.cluster.wipe("host/0")
         self.configure("sockets", self.cluster.scratch / "new")
         self.cluster.restart("host/0")
-        is_up = lambda: is_running(self.cluster.nodes["host/0"]["pid"])
+
+        def is_up():
+            return is_running(self.cluster.nodes["host/0"]["pid"])
+
         wait_until(lambda: not is_up() or list((self.cluster.scratch / "new").glob("*.mem")), "the host to serve or stop")
         self.assertFalse(is_up(), "it has started")
 

@@ -102,7 +102,9 @@ class Watching(OperatorTest):
             wait_until(lambda: value_of(query), f"data for the panel {panel['title']}")
 
     def test_health_says_what_a_recovering_host_waits_for(self):
-        health = lambda name: fetch(self.cluster.nodes[name]["metrics"], "/health")
+        def health(name):
+            return fetch(self.cluster.nodes[name]["metrics"], "/health")
+
         self.cluster.kill("host/1", "etcd/0")
         self.cluster.wipe("host/1")
         self.cluster.restart("host/1")
@@ -156,11 +158,17 @@ class Watching(OperatorTest):
         thread = threading.Thread(target=thrash)
         thread.start()
         self.addCleanup(lambda: (has_been_seen.set(), thread.join()))
-        raw_status = lambda: json.loads(self.cluster.command("status", "--json").stdout)
+
+        def raw_status():
+            return json.loads(self.cluster.command("status", "--json").stdout)
+
         status = wait_until(lambda: not (it := raw_status())["healthy"] and it, self.cluster.logs)
         self.assertEqual([problem["code"] for problem in status["problems"] if problem["critical"]], ["STALLED"])
         self.assertRegex(status["problems"][0]["detail"], "short of (memory|host speed), such as cramped")
-        metrics = lambda: fetch(self.cluster.nodes["host/1"]["metrics"], "/metrics")[1]
+
+        def metrics():
+            return fetch(self.cluster.nodes["host/1"]["metrics"], "/metrics")[1]
+
         wait_until(lambda: re.search(r'\ntierswap_stalled_vms{\S*resource="(memory|host_speed)"\S* 1\n', metrics()), metrics)
         has_been_seen.set()
         wait_until(lambda: raw_status()["healthy"], self.cluster.logs)
@@ -219,7 +227,10 @@ class OneScreen(OperatorTest):
             cluster.add_vm(f"a{number}", size="64KiB")
         cluster.add_vm("waiting", host=1)
         cluster.signal("host/1", signal.SIGSTOP)
-        silent = lambda: [vm["name"] for vm in cluster.status()["vms"] if not vm["answers"]]
+
+        def silent():
+            return [vm["name"] for vm in cluster.status()["vms"] if not vm["answers"]]
+
         wait_until(lambda: silent() == ["waiting"], "the silent VM")
         first_row = re.compile(r"POOL\nwaiting +host/1 +silent")
         screen = wait_until(lambda: first_row.search(cluster.command("status").stdout), "its row").string
@@ -267,8 +278,11 @@ class Doubt(OperatorTest):
     def test_a_serving_host_knows_better_than_a_restored_etcd(self):
         cluster = self.enterContext(Cluster(hosts=2, etcd_nodes=1))
         member, keys = cluster.nodes["etcd/0"]["addresses"][0], cluster.dir / "keys"
-        etcdctl = lambda *words: run("etcdctl", f"--endpoints=https://{member}", f"--cacert={keys}/ca.crt", f"--cert={keys}/admin.crt",
-                                     f"--key={keys}/admin.key", f"--command-timeout={PATIENCE_S}s", f"--dial-timeout={PATIENCE_S}s", *words).stdout
+
+        def etcdctl(*words):
+            return run("etcdctl", f"--endpoints=https://{member}", f"--cacert={keys}/ca.crt", f"--cert={keys}/admin.crt",
+                       f"--key={keys}/admin.key", f"--command-timeout={PATIENCE_S}s", f"--dial-timeout={PATIENCE_S}s", *words).stdout
+
         cluster.add_vm("kept", host=1)
         key = next(key for key in etcdctl("get", "/", "--prefix", "--keys-only").split() if key.endswith("/vms/kept"))
         former = etcdctl("get", key, "--print-value-only").strip()

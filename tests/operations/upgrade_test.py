@@ -121,7 +121,10 @@ class GrowingNvm(unittest.TestCase):
         work = ThreadPoolExecutor().submit(load.run)
         self.addCleanup(load.ending.set)
         config, file = cluster.config("host/0"), Path(cluster.nodes["host/0"]["data"]) / "nvm0"
-        resize = lambda size: config.write_text(re.sub(r"(?m)^nvm = .*", f'nvm = "{size}"', config.read_text()))
+
+        def resize(size):
+            return config.write_text(re.sub(r"(?m)^nvm = .*", f'nvm = "{size}"', config.read_text()))
+
         larger = "vm", "add", "larger", "--host", 0, "--size", "256MiB", "--quota", "256MiB"
         wait_until(lambda: work.result() if work.done() else load.steps, cluster.logs, 5 * PATIENCE_S)
         self.assertIn("cannot reserve", cluster.command(*larger, check=False).stderr)

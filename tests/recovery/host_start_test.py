@@ -209,7 +209,10 @@ class ReplacedMachineTest(HostStart):
 
     def assert_refuses(self, config, has_rebooted=True):
         """Without a reboot it starts if nobody answers within 0.3 s, and then stops: see N724. MachineWithItsMarker has both cases."""
-        start = lambda: tierswap("host", "--config", config, check=False, timeout=RECOVERY_S)
+
+        def start():
+            return tierswap("host", "--config", config, check=False, timeout=RECOVERY_S)
+
         refusal = start()
         if not has_rebooted and re.search("another daemon has taken over|another process has served", refusal.stderr):
             refusal = start()

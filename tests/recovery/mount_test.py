@@ -95,9 +95,15 @@ class MountTest(unittest.TestCase):
     def test_another_xfs_disk_in_the_same_slot_is_refused_and_an_emptied_one_is_not(self):
         self.move_to_a_mount("host/0")
         slot, data, real = self.empty_slot(), self.node["data"], self.cluster.scratch / "real"
-        on_disk = lambda command, **options: run(*PRIVATELY, "sh", "-c", f"mount {slot} {data} && {command} && umount {data}", **options)
-        copy = lambda source, target, *flags: run("dd", f"if={source}", f"of={target}", "bs=1M", *flags)
-        await_unmount = lambda: wait_until(lambda: is_unmounted(slot), "the disk to be unmounted")
+
+        def on_disk(command, **options):
+            return run(*PRIVATELY, "sh", "-c", f"mount {slot} {data} && {command} && umount {data}", **options)
+
+        def copy(source, target, *flags):
+            return run("dd", f"if={source}", f"of={target}", "bs=1M", *flags)
+
+        def await_unmount():
+            return wait_until(lambda: is_unmounted(slot), "the disk to be unmounted")
 
         run("mkfs.xfs", "-q", slot)
         if on_disk(f"cp {self.disk}/nvm0 {data}", check=False).returncode:
@@ -124,7 +130,9 @@ class MountTest(unittest.TestCase):
     def test_a_start_on_an_emptied_clone_of_the_disk_costs_no_page(self):
         self.move_to_a_mount("host/0")
         slot, data, real = self.empty_slot(), self.node["data"], self.cluster.scratch / "real"
-        on_disk = lambda command, **options: run(*PRIVATELY, "sh", "-c", f"mount {slot} {data} && {command} && umount {data}", **options)
+
+        def on_disk(command, **options):
+            return run(*PRIVATELY, "sh", "-c", f"mount {slot} {data} && {command} && umount {data}", **options)
 
         def shut_down():
             self.cluster.kill("host/0")
@@ -164,7 +172,10 @@ class MountTest(unittest.TestCase):
 
         os.truncate(self.cluster.scratch / "slot", 0)
         run("losetup", "--set-capacity", slot)
-        problems = lambda: {problem["code"] for problem in self.cluster.status()["problems"]}
+
+        def problems():
+            return {problem["code"] for problem in self.cluster.status()["problems"]}
+
         wait_until(lambda: problems() & {"POOL_DISK_FAILED", "POOL_NODE_DOWN"}, problems)
 
     def test_an_emptied_disk_recovers_by_itself(self):

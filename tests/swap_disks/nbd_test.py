@@ -56,7 +56,7 @@ class BeyondLocalNvm(unittest.TestCase):
                     self.assertEqual(error, errno.EIO)
                     lost.append(offset)
                 else:
-                    self.assertEqual(client.receive(PAGE), data[offset : offset + PAGE])
+                    self.assertEqual(client.receive(PAGE), data[offset:offset + PAGE])
             self.assertTrue(0 < len(lost) * PAGE <= 32 * MIB, len(lost))
             self.assertEqual(client.write(lost[0], b"part"), errno.EIO)
             self.assertEqual(client.ask(TRIM, lost[0], PAGE), 0)

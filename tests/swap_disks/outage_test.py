@@ -19,7 +19,10 @@ class OutageTest(unittest.TestCase):
         plain = cluster.add_vm("plain")
         guest = self.enterContext(LinuxGuest(cluster.scratch, 128, shlex.split(cluster.command("vm", "show", "vm0", "--qemu").stdout)))
         guest.expect("is up")
-        state = lambda: guest.monitor("query-status")["status"]
+
+        def state():
+            return guest.monitor("query-status")["status"]
+
         guest.shell("dd if=/dev/urandom of=/data bs=1M count=1 && dd if=/data of=/dev/vda bs=1M seek=1 oflag=direct")
 
         away = [name for name in cluster.nodes if not name.startswith("host/")]

@@ -68,7 +68,7 @@ class Tiers(unittest.TestCase):
         client = self.enterContext(NbdClient(self.cluster.add_vm(name, f"{mib}MiB")))
         data = os.urandom(mib * MIB)
         for offset in range(0, len(data), MIB):
-            self.assertEqual(client.write(offset, data[offset : offset + MIB]), 0)
+            self.assertEqual(client.write(offset, data[offset:offset + MIB]), 0)
         return client, data
 
     def pool_bytes(self, name):
@@ -78,7 +78,7 @@ class Tiers(unittest.TestCase):
         offsets = list(range(0, len(data), PAGE))
         random.shuffle(offsets)
         for offset in offsets:
-            self.assertEqual(client.read(offset, PAGE), data[offset : offset + PAGE])
+            self.assertEqual(client.read(offset, PAGE), data[offset:offset + PAGE])
 
     def test_idle_pages_leave_for_the_pool_and_come_back_when_lastingly_hot(self):
         sleeper, data = self.filled_vm("sleeper", 2)

@@ -75,7 +75,7 @@ class PoolDown(unittest.TestCase):
         for _ in range(3):
             self.assertEqual(self.a.reply(), 0)
             self.assertTrue(self.a.receive(8 * MIB) == POOLED)
-        pages = {POOLED[at : at + PAGE] for at in range(0, len(POOLED), PAGE)}
+        pages = {POOLED[at:at + PAGE] for at in range(0, len(POOLED), PAGE)}
         for _ in range(4 * 2048 - len(answered)):
             self.assertEqual(self.b.reply(), 0)
             self.assertIn(self.b.receive(PAGE), pages)
@@ -93,9 +93,15 @@ class Floods(unittest.TestCase):
 
     def test_what_a_vm_can_hold_does_not_grow_with_its_connections(self):
         daemon = Path(f"/proc/{self.cluster.nodes['host/0']['pid']}")
-        peak = lambda: int(re.search(r"VmHWM:\s*(\d+)", (daemon / "status").read_text())[1]) << 10
+
+        def peak():
+            return int(re.search(r"VmHWM:\s*(\d+)", (daemon / "status").read_text())[1]) << 10
+
         etcd_port = int(re.search(r'(?s)\betcd = \[.*?:(\d+)', self.cluster.config("host/0").read_text())[1])
-        files = lambda: descriptors(daemon, etcd_port)
+
+        def files():
+            return descriptors(daemon, etcd_port)
+
         uri = self.cluster.add_vm("greedy", "64MiB")
         neighbour = self.enterContext(NbdClient(self.cluster.add_vm("neighbour", "64MiB"), RECOVERY_S))
         self.assertEqual(neighbour.write(0, b"kept"), 0)

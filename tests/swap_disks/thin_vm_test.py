@@ -37,12 +37,12 @@ class ThinVmCase(unittest.TestCase):
     def write_neighbour(self, start, end):
         with NbdClient(self.neighbour, RECOVERY_S) as client:
             for offset in range(start, end, MIB // 4):
-                self.assertEqual(client.write(offset, self.contents[offset : offset + MIB // 4]), 0)
+                self.assertEqual(client.write(offset, self.contents[offset:offset + MIB // 4]), 0)
 
     def check_neighbour(self, end):
         with NbdClient(self.neighbour, RECOVERY_S) as client:
             for offset in range(0, end, MIB // 4):
-                self.assertTrue(client.read(offset, MIB // 4) == self.contents[offset : offset + MIB // 4], offset)
+                self.assertTrue(client.read(offset, MIB // 4) == self.contents[offset:offset + MIB // 4], offset)
 
     def restart(self, lose_disk=False):
         self.cluster.kill("host/0")

@@ -253,7 +253,10 @@ class Hypervisor(ApiTest):
         on_host("vm", "set", "own", "--quota=2MiB")
         own = json.loads(on_host("vm", "show", "own", "--json").stdout)
         self.assertEqual((own["host"], own["uri"], own["quota_bytes"]), ("host/1", uri, 2 * MIB))
-        poll = lambda: json.loads(on_host("status", "--json").stdout)
+
+        def poll():
+            return json.loads(on_host("status", "--json").stdout)
+
         status = wait_until(lambda: (seen := poll())["healthy"] and seen, poll, RECOVERY_S)  # One poll gives etcd only 1.5 s.
         self.assertEqual([vm["name"] for vm in status["vms"]], ["own"])
         self.assertEqual([host["name"] for host in json.loads(on_host("host", "ls", "--json").stdout)], ["host/1"])

@@ -98,7 +98,9 @@ class ReusedName(RemovalTest):
     def test_a_delayed_command_spares_the_new_vm(self):
         """The command has asked etcd by the time that it dials the host. If it gives up instead of going on, try again."""
         port = int(self.cluster.nodes["host/0"]["addresses"][0].rsplit(":")[-1])
-        callers = lambda: set(re.findall(rf"(\S+) \S+:{port:04X} 01 ", Path("/proc/net/tcp").read_text()))
+
+        def callers():
+            return set(re.findall(rf"(\S+) \S+:{port:04X} 01 ", Path("/proc/net/tcp").read_text()))
 
         def refused_by_the_host():
             self.cluster.signal("host/0", signal.SIGSTOP)

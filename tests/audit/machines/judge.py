@@ -25,7 +25,8 @@ def faults_of(logs):
     for events in logs:
         for gap in (event for event in events if event["event"] == "silence"):
             here, there = events[0]["nodes"], nodes[gap["peer"]]
-            if not any(fault["target"] in here + there and fault["start"] - MARGIN_S < gap["start"] and gap["end"] < fault["end"] + MARGIN_S for fault in absences):
+            if not any(fault["target"] in here + there and fault["start"] - MARGIN_S < gap["start"] and gap["end"] < fault["end"] + MARGIN_S
+                       for fault in absences):
                 for these, those in (here, there), (there, here):
                     faults += [{**gap, "do": "cut", "target": node, "others": " ".join(those)} for node in these]
     pool = [node for names in nodes.values() for node in names if node.startswith("pool/")]

@@ -9,7 +9,7 @@ CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER=clang++-
                "-DCMAKE_CXX_COMPILER_LAUNCHER=env;CCACHE_BASEDIR=$(CURDIR);CCACHE_NOHASHDIR=1;ccache"
 NINJA := ninja $(if $(JOBS),-j$(JOBS))
 
-.PHONY: all demo demo-vm bench-live live-programs test upgrade-test audit campaign tsan fuzz format fingerprints deb clean guest packages guest-packages test-packages
+.PHONY: all demo demo-vm bench-live live-programs test upgrade-test audit campaign tsan fuzz format lint fingerprints deb clean guest packages guest-packages test-packages
 
 all: $(BUILD)/build.ninja
 	$(NINJA) -C $(BUILD) tierswap tierswap-lab
@@ -67,6 +67,11 @@ deb: all
 
 format: test-packages
 	find src lab -name '*.h' -o -name '*.cc' | xargs clang-format-19 -i
+	tools/lint-python --format
+
+# The checks on Python alone, which take seconds.
+lint: test-packages
+	tools/lint-python
 
 # Records the formats of a version that has just been raised. UNRELEASED=1 also replaces those of
 # a version that no release has had. See docs/formats.md.

@@ -47,7 +47,7 @@ def swap_device(kind, folder, size):
         device = make_zram(undo, size) if kind == "zram" else make_file(folder, size)
         subprocess.run(["/sbin/mkswap", "--quiet", device], check=True)
         subprocess.run(["/sbin/swapon", "--priority", "32767", device], check=True)
-        undo.callback(subprocess.run, ["/sbin/swapoff", device], check=True)
+        undo.callback(subprocess.check_call, ["/sbin/swapoff", device])
         yield
 
 

@@ -82,7 +82,7 @@ def start(undo, command, cores, **options):
 
 def memory_of(pid, *fields):
     status = Path(f"/proc/{pid}/status").read_text()
-    return sum(int(re.search(rf"{field}:\s*(\d+)", status)[1]) * 1024 for field in fields)
+    return sum(int(re.findall(rf"{field}:\s*(\d+)", status)[0]) * 1024 for field in fields)
 
 
 def usage_of(pid):
@@ -93,10 +93,11 @@ def usage_of(pid):
 class Server(contextlib.ExitStack):
     """The program on ordinary memory, with no limit."""
 
+    pid: int  # The program's, once it has started.
+
     def __init__(self, label, setup, folder):
         super().__init__()
         self.label, self.setup, self.folder = label, setup, folder
-        self.pid = None
 
     def start(self):
         self.folder.mkdir()

@@ -9,13 +9,12 @@ import os
 import re
 import threading
 import time
+import tomllib
 from collections import defaultdict
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from types import SimpleNamespace
 from urllib.parse import parse_qsl, urlparse
-
-import tomllib
 
 from tests.audit.memory import MEMFD
 from tests.audit.stamps import PAGE

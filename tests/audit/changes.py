@@ -3,9 +3,8 @@
 import re
 import signal
 import subprocess
-from pathlib import Path
-
 import tomllib
+from pathlib import Path
 
 from tests.audit.limits import saved
 from tests.audit.node import Node

@@ -4,14 +4,13 @@ import socket
 import ssl
 import subprocess
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from errno import ENOSPC
 from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import parse_qs, urlparse
-
-import tomllib
 
 from tests.audit.excuses import pool_is_whole
 from tests.audit.losses import has_second_copies

@@ -8,9 +8,8 @@ import shutil
 import signal
 import subprocess
 import time
-from pathlib import Path
-
 import tomllib
+from pathlib import Path
 
 
 class Node:

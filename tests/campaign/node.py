@@ -12,10 +12,9 @@ import struct
 import subprocess
 import threading
 import time
+import tomllib
 import urllib.request
 from pathlib import Path
-
-import tomllib
 
 from tests.campaign.history import PAGE, SECTOR
 from tests.campaign.tools import now, until

@@ -4,10 +4,9 @@ import errno
 import random
 import shutil
 import subprocess
+import tomllib
 import unittest
 from pathlib import Path
-
-import tomllib
 
 from tests.harness.cluster import Cluster
 from tests.harness.nbd_client import PAGE, NbdClient

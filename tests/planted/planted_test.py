@@ -8,10 +8,9 @@ import json
 import re
 import shlex
 import tempfile
+import tomllib
 import unittest
 from pathlib import Path
-
-import tomllib
 
 from tests.harness.processes import ROOT, TIERSWAP, run
 

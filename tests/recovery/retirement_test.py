@@ -7,10 +7,9 @@ import os
 import random
 import signal
 import subprocess
+import tomllib
 import unittest
 from pathlib import Path
-
-import tomllib
 
 from tests.harness.cluster import Cluster
 from tests.harness.known_bugs import known_bug

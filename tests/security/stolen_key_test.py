@@ -7,11 +7,10 @@ import os
 import re
 import ssl
 import time
+import tomllib
 import unittest
 from contextlib import closing, suppress
 from pathlib import Path
-
-import tomllib
 
 from tests.harness.cluster import Cluster
 from tests.harness.processes import RECOVERY_S, is_running, run, wait_until

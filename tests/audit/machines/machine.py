@@ -16,9 +16,8 @@ import signal
 import subprocess
 import threading
 import time
-from pathlib import Path
-
 import tomllib
+from pathlib import Path
 
 from tests.audit.client import Log
 from tests.audit.excuses import pool_is_whole

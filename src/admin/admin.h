@@ -30,6 +30,7 @@ struct ClusterView {
   std::map<uint32_t, Result<pb::HostStatus>> hosts;
   std::map<uint32_t, Result<pb::PoolNodeStatus>> pool_nodes;
   std::map<uint32_t, Result<>> etcd_members;
+  std::map<std::string, std::string> releases;  // Of the nodes that answered, by their names.
   // etcd's records of the VMs whose shards are down or recovering.
   std::vector<pb::VmSpec> unserved_vms;
   // How long each certificate that was seen will last, by its holder's name.

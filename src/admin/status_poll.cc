@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/versions.h"
 #include "io/linux/certificate.h"
 #include "io/signal.h"
 #include "registry/registry.h"
@@ -99,6 +100,7 @@ class StatusPoll {
       const Result<> answered = outcome(reply);
       if (answered) {
         note_expiry(name, peer->certificate_expiry());
+        view_.releases[name] = reply.release().empty() ? kFirstRelease : reply.release();
         connections_[{name, address}] = std::move(peer);
         co_return reply;
       }

@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "base/versions.h"
 #include "daemon/tuning.h"
 #include "format/histogram.h"
 #include "io/linux/io_threads.h"
@@ -28,6 +29,8 @@ void MetricSet::io_thread_turn() {
 }
 
 HealthReport MetricSet::report(std::string problem) {
+  number("build_info", "Always 1. Its label is the release that the node runs.",
+         {{"version", kRelease}}, 1);
   number("serving", "1 once the node has recovered and caught up.", {}, problem.empty());
   std::vector<prometheus::MetricFamily> families;
   for (const auto& [name, family] : families_) families.push_back(family);

@@ -35,7 +35,8 @@ class MetricSet {
 
   void io_thread_turn();  // The same, for the slowest of the process's I/O threads.
 
-  // Adds the gauge "serving", which is 1 if `problem` is empty, and renders the set.
+  // Adds the gauges "build_info" and "serving", which is 1 if `problem` is empty, and renders the
+  // set.
   HealthReport report(std::string problem);
 
  private:

@@ -8,6 +8,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 
 #include "attach/protocol.h"
 #include "base/versions.h"
@@ -34,6 +35,10 @@ using google::protobuf::FileDescriptor;
 
 // By format, version and part, such as "disk 2 record".
 using Fingerprints = std::map<std::string, std::string>;
+
+// The versions that the last release has. Their fingerprints, and all earlier ones, are final.
+const std::map<std::string, uint32_t> kLastReleased = {
+    {"disk", 6}, {"protocol", 5}, {"registry", 3}, {"hello", 4}};
 
 // Names are part of JSON, but not of the binary encoding.
 enum class Encoding : uint8_t { binary, json };
@@ -177,11 +182,22 @@ Fingerprints read_fingerprints() {
   return all;
 }
 
-void update_fingerprints(bool replaces) {
-  Fingerprints all = read_fingerprints();
-  for (const auto& [part, fingerprint] : of_this_build()) {
-    if (replaces || !all.contains(part)) all[part] = fingerprint;
+bool is_released(const std::string& part) {
+  std::string format;
+  uint32_t version = 0;
+  std::istringstream(part) >> format >> version;
+  return version <= kLastReleased.at(format);
+}
+
+Fingerprints updated(Fingerprints recorded, const Fingerprints& built, bool replaces) {
+  for (const auto& [part, fingerprint] : built) {
+    if (!is_released(part) && (replaces || !recorded.contains(part))) recorded[part] = fingerprint;
   }
+  return recorded;
+}
+
+void update_fingerprints(bool replaces) {
+  const Fingerprints all = updated(read_fingerprints(), of_this_build(), replaces);
   std::ofstream file(fingerprints_file());
   for (const auto& [part, fingerprint] : all) file << part << ' ' << fingerprint << '\n';
 }
@@ -199,6 +215,15 @@ TEST(Formats, NoneChangesWithoutItsVersion) {
                     << "`make fingerprints`";
     }
   }
+}
+
+TEST(Formats, AnUpdateLeavesReleasedVersionsAlone) {
+  const Fingerprints recorded = {{"disk 6 frame", "old"}, {"disk 99 frame", "old"}};
+  const Fingerprints built = {
+      {"disk 6 frame", "new"}, {"hello 4 layout", "new"}, {"disk 99 frame", "new"}};
+  EXPECT_EQ(updated(recorded, built, /*replaces=*/false), recorded);
+  EXPECT_EQ(updated(recorded, built, /*replaces=*/true),
+            (Fingerprints{{"disk 6 frame", "old"}, {"disk 99 frame", "new"}}));
 }
 
 TEST(Formats, EverySchemaIsCovered) {

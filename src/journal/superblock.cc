@@ -56,11 +56,11 @@ Bytes start_mark(const pb::Superblock& at_start) {
 bool has_mark(ByteView block, ByteView mark) { return block.substr(kSectorSize).starts_with(mark); }
 
 Result<> compare(const pb::Superblock& found, const pb::Superblock& expected, bool may_grow) {
-  if (found.format() != expected.format()) {
+  if (found.format() < kOldestDiskFormat || found.format() > kDiskFormat) {
     return fail(Code::invalid,
-                fmt::format("the data is in format {} and this version reads format {}; run the "
-                            "version that wrote it",
-                            found.format(), expected.format()));
+                fmt::format("the data is in format {} and this version reads formats {} to {}. "
+                            "Nothing on it has been changed; run the version that wrote it",
+                            found.format(), kOldestDiskFormat, kDiskFormat));
   }
   if (found.label() != expected.label()) {
     return fail(Code::conflict,

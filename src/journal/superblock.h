@@ -11,11 +11,14 @@
 
 namespace tierswap {
 
-inline constexpr uint32_t kDiskFormat = 6;
+// A start takes over a disk of any format in this range. The formats differ only in fields that an
+// earlier one lacks, so the superblocks are all that it has to rewrite.
+inline constexpr uint32_t kDiskFormat = 7;
+inline constexpr uint32_t kOldestDiskFormat = 6;
 
-// Empty for a blank disk. Fails unless the disk's format, label and sizes are those expected, and
-// for a disk that is cut short, or has been used but has no superblock left. With `may_grow`, the
-// sizes in the superblock may be smaller.
+// Empty for a blank disk. Fails unless every copy has a format that this build reads, and the label
+// and sizes expected. It also fails for a disk that is cut short, or has been used but has no
+// superblock left. With `may_grow`, the sizes in the superblock may be smaller.
 Task<Result<std::optional<pb::Superblock>>> read_superblock(Nvm& nvm, pb::Superblock expected,
                                                             bool may_grow);
 

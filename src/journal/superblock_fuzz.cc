@@ -18,10 +18,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   computer.disk.restore(std::move(image));
 
   pb::Superblock expected;
-  expected.set_format(kDiskFormat);
   expected.set_label("a");
   const auto found =
       world.run(read_superblock(computer.disk, expected, false)).value_or(std::nullopt);
-  ensure(!found || (found->format() == kDiskFormat && found->label() == "a"), "it is this node's");
+  if (!found) return 0;
+  ensure(found->label() == "a", "it is this node's");
+  ensure(found->format() >= kOldestDiskFormat && found->format() <= kDiskFormat, "it is readable");
   return 0;
 }

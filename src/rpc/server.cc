@@ -1,6 +1,7 @@
 #include "rpc/server.h"
 
 #include "base/limits.h"
+#include "base/versions.h"
 #include "rpc/parsing.h"
 #include "rpc/tuning.h"
 
@@ -86,10 +87,12 @@ void Server::receive(Caller& caller, uint64_t session_id, Bytes message) {
 
 Task<> Server::serve(Caller& caller, uint64_t session_id, pb::Request request, uint64_t bytes) {
   const uint64_t id = request.id();
+  const bool asks_status = request.has_status();
   ++caller.requests;
   caller.request_bytes += bytes;
   pb::Reply reply =
       co_await handler_(caller.sessions.at(session_id).connection->peer(), std::move(request));
+  if (asks_status) reply.set_release(kRelease);
   --caller.requests;
   caller.request_bytes -= bytes;
   send(caller, session_id, id, std::move(reply));

@@ -3,6 +3,7 @@
 
 #include <cstring>
 
+#include "base/versions.h"
 #include "cli/command.h"
 #include "daemon/process.h"
 
@@ -30,7 +31,7 @@ int run_in_lab(char** argv) {
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI::App program("Swap for overcommitted VMs: spare DRAM, local NVM and a shared NVM pool.",
                    "tierswap");
-  program.set_version_flag("--version", "tierswap " TIERSWAP_VERSION);
+  program.set_version_flag("--version", std::string("tierswap ") + tierswap::kRelease);
   program.footer("Example:\n  tierswap up --dir /var/tmp/cluster");
   for (const auto& [name, summary] : kLabCommands) {
     if (argc > 1 && argv[1] == name) return run_in_lab(argv);

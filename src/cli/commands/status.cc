@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/size.h"
 #include "cli/command.h"
@@ -9,8 +9,9 @@ namespace {
 
 // The output fits one screen, however large the cluster.
 constexpr size_t kScreenLines = 23;
-constexpr size_t kSummaryLines = 6;
+constexpr size_t kSummaryLines = 7;
 constexpr size_t kVmTableFrame = 3;
+constexpr size_t kMaxNamedNodes = 3;
 
 struct Options {
   std::string cluster;
@@ -26,6 +27,7 @@ void print_json(const ClusterView& view, const std::vector<Problem>& problems) {
                                      {"granted_bytes", pool.granted_bytes()},
                                      {"used_bytes", pool.used_bytes()},
                                      {"single_copy_bytes", pool.single_copy_bytes()}}},
+                                   {"versions", view.releases},
                                    {"vms", vms_as_json(vms_in(view))}};
   for (const Problem& problem : problems) {
     status["problems"].push_back({{"code", problem.code},
@@ -72,6 +74,22 @@ std::string answering(const auto& nodes) {
   return fmt::format("{} of {}", count, nodes.size());
 }
 
+// Names a release's nodes if they are few, as the first and the last of an upgrade are.
+std::string releases_in_use(const ClusterView& view) {
+  std::map<std::string, std::vector<std::string>> nodes_by_release;
+  for (const auto& [node, release] : view.releases) nodes_by_release[release].push_back(node);
+  if (nodes_by_release.empty()) return "?";
+  if (nodes_by_release.size() == 1)
+    return nodes_by_release.begin()->first + " on every node that answers";
+  std::vector<std::string> parts;
+  for (const auto& [release, nodes] : nodes_by_release) {
+    parts.push_back(nodes.size() <= kMaxNamedNodes
+                        ? fmt::format("{} on {}", release, fmt::join(nodes, ", "))
+                        : fmt::format("{} on {} nodes", release, nodes.size()));
+  }
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
 void print_tier(const char* name, const ClusterView& view,
                 const pb::TierStatus& (pb::ShardStatus::*tier)() const) {
   uint64_t used = 0;
@@ -89,11 +107,12 @@ void print_summary(const ClusterView& view, const std::vector<Problem>& problems
   fmt::print("{}\n", !is_healthy(problems) ? "UNHEALTHY"
                      : problems.empty()    ? "HEALTHY"
                                            : "HEALTHY, with warnings");
-  std::vector<std::string> lines = problem_lines(problems, 3);
+  std::vector<std::string> lines = problem_lines(problems, kMaxNamedNodes);
   if (lines.size() + kSummaryLines > kScreenLines) lines = problem_lines(problems, 1);
   for (const std::string& line : lines) fmt::print("{}\n", line);
   fmt::print("\nup     {} hosts, {} pool nodes, {} etcd members\n", answering(view.hosts),
              answering(view.pool_nodes), answering(view.etcd_members));
+  fmt::print("runs   {}\n", releases_in_use(view));
   print_tier("DRAM", view, &pb::ShardStatus::dram);
   print_tier("local", view, &pb::ShardStatus::local);
   const pb::PoolNodeStatus pool = pool_total(view);

@@ -34,6 +34,12 @@ struct Note {
   RollbackMarker::Unlisted unlisted;
 };
 
+// A note outlives an upgrade, and has no version. With another size it would be passed over, as
+// after a reboot, and with another layout misread. Anything new needs an object of its own.
+static_assert(offsetof(CommitCounter, disk_nonce) == 48 && offsetof(Note, named_in) == 120 &&
+              offsetof(Note, sent) == 8200 && offsetof(Note, unlisted) == 9248 &&
+              sizeof(Note) == 10256);
+
 class RollbackMarkerFile final : public RollbackMarker {
  public:
   explicit RollbackMarkerFile(Note& note) : note_(note) {}

@@ -34,7 +34,8 @@ Protocols& protocols() {
 }
 
 std::string no_shared_protocol() {
-  return fmt::format("it does not speak tierswap/{}; {}", kProtocolVersion, kOtherReleaseAdvice);
+  return fmt::format("it does not speak tierswap/{} to tierswap/{}; {}", kOldestProtocolVersion,
+                     kProtocolVersion, kOtherReleaseAdvice);
 }
 
 // `list` is the protocols that this end speaks.

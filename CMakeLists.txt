@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tierswap VERSION 0.1.0 LANGUAGES CXX)
+project(tierswap LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_EXTENSIONS OFF)
@@ -47,7 +47,6 @@ function(layer folder)
   list(TRANSFORM ARG_USES REPLACE "/" "_")
   if(ARG_PROGRAM)
     add_executable(${ARG_PROGRAM} ${sources})
-    target_compile_definitions(${ARG_PROGRAM} PRIVATE TIERSWAP_VERSION="${PROJECT_VERSION}")
     target_link_libraries(${ARG_PROGRAM} PRIVATE ${ARG_USES})
     if(NOT SANITIZE)
       # With pages of every size coming and going, glibc's allocator took a quarter of a busy shard's time.

@@ -26,6 +26,7 @@ struct Counters {
     prefetched,
     prefetches_used,
     cpu_ns,
+    pool_cpu_ns,  // The pool nodes' part of that.
     kCounts
   };
   enum Latency : uint8_t { dram_demand, local_demand, pool_demand, swap_out, grant, kLatencies };

@@ -6,6 +6,8 @@
 #include <condition_variable>
 #include <future>
 
+#include "registry/names.h"
+
 namespace tierswap {
 namespace {
 
@@ -127,7 +129,9 @@ bool Observer::take(Node& node, const pb::PoolNodeStatus& status, Time /*asked*/
 void Observer::take_cpu() {
   for (auto& [name, node] : nodes_) {
     const Duration cpu = std::max(node.cpu, cpu_time_of(node.pid));
-    totals_.counts[Counters::cpu_ns] += (cpu - std::exchange(node.cpu, cpu)).count();
+    const Duration more = cpu - std::exchange(node.cpu, cpu);
+    totals_.counts[Counters::cpu_ns] += more.count();
+    if (node_named(name)) totals_.counts[Counters::pool_cpu_ns] += more.count();
   }
 }
 

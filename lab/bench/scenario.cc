@@ -96,6 +96,7 @@ class Reader {
         {"nvm_read_us", &read_us},
         {"nvm_write_us", &write_us},
         {"nvm_direct", &plan.nvm_direct},
+        {"pool_cores", &scenario_.pool_cores},
         {"threads", &plan.threads},
         {"overbook", &plan.overbook}};
     if (auto read = read_table(table, file_, settings); !read) return read;

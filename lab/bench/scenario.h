@@ -66,6 +66,9 @@ struct Scenario {
   Duration duration{};
   Duration warmup{};
   ClusterPlan cluster;  // Its `overbook` is zero unless the file sets it.
+  // Cores that only the pool nodes use, or zero for no such limit. Set it to make the pool the
+  // bottleneck, as it is among hundreds of hosts (journal/429).
+  uint32_t pool_cores = 0;
   std::vector<GuestGroup> groups;
   std::vector<PlannedFault> faults;
 

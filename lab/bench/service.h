@@ -42,7 +42,8 @@ struct ServiceRecord {
   std::map<std::string, std::vector<DiskLoss>> losses;  // By guest.
   std::vector<std::string> overruns;
   std::map<uint32_t, HostPeaks> hosts;
-  bool measures_guests = false;  // Otherwise HostPeaks leaves their memory out.
+  bool measures_guests = false;    // Otherwise HostPeaks leaves their memory out.
+  double busiest_pool_thread = 0;  // Its share of a core, while measuring.
   Duration admission{};
   double overbook = 1;
 };

@@ -92,6 +92,22 @@ class WithoutFaults(BenchTest):
                     self.assertTrue(host["budget_bytes"] / 2 < host["peak_bytes"] <= host["budget_bytes"], host)
                     self.assertGreater(host["daemon_peak_bytes"], 0)
 
+    @unittest.skipIf(len(os.sched_getaffinity(0)) < 2, "it needs two cores")
+    def test_pool_nodes_keep_to_their_cores(self):
+        scenario = self.scenario()
+        scenario.write_text(scenario.read_text().replace("[cluster]", "[cluster]\npool_cores = 1"))
+        result = self.scratch / "result.json"
+        with subprocess.Popen([TIERSWAP, "bench", scenario, "--dir", self.data, "--json", result], stdout=subprocess.DEVNULL) as bench:
+            wait_until(lambda: list(self.data.glob("*/cluster/cluster.json")), "the cluster has started")
+            nodes = json.loads(next(self.data.glob("*/cluster/cluster.json")).read_text())["nodes"]
+            cores = {node["name"]: os.sched_getaffinity(node["pid"]) for node in nodes}
+        self.assertEqual(bench.returncode, 0)
+        *others, last = sorted(os.sched_getaffinity(0))
+        self.assertEqual(cores, {name: {last} if name.startswith("pool/") else set(others) for name in cores})
+        figures = json.loads(result.read_text())
+        self.assertTrue(0 < figures["pool_cpu_seconds"] < figures["cpu_seconds"], figures)
+        self.assertTrue(0 < figures["busiest_pool_thread"] <= 1, figures)
+
     def test_guests_flat_out_stay_within_a_tight_quota(self):
         scenario = self.scenario()
         scenario.write_text(scenario.read_text().replace("speed = 0.5", 'speed = 0\nquota = "13MiB"'))

@@ -5,10 +5,16 @@
 #include <algorithm>
 
 #include "bench/faults/fault_injector.h"
+#include "bench/pool_cores.h"
+#include "bench/thread_meter.h"
 #include "cli/cluster/node_process.h"
+#include "registry/names.h"
 
 namespace tierswap {
 namespace {
+
+// A pool node that is killed loses at most this much of its threads' time.
+constexpr Duration kThreadSampleInterval = 500ms;
 
 class ClusterService final : public Service {
  public:
@@ -33,9 +39,13 @@ class ClusterService final : public Service {
   }
 
   Result<> prepare_for(RunClock::Stage stage) override {
+    if (stage == RunClock::Stage::verifying) sample_pool_threads();
     const Counters totals = observer_->sample(Observer::kLongTimeout);
     if (stage == RunClock::Stage::warming_up) observer_->start_sampling();
-    if (stage == RunClock::Stage::measuring) measured_ = totals;
+    if (stage == RunClock::Stage::measuring) {
+      measured_ = totals;
+      sample_pool_threads();
+    }
     if (stage != RunClock::Stage::verifying) return {};
     measured_ = totals.since(measured_);
     return injector_->end_all();
@@ -48,6 +58,7 @@ class ClusterService final : public Service {
     }
     const Time now = real_now();
     if (now < clock.origin() || now >= clock.end()) return {};
+    if (now >= next_thread_sample_) sample_pool_threads();
     return injector_->act(clock.scenario_time(now));
   }
 
@@ -55,6 +66,7 @@ class ClusterService final : public Service {
     ServiceRecord record = observer_->finish();
     injector_->add_to(record);
     record.measured = measured_;
+    record.busiest_pool_thread = pool_threads_.busiest();
     record.admission = admission_.took;
     record.overbook = plan_.overbook;
     return record;
@@ -74,10 +86,13 @@ class ClusterService final : public Service {
   }
 
   Result<> start_nodes() {
-    const auto enter_network = [this](const LocalNode& node) {
+    const auto cores = PoolCores::set_aside(context_.scenario.pool_cores);
+    if (!cores) return fail(cores);
+    const auto enter = [this, cores = *cores](const LocalNode& node) {
+      cores.enter(node.name);
       if (network_) network_->enter(node.name);
     };
-    auto cluster = LocalCluster::start(directory(), plan_, {context_.progress, enter_network});
+    auto cluster = LocalCluster::start(directory(), plan_, {context_.progress, enter});
     if (!cluster) return fail(cluster);
     cluster_ = std::move(*cluster);
     auto admin = Admin::open(directory());
@@ -102,6 +117,15 @@ class ClusterService final : public Service {
     return injector_->prepare();
   }
 
+  void sample_pool_threads() {
+    std::vector<pid_t> processes;
+    for (const LocalNode& node : cluster_->nodes()) {
+      if (node_named(node.name)) processes.push_back(node.pid);
+    }
+    pool_threads_.sample(processes);
+    next_thread_sample_ = real_now() + kThreadSampleInterval;
+  }
+
   const ServiceContext context_;
   const GuestKind kind_;
   ClusterPlan plan_;
@@ -114,6 +138,8 @@ class ClusterService final : public Service {
 
   AdmittedVms admission_;
   Counters measured_;  // While measuring, the totals at its start.
+  ThreadMeter pool_threads_;
+  Time next_thread_sample_ = kNever;
 };
 
 }  // namespace

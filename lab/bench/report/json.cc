@@ -98,6 +98,8 @@ std::string as_json(const Report& report) {
                   {"lost", report.lost},
                   {"refused", report.refused},
                   {"cpu_seconds", seconds(Duration(report.count(Counters::cpu_ns)))},
+                  {"pool_cpu_seconds", seconds(Duration(report.count(Counters::pool_cpu_ns)))},
+                  {"busiest_pool_thread", report.service.busiest_pool_thread},
                   {"bytes", bytes(report)},
                   {"prefetch",
                    {{"fetched", report.count(Counters::prefetched)},

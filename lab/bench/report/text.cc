@@ -27,8 +27,14 @@ std::string verdict(const Report& report) {
                         report.refused_unmeasured);
   }
   const double cpu = seconds(Duration(report.count(Counters::cpu_ns)));
-  return text + fmt::format("  CPU      {:.1f} s in the daemons, or {:.2f} cores\n", cpu,
-                            cpu / seconds(report.measured_for));
+  text += fmt::format("  CPU      {:.1f} s in the daemons, or {:.2f} cores\n", cpu,
+                      cpu / seconds(report.measured_for));
+  const Duration in_pool(report.count(Counters::pool_cpu_ns));
+  if (in_pool == 0s) return text;
+  return text + fmt::format(
+                    "           {:.1f} s of it in the pool, whose busiest thread used "
+                    "{:.0f}% of a core\n",
+                    seconds(in_pool), 100 * report.service.busiest_pool_thread);
 }
 
 std::string memory(const Report& report) {

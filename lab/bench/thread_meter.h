@@ -1,0 +1,34 @@
+// Finds the busiest thread of some processes, from outside. A daemon can be saturated while most of
+// its cores idle, and only this shows it. One thread uses it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <span>
+
+#include "base/units.h"
+
+namespace tierswap {
+
+class ThreadMeter {
+ public:
+  // The first call begins the measurement, and the last ends it. A thread that exits counts up to
+  // the last call that found it.
+  void sample(std::span<const pid_t> processes);
+
+  // The largest share of a core that one thread used.
+  double busiest() const;
+
+ private:
+  struct Used {
+    Duration first{};
+    Duration last{};
+  };
+
+  Time began_ = kNever;
+  Time ended_ = kNever;
+  std::map<std::string, Used> threads_;  // By their folders in /proc.
+};
+
+}  // namespace tierswap

@@ -220,6 +220,47 @@ TEST_F(DamagedCopies, ADrainEndsOnceTheLostPagesAreFreed) {
   EXPECT_EQ(leaving.status().state(), pb::PoolMember::LEFT);
 }
 
+// The host's disk stands still in the middle of a demotion, so the page tables show none of the
+// segment's pages when they are first searched.
+TEST_F(DamagedCopies, PagesThatWereStillDepartingLeaveASegmentThatHasNoSummary) {
+  Disk& disk = host.computer().disk;
+  const Duration usual_latency = disk.write_latency;
+  const auto observer = world.fabric.on_send;
+  Bytes summary;
+  world.fabric.on_send = [&](const Port& from, const Port& to, ByteView message) {
+    observer(from, to, message);
+    pb::Request request;
+    if (&from != &host.computer().port || !request.ParseFromString(Bytes(message))) return;
+    if (const pb::PutSegment& put = request.put_segment(); summary.empty() && put.slots() > 0)
+      summary = put.data().substr(put.data().size() - summary_bytes(put.slots()));
+    if (!summary.empty() && request.has_put_catalog()) disk.write_latency = 100s;
+  };
+  for (const PageNo page : pages_where(&PageLocation::in_pool)) {
+    if (!summary.empty()) break;
+    ASSERT_TRUE(world.run(write(page)));
+    world.run_for(50ms);
+  }
+  world.fabric.on_send = observer;
+  ASSERT_EQ(std::exchange(disk.write_latency, usual_latency), 100s);
+
+  const auto segments_before = pages_by_segment();
+  for (PoolServer* server : cluster.pool()) {
+    const uint64_t offset = image_of(*server).find(summary.substr(0, summary_bytes(1)));
+    if (offset != Bytes::npos) flip_bit({server, offset}, 0);
+  }
+  const auto damaged_copies = [this] {
+    uint64_t count = 0;
+    for (PoolServer* server : cluster.pool()) count += server->status().damaged_segments();
+    return count;
+  };
+  world.run_for(90s);
+  ASSERT_GE(damaged_copies(), 2);
+  ASSERT_EQ(pages_by_segment(), segments_before);
+  world.run_for(150s);
+  EXPECT_EQ(damaged_copies(), 0);
+  expect_to_survive_any_disk();
+}
+
 // No segment can be compacted while it has a lost page, so only refills can use its dead space.
 struct LostPagesInAFullPool : DamagedCopies {
   LostPagesInAFullPool() : DamagedCopies(4) {}
@@ -311,13 +352,16 @@ class HalfRefilledCopy : public DamagedCopies {
 
   PageNo page() const { return refilled.front(); }
 
-  void undo_second_half_of_refill() {
+  void restart_in_the_middle_of_refill() {
     // Earlier writes of the record were uploads that were given up.
     const auto write = std::find_if(writes.rbegin(), writes.rend(), [this](const Write& it) {
       return it.server == copies[1].server && it.data.contains(header_of(page()));
     });
     ASSERT_NE(write, writes.rend());
     replace_disk(*write->server, write->disk_before);
+  }
+  void undo_second_half_of_refill() {
+    ASSERT_NO_FATAL_FAILURE(restart_in_the_middle_of_refill());
     world.run_for(30s);
   }
 
@@ -388,6 +432,32 @@ TEST_F(HalfRefilledCopy, ItStaysWhileARecordThatOnlyItHasIsMisread) {
   disk.on_read = nullptr;
   disk.read_right_again(before);
   world.run_for(30s);
+  expect_to_survive_any_disk();
+}
+
+// The rescue leaves one page in the segment. That is freed while the host awaits the summary of the
+// outdated copy.
+TEST_F(HalfRefilledCopy, ItsHostOutlivesASegmentThatIsRetiredDuringARead) {
+  const SegmentHandle segment = place_of(page()).segment();
+  spoil_record_before(copies[0]);
+  Computer& outdated = copies[1].server->computer();
+  outdated.disk.on_read = [&](uint64_t, uint64_t) {
+    outdated.disk.misread(copies[1].offset - 100, Disk::Misread::wrong_bytes);
+  };
+  bool is_delayed = false;
+  outdated.port.tamper = [&](bool is_reply, Bytes& message) {
+    pb::Reply reply;
+    outdated.port.extra_latency = 0s;
+    if (is_delayed || !is_reply || !reply.ParseFromString(message) || !reply.has_data()) return;
+    is_delayed = pages_by_segment()[segment].size() == 1;
+    if (is_delayed) outdated.port.extra_latency = 20ms;
+  };
+  restart_in_the_middle_of_refill();
+  ASSERT_TRUE(world.run_until([&] { return is_delayed; }, 30s));
+  ASSERT_TRUE(free(pages_by_segment()[segment].at(0)));
+  world.run_for(10s);
+  outdated.disk.on_read = nullptr;
+  outdated.port.tamper = nullptr;
   expect_to_survive_any_disk();
 }
 

@@ -23,6 +23,13 @@ namespace {
   return Deferred([mark] { mark(false); });
 }
 
+bool lists_every_current_slot(const Summary& summary, const Segment& segment) {
+  Bytes unlisted = segment.current;
+  for (const SlotOwner& owner : summary.owners)
+    set_bit(unlisted, owner.entry.location.slot(), false);
+  return unlisted.find_first_not_of('\0') == Bytes::npos;
+}
+
 }  // namespace
 
 Compactor::Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolReader& reader,
@@ -42,6 +49,13 @@ Compactor::Compactor(Loop& loop, Index& index, const PoolRoom& pool_room, PoolRe
       chooser_(loop, index.segments(), pool_room, reader, limits) {
   scope_.spawn(compaction_loop());
   scope_.spawn(probing_loop());
+}
+
+std::optional<Compactor::Snapshot> Compactor::snapshot_of(Serial name) const {
+  SegmentTable& segments = index_.segments();
+  const auto found = segments.by_name().find(name);
+  if (found == segments.by_name().end()) return {};
+  return Snapshot{segments.at(found->second), found->second};
 }
 
 Task<> Compactor::compaction_loop() {
@@ -122,19 +136,18 @@ Task<bool> Compactor::compact(std::vector<Serial> names) {
 // may then have the only good copy of a record, but it can be neither refilled nor paired with
 // them. So the records that it shares with them move to a new segment, and it is dropped.
 Task<> Compactor::empty_outdated_copy(Serial name, Serial missed_generation) {
-  SegmentTable& segments = index_.segments();
-  if (!segments.find(name) || index_.has_fallback_in(segments.by_name().at(name))) co_return;
-  const Segment segment = *segments.find(name);
+  const auto segment = snapshot_of(name);
+  if (!segment || index_.has_fallback_in(segment->handle)) co_return;
   // The index knows nothing of a refill that reached only one node.
-  const Serial latest = std::max(segment.generation, missed_generation);
+  const Serial latest = std::max(segment->generation, missed_generation);
   if (latest == Serial{}) co_return;
   const auto is_outdated = [&](const Summary& it) { return it.generation < latest; };
   const auto summary =
-      co_await read_summary(reader_, segments.by_name().at(name), segment, segment.current,
+      co_await read_summary(reader_, segment->handle, *segment, segment->current,
                             loop_.now() + tuning::kCompactorRequestTimeout, is_outdated);
   if (failed_with(summary, Code::lost)) co_await empty_half_refilled_copy(name, latest);
   MoveBatch batch;
-  if (!summary || !co_await collect(segment, *summary, batch)) co_return;
+  if (!summary || !co_await collect(*segment, *summary, batch)) co_return;
   if (batch.records.empty() || co_await upload(batch))
     co_await refiller_.drop_outdated_copies(name, *summary);
 }
@@ -142,25 +155,25 @@ Task<> Compactor::empty_outdated_copy(Serial name, Serial missed_generation) {
 // A copy that was left in the middle of a refill has zeros in place of the new records and their
 // slots. It is dropped once every record that can be read has moved, and it has no other live one.
 Task<> Compactor::empty_half_refilled_copy(Serial name, Serial latest) {
-  SegmentTable& segments = index_.segments();
   if (!pool_room_.outdated_segments().contains(name)) co_return;
-  if (!co_await rescue(name, IfOneIsLost::others_move) || !segments.find(name)) co_return;
-  const Segment segment = *segments.find(name);
+  if (!co_await rescue(name, IfOneIsLost::others_move)) co_return;
+  const auto segment = snapshot_of(name);
+  if (!segment) co_return;
   const auto is_half_refilled = [&](const Summary& it) {
     return it.generation < latest && std::ranges::none_of(
                                          it.damaged_slots,
                                          [&](uint32_t slot) {
-                                           return test_bit(segment.current, slot) ||
-                                                  segment.withheld.contains(slot);
+                                           return test_bit(segment->current, slot) ||
+                                                  segment->withheld.contains(slot);
                                          });
   };
   const auto summary =
-      co_await read_summary(reader_, segments.by_name().at(name), segment, {},
+      co_await read_summary(reader_, segment->handle, *segment, {},
                             loop_.now() + tuning::kCompactorRequestTimeout, is_half_refilled);
-  if (!summary || !segment.withheld.empty()) co_return;
+  if (!summary || !segment->withheld.empty()) co_return;
 
   // Damage may have made zeros of a slot too. A refill that was cut short also leaves no record.
-  const auto all = co_await find_owners(segment, IfOneIsLost::others_move);
+  const auto all = co_await find_owners(*segment, IfOneIsLost::others_move);
   if (!all) co_return;
   const auto is_blank = [&](ByteView bytes, Serial generation) {
     return generation == summary->generation && bytes.find_first_not_of('\0') == ByteView::npos;
@@ -183,30 +196,28 @@ Task<> Compactor::empty_half_refilled_copy(Serial name, Serial latest) {
 // from whichever has it right. Returns whether every record has been tried, and the good ones
 // moved.
 Task<bool> Compactor::rescue(Serial name, IfOneIsLost if_lost) {
-  SegmentTable& segments = index_.segments();
-  if (!segments.find(name) || !catalog_.is_reachable()) co_return false;
-  const Segment segment = *segments.find(name);
-  if (segment.is_being_refilled) co_return false;
-  if (if_lost == IfOneIsLost::none_moves && index_.has_fallback_in(segments.by_name().at(name)))
+  const auto segment = snapshot_of(name);
+  if (!segment || segment->is_being_refilled || !catalog_.is_reachable()) co_return false;
+  if (if_lost == IfOneIsLost::none_moves && index_.has_fallback_in(segment->handle))
     co_return false;
-  const auto summary = co_await find_owners(segment, if_lost);
+  const auto summary = co_await find_owners(*segment, if_lost);
   MoveBatch batch;
-  if (!summary || !co_await collect(segment, *summary, batch, if_lost)) co_return false;
+  if (!summary || !co_await collect(*segment, *summary, batch, if_lost)) co_return false;
   if (batch.records.empty()) co_return true;
   rare_path<"mover: the good records of a damaged segment are written anew">();
   // Moving only some of the records frees nothing, so it may not borrow from the reserves.
-  const Segment* now = segments.find(name);
+  const Segment* now = index_.segments().find(name);
   co_return now&& co_await upload(batch, bytes_of(batch.records) >= now->live_bytes);
 }
 
-// If no node has the summary, the page tables are searched. That is slow, so it is done once for
-// each generation: no page comes to a segment except by a refill.
-Task<Result<Summary>> Compactor::find_owners(Segment segment, IfOneIsLost if_lost) {
-  const SegmentHandle handle = index_.segments().by_name().at(segment.name);
+// If no node has the summary, the page tables are searched. That is slow, so the result is kept
+// until a page comes to the segment: by a refill, or because it was still departing for it.
+Task<Result<Summary>> Compactor::find_owners(Snapshot segment, IfOneIsLost if_lost) {
   const auto known = owners_from_index_.find(segment.name);
-  if (known != owners_from_index_.end() && known->second.generation == segment.generation)
+  if (known != owners_from_index_.end() && known->second.generation == segment.generation &&
+      lists_every_current_slot(known->second, segment))
     co_return known->second;
-  auto read = co_await read_summary(reader_, handle, segment, segment.current,
+  auto read = co_await read_summary(reader_, segment.handle, segment, segment.current,
                                     loop_.now() + tuning::kCompactorRequestTimeout);
   if (!is_missing(read, if_lost)) co_return read;
 
@@ -221,7 +232,7 @@ Task<Result<Summary>> Compactor::find_owners(Segment segment, IfOneIsLost if_los
       const auto begin = static_cast<PageNo>(first);
       const PageRange slice{begin, std::min(PageTable::kMaskPages, table.pages() - begin)};
       table.for_each(slice, [&](PageNo page, PageEntry entry) {
-        if (entry.location.in_pool() && entry.location.segment() == handle)
+        if (entry.location.in_pool() && entry.location.segment() == segment.handle)
           found.owners.push_back({{id, page}, entry});
       });
       co_await yield_budget.step();
@@ -254,16 +265,14 @@ Task<bool> Compactor::publish() {
 }
 
 Task<Result<>> Compactor::collect(Serial name, MoveBatch& batch) {
-  SegmentTable& segments = index_.segments();
-  if (!segments.find(name)) co_return {};
+  const auto segment = snapshot_of(name);
+  if (!segment) co_return {};
   // A fallback cannot move, so it keeps its segment in place as a damaged record does.
-  if (index_.has_fallback_in(segments.by_name().at(name))) co_return fail(Code::lost);
-  const Segment segment = *segments.find(name);
-  const auto summary =
-      co_await read_summary(reader_, segments.by_name().at(name), segment, segment.current,
-                            loop_.now() + tuning::kCompactorRequestTimeout);
+  if (index_.has_fallback_in(segment->handle)) co_return fail(Code::lost);
+  const auto summary = co_await read_summary(reader_, segment->handle, *segment, segment->current,
+                                             loop_.now() + tuning::kCompactorRequestTimeout);
   if (!summary) co_return fail(summary);
-  co_return co_await collect(segment, *summary, batch);
+  co_return co_await collect(*segment, *summary, batch);
 }
 
 Task<Result<>> Compactor::collect(const Segment& segment, const Summary& summary, MoveBatch& batch,

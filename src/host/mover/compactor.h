@@ -26,12 +26,19 @@ class Compactor {
   // they also move if a node that is down may yet have it.
   enum class IfOneIsLost : uint8_t { none_moves, others_move, others_move_in_doubt };
 
+  // A segment can be retired during any wait. So each step works on a copy, and looks nothing up
+  // again without allowing for that.
+  struct Snapshot : Segment {
+    SegmentHandle handle;
+  };
+
   template <class T>
   static bool is_missing(const Result<T>& read, IfOneIsLost if_lost) {
     return failed_with(read, Code::lost) ||
            (failed_with(read, Code::unreachable) && if_lost == IfOneIsLost::others_move_in_doubt);
   }
 
+  std::optional<Snapshot> snapshot_of(Serial name) const;
   Task<> compaction_loop();
   Task<> probing_loop();
   Task<MoveBatch> collect_all(std::vector<Serial> names);
@@ -39,7 +46,7 @@ class Compactor {
   Task<bool> compact(std::vector<Serial> names);
   Task<bool> upload(MoveBatch& batch, bool frees_space = true);
   Task<bool> rescue(Serial name, IfOneIsLost if_lost);
-  Task<Result<Summary>> find_owners(Segment segment, IfOneIsLost if_lost);
+  Task<Result<Summary>> find_owners(Snapshot segment, IfOneIsLost if_lost);
   Task<> empty_outdated_copy(Serial name, Serial missed_generation = {});
   Task<> empty_half_refilled_copy(Serial name, Serial latest);
   Task<bool> publish();

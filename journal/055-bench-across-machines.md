@@ -26,7 +26,7 @@ It now waits for the scenario's number.
 
 ## What it found
 
-The results are in [docs/scale.md](../docs/scale.md#on-separate-machines), and [056](056-an-overloaded-pool.md) has two faults of design. A third was small: from a one-core machine,
+The results are in [docs/scale.md](689-figures-before-the-fixes.md#on-separate-machines), and [056](056-an-overloaded-pool.md) has two faults of design. A third was small: from a one-core machine,
 `status` called all of 400 healthy hosts down. Its 411 handshakes share one thread, and took 1.6 s against a patience of 1.5 s. The patience now grows with the cluster.
 
 ## What is weak

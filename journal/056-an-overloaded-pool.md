@@ -1,6 +1,6 @@
 # What separate machines showed: an overloaded pool
 
-[docs/scale.md](../docs/scale.md#on-separate-machines) has the machines and the results. This is about the run that went badly.
+[docs/scale.md](689-figures-before-the-fixes.md#on-separate-machines) has the machines and the results. This is about the run that went badly.
 
 ## The problem
 

@@ -6,7 +6,7 @@ All figures are from simulation.
 
 [036](036-what-the-simulator-found.md) left three seeds in which a repair or a drain waited for ever beside unused room. In 73284 the nodes were 43% used: one host stored
 nothing in the pool and had half of it as its floor, and a repair might not touch a floor. On real machines the opposite happened too: after a node
-was destroyed, new data filled the others before repair could ([scale](../docs/scale.md#faults)). So an acknowledged page ranked below a promise, and level with a page not yet written.
+was destroyed, new data filled the others before repair could ([scale](689-figures-before-the-fixes.md#faults)). So an acknowledged page ranked below a promise, and level with a page not yet written.
 
 ## Options
 

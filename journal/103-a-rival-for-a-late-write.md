@@ -33,7 +33,7 @@ The 172 ms were probably uploads whose rival went to the dead node too, as the o
 Before that, the p99.9 at 400 hosts was suddenly 1.2 s, and we blamed a flood of rivals. Turning them off changed nothing. The cleaner had meanwhile begun to demote only a quarter of an extent, which here is a quarter of a pool
 block, and the padding had filled the pool (`1bfcb0d`).
 
-[docs/scale.md](../docs/scale.md#in-simulation) has 400 and 1,000 hosts. The price is that a stall of a pool node's disk makes its hosts send some segments twice, and whole catalogs. We did not count those.
+[docs/scale.md](689-figures-before-the-fixes.md#in-simulation) has 400 and 1,000 hosts. The price is that a stall of a pool node's disk makes its hosts send some segments twice, and whole catalogs. We did not count those.
 
 ## One late answer
 

@@ -57,7 +57,7 @@ With one host and its guests confined to one core, as on the separate machines, 
 A kernel does reclaim in batches, and they also took `steady` from 5.8% to 3.4% on this machine. But they change the workload and not the service, and would flatter every comparison with
 an earlier figure. They are in `f33e129`, and were removed in `6ac2554`. The last row gained nothing, and was not kept.
 
-The whole storm, on 32 slower cores, still wants more than it has: [docs/scale.md](../docs/scale.md#on-one-machine).
+The whole storm, on 32 slower cores, still wants more than it has: [docs/scale.md](689-figures-before-the-fixes.md#on-one-machine).
 
 ## Wrong guesses
 

@@ -31,7 +31,7 @@ The commit is now kept, and only the bad records are errors, if any of these hol
 - The bad data cannot be read. A power loss leaves sectors old or new, but readable, and devices report most failures as read errors. The node first
   checks that the device answers at all, and reads again, so that a passing outage does not make it keep a torn commit. This rule has one exception, below.
 
-Otherwise it is dropped, and [the promises](../docs/promises.md#not-promised) say so. If a counter outside the disk has gone beyond that commit, the disk is either proved old or refused:
+Otherwise it is dropped, and [the promises](688-recovery-in-release-0-1-0.md#not-promised) say so. If a counter outside the disk has gone beyond that commit, the disk is either proved old or refused:
 see [141](141-telling-damage-from-the-end-of-the-log.md#damage-to-the-newest-frames).
 
 ## A commit that is torn over an unreadable sector

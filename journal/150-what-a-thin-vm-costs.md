@@ -31,7 +31,7 @@ that by reading. Heat is now forgotten when the free is applied too, unless a me
 
 ## The charge
 
-`Footprint::of_vm` is the one formula, for admission, the pool's reservation, `plan` and `bench`. [Deployment](../docs/deployment.md#what-a-vm-is-charged) has its figures.
+`Footprint::of_vm` is the one formula, for admission, the pool's reservation, `plan` and `bench`. [Deployment](../docs/sizing.md#what-a-vm-is-charged) has its figures.
 
 A pager takes up to 40 bytes for each page of its guest, and `vm add` is not told whether a VM will have one. Charging every VM for a pager of its whole size would cost a
 swap disk of 32 GiB 480 MiB that it never uses. Charging at the attach would refuse a guest after its VM was admitted. So a VM is charged for a guest of up to 32 times its

@@ -16,7 +16,7 @@ The node adds the condition only for an external etcd, because the proxy accepts
 
 **Write rights.** etcd's own users and roles could in principle confine each node to its keys. With etcd 3.4.23, `auth enable` made the JSON gateway refuse every
 request whose certificate has a common name, so each node would need a password and a token. Roles also go by key ranges, and cannot say that any host may take a free
-name under `vms/` while only its owner may change it. So the rights are given up, and [the guide](../docs/deployment.md#what-an-external-etcd-gives-up) says so.
+name under `vms/` while only its owner may change it. So the rights are given up, and [the guide](../docs/deployment.md#using-an-etcd-that-you-already-run) says so.
 
 **A key prefix** needed no option. Keys already lie under `/tierswap/NAME/`, and a cluster's name has a random suffix.
 

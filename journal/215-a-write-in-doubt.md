@@ -43,7 +43,7 @@ Either decision is durable before a guest sees it. Three details matter.
 
 ## What remains
 
-A record that first reads as wrong bytes is taken to be torn. That is the rule that a start already applies, only later, and it has [the same exception](../docs/promises.md#not-promised):
+A record that first reads as wrong bytes is taken to be torn. That is the rule that a start already applies, only later, and it has [the same exception](688-recovery-in-release-0-1-0.md#not-promised):
 the write was acknowledged within 0.1 s of the power loss, and its record then turned to wrong but readable bytes. Copying a disk with `ddrescue` does that to an unreadable sector.
 
 If the sector never reads again, the doubt never ends, and the page is an error until it is written or freed. The simulator still excuses that case, and no other.

@@ -14,7 +14,7 @@ up to 11 bytes of NVM for each dirty byte, where the target is 2.5. On paper no 
 | A pool node copies the live records itself (on paper) | It saves the network, and writes as much |
 | **Fill the gaps between live records, in both tiers. Chosen** (6139715) | Wear hardly depends on fullness |
 
-These are medians of nine drawn clusters in simulation, with uniform overwrites. `tests/fullness_chart.py` has the command, and [performance](../docs/performance.md#nearly-full-tiers) the chart.
+These are medians of nine drawn clusters in simulation, with uniform overwrites. `tests/fullness_chart.py` has the command, and [performance](689-figures-before-the-fixes.md#nearly-full-tiers) the chart.
 
 | Full | 50% | 60% | 70% | 80% | 85% | 90% | 95% |
 |---|---|---|---|---|---|---|---|

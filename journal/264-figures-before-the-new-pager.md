@@ -45,7 +45,7 @@ In `squeezed`, 288 MiB of pages had filled all 384 MiB of the tiers, and the dae
 
 **Programs that the policy was not tuned on.** On six long-running server programs, `heat` stalled 1.6% and `naive` 1.4%. With direct I/O and no accessed bits,
 on a noisy machine, those programs stalled 5.3 to 7.2% in three runs. The baseline stalled 6.6 to 6.8%, Linux with a swap file 5.3 to 13.8%, and zswap, which had more DRAM, 3.4 to 4.6%.
-In `columns`, where guests read one array in order beside a working set that does not fit, they stalled 63% with `heat` and 1.3% with `naive`; [placement](../docs/placement.md#victims) says why.
+In `columns`, where guests read one array in order beside a working set that does not fit, they stalled 63% with `heat` and 1.3% with `naive`; [placement](../src/host/placement/README.md#victims) says why.
 
 **Accessed bits.** The benchmark's memory guests share a bitmap of the pages that they touch. QEMU has no such bitmap. Without it, `steady` has 66% more waits.
 

@@ -34,7 +34,7 @@ with the real policy, meter and balancer, and a price of 55, 80 or 350 µs for a
 | The best division that never changes, searched for with hindsight | 0.83% | 0.14% | 1.38% |
 
 Refault distance wins each time. An average says nothing of the next frame: it makes a guest's frames look cheap beside the DRAM tier's, so the tier keeps memory that is worth more uncompressed.
-[The measurements on real processes](../docs/sharing.md#measurements) are beside the description.
+[The measurements on real processes](689-figures-before-the-fixes.md#measurements) are beside the description.
 
 **The target of a third of the stall is out of reach on `servers`.** Its programs' misses fall about linearly with memory, and its busiest guests are only six times as busy as its quietest. Even with hindsight, and with no
 regard for lenders, a fixed division leaves 0.70 of the stall of fixed limits. Most of what can be had comes from lending the DRAM tier, which fixed limits do too.

@@ -11,7 +11,7 @@ A timer that measures its own lateness would have been simpler, but it wakes an 
 
 ## What it found
 
-`tests/full_index_rows.py` gives a host 47 million pages, and `tierswap sim full-node` gives a pool node 3 million segments. [Scale](../docs/scale.md#a-full-48-tib) has their figures.
+`tests/full_index_rows.py` gives a host 47 million pages, and `tierswap sim full-node` gives a pool node 3 million segments. [Scale](689-figures-before-the-fixes.md#a-full-48-tib) has their figures.
 
 **Removing a VM** of 6 GiB made a bystander wait for 179 ms, because one change of the journal forgot all its pages.
 

@@ -27,7 +27,7 @@ The longest callback, in ms. The first two columns have 600,000 segments of 80 h
 | Each host lists its segments | 5 | 3 | 1 |
 | Restarting | 969 | 7 | 11 |
 
-With 3 million segments, the restart's longest callback is 13 ms, and the longest of any phase 26 ms; see [Scale](../docs/scale.md#a-full-48-tib). We have not found out why those are above the figures here.
+With 3 million segments, the restart's longest callback is 13 ms, and the longest of any phase 26 ms; see [Scale](689-figures-before-the-fixes.md#a-full-48-tib). We have not found out why those are above the figures here.
 
 ## A mistake that the measurement caught
 

@@ -3,7 +3,7 @@
 ## The problem
 
 On 100 machines, admitting 3,000 VMs had taken 17 s and removing them over 50 s. Swap-outs had a p99.9 of 230 ms, and grants a p99 of 109 ms. We had blamed the processors of the hosts and of etcd's members.
-[Scale](../docs/scale.md#on-separate-machines) has the new figures.
+[Scale](689-figures-before-the-fixes.md#on-separate-machines) has the new figures.
 
 ## Admitting and removing
 

@@ -40,6 +40,6 @@ Any other surplus shows when the bits are counted against the memfd's blocks, an
 
 ## What is left
 
-[Scale](../docs/scale.md#large-guests) has the results. A restart is still in proportion to the log, and a full host's takes more than a second. Workers could check the frames too.
+[Scale](689-figures-before-the-fixes.md#large-guests) has the results. A restart is still in proportion to the log, and a full host's takes more than a second. Workers could check the frames too.
 To avoid the replay, the tables would have to live in shared memory that outlives the daemon. Then they would also outlive the bug that crashed it, and a change that the crash interrupted would have to be repaired.
 The full index was measured with all pages on local NVM, with the log in the page cache, and without a long history of small commits.

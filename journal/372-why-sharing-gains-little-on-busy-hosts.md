@@ -53,7 +53,7 @@ and that margin is what keeps a burst from waiting for frames, so we left it.
 
 No controller reaches the aim on `servers`. With no regard for lenders at all, ours gets to 0.87 of the stall of fixed limits on the model, and [the best fixed division with hindsight](280-dividing-a-hosts-memory.md) to 0.70.
 Its programs' misses fall about linearly with memory, and none of them is idle. Real processes gain even less than the model, since its prices do not rise with the further swapping that lending causes.
-[The measurements](../docs/sharing.md#measurements) show no gain there that is larger than the noise.
+[The measurements](689-figures-before-the-fixes.md#measurements) show no gain there that is larger than the noise.
 
 ## What is left
 

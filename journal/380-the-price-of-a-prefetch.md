@@ -43,4 +43,4 @@ A page that was absent, and is back before the guest uses it, was prefetched and
 - We took a page for prefetched if its use caused no major fault. But recent kernels count a fault that userfaultfd serves as a minor one.
 - Pages that were prefetched during the warm-up, and used later, gave 119%.
 
-The count includes [prepaging](../docs/sharing.md), and leaves out pages that are used only after the run's end.
+The count includes [prepaging](../docs/sizing.md#sharing-a-hosts-memory), and leaves out pages that are used only after the run's end.

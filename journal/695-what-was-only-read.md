@@ -1,6 +1,6 @@
 # What was only read
 
-The people who attacked the fixes noted some holes that they saw in the code, but did not make happen. None of these has a test or a fix, so none is among [the known bugs](../README.md#known-bugs). Some may not be real.
+The people who attacked the fixes noted some holes that they saw in the code, but did not make happen. None of these has a test or a fix, so none is among [the known bugs](../docs/known-bugs.md). Some may not be real.
 Each was compared with the present code and with the later pages, and those that have since been fixed are left out. Nothing was run for this list. The worst come first.
 
 ## Could give a wrong answer
@@ -62,6 +62,6 @@ Each was compared with the present code and with the later pages, and those that
 
 ## Stated elsewhere
 
-[The promises](../docs/promises.md#not-promised) list the holes that were read in what a lying pool node or a stolen key can do ([S2](bugs/552-s2-one-pool-key-harms-any-host.md), [C7](bugs/567-c7-a-slow-link-is-taken-for-dead.md), [N703](bugs/703-n703-a-message-costs-fifty-times-its-size.md), [N712](bugs/712-n712-any-two-keys-retire-a-node.md)).
+[The promises](688-recovery-in-release-0-1-0.md#not-promised) list the holes that were read in what a lying pool node or a stolen key can do ([S2](bugs/552-s2-one-pool-key-harms-any-host.md), [C7](bugs/567-c7-a-slow-link-is-taken-for-dead.md), [N703](bugs/703-n703-a-message-costs-fifty-times-its-size.md), [N712](bugs/712-n712-any-two-keys-retire-a-node.md)).
 They also cover an emptied etcd beside emptied first pool nodes ([N621](bugs/621-n621-new-nodes-pass-for-the-pool.md)), where no evidence is left.
 [Another page](bugs/859-suspicions-that-were-only-read.md) has three suspicions that belong to no fix: an address that `init` accepts twice, a domain that starts while the daemon cannot, and a suspended pool node.

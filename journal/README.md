@@ -181,6 +181,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [120 A read that fails](120-a-read-that-fails.md) | Only bytes that were read and are wrong give up a page or a disk |
 | [145 The wrong secret](145-the-wrong-secret.md) | A check value on the disk and in etcd stops the host before it changes anything |
 | [146 Damaged records stay](146-damaged-records-stay.md) | No error gives up a copy; the space around a damaged record is reused. With a list of every place that drops data |
+| [688 Recovery in release 0.1.0](688-recovery-in-release-0-1-0.md) | That release's rules and promises for recovery, in one place |
 | [099 A missing mount](099-a-missing-mount.md) | A note beside the config tells a disk that is not mounted from one that was emptied |
 
 ## Operating it
@@ -193,6 +194,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [076 Who may write etcd](076-who-may-write-etcd.md) | No roles, since etcd's JSON gateway cannot carry them |
 | [092 A gate before etcd](092-a-gate-before-etcd.md) | The supervisor takes the client port, and lets a node change only its own records |
 | [077 A new user's hour](077-a-new-users-hour.md) | The demo installs less, and `host add` was added |
+| [436 A manual](436-a-manual.md) | 20,000 words for operators; internals lie beside their code, and packaged pages link only to each other |
 | [100 A silent end](100-a-silent-end.md) | Daemons ignore a hang-up, and the log names any signal that ends one |
 | [165 Retiring dead machines](165-retiring-dead-machines.md) | One key in etcd that only an operator can write; every node acts on it by itself, and remembers it |
 | [166 What `--force` may do](166-what-force-may-do.md) | It gives up a node that is silent, but not a running guest, a running only copy, or the pool's second node |
@@ -214,6 +216,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 | [086 When to compress](086-when-to-compress.md) | On the way in; raw pages send nearly twice as many faults to the pool |
 | [087 The floor, and Linux](087-the-floor-and-linux.md) | Background work takes smaller turns, and a guest of the Linux peer waits instead of dying |
 | [264 The figures before the new pager](264-figures-before-the-new-pager.md) | The former page on performance, kept for comparison |
+| [689 The figures before the fixes](689-figures-before-the-fixes.md) | The former pages on performance, sharing, scale and targets, kept for comparison |
 | [190 What the correctness fixes cost](190-what-the-fixes-cost.md) | The same mean stall, 5 to 11% more wear, and NBD writes 6 to 30% slower |
 
 ## Checking
@@ -270,7 +273,7 @@ Source comments cite an entry by its number, as in `journal/504`; numbers from 5
 
 ## Old terms
 
-Entries keep the words and the paths of their day. Many have since been replaced by the terms of [the glossary](../docs/glossary.md).
+Entries keep the words and the paths of their day. Many have since been replaced by the terms of [the glossary](../docs/architecture.md#terms).
 
 | In older entries | Now | In older entries | Now |
 |---|---|---|---|

@@ -13,7 +13,7 @@ The run in between recorded a higher commit counter, and any disk below the high
 ## Fix
 
 A recovered host's counters say "unchanged since" the counter of the disk that it took for lost, until it changes a page or a VM. A disk is old only if it is behind the last change.
-One that is not starts as after a reboot: it takes a new incarnation, fences the pool and publishes its own catalog. [The formats](../../docs/formats.md#a-disk-that-comes-back) have the rules that keep this sound.
+One that is not starts as after a reboot: it takes a new incarnation, fences the pool and publishes its own catalog. [The formats](../688-recovery-in-release-0-1-0.md#a-disk-that-comes-back) have the rules that keep this sound.
 
 The proof is the one for a rebooted disk. The first change and the end of "unchanged since" are one commit, and W4 records that commit before it is acknowledged. So a restored etcd hides it no better than any other write.
 The run in between spares the segments that no catalog lists ([N632](632-n632-a-recovery-deletes-a-returning-disks-pages.md)), and takes no page out of the pool ([N682](682-n682-a-stand-in-disk-takes-pages-from-the-pool.md)).

@@ -12,7 +12,7 @@ A pool node believes any peer about a host's epoch, catalog and generations, and
 
 ## Fix
 
-A host signs what others pass on for it, with its TLS key. [The pool](../../docs/pool.md#what-a-host-signs) lists the statements. Each request and reply was then read for what a liar could do with it:
+A host signs what others pass on for it, with its TLS key. [The pool](../../src/pool/README.md#what-a-host-signs) lists the statements. Each request and reply was then read for what a liar could do with it:
 
 | The lie | Now |
 |---|---|
@@ -29,7 +29,7 @@ A host signs what others pass on for it, with its TLS key. [The pool](../../docs
 | A host's disk record in etcd | It is signed, and counts as absent otherwise |
 
 [N712](712-n712-any-two-keys-retire-a-node.md) has the other half: only the operator retires a node, and a retired key harms nothing.
-Two more ways to harm pages are [N700](700-n700-a-holder-destroys-what-is-refilled.md) and [N701](701-n701-a-forged-summary.md), which are both fixed. What a liar can delay or refuse is in [the promises](../../docs/promises.md#not-promised).
+Two more ways to harm pages are [N700](700-n700-a-holder-destroys-what-is-refilled.md) and [N701](701-n701-a-forged-summary.md), which are both fixed. What a liar can delay or refuse is in [the promises](../688-recovery-in-release-0-1-0.md#not-promised).
 
 A signature stays valid when its certificate expires or is revoked, or a host could not recover after its key was replaced.
 

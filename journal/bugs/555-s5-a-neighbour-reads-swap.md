@@ -13,7 +13,7 @@ And the group could write to that lock file. One byte in it made the next daemon
 
 ## Fix
 
-The daemon checks who connects to either socket, against the record of [W2](502-w2-a-second-qemu-shares-a-swap-disk.md). [The rules](../../docs/real-vms.md#who-may-use-a-vm) are in the guide.
+The daemon checks who connects to either socket, against the record of [W2](502-w2-a-second-qemu-shares-a-swap-disk.md). [The rules](../../docs/qemu.md#who-may-use-a-vm) are in the guide.
 The group may only read the lock file, so a guest locks it with `flock` and a read lock. The guide to libvirt asks for a security module or a user for each domain, and its AppArmor lines allow no write to a VM's files.
 
 What a QEMU leaves on its disk when it exits is open to other processes of its own user, since a restarted QEMU cannot be told from those.

@@ -71,4 +71,4 @@ A write in such a pool can still wait for minutes, as promise 3 allows. The long
 Signs of progress take up to half of such a link. That is partly the simulator's doing, which tells of progress also for a message that only waits in the sender's queue.
 
 A node that feigns progress held single writes for 15 minutes in a roomy pool, and for 30 in a full one, although two other nodes were well. Without the feigning it held them for 12 and 40 s.
-That is within [what a pool node that lies can do](../../docs/promises.md#not-promised), and was not changed. To try: a further attempt on nodes that no open attempt uses, once one is overdue.
+That is within [what a pool node that lies can do](../688-recovery-in-release-0-1-0.md#not-promised), and was not changed. To try: a further attempt on nodes that no open attempt uses, once one is overdue.

@@ -36,6 +36,6 @@ Revoking a retired node's key would have been simpler, but the node could then n
 
 Read: an order names its kind and its node, and each cluster has its own authority, whose key a renewal keeps. So no order can be replayed for another kind, node or cluster.
 An unsigned record under `retired/` retires nobody, but makes etcd refuse that node's changes until it is erased; only a key that can stop etcd anyway can write one.
-A member sees an order even if its command then fails, and can carry it out. [The promises](../../docs/promises.md#not-promised) now say so. Neither of these was run.
+A member sees an order even if its command then fails, and can carry it out. [The promises](../688-recovery-in-release-0-1-0.md#not-promised) now say so. Neither of these was run.
 
 Run: a drained node is removed, and then etcd is restored while a pool node and the host lose their disks. Every pool page came back without an operator (`ForgottenRemovalOfADrainedNode`).

@@ -8,7 +8,7 @@ A pool page that is read often is promoted to local NVM, and a host takes pages 
 
 The brief asks for exactly these moves: hot pages are to stay close, and no tier may overflow. It promises that an acknowledged page is durable on NVM, and that *pool pages* are on two nodes. The number of copies belongs to the tier, and a guest never knows the tier.
 A page that has moved is a local page like any other, and both pool copies stay until its local one is durable. Keeping them longer would take the pool's room for good, which is what taking back must free.
-So nothing was changed, except that [the promises](../../docs/promises.md#not-promised) now say it.
+So nothing was changed, except that [the promises](../688-recovery-in-release-0-1-0.md#not-promised) now say it.
 
 ## Three offloads are safe only if they are never cancelled
 

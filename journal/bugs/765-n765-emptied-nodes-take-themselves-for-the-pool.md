@@ -18,7 +18,7 @@ A node that is new or has lost data lacks the hosts' counters and catalogs until
 
 A pool node applies N621's rule too. While its list has one member or skips a number, it is done only once a peer that lacks nothing has answered. Until then it is no part of a host's majority, and a recovery counts it as silent.
 
-As in N621, this cannot help if the emptied nodes are the first two or more, and no other has reached the emptied etcd ([not promised](../../docs/promises.md#not-promised)).
+As in N621, this cannot help if the emptied nodes are the first two or more, and no other has reached the emptied etcd ([not promised](../688-recovery-in-release-0-1-0.md#not-promised)).
 
 ## Test
 

@@ -18,4 +18,4 @@ If it is suspended within that time, another holder may begin to give its copy a
 
 ## A missing step for discards
 
-[Real VMs](../../docs/real-vms.md) said that `swapon -d` alone gives quota back, while [deployment](../../docs/deployment.md) also marks the disk as not rotational. Both now have that step.
+[Real VMs](../../docs/qemu.md) said that `swapon -d` alone gives quota back, while [deployment](../../docs/deployment.md) also marks the disk as not rotational. Both now have that step.

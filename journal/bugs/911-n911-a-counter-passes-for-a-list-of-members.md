@@ -16,7 +16,7 @@ But a start that is cut short leaves a counter in etcd, and no list of members.
 
 It skips the wait only if its record in etcd names members, or a pool node knows its counter.
 
-As in N621, this cannot help if the emptied nodes are the first two, and no other has reached the emptied etcd. All that the host can reach is then the same as in a new pool of two ([not promised](../../docs/promises.md#not-promised)).
+As in N621, this cannot help if the emptied nodes are the first two, and no other has reached the emptied etcd. All that the host can reach is then the same as in a new pool of two ([not promised](../688-recovery-in-release-0-1-0.md#not-promised)).
 
 ## Test
 

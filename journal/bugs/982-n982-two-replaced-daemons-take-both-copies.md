@@ -9,7 +9,7 @@ Seed 39004081. Within 0.2 s, two of three pool nodes were started on other machi
 ## Cause
 
 The page was gone, but the check was wrong to object. After both faults, the host compacted the page's segment. The new segment went to the two first daemons, neither of which had heard a successor yet.
-The old segment was dropped a second later, as after any compaction. So both copies were on disks that had been replaced, and [two pool disks at once](../../docs/promises.md#not-promised) may cost pages. The read was an error, as it must be.
+The old segment was dropped a second later, as after any compaction. So both copies were on disks that had been replaced, and [two pool disks at once](../688-recovery-in-release-0-1-0.md#not-promised) may cost pages. The read was an error, as it must be.
 
 The check counts every copy on a replaced daemon's disk as harmed. But it looked at those disks only when a fault harmed one, and when a first daemon was stopped. The read came in between.
 

@@ -68,7 +68,7 @@ struct CommitCounter {
   MachineId machine = MachineId::unknown;
   // Set by a host from each start until it changes a page or a VM: the counter of the last change.
   // It may have started on the wrong disk, and the right one then still lacks nothing. These are
-  // not compared either. See "A disk that comes back" in docs/formats.md.
+  // not compared either. See "A disk that comes back" in journal/688.
   uint32_t unchanged_since_incarnation = 0;
   uint64_t unchanged_since_commits = 0;
   RunId changed_in = RunId::confirmed;  // The run that made the last change. It is not compared.

@@ -8,7 +8,7 @@
 namespace tierswap {
 
 // The higher counter. Its run may not have known of the other one, so what it says about the last
-// change never overrules a later change. See "A disk that comes back" in docs/formats.md.
+// change never overrules a later change. See "A disk that comes back" in journal/688.
 inline CommitCounter furthest_of(CommitCounter one, CommitCounter other) {
   CommitCounter furthest = std::max(one, other);
   if (furthest.is_unchanged())

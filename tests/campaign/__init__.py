@@ -1,4 +1,4 @@
-"""The campaign: real daemons fail at random under load, and what their clients saw is checked against docs/promise-list.md.
+"""The campaign: real daemons fail at random under load, and what their clients saw is checked against promises.md.
 
     run.py                         the command
     campaign.py                    one run: the plan, the schedule of faults, and the last look at every page

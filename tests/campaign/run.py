@@ -1,4 +1,4 @@
-"""Real daemons fail under load, and what their clients saw is checked against docs/promise-list.md.
+"""Real daemons fail under load, and what their clients saw is checked against promises.md.
 
     python3 -m tests.campaign.run --seeds 7..9                       three runs; each seed draws the cluster, the load and the faults
     python3 -m tests.campaign.run --seeds 7 --faults kill,cut        only these faults; `all` adds those that go beyond two copies

@@ -1,6 +1,6 @@
 """Judges a history. It knows only what clients sent and got, and what was done to the nodes.
 
-Each complaint names a row of docs/promise-list.md. Each allowance is counted under its reason, so that a run which excuses much shows it.
+Each complaint names a row of promises.md. Each allowance is counted under its reason, so that a run which excuses much shows it.
 """
 
 import itertools

@@ -1,4 +1,4 @@
-"""Marks a test that shows a bug of the README's list, so that it is expected to fail."""
+"""Marks a test that shows a bug of docs/known-bugs.md, so that it is expected to fail."""
 
 import functools
 import re

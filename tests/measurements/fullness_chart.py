@@ -1,9 +1,9 @@
-"""Draws docs/fullness.svg from the output of `tierswap sim space`, for an earlier build and a later one.
+"""Draws journal/fullness.svg from the output of `tierswap sim space`, for an earlier build and a later one.
 
     for f in 0.5 0.6 0.7 0.75 0.8 0.85 0.9 0.95; do
         build/tierswap sim space --seeds 1..9 --fullness $f --pattern uniform --policy heat
     done > after.txt
-    python3 -m tests.measurements.fullness_chart before.txt after.txt > docs/fullness.svg
+    python3 -m tests.measurements.fullness_chart before.txt after.txt > journal/fullness.svg
 
 Each point is the median of the seeds. The same figures go to stderr as a table.
 """

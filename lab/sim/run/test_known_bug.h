@@ -1,4 +1,4 @@
-// For a scripted test that shows a bug of the README's list, and so is expected to fail.
+// For a scripted test that shows a bug of docs/known-bugs.md, and so is expected to fail.
 #pragma once
 
 #include <gtest/gtest.h>

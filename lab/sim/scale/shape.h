@@ -1,4 +1,4 @@
-// The parameters of a simulated storm. The defaults describe Kestrel, the cluster in docs/scale.md.
+// The parameters of a simulated storm. The defaults describe Kestrel, the cluster in docs/performance.md.
 //
 // Nodes, VMs and times are as in life. Bytes are 256 times fewer: each rate of traffic, link and
 // NVM is divided by that, so all are as busy as the real ones, and a segment takes as long to move
@@ -12,7 +12,7 @@ namespace tierswap::sim {
 inline constexpr uint64_t kShrink = 256;
 inline constexpr uint64_t kRecordBytes = 2 * kKiB;  // Every page compresses to this.
 
-// In bytes a second. Assumed, not measured: see docs/scale.md.
+// In bytes a second. Assumed, not measured: see lab/sim/README.md.
 struct Hardware {
   uint64_t link;
   uint64_t nvm_reads;

@@ -1,5 +1,5 @@
 // The default policy. Each of its parts learns from the guest or the VM that it serves, so there
-// is nothing to tune. docs/placement.md describes them together.
+// is nothing to tune. README.md describes them together.
 #pragma once
 
 #include "host/placement/policy.h"

@@ -1,5 +1,5 @@
 // What a host signs, so that no pool node and no member of etcd can speak for it. A node keeps the
-// signature with what it covers, and passes both on. See "What a host signs" in docs/pool.md.
+// signature with what it covers, and passes both on. See "What a host signs" in src/pool/README.md.
 //
 // A certificate binds each signature to a cluster and a node. A HostSignature covers an epoch that
 // the host has had, and a digest of the statement's kind and content. So any of them proves its

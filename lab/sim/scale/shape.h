@@ -1,4 +1,4 @@
-// The parameters of a simulated storm. The defaults describe Kestrel, the cluster in docs/performance.md.
+// The parameters of a simulated storm. The defaults describe Kestrel (docs/performance.md).
 //
 // Nodes, VMs and times are as in life. Bytes are 256 times fewer: each rate of traffic, link and
 // NVM is divided by that, so all are as busy as the real ones, and a segment takes as long to move

@@ -7,6 +7,7 @@
 
 #include "etcd/command_line.h"
 #include "etcd/disk_copy.h"
+#include "etcd/pending_era.h"
 #include "io/linux/etcd_requests.h"
 #include "registry/names.h"
 #include "registry/rights.h"
@@ -16,6 +17,7 @@ namespace {
 
 constexpr unsigned kHttpOk = 200;
 constexpr unsigned kHttpForbidden = 403;
+constexpr unsigned kHttpUnavailable = 503;
 
 template <class Kind>
 std::optional<Kind> parse_as(const ProxyRules::Request& request, const std::string& root) {
@@ -64,15 +66,23 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
   auto etcd = EtcdGateway::make(opened->loop_, config.etcd_options());
   if (!etcd) return fail(etcd);
   opened->etcd_ = std::move(*etcd);
+  EtcdOptions own_member = config.etcd_options();
+  own_member.members = {config.etcd[config.id]};
+  auto own_etcd = EtcdGateway::make(opened->loop_, own_member);
+  if (!own_etcd) return fail(own_etcd);
+  opened->own_etcd_ = std::move(*own_etcd);
   KeyUpdater& keys = opened->keys_.emplace(opened->loop_, *opened->etcd_, config.tls,
                                            "etcd/" + std::to_string(config.id));
   auto authorize = [&keys, &quota = opened->quota_.emplace(opened->loop_, *opened->etcd_),
                     &operator_key = opened->etcd_->operator_key(), cluster = config.cluster,
-                    disk = config.data / kMemberFolder, reported = std::set<std::string>()](
+                    &pending_era = opened->pending_era_, disk = config.data / kMemberFolder,
+                    reported = std::set<std::string>()](
                        const ProxyRules::Request& request) mutable -> ProxyRules::Decision {
     if (request.caller == "admin" && request.path == kRevocationsPath)
       return HttpAnswer{.status = kHttpOk, .body = keys.take_revocations(request.body)};
     if (is_trusted(request.caller)) return serve_disk(disk, request.path);
+    if (pending_era.size() > 0)
+      return HttpAnswer{.status = kHttpUnavailable, .body = "it has yet to begin a new era"};
     ProxyRules::Decision decision = authorize_etcd_request(cluster, request, &operator_key, &quota);
     if (std::holds_alternative<HttpAnswer>(decision) && reported.insert(request.caller).second) {
       spdlog::warn("refused a request with {}'s certificate; its key may have been stolen",
@@ -85,6 +95,7 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
       {.authorize = authorize, .socket = kEtcdSocket, .relays = is_relayed, .trusts = is_trusted});
   if (!proxy) return fail(proxy);
   opened->proxy_ = std::move(*proxy);
+  opened->pending_era_.spawn(begin_pending_era(opened->loop_, *opened->own_etcd_, config.data));
   opened->thread_ = std::jthread([&loop = opened->loop_] { loop.run(); });
   return opened;
 }

@@ -33,6 +33,8 @@ class AuthProxy {
   std::unique_ptr<EtcdGateway> etcd_;
   std::optional<KeyUpdater> keys_;  // Keeps the member's keys current, for the proxy and for etcd.
   std::optional<RecordQuota> quota_;
+  std::unique_ptr<EtcdGateway> own_etcd_;  // Leads to this member alone.
+  Scope pending_era_;                      // No node is answered while it has a task.
   std::jthread thread_;
 };
 

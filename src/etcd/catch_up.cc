@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "etcd/disk_copy.h"
+#include "etcd/pending_era.h"
 #include "etcd/tuning.h"
 #include "io/linux/certificate.h"
 
@@ -92,6 +93,11 @@ class CatchUp {
       if (log->end > newest.end) source = nullptr;
       if (log->end >= newest.end && running_voter(peer)) source = &peer;
       newest = {std::max(newest.end, log->end), std::max(newest.current_term, log->current_term)};
+    }
+    // Every member that had some write may have rebooted on an older disk.
+    if (const Result<> noted = note_pending_era(config_.data, EraCause::cold_start); !noted) {
+      warn_once(noted.error().message);
+      co_return false;
     }
     const uint64_t new_term = newest.current_term + 1;
     if (self_.log.end == newest.end && own_.member != 0) co_return keep_own_log(new_term);

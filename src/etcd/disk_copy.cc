@@ -12,6 +12,7 @@
 
 #include "daemon/files.h"
 #include "etcd/command_line.h"
+#include "etcd/pending_era.h"
 #include "etcd/tuning.h"
 #include "io/linux/etcd_requests.h"
 
@@ -28,6 +29,7 @@ constexpr unsigned kHttpNotFound = 404;
 constexpr const char* kListing = "listing";
 constexpr const char* kSummary = "summary";
 constexpr const char* kDatabase = "snap/db";
+constexpr const char* kPendingEra = "pending_era";  // In a listing.
 
 Result<std::string> read_piece(const fs::path& file, uint64_t offset) {
   const Fd fd(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
@@ -63,7 +65,9 @@ Result<std::string> answer_request(const fs::path& member, const std::string& re
   if (request == kListing) {
     std::error_code ignored;
     const auto written = fs::last_write_time(member / kDatabase, ignored).time_since_epoch();
-    return json{{"files", files}, {"database_written", written.count()}}.dump();
+    json listing{{"files", files}, {"database_written", written.count()}};
+    if (const auto cause = pending_era(member.parent_path())) listing[kPendingEra] = *cause;
+    return listing.dump();
   }
   const size_t at = request.find('@');
   const std::string name = request.substr(0, at);
@@ -162,6 +166,8 @@ Task<Result<>> DiskCopy::fetch(EtcdPeer& source, Database database, LogEnd wante
   const Result<json> before = co_await get_json(source, kListing);
   if (!before) co_return fail(before);
   Result<> done = prepare();
+  if (const json cause = before->value(kPendingEra, json()); done && cause.is_number())
+    done = note_pending_era(own_.parent_path(), std::min(cause.get<EraCause>(), EraCause::restore));
   if (done) done = co_await fetch_files(source, *before, "snap");
   if (done && database == Database::from_etcd) done = co_await fetch_database(source);
   if (done && database == Database::from_file) done = co_await fetch_file(source, kDatabase);

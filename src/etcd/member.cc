@@ -3,11 +3,14 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include "daemon/files.h"
 #include "daemon/process.h"
 #include "etcd/catch_up.h"
 #include "etcd/command_line.h"
 #include "etcd/new_history.h"
+#include "etcd/pending_era.h"
 #include "etcd/supervisor.h"
 #include "etcd/tuning.h"
 #include "etcd/wal_follower.h"
@@ -41,8 +44,19 @@ Result<bool> has_cluster_begun(const EtcdMemberConfig& config) {
   });
 }
 
-// Nothing shows whether this is the cluster's very first start, or follows the loss of every disk.
-Result<> prepare_first_start(const EtcdMemberConfig& config) {
+EraCause cause_of_empty_disk(const EtcdMemberConfig& config) {
+  std::ifstream file(config.first_start);
+  std::string text;
+  std::getline(file, text);
+  return text == kNewClusterText ? EraCause::new_cluster : EraCause::emptied;
+}
+
+// This is the cluster's very first start, or follows the loss of every disk.
+Result<> prepare_first_start(const EtcdMemberConfig& config, bool has_disk) {
+  // With an era pending, the disk is from an attempt that was cut short.
+  const EraCause cause =
+      has_disk && !pending_era(config.data) ? EraCause::restore : cause_of_empty_disk(config);
+  if (Result<> noted = note_pending_era(config.data, cause); !noted) return noted;
   // A majority then has the new term already. And only an etcd without a log asks the others
   // whether it has run before, in which case it refuses to start.
   const Result<bool> has_begun = has_cluster_begun(config);
@@ -66,24 +80,30 @@ Result<> prepare_disk(const EtcdMemberConfig& config, EtcdOverride order) {
   WalFollower follower(member);
   const std::optional<CommitCounter> disk = follower.counter();
   const std::optional<CommitCounter> marker = locked->rollback_marker->read();
-
-  if (order != EtcdOverride::none) {
-    if (!disk) return fail(Code::invalid, "this member has no disk to trust; start it as usual");
-    if (order == EtcdOverride::alone) return begin_new_history(config);
-    return {};
-  }
-  // A sole member has no other to copy from, and none that its old disk could mislead.
-  if (config.peers.size() == 1) return {};
-  if (std::error_code ignored; !marker && fs::exists(config.first_start, ignored))
-    return prepare_first_start(config);
-
-  LinuxLoop loop;
-  Result<std::vector<EtcdPeer>> peers = EtcdPeer::connect(loop, config);
-  if (!peers) return fail(peers);
   const bool has_reached_marker =
       disk && marker && disk->incarnation == marker->incarnation && *disk >= *marker;
   // A log that is longer than its final marker says is another one, of a former history.
   const bool is_current = has_reached_marker && is_final(*marker) && *disk == *marker;
+
+  if (order != EtcdOverride::none && !disk)
+    return fail(Code::invalid, "this member has no disk to trust; start it as usual");
+  if (order == EtcdOverride::alone) {
+    const Result<> noted = note_pending_era(config.data, EraCause::restore);
+    return noted ? begin_new_history(config) : noted;
+  }
+  // A sole member has no other to copy from, and none that its old disk could mislead.
+  if (order == EtcdOverride::trust_disk || config.peers.size() == 1) {
+    if (is_current) return {};
+    if (!disk) return note_pending_era(config.data, cause_of_empty_disk(config));
+    const bool is_old = marker && (is_final(*marker) || !has_reached_marker);
+    return note_pending_era(config.data, is_old ? EraCause::restore : EraCause::cold_start);
+  }
+  if (std::error_code ignored; !marker && fs::exists(config.first_start, ignored))
+    return prepare_first_start(config, disk.has_value());
+
+  LinuxLoop loop;
+  Result<std::vector<EtcdPeer>> peers = EtcdPeer::connect(loop, config);
+  if (!peers) return fail(peers);
   if (is_current && !loop.run(has_lost_its_id(*peers, follower.owner()))) return {};
 
   // A reboot erases the marker, and a killed supervisor leaves one that lags. The disk may then be

@@ -18,6 +18,9 @@ constexpr Duration kEtcdFirstLogPollInterval = 20ms;
 // attempt that fails late has cost another member a copy of its disk.
 constexpr RetryPolicy kEtcdCatchUpRetry{.delay = 100ms, .max_delay = 1s};
 
+// How often a member tries to begin a new era. No node is answered until it has.
+constexpr RetryPolicy kEtcdNewEraRetry{.delay = 50ms};
+
 // How long it waits for another member's answer. The timeout begins short, so that a member which
 // hangs delays it little. It doubles after each attempt that took that long, because on a busy
 // machine no answer may ever come within a second. The requests of a copy always get the maximum.

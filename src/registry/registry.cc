@@ -175,6 +175,18 @@ bool may_have_run_since(const pb::DiskRecord& record, PoolNodeId node,
          });
 }
 
+Task<Result<pb::Era>> Registry::era() { return read_record<pb::Era>(etcd_, kEraKey); }
+
+// A damaged record may have told of a restore.
+Task<Result<>> Registry::begin_era(EraCause cause, uint64_t random) {
+  return update(etcd_, kEraKey, [cause, random](const Value& present) {
+    const auto last = from_json<pb::Era>(kEraKey, present.value_or("{}"));
+    const pb::Era era =
+        next_era(last.value_or(pb::Era()), last ? cause : EraCause::restore, random);
+    return to_json(kEraKey, era, present);
+  });
+}
+
 Task<Result<std::vector<pb::HostRecord>>> Registry::hosts() {
   return records_in_order<pb::HostRecord>(etcd_, "hosts/", &pb::HostRecord::id);
 }

@@ -10,6 +10,7 @@
 //   removed/host/3/swept                         a SweepRecord, in place of those that were erased
 //   retired/host/3  retired/pool/0               an operator's order (order.h), never erased
 //   checks/host/3  checks/pool                   which command's check is in force; see Check
+//   era                                          see era.h
 //   keys/host/3  keys/authority                  certificates, written only by an operator
 #pragma once
 
@@ -20,10 +21,12 @@
 #include "format/common.pb.h"
 #include "format/registry.pb.h"
 #include "io/key_value.h"
+#include "registry/era.h"
 #include "registry/names.h"
 
 namespace tierswap {
 
+inline constexpr const char* kEraKey = "era";
 inline constexpr size_t kMaxAddressBytes = 260;  // The longest host name, and a port.
 // In one member's record, which must stay small. Only drained nodes that are not retired yet count.
 inline constexpr int kMaxDrainOrders = 16;
@@ -64,6 +67,9 @@ bool may_have_run_since(const pb::DiskRecord& record, PoolNodeId node,
 class Registry {
  public:
   explicit Registry(KeyValue& etcd) : etcd_(etcd) {}
+
+  Task<Result<pb::Era>> era();
+  Task<Result<>> begin_era(EraCause cause, uint64_t random);  // For etcd's members and operators.
 
   Task<Result<std::vector<pb::HostRecord>>> hosts();
   Task<Result<>> update_host(uint32_t id, std::function<void(pb::HostRecord&)> change);

@@ -1,6 +1,7 @@
 #include "etcd/cli/member_command.h"
 
 #include "cli/daemon_command.h"
+#include "etcd/cli/restore_command.h"
 #include "etcd/member.h"
 
 namespace tierswap {
@@ -18,6 +19,7 @@ void define_etcd_member(CLI::App& program) {
           "--alone", [order] { *order = EtcdOverride::alone; },
           "Start a new etcd from this disk, when most others are gone for good")
       ->excludes(trust_disk);
+  define_etcd_restore(program);
 }
 
 }  // namespace tierswap

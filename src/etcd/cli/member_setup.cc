@@ -24,7 +24,7 @@ void add_etcd_members(ClusterDraft& draft, const std::vector<EtcdMemberPlan>& me
     EtcdMemberConfig config = member.config;
     config.peers = peers;
     config.first_start = draft.add_file(kEtcdRole, config.id, "etcd-member.first-start",
-                                        "This member may start a new cluster once.\n");
+                                        std::string(kNewClusterText) + "\n");
     draft.add_node(kEtcdRole, config,
                    {host_in(member.client_address), host_in(member.peer_address)});
   }

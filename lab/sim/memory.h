@@ -32,6 +32,10 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   void discard(PageRange pages) override;
   bool is_saved(PageNo page) const override { return frames_.at(page).saved; }
   void set_saved(PageNo page, bool saved) override { frames_.at(page).saved = saved; }
+  Version noted_version(PageNo page) const override { return frames_.at(page).version; }
+  void note_version(PageNo page, Version version) override { frames_.at(page).version = version; }
+  bool has_all_versions() const override { return has_all_versions_; }
+  void note_all_versions() override { has_all_versions_ = true; }
   std::optional<uint32_t> noted_limit() const override { return noted_limit_; }
   void note_limit(uint32_t pages) override { noted_limit_ = pages; }
   GuestClaim noted_claim() const override { return claim_; }
@@ -56,6 +60,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
  private:
   struct Frame {
     ContentId content = kZeros;
+    Version version = Version::none;
     bool present = false;
     bool is_protected = false;
     bool saved = false;
@@ -78,6 +83,7 @@ class Memory final : public GuestMemory, public std::enable_shared_from_this<Mem
   uint32_t binding_limit_ = resident_limit_;
   std::optional<uint32_t> noted_limit_;
   GuestClaim claim_;
+  bool has_all_versions_ = false;
   bool unmaps_;
   Observer* observer_ = nullptr;
   std::deque<Fault> unread_;

@@ -51,6 +51,7 @@ struct PagedMemory::Parts {
   std::optional<Userfaultfd> faults;
   SharedFile memory;
   Fd pager_state;
+  Fd versions;
   std::unique_ptr<DaemonLink> link;
 
   Result<> make(const Options& options, uint32_t pages) {
@@ -63,12 +64,15 @@ struct PagedMemory::Parts {
     auto blank = create_memfd("tierswap-pager-state", attach::pager_state_bytes(pages));
     if (!blank) return fail(blank);
     pager_state = std::move(*blank);
+    blank = create_memfd("tierswap-versions", attach::versions_bytes(pages));
+    if (!blank) return fail(blank);
+    versions = std::move(*blank);
     return {};
   }
 
   std::vector<int> descriptors() const {
     // NOLINTNEXTLINE(*-optional-access)
-    return {memory.fd.get(), faults->fd(), pager_state.get()};
+    return {memory.fd.get(), faults->fd(), pager_state.get(), versions.get()};
   }
 };
 

@@ -82,7 +82,7 @@ Result<Request> receive_hello(const Fd& socket) {
   if ((message.header.msg_flags & MSG_CTRUNC) != 0) {
     return fail(Code::unreachable, "the host daemon could not take the guest's descriptors");
   }
-  if (request.descriptors.size() < kMaxDescriptors || hello.address % kPageSize != 0) {
+  if (request.descriptors.size() < kRequiredDescriptors || hello.address % kPageSize != 0) {
     return fail(Code::invalid, "the hello lacks descriptors, or its address is not page-aligned");
   }
   return request;

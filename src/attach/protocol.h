@@ -27,11 +27,16 @@ struct Hello {
 };
 
 // The descriptors, in order. All but the userfaultfd are sealed memfds.
-// Only the daemon uses the pager state. The guest just keeps it open, for the next daemon.
-enum Descriptor : uint8_t { kMemory, kUserfaultfd, kPagerState, kMaxDescriptors };
+// Only the daemon uses the pager state and the versions. The guest just keeps them open, for the
+// next daemon. The versions of a guest that brings no memfd for them are kept beside the socket.
+enum Descriptor : uint8_t { kMemory, kUserfaultfd, kPagerState, kVersions, kMaxDescriptors };
+inline constexpr size_t kRequiredDescriptors = kVersions;
 
 constexpr uint64_t bitmap_bytes(uint32_t pages) { return round_up(divide_up(pages, 8), kPageSize); }
 constexpr uint64_t pager_state_bytes(uint32_t pages) { return kPageSize + 2 * bitmap_bytes(pages); }
+constexpr uint64_t versions_bytes(uint32_t pages) {
+  return round_up(pages * sizeof(Version), kPageSize);
+}
 
 struct Request {
   Hello hello;
@@ -65,6 +70,9 @@ void send_free(const Fd& socket, PageRange pages);
 Result<PageRange> receive_free(const Fd& socket);
 
 inline std::string lock_path(const std::string& socket_path) { return socket_path + ".lock"; }
+inline std::string versions_path(const std::string& socket_path) {
+  return socket_path + ".versions";
+}
 [[nodiscard]] bool take_lock(const Fd& file);
 bool is_locked(const Fd& file);
 

@@ -1,6 +1,6 @@
 // The interface to one guest's RAM, as its pager sees it. Each page is a hole, present, or present
 // and protected. A guest that touches a hole, or stores to a protected page, waits until that page
-// is woken and then tries again. All of this outlives the daemon, including the `saved` flags.
+// is woken and then tries again. All of this outlives the daemon, including the pager's notes.
 //
 // Only the pager changes which pages are present. Any thread may make the calls that are not marked
 // for the loop. Ranges lie within the memory. Once the guest has gone, every call is harmless.
@@ -71,6 +71,12 @@ class GuestMemory {
   // in the swap space". A hole without it is zeros, whatever the swap space holds.
   virtual bool is_saved(PageNo page) const = 0;
   virtual void set_saved(PageNo page, bool saved) = 0;
+  // The version as which a page was last saved, or none. See host/pager/page_versions.h.
+  virtual Version noted_version(PageNo page) const = 0;
+  virtual void note_version(PageNo page, Version version) = 0;
+  // Whether each saved page has had its version noted. False in a new guest.
+  virtual bool has_all_versions() const = 0;
+  virtual void note_all_versions() = 0;
 
   // For the loop. The resident limit in force, as a note for the next pager. None in a new guest.
   virtual std::optional<uint32_t> noted_limit() const = 0;

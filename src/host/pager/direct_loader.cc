@@ -1,6 +1,7 @@
 #include "host/pager/direct_loader.h"
 
 #include "base/rare_path.h"
+#include "host/pager/page_versions.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
@@ -78,11 +79,18 @@ bool DirectLoader::will_be_installed(PageNo page) const {
   return is_arriving() && !memory_.is_present(page) && is_arriving();
 }
 
+// Whichever tier it is read from, a copy gets contents only if they are those of its version.
+PageCopy DirectLoader::locate(PageNo saved) const {
+  PageCopy copy = reader_.locate(saved);
+  if (!is_expected(memory_, saved, copy.version)) return {.page = saved};  // The loop judges it.
+  return copy;
+}
+
 bool DirectLoader::try_add(Batch& batch, PageNo page, Need need) {
   const int64_t reserve = need == Need::prefetch ? reserved_frames_.load() : 0;
   if (!frames_.try_begin_arriving(page, reserve)) return false;
   batch.needs.push_back(need);
-  batch.copies.push_back(memory_.is_saved(page) ? reader_.locate(page)
+  batch.copies.push_back(memory_.is_saved(page) ? locate(page)
                                                 : PageCopy{.page = page, .contents = PackedPage{}});
   return true;
 }

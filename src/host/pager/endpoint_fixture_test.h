@@ -32,6 +32,7 @@ class EndpointFixture : public testing::Test {
     loop_.stop();
     thread_.join();
     std::filesystem::remove(socket_ + ".lock");
+    std::filesystem::remove(attach::versions_path(socket_));
   }
 
   template <class Action>

@@ -159,10 +159,10 @@ bool Evictor::try_settle_without_write(const Victim& victim) {
     frames_.spare(page);
     end_eviction(page);
   } else if (victim.outcome == zeros) {
-    on_saved(page, false);
+    on_saved(page, Version::none);
   } else if (victim.outcome == unchanged &&
              cache_.swap_out_unchanged(page, victim.origin.version, victim.sealed.contents)) {
-    on_saved(page, true);
+    on_saved(page, victim.origin.version);
   } else if (backpressure_.is_unreachable(page)) {
     cancel(page);
   } else {
@@ -191,7 +191,7 @@ Task<> Evictor::store(std::vector<SealedPage>& pages, Time chosen) {
     if (stored && !waits_for_pool) throttle_.on_stored_locally(ended, took);
     for (const SealedPage& one : std::span(pages).first(ended)) {
       swap_out_latency_.record(took);
-      stored ? on_saved(one.page, true) : cancel(one.page);
+      stored ? on_saved(one.page, one.version) : cancel(one.page);
     }
     const auto end = pages.begin() + static_cast<ptrdiff_t>(ended);
     if (!to_discard_.empty()) std::move(pages.begin(), end, std::back_inserter(to_free_));
@@ -249,11 +249,11 @@ Task<> Evictor::release_stores_loop() {
   }
 }
 
-void Evictor::on_saved(PageNo page, bool is_stored) {
+void Evictor::on_saved(PageNo page, Version version) {
   if (frames_.state(page) != PageState::outgoing) return cancel(page);
   cancel_credit_ = std::min(cancel_credit_ + tuning::kCancelsPerEviction, tuning::kMaxCancelCredit);
-  if (is_stored) memory_.note_claim(cache_.claim());
-  frames_.begin_leaving(page, is_stored);
+  if (version != Version::none) memory_.note_claim(cache_.claim());
+  frames_.begin_leaving(page, version);
   to_discard_.push_back(page);
   saved_.notify();
 }

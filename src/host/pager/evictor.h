@@ -67,7 +67,7 @@ class Evictor {
   Task<> cancel_blocked_loop();
   bool should_hold_store() const;
   Task<> release_stores_loop();
-  void on_saved(PageNo page, bool is_stored);
+  void on_saved(PageNo page, Version version);
   void cancel(PageNo page);
   void end_eviction(PageNo page);
   Task<> discard_loop();

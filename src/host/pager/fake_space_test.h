@@ -68,6 +68,10 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
   void note_swap_in(PageNo, Need, Tier, Duration) override { ++direct_reads; }
 
   Task<Result<>> swap_out(PageNo page, PackedPage contents, Time deadline) override {
+    return store(seal(page, std::move(contents), 0), deadline);
+  }
+  Task<Result<>> store(SealedPage sealed, Time deadline) {
+    const PageNo page = sealed.page;
     if (slow.contains(page)) {
       unreachable_.insert(page);
       co_await loop_.sleep(deadline - loop_.now());
@@ -82,19 +86,20 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
       if (is_at_quota()) stored.erase(cached);
     }
     if (is_at_quota()) co_return fail(Code::over_quota);
-    stored[page] = {Version{++written}, std::move(contents)};
+    stored[page] = {sealed.version, std::move(sealed.contents)};
+    ++written;
     co_return {};
   }
 
   SealedPage seal(PageNo page, PackedPage contents, uint32_t) override {
-    return {.page = page, .contents = std::move(contents)};
+    return {.page = page, .version = Version{++last_version_}, .contents = std::move(contents)};
   }
   Task<Result<size_t>> swap_out(std::span<const SealedPage> pages, Time deadline) override {
     for (const SealedPage& one : pages) {
       if (slow.contains(one.page)) unreachable_.insert(one.page);
     }
     if (write_time > Duration()) co_await loop_.sleep(write_time);
-    const Result<> first = co_await swap_out(pages[0].page, pages[0].contents, deadline);
+    const Result<> first = co_await store(pages[0], deadline);
     if (!first) co_return fail(first);
     co_return 1;
   }
@@ -167,6 +172,7 @@ class FakeSpace final : public SwapSpace, DirectReader, BatchWriter, SwapCache, 
  private:
   Loop& loop_;
   uint64_t guest_ = 1;
+  std::atomic<uint64_t> last_version_ = 0;
   MemoryBudget budget_{loop_, Sharing::none};
   Histogram swap_out_latency_;
   Duration guest_wait_{};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/rare_path.h"
+#include "host/pager/page_versions.h"
 #include "host/pager/tuning.h"
 #include "io/retry.h"
 
@@ -117,15 +118,17 @@ void Fetcher::install(PageNo page) {
   if (!memory_.is_saved(page)) {
     if (read.version != Version::none) rare_path<"pager: freed while loading">();
     read = {};
-  } else if (read.version == Version::none) {
-    // Zeros are never saved, so a saved page that reads as them is lost too. That matters only if
-    // the guest asks for it.
+  } else if (!is_expected(memory_, page, read.version)) {
+    // That matters only if the guest asks for the page.
     frames_.return_frame();
     drop(page);
     if (need == Need::prefetch) return;
     rare_path<"pager: guest needs a lost page">();
-    return memory_.stop({Code::lost, fmt::format("page {} of VM {} is lost: no copy of it is left",
-                                                 page, space_.spec().name())});
+    const char* why = read.version == Version::none
+                          ? "no copy of it is left"
+                          : "the copy that is left is not the one that the guest saved";
+    return memory_.stop(
+        {Code::lost, fmt::format("page {} of VM {} is lost: {}", page, space_.spec().name(), why)});
   }
   const Bytes bytes = unpacked(read.contents);
   if (const Result<> installed = memory_.install(page, bytes); !installed) {

@@ -161,13 +161,18 @@ void Frames::keep(PageNo page) {
   make_resident(page, Need::write);
 }
 
-void Frames::begin_leaving(PageNo page, bool saved) {
+// If the daemon dies before the page is discarded, the next pager finds it present, clears its bit,
+// and saves it anew. So it does not matter how much of this was done.
+void Frames::begin_leaving(PageNo page, Version saved) {
   if (state(page) == PageState::resident) resident_->erase(page);
   forget_origin(page);
   states_[page] = PageState::leaving;
   ++leaving_;
-  if (saved) refaults_.on_eviction(page);
-  memory_.set_saved(page, saved);
+  if (saved != Version::none) {
+    refaults_.on_eviction(page);
+    memory_.note_version(page, saved);
+  }
+  memory_.set_saved(page, saved != Version::none);
 }
 
 void Frames::vacate(PageNo page) {

@@ -13,8 +13,9 @@
 // the loop has heard of that.
 //
 // Invariants: a page holds a frame unless it is absent or fetching. A resident or outgoing page has
-// its saved bit clear. The swap cache counts a page as resident exactly while it is resident here
-// and has an origin.
+// its saved bit clear. A page's version is noted before that bit is set, and both before the page
+// is discarded. The swap cache counts a page as resident exactly while it is resident here and has
+// an origin.
 #pragma once
 
 #include <atomic>
@@ -83,7 +84,8 @@ class Frames {
   // not been protected, and so keeps its origin.
   void spare(PageNo page);
   void keep(PageNo page);
-  void begin_leaving(PageNo page, bool saved);
+  // `saved` is the version that holds its contents durably, or none if it is to read as zeros.
+  void begin_leaving(PageNo page, Version saved);
   // Wakes a leaving page once it has left, so that the guest faults on the hole.
   void wake_when_left(PageNo page) { to_wake_.insert(page); }
   void vacate(PageNo page);

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <random>
 #include <thread>
 
 #include "host/pager/tuning.h"
@@ -38,7 +39,10 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
   auto faults =
       Userfaultfd::adopt(std::move(fds[attach::kUserfaultfd]), {request.hello.address, pages});
   if (!faults) return fail(faults);
-  if (!is_sealed_memfd(fds[attach::kPagerState], attach::pager_state_bytes(pages))) {
+  const bool brings_versions = fds.size() > attach::kVersions;
+  if (!is_sealed_memfd(fds[attach::kPagerState], attach::pager_state_bytes(pages)) ||
+      (brings_versions &&
+       !is_sealed_memfd(fds[attach::kVersions], attach::versions_bytes(pages)))) {
     return fail(Code::invalid, "a memfd is missing or not sealed");
   }
   auto state = Mapping::of(fds[attach::kPagerState], attach::pager_state_bytes(pages));
@@ -52,6 +56,10 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
   owner = VmId{vm.id()};
   std::unique_ptr<LinuxGuestMemory> memory(new LinuxGuestMemory(
       link, vm.name(), std::move(fds[attach::kMemory]), std::move(*faults), std::move(*state)));
+  if (brings_versions) {
+    if (const Result<> mapped = memory->map_versions(fds[attach::kVersions]); !mapped)
+      return fail(mapped);
+  }
   const PagerState& noted = memory->state();
   ResidentLimits limits{noted.entitlement, noted.minimum, noted.maximum, noted.weight};
   memory->has_attached_before_ = limits.entitlement != 0;
@@ -59,6 +67,38 @@ Result<std::unique_ptr<LinuxGuestMemory>> LinuxGuestMemory::adopt(Link link,
   if (!ResidentLimits::is_weight(limits.weight)) limits.weight = 0;
   memory->set_limits(limits);
   return memory;
+}
+
+Result<> LinuxGuestMemory::map_versions(const Fd& file) {
+  Result<Mapping> mapped = Mapping::of(file, attach::versions_bytes(pages()));
+  if (!mapped) return fail(Code::unreachable, mapped.error().message);
+  versions_ = std::move(*mapped);
+  return {};
+}
+
+// A table that is not this guest's is emptied, so the pages that it has saved are errors. The room
+// is allocated at once, since a store to a mapping cannot report that the file system is full.
+Result<> LinuxGuestMemory::keep_versions_in(const std::string& path) {
+  if (!versions_.bytes().empty()) return {};
+  const auto cannot_write = [&](int error) {
+    const std::string reason = fail_errno("the daemon cannot write " + path, error).error().message;
+    log_wait(reason);
+    return fail(Code::unreachable, reason);
+  };
+  const Fd file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (!file) return cannot_write(errno);
+  const auto end = static_cast<off_t>(attach::versions_bytes(pages()));
+  uint64_t id = 0;
+  if (::pread(file.get(), &id, sizeof id, end) == sizeof id && id != 0 && id == state().table_id)
+    return map_versions(file);
+
+  std::random_device random;
+  id = std::uniform_int_distribution<uint64_t>(1)(random);
+  int error = ::ftruncate(file.get(), 0) == 0 ? ::posix_fallocate(file.get(), 0, end) : errno;
+  if (error == 0 && ::pwrite(file.get(), &id, sizeof id, end) < 0) error = errno;
+  if (error != 0) return cannot_write(error);
+  state().table_id = id;
+  return map_versions(file);
 }
 
 void LinuxGuestMemory::set_limits(ResidentLimits limits) {
@@ -105,12 +145,16 @@ void LinuxGuestMemory::observe(Observer* observer) {
 }
 
 // The guest keeps its pages, and attaches again at once, so this is not logged each time.
-void LinuxGuestMemory::make_wait(const std::string& reason) {
+void LinuxGuestMemory::log_wait(const std::string& reason) const {
   static std::atomic<Time> next_message;
   if (const Time now = std::chrono::steady_clock::now(); now >= next_message.load()) {
     next_message = now + tuning::kThreadLimitMessageInterval;
     spdlog::error("the guest of VM {} waits, because {}", name_, reason);
   }
+}
+
+void LinuxGuestMemory::make_wait(const std::string& reason) {
+  log_wait(reason);
   ::shutdown(link_.socket.get(), SHUT_RDWR);
 }
 

@@ -2,8 +2,8 @@
 // threads may call it. The daemon never maps the memfd, since touching a hole that way would fill
 // it.
 //
-// State that must outlive the daemon is in a second, small memfd, which the guest keeps open. The
-// guest could overwrite it, so it is treated as untrusted input; the guest would harm only itself.
+// State that must outlive the daemon is in two more memfds, which the guest keeps open. The guest
+// could overwrite them, so they are treated as untrusted input; the guest would harm only itself.
 #pragma once
 
 #include <functional>
@@ -34,6 +34,10 @@ class LinuxGuestMemory final : public GuestMemory {
 
   ~LinuxGuestMemory() override;
 
+  // Call it before paging. A guest that has brought no memfd for its versions gets this file for
+  // them, which must stay for as long as that guest may attach again.
+  Result<> keep_versions_in(const std::string& path);
+
   uint32_t pages() const override { return faults_.pages(); }
   void observe(Observer* observer) override;
   Task<PageRange> next_free() override;
@@ -48,6 +52,12 @@ class LinuxGuestMemory final : public GuestMemory {
   void discard(PageRange pages) override;
   bool is_saved(PageNo page) const override;
   void set_saved(PageNo page, bool saved) override;
+  Version noted_version(PageNo page) const override { return version(page).load(); }
+  void note_version(PageNo page, Version noted) override {
+    version(page).store(noted, std::memory_order_release);
+  }
+  bool has_all_versions() const override { return std::atomic_ref(state().has_all_versions) != 0; }
+  void note_all_versions() override { std::atomic_ref(state().has_all_versions) = 1; }
   std::optional<uint32_t> noted_limit() const override;
   void note_limit(uint32_t pages) override { state().noted_limit_plus_one = pages + 1; }
   GuestClaim noted_claim() const override { return state().claim; }
@@ -73,6 +83,8 @@ class LinuxGuestMemory final : public GuestMemory {
     uint32_t maximum;
     float weight;
     GuestClaim claim;
+    uint64_t has_all_versions;
+    uint64_t table_id;  // Random. A file of versions that ends with it is this guest's.
   };
 
   // Of 64 pages. A fault uses both words, so they share a cache line.
@@ -85,9 +97,14 @@ class LinuxGuestMemory final : public GuestMemory {
   LinuxGuestMemory(Link link, std::string name, Fd memory, Userfaultfd faults, Mapping state);
   PagerState& state() const { return *state_.as<PagerState>(); }
   std::atomic_ref<uint64_t> word(uint64_t Flags::* flag, PageNo page) const;
+  std::atomic_ref<Version> version(PageNo page) const {
+    return std::atomic_ref(versions_.as<Version>()[page]);
+  }
+  Result<> map_versions(const Fd& file);
   void set_may_be_present(PageRange pages, bool value) const;
   std::optional<std::vector<PageRange>> present_by_flags() const;
   std::vector<PageRange> present_by_search() const;
+  void log_wait(const std::string& reason) const;
   // Hangs up, so that the guest attaches again. stop() does only this for `no_space`.
   void make_wait(const std::string& reason);
   void tell_guest_to_stop(const Error& reason);
@@ -97,7 +114,8 @@ class LinuxGuestMemory final : public GuestMemory {
   Fd memory_;
   Userfaultfd faults_;
   Mapping state_;
-  Fd process_;  // The guest's folder in /proc.
+  Mapping versions_;  // Only saved pages are looked up, so a memfd stays sparse.
+  Fd process_;        // The guest's folder in /proc.
   Fd pagemap_;
   ResidentLimits limits_;  // A copy that the guest cannot change once it is admitted.
   bool has_attached_before_ = false;

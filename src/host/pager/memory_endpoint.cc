@@ -59,12 +59,12 @@ void fit_to_quota(LinuxGuestMemory& memory, const pb::VmSpec& vm) {
 class Endpoint final : public MemoryEndpoint {
  public:
   Endpoint(LinuxLoop& loop, MemoryBackend backend, VmMode& mode,
-           std::unique_ptr<UnixListener> listener, std::string lock_path, Fd lock)
+           std::unique_ptr<UnixListener> listener, std::string path, Fd lock)
       : loop_(loop),
         backend_(backend),
         mode_(mode),
         listener_(std::move(listener)),
-        lock_path_(std::move(lock_path)),
+        path_(std::move(path)),
         lock_(std::move(lock)),
         changed_(loop) {
     const bool had_guest = ::lseek(lock_.get(), 0, SEEK_END) > 0;
@@ -78,7 +78,8 @@ class Endpoint final : public MemoryEndpoint {
   void stop_guest(std::string reason) override {
     if (guest_ != nullptr)
       attach::send_notice(guest_->socket, fail(Code::not_found, std::move(reason)));
-    ::unlink(lock_path_.c_str());
+    ::unlink(attach::lock_path(path_).c_str());
+    ::unlink(attach::versions_path(path_).c_str());
   }
 
   Task<Result<>> set_limits(pb::VmLimits changes, Task<Result<>> set_quota) override {
@@ -177,6 +178,8 @@ class Endpoint final : public MemoryEndpoint {
     // Any other error would stop a guest that is attaching again.
     if (const Result<> saved = clients.set_guest(*process); !saved)
       co_return fail(Code::unreachable, saved.error().message);
+    if (const Result<> kept = (*memory)->keep_versions_in(attach::versions_path(path_)); !kept)
+      co_return kept;
 
     mode_.take_as_memory();
     releasing_.reset();
@@ -219,6 +222,7 @@ class Endpoint final : public MemoryEndpoint {
       const MemoryBudget::Absentee absent(backend_.budget);
       while (attach::is_locked(lock_)) co_await loop_.sleep(tuning::kGuestLockPollInterval);
     }
+    ::unlink(attach::versions_path(path_).c_str());
     co_await release_guest_pages(loop_, backend_.space);
     std::ignore = ::ftruncate(lock_.get(), 0);
   }
@@ -229,7 +233,7 @@ class Endpoint final : public MemoryEndpoint {
   MemoryBackend backend_;
   VmMode& mode_;
   std::unique_ptr<UnixListener> listener_;
-  std::string lock_path_;
+  std::string path_;
   Fd lock_;
   Guest* guest_ = nullptr;
   bool changing_limits_ = false;
@@ -250,7 +254,7 @@ Result<std::unique_ptr<MemoryEndpoint>> MemoryEndpoint::open(LinuxLoop& loop, Me
   const std::string lock_path = attach::lock_path(path);
   Fd lock(::open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!lock) return fail_errno("cannot open " + lock_path);
-  return std::make_unique<Endpoint>(loop, backend, mode, std::move(*listener), lock_path,
+  return std::make_unique<Endpoint>(loop, backend, mode, std::move(*listener), path,
                                     std::move(lock));
 }
 

@@ -27,7 +27,7 @@ class MemoryEndpoint {
   static constexpr size_t kMaxDescriptors =
       kMaxConnections * (1 + attach::kMaxDescriptors) + 2 + tuning::kMaxFollowedThreads + 3;
 
-  // Replaces a socket left at `path`, and keeps a file `path`.lock beside it.
+  // Replaces a socket left at `path`, and keeps `path`.lock and `path`.versions beside it.
   static Result<std::unique_ptr<MemoryEndpoint>> open(LinuxLoop& loop, MemoryBackend backend,
                                                       VmMode& mode, const std::string& path);
 

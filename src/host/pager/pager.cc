@@ -12,6 +12,7 @@
 #include "host/pager/evictor.h"
 #include "host/pager/fetcher.h"
 #include "host/pager/limit_keeper.h"
+#include "host/pager/page_versions.h"
 #include "host/pager/tuning.h"
 
 namespace tierswap {
@@ -87,6 +88,7 @@ class Pager::Parts {
   // The pages of an earlier guest, or of an old disk, are freed before this guest stores or reads
   // any. That may take as long as the pool is away, and it runs within its limit meanwhile.
   Task<> claim_pages() {
+    if (memory_.noted_claim().guest == 0) memory_.note_all_versions();  // It has saved nothing.
     while (!backend_.cache.accept_guest(memory_.noted_claim())) {
       rare_path<"pager: a guest waits until pages that are not its own are freed">();
       // A guest that has swapped out to another disk is not finished while it rests: that disk may
@@ -102,6 +104,7 @@ class Pager::Parts {
     // change.
     co_await loop_.yield();
     evictor_.start();
+    co_await note_missing_versions(loop_, memory_, backend_.cache);
   }
 
   // For a large guest this takes a good part of a second, so faults are served meanwhile.
@@ -130,7 +133,7 @@ class Pager::Parts {
         if (state == PageState::resident || state == PageState::outgoing) held.push_back(page);
         return state != PageState::arriving && state != PageState::leaving;
       });
-      for (const PageNo page : held) frames_.begin_leaving(page, false);
+      for (const PageNo page : held) frames_.begin_leaving(page, Version::none);
       co_await evictor_.discard(held);
       if (remaining.empty()) break;
       rare_path<"pager: a free waits for a page in transit">();

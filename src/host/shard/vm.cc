@@ -355,11 +355,13 @@ bool Vm::accept_guest(GuestClaim noted) {
   return true;
 }
 
-// Marks count up, so that a hypervisor cannot collect claims until one matches its successor's.
+// Marks count up, so that a hypervisor cannot collect claims until one matches its successor's. As
+// versions do, they start at a random point in each run: another copy of this disk may have gone on
+// from the same mark.
 void Vm::make_next_guest() {
-  const VmState::Guest last = state_.pending_guest;
+  const bool counts_on = std::exchange(has_made_a_guest_, true);
   const uint64_t random = loop_.random();
-  const uint32_t mark = (last.id == 0 ? random : last.mark() + 2) | 1;
+  const uint32_t mark = (counts_on ? state_.pending_guest.mark() + 2 : random) | 1;
   index_writer_.set_guest(state_, {.id = VmState::Guest::kWholeId | random >> 32 << 32 | mark});
 }
 

@@ -99,6 +99,7 @@ class Vm final : public SwapSpace, ReadHints, DirectReader, BatchWriter, SwapCac
   SwapStats& stats_;
   std::atomic<uint64_t> last_version_;
   std::optional<uint32_t> holder_user_ = state_.holder_user;  // Including what is not committed.
+  bool has_made_a_guest_ = false;
   uint64_t guest_signature_ = 0;
   uint64_t accepted_swap_outs_ = 0;  // What the guest had noted, which no claim may take from it.
   std::atomic<bool> has_refused_guest_ = false;

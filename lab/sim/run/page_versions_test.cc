@@ -1,0 +1,221 @@
+// A memory guest over a real shard, with no model in between, so that only the pager stands between
+// a wrong index and the guest. tests/planted/bugs.toml breaks recovery beneath some of these tests.
+#include <gtest/gtest.h>
+
+#include "host/index/vm_state.h"
+#include "sim/run/test_script.h"
+
+namespace tierswap::sim {
+namespace {
+
+constexpr uint32_t kPages = 512;
+constexpr uint32_t kResidentPages = 64;
+
+class PageVersions : public testing::Test, protected PagingHost {
+ protected:
+  // What the guest gets for its absent pages.
+  struct Reads {
+    uint32_t right = 0;
+    uint32_t wrong = 0;
+    uint32_t other_versions = 0;  // Refused by the pager.
+    uint32_t missing = 0;
+
+    std::string text() const {
+      return fmt::format("{} wrong pages, {} refused for their versions, {} missing and {} right",
+                         wrong, other_versions, missing, right);
+    }
+  };
+
+  PageVersions()
+      : PagingHost({.dram_bytes = 128 * kKiB, .pool_nvm_bytes = 8 * kMiB, .policy = "heat"}, 1,
+                   kPages, kPages, {.fullness = 0}) {
+    cluster.end_fault_free_period();
+    backend().space.record_as_memory();
+    attach();
+    for (PageNo page = 0; page < kPages; ++page) write(page);
+    world.run_for(3s);
+  }
+
+  MemoryBackend backend() { return dynamic_cast<CheckedSpace&>(*guest(0).space()).unchecked(); }
+  Loop& daemon() { return host.computer().process; }
+  PageLocation location_of(PageNo page) {
+    return host.shard().location_of(guest(0).model.id(), page);
+  }
+  std::shared_ptr<Memory> new_memory() {
+    return std::make_shared<Memory>(world, daemon(), kPages, kPages, true);
+  }
+  void attach() {
+    pager_.emplace(daemon(), backend(), *memory_,
+                   ResidentLimits{.entitlement = kResidentPages, .maximum = kResidentPages});
+  }
+  void write(PageNo page) {
+    contents_[page] = draw_content(world.random(), 1);
+    world.run(memory_->access(page, contents_[page]));
+  }
+  void cut_host_off() {
+    host.computer().etcd.cut_off = true;
+    for (PoolServer* server : cluster.pool())
+      world.fabric.cut(host.computer().port, server->computer().port);
+  }
+  // Behind the guest's back.
+  void replace_copy(PageNo page) {
+    const PackedPage other = pack(contents_of(draw_content(world.random(), 1)));
+    ASSERT_TRUE(world.run(backend().space.swap_out(page, other, kNever)));
+  }
+  void put_disk_back(Image disk) {
+    pager_.reset();
+    host.lose_power();
+    host.computer().disk.restore(std::move(disk));
+    cluster.note_lost_disk(host);
+    world.fabric.mend_all();
+    host.computer().etcd.cut_off = false;
+    host.start();
+    ASSERT_TRUE(world.run_until([&] { return host.serving(); }, 30s));
+  }
+
+  // An error ends a guest, so a twin with the same notes then goes on with the next page.
+  Reads read_absent_pages() {
+    Reads reads;
+    const std::shared_ptr<Memory> original = memory_;
+    for (PageNo page = 0; page < kPages; ++page) {
+      if (!original->is_saved(page)) continue;
+      if (memory_ == original || memory_->stopped()) attach_twin_of(*original);
+      std::optional<ContentId> found;
+      Scope reading;
+      reading.spawn([](Memory& memory, PageNo wanted, auto& result) -> Task<> {
+        result = co_await memory.access(wanted, {});
+      }(*memory_, page, found));
+      EXPECT_TRUE(world.run_until([&] { return found || memory_->stopped(); }, 60s));
+      if (found) {
+        ++(found == contents_[page] ? reads.right : reads.wrong);
+      } else if (const std::optional<Error>& error = memory_->stopped()) {
+        ++(error->message.contains("is not the one") ? reads.other_versions : reads.missing);
+      }
+    }
+    return reads;
+  }
+  void attach_twin_of(const Memory& original) {
+    pager_.reset();
+    memory_ = new_memory();
+    memory_->note_claim(original.noted_claim());
+    if (original.has_all_versions()) memory_->note_all_versions();
+    for (PageNo page = 0; page < kPages; ++page) {
+      memory_->set_saved(page, original.is_saved(page));
+      memory_->note_version(page, original.noted_version(page));
+    }
+    attach();
+  }
+
+  std::vector<ContentId> contents_ = std::vector<ContentId>(kPages);
+  std::shared_ptr<Memory> memory_ = new_memory();
+  std::optional<Pager> pager_;
+};
+
+// The guest reads in order, so most of these pages are first met by a prefetch.
+TEST_F(PageVersions, NoTierGivesAGuestAnotherVersion) {
+  uint32_t replaced = 0;
+  for (PageNo page = 0; page < kPages; ++page) {
+    if (page % 8 == 0 || !memory_->is_saved(page)) continue;
+    replace_copy(page);
+    ++replaced;
+  }
+  world.run_for(3s);
+  std::set<Tier> tiers;
+  for (PageNo page = 1; page < kPages; page += 2) {
+    if (memory_->is_saved(page)) tiers.insert(backend().direct.locate(page).tier);
+  }
+  ASSERT_EQ(tiers, (std::set{Tier::dram, Tier::local, Tier::pool}));
+  const Reads reads = read_absent_pages();
+  EXPECT_EQ(reads.other_versions, replaced) << reads.text();
+  EXPECT_EQ(reads.wrong + reads.missing, 0) << reads.text();
+  EXPECT_GT(reads.right, 0);
+}
+
+TEST_F(PageVersions, AnotherVersionCostsNothingUntilTheGuestNeedsThatPage) {
+  constexpr PageNo kReplaced = 200;
+  replace_copy(kReplaced);
+  for (PageNo page = 0; page < kPages; ++page) {
+    if (page != kReplaced) ASSERT_EQ(world.run(memory_->access(page, {})), contents_[page]);
+  }
+  EXPECT_FALSE(memory_->is_present(kReplaced));
+  world.run(memory_->free({kReplaced, 1}));
+  EXPECT_EQ(world.run(memory_->access(kReplaced, {})), kZeros);
+}
+
+// A daemon may die after an acknowledgement, before the version is noted, or before the page is
+// discarded. The page is still present, so neither the notes nor the stored copy count.
+TEST_F(PageVersions, AnEvictionThatWasCutShortCostsNoPage) {
+  pager_.reset();
+  int cut_short = 0;
+  for (PageNo page = 0; page < kPages; ++page) {
+    if (!memory_->is_present(page)) continue;
+    replace_copy(page);
+    if (++cut_short % 3 > 0) memory_->note_version(page, backend().cache.version_of(page));
+    if (cut_short % 3 > 1) memory_->set_saved(page, true);
+  }
+  ASSERT_GT(cut_short, 3);
+  attach();
+  for (PageNo page = 0; page < 2 * kPages; ++page) {
+    ASSERT_EQ(world.run(memory_->access(page % kPages, {})), contents_[page % kPages]);
+  }
+}
+
+// Its signed claim is the one thing that it cannot make up.
+TEST_F(PageVersions, AHypervisorThatNamesItsPredecessorsVersionsGetsNoPage) {
+  pager_.reset();
+  memory_->note_claim({.guest = memory_->noted_claim().guest});
+  const Reads reads = read_absent_pages();
+  EXPECT_EQ(reads.right + reads.wrong, 0) << reads.text();
+  EXPECT_GT(reads.missing, 0);
+}
+
+// In the next two, recovery leaves the pager nothing to refuse, unless a bug has been planted.
+TEST_F(PageVersions, ARecoveryAfterAnOverwriteOffersNoStalePage) {
+  constexpr PageNo kChanged = 0;
+  ASSERT_TRUE(location_of(kChanged).in_pool());
+  world.run(memory_->access(kChanged, {}));  // A page that is first read keeps its pool copy.
+  write(kChanged);
+  cut_host_off();  // So the last catalog, which lists that copy, stays the last.
+  for (PageNo page = 0; page < 4 * kPages; ++page) {
+    if (location_of(page % kPages).is_local() && page % kPages != kChanged)
+      world.run(memory_->access(page % kPages, {}));
+  }
+  put_disk_back({});
+  const Reads reads = read_absent_pages();
+  EXPECT_EQ(reads.wrong + reads.other_versions, 0) << reads.text();
+  EXPECT_GT(reads.right, 0);
+}
+
+TEST_F(PageVersions, AnOldDiskThatNoOtherNodeCanTellOffersNoStalePage) {
+  cut_host_off();
+  world.run_for(3s);
+  Image old = host.computer().disk.durable();
+  for (PageNo page = 0; page < kPages; ++page) {
+    if (!location_of(page).in_pool()) write(page);
+  }
+  put_disk_back(std::move(old));
+  const Reads reads = read_absent_pages();
+  EXPECT_EQ(reads.wrong + reads.other_versions, 0) << reads.text();
+  EXPECT_GT(reads.missing, 0);
+}
+
+// Two daemons that start on copies of one disk know nothing of each other's guests.
+TEST_F(PageVersions, TwoCopiesOfADiskGiveTheirNextGuestsDifferentMarks) {
+  pager_.reset();
+  ASSERT_TRUE(world.run(backend().space.free({0, kPages}, kNever)));
+  world.run_for(3s);
+  cut_host_off();
+  world.run_for(3s);
+  Image copy = host.computer().disk.durable();
+  const auto next_mark = [this] {
+    EXPECT_TRUE(backend().cache.accept_guest({}));
+    return VmState::Guest{backend().cache.claim().guest}.mark();
+  };
+  const uint32_t first = next_mark();
+  put_disk_back(std::move(copy));
+  ASSERT_FALSE(backend().space.has_lost_a_disk()) << "the copy should pass for current";
+  EXPECT_NE(next_mark(), first);
+}
+
+}  // namespace
+}  // namespace tierswap::sim

@@ -132,7 +132,7 @@ Bytes sample_refusal() {
 
 Bytes sample_hello() {
   const attach::Hello hello{.address = 1, .pages = 2, .resident_limit = 3};
-  return fmt::format("{} {} {}", view_of(hello), +attach::kMaxDescriptors,
+  return fmt::format("{} {} {}", view_of(hello), attach::kRequiredDescriptors,
                      attach::pager_state_bytes(1 << 20));
 }
 

@@ -10,6 +10,7 @@
 #include <array>
 #include <cstring>
 
+#include "attach/kvm_cpuid.h"
 #include "base/limits.h"
 #include "base/size.h"
 
@@ -73,16 +74,12 @@ void write_firmware(const AnonymousMemory& firmware, uint64_t ram_bytes) {
   std::copy(+guest_program, +guest_program_end, &firmware.bytes()[kProgramAt]);
 }
 
-// Compiled as C++, Debian 12's headers give the wrong size to a structure that ends in a flexible
-// array. So this does not use kvm_cpuid2, nor the requests whose numbers include its size.
 bool copy_cpuid(int kvm, int processor) {
   constexpr uint32_t kEntries = 256;
   struct {
-    uint64_t count = kEntries;
+    CpuidList list{.count = kEntries};
     std::array<kvm_cpuid_entry2, kEntries> entries{};
   } cpuid;
-  constexpr uint32_t kGetSupportedCpuid = _IOWR(KVMIO, 0x05, uint64_t);
-  constexpr uint32_t kSetCpuid = _IOW(KVMIO, 0x90, uint64_t);
   return ioctl(kvm, kGetSupportedCpuid, &cpuid) == 0 && ioctl(processor, kSetCpuid, &cpuid) == 0;
 }
 

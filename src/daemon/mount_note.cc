@@ -47,6 +47,7 @@ struct XfsGeometry {
 };
 constexpr unsigned long kGetFileSystemUuid = _IOR(0x15, 0, FileSystemUuid);
 constexpr unsigned long kGetXfsGeometry = _IOR('X', 100, XfsGeometry);
+static_assert(sizeof(FileSystemUuid) == 17 && sizeof(XfsGeometry) == 112, "as in the kernel");
 
 // Some file systems, such as XFS, give their device's number for an id. That names a slot and not
 // the disk in it, so their UUID is used instead.

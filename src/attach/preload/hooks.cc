@@ -2,7 +2,6 @@
 // guest's RAM a PagedMemory; see guest_ram.h. The others keep devices and other processes from
 // using the RAM unseen; see bounce.h and syscall_filter.h.
 #include <fmt/core.h>
-#include <linux/kvm.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -19,6 +18,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "attach/kvm_cpuid.h"
 #include "attach/preload/bounce.h"
 #include "attach/preload/guest_ram.h"
 #include "attach/preload/syscall_filter.h"
@@ -81,13 +81,19 @@ bool sends_ram(const msghdr& message) {
   return false;
 }
 
+// Unlike its descriptor, this is not given to the next connection.
+ino_t identity_of(int socket) {
+  struct stat about{};
+  return ::fstat(socket, &about) == 0 ? about.st_ino : 0;
+}
+
 // QEMU sends the RAM only when the guest starts a vhost-user device, and exits if a SCSI adapter
 // cannot start. So that is refused sooner, while it is plugged in and announces its rings, of which
 // it has at least three. A network device must get past this, because QEMU would repeat its
 // handshake for ever. It announces two rings at a time, and asks for features in between. So must a
 // disk, or QEMU would stop the guest until the back end connects again. Unlike an adapter, it
 // agrees to read its configuration from the back end, and does that after its rings.
-bool announces_third_ring(const msghdr& message) {
+bool announces_third_ring(int fd, const msghdr& message) {
   constexpr uint32_t kGetFeatures = 1;
   constexpr uint32_t kSetVringCall = 13;
   constexpr uint32_t kSetProtocolFeatures = 16;
@@ -95,25 +101,27 @@ bool announces_third_ring(const msghdr& message) {
   constexpr uint64_t kConfigFeature = 1 << 9;
   constexpr size_t kHeaderBytes = 12;
   thread_local int rings = 0;
-  thread_local uint64_t agreed = 0;
+  thread_local std::optional<ino_t> disk_connection;
+  uint64_t agreed = 0;
   uint32_t request = 0;
   if (message.msg_iovlen != 1 || message.msg_iov->iov_len < sizeof request) return false;
   std::memcpy(&request, message.msg_iov->iov_base, sizeof request);
   if (request == kGetFeatures) rings = 0;
-  if (request == kGetConfig) agreed = 0;
+  if (request == kGetConfig) disk_connection.reset();
   if (request == kSetProtocolFeatures && message.msg_iov->iov_len == kHeaderBytes + sizeof agreed) {
     std::memcpy(&agreed, static_cast<char*>(message.msg_iov->iov_base) + kHeaderBytes,
                 sizeof agreed);
+    disk_connection.reset();
+    if ((agreed & kConfigFeature) != 0) disk_connection = identity_of(fd);
   }
-  if ((agreed & kConfigFeature) != 0) return false;
   // What a guest writes to a socket's character device never comes with a descriptor.
   return request == kSetVringCall && message.msg_controllen > 0 && !ram_bytes().empty() &&
-         ++rings >= 3;
+         disk_connection != identity_of(fd) && ++rings >= 3;
 }
 
 // A hot-plugged vhost-user back end would map the empty file, and take it for the guest's memory.
 ssize_t send_message(int fd, const msghdr& message, int flags) {
-  if (!sends_ram(message) && !announces_third_ring(message))
+  if (!sends_ram(message) && !announces_third_ring(fd, message))
     return ::syscall(SYS_sendmsg, fd, &message, flags);
   tell_user(
       "tierswap: refused to share the guest's memory with another process: vhost-user cannot "
@@ -153,20 +161,16 @@ uint32_t nesting_bit_of(const kvm_cpuid_entry2& leaf) {
 }
 
 // Hides those features, so that `-cpu host` lacks them, and refuses a processor that has them.
-int control_cpuid(int fd, uint32_t request, kvm_cpuid2& cpuid) {
-  // In C++, some versions of the kernel's header put `entries` at the wrong offset.
-  const auto leaves = [&] {
-    return std::span(reinterpret_cast<kvm_cpuid_entry2*>(&cpuid.padding + 1), cpuid.nent);
-  };
-  if (request == KVM_SET_CPUID2 && std::ranges::any_of(leaves(), nesting_bit_of)) {
+int control_cpuid(int fd, uint32_t request, CpuidList& cpuid) {
+  if (request == kSetCpuid && std::ranges::any_of(cpuid.leaves(), nesting_bit_of)) {
     tell_user(
         "tierswap: nested virtualization cannot be used with paged RAM, since the processor "
         "could write to a page that is evicted\n");
     return failure(EPERM);
   }
   if (::syscall(SYS_ioctl, fd, request, &cpuid) != 0) return -1;
-  if (request == KVM_GET_SUPPORTED_CPUID) {
-    for (kvm_cpuid_entry2& leaf : leaves()) leaf.ecx &= ~nesting_bit_of(leaf);
+  if (request == kGetSupportedCpuid) {
+    for (kvm_cpuid_entry2& leaf : cpuid.leaves()) leaf.ecx &= ~nesting_bit_of(leaf);
   }
   return 0;
 }
@@ -175,8 +179,8 @@ int control_cpuid(int fd, uint32_t request, kvm_cpuid2& cpuid) {
 // The filter would refuse the same requests, but could not say why.
 int control(int fd, uint32_t request, void* argument) {
 #if defined(__x86_64__)
-  if (argument != nullptr && (request == KVM_GET_SUPPORTED_CPUID || request == KVM_SET_CPUID2)) {
-    return control_cpuid(fd, request, *static_cast<kvm_cpuid2*>(argument));
+  if (argument != nullptr && (request == kGetSupportedCpuid || request == kSetCpuid)) {
+    return control_cpuid(fd, request, *static_cast<CpuidList*>(argument));
   }
 #endif
   if (is_harmless_ioctl(request) || (request == kVhostSetOwner && is_copying_vhost_device(fd))) {

@@ -5,10 +5,12 @@
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
 #include <fstream>
 
+#include "attach/kernel_check.h"
 #include "attach/preload_env.h"
 #include "base/limits.h"
 
@@ -49,6 +51,9 @@ Result<uint64_t> features_of(const Fd& fd) {
 }  // namespace
 
 Result<Userfaultfd> Userfaultfd::create(Region region, bool kernel_faults) {
+  utsname kernel{};
+  ::uname(&kernel);
+  if (const Result<> fit = check_kernel(kernel.release, kernel.version); !fit) return fail(fit);
   Result<Fd> fd = open_userfaultfd(kernel_faults);
   if (!fd) return fail(fd);
   Userfaultfd made(std::move(*fd), region);
@@ -57,7 +62,8 @@ Result<Userfaultfd> Userfaultfd::create(Region region, bool kernel_faults) {
                                .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
   if (::ioctl(made.fd(), UFFDIO_API, &api) != 0 ||
       ::ioctl(made.fd(), UFFDIO_REGISTER, &registration) != 0) {
-    return fail_errno("userfaultfd cannot protect shared memory; it takes Linux 5.19 or later");
+    return fail_errno(
+        "userfaultfd cannot protect shared memory; the kernel needs CONFIG_PTE_MARKER_UFFD_WP");
   }
   return made;
 }

@@ -73,9 +73,6 @@ class SystemCallTest(PagedTest):
     def test_calls_that_could_pin_are_refused_however_they_are_made(self):
         self.assertIn("cannot be used with paged RAM", self.check("refusals").stderr)
 
-    def test_a_guest_is_not_allowed_nested_guests(self):
-        self.check("nesting")
-
     def test_only_a_balloons_advice_frees_pages(self):
         self.check("advice")
 

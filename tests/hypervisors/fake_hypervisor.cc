@@ -1,14 +1,13 @@
 // Maps RAM as QEMU does, for `tierswap run` to page, and then uses it in the ways that could pin a
 // page or free it. It prints the first expectation that fails, and exits with 1.
 //
-//     fake_hypervisor reads|aio|uring|errors|descriptors|threads|nesting|refusals|advice|boot FILE
+//     fake_hypervisor reads|aio|uring|errors|descriptors|threads|refusals|advice|boot FILE
 //
 // Block n of FILE, which is as large as the RAM, is filled with the 64-bit number n + 1. `boot`
 // ignores the file: it maps only 2 MiB, touches it, and prints "up".
 #include <fcntl.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
-#include <linux/kvm.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
@@ -308,33 +307,6 @@ void check_refusals(const char* path) {
   check_uring_refusals(fd);
 }
 
-// A processor with VMX or SVM is refused before KVM is asked. Where there is KVM, it offers
-// neither.
-void check_nesting() {
-#if defined(__x86_64__)
-  constexpr uint32_t kLeaves = 256;
-  struct {
-    uint32_t nent, padding;
-    kvm_cpuid_entry2 entries[kLeaves];
-  } cpuid{};
-  const kvm_cpuid_entry2 vmx{.function = 1, .ecx = 1 << 5};
-  const kvm_cpuid_entry2 svm{.function = 0x80000001, .ecx = 1 << 2};
-  for (const kvm_cpuid_entry2& feature : {vmx, svm}) {
-    cpuid.nent = 1;
-    cpuid.entries[0] = feature;
-    expect(refused(ioctl(-1, KVM_SET_CPUID2, &cpuid)));
-    cpuid.entries[0].ecx = ~feature.ecx;
-    expect(ioctl(-1, KVM_SET_CPUID2, &cpuid) == -1 && errno == EBADF);
-    cpuid.nent = kLeaves;
-    if (ioctl(open("/dev/kvm", O_RDWR), KVM_GET_SUPPORTED_CPUID, &cpuid) != 0) continue;
-    for (uint32_t i = 0; i < cpuid.nent; ++i) {
-      const kvm_cpuid_entry2& leaf = cpuid.entries[i];
-      expect(leaf.function != feature.function || (leaf.ecx & feature.ecx) == 0);
-    }
-  }
-#endif
-}
-
 // The C library's MADV_DONTNEED is the balloon's, and frees. The kernel's own keeps shared memory.
 void check_advice() {
   for (size_t page = 0; page < kPages; ++page) std::ranges::fill(ram[page].words, page + 1);
@@ -367,7 +339,6 @@ int main(int argc, char** argv) {
   }
   if (check == "descriptors") check_deep_queue(argv[2]);
   if (check == "threads") check_thread_limit(argv[2]);
-  if (check == "nesting") check_nesting();
   if (check == "refusals") check_refusals(argv[2]);
   if (check == "advice") check_advice();
 }

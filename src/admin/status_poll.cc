@@ -147,13 +147,26 @@ class StatusPoll {
     answer = roster ? Result<>() : fail(roster);
     note_expiry("etcd/" + std::to_string(id), (*member)->certificate_expiry());
     if (!roster) co_return;
+    if (has_operators_key() && !config_.has_external_etcd()) start(ask_release_of_member(id));
     if (!std::exchange(listed_, true)) co_await ask_listed_nodes(registry, *roster);
-    if (may_ask_for_alarms() && co_await is_full(**member))
+    if (has_operators_key() && co_await is_full(**member))
       answer = fail(Code::no_space, "it is full (NOSPACE), and takes no writes");
   }
 
-  // A member would take that request from any other key for a sign of theft.
-  bool may_ask_for_alarms() const {
+  // The first release passes that request on to etcd, which does not know it.
+  Task<> ask_release_of_member(uint32_t id) {
+    constexpr unsigned kHttpOk = 200;
+    constexpr unsigned kHttpNotFound = 404;
+    const auto client = HttpsClient::make(loop_, config_.etcd[id], config_.tls);
+    if (!client) co_return;
+    const HttpAnswer answer = co_await (*client)->get(kReleasePath, deadline_ - loop_.now());
+    if (answer.status == kHttpOk || answer.status == kHttpNotFound)
+      view_.releases["etcd/" + std::to_string(id)] =
+          answer.status == kHttpOk ? answer.body : kFirstRelease;
+  }
+
+  // From any other key, a member takes a request for more than records for a sign of theft.
+  bool has_operators_key() const {
     const auto own = Certificate::read(config_.tls.certificate);
     return own && own->name().value_or("") == "admin";
   }

@@ -11,6 +11,8 @@ inline std::string etcd_root(const std::string& cluster) { return "/tierswap/" +
 
 // A supervised member answers a post of a revocation list itself; see daemon/key_updater.h.
 inline constexpr const char* kRevocationsPath = "/revocations";
+// And it tells an operator's key here which release it runs.
+inline constexpr const char* kReleasePath = "/release";
 
 // Each parse() accepts exactly what to_json() can make.
 struct EtcdRead {

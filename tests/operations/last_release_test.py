@@ -1,0 +1,172 @@
+"""Whatever the last release has stored or started survives the upgrade to this build.
+
+tools/build-revision builds that release from Git. TIERSWAP_EARLIER names another program to start from.
+"""
+
+import errno
+import os
+import random
+import signal
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tests.harness.cluster import Cluster
+from tests.harness.linux_guest import LinuxGuest
+from tests.harness.memory_guest import PAGE
+from tests.harness.nbd_client import NbdClient
+from tests.harness.processes import PATIENCE_S, ROOT, TIERSWAP, is_running, run, wait_until
+from tests.operations.upgrade_test import PAGES, Load, WaitingDisk
+
+TIERS = ("dram_bytes", "local_bytes", "pool_bytes")
+ORDER = ("etcd", "pool", "host")  # As in CHANGELOG.md.
+
+
+def release_of(program: str) -> str:
+    return run(program, "--version").stdout.split()[1]
+
+
+class UpgradeTest(unittest.TestCase):
+    earlier: str
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.earlier = os.environ.get("TIERSWAP_EARLIER") or run(ROOT / "tools/build-revision", Path(TIERSWAP).parent, timeout=None).stdout.strip()
+
+    def start(self, **options: object) -> None:
+        self.cluster = self.enterContext(Cluster(program=self.earlier, pool_node_nvm="256MiB", **options))
+        self.names = [name for kind in ORDER for name in self.cluster.nodes if name.startswith(kind)]
+
+    def earlier_command(self, *arguments: object) -> str:
+        return run(self.earlier, *arguments, "--cluster", self.cluster.dir).stdout.strip()
+
+    def add_vm(self, name: str, size: int, host: int = 0) -> str:
+        return self.earlier_command("vm", "add", name, "--host", host, "--size", size, "--quota", size)
+
+    def stop(self, name: str) -> None:
+        self.cluster.signal(name, signal.SIGTERM)
+        wait_until(lambda: not is_running(self.cluster.nodes[name]["pid"]), f"{name} to stop")
+
+    def start_this_build(self, *names: str) -> None:
+        for name in names:
+            self.cluster.nodes[name]["argv"][0] = TIERSWAP
+        self.cluster.restart(*names)
+
+    def wait_whole(self) -> None:
+        wait_until(lambda: (now := self.cluster.status())["healthy"] and now["pool"]["single_copy_bytes"] == 0,
+                   lambda: self.cluster.command("status", check=False).stdout + self.cluster.logs())
+
+
+class RunningGuests(UpgradeTest):
+    def test_guests_of_both_kinds_keep_every_page_while_the_nodes_are_upgraded_in_turn(self) -> None:
+        self.start(hosts=2, sharing="none")
+        disk = WaitingDisk(self.add_vm("disk", PAGES * PAGE))
+        self.addCleanup(disk.close)
+        load = Load(disk)
+        work = ThreadPoolExecutor().submit(load.run)
+        self.addCleanup(load.ending.set)
+
+        self.add_vm("memory", 256 << 20, host=1)
+        launcher = [self.earlier, "run", "memory", "--cluster", self.cluster.dir, "--resident", "160MiB", "--"]
+        if "userfaultfd is not allowed" in (refusal := run(*launcher, "true", check=False).stderr):
+            self.skipTest(refusal)
+        linux = self.enterContext(LinuxGuest(self.cluster.scratch, 256, [], launcher))
+        linux.expect("is up")
+        linux.type("churn 180")
+        linux.expect("all right")
+
+        def let_disk_work() -> None:
+            goal = load.steps + 200
+            wait_until(lambda: work.result() if work.done() else load.steps > goal, self.cluster.logs, 5 * PATIENCE_S)
+
+        let_disk_work()
+        wait_until(lambda: all(self.cluster.vm(name)[tier] > 0 for name in ("disk", "memory") for tier in TIERS), "pages in every tier")
+        releases = dict.fromkeys(self.names, release_of(self.earlier))
+        for kind in ORDER:
+            linux.type("round")  # It checks every word that it has written, and writes again.
+            linux.expect("under way")
+            for name in reversed([name for name in self.names if name.startswith(kind)]):
+                self.stop(name)
+                self.start_this_build(name)
+                self.wait_whole()
+                let_disk_work()
+                releases[name] = release_of(TIERSWAP)
+                wait_until(lambda: self.cluster.status()["versions"] == releases, lambda: f"{releases} in {self.cluster.status()}")
+            linux.expect("all right")
+
+        linux.type("round")
+        linux.expect("all right")
+        load.ending.set()
+        work.result(5 * PATIENCE_S)
+        self.assertFalse({"REFUSALS", "PAGES_LOST", "CORRUPTION"} & {problem["code"] for problem in self.cluster.status()["problems"]})
+        self.assertIn("memory", self.earlier_command("vm", "ls"))
+
+
+class StoredPages(UpgradeTest):
+    def setUp(self) -> None:
+        self.start(etcd_nodes=1)
+        self.uri, self.dice = self.add_vm("disk", PAGES * PAGE), random.Random(1)
+        self.expected = [b""] * PAGES
+        self.write(range(PAGES))
+        self.assertGreater(min(self.cluster.vm("disk")[tier] for tier in ("local_bytes", "pool_bytes")), 0)
+
+    def write(self, pages: range) -> None:
+        with NbdClient(self.uri) as disk:
+            for first in pages[::64]:
+                self.expected[first:first + 64] = [self.dice.randbytes(PAGE) for _ in range(64)]
+                self.assertEqual(disk.write(first * PAGE, b"".join(self.expected[first:first + 64])), 0)
+
+    def readable_pages(self, pages: range = range(PAGES)) -> int:
+        """Fails on a wrong one."""
+        readable = 0
+        with NbdClient(self.uri) as disk:
+            for page in pages:
+                try:
+                    self.assertTrue(disk.read(page * PAGE, PAGE) == self.expected[page], f"page {page} is wrong")
+                    readable += 1
+                except OSError as error:
+                    self.assertEqual(error.errno, errno.EIO)
+        return readable
+
+    def test_all_are_kept_through_an_upgrade_with_a_reboot_of_every_machine(self) -> None:
+        self.cluster.kill(*self.names)
+        for name in self.names:
+            self.cluster.forget_uptime(name)
+        self.start_this_build(*self.names)
+        self.wait_whole()
+        self.assertEqual(self.readable_pages(), PAGES)
+
+    def test_the_earlier_release_then_leaves_the_disks_alone(self) -> None:
+        for name in "pool/0", "host/0":
+            node = self.cluster.nodes[name]
+            self.stop(name)
+            self.start_this_build(name)
+            self.wait_whole()
+            self.stop(name)
+            before = {file: file.read_bytes() for file in Path(node["data"]).iterdir()}
+            self.assertIn("run the version that wrote it", run(self.earlier, *node["argv"][1:], check=False, timeout=PATIENCE_S).stderr)
+            self.assertTrue({file: file.read_bytes() for file in Path(node["data"]).iterdir()} == before, f"{name}'s disk has changed")
+            self.start_this_build(name)
+            self.wait_whole()
+        self.assertEqual(self.readable_pages(), PAGES)
+
+    def test_its_rollback_marker_confirms_the_disk_while_nobody_else_can(self) -> None:
+        self.write(range(64))
+        self.cluster.kill(*self.names)
+        self.start_this_build("host/0")
+        wait_until(lambda: any(vm["local_bytes"] for vm in self.cluster.status()["vms"]), self.cluster.logs)
+        self.assertEqual(self.readable_pages(range(64)), 64)
+
+    def test_a_host_with_an_old_disk_recovers_from_what_the_earlier_release_has_signed(self) -> None:
+        old_disk = self.cluster.snapshot("host/0")
+        self.write(range(PAGES))
+        in_pool = self.cluster.vm("disk")["pool_bytes"] // PAGE
+        self.cluster.kill(*self.names)
+        self.cluster.roll_back("host/0", old_disk)
+        self.start_this_build(*self.names)
+        self.wait_whole()
+        self.assertGreaterEqual(self.readable_pages(), in_pool // 2, "the catalog lags, but not that far")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/versions.h"
 #include "etcd/command_line.h"
 #include "etcd/disk_copy.h"
 #include "etcd/pending_era.h"
@@ -30,10 +31,11 @@ bool is_trusted(const std::string& caller) {
   return caller == "admin" || caller.starts_with("etcd/");
 }
 
-// The supervisor itself answers requests for the disk, and takes revocations, so those need a
-// connection of their own.
+// The supervisor itself answers requests for the disk and the release, and takes revocations, so
+// those need a connection of their own.
 bool is_relayed(const std::string& caller, const std::string& opening) {
   return is_trusted(caller) && !opening.starts_with(std::string("GET ") + kDiskPath) &&
+         !opening.starts_with(std::string("GET ") + kReleasePath) &&
          !(std::string("POST ") + kRevocationsPath).starts_with(opening);
 }
 
@@ -80,6 +82,7 @@ Result<std::unique_ptr<AuthProxy>> AuthProxy::open(const EtcdMemberConfig& confi
                        const ProxyRules::Request& request) mutable -> ProxyRules::Decision {
     if (request.caller == "admin" && request.path == kRevocationsPath)
       return HttpAnswer{.status = kHttpOk, .body = keys.take_revocations(request.body)};
+    if (request.path == kReleasePath) return HttpAnswer{.status = kHttpOk, .body = kRelease};
     if (is_trusted(request.caller)) return serve_disk(disk, request.path);
     if (pending_era.size() > 0)
       return HttpAnswer{.status = kHttpUnavailable, .body = "it has yet to begin a new era"};

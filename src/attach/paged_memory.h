@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 
+#include "attach/memfd.h"
 #include "base/ids.h"
 #include "base/result.h"
 
@@ -45,6 +46,8 @@ class PagedMemory {
 
   // What the kernel says the memory holds now. One cheap system call.
   uint64_t resident_bytes() const;
+  // For measurements: maps the page that has the FaultStamps, at attach::kFaultStampsOffset.
+  Result<Mapping> map_fault_stamps() const;
 
  private:
   struct Parts;

@@ -26,9 +26,12 @@ schema_library(part_schemas bench/parts)
 target_link_libraries(part_schemas PUBLIC schemas)
 target_link_libraries(bench_parts PUBLIC part_schemas)
 
+# The load of hundreds of hosts on real pool nodes.
+layer(fleet USES bench/report cli/cluster host/shard)
+
 # The model of a host on which placement policies are compared.
 layer(model USES bench host/pager)
 
-layer(commands PROGRAM tierswap-lab USES bench/local bench/parts cli model record sim/run sim/scale sim/space)
+layer(commands PROGRAM tierswap-lab USES bench/local bench/parts cli fleet model record sim/run sim/scale sim/space)
 add_subdirectory(record/tool)
 add_subdirectory(live)

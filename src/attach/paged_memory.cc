@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include "attach/daemon_link.h"
-#include "attach/memfd.h"
 #include "attach/tell_user.h"
 #include "attach/userfaultfd.h"
 
@@ -110,6 +109,10 @@ PagedMemory::~PagedMemory() = default;
 void PagedMemory::free(PageRange pages) {
   ensure(pages.end() * kPageSize <= bytes_.size(), "freed pages are the guest's");
   parts_->link->free(pages);
+}
+
+Result<Mapping> PagedMemory::map_fault_stamps() const {
+  return Mapping::of(parts_->pager_state, kPageSize);
 }
 
 uint64_t PagedMemory::resident_bytes() const {

@@ -37,6 +37,8 @@ constexpr uint64_t pager_state_bytes(uint32_t pages) { return kPageSize + 2 * bi
 constexpr uint64_t versions_bytes(uint32_t pages) {
   return round_up(pages * sizeof(Version), kPageSize);
 }
+// Where the FaultStamps of io/fault_step.h lie in the pager state.
+inline constexpr uint64_t kFaultStampsOffset = kPageSize - 256;
 
 struct Request {
   Hello hello;

@@ -14,6 +14,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "base/units.h"
+#include "io/fault_step.h"
 #include "io/loop.h"
 
 namespace tierswap {
@@ -90,6 +91,9 @@ class GuestMemory {
   // the guest may unmap late or never, and where its page table cannot be read nothing is mapped.
   virtual std::vector<bool> mapped(PageRange pages) const = 0;
   virtual void unmap(PageRange pages) = 0;  // For the loop.
+
+  // A step in serving a fault begins now. Nothing depends on it but measurements.
+  virtual void stamp(FaultStep /*step*/) {}
 
   // For the loop. Tells the guest why it cannot go on, and ends the reports of faults.
   virtual void stop(Error reason) = 0;

@@ -23,6 +23,7 @@ DirectLoader::DirectLoader(Loop& loop, WorkerScope& workers, GuestMemory& memory
           }))) {}
 
 void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
+  memory_.stamp(FaultStep::received);
   Batch batch{.began = loop_.now()};
   std::vector<PageNo> wanted;
   uint32_t used = 0;
@@ -30,12 +31,15 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
     const bool is_hole = fault.kind != Fault::Kind::write_protected;
     const Need need = fault.kind == Fault::Kind::read_hole ? Need::read : Need::write;
     if (!is_hole || !(try_add(batch, fault.page, need) || will_be_installed(fault.page))) {
+      memory_.stamp(is_hole ? FaultStep::loop : FaultStep::write_protect);
       // A thread that signals keep interrupting reports the same fault again and again.
       if (inbox_.is_full()) {
         memory_.wake({fault.page, 1});
       } else {
         inbox_.post(std::array<Inbox::Report, 1>{fault}, true);
       }
+    } else if (batch.copies.empty()) {
+      memory_.stamp(FaultStep::prefetch);
     }
     if (is_hole) used += prefetcher_->on_miss(fault.page, prefetch_price_.get(), wanted);
   }
@@ -45,10 +49,16 @@ void DirectLoader::on_faults(std::span<const Fault> faults, Callback prepare) {
     counts_.fetched += wanted.size();
     counts_.used += used;
   }
+  if (!batch.copies.empty()) memory_.stamp(read_from(batch.copies[0].tier));
   // The pool's answers are on their way while the other pages are loaded.
   std::vector<PoolRead> pool_reads = ask_pool(batch);
   prefetch(wanted, batch);
-  load(std::move(batch), std::move(prepare), [] {});
+  auto hand_off = [this, prepare = std::move(prepare)]() mutable {
+    memory_.stamp(FaultStep::handoff);
+    prepare();
+    memory_.stamp(FaultStep::handoff_ended);
+  };
+  load(std::move(batch), std::move(hand_off), [] {});
   for (auto& [one, await] : pool_reads) {
     await(workers_.guarded([this, one = std::move(one)](Bytes record) mutable {
       if (record.empty()) rare_path<"pager: a direct read from the pool is not answered">();
@@ -205,6 +215,9 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
       reports.emplace_back(HandedOver{batch.copies[i].page, batch.needs[i], batch.began});
     }
   }
+  // Faults come first in a batch.
+  const bool serves_fault = !readable.empty() && batch.needs[readable[0]] != Need::prefetch;
+  if (serves_fault) memory_.stamp(FaultStep::unpack);
   std::ranges::sort(readable, {}, [&](size_t i) { return batch.copies[i].page; });
   const auto bytes = std::make_unique_for_overwrite<char[]>(readable.size() * kPageSize);
   const auto page_at = [&](size_t at) {
@@ -216,6 +229,7 @@ void DirectLoader::install(const Batch& batch, std::vector<Inbox::Report>& repor
     ensure(unpack(copy.contents->bytes, page_at(at)), "a packed page unpacks");
     if (at + 1 < readable.size() && batch.copies[readable[at + 1]].page == copy.page + 1) continue;
     const ByteView run(page_at(run_start).data(), (at + 1 - run_start) * kPageSize);
+    if (serves_fault && run_start == 0) memory_.stamp(FaultStep::install);
     const Result<> installed = memory_.install(batch.copies[readable[run_start]].page, run);
     if (!installed) return reports.push_back(installed.error());
     run_start = at + 1;

@@ -36,7 +36,7 @@ void Fetcher::fetch(PageNo page, Need need, Time wanted_since) {
   load.counted_until = load.frame_awaited_since = wanted_since;
   load_began_.notify();
   if (!load.started) return start(page, load);
-  if (std::erase(prefetched_, page) > 0) demanded_.push_back(page);
+  if (std::erase(prefetched_, page) > 0) queue_for_frame(page);
   install_ready();
 }
 
@@ -92,9 +92,14 @@ Task<> Fetcher::read(PageNo page, Need need) {
     co_await loop_.yield();  // Many reads end together, and a fault should not wait for them all.
   } else {
     if (frames_.vacant() <= 0) rare_path<"pager: fault waits for a frame">();
-    demanded_.push_back(page);
+    queue_for_frame(page);
   }
   install_ready();
+}
+
+void Fetcher::queue_for_frame(PageNo page) {
+  memory_.stamp(backpressure_.is_out_of_space() ? FaultStep::room : FaultStep::frame);
+  demanded_.push_back(page);
 }
 
 void Fetcher::install_ready() {
@@ -130,7 +135,9 @@ void Fetcher::install(PageNo page) {
     return memory_.stop(
         {Code::lost, fmt::format("page {} of VM {} is lost: {}", page, space_.spec().name(), why)});
   }
+  if (need != Need::prefetch) memory_.stamp(FaultStep::unpack);
   const Bytes bytes = unpacked(read.contents);
+  if (need != Need::prefetch) memory_.stamp(FaultStep::install);
   if (const Result<> installed = memory_.install(page, bytes); !installed) {
     return memory_.stop(installed.error());
   }

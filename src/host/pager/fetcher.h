@@ -43,6 +43,7 @@ class Fetcher {
   void start(PageNo page, Load& load);
   void start_prefetches();
   Task<> read(PageNo page, Need need);
+  void queue_for_frame(PageNo page);
   void install_ready();
   void install(PageNo page);
   void drop(PageNo page);

@@ -296,6 +296,13 @@ void LinuxGuestMemory::unmap(PageRange pages) {
   attach::send_notice(link_.socket, attach::Notice{attach::Notice::Kind::unmap, pages});
 }
 
+void LinuxGuestMemory::stamp(FaultStep step) {
+  static_assert(sizeof(PagerState) <= attach::kFaultStampsOffset);
+  FaultStamps& stamps = *state_.as<FaultStamps>(attach::kFaultStampsOffset);
+  stamps[std::to_underlying(step)].store(std::chrono::steady_clock::now(),
+                                         std::memory_order_relaxed);
+}
+
 void LinuxGuestMemory::stop(Error reason) {
   fault_thread_.reset();
   tell_guest_to_stop(reason);

@@ -64,6 +64,7 @@ class LinuxGuestMemory final : public GuestMemory {
   void note_claim(GuestClaim claim) override { state().claim = claim; }
   std::vector<bool> mapped(PageRange pages) const override;
   void unmap(PageRange pages) override;
+  void stamp(FaultStep step) override;
   void stop(Error reason) override;
 
   // The entitlement in the guest's hello, unless they have been changed. A change outlives the

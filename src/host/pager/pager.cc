@@ -177,10 +177,14 @@ class Pager::Parts {
     const PageNo page = fault.page;
     if (frames_.state(page) == PageState::leaving) {
       rare_path<"pager: fault on a leaving page">();
+      memory_.stamp(FaultStep::eviction);
       return frames_.wake_when_left(page);
     }
     if (fault.kind == Fault::Kind::write_protected) return evictor_.on_store(page);
-    if (frames_.try_begin_fetching(page) || frames_.state(page) == PageState::fetching) {
+    const bool is_new = frames_.try_begin_fetching(page);
+    if (is_new || frames_.state(page) == PageState::fetching) {
+      const Tier tier = backend_.backpressure.is_in_pool(page) ? Tier::pool : Tier::local;
+      memory_.stamp(is_new ? read_from(tier) : FaultStep::prefetch);
       const bool reads = fault.kind == Fault::Kind::read_hole;
       return fetcher_.fetch(page, reads ? Need::read : Need::write, loop_.now());
     }

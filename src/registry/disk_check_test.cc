@@ -193,7 +193,7 @@ struct ManyMachines : DiskCheckTest {
   ManyMachines() {
     for (uint64_t boot = 0; boot < kBoots; ++boot) {
       computer.lose_power();
-      host.id = id_of(boot);
+      host = {.id = id_of(boot), .takes_over = true};
       EXPECT_FALSE(start().lost_data);
       known_machines = check->machines();
     }
@@ -204,13 +204,13 @@ struct ManyMachines : DiskCheckTest {
   static MachineId id_of(uint64_t boot) { return MachineId{UINT64_MAX - boot}; }
 
   bool is_refused(MachineId id) {
-    host.id = id;
+    host = {.id = id};
     open();
     computer.process.on_halt = [] {};
     Scope scope;
     scope.spawn([](DiskCheck& check) -> Task<> { co_await check.examine(); }(*check));
     world.run_for(10s);
-    return computer.process.halted().has_value();
+    return computer.process.halted().value_or("").starts_with("this machine was replaced");
   }
 };
 

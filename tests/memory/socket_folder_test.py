@@ -39,18 +39,18 @@ class SocketFolder(unittest.TestCase):
         for page in range(PAGES):
             self.assertEqual(self.guest.read(page), contents(page))
 
-    def change(self, key):
+    def change(self, key, *flags):
         self.begin()
         self.cluster.kill("host/0")
         self.configure(key, self.cluster.scratch / "new")
         refusal = run(*self.cluster.nodes["host/0"]["argv"], check=False, timeout=30)
         self.assertIn("Set `sockets` to that folder", refusal.stderr)
         self.configure("sockets", self.socket.parent)
-        self.cluster.restart("host/0")
+        self.cluster.restart("host/0", extra=flags)
         self.expect_every_page()
 
     def test_another_runtime_folder_is_refused_until_the_sockets_stay(self):
-        self.change("runtime")
+        self.change("runtime", "--take-over")  # Its runtime folder is a part of a machine's identity.
 
     def test_so_is_another_socket_folder(self):
         self.change("sockets")

@@ -207,6 +207,10 @@ class ReplacedMachineTest(HostStart):
         self.cluster.nodes[HOST]["argv"][-1] = str(config)
         self.cluster.restart(HOST, extra=flags)
 
+    def move_to(self, config):
+        self.start_on(config, "--take-over")
+        self.cluster.wait_healthy()
+
     def assert_refuses(self, config, has_rebooted=True):
         """Without a reboot it starts if nobody answers within 0.3 s, and then stops: see N724. MachineWithItsMarker has both cases."""
 
@@ -236,7 +240,7 @@ class ReplacedMachineTest(HostStart):
     def test_the_old_machine_refuses_an_empty_disk_too_until_an_operator_moves_the_host_back(self):
         first = self.cluster.config(HOST)
         second = self.other_machine(sockets=self.cluster.dir / "run" / "host0")
-        self.start_on(second)
+        self.move_to(second)
         self.write_all(2)
         self.cluster.kill(HOST)
         self.cluster.wipe(HOST)
@@ -245,7 +249,7 @@ class ReplacedMachineTest(HostStart):
         self.assertEqual(set(self.versions()), {2})
 
         self.cluster.kill(HOST)
-        self.start_on(first, "--take-over")
+        self.move_to(first)
         self.write_all(1)
         self.lose_power()
         self.assert_refuses(second, has_rebooted=False)

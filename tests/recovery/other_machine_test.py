@@ -58,7 +58,7 @@ class LivingGuests(unittest.TestCase):
         for key, value in dict(data=data, runtime=run, sockets=run, mount_note="other.mount").items():
             settings = re.sub(f"(?m)^{key} = .*", f'{key} = "{value}"', settings)
         self.first.with_name("other.toml").write_text(settings)
-        self.start_on(self.first.with_name("other.toml"))
+        self.start_on(self.first.with_name("other.toml"), "--take-over")
         wait_until(lambda: self.cluster.vm("vm0")["used_bytes"] == 0, "it to take the guest for dead")
         time.sleep(4)  # For it to delete what it no longer needs.
 
@@ -74,9 +74,13 @@ class LivingGuests(unittest.TestCase):
         self.assertTrue(read == [contents(page) for page in range(PAGES)], "a page is wrong")
         self.assertIsNone(self.domain.poll())
 
+
+class OtherMachineWithAnEmptyDisk(LivingGuests):
     def test_they_lose_nothing_if_it_had_an_empty_disk(self):
         self.go_there_and_back(has_copy=False)
 
+
+class OtherMachineWithACopy(LivingGuests):
     def test_nor_if_it_had_a_copy(self):
         self.go_there_and_back(has_copy=True)
 

@@ -17,6 +17,8 @@ from tests.campaign.faults.common import WITH_NVM, both_ways, change_disk, fault
 from tests.campaign.history import MIB
 from tests.campaign.tools import now, until
 
+LEASE_WAIT_S = 34  # A host that has moved waits so long before it serves.
+
 
 def must_not_serve(c, twin, promise, complaint):
     twin.start(supervised=False)
@@ -44,8 +46,8 @@ def move(c, host):
     host.forget_old_disk()  # The runbook: a copy from before a move is refused like the old machine's disk.
     host.runtime = host.new_folder("run")
     host.configure(runtime=str(host.runtime))
-    host.start()
-    until(lambda: not host.down, 60)
+    host.start(flags=["--take-over"])
+    until(lambda: not host.down, 60 + LEASE_WAIT_S)
     time.sleep(2)
 
 

@@ -25,6 +25,7 @@ class Host final : public Node {
   MoveTracker& moves() { return daemon_->moves; }           // Likewise.
   CatalogTracker& catalogs() { return daemon_->catalogs; }  // Likewise.
   std::string waiting_for() const { return daemon_ ? daemon_->shard.status().waiting_for() : ""; }
+  bool outlasts_a_lease() const { return waiting_for().starts_with("the lease of"); }
 
   pb::Remedy remedy() const { return daemon_ ? daemon_->shard.status().remedy() : pb::NO_REMEDY; }
   Result<> discard_pages();           // An operator gives up its pool pages, so that it can start.

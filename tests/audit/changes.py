@@ -28,11 +28,11 @@ def changed_quota(rig):
         rig.expect(len(saved(rig.each_page("exact", "write", kept))) == len(kept), "a refused quota came into force")
 
 
-def launch(rig, name, config):
+def launch(rig, name, config, *flags):
     """Starts a node that cluster.json does not list."""
     like, settings = rig.find(name[:-1] + "*")[0], tomllib.loads(config.read_text())
     argv, log = [*like.argv[:-1], str(config)], config.with_suffix(".log")
-    process = subprocess.Popen(argv, stdout=open(log, "a"), stderr=subprocess.STDOUT)
+    process = subprocess.Popen([*argv, *flags], stdout=open(log, "a"), stderr=subprocess.STDOUT)
     rig.nodes.append(Node({"name": name, "pid": process.pid, "argv": argv, "log": log,
                            "data": config.parent / settings["data"], "addresses": [settings["listen"]]}, None))
 
@@ -76,7 +76,7 @@ def copied_disk(rig):
     try:
         with rig.fault("twin", [original]):
             original.keep_disk(resume=False)
-            launch(rig, "host/0", config.with_name("copy.toml"))
+            launch(rig, "host/0", config.with_name("copy.toml"), "--take-over")
             rig.nodes.remove(original)
             for vm in "cold", "a":
                 rig.uris[vm] = re.sub("socket=.*/", f"socket={elsewhere}/", rig.uris[vm])

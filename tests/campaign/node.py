@@ -119,11 +119,11 @@ class Node:
             shim["NO_IO_URING"] = "1"
         return {**os.environ, **shim}
 
-    def start(self, supervised=True):
+    def start(self, supervised=True, flags=()):
         with self.state, open(self.log, "a") as log:
             self.note("start")
             self.count_as_down()
-            self.process = subprocess.Popen([TIERSWAP, PROGRAMS[self.kind], "--config", self.config], env=self.environment(),
+            self.process = subprocess.Popen([TIERSWAP, PROGRAMS[self.kind], "--config", self.config, *flags], env=self.environment(),
                                             stdin=subprocess.DEVNULL, stdout=log, stderr=log, group=self.group, start_new_session=True)
             self.supervised = supervised
 

@@ -18,6 +18,7 @@ from pathlib import Path
 from tests.campaign.campaign import Campaign
 from tests.campaign.clients import Disk, Guest, within
 from tests.campaign.faults.common import both_ways, change_disk, stop
+from tests.campaign.faults.intruders import LEASE_WAIT_S
 from tests.campaign.history import MIB, PAGE, READ, TRIM, WRITE
 from tests.campaign.node import address_of, copy_folder
 from tests.campaign.tools import now, until
@@ -132,7 +133,12 @@ def without_the_pool(s):
         with s.cut((s.host, member) for member in s.etcd):
             s.restart(s.host)
             got = outcomes(s.within(10, local, READ))
-            s.expect("P33", got == {"ok": 64}, f"a restarted host serves local pages with no other node: {got}")
+            s.expect("P33", got == {"unanswered": 64}, f"a host that has restarted alone lets new clients wait: {got}")
+            with ThreadPoolExecutor(1) as threads:
+                reads = threads.submit(s.within, 20, local, READ)
+                until(lambda: s.command("host", "trust-disk", 0, "--force")["code"] == 0, 15)
+            got = outcomes(reads.result())
+            s.expect("P33", got == {"ok": 64}, f"on an order it serves local pages with no other node: {got}")
             unrecorded = s.within(20, local, WRITE, range(8))
             s.expect("P17", outcomes(unrecorded) == {"ENOSPC": 8}, f"and refuses writes, which nobody can record: {outcomes(unrecorded)}")
             s.expect("P15", all(w.done - w.sent >= 9.9 for w in unrecorded), "only after the timeout")
@@ -358,8 +364,8 @@ def replaced_machine(s):
     copy_folder(host.data, former.data)
     host.runtime = host.new_folder("run")
     host.configure(runtime=str(host.runtime))
-    host.start()
-    s.expect("P76", outcomes(s.within(20, vm, READ)) == {"ok": 500}, "a host that moves with its disk loses nothing")
+    host.start(flags=["--take-over"])
+    s.expect("P76", outcomes(s.within(20 + LEASE_WAIT_S, vm, READ)) == {"ok": 500}, "a host that moves with its disk loses nothing")
     s.each(vm, WRITE)
     time.sleep(1.5)
     host.kill()

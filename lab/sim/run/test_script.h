@@ -92,7 +92,11 @@ struct Script : Simulation {
     }
     computer.lose_power();
   }
+  // A move to another machine may take one lease longer.
   bool host_comes_back() {
+    if (!world.run_until([&] { return host.serving() || host.outlasts_a_lease(); }, 20s))
+      return false;
+    world.run_until([&] { return !host.outlasts_a_lease(); }, 34s);
     return world.run_until([&] { return host.serving(); }, 20s);
   }
   void cut_host_off() {

@@ -10,28 +10,41 @@
 namespace tierswap {
 
 void ThreadMeter::sample(std::span<const pid_t> processes) {
-  namespace fs = std::filesystem;
   const bool is_first = began_ == kNever;
   if (is_first) began_ = real_now();
-  for (const pid_t process : processes) {
-    std::error_code exited;
-    for (fs::directory_iterator thread(fmt::format("/proc/{}/task", process), exited);
-         thread != fs::directory_iterator(); thread.increment(exited)) {
-      Duration::rep ran = 0;
-      if (!(std::ifstream(thread->path() / "schedstat") >> ran)) continue;
-      Used& used = threads_[thread->path()];
-      used.last = Duration(ran);
-      if (is_first) used.first = used.last;
-    }
-  }
+  for (const pid_t process : processes) sample(process, is_first);
   ended_ = real_now();
+}
+
+void ThreadMeter::sample(pid_t process, bool is_first) {  // NOLINT(misc-no-recursion)
+  namespace fs = std::filesystem;
+  std::error_code exited;
+  for (fs::directory_iterator thread(fmt::format("/proc/{}/task", process), exited);
+       thread != fs::directory_iterator(); thread.increment(exited)) {
+    Duration::rep ran = 0;
+    if (!(std::ifstream(thread->path() / "schedstat") >> ran)) continue;
+    Used& used = threads_[thread->path()];
+    used.last = Duration(ran);
+    if (is_first) used.first = used.last;
+    std::ifstream children(thread->path() / "children");
+    for (pid_t child = 0; children >> child;) sample(child, is_first);
+  }
+}
+
+double ThreadMeter::share(const Used& used) const {
+  return seconds(used.last - used.first) / seconds(ended_ - began_);
 }
 
 double ThreadMeter::busiest() const {
   double most = 0;
-  for (const auto& [folder, used] : threads_)
-    most = std::max(most, seconds(used.last - used.first) / seconds(ended_ - began_));
+  for (const auto& [folder, used] : threads_) most = std::max(most, share(used));
   return most;
+}
+
+double ThreadMeter::cores() const {
+  double sum = 0;
+  for (const auto& [folder, used] : threads_) sum += share(used);
+  return sum;
 }
 
 }  // namespace tierswap

@@ -1,5 +1,5 @@
-// Finds the busiest thread of some processes, from outside. A daemon can be saturated while most of
-// its cores idle, and only this shows it. One thread uses it.
+// Finds the busiest thread of some processes and their children, from outside. A daemon can be
+// saturated while most of its cores idle, and only this shows it. One thread uses it.
 #pragma once
 
 #include <sys/types.h>
@@ -19,12 +19,16 @@ class ThreadMeter {
 
   // The largest share of a core that one thread used.
   double busiest() const;
+  double cores() const;  // What all of them used.
 
  private:
   struct Used {
     Duration first{};
     Duration last{};
   };
+
+  void sample(pid_t process, bool is_first);
+  double share(const Used& used) const;
 
   Time began_ = kNever;
   Time ended_ = kNever;

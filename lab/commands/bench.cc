@@ -8,6 +8,7 @@
 #include "bench/parts/part.h"
 #include "bench/primitives.h"
 #include "cli/cluster/init_options.h"
+#include "fleet/fleet.h"
 #include "host/placement/policy.h"
 #include "io/linux/fd.h"
 
@@ -151,6 +152,52 @@ void add_intake_command(CLI::App& bench) {
   });
 }
 
+Result<> bench_fleet(const FleetOptions& options, const std::string& json) {
+  if (auto writable = check_writable(json); !writable) return writable;
+  const Result<FleetReport> report = run_fleet(options);
+  if (!report) return fail(report);
+  fmt::print("{}", fleet_text(*report));
+  std::fflush(stdout);
+  const Result<> saved = save(json, fleet_json, *report);
+  if (report->wrong + report->lost == 0) return saved;
+  return fail(Code::corrupt, "a promise was broken: pages were wrong or lost");
+}
+
+void add_fleet_command(CLI::App& bench) {
+  CLI::App& command =
+      add_command(bench, "fleet", "Put the load of many hosts on real pool nodes and etcd",
+                  "tierswap bench fleet --hosts 100 --pool-nodes 4 --json fleet.json");
+  const auto options = std::make_shared<FleetOptions>();
+  const auto guests = std::make_shared<std::string>("memory");
+  const auto json = std::make_shared<std::string>();
+  add_number_option(command, "--hosts", options->hosts, {1, 4096}, "Hosts to emulate");
+  add_number_option(command, "--pool-nodes", options->pool_nodes, {2, 20}, "All on one disk");
+  command.add_option("--guests", *guests, "The kind that the hosts run")
+      ->check(CLI::IsMember({"memory", "nbd"}))
+      ->capture_default_str();
+  auto* storm =
+      command.add_flag("--storm", options->storm, "A quarter of the hosts overflow into the pool");
+  add_number_option(command, "--storm-rate", options->storm_rate, {64, 1'000'000},
+                    "New pages a second on each of those");
+  command.get_option("--storm-rate")->needs(storm);
+  add_number_option(command, "--seconds", options->seconds, {1, 3600}, "How long to measure");
+  add_number_option(command, "--warmup", options->warmup_seconds, {0, 3600},
+                    "Seconds of the steady load before that");
+  add_size_option(command, "--host-nvm", options->host_nvm, "Of each host, held in memory");
+  add_number_option(command, "--pool-cores", options->pool_cores, {0, 1024},
+                    "Cores that only the pool nodes use; 0 for no limit");
+  add_number_option(command, "--generators", options->generators, {0, 4096},
+                    "Processes that run the hosts; 0 for one on each core");
+  command.add_option("--json", *json, "Write the figures here")->type_name("FILE");
+  command.add_option("--dir", options->directory, "Put the data under this folder")
+      ->type_name("DIR");
+  command.add_flag("--keep", options->keep_data, "Leave the data and the logs");
+  on_run(command, [=] {
+    options->has_swap_disks = *guests == "nbd";
+    return bench_fleet(*options, *json);
+  });
+}
+
 void add_part_options(CLI::App& command, Arguments& arguments) {
   const auto add = [&](const char* name, auto& place, const char* type, const char* help) {
     return command.add_option(name, place, help)->type_name(type)->group("Across machines");
@@ -206,6 +253,7 @@ const Command kBench([](CLI::App& program) {
   add_part_options(command, *arguments);
   add_init_command(command);
   add_intake_command(command);
+  add_fleet_command(command);
   on_run(command, [arguments, &command] {
     return command.get_subcommands().empty() ? bench(*arguments) : Result<>();
   });

@@ -20,9 +20,11 @@ Result<PageSample> PageSample::load(const std::filesystem::path& path) {
   return PageSample(std::move(*bytes));
 }
 
-PageSample PageSample::random() {
+PageSample PageSample::random(size_t random_bytes) {
   Bytes bytes(4 * kMiB, '\0');
   std::ranges::generate(bytes, std::mt19937(1));
+  for (size_t page = 0; page < bytes.size(); page += kPageSize)
+    bytes.replace(page + random_bytes, kPageSize - random_bytes, kPageSize - random_bytes, '\0');
   return PageSample(std::move(bytes));
 }
 

@@ -12,8 +12,9 @@ class PageSample {
  public:
   // Reads NAME.pages or NAME.pages.zst: whole pages, end to end.
   static Result<PageSample> load(const std::filesystem::path& path);
-  // Incompressible, and the same at every call.
-  static PageSample random();
+  // Each page begins with so many incompressible bytes, and ends in zeros. They are the same at
+  // every call.
+  static PageSample random(size_t random_bytes = kPageSize);
 
   size_t size() const { return bytes_.size() / kPageSize; }
   // Any index will do: it wraps.

@@ -1,23 +1,13 @@
-#include <nlohmann/json.hpp>
+#include "bench/report/json.h"
 
 #include "bench/report/report.h"
 
 namespace tierswap {
 namespace {
 
-using Json = nlohmann::ordered_json;
-
 double micros(Duration time) { return static_cast<double>(time.count()) / 1e3; }
 
 Json seconds_or_null(std::optional<Duration> time) { return time ? Json(seconds(*time)) : Json(); }
-
-Json percentiles(const Histogram& times) {
-  return {{"count", times.count()},
-          {"p50", micros(times.quantile(0.5))},
-          {"p99", micros(times.quantile(0.99))},
-          {"p999", micros(times.quantile(0.999))},
-          {"max", micros(times.max)}};
-}
 
 Json tiers(const Counters& counters) {
   Json all;
@@ -84,6 +74,14 @@ Json entries(const std::vector<Item>& items) {
 }
 
 }  // namespace
+
+Json percentiles(const Histogram& times) {
+  return {{"count", times.count()},
+          {"p50", micros(times.quantile(0.5))},
+          {"p99", micros(times.quantile(0.99))},
+          {"p999", micros(times.quantile(0.999))},
+          {"max", micros(times.max)}};
+}
 
 std::string as_json(const Report& report) {
   const Json json{{"scenario", report.scenario},

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace tierswap {
 namespace {
 
@@ -15,7 +17,23 @@ std::vector<std::string> latency_row(const std::string& name, const Histogram& t
   return row;
 }
 
+// A cell's width is in characters, and "µ" takes two bytes.
+size_t width_of(const std::string& cell) { return cell.size() - std::ranges::count(cell, '\xb5'); }
+
 }  // namespace
+
+std::string laid_out(const Table& table) {
+  std::vector<size_t> widths(table[0].size());
+  for (const auto& row : table) {
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], width_of(row[i]));
+  }
+  std::string text;
+  for (const auto& row : table) {
+    text += fmt::format("\n  {:<{}}", row[0], widths[0]);
+    for (size_t i = 1; i < row.size(); ++i) text += fmt::format("{:>{}}", row[i], widths[i] + 3);
+  }
+  return text + "\n";
+}
 
 Table latency_table(const Report& report) {
   Table table{{"Latency", "count", "p50", "p99", "p99.9", "max"},

@@ -8,6 +8,9 @@ namespace tierswap {
 // The first row is the heading.
 using Table = std::vector<std::vector<std::string>>;
 
+// As text, in columns.
+std::string laid_out(const Table& table);
+
 Table latency_table(const Report& report);
 Table group_table(const Report& report);
 Table fault_table(const Report& report);

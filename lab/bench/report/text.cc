@@ -67,22 +67,6 @@ std::string prefetches(const Report& report) {
                      100 * ratio(report.used_prefetches, report.prefetched_pages));
 }
 
-// A cell's width is in characters, and "µ" takes two bytes.
-size_t width_of(const std::string& cell) { return cell.size() - std::ranges::count(cell, '\xb5'); }
-
-std::string laid_out(const Table& table) {
-  std::vector<size_t> widths(table[0].size());
-  for (const auto& row : table) {
-    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], width_of(row[i]));
-  }
-  std::string text;
-  for (const auto& row : table) {
-    text += fmt::format("\n  {:<{}}", row[0], widths[0]);
-    for (size_t i = 1; i < row.size(); ++i) text += fmt::format("{:>{}}", row[i], widths[i] + 3);
-  }
-  return text + "\n";
-}
-
 std::string faults(const Report& report) {
   return fmt::format("{}  {}\n  Checked against the promises: {} swap-ins and {} status samples.\n",
                      laid_out(fault_table(report)), kFaultTableNote, report.swap_ins_judged,

@@ -1,0 +1,52 @@
+#include "fleet/counting_network.h"
+
+#include "format/messages.pb.h"
+
+namespace tierswap {
+
+class CountingNetwork::Counted final : public Connection {
+ public:
+  Counted(CountingNetwork& network, std::unique_ptr<Connection> connection)
+      : network_(network), connection_(std::move(connection)) {}
+
+  const std::string& peer() const override { return connection_->peer(); }
+  void start(Callbacks callbacks) override { connection_->start(std::move(callbacks)); }
+  void send(Bytes message) override {
+    network_.count(message);
+    connection_->send(std::move(message));
+  }
+
+ private:
+  CountingNetwork& network_;
+  std::unique_ptr<Connection> connection_;
+};
+
+Future<CountingNetwork::Connected> CountingNetwork::connect(const std::string& address,
+                                                            Traffic traffic) {
+  const Promise<Connected> wrapped;
+  scope_.spawn(wrap(network_->connect(address, traffic), wrapped));
+  return wrapped.future();
+}
+
+Task<> CountingNetwork::wrap(Future<Connected> connecting, Promise<Connected> wrapped) {
+  Connected connection = co_await connecting;
+  if (connection) connection = std::make_unique<Counted>(*this, std::move(*connection));
+  wrapped.set(std::move(connection));
+}
+
+void CountingNetwork::count(const Bytes& message) {
+  if (!clock_.measures(real_now())) return;
+  pb::Request request;
+  ensure(request.ParseFromString(message), "a shard sends only requests");
+  const auto* body = pb::Request::descriptor()->FindFieldByNumber(request.body_case());
+  ensure(body != nullptr, "a request has a body");
+  RequestCount& sent = counts_.at(body->index());
+  ++sent.count;
+  sent.bytes += message.size();
+}
+
+std::string request_name(size_t position) {
+  return std::string(pb::Request::descriptor()->field(static_cast<int>(position))->name());
+}
+
+}  // namespace tierswap

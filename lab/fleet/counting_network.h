@@ -1,0 +1,42 @@
+// Counts the requests that a shard sends through a network while the clock measures. It belongs to
+// the shard's loop.
+#pragma once
+
+#include "fleet/figures.h"
+#include "io/network.h"
+#include "replay/run_clock.h"
+
+namespace tierswap {
+
+class CountingNetwork final : public Network {
+ public:
+  CountingNetwork(std::unique_ptr<Network> network, const RunClock& clock, RequestCounts& counts)
+      : network_(std::move(network)), clock_(clock), counts_(counts) {}
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address, Acceptor acceptor) override {
+    return network_->listen(address, std::move(acceptor));
+  }
+  Future<Result<std::unique_ptr<Connection>>> connect(const std::string& address,
+                                                      Traffic traffic) override;
+  // Only fault threads use these connections, and the emulated hosts have none.
+  Task<Result<std::unique_ptr<BlockingConnection>>> connect_blocking(std::string address) override {
+    return network_->connect_blocking(std::move(address));
+  }
+
+ private:
+  class Counted;
+  using Connected = Result<std::unique_ptr<Connection>>;
+
+  Task<> wrap(Future<Connected> connecting, Promise<Connected> wrapped);
+  void count(const Bytes& message);
+
+  std::unique_ptr<Network> network_;
+  const RunClock& clock_;
+  RequestCounts& counts_;
+  Scope scope_;
+};
+
+// Such as "read_segment", for a position in RequestCounts.
+std::string request_name(size_t position);
+
+}  // namespace tierswap

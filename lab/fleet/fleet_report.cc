@@ -1,0 +1,148 @@
+#include "fleet/fleet_report.h"
+
+#include <fmt/format.h>
+
+#include "base/size.h"
+#include "bench/report/json.h"
+#include "bench/report/tables.h"
+#include "fleet/counting_network.h"
+
+namespace tierswap {
+namespace {
+
+// Beyond either, work queues in a generator's own loop, or for a core.
+constexpr double kMaxGeneratorThreadShare = 0.8;
+constexpr Duration kMaxLagP99 = 10ms;
+
+double of_each_host_a_second(const FleetReport& report, uint64_t count) {
+  return ratio(count, uint64_t{report.options.hosts} * report.options.seconds);
+}
+
+Table work_table(const FleetReport& report) {
+  Table table{{"Pages a second, per host", "offered", "finished", "done", "p50", "p99", "max"}};
+  for (size_t kind = 0; kind < kWorkNames.size(); ++kind) {
+    const FleetReport::WorkTotals& work = report.work[kind];
+    if (work.offered == 0) continue;
+    table.push_back(
+        {kWorkNames[kind], fmt::format("{:.0f}", of_each_host_a_second(report, work.offered)),
+         fmt::format("{:.0f}", of_each_host_a_second(report, work.finished)),
+         fmt::format("{:.3f}", ratio(work.done, work.offered)),
+         format_duration(work.latency.quantile(0.5)), format_duration(work.latency.quantile(0.99)),
+         format_duration(work.latency.max)});
+  }
+  return table;
+}
+
+Table request_table(const FleetReport& report) {
+  Table table{{"Requests, per host", "a second", "mean size"}};
+  for (const auto& [name, sent] : report.requests) {
+    table.push_back({name, fmt::format("{:.1f}", of_each_host_a_second(report, sent.count)),
+                     format_size(sent.bytes / sent.count)});
+  }
+  return table;
+}
+
+}  // namespace
+
+void FleetReport::add(const GeneratorFigures& figures) {
+  checked += figures.checked;
+  wrong += figures.wrong;
+  lost += figures.lost;
+  refused += figures.refused;
+  lag += figures.lag.to_histogram();
+  for (size_t kind = 0; kind < work.size(); ++kind) {
+    work[kind].offered += figures.work[kind].offered;
+    work[kind].done += figures.work[kind].done;
+    work[kind].finished += figures.work[kind].finished;
+    work[kind].latency += figures.work[kind].latency.to_histogram();
+  }
+  for (size_t position = 0; position < figures.requests.size(); ++position) {
+    const RequestCount& sent = figures.requests[position];
+    if (sent.count == 0) continue;
+    RequestCount& total = requests[request_name(position)];
+    total.count += sent.count;
+    total.bytes += sent.bytes;
+  }
+}
+
+double FleetReport::done() const {
+  WorkTotals all;
+  for (const WorkTotals& kind : work) {
+    all.offered += kind.offered;
+    all.done += kind.done;
+  }
+  return ratio(all.done, all.offered);
+}
+
+Histogram FleetReport::commits() const {
+  Histogram all = of(Work::pool_change).latency;
+  return all += of(Work::local_write).latency;
+}
+
+bool FleetReport::is_generator_limited() const {
+  return generators.busiest_thread > kMaxGeneratorThreadShare || lag.quantile(0.99) > kMaxLagP99;
+}
+
+std::string fleet_text(const FleetReport& report) {
+  const FleetOptions& options = report.options;
+  std::string text = fmt::format(
+      "fleet: {} hosts with {}, {} pool nodes, {}, {} s measured\n\n"
+      "  Done        {:.3f} of what was offered, within {}\n"
+      "  Pages       {} wrong and {} lost of {} read, {} refused\n"
+      "  Pool        {:.2f} cores a node; the busiest thread used {:.0f}% of one\n"
+      "  etcd        {:.2f} cores\n"
+      "  Generators  {:.2f} cores; the busiest thread used {:.0f}% of one; {} late at p99\n",
+      options.hosts, options.has_swap_disks ? "swap disks" : "memory guests", options.pool_nodes,
+      options.storm ? "a storm" : "steady", options.seconds, report.done(),
+      format_duration(kFleetDeadline), report.wrong, report.lost, report.checked, report.refused,
+      report.pool.cores / options.pool_nodes, 100 * report.pool.busiest_thread, report.etcd.cores,
+      report.generators.cores, 100 * report.generators.busiest_thread,
+      format_duration(report.lag.quantile(0.99)));
+  if (report.is_generator_limited()) {
+    text +=
+        "\n  THE GENERATORS WERE A LIMIT, so the pool may do better. Give them more cores, or "
+        "give\n"
+        "  fewer --hosts or a lower --storm-rate.\n";
+  }
+  return text + laid_out(work_table(report)) + laid_out(request_table(report));
+}
+
+std::string fleet_json(const FleetReport& report) {
+  const FleetOptions& options = report.options;
+  Json json{{"done", report.done()},
+            {"wrong", report.wrong},
+            {"lost", report.lost},
+            {"refused", report.refused},
+            {"read_us", percentiles(report.of(Work::pool_read).latency)},
+            {"commit_us", percentiles(report.commits())},
+            {"cores_per_pool_node", report.pool.cores / options.pool_nodes},
+            {"busiest_pool_thread", report.pool.busiest_thread},
+            {"etcd_cores", report.etcd.cores},
+            {"generators",
+             {{"limited", report.is_generator_limited()},
+              {"cores", report.generators.cores},
+              {"busiest_thread", report.generators.busiest_thread},
+              {"lag_us", percentiles(report.lag)}}},
+            {"hosts", options.hosts},
+            {"pool_nodes", options.pool_nodes},
+            {"guests", options.has_swap_disks ? "nbd" : "memory"},
+            {"storm", options.storm},
+            {"measured_seconds", options.seconds},
+            {"pages_checked", report.checked}};
+  for (size_t kind = 0; kind < kWorkNames.size(); ++kind) {
+    const FleetReport::WorkTotals& work = report.work[kind];
+    if (work.offered == 0) continue;
+    json["work"][kWorkNames[kind]] = {{"offered", work.offered},
+                                      {"finished", work.finished},
+                                      {"done", ratio(work.done, work.offered)},
+                                      {"latency_us", percentiles(work.latency)}};
+  }
+  for (const auto& [name, sent] : report.requests) {
+    json["requests_per_host"][name] = {
+        {"per_second", of_each_host_a_second(report, sent.count)},
+        {"bytes_per_second", of_each_host_a_second(report, sent.bytes)}};
+  }
+  return json.dump(2) + "\n";
+}
+
+}  // namespace tierswap

@@ -1,0 +1,46 @@
+// The figures of a finished run of the fleet benchmark, and the two forms in which they are shown.
+#pragma once
+
+#include "fleet/figures.h"
+#include "fleet/options.h"
+
+namespace tierswap {
+
+struct FleetReport {
+  struct Cpu {
+    double cores = 0;
+    double busiest_thread = 0;
+  };
+  struct WorkTotals {
+    uint64_t offered = 0;
+    uint64_t done = 0;
+    uint64_t finished = 0;
+    Histogram latency;
+  };
+
+  void add(const GeneratorFigures& figures);
+
+  const WorkTotals& of(Work kind) const { return work[std::to_underlying(kind)]; }
+  double done() const;
+  // Of the steady writes that need a record elsewhere, from their start to their acknowledgement.
+  Histogram commits() const;
+  // Whether the generators were too busy or too late for the other figures to be the pool's.
+  bool is_generator_limited() const;
+
+  FleetOptions options;
+  Cpu pool;
+  Cpu etcd;
+  Cpu generators;
+  uint64_t checked = 0;
+  uint64_t wrong = 0;
+  uint64_t lost = 0;
+  uint64_t refused = 0;
+  std::array<WorkTotals, kWorkNames.size()> work{};
+  std::map<std::string, RequestCount> requests{};
+  Histogram lag{};
+};
+
+std::string fleet_text(const FleetReport& report);
+std::string fleet_json(const FleetReport& report);
+
+}  // namespace tierswap

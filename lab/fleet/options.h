@@ -1,0 +1,51 @@
+// What `tierswap bench fleet` is asked to do, and the load and the sizes that follow from that.
+#pragma once
+
+#include <filesystem>
+
+#include "base/ids.h"
+#include "base/limits.h"
+#include "base/units.h"
+
+namespace tierswap {
+
+struct FleetOptions {
+  uint32_t hosts = 16;
+  uint32_t pool_nodes = 4;
+  bool has_swap_disks = false;  // Otherwise memory guests.
+  // Off for the steady load. Turn it on to see the pool when a quarter of the hosts overflow into
+  // it.
+  bool storm = false;
+  uint32_t storm_rate = 131'072;  // Pages a second of each such host: 30 GiB in a minute.
+  uint32_t warmup_seconds = 10;
+  uint32_t seconds = 20;
+  // A shard uploads segments of 1/128 of its NVM, up to 2 MiB. So with less than 256 MiB it sends
+  // the same bytes in more messages (journal/430).
+  uint64_t host_nvm = 32 * kMiB;
+  uint32_t pool_cores = 0;
+  uint32_t generators = 0;  // Processes that run the hosts. Zero: one for each core, at most.
+  std::filesystem::path directory;
+  bool keep_data = false;
+
+  bool storms(uint32_t host) const { return storm && host < divide_up(hosts, 4); }
+};
+
+// One host's VMs, which are all alike.
+struct HostShape {
+  static constexpr uint32_t kVms = 30;
+  static constexpr uint64_t kPackedPageBytes = kPageSize / 2;
+
+  HostShape(const FleetOptions& options, uint32_t host);
+  uint32_t vm_pages() const { return storm.end(); }
+
+  uint64_t nvm_bytes = 0;
+  double overbook = 0;
+  PageRange cold;   // More than local NVM holds. Those that are in the pool are read and changed.
+  PageRange hot;    // For a swap disk's other writes. They stay local, so they are nearly empty.
+  PageRange storm;  // A ring, of which half is stored at any time.
+};
+
+// What each pool node needs, to admit every VM and have room for its garbage.
+uint64_t pool_node_bytes(const FleetOptions& options);
+
+}  // namespace tierswap

@@ -1,0 +1,82 @@
+"""`tierswap bench fleet`: emulated hosts on real pool nodes. No figure of speed is judged here."""
+
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+from typing import Any
+
+from tests.harness.processes import TIERSWAP, tierswap
+
+SECONDS = 4
+
+
+class FleetTest(unittest.TestCase):
+    def setUp(self) -> None:
+        scratch = Path(self.enterContext(tempfile.TemporaryDirectory(dir="/var/tmp")))
+        self.result = scratch / "result.json"
+        self.data = scratch / "data"
+        self.data.mkdir()
+        self.command = ["bench", "fleet", "--hosts", "2", "--pool-nodes", "3", "--warmup", "0", "--seconds", str(SECONDS)]
+        self.command += ["--dir", str(self.data), "--json", str(self.result)]
+
+    def figures(self) -> Any:
+        self.assertEqual(list(self.data.iterdir()), [])
+        figures = json.loads(self.result.read_text())
+        self.assertEqual((figures["wrong"], figures["lost"]), (0, 0))
+        self.assertGreater(figures["pages_checked"], figures["work"]["pool_reads"]["finished"])
+        return figures
+
+    def assert_offered(self, figures: Any, **pages_a_second: int) -> None:
+        """Work falls due at random, so these are within seven standard deviations."""
+        self.assertEqual(figures["work"].keys(), pages_a_second.keys())
+        for kind, rate in pages_a_second.items():
+            self.assertAlmostEqual(figures["work"][kind]["offered"] / SECONDS / rate, 1, delta=0.25, msg=kind)
+
+
+class Steady(FleetTest):
+    def test_swap_disks_offer_their_load_to_the_pool(self) -> None:
+        tierswap(*self.command, "--guests", "nbd")
+        figures = self.figures()
+        self.assert_offered(figures, pool_reads=1000, pool_changes=1000, local_writes=9000)
+        self.assertTrue(0 < figures["done"] <= 1)
+        for name in ("read_us", "commit_us"):
+            self.assertTrue(0 < figures[name]["p50"] <= figures[name]["p99"], name)
+        self.assertTrue(0 < figures["busiest_pool_thread"] <= 3 * figures["cores_per_pool_node"])
+        reads_sent = figures["requests_per_host"]["read_segment"]["per_second"] * SECONDS * 2
+        self.assertGreaterEqual(reads_sent, 0.9 * figures["work"]["pool_reads"]["finished"])
+
+    def test_work_stays_offered_and_undone_while_the_pool_stands_still(self) -> None:
+        with subprocess.Popen([TIERSWAP, *self.command], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as bench:
+            assert bench.stderr
+            self.assertTrue(any(line.startswith("Measuring") for line in bench.stderr))
+            nodes = json.loads(next(self.data.glob("*/cluster/cluster.json")).read_text())["nodes"]
+            pool = [node["pid"] for node in nodes if node["name"].startswith("pool/")]
+            for pid in pool:
+                os.kill(pid, signal.SIGSTOP)
+            time.sleep(SECONDS + 1)
+            for pid in pool:
+                os.kill(pid, signal.SIGCONT)
+            bench.communicate()
+        self.assertEqual(bench.returncode, 0)
+        figures = self.figures()
+        self.assert_offered(figures, pool_reads=1000, pool_changes=1000)
+        self.assertLess(figures["work"]["pool_reads"]["done"], 0.75)
+        self.assertLess(figures["done"], 0.9)
+
+
+class Storm(FleetTest):
+    def test_a_quarter_of_the_hosts_write_new_pages_too(self) -> None:
+        tierswap(*self.command, "--storm", "--storm-rate", "16384")
+        figures = self.figures()
+        self.assert_offered(figures, pool_reads=1000, pool_changes=1000, storm_writes=16384)
+        self.assertGreater(figures["work"]["storm_writes"]["finished"], 0)
+        self.assertGreater(figures["requests_per_host"]["put_segment"]["bytes_per_second"], 0)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -24,11 +24,16 @@ std::uniform_int_distribution<uint16_t> non_ephemeral_ports() {
                                                  (end > kLowest + kTries ? end : kUsualEnd) - 1);
 }
 
-bool is_free(uint16_t port) {
-  const Fd probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+// A socket that is bound and does not listen. With `reuse`, a daemon can still listen on its port.
+Fd bind_to(uint16_t port, int reuse) {
+  Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
   const sockaddr_in any{.sin_family = AF_INET, .sin_port = htons(port)};
-  return ::bind(probe.get(), reinterpret_cast<const sockaddr*>(&any), sizeof any) == 0;
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&any), sizeof any) != 0) return Fd();
+  return socket;
 }
+
+bool is_free(uint16_t port) { return static_cast<bool>(bind_to(port, false)); }
 
 // A claim is an abstract Unix socket: like a port, it belongs to a network namespace and goes with
 // its process.
@@ -47,7 +52,7 @@ std::string PortAllocator::pick(const std::string& ip) {
   for (int tried = 0; tried < kTries; ++tried) {
     const uint16_t port = candidates(random_);
     if (Fd claimed = claim(port); claimed && is_free(port)) {
-      claims_.emplace(port, std::move(claimed));
+      reserved_[port] = {std::move(claimed), bind_to(port, true)};
       return fmt::format("{}:{}", ip, port);
     }
   }
@@ -57,11 +62,11 @@ std::string PortAllocator::pick(const std::string& ip) {
 Result<> PortAllocator::reclaim(const std::string& address) {
   const Result<Address> parsed = parse_address(address);
   if (!parsed) return fail(parsed);
-  if (claims_.contains(parsed->port)) return {};
+  if (reserved_.contains(parsed->port)) return {};
   Fd claimed = claim(parsed->port);
   if (!claimed)
     return fail(Code::conflict, "another cluster has taken " + address + "; stop it first");
-  claims_.emplace(parsed->port, std::move(claimed));
+  reserved_[parsed->port] = {std::move(claimed), bind_to(parsed->port, true)};
   return {};
 }
 

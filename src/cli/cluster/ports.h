@@ -1,6 +1,6 @@
 // Reserves ports for one local cluster for as long as it runs, including those of nodes that are
-// down. Other clusters on the machine respect the reservations, and the ports lie outside the range
-// that the kernel gives to outgoing connections.
+// down. Other clusters on the machine respect the reservations, and the kernel gives a reserved
+// port neither to an outgoing connection nor to a program that asks for any port.
 #pragma once
 
 #include <map>
@@ -19,7 +19,12 @@ class PortAllocator {
   Result<> reclaim(const std::string& address);
 
  private:
-  std::map<uint16_t, Fd> claims_;
+  struct Reservation {
+    Fd claim;        // Against other clusters.
+    Fd placeholder;  // Against the kernel's own choice of ports.
+  };
+
+  std::map<uint16_t, Reservation> reserved_;
   std::random_device random_;
 };
 
